@@ -6,13 +6,13 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
-#include "cluster/computation.h"
-#include "cluster/feed_server.h"
-#include "cluster/gateway.h"
-#include "cluster/health.h"
-#include "cluster/proposer.h"
-#include "cluster/settings_desk.h"
-#include "cluster/store.h"
+#include "cluster/compute/computation.h"
+#include "cluster/ingest/gateway.h"
+#include "cluster/ingest/store.h"
+#include "cluster/publish/feed_server.h"
+#include "cluster/status/health.h"
+#include "cluster/ticks/proposer.h"
+#include "cluster/ticks/settings_desk.h"
 #include "cluster/upkeep/upkeep.h"
 
 namespace wam::cluster {

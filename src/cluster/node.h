@@ -8,9 +8,9 @@
 #include <optional>
 
 #include "cluster/identity.h"
-#include "cluster/operator_protocol.h"
-#include "cluster/published.h"
+#include "cluster/publish/published.h"
 #include "cluster/shell.h"
+#include "cluster/status/operator_protocol.h"
 #include "engine/report.h"
 #include "recording/recording.h"
 

@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "cluster/operator_protocol.h"
-#include "cluster/published.h"
+#include "cluster/publish/published.h"
+#include "cluster/status/operator_protocol.h"
 #include "console/options.h"
 
 namespace wam::console {

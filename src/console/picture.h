@@ -10,8 +10,8 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/operator_protocol.h"
-#include "cluster/published.h"
+#include "cluster/publish/published.h"
+#include "cluster/status/operator_protocol.h"
 #include "console/aircraft_table.h"
 #include "engine/calibration/context.h"
 

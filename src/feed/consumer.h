@@ -4,7 +4,7 @@
 #include <functional>
 #include <string_view>
 
-#include "cluster/feed_protocol.h"
+#include "cluster/publish/feed_protocol.h"
 
 namespace wam::feed {
 

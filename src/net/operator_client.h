@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/operator_protocol.h"
+#include "cluster/status/operator_protocol.h"
 #include "net/cluster_file.h"
 
 namespace wam::net {

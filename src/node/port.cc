@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/contains.h"
-#include "cluster/station_protocol.h"
+#include "cluster/ingest/station_protocol.h"
 #include "net/members.h"
 #include "node/peer_links.h"
 

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "cluster/station_protocol.h"
+#include "cluster/ingest/station_protocol.h"
 
 namespace wam::station {
 

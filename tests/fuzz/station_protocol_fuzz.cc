@@ -1,5 +1,5 @@
 // Any bytes as an upload to a gateway, as a receipt to a sender, and as a segment of a spool.
-#include "cluster/admission.h"
+#include "cluster/ingest/admission.h"
 #include "fuzz_target.h"
 #include "net/test_switchboard.h"
 #include "station/sender.h"

@@ -5,8 +5,8 @@
 #include <array>
 #include <csignal>
 
-#include "cluster/feed_protocol.h"
-#include "cluster/station_protocol.h"
+#include "cluster/ingest/station_protocol.h"
+#include "cluster/publish/feed_protocol.h"
 #include "net/openssl.h"
 #include "net/operator_client.h"
 #include "net/test_cluster.h"

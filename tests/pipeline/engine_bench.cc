@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/placement.h"
+#include "cluster/compute/placement.h"
 #include "geo/network_csv.h"
 #include "recording/file_ticks.h"
 #include "recording/pipeline.h"

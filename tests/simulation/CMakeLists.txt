@@ -42,12 +42,12 @@ endfunction()
 
 if(NOT WAM_SANITIZE)
   set(lost "is on . disks")
-  planted_bug(acknowledge_after_one_disk cluster/block_sender.cc cut-from-peers ${lost})
+  planted_bug(acknowledge_after_one_disk cluster/ingest/block_sender.cc cut-from-peers ${lost})
   planted_bug(skip_the_sync_of_blocks recording/intake.cc power-loss ${lost})
   planted_bug(skip_the_sync_of_cuts recording/cut_store.cc power-loss ${lost})
-  planted_bug(write_an_old_cut_after_a_pause cluster/proposer.cc pause "no recovery|differs")
-  planted_bug(settle_on_one_vote cluster/cut_log.cc cut-from-peers ${lost})
-  planted_bug(start_an_epoch_without_all_voters cluster/epoch_keeper.cc stale-majority
+  planted_bug(write_an_old_cut_after_a_pause cluster/ticks/proposer.cc pause "no recovery|differs")
+  planted_bug(settle_on_one_vote cluster/consensus/cut_log.cc cut-from-peers ${lost})
+  planted_bug(start_an_epoch_without_all_voters cluster/consensus/epoch_keeper.cc stale-majority
               "differs|${lost}")
-  planted_bug(publish_a_lane_without_comparing cluster/ballots.cc wrong-copy differs)
+  planted_bug(publish_a_lane_without_comparing cluster/publish/ballots.cc wrong-copy differs)
 endif()

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
-#include "cluster/stored_ledger.h"
+#include "cluster/publish/stored_ledger.h"
 #include "outsiders.h"
 #include "process.h"
 #include "recording/history/replay.h"

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/operator_protocol.h"
+#include "cluster/status/operator_protocol.h"
 #include "net/operator_client.h"
 
 namespace wam::node {

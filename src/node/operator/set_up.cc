@@ -1,7 +1,7 @@
 #include "node/operator/set_up.h"
 
 #include "base/error.h"
-#include "cluster/membership.h"
+#include "cluster/consensus/membership.h"
 #include "geo/network_csv.h"
 #include "net/files.h"
 #include "net/keys.h"

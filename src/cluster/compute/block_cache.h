@@ -1,0 +1,76 @@
+// The blocks and parts of the last few seconds, in memory.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <utility>
+
+#include "cluster/peers/node_protocol.h"
+
+namespace wam::cluster {
+
+class BlockCache {
+ public:
+  // Six seconds of a continent on one node. Beyond it the oldest are read from a disk if needed.
+  static constexpr std::size_t kMostBytes = 192 << 20;
+
+  void add(const BlockPart& part, SteadyTime now) {
+    if (find(part.block.id, part.lanes)) {
+      return;
+    }
+    parts_[key_of(part.block.id)].push_back({part.block.traffic, part.lanes});
+    added_.emplace_back(now, part.block.id);
+    bytes_ += part.block.traffic->size();
+    while (bytes_ > kMostBytes && added_.size() > 1) {
+      drop_oldest();
+    }
+  }
+
+  // Traffic that holds at least these lanes, or null.
+  [[nodiscard]] SharedBytes find(BlockId id, const LaneSet& lanes) const {
+    if (const auto found = parts_.find(key_of(id)); found != parts_.end()) {
+      for (const Part& part : found->second) {
+        if ((lanes & ~part.lanes).none()) {
+          return part.traffic;
+        }
+      }
+    }
+    return nullptr;
+  }
+
+  void expire(SteadyTime now) {
+    while (!added_.empty() && now - added_.front().first > kKept) {
+      drop_oldest();
+    }
+  }
+
+ private:
+  // A catch-up starts at most one checkpoint back, so it seldom has to read a disk.
+  static constexpr Duration kKept = 6s;
+
+  struct Part {
+    SharedBytes traffic;
+    LaneSet lanes;
+  };
+  using Key = std::pair<std::uint64_t, std::uint64_t>;
+
+  static Key key_of(BlockId id) { return {id.source, id.number}; }
+
+  void drop_oldest() {
+    const auto found = parts_.find(key_of(added_.front().second));
+    auto& parts = found->second;
+    bytes_ -= parts.front().traffic->size();
+    parts.erase(parts.begin());
+    if (parts.empty()) {
+      parts_.erase(found);
+    }
+    added_.pop_front();
+  }
+
+  boost::unordered_flat_map<Key, boost::container::small_vector<Part, 1>> parts_;
+  std::deque<std::pair<SteadyTime, BlockId>> added_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace wam::cluster

@@ -1,0 +1,108 @@
+#include "cluster/compute/block_supply.h"
+
+#include <algorithm>
+
+#include "base/contains.h"
+#include "cluster/ingest/block_sender.h"
+
+namespace wam::cluster {
+namespace {
+
+constexpr Duration kOverdue = 20ms;
+// It grows with each try, so a busy holder is not buried.
+constexpr Duration kFirstPatience = 60ms;
+constexpr Duration kLongestPatience = 1s;
+constexpr Duration kForgetAfter = 1s;
+constexpr Duration kNotFoundAfter = 10s;
+
+}  // namespace
+
+void BlockSupply::on_part(const BlockPart& part) {
+  cache_.add(part, mesh_.now());
+  if (const auto found = searches_.extract(part.block.id);
+      found && found.mapped().tries > 0 && !found.mapped().live) {
+    past_answered_ = mesh_.now();
+  }
+}
+
+std::optional<std::vector<SharedBytes>> BlockSupply::gather(const recording::Cut& cut,
+                                                            const LaneSet& lanes, bool live) {
+  std::vector<SharedBytes> blocks;
+  bool complete = true;
+  for (const recording::GatewayReach& gateway : cut.gateways) {
+    for (std::uint32_t back = gateway.count; back > 0; --back) {
+      const BlockId id{gateway.source, gateway.reach - back + 1};
+      blocks.push_back(cache_.find(id, lanes));
+      if (!blocks.back()) {
+        complete = false;
+        seek({id, cut.tick.number, lanes, live ? Channel::kLive : Channel::kBulk}, gateway.holders);
+      }
+    }
+  }
+  return complete ? std::optional(std::move(blocks)) : std::nullopt;
+}
+
+// A catch-up asks for many ticks at once. While answers come, the rest are probably in the queue
+// behind them, and asking again would only lengthen it.
+SteadyTime BlockSupply::next_try(const Search& search, bool live) const {
+  if (search.tries == 0) {
+    return live ? search.began + kOverdue : search.began;
+  }
+  return (live ? search.asked : std::max(search.asked, past_answered_)) +
+         std::min(kFirstPatience * static_cast<int>(search.tries), kLongestPatience);
+}
+
+void BlockSupply::seek(const FetchPart& fetch, const std::vector<NodeId>& holders) {
+  const SteadyTime now = mesh_.now();
+  const bool live = fetch.channel == Channel::kLive;
+  Search& search = searches_.try_emplace(fetch.block, Search{fetch.tick, now}).first->second;
+  search.last_wanted = now;
+  if (now < next_try(search, live)) {
+    return;
+  }
+  mesh_.send(whom_to_ask(fetch.block, holders, live, search.tries++), fetch);
+  mesh_.count("parts_fetched");
+  search.asked = now;
+  search.live = live;
+}
+
+std::vector<NodeId> BlockSupply::whom_to_ask(BlockId id, const std::vector<NodeId>& holders,
+                                             bool live, std::size_t tries) const {
+  const bool holders_failed = tries > holders.size();  // Repair may have moved it.
+  std::vector<NodeId> nodes;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (peer.responsive && (holders_failed || contains(holders, peer.id()))) {
+      nodes.push_back(peer.id());
+    }
+  }
+  // A cut names the stores of all of a gateway's blocks, so with more than three some lack this
+  // one.
+  if (live || holders_failed || nodes.empty() || holders.size() > kStoresPerBlock) {
+    return nodes;
+  }
+  if (tries == 0 && contains(nodes, mesh_.self())) {
+    return {mesh_.self()};
+  }
+  if (nodes.size() > 1) {
+    std::erase(nodes, mesh_.self());
+  }
+  return {nodes[(id.number + tries) % nodes.size()]};
+}
+
+void BlockSupply::poll() {
+  std::erase_if(searches_, [now = mesh_.now()](const auto& entry) {
+    return now - entry.second.last_wanted > kForgetAfter;
+  });
+}
+
+std::set<TickNumber> BlockSupply::ticks_not_found(SteadyTime since) const {
+  std::set<TickNumber> ticks;
+  for (const auto& [id, search] : searches_) {
+    if (search.last_wanted - std::max(search.began, since) > kNotFoundAfter) {
+      ticks.insert(search.tick);
+    }
+  }
+  return ticks;
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,51 @@
+// Finds the traffic of a tick: in memory if its gateways' messages came, and else from its holders.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/compute/block_cache.h"
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+class BlockSupply {
+ public:
+  BlockSupply(Mesh& mesh, BlockCache& cache) : mesh_(mesh), cache_(cache) {}
+
+  void on_part(const BlockPart& part);
+
+  // The cut's blocks in order, each with at least `lanes`, or nothing while some are being fetched.
+  // For a `live` tick a part has a moment to come by itself, and is then asked of all its holders
+  // at once. For a past tick one holder is asked at a time, and none again while answers flow.
+  [[nodiscard]] std::optional<std::vector<SharedBytes>> gather(const recording::Cut& cut,
+                                                               const LaneSet& lanes, bool live);
+
+  void poll();
+  // The ticks whose traffic has been sought in vain for a long time, counted from `since` on.
+  [[nodiscard]] std::set<TickNumber> ticks_not_found(SteadyTime since = {}) const;
+
+ private:
+  struct Search {
+    TickNumber tick = 0;
+    SteadyTime began;
+    SteadyTime asked;
+    SteadyTime last_wanted;
+    std::size_t tries = 0;
+    bool live = false;  // When it was last asked for.
+  };
+
+  [[nodiscard]] SteadyTime next_try(const Search& search, bool live) const;
+  void seek(const FetchPart& fetch, const std::vector<NodeId>& holders);
+  [[nodiscard]] std::vector<NodeId> whom_to_ask(BlockId id, const std::vector<NodeId>& holders,
+                                                bool live, std::size_t tries) const;
+
+  Mesh& mesh_;
+  BlockCache& cache_;
+  std::map<BlockId, Search> searches_;
+  SteadyTime past_answered_;  // The last answer for a past tick.
+};
+
+}  // namespace wam::cluster

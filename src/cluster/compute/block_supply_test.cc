@@ -1,0 +1,35 @@
+#include "cluster/compute/block_supply.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/peers/test_mesh.h"
+
+namespace wam::cluster {
+namespace {
+
+TEST(BlockSupply, ACatchUpAsksForItsOwnLanesAndNotAgainWhileAnswersFlow) {
+  constexpr std::uint32_t kBlocks = 20;
+  TestMesh node(5, 5);
+  node.mesh.mine().engine.wanted.set();
+  BlockCache cache;
+  BlockSupply supply(node.mesh, cache);
+  const recording::Cut cut{.gateways = {{1, 77, kBlocks, kBlocks, {1, 2, 3}}}};
+  const LaneSet lanes = LaneSet{}.set(3);
+  const std::vector<FetchPart>& fetches = node.wires.fetches;
+
+  for (std::size_t answered = 0; answered < kBlocks - 1; ++answered) {
+    EXPECT_FALSE(supply.gather(cut, lanes, false));
+    ASSERT_EQ(fetches.size(), kBlocks);
+    EXPECT_EQ(fetches[answered].lanes, lanes);
+    node.pass(40ms);
+    supply.on_part({{fetches[answered].block, share(Bytes{})}, lanes});
+  }
+  node.pass(60ms);
+  EXPECT_FALSE(supply.gather(cut, lanes, false));
+  ASSERT_EQ(fetches.size(), kBlocks + 1);
+  supply.on_part({{fetches.back().block, share(Bytes{})}, lanes});
+  EXPECT_TRUE(supply.gather(cut, lanes, false));
+}
+
+}  // namespace
+}  // namespace wam::cluster

@@ -1,0 +1,198 @@
+#include "cluster/consensus/cut_log.h"
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <ranges>
+
+namespace wam::cluster {
+namespace {
+
+constexpr Duration kRepeatHead = 60ms;
+constexpr Duration kFetchPatience = 40ms;
+constexpr Duration kRestAfterFailure = 200ms;
+constexpr TickNumber kCutsPerFetch = 1024;
+constexpr TickNumber kSpareCuts = 400;  // Kept in memory for nodes that are further behind.
+
+}  // namespace
+
+void CutLog::learn(const SharedCut& cut, SteadyTime at) {
+  if (cut->settings) {
+    mesh_.adopt(*cut->settings);
+  }
+  if (chain_.learn(cut)) {
+    clock_.anchor(cut->tick.time, at);
+  }
+}
+
+void CutLog::on_head(NodeId voter, const Head& head) {
+  learn(head.cut, mesh_.now());
+  if (head.standing == Head::Standing::kDecided) {
+    return;
+  }
+  const Word word{head.cut->position(), head.cut->hash(), head.settled};
+  VoterWords& words = words_[voter];
+  words.synced = word;
+  if (head.standing == Head::Standing::kVoted) {
+    words.voted = word;
+  }
+}
+
+void CutLog::on_cuts(const Cuts& cuts) {
+  for (const SharedCut& cut : std::views::reverse(cuts.cuts)) {
+    if (cut->tick.number + 1 == chain_.linked_from()) {
+      learn(cut, mesh_.now());
+    }
+  }
+}
+
+void CutLog::on_fetch(NodeId asker, const FetchCuts& fetch) {
+  if (fetch.last < fetch.first || fetch.last - fetch.first >= kCutsPerFetch) {
+    return;
+  }
+  Cuts answer;
+  for (TickNumber tick = std::max(fetch.first, chain_.linked_from());
+       tick <= fetch.last && chain_.at(tick) != nullptr; ++tick) {
+    answer.cuts.push_back(chain_.at(tick)->cut);
+  }
+  if (!answer.cuts.empty()) {
+    mesh_.send(asker, answer);
+    return;
+  }
+  jobs_.read(
+      Queue::kReads,
+      [fetch](const recording::Recording& recording) {
+        Cuts found;
+        for (recording::Cut& cut : recording.read_cuts(fetch.first, fetch.last)) {
+          found.cuts.push_back(std::make_shared<const recording::Cut>(std::move(cut)));
+        }
+        return found;
+      },
+      [this, asker](const Cuts& found) { mesh_.send(asker, found, Channel::kBulk); });
+}
+
+void CutLog::poll(TickNumber newest_checkpoint, TickNumber engine_needs_from) {
+  const TickNumber needed_from = std::min(newest_checkpoint + 1, engine_needs_from);
+  chain_.forget_before(needed_from - std::min(needed_from, kSpareCuts));
+  fetch_down_to(needed_from);
+  sync();
+  settle();
+  speak(newest_checkpoint);
+}
+
+void CutLog::sync() {
+  if (syncing_ || alarm_.failed_within(kRestAfterFailure)) {
+    return;
+  }
+  const std::vector<Chain::Link> links = chain_.unsynced();
+  if (links.empty()) {
+    return;
+  }
+  syncing_ = true;
+  jobs_.write(
+      Queue::kCutLog,
+      [links](recording::Recording& recording) {
+        std::vector<recording::Cut> cuts;
+        cuts.reserve(links.size());
+        for (const Chain::Link& link : links) {
+          cuts.push_back(*link.cut);
+        }
+        recording.append_cuts(cuts);
+      },
+      [this, links](const std::string& error) {
+        syncing_ = false;
+        if (alarm_.note(error)) {
+          for (const Chain::Link& link : links) {
+            chain_.mark_synced(link);
+          }
+        }
+      });
+}
+
+void CutLog::speak(TickNumber newest_checkpoint) {
+  if (!mesh_.is_voter() || chain_.top() == nullptr) {
+    return;
+  }
+  const Chain::Link* synced = chain_.synced_since(newest_checkpoint + 1);
+  const VoterNews& voter = mesh_.mine().voter;
+  Head head{chain_.top()->cut, Head::Standing::kDecided, 0};
+  if (synced != nullptr) {
+    const bool votes =
+        voter.phase == VoterNews::Phase::kMember && voter.epoch.number == synced->cut->epoch;
+    head = {synced->cut, votes ? Head::Standing::kVoted : Head::Standing::kSynced,
+            std::min(settled_, synced->cut->tick.number)};
+  }
+  const std::pair saying(synced != nullptr ? synced->hash : 0, head.standing);
+  const bool stalled = mesh_.now() - spoken_at_ >= kRepeatHead;
+  if (saying == spoken_ && !stalled) {
+    return;
+  }
+  spoken_ = saying;
+  spoken_at_ = mesh_.now();
+  mesh_.send(mesh_.others(), head);
+  mesh_.send(mesh_.self(), head);
+  if (stalled && head.cut != chain_.top()->cut) {  // This disk must not hold up the others'.
+    mesh_.send(mesh_.others(), Head{chain_.top()->cut, Head::Standing::kDecided, 0});
+  }
+}
+
+void CutLog::settle() {
+  TickNumber settled = settled_;
+  std::vector<Position> votes;
+  for (const NodeId voter : mesh_.voters()) {
+    const VoterWords& words = words_[voter];
+    if (chain_.holds(words.synced.position.tick, words.synced.hash)) {
+      settled = std::max(settled, words.synced.settled);
+    }
+    if (chain_.holds(words.voted.position.tick, words.voted.hash)) {
+      votes.push_back(words.voted.position);
+    }
+  }
+  std::ranges::sort(votes, std::greater{});
+  for (std::size_t last = mesh_.quorum() - 1; last < votes.size(); ++last) {
+    if (votes[last].epoch == votes[last + 1 - mesh_.quorum()].epoch) {
+      settled = std::max(settled, votes[last].tick);
+    }
+  }
+  if (settled > settled_) {
+    settled_ = settled;
+    settled_at_ = mesh_.now();
+  }
+}
+
+bool CutLog::top_is_replicated() const {
+  const Chain::Link* top = chain_.top();
+  if (top == nullptr || top->cut->tick.number <= settled_) {
+    return true;
+  }
+  const auto holders = std::ranges::count_if(mesh_.voters(), [&](NodeId voter) {
+    const auto words = words_.find(voter);
+    return words != words_.end() && words->second.synced.hash == top->hash;
+  });
+  return static_cast<std::size_t>(holders) >= mesh_.quorum();
+}
+
+// Asks this node's own disk and one other node, a different one each time that nothing comes.
+void CutLog::fetch_down_to(TickNumber first) {
+  const TickNumber lowest = chain_.linked_from();
+  const bool progressed = lowest != fetched_below_;
+  if (lowest <= first || (!progressed && mesh_.now() - fetched_at_ < kFetchPatience)) {
+    return;
+  }
+  fetched_below_ = lowest;
+  fetched_at_ = mesh_.now();
+  std::vector<NodeId> sources;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (peer.responsive && peer.id() != mesh_.self()) {
+      sources.push_back(peer.id());
+    }
+  }
+  const FetchCuts fetch{lowest - std::min(lowest - first, kCutsPerFetch), lowest - 1};
+  mesh_.send(mesh_.self(), fetch);
+  fetch_turn_ += progressed ? 0 : 1;
+  if (!sources.empty()) {
+    mesh_.send(sources[fetch_turn_ % sources.size()], fetch);
+  }
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,76 @@
+// Learns cuts, syncs them, votes for them, and works out which are settled.
+//
+// A cut is settled once two voters have synced it while they were members of its epoch, and then so
+// is every cut before it. Only settled ticks are acknowledged or computed.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/consensus/chain.h"
+#include "cluster/jobs.h"
+#include "cluster/peers/mesh.h"
+#include "cluster/status/disk_alarm.h"
+#include "cluster/ticks/tick_clock.h"
+
+namespace wam::cluster {
+
+class CutLog {
+ public:
+  CutLog(Mesh& mesh, Jobs& jobs, TickClock& clock)
+      : mesh_(mesh), jobs_(jobs), clock_(clock), alarm_(mesh, "cuts") {}
+
+  // Takes a decided cut whose tick time was the present at about `at`.
+  void learn(const SharedCut& cut, SteadyTime at);
+  void on_head(NodeId voter, const Head& head);
+  void on_fetch(NodeId asker, const FetchCuts& fetch);
+  void on_cuts(const Cuts& cuts);
+
+  // A voter needs every cut after the newest checkpoint before it votes. The engine may need more.
+  void poll(TickNumber newest_checkpoint, TickNumber engine_needs_from);
+
+  [[nodiscard]] const Chain& chain() const { return chain_; }
+  [[nodiscard]] TickNumber settled() const { return settled_; }
+  [[nodiscard]] Duration since_settled() const { return mesh_.now() - settled_at_; }
+  // Whether the top is on two voters' disks. No cut is proposed on top of one that is not, so a cut
+  // that only etcd knows is always the last.
+  [[nodiscard]] bool top_is_replicated() const;
+
+  void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
+
+ private:
+  struct Word {
+    Position position;
+    Digest hash = 0;
+    TickNumber settled = 0;
+
+    bool operator==(const Word&) const = default;
+  };
+  struct VoterWords {
+    Word synced;
+    Word voted;
+  };
+
+  void sync();
+  void speak(TickNumber newest_checkpoint);
+  void settle();
+  void fetch_down_to(TickNumber first);
+
+  Mesh& mesh_;
+  Jobs& jobs_;
+  TickClock& clock_;
+  DiskAlarm alarm_;
+  Chain chain_;
+  std::map<NodeId, VoterWords> words_;
+  TickNumber settled_ = 0;
+  SteadyTime settled_at_;
+  bool syncing_ = false;
+  std::pair<Digest, Head::Standing> spoken_;
+  SteadyTime spoken_at_;
+  TickNumber fetched_below_ = 0;
+  SteadyTime fetched_at_;
+  std::size_t fetch_turn_ = 0;
+};
+
+}  // namespace wam::cluster

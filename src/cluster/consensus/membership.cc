@@ -1,0 +1,174 @@
+#include "cluster/consensus/membership.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "base/contains.h"
+#include "cluster/compute/placement.h"
+
+namespace wam::cluster {
+namespace {
+
+using recording::kVoters;
+using recording::Member;
+using recording::Settings;
+
+constexpr Duration kVoterLostAfter = 10s;  // Longer than a restart, which needs no new voter.
+
+std::optional<std::string> objection_to_members(const Settings& wanted, const Settings& current) {
+  std::set<std::string> names;
+  std::set<std::pair<std::string, int>> addresses;
+  NodeId last_id = 0;
+  for (const Member& member : wanted.members) {
+    const Member* before = current.member(member.id);
+    if (&member != wanted.members.data() && member.id <= last_id) {
+      return "the nodes are not in the order of their ids";
+    }
+    last_id = member.id;
+    if (member.id >= wanted.next_node_id ||
+        (before == nullptr && member.id < current.next_node_id)) {
+      return fmt::format("{} does not have a new id", member.name);
+    }
+    if (!names.insert(member.name).second || !addresses.emplace(member.host, member.port).second) {
+      return fmt::format("{} has another node's name or address", member.name);
+    }
+    if (member.voter != (before != nullptr && before->voter)) {
+      return "the cluster chooses its voters itself";
+    }
+  }
+  for (const Member& member : current.members) {
+    if (wanted.member(member.id) == nullptr) {
+      return fmt::format("{} must be retired, so that its blocks are copied first", member.name);
+    }
+  }
+  const auto staying = std::ranges::count(wanted.members, false, &Member::leaving);
+  if (current.members.size() == 1 && (wanted.members.size() != 1 || staying != 1)) {
+    return "a cluster of one node stays one node";
+  }
+  if (current.members.size() > 1 && staying < static_cast<std::ptrdiff_t>(kVoters)) {
+    return "three nodes must stay: add one first";
+  }
+  return std::nullopt;
+}
+
+const Mesh::Peer* voter_to_replace(const Mesh& mesh) {
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (peer.member.voter &&
+        (peer.member.leaving || mesh.now() - peer.last_responsive > kVoterLostAfter)) {
+      return &peer;
+    }
+  }
+  return nullptr;
+}
+
+// A live node that can become a voter beside `staying`, from another zone if there is one.
+const Mesh::Peer* successor(const Mesh& mesh, const std::vector<const Mesh::Peer*>& staying) {
+  const Mesh::Peer* best = nullptr;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (peer.member.voter || peer.member.leaving || !peer.responsive ||
+        (peer.news.engine.computed == 0 && mesh.voters().size() >= kVoters) ||
+        peer.news.engine.out_of_service) {
+      continue;
+    }
+    if (std::ranges::none_of(
+            staying, [&](const auto* voter) { return same_zone(voter->member, peer.member); })) {
+      return &peer;
+    }
+    best = best != nullptr ? best : &peer;
+  }
+  return best;
+}
+
+std::optional<Settings> change_voters(const Mesh& mesh) {
+  const Mesh::Peer* going = mesh.voters().size() < kVoters ? nullptr : voter_to_replace(mesh);
+  std::vector<const Mesh::Peer*> staying;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (peer.member.voter && &peer != going) {
+      staying.push_back(&peer);
+    }
+  }
+  const bool both_sound = std::ranges::all_of(
+      staying, [](const auto* voter) { return voter->responsive && voter->news.voter.working; });
+  const Mesh::Peer* coming = staying.size() == 2 && both_sound ? successor(mesh, staying) : nullptr;
+  if (coming == nullptr) {
+    return std::nullopt;
+  }
+  Settings changed = mesh.settings();
+  for (Member& member : changed.members) {
+    member.voter =
+        member.id == coming->id() || member.id == staying[0]->id() || member.id == staying[1]->id();
+  }
+  return changed;
+}
+
+// Upkeep vouches for a leaver only once all the nodes that keep data have checked, so one that is
+// long dead does not have to.
+bool is_drained(const Mesh& mesh, NodeId leaver) {
+  bool vouched_for = false;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (!peer.member.leaving && peer.responsive) {
+      if (!contains(peer.news.storage.drained, leaver)) {
+        return false;
+      }
+      vouched_for = true;
+    }
+  }
+  return vouched_for;
+}
+
+}  // namespace
+
+std::optional<std::string> objection_to_size(const Settings& settings) {
+  // One request to etcd may hold two cuts with settings, and is limited to 8 MiB.
+  constexpr std::size_t kMostBytes = 4'000'000;
+  const std::size_t bytes = serial::encode(settings).size();
+  if (bytes <= kMostBytes) {
+    return std::nullopt;
+  }
+  return fmt::format("the network description takes {} bytes, and the limit is {}", bytes,
+                     kMostBytes);
+}
+
+std::optional<std::string> objection_to(const Settings& wanted, const Settings& current) {
+  if (wanted.since != current.since) {
+    return "the settings have changed meanwhile; try again";
+  }
+  if (wanted.cluster != current.cluster) {
+    return "the settings are another cluster's";
+  }
+  if (auto objection = objection_to_size(wanted)) {
+    return objection;
+  }
+  if (wanted.lane_copies == 0) {
+    return "a lane needs at least one copy";
+  }
+  if (wanted.retention.receptions <= 0s || wanted.retention.reports <= 0s) {
+    return "a retention time must be positive";
+  }
+  if (wanted.network != current.network && wanted.network.revision <= current.network.revision) {
+    return "an edited network description needs a higher revision";
+  }
+  if (!std::ranges::is_sorted(wanted.network.stations, {}, &Station::id) ||
+      !std::ranges::is_sorted(wanted.network.beacons, {}, &Beacon::address)) {
+    return "the stations and beacons are not in order";
+  }
+  return objection_to_members(wanted, current);
+}
+
+std::optional<Settings> next_membership_step(const Mesh& mesh) {
+  if (auto changed = change_voters(mesh)) {
+    return changed;
+  }
+  for (const Member& member : mesh.settings().members) {
+    if (member.leaving && !member.voter && is_drained(mesh, member.id)) {
+      Settings changed = mesh.settings();
+      std::erase(changed.members, member);
+      return changed;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace wam::cluster

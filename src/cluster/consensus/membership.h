@@ -1,0 +1,22 @@
+// The rules for changing the settings: what an operator may ask, and what the cluster does itself.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+// Why no cut could carry these settings, or nothing if one could.
+[[nodiscard]] std::optional<std::string> objection_to_size(const recording::Settings& settings);
+
+// Why `wanted` may not replace `current`, or nothing if it may.
+[[nodiscard]] std::optional<std::string> objection_to(const recording::Settings& wanted,
+                                                      const recording::Settings& current);
+
+// The next step towards three live voters and no drained leaver, if one is due. A step changes one
+// voter at most, so any two voters from before it and any two from after it have one in common.
+[[nodiscard]] std::optional<recording::Settings> next_membership_step(const Mesh& mesh);
+
+}  // namespace wam::cluster

@@ -1,0 +1,58 @@
+#include "cluster/consensus/membership.h"
+
+#include <gmock/gmock.h>
+
+namespace wam::cluster {
+namespace {
+
+using recording::Settings;
+using ::testing::HasSubstr;
+using ::testing::Optional;
+
+void add_node(Settings& settings, bool voter) {
+  const NodeId id = settings.next_node_id++;
+  settings.members.push_back({id, "n" + std::to_string(id), "localhost", id, "", voter});
+}
+
+Settings three_nodes() {
+  Settings settings;
+  for (int i = 0; i < 3; ++i) {
+    add_node(settings, true);
+  }
+  return settings;
+}
+
+TEST(Membership, ANodeIsAddedAsAPlainMemberWithANewName) {
+  Settings wanted = three_nodes();
+  add_node(wanted, false);
+  EXPECT_EQ(objection_to(wanted, three_nodes()), std::nullopt);
+
+  wanted.members.back().voter = true;
+  EXPECT_THAT(objection_to(wanted, three_nodes()), Optional(HasSubstr("voters")));
+  wanted.members.back().name = "n1";
+  EXPECT_THAT(objection_to(wanted, three_nodes()), Optional(HasSubstr("name")));
+}
+
+TEST(Membership, NoChangeLeavesFewerThanThreeNodesOrDropsOneUndrained) {
+  Settings wanted = three_nodes();
+  wanted.members.back().leaving = true;
+  EXPECT_THAT(objection_to(wanted, three_nodes()), Optional(HasSubstr("three nodes must stay")));
+  wanted.members.pop_back();
+  EXPECT_THAT(objection_to(wanted, three_nodes()), Optional(HasSubstr("must be retired")));
+}
+
+TEST(Membership, AChangeToOlderSettingsIsRefused) {
+  Settings current = three_nodes();
+  current.since = {1, 50};
+  EXPECT_THAT(objection_to(three_nodes(), current), Optional(HasSubstr("changed meanwhile")));
+}
+
+TEST(Membership, SettingsThatEtcdCouldNotCarryAreRefused) {
+  Settings wanted = three_nodes();
+  wanted.network.revision += 1;
+  wanted.network.airports.resize(20'000, {.name = std::string(200, 'a')});
+  EXPECT_THAT(objection_to(wanted, three_nodes()), Optional(HasSubstr("the limit is")));
+}
+
+}  // namespace
+}  // namespace wam::cluster

@@ -1,0 +1,202 @@
+#include "cluster/ingest/block_sender.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/contains.h"
+#include "cluster/compute/placement.h"
+#include "recording/sorted_block.h"
+
+namespace wam::cluster {
+namespace {
+
+constexpr Duration kFirstPatience = 100ms;
+// A voter's work grows with all the traffic and the others' with their share, so in a cluster of
+// this size or more the voters are the limit.
+constexpr std::size_t kSpareVotersFrom = 9;
+
+void add(std::vector<NodeId>& nodes, NodeId node) {
+  if (!contains(nodes, node)) {
+    nodes.push_back(node);
+  }
+}
+
+// Puts the gateway first and other voters last. Voters' own blocks go to different parts of the
+// ring.
+void spare_voters(std::vector<Candidate>& ring, NodeId gateway) {
+  const auto is_own = [gateway](const Candidate& each) { return each.member->id == gateway; };
+  const auto own = std::ranges::find_if(ring, is_own);
+  if (own == ring.end()) {
+    return;
+  }
+  const std::ptrdiff_t turn = is_voter(*own) ? std::count_if(ring.begin(), own, is_voter) : 0;
+  std::ranges::rotate(ring, own);
+  const auto others = ring.begin() + 1;
+  const auto voters = std::stable_partition(others, ring.end(), std::not_fn(is_voter));
+  std::rotate(others, others + (voters - others) * (turn % 3) / 3, voters);
+}
+
+}  // namespace
+
+BlockSender::BlockSender(Mesh& mesh) : mesh_(mesh) { start_afresh(); }
+
+void BlockSender::start_afresh() {
+  next_ = {mesh_.shell().random(), 1};
+  pending_.clear();
+  progress_.clear();
+  durable_ = 0;
+}
+
+std::vector<NodeId> BlockSender::ranked_stores() const {
+  std::vector<Candidate> candidates;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    candidates.push_back({&peer.member, peer.responsive && peer.news.storage.storing});
+  }
+  if (candidates.size() >= kSpareVotersFrom) {
+    spare_voters(candidates, mesh_.self());
+  }
+  return rank_stores(candidates, mesh_.self());
+}
+
+// Version 0.1.0 does not, and it must be able to compute, store and later replay its own ticks.
+bool BlockSender::all_read_sorted_blocks() const {
+  return engine_is_settled_ && std::ranges::all_of(mesh_.peers(), [&](const Mesh::Peer& peer) {
+           return !peer.introduced || mesh_.shares_engine(peer);
+         });
+}
+
+void BlockSender::send(Bytes sorted) {
+  std::vector<NodeId> stores = ranked_stores();
+  stores.resize(std::min(stores.size(), kStoresPerBlock));
+  const SharedBytes traffic = share(std::move(sorted));
+  recording::Block block{next_, traffic};
+  if (!all_read_sorted_blocks()) {
+    block.traffic = share(recording::encode_traffic(recording::decode_traffic(*traffic).value()));
+  }
+  ++next_.number;
+  pending_.push_back({block, mesh_.now(), kFirstPatience, stores, {}});
+  mesh_.send(stores, StoreBlock{block});
+  mesh_.count("block_bytes_sealed", block.traffic->size());
+  send_parts(*traffic, pending_.back());
+}
+
+void BlockSender::send_parts(ByteView sorted, const Pending& pending) {
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (!peer.responsive || contains(pending.sent_to, peer.id())) {
+      continue;
+    }
+    BlockPart part{pending.block, ~LaneSet{}};
+    if (mesh_.shares_engine(peer)) {  // Another engine may divide the lanes differently.
+      part.lanes = peer.news.engine.wanted;
+      part.block.traffic = share(recording::part_of_block(sorted, part.lanes).value());
+    }
+    mesh_.send(peer.id(), part);
+  }
+}
+
+// Two disks in one zone count as one, unless the whole cluster is in that zone.
+bool BlockSender::is_durable(const std::vector<NodeId>& stores) const {
+  std::vector<const recording::Member*> holders;
+  for (const NodeId node : stores) {
+    if (const recording::Member* member = mesh_.settings().member(node); member != nullptr) {
+      holders.push_back(member);
+    }
+  }
+  if (holders.size() < mesh_.quorum()) {
+    return false;
+  }
+  const auto elsewhere = [&](const recording::Member& other) {
+    return !same_zone(other, *holders.front());
+  };
+  return std::ranges::any_of(holders, [&](const auto* holder) { return elsewhere(*holder); }) ||
+         std::ranges::none_of(mesh_.settings().members, elsewhere);
+}
+
+void BlockSender::on_stored(NodeId store, const BlocksStored& stored) {
+  for (const BlockId& id : stored.blocks) {
+    const std::uint64_t age = next_.number - id.number;
+    if (id.source != next_.source) {
+      continue;
+    }
+    if (Progress& progress = progress_[store]; id.number > progress.number) {
+      progress = {id.number, mesh_.now()};
+    }
+    if (age >= 1 && age <= pending_.size()) {
+      add(pending_[pending_.size() - age].synced_by, store);
+    }
+  }
+  const std::size_t before = durable_;
+  while (durable_ < pending_.size() && is_durable(pending_[durable_].synced_by)) {
+    ++durable_;
+  }
+  if (durable_ > before) {
+    offer();
+  }
+}
+
+// A store that is still confirming earlier blocks has this one in its queue. It is busy, and a
+// second copy would make it busier.
+std::vector<NodeId> BlockSender::likely_holders(const Pending& pending) const {
+  std::vector<NodeId> stores = pending.synced_by;
+  for (const auto& [store, progress] : progress_) {
+    if (progress.number < pending.block.id.number && contains(pending.sent_to, store) &&
+        mesh_.now() - progress.at < pending.patience) {
+      add(stores, store);
+    }
+  }
+  return stores;
+}
+
+void BlockSender::retry() {
+  offer();
+  for (Pending& pending : pending_) {
+    if (mesh_.now() - pending.sent < pending.patience) {
+      continue;
+    }
+    const std::vector<NodeId> holders = likely_holders(pending);
+    if (is_durable(holders)) {
+      continue;
+    }
+    std::vector<NodeId> stores = ranked_stores();
+    stores.resize(std::min(stores.size(), std::max(kStoresPerBlock, pending.sent_to.size() + 1)));
+    std::erase_if(stores, [&](NodeId store) { return contains(holders, store); });
+    for (const NodeId store : stores) {
+      add(pending.sent_to, store);
+    }
+    pending.sent = mesh_.now();
+    if (!stores.empty()) {
+      pending.patience *= 2;
+      mesh_.send(stores, StoreBlock{pending.block});
+      mesh_.count("blocks_sent_again");
+    }
+  }
+}
+
+void BlockSender::offer() {
+  if (durable_ == 0) {
+    return;
+  }
+  Offer offer{mesh_.self(), next_.source, pending_.front().block.id.number,
+              pending_[durable_ - 1].block.id.number};
+  for (std::size_t i = 0; i < durable_; ++i) {
+    for (const NodeId store : pending_[i].sent_to) {
+      add(offer.holders, store);
+    }
+  }
+  mesh_.send(mesh_.voters(), offer);
+}
+
+std::size_t BlockSender::take_settled(const recording::Cut& cut) {
+  engine_is_settled_ = cut.engine_version == mesh_.mine().engine.version && !cut.upgrade;
+  const auto own = std::ranges::find(cut.gateways, next_.source, &recording::GatewayReach::source);
+  std::size_t taken = 0;
+  while (own != cut.gateways.end() && durable_ > 0 &&
+         pending_.front().block.id.number <= own->reach) {
+    pending_.pop_front();
+    --durable_;
+    ++taken;
+  }
+  return taken;
+}
+
+}  // namespace wam::cluster

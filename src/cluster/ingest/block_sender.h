@@ -1,0 +1,60 @@
+// Gets a gateway's blocks onto enough disks, gives every other node its part of them, and offers
+// them to the voters.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+constexpr std::size_t kStoresPerBlock = 3;
+
+class BlockSender {
+ public:
+  explicit BlockSender(Mesh& mesh);
+
+  void send(Bytes sorted);  // From a BlockSorter.
+  void on_stored(NodeId store, const BlocksStored& stored);
+  // Repeats what may have been lost, and turns to further stores where some are slow.
+  void retry();
+
+  // Forgets the oldest blocks that `cut` or an earlier one names, and returns how many.
+  [[nodiscard]] std::size_t take_settled(const recording::Cut& cut);
+  // Forgets all blocks. Those already offered may still be cut.
+  void start_afresh();
+
+ private:
+  struct Pending {
+    recording::Block block;
+    SteadyTime sent;
+    Duration patience{};
+    std::vector<NodeId> sent_to;
+    std::vector<NodeId> synced_by;
+  };
+  // The newest block that a store has confirmed.
+  struct Progress {
+    std::uint64_t number = 0;
+    SteadyTime at;
+  };
+
+  [[nodiscard]] std::vector<NodeId> ranked_stores() const;
+  [[nodiscard]] bool is_durable(const std::vector<NodeId>& stores) const;
+  [[nodiscard]] std::vector<NodeId> likely_holders(const Pending& pending) const;
+  [[nodiscard]] bool all_read_sorted_blocks() const;
+  void send_parts(ByteView sorted, const Pending& pending);
+  void offer();
+
+  Mesh& mesh_;
+  BlockId next_;
+  std::deque<Pending> pending_;
+  std::map<NodeId, Progress> progress_;
+  bool engine_is_settled_ = false;  // The newest cut is of this engine, and of no upgrade.
+  std::size_t durable_ = 0;         // How many of the oldest are.
+};
+
+}  // namespace wam::cluster

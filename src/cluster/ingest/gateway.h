@@ -1,0 +1,84 @@
+// Takes receptions from stations, seals them into one block a tick, and tells each station what
+// became of them.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstddef>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "cluster/ingest/admission.h"
+#include "cluster/ingest/block_sender.h"
+#include "cluster/peers/mesh.h"
+#include "recording/sorted_block.h"
+
+namespace wam::cluster {
+
+class Gateway {
+ public:
+  explicit Gateway(Mesh& mesh) : mesh_(mesh), sender_(mesh) {}
+
+  // False if the message is no sound upload. The runs before a fault in it are still answered.
+  [[nodiscard]] bool on_upload(ClientId client, const Identity& identity, ByteView message);
+  void on_stored(NodeId store, const BlocksStored& stored) { sender_.on_stored(store, stored); }
+  // Acknowledges what the cut, or any before it, has saved.
+  void on_settled(const recording::Cut& cut);
+  void seal();  // Call once a tick.
+
+  [[nodiscard]] std::optional<WallTime> agents_time() const {
+    return admission_.agents_time(mesh_.now());
+  }
+
+ private:
+  struct Waiting {
+    ClientId client = 0;
+    UploadedRun run;
+  };
+  // Consecutive runs from one client, joined.
+  struct Taken {
+    ClientId client = 0;
+    ReceptionRange range;
+    bool backlog = false;
+    std::vector<Reception> receptions;
+  };
+  struct Owed {
+    ClientId client = 0;
+    ReceptionRange range;
+  };
+  struct Sealed {
+    SteadyTime at;
+    std::size_t receptions = 0;
+    std::vector<Owed> owed;
+  };
+  using Receipts = std::map<ClientId, Receipt>;
+
+  [[nodiscard]] bool is_busy(bool backlog) const;
+  void hold_backlog(ClientId client, const UploadedRun& run);
+  [[nodiscard]] Taken& place_for(ClientId client, bool backlog, const ReceptionRange& range);
+  void take(ClientId client, bool backlog, const UploadedRun& run);
+  void seal_open();
+  void take_backlog();
+  void give_up_on_sealed();
+  void send(ClientId client, const Receipt& receipt);
+  void send(const Receipts& receipts);
+
+  Mesh& mesh_;
+  Admission admission_;
+  BlockSender sender_;
+  UploadedRun reading_;  // Kept between uploads only for its memory.
+  // The first `open_count_` are in the next block. The rest are kept only for their memory.
+  std::vector<Taken> open_;
+  std::size_t open_count_ = 0;
+  std::size_t open_receptions_ = 0;
+  boost::unordered_flat_map<StationId, std::size_t> latest_;  // In `open_`.
+  recording::BlockSorter sorter_;
+  std::deque<Sealed> sealed_;  // One for each of the sender's blocks.
+  std::size_t unacknowledged_ = 0;
+  std::deque<Waiting> backlog_;
+  std::map<ClientId, std::size_t> backlog_runs_;  // Of clients that are paused meanwhile.
+  std::size_t backlog_receptions_ = 0;
+  bool shedding_ = false;
+};
+
+}  // namespace wam::cluster

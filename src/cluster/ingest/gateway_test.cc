@@ -1,0 +1,137 @@
+#include "cluster/ingest/gateway.h"
+
+#include <gmock/gmock.h>
+#include <map>
+
+#include "cluster/peers/test_mesh.h"
+
+namespace wam::cluster {
+namespace {
+
+using testing::ElementsAre;
+
+struct Rig : TestMesh {
+  using TestMesh::TestMesh;
+
+  static Bytes upload_of(StationId station, std::uint64_t first, std::size_t count) {
+    const UploadedRun run{station, 1, first, std::vector<UploadedReception>(count, {1, 1})};
+    return pack(kUploadFormat, Upload{.runs = {run}});
+  }
+  bool take(ByteView message) { return gateway.on_upload(1, {Identity::Role::kStation}, message); }
+
+  // The form in which node 2 gets a block.
+  int form_of_a_block() {
+    EXPECT_TRUE(take(upload_of(1, 0, 1)));
+    gateway.seal();
+    return wires.stored.at(2).back()->front();
+  }
+
+  Gateway gateway{mesh};
+};
+
+TEST(Gateway, JoinsAStationsRunsAndOrdersThemByStation) {
+  Rig rig(3, 1);
+  for (const Bytes& upload : {Rig::upload_of(9, 0, 2), Rig::upload_of(4, 0, 1),
+                              Rig::upload_of(9, 2, 3), Rig::upload_of(9, 7, 1)}) {
+    ASSERT_TRUE(rig.take(upload));
+  }
+  rig.gateway.seal();
+  const auto traffic = recording::decode_traffic(*rig.wires.stored.at(2).at(0)).value();
+  std::vector<std::pair<StationId, std::uint32_t>> batches;
+  batches.reserve(traffic.batches.size());
+  for (const engine::Batch& batch : traffic.batches) {
+    batches.emplace_back(batch.station, batch.count);
+  }
+  EXPECT_THAT(batches, ElementsAre(std::pair(4, 1), std::pair(9, 5), std::pair(9, 1)));
+}
+
+TEST(Gateway, RefusesAnUploadThatIsShortOrLong) {
+  Rig rig(3, 1);
+  const Bytes sound = Rig::upload_of(1, 0, 3);
+  const ByteView payload = std::get<ByteView>(unwrap(kUploadFormat, sound));
+  for (std::size_t size = 0; size < payload.size(); ++size) {
+    EXPECT_FALSE(rig.take(wrap(kUploadFormat, payload.first(size)))) << size;
+  }
+  rig.gateway.seal();
+  EXPECT_TRUE(rig.wires.stored.empty());
+  Bytes longer(payload.begin(), payload.end());
+  longer.push_back(0);
+  EXPECT_FALSE(rig.take(wrap(kUploadFormat, longer)));
+}
+
+TEST(Gateway, AFloodIsSealedInSeveralBlocks) {
+  Rig rig(3, 1);
+  for (StationId station = 1; station <= Rig::kStations; ++station) {
+    ASSERT_TRUE(rig.take(Rig::upload_of(station, 0, kMaxRunReceptions)));
+  }
+  rig.gateway.seal();
+  std::vector<std::size_t> sizes;
+  for (const SharedBytes& block : rig.wires.stored.at(2)) {
+    sizes.push_back(recording::decode_traffic(*block).value().receptions.size());
+  }
+  EXPECT_THAT(sizes, ElementsAre(131'072, 131'072, 65'536));
+}
+
+TEST(Gateway, SendsSortedBlocksOnlyWhileNoOtherEngineCanMeetThem) {
+  Rig rig(4, 1);
+  EXPECT_EQ(rig.form_of_a_block(), 1);
+  recording::Cut cut{.engine_version = engine::kEngineVersion};
+  rig.gateway.on_settled(cut);
+  EXPECT_EQ(rig.form_of_a_block(), 2);
+  rig.hear(4, 1);
+  EXPECT_EQ(rig.form_of_a_block(), 1);
+  rig.hear(4, engine::kEngineVersion);
+  cut.upgrade.emplace();
+  rig.gateway.on_settled(cut);
+  EXPECT_EQ(rig.form_of_a_block(), 1);
+}
+
+// The stores are slow, and confirm a block while twelve more are on their way.
+TEST(Gateway, SendsABlockAgainOnlyToAStoreThatHasStoppedOrPassedItOver) {
+  constexpr std::uint64_t kLag = 12;
+  Rig rig(3, 1);
+  std::uint64_t sealed = 0;
+  const auto tick = [&](std::initializer_list<NodeId> confirming) {
+    rig.pass(engine::kTickLength);
+    ++sealed;
+    for (const NodeId store : confirming) {
+      rig.gateway.on_stored(store, {{{rig.wires.random(), sealed - kLag}}});
+    }
+    ASSERT_TRUE(rig.take(Rig::upload_of(1, sealed, 1)));
+    rig.gateway.seal();
+  };
+  const auto repeats = [&] { return rig.wires.stored.at(2).size() - sealed; };
+  while (sealed < kLag) {
+    tick({});
+  }
+  const std::size_t while_stopped = repeats();
+  EXPECT_GT(while_stopped, 0U);
+  while (sealed < 3 * kLag) {
+    tick({2, 3});
+  }
+  EXPECT_EQ(repeats(), while_stopped);
+  tick({3});
+  tick({2, 3});
+  EXPECT_EQ(repeats(), while_stopped + 1);
+}
+
+TEST(Gateway, InALargeClusterOthersShareOutWhatVotersWouldStore) {
+  constexpr NodeId kNodes = 12;
+  std::map<NodeId, int> gateways_served;
+  for (NodeId self = 1; self <= kNodes; ++self) {
+    Rig rig(kNodes, self);
+    ASSERT_TRUE(rig.take(Rig::upload_of(1, 0, 1)));
+    rig.gateway.seal();
+    EXPECT_EQ(rig.wires.stored.size(), 2U);
+    for (const auto& [store, blocks] : rig.wires.stored) {
+      ++gateways_served[store];
+    }
+  }
+  for (const auto& [store, others] : gateways_served) {
+    EXPECT_GT(store, 3);
+    EXPECT_LE(others, 3);
+  }
+}
+
+}  // namespace
+}  // namespace wam::cluster

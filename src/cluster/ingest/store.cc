@@ -1,0 +1,117 @@
+#include "cluster/ingest/store.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "recording/sorted_block.h"
+
+namespace wam::cluster {
+namespace {
+
+// Past these a disk has stalled. The gateways use other stores, and askers other holders.
+constexpr std::size_t kMaxWaitingBytes = 64 << 20;
+constexpr std::size_t kMaxFetches = 512;
+constexpr Duration kRestAfterFailure = 2s;
+// About as long as the sync that it saves, and a quarter of the time until the cut.
+constexpr Duration kGathering = 2ms;
+
+BlockPart part_of(const recording::Block& block, const LaneSet& lanes) {
+  auto part = lanes.all() ? std::nullopt : recording::part_of_block(*block.traffic, lanes);
+  return part ? BlockPart{{block.id, share(std::move(*part))}, lanes}
+              : BlockPart{block, ~LaneSet{}};
+}
+
+}  // namespace
+
+void Store::on_block(NodeId gateway, const StoreBlock& message) {
+  cache_.add({message.block, ~LaneSet{}}, mesh_.now());
+  if (waiting_.bytes > kMaxWaitingBytes) {
+    mesh_.count("blocks_not_stored");
+    return;
+  }
+  waiting_.blocks.push_back(message.block);
+  waiting_.gateways.push_back(gateway);
+  waiting_.bytes += message.block.traffic->size();
+  last_blocks_[gateway] = mesh_.now();
+}
+
+// From a gateway that sent one in the tick before.
+bool Store::expects_more() const {
+  return std::ranges::any_of(last_blocks_, [now = mesh_.now()](const auto& last) {
+    return std::chrono::abs(now - last.second - engine::kTickLength) < engine::kTickLength / 2;
+  });
+}
+
+std::optional<SteadyTime> Store::write_when_due(SteadyTime next_seal) {
+  for (const SteadyTime seal : {next_seal - engine::kTickLength, next_seal}) {
+    if (std::chrono::abs(mesh_.now() - seal) < kGathering && expects_more()) {
+      return seal + kGathering;
+    }
+  }
+  if (!writing_ && !waiting_.blocks.empty()) {
+    write();
+  }
+  return std::nullopt;
+}
+
+void Store::write() {
+  writing_ = true;
+  const auto batch = std::make_shared<const Waiting>(std::exchange(waiting_, {}));
+  jobs_.write(
+      Queue::kBlockLog,
+      [batch](recording::Recording& recording) { recording.append_blocks(batch->blocks); },
+      [this, batch](const std::string& error) {
+        writing_ = false;
+        if (alarm_.note(error)) {
+          confirm(*batch);
+        }
+      });
+}
+
+void Store::confirm(const Waiting& written) {
+  std::map<NodeId, BlocksStored> answers;
+  for (std::size_t i = 0; i < written.blocks.size(); ++i) {
+    answers[written.gateways[i]].blocks.push_back(written.blocks[i].id);
+  }
+  for (const auto& [gateway, answer] : answers) {
+    mesh_.send(gateway, answer);
+  }
+  mesh_.count("block_bytes_stored", written.bytes);
+  mesh_.count("block_syncs");
+}
+
+void Store::on_fetch(NodeId asker, const FetchPart& fetch) {
+  const Mesh::Peer* peer = mesh_.peer(asker);
+  const bool same_engine = peer != nullptr && asker != mesh_.self() && mesh_.shares_engine(*peer);
+  const LaneSet lanes = same_engine ? fetch.lanes : ~LaneSet{};
+  if (const SharedBytes cached = cache_.find(fetch.block, ~LaneSet{})) {
+    mesh_.send(asker, part_of({fetch.block, cached}, lanes), fetch.channel);
+    return;
+  }
+  if (fetches_ >= kMaxFetches) {
+    mesh_.count("fetches_not_served");
+    return;
+  }
+  ++fetches_;
+  jobs_.read(
+      Queue::kReads,
+      [fetch, lanes](const recording::Recording& recording) {
+        const auto block = recording.read_block(fetch.block, fetch.tick);
+        return block ? std::optional(part_of(*block, lanes)) : std::nullopt;
+      },
+      [this, asker, channel = fetch.channel](const std::optional<BlockPart>& part) {
+        --fetches_;
+        if (part) {
+          mesh_.send(asker, *part, channel);
+        }
+      });
+}
+
+void Store::poll() {
+  cache_.expire(mesh_.now());
+  mesh_.mine().storage.storing =
+      !alarm_.failed_within(kRestAfterFailure) && waiting_.bytes <= kMaxWaitingBytes;
+}
+
+}  // namespace wam::cluster

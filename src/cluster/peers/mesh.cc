@@ -1,0 +1,230 @@
+#include "cluster/peers/mesh.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <utility>
+
+#include "base/contains.h"
+
+namespace wam::cluster {
+namespace {
+
+// A gateway sends it a little sooner, with every second block.
+constexpr Duration kHeartbeatPeriod = 55ms;
+// Longer than one TCP retransmission (200 ms), so that a lost packet is not a lost node.
+constexpr Duration kResponsiveWithin = 300ms;
+// Moving lanes costs a catch-up, so a short pause is sat out on the other copies.
+constexpr Duration kAliveWithin = 1500ms;
+constexpr Duration kSettingsResend = 500ms;
+constexpr Duration kSettingsToAbsent = 2s;
+
+}  // namespace
+
+Mesh::Mesh(Shell& shell, NodeId self, recording::Settings settings, std::uint32_t engine_version)
+    : shell_(shell), self_(self), settings_(std::move(settings)), refreshed_(shell.now()) {
+  once_removed_.engine.version = engine_version;
+  list_members();
+}
+
+void Mesh::adopt(const recording::Settings& settings) {
+  if (settings.since > settings_.since) {
+    settings_ = settings;
+    list_members();
+  }
+}
+
+bool Mesh::settings_are_newest() const {
+  return std::ranges::none_of(peers_, [&](const Peer& other) {
+    return other.responsive && other.news.settings > settings_.since;
+  });
+}
+
+void Mesh::list_members() {
+  once_removed_ = mine();
+  std::vector<Peer> peers;
+  for (const recording::Member& member : settings_.members) {
+    if (const Peer* known = peer(member.id); known != nullptr) {
+      peers.push_back(*known);
+    } else {
+      const bool is_self = member.id == self_;
+      peers.push_back({.news = is_self ? once_removed_ : Heartbeat{},
+                       .introduced = is_self,
+                       .heard = now() - kResponsiveWithin,
+                       .responsive = is_self,
+                       .last_responsive = now()});
+    }
+    peers.back().member = member;
+  }
+  peers_ = std::move(peers);
+  mine().settings = settings_.since;
+  shell_.apply(settings_);
+}
+
+Mesh::Peer* Mesh::find(NodeId id) {
+  const auto found = std::ranges::find(peers_, id, &Peer::id);
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+const Mesh::Peer* Mesh::peer(NodeId id) const {
+  const auto found = std::ranges::find(peers_, id, &Peer::id);
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+Heartbeat& Mesh::mine() {
+  Peer* me = find(self_);
+  return me != nullptr ? me->news : once_removed_;
+}
+
+const Heartbeat& Mesh::mine() const {
+  const Peer* me = peer(self_);
+  return me != nullptr ? me->news : once_removed_;
+}
+
+bool Mesh::is_voter() const {
+  const Peer* me = peer(self_);
+  return me != nullptr && me->member.voter;
+}
+
+std::vector<NodeId> Mesh::voters() const {
+  std::vector<NodeId> ids;
+  for (const Peer& candidate : peers_) {
+    if (candidate.member.voter) {
+      ids.push_back(candidate.id());
+    }
+  }
+  return ids;
+}
+
+std::vector<NodeId> Mesh::others() const {
+  std::vector<NodeId> ids;
+  for (const Peer& candidate : peers_) {
+    if (candidate.id() != self_) {
+      ids.push_back(candidate.id());
+    }
+  }
+  return ids;
+}
+
+std::optional<TickNumber> Mesh::best_published(std::uint32_t engine_version) const {
+  std::optional<TickNumber> best;
+  for (const Peer& candidate : peers_) {
+    if (candidate.alive && candidate.news.engine.version == engine_version) {
+      best = std::max(best, candidate.news.engine.published);
+    }
+  }
+  return best;
+}
+
+std::string Mesh::name_of(NodeId id) const {
+  const Peer* named = peer(id);
+  return named != nullptr ? named->member.name : fmt::format("node {}", id);
+}
+
+void Mesh::send(std::span<const NodeId> to, const NodeMessage& message, Channel channel) {
+  SharedBytes packed;
+  for (const NodeId node : to) {
+    if (node == self_) {
+      own_messages_.push_back(message);
+      continue;
+    }
+    if (!packed) {
+      packed = share(pack(kNodeFormat, message));
+    }
+    shell_.send_to_node(node, channel, packed);
+  }
+}
+
+void Mesh::send(NodeId to, const NodeMessage& message, Channel channel) {
+  send(std::span(&to, 1), message, channel);
+}
+
+std::optional<NodeMessage> Mesh::take_own_message() {
+  if (own_messages_.empty()) {
+    return std::nullopt;
+  }
+  NodeMessage message = std::move(own_messages_.front());
+  own_messages_.pop_front();
+  return message;
+}
+
+void Mesh::on_heard(NodeId from) {
+  if (Peer* sender = find(from); sender != nullptr) {
+    sender->heard = now();
+  }
+}
+
+void Mesh::on_heartbeat(NodeId from, const Heartbeat& news) {
+  Peer* sender = find(from);
+  if (sender == nullptr) {
+    return;
+  }
+  sender->news = news;
+  sender->news_heard = now();
+  sender->introduced = true;
+  if (news.settings < settings_.since && now() - sender->settings_sent >= kSettingsResend) {
+    sender->settings_sent = now();
+    send(from, settings_);
+  }
+}
+
+void Mesh::refresh() {
+  const SteadyTime at = now();
+  const Duration gap = at - std::exchange(refreshed_, at);
+  for (Peer& other : peers_) {
+    if (gap > kResponsiveWithin) {
+      // It is this node that stood still, and the others' silence is not yet known.
+      other.last_responsive = other.last_responsive + gap;
+    }
+    const bool hears_us = contains(other.news.hears, self_);
+    other.responsive = other.id() == self_ || (hears_us && at - other.heard < kResponsiveWithin);
+    if (other.responsive) {
+      other.last_responsive = at;
+    }
+    const bool alive = at - other.last_responsive < kAliveWithin;
+    if (alive != other.alive) {
+      shell_.log(alive ? Severity::kInfo : Severity::kWarning,
+                 fmt::format("{} is {}", other.member.name, alive ? "back" : "out of reach"));
+    }
+    other.alive = alive;
+  }
+}
+
+void Mesh::beat(Duration within) {
+  if (now() + within < next_heartbeat_) {
+    return;
+  }
+  next_heartbeat_ = now() + kHeartbeatPeriod;
+  Heartbeat& news = mine();
+  news.wall_clock = shell_.wall_clock();
+  news.hears.clear();
+  for (Peer& other : peers_) {
+    if (other.id() == self_) {
+      other.news_heard = now();
+    } else if (now() - other.heard < kResponsiveWithin) {
+      news.hears.push_back(other.id());
+    }
+  }
+  send(others(), news);
+  send_settings_to_absent();
+}
+
+// A member that has lost its disk knows only the peers in its cluster file. If those have all been
+// retired, it sends no heartbeat that could be answered.
+void Mesh::send_settings_to_absent() {
+  if (!is_voter() || settings_.since == Position{}) {
+    return;
+  }
+  for (Peer& other : peers_) {
+    if (!other.alive && now() - other.settings_sent >= kSettingsToAbsent) {
+      other.settings_sent = now();
+      send(other.id(), settings_, Channel::kBulk);
+    }
+  }
+}
+
+void Mesh::count(std::string_view name, std::uint64_t amount) {
+  const auto found = counters_.find(name);
+  (found != counters_.end() ? found->second : counters_[std::string(name)]) += amount;
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,103 @@
+// A node's view of the cluster: the settings, who is there and what they last said. The parts of a
+// node send through it, and write what they want known into mine().
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/peers/node_protocol.h"
+#include "cluster/shell.h"
+
+namespace wam::cluster {
+
+class Mesh {
+ public:
+  // A member, this node included.
+  struct Peer {
+    recording::Member member;
+    Heartbeat news;
+    bool introduced = false;  // `news` has arrived.
+    SteadyTime heard;
+    SteadyTime news_heard;
+    SteadyTime settings_sent;
+    // Heard within a few heartbeats, and hears us: worth waiting for.
+    bool responsive = false;
+    // Responsive not long ago, or this node has only just started: not yet worth replacing.
+    bool alive = true;
+    SteadyTime last_responsive;
+
+    [[nodiscard]] NodeId id() const { return member.id; }
+  };
+
+  using Counters = std::map<std::string, std::uint64_t, std::less<>>;
+
+  Mesh(Shell& shell, NodeId self, recording::Settings settings, std::uint32_t engine_version);
+
+  [[nodiscard]] Shell& shell() const { return shell_; }
+  [[nodiscard]] SteadyTime now() const { return shell_.now(); }
+  [[nodiscard]] NodeId self() const { return self_; }
+
+  [[nodiscard]] const recording::Settings& settings() const { return settings_; }
+  // Ignored unless they are newer.
+  void adopt(const recording::Settings& settings);
+  // False while a node within reach has newer ones.
+  [[nodiscard]] bool settings_are_newest() const;
+  [[nodiscard]] bool alone() const { return settings_.members.size() == 1; }
+  [[nodiscard]] bool is_voter() const;
+  // How many disks must hold a block or a cut.
+  [[nodiscard]] std::size_t quorum() const { return alone() ? 1 : 2; }
+
+  [[nodiscard]] const std::vector<Peer>& peers() const { return peers_; }  // By rising id.
+  [[nodiscard]] const Peer* peer(NodeId id) const;
+  [[nodiscard]] std::vector<NodeId> voters() const;
+  [[nodiscard]] std::vector<NodeId> others() const;
+  [[nodiscard]] bool shares_engine(const Peer& other) const {
+    return other.news.engine.version == mine().engine.version;
+  }
+  // The furthest tick of any live node's publisher of this engine, if one runs.
+  [[nodiscard]] std::optional<TickNumber> best_published(std::uint32_t engine_version) const;
+
+  [[nodiscard]] Heartbeat& mine();
+  [[nodiscard]] const Heartbeat& mine() const;
+  // Sends the next heartbeat at once.
+  void announce() { next_heartbeat_ = {}; }
+
+  // This node may be among the receivers; see take_own_message().
+  void send(std::span<const NodeId> to, const NodeMessage& message,
+            Channel channel = Channel::kLive);
+  void send(NodeId to, const NodeMessage& message, Channel channel = Channel::kLive);
+  [[nodiscard]] bool has_own_message() const { return !own_messages_.empty(); }
+  [[nodiscard]] std::optional<NodeMessage> take_own_message();
+
+  void on_heard(NodeId from);
+  void on_heartbeat(NodeId from, const Heartbeat& news);
+  void refresh();                   // Brings `responsive` and `alive` up to date.
+  void beat(Duration within = {});  // Sends the heartbeat if it is due within this time.
+
+  void count(std::string_view name, std::uint64_t amount = 1);
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] std::string name_of(NodeId id) const;
+
+ private:
+  Peer* find(NodeId id);
+  void list_members();
+  void send_settings_to_absent();
+
+  Shell& shell_;
+  NodeId self_;
+  recording::Settings settings_;
+  std::vector<Peer> peers_;
+  Heartbeat once_removed_;  // Stands in for this node's entry when it is no longer a member.
+  std::deque<NodeMessage> own_messages_;
+  SteadyTime refreshed_;
+  SteadyTime next_heartbeat_;
+  Counters counters_;
+};
+
+}  // namespace wam::cluster

@@ -1,0 +1,80 @@
+// One node's view of a cluster whose other nodes a test plays by hand.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/error.h"
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+// Keeps what is sent.
+class TestShell final : public Shell {
+ public:
+  [[nodiscard]] SteadyTime now() const override { return time; }
+  [[nodiscard]] WallTime wall_clock() const override { return {}; }
+  std::uint64_t random() override { return 1; }
+  void log(Severity /*severity*/, const std::string& /*message*/) override {}
+  void apply(const recording::Settings& /*settings*/) override {}
+  [[nodiscard]] bool etcd_knows_revocations() const override { return true; }
+  void send_to_node(NodeId node, Channel /*channel*/, SharedBytes message) override {
+    const NodeMessage sent = unpack<NodeMessage>(kNodeFormat, *message).value();
+    if (const auto* store = std::get_if<StoreBlock>(&sent)) {
+      stored[node].push_back(store->block.traffic);
+    } else if (const auto* fetch = std::get_if<FetchPart>(&sent)) {
+      fetches.push_back(*fetch);
+    }
+  }
+  void send_to_client(ClientId /*client*/, SharedBytes /*message*/) override {}
+  [[nodiscard]] std::size_t unsent_bytes(ClientId /*client*/) const override { return 0; }
+  void pause_client(ClientId /*client*/, bool /*paused*/) override {}
+  void close_client(ClientId /*client*/) override {}
+  void run(Queue /*queue*/, std::function<void()> /*work*/,
+           std::function<void()> /*done*/) override {}
+  void compute(std::function<void()> /*work*/, std::function<void(bool)> /*done*/) override {}
+  [[nodiscard]] std::size_t compute_threads() const override { return 1; }
+  Register& cut_register() override { throw BrokenInvariant("these tests do not use etcd"); }
+
+  SteadyTime time = SteadyTime{} + 1h;
+  std::map<NodeId, std::vector<SharedBytes>> stored;
+  std::vector<FetchPart> fetches;
+};
+
+struct TestMesh {
+  static constexpr StationId kStations = 40;
+
+  static recording::Settings settings_of(NodeId nodes) {
+    recording::Settings settings;
+    for (NodeId id = 1; id <= nodes; ++id) {
+      settings.members.push_back({.id = id, .voter = id <= 3});
+    }
+    for (StationId id = 1; id <= kStations; ++id) {
+      settings.network.stations.push_back({.id = id});
+    }
+    return settings;
+  }
+
+  TestMesh(NodeId nodes, NodeId self)
+      : mesh(wires, self, settings_of(nodes), engine::kEngineVersion) {
+    pass(0s);
+  }
+
+  void hear(NodeId node, std::uint32_t engine_version) {
+    mesh.on_heard(node);
+    mesh.on_heartbeat(node, {.hears = {mesh.self()}, .engine = {.version = engine_version}});
+    mesh.refresh();
+  }
+
+  void pass(Duration time) {
+    wires.time = wires.time + time;
+    for (const NodeId other : mesh.others()) {
+      hear(other, engine::kEngineVersion);
+    }
+  }
+
+  TestShell wires;
+  Mesh mesh;
+};
+
+}  // namespace wam::cluster

@@ -1,0 +1,208 @@
+#include "cluster/publish/feed_server.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <utility>
+
+#include "cluster/compute/checkpoints.h"
+
+namespace wam::cluster {
+namespace {
+
+constexpr Duration kLiveWithin = 750ms;
+constexpr std::size_t kRecentTicks = 400;
+constexpr TickNumber kStoreEveryTicks = 20;
+constexpr std::size_t kMostStoresUnderWay = 60;  // Past that the disk has stalled; repair fills in.
+constexpr std::size_t kTicksPerRead = 80;
+constexpr std::size_t kMostUnsentBytes = 1 << 20;  // A consumer this far behind waits on the disk.
+
+static_assert(kCheckpointTicks % kStoreEveryTicks == 0,
+              "the reports before a checkpoint must be stored before it is");
+
+std::uint64_t seq_after(const engine::Publication& publication) {
+  return publication.first_seq + publication.reports.size();
+}
+
+SharedBytes message_of(const FeedMessage& message) { return share(pack(kFeedFormat, message)); }
+
+}  // namespace
+
+void FeedServer::Subscriber::advance_past(const engine::Publication& publication) {
+  next_seq = seq_after(publication);
+  next_tick = publication.tick.number + 1;
+}
+
+bool FeedServer::live() const {
+  return mesh_.mine().engine.published && !recent_.empty() &&
+         clock_.read(mesh_.now()) - recent_.back().publication->tick.time < kLiveWithin;
+}
+
+void FeedServer::on_publication(const SharedPublication& publication) {
+  const TickNumber tick = publication->tick.number;
+  if (!recent_.empty() && recent_.back().publication->tick.number + 1 != tick) {
+    store();
+    recent_.clear();
+  }
+  recent_.push_back({publication});
+  if (recent_.size() > kRecentTicks) {
+    recent_.pop_front();
+  }
+  unstored_.push_back(publication);
+  if (tick % kStoreEveryTicks == 0) {
+    store();
+  }
+  mesh_.count("reports_published", publication->reports.size());
+  for (auto& [client, subscriber] : subscribers_) {
+    if (!subscriber.next_seq && live()) {
+      subscriber = {publication->first_seq, tick};
+    }
+  }
+  serve_all();
+}
+
+void FeedServer::store() {
+  const auto batch = std::exchange(unstored_, {});
+  if (batch.empty() || stores_under_way_ >= kMostStoresUnderWay) {
+    return;
+  }
+  ++stores_under_way_;
+  jobs_.write(
+      Queue::kReports,
+      [batch](recording::Recording& recording) {
+        std::vector<engine::Publication> publications;
+        publications.reserve(batch.size());
+        for (const SharedPublication& publication : batch) {
+          publications.push_back(*publication);
+        }
+        recording.append_publications(publications);
+        // Any node may save this tick's checkpoint, and a cold start would go on from there.
+        if (is_checkpoint_tick(publications.back().tick.number)) {
+          recording.sync_publications();
+        }
+      },
+      [this](const std::string& error) {
+        --stores_under_way_;
+        alarm_.note(error);
+      });
+}
+
+Welcome FeedServer::welcome() const { return {mesh_.settings().members, mesh_.settings().network}; }
+
+void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe) {
+  Subscriber subscriber;
+  if (subscribe.from_seq) {
+    subscriber.next_seq = std::max<std::uint64_t>(*subscribe.from_seq, 1);
+  }
+  if (subscribers_.emplace(client, subscriber).second) {
+    mesh_.shell().send_to_client(client, message_of(welcome()));
+  }
+}
+
+void FeedServer::tell_everyone(const FeedMessage& message) {
+  const SharedBytes bytes = subscribers_.empty() ? nullptr : message_of(message);
+  for (const auto& [client, subscriber] : subscribers_) {
+    if (mesh_.shell().unsent_bytes(client) < 2 * kMostUnsentBytes) {
+      mesh_.shell().send_to_client(client, bytes);
+    }
+  }
+}
+
+void FeedServer::poll() {
+  if (std::exchange(welcomed_with_, mesh_.settings().since) != mesh_.settings().since) {
+    tell_everyone(welcome());
+  }
+  mesh_.mine().engine.publishing_live = live();
+  if (!mesh_.mine().engine.published) {
+    store();
+  }
+  while (!subscribers_.empty() && (!mesh_.is_voter() || mesh_.mine().engine.out_of_service)) {
+    turn_away(subscribers_.begin()->first, {"this node does not publish"});
+  }
+  serve_all();
+}
+
+void FeedServer::serve_all() {
+  for (auto& [client, subscriber] : subscribers_) {
+    serve(client, subscriber);
+  }
+}
+
+// Where the subscriber goes on in memory, which may be the end. Empty if that is further back.
+std::optional<std::size_t> FeedServer::next_recent(const Subscriber& subscriber) const {
+  const engine::Publication& oldest = *recent_.front().publication;
+  if (subscriber.next_tick && *subscriber.next_tick >= oldest.tick.number) {
+    return *subscriber.next_tick - oldest.tick.number;
+  }
+  if (*subscriber.next_seq < oldest.first_seq) {
+    return std::nullopt;
+  }
+  const auto holder = std::ranges::partition_point(recent_, [&](const Recent& recent) {
+    return seq_after(*recent.publication) <= *subscriber.next_seq;
+  });
+  const auto index = static_cast<std::size_t>(holder - recent_.begin());
+  // One who has had every report so far starts at the newest tick, to hear that this node is live.
+  const engine::Publication& newest = *recent_.back().publication;
+  return newest.first_seq == *subscriber.next_seq ? recent_.size() - 1 : index;
+}
+
+void FeedServer::serve(ClientId client, Subscriber& subscriber) {
+  while (subscriber.next_seq && !subscriber.reading && !recent_.empty() &&
+         mesh_.shell().unsent_bytes(client) < kMostUnsentBytes) {
+    const auto index = next_recent(subscriber);
+    if (!index) {
+      read_stored(client, subscriber);
+    }
+    if (!index || *index >= recent_.size()) {
+      return;
+    }
+    Recent& recent = recent_[*index];
+    if (!recent.message) {
+      recent.message = message_of(*recent.publication);
+    }
+    mesh_.shell().send_to_client(client, recent.message);
+    subscriber.advance_past(*recent.publication);
+  }
+}
+
+void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
+  struct Stored {
+    std::vector<SharedBytes> messages;
+    Subscriber after;
+  };
+  subscriber.reading = true;
+  jobs_.read(
+      Queue::kReads,
+      [seq = *subscriber.next_seq](const recording::Recording& recording) {
+        Stored stored;
+        for (engine::Publication& publication : recording.read_publications(seq, kTicksPerRead)) {
+          stored.after.advance_past(publication);
+          stored.messages.push_back(message_of(std::move(publication)));
+        }
+        return stored;
+      },
+      [this, client](const Stored& stored) {
+        const auto found = subscribers_.find(client);
+        if (found == subscribers_.end()) {
+          return;
+        }
+        if (stored.messages.empty()) {
+          turn_away(
+              client,
+              {fmt::format("this node does not have report {}", *found->second.next_seq), true});
+          return;
+        }
+        for (const SharedBytes& message : stored.messages) {
+          mesh_.shell().send_to_client(client, message);
+        }
+        found->second = stored.after;
+        serve(client, found->second);
+      });
+}
+
+void FeedServer::turn_away(ClientId client, const Unavailable& why) {
+  subscribers_.erase(client);
+  mesh_.shell().send_to_client(client, message_of(why));
+  mesh_.shell().close_client(client);
+}
+
+}  // namespace wam::cluster

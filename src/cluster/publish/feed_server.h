@@ -1,0 +1,67 @@
+// Stores what this node publishes, and serves it to consumers, each at its own pace.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/jobs.h"
+#include "cluster/peers/mesh.h"
+#include "cluster/publish/feed_protocol.h"
+#include "cluster/publish/publishing.h"
+#include "cluster/status/disk_alarm.h"
+#include "cluster/ticks/tick_clock.h"
+
+namespace wam::cluster {
+
+class FeedServer {
+ public:
+  FeedServer(Mesh& mesh, Jobs& jobs, const TickClock& clock)
+      : mesh_(mesh), jobs_(jobs), clock_(clock), alarm_(mesh, "reports") {}
+
+  void on_publication(const SharedPublication& publication);
+  void on_subscribe(ClientId client, const Subscribe& subscribe);
+  void on_closed(ClientId client) { subscribers_.erase(client); }
+  void tell_everyone(const FeedMessage& message);
+  void poll();
+
+  // Whether the newest publication is of the present.
+  [[nodiscard]] bool live() const;
+  void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
+
+ private:
+  struct Recent {
+    SharedPublication publication;
+    SharedBytes message;  // Made when it is first sent.
+  };
+  struct Subscriber {
+    std::optional<std::uint64_t> next_seq;  // None until one who starts at the present has started.
+    std::optional<TickNumber> next_tick;    // None until it has had a publication.
+    bool reading = false;
+
+    void advance_past(const engine::Publication& publication);
+  };
+
+  void serve_all();
+  void serve(ClientId client, Subscriber& subscriber);
+  [[nodiscard]] std::optional<std::size_t> next_recent(const Subscriber& subscriber) const;
+  void read_stored(ClientId client, Subscriber& subscriber);
+  void turn_away(ClientId client, const Unavailable& why);
+  [[nodiscard]] Welcome welcome() const;
+  void store();
+
+  Mesh& mesh_;
+  Jobs& jobs_;
+  const TickClock& clock_;
+  DiskAlarm alarm_;
+  std::deque<Recent> recent_;  // Of consecutive ticks.
+  std::vector<SharedPublication> unstored_;
+  std::size_t stores_under_way_ = 0;
+  std::map<ClientId, Subscriber> subscribers_;
+  Position welcomed_with_;
+};
+
+}  // namespace wam::cluster

@@ -1,0 +1,152 @@
+#include "cluster/status/health.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+#include <utility>
+
+#include "cluster/compute/lane_duty.h"
+#include "cluster/compute/placement.h"
+
+namespace wam::cluster {
+namespace {
+
+constexpr Duration kStoppedAfter = 1s;
+constexpr Duration kClockAlarm = 1s;
+constexpr TickNumber kCaughtUpWithinTicks = 20;
+
+NodeState state_of(const Mesh::Peer& peer, TickNumber settled) {
+  const EngineNews& news = peer.news.engine;
+  if (!peer.responsive) {
+    return NodeState::kDown;
+  }
+  if (news.out_of_service) {
+    return NodeState::kOutOfService;
+  }
+  // One that is taking over further lanes, because another node has failed, is still live.
+  const bool caught_up = news.computed > 0 && news.computed + kCaughtUpWithinTicks >= settled &&
+                         (news.live.any() || news.wanted.none()) &&
+                         (news.publishing_live || !peer.member.voter);
+  return caught_up ? NodeState::kLive : NodeState::kCatchingUp;
+}
+
+MemberStatus status_of(const Mesh::Peer& peer, TickNumber settled, WallTime tick_time_then) {
+  const Heartbeat& news = peer.news;
+  return {.member = peer.member,
+          .state = state_of(peer, settled),
+          .voting = peer.responsive && peer.member.voter && news.voter.working,
+          .publishing = peer.responsive && news.engine.publishing_live,
+          .storing = peer.responsive && news.storage.storing,
+          .engine_version = news.engine.version,
+          .lanes = peer.responsive ? static_cast<std::uint32_t>(news.engine.live.count()) : 0,
+          .computed_tick = news.engine.computed,
+          .clock_error = peer.responsive ? news.wall_clock - tick_time_then : Duration{},
+          .disk = news.storage.disk,
+          .disk_lasts = news.storage.disk_lasts,
+          .repairing = peer.responsive && news.storage.repairing};
+}
+
+void add_problems_of(const MemberStatus& node, NodeStatus& status) {
+  const auto add = [&](const std::string& predicate) {
+    status.problems.push_back(fmt::format("{} {}", node.member.name, predicate));
+  };
+  if (node.state == NodeState::kDown) {
+    add("is down or out of reach");
+    return;
+  }
+  if (node.state == NodeState::kOutOfService) {
+    add("computed other results than two other nodes: check the machine, then restart it");
+  } else if (status.engine_version != 0 && node.engine_version != status.engine_version) {
+    add(fmt::format("has engine version {}, and the cluster runs {}", node.engine_version,
+                    status.engine_version));
+  } else if (node.state == NodeState::kCatchingUp) {
+    add("is catching up");
+  }
+  if (node.member.voter && !node.voting) {
+    add("is not voting");
+  }
+  if (!node.storing) {
+    add("is not storing receptions");
+  }
+  if (std::chrono::abs(node.clock_error) > kClockAlarm) {
+    add(fmt::format("has a wall clock that is {:+.1f} s off", to_seconds(node.clock_error)));
+  }
+}
+
+bool lanes_are_moving(const Mesh& mesh) {
+  return std::ranges::any_of(mesh.peers(), [](const Mesh::Peer& peer) {
+    return peer.news.engine.live != peer.news.engine.wanted;
+  });
+}
+
+// Why no reports can come, if that is so.
+std::optional<std::string> stoppage_of(const NodeStatus& status, std::size_t quorum) {
+  if (status.settled.tick == 0 || status.since_last_tick >= kStoppedAfter) {
+    return "no ticks are being settled";
+  }
+  if (std::ranges::none_of(status.members, &MemberStatus::publishing)) {
+    return "no node is publishing on time";
+  }
+  // Ticks then go on, but they are empty.
+  if (std::cmp_less(std::ranges::count(status.members, true, &MemberStatus::storing), quorum)) {
+    return "too few nodes are storing, so no reception can be saved or reported";
+  }
+  return std::nullopt;
+}
+
+bool survives_one_failure(const Mesh& mesh, const NodeStatus& status) {
+  const auto count = [&](bool MemberStatus::*role) {
+    return std::ranges::count(status.members, true, role);
+  };
+  const bool short_of_copies = std::ranges::any_of(mesh.peers(), [](const Mesh::Peer& peer) {
+    return peer.responsive && peer.news.storage.short_of_copies;
+  });
+  return status.serving && count(&MemberStatus::voting) >= 3 &&
+         count(&MemberStatus::publishing) >= 2 && count(&MemberStatus::storing) >= 3 &&
+         status.fewest_live_copies >= 2 && !short_of_copies;
+}
+
+}  // namespace
+
+NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
+  NodeStatus status{.self = mesh.self(),
+                    .tick_time = now,
+                    .since_last_tick = log.since_settled(),
+                    .network_revision = mesh.settings().network.revision,
+                    .lane_copies = mesh.settings().lane_copies,
+                    .retention = mesh.settings().retention,
+                    .counters = {mesh.counters().begin(), mesh.counters().end()}};
+  if (const Chain::Link* top = log.chain().top(); top != nullptr) {
+    status.settled = {top->cut->epoch, log.settled()};
+    status.shedding = top->cut->tick.shedding;
+    status.engine_version = top->cut->engine_version;
+    if (const auto& upgrade = top->cut->upgrade) {
+      status.problems.push_back(
+          fmt::format("engine version {} is warming up: stop no node until it has taken over",
+                      upgrade->to_version));
+    }
+  }
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    status.members.push_back(status_of(peer, log.settled(), now - (mesh.now() - peer.news_heard)));
+    add_problems_of(status.members.back(), status);
+  }
+  if (status.problems.empty() && lanes_are_moving(mesh)) {
+    status.problems.emplace_back("lanes are moving between nodes");
+  }
+  status.fewest_live_copies =
+      static_cast<std::uint32_t>(fewest_live_copies(mesh, status.engine_version));
+  const std::optional<std::string> stoppage = stoppage_of(status, mesh.quorum());
+  status.serving = !stoppage;
+  status.survives_one_failure = survives_one_failure(mesh, status);
+  if (stoppage) {
+    status.problems.push_back(*stoppage);
+  }
+  if (status.shedding != engine::Shedding::kNothing) {
+    status.problems.emplace_back("the cluster is overloaded, and is shedding work");
+  }
+  if (mesh.peer(mesh.self()) == nullptr) {
+    status.problems.emplace_back("this node has been retired, and can be stopped");
+  }
+  return status;
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,31 @@
+// Gets the engine past a tick whose blocks no disk has, which takes the loss of two disks or more.
+//
+// A node that has sought them in vain, with every member in reach, names the tick among its
+// failures and no longer computes it. Once every node has, a cut records that the tick has no
+// traffic. So no node computes it in both ways. A member that is down may hold the blocks, and is
+// waited for until it is replaced or retired.
+#pragma once
+
+#include "cluster/compute/block_supply.h"
+#include "cluster/consensus/chain.h"
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+class LostTraffic {
+ public:
+  LostTraffic(Mesh& mesh, const Chain& chain, const BlockSupply& supply)
+      : mesh_(mesh), chain_(chain), supply_(supply), incomplete_at_(mesh.now()) {}
+
+  void review();
+
+ private:
+  Mesh& mesh_;
+  const Chain& chain_;
+  const BlockSupply& supply_;
+  SteadyTime incomplete_at_;  // When a member was last out of reach.
+};
+
+[[nodiscard]] bool all_have_given_up(const Mesh& mesh, const recording::Skip& lost);
+
+}  // namespace wam::cluster

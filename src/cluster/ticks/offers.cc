@@ -1,0 +1,53 @@
+#include "cluster/ticks/offers.h"
+
+#include <algorithm>
+
+namespace wam::cluster {
+namespace {
+
+// A gateway repeats its offer every tick. An older one may be from before a restart.
+constexpr Duration kOfferLasts = 500ms;
+
+}  // namespace
+
+void Offers::add(const Offer& offer, SteadyTime now) {
+  Held& held = held_[offer.gateway];
+  const bool same_source = held.offer.source == offer.source;
+  if (offer.first >= 1 && offer.first <= offer.reach &&
+      (!same_source || offer.reach >= held.offer.reach)) {
+    held = {offer, now};
+  }
+}
+
+const Offers::Held* Offers::fresh(NodeId gateway, SteadyTime now) const {
+  const auto found = held_.find(gateway);
+  return found != held_.end() && now - found->second.at < kOfferLasts ? &found->second : nullptr;
+}
+
+std::vector<recording::GatewayReach> Offers::reaches(
+    const std::vector<recording::Member>& members,
+    const std::vector<recording::GatewayReach>& before, SteadyTime now) const {
+  std::vector<recording::GatewayReach> after;
+  for (const recording::Member& member : members) {
+    recording::GatewayReach reach{.gateway = member.id};
+    const auto earlier = std::ranges::find(before, member.id, &recording::GatewayReach::gateway);
+    if (earlier != before.end()) {
+      reach.source = earlier->source;
+      reach.reach = earlier->reach;
+    }
+    if (const Held* held = fresh(member.id, now); held != nullptr) {
+      const Offer& offer = held->offer;
+      const std::uint64_t taken = offer.source == reach.source ? reach.reach : offer.first - 1;
+      if (offer.reach > taken) {
+        reach = {member.id, offer.source, offer.reach,
+                 static_cast<std::uint32_t>(offer.reach - taken), offer.holders};
+      }
+    }
+    if (reach.reach > 0) {
+      after.push_back(reach);
+    }
+  }
+  return after;
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,98 @@
+#include "cluster/ticks/shedder.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace wam::cluster {
+namespace {
+
+using engine::Shedding;
+
+// Of the 1.5 s promised, links and grouping take up to 350 ms, and a prediction needs a margin.
+constexpr Duration kLongestWait = 750ms;
+// A healthy cluster lags by about 100 ms, and by twice that at a checkpoint.
+constexpr Duration kCalmLag = 250ms;
+constexpr Duration kLagForSurplus = 325ms;
+// A reply's receptions come over some 100 ms of ticks, so a shorter run of them yields little.
+constexpr Duration kLeastRoom = 200ms;
+// The long tick after an election is no sign of overload, if the publishers used it to catch up.
+constexpr Duration kLongestCounted = 3 * engine::kTickLength;
+constexpr Duration kMildLevelsHold = 1s;
+constexpr std::size_t kMostMarks = 200;
+
+Duration times(Duration length, engine::TickNumber ticks) {
+  return length * static_cast<Duration::rep>(ticks);
+}
+
+}  // namespace
+
+void Shedder::on_cut(const engine::Tick& tick, engine::TickNumber published) {
+  if (!marks_.empty() && tick == marks_.back().tick) {
+    return;
+  }
+  Totals totals;
+  if (!marks_.empty() && tick.number > marks_.back().tick.number) {
+    const Mark& last = marks_.back();
+    Duration length = tick.time - last.tick.time;
+    if (published + 1 >= last.tick.number) {
+      length = std::min(length, times(kLongestCounted, tick.number - last.tick.number));
+    }
+    totals = {last.cut.all + length,
+              last.cut.unshed + (tick.shedding == Shedding::kReports ? 0s : length)};
+  } else {
+    *this = {};
+  }
+  marks_.push_back({tick, totals});
+  marks_.back().published = totals_at(published);
+  if (marks_.size() > kMostMarks) {
+    marks_.pop_front();
+  }
+  // The milder levels are held for a while, so that a lasting overload does not make them flicker.
+  const Shedding held = std::min(tick.shedding, Shedding::kSurplus);
+  level_ = needed();
+  needed_at_ = level_ >= held ? totals.all : needed_at_;
+  level_ = totals.all - needed_at_ < kMildLevelsHold ? std::max(level_, held) : level_;
+}
+
+// Ticks before the first mark are taken to be of the usual length, and unshed.
+Shedder::Totals Shedder::totals_at(engine::TickNumber tick) const {
+  const auto after =
+      std::ranges::upper_bound(marks_, tick, {}, [](const Mark& mark) { return mark.tick.number; });
+  if (after != marks_.begin()) {
+    return std::prev(after)->cut;
+  }
+  const Duration before = times(engine::kTickLength, after->tick.number - tick);
+  return {after->cut.all - before, after->cut.unshed - before};
+}
+
+// How much the publishers would finish in `kLongestWait`, at their pace over the last `span`.
+Duration Shedder::pace_over(Duration span) const {
+  const Mark& now = marks_.back();
+  for (const Mark& then : std::views::reverse(marks_)) {
+    if (const Duration passed = now.cut.all - then.cut.all; passed >= span) {
+      return (now.published.unshed - then.published.unshed) * to_ms(kLongestWait) / to_ms(passed);
+    }
+  }
+  return kLongestWait;
+}
+
+// By Little's law. The short span sees a sudden overload early, but a passing stall looks the same.
+Duration Shedder::room() const {
+  const Duration sudden = std::max(pace_over(kCalmLag), kLagForSurplus);
+  return std::clamp(std::min(pace_over(kLongestWait), sudden), kLeastRoom, kLongestWait);
+}
+
+Shedding Shedder::needed() const {
+  const Mark& now = marks_.back();
+  const Duration lag = now.cut.all - now.published.all;
+  if (lag <= kCalmLag) {
+    return Shedding::kNothing;
+  }
+  // Once begun, it goes on until the lag is gone: single ticks between shed ones would be wasted.
+  if (now.tick.shedding == Shedding::kReports || now.cut.unshed - now.published.unshed > room()) {
+    return Shedding::kReports;
+  }
+  return lag > kLagForSurplus ? Shedding::kSurplus : Shedding::kBacklog;
+}
+
+}  // namespace wam::cluster

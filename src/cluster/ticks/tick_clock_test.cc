@@ -1,0 +1,55 @@
+#include "cluster/ticks/tick_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace wam::cluster {
+namespace {
+
+constexpr WallTime kNoon{1'800'000'000'000'000'000};
+constexpr SteadyTime kBoot{5};
+
+// How far tick time has left the monotonic clock a second after a cut.
+Duration drift_with(const std::vector<Duration>& errors) {
+  std::vector<WallTime> readings;
+  readings.reserve(errors.size());
+  for (const Duration error : errors) {
+    readings.push_back(kNoon + error);
+  }
+  TickClock clock;
+  clock.anchor(kNoon, kBoot);
+  clock.set_witnesses(readings, kBoot, 2);
+  return clock.read(kBoot + 1s) - (kNoon + 1s);
+}
+
+TEST(TickClock, NoSingleClockMovesIt) {
+  EXPECT_EQ(drift_with({1h, 0s, 0s}), 0s);
+  EXPECT_EQ(drift_with({-1h, 0s, 0s}), 0s);
+  EXPECT_EQ(drift_with({1h, 0s}), 0s);
+  EXPECT_EQ(drift_with({1h}), 0s);
+}
+
+TEST(TickClock, SlewsTowardsAMajority) {
+  EXPECT_EQ(drift_with({10ms, 10ms, 1h}), 10ms);
+  EXPECT_EQ(drift_with({200ms, 200ms, 0s}), 50ms);
+}
+
+TEST(TickClock, JumpsOnlyForward) {
+  EXPECT_EQ(drift_with({1h, 1h, 0s}), 1h);
+  EXPECT_EQ(drift_with({-1h, -1h, -1h}), -50ms);
+}
+
+TEST(TickClock, CutsThatArriveLateDoNotHoldItBack) {
+  TickClock clock;
+  clock.set_witnesses({kNoon, kNoon}, kBoot, 2);
+  clock.anchor(kNoon, kBoot);
+  clock.anchor(kNoon + 25ms, kBoot + 55ms);
+  EXPECT_EQ(clock.read(kBoot + 60ms), kNoon + 60ms);
+}
+
+TEST(TickClock, TheNextGridLineIsStrictlyLater) {
+  EXPECT_EQ(next_on_grid(kNoon + 8ms, 8ms), kNoon + 33ms);
+  EXPECT_EQ(next_on_grid(kNoon + 7ms, 8ms), kNoon + 8ms);
+}
+
+}  // namespace
+}  // namespace wam::cluster
