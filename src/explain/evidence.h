@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "engine/calibration/clock_table.h"
-#include "engine/calibration/health.h"
+#include "engine/calibration/health/health.h"
 #include "engine/mode_s_output.h"
 #include "explain/query.h"
 #include "recording/history/history.h"

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "engine/calibration/health.h"
+#include "engine/calibration/health/health.h"
 #include "engine/tick.h"
 
 namespace wam::bench {

@@ -5,13 +5,13 @@
 #include <vector>
 
 #include "base/envelope.h"
+#include "engine/calibration/clocks/timekeeper.h"
 #include "engine/calibration/context.h"
-#include "engine/calibration/diagnosis.h"
-#include "engine/calibration/jump_search.h"
+#include "engine/calibration/errors/surveys.h"
+#include "engine/calibration/errors/traffic_study.h"
+#include "engine/calibration/health/diagnosis.h"
+#include "engine/calibration/health/jump_search.h"
 #include "engine/calibration/order_statistics.h"
-#include "engine/calibration/surveys.h"
-#include "engine/calibration/timekeeper.h"
-#include "engine/calibration/traffic_study.h"
 
 namespace wam::engine {
 namespace {

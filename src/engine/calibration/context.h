@@ -4,9 +4,9 @@
 #include <memory>
 #include <utility>
 
+#include "engine/calibration/atmosphere/height_map.h"
 #include "engine/calibration/clock_table.h"
-#include "engine/calibration/health.h"
-#include "engine/calibration/height_map.h"
+#include "engine/calibration/health/health.h"
 #include "engine/calibration/sites.h"
 #include "engine/report.h"
 #include "engine/solving/propagation.h"

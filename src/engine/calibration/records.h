@@ -6,11 +6,11 @@
 #include <tuple>
 #include <vector>
 
-#include "engine/calibration/beacon_cell.h"
 #include "engine/calibration/clock_table.h"
-#include "engine/calibration/clock_watch.h"
-#include "engine/calibration/delivery.h"
-#include "engine/calibration/station_errors.h"
+#include "engine/calibration/clocks/beacon_cell.h"
+#include "engine/calibration/errors/station_errors.h"
+#include "engine/calibration/health/clock_watch.h"
+#include "engine/calibration/health/delivery.h"
 
 namespace wam::engine {
 

@@ -1,0 +1,57 @@
+#include "engine/calibration/atmosphere/air_study.h"
+
+#include <gtest/gtest.h>
+#include <random>
+#include <vector>
+
+#include "engine/solving/test_sky.h"
+
+namespace wam::engine {
+namespace {
+
+// 20 s of 200 replies a second. `true_ns` gives the flight time between two points.
+template <class Flight>
+Air learn(Flight true_ns) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution<double> across(-120, 120);
+  std::normal_distribution<double> noise(0, 20);
+  AirStudy study;
+  for (int reply = 1; reply <= 4000; ++reply) {
+    const double height_m = 1000 + reply % 11 * 1000;
+    const Ecef aircraft =
+        to_ecef(test_sky::place(across(random) / 2, across(random) / 2, height_m));
+    std::vector<Timing> group;
+    for (int i = 0; i < 9; ++i) {
+      const Ecef station = to_ecef(test_sky::place(across(random), across(random), 100));
+      group.push_back({station, 100, true_ns(aircraft, station) + noise(random), 400, std::nullopt,
+                       study.air()});
+    }
+    const auto solved = solve(group, {.height = Height{height_m, 200}, .worst_misfit = 100});
+    if (const auto* fix = std::get_if<Fix>(&solved)) {
+      study.add(group, *fix);
+    }
+    if (reply % 200 == 0) {
+      study.update(1s);
+    }
+  }
+  return study.air();
+}
+
+// Over 100 km, up to 8 km.
+double excess_m(const Air& air) { return radio_path_m(100'000, 100, 8000, air) - 100'000; }
+
+TEST(AirStudy, OrdinaryAirIsLeftAlone) {
+  EXPECT_NEAR(excess_m(learn(test_sky::true_flight_ns)), excess_m({}), 1);
+}
+
+TEST(AirStudy, AnythingFromAVacuumToAirThatDoesNotThinIsLearned) {
+  for (const double refractivity : {0.0, 300e-6}) {
+    const Air air = learn([&](const Ecef& from, const Ecef& to) {
+      return (to - from).norm() * (1 + refractivity) / kLightMetresPerNs;
+    });
+    EXPECT_NEAR(excess_m(air), 100'000 * refractivity, 1.5);
+  }
+}
+
+}  // namespace
+}  // namespace wam::engine

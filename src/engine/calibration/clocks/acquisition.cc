@@ -1,0 +1,168 @@
+#include "engine/calibration/clocks/acquisition.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <utility>
+
+namespace wam::engine {
+namespace {
+
+// Two clocks may each be 100 ppm off. Beyond this a clock runs at the wrong rate, and is not used.
+constexpr double kMostRelativeRate = 300e-6;
+// Three standard deviations of the noisiest receivers that are of any use.
+constexpr double kMostMisfitNs = 400;
+// Over a longer time, wander spoils a straight line.
+constexpr Duration kLongestPattern = 8s;
+// The newest sightings may be of transmissions that the other links have yet to deliver.
+constexpr std::size_t kMostAnchors = 3;
+
+// Two clocks that keep UTC to some milliseconds, and two links that are not backlogged.
+constexpr Duration kStampsAgree = 25ms;
+constexpr Duration kDeliveriesAgree = 150ms;
+
+const Landmark* find_near(std::span<const Landmark> landmarks, const Frame& frame, CellTime sent,
+                          Duration slack) {
+  auto at = std::ranges::lower_bound(landmarks, sent - slack, {}, &Landmark::sent);
+  for (; at != landmarks.end() && at->sent <= sent + slack; ++at) {
+    if (at->first->frame == frame) {
+      return &*at;
+    }
+  }
+  return nullptr;
+}
+
+bool is_straight(std::span<const TimePair> pairs) {
+  const auto line = fit_line(pairs);
+  return std::abs(line.rate) <= kMostRelativeRate &&
+         std::ranges::all_of(pairs, [&](const TimePair& pair) {
+           return std::abs(line.ns_after(pair.sent, pair.arrival)) <= kMostMisfitNs;
+         });
+}
+
+// Supposes that the last of `sightings` is of `anchor`, and gathers the others that then fit.
+void gather(std::span<const BeaconSighting> sightings, std::span<const Landmark> landmarks,
+            const Landmark& anchor, std::vector<TimePair>& pairs) {
+  const StationTime newest = sightings.back().arrival;
+  pairs.assign(1, {newest, anchor.sent});
+  for (std::size_t i = sightings.size() - 1; i-- > 0;) {
+    const BeaconSighting& sighting = sightings[i];
+    const Duration before = newest - sighting.arrival;
+    if (sighting.arrival >= pairs.back().arrival || before > kLongestPattern) {
+      continue;
+    }
+    const Duration slack = round_ns(kMostRelativeRate * to_ns(before) + 2 * kMostMisfitNs);
+    if (const Landmark* found = find_near(landmarks, sighting.frame, anchor.sent - before, slack)) {
+      pairs.push_back({sighting.arrival, found->sent});
+    }
+  }
+  while (pairs.size() >= kFewestToAcquire && !is_straight(pairs)) {
+    pairs.pop_back();
+  }
+}
+
+// A gap may hold many periods, where a link was down or the beacon was not heard.
+bool share_a_period(Duration one, Duration other) {
+  constexpr Duration kShortestPeriod = 50ms;
+  constexpr std::int64_t kFewestTried = 4;
+  const Duration shorter = std::min(one, other);
+  const Duration longer = std::max(one, other);
+  const std::int64_t most =
+      std::max(kFewestTried, std::min(shorter, kLongestPattern) / kShortestPeriod);
+  for (std::int64_t periods = 1; periods <= most && shorter > 0s; ++periods) {
+    const Duration rest = (periods * longer) % shorter;
+    if (std::min(rest, shorter - rest) < 5us) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool could_be_utc(const BeaconSighting& sighting) {
+  const Duration delay{sighting.delivered.ns - sighting.arrival.ns};
+  return delay > -kStampsAgree && delay < kLongestPattern;
+}
+
+// How far apart wall clocks put two sightings. Agreeing stamps outrank any deliveries.
+Duration wall_distance(const BeaconSighting& one, const BeaconSighting& other, bool doubt_stamps) {
+  const Duration by_stamp = std::chrono::abs(one.arrival - other.arrival);
+  if (by_stamp < kStampsAgree) {
+    return by_stamp - kStampsAgree;
+  }
+  const bool stamps_forbid = !doubt_stamps && could_be_utc(one) && could_be_utc(other);
+  return stamps_forbid ? Duration::max() : std::chrono::abs(one.delivered - other.delivered);
+}
+
+std::vector<TimePair> acquire_from_last(std::span<const BeaconSighting> sightings,
+                                        std::span<const Landmark> landmarks, bool doubt_stamps) {
+  std::vector<TimePair> best;
+  Duration best_distance = Duration::max();
+  int fits = 0;
+  std::vector<TimePair> pairs;
+  for (const Landmark& anchor : landmarks) {
+    if (anchor.first->frame != sightings.back().frame) {
+      continue;
+    }
+    gather(sightings, landmarks, anchor, pairs);
+    if (pairs.size() < kFewestToAcquire) {
+      continue;
+    }
+    ++fits;
+    const Duration distance = wall_distance(sightings.back(), *anchor.first, doubt_stamps);
+    if (best.empty() || distance < best_distance) {
+      best_distance = distance;
+      best = pairs;
+    }
+  }
+  if ((fits > 1 || is_periodic(best)) && best_distance > kDeliveriesAgree) {
+    best.clear();
+  }
+  return best;
+}
+
+}  // namespace
+
+bool is_periodic(std::span<const TimePair> pairs) {
+  for (std::size_t i = 2; i < pairs.size(); ++i) {
+    if (!share_a_period(pairs[i - 2].sent - pairs[i - 1].sent, pairs[i - 1].sent - pairs[i].sent)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::vector<TimePair> acquire_on_utc(std::span<const BeaconSighting> sightings,
+                                     std::span<const Landmark> landmarks) {
+  // Three standard deviations of the noise of four stamps. More is an echo, or a crystal.
+  constexpr Duration kMostGain = 150ns;
+  constexpr Duration kShortestGap = 100ms;
+  if (sightings.size() != kFewestOnUtc || !could_be_utc(sightings.back())) {
+    return {};
+  }
+  const Duration gap = sightings.back().arrival - sightings.front().arrival;
+  for (const Landmark& last : landmarks) {
+    if (gap > kShortestGap && last.first->frame == sightings.back().frame &&
+        std::chrono::abs(last.first->arrival - sightings.back().arrival) < kStampsAgree) {
+      if (const Landmark* first =
+              find_near(landmarks, sightings.front().frame, last.sent - gap, kMostGain)) {
+        return {{sightings.back().arrival, last.sent}, {sightings.front().arrival, first->sent}};
+      }
+    }
+  }
+  return {};
+}
+
+std::vector<TimePair> acquire(std::span<const BeaconSighting> sightings,
+                              std::span<const Landmark> landmarks, bool doubt_stamps) {
+  for (std::size_t skipped = 0;
+       skipped < kMostAnchors && skipped + kFewestToAcquire <= sightings.size(); ++skipped) {
+    auto pairs =
+        acquire_from_last(sightings.first(sightings.size() - skipped), landmarks, doubt_stamps);
+    if (!pairs.empty()) {
+      return pairs;
+    }
+  }
+  return {};
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,324 @@
+#include "engine/calibration/clocks/beacon_cell.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <chrono>
+#include <cmath>
+#include <utility>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using Kind = ClockEvent::Kind;
+
+// Links take 10 to 80 ms. Later hearers are measured against the time that the others agreed.
+constexpr Duration kWaitForHearers = 70ms;
+// Covers a link that is 2 s behind, and a pattern of three transmissions at one a second.
+constexpr Duration kHistory = 5s;
+constexpr std::size_t kMostTransmissions = 256;
+
+// Normal noise passes this once in 150,000 sightings.
+constexpr double kOutlierSigmas = 4.5;
+// Beyond this a vote counts less and less, as in Cauchy's weight.
+constexpr double kFullWeightSigmas2 = 2.45 * 2.45;
+constexpr Duration kLivePath = 2s;
+// A filter that has coasted for longer is not trusted to pick the right transmission. A hobby
+// receiver's clock is then some 4 us off.
+constexpr Duration kLockLifetime = 60s;
+// Time for another station to hear three transmissions at one a second, and lock on.
+constexpr Duration kFounderPatience = 2500ms;
+constexpr float kEnoughHearersToMissOne = 4;
+
+std::uint8_t counted(std::size_t hearers) {
+  return static_cast<std::uint8_t>(std::min<std::size_t>(hearers, 255));
+}
+
+}  // namespace
+
+struct BeaconCell::Vote {
+  Path* path = nullptr;
+  const BeaconSighting* sighting = nullptr;
+  double sent_ns = 0;
+  double variance_ns2 = 0;
+  double weight = 0;  // 0 for an outlier.
+};
+
+Path* BeaconCell::find_path(StationId station) {
+  const auto at = std::ranges::lower_bound(paths_, station, {}, &Path::station);
+  return at != paths_.end() && at->station == station ? &*at : nullptr;
+}
+
+Path& BeaconCell::add_path(StationId station) {
+  return *paths_.insert(std::ranges::lower_bound(paths_, station, {}, &Path::station),
+                        Path{.station = station});
+}
+
+void BeaconCell::prefetch_for_hearing() const {
+  for (const Path& path : paths_) {
+    prefetch_line(&path.station);
+  }
+  prefetch(std::span(transmissions_).last(std::min<std::size_t>(transmissions_.size(), 2)));
+}
+
+BeaconCell::Transmission* BeaconCell::find_transmission(CellTime sent, const Frame& frame) {
+  for (auto at = transmissions_.rbegin();
+       at != transmissions_.rend() && at->sent > sent - kSameTransmission; ++at) {
+    if (at->sent < sent + kSameTransmission && at->first.sighting.frame == frame) {
+      return &*at;
+    }
+  }
+  return nullptr;
+}
+
+void BeaconCell::open(const Path& path, const BeaconSighting& sighting, WallTime now) {
+  if (transmissions_.size() >= kMostTransmissions) {
+    transmissions_.erase(std::ranges::min_element(transmissions_, {}, &Transmission::opened));
+  }
+  const CellTime sent = path.filter.map(sighting.arrival);
+  const auto at =
+      transmissions_.insert(std::ranges::upper_bound(transmissions_, sent, {}, &Transmission::sent),
+                            {.sent = sent, .opened = now, .first = {path.station, sighting}});
+  at->waiting.reserve(paths_.size());
+  at->waiting.push_back(at->first);
+}
+
+void BeaconCell::hear(Path& path, const BeaconSighting& sighting, WallTime now,
+                      ClockEvents& events) {
+  const auto is_this = [&](const BeaconSighting& other) {
+    return other.arrival == sighting.arrival;
+  };
+  if (std::ranges::any_of(path.unexplained, is_this)) {
+    events.push_back(path.event_of(Kind::kRepeated, sighting));
+    return;
+  }
+  if (!path.locked) {
+    path.keep_unexplained(sighting);
+    events.push_back(path.event_of(Kind::kUnmatched, sighting));
+    return;
+  }
+
+  Transmission* transmission = find_transmission(path.filter.map(sighting.arrival), sighting.frame);
+  const bool behind = sighting.arrival <= path.accepted_arrival;
+  if (transmission == nullptr && behind) {
+    // Either a very old reception, or the clock has stepped back.
+    path.keep_unexplained(sighting);
+    const bool would_be_known = path.accepted_arrival - sighting.arrival < kHistory / 2;
+    events.push_back(path.event_of(would_be_known && usual_hearers_ >= kEnoughHearersToMissOne
+                                       ? Kind::kMissed
+                                       : Kind::kUnmatched,
+                                   sighting));
+  } else if (transmission == nullptr) {
+    open(path, sighting, now);
+  } else if (behind ||
+             std::ranges::count(transmission->waiting, path.station, &Witness::station) > 0) {
+    path.note_repeat(sighting, transmission->sent, events);
+  } else if (transmission->hearers > 0) {
+    hear_late(path, sighting, *transmission, now, events);
+  } else {
+    transmission->waiting.push_back({path.station, sighting});
+    transmission->judged = false;
+  }
+}
+
+void BeaconCell::hear_late(Path& path, const BeaconSighting& sighting, Transmission& transmission,
+                           WallTime now, ClockEvents& events) {
+  const double innovation_ns = -path.filter.map.ns_after(transmission.sent, sighting.arrival);
+  const double expected_ns2 = path.variance_ns2(sighting) + transmission.variance_ns2;
+  const bool fits = maths::square(innovation_ns) < maths::square(kOutlierSigmas) * expected_ns2;
+  transmission.hearers = counted(transmission.hearers + (fits ? 1 : 0));
+  path.measure(sighting,
+               {innovation_ns, transmission.variance_ns2, fits, true, transmission.hearers,
+                is_minority(transmission.hearers)},
+               now, events);
+}
+
+// No two agree. The middle one's word stands, so that the others can be found against it.
+void BeaconCell::dispute(Transmission& transmission, std::span<const Vote> votes, WallTime now,
+                         ClockEvents& events) {
+  const Vote& middle = votes[votes.size() / 2];
+  for (const Vote& vote : votes) {
+    const bool told = std::ranges::count(vote.path->unexplained, vote.sighting->order,
+                                         &BeaconSighting::order) > 0;
+    if (&vote != &middle && !told) {
+      vote.path->measure(*vote.sighting, {middle.sent_ns - vote.sent_ns, middle.variance_ns2}, now,
+                         events);
+    }
+  }
+  transmission.sent = transmission.sent + round_ns(middle.sent_ns);
+  transmission.first = {middle.path->station, *middle.sighting};
+}
+
+void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& events) {
+  boost::container::small_vector<Vote, 16> votes;
+  for (const auto& [station, sighting] : transmission.waiting) {
+    Path* path = find_path(station);
+    if (path != nullptr && path->locked &&
+        std::chrono::abs(path->filter.map(sighting.arrival) - transmission.sent) < 1ms) {
+      path->log.prefetch_entries();
+      votes.push_back({path, &sighting,
+                       path->filter.map.ns_after(transmission.sent, sighting.arrival),
+                       path->variance_ns2(sighting)});
+    }
+  }
+  if (votes.size() < 2) {
+    return;
+  }
+  std::ranges::sort(votes, {},
+                    [](const Vote& vote) { return std::pair(vote.sent_ns, vote.path->station); });
+
+  const Vote& middle = votes[votes.size() / 2];
+  const double middle_ns2 = middle.variance_ns2 / static_cast<double>(votes.size() - 1);
+  double total = 0;
+  double moment = 0;
+  std::size_t agreeing = 0;
+  for (Vote& vote : votes) {
+    const double sigmas2 =
+        maths::square(vote.sent_ns - middle.sent_ns) / (vote.variance_ns2 + middle_ns2);
+    if (sigmas2 < maths::square(kOutlierSigmas)) {
+      vote.weight = 1 / (vote.variance_ns2 * std::max(1.0, sigmas2 / kFullWeightSigmas2));
+      total += vote.weight;
+      moment += vote.weight * vote.sent_ns;
+      ++agreeing;
+    }
+  }
+  if (agreeing < 2) {
+    dispute(transmission, {votes.data(), votes.size()}, now, events);
+    return;
+  }
+
+  const bool majority = votes.size() > 2 && 2 * agreeing > votes.size();
+  for (const Vote& vote : votes) {
+    const double others = total - vote.weight;
+    const double by_others_ns = (moment - vote.weight * vote.sent_ns) / others;
+    vote.path->measure(*vote.sighting,
+                       {by_others_ns - vote.sent_ns, 1 / others, vote.weight > 0, majority,
+                        counted(agreeing), is_minority(agreeing)},
+                       now, events);
+  }
+  transmission.sent = transmission.sent + round_ns(moment / total);
+  transmission.variance_ns2 = static_cast<float>(1 / total);
+  transmission.hearers = counted(agreeing);
+  transmission.waiting = {};
+  agreed_at_ = now;
+  usual_hearers_ += (static_cast<float>(agreeing) - usual_hearers_) / 4;
+}
+
+void BeaconCell::report_lonely(std::span<const Witness> lonely, WallTime now, ClockEvents& events) {
+  // Many at once are a flushed link, or an aircraft that sends the beacon's address.
+  const bool unusual = usual_hearers_ >= kEnoughHearersToMissOne && lonely.size() <= 2 &&
+                       agreed_at_ && now - *agreed_at_ < 1s;
+  for (const auto& [station, sighting] : lonely) {
+    if (const Path* path = find_path(station)) {
+      const bool missed =
+          agreed_at_ > path->accepted_at && sighting.arrival > path->accepted_arrival;
+      events.push_back(
+          path->event_of(unusual && missed ? Kind::kMissed : Kind::kUnmatched, sighting));
+    }
+  }
+}
+
+void BeaconCell::settle(WallTime now, ClockEvents& events) {
+  std::vector<Witness> lonely;
+  bool news = false;
+  for (Transmission& transmission : transmissions_) {
+    if (transmission.judged || now - transmission.opened < kWaitForHearers) {
+      continue;
+    }
+    news = true;
+    transmission.judged = true;
+    if (transmission.waiting.size() > 1) {
+      judge(transmission, now, events);
+    } else if (Path* path = find_path(transmission.first.station)) {
+      path->keep_unexplained(transmission.first.sighting);
+      lonely.push_back(transmission.first);
+    }
+  }
+  report_lonely(lonely, now, events);
+  std::erase_if(transmissions_, [&](const Transmission& t) { return now - t.opened > kHistory; });
+
+  live_paths_ = 0;
+  for (Path& path : paths_) {
+    if (path.locked && now - path.accepted_at.value_or(path.locked_at) > kLockLifetime) {
+      path.locked = false;
+    }
+    live_paths_ += path.locked && now - path.heard_at < kLivePath ? 1 : 0;
+  }
+  search_patterns(news, now, events);
+  start_scale_if_lost(now);
+}
+
+std::vector<Landmark> BeaconCell::landmarks_for(const Path& path) const {
+  std::vector<Landmark> landmarks;
+  for (const Transmission& transmission : transmissions_) {
+    // While the cell is agreed, a lone station's word may be a wrong clock's.
+    const bool lone_word_will_do = transmission.first.station != path.station &&
+                                   transmission.judged &&
+                                   (!agreed_at_ || *agreed_at_ < transmission.opened);
+    if (transmission.hearers > 0 || lone_word_will_do) {
+      landmarks.push_back({transmission.sent, &transmission.first.sighting, transmission.hearers});
+    }
+  }
+  std::ranges::stable_sort(landmarks, {}, &Landmark::sent);
+  return landmarks;
+}
+
+void BeaconCell::search_patterns(bool news, WallTime now, ClockEvents& events) {
+  // One path a time, or two camps of one size would only swap sides.
+  bool joined = false;
+  for (Path& path : paths_) {
+    const bool own_news = std::exchange(path.has_news, false);
+    if ((news || own_news) &&
+        path.unexplained.size() >= (path.locked ? kFewestToAcquire : kFewestOnUtc)) {
+      if (path.find_clock(landmarks_for(path), agreed_at_ > path.accepted_at, now, events)) {
+        // Its word by the old filter is void, and a lone partner must not be found against it.
+        std::erase_if(transmissions_, [&](const Transmission& transmission) {
+          return transmission.hearers == 0 && transmission.first.station == path.station;
+        });
+      }
+    }
+    if (path.locked && path.strays.size() >= kFewestToDoubt) {
+      path.find_second_clock(landmarks_for(path), events);
+    }
+    if (path.locked && !joined && path.in_minority.size() >= kFewestToAcquire) {
+      joined = path.join_majority(landmarks_for(path), now, events);
+    }
+  }
+}
+
+void BeaconCell::start_scale_if_lost(WallTime now) {
+  const std::optional<WallTime> alive_at = std::max(agreed_at_, started_at_);
+  if (alive_at && now - *alive_at < kFounderPatience) {
+    return;
+  }
+  // The best hearer founds the scale. If nobody could join the last founder, another has a turn.
+  const auto merit = [&](const Path& path) {
+    return std::tuple(!path.locked && path.unexplained.size() >= kFewestOnUtc,
+                      path.station != founder_, path.unexplained.size());
+  };
+  const auto founder = std::ranges::max_element(paths_, {}, merit);
+  if (founder == paths_.end() || !std::get<0>(merit(*founder))) {
+    return;
+  }
+  for (Path& path : paths_) {
+    path.locked = false;
+    path.log = {};
+    path.vouched = 0;
+  }
+  transmissions_.clear();
+  const TimePair start{founder->unexplained.back().arrival, CellTime{now.ns}};
+  founder->filter.restart(std::array{start, TimePair{start.arrival - 1s, start.sent - 1s}});
+  founder->locked = true;
+  founder->locked_at = now;
+  founder->accepted_arrival = {};
+  founder->accepted_at.reset();
+  for (const BeaconSighting& sighting : std::exchange(founder->unexplained, {})) {
+    open(*founder, sighting, now);
+  }
+  founder_ = founder->station;
+  started_at_ = now;
+  ++generation_;
+}
+
+}  // namespace wam::engine

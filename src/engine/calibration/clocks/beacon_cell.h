@@ -1,0 +1,85 @@
+// One beacon and the stations that hear it, which together keep a time scale of their own.
+//
+// Nobody knows when the beacon sends. Each station's filter predicts the send time from its own
+// arrival; their robust weighted mean is taken as the truth, and each filter learns from the mean
+// of the others. A cell knows no geometry: the constant flight time is part of each filter's
+// offset, and stitching.h takes it out again.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "engine/calibration/clocks/path.h"
+
+namespace wam::engine {
+
+class BeaconCell {
+ public:
+  [[nodiscard]] Path* find_path(StationId station);
+  [[nodiscard]] Path& add_path(StationId station);
+  [[nodiscard]] std::vector<Path>& paths() { return paths_; }
+  [[nodiscard]] const std::vector<Path>& paths() const { return paths_; }
+
+  // Starts to fetch from memory what find_path() and hear() will need.
+  void prefetch_for_hearing() const;
+
+  // Sightings may come late, twice and out of order.
+  void hear(Path& path, const BeaconSighting& sighting, WallTime now, ClockEvents& events);
+
+  // Judges the transmissions that have waited long enough for their hearers, and looks for clocks.
+  void settle(WallTime now, ClockEvents& events);
+
+  // Rises whenever the time scale starts anew.
+  [[nodiscard]] std::uint32_t generation() const { return generation_; }
+  // When two stations last agreed on a transmission.
+  [[nodiscard]] std::optional<WallTime> agreed_at() const { return agreed_at_; }
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.paths_, self.transmissions_, self.agreed_at_, self.started_at_,
+                    self.founder_, self.generation_, self.usual_hearers_, self.live_paths_);
+  }
+
+ private:
+  struct Witness {
+    StationId station = 0;
+    BeaconSighting sighting;
+  };
+  struct Transmission {
+    CellTime sent;
+    float variance_ns2 = 0;
+    WallTime opened;
+    Witness first;
+    std::vector<Witness> waiting;  // Not yet judged. Empty once it has `hearers`.
+    std::uint8_t hearers = 0;      // How many stations agree on it: none, or two or more.
+    bool judged = false;           // Since the last witness came.
+  };
+  struct Vote;
+
+  [[nodiscard]] Transmission* find_transmission(CellTime sent, const Frame& frame);
+  void open(const Path& path, const BeaconSighting& sighting, WallTime now);
+  void hear_late(Path& path, const BeaconSighting& sighting, Transmission& transmission,
+                 WallTime now, ClockEvents& events);
+  void judge(Transmission& transmission, WallTime now, ClockEvents& events);
+  static void dispute(Transmission& transmission, std::span<const Vote> votes, WallTime now,
+                      ClockEvents& events);
+  void report_lonely(std::span<const Witness> lonely, WallTime now, ClockEvents& events);
+  [[nodiscard]] std::vector<Landmark> landmarks_for(const Path& path) const;
+  void search_patterns(bool news, WallTime now, ClockEvents& events);
+  [[nodiscard]] bool is_minority(std::size_t hearers) const { return 2 * hearers <= live_paths_; }
+  void start_scale_if_lost(WallTime now);
+
+  std::vector<Path> paths_;                  // By rising station id.
+  std::vector<Transmission> transmissions_;  // By rising time.
+  std::optional<WallTime> agreed_at_;
+  std::optional<WallTime> started_at_;
+  StationId founder_ = 0;
+  std::uint32_t generation_ = 0;
+  float usual_hearers_ = 0;
+  std::uint32_t live_paths_ = 0;
+};
+
+}  // namespace wam::engine

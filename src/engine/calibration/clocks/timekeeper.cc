@@ -1,0 +1,237 @@
+#include "engine/calibration/clocks/timekeeper.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/calibration/health/jump_search.h"
+#include "engine/calibration/network_time/traffic_ties.h"
+
+namespace wam::engine {
+namespace {
+
+using Kind = ClockEvent::Kind;
+
+// An update is brought forward for more stations than one in so many.
+constexpr std::size_t kOneWaitingIn = 200;
+constexpr Duration kNearlyStale = 1400ms;
+
+// A clock that is found this far from where it was coasting has jumped meanwhile.
+constexpr double kSameClockNs = 1e5;
+// An echo among the first measurements gives a wrong rate, and putting that right is no jump.
+constexpr std::uint64_t kFewestForAPast = 5;
+
+// One of the station's paths has found its clock anew. If no other path has vouched for the old
+// clock meanwhile, then it was the clock that changed, and they are all out of date.
+void on_found(const ClockEvent& event, Records& records, WallTime now) {
+  StationRecord& station = records.stations[event.station];
+  std::vector<Path*> outdated;
+  for (BeaconRecord& beacon : records.beacons) {
+    Path* path = beacon.cell.find_path(station.id);
+    if (path == nullptr || !path->locked || path->locked_at == now) {
+      continue;
+    }
+    if (path->accepted_order > event.order) {
+      station.measured.note(event.arrival);
+      return;
+    }
+    outdated.push_back(path);
+  }
+
+  const bool far_off = std::abs(event.late_ns) > kSameClockNs;
+  const bool lost = far_off && station.watch.doubts > 1;
+  if (event.kind != Kind::kFound || lost) {
+    if (station.watch.counts.accepted >= kFewestForAPast &&
+        (event.kind == Kind::kJumped || (lost && event.kind == Kind::kFound))) {
+      name_jump(records, event.station, now);
+    }
+    for (Path* path : outdated) {
+      path->locked = false;
+      path->has_news = true;
+    }
+  } else if (station.stitched && (!far_off || !outdated.empty())) {
+    station.measured.note(event.arrival);
+    return;
+  }
+  station.watch.doubts = 0;
+
+  station.delivery.forget_stamps();
+  station.stitched.reset();
+  station.measured = {};
+  station.measured.note(event.arrival);
+}
+
+// Marks the stations that hear a working beacon and yet cannot be calibrated.
+void note_lost(Records& records, WallTime now) {
+  std::vector<bool> lost(records.stations.size());
+  for (const BeaconRecord& beacon : records.beacons) {
+    const bool works =
+        beacon.cell.agreed_at() && now - *beacon.cell.agreed_at() < kMaxCalibrationAge;
+    for (const Path& path : beacon.cell.paths()) {
+      if (works && path.unexplained.size() >= kFewestToAcquire &&
+          now - path.heard_at < kMaxCalibrationAge) {
+        lost[path.index] = true;
+      }
+    }
+  }
+  for (std::size_t index = 0; index < lost.size(); ++index) {
+    ClockWatch& watch = records.stations[index].watch;
+    if (!lost[index]) {
+      watch.lost_since.reset();
+    } else if (!watch.lost_since) {
+      watch.lost_since = now;
+    }
+  }
+}
+
+// Deliveries choose among the fits of a periodic beacon, and a backlog would mislead them. So if
+// another beacon vouches for the clock, this is when a prompt link would have delivered.
+WallTime without_backlog(const Reception& reception, const StationClock& clock, const UtcTie& tie) {
+  constexpr Duration kUsualLink = 50ms;
+  if (clock.refusal || clock.measured_count == 0 ||
+      std::chrono::abs(reception.arrival - clock.measured[0]) > kMaxCalibrationAge) {
+    return reception.delivered;
+  }
+  return std::min(reception.delivered,
+                  tie.to_utc(clock.to_network(reception.arrival)) + kUsualLink);
+}
+
+// Whether the table in force leaves out a station that a measurement would let in, or soon will.
+bool is_waiting(const StationRecord& station, StationTime measured, WallTime now) {
+  return station.clock.refusal ? !station.watch.is_mixed(now)
+                               : measured - station.clock.measured[0] > kNearlyStale;
+}
+
+// A table of hobby receivers' clocks goes out of date sooner than one of disciplined clocks.
+bool most_clocks_wander(const Records& records) {
+  constexpr float kFastGrowthNs2PerS2 = 10 * 10;
+  return 2 * std::ranges::count_if(records.stations,
+                                   [](const StationRecord& station) {
+                                     return station.clock.growth_ns2_per_s2 > kFastGrowthNs2PerS2;
+                                   }) >
+         std::ssize(records.stations);
+}
+
+void write_clock(StationRecord& station, WallTime now) {
+  StationClock& clock = station.clock;
+  clock.measured_count = station.measured.count;
+  clock.measured = station.measured.times;
+  if (clock.refusal == NoArrival::kDisabledStation) {
+    return;
+  }
+  // A clock that has just been found has no say in UTC yet. An island of such clocks keeps the time
+  // that its founder happened to start with, which is late by a link's delay and a wait.
+  if (!station.stitched || !station.delivery.wall_lead) {
+    clock.refusal = clock.is_known() ? NoArrival::kStaleCalibration : NoArrival::kNotCalibrated;
+    return;
+  }
+  const StitchedClock& stitched = *station.stitched;
+  clock.station_at = stitched.map.from;
+  clock.network_at = stitched.map.to + round_ns(stitched.map.fraction_ns - station.errors.bias_ns);
+  clock.rate = stitched.map.rate;
+  clock.noise_ns2 = station.errors.noise_ns2.value_or(stitched.noise_ns2);
+  clock.steady_ns2 = station.errors.bias_ns2 + stitched.offset_ns2 + station.watch.doubt_ns2();
+  clock.growth_ns2_per_s2 = stitched.growth_ns2_per_s2;
+  clock.island = stitched.island;
+  const bool faulty = station.watch.in_doubt() || station.watch.is_mixed(now);
+  clock.refusal = faulty ? std::optional(NoArrival::kFaultyStation) : std::nullopt;
+}
+
+}  // namespace
+
+void Timekeeper::hear(std::span<const Reception> receptions, Records& records, const Sites& sites,
+                      WallTime now) {
+  // In a large network the lanes have emptied the cache since the last tick, so the records are
+  // fetched some receptions ahead, in two steps because the second depends on the first.
+  constexpr std::size_t kAhead = 4;
+  const std::vector<Hearing> all = beacon_hearings(receptions, sites);
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (i + 2 * kAhead < all.size()) {
+      const Hearing& later = all[i + 2 * kAhead];
+      records.beacons[later.beacon].cell.prefetch_for_hearing();
+      prefetch_value(records.stations[later.station].watch);
+      prefetch_value(records.stations[later.station].clock);
+    }
+    if (i + kAhead < all.size()) {
+      const Hearing& next = all[i + kAhead];
+      if (const Path* path = records.beacons[next.beacon].cell.find_path(next.reception->station)) {
+        prefetch_value(*path);
+      }
+    }
+    hear(all[i], records, sites, now);
+  }
+}
+
+void Timekeeper::hear(const Hearing& hearing, Records& records, const Sites& sites, WallTime now) {
+  const Reception& reception = *hearing.reception;
+  BeaconCell& cell = records.beacons[hearing.beacon].cell;
+  Path* path = cell.find_path(reception.station);
+  if (path == nullptr) {
+    path = &cell.add_path(reception.station);
+    survey(*path, sites.network().beacons[hearing.beacon], hearing.station, sites, records.air);
+  }
+  path->heard_at = now;
+  const WallTime delivered =
+      path->locked ? reception.delivered
+                   : without_backlog(reception, records.stations[hearing.station].clock, tie_);
+  cell.hear(*path, {reception.arrival, delivered, reception.frame, ++sightings_}, now, events_);
+  apply_events(records, now);
+}
+
+std::vector<Timekeeper::Hearing> Timekeeper::beacon_hearings(std::span<const Reception> receptions,
+                                                             const Sites& sites) {
+  const Network& network = sites.network();
+  std::vector<Hearing> hearings;
+  for (const Reception& reception : receptions) {
+    const auto address = reception.from_beacon ? beacon_address(reception.frame) : std::nullopt;
+    const auto beacon = address ? sites.beacon_index_of(*address) : std::nullopt;
+    const auto station = beacon ? sites.index_of(reception.station) : std::nullopt;
+    if (station && network.beacons[*beacon].enabled && network.stations[*station].enabled) {
+      hearings.push_back({&reception, *beacon, *station});
+    }
+  }
+  return hearings;
+}
+
+void Timekeeper::apply_events(Records& records, WallTime now) {
+  for (const ClockEvent& event : events_) {
+    StationRecord& station = records.stations[event.station];
+    station.watch.note(event, now);
+    urgent_ = urgent_ || (!station.clock.refusal && station.watch.in_doubt());
+    if (event.kind == Kind::kAccepted) {
+      waiting_ += is_waiting(station, event.arrival, now) ? 1 : 0;
+      station.watch.lost_since.reset();
+      station.measured.note(event.arrival);
+    } else if (event.is_finding()) {
+      ++waiting_;
+      on_found(event, records, now);
+    }
+  }
+  events_.clear();
+}
+
+bool Timekeeper::listen(Records& records, WallTime now) {
+  for (BeaconRecord& beacon : records.beacons) {
+    beacon.cell.settle(now, events_);
+  }
+  apply_events(records, now);
+  return urgent_ || waiting_ > records.stations.size() / kOneWaitingIn;
+}
+
+void Timekeeper::update(Records& records, WallTime now) {
+  waiting_ = 0;
+  note_lost(records, now);
+  const NetworkTime present = tie_.to_network(now);
+  const std::vector<Island> islands =
+      tie_by_traffic(stitcher_.stitch(records, now, present), crossings_, records, present);
+  in_parts_ = stitcher_.part_count() != 1;
+  urgent_ = in_parts_ || stitcher_.is_learning() || most_clocks_wander(records);
+  steer(records, islands, present);
+  if (tie_.is_due(now) || islands.size() > 1) {
+    tie_.update(records, islands, now);
+  }
+  for (StationRecord& station : records.stations) {
+    write_clock(station, now);
+  }
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,148 @@
+#include "engine/calibration/errors/bias_fit.h"
+
+#include <Eigen/IterativeLinearSolvers>
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <numeric>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// No reply tells the bias that all stations share. This only makes the equations definite.
+constexpr double kRidgeInformation = 1 / square(1000);
+
+// Early replies were solved with the air and the echoes unknown, so memory grows with age. It ends
+// short enough to follow a region whose beacon fails.
+constexpr int kLongestMemoryS = 30;
+constexpr int kAgePerMemory = 2;
+constexpr float kForgottenInformation = 1e-8F;
+
+// A reply's weight is that of Student's distribution with this many degrees of freedom.
+constexpr double kTailFreedom = 4;
+// A reply that fits worse has a faulty station, which is for seams.h and station_errors.h.
+constexpr double kLeastTrust = 0.1;
+
+// What the iteration leaves undone shows again in the next second's replies.
+constexpr int kMostIterations = 24;
+constexpr double kTolerance = 1e-3;
+
+}  // namespace
+
+std::size_t BiasFit::Node::tie(StationIndex other, double information, std::size_t from) {
+  while (from < ties.size() && ties[from].other < other) {
+    ++from;
+  }
+  if (from == ties.size() || ties[from].other != other) {
+    ties.insert(ties.begin() + static_cast<std::ptrdiff_t>(from), {other});
+  }
+  ties[from].information += static_cast<float>(information);
+  return from + 1;
+}
+
+void BiasFit::prefetch_rows(std::span<const StationIndex> stations) const {
+  for (const StationIndex station : stations) {
+    if (station < nodes_.size()) {
+      prefetch(std::span(nodes_[station].ties));
+    }
+  }
+}
+
+void BiasFit::add(std::span<const StationIndex> stations, const CrossCheck& check) {
+  const double trust = (check.spare + kTailFreedom) / (check.chi_square + kTailFreedom);
+  const bool telling = check.spare > 0 && trust > kLeastTrust && check.covariance.allFinite();
+  if (!telling || std::ranges::max(stations) >= nodes_.size()) {
+    return;
+  }
+  boost::container::static_vector<std::size_t, kMostArrivals> rising(stations.size());
+  std::iota(rising.begin(), rising.end(), 0);
+  std::ranges::sort(rising, {}, [&](std::size_t i) { return stations[i]; });
+  for (std::size_t rank = 0; rank < rising.size(); ++rank) {
+    const std::size_t i = rising[rank];
+    const CrossCheck::Row& row = check.rows[i];
+    const double weight = trust * row.weight * kLightMetresPerNs;
+    const Eigen::Vector4d gain = check.covariance * row.slope;
+    Node& node = nodes_[stations[i]];
+    node.gradient += weight * (row.residual_m - row.slope.dot(check.step));
+    std::size_t next_tie = 0;
+    for (const std::size_t j : std::span(rising.data(), rank + 1)) {
+      const CrossCheck::Row& other = check.rows[j];
+      if (weight * other.weight > 0) {
+        const double unabsorbed = (i == j ? 1 : 0) - gain.dot(other.slope) * other.weight;
+        next_tie = node.tie(stations[j], weight * kLightMetresPerNs * unabsorbed, next_tie);
+      }
+    }
+  }
+}
+
+Eigen::SparseMatrix<double> BiasFit::information(const Records& records) const {
+  std::vector<Eigen::Triplet<double>> entries;
+  int row = 0;
+  for (const Node& node : nodes_) {
+    entries.emplace_back(row, row, kRidgeInformation);
+    for (const Tie& tie : node.ties) {
+      entries.emplace_back(row, tie.other, tie.information);
+    }
+    ++row;
+  }
+  for (const BeaconRecord& beacon : records.beacons) {
+    entries.emplace_back(row, row, kRidgeInformation);
+    for (const Path& path : beacon.cell.paths()) {
+      const double weight = path.locked ? 1 / PathBias::kNewPathNs2 : 0;
+      entries.emplace_back(row, row, weight);
+      entries.emplace_back(path.index, path.index, weight);
+      entries.emplace_back(row, path.index, -weight);
+    }
+    ++row;
+  }
+  Eigen::SparseMatrix<double> matrix(row, row);
+  matrix.setFromTriplets(entries.begin(), entries.end());
+  return matrix;
+}
+
+void BiasFit::fade(int seconds) {
+  age_s_ = std::min(age_s_ + seconds, kAgePerMemory * kLongestMemoryS);
+  const auto kept =
+      static_cast<float>(maths::exp(-std::min(1.0, 1.0 * seconds * kAgePerMemory / age_s_)));
+  for (Node& node : nodes_) {
+    node.gradient = 0;
+    for (Tie& tie : node.ties) {
+      tie.information *= kept;
+    }
+    std::erase_if(node.ties,
+                  [](const Tie& tie) { return std::abs(tie.information) < kForgottenInformation; });
+  }
+}
+
+void BiasFit::apply(Records& records, int seconds) {
+  if (!std::ranges::equal(nodes_, records.stations, {}, &Node::id, &StationRecord::id)) {
+    restart(records);
+    return;
+  }
+  const Eigen::SparseMatrix<double> matrix = information(records);
+  Eigen::VectorXd gradient = Eigen::VectorXd::Zero(matrix.rows());
+  std::ranges::transform(nodes_, gradient.begin(), &Node::gradient);
+  Eigen::ConjugateGradient<Eigen::SparseMatrix<double>> solver(matrix);
+  const Eigen::VectorXd late_ns =
+      solver.setMaxIterations(kMostIterations).setTolerance(kTolerance).solve(gradient);
+  if (late_ns.allFinite()) {
+    auto late = late_ns.begin();
+    for (StationRecord& station : records.stations) {
+      station.errors.bias_ns += station.stitched ? *late : 0;
+      ++late;
+    }
+  }
+  fade(seconds);
+}
+
+void BiasFit::restart(const Records& records) {
+  *this = {};
+  for (const StationRecord& station : records.stations) {
+    nodes_.push_back({station.id});
+  }
+}
+
+}  // namespace wam::engine

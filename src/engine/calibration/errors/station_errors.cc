@@ -1,0 +1,179 @@
+#include "engine/calibration/errors/station_errors.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "engine/calibration/clocks/clock_filter.h"
+#include "geo/geodesy.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+constexpr int kMemory = 200;             // Samples.
+constexpr double kBiasWanderNs2 = 0.02;  // For each sample, which gives the bias about that memory.
+// A larger bias is for seams.h to find, together with the neighbours'. It cannot for a station
+// that hears few aircraft, which after a while goes its own way.
+constexpr Duration kTimeForSeams = 4s;
+constexpr float kMostBiasNs2 = 50 * 50;
+constexpr double kLongestEchoNs = 300;
+// A sample tells of the noise by the square of its share, but the earlier ones may have had more.
+constexpr double kLeastInformation = 0.1;
+constexpr double kMostErrorNs2 = 1e5 * 1e5;
+
+// Noise alone gives the trend a standard deviation of 0.26, and the energy one of 0.37 about 1.
+constexpr float kRecentGain = 1.0F / 8;
+constexpr float kTrendOfWrongBias = 1.1F;
+constexpr float kEnergyTooHigh = 3.5F;
+constexpr float kEnergyTooLow = 0.2F;
+
+// Aircraft this much noisier than beacons put the survey in question.
+constexpr double kSuspectNoiseRatio = 4;
+constexpr int kSuspectEchoCount = kSectorCount / 3;
+constexpr std::size_t kFewestLengths = 6;
+constexpr std::size_t kMostLengths = 64;
+constexpr double kSameShiftM = 5;
+constexpr double kConfirmedWithin = 0.2;  // Two checks in a row must agree this well.
+// Aircraft are often weaker than beacons.
+constexpr double kAircraftNoiseRatio = 1.5;
+
+void keep_length(StationErrors& errors, const Residual& residual) {
+  if (!residual.firm) {
+    return;
+  }
+  const double from_survey_m = residual.to_aircraft_m.norm();
+  const double from_shift_m =
+      errors.shift_m ? (residual.to_aircraft_m - *errors.shift_m).norm() : from_survey_m;
+  const double excess_m =
+      (residual.late_ns.excess + residual.echo.late_ns + errors.bias_ns) * kLightMetresPerNs +
+      from_shift_m - from_survey_m;
+  const double variance_m2 =
+      (residual.late_ns.others_variance + kAircraftNoiseRatio * residual.beacon_noise_ns2) *
+      square(kLightMetresPerNs);
+  if (errors.lengths.size() >= kMostLengths) {
+    errors.lengths.erase(errors.lengths.begin());
+  }
+  errors.lengths.push_back({residual.to_aircraft_m.cast<float>(), static_cast<float>(excess_m),
+                            static_cast<float>(variance_m2)});
+  errors.new_lengths = std::min<std::uint16_t>(errors.new_lengths + 1, kMostLengths);
+}
+
+}  // namespace
+
+double Residual::sigmas() const {
+  return late_ns.excess / std::sqrt(variance_ns2 + late_ns.others_variance);
+}
+
+void StationErrors::learn(const Residual& residual, WallTime now) {
+  const double expected_ns2 = residual.variance_ns2 + residual.late_ns.others_variance;
+  const double sigmas = std::clamp(residual.sigmas(), -kMostResidualSigmas, kMostResidualSigmas);
+  double noise = noise_ns2.value_or(residual.beacon_noise_ns2);
+  if (shift_m || proposed_shift_m || samples < kMostLengths ||
+      is_troubled(residual.beacon_noise_ns2) || echo_map.count() >= kSuspectEchoCount) {
+    keep_length(*this, residual);
+  } else if (!lengths.empty()) {
+    lengths.erase(lengths.begin());
+    new_lengths = 0;
+  }
+
+  if (!is_troubled(residual.beacon_noise_ns2) ||
+      std::abs(residual.late_ns.excess) < kLongestEchoNs) {
+    echo_map.learn(residual.sector, residual.late_ns.excess + residual.echo.late_ns,
+                   expected_ns2 - square(residual.echo.sigma_ns));
+  }
+
+  // The solver leaves out an arrival that is this late, so it is no part of the noise of fixes.
+  // An echo comes out of the blue, and a run of late arrivals must still count as trouble.
+  const bool echo = sigmas >= kMostResidualSigmas && trend < kTrendOfWrongBias / 3;
+  trend += kRecentGain * (static_cast<float>(sigmas) - trend);
+  energy += kRecentGain * (static_cast<float>(square(sigmas)) - energy);
+
+  // The doubt about the bias may have grown since the table gave the arrival its variance.
+  const double gain = bias_ns2 / std::max(expected_ns2, bias_ns2 + residual.noise_ns2 +
+                                                            residual.late_ns.others_variance);
+  if (bias_ns2 > kFirstBiasNs2) {  // A smaller error is for bias_fit.h, which sees all stations.
+    bias_ns += gain * sigmas * std::sqrt(expected_ns2);
+  }
+  double bias_variance = bias_ns2 * (1 - gain) + kBiasWanderNs2;
+  if (trend * sigmas > 0 && std::abs(trend) > kTrendOfWrongBias) {
+    bias_variance += square(residual.late_ns.excess) / 4;
+    trend /= 2;
+    energy = std::min(energy, kEnergyTooHigh / 2);
+  }
+  if (samples == 0 || !is_troubled(residual.beacon_noise_ns2)) {
+    calm_at = now;
+  }
+  bias_ns2 = static_cast<float>(
+      std::min(bias_variance, now - calm_at < kTimeForSeams ? kMostBiasNs2 : kMostErrorNs2));
+
+  // The share of the scatter that is the station's own says how much the sample tells of it.
+  const double own_share = residual.noise_ns2 / expected_ns2;
+  const bool far_off = energy > kEnergyTooHigh || energy < kEnergyTooLow;
+  const double information = samples * std::max(square(own_share), kLeastInformation) + 10;
+  noise *=
+      echo && !far_off ? 1 : 1 + own_share * (square(sigmas) - 1) / (far_off ? 3 : information);
+  noise_ns2 = static_cast<float>(std::clamp(noise, ClockFilter::kLeastNoiseNs2, kMostErrorNs2));
+  samples = static_cast<std::uint16_t>(std::min(samples + 1, kMemory));
+  sampled_at = now;
+}
+
+void StationErrors::move_bias(double ns) {
+  bias_ns += ns;
+  if (std::abs(ns) > kLongestEchoNs / 2) {
+    echo_map = {};
+    trend = 0;
+    bias_ns2 = kMostBiasNs2;
+  }
+}
+
+bool StationErrors::is_troubled(double beacon_noise_ns2) const {
+  return energy > kEnergyTooHigh || noise_ns2 > kSuspectNoiseRatio * beacon_noise_ns2;
+}
+
+bool StationErrors::survey_is_due() const {
+  return lengths.size() >= kFewestLengths &&
+         new_lengths >= std::max<std::size_t>(2, lengths.size() / 4);
+}
+
+bool StationErrors::check_survey(const Geodetic& surveyed, double beacon_noise_ns2) {
+  new_lengths = 0;
+  const Resurvey found = resurvey(lengths, surveyed);
+  const bool elsewhere = found.finding == Resurvey::Finding::kElsewhere;
+  const auto proposed_m =
+      std::exchange(proposed_shift_m, elsewhere ? std::optional(found.shift_m) : std::nullopt);
+  if (elsewhere) {
+    if (!proposed_m ||
+        (found.shift_m - *proposed_m).norm() > kConfirmedWithin * found.shift_m.norm()) {
+      return false;
+    }
+    // Once it is about right, the finer learning goes on undisturbed.
+    if (shift_m && (found.shift_m - *shift_m).norm() < kSameShiftM) {
+      return false;
+    }
+    shift_m = found.shift_m;
+    echo_map = {};
+    noise_ns2 = static_cast<float>(kAircraftNoiseRatio * beacon_noise_ns2 *
+                                   square(std::max(found.misfit, 1.0)));
+    bias_ns = found.offset_m / kLightMetresPerNs;
+    bias_ns2 = *noise_ns2 / 8;
+    return true;
+  }
+  if (shift_m && found.finding == Resurvey::Finding::kAsSurveyed &&
+      lengths.size() == kMostLengths) {
+    bias_ns2 = kMostBiasNs2;
+    shift_m.reset();
+    echo_map = {};
+    return true;
+  }
+  return false;
+}
+
+bool StationErrors::is_unsettled() const {
+  return samples < kMostLengths || bias_ns2 > kFirstBiasNs2 || energy > kEnergyTooHigh ||
+         (new_lengths > 0 && lengths.size() < kMostLengths);
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,82 @@
+// What aircraft reveal about one station beyond its clock: a bias that the beacon paths leave, its
+// real noise, and whether it stands where the survey says.
+#pragma once
+
+#include <Eigen/Core>
+#include <cstdint>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "engine/calibration/errors/cross_check.h"
+#include "engine/calibration/errors/echo_map.h"
+#include "engine/calibration/errors/resurvey.h"
+#include "geo/time.h"
+
+namespace wam::engine {
+
+// One arrival from an aircraft against the other stations of its reply.
+struct Residual {
+  Discrepancy late_ns;
+  double variance_ns2 = 0;        // That the clock table gave the arrival.
+  double noise_ns2 = 0;           // The part of that which is StationErrors::noise_ns2.
+  double beacon_noise_ns2 = 0;    // What beacons say that it should be.
+  Eigen::Vector3d to_aircraft_m;  // From the surveyed site.
+
+  bool firm = false;  // Whether the fix is good enough to survey by.
+  std::size_t sector = 0;
+  Echo echo;  // Already taken off `late_ns`, and in `variance_ns2`.
+
+  [[nodiscard]] double sigmas() const;
+};
+
+struct StationErrors {
+  // Two surveys of a metre or two, and some standing multipath on the beacon paths.
+  static constexpr float kFirstBiasNs2 = 12 * 12;
+
+  double bias_ns = 0;  // By which its arrivals are late.
+  float bias_ns2 = kFirstBiasNs2;
+  std::optional<float> noise_ns2;  // Empty until aircraft have been heard.
+  float trend = 0;                 // The recent mean of Residual::sigmas(), and of its square.
+  float energy = 1;
+  std::uint16_t samples = 0;
+  WallTime sampled_at;
+  WallTime calm_at;  // When it last had no trouble.
+  EchoMap echo_map;
+
+  // Where it really is, along the ECEF axes. Its arrivals are solved from there.
+  std::optional<Eigen::Vector3d> shift_m;
+  std::optional<Eigen::Vector3d> proposed_shift_m;  // By the last check alone.
+  std::vector<PathLength> lengths;  // While the survey is new or in question. Oldest first.
+  std::uint16_t new_lengths = 0;
+
+  void learn(const Residual& residual, WallTime now);
+
+  void move_bias(double ns);
+  void forget_bias() {
+    bias_ns = 0;
+    bias_ns2 = kFirstBiasNs2;
+    lengths.clear();
+  }
+
+  [[nodiscard]] bool survey_is_due() const;
+  // Returns whether `shift_m` has changed.
+  bool check_survey(const Geodetic& surveyed, double beacon_noise_ns2);
+
+  // Whether aircraft fit it much worse than its beacons do.
+  [[nodiscard]] bool is_troubled(double beacon_noise_ns2) const;
+  // Whether it has much to learn still.
+  [[nodiscard]] bool is_unsettled() const;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.bias_ns, self.bias_ns2, self.noise_ns2, self.trend, self.energy,
+                    self.samples, self.sampled_at, self.calm_at, self.echo_map, self.shift_m,
+                    self.proposed_shift_m, self.lengths, self.new_lengths);
+  }
+};
+
+// Residuals count for no more than this, because multipath gives them a heavy tail.
+constexpr double kMostResidualSigmas = 3;
+
+}  // namespace wam::engine

@@ -1,0 +1,90 @@
+#include "engine/calibration/errors/surveys.h"
+
+#include <vector>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+// Bounds the work of one call, for each hundred stations.
+constexpr std::size_t kResurveysPerHundred = 3;
+
+// A sound path: two surveys of a metre or two, and the air.
+constexpr double kSoundPathNs2 = 10 * 10;
+constexpr std::uint16_t kFewestSamples = 12;
+// While a neighbour's error is being learned, a sound beacon can look wrong for a moment.
+constexpr std::uint8_t kFindingsToName = 2;
+
+std::vector<PathLength> lengths_of(const BeaconRecord& beacon, const Records& records,
+                                   const Sites& surveyed, WallTime now) {
+  const Ecef position = to_ecef(beacon.position);
+  std::vector<PathLength> lengths;
+  for (const Path& path : beacon.cell.paths()) {
+    const StationErrors& errors = records.stations[path.index].errors;
+    if (errors.samples < kFewestSamples || !path.accepted_at ||
+        now - *path.accepted_at > kMaxCalibrationAge) {
+      continue;
+    }
+    const Eigen::Vector3d said_m = surveyed[path.index].position_ecef_m - position;
+    const Eigen::Vector3d real_m = said_m + errors.shift_m.value_or(Eigen::Vector3d::Zero());
+    const double excess_m =
+        (path.bias.ns + path.bias.rest_ns - errors.bias_ns) * kLightMetresPerNs + said_m.norm() -
+        real_m.norm();
+    const double variance_ns2 = kSoundPathNs2 + errors.bias_ns2 + errors.noise_ns2.value_or(0) / 16;
+    lengths.push_back({real_m.cast<float>(), static_cast<float>(excess_m),
+                       static_cast<float>(variance_ns2 * maths::square(kLightMetresPerNs))});
+  }
+  return lengths;
+}
+
+}  // namespace
+
+std::vector<StationIndex> check_station_surveys(Records& records) {
+  std::vector<StationRecord*> due;
+  for (StationRecord& station : records.stations) {
+    if (station.stitched && station.errors.survey_is_due()) {
+      due.push_back(&station);
+    }
+  }
+  std::ranges::stable_sort(due, std::greater{}, [](const StationRecord* station) {
+    return station->errors.new_lengths;
+  });
+  due.resize(std::min(due.size(), 2 + records.stations.size() * kResurveysPerHundred / 100));
+
+  std::vector<StationIndex> moved;
+  for (StationRecord* station : due) {
+    if (station->errors.check_survey(station->position, station->stitched->noise_ns2)) {
+      moved.push_back(static_cast<StationIndex>(station - records.stations.data()));
+    }
+  }
+  return moved;
+}
+
+void check_beacon_surveys(Records& records, const Sites& surveyed, WallTime now) {
+  for (BeaconRecord& beacon : records.beacons) {
+    const Resurvey found = resurvey(lengths_of(beacon, records, surveyed, now), beacon.position);
+    if (found.finding != Resurvey::Finding::kElsewhere) {
+      beacon.findings = 0;
+    } else if (beacon.findings < kFindingsToName) {
+      ++beacon.findings;
+    }
+    if (beacon.findings == kFindingsToName) {
+      beacon.shift_m = found.shift_m;
+    } else if (found.finding == Resurvey::Finding::kAsSurveyed) {
+      beacon.shift_m.reset();
+    }
+  }
+}
+
+std::shared_ptr<const Sites> corrected_sites(const Sites& surveyed, const Records& records) {
+  auto corrected = std::make_shared<Sites>(surveyed);
+  for (StationIndex index = 0; index < records.stations.size(); ++index) {
+    if (const auto& shift_m = records.stations[index].errors.shift_m) {
+      corrected->move_station(index, *shift_m);
+    }
+  }
+  return corrected;
+}
+
+}  // namespace wam::engine

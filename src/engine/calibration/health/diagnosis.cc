@@ -1,0 +1,113 @@
+#include "engine/calibration/health/diagnosis.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace wam::engine {
+namespace {
+
+constexpr Duration kSilence = 3s;
+constexpr Duration kJumpShownFor = 10s;
+constexpr Duration kLostTooLong = 4s;
+
+bool within(std::optional<WallTime> then, WallTime now, Duration span) {
+  return then && now - *then < span;
+}
+
+SurveyError survey_error(const Geodetic& surveyed, const Eigen::Vector3d& shift_m) {
+  const Eigen::Vector3f local = (east_north_up(to_ecef(surveyed)) * shift_m).cast<float>();
+  return {local.x(), local.y(), local.z()};
+}
+
+StationVerdict verdict_of(const StationRecord& station, const StationHealth& health, WallTime now) {
+  const ClockWatch& watch = station.watch;
+  if (station.clock.refusal == NoArrival::kDisabledStation) {
+    return StationVerdict::kDisabled;
+  }
+  if (!within(station.delivery.heard_at, now, kSilence)) {
+    return StationVerdict::kSilent;
+  }
+  if (watch.is_mixed(now) || (watch.lost_since && now - *watch.lost_since > kLostTooLong)) {
+    return StationVerdict::kClockUnstable;
+  }
+  if (within(watch.jumped_at, now, kJumpShownFor)) {
+    return StationVerdict::kClockJumped;
+  }
+  if (health.survey_error) {
+    return StationVerdict::kMisplaced;
+  }
+  if (health.link_delay > kLongestUsableDelay) {
+    return StationVerdict::kLate;
+  }
+  if (health.usable || health.calibration_age.value_or(kMaxCalibrationAge) < kMaxCalibrationAge) {
+    return StationVerdict::kSound;
+  }
+  return watch.lost_since ? StationVerdict::kSettling : StationVerdict::kNoBeacon;
+}
+
+StationHealth diagnose(const StationRecord& station, const UtcTie& tie, WallTime now) {
+  StationHealth health{.id = station.id,
+                       .link_delay = station.delivery.usual_delay,
+                       .clock_jumps = station.watch.jumps,
+                       .beacon_receptions = station.watch.counts};
+  const StationClock& clock = station.clock;
+  if (clock.measured_count > 0) {
+    const NetworkTime present = tie.to_network(now);
+    health.calibration_age = std::max(present - clock.to_network(clock.measured[0]), Duration{0});
+    health.clock_offset =
+        Duration{clock.station_at.ns - clock.network_at.ns} - tie.utc_less_network;
+    health.drift_ns_per_s = -clock.rate / (1 + clock.rate) * 1e9;
+    health.island = clock.island;
+    const Duration delay = health.link_delay.value_or(0ns);
+    health.usable = !clock.refusal && delay <= kLongestUsableDelay &&
+                    *health.calibration_age - delay < kMaxCalibrationAge;
+  }
+  if (station.stitched) {
+    health.noise_ns = std::sqrt(station.stitched->noise_ns2);
+  }
+  health.residual_ns = std::sqrt(station.errors.noise_ns2.value_or(0));
+  health.bias_ns = static_cast<float>(station.errors.bias_ns);
+  if (station.errors.shift_m) {
+    health.survey_error = survey_error(station.position, *station.errors.shift_m);
+  }
+  health.verdict = verdict_of(station, health, now);
+  return health;
+}
+
+BeaconHealth diagnose(const BeaconRecord& beacon, bool enabled, WallTime now) {
+  BeaconHealth health{.address = beacon.address};
+  for (const Path& path : beacon.cell.paths()) {
+    if (within(path.accepted_at, now, kMaxCalibrationAge)) {
+      health.heard_by.push_back(path.station);
+    }
+  }
+  if (!enabled) {
+    health.verdict = BeaconVerdict::kDisabled;
+  } else if (health.heard_by.size() >= 2) {
+    health.verdict = beacon.shift_m ? BeaconVerdict::kMisplaced : BeaconVerdict::kSound;
+  }
+  if (beacon.shift_m) {
+    health.survey_error = survey_error(beacon.position, *beacon.shift_m);
+  }
+  return health;
+}
+
+}  // namespace
+
+NetworkHealth diagnose(const Records& records, const Sites& sites, const UtcTie& tie,
+                       WallTime now) {
+  NetworkHealth health{.time = now, .tied_to_utc = tie.is_tied(now)};
+  health.stations.reserve(records.stations.size());
+  for (const StationRecord& station : records.stations) {
+    health.stations.push_back(diagnose(station, tie, now));
+    if (station.stitched) {
+      health.islands = std::max(health.islands, station.stitched->island + 1);
+    }
+  }
+  for (std::size_t i = 0; i < records.beacons.size(); ++i) {
+    health.beacons.push_back(diagnose(records.beacons[i], sites.network().beacons[i].enabled, now));
+  }
+  return health;
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,35 @@
+// Measures the time between parts of the network from replies that both hear.
+//
+// A reply is solved from timing and altitude, with one more unknown: how late one part's clocks
+// are. No ADS-B position is read.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "engine/calibration/atmosphere/height_map.h"
+#include "engine/calibration/clock_table.h"
+#include "engine/calibration/errors/reply_sampler.h"
+#include "engine/calibration/records.h"
+
+namespace wam::engine {
+
+// What one reply says of two parts, in terms of the stamps of one station in each. So it stays true
+// however their time scales are moved afterwards.
+struct Crossing {
+  struct End {
+    StationIndex station = 0;
+    StationTime stamp;
+  };
+  End from;
+  End to;
+  double apart_ns = 0;  // By which the second stamp is after the first, on one time scale.
+  float variance_ns2 = 0;
+};
+
+// Appends those of `samples`, which are from ReplySampler. `table` is the one made from `records`.
+void find_crossings(std::span<const ReplySample> samples, const Records& records,
+                    const ClockTable& table, const HeightMap& heights,
+                    std::vector<Crossing>& crossings);
+
+}  // namespace wam::engine

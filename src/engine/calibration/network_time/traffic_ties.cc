@@ -1,0 +1,182 @@
+#include "engine/calibration/network_time/traffic_ties.h"
+
+#include <Eigen/LU>
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <map>
+
+#include "engine/calibration/network_time/graph_fit.h"
+#include "engine/calibration/order_statistics.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// A tie may add about as much error as a noisy receiver does.
+constexpr double kWorstTieNs = 40;
+constexpr double kOutlierSigmas = 4;
+// Islands that agree already are only held together. Their rates then part by some ns/s, and the
+// fit is repeated ten times a second.
+constexpr double kRateStepNsPerS = 3;
+constexpr std::size_t kFewestToHold = 2;
+// Two points of a line are free, and an aircraft may repeat its error.
+constexpr std::size_t kFewestToJoin = 6;
+constexpr double kAnyRateNsPerS = 1e6;
+constexpr std::size_t kMostToSearch = 16;
+
+// By how much one island was late against another, some time ago.
+struct Point {
+  double s = 0;  // After the present.
+  double late_ns = 0;
+  double variance_ns2 = 0;
+};
+
+struct Line {
+  double late_ns = 0;
+  double ns_per_s = 0;
+  double variance_ns2 = 0;  // Of `late_ns`.
+  bool held = false;        // Whether the two were together already.
+};
+
+// Least squares through the points near `guess`, if they are most of all and fix it well enough.
+std::optional<Line> refine(const Line& guess, double rate_sigma_ns_per_s, std::size_t fewest,
+                           std::span<const Point> points) {
+  Eigen::Matrix2d information{{0, 0}, {0, 1 / square(rate_sigma_ns_per_s)}};
+  Eigen::Vector2d gradient = Eigen::Vector2d::Zero();
+  std::size_t near = 0;
+  for (const auto& [s, late_ns, variance_ns2] : points) {
+    const double off_ns = late_ns - guess.late_ns - guess.ns_per_s * s;
+    if (square(off_ns) < square(kOutlierSigmas) * (variance_ns2 + square(kWorstTieNs))) {
+      const Eigen::Vector2d slope(1, s);
+      information += slope * slope.transpose() / variance_ns2;
+      gradient += slope * off_ns / variance_ns2;
+      ++near;
+    }
+  }
+  if (near < fewest || 3 * near < 2 * points.size()) {
+    return std::nullopt;
+  }
+  const Eigen::Matrix2d covariance = information.inverse();
+  const Eigen::Vector2d step = covariance * gradient;
+  const Line line{guess.late_ns + step[0], guess.ns_per_s + step[1], covariance(0, 0), guess.held};
+  return line.variance_ns2 < square(kWorstTieNs) ? std::optional(line) : std::nullopt;
+}
+
+// Theil and Sen's line, which wild points do not move.
+Line median_line(std::span<const Point> points) {
+  constexpr double kLeastGapS = 0.2;
+  std::vector<double> values;
+  for (const Point& one : points) {
+    for (const Point& other : points) {
+      if (other.s - one.s > kLeastGapS) {
+        values.push_back((other.late_ns - one.late_ns) / (other.s - one.s));
+      }
+    }
+  }
+  const double ns_per_s = values.empty() ? 0 : median(values);
+  values.clear();
+  for (const Point& point : points) {
+    values.push_back(point.late_ns - ns_per_s * point.s);
+  }
+  return {median(values), ns_per_s};
+}
+
+std::optional<Line> fit(std::span<const Point> points) {
+  if (const auto held = refine({.held = true}, kRateStepNsPerS, kFewestToHold, points)) {
+    return held;
+  }
+  return refine(median_line(points.last(std::min(points.size(), kMostToSearch))), kAnyRateNsPerS,
+                kFewestToJoin, points);
+}
+
+// For each pair of islands, how late the second is. Drops the crossings that are of no more use.
+std::map<GraphFit::Edge, std::vector<Point>> points_of(std::vector<Crossing>& crossings,
+                                                       const Records& records, NetworkTime now) {
+  const auto time_ns = [&](const Crossing::End& end) {
+    const StationRecord& station = records.stations[end.station];
+    return station.stitched->map.ns_after(now, end.stamp) - station.errors.bias_ns;
+  };
+  std::erase_if(crossings, [&](const Crossing& crossing) {
+    return !records.stations[crossing.from.station].stitched ||
+           !records.stations[crossing.to.station].stitched ||
+           std::abs(time_ns(crossing.from)) >= to_ns(kOldestTie);
+  });
+  std::map<GraphFit::Edge, std::vector<Point>> points;
+  for (const Crossing& crossing : crossings) {
+    const StitchedClock& from = *records.stations[crossing.from.station].stitched;
+    const StitchedClock& to = *records.stations[crossing.to.station].stitched;
+    if (from.island != to.island) {
+      const double s = time_ns(crossing.from) * 1e-9;
+      const double late_ns = time_ns(crossing.to) - time_ns(crossing.from) - crossing.apart_ns;
+      points[std::minmax(from.island, to.island)].push_back(
+          {s, from.island < to.island ? late_ns : -late_ns,
+           crossing.variance_ns2 + (from.growth_ns2_per_s2 + to.growth_ns2_per_s2) * s * s});
+    }
+  }
+  return points;
+}
+
+struct Tie {
+  GraphFit::Edge edge;
+  Line line;
+};
+
+// A large shift is made only where nothing else joins the two. If something does, then one of the
+// islands disagrees with itself, and a compromise would spread its error.
+std::vector<Tie> choose_ties(const std::map<GraphFit::Edge, std::vector<Point>>& all_points,
+                             std::size_t island_count) {
+  std::vector<Tie> found;
+  for (const auto& [edge, points] : all_points) {
+    if (const std::optional<Line> line = fit(points)) {
+      found.push_back({edge, *line});
+    }
+  }
+  std::ranges::stable_sort(
+      found, {}, [](const Tie& tie) { return std::pair(!tie.line.held, tie.line.variance_ns2); });
+  boost::disjoint_sets_with_storage<> joined(island_count);
+  std::vector<Tie> chosen;
+  for (const Tie& tie : found) {
+    if (tie.line.held || joined.find_set(tie.edge.first) != joined.find_set(tie.edge.second)) {
+      joined.union_set(tie.edge.first, tie.edge.second);
+      chosen.push_back(tie);
+    }
+  }
+  return chosen;
+}
+
+}  // namespace
+
+std::vector<Island> tie_by_traffic(std::span<const Island> islands,
+                                   std::vector<Crossing>& crossings, Records& records,
+                                   NetworkTime now) {
+  std::vector<GraphFit::Edge> edges;
+  std::vector<GraphFit::Difference> offsets;
+  std::vector<GraphFit::Difference> rates;
+  for (const auto& [edge, line] : choose_ties(points_of(crossings, records, now), islands.size())) {
+    edges.push_back(edge);
+    offsets.push_back({line.late_ns, 1 / line.variance_ns2});
+    rates.push_back({line.ns_per_s * 1e-9, 1 / line.variance_ns2});
+  }
+  GraphFit graph;
+  graph.plan(islands.size(), edges);
+  const std::vector<double> late_ns = graph.solve(offsets);
+  const std::vector<double>& fast = graph.solve(rates);
+
+  // The largest of those that are tied together comes first, and stays where it is.
+  std::vector<Island> tied(islands.size());
+  std::map<GraphFit::Node, GraphFit::Node> leaders;
+  for (GraphFit::Node id = 0; id < islands.size(); ++id) {
+    const GraphFit::Node leader = leaders.try_emplace(graph.root_of(id), id).first->second;
+    if (leader != id) {
+      shift(records, islands[id], now, late_ns[leader] - late_ns[id], fast[leader] - fast[id]);
+    }
+    tied[leader].take_in(islands[id]);
+  }
+  std::erase_if(tied, [](const Island& island) { return island.stations.empty(); });
+  number_islands(tied, records);
+  return tied;
+}
+
+}  // namespace wam::engine
