@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/tracking/cadence.h"
+#include "engine/cadence.h"
 #include "geo/geodesy.h"
 
 namespace wam::console {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "engine/calibration/sites.h"
-#include "engine/mode_s_output.h"
+#include "engine/mode_s/mode_s_output.h"
 #include "engine/report.h"
 
 namespace wam::console {

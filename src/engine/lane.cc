@@ -1,8 +1,8 @@
 #include "engine/lane.h"
 
 #include "base/envelope.h"
-#include "engine/mode_ac_lane.h"
-#include "engine/mode_s_lane.h"
+#include "engine/mode_ac/grouping/mode_ac_lane.h"
+#include "engine/mode_s/mode_s_lane.h"
 #include "engine/prefetch.h"
 
 namespace wam::engine {

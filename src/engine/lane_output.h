@@ -3,8 +3,8 @@
 
 #include <boost/pfr/core.hpp>
 
-#include "engine/mode_ac_output.h"
-#include "engine/mode_s_output.h"
+#include "engine/mode_ac/mode_ac_output.h"
+#include "engine/mode_s/mode_s_output.h"
 #include "engine/refusal.h"
 
 namespace wam::engine {

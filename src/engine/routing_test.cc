@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <random>
 
-#include "engine/test_flights.h"
+#include "engine/mode_s/test_flights.h"
 
 namespace wam::engine {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/tracking/cadence.h"
+#include "engine/cadence.h"
 #include "explain/search.h"
 #include "radio/mode_s.h"
 #include "recording/history/replay.h"

@@ -9,7 +9,7 @@
 
 #include "engine/calibration/clock_table.h"
 #include "engine/calibration/health/health.h"
-#include "engine/mode_s_output.h"
+#include "engine/mode_s/mode_s_output.h"
 #include "explain/query.h"
 #include "recording/history/history.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "engine/tracking/cadence.h"
+#include "engine/cadence.h"
 #include "radio/mode_s.h"
 #include "recording/history/release.h"
 #include "recording/history/replay.h"

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "engine/test_flights.h"
+#include "engine/mode_s/test_flights.h"
 #include "recording/block.h"
 #include "recording/sample_data.h"
 

@@ -13,9 +13,9 @@
 #include "engine/calibration/calibrator.h"
 #include "engine/calibration/context.h"
 #include "engine/calibration/time_map.h"
+#include "engine/mode_s/test_flights.h"
 #include "engine/routing.h"
 #include "engine/solving/propagation.h"
-#include "engine/test_flights.h"
 
 namespace wam::engine {
 

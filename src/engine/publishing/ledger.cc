@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "engine/cadence.h"
 #include "engine/calibration/clock_table.h"
-#include "engine/tracking/cadence.h"
 
 namespace wam::engine {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "base/bytes.h"
 #include "engine/lane_output.h"
+#include "engine/mode_ac/tracking/mode_ac_tracker.h"
 #include "engine/report.h"
-#include "engine/tracking/mode_ac_tracker.h"
 
 namespace wam::engine {
 

@@ -3,9 +3,9 @@
 #include <Eigen/LU>
 #include <algorithm>
 
-#include "engine/tracking/association.h"
-#include "engine/tracking/cadence.h"
-#include "engine/tracking/describe.h"
+#include "engine/cadence.h"
+#include "engine/estimation/describe.h"
+#include "engine/mode_ac/tracking/association.h"
 #include "geo/maths.h"
 
 namespace wam::engine {

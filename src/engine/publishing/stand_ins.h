@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "engine/calibration/context.h"
-#include "engine/tracking/neighbour.h"
-#include "engine/tracking/target_table.h"
+#include "engine/mode_ac/tracking/neighbour.h"
+#include "engine/mode_ac/tracking/target_table.h"
 
 namespace wam::engine {
 

@@ -1,0 +1,106 @@
+#include "engine/estimation/describe.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "geo/geodesy.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+// At these standard deviations, 95% of the worst reports allowed are within the promised 150 m.
+constexpr double kWorstHorizontalSigmaM = 65;
+constexpr double kWorstSpatialSigmaM = 72;
+
+// The timing contradicts a true altitude by this much once in 2,000.
+constexpr double kContradictingSigmas = 3.5;
+// Under one squawk in 200 reads as an altitude within this of the aircraft's.
+constexpr double kLoneCodeWithinM = 300;
+
+template <class Whole>
+Whole rounded(double value) {
+  return static_cast<Whole>(std::floor(value + 0.5));
+}
+
+Accuracy ellipse_of(const Eigen::Matrix2d& covariance_m2, double major_m) {
+  const double minor_m2 = covariance_m2.trace() - maths::square(major_m);
+  const double bearing_deg =
+      0.5 * maths::kDegreesPerRadian *
+      maths::atan2(2 * covariance_m2(0, 1), covariance_m2(1, 1) - covariance_m2(0, 0));
+  return {rounded<std::uint32_t>(100 * major_m),
+          rounded<std::uint32_t>(100 * std::sqrt(std::max(minor_m2, 0.0))),
+          static_cast<std::uint8_t>(rounded<int>(bearing_deg + 180) % 180), std::nullopt};
+}
+
+}  // namespace
+
+bool describe_place(const TrackEstimate& estimate, std::optional<Height> height, Report& report) {
+  const double major_m = major_sigma_m(estimate.covariance_m2);
+  if (!std::isfinite(major_m) || major_m > kWorstHorizontalSigmaM) {
+    return false;
+  }
+  const Geodetic place = to_geodetic(estimate.position_ecef_m);
+  report.lat_e6 = rounded<std::int32_t>(place.lat_deg * 1e6);
+  report.lon_e6 = rounded<std::int32_t>(place.lon_deg * 1e6);
+  report.accuracy = ellipse_of(estimate.covariance_m2, major_m);
+  report.height_dm.reset();
+  if (height && maths::hypot(height->sigma_m, major_m) <= kWorstSpatialSigmaM) {
+    report.height_dm = rounded<std::int32_t>(10 * height->value_m);
+    report.accuracy.height_cm = rounded<std::uint32_t>(100 * height->sigma_m);
+  }
+  return true;
+}
+
+std::vector<StationId> stations_used(const Plot& plot, const Fix& fix, const Sites& sites) {
+  std::vector<StationId> stations;
+  stations.reserve(plot.hearings.size());
+  for (std::size_t i = 0; i < plot.hearings.size(); ++i) {
+    if ((fix.used >> i & 1U) != 0) {
+      stations.push_back(sites[plot.hearings[i].station].id);
+    }
+  }
+  std::ranges::sort(stations);
+  return stations;
+}
+
+bool describe_motion(const TrackFilter& track, const HeightFilter& heights, Height regional_offset,
+                     Report& report) {
+  if (!describe_place(track.estimate(), heights.height(track.time(), regional_offset), report)) {
+    return false;
+  }
+  report.time = track.time();
+  report.pressure_alt_ft = heights.pressure_alt_ft(report.time);
+  report.velocity.reset();
+  if (const auto velocity = track.velocity_m_per_s()) {
+    report.velocity = {rounded<std::int32_t>(100 * velocity->x()),
+                       rounded<std::int32_t>(100 * velocity->y()), std::nullopt};
+    if (const auto climb = heights.climb_m_per_s()) {
+      report.velocity->up_cm_per_s = rounded<std::int32_t>(100 * *climb);
+    }
+  }
+  return true;
+}
+
+void describe_codes(const CodeHistory& codes, const HeightFilter& heights, Height regional_offset,
+                    Report& report) {
+  using Grounds = CodeHistory::Grounds;
+
+  report.squawk = codes.unrivalled_squawk(report.time);
+  const Grounds grounds = codes.altitude_grounds();
+  const std::optional<Height> above = heights.above_altitude(report.time, regional_offset);
+  const bool contradicted =
+      above && std::abs(above->value_m) > kContradictingSigmas * above->sigma_m;
+  const bool borne_out = above && std::abs(above->value_m) + 2 * above->sigma_m < kLoneCodeWithinM;
+  const bool may_be_no_altitude = grounds == Grounds::kRivalled || contradicted ||
+                                  (grounds == Grounds::kTimingAlone && !borne_out);
+  if (may_be_no_altitude || grounds == Grounds::kTooWeak) {
+    report.pressure_alt_ft.reset();
+  }
+  if (may_be_no_altitude) {
+    report.height_dm.reset();
+    report.accuracy.height_cm.reset();
+  }
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,221 @@
+#include "engine/estimation/height_filter.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// Two turns of a slow radar.
+constexpr Duration kLevelLasts = 25s;
+// An altitude that is vaguer than this when brought forward is not stated: twice it is 200 ft.
+constexpr double kWorstAltitudeSigmaM = 30;
+
+constexpr double kUsualClimbMPerS = 8;
+// 20,000 ft a minute, and two steps of a coarse encoder.
+constexpr double kSteepestClimbMPerS = 100;
+constexpr double kAltitudeSlackM = 70;
+constexpr double kKnownClimbMPerS = 3;
+// Noise alone passes these squared deviations once in 2,000 and once in 70.
+constexpr double kNewClimbSigmas2 = 12;
+constexpr double kTailSigmas2 = 6;
+
+// About half of a fix's lasting variance is its clocks' noise, which the minute that an offset is
+// averaged over does remove.
+constexpr double kStandingShare = 0.5;
+// After so long a flight, or so long a climb, the error of the regional offset is another.
+constexpr double kRegionLastsS = 1800;
+constexpr double kRegionDepthM = 3000;
+// A height that came from the solver goes back to it only as a loose guide.
+constexpr double kGuideSlackM = 100;
+// Two offsets that are more standard deviations apart than this do not both have their stated
+// error.
+constexpr double kAgreeingSigmas = 2;
+
+}  // namespace
+
+inline bool HeightFilter::Level::recent(WallTime now) const {
+  return time.ns != 0 && now - time < kLevelLasts;
+}
+
+inline HeightFilter::Estimate HeightFilter::Level::at(WallTime now) const {
+  const double t = to_seconds(now - time);
+  const double spread = variance + t * (2 * covariance + t * rate_variance) +
+                        (kClimbNoiseM2PerS3 / 3) * std::abs(t) * t * t;
+  return {value_m + t * rate_m_per_s, std::max(spread, 1.0)};
+}
+
+double HeightFilter::Level::update(WallTime now, Estimate measured) {
+  if (!recent(now)) {
+    *this = {now, static_cast<float>(measured.value_m),
+             0,   static_cast<float>(measured.variance),
+             0,   static_cast<float>(square(kUsualClimbMPerS))};
+    return 1;
+  }
+  const double t = to_seconds(now - time);
+  const Estimate expected = at(now);
+  const double miss_m = measured.value_m - expected.value_m;
+  double own = expected.variance;
+  double rate = rate_variance + kClimbNoiseM2PerS3 * t;
+  const double cross = covariance + t * (rate_variance + 0.5 * kClimbNoiseM2PerS3 * t);
+  if (square(miss_m) > kNewClimbSigmas2 * (own + measured.variance)) {  // A climb begins or ends.
+    own += square(miss_m);
+    rate += square(kUsualClimbMPerS);
+  }
+  const double weight = 1 / (own + measured.variance);
+  *this = {now,
+           static_cast<float>(expected.value_m + own * weight * miss_m),
+           static_cast<float>(rate_m_per_s + cross * weight * miss_m),
+           static_cast<float>(own * (1 - own * weight)),
+           static_cast<float>(cross * (1 - own * weight)),
+           static_cast<float>(rate - cross * cross * weight)};
+  return own * weight;
+}
+
+bool HeightFilter::on_altitude(WallTime time, std::int32_t pressure_alt_ft) {
+  const double altitude_m = pressure_alt_ft * kMetresPerFoot;
+  if (altitude_.recent(time)) {
+    const double apart_s = std::abs(to_seconds(time - altitude_.time));
+    if (std::abs(altitude_m - altitude_.value_m) >
+        kAltitudeSlackM + kSteepestClimbMPerS * apart_s) {
+      return false;
+    }
+    if (time < altitude_.time) {
+      return true;
+    }
+  }
+  fine_steps_ = fine_steps_ || pressure_alt_ft % 100 != 0;
+  // Rounding errors repeat from one reply to the next, so they count for more than a step / 12^0.5.
+  altitude_.update(time, {altitude_m, square((fine_steps_ ? 12 : 40) * kMetresPerFoot)});
+  return true;
+}
+
+// A map that has grown surer has also moved.
+double HeightFilter::offset_variance(WallTime time, double altitude_m,
+                                     Height regional_offset) const {
+  const double regional = square(regional_offset.sigma_m);
+  const double renewed = std::abs(to_seconds(time - offset_.time)) * (1 / kRegionLastsS) +
+                         square((altitude_m - offset_.altitude_m) * (1 / kRegionDepthM));
+  return offset_.noise_variance + renewed * regional +
+         std::max(0.0, offset_.regional_variance - regional);
+}
+
+void HeightFilter::on_fix(WallTime time, const Fix& fix, Height regional_offset,
+                          double mixed_sigmas) {
+  if (!fix.timed_height) {
+    return;
+  }
+  const double own = square(fix.timed_height->sigma_m);
+  // Aircraft that fly in step are mixed the same way again and again.
+  const double mixed = square(mixed_sigmas * regional_offset.sigma_m);
+  const Estimate timed{fix.timed_height->value_m, own + mixed};
+  if (altitude_.recent(time)) {
+    learn_offset(time, timed, kStandingShare * fix.lasting_share * own + mixed, regional_offset);
+  } else if (time >= timed_.time) {
+    const double gain = timed_.update(time, timed);
+    const double lasting = fix.lasting_share * timed.variance;
+    timed_lasting_variance_ += static_cast<float>(gain * (lasting - timed_lasting_variance_));
+  }
+}
+
+void HeightFilter::learn_offset(WallTime time, Estimate timed, double lasting_variance,
+                                Height regional_offset) {
+  const Estimate altitude = altitude_.at(time);
+  const double miss_m =
+      timed.value_m - altitude.value_m - regional_offset.value_m - offset_.value_m;
+  double variance = timed.variance + altitude.variance;
+  double gain = 1;
+  double kept = 0;
+  if (offset_.time.ns != 0) {
+    const double own = offset_variance(time, altitude.value_m, regional_offset);
+    // Multipath has a heavy tail, so a fix far off counts for less.
+    const double usual_m2 = kTailSigmas2 * (own + offset_.lasting_variance + variance);
+    if (square(miss_m) > usual_m2) {
+      variance *= square(miss_m) / usual_m2;
+    }
+    gain = own / (own + variance);
+    kept = square(1 - gain) * offset_variance(time, offset_.altitude_m, regional_offset);
+  }
+  const auto toward = [gain](float from, double to) {
+    return static_cast<float>(from + gain * (to - from));
+  };
+  offset_ = {time,
+             toward(offset_.value_m, offset_.value_m + miss_m),
+             static_cast<float>(kept + square(gain) * variance),
+             toward(offset_.lasting_variance, lasting_variance),
+             toward(offset_.altitude_m, altitude.value_m),
+             static_cast<float>(square(regional_offset.sigma_m))};
+}
+
+std::optional<Height> HeightFilter::hint(WallTime time, Height regional_offset) const {
+  if (!altitude_.recent(time)) {
+    return std::nullopt;
+  }
+  const Estimate altitude = altitude_.at(time);
+  double offset_m = regional_offset.value_m;
+  double variance = square(regional_offset.sigma_m);
+  if (offset_.time.ns != 0) {
+    double own =
+        offset_variance(time, altitude.value_m, regional_offset) + offset_.lasting_variance;
+    // Where the two disagree, the vaguer is the likelier to be off: the timing by a standing echo,
+    // or else this aircraft's altimeter or the map.
+    const double unexplained = square(offset_.value_m / kAgreeingSigmas) - own - variance;
+    (own > variance ? own : variance) += std::max(0.0, unexplained);
+    const double gain = variance / (variance + own);
+    offset_m += gain * offset_.value_m;
+    variance = gain * own;
+  }
+  return Height{altitude.value_m + offset_m, std::sqrt(variance + altitude.variance)};
+}
+
+std::optional<Height> HeightFilter::guide(WallTime time, Height regional_offset) const {
+  if (altitude_.recent(time) || !timed_.recent(time)) {
+    return hint(time, regional_offset);
+  }
+  const Height timed = *height(time, regional_offset);
+  return Height{timed.value_m, 2 * timed.sigma_m + kGuideSlackM};
+}
+
+std::optional<Height> HeightFilter::height(WallTime time, Height regional_offset) const {
+  if (altitude_.recent(time) || !timed_.recent(time)) {
+    return hint(time, regional_offset);
+  }
+  const Estimate timed = timed_.at(time);
+  return Height{timed.value_m, std::sqrt(timed.variance + timed_lasting_variance_)};
+}
+
+std::optional<std::int32_t> HeightFilter::pressure_alt_ft(WallTime time) const {
+  if (!altitude_.recent(time)) {
+    return std::nullopt;
+  }
+  const Estimate altitude = altitude_.at(time);
+  if (altitude.variance > square(kWorstAltitudeSigmaM)) {
+    return std::nullopt;
+  }
+  const int step_ft = fine_steps_ ? 25 : 100;
+  const double steps = altitude.value_m / (kMetresPerFoot * step_ft);
+  return static_cast<std::int32_t>(steps + std::copysign(0.5, steps)) * step_ft;
+}
+
+std::optional<Height> HeightFilter::above_altitude(WallTime time, Height regional_offset) const {
+  if (offset_.time.ns == 0) {
+    return std::nullopt;
+  }
+  return Height{offset_.value_m,
+                std::sqrt(offset_variance(time, altitude_.value_m, regional_offset) +
+                          offset_.lasting_variance + square(regional_offset.sigma_m))};
+}
+
+std::optional<double> HeightFilter::climb_m_per_s() const {
+  const Level& level = altitude_.time >= timed_.time ? altitude_ : timed_;
+  if (level.time.ns == 0 || level.rate_variance > square(kKnownClimbMPerS)) {
+    return std::nullopt;
+  }
+  return level.rate_m_per_s;
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,293 @@
+#include "engine/estimation/track_filter.h"
+
+#include <Eigen/LU>
+#include <algorithm>
+#include <cmath>
+
+#include "geo/geodesy.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// What is known of a new aircraft's motion, at one standard deviation along each axis.
+constexpr double kAnySpeedMPerS = 180;
+constexpr double kUsualAccelerationMPerS2 = 3;
+
+// The density of random jerk in steady flight, and how much more each unit of lean adds.
+constexpr double kSteadyJerkM2PerS5 = 0.2;
+constexpr double kLeanJerkM2PerS5 = 30;
+// The lean is a running mean with this gain, so noise alone gives its square a mean of 0.29.
+constexpr double kLeanGain = 0.25;
+constexpr double kIdleLean2 = 0.9;
+
+// A manoeuvre that may begin at any moment, for gates: a turn at 30 degrees of bank is 5.7.
+constexpr double kSuddenAccelerationMPerS2 = 5;
+
+// Chi-square with two degrees of freedom passes this once in 3,000.
+constexpr double kSurprise = 16;
+// Nearer than this, a report keeps its promise whether the fix or the prediction is right.
+constexpr double kDoubtfulMissM = 120;
+// After a gap this long, a surprise is more likely a manoeuvre than a bad fix.
+constexpr double kLongGapS = 1;
+// An acceleration says nothing about the time beyond this.
+constexpr double kAccelerationLastsS = 6;
+
+// The running mean of chi-square spans about 40 degrees of freedom.
+constexpr double kMisfitGain = 0.025;
+
+// Of a new fix in the means that describe a typical one.
+constexpr double kLeastWeight = 0.2;
+
+constexpr double kKnownVelocityMPerS = 12;
+
+// In the lower triangle of a symmetric 6 by 6 matrix, by columns.
+constexpr std::size_t packed_place(std::size_t i, std::size_t j) {
+  const std::size_t column = std::min(i, j);
+  return column * (11 - column) / 2 + std::max(i, j);
+}
+
+}  // namespace
+
+Eigen::Matrix3d rough_axes(const Eigen::Vector3d& position_ecef_m) {
+  const double x = position_ecef_m.x();
+  const double y = position_ecef_m.y();
+  const double z = position_ecef_m.z() * (1 / square(1 - kFlattening));
+  const double out2 = x * x + y * y;
+  if (out2 < 1) {
+    return east_north_up(position_ecef_m);
+  }
+  const double per_out = 1 / std::sqrt(out2);
+  const double per_length = 1 / std::sqrt(out2 + z * z);
+  const double cos_lon = x * per_out;
+  const double sin_lon = y * per_out;
+  const double sin_lat = z * per_length;
+  return Eigen::Matrix3d{{-sin_lon, cos_lon, 0},
+                         {-sin_lat * cos_lon, -sin_lat * sin_lon, out2 * per_out * per_length},
+                         {x * per_length, y * per_length, sin_lat}};
+}
+
+TrackFilter::TrackFilter(WallTime time, const Fix& first)
+    : time_(time),
+      fixes_(1),
+      position_ecef_m_(first.position_ecef_m),
+      fix_information_(first.covariance_m2.inverse().cast<float>()),
+      lasting_share_(static_cast<float>(first.lasting_share)) {
+  Covariance covariance = Covariance::Zero();
+  covariance.topLeftCorner<2, 2>() = first.covariance_m2;
+  covariance.diagonal().segment<2>(2).setConstant(square(kAnySpeedMPerS));
+  covariance.diagonal().tail<2>().setConstant(square(kUsualAccelerationMPerS2));
+  store(covariance);
+}
+
+void TrackFilter::assume(WallTime time, const Ecef& position, const Eigen::Vector4d& motion,
+                         const Covariance& covariance) {
+  const Eigen::Matrix<double, 3, 2> from_level = east_north_up(position).topRows<2>().transpose();
+  time_ = time;
+  ++fixes_;
+  position_ecef_m_ = position;
+  velocity_ecef_m_per_s_ = (from_level * motion.head<2>()).cast<float>();
+  acceleration_ecef_m_per_s2_ = (from_level * motion.tail<2>()).cast<float>();
+  store(covariance);
+  fix_information_ = (4 * covariance.topLeftCorner<2, 2>()).inverse().cast<float>();
+  lasting_share_ = kUsualLastingShare;
+  lean_.setZero();
+  misfit_ = 1;
+  surprised_ = in_doubt_ = false;
+}
+
+// Of an expression, only the lower triangle is worked out.
+template <class Matrix>
+void TrackFilter::store(const Matrix& covariance) {
+  std::size_t next = 0;
+#pragma GCC unroll 6
+  for (int column = 0; column < 6; ++column) {
+#pragma GCC unroll 6
+    for (int row = column; row < 6; ++row) {
+      covariance_[next++] = static_cast<float>(covariance.coeff(row, column));
+    }
+  }
+}
+
+double TrackFilter::jerk_m2_per_s5() const {
+  return kSteadyJerkM2PerS5 + kLeanJerkM2PerS5 * std::max(0.0, lean_.squaredNorm() - kIdleLean2);
+}
+
+TrackFilter::Covariance TrackFilter::covariance_after(double seconds) const {
+  Covariance p;
+  std::size_t next = 0;
+#pragma GCC unroll 6
+  for (int j = 0; j < 6; ++j) {
+#pragma GCC unroll 6
+    for (int i = j; i < 6; ++i) {
+      p(i, j) = p(j, i) = covariance_[next++];
+    }
+  }
+  const double t = seconds;
+  p.leftCols<2>() += t * p.middleCols<2>(2) + 0.5 * t * t * p.rightCols<2>();
+  p.middleCols<2>(2) += t * p.rightCols<2>();
+  p.topRows<2>() += t * p.middleRows<2>(2) + 0.5 * t * t * p.bottomRows<2>();
+  p.middleRows<2>(2) += t * p.bottomRows<2>();
+
+  const double q = std::abs(t) * jerk_m2_per_s5();
+  const double t2 = t * t;
+  const Eigen::Matrix3d noise{{t2 * t2 * (1.0 / 20), t2 * t * (1.0 / 8), t2 * (1.0 / 6)},
+                              {t2 * t * (1.0 / 8), t2 * (1.0 / 3), t * 0.5},
+                              {t2 * (1.0 / 6), t * 0.5, 1}};
+#pragma GCC unroll 3
+  for (Eigen::Index row = 0; row < 3; ++row) {
+#pragma GCC unroll 3
+    for (Eigen::Index column = 0; column < 3; ++column) {
+      p(2 * row, 2 * column) += q * noise(row, column);
+      p(2 * row + 1, 2 * column + 1) += q * noise(row, column);
+    }
+  }
+  return p;
+}
+
+// Residuals that stay larger than the stations' noise explains show errors that stand still.
+Eigen::Matrix2d TrackFilter::lasting_m2() const {
+  const double share = lasting_share_ + std::max(0.0, misfit_ - 1.0);
+  return share * fix_information_.cast<double>().inverse();
+}
+
+double TrackFilter::fix_variance_m2() const {
+  return std::max(misfit_, 1.0F) * fix_information_.trace() / fix_information_.determinant();
+}
+
+Eigen::Vector3d TrackFilter::position_at(WallTime time) const {
+  const double t = to_seconds(time - time_);
+  const double lasting = std::clamp(t, -kAccelerationLastsS, kAccelerationLastsS);
+  return position_ecef_m_ + t * velocity_ecef_m_per_s_.cast<double>() +
+         lasting * (t - 0.5 * lasting) * acceleration_ecef_m_per_s2_.cast<double>();
+}
+
+Prior TrackFilter::prior_at(WallTime time) const {
+  const double t = std::abs(to_seconds(time - time_));
+  const double spread_m =
+      std::sqrt(0.5 * estimate().covariance_m2.trace()) + t * std::sqrt(0.5 * velocity_variance());
+  const double doubt_m2 = surprised_ ? square(kDoubtfulMissM) : 0;
+  return {position_at(time),
+          std::sqrt(square(spread_m) + square(0.5 * kSuddenAccelerationMPerS2 * t * t) + doubt_m2)};
+}
+
+TrackEstimate TrackFilter::predict(WallTime time) const {
+  const double t = to_seconds(time - time_);
+  // The first corner of covariance_after(), for a tenth of its work.
+  const std::array<double, 3> reach{1, t, 0.5 * t * t};
+  const auto between = [&](std::size_t a, std::size_t b) __attribute__((always_inline)) {
+    double sum = 0;
+#pragma GCC unroll 9
+    for (std::size_t i = 0; i < 9; ++i) {
+      sum += reach[i / 3] * reach[i % 3] * covariance_[packed_place(i / 3 * 2 + a, i % 3 * 2 + b)];
+    }
+    return sum;
+  };
+  const double across_m2 = between(0, 1);
+  Eigen::Matrix2d covariance_m2 =
+      Eigen::Matrix2d{{between(0, 0), across_m2}, {across_m2, between(1, 1)}} + lasting_m2();
+  covariance_m2.diagonal().array() += std::abs(t) * jerk_m2_per_s5() * square(t * t) * (1.0 / 20);
+  const double manoeuvre_m2 = square(0.5 * kSuddenAccelerationMPerS2 * t * t);
+  covariance_m2.diagonal().array() += manoeuvre_m2;
+  return {position_at(time), covariance_m2, manoeuvre_m2};
+}
+
+double TrackFilter::distance2(WallTime time, const Fix& fix) const {
+  const TrackEstimate expected = predict(time);
+  const Eigen::Vector2d miss_m = rough_axes(fix.position_ecef_m).topRows<2>() *
+                                 (fix.position_ecef_m - expected.position_ecef_m);
+  return miss_m.dot((expected.covariance_m2 + fix.covariance_m2).inverse() * miss_m);
+}
+
+TrackFilter::State TrackFilter::state_after(WallTime time, const Level& level,
+                                            const Eigen::Vector3d& origin_ecef_m) const {
+  const Eigen::Vector2d velocity = level * velocity_ecef_m_per_s_.cast<double>();
+  const Eigen::Vector2d acceleration = level * acceleration_ecef_m_per_s2_.cast<double>();
+  const double lasting = std::min(to_seconds(time - time_), kAccelerationLastsS);
+  const double turned = lasting *
+                        (velocity.x() * acceleration.y() - velocity.y() * acceleration.x()) /
+                        (velocity.squaredNorm() + square(30));
+  const Eigen::Vector2d change =
+      std::clamp(turned, -0.5, 0.5) * Eigen::Vector2d{-acceleration.y(), acceleration.x()};
+  State state;
+  state.head<2>() = level * (position_at(time) - origin_ecef_m);
+  state.segment<2>(2) = velocity + lasting * (acceleration + 0.5 * change);
+  state.tail<2>() = acceleration + change;
+  return state;
+}
+
+void TrackFilter::note_quality(const Fix& fix, double gain) {
+  const auto weight = static_cast<float>(std::clamp(gain, kLeastWeight, 1.0));
+  fix_information_ += weight * (fix.covariance_m2.inverse().cast<float>() - fix_information_);
+  lasting_share_ += weight * (static_cast<float>(fix.lasting_share) - lasting_share_);
+  // Stations that were left out are mostly random echoes, which say nothing of lasting errors.
+  if (fix.spare > 0) {
+    const double misfit = std::min(fix.chi_square / fix.spare, 5.0);
+    misfit_ += static_cast<float>(std::min(1.0, kMisfitGain * fix.spare) * (misfit - misfit_));
+  }
+}
+
+void TrackFilter::update(WallTime time, const Fix& fix) {
+  if (time < time_) {
+    return;
+  }
+  const double t = to_seconds(time - time_);
+  const Level level = rough_axes(fix.position_ecef_m).topRows<2>();
+
+  // The state is relative to the fix, so the innovation is its position negated.
+  State state = state_after(time, level, fix.position_ecef_m);
+  const Eigen::Vector2d innovation = -state.head<2>();
+
+  Covariance p = covariance_after(t);
+  Eigen::Matrix2d spread = p.topLeftCorner<2, 2>() + fix.covariance_m2;
+  const double surprise = innovation.dot(spread.inverse() * innovation);
+  const bool beyond_doubt = fix.spare >= 3 && surprise > 6 * kSurprise;
+  if (surprise > kSurprise && (surprised_ || beyond_doubt || t > kLongGapS)) {
+    // A manoeuvre: the track lets go of what it knew, in proportion to the miss.
+    const double miss_m2 = innovation.squaredNorm();
+    const double since_s2 = square(std::max(t, kLongGapS));
+    p.diagonal().head<2>().array() += miss_m2;
+    p.diagonal().segment<2>(2).array() += std::min(miss_m2 / since_s2, square(kAnySpeedMPerS));
+    p.diagonal().tail<2>().array() += square(kSuddenAccelerationMPerS2);
+    spread.diagonal().array() += miss_m2;
+  } else if (surprise > kSurprise) {
+    // One alone may be a bad fix, and pulls less the farther off it is.
+    spread *= surprise / kSurprise;
+  }
+  const bool borne_out = fix.spare >= 2 && (surprised_ || t > kLongGapS);
+  surprised_ = surprise > kSurprise;
+  in_doubt_ = surprised_ && !borne_out && innovation.squaredNorm() > square(kDoubtfulMissM);
+
+  const Eigen::Matrix<double, 6, 2> gain = p.leftCols<2>() * spread.inverse();
+  state += gain * innovation;
+  store(Covariance::NullaryExpr([&](Eigen::Index row, Eigen::Index column) {
+    return p(row, column) - gain(row, 0) * p(0, column) - gain(row, 1) * p(1, column);
+  }));
+
+  const Eigen::Vector2d whitened = innovation.cwiseQuotient(spread.diagonal().cwiseSqrt());
+  lean_ += static_cast<float>(kLeanGain) * (whitened.cast<float>() - lean_);
+  note_quality(fix, 0.5 * (gain(0, 0) + gain(1, 1)));
+
+  position_ecef_m_ = fix.position_ecef_m + level.transpose() * state.head<2>();
+  velocity_ecef_m_per_s_ = (level.transpose() * state.segment<2>(2)).cast<float>();
+  acceleration_ecef_m_per_s2_ = (level.transpose() * state.tail<2>()).cast<float>();
+  time_ = time;
+  ++fixes_;
+}
+
+TrackEstimate TrackFilter::estimate() const {
+  const Eigen::Matrix2d own{{covariance_[0], covariance_[1]}, {covariance_[1], covariance_[6]}};
+  // The filter took each fix's whole variance for noise, so the lasting part is not counted twice.
+  return {position_ecef_m_, (1 - std::min<double>(lasting_share_, 0.4)) * own + lasting_m2()};
+}
+
+std::optional<Eigen::Vector2d> TrackFilter::velocity_m_per_s() const {
+  if (velocity_variance() > 2 * square(kKnownVelocityMPerS)) {
+    return std::nullopt;
+  }
+  return rough_axes(position_ecef_m_).topRows<2>() * velocity_ecef_m_per_s_.cast<double>();
+}
+
+}  // namespace wam::engine

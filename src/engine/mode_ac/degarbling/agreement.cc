@@ -1,0 +1,107 @@
+#include "engine/mode_ac/degarbling/agreement.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "engine/mode_ac/mode_ac_output.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+// Timing errors have a long tail, so their density is Student's t with seven degrees of freedom.
+constexpr double kFreedom = 7;
+constexpr double kPeakDensity = 0.385;
+constexpr double kGate2 = 16;  // In squared standard deviations.
+
+constexpr int kMostUpdates = 150;
+
+class Search {
+ public:
+  Search(std::span<const Cue> cues, double least_odds, std::size_t fewest)
+      : cues_(cues), fewest_(fewest), best_{least_odds} {
+    hope_[cues.size()] = 1;
+    for (std::size_t i = cues.size() - 1; i > 0; --i) {
+      const double most = cues[i].worth_m * kPeakDensity / std::sqrt(cues[i].variance_m2);
+      hope_[i] = hope_[i + 1] * std::max(most, 1.0);
+    }
+  }
+
+  // The state is the shift of the position, and the error of the first cue.
+  struct Branch {
+    Eigen::Vector4d state;
+    Eigen::Matrix4d covariance;
+    double odds = 1;
+    std::uint32_t members = 1;
+    std::uint32_t stations = 0;
+    std::size_t count = 1;
+  };
+
+  void grow(const Branch& branch, std::size_t from) {
+    if (branch.count >= fewest_ && branch.odds > best_.odds) {
+      best_ = {branch.odds, branch.members, branch.state.head<3>(),
+               branch.covariance.topLeftCorner<3, 3>()};
+    }
+    for (std::size_t i = from; i < cues_.size() && branch.count < kMostHearings; ++i) {
+      if (branch.odds * hope_[i] <= best_.odds || updates_ >= kMostUpdates ||
+          branch.count + cues_.size() - i < fewest_) {
+        return;
+      }
+      if ((branch.stations & cues_[i].station_bit) == 0) {
+        try_with(branch, i);
+      }
+    }
+  }
+
+  [[nodiscard]] Agreement best() const {
+    Agreement best = best_;
+    best.updates = updates_;
+    return best;
+  }
+
+ private:
+  void try_with(const Branch& branch, std::size_t i) {
+    const Cue& cue = cues_[i];
+    ++updates_;
+    Eigen::Vector4d row;
+    row << cue.direction - cues_[0].direction, -1;
+    const Eigen::Vector4d pull = branch.covariance * row;
+    const double weight = 1 / (row.dot(pull) + cue.variance_m2);
+    const double miss_m = cue.sent_m - cues_[0].sent_m - row.dot(branch.state);
+    const double miss2 = miss_m * miss_m * weight;
+    if (miss2 > kGate2) {
+      return;
+    }
+    const double odds = branch.odds * cue.worth_m * kPeakDensity * std::sqrt(weight) /
+                        maths::square(maths::square(1 + miss2 * (1 / kFreedom)));
+    if (odds * hope_[i + 1] > best_.odds) {
+      grow({branch.state + pull * (miss_m * weight),
+            branch.covariance - pull * (weight * pull.transpose()), odds, branch.members | 1U << i,
+            branch.stations | cue.station_bit, branch.count + 1},
+           i + 1);
+    }
+  }
+
+  std::span<const Cue> cues_;
+  std::size_t fewest_;
+  std::array<double, kMostCues + 1> hope_{};  // The most that those from here on could add.
+  Agreement best_;
+  int updates_ = 0;
+};
+
+}  // namespace
+
+Agreement best_agreement(std::span<const Cue> cues, const Eigen::Matrix3d& covariance_m2,
+                         double least_odds, std::size_t fewest) {
+  Search search(cues.first(std::min(cues.size(), kMostCues)), least_odds, fewest);
+  Search::Branch root{.state = Eigen::Vector4d::Zero(),
+                      .covariance = Eigen::Matrix4d::Zero(),
+                      .stations = cues[0].station_bit};
+  root.covariance.topLeftCorner<3, 3>() = covariance_m2;
+  root.covariance(3, 3) = cues[0].variance_m2;
+  search.grow(root, 1);
+  return search.best();
+}
+
+}  // namespace wam::engine

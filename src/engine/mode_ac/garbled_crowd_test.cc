@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "engine/mode_ac/test_mode_ac.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Duration kLength = 14s;
+
+// Receptions of no aircraft, with random codes: 500 a second at each station.
+void add_clutter(Sky& sky, Duration length) {
+  std::mt19937_64 random(5);
+  for (int i = 0; i < 4000 * to_seconds(length); ++i) {
+    const WallTime heard = kStart + Duration{random() % length.count()};
+    sky.receptions.push_back({{heard.ns},
+                              heard + 30ms,
+                              static_cast<StationId>(random() % 8 + 1),
+                              -2000,
+                              mode_ac_frame(static_cast<Code>(random() % kCodeCount))});
+  }
+}
+
+// No lane can group these aircraft: only three stations read their codes as they were sent.
+class GarbledCrowd : public testing::Test {
+ protected:
+  void send_garbled(Duration replies_end, Duration clutter_ends) {
+    interrogate(sky, aircraft, 100ms, replies_end);
+    for (Reception& reception : sky.receptions) {
+      if (reception.station > 3) {
+        const auto gained = static_cast<Code>(reception.station - 3);  // No altitude has D pulses.
+        reception.frame = mode_ac_frame(mode_ac_code(reception.frame) | gained);
+      }
+    }
+    add_clutter(sky, clutter_ends);
+  }
+
+  std::vector<OldAircraft> aircraft{straight({-10, 4, 3048}, {0.12, 0, 0}),
+                                    straight({-9.6, 5.2, 3048}, {0.1, 0, 0}),
+                                    straight({-11, 3, 1524}, {0.09, 0.01, 0}, 01200)};
+  Sky sky;
+};
+
+TEST_F(GarbledCrowd, AircraftThatNoLaneCanGroupAreFoundByTimingAlone) {
+  send_garbled(kLength, kLength);
+  const auto targets = publish(sky, kLength).by_target();
+  ASSERT_THAT(targets, SizeIs(aircraft.size()));
+  for (const OldAircraft& one : aircraft) {
+    const auto is_true = [&](const Report& report) {
+      return error_m(report, one.flight) < 30 &&
+             report.squawk.value_or(one.squawk(0)) == one.squawk(0);
+    };
+    const auto follows = [&](const auto& target) {
+      const std::vector<Report>& reports = target.second;
+      return reports.size() >= 7 && std::ranges::all_of(reports, is_true) &&
+             std::ranges::count(reports, one.squawk(0), &Report::squawk) > 0;
+    };
+    EXPECT_EQ(std::ranges::count_if(targets, follows), 1);
+  }
+}
+
+TEST_F(GarbledCrowd, TracksOfAircraftThatFallSilentDoNotLiveOnClutter) {
+  send_garbled(9s, 22s);
+  const Published published = publish(sky, 22s);
+  ASSERT_THAT(published.by_target(), SizeIs(aircraft.size()));
+  EXPECT_LT(published.reports.back().time, kStart + 9s);
+}
+
+TEST_F(GarbledCrowd, ClutterAloneYieldsNothing) {
+  add_clutter(sky, kLength);
+  EXPECT_THAT(publish(sky, kLength).reports, IsEmpty());
+}
+
+TEST_F(GarbledCrowd, AircraftAreKeptWhenTheLinksSlowDownByMoreThanATick) {
+  send_garbled(kLength, kLength);
+  sky.adjust = [](Context::Parts& parts) {
+    parts.prompt_delay += parts.tick.time > kStart + 9s ? 200ms : 0ms;
+  };
+  const auto targets = publish(sky, kLength).by_target();
+  ASSERT_THAT(targets, SizeIs(aircraft.size()));
+  for (const auto& [target, reports] : targets) {
+    EXPECT_GT(reports.back().time, kStart + kLength - 2s);
+  }
+}
+
+TEST_F(GarbledCrowd, SavingAndLoadingChangesNothing) {
+  send_garbled(8s, 8s);
+  const Published straight_through = publish(sky, 8s);
+  ASSERT_THAT(straight_through.by_target(), SizeIs(aircraft.size()));
+  const Published reloaded = publish(sky, 8s, [](const Tick& tick, Lane&, Publisher& publisher) {
+    if (tick.number % 3 == 0) {
+      publisher = Publisher::load(publisher.save()).value();
+    }
+  });
+  EXPECT_EQ(reloaded.reports, straight_through.reports);
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights

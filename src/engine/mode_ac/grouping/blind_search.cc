@@ -1,0 +1,200 @@
+#include "engine/mode_ac/grouping/blind_search.h"
+
+#include <Eigen/LU>
+#include <algorithm>
+#include <cmath>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// For noise and multipath, when the aircraft is in line with two stations.
+constexpr double kBaselineSlackM = 150;
+// Stations that hear one reply stand in a cluster. After a gap this wide they hear another.
+constexpr double kWidestGapM = 200'000;
+
+constexpr double kMiddleHeightM = 3000;
+constexpr double kHighestM = 20'000;
+// Noise can make the square of a low aircraft's height negative, by up to this.
+constexpr double kLeastHeightM2 = -square(4000);
+
+// An arrival this far from the prediction gives half a vote.
+constexpr double kHalfVoteM = 40;
+constexpr double kLeastVotes = 0.6;
+constexpr double kGuessToleranceM = 120;
+
+// Among more, a false guess would get as many votes as the true one.
+constexpr std::int64_t kMostChoices = 50'000;
+
+// Any station may have missed the reply, so successive samples share as few as they can.
+constexpr std::array<std::array<std::uint8_t, 3>, 10> kTriples{{{0, 1, 2},
+                                                                {3, 4, 5},
+                                                                {0, 3, 6},
+                                                                {1, 4, 7},
+                                                                {2, 3, 4},
+                                                                {1, 2, 3},
+                                                                {0, 2, 5},
+                                                                {0, 1, 4},
+                                                                {5, 6, 7},
+                                                                {2, 6, 8}}};
+
+// The place on the line `base` + `slope` * up at which range and position agree, with east, north
+// and range as the line's coordinates.
+std::optional<double> up_m(const Eigen::Vector3d& base, const Eigen::Vector3d& slope) {
+  const double a = 1 + slope.head<2>().squaredNorm() - square(slope.z());
+  const double vertex = (base.z() * slope.z() - base.head<2>().dot(slope.head<2>())) / a;
+  const double beyond_m2 = square(vertex) + (square(base.z()) - base.head<2>().squaredNorm()) / a;
+  if (beyond_m2 > kLeastHeightM2 && beyond_m2 < square(2 * kHighestM)) {
+    return vertex + std::sqrt(std::max(beyond_m2, 0.0));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void BlindSearch::start(const Burst& burst, std::uint32_t seed) {
+  burst_ = &burst;
+  seed_ = seed;
+  slowness_ = slowness_from(kMiddleHeightM, burst.air());
+  next_triple_ = 0;
+  trials_ = 0;
+  partners_.clear();
+  list_offers();
+
+  const Ecef& origin = burst.heard()[seed].site->position_ecef_m;
+  axes_ = east_north_up(origin);
+  double reached_m = 0;
+  for (auto first = offers_.begin();
+       first != offers_.end() && partners_.size() < kMostHearings - 1;) {
+    const Site* site = first->site;
+    const double baseline_m = std::sqrt(first->baseline_m2);
+    if (partners_.size() >= 3 && baseline_m > reached_m + kWidestGapM) {
+      break;
+    }
+    reached_m = baseline_m;
+    const auto end = std::find_if(first, offers_.end(),
+                                  [site](const Offer& offer) { return offer.site != site; });
+    partners_.push_back({axes_ * (site->position_ecef_m - origin), {first, end}});
+    first = end;
+  }
+}
+
+void BlindSearch::list_offers() {
+  const std::span<const Heard> heard = burst_->heard();
+  const Heard& seed = heard[seed_];
+  offers_.clear();
+  scanned_count_ = 0;
+  for (std::uint32_t i = burst_->first_from(seed.at_m - kFarthestHearingM);
+       i < heard.size() && heard[i].at_m < seed.at_m + kFarthestHearingM; ++i, ++scanned_count_) {
+    const Heard& other = heard[i];
+    if (other.taken() || other.site == seed.site || other.island != seed.island) {
+      continue;
+    }
+    const double baseline_m2 =
+        (other.site->position_ecef_m - seed.site->position_ecef_m).squaredNorm();
+    const double later_m = (other.at_m - seed.at_m) * (1 / slowness_);
+    if (square(std::max(0.0, std::abs(later_m) - kBaselineSlackM)) <= baseline_m2 &&
+        baseline_m2 < square(kFarthestHearingM)) {
+      offers_.push_back({baseline_m2, other.site, i, later_m});
+    }
+  }
+  std::ranges::sort(offers_, [](const Offer& a, const Offer& b) {
+    return std::tie(a.baseline_m2, a.site, a.place) < std::tie(b.baseline_m2, b.site, b.place);
+  });
+}
+
+std::optional<Members> BlindSearch::only_group() const {
+  Members members{seed_};
+  for (const Partner& partner : partners_) {
+    if (partner.offers.size() > 1) {
+      return std::nullopt;
+    }
+    members.push_back(partner.offers.front().place);
+  }
+  std::ranges::sort(members);
+  return members;
+}
+
+std::optional<Guess> BlindSearch::next_guess(std::int64_t& budget) {
+  while (next_triple_ < kTriples.size() && partners_.size() > 3) {
+    const Triple& triple = kTriples[next_triple_++];
+    if (triple.back() >= partners_.size()) {
+      continue;
+    }
+    std::int64_t choices = 1;
+    for (const std::uint8_t partner : triple) {
+      choices *= std::ssize(partners_[partner].offers);
+    }
+    if (choices > std::min(budget, kMostChoices)) {
+      continue;
+    }
+    budget -= choices;
+    const Candidate best = best_of(triple);
+    if (best.votes >= kLeastVotes) {
+      const Heard& seed = burst_->heard()[seed_];
+      const Ecef position = seed.site->position_ecef_m + axes_.transpose() * best.local_m;
+      return Guess{position, vertical_at(position).height_m, seed.at_m - best.range_m * slowness_,
+                   kGuessToleranceM};
+    }
+  }
+  return std::nullopt;
+}
+
+// For a station at s that heard it d later, s.p + d r = (|s|^2 - d^2) / 2, with r = |p|. Three of
+// these give east, north and r as linear in up, which the stations' plane leaves nearly free.
+BlindSearch::Candidate BlindSearch::best_of(const Triple& triple) {
+  Eigen::Matrix3d stations;
+  for (int i = 0; i < 3; ++i) {
+    stations.row(i) = partners_[triple[i]].local_m;
+  }
+  const Eigen::Vector3d baselines_m2 = stations.rowwise().squaredNorm();
+  Candidate best;
+  const auto consider = [&](const Eigen::Vector3d& later_m) {
+    Eigen::Matrix3d equations = stations;
+    equations.col(2) = later_m;
+    const Eigen::Matrix3d inverse = equations.inverse();
+    const Eigen::Vector3d base = inverse * (0.5 * (baselines_m2 - later_m.cwiseAbs2()));
+    const Eigen::Vector3d slope = inverse * -stations.col(2);
+    const std::optional<double> up = up_m(base, slope);
+    if (!up) {
+      return;
+    }
+    const Eigen::Vector3d solved = base + slope * *up;
+    Candidate candidate{{solved.x(), solved.y(), *up}, solved.z()};
+    if (candidate.range_m > 0 && candidate.range_m < kFarthestHearingM && *up < kHighestM) {
+      ++trials_;
+      candidate.range_m = candidate.local_m.norm();
+      candidate.votes = votes_for(candidate, triple);
+      best = candidate.votes > best.votes ? candidate : best;
+    }
+  };
+  for (const Offer& a : partners_[triple[0]].offers) {
+    for (const Offer& b : partners_[triple[1]].offers) {
+      for (const Offer& c : partners_[triple[2]].offers) {
+        consider({a.later_m, b.later_m, c.later_m});
+      }
+    }
+  }
+  return best;
+}
+
+double BlindSearch::votes_for(const Candidate& candidate, const Triple& triple) const {
+  double votes = 0;
+  for (std::size_t i = 0; i < partners_.size(); ++i) {
+    if (i == triple[0] || i == triple[1] || i == triple[2]) {
+      continue;
+    }
+    const double expected_m = (partners_[i].local_m - candidate.local_m).norm() - candidate.range_m;
+    double miss_m = kFarthestHearingM;
+    for (const Offer& offer : partners_[i].offers) {
+      miss_m = std::min(miss_m, std::abs(offer.later_m - expected_m));
+    }
+    votes += square(kHalfVoteM) / (square(kHalfVoteM) + square(miss_m));
+  }
+  return votes;
+}
+
+}  // namespace wam::engine

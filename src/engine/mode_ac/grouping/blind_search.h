@@ -1,0 +1,72 @@
+// Finds the other receptions of a Mode A/C reply from an aircraft whose place is not known.
+//
+// The seed and one reception at each of three nearby stations fix a position in closed form. Every
+// such choice is tried, and the remaining stations vote on it. This is random sample consensus
+// (Fischler and Bolles, 1981), with a fixed order of samples so that the result is reproducible.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "engine/mode_ac/grouping/burst.h"
+
+namespace wam::engine {
+
+class BlindSearch {
+ public:
+  // Lists the free receptions that light could have reached from wherever it reached `seed`.
+  // `burst` must outlive the search.
+  void start(const Burst& burst, std::uint32_t seed);
+
+  // Those that could have heard the seed's reply, the seed's own included.
+  [[nodiscard]] std::size_t station_count() const { return partners_.size() + 1; }
+
+  // How many receptions start() looked at, and how many of them it listed.
+  [[nodiscard]] std::size_t scanned_count() const { return scanned_count_; }
+  [[nodiscard]] std::size_t offer_count() const { return offers_.size(); }
+
+  // The only group there can be, if no station offers a choice.
+  [[nodiscard]] std::optional<Members> only_group() const;
+
+  // The best guess from the next three stations. Each position tried takes one from `budget`.
+  // Empty when the stations or the budget are used up.
+  [[nodiscard]] std::optional<Guess> next_guess(std::int64_t& budget);
+
+  // How many of the positions tried were in the air and were voted on.
+  [[nodiscard]] int trials() const { return trials_; }
+
+ private:
+  struct Offer {
+    double baseline_m2 = 0;
+    const Site* site = nullptr;
+    std::uint32_t place = 0;
+    double later_m = 0;  // Than the seed.
+  };
+  struct Partner {
+    Eigen::Vector3d local_m;  // East, north and up from the seed's station.
+    std::span<const Offer> offers;
+  };
+  struct Candidate {
+    Eigen::Vector3d local_m;
+    double range_m = 0;  // To the seed's station.
+    double votes = 0;
+  };
+  using Triple = std::array<std::uint8_t, 3>;
+
+  void list_offers();
+  [[nodiscard]] Candidate best_of(const Triple& triple);
+  [[nodiscard]] double votes_for(const Candidate& candidate, const Triple& triple) const;
+
+  const Burst* burst_ = nullptr;
+  std::uint32_t seed_ = 0;
+  double slowness_ = 1;
+  Eigen::Matrix3d axes_;
+  std::vector<Offer> offers_;
+  boost::container::static_vector<Partner, kMostHearings - 1> partners_;  // Nearest first.
+  std::size_t scanned_count_ = 0;
+  std::size_t next_triple_ = 0;
+  int trials_ = 0;
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,299 @@
+#include "engine/mode_ac/grouping/burst_grouper.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// Groups expected by accident. A plot under the first may join a track, under the second start one.
+constexpr double kPlausibleChance = 0.2;
+constexpr double kFirmChance = 0.01;
+// Between receptions of other replies at one station.
+constexpr double kCrowdedSpacingM = 100'000;
+constexpr int kCrowdSources = 3;
+
+// A plot this good is all that its part of a second needs.
+constexpr std::size_t kAmpleStations = 6;
+
+// At the customer's peak a reply reaches 12 stations at most, and with dense radio 30 to 60.
+constexpr float kDenseHearers = 18;
+constexpr float kHearersGain = 1.0F / 20'000;  // For each pair of receptions in a group.
+
+// Of those in range of a source, so many may have had a chance to join its group and did not.
+constexpr std::size_t kUnheardStations = 2;
+constexpr double kServedBonus = 1.3;
+// What other work takes from the budget, in positions tried.
+constexpr std::int64_t kSolveCost = 60;
+constexpr std::int64_t kSupportCost = 4;
+
+template <class T>
+T& thread_own() {
+  thread_local T value;
+  return value;
+}
+
+}  // namespace
+
+bool GroupingState::dense() const { return usual_hearers > kDenseHearers; }
+
+BurstGrouper::BurstGrouper(const Context& context, GroupingState& state, std::vector<Plot>& plots,
+                           RefusalCounts& refusals)
+    : context_(context),
+      state_(state),
+      plots_(plots),
+      refusals_(refusals),
+      burst_(thread_own<Burst>()),
+      blind_(thread_own<BlindSearch>()) {}
+
+void BurstGrouper::group(std::span<Waiting> run) {
+  if (run.size() < kFewestArrivals) {
+    return;
+  }
+  if (state_.budget > 0) {
+    sources_ = state_.sources.of(run.front().code);
+    burst_.fill(run, context_);
+    try_sources();
+  }
+  for (std::uint32_t seed = 0; state_.budget > 0 && seed < burst_.heard().size() &&
+                               burst_.free_count() >= fewest_found_blind();
+       ++seed) {
+    if (burst_.heard()[seed].waiting->stage == Waiting::Stage::kDue && !search(seed)) {
+      break;
+    }
+  }
+  if (state_.budget <= 0) {
+    ++refusals_[Refusal::kOverflow];
+  }
+}
+
+// The best supported goes first, and of two sources at one place the fresher, so that the other
+// lapses.
+void BurstGrouper::try_sources() {
+  auto& signs = thread_own<std::vector<Source::Sign>>();
+  signs.clear();
+  rivals_ = 0;
+  for (Source* source : state_.sources.heard_by(sources_, burst_.station_bits())) {
+    if (const std::size_t count = source->find_signs(burst_, context_.sites(), signs)) {
+      ++rivals_;
+      state_.budget -= kSupportCost + static_cast<std::int64_t>(count) / 4;
+    }
+  }
+  std::ranges::sort(signs, {}, [this](const Source::Sign& sign) {
+    const bool served = burst_.epoch() < sign.source->served_until();
+    return std::tuple(-sign.support * (served ? kServedBonus : 1), sign.place, sign.source);
+  });
+  // The companions of a later reception may be yet to come.
+  const NetworkTime latest = context_.now() - context_.prompt_delay() + kLongestFlight / 4;
+  for (const Source::Sign& sign : signs) {
+    const Heard& heard = burst_.heard()[sign.place];
+    if (!heard.taken() && heard.time() <= latest && state_.budget > 0) {
+      try_source(heard, *sign.source);
+    }
+  }
+}
+
+void BurstGrouper::try_source(const Heard& seed, Source& source) {
+  const Guess guess = source.guess(seed, context_.air());
+  const std::span<const std::uint32_t> gathered = burst_.gather(guess, seed.island);
+  if (gathered.size() < kFewestArrivals) {
+    return;
+  }
+  const double spacing_m = burst_.spacing_m(gathered);
+  const double odds = spacing_m / (2 * guess.tolerance_m);
+  if (seed.time() < source.served_until() &&
+      rivals_ * chance_of(gathered.size() - 1, kMostHearings, odds) < kFirmChance) {
+    take(gathered);
+    return;
+  }
+  const auto chance_for = [&](std::size_t size) {
+    return rivals_ * chance_of(3, size + 1, odds) *
+           agreement_chance(size, size + kUnheardStations, spacing_m);
+  };
+  const Members members = choose_members(gathered);
+  if (members.size() < kFewestMembers || chance_for(members.size()) > kPlausibleChance) {
+    return;
+  }
+  const auto solved = solve(members, {source.height(seed.time()), Prior{guess.position}});
+  const auto* reply = std::get_if<Reply>(&solved);
+  if (const double chance = reply != nullptr ? chance_for(reply->members.size()) : 1;
+      chance <= kPlausibleChance) {
+    accept(*reply, chance, &source);
+  }
+}
+
+// False if a search from any other reception would only fail in the same way.
+bool BurstGrouper::search(std::uint32_t seed) {
+  const Heard& heard = burst_.heard()[seed];
+  blind_.start(burst_, seed);
+  state_.budget -= static_cast<std::int64_t>(blind_.scanned_count() / 8 + 3 * blind_.offer_count());
+  if (blind_.station_count() < fewest_found_blind()) {
+    return true;
+  }
+  // Where there is no crowd, a lone group is worth the solver's own search, which tries both roots.
+  const std::optional<Members> only = blind_.only_group();
+  Refusal refusal = Refusal::kAmbiguous;
+  if (only && !crowded()) {
+    const auto solved = solve(*only, {});
+    if (const auto* reply = std::get_if<Reply>(&solved)) {
+      accept(*reply, agreement_chance(reply->members.size(), only->size(), reply->spacing_m),
+             nullptr);
+      return true;
+    }
+    refusal = refusal_for(std::get<NoFix>(solved));
+  }
+  while (const std::optional<Guess> guess = blind_.next_guess(state_.budget)) {
+    if ((state_.dense() && skip_served(*guess, heard)) || try_guess(*guess, heard)) {
+      return true;
+    }
+  }
+  ++refusals_[refusal];
+  return !only || only->size() < burst_.free_count();
+}
+
+bool BurstGrouper::try_guess(const Guess& guess, const Heard& seed) {
+  const Members members = choose_members(burst_.gather(guess, seed.island));
+  if (members.size() < fewest_found_blind()) {
+    return false;
+  }
+  const double spacing_m = burst_.spacing_m({members.data(), members.size()});
+  const auto chance_for = [&](std::size_t size) {
+    return blind_.trials() * agreement_chance(size, blind_.station_count(), spacing_m);
+  };
+  if (chance_for(members.size()) > kPlausibleChance) {
+    return false;
+  }
+  const auto solved = solve(members, {.prior = Prior{guess.position}});
+  const auto* reply = std::get_if<Reply>(&solved);
+  const double chance = reply != nullptr ? chance_for(reply->members.size()) : 1;
+  if (chance <= kPlausibleChance) {
+    accept(*reply, chance, nullptr);
+  }
+  return chance <= kPlausibleChance;
+}
+
+// With dense radio, nine in ten small groups are garbled copies of a reply, unless their code is an
+// altitude or is in use nearby.
+std::size_t BurstGrouper::fewest_found_blind() const {
+  if (!state_.dense() || altitude_in_use_ft(burst_.code())) {
+    return kFewestMembers;
+  }
+  return rivals_ > 0 ? kAmpleStations : kMostHearings;
+}
+
+// For a source whose usual stations happened to miss this reply.
+bool BurstGrouper::skip_served(const Guess& guess, const Heard& seed) {
+  constexpr double kGuessHeightSigmaM = 1000;
+  const Source* source = source_near(seed.time(), guess.position, kGuessHeightSigmaM);
+  if (source == nullptr || seed.time() >= source->served_until()) {
+    return false;
+  }
+  const std::span<const std::uint32_t> gathered =
+      burst_.gather(source->guess(seed, context_.air()), seed.island);
+  if (gathered.size() >= kAmpleStations) {
+    take(gathered);
+  }
+  return gathered.size() >= kAmpleStations;
+}
+
+std::variant<Reply, NoFix> BurstGrouper::solve(const Members& members, const Hint& hint) {
+  if (members.size() < kFewestMembers) {
+    return NoFix::kTooFewStations;
+  }
+  int solves = 0;
+  std::variant<Reply, NoFix> solved = solve_reply(burst_, members, hint, context_, solves);
+  state_.budget -= solves * kSolveCost;
+  return solved;
+}
+
+// Garbling hides most of a crowd from any one burst, so it is the known sources that tell.
+bool BurstGrouper::crowded() const { return state_.dense() || rivals_ >= kCrowdSources; }
+
+// `chance` is how many groups as good were to be expected by accident.
+Trust BurstGrouper::trust_in(const Reply& reply, double chance) const {
+  if (chance >= kFirmChance) {
+    return Trust::kDoubtful;
+  }
+  if (reply.beyond_doubt() || (reply.spacing_m >= kCrowdedSpacingM && !crowded())) {
+    return Trust::kCertain;
+  }
+  return reply.stands_in_crowd() ? Trust::kLikely : Trust::kDoubtful;
+}
+
+void BurstGrouper::accept(const Reply& reply, double chance, Source* source) {
+  const Fix& fix = reply.fix;
+  Plot& plot = plots_.emplace_back(plot_of(reply.group, fix, burst_.epoch(), context_));
+  plot.code = burst_.code();
+  plot.may_be_altitude = reply.may_be_altitude;
+  plot.trust = trust_in(reply, chance);
+
+  // Receptions that the solve had no room for are of this reply too, and must not start a search.
+  burst_.take({reply.members.data(), reply.members.size()});
+  const Guess rest{fix.position_ecef_m, fix.height.value_m, fix.sent_ns * kLightMetresPerNs,
+                   std::clamp(reply.spacing_m / 50, kResidualWindowM, 500.0)};
+  take(burst_.gather_rest(rest, reply.members), reply.members.size());
+  if (plot.firm()) {
+    remember(reply, source);
+  }
+}
+
+// `group` and `also_taken` more are of one reply.
+void BurstGrouper::take(std::span<const std::uint32_t> group, std::size_t also_taken) {
+  burst_.take(group);
+  const auto size = static_cast<float>(group.size() + also_taken);
+  state_.usual_hearers +=
+      std::min(kHearersGain * size * size, 1.0F) * (size - state_.usual_hearers);
+}
+
+// `source` is the one that the reply was found by, if any.
+void BurstGrouper::remember(const Reply& reply, Source* source) {
+  const Fix& fix = reply.fix;
+  const NetworkTime sent = sent_time(fix, burst_.epoch());
+  source = source != nullptr ? source : source_near(sent, fix.position_ecef_m, fix.height.sigma_m);
+  if (source == nullptr) {
+    source = state_.sources.add(burst_.code());
+    sources_ = state_.sources.of(burst_.code());
+  }
+  if (source == nullptr || sent <= source->time() + 1ms) {
+    return;
+  }
+  source->update(sent, fix, reply.group);
+  state_.sources.refresh(*source);
+  if (reply.members.size() >= kAmpleStations) {
+    source->serve_until(served_until(sent, reply));
+  }
+}
+
+Source* BurstGrouper::source_near(NetworkTime time, const Ecef& position, double height_sigma_m) {
+  Source* nearest = nullptr;
+  double least = 1;
+  const Eigen::Vector3f rough = position.cast<float>();
+  state_.budget -= std::ssize(sources_) / 16;
+  for (Source& source : sources_) {
+    if (source.far_from(rough)) {
+      continue;
+    }
+    const double apart = (source.position_at(time) - position).squaredNorm() /
+                         square(source.tolerance_m(time) + height_sigma_m);
+    if (apart < least) {
+      least = apart;
+      nearest = &source;
+    }
+  }
+  return nearest;
+}
+
+// The parts line up with whole seconds of UTC, as the slots of Mode A/C reports do.
+NetworkTime BurstGrouper::served_until(NetworkTime sent, const Reply& reply) const {
+  const bool sparing = context_.tick().shedding >= Shedding::kSurplus ||
+                       reply.members.size() + 1 >= kMostHearings ||
+                       !context_.sites().near_airport(reply.fix.position_ecef_m);
+  const Duration part = sparing ? 1000ms : 250ms;
+  return sent + (part - Duration{context_.to_utc(sent).ns} % part);
+}
+
+}  // namespace wam::engine

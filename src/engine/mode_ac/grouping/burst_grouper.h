@@ -1,0 +1,71 @@
+// Divides a burst of one Mode A/C code into replies, and makes a plot of each that is needed.
+//
+// Known sources claim their receptions first, which is cheap however dense the burst. The rest are
+// searched blind, within a budget. A group stands only if receptions of different replies were
+// unlikely to agree as well, judged by how crowded the burst is and how many choices were tried.
+// Groups of four are left to the publisher, whose tracks can test them.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "engine/calibration/context.h"
+#include "engine/mode_ac/grouping/blind_search.h"
+#include "engine/mode_ac/grouping/burst.h"
+#include "engine/mode_ac/grouping/reply.h"
+#include "engine/mode_ac/grouping/source_table.h"
+#include "engine/mode_ac/mode_ac_output.h"
+#include "engine/refusal.h"
+
+namespace wam::engine {
+
+// What a lane's grouping remembers. A plain value that serial.h can encode.
+struct GroupingState {
+  SourceTable sources;
+  std::int64_t budget = 0;  // In positions tried. Grouping stops when it is spent.
+  float usual_hearers = 0;  // A running mean of the groups' sizes, in which fragments count little.
+
+  // Most replies reach dozens of stations, so that a small group is a fragment of one.
+  [[nodiscard]] bool dense() const;
+};
+
+// Lives for one step of one lane, and a thread has one at a time.
+class BurstGrouper {
+ public:
+  BurstGrouper(const Context& context, GroupingState& state, std::vector<Plot>& plots,
+               RefusalCounts& refusals);
+
+  // Marks the receptions that it takes as gone, and brings the sources up to date.
+  void group(std::span<Waiting> run);
+
+ private:
+  void try_sources();
+  void try_source(const Heard& seed, Source& source);
+  [[nodiscard]] bool try_guess(const Guess& guess, const Heard& seed);
+  [[nodiscard]] bool search(std::uint32_t seed);
+  [[nodiscard]] bool skip_served(const Guess& guess, const Heard& seed);
+
+  [[nodiscard]] std::variant<Reply, NoFix> solve(const Members& members, const Hint& hint);
+  [[nodiscard]] std::size_t fewest_found_blind() const;
+  [[nodiscard]] bool crowded() const;
+  [[nodiscard]] Trust trust_in(const Reply& reply, double chance) const;
+  void accept(const Reply& reply, double chance, Source* source);
+  void take(std::span<const std::uint32_t> group, std::size_t also_taken = 0);
+  void remember(const Reply& reply, Source* source);
+  [[nodiscard]] Source* source_near(NetworkTime time, const Ecef& position, double height_sigma_m);
+  [[nodiscard]] NetworkTime served_until(NetworkTime sent, const Reply& reply) const;
+
+  const Context& context_;
+  GroupingState& state_;
+  std::vector<Plot>& plots_;
+  RefusalCounts& refusals_;
+  // The thread's own memory to work in.
+  Burst& burst_;
+  BlindSearch& blind_;
+  std::span<Source> sources_;  // Of the burst's code.
+  int rivals_ = 0;             // Those of them that three of the burst's stations usually hear.
+};
+
+}  // namespace wam::engine

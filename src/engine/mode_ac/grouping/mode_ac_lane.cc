@@ -1,0 +1,117 @@
+#include "engine/mode_ac/grouping/mode_ac_lane.h"
+
+#include <algorithm>
+#include <boost/range/adaptor/indirected.hpp>
+#include <functional>
+
+#include "engine/cadence.h"
+#include "engine/select.h"
+
+namespace wam::engine {
+namespace {
+
+using Stage = Waiting::Stage;
+
+// The bound on grouping, in positions tried (about 30 ns each). Each reception pays for some, and
+// what quiet ticks leave unspent serves the next burst. No tick can spend more than the last
+// figure.
+constexpr std::int64_t kBudgetPerReception = 80;
+constexpr std::int64_t kMostBudget = 400'000;
+
+constexpr std::size_t kMostLeftovers = 4000;  // In one tick.
+
+// With dense radio a smaller run is garbled, and no late link will complete it.
+constexpr std::size_t kSmallestDenseRun = 3;
+
+// Lanes take turns to clear out what is old, each once a second.
+constexpr TickNumber kExpiryTicks = 40;
+
+// Returns how many of `run` have had their turn and are now gone.
+std::size_t drop(std::span<Waiting> run) {
+  std::size_t count = 0;
+  for (Waiting& waiting : run) {
+    if (waiting.stage != Stage::kNew) {
+      waiting.stage = Stage::kGone;
+      ++count;
+    }
+  }
+  return count;
+}
+
+void hand_over(std::span<const Waiting> run, const ClockTable& clocks,
+               std::vector<Leftover>& leftovers) {
+  for (const Waiting& waiting : run) {
+    if (waiting.stage == Stage::kDue && leftovers.size() < kMostLeftovers) {
+      if (const std::optional<Leftover> leftover = leftover_of(waiting, clocks)) {
+        leftovers.push_back(*leftover);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void ModeAcLane::step(const Context& context, std::span<const Reception> receptions,
+                      ModeAcOutput& output, RefusalCounts& refusals) {
+  grouping_.sources.follow(context.sites());
+  if ((context.tick().number + id_) % kExpiryTicks == 0) {
+    room_.expire(context.now(), refusals);
+    grouping_.sources.expire(context.now());
+  }
+  take_in(context, receptions, refusals);
+  group(context, output, refusals);
+}
+
+// Flattened, so that the compiler drops all of calibration but the time.
+[[gnu::flatten]] void ModeAcLane::take_in(const Context& context,
+                                          std::span<const Reception> receptions,
+                                          RefusalCounts& refusals) {
+  const NetworkTime now = context.now();
+  thread_local std::vector<const Reception*> own;
+  select(receptions, own, [](const Reception& reception) { return reception.frame.is_mode_ac(); });
+  for (const Reception* reception : own) {
+    context.clocks().prefetch_station(reception->station);
+  }
+  for (const Reception& reception : own | boost::adaptors::indirected) {
+    const auto calibrated = context.clocks().calibrate(reception);
+    const auto* arrival = std::get_if<Arrival>(&calibrated);
+    if (arrival == nullptr) {
+      const NoArrival reason = std::get<NoArrival>(calibrated);
+      const bool unknown =
+          reason == NoArrival::kUnknownStation || reason == NoArrival::kDisabledStation;
+      ++refusals[unknown ? Refusal::kUnknownStation : Refusal::kStaleCalibration];
+    } else if (std::chrono::abs(now - arrival->time()) > kOldestReport) {
+      ++refusals[Refusal::kTooLate];
+    } else if (!room_.add(reception, arrival->time())) {
+      ++refusals[Refusal::kOverflow];
+    }
+  }
+  grouping_.budget = std::min(std::clamp<std::int64_t>(grouping_.budget, 0, kMostBudget) +
+                                  kBudgetPerReception * std::ssize(own),
+                              kMostBudget);
+}
+
+// Where most replies reach dozens of stations, enough of them escape garbling, and the leftovers
+// would be a flood that nobody needs.
+void ModeAcLane::group(const Context& context, ModeAcOutput& output, RefusalCounts& refusals) {
+  const bool dense = grouping_.dense();
+  const bool sparing = dense || context.tick().shedding >= Shedding::kSurplus;
+  BurstGrouper grouper(context, grouping_, output.plots, refusals);
+  std::size_t dropped = 0;
+  const auto visit = [&](std::span<Waiting> run) {
+    if (dense && run.size() < kSmallestDenseRun) {
+      dropped += drop(run);
+      return;
+    }
+    grouper.group(run);
+    if (!sparing) {
+      hand_over(run, context.clocks(), output.leftovers);
+    }
+  };
+  room_.look(context.now(), context.now() - context.prompt_delay(), std::cref(visit), refusals);
+  if (dropped > 0) {
+    refusals[Refusal::kUngrouped] += dropped;
+  }
+}
+
+}  // namespace wam::engine

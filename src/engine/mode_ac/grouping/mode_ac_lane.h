@@ -1,0 +1,46 @@
+// The Mode A/C half of a lane: turns the receptions of its codes into anonymous plots, which the
+// publisher tracks. docs/mode-ac.md gives the method. A plain value that serial.h can encode.
+#pragma once
+
+#include <span>
+#include <tuple>
+
+#include "engine/calibration/context.h"
+#include "engine/mode_ac/grouping/burst_grouper.h"
+#include "engine/mode_ac/grouping/waiting_room.h"
+#include "engine/mode_ac/mode_ac_output.h"
+#include "engine/refusal.h"
+
+namespace wam::engine {
+
+class ModeAcLane {
+ public:
+  ModeAcLane() = default;
+  explicit ModeAcLane(LaneId id) : id_(id) {}
+
+  // Starts to fetch from memory what step() will need.
+  void prefetch() const {
+    room_.prefetch();
+    grouping_.sources.prefetch();
+  }
+
+  // `receptions` are all of the lane's, Mode S too.
+  void step(const Context& context, std::span<const Reception> receptions, ModeAcOutput& output,
+            RefusalCounts& refusals);
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.id_, self.room_, self.grouping_);
+  }
+
+ private:
+  void take_in(const Context& context, std::span<const Reception> receptions,
+               RefusalCounts& refusals);
+  void group(const Context& context, ModeAcOutput& output, RefusalCounts& refusals);
+
+  LaneId id_ = 0;
+  WaitingRoom room_;
+  GroupingState grouping_;
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,64 @@
+#include "engine/mode_ac/grouping/mode_ac_lane.h"
+
+#include <gtest/gtest.h>
+
+#include "engine/mode_s/test_flights.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+// Regions out of each other's range, each with eight stations and eight aircraft.
+constexpr int kRegions = 125;
+constexpr int kEach = 8;
+
+Geodetic in_region(int region, double east_deg, double north_deg, double height_m) {
+  const int row = region / 25;
+  return {row * 7.0 + north_deg, region % 25 * 7.0 + east_deg, height_m};
+}
+
+std::shared_ptr<const Sites> continent() {
+  constexpr std::array<std::array<double, 2>, kEach> kPlacesDeg{
+      {{-.4, -.3}, {.35, -.4}, {.5, .25}, {-.35, .4}, {0, 0}, {.8, -.1}, {.7, .5}, {-.2, -.55}}};
+  Network network;
+  for (int region = 0; region < kRegions; ++region) {
+    for (const auto& [east, north] : kPlacesDeg) {
+      network.stations.push_back({static_cast<StationId>(network.stations.size() + 1), "",
+                                  in_region(region, east, north, 100)});
+    }
+  }
+  return std::make_shared<const Sites>(std::make_shared<const Network>(network));
+}
+
+// Every aircraft sends code 7000 once, all within 20 ms.
+std::vector<Reception> one_burst(const Sites& sites, WallTime start) {
+  std::vector<Reception> receptions;
+  for (int aircraft = 0; aircraft < kRegions * kEach; ++aircraft) {
+    const int region = aircraft % kRegions;
+    const int number = aircraft / kRegions;
+    const Ecef from = to_ecef(in_region(region, 0.07 * number - 0.2, 0.1, 9000));
+    for (const Site& site : sites.all().subspan(std::size_t{kEach} * region, kEach)) {
+      const Duration flight{std::lround(test_sky::true_flight_ns(from, site.position_ecef_m))};
+      const WallTime heard = start + aircraft * 20us + flight;
+      receptions.push_back({{heard.ns}, heard, site.id, -2000, mode_ac_frame(07000)});
+    }
+  }
+  return receptions;
+}
+
+TEST(ModeAcLane, GroupsACommonCodeFromAWholeContinentInOneBurst) {
+  const std::shared_ptr<const Sites> sites = continent();
+  ModeAcLane lane;
+  ModeAcOutput output;
+  for (TickNumber second = 1; second <= 5; ++second) {
+    const WallTime start = kStart + static_cast<int>(second) * 1s;
+    RefusalCounts refusals;
+    output = {};
+    lane.step(Context(ideal_parts(sites, {second, start + 200ms})), one_burst(*sites, start),
+              output, refusals);
+  }
+  EXPECT_EQ(output.plots.size(), kRegions * kEach);
+  EXPECT_TRUE(output.leftovers.empty());
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights

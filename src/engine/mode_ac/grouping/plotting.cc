@@ -1,0 +1,105 @@
+#include "engine/mode_ac/grouping/plotting.h"
+
+#include <Eigen/LU>
+#include <algorithm>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+
+namespace {
+
+// How much the position leans on its most needed station: the error that leaving it out would add.
+// If that station's reception is of another reply, the fix may be several times as far off while
+// its residuals show nothing (Baarda's external reliability).
+double fragility_m(const Timings& timings, const Fix& fix, std::optional<Height> height) {
+  constexpr double kAnyHeightSigmaM = 5000;
+  Eigen::Matrix4d information = Eigen::Matrix4d::Zero();  // East, north, up and send time.
+  information(2, 2) = 1 / maths::square(height ? height->sigma_m : kAnyHeightSigmaM);
+  const Eigen::Matrix3d axes = east_north_up(fix.position_ecef_m);
+  boost::container::static_vector<Eigen::Vector4d, kMostHearings> rows;
+  for (const Timing& timing : those_used(timings, fix)) {
+    Eigen::Vector4d& row = rows.emplace_back();
+    row << axes * (fix.position_ecef_m - timing.station_ecef_m).normalized(), 1;
+    row *= 1 / (std::sqrt(timing.variance_ns2) * kLightMetresPerNs);
+    information += row * row.transpose();
+  }
+  const Eigen::Matrix4d covariance = information.inverse();
+  double worst_m2 = 0;
+  for (const Eigen::Vector4d& row : rows) {  // By the Sherman-Morrison formula.
+    const Eigen::Vector4d pull = covariance * row;
+    worst_m2 = std::max(worst_m2, pull.head<2>().squaredNorm() / std::max(1 - row.dot(pull), 1e-9));
+  }
+  return std::sqrt(worst_m2);
+}
+
+}  // namespace
+
+// The limits at which under one group in 20 is mixed (journal/mode-ac-association.md).
+bool firm_in_crowd(const Timings& timings, const Fix& fix, std::optional<Height> height,
+                   int checks) {
+  constexpr std::array kWorstFragilityM{30.0, 80.0, 200.0};
+  return checks >= 6 &&
+         fragility_m(timings, fix, height) < kWorstFragilityM[std::min(checks - 6, 2)];
+}
+
+double chance_of(std::size_t hits, std::size_t stations, double odds) {
+  double chance = 1;
+  for (std::size_t i = 0; i < hits; ++i) {
+    chance *=
+        static_cast<double>(std::max(stations, hits) - i) / (static_cast<double>(i + 1) * odds);
+  }
+  return std::min(chance, 1.0);
+}
+
+Group group_of(const Plot& plot, const Context& context) {
+  Group group;
+  for (const Hearing& hearing : plot.hearings) {
+    group.push_back({context.to_network(plot.time) + Duration{hearing.after_ns}, hearing.station,
+                     hearing.variance_ns2, plot.calibration_age_ms, plot.code});
+  }
+  return group;
+}
+
+Timings timings_of(const Group& group, NetworkTime epoch, const std::optional<Prior>& near,
+                   const Context& context) {
+  Timings timings;
+  for (const Leftover& member : group) {
+    const Site& site = context.sites()[member.station];
+    const Echo echo =
+        near ? context.clocks().echo_towards(member.station, near->position_ecef_m) : Echo{};
+    timings.push_back({site.position_ecef_m, site.height_m,
+                       static_cast<double>((member.time - epoch).count()) - echo.late_ns,
+                       member.variance_ns2 + maths::square(echo.sigma_ns), std::nullopt,
+                       context.air()});
+  }
+  return timings;
+}
+
+std::variant<Fix, NoFix> solve_roughly(const Timings& timings, std::optional<Height> height,
+                                       const std::optional<Prior>& prior) {
+  constexpr double kWorstSigmaM = 500;
+  return solve({timings.data(), timings.size()},
+               {.height = height,
+                .prior = prior,
+                .worst_sigma_m = kWorstSigmaM,
+                .most_exclusions = std::clamp(static_cast<int>(timings.size()) - 5, 0, 3)});
+}
+
+Plot plot_of(const Group& group, const Fix& fix, NetworkTime epoch, const Context& context) {
+  const NetworkTime sent = sent_time(fix, epoch);
+  Plot plot{.time = context.to_utc(sent),
+            .position_ecef_m = fix.position_ecef_m.cast<float>(),
+            .spread_m2 = Eigen::Vector3d{fix.covariance_m2(0, 0), fix.covariance_m2(0, 1),
+                                         fix.covariance_m2(1, 1)}
+                             .cast<float>()};
+  for (const Leftover& member : group) {
+    plot.hearings.push_back({member.station,
+                             static_cast<std::int32_t>((member.time - sent).count()),
+                             member.variance_ns2});
+    plot.calibration_age_ms = std::max(plot.calibration_age_ms, member.calibration_age_ms);
+  }
+  return plot;
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,230 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "engine/mode_ac/test_mode_ac.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+using testing::AllOf;
+using testing::Each;
+using testing::Field;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::Le;
+using testing::Optional;
+using testing::SizeIs;
+
+OldAircraft level(Code squawk = 07000) { return straight({-10, 4, 3048}, {0.12, 0, 0}, squawk); }
+
+double worst_error_m(std::span<const Report> reports, const OldAircraft& aircraft) {
+  double worst_m = 0;
+  for (const Report& report : reports) {
+    worst_m = std::max(worst_m, error_m(report, aircraft.flight));
+  }
+  return worst_m;
+}
+
+// Each aircraft has one target, which follows it from early in the run to its end.
+void expect_one_target_each(const Published& published, std::span<const OldAircraft> aircraft,
+                            std::size_t fewest_reports, double worst_m = 50) {
+  const auto targets = published.by_target();
+  ASSERT_EQ(targets.size(), aircraft.size());
+  for (const OldAircraft& one : aircraft) {
+    EXPECT_EQ(std::ranges::count_if(targets,
+                                    [&](const auto& target) {
+                                      return target.second.size() >= fewest_reports &&
+                                             worst_error_m(target.second, one) < worst_m;
+                                    }),
+              1);
+  }
+}
+
+class ModeAc : public testing::Test {
+ protected:
+  Published fly(Duration length, Duration period = 700ms) {
+    interrogate(sky, aircraft, 100ms, length, period);
+    return publish(sky, length);
+  }
+
+  Sky sky;
+  std::vector<OldAircraft> aircraft{level()};
+};
+
+TEST_F(ModeAc, CodeAndAltitudeRepliesBecomeOneTargetReportedEachSecond) {
+  const Published published = fly(20s);
+  expect_one_target_each(published, aircraft, 17);
+  EXPECT_THAT(published.reports, SizeIs(Le(19)));
+  EXPECT_EQ(published.reports[0].target.kind, TargetKind::kModeAc);
+  EXPECT_THAT(published.reports, Each(AllOf(Field(&Report::squawk, Optional(07000)),
+                                            Field(&Report::pressure_alt_ft, Optional(10000)))));
+}
+
+TEST_F(ModeAc, OneSlowRadarIsEnough) {
+  aircraft = {straight({50, 0, 9000}, {0.2, 0.1, 0})};
+  expect_one_target_each(fly(50s, 5s), aircraft, 8);
+}
+
+TEST_F(ModeAc, ASquawkThatReadsAsAnAltitudeIsStillTheSquawk) {
+  aircraft = {straight({-10, 4, 3048}, {0.12, 0, 8}, gillham_code(35000).value())};
+  const Published published = fly(20s);
+  expect_one_target_each(published, aircraft, 17);
+  EXPECT_EQ(published.reports.back().squawk, gillham_code(35000));
+  EXPECT_THAT(published.reports,
+              Each(Field(&Report::pressure_alt_ft, Optional(AllOf(Ge(10000), Le(10600))))));
+}
+
+TEST_F(ModeAc, KeepsItsIdThroughASquawkChange) {
+  aircraft[0].squawk = [](double s) { return s < 10 ? Code{07000} : Code{02451}; };
+  const Published published = fly(20s);
+  expect_one_target_each(published, aircraft, 17);
+  for (const Report& report : published.reports) {
+    const Code truth = aircraft[0].code(false, report.time);
+    EXPECT_EQ(report.squawk.value_or(truth), truth);
+  }
+  EXPECT_EQ(published.reports.back().squawk, 02451);
+}
+
+TEST_F(ModeAc, TwoOnOneCodeKeepTheirIdsThroughACrossing) {
+  aircraft.push_back(straight({-8.8, 2.8, 3350}, {0, 0.12, 0}));
+  expect_one_target_each(fly(20s), aircraft, 15);
+}
+
+TEST_F(ModeAc, ThirtyOnOneCodeAndLevelAnsweringOnePulseGiveNoGhost) {
+  aircraft.clear();
+  for (int i = 0; i < 30; ++i) {
+    aircraft.push_back(
+        straight({-15 + i * 0.9, (i * 7 % 5) * 0.6, 3048}, {0.1, 0.002 * (i % 3), 0}));
+  }
+  // Such a throng takes some ten seconds to unravel, and is held only to the promised error.
+  expect_one_target_each(fly(30s), aircraft, 15, 150);
+}
+
+TEST_F(ModeAc, AReplyDoesNotTakeASecondReceptionFromOneStation) {
+  const Ecef place = aircraft[0].flight.at(kStart);
+  sky.send(mode_ac_frame(07000), place, kStart + 1s);
+  sky.send(mode_ac_frame(07000), place, kStart + 1s + 300ns);
+  Lane lane(0);
+  std::size_t receptions = 0;
+  sky.each_tick(2s, [&](const Context& context, std::span<const Reception> heard) {
+    const ModeAcOutput output = lane.step(context, heard).mode_ac;
+    receptions += output.leftovers.size();
+    for (const Plot& plot : output.plots) {
+      receptions += plot.hearings.size();
+    }
+  });
+  EXPECT_EQ(receptions, 16U);
+}
+
+TEST_F(ModeAc, AModeSAircraftIsNotShownAgainEvenWhenItsSquawkIsNew) {
+  aircraft[0].squawk = [](double s) { return s < 10 ? Code{07000} : Code{02451}; };
+  sky.fly(aircraft[0].flight, 900ms, 20s);
+  const auto targets = fly(20s).by_target();
+  ASSERT_THAT(targets, SizeIs(1));
+  EXPECT_EQ(targets.begin()->first.kind, TargetKind::kModeS);
+}
+
+TEST_F(ModeAc, ATrackLivesOnGarbledReceptionsAndKeepsItsCodes) {
+  interrogate(sky, aircraft, 100ms, 20s);
+  for (Reception& reception : sky.receptions) {
+    if (reception.arrival.ns > (kStart + 6s).ns && reception.station > 3) {
+      const auto gained = static_cast<Code>(reception.station);
+      reception.frame = mode_ac_frame(mode_ac_code(reception.frame) | gained);
+    }
+  }
+  const Published published = publish(sky, 20s);
+  expect_one_target_each(published, aircraft, 17);
+  EXPECT_EQ(published.reports.back().squawk, 07000);
+  EXPECT_EQ(published.reports.back().pressure_alt_ft, 10000);
+}
+
+TEST_F(ModeAc, FourStationsKeepATrackButThreeGiveNothing) {
+  sky.link = [](StationId station, WallTime sent) -> std::optional<Duration> {
+    const StationId working = sent < kStart + 5s ? 8 : 4;
+    return station <= working - (sent < kStart + 12s ? 0 : 1) ? std::optional(30ms) : std::nullopt;
+  };
+  const Published published = fly(55s);
+  expect_one_target_each(published, aircraft, 9);
+  EXPECT_THAT(published.reports.back().stations, SizeIs(4));
+  EXPECT_LT(published.reports.back().time, kStart + 12s);
+  EXPECT_THAT(published.ended, SizeIs(1));
+}
+
+TEST_F(ModeAc, ALateLinkIsAwaitedOnlyWhenItIsNeeded) {
+  sky.link = [](StationId station, WallTime sent) {
+    return station > (sent < kStart + 10s ? 6U : 3U) ? 800ms : 30ms;
+  };
+  const Published published = fly(20s);
+  expect_one_target_each(published, aircraft, 16);
+  for (const Report& report : published.reports) {
+    EXPECT_LT(report.published - report.time, report.time < kStart + 10s ? 100ms : 900ms);
+  }
+}
+
+TEST_F(ModeAc, StationsOfTwoIslandsAreNotMixed) {
+  sky.adjust = [](Context::Parts& parts) {
+    auto sites = std::make_shared<const Sites>(parts.clocks->sites());
+    std::vector<StationClock> clocks = ideal_clocks(*sites, parts.tick.time, 20);
+    for (std::size_t i = 0; i < clocks.size(); ++i) {
+      clocks[i].island = i % 3;
+    }
+    parts.clocks = std::make_shared<const ClockTable>(sites, clocks);
+  };
+  EXPECT_THAT(fly(10s).reports, IsEmpty());
+}
+
+TEST_F(ModeAc, RepeatedReceptionsChangeNoReport) {
+  const Published once = fly(10s);
+  const std::vector<Reception> again = sky.receptions;
+  sky.receptions.insert(sky.receptions.end(), again.begin(), again.end());
+  ASSERT_THAT(once.reports, SizeIs(Ge(7)));
+  EXPECT_EQ(publish(sky, 10s).reports, once.reports);
+}
+
+TEST_F(ModeAc, AFloodOfOneCodeIsCountedAndYieldsNothing) {
+  std::mt19937_64 random(3);
+  for (int i = 0; i < 40'000; ++i) {
+    const WallTime heard = kStart + 1s + (i % 4) * 1s + Duration{random() % 500'000};
+    sky.receptions.push_back({{heard.ns},
+                              heard + 30ms,
+                              static_cast<StationId>(random() % 8 + 1),
+                              -2000,
+                              mode_ac_frame(07000)});
+  }
+  EXPECT_THAT(publish(sky, 7s).reports, IsEmpty());
+  EXPECT_GT(sky.run(7s).refusals[Refusal::kOverflow], 0U);
+}
+
+TEST_F(ModeAc, SavingAndLoadingAtAnyTickChangesNothing) {
+  aircraft.push_back(straight({-9, 4.5, 3048}, {0.11, 0, -3}));
+  sky.fly({.path = straight({-11, 4, 3500}, {0.1, 0, 0}).flight.path}, 0s, 8s);
+  const Published straight_through = fly(8s);
+  ASSERT_THAT(straight_through.by_target(), SizeIs(3));
+  const Published reloaded = publish(sky, 8s, [](const Tick&, Lane& lane, Publisher& publisher) {
+    lane = Lane::load(lane.save()).value();
+    publisher = Publisher::load(publisher.save()).value();
+  });
+  EXPECT_EQ(reloaded.reports, straight_through.reports);
+}
+
+TEST_F(ModeAc, IdsTrackNumbersAndSeqSurviveAResetAndAnUpgrade) {
+  aircraft.push_back(straight({-9, 6, 1500}, {0, -0.09, 0}, 01200));
+  interrogate(sky, aircraft, 100ms, 20s);
+  const Published published = publish(sky, 20s, [](const Tick& tick, Lane&, Publisher& publisher) {
+    if (tick.number == 250) {
+      publisher.reset();
+    } else if (tick.number == 500) {
+      Publisher upgraded;
+      ASSERT_TRUE(upgraded.take_over(publisher.ledger()));
+      publisher = std::move(upgraded);
+    }
+  });
+  expect_one_target_each(published, aircraft, 16);
+  for (std::size_t i = 0; i < published.reports.size(); ++i) {
+    EXPECT_EQ(published.reports[i].seq, i + 1);
+    EXPECT_LE(published.reports[i].track, 2U);
+  }
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights

@@ -1,0 +1,77 @@
+// For tests: flies Mode A/C aircraft through a lane and a publisher.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "engine/mode_s/test_flights.h"
+#include "engine/publishing/publisher.h"
+
+namespace wam::engine::test_flights {
+
+struct OldAircraft {
+  Flight flight;
+  std::function<Code(double)> squawk = [](double) { return Code{07000}; };
+
+  [[nodiscard]] Code code(bool altitude, WallTime time) const {
+    const double feet = vertical_at(flight.at(time)).height_m / kMetresPerFoot;
+    return altitude ? gillham_code(static_cast<std::int32_t>(feet)).value()
+                    : squawk(to_seconds(time - kStart));
+  }
+};
+
+inline OldAircraft straight(const Eigen::Vector3d& start, const Eigen::Vector3d& per_s,
+                            Code squawk = 07000) {
+  return {{.path = [=](double s) { return Eigen::Vector3d(start + s * per_s); }},
+          [squawk](double) { return squawk; }};
+}
+
+// Every `period` a radar asks four times, for the code and the altitude in turn. All of `aircraft`
+// answer the same pulses.
+inline void interrogate(Sky& sky, std::span<const OldAircraft> aircraft, Duration from, Duration to,
+                        Duration period = 700ms) {
+  const Ecef radar = to_ecef(test_sky::place(-20, 0, 30));
+  for (WallTime pass = kStart + from; pass < kStart + to; pass = pass + period) {
+    for (int pulse = 0; pulse < 4; ++pulse) {
+      const WallTime asked = pass + pulse * 4ms;
+      for (const OldAircraft& one : aircraft) {
+        const Ecef position = one.flight.at(asked);
+        const Duration way{std::lround((position - radar).norm() / kLightMetresPerNs)};
+        sky.send(mode_ac_frame(one.code(pulse % 2 == 1, asked)), position, asked + way);
+      }
+    }
+  }
+}
+
+struct Published {
+  std::vector<Report> reports;
+  std::vector<TrackEnd> ended;
+
+  [[nodiscard]] std::map<Target, std::vector<Report>> by_target() const {
+    std::map<Target, std::vector<Report>> targets;
+    for (const Report& report : reports) {
+      targets[report.target].push_back(report);
+    }
+    return targets;
+  }
+};
+
+// `between` is called after each tick.
+inline Published publish(Sky& sky, Duration length,
+                         const std::function<void(const Tick&, Lane&, Publisher&)>& between = {}) {
+  Lane lane(0);
+  Publisher publisher;
+  Published all;
+  sky.each_tick(length, [&](const Context& context, std::span<const Reception> receptions) {
+    const LaneOutput output = lane.step(context, receptions);
+    const Publication publication = publisher.step(context, {&output, 1});
+    std::ranges::copy(publication.reports, std::back_inserter(all.reports));
+    std::ranges::copy(publication.ended, std::back_inserter(all.ended));
+    if (between) {
+      between(context.tick(), lane, publisher);
+    }
+  });
+  return all;
+}
+
+}  // namespace wam::engine::test_flights

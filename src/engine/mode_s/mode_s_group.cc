@@ -1,0 +1,117 @@
+#include "engine/mode_s/mode_s_group.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <limits>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+// No two stations that hear one reply are farther apart than this.
+constexpr Duration kWidestSpread = 3500us;
+// Room for refraction and long multipath.
+constexpr Duration kSlack = 5us;
+// A transponder cannot begin a second reply before the first has ended.
+constexpr Duration kShortestReply = 64us;
+
+std::uint64_t sieve_bit(StationId station) {
+  return std::uint64_t{1} << (station * 0x9E3779B1U >> 26);
+}
+
+}  // namespace
+
+ModeSGroup::ModeSGroup(const Reception& reception, NetworkTime heard, const Site& site)
+    : frame_(reception.frame),
+      heard_(heard),
+      first_ecef_m_(site.position_ecef_m.cast<float>()),
+      sieve_(sieve_bit(reception.station)) {
+  members_.push_back({reception.arrival, reception.station, reception.signal_centi_dbfs});
+}
+
+ModeSGroup::Offer ModeSGroup::offer(const Reception& reception, NetworkTime heard,
+                                    const Site& site) {
+  const Duration apart = std::chrono::abs(heard - heard_);
+  if (apart > kWidestSpread || std::memcmp(&reception.frame, &frame_, sizeof frame_) != 0) {
+    return Offer::kOtherReply;
+  }
+  const Member offered{reception.arrival, reception.station, reception.signal_centi_dbfs};
+  const auto place = (sieve_ & sieve_bit(offered.station)) != 0
+                         ? std::ranges::find(members_, offered.station, &Member::station)
+                         : members_.end();
+  if (place != members_.end()) {
+    if (std::chrono::abs(offered.arrival - place->arrival) >= kShortestReply) {
+      return Offer::kOtherReply;
+    }
+    if (offered.arrival < place->arrival) {  // The later of the two was an echo.
+      *place = offered;
+    }
+    return Offer::kRepeat;
+  }
+  const double apart_m =
+      static_cast<double>(std::max(apart - kSlack, Duration{}).count()) * kLightMetresPerNs;
+  if (maths::square(apart_m) >
+      (site.position_ecef_m - first_ecef_m_.cast<double>()).squaredNorm()) {
+    return Offer::kOtherReply;
+  }
+  if (members_.size() < kMostMembers) {
+    members_.push_back(offered);
+    sieve_ |= sieve_bit(offered.station);
+    if (heard < heard_) {
+      heard_ = heard;
+      first_ecef_m_ = site.position_ecef_m.cast<float>();
+    }
+  }
+  return Offer::kTaken;
+}
+
+std::optional<Refusal> ModeSGroup::call(Witnesses& witnesses, const ClockTable& clocks,
+                                        RefusalCounts& refusals) const {
+  // By rising station, so that the order of delivery leaves no trace. Counting does not branch.
+  std::array<const Member*, kMostMembers> sorted{};
+  std::array<std::int32_t, kMostMembers> keys{};
+  keys.fill(std::numeric_limits<std::int32_t>::max());
+  for (std::size_t i = 0; i < size(); ++i) {
+    clocks.prefetch_station(members_[i].station);
+    keys[i] = static_cast<std::int32_t>(members_[i].station ^ 1U << 31);
+  }
+  for (std::size_t i = 0; i < size(); ++i) {
+    std::int32_t rank = 0;
+    for (const std::int32_t key : keys) {
+      rank += static_cast<std::int32_t>(key < keys[i]);
+    }
+    sorted[rank] = &members_[i];
+  }
+  for (const Member* member : std::span(sorted).first(size())) {
+    if (member == nullptr) {
+      continue;  // Only damaged state holds a station twice.
+    }
+    const auto arrival =
+        clocks.calibrate(member->station, member->arrival, member->signal_centi_dbfs);
+    if (const auto* reason = std::get_if<NoArrival>(&arrival)) {
+      ++refusals[refusal_for(*reason)];
+    } else {
+      witnesses.add(std::get<Arrival>(arrival));
+    }
+  }
+  const bool stale = witnesses.timings().size() < kFewestArrivals;
+  const std::size_t others = witnesses.keep_one_island();
+  if (stale) {
+    return Refusal::kStaleCalibration;
+  }
+  if (others > 0) {
+    refusals[Refusal::kOtherIsland] += others;
+  }
+  return witnesses.timings().size() < kFewestArrivals ? std::optional(Refusal::kOtherIsland)
+                                                      : std::nullopt;
+}
+
+Refusal refusal_for(NoArrival reason) {
+  const bool unknown =
+      reason == NoArrival::kUnknownStation || reason == NoArrival::kDisabledStation;
+  return unknown ? Refusal::kUnknownStation : Refusal::kStaleCalibration;
+}
+
+}  // namespace wam::engine

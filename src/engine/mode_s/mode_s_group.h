@@ -1,0 +1,85 @@
+// Gathers the receptions of one Mode S reply. They have the same bits, and their times differ by no
+// more than light takes between their stations, which tells apart the like replies of a burst.
+#pragma once
+
+#include <Eigen/Core>
+#include <boost/container/static_vector.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "engine/calibration/context.h"
+#include "engine/prefetch.h"
+#include "engine/refusal.h"
+#include "engine/solving/witnesses.h"
+
+namespace wam::engine {
+
+// A plain value that serial.h can encode.
+class ModeSGroup {
+ public:
+  // More stations cost time, and add little: what is left of the error by then does not average.
+  static constexpr std::size_t kMostMembers = 20;
+
+  enum class Offer : std::uint8_t { kOtherReply, kTaken, kRepeat };
+
+  ModeSGroup() = default;  // Only to be loaded into.
+  ModeSGroup(const Reception& reception, NetworkTime heard, const Site& site);
+
+  Offer offer(const Reception& reception, NetworkTime heard, const Site& site);
+
+  // Calibrates every member with this tick's clocks, and counts those that cannot be used. Says
+  // why, if too few are left.
+  [[nodiscard]] std::optional<Refusal> call(Witnesses& witnesses, const ClockTable& clocks,
+                                            RefusalCounts& refusals) const;
+
+  [[nodiscard]] const Frame& frame() const { return frame_; }
+  [[nodiscard]] NetworkTime heard() const { return heard_; }  // By the nearest station so far.
+  [[nodiscard]] std::size_t size() const { return members_.size(); }
+
+  // It is worth solving again only once it has grown.
+  [[nodiscard]] bool untried() const { return size() >= kFewestArrivals && size() > tried_; }
+  // `failure` is empty if it was solved.
+  void tried(std::optional<Refusal> failure) {
+    tried_ = static_cast<std::uint8_t>(size());
+    failure_ = failure;
+  }
+  [[nodiscard]] bool solved() const { return !failure_; }
+  [[nodiscard]] Refusal reason() const { return failure_.value_or(Refusal::kTooFewStations); }
+
+  [[nodiscard]] bool sketched() const { return sketched_; }
+  void set_sketched() { sketched_ = true; }
+
+  // Starts to fetch from memory what offer() will need.
+  void prefetch() const {
+    prefetch_line(this);
+    prefetch_line(reinterpret_cast<const std::byte*>(this + 1) - 1);  // The count of members.
+  }
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.frame_, self.tried_, self.sketched_, self.failure_, self.heard_,
+                    self.first_ecef_m_, self.sieve_, self.members_);
+  }
+
+ private:
+  struct Member {
+    StationTime arrival;
+    StationId station = 0;
+    std::int16_t signal_centi_dbfs = 0;
+  };
+
+  Frame frame_;
+  std::uint8_t tried_ = 0;
+  bool sketched_ = false;
+  std::optional<Refusal> failure_ = Refusal::kTooFewStations;
+  NetworkTime heard_;
+  Eigen::Vector3f first_ecef_m_ = Eigen::Vector3f::Zero();
+  std::uint64_t sieve_ = 0;  // A bit for each member, by a hash of its station.
+  boost::container::static_vector<Member, kMostMembers> members_;  // As they came.
+};
+
+[[nodiscard]] Refusal refusal_for(NoArrival reason);
+
+}  // namespace wam::engine

@@ -1,0 +1,195 @@
+#include "engine/mode_s/mode_s_lane.h"
+
+#include <algorithm>
+#include <boost/range/adaptor/indirected.hpp>
+
+#include "engine/prefetch.h"
+#include "engine/select.h"
+#include "radio/mode_s.h"
+
+namespace wam::engine {
+namespace {
+
+// Ten times a continent's share of aircraft. Noise may fill only half of it, since its addresses
+// are never guarded by parity.
+constexpr std::size_t kMostSenders = 8192;
+
+constexpr Address kLastAddress = 0xFFFFFF;
+
+constexpr TickNumber kSweepEveryTicks = 40;
+
+// Further ahead of the tick than this, a reception's time cannot be right.
+constexpr Duration kFarthestAhead = 1s;
+
+}  // namespace
+
+std::span<ModeSLane::Candidate> ModeSLane::find_senders(std::span<const Reception> receptions,
+                                                        RefusalCounts& refusals) const {
+  thread_local std::vector<const Reception*> own;
+  select(receptions, own, [](const Reception& reception) { return !reception.frame.is_mode_ac(); });
+  thread_local std::vector<Candidate> all;
+  all.resize(std::max(all.size(), own.size()));
+  std::size_t count = 0;
+  for (const Reception& reception : own | boost::adaptors::indirected) {
+    if (reception.from_beacon) {
+      continue;
+    }
+    if (const std::optional<Sender> from = mode_s_sender(reception.frame)) {
+      doors_.prefetch(from->address);
+      all[count].reception = &reception;
+      all[count++].address = from->address;
+    } else {
+      ++refusals[downlink_format(reception.frame) == 18 ? Refusal::kFedBack : Refusal::kBadFrame];
+    }
+  }
+  return std::span(all).first(count);
+}
+
+void ModeSLane::step(const Context& context, std::span<Candidate> candidates, LaneOutput& output) {
+  const std::span<const Candidate> screened = screen(context, candidates, output.refusals);
+  for (const Candidate& each : screened) {
+    if (each.door != nullptr) {
+      each.door->entry->queue.prefetch_last();
+    }
+  }
+  // A new door may move the others, so new addresses come last.
+  for (const bool known : {true, false}) {
+    for (const Candidate& each : screened) {
+      if ((each.door != nullptr) == known) {
+        hear(context, *each.reception, each.door, output.refusals);
+      }
+    }
+  }
+  advance(context, output);
+  if (context.tick().number % kSweepEveryTicks == 0) {
+    sweep(context, output.mode_s);
+  }
+}
+
+// Each was heard before the tick, so the tick's time spares most of the unwanted their calibration.
+std::span<const ModeSLane::Candidate> ModeSLane::screen(const Context& context,
+                                                        std::span<Candidate> all,
+                                                        RefusalCounts& refusals) {
+  const WallTime now = context.tick().time;
+  std::size_t count = 0;
+  for (const Candidate each : all) {
+    Door* const door = doors_.find(each.address);
+    all[count] = {each.reception, door, each.address};
+    count +=
+        static_cast<std::size_t>(door == nullptr || door->wants.of_use(each.reception->frame, now));
+  }
+  if (count < all.size() && context.tick().shedding >= Shedding::kSurplus) {
+    refusals[Refusal::kShed] += all.size() - count;
+  }
+  for (const Candidate& each : all.first(count)) {
+    context.clocks().prefetch_station(each.reception->station);
+    prefetch_line(each.door != nullptr ? each.door->entry : nullptr);
+  }
+  return all.first(count);
+}
+
+void ModeSLane::hear(const Context& context, const Reception& reception, Door* door,
+                     RefusalCounts& refusals) {
+  const auto calibrated = context.clocks().calibrate(reception);
+  const auto* arrival = std::get_if<Arrival>(&calibrated);
+  if (arrival == nullptr) {
+    ++refusals[refusal_for(std::get<NoArrival>(calibrated))];
+    return;
+  }
+  const Duration age = context.now() - arrival->time();
+  if (age > kOldestReport || age < -kFarthestAhead) {
+    ++refusals[Refusal::kTooLate];
+    return;
+  }
+  if (door == nullptr) {
+    door = open_door(context, mode_s_sender(reception.frame).value(), refusals);
+    if (door == nullptr) {
+      return;
+    }
+  }
+  Entry& entry = *door->entry;
+  const WallTime heard = context.to_utc(arrival->time());
+  if (door->wants.to_solve(reception.frame, heard)) {
+    if (entry.queue.empty()) {
+      waiting_.push_back(&entry);
+    }
+    entry.queue.hear(context, reception, arrival->time(), context.sites()[arrival->station()],
+                     heard >= door->wants.due_from, refusals);
+  } else if (door->wants.to_note(reception.frame, heard)) {
+    entry.sender.renew_squawk(heard);
+    door->wants = entry.sender.wants();
+  }
+}
+
+ModeSLane::Door* ModeSLane::open_door(const Context& context, const Sender& from,
+                                      RefusalCounts& refusals) {
+  if (Door* known = doors_.find(from.address)) {
+    return known;
+  }
+  if (context.sites().is_beacon(from.address)) {
+    return nullptr;
+  }
+  if (entries_.size() >= (from.verified ? kMostSenders : kMostSenders / 2)) {
+    ++refusals[Refusal::kOverflow];
+    return nullptr;
+  }
+  Entry& entry = entries_[from.address] = {.sender = ModeSSender(from.address)};
+  return &doors_.add(from.address, {entry.sender.wants(), &entry});
+}
+
+void ModeSLane::open_all_doors() {
+  doors_.clear();
+  for (auto& [address, entry] : entries_) {
+    doors_.add(address, {entry.sender.wants(), &entry});
+  }
+}
+
+void ModeSLane::advance(const Context& context, LaneOutput& output) {
+  thread_local std::vector<Entry* const*> busy;
+  select(std::span<Entry* const>(waiting_), busy,
+         [now = context.now()](const Entry* entry) { return entry->queue.has_work(now); });
+  std::ranges::sort(busy, {}, [](Entry* const* entry) { return (*entry)->sender.address(); });
+  for (const Entry* entry : busy | boost::adaptors::indirected) {
+    entry->queue.prefetch_first();
+    entry->sender.prefetch_track();
+    doors_.prefetch(entry->sender.address());
+  }
+  for (Entry* entry : busy | boost::adaptors::indirected) {
+    entry->queue.advance(context, entry->sender, output);
+    doors_.find(entry->sender.address())->wants = entry->sender.wants();
+  }
+  if (!busy.empty()) {
+    std::erase_if(waiting_, [](const Entry* entry) { return entry->queue.empty(); });
+  }
+}
+
+void ModeSLane::sweep(const Context& context, ModeSOutput& output) {
+  bool changed = false;
+  for (auto& [address, entry] : entries_) {
+    changed = entry.sender.sweep(context, output) || changed;
+  }
+  const std::size_t gone = std::erase_if(entries_, [](const auto& each) {
+    return each.second.queue.empty() && each.second.sender.empty();
+  });
+  if (changed || gone > 0) {
+    open_all_doors();
+  }
+}
+
+void ModeSLane::write(serial::Writer& writer) const { writer.put(entries_); }
+
+void ModeSLane::read(serial::Reader& reader) {
+  *this = {};
+  reader.get(entries_);
+  for (auto& [address, entry] : entries_) {
+    if (entry.sender.address() != address || address > kLastAddress) {
+      reader.fail();
+    }
+    if (!entry.queue.empty()) {
+      waiting_.push_back(&entry);
+    }
+  }
+  open_all_doors();
+}
+
+}  // namespace wam::engine

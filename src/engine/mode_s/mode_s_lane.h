@@ -1,0 +1,69 @@
+// The Mode S half of a lane: sorts receptions by address, and keeps a queue of replies and a
+// ModeSSender for each. Most receptions serve no report, and cost one look-up.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/serial.h"
+#include "engine/calibration/context.h"
+#include "engine/lane_output.h"
+#include "engine/mode_s/address_table.h"
+#include "engine/mode_s/mode_s_queue.h"
+#include "engine/mode_s/mode_s_sender.h"
+#include "radio/mode_s.h"
+
+namespace wam::engine {
+
+// Can be moved, but not copied.
+class ModeSLane {
+  struct Door;
+
+ public:
+  struct Candidate {
+    const Reception* reception = nullptr;
+    Door* door = nullptr;  // Null if the address is new.
+    Address address = 0;
+  };
+
+  ModeSLane() = default;
+  ModeSLane(ModeSLane&&) = default;
+  ModeSLane& operator=(ModeSLane&&) = default;
+
+  // A tick is these two. Other work between them gives the memory time to deliver. The candidates
+  // point into `receptions`, and last until the thread's next call.
+  [[nodiscard]] std::span<Candidate> find_senders(std::span<const Reception> receptions,
+                                                  RefusalCounts& refusals) const;
+  void step(const Context& context, std::span<Candidate> candidates, LaneOutput& output);
+
+  void write(serial::Writer& writer) const;
+  void read(serial::Reader& reader);
+
+ private:
+  struct Entry {
+    ModeSQueue queue;
+    ModeSSender sender;
+  };
+  // All that an unwanted reception touches. With its address it fills one cache line.
+  struct Door {
+    ModeSWants wants;  // A copy of the sender's.
+    Entry* entry = nullptr;
+  };
+
+  [[nodiscard]] std::span<const Candidate> screen(const Context& context, std::span<Candidate> all,
+                                                  RefusalCounts& refusals);
+  void hear(const Context& context, const Reception& reception, Door* door,
+            RefusalCounts& refusals);
+  Door* open_door(const Context& context, const Sender& from, RefusalCounts& refusals);
+  void open_all_doors();
+  void advance(const Context& context, LaneOutput& output);
+  void sweep(const Context& context, ModeSOutput& output);
+
+  // These two follow from `entries_`.
+  AddressTable<Door> doors_;
+  std::vector<Entry*> waiting_;  // Those whose queues are not empty, in any order.
+  std::map<Address, Entry> entries_;
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,126 @@
+#include "engine/mode_s/mode_s_queue.h"
+
+#include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
+
+namespace wam::engine {
+namespace {
+
+// A bound on the work for one address, whatever is sent under it.
+constexpr std::size_t kMostGroups = 96;
+
+// A due reply goes ahead of its slower stations once it has this many.
+constexpr std::size_t kAmpleStations = 6;
+
+// Waiting for the prompt links costs nothing unless a report hangs on the reply. Late links are
+// never waited for as such: a group that fails stays, and is tried again whenever it grows.
+NetworkTime ready_at(const Context& context, const ModeSGroup& group, bool due) {
+  const bool ample = group.size() >= (due ? kAmpleStations : ModeSGroup::kMostMembers);
+  return group.heard() + (ample ? 0s : context.prompt_delay());
+}
+
+// By then the prompt links have left it unsolved.
+NetworkTime sketched_at(const Context& context, const ModeSGroup& group) {
+  return group.heard() + context.prompt_delay() + kTickLength;
+}
+
+NetworkTime next_event(const Context& context, const ModeSGroup& group, bool due) {
+  if (group.untried()) {
+    return ready_at(context, group, due);
+  }
+  // The sketch may be waiting for its turn to be fitted.
+  return group.sketched() ? context.now() + 4 * kTickLength : sketched_at(context, group);
+}
+
+}  // namespace
+
+void ModeSQueue::hear(const Context& context, const Reception& reception, NetworkTime heard,
+                      const Site& site, bool due, RefusalCounts& refusals) {
+  if (groups_.empty()) {
+    wake_ = context.now() + kOldestReport;
+  }
+  if (const ModeSGroup* group = join(reception, heard, site, refusals)) {
+    wake_ = std::min(wake_, next_event(context, *group, due));
+  }
+}
+
+// Null if no group grew.
+ModeSGroup* ModeSQueue::join(const Reception& reception, NetworkTime heard, const Site& site,
+                             RefusalCounts& refusals) {
+  for (ModeSGroup& group : boost::adaptors::reverse(groups_)) {
+    const ModeSGroup::Offer answer = group.offer(reception, heard, site);
+    if (answer == ModeSGroup::Offer::kTaken) {
+      return &group;
+    }
+    if (answer == ModeSGroup::Offer::kRepeat) {
+      ++refusals[Refusal::kRepeat];
+      return nullptr;
+    }
+  }
+  if (groups_.size() == kMostGroups) {
+    ++refusals[Refusal::kOverflow];
+    return nullptr;
+  }
+  auto place = groups_.end();
+  while (place != groups_.begin() && std::prev(place)->heard() > heard) {
+    --place;
+  }
+  return &*groups_.emplace(place, reception, heard, site);
+}
+
+void ModeSQueue::advance(const Context& context, ModeSSender& sender, LaneOutput& output) {
+  solve_ready(context, sender, output);
+  std::erase_if(groups_, [&](const ModeSGroup& group) {
+    if (group.solved()) {
+      return true;
+    }
+    if (std::chrono::abs(context.now() - group.heard()) <= kOldestReport) {
+      return !sender.wants().to_solve(group.frame(), context.to_utc(group.heard()));
+    }
+    sender.give_up(context, group, output);
+    return true;
+  });
+  if (groups_.empty()) {
+    return;
+  }
+  sketch_unsolved(context, sender, output.mode_s);
+  wake_ = context.now() + kOldestReport;
+  for (const ModeSGroup& group : groups_) {
+    const bool due = context.to_utc(group.heard()) >= sender.wants().due_from;
+    wake_ = std::min(wake_, next_event(context, group, due));
+  }
+}
+
+// Tracks move only forward, so a ready reply takes the earlier ones along as they are.
+void ModeSQueue::solve_ready(const Context& context, ModeSSender& sender, LaneOutput& output) {
+  const auto is_ready = [&](const ModeSGroup& group) {
+    const bool due = context.to_utc(group.heard()) >= sender.wants().due_from;
+    return group.untried() && context.now() >= ready_at(context, group, due);
+  };
+  std::size_t count = groups_.size();
+  while (count > 0 && !is_ready(groups_[count - 1])) {
+    --count;
+  }
+  for (ModeSGroup& group : std::span(groups_).first(count)) {
+    if (group.untried() && sender.wants().to_solve(group.frame(), context.to_utc(group.heard()))) {
+      group.tried(sender.locate(context, group, output));
+    }
+  }
+}
+
+// The replies stay, in case a late link completes them.
+void ModeSQueue::sketch_unsolved(const Context& context, ModeSSender& sender, ModeSOutput& output) {
+  bool any = false;
+  for (ModeSGroup& group : groups_) {
+    if (!group.sketched() && context.now() >= sketched_at(context, group)) {
+      sender.sketch(context, group);
+      group.set_sketched();
+    }
+    any = any || group.sketched();
+  }
+  if (any) {
+    sender.announce_sketch(context, output);
+  }
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,54 @@
+// The replies under one Mode S address that wait for their stations, and when each is solved. A
+// plain value that serial.h can encode.
+#pragma once
+
+#include <tuple>
+#include <vector>
+
+#include "engine/mode_s/mode_s_group.h"
+#include "engine/mode_s/mode_s_sender.h"
+
+namespace wam::engine {
+
+class ModeSQueue {
+ public:
+  // `due` if a report hangs on the reply.
+  void hear(const Context& context, const Reception& reception, NetworkTime heard, const Site& site,
+            bool due, RefusalCounts& refusals);
+
+  // Has `sender` solve the replies that are ready, and drops those that can no longer serve. Call
+  // in every tick in which it has_work().
+  void advance(const Context& context, ModeSSender& sender, LaneOutput& output);
+
+  [[nodiscard]] bool empty() const { return groups_.empty(); }
+  [[nodiscard]] bool has_work(NetworkTime now) const {
+    return now >= wake_ || wake_ - now > kLongestSleep;
+  }
+
+  // These start to fetch from memory what hear() and advance() will need.
+  void prefetch_last() const {
+    if (!groups_.empty()) {
+      groups_.back().prefetch();
+    }
+  }
+  void prefetch_first() const { prefetch(std::span(groups_).first(groups_.empty() ? 0 : 1)); }
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.wake_, self.groups_);
+  }
+
+ private:
+  // A longer one shows that network time has been set back.
+  static constexpr Duration kLongestSleep = 2 * kOldestReport;
+
+  ModeSGroup* join(const Reception& reception, NetworkTime heard, const Site& site,
+                   RefusalCounts& refusals);
+  void solve_ready(const Context& context, ModeSSender& sender, LaneOutput& output);
+  void sketch_unsolved(const Context& context, ModeSSender& sender, ModeSOutput& output);
+
+  NetworkTime wake_;                // Until then, advance() would do nothing.
+  std::vector<ModeSGroup> groups_;  // By rising time.
+};
+
+}  // namespace wam::engine

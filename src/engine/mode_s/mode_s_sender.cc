@@ -1,0 +1,335 @@
+#include "engine/mode_s/mode_s_sender.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "radio/mode_s.h"
+
+namespace wam::engine {
+namespace {
+
+// A bound on the work for one address, whatever is sent under it.
+constexpr std::size_t kMostAircraft = 12;
+
+// The sender of a Mode S reply is known, so a poor fit widens the ellipse rather than lose the fix.
+constexpr double kWorstMisfit = 20;
+// A track can use fixes that are too coarse to report alone: a long ellipse is still narrow.
+constexpr double kWorstFirstSigmaM = 150;
+constexpr double kWorstFixSigmaM = 400;
+
+// One reply never makes a target, because a bit error can turn its address into another. A fix
+// counts 1, or 2 if parity guards its address. The same error rarely repeats, and hardly ever soon.
+constexpr int kQuickEvidence = 3;
+constexpr Duration kQuickly = 2s;
+constexpr int kSlowEvidence = 6;
+constexpr int kTwinEvidence = 10;
+// Where garbling leaves few replies solvable, this many others, with no longer gaps, vouch for the
+// address. One well tested fix is then enough, or two of any kind.
+constexpr std::uint8_t kVouchingReplies = 5;
+constexpr Duration kVouchingGap = 3s;
+// A track that no reply has fitted for this long gives up its name to one that they do fit.
+constexpr Duration kSupplantedAfter = 2s;
+
+// A track that has wanted a fix for this long is not merely unlucky.
+constexpr Duration kStarvedAfter = 600ms;
+
+constexpr Duration kCandidateLasts = 6s;
+constexpr Duration kTrackLasts = 30s;
+
+bool is_guarded(const Frame& frame) { return mode_s_sender(frame).value_or(Sender{}).verified; }
+
+// One spare measurement misses a bad station whose error moves the fix most.
+bool is_tested(const Fix& fix) { return fix.spare >= 2; }
+
+SolveOptions cold_options(const Context& context, const Frame& frame, const Witnesses& witnesses) {
+  SolveOptions options{.worst_sigma_m = kWorstFirstSigmaM, .worst_misfit = 2};
+  if (const auto altitude = mode_s_altitude(frame)) {
+    const double altitude_m = altitude->ft * kMetresPerFoot;
+    const Timing& nearest = *std::ranges::min_element(witnesses.timings(), {}, &Timing::time_ns);
+    const Height offset = regional_offset(context, nearest.station_ecef_m, altitude_m);
+    options.height = {altitude_m + offset.value_m, 1.5 * offset.sigma_m};
+  }
+  return options;
+}
+
+}  // namespace
+
+void ModeSSender::sketch(const Context& context, const ModeSGroup& group) {
+  const WallTime heard = context.to_utc(group.heard());
+  if (aircraft_.empty() || (aircraft_.size() == 1 && heard - wants_.any_from > kStarvedAfter)) {
+    Witnesses witnesses(context);
+    RefusalCounts counted_when_solved;
+    static_cast<void>(group.call(witnesses, context.clocks(), counted_when_solved));
+    (sketch_ ? *sketch_ : sketch_.emplace()).add(group.frame(), heard, witnesses.timings());
+  }
+}
+
+void ModeSSender::announce_sketch(const Context& context, ModeSOutput& output) {
+  if (sketch_ && aircraft_.size() <= 1) {
+    const ModeSTrack* track = aircraft_.empty() ? nullptr : &aircraft_.front().track;
+    if (const auto sighting = sketch_->sight(context, address_, track)) {
+      output.sightings.push_back(*sighting);
+    } else if (auto rumour = track == nullptr ? sketch_->rumour(address_) : std::nullopt) {
+      output.rumours.push_back(std::move(*rumour));
+    }
+  }
+}
+
+void ModeSSender::renew_squawk(WallTime heard) {
+  if (aircraft_.size() == 1) {
+    aircraft_.front().track.renew_squawk(heard);
+    wants_.squawk_from = aircraft_.front().track.identity().squawk_stale_at();
+  }
+}
+
+std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGroup& group,
+                                           LaneOutput& output) {
+  Witnesses witnesses(context);
+  if (const auto reason = group.call(witnesses, context.clocks(), output.refusals)) {
+    return reason;
+  }
+
+  for (Aircraft& aircraft : aircraft_) {
+    if (!aircraft.track.confirmed()) {
+      continue;  // Each fix that confirms a track must stand on its own.
+    }
+    SolveOptions options{.worst_sigma_m = kWorstFixSigmaM, .worst_misfit = kWorstMisfit};
+    aircraft.track.prepare(group.frame(), context.to_utc(group.heard()), options);
+    witnesses.face(options.prior->position_ecef_m);
+    const auto result = solve(witnesses.timings(), options);
+    if (const auto* fix = std::get_if<Fix>(&result)) {
+      const SolvedReply reply{group.frame(), witnesses, *fix, witnesses.sent(*fix)};
+      if (nearest(reply) == &aircraft) {
+        follow(context, aircraft, reply, output);
+        return std::nullopt;
+      }
+    } else if (aircraft_.size() == 1 && std::get<NoFix>(result) == NoFix::kPoorGeometry) {
+      return Refusal::kPoorGeometry;
+    }
+  }
+
+  SolveOptions options = cold_options(context, group.frame(), witnesses);
+  auto result = solve(witnesses.timings(), options);
+  if (options.height && !std::holds_alternative<Fix>(result) &&
+      witnesses.timings().size() > kFewestArrivals) {
+    options.height.reset();       // The altimeter may be what is wrong.
+    options.most_exclusions = 0;  // Hardly a station too, and some place always fits the rest.
+    result = solve(witnesses.timings(), options);
+  }
+  if (const auto* reason = std::get_if<NoFix>(&result)) {
+    return refusal_for(*reason);
+  }
+  const Fix& fix = std::get<Fix>(result);
+  const SolvedReply reply{group.frame(), witnesses, fix, witnesses.sent(fix)};
+  if (Aircraft* aircraft = nearest(reply)) {
+    if (!is_tested(fix) && aircraft->track.belies_height(reply)) {
+      return Refusal::kImplausible;
+    }
+    follow(context, *aircraft, reply, output);
+  } else if (aircraft_.size() < kMostAircraft) {
+    aircraft_.push_back({ModeSTrack(address_, context, reply), reply.sent});
+    weigh(context, aircraft_.back(), reply, output);
+  } else {
+    return Refusal::kOverflow;
+  }
+  return std::nullopt;
+}
+
+// A confirmed track has the first claim, so that a stray candidate beside it starves.
+ModeSSender::Aircraft* ModeSSender::nearest(const SolvedReply& reply) {
+  Aircraft* best = nullptr;
+  double least = 2;
+  for (Aircraft& aircraft : aircraft_) {
+    const double miss = aircraft.track.miss(reply);
+    const double rank = aircraft.track.confirmed() ? miss : miss + 1;
+    if (miss < 1 && rank < least) {
+      best = &aircraft;
+      least = rank;
+    }
+  }
+  return best;
+}
+
+void ModeSSender::follow(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
+                         LaneOutput& output) {
+  // Late stations may bring a second group of a reply that was solved without them.
+  if (reply.sent > aircraft.track.last_fix() + kSameReply) {
+    aircraft.track.follow(context, reply);
+    weigh(context, aircraft, reply, output);
+  }
+}
+
+// How much a fix says for an unconfirmed track.
+int ModeSSender::evidence_of(const SolvedReply& reply) const {
+  const bool tested = is_tested(reply.fix);
+  // Beside a known aircraft, an untested fix is more likely a bad one of it than a second.
+  if (!tested && confirmed_count() > 0) {
+    return 0;
+  }
+  if (aircraft_.size() == 1 && sketch_ && sketch_->bears_out(reply.sent, reply.fix)) {
+    return kSlowEvidence;
+  }
+  if (aircraft_.size() == 1 && is_real()) {
+    return tested ? kQuickEvidence : 2;
+  }
+  return is_guarded(reply.frame) ? 2 : 1;
+}
+
+std::ptrdiff_t ModeSSender::confirmed_count() const {
+  return std::ranges::count_if(aircraft_,
+                               [](const Aircraft& each) { return each.track.confirmed(); });
+}
+
+// Draws the consequences of a fix that `aircraft` has just taken.
+void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
+                        LaneOutput& output) {
+  ModeSTrack& track = aircraft.track;
+  if (!track.confirmed()) {
+    aircraft.evidence =
+        static_cast<std::uint8_t>(std::min(aircraft.evidence + evidence_of(reply), 255));
+    confirm_if_real(aircraft);
+  }
+  if (reply.fix.left_out > 0) {
+    output.refusals[Refusal::kBadResidual] += reply.fix.left_out;
+  }
+  const bool shared = confirmed_count() > 1;
+  const bool in_dispute = contested(track, reply.fix);
+  if (const auto reason =
+          in_dispute ? Refusal::kAmbiguous : track.report(context, reply, shared, output.mode_s)) {
+    refuse(*reason, output.refusals);
+  } else {
+    reason_ = Refusal::kNotHeard;
+  }
+  if (track.confirmed() || aircraft_.size() == 1) {
+    announce(track, !shared && !in_dispute, output.mode_s);
+  }
+  plan(context.tick().shedding);
+}
+
+void ModeSSender::announce(ModeSTrack& track, bool undisputed, ModeSOutput& output) {
+  if (std::optional<Sighting> sighting = track.sight()) {
+    sighting->confirmed = undisputed && (track.confirmed() || is_real());
+    if (sketch_ && aircraft_.size() == 1) {
+      sketch_->complete(*sighting);
+    }
+    output.sightings.push_back(*sighting);
+  }
+}
+
+// Faulty clocks can show one aircraft in two places, according to the stations that hear it.
+bool ModeSSender::contested(const ModeSTrack& track, const Fix& fix) const {
+  return track.last_fix() >= track.next_due() &&
+         std::ranges::any_of(aircraft_, [&](const Aircraft& other) {
+           const bool rivals =
+               other.track.confirmed() ? !is_tested(fix) : other.evidence >= kQuickEvidence;
+           return &other.track != &track && rivals &&
+                  track.last_fix() - other.track.last_fix() < kQuickly &&
+                  track.resembles(other.track);
+         });
+}
+
+bool ModeSSender::is_real() const { return unsolved_ == kVouchingReplies; }
+
+void ModeSSender::confirm_if_real(Aircraft& candidate) {
+  const WallTime now = candidate.track.last_fix();
+  std::uint32_t taken = 0;
+  Aircraft* alike = nullptr;
+  Aircraft* any = nullptr;
+  for (Aircraft& other : aircraft_) {
+    if (other.track.confirmed()) {
+      taken |= 1U << other.track.target().twin;
+      any = &other;
+      alike = other.track.resembles(candidate.track) ? &other : alike;
+    }
+  }
+  const int usual = now - candidate.born < kQuickly || is_real() ? kQuickEvidence : kSlowEvidence;
+  if (candidate.evidence < (taken == 0 ? usual : kTwinEvidence)) {
+    return;
+  }
+  // A lone track that fell silent as the candidate appeared may be this aircraft, misplaced.
+  const bool lone_and_silent = std::popcount(taken) == 1 && any->track.last_fix() < candidate.born;
+  Aircraft* former = lone_and_silent ? any : alike;
+  if (former == nullptr) {
+    candidate.track.confirm(static_cast<std::uint8_t>(std::countr_one(taken)));
+  } else if (now - former->track.last_fix() > kSupplantedAfter) {
+    candidate.track.confirm(former->track.target().twin);
+    former->track.retire();
+    former->evidence = 0;
+  }
+}
+
+void ModeSSender::refuse(Refusal reason, RefusalCounts& refusals) {
+  ++refusals[reason];
+  if (reason_ == Refusal::kNotHeard || reason != Refusal::kTooFewStations) {
+    reason_ = reason;
+  }
+}
+
+void ModeSSender::give_up(const Context& context, const ModeSGroup& group, LaneOutput& output) {
+  refuse(group.reason(), output.refusals);
+  const WallTime heard = context.to_utc(group.heard());
+  if (heard > last_unsolved_ + kSameReply) {
+    unsolved_ = std::min<std::uint8_t>(unsolved_ + 1, kVouchingReplies);
+    last_unsolved_ = heard;
+  }
+  if (aircraft_.empty() && heard - explained_ >= slot_length(Airspace::kEnRoute) &&
+      is_guarded(group.frame())) {
+    output.mode_s.withheld.push_back({{TargetKind::kModeS, address_, 0}, heard, reason_});
+    explained_ = heard;
+  }
+}
+
+void ModeSSender::plan(Shedding shedding) {
+  planned_for_ = shedding;
+  if (aircraft_.size() == 1) {
+    wants_ = aircraft_.front().track.wants(shedding);
+    return;
+  }
+  wants_ = {};  // Where there are several aircraft, only solving tells whose a reply is.
+  for (const Aircraft& aircraft : aircraft_) {
+    wants_.due_from = std::min(wants_.due_from, aircraft.track.wants(shedding).due_from);
+  }
+}
+
+bool ModeSSender::sweep(const Context& context, ModeSOutput& output) {
+  const std::size_t before = aircraft_.size();
+  const WallTime now = context.tick().time;
+  const Refusal reason = context.tick().shedding == Shedding::kReports ? Refusal::kShed : reason_;
+  if (std::chrono::abs(now - last_unsolved_) > kVouchingGap + kOldestReport) {
+    unsolved_ = 0;
+  }
+  if (sketch_ && sketch_->expired(now)) {
+    sketch_.reset();
+  }
+  for (std::size_t i = 0; i < aircraft_.size();) {
+    ModeSTrack& track = aircraft_[i].track;
+    if (std::chrono::abs(now - track.last_fix()) <
+        (track.confirmed() || is_real() ? kTrackLasts : kCandidateLasts)) {
+      if (track.confirmed() || aircraft_.size() == 1) {
+        track.note_withheld(now, reason, output);
+      }
+      ++i;
+      continue;
+    }
+    const Target target = track.target();
+    const bool announced = track.announced();
+    aircraft_.erase(aircraft_.begin() + static_cast<std::ptrdiff_t>(i));
+    if (announced && std::ranges::none_of(aircraft_, [&](const Aircraft& other) {
+          return other.track.announced() && other.track.target() == target;
+        })) {
+      output.ended.push_back(target);
+    }
+    plan(context.tick().shedding);
+  }
+  return aircraft_.size() < before;
+}
+
+void ModeSSender::write(serial::Writer& writer) const { writer.put(saved(*this)); }
+
+void ModeSSender::read(serial::Reader& reader) {
+  auto fields = saved(*this);
+  reader.get(fields);
+  plan(planned_for_);
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,89 @@
+// The aircraft that send one Mode S address, of which there is usually one: solves their replies,
+// and decides whose each is. A plain value that serial.h can encode.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "engine/lane_output.h"
+#include "engine/mode_s/mode_s_group.h"
+#include "engine/mode_s/mode_s_sketch.h"
+#include "engine/mode_s/mode_s_track.h"
+#include "engine/prefetch.h"
+
+namespace wam::engine {
+
+class ModeSSender {
+ public:
+  ModeSSender() = default;  // Only to be loaded into.
+  explicit ModeSSender(Address address) : address_(address) {}
+
+  [[nodiscard]] const ModeSWants& wants() const { return wants_; }
+
+  // Empty if the reply is done with.
+  [[nodiscard]] std::optional<Refusal> locate(const Context& context, const ModeSGroup& group,
+                                              LaneOutput& output);
+  // Takes what it can from a reply that is not solved, if its track is starved.
+  void sketch(const Context& context, const ModeSGroup& group);
+  void announce_sketch(const Context& context, ModeSOutput& output);
+  void give_up(const Context& context, const ModeSGroup& group, LaneOutput& output);
+  // A reply that was passed over carried the known squawk.
+  void renew_squawk(WallTime heard);
+
+  // Starts to fetch from memory what locate() will need.
+  void prefetch_track() const { prefetch(std::span(aircraft_).first(aircraft_.empty() ? 0 : 1)); }
+
+  // Notes empty slots and ends silent tracks. Call about once a second. True if one ended, which
+  // changes what it wants.
+  bool sweep(const Context& context, ModeSOutput& output);
+
+  [[nodiscard]] Address address() const { return address_; }
+  [[nodiscard]] bool empty() const { return aircraft_.empty() && unsolved_ == 0 && !sketch_; }
+
+  void write(serial::Writer& writer) const;
+  void read(serial::Reader& reader);
+
+ private:
+  struct Aircraft {
+    ModeSTrack track;
+    // While it is unconfirmed: when it was first heard, and the evidence that it is real.
+    WallTime born;
+    std::uint8_t evidence = 0;
+  };
+
+  template <class Self>
+  static auto saved(Self& self) {
+    return std::tie(self.address_, self.reason_, self.unsolved_, self.planned_for_, self.aircraft_,
+                    self.explained_, self.last_unsolved_, self.sketch_);
+  }
+
+  [[nodiscard]] Aircraft* nearest(const SolvedReply& reply);
+  void follow(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
+              LaneOutput& output);
+  void weigh(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
+             LaneOutput& output);
+  [[nodiscard]] int evidence_of(const SolvedReply& reply) const;
+  [[nodiscard]] std::ptrdiff_t confirmed_count() const;
+  void announce(ModeSTrack& track, bool undisputed, ModeSOutput& output);
+  [[nodiscard]] bool contested(const ModeSTrack& track, const Fix& fix) const;
+  [[nodiscard]] bool is_real() const;
+  void confirm_if_real(Aircraft& candidate);
+  void refuse(Refusal reason, RefusalCounts& refusals);
+  void plan(Shedding shedding);
+
+  Address address_ = 0;
+  Refusal reason_ = Refusal::kNotHeard;  // Why there has been no report since the last.
+  // A run of replies that could not be solved. They show that the address is real, if not where.
+  std::uint8_t unsolved_ = 0;
+  Shedding planned_for_ = Shedding::kNothing;
+  std::vector<Aircraft> aircraft_;
+  ModeSWants wants_;    // Follows from the tracks.
+  WallTime explained_;  // When it was last said why an address that is heard has no track.
+  WallTime last_unsolved_;
+  std::optional<ModeSSketch> sketch_;  // While replies are heard and not solved.
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,61 @@
+// Keeps sight of a Mode S aircraft whose replies cannot be solved, as where a radar's neighbours
+// garble them at all but two or three stations. It yields sightings and never reports: with them
+// the publisher knows the aircraft's Mode A/C replies, which garble less. A plain value that
+// serial.h can encode.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "engine/calibration/context.h"
+#include "engine/mode_s/mode_s_output.h"
+#include "engine/mode_s/mode_s_track.h"
+#include "engine/mode_s/motion_fit.h"
+#include "radio/mode_s.h"
+
+namespace wam::engine {
+
+class ModeSSketch {
+ public:
+  // `timings` are on one time scale. With fewer than two, only what the frame says is noted.
+  void add(const Frame& frame, WallTime heard, std::span<const Timing> timings);
+
+  // Empty if it is too soon after the last, or the replies do not place the aircraft. `track` is
+  // null if it has none.
+  [[nodiscard]] std::optional<Sighting> sight(const Context& context, Address address,
+                                              const ModeSTrack* track);
+
+  // Empty if it has a sighting, or has heard nothing well after its last rumour.
+  [[nodiscard]] std::optional<Rumour> rumour(Address address);
+
+  // Fills in what a young track does not know yet.
+  void complete(Sighting& sighting) const;
+
+  // Whether `fix` is where its last sighting leads.
+  [[nodiscard]] bool bears_out(WallTime sent, const Fix& fix) const;
+
+  [[nodiscard]] bool expired(WallTime now) const;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.heard_, self.tried_, self.rumoured_, self.grown_, self.glimpses_,
+                    self.heights_, self.squawk_, self.squawk_time_, self.last_);
+  }
+
+ private:
+  [[nodiscard]] std::optional<Motion> fit(const Context& context, const ModeSTrack* track) const;
+
+  WallTime heard_;
+  WallTime tried_;                 // The tick of the last fit.
+  WallTime rumoured_;              // The last reply that a rumour told of.
+  bool grown_ = false;             // Since then.
+  std::vector<Glimpse> glimpses_;  // By rising time.
+  HeightFilter heights_;
+  std::optional<Code> squawk_;
+  WallTime squawk_time_;
+  std::optional<Sighting> last_;  // Empty if the last fit failed.
+};
+
+}  // namespace wam::engine

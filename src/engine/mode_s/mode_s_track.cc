@@ -1,0 +1,215 @@
+#include "engine/mode_s/mode_s_track.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/estimation/describe.h"
+#include "geo/maths.h"
+#include "radio/mode_s.h"
+
+namespace wam::engine {
+namespace {
+
+// The address already names the aircraft, so the gate asks only whether flight could get there.
+constexpr double kGateFloorM = 150;
+constexpr double kGateSigmas = 5;
+constexpr double kSuddenChangeMPerS = 300;
+constexpr double kFastestMPerS = 700;
+constexpr double kBarely = 0.99;
+// Twice what the deepest low or the hottest air puts between height and pressure altitude.
+constexpr double kWildHeightM = 2500;
+
+// Beyond these, two tracks are of two aircraft. Traffic is kept 1,000 ft apart, and a beacon that
+// is misplaced by a few kilometres moves fixes by a few times that.
+constexpr int kOtherLevelFt = 400;
+constexpr double kDoubleImageM = 15'000;
+
+// Which replies are solved; journal/solving-only-needed-replies.md has the measurements. Just
+// before a report is due, as many are solved as it takes to average their noise down to this.
+constexpr double kGoodEnoughM = 3.3;
+constexpr double kMostCloseFixes = 4;
+constexpr Duration kTimeForAFix = 250ms;
+constexpr Duration kCloseSpacing = 100ms;
+// At other times a few keep the track, and the publisher's picture of it, fresh.
+constexpr Duration kIdleSpacing = 2100ms;
+constexpr Duration kAltitudeSpacing = 2500ms;
+constexpr Duration kAltitudeRetry = 1s;
+constexpr std::uint32_t kYoungFixes = 6;
+
+constexpr Duration kAnnounceEvery = 850ms;
+constexpr Duration kSurveyEvery = 500ms;
+
+double level_m(const Ecef& a, const Ecef& b) {
+  const Eigen::Vector3d apart_m = a - b;
+  const double vertical_m2 = maths::square(apart_m.dot(a)) / a.squaredNorm();
+  return std::sqrt(std::max(0.0, apart_m.squaredNorm() - vertical_m2));
+}
+
+}  // namespace
+
+std::array<float, 3> floats(const Eigen::Vector3d& vector) {
+  return {static_cast<float>(vector.x()), static_cast<float>(vector.y()),
+          static_cast<float>(vector.z())};
+}
+
+Height regional_offset(const Context& context, const Ecef& position, double pressure_alt_m) {
+  return context.heights().at(position, pressure_alt_m).of_one_aircraft();
+}
+
+ModeSTrack::ModeSTrack(Address address, const Context& context, const SolvedReply& first)
+    : target_{TargetKind::kModeS, address, 0},
+      cadence_(address),
+      accounted_(first.sent),
+      filter_(first.sent, first.fix) {
+  take_in(context, first);
+}
+
+void ModeSTrack::prepare(const Frame& frame, WallTime heard, SolveOptions& options) const {
+  HeightFilter heights = heights_;
+  if (const auto altitude = mode_s_altitude(frame)) {
+    heights.on_altitude(heard, altitude->ft);
+  }
+  options.height = heights.guide(heard, regional_offset_);
+  options.prior = filter_.prior_at(heard);
+}
+
+double ModeSTrack::miss(const SolvedReply& reply) const {
+  const Ecef& position = reply.fix.position_ecef_m;
+  const auto across_m = [&](const Ecef& from) { return level_m(position, from); };
+  const TrackEstimate last = filter_.estimate();
+  const double slack_m = kGateFloorM + kGateSigmas * std::sqrt(reply.fix.covariance_m2.trace() +
+                                                               last.covariance_m2.trace());
+  const double seconds = std::abs(to_seconds(reply.sent - filter_.time()));
+  const double from_prediction =
+      across_m(filter_.position_at(reply.sent)) / (slack_m + kSuddenChangeMPerS * seconds);
+  // The velocity may be unknown, or spoilt by bad fixes, and must not then lose the aircraft.
+  const bool reachable = from_prediction > kBarely &&
+                         across_m(last.position_ecef_m) < slack_m + kFastestMPerS * seconds;
+  return reachable ? kBarely : from_prediction;
+}
+
+bool ModeSTrack::belies_height(const SolvedReply& reply) const {
+  const std::optional<Height> expected = heights_.hint(reply.sent, regional_offset_);
+  return expected &&
+         std::abs(reply.fix.height.value_m - expected->value_m) >
+             kWildHeightM + kGateSigmas * (reply.fix.height.sigma_m + expected->sigma_m);
+}
+
+bool ModeSTrack::resembles(const ModeSTrack& other) const {
+  const WallTime time = std::max(last_fix(), other.last_fix());
+  const auto own_ft = heights_.pressure_alt_ft(time);
+  const auto other_ft = other.heights_.pressure_alt_ft(time);
+  if (own_ft && other_ft && std::abs(*own_ft - *other_ft) > kOtherLevelFt) {
+    return false;
+  }
+  return level_m(filter_.position_at(time), other.filter_.position_at(time)) < kDoubleImageM;
+}
+
+void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
+  filter_.update(reply.sent, reply.fix);
+  take_in(context, reply);
+}
+
+void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
+  if (raw::altitude_mask(reply.frame) != 0) {
+    altitude_tried_ = reply.sent;
+  }
+  if (const auto altitude = mode_s_altitude(reply.frame)) {
+    heights_.on_altitude(reply.sent, altitude->ft);
+  }
+  if (reply.sent - surveyed_ >= kSurveyEvery || filter_.fixes() < kYoungFixes) {
+    const Ecef& position = reply.fix.position_ecef_m;
+    const std::optional<std::int32_t> altitude_ft = heights_.pressure_alt_ft(reply.sent);
+    regional_offset_ = regional_offset(
+        context, position, altitude_ft ? *altitude_ft * kMetresPerFoot : reply.fix.height.value_m);
+    airspace_ = airspace_at(position, context.sites());
+    surveyed_ = reply.sent;
+  }
+  heights_.on_fix(reply.sent, reply.fix, regional_offset_);
+  identity_.learn(reply.frame, filter_);
+}
+
+std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedReply& reply,
+                                          bool shared, ModeSOutput& output) {
+  if (!cadence_.due(reply.sent, airspace_)) {
+    return std::nullopt;
+  }
+  if (!confirmed_) {
+    return Refusal::kUnconfirmed;
+  }
+  if (context.tick().time - reply.sent > kOldestReport) {
+    return Refusal::kTooLate;
+  }
+  if (filter_.in_doubt()) {
+    return Refusal::kOffTrack;
+  }
+  Report report{.target = target_, .published = context.tick().time, .shared_address = shared};
+  if (!describe_motion(filter_, heights_, regional_offset_, report)) {
+    return Refusal::kUncertain;
+  }
+  reply.witnesses.describe(reply.fix, report);
+  identity_.describe(reply.sent, report);
+  output.reports.push_back(std::move(report));
+  cadence_.reported(reply.sent);
+  return std::nullopt;
+}
+
+std::optional<Sighting> ModeSTrack::sight() {
+  const WallTime time = filter_.time();
+  if (time - announced_ < kAnnounceEvery) {
+    return std::nullopt;
+  }
+  announced_ = time;
+  const TrackEstimate estimate = filter_.estimate();
+  Sighting sighting{target_,
+                    time,
+                    floats(estimate.position_ecef_m),
+                    std::nullopt,
+                    static_cast<float>(major_sigma_m(estimate.covariance_m2)),
+                    heights_.pressure_alt_ft(time),
+                    identity_.squawk(),
+                    identity_.squawk_time()};
+  if (const auto level = filter_.velocity_m_per_s()) {
+    const Eigen::Vector3d local{level->x(), level->y(), heights_.climb_m_per_s().value_or(0)};
+    sighting.velocity_ecef_m_per_s =
+        floats(rough_axes(estimate.position_ecef_m).transpose() * local);
+  }
+  return sighting;
+}
+
+void ModeSTrack::note_withheld(WallTime now, Refusal reason, ModeSOutput& output) {
+  const WallTime due = std::max(next_due(), accounted_);
+  if (now - due > slot_length(airspace_) + kOldestReport) {
+    output.withheld.push_back({target_, due, reason});
+    accounted_ = due + slot_length(airspace_);
+  }
+}
+
+ModeSWants ModeSTrack::wants(Shedding shedding) const {
+  const WallTime due = next_due();
+  return {.any_from = wanted_from(due, shedding),
+          .altitude_from = std::max({heights_.last_altitude() + kAltitudeSpacing,
+                                     altitude_tried_ + kAltitudeRetry, last_fix() + kSameReply}),
+          .due_from = confirmed_ ? due : WallTime{kLatestTimeNs},
+          .squawk_from = identity_.squawk_stale_at(),
+          .raw_callsign = identity_.raw_callsign(),
+          .raw_squawk = identity_.raw_squawk()};
+}
+
+WallTime ModeSTrack::wanted_from(WallTime due, Shedding shedding) const {
+  const WallTime last = filter_.time();
+  WallTime wanted = last;
+  if (filter_.fixes() >= kYoungFixes) {
+    const double more_fixes = std::clamp(
+        filter_.fix_variance_m2() / maths::square(kGoodEnoughM) - 1, 0.0, kMostCloseFixes);
+    wanted = shedding >= Shedding::kSurplus
+                 ? due
+                 : due - std::chrono::duration_cast<Duration>(more_fixes * kTimeForAFix);
+    if (wanted - last > kIdleSpacing + kTimeForAFix) {
+      wanted = last + kIdleSpacing;
+    }
+  }
+  return std::max(std::min(due, std::max(wanted, last + kCloseSpacing)), last + kSameReply);
+}
+
+}  // namespace wam::engine

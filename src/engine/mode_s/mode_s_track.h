@@ -1,0 +1,109 @@
+// One Mode S aircraft: where it is, which of its replies are worth solving, and its reports. A
+// plain value that serial.h can encode.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "engine/cadence.h"
+#include "engine/calibration/context.h"
+#include "engine/estimation/height_filter.h"
+#include "engine/estimation/track_filter.h"
+#include "engine/lane_output.h"
+#include "engine/mode_s/mode_s_identity.h"
+#include "engine/mode_s/mode_s_wants.h"
+#include "engine/solving/witnesses.h"
+
+namespace wam::engine {
+
+// A reception this soon after a reply was sent may be of that reply, at the edge of its range.
+constexpr Duration kSameReply = 2500us;
+
+// A reply, and where and when it was sent.
+struct SolvedReply {
+  const Frame& frame;
+  const Witnesses& witnesses;
+  const Fix& fix;
+  WallTime sent;
+};
+
+// Height less pressure altitude near `position`, for an aircraft that has taught us nothing yet.
+[[nodiscard]] Height regional_offset(const Context& context, const Ecef& position,
+                                     double pressure_alt_m);
+
+// As a Sighting holds them.
+[[nodiscard]] std::array<float, 3> floats(const Eigen::Vector3d& vector);
+
+class ModeSTrack {
+ public:
+  ModeSTrack() = default;  // Only to be loaded into.
+  ModeSTrack(Address address, const Context& context, const SolvedReply& first);
+
+  // The prior and the height for solving `frame`, if it is this aircraft's.
+  void prepare(const Frame& frame, WallTime heard, SolveOptions& options) const;
+
+  // The distance from the prediction to the fix, as a share of what the aircraft could have flown.
+  [[nodiscard]] double miss(const SolvedReply& reply) const;
+
+  // Whether the fix is kilometres above or below this aircraft, as a misplaced station can put it.
+  [[nodiscard]] bool belies_height(const SolvedReply& reply) const;
+
+  // Whether the two could be one aircraft, misplaced: they are near, and no altitudes part them.
+  [[nodiscard]] bool resembles(const ModeSTrack& other) const;
+
+  // `reply` must be later than the last.
+  void follow(const Context& context, const SolvedReply& reply);
+
+  // Reports `reply`, which it has just followed, if a report is due. Says why if it will not.
+  std::optional<Refusal> report(const Context& context, const SolvedReply& reply, bool shared,
+                                ModeSOutput& output);
+  // For the publisher. Empty if there was one within the last second.
+  [[nodiscard]] std::optional<Sighting> sight();
+  // Owns up to slots that have passed without a report.
+  void note_withheld(WallTime now, Refusal reason, ModeSOutput& output);
+
+  void renew_squawk(WallTime heard) { identity_.renew_squawk(heard); }
+
+  [[nodiscard]] ModeSWants wants(Shedding shedding) const;
+  [[nodiscard]] WallTime next_due() const { return cadence_.next_due(airspace_); }
+  [[nodiscard]] WallTime last_fix() const { return filter_.time(); }
+  [[nodiscard]] const TrackFilter& filter() const { return filter_; }
+  [[nodiscard]] const HeightFilter& heights() const { return heights_; }
+  [[nodiscard]] const ModeSIdentity& identity() const { return identity_; }
+
+  [[nodiscard]] const Target& target() const { return target_; }
+  [[nodiscard]] bool announced() const { return announced_.ns != 0; }
+  [[nodiscard]] bool confirmed() const { return confirmed_; }
+  void confirm(std::uint8_t twin) {
+    confirmed_ = true;
+    target_.twin = twin;
+  }
+  void retire() { confirmed_ = false; }
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.target_, self.confirmed_, self.airspace_, self.cadence_, self.announced_,
+                    self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
+                    self.filter_, self.heights_, self.identity_);
+  }
+
+ private:
+  [[nodiscard]] WallTime wanted_from(WallTime due, Shedding shedding) const;
+  void take_in(const Context& context, const SolvedReply& reply);
+
+  Target target_;
+  bool confirmed_ = false;
+  Airspace airspace_ = Airspace::kTerminal;
+  Cadence cadence_;
+  WallTime announced_;
+  WallTime accounted_;       // Empty slots before this have been noted.
+  WallTime surveyed_;        // When the airspace and the regional offset were last looked up.
+  WallTime altitude_tried_;  // The last reply of a kind that holds an altitude, usable or not.
+  Height regional_offset_;
+  TrackFilter filter_;
+  HeightFilter heights_;
+  ModeSIdentity identity_;
+};
+
+}  // namespace wam::engine
