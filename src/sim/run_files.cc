@@ -99,11 +99,18 @@ json::object describe(const World& world, WallTime start) {
                    {"scenario", world.scenario.name},
                    {"seed", world.seed},
                    {"start_ns", start.ns}};
-  if (const auto& corridor = world.corridor) {
-    run["corridor"] = {{"entry", describe(world.map.place(corridor->entry, 0).geodetic)},
-                       {"exit", describe(world.map.place(corridor->exit, 0).geodetic)},
-                       {"half_width_m", corridor->half_width_m},
-                       {"ceiling_m", corridor->ceiling_m}};
+  json::array corridors;
+  for (const Corridor& corridor : world.corridors) {
+    corridors.push_back({{"entry", describe(world.map.place(corridor.entry, 0).geodetic)},
+                         {"exit", describe(world.map.place(corridor.exit, 0).geodetic)},
+                         {"half_width_m", corridor.half_width_m},
+                         {"ceiling_m", corridor.ceiling_m}});
+  }
+  if (!corridors.empty()) {
+    run["corridor"] = corridors.front();
+  }
+  if (corridors.size() > 1) {
+    run["further_corridors"] = json::array(corridors.begin() + 1, corridors.end());
   }
   json::array faults;
   for (const Fault& fault : world.faults) {

@@ -25,11 +25,13 @@ std::vector<Setting> settings_of(Scenario& s) {
       {"network.area_km2", &s.area_km2, 10'000, 10'000'000},
       {"network.stations", &s.stations, 8, 10'000},
       {"network.airports", &s.airports, 1, 1000},
+      {"network.hubs", &s.hubs, 1, 12},
       {"network.survey_error_m", &s.survey_error_m, 0, 100},
       {"traffic.aircraft", &s.aircraft, 0, 200'000},
       {"traffic.mode_ac_share", &s.mode_ac_share},
       {"traffic.false_adsb_share", &s.false_adsb_share},
       {"traffic.shared_address_aircraft", &s.shared_address_aircraft, 0, 1000},
+      {"corridor.count", &s.corridors, 1, 1000},
       {"corridor.aircraft", &s.corridor_aircraft, 0, 5000},
       {"corridor.mode_ac_share", &s.corridor_mode_ac_share},
       {"radio.mode_s_per_s", &s.mode_s_per_s, 0.5, 100},
@@ -83,6 +85,9 @@ void check_together(const Scenario& s) {
         "{}: traffic.aircraft must include corridor.aircraft and "
         "traffic.shared_address_aircraft",
         s.name);
+  }
+  if (s.corridors > s.airports) {
+    throw Error("{}: corridor.count is above network.airports", s.name);
   }
   // Sparser than this, neighbours cannot see one mast, so beacons could not join them.
   constexpr double kMostKm2PerStation = 10'000;

@@ -54,13 +54,15 @@ struct Scenario {
   double area_km2 = 400'000;
   int stations = 220;
   int airports = 12;
+  int hubs = 1;               // Of each dozen airports, those that are as busy as the largest.
   double survey_error_m = 1;  // One standard deviation along each axis.
 
   int aircraft = 3000;  // The corridor's included.
   double mode_ac_share = 0.1;
   double false_adsb_share = 0.005;
   int shared_address_aircraft = 0;
-  int corridor_aircraft = 0;
+  int corridors = 1;
+  int corridor_aircraft = 0;  // Shared evenly among the corridors.
   double corridor_mode_ac_share = 0.5;
 
   double mode_s_per_s = 4.9;          // From a Mode S aircraft, all-call bursts aside.

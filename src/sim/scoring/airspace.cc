@@ -28,38 +28,44 @@ double outside_m(const CorridorBounds& corridor, const Geodetic& position) {
                    position.height_m - corridor.ceiling_m});
 }
 
+CorridorBounds bounds_of(const boost::json::value& corridor) {
+  const auto number = [&](std::string_view pointer) {
+    return corridor.at_pointer(pointer).to_number<double>();
+  };
+  return {{number("/entry/lat"), number("/entry/lon")},
+          {number("/exit/lat"), number("/exit/lon")},
+          number("/half_width_m"),
+          number("/ceiling_m")};
+}
+
 }  // namespace
 
-std::optional<CorridorBounds> read_corridor(const std::filesystem::path& folder) {
+std::vector<CorridorBounds> read_corridors(const std::filesystem::path& folder) {
   namespace json = boost::json;
   const std::filesystem::path path = folder / "scenario.json";
   const std::ifstream file(path);
   if (!file) {
-    return std::nullopt;
+    return {};
   }
   std::ostringstream text;
   text << file.rdbuf();
   try {
     const json::value run = json::parse(text.str());
-    const json::value* corridor = run.as_object().if_contains("corridor");
-    if (corridor == nullptr) {
-      return std::nullopt;
+    std::vector<CorridorBounds> corridors;
+    if (const json::value* first = run.as_object().if_contains("corridor")) {
+      corridors.push_back(bounds_of(*first));
     }
-    const auto number = [&](std::string_view pointer) {
-      return corridor->at_pointer(pointer).to_number<double>();
-    };
-    return CorridorBounds{{number("/entry/lat"), number("/entry/lon")},
-                          {number("/exit/lat"), number("/exit/lon")},
-                          number("/half_width_m"),
-                          number("/ceiling_m")};
+    if (const json::value* further = run.as_object().if_contains("further_corridors")) {
+      std::ranges::transform(further->as_array(), std::back_inserter(corridors), bounds_of);
+    }
+    return corridors;
   } catch (const std::exception& error) {
     throw Error("{}: cannot read the corridor: {}", path.string(), error.what());
   }
 }
 
-Airspace::Airspace(const std::vector<Airport>& airports,
-                   const std::optional<CorridorBounds>& corridor)
-    : corridor_(corridor) {
+Airspace::Airspace(const std::vector<Airport>& airports, std::vector<CorridorBounds> corridors)
+    : corridors_(std::move(corridors)) {
   for (const Airport& airport : airports) {
     if (airport.enabled) {
       circles_.push_back({on_ellipsoid(airport.position), airport.radius_km * 1000});
@@ -73,7 +79,10 @@ Airspace::Finding Airspace::look_up(const Geodetic& position) const {
   for (const Circle& circle : circles_) {
     beyond_m = std::min(beyond_m, (below - circle.centre_ecef_m).norm() - circle.radius_m);
   }
-  const double off_corridor_m = corridor_ ? outside_m(*corridor_, position) : 1e9;
+  double off_corridor_m = 1e9;
+  for (const CorridorBounds& corridor : corridors_) {
+    off_corridor_m = std::min(off_corridor_m, outside_m(corridor, position));
+  }
   return {{beyond_m <= 0, off_corridor_m <= 0},
           std::min(std::abs(beyond_m), std::abs(off_corridor_m))};
 }

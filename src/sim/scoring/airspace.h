@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <vector>
 
 #include "sim/scoring/truth.h"
@@ -17,7 +16,7 @@ struct CorridorBounds {
 };
 
 // From `folder`/scenario.json. Empty if there is no such file, or no corridor in it. Throws Error.
-[[nodiscard]] std::optional<CorridorBounds> read_corridor(const std::filesystem::path& folder);
+[[nodiscard]] std::vector<CorridorBounds> read_corridors(const std::filesystem::path& folder);
 
 struct Zone {
   bool terminal = false;
@@ -29,9 +28,9 @@ struct Zone {
 
 class Airspace {
  public:
-  Airspace(const std::vector<Airport>& airports, const std::optional<CorridorBounds>& corridor);
+  Airspace(const std::vector<Airport>& airports, std::vector<CorridorBounds> corridors);
 
-  [[nodiscard]] bool has_corridor() const { return corridor_.has_value(); }
+  [[nodiscard]] bool has_corridor() const { return !corridors_.empty(); }
   [[nodiscard]] Zone zone_at(const Geodetic& position) const { return look_up(position).zone; }
   // One for each sample.
   [[nodiscard]] std::vector<Zone> zones_of(const TrueFlight& flight) const;
@@ -49,7 +48,7 @@ class Airspace {
   [[nodiscard]] Finding look_up(const Geodetic& position) const;
 
   std::vector<Circle> circles_;
-  std::optional<CorridorBounds> corridor_;
+  std::vector<CorridorBounds> corridors_;
 };
 
 }  // namespace wam::sim

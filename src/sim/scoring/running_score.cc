@@ -13,10 +13,7 @@ constexpr Duration kHistory = 12s;  // Before the window: a squawk's grace, and 
 }  // namespace
 
 RunningScore::RunningScore(const World& world, WallTime start)
-    : start_(start),
-      network_(world.network()),
-      airspace_(network_.airports, std::nullopt),
-      feed_(network_) {}
+    : start_(start), network_(world.network()), airspace_(network_.airports, {}), feed_(network_) {}
 
 void RunningScore::add(const std::vector<Reply>& replies) {
   const std::scoped_lock lock(mutex_);

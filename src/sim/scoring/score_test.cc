@@ -40,7 +40,7 @@ const Flown& flown() {
       files.append(slice);
     }
     const Network network = world.network();
-    return Flown{network, read_truth(folder.path(), network), {network.airports, std::nullopt}};
+    return Flown{network, read_truth(folder.path(), network), {network.airports, {}}};
   }();
   return run;
 }

@@ -48,7 +48,7 @@ Aircraft::Aircraft(const World& world, const RoutePlanner& routes, std::uint32_t
       role_(role_of(world, slot)),
       flight_([&] {
         const double flown = generation == 0 ? random_.unit() : 0;
-        return Flight(routes.plan(role_.kind, random_), flown);
+        return Flight(routes.plan(role_.kind, slot, random_), flown);
       }()),
       gillham_(random_.chance(0.12)),
       adsb_(random_.chance(0.75)),

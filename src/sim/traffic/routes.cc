@@ -58,7 +58,7 @@ RoutePlanner::RoutePlanner(const World& world) : world_(world) {
   }
 }
 
-Route RoutePlanner::plan(FlightKind kind, Random& random) const {
+Route RoutePlanner::plan(FlightKind kind, std::size_t slot, Random& random) const {
   switch (kind) {
     case FlightKind::kAirway:
       return airway(random);
@@ -68,7 +68,7 @@ Route RoutePlanner::plan(FlightKind kind, Random& random) const {
     case FlightKind::kDeparture:
       return departure(random);
     case FlightKind::kCorridor:
-      return corridor(random);
+      return corridor(slot, random);
     default:
       return roam(kind == FlightKind::kFastTurning, random);
   }
@@ -190,8 +190,9 @@ Route RoutePlanner::roam(bool fast, Random& random) const {
 }
 
 // Four in ten fly one level. All drift sideways and differ in speed, so they cross and overtake.
-Route RoutePlanner::corridor(Random& random) const {
-  const Corridor& lane = *world_.corridor;
+Route RoutePlanner::corridor(std::size_t slot, Random& random) const {
+  const Corridor& lane =
+      world_.corridors[slot * world_.corridors.size() / world_.scenario.corridor_aircraft];
   const Point along = lane.exit - lane.entry;
   const auto at = [&](double share) -> Point {
     return lane.entry + along * share +

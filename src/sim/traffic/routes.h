@@ -26,7 +26,7 @@ enum class FlightKind : std::uint8_t {
 class RoutePlanner {
  public:
   explicit RoutePlanner(const World& world);
-  [[nodiscard]] Route plan(FlightKind kind, Random& random) const;
+  [[nodiscard]] Route plan(FlightKind kind, std::size_t slot, Random& random) const;
 
  private:
   [[nodiscard]] const Airfield& airfield(Random& random) const;
@@ -36,7 +36,7 @@ class RoutePlanner {
   [[nodiscard]] Route arrival(bool holds, Random& random) const;
   [[nodiscard]] Route departure(Random& random) const;
   [[nodiscard]] Route roam(bool fast, Random& random) const;
-  [[nodiscard]] Route corridor(Random& random) const;
+  [[nodiscard]] Route corridor(std::size_t slot, Random& random) const;
 
   const World& world_;
   std::vector<std::vector<Point>> airways_;

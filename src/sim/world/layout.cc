@@ -43,7 +43,7 @@ Geodetic survey(const World& world, const Place& place, Random& random) {
 void add_airfields(World& world, Random& random) {
   const Map& map = world.map;
   for (int rank = 0; rank < world.scenario.airports; ++rank) {
-    const double inside = rank == 0 ? 0.6 : 0.85;
+    const double inside = rank < world.scenario.hubs ? 0.6 : 0.85;
     const Point point = spread(world.airfields, 4, [&] {
       Point drawn = map.on_land(random);
       while ((drawn.cwiseAbs().array() > inside * map.half_size().array()).any()) {
@@ -52,20 +52,18 @@ void add_airfields(World& world, Random& random) {
       return drawn;
     });
     // Sizes follow Zipf's law within each dozen, so a continent has many hubs.
-    const double weight = 1.0 / (1 + rank % 12);
+    const double weight = 1.0 / std::max(1, 2 + rank % 12 - world.scenario.hubs);
     world.airfields.push_back({map.place(point, map.ground_m(point)), heading(random.angle()),
                                weight, std::round(15 + 35 * std::sqrt(weight)) * 1000});
   }
 }
 
-// It leads to the largest airport from the side with most room, all inside the terminal area.
-void add_corridor(World& world) {
-  Airfield& hub = world.airfields.front();
+// It leads to the airport from the side with most room, all inside the terminal area.
+Corridor build_corridor(Airfield& hub) {
   hub.runway = hub.place.point.normalized();
   hub.radius_m = kCorridorLengthM + 10'000;
   const Point exit = hub.place.point - hub.runway * 5000;
-  world.corridor = {exit - hub.runway * kCorridorLengthM, exit, 6000,
-                    hub.place.geodetic.height_m + 4500};
+  return {exit - hub.runway * kCorridorLengthM, exit, 6000, hub.place.geodetic.height_m + 4500};
 }
 
 const Airfield& busy_airfield(const World& world, Random& random) {
@@ -240,8 +238,8 @@ double radio_horizon_m(const Map& map, const Place& a, const Place& b) {
 void lay_out(World& world) {
   Random random(world.seed, Stream::kLayout);
   add_airfields(world, random);
-  if (world.scenario.corridor_aircraft > 0) {
-    add_corridor(world);
+  for (int i = 0; i < world.scenario.corridors && world.scenario.corridor_aircraft > 0; ++i) {
+    world.corridors.push_back(build_corridor(world.airfields[i]));
   }
   add_sites(world, random);
   BeaconPlanner(world, random).plan();

@@ -92,7 +92,7 @@ struct World {
   Map map;
   Weather weather;
   std::vector<Airfield> airfields;  // The largest first.
-  std::optional<Corridor> corridor;
+  std::vector<Corridor> corridors;
   std::vector<Site> sites;
   std::vector<Mast> masts;
   std::vector<Radar> radars;
