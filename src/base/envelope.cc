@@ -55,7 +55,7 @@ std::variant<ByteView, Unwrapping> unwrap(Format format, ByteView bytes) {
   if (header.format.tag != format.tag) {
     return Unwrapping::kOtherFormat;
   }
-  if (header.format.version != format.version) {
+  if (!format.reads(header.format.version)) {
     return Unwrapping::kOtherVersion;
   }
   return bytes.subspan(kEnvelopeHeaderSize, covered - kEnvelopeHeaderSize);

@@ -26,6 +26,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/edition.h"
 
 namespace wam::serial {
 
@@ -56,11 +57,24 @@ concept Bitset = requires(T bits) { bits.to_ullong(); };
 template <class T>
 concept FixedWidth = std::is_floating_point_v<T> || (std::is_integral_v<T> && sizeof(T) == 1);
 
+// False at the first member that `edition` lacks.
+template <class Member, class Visit>
+bool visit_if_in(std::uint8_t edition, Member& member, Visit& visit) {
+  if constexpr (requires { Member::kEdition; }) {
+    return Member::kEdition <= edition;
+  } else {
+    visit(member);
+    return true;
+  }
+}
+
 // Calls `visit` on each member of a value whose encoding is just its members in order.
 template <class T, class Visit>
-void each_member(T& value, Visit visit) {
+void each_member(T& value, std::uint8_t edition, Visit visit) {
   using Plain = std::remove_const_t<T>;
-  const auto visit_all = [&](auto&... members) { (visit(members), ...); };
+  const auto visit_all = [&](auto&... members) {
+    static_cast<void>((visit_if_in(edition, members, visit) && ...));
+  };
   if constexpr (requires { Plain::fields(value); }) {
     std::apply(visit_all, Plain::fields(value));
   } else if constexpr (Matrix<Plain>) {
@@ -79,7 +93,10 @@ void each_member(T& value, Visit visit) {
 class Writer {
  public:
   Writer() = default;
-  explicit Writer(std::size_t expected_bytes) { bytes_.reserve(expected_bytes + 2 * kSpareBytes); }
+  explicit Writer(std::size_t expected_bytes, std::uint8_t edition = kNewestEdition)
+      : edition_(edition) {
+    bytes_.reserve(expected_bytes + 2 * kSpareBytes);
+  }
 
   void raw(const void* data, std::size_t size) {
     std::copy_n(static_cast<const std::uint8_t*>(data), size, room_for(size));
@@ -131,7 +148,7 @@ class Writer {
         put(element);
       }
     } else {
-      detail::each_member(value, [this](const auto& member) { this->put(member); });
+      detail::each_member(value, edition_, [this](const auto& member) { this->put(member); });
     }
   }
 
@@ -168,13 +185,15 @@ class Writer {
 
   Bytes bytes_;
   std::size_t used_ = 0;
+  std::uint8_t edition_ = kNewestEdition;
 };
 
 // Safe on any bytes. After the first fault it reads zeros and ok() is false. It never makes more
 // elements than there are bytes left. An enum may come out with a value that has no name.
 class Reader {
  public:
-  explicit Reader(ByteView bytes) : rest_(bytes) {}
+  explicit Reader(ByteView bytes, std::uint8_t edition = kNewestEdition)
+      : rest_(bytes), edition_(edition) {}
 
   [[nodiscard]] bool ok() const { return ok_; }
   [[nodiscard]] std::size_t left() const { return rest_.size(); }
@@ -254,7 +273,7 @@ class Reader {
     } else if constexpr (detail::Container<T>) {
       get_elements(value);
     } else {
-      detail::each_member(value, [this](auto& member) { this->get(member); });
+      detail::each_member(value, edition_, [this](auto& member) { this->get(member); });
     }
   }
 
@@ -327,26 +346,39 @@ class Reader {
   }
 
   ByteView rest_;
+  std::uint8_t edition_;
   bool ok_ = true;
 };
 
 template <class T>
-[[nodiscard]] Bytes encode(const T& value) {
-  Writer writer;
+[[nodiscard]] Bytes encode(const T& value, std::uint8_t edition = kNewestEdition) {
+  Writer writer(0, edition);
   writer.put(value);
   return writer.take();
 }
 
 // Empty unless `bytes` are exactly one T.
 template <class T>
-[[nodiscard]] std::optional<T> decode(ByteView bytes) {
-  Reader reader(bytes);
+[[nodiscard]] std::optional<T> decode(ByteView bytes, std::uint8_t edition = kNewestEdition) {
+  Reader reader(bytes, edition);
   std::optional<T> value(std::in_place);
   reader.get(*value);
   if (!reader.ok() || reader.left() != 0) {
     value.reset();
   }
   return value;
+}
+
+// The digest of `value` in the oldest edition that loses nothing of it. So a value keeps its digest
+// when its type gains fields.
+template <class T>
+[[nodiscard]] Digest lasting_digest(const T& value) {
+  for (std::uint8_t edition = 1; edition < kNewestEdition; ++edition) {
+    if (const Bytes bytes = encode(value, edition); decode<T>(bytes, edition) == value) {
+      return digest(bytes);
+    }
+  }
+  return digest(encode(value));
 }
 
 }  // namespace wam::serial

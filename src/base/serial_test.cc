@@ -77,6 +77,31 @@ TEST(Envelope, NoticesEveryFlippedBit) {
   }
 }
 
+struct Before {
+  int kept = 0;
+};
+struct Grown {
+  int kept = 0;
+  serial::Edition<2> edition_2;
+  int added = 7;
+
+  bool operator==(const Grown&) const = default;
+};
+
+TEST(Envelope, AnEarlierEditionLacksTheLaterFieldsAtAnyDepth) {
+  constexpr Format kFormat{{'T', 'S', 'T'}, 2, Versions::kEditions};
+  const std::vector<Grown> grown{{.kept = 1, .added = 2}, {.kept = 3, .added = 4}};
+  const Bytes old = pack({kFormat.tag, 1}, std::vector<Before>{{1}, {3}});
+  EXPECT_EQ(pack(kFormat.at(1), grown), old);
+  EXPECT_EQ(unpack<std::vector<Grown>>(kFormat, old), (std::vector<Grown>{{1}, {3}}));
+  EXPECT_EQ(unpack<std::vector<Grown>>(kFormat, pack(kFormat, grown)), grown);
+}
+
+TEST(Serial, AValueKeepsItsDigestWhenItsTypeGainsFields) {
+  EXPECT_EQ(serial::lasting_digest(Grown{5}), digest(serial::encode(Before{5})));
+  EXPECT_NE(serial::lasting_digest(Grown{.kept = 5, .added = 6}), serial::lasting_digest(Grown{5}));
+}
+
 TEST(Envelope, TellsAnotherVersionFromDamage) {
   const Bytes bytes = wrap({{'T', 'S', 'T'}, 2}, {});
   EXPECT_EQ(std::get<Unwrapping>(unwrap({{'T', 'S', 'T'}, 1}, bytes)), Unwrapping::kOtherVersion);

@@ -154,7 +154,7 @@ bool Node::Parts::take(ClientId client, const Identity& identity, ByteView messa
     return asks;
   }
   if (const auto subscribe = unpack<Subscribe>(kSubscribeFormat, message)) {
-    feed.on_subscribe(client, *subscribe);
+    feed.on_subscribe(client, *subscribe, edition_in(kSubscribeFormat, message));
     return true;
   }
   const auto request = unpack<OperatorRequest>(kOperatorRequestFormat, message);

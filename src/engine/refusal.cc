@@ -33,6 +33,8 @@ constexpr std::array kWordings{
     Wording{"uncertain", "the position's predicted error is too large"},
     Wording{"not_heard", "no station heard the aircraft"},
     Wording{"ungrouped", "too few other stations heard the same Mode A/C reply ungarbled"},
+    Wording{"other_tile", "the aircraft is in another tile's area, which reports it"},
+    Wording{"duplicate", "the target already has a report for that interval"},
 };
 
 Wording wording_of(Refusal refusal) {

@@ -37,6 +37,9 @@ enum class Refusal : std::uint8_t {
   kNotHeard,
   // Of a Mode A/C reception.
   kUngrouped,
+  // Of a report.
+  kOtherTile,
+  kDuplicate,
 };
 
 [[nodiscard]] Refusal refusal_for(NoFix reason);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/edition.h"
 #include "engine/tick.h"
 
 namespace wam::engine {
@@ -41,6 +42,20 @@ struct Accuracy {
 
 enum class AdsbVerdict : std::uint8_t { kNotHeard, kSound, kFalse };
 
+// As ADS-B (DO-260B) numbers them.
+enum class Emergency : std::uint8_t {
+  kNone,
+  kGeneral,
+  kMedical,
+  kMinimumFuel,
+  kNoCommunications,
+  kUnlawfulInterference,
+  kDownedAircraft,
+};
+
+// A Mode S target's address is ICAO's, or one that DF18 says was chosen freely.
+enum class AddressType : std::uint8_t { kIcao, kNonIcao };
+
 struct Report {
   std::uint64_t seq = 0;  // The first is 1.
   Target target;
@@ -61,6 +76,13 @@ struct Report {
   bool shared_address = false;
   AdsbVerdict adsb = AdsbVerdict::kNotHeard;
   std::optional<std::uint32_t> adsb_distance_dm;  // From our position to the aircraft's own claim.
+  serial::Edition<2> edition_2;
+  bool ident = false;
+  bool on_ground = false;
+  bool alert = false;
+  bool squawk_stale = false;  // No reply has carried it since the report before.
+  Emergency emergency = Emergency::kNone;
+  AddressType address_type = AddressType::kIcao;
 
   bool operator==(const Report&) const = default;
 };
@@ -89,6 +111,7 @@ struct Publication {
   std::vector<Report> reports;
   std::vector<TrackEnd> ended;
   std::optional<NetworkCondition> condition;  // In the first tick of each second.
+  serial::Edition<2> edition_2;
 
   bool operator==(const Publication&) const = default;
 };

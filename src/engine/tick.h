@@ -12,12 +12,17 @@
 namespace wam::engine {
 
 // Rises whenever the same ticks could give other reports, or saved state changes its layout.
-constexpr std::uint32_t kEngineVersion = 2;
+constexpr std::uint32_t kEngineVersion = 3;
 
 // Two copies of 96 lanes divide evenly among 3, 4, 6, 8, 12, 16 and 24 nodes.
 constexpr std::size_t kLaneCount = 96;
 using LaneId = std::uint8_t;
 using LaneSet = std::bitset<kLaneCount>;
+
+// The areas in which Mode A/C aircraft are tracked are dealt out among this many tiles.
+constexpr std::size_t kTileCount = 96;
+using TileId = std::uint8_t;
+using TileSet = std::bitset<kTileCount>;
 
 using TickNumber = std::uint64_t;  // The first tick is 1.
 

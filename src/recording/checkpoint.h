@@ -19,6 +19,8 @@ struct Checkpoint {
   Bytes calibrator;
   std::vector<SharedBytes> lanes;  // kLaneCount of them.
   Bytes publisher;
+  serial::Edition<2> edition_2;
+  std::vector<SharedBytes> tiles;  // kTileCount of them.
 };
 
 }  // namespace wam::recording

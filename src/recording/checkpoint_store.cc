@@ -59,8 +59,8 @@ std::vector<TickNumber> CheckpointStore::ticks(TickNumber first, TickNumber last
 
 std::optional<Checkpoint> CheckpointStore::read(TickNumber tick) const {
   const auto payload = read_file(files_, path(tick), kCheckpointFormat);
-  const auto bytes = payload ? expand(*payload, kMaxCheckpointBytes) : std::nullopt;
-  auto checkpoint = bytes ? serial::decode<Checkpoint>(*bytes) : std::nullopt;
+  const auto bytes = payload ? expand(payload->bytes, kMaxCheckpointBytes) : std::nullopt;
+  auto checkpoint = bytes ? serial::decode<Checkpoint>(*bytes, payload->edition) : std::nullopt;
   return checkpoint && checkpoint->tick.number == tick ? std::move(checkpoint) : std::nullopt;
 }
 

@@ -23,8 +23,11 @@ struct GatewayReach {
   bool operator==(const GatewayReach&) const = default;
 };
 
-// A lane's id, or one of the three below.
+// A lane's id, a tile's stage, or one of the three below.
 using StageId = std::uint8_t;
+constexpr StageId stage_of_tile(engine::TileId tile) {
+  return static_cast<StageId>(engine::kLaneCount + tile);
+}
 // No node has all the tick's blocks, so it is computed without any. Nothing is reset.
 constexpr StageId kTrafficStage = 253;
 constexpr StageId kCalibratorStage = 254;
@@ -62,6 +65,7 @@ struct Cut {
   std::vector<Skip> skips;
   std::optional<Settings> settings;  // In force from this tick. Always in an epoch's first cut.
   std::optional<Upgrade> upgrade;
+  serial::Edition<2> edition_2;
 
   bool operator==(const Cut&) const = default;
 
@@ -74,7 +78,7 @@ struct Cut {
   }
 
   [[nodiscard]] Position position() const { return {epoch, tick.number}; }
-  [[nodiscard]] Digest hash() const { return digest(serial::encode(*this)); }
+  [[nodiscard]] Digest hash() const { return serial::lasting_digest(*this); }
 
   [[nodiscard]] std::vector<BlockId> blocks() const {
     std::vector<BlockId> ids;

@@ -35,10 +35,10 @@ constexpr const char* kLockFile = "lock";
 
 constexpr Format kIntakeFormat{{'W', 'D', 'I'}, 1};
 constexpr Format kPackFormat{{'W', 'D', 'B'}, 1};
-constexpr Format kCutFormat{{'W', 'D', 'C'}, 1};
-constexpr Format kReportsFormat{{'W', 'D', 'R'}, 1};
-constexpr Format kCheckpointFormat{{'W', 'D', 'K'}, 1};
-constexpr Format kSettingsFormat{{'W', 'D', 'S'}, 1};
+constexpr Format kCutFormat{{'W', 'D', 'C'}, 2, Versions::kEditions};
+constexpr Format kReportsFormat{{'W', 'D', 'R'}, 2, Versions::kEditions};
+constexpr Format kCheckpointFormat{{'W', 'D', 'K'}, 2, Versions::kEditions};
+constexpr Format kSettingsFormat{{'W', 'D', 'S'}, 2, Versions::kEditions};
 constexpr Format kFloorsFormat{{'W', 'D', 'F'}, 1};
 constexpr Format kAuditFormat{{'W', 'D', 'U'}, 1};
 constexpr Format kArchiveFormat{{'W', 'D', 'A'}, 1};

@@ -74,6 +74,7 @@ std::optional<Record<ByteView>> LabelReader::label_here() {
   }
   serial::Reader label(std::get<ByteView>(unwrapped));
   Extent body{offset_ + header.total_size, label.varint()};
+  body.edition = format_.at(header.format.version).edition();
   if (body.size != 0) {
     label.raw(&body.digest, sizeof body.digest);
   }

@@ -17,6 +17,7 @@ struct Extent {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   Digest digest = 0;
+  std::uint8_t edition = serial::kNewestEdition;  // Of the values in its record.
 };
 
 template <class Key>
@@ -32,7 +33,7 @@ Extent add_record(Bytes& records, Format format, ByteView key, ByteView body);
 [[nodiscard]] std::optional<Bytes> read_body(const ReadableFile& file, const Extent& body);
 
 // Reads the sound labels between two offsets, in order. Safe on any bytes. Throws Error only on a
-// label of another version of the format.
+// label of a later version of the format.
 class LabelReader {
  public:
   LabelReader(const ReadableFile& file, Path path, Format format, std::uint64_t from,
@@ -41,7 +42,7 @@ class LabelReader {
   template <class Key>
   [[nodiscard]] std::optional<Record<Key>> next() {
     while (const auto label = next_label()) {
-      if (auto key = serial::decode<Key>(label->key)) {
+      if (auto key = serial::decode<Key>(label->key, label->body.edition)) {
         return Record<Key>{std::move(*key), label->body};
       }
     }

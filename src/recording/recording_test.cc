@@ -321,7 +321,7 @@ TEST(Recording, PublicationsAreFoundBySeqAndEndAtAGap) {
 TEST(Recording, RecordOfALaterFormatVersionIsAnErrorAndNotDamage) {
   Folder folder;
   folder.disk.create(Path("data") / kCutsFolder / FileName{0, 1, 1}.text())
-      ->append(wrap({kCutFormat.tag, 2}, {}));
+      ->append(wrap(kCutFormat.at(kCutFormat.version + 1), {}));
   folder.restart();
   EXPECT_THROW(static_cast<void>(folder->head()), Error);
 }

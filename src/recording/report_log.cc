@@ -48,7 +48,8 @@ std::vector<engine::Publication> ReportLog::read(TickNumber first, TickNumber la
   for (const auto& [tick, bodies] : copies_between(first, last)) {
     for (const StoredBody& body : std::views::reverse(bodies)) {
       const auto bytes = body.read();
-      if (auto sound = bytes ? serial::decode<engine::Publication>(*bytes) : std::nullopt) {
+      if (auto sound = bytes ? serial::decode<engine::Publication>(*bytes, body.extent.edition)
+                             : std::nullopt) {
         publications.push_back(std::move(*sound));
         break;
       }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/edition.h"
 #include "geo/network.h"
 #include "geo/time.h"
 
@@ -58,6 +59,7 @@ struct Settings {
   Retention retention;
   std::vector<std::string> revoked;  // Serial numbers of certificates, in hex.
   Network network;
+  serial::Edition<2> edition_2;
 
   bool operator==(const Settings&) const = default;
 

@@ -22,7 +22,7 @@ void replace_file(const Path& path, std::string_view text, Readers readers) {
   replace_file(real_file_system(), whole, Bytes(text.begin(), text.end()), readers);
 }
 
-std::optional<Bytes> read_file(FileSystem& files, const Path& path, Format format) {
+std::optional<Payload> read_file(FileSystem& files, const Path& path, Format format) {
   const auto file = files.open(path);
   if (!file) {
     return std::nullopt;
@@ -35,7 +35,7 @@ std::optional<Bytes> read_file(FileSystem& files, const Path& path, Format forma
   }
   const auto unwrapped = unwrap(format, bytes);
   if (const auto* payload = std::get_if<ByteView>(&unwrapped)) {
-    return Bytes(payload->begin(), payload->end());
+    return Payload{{payload->begin(), payload->end()}, edition_in(format, bytes)};
   }
   if (std::get<Unwrapping>(unwrapped) == Unwrapping::kOtherVersion) {
     throw Error("{}: written in format version {}, and this program reads version {}",

@@ -19,13 +19,18 @@ void replace_file(FileSystem& files, const Path& path, Format format, ByteView p
 // On the machine's own disk. It makes the folder if need be.
 void replace_file(const Path& path, std::string_view text, Readers readers = Readers::kAnyone);
 
-// Empty if the file is absent or damaged. Throws Error if it is of another version of the format.
-[[nodiscard]] std::optional<Bytes> read_file(FileSystem& files, const Path& path, Format format);
+struct Payload {
+  Bytes bytes;
+  std::uint8_t edition = 0;
+};
+
+// Empty if the file is absent or damaged. Throws Error if it is of a later version of the format.
+[[nodiscard]] std::optional<Payload> read_file(FileSystem& files, const Path& path, Format format);
 
 template <class T>
 [[nodiscard]] std::optional<T> read_value(FileSystem& files, const Path& path, Format format) {
   const auto payload = read_file(files, path, format);
-  return payload ? serial::decode<T>(*payload) : std::nullopt;
+  return payload ? serial::decode<T>(payload->bytes, payload->edition) : std::nullopt;
 }
 
 }  // namespace wam::recording

@@ -24,7 +24,7 @@ constexpr Duration kLastReceipts = 300ms;
 constexpr Duration kWarnEvery = 10s;
 constexpr Duration kReportEvery = 60s;
 
-constexpr Format kNodesFileFormat{{'W', 'S', 'N'}, 1};
+constexpr Format kNodesFileFormat{{'W', 'S', 'N'}, 1, Versions::kEditions};
 
 // The members as the cluster last named them. They outlast a restart of the agent, by which time
 // every node of its cluster file may have been replaced. A new cluster file starts afresh.
@@ -40,7 +40,7 @@ std::filesystem::path own_folder(const AgentOptions& options) {
 LinkOptions link_options(const net::ClusterFile& cluster, const AgentOptions& options) {
   recording::FileSystem& disk = recording::real_file_system();
   const std::filesystem::path path = own_folder(options) / "nodes";
-  const Digest given = digest(serial::encode(cluster.settings));
+  const Digest given = serial::lasting_digest(cluster.settings);
   const auto kept = recording::read_value<NodesFile>(disk, path, kNodesFileFormat);
   const auto keep = [&disk, path, given](const cluster::NodeList& nodes) {
     try {

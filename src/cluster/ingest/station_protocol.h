@@ -16,7 +16,7 @@ constexpr Format kUploadFormat{{'W', 'U', 'P'}, 1};
 constexpr Format kReceiptFormat{{'W', 'R', 'C'}, 1};
 
 constexpr Format kAskNodesFormat{{'W', 'A', 'N'}, 1};
-constexpr Format kNodeListFormat{{'W', 'N', 'L'}, 1};
+constexpr Format kNodeListFormat{{'W', 'N', 'L'}, 1, Versions::kEditions};
 
 constexpr std::size_t kMaxUploadBytes = 1 << 20;
 constexpr std::size_t kMaxRunReceptions = 8192;

@@ -14,8 +14,8 @@
 
 namespace wam::cluster {
 
-constexpr Format kNodeFormat{{'W', 'N', 'D'}, 1};
-constexpr Format kHeadFormat{{'W', 'H', 'D'}, 1};  // The cut that etcd holds.
+constexpr Format kNodeFormat{{'W', 'N', 'D'}, 2};
+constexpr Format kHeadFormat{{'W', 'H', 'D'}, 2};  // The cut that etcd holds.
 
 using recording::BlockId;
 using SharedCut = std::shared_ptr<const recording::Cut>;

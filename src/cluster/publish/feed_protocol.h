@@ -13,8 +13,9 @@
 
 namespace wam::cluster {
 
-constexpr Format kSubscribeFormat{{'W', 'S', 'B'}, 1};
-constexpr Format kFeedFormat{{'W', 'F', 'D'}, 1};
+// A consumer is answered in the version that it subscribes in.
+constexpr Format kSubscribeFormat{{'W', 'S', 'B'}, 2, Versions::kEditions};
+constexpr Format kFeedFormat{{'W', 'F', 'D'}, 2, Versions::kEditions};
 
 // A consumer leaves a publisher that is further behind another than this.
 constexpr engine::TickNumber kMostTicksBehind = 1s / engine::kTickLength;

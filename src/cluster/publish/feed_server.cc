@@ -23,7 +23,9 @@ std::uint64_t seq_after(const engine::Publication& publication) {
   return publication.first_seq + publication.reports.size();
 }
 
-SharedBytes message_of(const FeedMessage& message) { return share(pack(kFeedFormat, message)); }
+SharedBytes message_of(const FeedMessage& message, std::uint8_t version) {
+  return share(pack(kFeedFormat.at(version), message));
+}
 
 }  // namespace
 
@@ -54,7 +56,7 @@ void FeedServer::on_publication(const SharedPublication& publication) {
   mesh_.count("reports_published", publication->reports.size());
   for (auto& [client, subscriber] : subscribers_) {
     if (!subscriber.next_seq && live()) {
-      subscriber = {publication->first_seq, tick};
+      subscriber = {subscriber.version, publication->first_seq, tick};
     }
   }
   serve_all();
@@ -88,21 +90,20 @@ void FeedServer::store() {
 
 Welcome FeedServer::welcome() const { return {mesh_.settings().members, mesh_.settings().network}; }
 
-void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe) {
-  Subscriber subscriber;
+void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe, std::uint8_t version) {
+  Subscriber subscriber{version};
   if (subscribe.from_seq) {
     subscriber.next_seq = std::max<std::uint64_t>(*subscribe.from_seq, 1);
   }
   if (subscribers_.emplace(client, subscriber).second) {
-    mesh_.shell().send_to_client(client, message_of(welcome()));
+    mesh_.shell().send_to_client(client, message_of(welcome(), version));
   }
 }
 
 void FeedServer::tell_everyone(const FeedMessage& message) {
-  const SharedBytes bytes = subscribers_.empty() ? nullptr : message_of(message);
   for (const auto& [client, subscriber] : subscribers_) {
     if (mesh_.shell().unsent_bytes(client) < 2 * kMostUnsentBytes) {
-      mesh_.shell().send_to_client(client, bytes);
+      mesh_.shell().send_to_client(client, message_of(message, subscriber.version));
     }
   }
 }
@@ -156,10 +157,11 @@ void FeedServer::serve(ClientId client, Subscriber& subscriber) {
       return;
     }
     Recent& recent = recent_[*index];
-    if (!recent.message) {
-      recent.message = message_of(*recent.publication);
+    SharedBytes& message = recent.messages.at(subscriber.version - 1);
+    if (!message) {
+      message = message_of(*recent.publication, subscriber.version);
     }
-    mesh_.shell().send_to_client(client, recent.message);
+    mesh_.shell().send_to_client(client, message);
     subscriber.advance_past(*recent.publication);
   }
 }
@@ -172,11 +174,12 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
   subscriber.reading = true;
   jobs_.read(
       Queue::kReads,
-      [seq = *subscriber.next_seq](const recording::Recording& recording) {
-        Stored stored;
+      [seq = *subscriber.next_seq,
+       version = subscriber.version](const recording::Recording& recording) {
+        Stored stored{.after = {version}};
         for (engine::Publication& publication : recording.read_publications(seq, kTicksPerRead)) {
           stored.after.advance_past(publication);
-          stored.messages.push_back(message_of(std::move(publication)));
+          stored.messages.push_back(message_of(std::move(publication), version));
         }
         return stored;
       },
@@ -200,8 +203,8 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
 }
 
 void FeedServer::turn_away(ClientId client, const Unavailable& why) {
-  subscribers_.erase(client);
-  mesh_.shell().send_to_client(client, message_of(why));
+  const std::uint8_t version = subscribers_.extract(client).mapped().version;
+  mesh_.shell().send_to_client(client, message_of(why, version));
   mesh_.shell().close_client(client);
 }
 

@@ -1,6 +1,7 @@
 // Stores what this node publishes, and serves it to consumers, each at its own pace.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -23,7 +24,7 @@ class FeedServer {
       : mesh_(mesh), jobs_(jobs), clock_(clock), alarm_(mesh, "reports") {}
 
   void on_publication(const SharedPublication& publication);
-  void on_subscribe(ClientId client, const Subscribe& subscribe);
+  void on_subscribe(ClientId client, const Subscribe& subscribe, std::uint8_t version);
   void on_closed(ClientId client) { subscribers_.erase(client); }
   void tell_everyone(const FeedMessage& message);
   void poll();
@@ -35,9 +36,10 @@ class FeedServer {
  private:
   struct Recent {
     SharedPublication publication;
-    SharedBytes message;  // Made when it is first sent.
+    std::array<SharedBytes, kFeedFormat.version> messages;  // By version, made when first sent.
   };
   struct Subscriber {
+    std::uint8_t version = kFeedFormat.version;
     std::optional<std::uint64_t> next_seq;  // None until one who starts at the present has started.
     std::optional<TickNumber> next_tick;    // None until it has had a publication.
     bool reading = false;

@@ -17,8 +17,8 @@
 
 namespace wam::cluster {
 
-constexpr Format kOperatorRequestFormat{{'W', 'O', 'Q'}, 1};
-constexpr Format kOperatorReplyFormat{{'W', 'O', 'R'}, 1};
+constexpr Format kOperatorRequestFormat{{'W', 'O', 'Q'}, 2};
+constexpr Format kOperatorReplyFormat{{'W', 'O', 'R'}, 2};
 
 enum class NodeState : std::uint8_t { kDown, kCatchingUp, kLive, kOutOfService };
 

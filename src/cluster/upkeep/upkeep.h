@@ -16,7 +16,7 @@
 
 namespace wam::cluster {
 
-constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 1};
+constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 2};
 
 struct UpkeepInput {
   const recording::Settings& settings;

@@ -15,6 +15,8 @@
 
 namespace wam::engine {
 
+class Tiling;
+
 class Context {
  public:
   struct Parts {
@@ -25,6 +27,7 @@ class Context {
     std::shared_ptr<const HeightMap> heights;
     std::shared_ptr<const NetworkHealth> health;
     Air air;
+    std::shared_ptr<const Tiling> tiling;
   };
   explicit Context(Parts parts) : parts_(std::move(parts)) {}
 
@@ -32,6 +35,7 @@ class Context {
   [[nodiscard]] const Network& network() const { return sites().network(); }
   [[nodiscard]] const Sites& sites() const { return parts_.clocks->sites(); }
   [[nodiscard]] const ClockTable& clocks() const { return *parts_.clocks; }
+  [[nodiscard]] const Tiling& tiling() const { return *parts_.tiling; }
   [[nodiscard]] Air air() const { return parts_.air; }
   [[nodiscard]] const HeightMap& heights() const { return *parts_.heights; }
 
