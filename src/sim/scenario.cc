@@ -47,6 +47,13 @@ std::vector<Setting> settings_of(Scenario& s) {
       {"weather.storm", &s.storm},
       {"clocks.crystal_share", &s.crystal_share},
       {"clocks.counter_share", &s.counter_share},
+      {"clocks.most_noise_factor", &s.most_noise_factor, 1, 100},
+      {"clocks.most_wander_factor", &s.most_wander_factor, 1, 100},
+      {"clocks.coarse_share", &s.coarse_share},
+      {"beacons.per_station", &s.beacons_per_station, 1, 6},
+      {"beacons.fewest_per_s", &s.fewest_beacon_per_s, 0.5, 20},
+      {"beacons.most_per_s", &s.most_beacon_per_s, 0.5, 20},
+      {"beacons.loss_share", &s.beacon_loss_share},
   };
   for (std::size_t i = 0; i < kFaultNames.size(); ++i) {
     const bool episode = is_episode(static_cast<FaultKind>(i));
@@ -79,6 +86,9 @@ void assign(Scenario& scenario, const std::string& key, const toml::node& node) 
 void check_together(const Scenario& s) {
   if (s.fewest_hearing > s.most_hearing) {
     throw Error("{}: radio.fewest_hearing is above radio.most_hearing", s.name);
+  }
+  if (s.fewest_beacon_per_s > s.most_beacon_per_s) {
+    throw Error("{}: beacons.fewest_per_s is above beacons.most_per_s", s.name);
   }
   if (s.corridor_aircraft + s.shared_address_aircraft > s.aircraft) {
     throw Error(

@@ -36,6 +36,10 @@ enum class FaultKind : std::uint8_t {
   kDuplicates,
   kOutOfOrder,
   kFedBack,
+  kMovedStation,
+  kSwappedStations,
+  kFrameStamp,
+  kLevelStamp,
 };
 
 constexpr auto kFaultNames = std::to_array<std::string_view>(
@@ -44,7 +48,8 @@ constexpr auto kFaultNames = std::to_array<std::string_view>(
      "island",         "late_link",         "late_backhaul",   "link_cut",
      "mass_stall",     "misplaced_station", "station_in_feet", "misplaced_beacon",
      "beacon_in_feet", "shared_stream",     "twin_site",       "duplicates",
-     "out_of_order",   "fed_back"});
+     "out_of_order",   "fed_back",          "moved_station",   "swapped_stations",
+     "frame_stamp",    "level_stamp"});
 
 constexpr bool is_episode(FaultKind kind) { return kind < FaultKind::kMisplacedStation; }
 
@@ -80,6 +85,15 @@ struct Scenario {
 
   double crystal_share = 0;  // Stations on a hobby receiver's crystal, set to UTC at start.
   double counter_share = 0;  // Stations on such a crystal, with a free-running 12 MHz counter.
+  // Each station draws its own factor on the usual figure, from 1 to this.
+  double most_noise_factor = 1;
+  double most_wander_factor = 1;
+  double coarse_share = 0;  // Stations that stamp in ticks of 83 ns, whatever their clock.
+
+  int beacons_per_station = 2;  // With 1, neighbouring beacons share a single station.
+  double fewest_beacon_per_s = 2;
+  double most_beacon_per_s = 5;
+  double beacon_loss_share = 0.04;
 
   std::array<double, kFaultNames.size()> faults{100, 4, 4, 0.5, 0.5};  // By FaultKind.
 

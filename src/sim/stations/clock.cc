@@ -29,8 +29,13 @@ double wander(double value, double sigma, double step_share, Random& random) {
 
 }  // namespace
 
-Clock::Clock(ClockKind kind, Random random, WallTime start)
-    : kind_(kind), random_(random), zero_ns_(start.ns) {
+StationTime in_whole_ticks(StationTime time) {
+  const std::int64_t rest_ns = time.ns % 250;
+  return {time.ns - rest_ns + (rest_ns * 3 / 250 * 250 + 1) / 3};
+}
+
+Clock::Clock(ClockKind kind, Random random, WallTime start, double wander_factor)
+    : kind_(kind), random_(random), wander_factor_(wander_factor), zero_ns_(start.ns) {
   error_ns_ = random_.normal(kOffsetNs);
   if (kind == ClockKind::kDisciplined) {
     drift_ns_per_s_ = random_.normal(kDisciplinedDriftNsPerS);
@@ -57,11 +62,12 @@ void Clock::advance(double now_s) {
     const double sound =
         std::clamp(drift_ns_per_s_, -4 * kDisciplinedDriftNsPerS, 4 * kDisciplinedDriftNsPerS);
     drift_ns_per_s_ +=
-        wander(sound, kDisciplinedDriftNsPerS, step_s / kDisciplinedMemoryS, random_) - sound;
+        wander_factor_ *
+        (wander(sound, kDisciplinedDriftNsPerS, step_s / kDisciplinedMemoryS, random_) - sound);
     return;
   }
-  drift_ns_per_s_ +=
-      ageing_ns_per_s2_ * step_s + random_.normal(kCrystalWander * std::sqrt(step_s));
+  drift_ns_per_s_ += wander_factor_ * (ageing_ns_per_s2_ * step_s +
+                                       random_.normal(kCrystalWander * std::sqrt(step_s)));
   ageing_ns_per_s2_ =
       wander(ageing_ns_per_s2_, kCrystalAgeingNsPerS2, step_s / kAgeingMemoryS, random_);
 }

@@ -8,9 +8,13 @@
 
 namespace wam::sim {
 
+// The same time, as a receiver with a 12 MHz counter would stamp it.
+[[nodiscard]] StationTime in_whole_ticks(StationTime time);
+
 class Clock {
  public:
-  Clock(ClockKind kind, Random random, WallTime start);
+  // `wander_factor` is on how far the oscillator strays in a given time.
+  Clock(ClockKind kind, Random random, WallTime start, double wander_factor = 1);
 
   // Moves on to `now_s`. Call it about once a slice, and read only near that time.
   void advance(double now_s);
@@ -24,6 +28,7 @@ class Clock {
  private:
   ClockKind kind_;
   Random random_;
+  double wander_factor_;
   std::int64_t zero_ns_;  // The reading at the start of the run, less error_ns_.
   double now_s_ = 0;
   double error_ns_ = 0;

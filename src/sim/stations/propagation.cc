@@ -16,7 +16,6 @@ constexpr double kEffectiveEarthRadiusM = 8'495'000;
 constexpr double kLevelAt100KmDbfs = -26;
 constexpr double kSlowFadingDb = 4;  // The airframe and the ground's reflection.
 constexpr double kFastFadingDb = 2.5;
-constexpr double kBeaconDropChance = 0.04;
 
 const Sector& sector_towards(const Site& site, const Point& point) {
   const double turns = angle_of(point - site.place.point) / (2 * kPi) + 1;
@@ -118,7 +117,7 @@ void Propagation::radiate(Reply& reply, Paths& paths, SignalsBySite& signals) co
   boost::container::small_vector<std::pair<float, const Paths::Path*>, 160> heard;
   for (const Paths::Path& path : paths.all) {
     const double level_dbfs = path.level_dbfs + random.normal(kFastFadingDb);
-    if (level_dbfs > kSensitivityDbfs && !(beacon && random.chance(kBeaconDropChance))) {
+    if (level_dbfs > kSensitivityDbfs && !(beacon && random.chance(scenario.beacon_loss_share))) {
       heard.emplace_back(level_dbfs, &path);
     }
   }

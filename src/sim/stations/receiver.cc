@@ -24,12 +24,18 @@ constexpr double kFeedBackChance = 0.2;
 
 }  // namespace
 
+Receiver::Grade::Grade(const Scenario& scenario, Random random)
+    : noise_factor(random.log_uniform(1, scenario.most_noise_factor)),
+      wander_factor(random.log_uniform(1, scenario.most_wander_factor)),
+      coarse(random.chance(scenario.coarse_share)) {}
+
 Receiver::Receiver(const World& world, std::size_t site, WallTime start)
     : scenario_(&world.scenario),
       site_(&world.sites[site]),
       start_(start),
       random_(world.seed, Stream::kReceiver, site),
-      clock_(site_->clock, Random(world.seed, Stream::kClock, site), start),
+      grade_(world.scenario, Random(world.seed, Stream::kClock, ~site)),
+      clock_(site_->clock, Random(world.seed, Stream::kClock, site), start, grade_.wander_factor),
       link_(Random(world.seed, Stream::kLink, site)),
       cable_s_(random_.uniform(20e-9, 400e-9)) {}
 
@@ -110,12 +116,15 @@ void Receiver::run_slice(double start_s) {
 double Receiver::timing_error_s(const Signal& signal) {
   const double weakness =
       std::max(0.0, (signal.level_dbfs - kStrongDbfs) / (kSensitivityDbfs - kStrongDbfs));
-  double error_ns = random_.normal(site_->noise_ns * (1 + (kWeakNoise - 1) * weakness));
+  double error_ns =
+      random_.normal(grade_.noise_factor * site_->noise_ns * (1 + (kWeakNoise - 1) * weakness));
   error_ns *= random_.chance(kOutlierChance) ? kOutlierNoise : 1;
   if (random_.chance(scenario_->multipath_share)) {
     error_ns += random_.exponential(scenario_->multipath_mean_ns);
   }
-  return cable_s_ + error_ns * 1e-9;
+  const double misstamp_s = site_->frame_stamp_s.at(signal.reply->frame.size / 7) +
+                            site_->level_stamp_s_per_db * (kStrongDbfs - signal.level_dbfs);
+  return cable_s_ + error_ns * 1e-9 + misstamp_s;
 }
 
 void Receiver::receive(const Signal& signal, Frame frame) {
@@ -125,8 +134,10 @@ void Receiver::receive(const Signal& signal, Frame frame) {
     frame.bytes.at(bit / 8) ^= 0x80U >> (bit % 8);
   }
   const float level_dbfs = std::min(signal.level_dbfs, -1.0F);
+  const StationTime stamp = clock_.read(signal.arrival_s + timing_error_s(signal));
   const Reception reception{
-      .arrival = clock_.read(signal.arrival_s + timing_error_s(signal)),
+      .arrival =
+          grade_.coarse && site_->clock != ClockKind::kCounter ? in_whole_ticks(stamp) : stamp,
       .station = site_->id,
       .signal_centi_dbfs = static_cast<std::int16_t>(10 * static_cast<int>(level_dbfs * 10)),
       .frame = frame};

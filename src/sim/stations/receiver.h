@@ -32,6 +32,15 @@ class Receiver {
   [[nodiscard]] bool idle() const { return in_transit_.empty() && strays_.empty(); }
 
  private:
+  // How good a receiver this is.
+  struct Grade {
+    Grade(const Scenario& scenario, Random random);
+
+    double noise_factor;
+    double wander_factor;
+    bool coarse;
+  };
+
   void begin(const Fault& fault);
   [[nodiscard]] double timing_error_s(const Signal& signal);
   void receive(const Signal& signal, Frame frame);
@@ -43,6 +52,7 @@ class Receiver {
   const Site* site_;
   WallTime start_;
   Random random_;
+  Grade grade_;
   Clock clock_;
   Link link_;
   double cable_s_;

@@ -54,6 +54,14 @@ TEST(Clock, CrystalWandersAsRealReceiversDo) {
   EXPECT_NEAR(prediction_error_ns(ClockKind::kCrystal, 100), 166, 20);
 }
 
+TEST(Clock, ACoarseStampIsCutToTheTickBefore) {
+  for (std::int64_t ns = 1'800'000'000'000'000'000; ns % 1000 < 999; ++ns) {
+    const StationTime coarse = in_whole_ticks({ns});
+    EXPECT_THAT(coarse.ns % 250, testing::AnyOf(0, 83, 167));
+    EXPECT_THAT(ns - coarse.ns, testing::AllOf(testing::Ge(0), testing::Le(83)));
+  }
+}
+
 TEST(Clock, CounterMovesInTwelfthsOfAMicrosecond) {
   const Clock clock(ClockKind::kCounter, Random(1, Stream::kClock), {});
   for (int ns = 0; ns < 1000; ns += 7) {

@@ -9,7 +9,8 @@ namespace wam::sim {
 BeaconTransmitter::BeaconTransmitter(const World& world, std::size_t mast)
     : mast_(&world.masts[mast]),
       random_(world.seed, Stream::kBeacon, mast),
-      mean_gap_s_(1 / random_.uniform(2, 5)),
+      mean_gap_s_(1 / random_.uniform(world.scenario.fewest_beacon_per_s,
+                                      world.scenario.most_beacon_per_s)),
       next_s_(random_.uniform(0, mean_gap_s_)) {
   std::ranges::copy_if(world.faults, std::back_inserter(outages_), [&](const Fault& fault) {
     return strikes_beacon(fault.kind) && is_episode(fault.kind) && fault.victim == mast;

@@ -70,21 +70,27 @@ class FaultPlanner {
 
   // No station or beacon gets two standing faults: `struck` holds those that have one.
   void plant_standing(std::set<std::size_t>& struck) {
-    const std::size_t choices = strikes_beacon(kind_) ? world_.masts.size() : stations();
     for (int i = 0; i < std::lround(world_.scenario.amount(kind_)); ++i) {
-      if (struck.size() == choices) {
-        throw Error("{}: more standing faults than stations or beacons", world_.scenario.name);
-      }
-      std::size_t victim = random_.below(choices);
-      while (!struck.insert(victim).second) {
-        victim = random_.below(choices);
-      }
-      const double size = inflict(victim);
+      const std::size_t victim = draw_sound(struck);
+      const double size =
+          kind_ == kSwappedStations ? swap_surveys(victim, draw_sound(struck)) : inflict(victim);
       world_.faults.push_back({.kind = kind_, .victim = victim, .size = size});
     }
   }
 
  private:
+  std::size_t draw_sound(std::set<std::size_t>& struck) {
+    const std::size_t choices = strikes_beacon(kind_) ? world_.masts.size() : stations();
+    if (struck.size() == choices) {
+      throw Error("{}: more standing faults than stations or beacons", world_.scenario.name);
+    }
+    std::size_t victim = random_.below(choices);
+    while (!struck.insert(victim).second) {
+      victim = random_.below(choices);
+    }
+    return victim;
+  }
+
   [[nodiscard]] std::size_t stations() const { return world_.scenario.stations; }
 
   template <class Chosen>
@@ -127,11 +133,28 @@ class FaultPlanner {
   }
 
   template <class Thing>
-  double misplace(Thing& thing) {
-    const double error_m = random_.log_uniform(60, 3000);
+  double misplace(Thing& thing, double least_m = 60, double most_m = 3000) {
+    const double error_m = random_.log_uniform(least_m, most_m);
     const Point believed = thing.place.point + heading(random_.angle()) * error_m;
     thing.surveyed = world_.map.place(believed, thing.surveyed.height_m).geodetic;
     return error_m;
+  }
+
+  // Each sends under the other's id. Notes the fault of the second.
+  double swap_surveys(std::size_t victim, std::size_t partner) {
+    Site& one = world_.sites[victim];
+    Site& other = world_.sites[partner];
+    std::swap(one.surveyed, other.surveyed);
+    const double apart_m = (one.place.ecef_m - other.place.ecef_m).norm();
+    world_.faults.push_back({.kind = kind_, .victim = partner, .size = apart_m});
+    return apart_m;
+  }
+
+  // Receivers stamp different points of a frame, and may be read as the wrong kind.
+  double misstamp_frames(Site& site) {
+    const double late_s = random_.sign() * random_.log_uniform(1e-6, 120e-6);
+    site.frame_stamp_s.at(random_.below(site.frame_stamp_s.size())) = late_s;
+    return late_s;
   }
 
   template <class Thing>
@@ -168,6 +191,12 @@ class FaultPlanner {
     switch (kind_) {
       case kMisplacedStation:
         return misplace(world_.sites[victim]);
+      case kMovedStation:
+        return misplace(world_.sites[victim], 3e3, 300e3);
+      case kFrameStamp:
+        return misstamp_frames(world_.sites[victim]);
+      case kLevelStamp:
+        return world_.sites[victim].level_stamp_s_per_db = random_.log_uniform(100e-9, 1e-6);
       case kMisplacedBeacon:
         return misplace(world_.masts[victim]);
       case kStationInFeet:

@@ -8,7 +8,6 @@ namespace {
 
 constexpr double kAirportStationShare = 0.2;
 constexpr std::size_t kMostListeners = 12;
-constexpr std::size_t kBeaconsPerStation = 2;
 constexpr int kStationsPerBackhaul = 8;
 constexpr double kKm2PerRadar = 10'000;
 constexpr std::size_t kFewestRadars = 8;
@@ -110,7 +109,7 @@ class BeaconPlanner {
   void plan() {
     while (true) {
       const auto neediest = std::ranges::min_element(heard_);
-      if (*neediest > 0 && hearings_ >= kBeaconsPerStation * heard_.size()) {
+      if (*neediest > 0 && hearings_ >= world_.scenario.beacons_per_station * heard_.size()) {
         break;
       }
       const auto site = static_cast<std::size_t>(neediest - heard_.begin());
@@ -140,7 +139,12 @@ class BeaconPlanner {
       place = world_.map.place(point, place.geodetic.height_m + 50);
     }
     Sites listeners = served;
+    const auto has_beacon = [&](std::size_t site) { return heard_[site] > 0; };
     for (const std::size_t site : nearest(world_.sites, point, kMostListeners + 3)) {
+      if (world_.scenario.beacons_per_station == 1 && has_beacon(site) &&
+          std::ranges::any_of(listeners, has_beacon)) {
+        continue;
+      }
       if (listeners.size() < kMostListeners && std::ranges::count(served, site) == 0 &&
           in_sight(place, site) && random_.chance(0.85)) {
         listeners.push_back(site);

@@ -37,6 +37,8 @@ struct Site {
   std::array<Sector, 24> sectors;
   double noise_ns = 0;  // For a strong signal.
   ClockKind clock = ClockKind::kDisciplined;
+  std::array<double, 3> frame_stamp_s{};  // How late it stamps Mode A/C, short and long frames.
+  double level_stamp_s_per_db = 0;        // How much later it stamps a weaker signal.
   std::size_t backhaul = 0;
   bool stowaway = false;  // A second receiver that sends under another station's id.
 };
