@@ -54,7 +54,7 @@ enum class Emergency : std::uint8_t {
 };
 
 // A Mode S target's address is ICAO's, or one that DF18 says was chosen freely.
-enum class AddressType : std::uint8_t { kIcao, kNonIcao };
+enum class AddressType : std::uint8_t { kIcao, kNonIcao, kIcaoNonTransponder };
 
 struct Report {
   std::uint64_t seq = 0;  // The first is 1.
@@ -83,6 +83,8 @@ struct Report {
   bool squawk_stale = false;  // No reply has carried it since the report before.
   Emergency emergency = Emergency::kNone;
   AddressType address_type = AddressType::kIcao;
+  // In place of `squawk`: the last one heard, if an alert has since said that it has changed.
+  std::optional<std::uint16_t> former_squawk;
 
   bool operator==(const Report&) const = default;
 };
@@ -112,6 +114,7 @@ struct Publication {
   std::vector<TrackEnd> ended;
   std::optional<NetworkCondition> condition;  // In the first tick of each second.
   serial::Edition<2> edition_2;
+  std::optional<Verdict> verdict;  // With each condition.
 
   bool operator==(const Publication&) const = default;
 };

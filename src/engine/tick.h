@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/edition.h"
+#include "engine/verdict/verdict.h"
 #include "geo/time.h"
 #include "radio/reception.h"
 
@@ -41,6 +43,8 @@ struct Tick {
   TickNumber number = 0;
   WallTime time;  // Rises strictly.
   Shedding shedding = Shedding::kNothing;
+  serial::Edition<2> edition_2;
+  std::vector<ClusterFault> faults;  // They go into the verdict, and change no report.
 
   bool operator==(const Tick&) const = default;
 };

@@ -140,8 +140,8 @@ struct Calibrator::State {
     search_for_jumps(records, now);
     prompt_delay = prompt_delay_of(records);
     sampler.wait_for(prompt_delay + kTickLength);
-    health =
-        std::make_shared<const NetworkHealth>(diagnose(records, *sites, timekeeper.tie(), now));
+    health = std::make_shared<const NetworkHealth>(
+        diagnose(records, *sites, timekeeper.tie(), *health, now));
   }
 
   // Must follow every change to what it holds, so that a loaded copy makes the same table.

@@ -5,6 +5,7 @@
 #include "engine/calibration/context.h"
 #include "engine/publishing/ledger.h"
 #include "engine/publishing/stand_ins.h"
+#include "engine/verdict/judge.h"
 
 namespace wam::engine {
 namespace {
@@ -18,6 +19,7 @@ struct Publisher::State {
   Ledger ledger;
   ModeAcTracker tracker;
   StandIns stand_ins;
+  Judge judge;
   std::int64_t second = 0;  // Of the last tick.
   RefusalCounts refusals;
 
@@ -111,6 +113,7 @@ Publication Publisher::publish(const Context& context, std::span<const LaneOutpu
     state.ledger.sweep(now, publication.ended);
     publication.condition = context.condition();
   }
+  state.judge.step(context, publication);
   return publication;
 }
 
@@ -140,6 +143,7 @@ Bytes Publisher::save() const {
   writer.put(state_->second);
   writer.put(state_->tracker);
   writer.put(state_->stand_ins);
+  writer.put(state_->judge);
   return writer.take();
 }
 
@@ -152,6 +156,7 @@ std::optional<Publisher> Publisher::load(ByteView saved) {
   reader.get(publisher.state_->second);
   reader.get(publisher.state_->tracker);
   reader.get(publisher.state_->stand_ins);
+  reader.get(publisher.state_->judge);
   if (!reader.ok() || reader.left() != 0) {
     return std::nullopt;
   }

@@ -49,7 +49,8 @@ StationHealth diagnose(const StationRecord& station, const UtcTie& tie, WallTime
   StationHealth health{.id = station.id,
                        .link_delay = station.delivery.usual_delay,
                        .clock_jumps = station.watch.jumps,
-                       .beacon_receptions = station.watch.counts};
+                       .beacon_receptions = station.watch.counts,
+                       .last_heard = station.delivery.heard_at};
   const StationClock& clock = station.clock;
   if (clock.measured_count > 0) {
     const NetworkTime present = tie.to_network(now);
@@ -92,10 +93,22 @@ BeaconHealth diagnose(const BeaconRecord& beacon, bool enabled, WallTime now) {
   return health;
 }
 
+// Both lists rise by `key`.
+template <class Health, class Key>
+void date_verdicts(std::vector<Health>& all, const std::vector<Health>& before, Key Health::*key,
+                   WallTime now) {
+  for (Health& health : all) {
+    const auto old = std::ranges::lower_bound(before, health.*key, {}, key);
+    const bool same =
+        old != before.end() && (*old).*key == health.*key && old->verdict == health.verdict;
+    health.since = same ? old->since : now;
+  }
+}
+
 }  // namespace
 
 NetworkHealth diagnose(const Records& records, const Sites& sites, const UtcTie& tie,
-                       WallTime now) {
+                       const NetworkHealth& before, WallTime now) {
   NetworkHealth health{.time = now, .tied_to_utc = tie.is_tied(now)};
   health.stations.reserve(records.stations.size());
   for (const StationRecord& station : records.stations) {
@@ -107,6 +120,8 @@ NetworkHealth diagnose(const Records& records, const Sites& sites, const UtcTie&
   for (std::size_t i = 0; i < records.beacons.size(); ++i) {
     health.beacons.push_back(diagnose(records.beacons[i], sites.network().beacons[i].enabled, now));
   }
+  date_verdicts(health.stations, before.stations, &StationHealth::id, now);
+  date_verdicts(health.beacons, before.beacons, &BeaconHealth::address, now);
   return health;
 }
 

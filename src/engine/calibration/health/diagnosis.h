@@ -8,6 +8,6 @@
 namespace wam::engine {
 
 [[nodiscard]] NetworkHealth diagnose(const Records& records, const Sites& sites, const UtcTie& tie,
-                                     WallTime now);
+                                     const NetworkHealth& before, WallTime now);
 
 }  // namespace wam::engine

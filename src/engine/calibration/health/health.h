@@ -73,6 +73,8 @@ struct StationHealth {
   std::optional<SurveyError> survey_error;
   std::uint32_t clock_jumps = 0;
   BeaconCounts beacon_receptions;
+  WallTime since;  // It has had this verdict since then.
+  std::optional<WallTime> last_heard;
 
   bool operator==(const StationHealth&) const = default;
 };
@@ -82,6 +84,7 @@ struct BeaconHealth {
   BeaconVerdict verdict = BeaconVerdict::kSilent;
   std::vector<StationId> heard_by;  // In the last 2 s, rising.
   std::optional<SurveyError> survey_error;
+  WallTime since;
 
   bool operator==(const BeaconHealth&) const = default;
 };

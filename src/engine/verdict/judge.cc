@@ -1,0 +1,168 @@
+#include "engine/verdict/judge.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/calibration/context.h"
+#include "engine/verdict/blind_areas.h"
+
+namespace wam::engine {
+namespace {
+
+using Reason = Verdict::Reason;
+
+// Looks are a second apart. A reason counts from the second look that finds it, and until the third
+// that does not, so that a link's ordinary stall changes nothing and a flapping fault reads as one.
+constexpr Duration kConfirmedAfter = 500ms;
+constexpr Duration kClearedAfter = 2500ms;
+// Consumers take this long without a tick for a stop, and say unfit themselves.
+constexpr Duration kStop = 1s;
+
+constexpr Duration kAdsbPeriod = 5s;  // Every aircraft is reported in it.
+// One or two aircraft with a wrong position, alone in the sky at night, say nothing about ours.
+constexpr std::size_t kFewestWitnesses = 3;
+
+// Of eight stations in earshot, that leaves fewer than the six that it takes to exclude a bad one.
+bool are_many(const Reason& lost) { return 4 * lost.count > lost.of; }
+
+void add_cluster_faults(const Tick& tick, std::vector<Reason>& seen) {
+  for (const ClusterFault& fault : tick.faults) {
+    auto reason = std::ranges::find(seen, fault.cause, &Reason::cause);
+    if (reason == seen.end()) {
+      reason = seen.insert(reason, {fault.cause});
+    }
+    if (fault.node != 0) {
+      reason->ids.insert(std::ranges::lower_bound(reason->ids, fault.node), fault.node);
+    }
+  }
+}
+
+void add_network_faults(const NetworkHealth& health, std::vector<Reason>& seen) {
+  Reason stations{Cause::kStationsLost};
+  Reason unheard{};
+  for (const StationHealth& station : health.stations) {
+    if (station.verdict != StationVerdict::kDisabled) {
+      unheard.of = ++stations.of;
+      stations.count += station.usable ? 0 : 1;
+      unheard.count += station.verdict == StationVerdict::kSilent ? 1 : 0;
+    }
+  }
+  Reason beacons{Cause::kBeaconsLost};
+  for (const BeaconHealth& beacon : health.beacons) {
+    beacons.of += beacon.verdict == BeaconVerdict::kDisabled ? 0 : 1;
+    beacons.count += beacon.verdict == BeaconVerdict::kSilent ? 1 : 0;
+  }
+  if (are_many(stations)) {
+    seen.push_back(stations);
+  }
+  // A beacon that nobody listens to is not known to be silent.
+  if (are_many(beacons) && !are_many(unheard)) {
+    seen.push_back(beacons);
+  }
+  if (!health.tied_to_utc && stations.count < stations.of) {
+    seen.push_back({Cause::kNotTiedToUtc});
+  }
+}
+
+}  // namespace
+
+void Judge::step(const Context& context, Publication& publication) {
+  const Tick& tick = context.tick();
+  const WallTime last = std::exchange(last_tick_, tick.time);
+  if (last == WallTime{}) {
+    verdict_.since = tick.time;
+  } else if (tick.time - last >= kStop && verdict_.fitness != Fitness::kUnfit) {
+    verdict_ = verdict_on_silence(last);
+  }
+  has_shed_ |= tick.shedding >= Shedding::kSurplus;
+  has_heard_ |= publication.first_seq > 1;  // This outlives a reset or an upgrade of the engine.
+  tally_adsb(publication);
+  if (publication.condition) {
+    decide(look(context), tick.time);
+    publication.verdict = verdict_;
+  }
+}
+
+void Judge::tally_adsb(const Publication& publication) {
+  if (publication.tick.time - adsb_.from >= kAdsbPeriod) {
+    const bool most =
+        2 * adsb_.disagreed > adsb_.compared && adsb_.witnesses.size() >= kFewestWitnesses;
+    const Reason finding{
+        .cause = Cause::kAdsbDisagrees, .count = adsb_.disagreed, .of = adsb_.compared};
+    adsb_ = {.from = publication.tick.time,
+             .finding = most ? std::optional(finding) : std::nullopt};
+  }
+  for (const Report& report : publication.reports) {
+    adsb_.compared += report.adsb == AdsbVerdict::kNotHeard ? 0 : 1;
+    if (report.adsb == AdsbVerdict::kFalse) {
+      ++adsb_.disagreed;
+      if (adsb_.witnesses.size() < kFewestWitnesses) {
+        adsb_.witnesses.insert(report.target.id);
+      }
+    }
+  }
+}
+
+std::vector<Reason> Judge::look(const Context& context) {
+  std::vector<Reason> seen;
+  add_cluster_faults(context.tick(), seen);
+  if (std::exchange(has_shed_, false)) {
+    seen.push_back({Cause::kOverloaded});
+  }
+  const NetworkHealth& health = context.health();
+  has_heard_ |= std::ranges::any_of(health.stations, [](const StationHealth& station) {
+    return station.verdict != StationVerdict::kSilent &&
+           station.verdict != StationVerdict::kDisabled;
+  });
+  if (!has_heard_) {
+    seen.push_back({Cause::kNoStationYet});
+    return seen;
+  }
+  watched_.erase(Cause::kNoStationYet);
+
+  if (!neighbourhoods_ || neighbourhoods_->revision() != context.network().revision) {
+    neighbourhoods_ = std::make_shared<const Neighbourhoods>(context.network());
+  }
+  Reason blind = neighbourhoods_->blind_areas(health.stations);
+  if (is_mostly_blind(blind.count, blind.of)) {
+    seen.push_back({.cause = Cause::kMostlyBlind, .count = blind.count, .of = blind.of});
+  }
+  if (blind.count > 0) {
+    seen.push_back(std::move(blind));
+  }
+  add_network_faults(health, seen);
+  if (adsb_.finding) {
+    seen.push_back(*adsb_.finding);
+  }
+  return seen;
+}
+
+void Judge::decide(std::vector<Reason> seen, WallTime now) {
+  // A service that is unfit gets no benefit of the doubt.
+  const bool doubt_is_allowed = verdict_.fitness != Fitness::kUnfit;
+  for (Reason& reason : seen) {
+    const auto [entry, is_new] = watched_.try_emplace(reason.cause);
+    Watched& watched = entry->second;
+    reason.since = is_new ? now : watched.reason.since;
+    watched.counts |= !doubt_is_allowed || now - reason.since >= kConfirmedAfter;
+    watched.reason = std::move(reason);
+    watched.seen = now;
+  }
+  std::erase_if(watched_, [&](const auto& entry) {
+    return now - entry.second.seen > (entry.second.counts ? kClearedAfter : 0s);
+  });
+
+  Fitness fitness = Fitness::kFit;
+  verdict_.reasons.clear();
+  for (const auto& [cause, watched] : watched_) {
+    if (watched.counts) {
+      fitness = std::max(fitness, fitness_with(cause));
+      verdict_.reasons.push_back(watched.reason);
+    }
+  }
+  if (std::exchange(verdict_.fitness, fitness) != fitness) {
+    verdict_.since = now;
+  }
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,61 @@
+// The one place where the verdict on the service is decided. It joins what the proposer put in the
+// tick with what the engine knows, so it is as reproducible as a report.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "engine/report.h"
+#include "engine/verdict/verdict.h"
+
+namespace wam::engine {
+
+class Context;
+class Neighbourhoods;
+
+class Judge {
+ public:
+  // Call it for every tick. It gives a verdict to each publication that has a condition.
+  void step(const Context& context, Publication& publication);
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.verdict_, self.watched_, self.last_tick_, self.has_heard_, self.has_shed_,
+                    self.adsb_);
+  }
+
+ private:
+  // A reason that has been seen lately.
+  struct Watched {
+    Verdict::Reason reason;
+    WallTime seen;
+    bool counts = false;
+  };
+
+  // How aircraft's own positions compare with ours, in one period and in the one before.
+  struct AdsbTally {
+    WallTime from;
+    std::uint32_t compared = 0;
+    std::uint32_t disagreed = 0;
+    std::set<Address> witnesses;  // The first few that disagreed.
+    std::optional<Verdict::Reason> finding;
+  };
+
+  void tally_adsb(const Publication& publication);
+  [[nodiscard]] std::vector<Verdict::Reason> look(const Context& context);
+  void decide(std::vector<Verdict::Reason> seen, WallTime now);
+
+  Verdict verdict_;
+  std::map<Cause, Watched> watched_;
+  WallTime last_tick_;
+  bool has_heard_ = false;  // Any station, ever.
+  bool has_shed_ = false;   // Since the last verdict.
+  AdsbTally adsb_;
+  std::shared_ptr<const Neighbourhoods> neighbourhoods_;  // Follows from the network.
+};
+
+}  // namespace wam::engine
