@@ -1,6 +1,7 @@
 #include "recording/pipeline.h"
 
 #include <tbb/flow_graph.h>
+#include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 #include <algorithm>
 #include <array>
@@ -10,6 +11,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "engine/prefetch.h"
+#include "engine/tiles/tile_input.h"
 
 namespace wam::recording {
 namespace {
@@ -26,9 +28,43 @@ constexpr std::size_t kDealers = 8;
 constexpr std::size_t kLanesTogether = 4;
 static_assert(engine::kLaneCount % kLanesTogether == 0);
 
-// Both of the publisher's stages must then have finished the tick before.
+// Isolated, so that a thread which waits here starts no other stage over its thread-local scratch.
+void on_free_threads(std::size_t count, const std::function<void(std::size_t)>& job) {
+  if (count < 2 || tbb::this_task_arena::max_concurrency() == 1) {
+    engine::one_by_one(count, job);
+  } else {
+    tbb::this_task_arena::isolate([&] { tbb::parallel_for(std::size_t{0}, count, job); });
+  }
+}
+
+// The publisher must then have finished the tick before.
 bool renews_publisher(const TickOrder& order) {
   return order.ledger || contains(order.skipped, kPublisherStage);
+}
+
+template <class Unit>
+std::vector<SharedBytes> save_each(const std::vector<Unit>& units) {
+  std::vector<SharedBytes> saved;
+  saved.reserve(units.size());
+  for (const Unit& unit : units) {
+    saved.push_back(share(unit.save()));
+  }
+  return saved;
+}
+
+template <class Unit>
+bool load_each(const std::vector<SharedBytes>& saved, std::vector<Unit>& units) {
+  if (saved.size() != units.size()) {
+    return false;
+  }
+  for (std::size_t id = 0; id < units.size(); ++id) {
+    std::optional<Unit> unit = Unit::load(*saved[id]);
+    if (!unit) {
+      return false;
+    }
+    units[id] = std::move(*unit);
+  }
+  return true;
 }
 
 }  // namespace
@@ -38,7 +74,9 @@ struct Pipeline::Work {
   engine::TickInput input;
   std::shared_ptr<const engine::Context> context;
   std::array<engine::LaneOutput, engine::kLaneCount> outputs;
-  engine::Publisher::Tracked tracked;
+  std::array<std::vector<engine::TileInput>, engine::kLaneCount> dealt;
+  std::array<std::vector<const engine::TileInput*>, engine::kTileCount> tile_inputs;
+  std::array<engine::TileOutput, engine::kTileCount> tracked;
   engine::Publication publication;
   engine::RefusalCounts publisher_refusals;
 
@@ -47,6 +85,17 @@ struct Pipeline::Work {
     static const std::array<engine::LaneOutput, engine::kLaneCount> nothing{};
     return skips(kPublisherStage) ? nothing : outputs;
   }
+
+  void gather_tile_inputs() {
+    for (auto& inputs : tile_inputs) {
+      inputs.clear();
+    }
+    for (const auto& of_lane : dealt) {
+      for (const engine::TileInput& each : of_lane) {
+        tile_inputs.at(each.tile).push_back(&each);
+      }
+    }
+  }
 };
 
 struct Pipeline::Stretch {
@@ -54,6 +103,7 @@ struct Pipeline::Stretch {
   std::span<Work> ticks;
   std::size_t number = 0;
   std::atomic<std::size_t> lanes_left = 0;
+  std::atomic<std::size_t> tiles_left = 0;
 };
 
 // Stretches circle from the source through the stages to the sink, and back to be filled again.
@@ -77,6 +127,7 @@ class Pipeline::Flow {
   static bool deal(Stretch& stretch);
   void calibrate(Work& work);
   bool step_lanes(std::size_t first, Stretch& stretch);
+  bool step_tile(engine::TileId id, Stretch& stretch);
 
   Pipeline& pipeline_;
   const Source& source_;
@@ -99,11 +150,11 @@ Pipeline::Flow::Flow(Pipeline& pipeline, const Source& source, const Sink& sink)
     return false;
   });
   Stage& calibrating = add_serial_stage([this](Work& work) { calibrate(work); });
-  Stage& tracking = add_serial_stage([&publisher](Work& work) {
-    work.tracked = publisher.track(*work.context, work.publisher_input());
-  });
+  Stage& gathering = add_serial_stage([](Work& work) { work.gather_tile_inputs(); });
   Stage& publishing = add_serial_stage([&publisher](Work& work) {
-    work.publication = publisher.publish(*work.context, work.publisher_input(), work.tracked);
+    work.publication = work.skips(kPublisherStage)
+                           ? publisher.step(*work.context, {}, {})
+                           : publisher.step(*work.context, work.outputs, work.tracked);
     work.publisher_refusals = publisher.refusals();
   });
   Stage& delivering = add_serial_stage([&sink](const Work& work) {
@@ -120,9 +171,14 @@ Pipeline::Flow::Flow(Pipeline& pipeline, const Source& source, const Sink& sink)
   for (std::size_t first = 0; first < engine::kLaneCount; first += kLanesTogether) {
     Stage& lanes = add_stage([this, first](Stretch& each) { return step_lanes(first, each); });
     join(calibrating, lanes);
-    join(lanes, tracking);
+    join(lanes, gathering);
   }
-  join(tracking, publishing);
+  for (std::size_t index = 0; index < engine::kTileCount; ++index) {
+    const auto id = static_cast<engine::TileId>(index);
+    Stage& tile = add_stage([this, id](Stretch& each) { return step_tile(id, each); });
+    join(gathering, tile);
+    join(tile, publishing);
+  }
   join(publishing, delivering);
   join(delivering, filling);
 }
@@ -164,6 +220,7 @@ bool Pipeline::Flow::fill(Stretch& stretch) {
   stretch.ticks = std::span(stretch.room).first(count);
   stretch.number = filled_;
   stretch.lanes_left = engine::kLaneCount;
+  stretch.tiles_left = engine::kTileCount;
   filled_ += count > 0 ? 1 : 0;
   return count > 0;
 }
@@ -203,20 +260,36 @@ bool Pipeline::Flow::step_lanes(std::size_t first, Stretch& stretch) {
         work.input.lanes[id].clear();
       }
       lane.step(*work.context, work.input.lanes[id], work.outputs[id]);
+      work.dealt[id] = engine::deal_to_tiles(work.outputs[id], work.context->tiling());
     }
   }
   return (stretch.lanes_left -= kLanesTogether) == 0;
 }
 
+// True for the tile that finishes the stretch, as with lanes.
+bool Pipeline::Flow::step_tile(engine::TileId id, Stretch& stretch) {
+  engine::Tile& tile = pipeline_.tiles_[id];
+  for (Work& work : stretch.ticks) {
+    if (work.skips(stage_of_tile(id))) {
+      tile = engine::Tile(id);
+      work.tile_inputs.at(id).clear();
+    }
+    work.tracked.at(id) = tile.step(*work.context, work.tile_inputs.at(id), on_free_threads);
+  }
+  return --stretch.tiles_left == 0;
+}
+
 Pipeline::Pipeline() {
+  for (std::size_t id = 0; id < engine::kTileCount; ++id) {
+    tiles_.emplace_back(static_cast<engine::TileId>(id));
+  }
   for (std::size_t id = 0; id < engine::kLaneCount; ++id) {
     lanes_.emplace_back(static_cast<engine::LaneId>(id));
   }
 }
 
 std::optional<Pipeline> Pipeline::load(const Checkpoint& checkpoint) {
-  if (checkpoint.engine_version != engine::kEngineVersion ||
-      checkpoint.lanes.size() != engine::kLaneCount) {
+  if (checkpoint.engine_version != engine::kEngineVersion) {
     return std::nullopt;
   }
   auto calibrator = engine::Calibrator::load(checkpoint.calibrator);
@@ -228,12 +301,9 @@ std::optional<Pipeline> Pipeline::load(const Checkpoint& checkpoint) {
   pipeline.last_ = checkpoint.tick;
   pipeline.calibrator_ = std::move(*calibrator);
   pipeline.publisher_ = std::move(*publisher);
-  for (std::size_t id = 0; id < engine::kLaneCount; ++id) {
-    auto lane = engine::Lane::load(*checkpoint.lanes[id]);
-    if (!lane) {
-      return std::nullopt;
-    }
-    pipeline.lanes_[id] = std::move(*lane);
+  if (!load_each(checkpoint.lanes, pipeline.lanes_) ||
+      !load_each(checkpoint.tiles, pipeline.tiles_)) {
+    return std::nullopt;
   }
   return pipeline;
 }
@@ -243,10 +313,8 @@ void Pipeline::save(Checkpoint& checkpoint) const {
   checkpoint.engine_version = engine::kEngineVersion;
   checkpoint.calibrator = calibrator_.save();
   checkpoint.publisher = publisher_.save();
-  checkpoint.lanes.clear();
-  for (const engine::Lane& lane : lanes_) {
-    checkpoint.lanes.push_back(share(lane.save()));
-  }
+  checkpoint.lanes = save_each(lanes_);
+  checkpoint.tiles = save_each(tiles_);
 }
 
 void Pipeline::renew_publisher(const TickOrder& order) {

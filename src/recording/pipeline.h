@@ -1,6 +1,6 @@
-// The whole engine in one process: the calibrator, every lane and the publisher, tick by tick.
-// The stages overlap and the lanes run side by side, but each sees its ticks in order, so the
-// results are those of a cluster, on any number of threads.
+// The whole engine in one process: the calibrator, every lane and tile, and the publisher, tick by
+// tick. The stages overlap and lanes and tiles run side by side, but each sees its ticks in order,
+// so the results are those of a cluster, on any number of threads.
 #pragma once
 
 #include <functional>
@@ -69,6 +69,7 @@ class Pipeline {
   engine::Tick last_;
   engine::Calibrator calibrator_;
   std::vector<engine::Lane> lanes_;
+  std::vector<engine::Tile> tiles_;
   engine::Publisher publisher_;
 };
 

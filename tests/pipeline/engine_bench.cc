@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cluster/compute/placement.h"
+#include "engine/tiles/all_tiles.h"
 #include "geo/network_csv.h"
 #include "recording/file_ticks.h"
 #include "recording/pipeline.h"
@@ -71,10 +72,11 @@ void time_stages(const Run& run) {
   for (std::size_t id = 0; id < engine::kLaneCount; ++id) {
     lanes.emplace_back(static_cast<engine::LaneId>(id));
   }
+  engine::AllTiles tiles;
   engine::Publisher publisher;
   engine::TickInput input;
   std::array<engine::LaneOutput, engine::kLaneCount> outputs;
-  std::array<Duration, 4> spent{};
+  std::array<Duration, 5> spent{};
   LaneTimes lane_times{};
   std::size_t largest_state = 0;
   for (const auto& [tick, traffic] : run.ticks) {
@@ -92,8 +94,10 @@ void time_stages(const Run& run) {
       outputs[id] = lanes[id].step(*context, input.lanes[id]);
       lane_times[id] += lap();
     }
-    static_cast<void>(publisher.step(*context, outputs));
+    const std::vector<engine::TileOutput> tracked = tiles.step(*context, outputs);
     spent[3] += lap();
+    static_cast<void>(publisher.step(*context, outputs, tracked));
+    spent[4] += lap();
     if (tick.number % 400 == 0) {
       largest_state = std::max(
           largest_state,
@@ -103,8 +107,9 @@ void time_stages(const Run& run) {
   }
   spent[2] = std::reduce(lane_times.begin(), lane_times.end());
   const auto each = [&](int stage) { return 1e9 * to_seconds(spent[stage]) / run.receptions; };
-  fmt::print("ns a reception: deal {:.1f}, calibrate {:.1f}, lanes {:.1f}, publish {:.1f}\n",
-             each(0), each(1), each(2), each(3));
+  fmt::print(
+      "ns a reception: deal {:.1f}, calibrate {:.1f}, lanes {:.1f}, tiles {:.1f}, publish {:.1f}\n",
+      each(0), each(1), each(2), each(3), each(4));
   fmt::print("saved lanes: {} kB\n", largest_state / 1000);
   print_balance(lane_times);
 }

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "cluster/ticks/upgrade.h"
 #include "engine/publishing/publisher.h"
+#include "engine/tiles/all_tiles.h"
 
 namespace wam::cluster {
 namespace {
@@ -21,11 +22,15 @@ constexpr TickNumber kWindowTicks = 2 * kCheckpointTicks + kMostTicksAhead;
 struct Publishing::Stage {
   SharedCheckpoint start;  // Until the first step has loaded it.
   std::optional<engine::Publisher> publisher;
+  engine::AllTiles tiles;
 
   bool load() {
     if (const SharedCheckpoint from = std::exchange(start, nullptr)) {
       publisher =
           from->lanes.empty() ? engine::Publisher() : engine::Publisher::load(from->publisher);
+      for (std::size_t id = 0; id < from->tiles.size(); ++id) {
+        tiles.tiles.at(id) = engine::Tile::load(*from->tiles[id]).value();
+      }
     }
     return publisher.has_value();
   }
@@ -38,6 +43,7 @@ struct Publishing::Step {
   SharedCut with_ledger;  // Set in the tick at which an upgrade switches to this engine.
   SharedPublished published;
   Bytes saved;
+  std::vector<SharedBytes> saved_tiles;
 
   void run() {
     ensure(stage->load(), "a checkpoint of this engine version loads");
@@ -47,6 +53,7 @@ struct Publishing::Step {
     std::vector<engine::LaneOutput> outputs(engine::kLaneCount);
     if (basis.publisher_skips) {
       stage->publisher->reset();
+      stage->tiles = {};
     } else {
       for (const LaneResult& result : results) {
         serial::Reader reader(*result.output);
@@ -54,12 +61,15 @@ struct Publishing::Step {
         ensure(reader.ok(), "a lane's output decodes");
       }
     }
-    auto publication =
-        std::make_shared<engine::Publication>(stage->publisher->step(*basis.context, outputs));
+    auto publication = std::make_shared<engine::Publication>(stage->publisher->step(
+        *basis.context, outputs, stage->tiles.step(*basis.context, outputs)));
     published = std::make_shared<Published>(Published{
         basis.context, std::move(publication), std::move(outputs), stage->publisher->refusals()});
     if (is_checkpoint_tick(basis.tick())) {
       saved = stage->publisher->save();
+      for (const engine::Tile& tile : stage->tiles.tiles) {
+        saved_tiles.push_back(share(tile.save()));
+      }
     }
   }
 };
@@ -195,7 +205,8 @@ void Publishing::finish(Step& step) {
                              .engine_version = mesh_.mine().engine.version,
                              .settings = *basis.settings,
                              .calibrator = *basis.calibrator,
-                             .publisher = std::move(step.saved)};
+                             .publisher = std::move(step.saved),
+                             .tiles = std::move(step.saved_tiles)};
   if (const SharedCheckpoint checkpoint = builder_.add_rest(std::move(rest), step.results)) {
     checkpoints_.on_made(checkpoint);
   }

@@ -12,6 +12,7 @@
 #include "engine/calibration/health/diagnosis.h"
 #include "engine/calibration/health/jump_search.h"
 #include "engine/calibration/order_statistics.h"
+#include "engine/tiles/tiling.h"
 
 namespace wam::engine {
 namespace {
@@ -74,6 +75,7 @@ struct Calibrator::State {
   std::shared_ptr<const Sites> surveyed;
   std::shared_ptr<const Sites> sites;  // With the misplaced stations moved.
   std::shared_ptr<const ClockTable> table;
+  std::shared_ptr<const Tiling> tiling;
 
   template <class Self>
   static auto fields(Self& self) {
@@ -86,6 +88,7 @@ struct Calibrator::State {
       timekeeper.crossings().clear();
     }
     surveyed = std::make_shared<const Sites>(network);
+    tiling = std::make_shared<const Tiling>(*network);
     reconcile(records, *surveyed);
     sites = corrected_sites(*surveyed, records);
     make_table();
@@ -207,7 +210,7 @@ std::shared_ptr<const Context> Calibrator::step(const Tick& tick,
 
   return std::make_shared<const Context>(
       Context::Parts{tick, state.timekeeper.tie().utc_less_network, state.prompt_delay, state.table,
-                     state.traffic.heights(), state.health, state.traffic.air()});
+                     state.traffic.heights(), state.health, state.traffic.air(), state.tiling});
 }
 
 Bytes Calibrator::save() const { return pack(kSavedFormat, *state_); }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/calibration/context.h"
+#include "engine/tiles/tiling.h"
 
 namespace wam::engine {
 
@@ -36,7 +37,8 @@ struct IdealConditions {
           .clocks = std::make_shared<const ClockTable>(
               sites, ideal_clocks(*sites, tick.time, conditions.noise_ns)),
           .heights = std::make_shared<const HeightMap>(),
-          .health = std::make_shared<const NetworkHealth>()};
+          .health = std::make_shared<const NetworkHealth>(),
+          .tiling = std::make_shared<const Tiling>(sites->network())};
 }
 
 }  // namespace wam::engine

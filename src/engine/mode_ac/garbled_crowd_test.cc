@@ -90,11 +90,13 @@ TEST_F(GarbledCrowd, SavingAndLoadingChangesNothing) {
   send_garbled(8s, 8s);
   const Published straight_through = publish(sky, 8s);
   ASSERT_THAT(straight_through.by_target(), SizeIs(aircraft.size()));
-  const Published reloaded = publish(sky, 8s, [](const Tick& tick, Lane&, Publisher& publisher) {
-    if (tick.number % 3 == 0) {
-      publisher = Publisher::load(publisher.save()).value();
-    }
-  });
+  const Published reloaded =
+      publish(sky, 8s, [](const Tick& tick, Lane&, AllTiles& tiles, Publisher& publisher) {
+        if (tick.number % 3 == 0) {
+          tiles.save_and_load();
+          publisher = Publisher::load(publisher.save()).value();
+        }
+      });
   EXPECT_EQ(reloaded.reports, straight_through.reports);
 }
 

@@ -200,25 +200,30 @@ TEST_F(ModeAc, SavingAndLoadingAtAnyTickChangesNothing) {
   sky.fly({.path = straight({-11, 4, 3500}, {0.1, 0, 0}).flight.path}, 0s, 8s);
   const Published straight_through = fly(8s);
   ASSERT_THAT(straight_through.by_target(), SizeIs(3));
-  const Published reloaded = publish(sky, 8s, [](const Tick&, Lane& lane, Publisher& publisher) {
-    lane = Lane::load(lane.save()).value();
-    publisher = Publisher::load(publisher.save()).value();
-  });
+  const Published reloaded =
+      publish(sky, 8s, [](const Tick&, Lane& lane, AllTiles& tiles, Publisher& publisher) {
+        tiles.save_and_load();
+        lane = Lane::load(lane.save()).value();
+        publisher = Publisher::load(publisher.save()).value();
+      });
   EXPECT_EQ(reloaded.reports, straight_through.reports);
 }
 
 TEST_F(ModeAc, IdsTrackNumbersAndSeqSurviveAResetAndAnUpgrade) {
   aircraft.push_back(straight({-9, 6, 1500}, {0, -0.09, 0}, 01200));
   interrogate(sky, aircraft, 100ms, 20s);
-  const Published published = publish(sky, 20s, [](const Tick& tick, Lane&, Publisher& publisher) {
-    if (tick.number == 250) {
-      publisher.reset();
-    } else if (tick.number == 500) {
-      Publisher upgraded;
-      ASSERT_TRUE(upgraded.take_over(publisher.ledger()));
-      publisher = std::move(upgraded);
-    }
-  });
+  const Published published =
+      publish(sky, 20s, [](const Tick& tick, Lane&, AllTiles& tiles, Publisher& publisher) {
+        if (tick.number == 250) {
+          tiles = {};
+          publisher.reset();
+        } else if (tick.number == 500) {
+          tiles = {};
+          Publisher upgraded;
+          ASSERT_TRUE(upgraded.take_over(publisher.ledger()));
+          publisher = std::move(upgraded);
+        }
+      });
   expect_one_target_each(published, aircraft, 16);
   for (std::size_t i = 0; i < published.reports.size(); ++i) {
     EXPECT_EQ(published.reports[i].seq, i + 1);

@@ -1,4 +1,4 @@
-// For tests: flies Mode A/C aircraft through a lane and a publisher.
+// For tests: flies Mode A/C aircraft through a lane, the tiles and a publisher.
 #pragma once
 
 #include <map>
@@ -6,6 +6,7 @@
 
 #include "engine/mode_s/test_flights.h"
 #include "engine/publishing/publisher.h"
+#include "engine/tiles/all_tiles.h"
 
 namespace wam::engine::test_flights {
 
@@ -57,18 +58,21 @@ struct Published {
 };
 
 // `between` is called after each tick.
-inline Published publish(Sky& sky, Duration length,
-                         const std::function<void(const Tick&, Lane&, Publisher&)>& between = {}) {
+inline Published publish(
+    Sky& sky, Duration length,
+    const std::function<void(const Tick&, Lane&, AllTiles&, Publisher&)>& between = {}) {
   Lane lane(0);
+  AllTiles tiles;
   Publisher publisher;
   Published all;
   sky.each_tick(length, [&](const Context& context, std::span<const Reception> receptions) {
     const LaneOutput output = lane.step(context, receptions);
-    const Publication publication = publisher.step(context, {&output, 1});
+    const Publication publication =
+        publisher.step(context, {&output, 1}, tiles.step(context, {&output, 1}));
     std::ranges::copy(publication.reports, std::back_inserter(all.reports));
     std::ranges::copy(publication.ended, std::back_inserter(all.ended));
     if (between) {
-      between(context.tick(), lane, publisher);
+      between(context.tick(), lane, tiles, publisher);
     }
   });
   return all;

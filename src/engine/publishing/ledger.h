@@ -12,9 +12,9 @@
 #include <vector>
 
 #include "base/envelope.h"
-#include "engine/mode_ac/tracking/target_table.h"
 #include "engine/refusal.h"
 #include "engine/report.h"
+#include "engine/target_table.h"
 
 namespace wam::engine {
 

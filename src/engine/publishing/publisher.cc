@@ -1,10 +1,12 @@
 #include "engine/publishing/publisher.h"
 
+#include <map>
 #include <utility>
 
+#include "engine/cadence.h"
 #include "engine/calibration/context.h"
+#include "engine/publishing/identities.h"
 #include "engine/publishing/ledger.h"
-#include "engine/publishing/stand_ins.h"
 #include "engine/verdict/judge.h"
 
 namespace wam::engine {
@@ -17,13 +19,13 @@ constexpr Duration kOldestWhileShedding = 450ms;
 
 struct Publisher::State {
   Ledger ledger;
-  ModeAcTracker tracker;
-  StandIns stand_ins;
+  Identities identities;
+  std::map<Target, WallTime> filled_until;  // The ends of seconds that gap fillers have served.
   Judge judge;
   std::int64_t second = 0;  // Of the last tick.
   RefusalCounts refusals;
 
-  void publish(Report report, Publication& publication) {
+  bool publish(Report report, Publication& publication) {
     report.published = publication.tick.time;
     if (publication.tick.shedding >= Shedding::kSurplus &&
         report.published - report.time > kOldestWhileShedding) {
@@ -32,41 +34,70 @@ struct Publisher::State {
       ++refusals[*refusal];
     } else {
       publication.reports.push_back(std::move(report));
+      return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] bool is_filled(const Report& report) const {
+    const auto filled = filled_until.find(report.target);
+    return filled != filled_until.end() && report.time < filled->second;
+  }
+
+  void fill_gaps(const TileOutput& output, Publication& publication) {
+    for (const Report& report : output.gap_fillers) {
+      if (!is_filled(report) && publish(report, publication)) {
+        Cadence cadence(report.target.id);
+        cadence.reported(report.time);
+        filled_until[report.target] = cadence.next_due(Airspace::kTerminal);
+      }
     }
   }
 
-  void publish(std::span<const Report> reports, std::span<const Target> ended,
-               const Context& context, Publication& publication) {
-    for (const Report& report : reports) {
-      if (report.target.kind == TargetKind::kModeS) {
-        if (auto earlier = stand_ins.on_report(report, context)) {
-          publish(std::move(*earlier), publication);
-        }
-        if (stand_ins.has_filled_slot_of(report)) {
-          continue;
-        }
+  void publish_mode_s(const ModeSOutput& output, Publication& publication) {
+    for (const Report& report : output.reports) {
+      if (!is_filled(report)) {
+        publish(report, publication);
       }
-      publish(report, publication);
     }
-    for (const Target& target : ended) {
+    for (const Target& target : output.ended) {
       ledger.end(target, publication.tick.time, publication.ended);
     }
   }
 
-  // Gives the tracker the ledger's Mode A/C targets, so that they keep their ids.
-  void restart_tracker() {
-    std::vector<FormerTarget> targets;
-    for (const Ledger::Entry& entry : ledger.entries()) {
-      if (const auto& seen = entry.last_seen; seen && entry.track != 0) {
-        const double height_m = seen->pressure_alt_ft.value_or(0) * kMetresPerFoot;
-        targets.push_back({entry.target.id,
-                           entry.last_time,
-                           {seen->lat_e6 * 1e-6, seen->lon_e6 * 1e-6, height_m},
-                           seen->squawk,
-                           seen->pressure_alt_ft});
+  void publish_mode_ac(TileId tile, const TileOutput& output, const Context& context,
+                       Publication& publication) {
+    if (output.began) {
+      identities.forget(tile);
+    }
+    for (Report report : output.reports) {
+      if (const auto refusal =
+              identities.identify(report, tile, context, ledger.next_mode_ac_id())) {
+        ++refusals[*refusal];
+      } else {
+        publish(std::move(report), publication);
       }
     }
-    tracker.start_again(targets);
+    for (const auto& [refusal, count] : output.refusals) {
+      refusals[refusal] += count;
+    }
+  }
+
+  void end_mode_ac(TileId tile, const TileOutput& output, Publication& publication) {
+    for (const Target& own : output.ended) {
+      if (const std::optional<Target> target = identities.end(tile, own.id)) {
+        ledger.end(*target, publication.tick.time, publication.ended);
+      }
+    }
+  }
+
+  void sweep(Publication& publication) {
+    const WallTime now = publication.tick.time;
+    std::erase_if(filled_until, [now](const auto& entry) {
+      return std::chrono::abs(now - entry.second) > kOldestReport;
+    });
+    identities.sweep(now);
+    ledger.sweep(now, publication.ended);
   }
 };
 
@@ -75,42 +106,27 @@ Publisher::~Publisher() = default;
 Publisher::Publisher(Publisher&& other) noexcept = default;
 Publisher& Publisher::operator=(Publisher&& other) noexcept = default;
 
-Publication Publisher::step(const Context& context, std::span<const LaneOutput> outputs) {
-  return publish(context, outputs, track(context, outputs));
-}
-
-// The next id is all that it touches of the ledger, and publish() never does.
-Publisher::Tracked Publisher::track(const Context& context, std::span<const LaneOutput> outputs) {
-  Tracked tracked;
-  tracked.yield =
-      state_->tracker.step(context, outputs, state_->ledger.next_mode_ac_id(), tracked.refusals);
-  return tracked;
-}
-
-Publication Publisher::publish(const Context& context, std::span<const LaneOutput> outputs,
-                               const Tracked& tracked) {
+// A gap filler is for a slot before that of any report from its lane in the same tick.
+Publication Publisher::step(const Context& context, std::span<const LaneOutput> lanes,
+                            std::span<const TileOutput> tiles) {
   State& state = *state_;
-  const WallTime now = context.tick().time;
   Publication publication{.tick = context.tick(), .first_seq = state.ledger.next_seq()};
-  state.refusals = tracked.refusals;
-  for (const LaneOutput& output : outputs) {
-    state.publish(output.mode_s.reports, output.mode_s.ended, context, publication);
+  state.refusals.clear();
+  for (const TileOutput& output : tiles) {
+    state.fill_gaps(output, publication);
   }
-  const ModeAcTracker::Yield& mode_ac = tracked.yield;
-  state.publish(mode_ac.reports, mode_ac.ended, context, publication);
-  for (const auto& [plot, sighting] : mode_ac.of_mode_s) {
-    state.stand_ins.on_plot(plot, sighting, context);
+  for (const LaneOutput& output : lanes) {
+    state.publish_mode_s(output.mode_s, publication);
   }
-  for (const Report& report : mode_ac.shadows) {
-    state.stand_ins.on_shadow(report, context);
+  for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
+    state.publish_mode_ac(static_cast<TileId>(tile), tiles[tile], context, publication);
   }
-  for (Report& report : state.stand_ins.overdue(context)) {
-    state.publish(std::move(report), publication);
+  for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
+    state.end_mode_ac(static_cast<TileId>(tile), tiles[tile], publication);
   }
-  if (const std::int64_t second = Duration{now.ns} / 1s; second != state.second) {
+  if (const std::int64_t second = Duration{context.tick().time.ns} / 1s; second != state.second) {
     state.second = second;
-    state.stand_ins.sweep(now);
-    state.ledger.sweep(now, publication.ended);
+    state.sweep(publication);
     publication.condition = context.condition();
   }
   state.judge.step(context, publication);
@@ -121,14 +137,14 @@ const RefusalCounts& Publisher::refusals() const { return state_->refusals; }
 
 void Publisher::reset() {
   *state_ = {.ledger = std::move(state_->ledger)};
-  state_->restart_tracker();
+  state_->identities = Identities(state_->ledger);
 }
 
 bool Publisher::take_over(ByteView saved) {
   auto ledger = unpack<Ledger>(kLedgerFormat, saved);
   if (ledger) {
     state_->ledger = std::move(*ledger);
-    state_->restart_tracker();
+    state_->identities = Identities(state_->ledger);
   }
   return ledger.has_value();
 }
@@ -141,8 +157,8 @@ Bytes Publisher::save() const {
   serial::Writer writer;
   writer.raw(first.data(), first.size());
   writer.put(state_->second);
-  writer.put(state_->tracker);
-  writer.put(state_->stand_ins);
+  writer.put(state_->identities);
+  writer.put(state_->filled_until);
   writer.put(state_->judge);
   return writer.take();
 }
@@ -154,8 +170,8 @@ std::optional<Publisher> Publisher::load(ByteView saved) {
   }
   serial::Reader reader(saved.subspan(read_envelope_header(saved).total_size));
   reader.get(publisher.state_->second);
-  reader.get(publisher.state_->tracker);
-  reader.get(publisher.state_->stand_ins);
+  reader.get(publisher.state_->identities);
+  reader.get(publisher.state_->filled_until);
   reader.get(publisher.state_->judge);
   if (!reader.ok() || reader.left() != 0) {
     return std::nullopt;

@@ -1,4 +1,5 @@
-// The last stage: turns the lanes' outputs into one numbered sequence of reports.
+// The last stage: turns the outputs of the lanes and the tiles into one numbered sequence of
+// reports. Its work grows with the reports, and not with the receptions.
 #pragma once
 
 #include <memory>
@@ -7,8 +8,8 @@
 
 #include "base/bytes.h"
 #include "engine/lane_output.h"
-#include "engine/mode_ac/tracking/mode_ac_tracker.h"
 #include "engine/report.h"
+#include "engine/tiles/tile.h"
 
 namespace wam::engine {
 
@@ -21,21 +22,12 @@ class Publisher {
   Publisher(Publisher&& other) noexcept;
   Publisher& operator=(Publisher&& other) noexcept;
 
-  // `outputs` has one entry for each lane, in order. A track that ends has no report in that tick
-  // but its last; a target that returns has a new track number.
-  [[nodiscard]] Publication step(const Context& context, std::span<const LaneOutput> outputs);
+  // `lanes` and `tiles` have an entry for each, in order. A track that ends has no report in that
+  // tick but its last; a target that returns has a new track number.
+  [[nodiscard]] Publication step(const Context& context, std::span<const LaneOutput> lanes,
+                                 std::span<const TileOutput> tiles);
 
-  // step() in two halves. One thread may track later ticks while another publishes, as long as no
-  // other member is called until both have reached the same tick.
-  struct Tracked {
-    ModeAcTracker::Yield yield;
-    RefusalCounts refusals;
-  };
-  [[nodiscard]] Tracked track(const Context& context, std::span<const LaneOutput> outputs);
-  [[nodiscard]] Publication publish(const Context& context, std::span<const LaneOutput> outputs,
-                                    const Tracked& tracked);
-
-  // What the publisher itself declined in the last step. Not saved.
+  // What the tiles and the publisher declined in the last step. Not saved.
   [[nodiscard]] const RefusalCounts& refusals() const;
 
   // Forgets all but what keeps the feed's promises: the next seq, each target's last time, and the

@@ -16,7 +16,7 @@ bool publishes(Duration age, Shedding shedding) {
   output.mode_s.reports.push_back(
       {.target = {.id = 1}, .time = kNoon - age, .stations = {1, 2, 3, 4}});
   Publisher publisher;
-  const bool published = !publisher.step(context, {&output, 1}).reports.empty();
+  const bool published = !publisher.step(context, {&output, 1}, {}).reports.empty();
   EXPECT_EQ(publisher.refusals().contains(Refusal::kShed), !published);
   return published;
 }
@@ -25,6 +25,22 @@ TEST(Publisher, DropsOldReportsOnlyWhileShedding) {
   EXPECT_TRUE(publishes(600ms, Shedding{}));
   EXPECT_TRUE(publishes(300ms, Shedding::kSurplus));
   EXPECT_FALSE(publishes(600ms, Shedding::kSurplus));
+}
+
+TEST(Publisher, ASlotThatAGapFillerHasServedNeedsNoModeSReport) {
+  const auto sites = std::make_shared<const Sites>(std::make_shared<const Network>());
+  Publisher publisher;
+  const auto publishes_at = [&](Duration time, bool as_gap_filler) {
+    LaneOutput lane;
+    TileOutput tile;
+    (as_gap_filler ? tile.gap_fillers : lane.mode_s.reports)
+        .push_back({.target = {.id = 20'000}, .time = kNoon + time, .stations = {1, 2, 3, 4}});
+    const Context context(ideal_parts(sites, {.number = 1, .time = kNoon + time + 100ms}));
+    return !publisher.step(context, {&lane, 1}, {&tile, 1}).reports.empty();
+  };
+  EXPECT_TRUE(publishes_at(1200ms, true));
+  EXPECT_FALSE(publishes_at(1800ms, false));
+  EXPECT_TRUE(publishes_at(2010ms, false));
 }
 
 }  // namespace

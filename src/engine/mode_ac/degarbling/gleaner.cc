@@ -22,16 +22,14 @@ constexpr std::size_t kMostCandidates = 5000;
 
 }  // namespace
 
-void Gleaner::take_in(std::span<const LaneOutput> outputs, std::span<const Plot* const> plots,
+void Gleaner::take_in(std::span<const Leftover> leftovers, std::span<const Plot* const> plots,
                       const Context& context) {
   savings_ = static_cast<std::int64_t>(
       to_.ns == 0 ? kFirstSavings
                   : std::min(static_cast<double>(savings_) + kIncome, kMostSavings));
   from_ = std::exchange(to_, context.tick().time - context.prompt_delay() - kUsualWay);
   pool_.begin_tick(context);
-  for (const LaneOutput& output : outputs) {
-    pool_.add(output.mode_ac.leftovers, context);
-  }
+  pool_.add(leftovers, context);
   for (const Plot* plot : plots) {
     if (garbling_around(*plot) >= Garbling::kHeavy) {
       pool_.add(*plot, context);

@@ -18,7 +18,7 @@ class Gleaner {
  public:
   // Amid garbling a lane's plot may hold a neighbour's reception and lacks the garbled ones, so its
   // receptions go into the pool too.
-  void take_in(std::span<const LaneOutput> outputs, std::span<const Plot* const> plots,
+  void take_in(std::span<const Leftover> leftovers, std::span<const Plot* const> plots,
                const Context& context);
 
   [[nodiscard]] std::vector<Claim> claim(Sky& sky, const Context& context);

@@ -32,16 +32,6 @@ bool is_sound(const Plot& plot, const Context& context) {
          });
 }
 
-// Other cores wrote them.
-void prefetch_lists(std::span<const LaneOutput> outputs) {
-  prefetch(outputs);
-  for (const LaneOutput& output : outputs) {
-    prefetch<Sighting>(output.mode_s.sightings);
-    prefetch<Plot>(output.mode_ac.plots);
-    prefetch<Leftover>(output.mode_ac.leftovers);
-  }
-}
-
 }  // namespace
 
 // The work of one tick.
@@ -308,25 +298,22 @@ class ModeAcTracker::Step {
   std::map<std::size_t, SolvedPlot> due_;                          // By row in the sky.
 };
 
-ModeAcTracker::Yield ModeAcTracker::step(const Context& context,
-                                         std::span<const LaneOutput> outputs,
+ModeAcTracker::Yield ModeAcTracker::step(const Context& context, const TrackerInput& input,
+                                         const Surroundings& /*surroundings*/,
                                          std::uint32_t& next_id, RefusalCounts& refusals) {
   Yield yield;
   std::vector<const Plot*> plots;
-  prefetch_lists(outputs);
-  for (const LaneOutput& output : outputs) {
-    for (const Sighting& sighting : output.mode_s.sightings) {
-      sky_.on_sighting(sighting);
+  for (const Sighting& sighting : input.sightings) {
+    sky_.on_sighting(sighting);
+  }
+  for (const Rumour& rumour : input.rumours) {
+    if (!sky_.on_rumour(rumour)) {
+      ++refusals[Refusal::kOverflow];
     }
-    for (const Rumour& rumour : output.mode_s.rumours) {
-      if (!sky_.on_rumour(rumour)) {
-        ++refusals[Refusal::kOverflow];
-      }
-    }
-    for (const Plot& plot : output.mode_ac.plots) {
-      if (is_sound(plot, context)) {
-        plots.push_back(&plot);
-      }
+  }
+  for (const Plot& plot : input.plots) {
+    if (is_sound(plot, context)) {
+      plots.push_back(&plot);
     }
   }
   if (context.tick().time - swept_ >= kOutage) {
@@ -344,22 +331,13 @@ ModeAcTracker::Yield ModeAcTracker::step(const Context& context,
     gleaner_ = {};
   }
   std::ranges::stable_sort(plots, {}, &Plot::time);
-  gleaner_.take_in(outputs, plots, context);
+  gleaner_.take_in(input.leftovers, plots, context);
   for (const Plot* plot : plots) {
     sky_.prefetch_near(ground_below(plot->position()));
   }
   yield.of_mode_s.reserve(plots.size());
   Step(*this, context, next_id, refusals, yield).run(plots);
   return yield;
-}
-
-void ModeAcTracker::start_again(std::span<const FormerTarget> targets) {
-  sky_.drop_tracks();
-  strays_.clear();
-  for (const FormerTarget& target : targets) {
-    sky_.add(ModeAcTrack(target));
-  }
-  swept_ = {};
 }
 
 }  // namespace wam::engine

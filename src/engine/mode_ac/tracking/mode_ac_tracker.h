@@ -8,11 +8,12 @@
 #include <tuple>
 #include <vector>
 
-#include "engine/lane_output.h"
 #include "engine/mode_ac/degarbling/gleaner.h"
 #include "engine/mode_ac/initiation/strays.h"
+#include "engine/mode_ac/tracker_input.h"
 #include "engine/mode_ac/tracking/association.h"
 #include "engine/mode_ac/tracking/sky.h"
+#include "engine/refusal.h"
 
 namespace wam::engine {
 
@@ -23,14 +24,13 @@ class ModeAcTracker {
     std::vector<Target> ended;
     std::vector<std::pair<Plot, Sighting>> of_mode_s;
     std::vector<Report> shadows;  // Of Mode S aircraft, for the slots that their lanes leave empty.
+    std::uint64_t search_ns = 0;  // About what searching cost, by count.
   };
 
   // New targets take their ids from `next_id`.
-  [[nodiscard]] Yield step(const Context& context, std::span<const LaneOutput> outputs,
-                           std::uint32_t& next_id, RefusalCounts& refusals);
-
-  // Drops every track, and looks out for these targets instead. What is known of Mode S stays.
-  void start_again(std::span<const FormerTarget> targets);
+  [[nodiscard]] Yield step(const Context& context, const TrackerInput& input,
+                           const Surroundings& surroundings, std::uint32_t& next_id,
+                           RefusalCounts& refusals);
 
   template <class Self>
   static auto fields(Self& self) {

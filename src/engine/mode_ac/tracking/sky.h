@@ -8,7 +8,7 @@
 #include "engine/mode_ac/tracking/ground_grid.h"
 #include "engine/mode_ac/tracking/mode_ac_track.h"
 #include "engine/mode_ac/tracking/neighbour.h"
-#include "engine/mode_ac/tracking/target_table.h"
+#include "engine/target_table.h"
 
 namespace wam::engine {
 

@@ -11,7 +11,7 @@
 
 #include "engine/calibration/context.h"
 #include "engine/mode_ac/tracking/neighbour.h"
-#include "engine/mode_ac/tracking/target_table.h"
+#include "engine/target_table.h"
 
 namespace wam::engine {
 
@@ -27,9 +27,6 @@ class StandIns {
   // Call with each report from a lane. What it returns is for an earlier slot, and goes out first.
   [[nodiscard]] std::optional<Report> on_report(const Report& report, const Context& context);
 
-  // Whether a stand-in has gone out for this report's second, so that it is not needed.
-  [[nodiscard]] bool has_filled_slot_of(const Report& report) const;
-
   // `plot` has been attributed to the aircraft of `sighting`.
   void on_plot(const Plot& plot, const Sighting& sighting, const Context& context);
 
@@ -43,7 +40,7 @@ class StandIns {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.last_, self.waiting_, self.filled_until_);
+    return std::tie(self.last_, self.waiting_);
   }
 
  private:
@@ -69,7 +66,6 @@ class StandIns {
 
   TargetTable<Report> last_;  // Without their stations.
   std::map<Target, Waiting> waiting_;
-  std::map<Target, WallTime> filled_until_;
 };
 
 }  // namespace wam::engine

@@ -1,4 +1,4 @@
-#include "engine/publishing/stand_ins.h"
+#include "engine/tiles/stand_ins.h"
 
 #include <Eigen/LU>
 #include <algorithm>
@@ -6,6 +6,7 @@
 #include "engine/cadence.h"
 #include "engine/estimation/describe.h"
 #include "engine/mode_ac/tracking/association.h"
+#include "engine/report_place.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -69,11 +70,6 @@ std::optional<TrackEstimate> combine(const TrackEstimate& expected, const Fix& f
 
 }  // namespace
 
-bool StandIns::has_filled_slot_of(const Report& report) const {
-  const auto filled = filled_until_.find(report.target);
-  return filled != filled_until_.end() && report.time < filled->second;
-}
-
 std::optional<Report> StandIns::on_report(const Report& report, const Context& context) {
   std::optional<Report> earlier;
   if (const auto waiting = waiting_.find(report.target); waiting != waiting_.end()) {
@@ -110,8 +106,7 @@ void StandIns::on_shadow(Report report, const Context& context) {
   const Report never{.target = report.target};
   const Report* known = last_.find(report.target);
   const Report& last = known != nullptr ? *known : never;
-  const Ecef position = to_ecef({report.lat_e6 * 1e-6, report.lon_e6 * 1e-6, 0});
-  if (const auto slot = empty_slot(last, report.time, position, context);
+  if (const auto slot = empty_slot(last, report.time, ground_of(report), context);
       slot && !last.shared_address) {
     report.callsign = last.callsign;
     const Target target = report.target;
@@ -172,9 +167,6 @@ std::optional<Report> StandIns::release(const Target& target, const Waiting& wai
   if (report) {
     last = *report;
     last.stations.clear();
-    Cadence cadence(target.id);
-    cadence.reported(report->time);
-    filled_until_[target] = cadence.next_due(Airspace::kTerminal);
   }
   return report;
 }
@@ -202,9 +194,6 @@ std::optional<Report> StandIns::solve(const UnsolvedPlot& offer, const Report& l
 }
 
 void StandIns::sweep(WallTime now) {
-  std::erase_if(filled_until_, [now](const auto& entry) {
-    return std::chrono::abs(now - entry.second) > kOldestReport;
-  });
   last_.erase_if(
       [now](const Report& last) { return std::chrono::abs(now - last.time) > kReportLasts; });
 }

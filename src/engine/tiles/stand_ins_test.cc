@@ -1,4 +1,4 @@
-#include "engine/publishing/stand_ins.h"
+#include "engine/tiles/stand_ins.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -66,10 +66,6 @@ class Hover : public testing::Test {
 
   std::vector<Report> overdue(Duration time) { return stand_ins_.overdue(at(time)); }
 
-  [[nodiscard]] bool is_filled(Duration time) const {
-    return stand_ins_.has_filled_slot_of({.target = kTarget, .time = kStart + time});
-  }
-
  private:
   std::shared_ptr<const Sites> sites_;
   StandIns stand_ins_;
@@ -95,14 +91,6 @@ TEST_F(Hover, ItIsNotUsedInASlotThatHasAModeSReport) {
   mode_a_reply(1200ms);
   EXPECT_FALSE(mode_s_report(1400ms));
   EXPECT_TRUE(overdue(2s).empty());
-}
-
-TEST_F(Hover, ASlotThatItHasFilledNeedsNoModeSReport) {
-  mode_a_reply(1200ms);
-  EXPECT_FALSE(is_filled(1800ms));
-  ASSERT_EQ(overdue(1525ms).size(), 1U);
-  EXPECT_TRUE(is_filled(1800ms));
-  EXPECT_FALSE(is_filled(2010ms));
 }
 
 TEST_F(Hover, ItGoesOutAheadOfTheNextSlotsReport) {

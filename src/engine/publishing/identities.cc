@@ -1,0 +1,151 @@
+#include "engine/publishing/identities.h"
+
+#include <algorithm>
+
+#include "engine/cadence.h"
+#include "engine/tiles/tiling.h"
+
+namespace wam::engine {
+namespace {
+
+// Natural logarithms of the odds: 20 to 1 joins two tracks, and less than evens parts them.
+constexpr double kJoiningLogOdds = 3;
+constexpr double kPartingLogOdds = 0;
+
+}  // namespace
+
+// Two slots can pass between a track's reports with only one of them empty.
+bool Identities::Known::is_current(WallTime reported, WallTime now) const {
+  return now - reported < 2 * interval + kOldestReport;
+}
+
+bool Identities::Known::is_followed_by(TileId tile, WallTime now) const {
+  return std::ranges::any_of(feeders, [&](const Feeder& feeder) {
+    return feeder.track.first == tile && is_current(feeder.time, now);
+  });
+}
+
+Identities::Identities(const Ledger& ledger) {
+  for (const Ledger::Entry& entry : ledger.entries()) {
+    if (const auto& seen = entry.last_seen; seen && entry.track != 0) {
+      Known& known = known_.find_or_add(entry.target);
+      known.last = state_of({.time = entry.last_time,
+                             .lat_e6 = seen->lat_e6,
+                             .lon_e6 = seen->lon_e6,
+                             .pressure_alt_ft = seen->pressure_alt_ft,
+                             .squawk = seen->squawk});
+      known.interval = slot_length(Airspace::kEnRoute);
+    }
+  }
+}
+
+std::optional<Refusal> Identities::identify(Report& report, TileId tile, const Context& context,
+                                            std::uint32_t& next_id) {
+  const TileTrack track{tile, report.target.id};
+  const TrackState state = state_of(report);
+  Known* known = fed_by(track);
+  if (known != nullptr && known->last_from != track &&
+      match_log_odds(known->last, state) < kPartingLogOdds) {
+    detach(*known, tile);
+    known = nullptr;
+  }
+  if (known == nullptr) {
+    const auto found = associate(state, tile, context, next_id);
+    if (const auto* refusal = std::get_if<Refusal>(&found)) {
+      return *refusal;
+    }
+    known = std::get<Known*>(found);
+    detach(*known, tile);
+    known->feeders.push_back({track});
+    targets_[track] = known->target;
+  }
+  std::ranges::find(known->feeders, track, &Feeder::track)->time = report.time;
+
+  const Airspace airspace = airspace_at(state.ground(), context.sites());
+  Cadence cadence;
+  cadence.reported(known->last.time);
+  if (known->last_from != track && !cadence.due(report.time, airspace)) {
+    return Refusal::kDuplicate;
+  }
+  known->last = state;
+  known->last_from = track;
+  known->interval = slot_length(airspace);
+  report.target = known->target;
+  return std::nullopt;
+}
+
+// Only a tile that tracks both can tell two aircraft from one. So a target that this tile follows
+// is another aircraft, and one nearby that it does not follow must be accounted for first.
+std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState& state,
+                                                                TileId tile, const Context& context,
+                                                                std::uint32_t& next_id) {
+  Known* best = nullptr;
+  double best_log_odds = kJoiningLogOdds;
+  bool doubtful = false;
+  for (Known& known : known_.rows()) {
+    if (!is_within_flight(known.last, state) || known.is_followed_by(tile, state.time)) {
+      continue;
+    }
+    if (const double log_odds = match_log_odds(known.last, state); log_odds > best_log_odds) {
+      best = &known;
+      best_log_odds = log_odds;
+    }
+    doubtful |= known.is_current(known.last.time, state.time) && may_overlap(known.last, state);
+  }
+  if (best != nullptr) {
+    return best;
+  }
+  if (context.tiling().tile_at(state.ground()) != tile) {
+    return Refusal::kOtherTile;
+  }
+  if (doubtful) {
+    return Refusal::kAmbiguous;
+  }
+  return &known_.find_or_add({TargetKind::kModeAc, next_id++});
+}
+
+Identities::Known* Identities::fed_by(const TileTrack& track) {
+  const auto found = targets_.find(track);
+  return found == targets_.end() ? nullptr : known_.find(found->second);
+}
+
+void Identities::detach(Known& known, TileId tile) {
+  const auto feeder =
+      std::ranges::find(known.feeders, tile, [](const Feeder& one) { return one.track.first; });
+  if (feeder != known.feeders.end()) {
+    targets_.erase(feeder->track);
+    known.feeders.erase(feeder);
+  }
+}
+
+std::optional<Target> Identities::end(TileId tile, std::uint32_t id) {
+  Known* known = fed_by({tile, id});
+  if (known == nullptr) {
+    return std::nullopt;
+  }
+  detach(*known, tile);
+  return known->feeders.empty() ? std::optional(known->target) : std::nullopt;
+}
+
+void Identities::forget(TileId tile) {
+  for (Known& known : known_.rows()) {
+    detach(known, tile);
+    if (known.last_from.first == tile) {
+      known.last_from = {};
+    }
+  }
+}
+
+void Identities::sweep(WallTime now) {
+  known_.erase_if([&](const Known& known) {
+    const bool gone = std::chrono::abs(now - known.last.time) > Ledger::kLongestSilence;
+    if (gone) {
+      for (const Feeder& feeder : known.feeders) {
+        targets_.erase(feeder.track);
+      }
+    }
+    return gone;
+  });
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,74 @@
+// Gives Mode A/C aircraft their lasting ids, by track-to-track association: the tracks that
+// several tiles have of one aircraft, or one tile before and after losing it, feed one target.
+// docs/tiles.md gives the method. A plain value that serial.h can encode.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "engine/calibration/context.h"
+#include "engine/publishing/ledger.h"
+#include "engine/publishing/track_match.h"
+#include "engine/target_table.h"
+
+namespace wam::engine {
+
+class Identities {
+ public:
+  Identities() = default;
+  // Knows the ledger's targets by their last reports, and no tile's tracks.
+  explicit Identities(const Ledger& ledger);
+
+  // Replaces the tile's id in `report` by the lasting one, unless it must not be published. New
+  // targets take their ids from `next_id`.
+  [[nodiscard]] std::optional<Refusal> identify(Report& report, TileId tile, const Context& context,
+                                                std::uint32_t& next_id);
+
+  // A tile's track has ended. Gives its target, if no other track feeds that.
+  [[nodiscard]] std::optional<Target> end(TileId tile, std::uint32_t id);
+
+  // The tile has lost all its tracks. Their targets wait to be found again.
+  void forget(TileId tile);
+
+  void sweep(WallTime now);  // Call it about once a second.
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.known_, self.targets_);
+  }
+
+ private:
+  using TileTrack = std::pair<TileId, std::uint32_t>;
+
+  struct Feeder {
+    TileTrack track;
+    WallTime time;  // Of its last report, published or not.
+  };
+  struct Known {
+    Target target;
+    TrackState last;  // As published.
+    TileTrack last_from;
+    Duration interval{};
+    boost::container::small_vector<Feeder, 2> feeders;
+
+    [[nodiscard]] bool is_current(WallTime reported, WallTime now) const;
+    [[nodiscard]] bool is_followed_by(TileId tile, WallTime now) const;
+  };
+
+  [[nodiscard]] Known* fed_by(const TileTrack& track);
+  [[nodiscard]] std::variant<Known*, Refusal> associate(const TrackState& state, TileId tile,
+                                                        const Context& context,
+                                                        std::uint32_t& next_id);
+  void detach(Known& known, TileId tile);
+
+  TargetTable<Known> known_;
+  std::map<TileTrack, Target> targets_;
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,42 @@
+// Weighs whether two reports, from different tracks, are of one aircraft.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "engine/report.h"
+#include "geo/geodesy.h"
+
+namespace wam::engine {
+
+// What a report says of its aircraft, in a form that is quick to compare.
+struct TrackState {
+  WallTime time;
+  Eigen::Vector3f ground_ecef_m = Eigen::Vector3f::Zero();
+  Eigen::Vector3f velocity_ecef_m_per_s = Eigen::Vector3f::Zero();  // Level.
+  bool has_velocity = false;
+  float sigma_m = 0;
+  std::optional<std::uint16_t> squawk;
+  std::optional<std::int32_t> pressure_alt_ft;
+
+  [[nodiscard]] Ecef ground() const { return ground_ecef_m.cast<double>(); }
+};
+
+[[nodiscard]] TrackState state_of(const Report& report);
+
+// A quick test that all pairs pass for which either of the two below could say yes.
+[[nodiscard]] inline bool is_within_flight(const TrackState& a, const TrackState& b) {
+  constexpr double kFastestMPerS = 700;
+  constexpr double kWorstErrorM = 2000;
+  const double farthest_m = kWorstErrorM + kFastestMPerS * std::abs(to_seconds(b.time - a.time));
+  return (a.ground_ecef_m - b.ground_ecef_m).squaredNorm() < farthest_m * farthest_m;
+}
+
+// The natural logarithm of the likelihood of one aircraft over that of two, in busy airspace.
+[[nodiscard]] double match_log_odds(const TrackState& a, const TrackState& b);
+
+// Whether one aircraft could be behind both, were either much more wrong than it states.
+[[nodiscard]] bool may_overlap(const TrackState& a, const TrackState& b);
+
+}  // namespace wam::engine

@@ -1,0 +1,47 @@
+// Every tile, stepped on one thread.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "engine/calibration/context.h"
+#include "engine/tiles/tile.h"
+#include "engine/tiles/tile_input.h"
+
+namespace wam::engine {
+
+struct AllTiles {
+  std::vector<Tile> tiles;
+
+  AllTiles() {
+    for (std::size_t id = 0; id < kTileCount; ++id) {
+      tiles.emplace_back(static_cast<TileId>(id));
+    }
+  }
+
+  [[nodiscard]] std::vector<TileOutput> step(const Context& context,
+                                             std::span<const LaneOutput> lanes) {
+    std::vector<std::vector<TileInput>> dealt;
+    std::array<std::vector<const TileInput*>, kTileCount> inputs;
+    for (const LaneOutput& lane : lanes) {
+      for (const TileInput& input : dealt.emplace_back(deal_to_tiles(lane, context.tiling()))) {
+        inputs.at(input.tile).push_back(&input);
+      }
+    }
+    std::vector<TileOutput> outputs;
+    outputs.reserve(kTileCount);
+    for (std::size_t id = 0; id < kTileCount; ++id) {
+      outputs.push_back(tiles[id].step(context, inputs.at(id)));
+    }
+    return outputs;
+  }
+
+  void save_and_load() {
+    for (Tile& tile : tiles) {
+      tile = Tile::load(tile.save()).value();
+    }
+  }
+};
+
+}  // namespace wam::engine

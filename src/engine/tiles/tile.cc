@@ -1,0 +1,146 @@
+#include "engine/tiles/tile.h"
+
+#include <boost/pfr/core.hpp>
+#include <utility>
+
+#include "base/contains.h"
+#include "base/serial.h"
+#include "engine/calibration/context.h"
+#include "engine/mode_ac/tracking/mode_ac_tracker.h"
+#include "engine/report_place.h"
+#include "engine/tiles/stand_ins.h"
+#include "engine/tiles/tile_input.h"
+
+namespace wam::engine {
+namespace {
+
+// Both tiles report an aircraft this near their border. It crosses that band in more than two slots
+// en route, so the publisher can join the two tracks before the first tile lets go.
+constexpr double kReportedMarginM = 5000;
+
+// Of an idle step, and of taking in one item.
+constexpr std::uint64_t kStepNs = 2000;
+constexpr std::uint64_t kPlotNs = 1000;
+constexpr std::uint64_t kLeftoverNs = 100;
+
+template <std::size_t... kList>
+void append(const TrackerInput& part, TrackerInput& all, std::index_sequence<kList...> /*lists*/) {
+  const auto append_list = [](const auto& from, auto& to) {
+    to.insert(to.end(), from.begin(), from.end());
+  };
+  (append_list(boost::pfr::get<kList>(part), boost::pfr::get<kList>(all)), ...);
+}
+
+}  // namespace
+
+struct Tile::State {
+  ModeAcTracker tracker;
+  StandIns stand_ins;
+  std::uint32_t next_id = 1;
+  std::int64_t second = 0;  // Of the last tick.
+  TrackerInput joined;      // Only its memory lasts.
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.tracker, self.stand_ins, self.next_id, self.second);
+  }
+
+  void join(std::span<const TileInput* const> inputs) {
+    boost::pfr::for_each_field(joined, [](auto& list) { list.clear(); });
+    for (const TileInput* input : inputs) {
+      append(input->found, joined,
+             std::make_index_sequence<boost::pfr::tuple_size_v<TrackerInput>>{});
+    }
+  }
+
+  std::vector<Report> fill_gaps(std::span<const TileInput* const> inputs,
+                                const ModeAcTracker::Yield& yield, const Context& context) {
+    std::vector<Report> reports;
+    for (const TileInput* input : inputs) {
+      for (const Report& report : input->mode_s_reports) {
+        if (std::optional<Report> earlier = stand_ins.on_report(report, context)) {
+          reports.push_back(std::move(*earlier));
+        }
+      }
+    }
+    for (const auto& [plot, sighting] : yield.of_mode_s) {
+      stand_ins.on_plot(plot, sighting, context);
+    }
+    for (const Report& report : yield.shadows) {
+      stand_ins.on_shadow(report, context);
+    }
+    std::ranges::move(stand_ins.overdue(context), std::back_inserter(reports));
+    const WallTime now = context.tick().time;
+    if (const std::int64_t present = Duration{now.ns} / 1s;
+        std::exchange(second, present) != present) {
+      stand_ins.sweep(now);
+    }
+    return reports;
+  }
+};
+
+Tile::Tile(TileId id) : id_(id) {}
+Tile::~Tile() = default;
+Tile::Tile(Tile&& other) noexcept = default;
+Tile& Tile::operator=(Tile&& other) noexcept = default;
+
+TileOutput Tile::step(const Context& context, std::span<const TileInput* const> inputs,
+                      const ForEach& for_each) {
+  const Tiling& tiling = context.tiling();
+  if (!tiling.used()[id_]) {
+    state_.reset();
+    return {};
+  }
+  TileOutput output{.began = !state_};
+  if (!state_) {
+    state_ = std::make_unique<State>();
+  }
+  State& state = *state_;
+  state.join(inputs);
+  const auto is_near = [&](const Ecef& position, double margin_m) {
+    return contains(tiling.tiles_near(position, margin_m), id_);
+  };
+  const Surroundings surroundings{
+      [&](const Ecef& position) { return is_near(position, kTrackedMarginM); },
+      tiling.stations_of(id_), for_each};
+  ModeAcTracker::Yield yield =
+      state.tracker.step(context, state.joined, surroundings, state.next_id, output.refusals);
+
+  output.gap_fillers = state.fill_gaps(inputs, yield, context);
+  std::erase_if(output.gap_fillers,
+                [&](const Report& report) { return tiling.tile_at(ground_of(report)) != id_; });
+  output.reports = std::move(yield.reports);
+  std::erase_if(output.reports, [&](const Report& report) {
+    return !is_near(ground_of(report), kReportedMarginM);
+  });
+  output.ended = std::move(yield.ended);
+  output.work_us =
+      static_cast<std::uint32_t>((kStepNs + kPlotNs * state.joined.plots.size() +
+                                  kLeftoverNs * state.joined.leftovers.size() + yield.search_ns) /
+                                 1000);
+  return output;
+}
+
+Bytes Tile::save() const {
+  serial::Writer writer;
+  writer.put(id_);
+  if (state_) {
+    writer.put(*state_);
+  }
+  return writer.take();
+}
+
+std::optional<Tile> Tile::load(ByteView saved) {
+  serial::Reader reader(saved);
+  Tile tile(reader.next<TileId>());
+  if (reader.left() != 0) {
+    tile.state_ = std::make_unique<State>();
+    reader.get(*tile.state_);
+  }
+  if (!reader.ok() || reader.left() != 0 || tile.id_ >= kTileCount) {
+    return std::nullopt;
+  }
+  return tile;
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,64 @@
+#include "engine/tiles/tile_input.h"
+
+#include <algorithm>
+#include <array>
+
+#include "engine/report_place.h"
+
+namespace wam::engine {
+namespace {
+
+// How far from a station an aircraft may be that is too low or too garbled to be placed.
+constexpr double kRumourRangeM = 150'000;
+
+Ecef ecef_of(const std::array<float, 3>& floats) {
+  return Eigen::Vector3f(floats.data()).cast<double>();
+}
+
+}  // namespace
+
+std::vector<TileInput> deal_to_tiles(const LaneOutput& output, const Tiling& tiling) {
+  std::vector<TileInput> inputs;
+  std::array<std::uint8_t, kTileCount> rows{};  // Counted from 1.
+  const auto input_of = [&](TileId tile) -> TileInput& {
+    if (rows[tile] == 0) {
+      inputs.push_back({tile});
+      rows[tile] = static_cast<std::uint8_t>(inputs.size());
+    }
+    return inputs[rows[tile] - 1];
+  };
+  for (const Plot& plot : output.mode_ac.plots) {
+    for (const TileId tile : tiling.tiles_near(plot.position(), kTrackedMarginM)) {
+      input_of(tile).found.plots.push_back(plot);
+    }
+  }
+  for (const Leftover& leftover : output.mode_ac.leftovers) {
+    for (const TileId tile : tiling.tiles_served_by(leftover.station)) {
+      input_of(tile).found.leftovers.push_back(leftover);
+    }
+  }
+  // A Mode S aircraft is known further out than any of its plots.
+  for (const Sighting& sighting : output.mode_s.sightings) {
+    for (const TileId tile :
+         tiling.tiles_near(ecef_of(sighting.position_ecef_m), 2 * kTrackedMarginM)) {
+      input_of(tile).found.sightings.push_back(sighting);
+    }
+  }
+  for (const Rumour& rumour : output.mode_s.rumours) {
+    if (!rumour.hyperbolas.empty()) {
+      for (const TileId tile :
+           tiling.tiles_near(ecef_of(rumour.hyperbolas.back().first_ecef_m), kRumourRangeM)) {
+        input_of(tile).found.rumours.push_back(rumour);
+      }
+    }
+  }
+  for (const Report& report : output.mode_s.reports) {
+    for (const TileId tile : tiling.tiles_near(ground_of(report), kTrackedMarginM)) {
+      input_of(tile).mode_s_reports.emplace_back(report).stations = {};
+    }
+  }
+  std::ranges::sort(inputs, {}, &TileInput::tile);
+  return inputs;
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,29 @@
+// Deals a lane's output out among the tiles.
+#pragma once
+
+#include <vector>
+
+#include "engine/lane_output.h"
+#include "engine/mode_ac/tracker_input.h"
+#include "engine/tiles/tiling.h"
+
+namespace wam::engine {
+
+// A tile tracks aircraft this far outside its area: a minute of flight, so that it knows each one,
+// and each one's neighbours, before it has to report it.
+constexpr double kTrackedMarginM = 15'000;
+
+// What one lane has for one tile in one tick. It crosses the network.
+struct TileInput {
+  TileId tile = 0;
+  TrackerInput found;
+  std::vector<Report> mode_s_reports;  // Without their stations.
+
+  bool operator==(const TileInput&) const = default;
+};
+
+// By rising tile, and only for tiles that get something. The publisher needs nothing of
+// `output.mode_ac`.
+[[nodiscard]] std::vector<TileInput> deal_to_tiles(const LaneOutput& output, const Tiling& tiling);
+
+}  // namespace wam::engine
