@@ -27,6 +27,8 @@ enum class Stream : std::uint8_t {
   kReceiver,
   kClock,
   kLink,
+  kParty,
+  kQuirk,
 };
 
 // SplitMix64: eight bytes of state, so it is cheap to start one for each thing simulated.

@@ -18,7 +18,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::string_view kTruthHeader =
-    "time_ns,aircraft,address,squawk,lat,lon,height_m,pressure_alt_ft,heard_by\n";
+    "time_ns,aircraft,address,squawk,lat,lon,height_m,pressure_alt_ft,heard_by";
 constexpr int kScenarioFileVersion = 1;
 
 void write(std::ofstream& file, const std::filesystem::path& path, std::string_view text) {
@@ -56,6 +56,16 @@ char* write_fixed(char* out, double value) {
   return out;
 }
 
+// The columns that only some scenarios have.
+void append_claims(const Reply& reply, std::string& text) {
+  text += ',';
+  text += reply.false_alt_ft ? std::to_string(*reply.false_alt_ft) : "";
+  text += ',';
+  text += reply.state.ident ? "I" : "";
+  text += reply.state.on_ground ? "G" : "";
+  text += reply.state.no_callsign ? "N" : "";
+}
+
 void append_truth(const Reply& reply, WallTime start, std::string& text) {
   std::array<char, 160> row;
   char* out = fmt::format_to(row.data(), FMT_COMPILE("{},{},"), after(start, reply.sent_s).ns,
@@ -67,7 +77,7 @@ void append_truth(const Reply& reply, WallTime start, std::string& text) {
   out = write_fixed<10'000'000>(out, reply.place.geodetic.lat_deg);
   out = write_fixed<10'000'000>(out, reply.place.geodetic.lon_deg);
   out = write_fixed<100>(out, reply.place.geodetic.height_m);
-  out = fmt::format_to(out, FMT_COMPILE("{},{}\n"), reply.pressure_alt_ft, reply.heard_by);
+  out = fmt::format_to(out, FMT_COMPILE("{},{}"), reply.pressure_alt_ft, reply.heard_by);
   text.append(row.data(), out);
 }
 
@@ -126,12 +136,17 @@ json::object describe(const World& world, WallTime start) {
 
 RunFiles::RunFiles(const std::filesystem::path& folder, const World& world, WallTime start,
                    Contents contents)
-    : folder_(folder), start_(start) {
+    : folder_(folder),
+      start_(start),
+      claims_(world.scenario.eventful()),
+      stations_(world.scenario.list_stations != 0) {
   write_network(folder, world.network());
   std::ofstream scenario(folder / "scenario.json");
   write(scenario, folder / "scenario.json", json::serialize(describe(world, start)) + '\n');
   truth_.open(folder / "truth.csv");
-  write(truth_, folder / "truth.csv", kTruthHeader);
+  write(truth_, folder / "truth.csv",
+        fmt::format("{}{}{}\n", kTruthHeader, claims_ ? ",false_alt_ft,state" : "",
+                    stations_ ? ",stations" : ""));
   if (contents == Contents::kEverything) {
     receptions_.open(folder / "receptions.csv");
     write(receptions_, folder / "receptions.csv", kReceptionsHeader);
@@ -141,9 +156,18 @@ RunFiles::RunFiles(const std::filesystem::path& folder, const World& world, Wall
 void RunFiles::append(const Slice& slice) {
   tbb::parallel_invoke(
       [&] {
-        write_rows(
-            truth_, folder_ / "truth.csv", slice.replies,
-            [&](const Reply& reply, std::string& text) { append_truth(reply, start_, text); });
+        write_rows(truth_, folder_ / "truth.csv", slice.replies,
+                   [&](const Reply& reply, std::string& text) {
+                     append_truth(reply, start_, text);
+                     if (claims_) {
+                       append_claims(reply, text);
+                     }
+                     if (stations_) {
+                       fmt::format_to(std::back_inserter(text), ",{}",
+                                      fmt::join(reply.stations, " "));
+                     }
+                     text += '\n';
+                   });
       },
       [&] {
         if (receptions_.is_open()) {

@@ -24,6 +24,8 @@ class RunFiles {
  private:
   std::filesystem::path folder_;
   WallTime start_;
+  bool claims_;    // Whether the truth has the columns for what transponders claim,
+  bool stations_;  // and the one that lists stations.
   std::ofstream receptions_;
   std::ofstream truth_;
 };

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <filesystem>
 #include <fstream>
+#include <numeric>
 #include <sstream>
 #include <variant>
 
@@ -31,6 +32,7 @@ std::vector<Setting> settings_of(Scenario& s) {
       {"traffic.mode_ac_share", &s.mode_ac_share},
       {"traffic.false_adsb_share", &s.false_adsb_share},
       {"traffic.shared_address_aircraft", &s.shared_address_aircraft, 0, 1000},
+      {"traffic.separated_share", &s.separated_share},
       {"corridor.count", &s.corridors, 1, 1000},
       {"corridor.aircraft", &s.corridor_aircraft, 0, 5000},
       {"corridor.mode_ac_share", &s.corridor_mode_ac_share},
@@ -39,6 +41,7 @@ std::vector<Setting> settings_of(Scenario& s) {
       {"radio.classic_radar_share", &s.classic_radar_share},
       {"radio.fewest_hearing", &s.fewest_hearing, 1, 120},
       {"radio.most_hearing", &s.most_hearing, 1, 120},
+      {"radio.most_reached", &s.most_reached, 0, 120},
       {"radio.bit_error_share", &s.bit_error_share},
       {"weather.multipath_share", &s.multipath_share},
       {"weather.multipath_mean_ns", &s.multipath_mean_ns, 0, 10'000},
@@ -54,7 +57,16 @@ std::vector<Setting> settings_of(Scenario& s) {
       {"beacons.fewest_per_s", &s.fewest_beacon_per_s, 0.5, 20},
       {"beacons.most_per_s", &s.most_beacon_per_s, 0.5, 20},
       {"beacons.loss_share", &s.beacon_loss_share},
+      {"beacons.mode_ac_share", &s.beacon_mode_ac_share},
+      {"truth.list_stations", &s.list_stations},
   };
+  for (std::size_t i = 0; i < kSpecialNames.size(); ++i) {
+    settings.push_back(
+        {fmt::format("special_traffic.{}", kSpecialNames.at(i)), &s.special.at(i), 0, 5000});
+  }
+  for (std::size_t i = 0; i < kQuirkNames.size(); ++i) {
+    settings.push_back({fmt::format("transponders.{}", kQuirkNames.at(i)), &s.quirks.at(i)});
+  }
   for (std::size_t i = 0; i < kFaultNames.size(); ++i) {
     const bool episode = is_episode(static_cast<FaultKind>(i));
     settings.push_back(
@@ -90,10 +102,14 @@ void check_together(const Scenario& s) {
   if (s.fewest_beacon_per_s > s.most_beacon_per_s) {
     throw Error("{}: beacons.fewest_per_s is above beacons.most_per_s", s.name);
   }
-  if (s.corridor_aircraft + s.shared_address_aircraft > s.aircraft) {
+  if (std::reduce(s.quirks.begin(), s.quirks.end()) > 1 + 1e-9) {
+    throw Error("{}: the shares under [transponders] add up to more than 1", s.name);
+  }
+  const int special = std::reduce(s.special.begin(), s.special.end());
+  if (s.corridor_aircraft + s.shared_address_aircraft + special > s.aircraft) {
     throw Error(
-        "{}: traffic.aircraft must include corridor.aircraft and "
-        "traffic.shared_address_aircraft",
+        "{}: traffic.aircraft must include corridor.aircraft, "
+        "traffic.shared_address_aircraft and the special traffic",
         s.name);
   }
   if (s.corridors > s.airports) {

@@ -2,6 +2,7 @@
 // docs/simulator.md describes each setting.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -40,6 +41,7 @@ enum class FaultKind : std::uint8_t {
   kSwappedStations,
   kFrameStamp,
   kLevelStamp,
+  kJabber,
 };
 
 constexpr auto kFaultNames = std::to_array<std::string_view>(
@@ -49,9 +51,51 @@ constexpr auto kFaultNames = std::to_array<std::string_view>(
      "mass_stall",     "misplaced_station", "station_in_feet", "misplaced_beacon",
      "beacon_in_feet", "shared_stream",     "twin_site",       "duplicates",
      "out_of_order",   "fed_back",          "moved_station",   "swapped_stations",
-     "frame_stamp",    "level_stamp"});
+     "frame_stamp",    "level_stamp",       "jabber"});
 
 constexpr bool is_episode(FaultKind kind) { return kind < FaultKind::kMisplacedStation; }
+
+// Traffic that random routes lack. A scenario gives how many aircraft there are of each.
+enum class Special : std::uint8_t {
+  kStacked,
+  kGlider,
+  kInFormation,
+  kInCircuit,
+  kHovering,
+  kTaxiing,
+  kStanding,
+  kVehicle,
+  kSiteMonitor,
+  kFarAway,
+  kBalloon,
+};
+
+constexpr auto kSpecialNames = std::to_array<std::string_view>(
+    {"stacked", "gliders", "in_formation", "in_circuits", "hovering", "taxiing", "standing",
+     "vehicles", "site_monitors", "far_away", "balloons"});
+
+// What a transponder or its crew does now and then. A scenario gives the share of flights with
+// each.
+enum class Quirk : std::uint8_t {
+  kSwitchedOff,
+  kOverInterrogated,
+  kEmergency,
+  kIdent,
+  kWrongAltitude,
+  kStuckAltitude,
+  kWildAltitude,
+  kWithdrawnAltitude,
+  // These need Mode S.
+  kAdsbEmergency,
+  kWithdrawnCallsign,
+  kLostPosition,
+  kAnonymous,
+};
+
+constexpr auto kQuirkNames = std::to_array<std::string_view>(
+    {"switched_off", "over_interrogated", "emergency", "ident", "wrong_altitude", "stuck_altitude",
+     "wild_altitude", "withdrawn_altitude", "adsb_emergency", "withdrawn_callsign", "lost_position",
+     "anonymous"});
 
 struct Scenario {
   std::string name;
@@ -66,6 +110,9 @@ struct Scenario {
   double mode_ac_share = 0.1;
   double false_adsb_share = 0.005;
   int shared_address_aircraft = 0;
+  double separated_share = 0;                       // Of airway, arriving and departing flights.
+  std::array<int, kSpecialNames.size()> special{};  // By Special.
+  std::array<double, kQuirkNames.size()> quirks{};  // By Quirk.
   int corridors = 1;
   int corridor_aircraft = 0;  // Shared evenly among the corridors.
   double corridor_mode_ac_share = 0.5;
@@ -75,6 +122,7 @@ struct Scenario {
   double classic_radar_share = 0.15;  // Radars that Mode S aircraft answer in Mode A/C.
   int fewest_hearing = 6;
   int most_hearing = 12;
+  int most_reached = 0;  // Stations that a reply can garble others at, if more than hear it.
   double bit_error_share = 0.0001;
 
   double multipath_share = 0.01;  // Of receptions.
@@ -94,8 +142,17 @@ struct Scenario {
   double fewest_beacon_per_s = 2;
   double most_beacon_per_s = 5;
   double beacon_loss_share = 0.04;
+  double beacon_mode_ac_share = 0;  // Beacons that are transponders, and so answer radars too.
+
+  int list_stations = 0;  // 1 if the truth is to list the stations that heard each reply.
 
   std::array<double, kFaultNames.size()> faults{100, 4, 4, 0.5, 0.5};  // By FaultKind.
+
+  // Whether transponders have more to say than a true altitude and a squawk.
+  [[nodiscard]] bool eventful() const {
+    const auto some = [](auto amount) { return amount > 0; };
+    return std::ranges::any_of(special, some) || std::ranges::any_of(quirks, some);
+  }
 
   [[nodiscard]] double amount(FaultKind kind) const {
     return faults.at(static_cast<std::size_t>(kind));

@@ -31,6 +31,7 @@ struct BeaconRun {
 // The senders that one task runs.
 struct Group {
   std::vector<Slot> slots;
+  std::vector<Slot*> vacant;
   std::vector<BeaconRun> beacons;
   // Of even and odd slices: stations still count towards one while the next is being made.
   std::array<std::vector<Reply>, 2> replies;
@@ -74,7 +75,7 @@ class Simulation::Run {
         start_(start),
         slices_(std::llround(seconds / kSliceS)),
         whole_(share.count == 1),
-        routes_(world),
+        dispatcher_(world),
         propagation_(world, share),
         signals_(SignalsBySite(world.sites.size())) {
     add_senders();
@@ -87,8 +88,10 @@ class Simulation::Run {
       return false;
     }
     slice.until = start_ + Duration{std::llround(kSliceS * 1e9) * (slice_ + 1)};
+    fill_vacant_slots();
     tbb::parallel_for_each(groups_, [&](Group& group) { send(group); });
     tbb::parallel_for_each(stations_, [&](StationRun& station) { receive(station, slice.until); });
+    list_stations();
     tbb::parallel_invoke([&] { merge_deliveries(stations_, slice.receptions); },
                          [&] { collect_replies(slice.replies); });
     ++slice_;
@@ -102,7 +105,7 @@ class Simulation::Run {
     const std::size_t slots = world_.scenario.aircraft;
     groups_.resize(slots / kSlotsPerGroup + 2);
     for (std::uint32_t slot = 0; slot < slots; ++slot) {
-      groups_[slot / kSlotsPerGroup].slots.push_back({{world_, routes_, slot, 0, 0}, slot});
+      groups_[slot / kSlotsPerGroup].slots.push_back({{world_, dispatcher_, slot, 0, 0}, slot});
     }
     for (std::size_t mast = 0; mast < world_.masts.size(); ++mast) {
       groups_.back().beacons.push_back(
@@ -123,6 +126,23 @@ class Simulation::Run {
                   [&](const StationRun& station) { return !propagation_.in_share(station.site); });
   }
 
+  // One at a time, since each flight keeps clear of those before it.
+  void fill_vacant_slots() {
+    for (Group& group : groups_) {
+      for (Slot* slot : std::exchange(group.vacant, {})) {
+        slot->aircraft = Aircraft(world_, dispatcher_, slot->index, ++slot->generation, start_s());
+      }
+    }
+  }
+
+  void list_stations() {
+    for (const StationRun& station : stations_) {
+      for (Reply* reply : station.receiver.replies_heard()) {
+        reply->stations.push_back(world_.sites[station.site].id);
+      }
+    }
+  }
+
   void send(Group& group) {
     std::vector<Reply>& replies = group.replies.at(slice_ % 2);
     replies.clear();
@@ -131,10 +151,10 @@ class Simulation::Run {
     }
     group.paths_of_reply.clear();
     for (Slot& slot : group.slots) {
-      if (slot.aircraft.gone()) {
-        slot.aircraft = Aircraft(world_, routes_, slot.index, ++slot.generation, start_s());
-      }
       slot.aircraft.fly(start_s(), replies);
+      if (slot.aircraft.gone()) {
+        group.vacant.push_back(&slot);
+      }
       group.paths_of_reply.resize(replies.size(), &slot.paths);
     }
     for (BeaconRun& beacon : group.beacons) {
@@ -187,7 +207,7 @@ class Simulation::Run {
   std::int64_t slices_;
   bool whole_;
   std::int64_t slice_ = 0;
-  RoutePlanner routes_;
+  Dispatcher dispatcher_;
   Propagation propagation_;
   std::vector<Group> groups_;
   std::vector<StationRun> stations_;

@@ -23,6 +23,10 @@ const Sector& sector_towards(const Site& site, const Point& point) {
   return site.sectors.at(static_cast<std::size_t>(turns * static_cast<double>(count)) % count);
 }
 
+int most_reached(const Scenario& scenario) {
+  return std::max(scenario.most_hearing, scenario.most_reached);
+}
+
 double free_space_dbfs(double range_m) {
   return kLevelAt100KmDbfs - 20 * std::log10(std::max(range_m, 100.0) / 100e3);
 }
@@ -39,7 +43,7 @@ Propagation::Propagation(const World& world, Share share)
     in_share_[along_map[rank]] = rank * share.count / along_map.size() == share.index;
   }
   const std::size_t candidates =
-      std::min<std::size_t>(stations, 2 * world.scenario.most_hearing + 12);
+      std::min<std::size_t>(stations, 2 * most_reached(world.scenario) + 12);
   for (int y = 0; y < cells_.y(); ++y) {
     for (int x = 0; x < cells_.x(); ++x) {
       const Point centre = Point(x + 0.5, y + 0.5) * kCellM - world.map.half_size();
@@ -92,7 +96,7 @@ void Propagation::trace(const Reply& reply, Paths& paths) const {
     levels.emplace_back(free_space_dbfs(range_m) + power_db + sector.gain_db + fading_db, index);
   }
   std::ranges::sort(levels, std::greater{});
-  levels.resize(std::min<std::size_t>(levels.size(), world_.scenario.most_hearing * 5 / 4 + 3));
+  levels.resize(std::min<std::size_t>(levels.size(), most_reached(world_.scenario) * 5 / 4 + 3));
   paths.all.clear();
   paths.reach_share = false;
   for (const auto& [level_dbfs, site] : levels) {
@@ -126,14 +130,15 @@ void Propagation::radiate(Reply& reply, Paths& paths, SignalsBySite& signals) co
   if (!beacon && heard.size() > most) {
     std::ranges::nth_element(heard, heard.begin() + static_cast<std::ptrdiff_t>(most),
                              std::greater{});
-    heard.resize(most);
+    heard.resize(std::clamp<std::size_t>(scenario.most_reached, most, heard.size()));
   }
   const auto air_s = static_cast<float>(air_time_s(reply.frame));
-  for (const auto& [level_dbfs, path] : heard) {
+  for (std::size_t rank = 0; rank < heard.size(); ++rank) {
+    const auto& [level_dbfs, path] = heard[rank];
     if (in_share(path->site)) {
       const double range_m = (reply.place.ecef_m - world_.sites[path->site].place.ecef_m).norm();
-      signals[path->site].push_back(
-          {reply.sent_s + range_m * path->s_per_m + path->echo_s, &reply, level_dbfs, air_s});
+      signals[path->site].push_back({reply.sent_s + range_m * path->s_per_m + path->echo_s, &reply,
+                                     level_dbfs, air_s, beacon || rank < most});
     }
   }
 }

@@ -15,6 +15,7 @@ struct Signal {
   Reply* reply = nullptr;
   float level_dbfs = 0;
   float air_time_s = 0;
+  bool decodable = true;  // Otherwise it can only garble others.
 };
 using SignalsBySite = std::vector<std::vector<Signal>>;
 

@@ -5,6 +5,7 @@
 
 #include "sim/scoring/usability.h"
 #include "sim/stations/garbling.h"
+#include "sim/stations/jabber.h"
 #include "sim/traffic/frames.h"
 
 namespace wam::sim {
@@ -69,6 +70,9 @@ void Receiver::begin(const Fault& fault) {
     case kMassStall:
       link_.suffer(fault);
       break;
+    case kJabber:
+      next_jabber_s_ = jabber_gap_s_ = 1 / fault.size;
+      break;
     default:
       repeats_ = repeats_ || fault.kind == kDuplicates;
       reorders_ = reorders_ || fault.kind == kOutOfOrder;
@@ -79,6 +83,7 @@ void Receiver::begin(const Fault& fault) {
 void Receiver::run_slice(double start_s) {
   const double end_s = start_s + kSliceS;
   clock_.advance(start_s);
+  replies_heard_.clear();
   std::erase_if(wrong_rates_, [&](const Fault& wrong_rate) {
     const bool over = wrong_rate.end_s < end_s;
     clock_.change_rate(over ? -wrong_rate.size : 0);
@@ -101,7 +106,8 @@ void Receiver::run_slice(double start_s) {
     __builtin_prefetch(&soon->frame);
     __builtin_prefetch(&soon->heard_by, 1);
     const Signal& signal = signals_[decoded_];
-    if (signal.arrival_s < deaf_until_s_) {
+    jabber_until(signal.arrival_s);
+    if (!signal.decodable || signal.arrival_s < deaf_until_s_) {
       continue;
     }
     if (const auto frame = decode_among(signals_, decoded_, random_)) {
@@ -142,6 +148,10 @@ void Receiver::receive(const Signal& signal, Frame frame) {
       .signal_centi_dbfs = static_cast<std::int16_t>(10 * static_cast<int>(level_dbfs * 10)),
       .frame = frame};
   const double delivery_s = send(reception, signal.arrival_s);
+  last_frame_ = frame;
+  if (scenario_->list_stations != 0) {
+    replies_heard_.push_back(&reply);
+  }
   if (feeds_back_ && reply.address && random_.chance(kFeedBackChance)) {
     feed_back(reply, reception, delivery_s);
   }
@@ -150,7 +160,7 @@ void Receiver::receive(const Signal& signal, Frame frame) {
     return;
   }
   if (reply.aircraft == 0) {
-    last_beacon_s_ = signal.arrival_s;
+    last_beacon_s_ = frame.is_mode_ac() ? last_beacon_s_ : signal.arrival_s;
   } else if (delivery_s - signal.arrival_s < to_seconds(kLatestUsableLink) &&
              signal.arrival_s - last_beacon_s_ < to_seconds(kBeaconLife)) {
     std::atomic_ref(reply.heard_by).fetch_add(1, std::memory_order_relaxed);
@@ -171,6 +181,18 @@ double Receiver::send(Reception reception, double ready_s) {
     add_stray(reception, delivery_s + random_.log_uniform(1e-4, 3));
   }
   return delivery_s;
+}
+
+void Receiver::jabber_until(double time_s) {
+  while (next_jabber_s_ < time_s) {
+    const Reception junk{.arrival = clock_.read(next_jabber_s_),
+                         .station = site_->id,
+                         .signal_centi_dbfs = static_cast<std::int16_t>(
+                             -4200 + 10 * static_cast<int>(random_.below(150))),
+                         .frame = jabbered_frame(last_frame_, random_)};
+    static_cast<void>(send(junk, next_jabber_s_));
+    next_jabber_s_ += random_.exponential(jabber_gap_s_);
+  }
 }
 
 // Somebody's result for this reply comes back as a frame, stamped when it returns.

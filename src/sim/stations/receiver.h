@@ -27,6 +27,9 @@ class Receiver {
   // the next slice, which may garble them.
   void run_slice(double start_s);
 
+  // Those that it made a frame of in the last slice, if the scenario lists stations.
+  [[nodiscard]] std::span<Reply* const> replies_heard() const { return replies_heard_; }
+
   // Appends, in order, what the link delivers before `until`.
   void deliver(WallTime until, std::vector<Reception>& receptions);
   [[nodiscard]] bool idle() const { return in_transit_.empty() && strays_.empty(); }
@@ -45,6 +48,7 @@ class Receiver {
   [[nodiscard]] double timing_error_s(const Signal& signal);
   void receive(const Signal& signal, Frame frame);
   [[nodiscard]] double send(Reception reception, double ready_s);
+  void jabber_until(double time_s);
   void feed_back(const Reply& reply, Reception reception, double ready_s);
   void add_stray(Reception reception, double delivery_s);
 
@@ -63,9 +67,13 @@ class Receiver {
   bool repeats_ = false;
   bool reorders_ = false;
   bool feeds_back_ = false;
+  double jabber_gap_s_ = 0;
+  double next_jabber_s_ = kForever;
+  Frame last_frame_;
 
   std::vector<Signal> signals_;
   std::size_t decoded_ = 0;  // Leading signals kept only because they may garble later ones.
+  std::vector<Reply*> replies_heard_;
   double last_beacon_s_ = -kForever;
   std::vector<Reception> in_transit_;
   std::multimap<WallTime, Reception> strays_;  // Those that do not keep their place in the queue.

@@ -15,6 +15,13 @@ BeaconTransmitter::BeaconTransmitter(const World& world, std::size_t mast)
   std::ranges::copy_if(world.faults, std::back_inserter(outages_), [&](const Fault& fault) {
     return strikes_beacon(fault.kind) && is_episode(fault.kind) && fault.victim == mast;
   });
+  if (Random own(world.seed, Stream::kBeacon, ~mast);
+      own.chance(world.scenario.beacon_mode_ac_share)) {
+    const Place& place = mast_->place;
+    const Waypoint here{place.point,
+                        world.weather.pressure_alt_m(place.point, place.geodetic.height_m)};
+    transponder_.emplace(Transponder{{{{here, here}}, 0}, {world, false}, own});
+  }
   if (random_.chance(0.35)) {
     frames_ = {all_call_reply(mast_->address, 0)};
     return;
@@ -28,12 +35,34 @@ BeaconTransmitter::BeaconTransmitter(const World& world, std::size_t mast)
   }
 }
 
+bool BeaconTransmitter::is_out(double time_s) const {
+  return std::ranges::any_of(outages_, [&](const Fault& outage) {
+    return outage.start_s <= time_s && time_s < outage.end_s;
+  });
+}
+
+void BeaconTransmitter::answer_radars(double start_s, std::vector<Reply>& replies) {
+  if (!transponder_ || is_out(start_s)) {
+    return;
+  }
+  auto& [standing, interrogations, random] = *transponder_;
+  std::vector<Prompt> prompts;
+  interrogations.look_for_radars(start_s, standing, random);
+  interrogations.answer(start_s, standing, random, prompts);
+  const auto altitude_ft =
+      static_cast<std::int32_t>(standing.at(0).pressure_alt_m / kMetresPerFoot);
+  for (const Prompt& prompt : prompts) {
+    replies.push_back({.sent_s = prompt.sent_s,
+                       .place = mast_->place,
+                       .frame = prompt.trigger == Trigger::kModeA ? mode_a_reply(07777, false)
+                                                                  : mode_c_reply(altitude_ft)});
+  }
+}
+
 void BeaconTransmitter::send(double start_s, std::vector<Reply>& replies) {
+  answer_radars(start_s, replies);
   while (next_s_ < start_s + kSliceS) {
-    const bool out = std::ranges::any_of(outages_, [&](const Fault& outage) {
-      return outage.start_s <= next_s_ && next_s_ < outage.end_s;
-    });
-    if (!out) {
+    if (!is_out(next_s_)) {
       replies.push_back({.sent_s = next_s_, .place = mast_->place, .frame = random_.pick(frames_)});
     }
     next_s_ += mean_gap_s_ * random_.uniform(0.6, 1.4);

@@ -1,6 +1,7 @@
 #include "sim/traffic/flight.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wam::sim {
 namespace {
@@ -51,7 +52,7 @@ bool Flight::reached_waypoint() const {
 }
 
 void Flight::advance(double step_s) {
-  step_s_ = step_s;
+  flown_s_ += std::exchange(step_s_, step_s);
   from_ = to_;
   const Waypoint& target = route_.waypoints[std::min(next_, route_.waypoints.size() - 1)];
   const Point ahead = target.point - from_.point;
@@ -80,9 +81,16 @@ Motion Flight::at(double into_step_s) const {
   const double share = into_step_s / step_s_;
   const Point velocity = from_.velocity + (to_.velocity - from_.velocity) * share;
   const double climb_m_per_s = std::lerp(from_.climb_m_per_s, to_.climb_m_per_s, share);
-  return {from_.point + (from_.velocity + velocity) * into_step_s / 2, velocity,
-          from_.pressure_alt_m + (from_.climb_m_per_s + climb_m_per_s) * into_step_s / 2,
-          climb_m_per_s};
+  Motion motion{from_.point + (from_.velocity + velocity) * into_step_s / 2, velocity,
+                from_.pressure_alt_m + (from_.climb_m_per_s + climb_m_per_s) * into_step_s / 2,
+                climb_m_per_s};
+  if (const Circling& circling = route_.circling; circling.radius_m > 0) {
+    const Point arm =
+        heading(circling.phase + circling.rad_per_s * (flown_s_ + into_step_s)) * circling.radius_m;
+    motion.point += arm;
+    motion.velocity += left_of(arm) * circling.rad_per_s;
+  }
+  return motion;
 }
 
 }  // namespace wam::sim

@@ -13,10 +13,18 @@ struct Waypoint {
   double speed_m_per_s = 0;
 };
 
+// A circle that is flown around the point that follows the route.
+struct Circling {
+  double radius_m = 0;
+  double rad_per_s = 0;
+  double phase = 0;
+};
+
 struct Route {
   std::vector<Waypoint> waypoints;  // At least two.
   double turn_rad_per_s = 3 * kRadiansPerDegree;
   double climb_m_per_s = 15;
+  Circling circling;
 };
 
 struct Motion {
@@ -44,6 +52,7 @@ class Flight {
   Motion from_;
   Motion to_;
   double step_s_ = 1;
+  double flown_s_ = -1;  // Before this step.
   double heading_ = 0;
   double turn_rad_per_s_ = 0;
   double speed_m_per_s_ = 0;

@@ -5,7 +5,6 @@
 namespace wam::sim {
 namespace {
 
-constexpr double kLevelM = 1000 * kMetresPerFoot;
 constexpr double kGlideSlope = 0.0524;  // 3 degrees.
 constexpr double kFinalM = 18'000;
 constexpr double kLowestM = 60;  // Flights begin and end this far above the runway.
@@ -142,6 +141,19 @@ Route RoutePlanner::arrival(bool holds, Random& random) const {
   route.waypoints.push_back(above_ground(base, 1300, 100 * pace));
   route.waypoints.push_back(above_ground(final, kFinalM * kGlideSlope, 85 * pace));
   route.waypoints.push_back(above_ground(threshold, kLowestM, 70 * pace));
+  return route;
+}
+
+Route RoutePlanner::holding_pattern(Random& random) const {
+  const Airfield& field = airfield(random);
+  const double angle = random.angle();
+  Waypoint fix =
+      above_ground(terminal_fix(field, angle, random.uniform(15'000, 40'000)), 2100, 115);
+  fix.pressure_alt_m = to_level_m(fix.pressure_alt_m);
+  Route route{{fix}};
+  for (int pair_of_laps = 0; pair_of_laps < 3; ++pair_of_laps) {
+    add_hold(route, fix, (field.place.point - fix.point).normalized());
+  }
   return route;
 }
 

@@ -9,6 +9,8 @@
 
 namespace wam::sim {
 
+constexpr double kLevelM = 1000 * kMetresPerFoot;
+
 enum class FlightKind : std::uint8_t {
   kAirway,
   kArrival,
@@ -27,10 +29,14 @@ class RoutePlanner {
  public:
   explicit RoutePlanner(const World& world);
   [[nodiscard]] Route plan(FlightKind kind, std::size_t slot, Random& random) const;
+  // Six laps at the lowest level of a stack near an airport.
+  [[nodiscard]] Route holding_pattern(Random& random) const;
 
- private:
+  // The busier, the likelier.
   [[nodiscard]] const Airfield& airfield(Random& random) const;
   [[nodiscard]] Waypoint above_ground(const Point& point, double clearance_m, double speed) const;
+
+ private:
   [[nodiscard]] Point terminal_fix(const Airfield& airfield, double angle, double range_m) const;
   [[nodiscard]] Route airway(Random& random) const;
   [[nodiscard]] Route arrival(bool holds, Random& random) const;

@@ -195,6 +195,8 @@ class FaultPlanner {
         return misplace(world_.sites[victim], 3e3, 300e3);
       case kFrameStamp:
         return misstamp_frames(world_.sites[victim]);
+      case kJabber:
+        return random_.log_uniform(2000, 20'000);
       case kLevelStamp:
         return world_.sites[victim].level_stamp_s_per_db = random_.log_uniform(100e-9, 1e-6);
       case kMisplacedBeacon:

@@ -73,7 +73,8 @@ struct Fault {
   std::size_t victim = 0;  // The index of a mast if strikes_beacon(kind), otherwise of a site.
   double start_s = 0;
   double end_s = kForever;
-  double size = 0;  // Seconds for steps and delays, a ratio for rates, metres for surveys.
+  double size = 0;  // Seconds for steps and delays, a ratio for rates, metres for surveys, and
+                    // frames a second for jabber.
 };
 
 constexpr bool strikes_beacon(FaultKind kind) {
