@@ -13,6 +13,7 @@
 #include "cluster/status/health.h"
 #include "cluster/ticks/proposer.h"
 #include "cluster/ticks/settings_desk.h"
+#include "cluster/ticks/timekeeper.h"
 #include "cluster/upkeep/upkeep.h"
 
 namespace wam::cluster {
@@ -50,7 +51,6 @@ struct Node::Parts {
   void answer(ClientId client, const OperatorRequest& request);
   bool take(ClientId client, const Identity& identity, ByteView message);
   void on_published(const SharedPublished& published);
-  void consult_witnesses();
   void keep_up();
   void tell_condition();
   void review();
@@ -61,6 +61,7 @@ struct Node::Parts {
   Mesh mesh;
   Jobs jobs;
   TickClock clock;
+  Timekeeper timekeeper{mesh, jobs, clock};
   BlockCache cache;
   Gateway gateway{mesh};
   Store store{mesh, jobs, cache};
@@ -95,7 +96,7 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
       computation(mesh, jobs, log, supply, checkpoints, options.after_lane_step,
                   [this](const SharedPublished& published) { on_published(published); }),
       upkeep(shell, recording, options.self) {
-  consult_witnesses();
+  timekeeper.poll(gateway.agents_time());
   if (auto head = recording.head()) {
     log.learn(std::make_shared<const recording::Cut>(std::move(*head)), mesh.now());
   }
@@ -166,33 +167,17 @@ bool Node::Parts::take(ClientId client, const Identity& identity, ByteView messa
 }
 
 void Node::Parts::on_published(const SharedPublished& published) {
+  timekeeper.on_publication(*published->publication);
   feed.on_publication(published->publication);
   if (options.on_published && feed.live()) {
     options.on_published(published);
   }
 }
 
-void Node::Parts::consult_witnesses() {
-  const SteadyTime now = mesh.now();
-  std::vector<WallTime> readings{mesh.shell().wall_clock()};
-  std::optional<WallTime> latest_agents = mesh.mine().agents_time = gateway.agents_time();
-  if (latest_agents) {
-    readings.push_back(*latest_agents);
-  }
-  for (const Mesh::Peer& peer : mesh.peers()) {
-    if (peer.responsive && peer.id() != mesh.self()) {
-      readings.push_back(peer.news.wall_clock + (now - peer.news_heard));
-      latest_agents = std::max(latest_agents, peer.news.agents_time);
-    }
-  }
-  clock.limit_jumps(latest_agents, now);
-  clock.set_witnesses(std::move(readings), now, mesh.quorum());
-}
-
 void Node::Parts::review() {
   const SteadyTime now = mesh.now();
   if (is_due(witnesses_at, now, kWitnessPeriod)) {
-    consult_witnesses();
+    timekeeper.poll(gateway.agents_time());
   }
   epochs.poll();
   store.poll();
@@ -207,31 +192,13 @@ void Node::Parts::review() {
 }
 
 void Node::Parts::keep_up() {
-  UpkeepInput input{mesh.settings()};
-  for (const Mesh::Peer& peer : mesh.peers()) {
-    if (peer.responsive) {
-      input.live.push_back(peer.id());
-    }
-  }
-  if (const Chain::Link* settled = log.chain().at(log.settled()); settled != nullptr) {
-    input.settled = settled->cut->position();
-    input.time = settled->cut->tick.time;
-    input.busy =
-        settled->cut->tick.shedding != engine::Shedding::kNothing || computation.is_catching_up();
-  }
-  input.before_first_cut = std::ranges::all_of(mesh.peers(), [](const Mesh::Peer& peer) {
-    return !peer.member.voter || (peer.responsive && peer.news.settings == Position{});
-  });
-  upkeep.poll(input);
+  const Chain::Link* settled = log.chain().at(log.settled());
+  upkeep.poll(upkeep_input(mesh, settled != nullptr ? settled->cut.get() : nullptr,
+                           computation.is_catching_up()));
+  upkeep.tell(mesh.mine().storage);
 }
 
 void Node::Parts::tell_condition() {
-  UpkeepSummary summary = upkeep.summary();
-  StorageNews& storage = mesh.mine().storage;
-  storage = {storage.storing,         summary.disk,
-             summary.disk_lasts,      summary.repairing,
-             summary.short_of_copies, std::move(summary.drained)};
-
   const NodeStatus seen = assess(mesh, log, clock.read(mesh.now()));
   ClusterCondition condition{seen.tick_time, feed.live(), seen.survives_one_failure};
   for (const MemberStatus& member : seen.members) {

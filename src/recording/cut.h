@@ -1,6 +1,7 @@
 // A cut decides one tick: its time and its blocks. The chain of cuts is the cluster's history.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -55,6 +56,21 @@ struct Upgrade {
   bool operator==(const Upgrade&) const = default;
 };
 
+// The first ticks that retention has not given up. They only rise. Cuts are kept from the lower.
+struct Floors {
+  engine::TickNumber receptions = 0;
+  engine::TickNumber reports = 0;
+
+  bool operator==(const Floors&) const = default;
+  [[nodiscard]] engine::TickNumber cuts() const { return std::min(receptions, reports); }
+  [[nodiscard]] Floors at_least(Floors other) const {
+    return {std::max(receptions, other.receptions), std::max(reports, other.reports)};
+  }
+  [[nodiscard]] Floors at_most(Floors other) const {
+    return {std::min(receptions, other.receptions), std::min(reports, other.reports)};
+  }
+};
+
 struct Cut {
   engine::Tick tick;
   std::uint32_t epoch = 0;
@@ -66,6 +82,9 @@ struct Cut {
   std::optional<Settings> settings;  // In force from this tick. Always in an epoch's first cut.
   std::optional<Upgrade> upgrade;
   serial::Edition<2> edition_2;
+  Floors floors;
+  // Tick time has risen ever since this tick, in which it was set back. 0 if it never was.
+  engine::TickNumber rising_since = 0;
 
   bool operator==(const Cut&) const = default;
 

@@ -108,9 +108,44 @@ std::optional<Cut> CutStore::first_of(std::uint32_t epoch) const {
   return first;
 }
 
+TickNumber CutStore::first_tick() const {
+  for (const Span span : files_.spans()) {
+    if (const std::vector<Cut> cuts = read(first_tick_of(span), last_tick_of(span));
+        !cuts.empty()) {
+      return cuts.front().tick.number;
+    }
+  }
+  return 0;
+}
+
+std::optional<Cut> CutStore::newest_before(TickNumber end) const {
+  const std::vector<Span> spans = files_.spans(0, span_of(end - 1));
+  for (const Span span : std::views::reverse(spans)) {
+    std::vector<Cut> cuts = read(first_tick_of(span), std::min(end - 1, last_tick_of(span)));
+    if (!cuts.empty()) {
+      return std::move(cuts.back());
+    }
+  }
+  return std::nullopt;
+}
+
 TickNumber CutStore::last_tick_by(WallTime time) const {
+  TickNumber end = ~TickNumber{0};
+  for (std::optional<Cut> newest = head(); newest; newest = newest_before(end)) {
+    const TickNumber first = std::min(newest->rising_since, newest->tick.number);
+    if (const TickNumber last = last_tick_by(time, first, end); last >= first) {
+      return last;
+    }
+    end = first;
+  }
+  return 0;
+}
+
+TickNumber CutStore::last_tick_by(WallTime time, TickNumber first, TickNumber end) const {
   TickNumber last = 0;
-  const auto by_then = [&](const Cut& cut) { return cut.tick.time <= time; };
+  const auto by_then = [&](const Cut& cut) {
+    return cut.tick.number < first || (cut.tick.number < end && cut.tick.time <= time);
+  };
   for (const Span span : index_.spans_around(by_then)) {
     // The highest epoch comes last, and overrules a dead fork's later ticks.
     each(span, [&](const Cut& cut) {

@@ -40,7 +40,7 @@ constexpr Format kReportsFormat{{'W', 'D', 'R'}, 2, Versions::kEditions};
 constexpr Format kCheckpointFormat{{'W', 'D', 'K'}, 2, Versions::kEditions};
 constexpr Format kSettingsFormat{{'W', 'D', 'S'}, 2, Versions::kEditions};
 constexpr Format kFloorsFormat{{'W', 'D', 'F'}, 1};
-constexpr Format kAuditFormat{{'W', 'D', 'U'}, 1};
+constexpr Format kAuditFormat{{'W', 'D', 'M'}, 1};
 constexpr Format kArchiveFormat{{'W', 'D', 'A'}, 1};
 
 // Files in the five folders are named by three numbers: a tick, an epoch and a serial number.

@@ -1,9 +1,12 @@
 #include "recording/recording.h"
 
+#include <algorithm>
+#include <functional>
 #include <mutex>
 #include <ranges>
 
 #include "base/error.h"
+#include "recording/archive_label.h"
 #include "recording/block_store.h"
 #include "recording/checkpoint_store.h"
 #include "recording/cut_store.h"
@@ -19,6 +22,24 @@ std::uint64_t reserve_bytes(const Space& space) {
   return std::min(space.capacity_bytes / 8, std::uint64_t{2} << 30);
 }
 
+// With the size of the files that it speaks for. Those only grow, until they fall below a floor.
+struct StoredAuditLog {
+  AuditLog log;
+  Span receptions_from = 0;
+  Span reports_from = 0;
+  Span last_span = 0;
+  std::vector<std::uint64_t> bytes;
+};
+
+// An archive's first tick is its floor, and stays so if a node is started on it.
+Floors read_floors(FileSystem& files, const Path& folder) {
+  const auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
+  const TickNumber first = label && label->first > 1 ? label->first : 0;
+  return read_value<Floors>(files, folder / kFloorsFile, kFloorsFormat)
+      .value_or(Floors{})
+      .at_least({first, first});
+}
+
 }  // namespace
 
 struct Recording::Parts {
@@ -31,7 +52,7 @@ struct Recording::Parts {
   CheckpointStore checkpoints{files, folder};
   std::mutex saving_settings;
   std::mutex floors_mutex;
-  Floors floors = read_value<Floors>(files, folder / kFloorsFile, kFloorsFormat).value_or(Floors{});
+  Floors floors = read_floors(files, folder);
 
   std::uint64_t free_bytes() const {
     const Space space = files.space(folder);
@@ -43,6 +64,20 @@ struct Recording::Parts {
       throw Error("{}: the disk is full, but for the reserve for cuts and checkpoints",
                   folder.string());
     }
+  }
+
+  // The last span is counted apart, so that its growth hides no loss before it.
+  std::vector<std::uint64_t> bytes_under(const StoredAuditLog& log) {
+    std::vector<std::uint64_t> bytes;
+    const auto add = [&](const SpanFiles& kind, Span first) {
+      const Span last = std::max(first, log.last_span);
+      bytes.push_back(kind.bytes_in(first, last));
+      bytes.push_back(kind.bytes_in(last, last + 1));
+    };
+    add(blocks.packs().files(), log.receptions_from);
+    add(reports.files(), log.reports_from);
+    add(cuts.files(), std::min(log.receptions_from, log.reports_from));
+    return bytes;
   }
 
   // Keeps the newest two, and the first of each span. Only the last few can be surplus, unless
@@ -191,6 +226,8 @@ TickNumber Recording::replayable_span_start_by(TickNumber tick) const {
   return ticks.empty() ? 0 : first_tick_of(span_of(ticks.back()));
 }
 
+TickNumber Recording::first_tick() const { return parts_->cuts.first_tick(); }
+
 Floors Recording::floors() const {
   const std::scoped_lock held(parts_->floors_mutex);
   return parts_->floors;
@@ -199,8 +236,7 @@ Floors Recording::floors() const {
 void Recording::delete_below(Floors floors) {
   Parts& parts = *parts_;
   const Floors before = this->floors();
-  floors = {std::max(before.receptions, first_tick_of(span_of(floors.receptions))),
-            std::max(before.reports, first_tick_of(span_of(floors.reports)))};
+  floors = floors.at_least(before);
   if (floors != before) {
     // First, so that a reader never takes what is deleted here for a loss.
     replace_file(parts.files, parts.folder / kFloorsFile, kFloorsFormat, serial::encode(floors));
@@ -225,8 +261,8 @@ Footprint Recording::footprint_from(TickNumber span_start) const {
   Parts& parts = *parts_;
   const Span span = span_of(span_start);
   Footprint footprint{
-      parts.blocks.packs().files().bytes_from(span) + parts.cuts.files().bytes_from(span),
-      parts.reports.files().bytes_from(span)};
+      parts.blocks.packs().files().bytes_in(span) + parts.cuts.files().bytes_in(span),
+      parts.reports.files().bytes_in(span)};
   // The newest two will be replaced, not added to.
   const std::vector<TickNumber> ticks = parts.checkpoints.ticks(span_start);
   for (std::size_t i = 0; i + 2 < ticks.size(); ++i) {
@@ -235,13 +271,22 @@ Footprint Recording::footprint_from(TickNumber span_start) const {
   return footprint;
 }
 
-void Recording::save_audit_mark(AuditMark mark) {
+void Recording::save_audit_log(const AuditLog& log) {
   parts_->reports.files().sync();
-  replace_file(parts_->files, parts_->folder / kAuditFile, kAuditFormat, serial::encode(mark));
+  StoredAuditLog stored{log, span_of(floors().receptions), span_of(floors().reports)};
+  for (const AuditMark& mark : log.marks) {
+    stored.last_span = std::max(stored.last_span, span_of(mark.through));
+  }
+  stored.bytes = parts_->bytes_under(stored);
+  replace_file(parts_->files, parts_->folder / kAuditFile, kAuditFormat, serial::encode(stored));
 }
 
-std::optional<AuditMark> Recording::audit_mark() const {
-  return read_value<AuditMark>(parts_->files, parts_->folder / kAuditFile, kAuditFormat);
+AuditLog Recording::audit_log() const {
+  auto stored =
+      read_value<StoredAuditLog>(parts_->files, parts_->folder / kAuditFile, kAuditFormat);
+  const bool whole = stored && std::ranges::equal(parts_->bytes_under(*stored), stored->bytes,
+                                                  std::greater_equal{});
+  return whole ? std::move(stored->log) : AuditLog{};
 }
 
 }  // namespace wam::recording

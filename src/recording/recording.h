@@ -6,10 +6,10 @@
 // treats what is damaged as absent.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -28,22 +28,20 @@ struct DiskUse {
   std::uint64_t free_bytes = 0;  // Less the reserve for cuts and checkpoints.
 };
 
-// The first ticks that retention has not given up. They only rise, and in whole spans. Cuts are
-// kept from the lower one.
-struct Floors {
-  engine::TickNumber receptions = 0;
-  engine::TickNumber reports = 0;
-
-  bool operator==(const Floors&) const = default;
-  [[nodiscard]] engine::TickNumber cuts() const { return std::min(receptions, reports); }
-};
-
 // This folder was found to hold all that it should, up to a tick.
 struct AuditMark {
   Digest duties = 0;  // Stands for what it should hold.
   engine::TickNumber through = 0;
 
   bool operator==(const AuditMark&) const = default;
+};
+
+// What the audits of this folder have found.
+struct AuditLog {
+  Lineage lineage;  // Of the history that it was held against.
+  std::vector<AuditMark> marks;
+  // Of blocks and cuts below the marks that no node had: how many, by the first tick of the audit.
+  std::map<engine::TickNumber, std::uint64_t> lost;
 };
 
 // What some stretch of history takes up.
@@ -114,12 +112,14 @@ class Recording {
   [[nodiscard]] engine::TickNumber last_tick_by(WallTime time) const;
   // The first tick of the last span with a checkpoint at or before `tick`, or 0.
   [[nodiscard]] engine::TickNumber replayable_span_start_by(engine::TickNumber tick) const;
-  [[nodiscard]] Floors floors() const;  // Does not wait for the disk.
-  void delete_below(Floors floors);
+  [[nodiscard]] engine::TickNumber first_tick() const;  // Of the oldest cut here, or 0.
+  [[nodiscard]] Floors floors() const;                  // Does not wait for the disk.
+  void delete_below(Floors floors);                     // The spans that lie wholly below them.
   [[nodiscard]] Footprint footprint_from(engine::TickNumber span_start) const;
 
-  void save_audit_mark(AuditMark mark);
-  [[nodiscard]] std::optional<AuditMark> audit_mark() const;
+  void save_audit_log(const AuditLog& log);
+  // Empty if the folder has since lost files, as a careless copy may have.
+  [[nodiscard]] AuditLog audit_log() const;
 
  private:
   struct Parts;

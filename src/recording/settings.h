@@ -50,6 +50,22 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+// A stretch of history that was made without a stop. Each epoch starts one. See lineage.h.
+struct Branch {
+  enum class Cause : std::uint8_t { kFounded, kFoundedAgain, kResumed, kRestored };
+
+  std::uint64_t id = 0;  // Random.
+  Cause cause = Cause::kFounded;
+  std::uint64_t first_tick = 0;
+  WallTime began;
+  WallTime after;  // The time of the tick before.
+
+  bool operator==(const Branch&) const = default;
+};
+
+// The branches that lead to the present, oldest first.
+using Lineage = std::vector<Branch>;
+
 struct Settings {
   Position since;               // The cut that carried them. Zero for those of the cluster file.
   std::uint64_t cluster = 0;    // Random. Keeps the data of different clusters apart.
@@ -60,6 +76,7 @@ struct Settings {
   std::vector<std::string> revoked;  // Serial numbers of certificates, in hex.
   Network network;
   serial::Edition<2> edition_2;
+  Lineage lineage;
 
   bool operator==(const Settings&) const = default;
 

@@ -117,10 +117,11 @@ std::uint64_t SpanFiles::bytes() const {
   return bytes_;
 }
 
-std::uint64_t SpanFiles::bytes_from(Span first) const {
+std::uint64_t SpanFiles::bytes_in(Span first, Span end) const {
   const std::scoped_lock held(mutex_);
   std::uint64_t total = 0;
-  for (auto next = sizes_.lower_bound({first_tick_of(first)}); next != sizes_.end(); ++next) {
+  for (auto next = sizes_.lower_bound({first_tick_of(first)});
+       next != sizes_.end() && span_of(next->first.tick) < end; ++next) {
     total += next->second;
   }
   return total;

@@ -29,7 +29,7 @@ class SpanFiles {
   [[nodiscard]] std::map<FileName, std::uint64_t> in(Span span) const;
   [[nodiscard]] std::vector<Span> spans(Span first = 0, Span last = kLastSpan) const;
   [[nodiscard]] std::uint64_t bytes() const;
-  [[nodiscard]] std::uint64_t bytes_from(Span first) const;
+  [[nodiscard]] std::uint64_t bytes_in(Span first, Span end = kLastSpan) const;
 
   struct Reach {
     Span first = 0;

@@ -71,8 +71,9 @@ struct StorageNews {
   recording::DiskUse disk;
   std::optional<Duration> disk_lasts;
   bool repairing = false;
-  bool short_of_copies = false;  // Some saved data is on one disk only.
-  std::vector<NodeId> drained;   // Leaving nodes whose blocks are all held elsewhere.
+  bool short_of_copies = true;  // Until every node is known to hold its share of history.
+  std::vector<NodeId> drained;  // Leaving nodes whose blocks are all held elsewhere.
+  recording::Floors floors;     // For the next cut.
 };
 
 struct Heartbeat {

@@ -11,6 +11,7 @@
 #include "cluster/publish/feed_protocol.h"
 #include "cluster/ticks/lost_traffic.h"
 #include "cluster/ticks/upgrade.h"
+#include "recording/lineage.h"
 
 namespace wam::cluster {
 namespace {
@@ -154,8 +155,7 @@ recording::Cut Proposer::next_cut() {
   const recording::Cut none{.engine_version = mesh_.mine().engine.version};
   const recording::Cut& last = top != nullptr ? *top->cut : none;
   recording::Cut cut;
-  cut.tick = {last.tick.number + 1, std::max(clock_.read(mesh_.now()), last.tick.time + 1ms),
-              shedder_.level()};
+  cut.tick = {.number = last.tick.number + 1, .shedding = shedder_.level()};
   cut.epoch = mesh_.mine().voter.epoch.number;
   cut.parent = top != nullptr ? top->hash : 0;
   cut.proposer = mesh_.self();
@@ -164,7 +164,12 @@ recording::Cut Proposer::next_cut() {
       cut.upgrade && cut.upgrade->switch_at ? cut.upgrade->to_version : last.engine_version;
   cut.gateways = offers_.reaches(mesh_.settings().members, last.gateways, mesh_.now());
   cut.skips = next_skips(cut.engine_version);
+  clock_.stamp(cut, last, mesh_.now());
+  cut.floors = last.floors.at_least(mesh_.mine().storage.floors);
   cut.settings = next_settings(last.epoch != cut.epoch);
+  if (last.epoch != cut.epoch) {
+    recording::add_branch(cut.settings->lineage, mesh_.shell().random(), last.tick, cut.tick);
+  }
   if (!cut.settings && cut.upgrade && cut.upgrade->warm_up_from == cut.tick.number) {
     cut.settings = mesh_.settings();  // The new engine has no checkpoint to take them from.
   }

@@ -10,6 +10,27 @@ namespace {
 constexpr int kSlewDivisor = 20;  // 5%
 constexpr Duration kLongestDelivery = 1s;
 constexpr Duration kJumpBeyond = 250ms;
+// The agents' clocks seem slow by their links' delay.
+constexpr Duration kSlewPastStations = 500ms;
+// From about here on every reception is too old for a report.
+constexpr Duration kSetBackBeyond = 1250ms;
+constexpr Duration kSetBackAfter = 2s;
+// A report's own time may be 250 ms past its tick's, and the next may be 1.5 s before its tick's.
+constexpr Duration kClearOfReports = 2s;
+
+static_assert(kSetBackBeyond > kLongestDelivery, "the other nodes must follow the step");
+
+void reset_every_stage(recording::Cut& cut) {
+  const auto reset = [&](std::size_t stage) {
+    cut.skips.push_back(
+        {cut.tick.number, static_cast<recording::StageId>(stage), cut.engine_version});
+  };
+  for (std::size_t stage = 0; stage < engine::kLaneCount + engine::kTileCount; ++stage) {
+    reset(stage);
+  }
+  reset(recording::kCalibratorStage);
+  reset(recording::kPublisherStage);
+}
 
 }  // namespace
 
@@ -18,19 +39,20 @@ void TickClock::anchor(WallTime time, SteadyTime at) {
   anchor_ = {own > time && own - time < kLongestDelivery ? own : time, at};
 }
 
-void TickClock::set_witnesses(std::vector<WallTime> readings, SteadyTime at, std::size_t needed) {
+void TickClock::set_witnesses(std::vector<WallTime> readings, const std::vector<WallTime>& stations,
+                              SteadyTime at, std::size_t needed) {
   std::ranges::sort(readings);
-  most_are_past_ = {readings[(readings.size() - 1) / 2], at};
-  most_are_short_of_ = {readings[readings.size() / 2], at};
+  most_ = {{readings[(readings.size() - 1) / 2], at}, {readings[readings.size() / 2], at}};
   enough_witnesses_ = readings.size() >= needed;
-}
-
-void TickClock::limit_jumps(std::optional<WallTime> stations_time, SteadyTime at) {
-  stations_time_ = stations_time ? std::optional(Reading{*stations_time, at}) : std::nullopt;
+  stations_.reset();
+  if (!stations.empty()) {
+    stations_ = {{std::ranges::min(stations), at}, {std::ranges::max(stations), at}};
+  }
+  ahead_since_ = far_behind(at) ? std::optional(ahead_since_.value_or(at)) : std::nullopt;
 }
 
 WallTime TickClock::read(SteadyTime at) const {
-  const WallTime low = most_are_past_.carried_to(at);
+  WallTime low = most_.earliest.carried_to(at);
   if (!anchor_) {
     return low;
   }
@@ -38,13 +60,43 @@ WallTime TickClock::read(SteadyTime at) const {
   if (!enough_witnesses_) {
     return carried;
   }
-  const WallTime target = stations_time_ ? std::min(low, stations_time_->carried_to(at)) : low;
-  if (target - carried > kJumpBeyond) {
-    return target;
+  WallTime high = most_.latest.carried_to(at);
+  WallTime jump_to = low;
+  if (stations_) {
+    // Far from the stations' time there are no reports, even if all the nodes share a wrong clock.
+    jump_to = std::min(low, stations_->latest.carried_to(at));
+    low = std::min(low, stations_->latest.carried_to(at) + kSlewPastStations);
+    high = std::max(high, stations_->earliest.carried_to(at));
   }
-  const WallTime goal = std::clamp(carried, low, most_are_short_of_.carried_to(at));
+  if (jump_to - carried > kJumpBeyond) {
+    return jump_to;
+  }
   const Duration slew = std::max(at - anchor_->at, Duration{0}) / kSlewDivisor;
-  return std::clamp(goal, carried - slew, carried + slew);
+  return std::clamp(std::clamp(carried, low, high), carried - slew, carried + slew);
+}
+
+std::optional<WallTime> TickClock::far_behind(SteadyTime at) const {
+  if (!anchor_ || !enough_witnesses_ || !stations_) {
+    return std::nullopt;
+  }
+  const WallTime time = std::max(most_.latest.carried_to(at), stations_->earliest.carried_to(at));
+  return anchor_->carried_to(at) - time > kSetBackBeyond ? std::optional(time) : std::nullopt;
+}
+
+bool TickClock::is_far_ahead(SteadyTime at) const {
+  return ahead_since_ && at - *ahead_since_ >= kSetBackAfter && far_behind(at);
+}
+
+void TickClock::stamp(recording::Cut& cut, const recording::Cut& last, SteadyTime at) const {
+  cut.tick.time = std::max(read(at), last.tick.time + 1ms);
+  cut.rising_since = last.rising_since;
+  const std::optional<WallTime> earlier = is_far_ahead(at) ? far_behind(at) : std::nullopt;
+  // An upgrade runs two engines, and hands a ledger from one to the other. It is soon over.
+  if (earlier && newest_report_ && *earlier - *newest_report_ > kClearOfReports && !cut.upgrade) {
+    cut.tick.time = *earlier;
+    cut.rising_since = cut.tick.number;
+    reset_every_stage(cut);
+  }
 }
 
 WallTime next_on_grid(WallTime time, Duration phase) {

@@ -1,11 +1,13 @@
 // This node's estimate of tick time. It runs on from the newest cut by the monotonic clock, and is
-// drawn towards the wall clocks only where a majority of them lie on one side of it.
+// drawn towards the wall clocks only where a majority of them lie on one side of it, and the
+// stations' clocks do not say otherwise.
 #pragma once
 
 #include <optional>
 #include <vector>
 
 #include "geo/time.h"
+#include "recording/cut.h"
 
 namespace wam::cluster {
 
@@ -15,15 +17,21 @@ class TickClock {
   // the estimate does not hold it back.
   void anchor(WallTime time, SteadyTime at);
 
-  // What each witness's wall clock read at `at`. At least one. It takes `needed` of them, as well
-  // as a majority, to move the time.
-  void set_witnesses(std::vector<WallTime> readings, SteadyTime at, std::size_t needed);
-
-  // A jump cannot be undone, and past the stations' time it would make every reception look old.
-  // So it stops there, even if all the nodes share a wrong clock.
-  void limit_jumps(std::optional<WallTime> stations_time, SteadyTime at);
+  // What the wall clocks read at `at`: those of the witnesses, of which there is at least one, and
+  // the median of each gateway's agents. It takes `needed` witnesses, as well as a majority, to
+  // move the time.
+  void set_witnesses(std::vector<WallTime> readings, const std::vector<WallTime>& stations,
+                     SteadyTime at, std::size_t needed);
 
   [[nodiscard]] WallTime read(SteadyTime at) const;
+
+  // Whether the stations and most nodes have for some seconds been too far behind for any report.
+  [[nodiscard]] bool is_far_ahead(SteadyTime at) const;
+  // Time may be set back to after `newest_report`. None, as at first: it may not be set back.
+  void limit_setting_back(std::optional<WallTime> newest_report) { newest_report_ = newest_report; }
+
+  // Gives the cut after `last` its time. If that goes back, every stage starts afresh in it.
+  void stamp(recording::Cut& cut, const recording::Cut& last, SteadyTime at) const;
 
  private:
   struct Reading {
@@ -32,12 +40,20 @@ class TickClock {
 
     [[nodiscard]] WallTime carried_to(SteadyTime later) const { return time + (later - at); }
   };
+  struct Range {
+    Reading earliest;
+    Reading latest;
+  };
+
+  // The time to go back to, if there are witnesses to say so.
+  [[nodiscard]] std::optional<WallTime> far_behind(SteadyTime at) const;
 
   std::optional<Reading> anchor_;
-  std::optional<Reading> stations_time_;
-  Reading most_are_past_;
-  Reading most_are_short_of_;
+  Range most_;  // Most witnesses are past the one, and most are short of the other.
+  std::optional<Range> stations_;
   bool enough_witnesses_ = false;
+  std::optional<SteadyTime> ahead_since_;
+  std::optional<WallTime> newest_report_;
 };
 
 // The first instant after `time` that lies `phase` past a multiple of the tick length.

@@ -17,7 +17,7 @@ Duration drift_with(const std::vector<Duration>& errors) {
   }
   TickClock clock;
   clock.anchor(kNoon, kBoot);
-  clock.set_witnesses(readings, kBoot, 2);
+  clock.set_witnesses(readings, {}, kBoot, 2);
   return clock.read(kBoot + 1s) - (kNoon + 1s);
 }
 
@@ -40,7 +40,7 @@ TEST(TickClock, JumpsOnlyForward) {
 
 TEST(TickClock, CutsThatArriveLateDoNotHoldItBack) {
   TickClock clock;
-  clock.set_witnesses({kNoon, kNoon}, kBoot, 2);
+  clock.set_witnesses({kNoon, kNoon}, {}, kBoot, 2);
   clock.anchor(kNoon, kBoot);
   clock.anchor(kNoon + 25ms, kBoot + 55ms);
   EXPECT_EQ(clock.read(kBoot + 60ms), kNoon + 60ms);

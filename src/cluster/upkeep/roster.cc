@@ -31,8 +31,8 @@ void Roster::update(const UpkeepInput& input, SteadyTime now) {
     }
     if (!member.leaving) {
       peer.leaving_since.reset();
-    } else if (!peer.leaving_since && input.settled.tick != 0) {
-      peer.leaving_since = std::max(input.settled.tick, input.settings.since.tick);
+    } else if (!peer.leaving_since && input.settled_tick() != 0) {
+      peer.leaving_since = std::max(input.settled_tick(), input.settings.since.tick);
     }
   }
 }

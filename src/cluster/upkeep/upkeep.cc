@@ -39,7 +39,7 @@ struct Chores {
     recording.delete_below(floors);
     recording.tidy_intake(now.number);
     if (mark) {
-      recording.save_audit_mark(*mark);
+      recording.save_audit_log({.marks = {*mark}});
     }
     proposal = {retention, expired_floors(recording, retention, now)};
     lasts = disk_lasts(recording, retention, packed_through);
@@ -62,7 +62,9 @@ struct Upkeep::Parts {
   NodeId self;
   Jobs jobs{shell, recording, [] {}};
   Roster roster{self};
-  Repairer repairer{shell, jobs, roster, recording.audit_mark().value_or(recording::AuditMark{})};
+  Repairer repairer{shell, jobs, roster,
+                    recording.audit_log().marks.empty() ? recording::AuditMark{}
+                                                        : recording.audit_log().marks.front()};
 
   Floors floors = recording.floors();
   Chores chores;  // The last that were done.
@@ -80,9 +82,10 @@ struct Upkeep::Parts {
 
   // The first settled ticks that it hears of may come from a voter that is behind as well.
   void find_end_of_doubt(const UpkeepInput& input) {
-    advances_seen += std::exchange(last_settled, input.settled.tick) < input.settled.tick ? 1 : 0;
+    advances_seen +=
+        std::exchange(last_settled, input.settled_tick()) < input.settled_tick() ? 1 : 0;
     if (!in_doubt_through && (advances_seen >= kAdvancesToThePresent || input.before_first_cut)) {
-      in_doubt_through = input.settled.tick;
+      in_doubt_through = input.settled_tick();
     }
   }
 
@@ -98,7 +101,8 @@ struct Upkeep::Parts {
 
   void do_chores(const UpkeepInput& input) {
     const auto next = std::make_shared<Chores>(Chores{
-        input.settings.retention, {input.settled.tick, input.time}, repairer.followed(), floors});
+        input.settings.retention, input.settled != nullptr ? input.settled->tick : engine::Tick{},
+        repairer.followed(), floors});
     if (shell.now() >= mark_at) {
       mark_at = shell.now() + kMarkGap;
       next->mark = repairer.mark();
@@ -146,8 +150,8 @@ void Upkeep::poll(const UpkeepInput& input) {
   parts.floors = {std::max(parts.floors.receptions, agreed.receptions),
                   std::max(parts.floors.reports, agreed.reports)};
   parts.find_end_of_doubt(input);
-  if (input.settled.tick != 0) {
-    parts.repairer.poll(input.settled, parts.floors, input.busy);
+  if (input.settled_tick() != 0) {
+    parts.repairer.poll(input.settled->position(), parts.floors, input.busy);
   }
   if (now >= parts.chores_at && !parts.doing_chores) {
     parts.do_chores(input);
@@ -168,6 +172,15 @@ void Upkeep::on_message(NodeId from, ByteView message) {
                         [&](Request& request) { parts.serve(from, std::move(request)); },
                         [&](Answer& answer) { parts.repairer.on_answer(from, std::move(answer)); }},
              *sound);
+}
+
+void Upkeep::tell(StorageNews& news) const {
+  UpkeepSummary all = summary();
+  news.disk = all.disk;
+  news.disk_lasts = all.disk_lasts;
+  news.repairing = all.repairing;
+  news.short_of_copies = all.short_of_copies;
+  news.drained = std::move(all.drained);
 }
 
 UpkeepSummary Upkeep::summary() const {

@@ -11,21 +11,14 @@
 #include <vector>
 
 #include "base/envelope.h"
+#include "cluster/peers/heartbeat.h"
 #include "cluster/shell.h"
+#include "cluster/upkeep/input.h"
 #include "recording/recording.h"
 
 namespace wam::cluster {
 
 constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 2};
-
-struct UpkeepInput {
-  const recording::Settings& settings;
-  std::vector<NodeId> live;       // The nodes that this one hears. It may be among them.
-  recording::Position settled;    // Of a recent settled cut, or zero if none is known.
-  WallTime time;                  // Of that cut.
-  bool busy = false;              // Catching up or overloaded: work on the past can wait.
-  bool before_first_cut = false;  // Every voter says so.
-};
 
 struct UpkeepSummary {
   recording::DiskUse disk;
@@ -49,6 +42,7 @@ class Upkeep {
   void poll(const UpkeepInput& input);
   // One whole envelope with the tag of kUpkeepFormat, not yet checked.
   void on_message(NodeId from, ByteView message);
+  void tell(StorageNews& news) const;  // Fills in all but `storing`.
   [[nodiscard]] UpkeepSummary summary() const;
 
  private:

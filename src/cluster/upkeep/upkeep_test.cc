@@ -95,7 +95,7 @@ class World {
       store_tick(live);
       for (const NodeId id : live) {
         Machine& machine = (*this)[id];
-        machine.upkeep->poll({settings, live, cuts.back().position(), cuts.back().tick.time, busy});
+        machine.upkeep->poll({settings, live, &cuts.back(), busy});
         for (const auto& job : std::exchange(machine.pending, {})) {
           job();
         }

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "recording/archive_label.h"
 #include "recording/block_store.h"
 #include "recording/checkpoint_store.h"
 #include "recording/cut_store.h"
@@ -33,12 +34,6 @@ struct TickRange {
   TickNumber last = 0;
 
   [[nodiscard]] bool empty() const { return last < first; }
-};
-
-// Makes a folder an archive.
-struct ArchiveLabel {
-  TickNumber first = 1;
-  std::vector<Skip> skips;  // They may have been recorded in cuts after the archive's end.
 };
 
 // Throws the Error for something of `tick` that no folder has, which below `floor` is no loss.

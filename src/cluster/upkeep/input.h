@@ -1,0 +1,28 @@
+// What upkeep needs to know of the node and the cluster around it.
+#pragma once
+
+#include <vector>
+
+#include "cluster/shell.h"
+#include "recording/cut.h"
+
+namespace wam::cluster {
+
+class Mesh;
+
+struct UpkeepInput {
+  const recording::Settings& settings;
+  std::vector<NodeId> live;                 // The nodes that this one hears. It may be among them.
+  const recording::Cut* settled = nullptr;  // A recent one, if any is known.
+  bool busy = false;                        // Catching up or overloaded: the past can wait.
+  bool before_first_cut = false;            // Every voter says so.
+
+  [[nodiscard]] engine::TickNumber settled_tick() const {
+    return settled != nullptr ? settled->tick.number : 0;
+  }
+};
+
+[[nodiscard]] UpkeepInput upkeep_input(const Mesh& mesh, const recording::Cut* settled,
+                                       bool catching_up);
+
+}  // namespace wam::cluster

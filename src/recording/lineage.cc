@@ -1,0 +1,82 @@
+#include "recording/lineage.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "recording/history/time_text.h"
+
+namespace wam::recording {
+namespace {
+
+using Cause = Branch::Cause;
+
+// About 3 kB. Whoever has been away for more stops than this is told of a break.
+constexpr std::size_t kMostBranches = 100;
+
+// In each lineage, the place after the newest branch that they share. Zeros if there is none.
+std::pair<std::size_t, std::size_t> after_common_branch(const Lineage& one, const Lineage& other) {
+  for (std::size_t place = one.size(); place > 0; --place) {
+    const auto twin = std::ranges::find(other, one[place - 1].id, &Branch::id);
+    if (twin != other.end()) {
+      return {place, twin - other.begin() + 1};
+    }
+  }
+  return {0, 0};
+}
+
+engine::TickNumber tick_before(const Lineage& lineage, std::size_t place) {
+  return place < lineage.size() ? lineage[place].first_tick - 1 : ~engine::TickNumber{0};
+}
+
+}  // namespace
+
+void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
+                const engine::Tick& first, Cause cause) {
+  if (last.number == 0) {
+    // A branch with no tick is a cluster file's word that there has been a history.
+    const bool again = std::ranges::any_of(lineage, [](const Branch& earlier) {
+      return earlier.first_tick != 1 || earlier.cause != Cause::kFounded;
+    });
+    cause = again ? Cause::kFoundedAgain : Cause::kFounded;
+    lineage.clear();
+  }
+  std::erase_if(lineage, [&](const Branch& dead) { return dead.first_tick >= first.number; });
+  if (lineage.size() >= kMostBranches) {
+    const auto plain = std::ranges::find(lineage, Cause::kResumed, &Branch::cause);
+    lineage.erase(plain != lineage.end() ? plain : lineage.begin() + 1);
+  }
+  lineage.push_back({id, cause, first.number, first.time, last.time});
+}
+
+engine::TickNumber last_common_tick(const Lineage& one, const Lineage& other) {
+  const auto [in_one, in_other] = after_common_branch(one, other);
+  return std::min(tick_before(one, in_one), tick_before(other, in_other));
+}
+
+std::optional<Branch> find_break(const Lineage& before, engine::TickNumber seen,
+                                 const Lineage& now) {
+  const std::size_t first_new = after_common_branch(before, now).second;
+  if (first_new == now.size() || seen <= last_common_tick(before, now)) {
+    return std::nullopt;
+  }
+  return now[first_new];
+}
+
+std::string branch_text(const Branch& branch) {
+  const std::string began = time_text(branch.began);
+  switch (branch.cause) {
+    case Cause::kFounded:
+      return fmt::format("history began at {}", began);
+    case Cause::kFoundedAgain:
+      return fmt::format("history began again at {}, on empty disks", began);
+    case Cause::kRestored:
+      return fmt::format("history was restored at {}, from a copy that ends at {}", began,
+                         time_text(branch.after));
+    case Cause::kResumed:
+      break;
+  }
+  return fmt::format("history went on at {}, from disks that ended at {}", began,
+                     time_text(branch.after));
+}
+
+}  // namespace wam::recording

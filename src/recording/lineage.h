@@ -1,0 +1,31 @@
+// Tells whether two views of a cluster's history are of the same history. A tick's number and a
+// report's `seq` do not: both are used again after a restore from a backup, or a start on empty
+// disks. PostgreSQL's timelines serve the same end.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "engine/tick.h"
+#include "recording/settings.h"
+
+namespace wam::recording {
+
+// Notes that tick `first` follows `last`, which is zero if there is none. `id` is random.
+void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
+                const engine::Tick& first, Branch::Cause cause = Branch::Cause::kResumed);
+
+// Ticks up to this one are the same in both histories. The highest number if the two are equal.
+[[nodiscard]] engine::TickNumber last_common_tick(const Lineage& one, const Lineage& other);
+
+// For someone who has seen history up to tick `seen` under the lineage `before`: the branch of
+// `now` that took the place of some of those ticks. None if `now` goes on from them, or is only an
+// earlier view of the same history.
+[[nodiscard]] std::optional<Branch> find_break(const Lineage& before, engine::TickNumber seen,
+                                               const Lineage& now);
+
+// As "history began again at 2027-01-15T08:00:00.008Z".
+[[nodiscard]] std::string branch_text(const Branch& branch);
+
+}  // namespace wam::recording
