@@ -38,7 +38,7 @@ enum class NoArrival : std::uint8_t {
   kDisabledStation,
   kNotCalibrated,     // No beacon has tied this clock to another yet.
   kStaleCalibration,  // No beacon measurement was accepted in the 2 s before this reception.
-  kFaultyStation,     // Its clock has just jumped, or its measurements are far off.
+  kFaultyStation,     // Its clock has just jumped, or beacons or aircraft show it far off.
 };
 constexpr std::size_t kNoArrivalCount = 5;
 [[nodiscard]] std::string_view name(NoArrival reason);
@@ -95,6 +95,26 @@ struct alignas(kCacheLineBytes) StationClock {
 
   [[nodiscard]] bool is_known() const { return network_at.ns != 0; }
 
+  // From the last accepted measurement before `heard`. Empty if that breaks the 2 s rule.
+  [[nodiscard]] std::optional<Duration> age_at(StationTime heard) const {
+    // The margin covers a slow clock, and an age that is rounded up to whole milliseconds.
+    constexpr Duration kOldestAllowed = kMaxCalibrationAge - 2ms;
+    std::size_t last = 0;
+    while (last < measured_count && measured[last] > heard) {
+      ++last;
+    }
+    if (last == measured_count || heard - measured[last] >= kOldestAllowed) {
+      return std::nullopt;
+    }
+    return heard - measured[last];
+  }
+
+  // What running on from the newest measurement adds to the variance.
+  [[nodiscard]] float coasting_ns2(StationTime heard) const {
+    const auto coasted_s = static_cast<float>(to_seconds(heard - measured[0]));
+    return growth_ns2_per_s2 * coasted_s * coasted_s;
+  }
+
   // Defined for any time in [0, kLatestTimeNs), and meaningful near `station_at`.
   [[nodiscard]] NetworkTime to_network(StationTime time) const {
     const Duration since = time - station_at;
@@ -129,17 +149,12 @@ class ClockTable {
     if (clock.refusal) {
       return *clock.refusal;
     }
-    std::size_t last = 0;
-    while (last < clock.measured_count && clock.measured[last] > heard) {
-      ++last;
-    }
-    if (last == clock.measured_count || heard - clock.measured[last] >= kOldestAllowed) {
+    const std::optional<Duration> age = clock.age_at(heard);
+    if (!age) {
       return NoArrival::kStaleCalibration;
     }
-    const auto coasted_s = static_cast<float>(to_seconds(heard - clock.measured[0]));
     return Arrival(clock.to_network(heard), clock.noise_ns2 * noise_.factor(signal_centi_dbfs),
-                   clock.steady_ns2 + clock.growth_ns2_per_s2 * coasted_s * coasted_s, *station,
-                   clock.island, heard - clock.measured[last]);
+                   clock.steady_ns2 + clock.coasting_ns2(heard), *station, clock.island, *age);
   }
 
   // Starts to fetch from memory what calibrating and placing that station's receptions will need.
@@ -180,9 +195,6 @@ class ClockTable {
   [[nodiscard]] IslandId island_of(StationIndex station) const { return clocks_[station].island; }
 
  private:
-  // The margin covers a slow clock, and an age that is rounded up to whole milliseconds.
-  static constexpr Duration kOldestAllowed = kMaxCalibrationAge - 2ms;
-
   std::shared_ptr<const Sites> sites_;
   std::vector<StationClock> clocks_;
   NoiseBySignal noise_;

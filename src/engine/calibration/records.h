@@ -47,6 +47,12 @@ struct StationRecord {
   std::uint32_t cell = 0;                 // The nearest of the beacons that it last heard.
   std::optional<StitchedClock> stitched;  // Empty while no beacon ties it to another station.
 
+  // Both need `stitched`. The second is of the clock and the bias, just after a measurement.
+  [[nodiscard]] float noise_ns2() const { return errors.noise_ns2.value_or(stitched->noise_ns2); }
+  [[nodiscard]] float steady_ns2() const {
+    return errors.bias_ns2 + stitched->offset_ns2 + watch.doubt_ns2();
+  }
+
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.id, self.position, self.clock, self.measured, self.watch, self.delivery,

@@ -128,8 +128,8 @@ void write_clock(StationRecord& station, WallTime now) {
   clock.station_at = stitched.map.from;
   clock.network_at = stitched.map.to + round_ns(stitched.map.fraction_ns - station.errors.bias_ns);
   clock.rate = stitched.map.rate;
-  clock.noise_ns2 = station.errors.noise_ns2.value_or(stitched.noise_ns2);
-  clock.steady_ns2 = station.errors.bias_ns2 + stitched.offset_ns2 + station.watch.doubt_ns2();
+  clock.noise_ns2 = station.noise_ns2();
+  clock.steady_ns2 = station.steady_ns2();
   clock.growth_ns2_per_s2 = stitched.growth_ns2_per_s2;
   clock.island = stitched.island;
   const bool faulty = station.watch.in_doubt() || station.watch.is_mixed(now);

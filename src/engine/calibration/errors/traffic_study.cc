@@ -163,34 +163,42 @@ void TrafficStudy::study(std::span<const ReplySample> samples, Records& records,
 }
 
 // Those of its receptions that are on the time scale of the first.
+//
+// The timings come from the records, which the last reply may have changed, and not from the table,
+// which is up to 200 ms behind. Against the table, each reply would correct the same error again.
 SampledReply TrafficStudy::calibrate(std::span<const ReplySample> samples, const Records& records,
-                                     const ClockTable& table) const {
+                                     const Sites& sites) const {
   for (const ReplySample& sample : samples) {
-    if (const auto index = table.sites().index_of(sample.station)) {
+    if (const auto index = sites.index_of(sample.station)) {
       prefetch_value(records.stations[*index].stitched);
+      prefetch_value(records.stations[*index].errors);
+      prefetch_line(&sites[*index]);
     }
-    table.prefetch_station(sample.station);
   }
   SampledReply reply;
   reply.pressure_alt_m = samples.front().altitude_ft * kMetresPerFoot;
   std::optional<IslandId> island;
   for (const ReplySample& sample : samples) {
-    const auto calibrated =
-        table.calibrate(sample.station, sample.arrival, sample.signal_centi_dbfs);
-    const Arrival* arrival = std::get_if<Arrival>(&calibrated);
-    if (arrival == nullptr || !records.stations[arrival->station()].stitched ||
-        arrival->island() != island.value_or(arrival->island()) ||
-        reply.stations.size() == kMostArrivals ||
-        std::ranges::count(reply.stations, arrival->station()) > 0) {
+    const std::optional<StationIndex> index = sites.index_of(sample.station);
+    if (!index || reply.stations.size() == kMostArrivals ||
+        std::ranges::count(reply.stations, *index) > 0) {
       continue;
     }
-    island = arrival->island();
-    const Site& site = table.sites()[arrival->station()];
-    reply.stations.push_back(arrival->station());
+    const StationRecord& station = records.stations[*index];
+    if (station.clock.refusal || !station.stitched || !station.clock.age_at(sample.arrival) ||
+        station.stitched->island != island.value_or(station.stitched->island)) {
+      continue;
+    }
+    island = station.stitched->island;
+    reply.stations.push_back(*index);
     reply.signals_centi_dbfs.push_back(sample.signal_centi_dbfs);
-    reply.timings.push_back({site.position_ecef_m, site.height_m,
-                             to_ns(arrival->time() - samples.front().roughly),
-                             arrival->variance_ns2(), std::nullopt, air()});
+    reply.timings.push_back(
+        {sites[*index].position_ecef_m, sites[*index].height_m,
+         station.stitched->map.ns_after(samples.front().roughly, sample.arrival) -
+             station.errors.bias_ns,
+         station.noise_ns2() * noise_by_signal_.factor(sample.signal_centi_dbfs) +
+             station.steady_ns2() + station.clock.coasting_ns2(sample.arrival),
+         std::nullopt, air()});
   }
   return reply;
 }
@@ -222,10 +230,9 @@ void TrafficStudy::study_reply(std::span<const ReplySample> samples, Records& re
   if (!is_wanted(samples, records, table.sites(), tick_time)) {
     return;
   }
-  SampledReply reply = calibrate(samples, records, table);
+  SampledReply reply = calibrate(samples, records, table.sites());
   bias_fit_.prefetch_rows({reply.stations.data(), reply.stations.size()});
   for (const StationIndex station : reply.stations) {
-    prefetch_value(records.stations[station].errors);
     table.prefetch_echoes(station);
   }
   if (reply.stations.size() < kFewestStations || !locate(reply, table)) {
@@ -257,7 +264,7 @@ void TrafficStudy::learn_stations(const SampledReply& reply, const CrossCheck& c
     const Eigen::Vector3d from_site = position - reply.timings[i].station_ecef_m;
     const Residual residual{*check.timings[i],
                             reply.timings[i].variance_ns2,
-                            station.clock.noise_ns2 * noise_by_signal_.factor(signal),
+                            station.noise_ns2() * noise_by_signal_.factor(signal),
                             station.stitched->noise_ns2,
                             from_site + station.errors.shift_m.value_or(Eigen::Vector3d::Zero()),
                             reply.offset.sigma_m < kFirmHeightM && others_agree(check, i),

@@ -72,7 +72,7 @@ class TrafficStudy {
   void study_reply(std::span<const ReplySample> samples, Records& records, const ClockTable& table,
                    WallTime tick_time);
   [[nodiscard]] SampledReply calibrate(std::span<const ReplySample> samples, const Records& records,
-                                       const ClockTable& table) const;
+                                       const Sites& sites) const;
   bool locate(SampledReply& reply, const ClockTable& table);
   void learn_stations(const SampledReply& reply, const CrossCheck& check, Records& records,
                       const ClockTable& table, WallTime tick_time);

@@ -165,6 +165,20 @@ TEST(TrafficStudy, MendingOneIslandLeavesNoSeamWhenItRejoinsTheOther) {
   EXPECT_LT(grid.disagreement_ns(24, 29), 70);
 }
 
+// Dozens of replies then come between two clock tables, and all of them show the same error.
+TEST(TrafficStudy, InDenseTrafficABiasIsCorrectedOnceAndDoesNotRunAway) {
+  GridNetwork grid({.columns = 4, .replies_per_tick = 40});
+  grid.run(3s);
+  grid.stations[kVictim].echo_ns = [](const Geodetic& sender) {
+    return sender.height_m == 400 ? 0 : 90;
+  };
+  for (int look = 0; look < 20; ++look) {
+    grid.run(100ms);
+    ASSERT_LT(grid.worst_error_ns(), 200) << look;
+  }
+  EXPECT_NEAR(grid.health(kVictim).bias_ns, 90, 30);
+}
+
 TEST(TrafficStudy, AnEchoOnTheBeaconPathsIsLearnedAsBias) {
   GridNetwork grid({.replies_per_tick = 1});
   grid.stations[kVictim].echo_ns = [](const Geodetic& sender) {
