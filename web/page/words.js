@@ -52,9 +52,11 @@ const verdicts = {
   late: ['warn', 'Its link is more than 1 s behind.'],
   no_beacon: ['bad', 'It shares no live beacon with another station.'],
   settling: ['warn', 'It hears a beacon, and its clock is being found.'],
+  recalibrating: ['warn', 'Left out: aircraft contradict its calibration, or that of its area.'],
   clock_jumped: ['warn', 'Its clock stepped or changed rate in the last 10 s.'],
   clock_unstable: ['bad', 'No steady clock explains when it hears the beacons.'],
   misplaced: ['bad', 'It is not where the network description says.'],
+  timing_fault: ['bad', 'Left out: its timing does not fit the place where it is said to be.'],
 };
 
 /** @param {{verdict: string}} site A station or a beacon. */

@@ -15,9 +15,9 @@ std::string_view pick(const std::array<std::string_view, kCount>& names, Verdict
 }  // namespace
 
 std::string_view name(StationVerdict verdict) {
-  return pick<9>({"sound", "disabled", "silent", "late", "no_beacon", "settling", "clock_jumped",
-                  "clock_unstable", "misplaced"},
-                 verdict);
+  return pick<11>({"sound", "disabled", "silent", "late", "no_beacon", "settling", "recalibrating",
+                   "clock_jumped", "clock_unstable", "misplaced", "timing_fault"},
+                  verdict);
 }
 
 std::string_view name(BeaconVerdict verdict) {

@@ -19,9 +19,11 @@ enum class StationVerdict : std::uint8_t {
   kLate,           // Its link is more than 1 s behind.
   kNoBeacon,       // It shares no live beacon with another station.
   kSettling,       // It hears a beacon, and its clock is being found.
+  kRecalibrating,  // Aircraft contradict its calibration, or that of its area.
   kClockJumped,    // A step, a reboot or a change of rate, in the last 10 s.
   kClockUnstable,  // It hears a beacon, and no steady clock explains when.
   kMisplaced,      // It is not where the network description says.
+  kTimingFault,    // Aircraft go on contradicting it, and no other place explains that.
 };
 
 enum class BeaconVerdict : std::uint8_t {
