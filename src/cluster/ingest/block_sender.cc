@@ -58,29 +58,18 @@ std::vector<NodeId> BlockSender::ranked_stores() const {
   return rank_stores(candidates, mesh_.self());
 }
 
-// Version 0.1.0 does not, and it must be able to compute, store and later replay its own ticks.
-bool BlockSender::all_read_sorted_blocks() const {
-  return engine_is_settled_ && std::ranges::all_of(mesh_.peers(), [&](const Mesh::Peer& peer) {
-           return !peer.introduced || mesh_.shares_engine(peer);
-         });
-}
-
 void BlockSender::send(Bytes sorted) {
   std::vector<NodeId> stores = ranked_stores();
   stores.resize(std::min(stores.size(), kStoresPerBlock));
-  const SharedBytes traffic = share(std::move(sorted));
-  recording::Block block{next_, traffic};
-  if (!all_read_sorted_blocks()) {
-    block.traffic = share(recording::encode_traffic(recording::decode_traffic(*traffic).value()));
-  }
+  const recording::Block block{next_, share(std::move(sorted))};
   ++next_.number;
   pending_.push_back({block, mesh_.now(), kFirstPatience, stores, {}});
   mesh_.send(stores, StoreBlock{block});
   mesh_.count("block_bytes_sealed", block.traffic->size());
-  send_parts(*traffic, pending_.back());
+  send_parts(pending_.back());
 }
 
-void BlockSender::send_parts(ByteView sorted, const Pending& pending) {
+void BlockSender::send_parts(const Pending& pending) {
   for (const Mesh::Peer& peer : mesh_.peers()) {
     if (!peer.responsive || contains(pending.sent_to, peer.id())) {
       continue;
@@ -88,7 +77,7 @@ void BlockSender::send_parts(ByteView sorted, const Pending& pending) {
     BlockPart part{pending.block, ~LaneSet{}};
     if (mesh_.shares_engine(peer)) {  // Another engine may divide the lanes differently.
       part.lanes = peer.news.engine.wanted;
-      part.block.traffic = share(recording::part_of_block(sorted, part.lanes).value());
+      part.block.traffic = share(recording::part_of_block(*pending.block.traffic, part.lanes).value());
     }
     mesh_.send(peer.id(), part);
   }
@@ -187,7 +176,6 @@ void BlockSender::offer() {
 }
 
 std::size_t BlockSender::take_settled(const recording::Cut& cut) {
-  engine_is_settled_ = cut.engine_version == mesh_.mine().engine.version && !cut.upgrade;
   const auto own = std::ranges::find(cut.gateways, next_.source, &recording::GatewayReach::source);
   std::size_t taken = 0;
   while (own != cut.gateways.end() && durable_ > 0 &&

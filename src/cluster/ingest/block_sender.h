@@ -45,15 +45,13 @@ class BlockSender {
   [[nodiscard]] std::vector<NodeId> ranked_stores() const;
   [[nodiscard]] bool is_durable(const std::vector<NodeId>& stores) const;
   [[nodiscard]] std::vector<NodeId> likely_holders(const Pending& pending) const;
-  [[nodiscard]] bool all_read_sorted_blocks() const;
-  void send_parts(ByteView sorted, const Pending& pending);
+  void send_parts(const Pending& pending);
   void offer();
 
   Mesh& mesh_;
   BlockId next_;
   std::deque<Pending> pending_;
   std::map<NodeId, Progress> progress_;
-  bool engine_is_settled_ = false;  // The newest cut is of this engine, and of no upgrade.
   std::size_t durable_ = 0;         // How many of the oldest are.
 };
 

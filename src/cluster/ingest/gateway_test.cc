@@ -19,13 +19,6 @@ struct Rig : TestMesh {
   }
   bool take(ByteView message) { return gateway.on_upload(1, {Identity::Role::kStation}, message); }
 
-  // The form in which node 2 gets a block.
-  int form_of_a_block() {
-    EXPECT_TRUE(take(upload_of(1, 0, 1)));
-    gateway.seal();
-    return wires.stored.at(2).back()->front();
-  }
-
   Gateway gateway{mesh};
 };
 
@@ -70,20 +63,6 @@ TEST(Gateway, AFloodIsSealedInSeveralBlocks) {
     sizes.push_back(recording::decode_traffic(*block).value().receptions.size());
   }
   EXPECT_THAT(sizes, ElementsAre(131'072, 131'072, 65'536));
-}
-
-TEST(Gateway, SendsSortedBlocksOnlyWhileNoOtherEngineCanMeetThem) {
-  Rig rig(4, 1);
-  EXPECT_EQ(rig.form_of_a_block(), 1);
-  recording::Cut cut{.engine_version = engine::kEngineVersion};
-  rig.gateway.on_settled(cut);
-  EXPECT_EQ(rig.form_of_a_block(), 2);
-  rig.hear(4, 1);
-  EXPECT_EQ(rig.form_of_a_block(), 1);
-  rig.hear(4, engine::kEngineVersion);
-  cut.upgrade.emplace();
-  rig.gateway.on_settled(cut);
-  EXPECT_EQ(rig.form_of_a_block(), 1);
 }
 
 // The stores are slow, and confirm a block while twelve more are on their way.
