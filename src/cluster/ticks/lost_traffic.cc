@@ -11,8 +11,6 @@ namespace {
 using recording::kTrafficStage;
 using recording::Skip;
 
-bool is_awaited(const Mesh::Peer& peer) { return !peer.responsive && !peer.member.leaving; }
-
 bool someone_has_computed(const Mesh& mesh, TickNumber tick) {
   return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
     return peer.responsive && mesh.shares_engine(peer) && peer.news.engine.computed >= tick;
@@ -22,7 +20,7 @@ bool someone_has_computed(const Mesh& mesh, TickNumber tick) {
 }  // namespace
 
 void LostTraffic::review() {
-  if (std::ranges::any_of(mesh_.peers(), is_awaited)) {
+  if (!std::ranges::all_of(mesh_.peers(), &Mesh::Peer::responsive)) {
     incomplete_at_ = mesh_.now();
   }
   EngineNews& mine = mesh_.mine().engine;
@@ -44,11 +42,8 @@ void LostTraffic::review() {
 bool all_have_given_up(const Mesh& mesh, const Skip& lost) {
   return std::ranges::all_of(mesh.peers(), [&](const Mesh::Peer& peer) {
     const EngineNews& news = peer.news.engine;
-    if (!peer.responsive) {
-      return !is_awaited(peer);
-    }
-    return news.version != lost.engine_version || news.out_of_service ||
-           contains(news.failures, lost);
+    return peer.responsive && (news.version != lost.engine_version || news.out_of_service ||
+                               contains(news.failures, lost));
   });
 }
 
