@@ -71,6 +71,14 @@ struct Floors {
   }
 };
 
+// The nodes whose votes settle a cut, each list rising. docs/consensus.md has the rules.
+struct Electorate {
+  std::vector<NodeId> present;
+  std::vector<NodeId> next;  // Of the cuts that follow. Empty if they stay the same.
+
+  bool operator==(const Electorate&) const = default;
+};
+
 struct Cut {
   engine::Tick tick;
   std::uint32_t epoch = 0;
@@ -85,6 +93,7 @@ struct Cut {
   Floors floors;
   // Tick time has risen ever since this tick, in which it was set back. 0 if it never was.
   engine::TickNumber rising_since = 0;
+  Electorate electorate;
 
   bool operator==(const Cut&) const = default;
 

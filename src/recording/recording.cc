@@ -168,6 +168,15 @@ std::optional<Settings> Recording::settings() const {
   return read_value<Settings>(parts_->files, parts_->folder / kSettingsFile, kSettingsFormat);
 }
 
+void Recording::save_promise(std::uint32_t epoch) {
+  replace_file(parts_->files, parts_->folder / kPromiseFile, kPromiseFormat, serial::encode(epoch));
+}
+
+std::uint32_t Recording::promise() const {
+  return read_value<std::uint32_t>(parts_->files, parts_->folder / kPromiseFile, kPromiseFormat)
+      .value_or(0);
+}
+
 DiskUse Recording::disk_use() const {
   Parts& parts = *parts_;
   return {parts.blocks.intake().bytes() + parts.blocks.packs().files().bytes() +

@@ -86,6 +86,10 @@ class Recording {
   void save_settings(const Settings& settings);  // Synced on return.
   [[nodiscard]] std::optional<Settings> settings() const;
 
+  // The highest epoch that this node has agreed to found, or 0.
+  void save_promise(std::uint32_t epoch);  // Synced on return. One call at a time.
+  [[nodiscard]] std::uint32_t promise() const;
+
   [[nodiscard]] DiskUse disk_use() const;
 
   // The rest is for upkeep, which makes one call at a time. What it writes is synced on return.
