@@ -57,9 +57,11 @@ LinkOptions link_options(const net::ClusterFile& cluster, const AgentOptions& op
 class Agent {
  public:
   Agent(const net::ClusterFile& cluster, const AgentOptions& options)
-      : input_(options.address ? beast::tcp_input(loop_, *options.address)
-                               : beast::file_input(options.file)),
-        decoder_(options.station, options.receiver),
+      : input_(options.address
+                   ? beast::tcp_input(loop_, *options.address, options.receiver.mode_ac_on_request)
+                   : beast::file_input(options.file)),
+        decoder_(options.station, options.receiver,
+                 input_->is_live() ? beast::Pace::kLive : beast::Pace::kRecorded),
         plan_(cluster.settings.members, stations_in(cluster.network_folder)),
         link_(loop_, plan_, cluster.station_credentials(options.station),
               link_options(cluster, options),
@@ -130,6 +132,9 @@ class Agent {
     receptions_.clear();
     decoder_.decode(ByteView(buffer_).first(got.bytes), net::steady_now(), net::wall_now(),
                     receptions_);
+    if (ended_) {
+      decoder_.finish(net::wall_now(), receptions_);
+    }
     if (receptions_.empty()) {
       return got.bytes > 0;
     }

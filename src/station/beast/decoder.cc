@@ -8,9 +8,9 @@ namespace {
 
 constexpr StampPoints kBeastPoints{64us, 64us, 20'300ns};
 
+// All zeros and all ones stand for no time. Decoders' other marks are 0xFF00, "MLA" and any byte.
 bool is_synthetic(std::uint64_t stamp) {
-  constexpr std::uint64_t kMlat = 0xFF004D4C4154;
-  return stamp == 0 || (stamp >= kMlat && stamp <= kMlat + 10);
+  return stamp == 0 || stamp == 0xFFFFFFFFFFFF || stamp >> 8 == 0xFF004D4C41;
 }
 
 // In tenths of a decibel, which is as fine as the byte resolves.
@@ -25,36 +25,44 @@ const std::map<std::string, Receiver>& known_receivers() {
   static const std::map<std::string, Receiver> kReceivers{
       {"beast", {StampKind::kCounter, kBeastPoints}},
       {"readsb", {StampKind::kCounter, kBeastPoints}},
-      {"dump1090-fa", {StampKind::kCounter, kBeastPoints}},
+      {"dump1090-fa", {StampKind::kCounter, kBeastPoints, true}},
       {"dump1090-mutability", {StampKind::kCounter, {}}},
       {"radarcape", {StampKind::kGps, {64us, 120us, 20'300ns}}},
   };
   return kReceivers;
 }
 
-Decoder::Decoder(StationId station, const Receiver& receiver)
-    : station_(station), receiver_(receiver), clock_(receiver.stamps) {}
+Decoder::Decoder(StationId station, const Receiver& receiver, Pace pace)
+    : station_(station), receiver_(receiver), pace_(pace), clock_(receiver.stamps, pace) {}
 
 void Decoder::decode(ByteView bytes, SteadyTime now, WallTime wall,
                      std::vector<Reception>& receptions) {
   messages_.clear();
   parser_.parse(bytes, messages_);
-  for (Message& message : messages_) {
-    Frame& frame = message.frame;
+  for (const Message& message : messages_) {
     if (message.is_status) {
-      on_status(frame);
-      continue;
-    }
-    if (is_synthetic(message.stamp)) {
-      const bool keep_alive = message.stamp == 0 && frame == Frame{};
+      on_status(message.frame);
+    } else if (is_synthetic(message.stamp)) {
+      const bool keep_alive = message.stamp == 0 && message.frame == Frame{};
       counters_.synthetic += keep_alive ? 0 : 1;
-      continue;
+    } else {
+      ++stamps_;
+      clock_.read(message, now, wall, timed_);
+      pass_on(wall, receptions);
     }
-    // dump1090-mutability can hold Mode A/C replies back for a long time.
-    const auto stamped = clock_.read(message.stamp, frame.is_mode_ac(), now, wall);
-    const StationTime arrival = stamped.value_or(StationTime{}) - stamped_after(frame);
-    if (!stamped || arrival.ns < 0 || arrival.ns >= kLatestTimeNs) {
-      ++counters_.bad_stamps;
+  }
+}
+
+void Decoder::finish(WallTime wall, std::vector<Reception>& receptions) {
+  clock_.finish(timed_);
+  pass_on(wall, receptions);
+}
+
+void Decoder::pass_on(WallTime wall, std::vector<Reception>& receptions) {
+  for (auto& [message, stamped] : timed_) {
+    Frame& frame = message.frame;
+    const StationTime arrival = stamped - stamped_after(frame);
+    if (arrival.ns < 0 || arrival.ns >= kLatestTimeNs) {
       continue;
     }
     if (frame.is_mode_ac()) {  // These three bits stand for no pulse.
@@ -64,6 +72,7 @@ void Decoder::decode(ByteView bytes, SteadyTime now, WallTime wall,
     receptions.push_back({arrival, wall, station_, centi_dbfs(message.signal), frame});
     ++counters_.receptions;
   }
+  timed_.clear();
 }
 
 // Only a Radarcape sends these, once a second. Garbage that looks like one must not change the
@@ -76,7 +85,7 @@ void Decoder::on_status(const Frame& status) {
     return;
   }
   if (const StampKind kind = gps ? StampKind::kGps : StampKind::kCounter; kind != clock_.kind()) {
-    clock_ = StampClock(kind);
+    clock_ = StampClock(kind, pace_);
   }
   gps_ahead_ = gps && !true_utc ? 1s : 0s;
 }
@@ -96,6 +105,7 @@ void Decoder::restart_stream() {
 
 Decoder::Counters Decoder::counters() const {
   Counters counters = counters_;
+  counters.bad_stamps = stamps_ - counters_.receptions;
   counters.garbage_bytes += parser_.garbage_bytes();
   return counters;
 }

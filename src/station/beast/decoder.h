@@ -21,6 +21,7 @@ struct StampPoints {
 struct Receiver {
   StampKind stamps = StampKind::kCounter;
   StampPoints points;
+  bool mode_ac_on_request = false;  // It decodes Mode A/C only while a client on TCP asks for it.
 };
 
 // By the names that users give.
@@ -36,10 +37,13 @@ class Decoder {
     std::uint64_t statuses_at_odds = 0;  // They say GPS time, of a receiver said to have none.
   };
 
-  Decoder(StationId station, const Receiver& receiver);
+  Decoder(StationId station, const Receiver& receiver, Pace pace = Pace::kLive);
 
   // Appends the receptions that `bytes` complete, which arrived at this time. Safe on any bytes.
   void decode(ByteView bytes, SteadyTime now, WallTime wall, std::vector<Reception>& receptions);
+
+  // At the end of the stream: appends the receptions that were waiting for the next stamp.
+  void finish(WallTime wall, std::vector<Reception>& receptions);
 
   // Drops a message that was cut short by the end of a connection.
   void restart_stream();
@@ -48,14 +52,18 @@ class Decoder {
 
  private:
   void on_status(const Frame& status);
+  void pass_on(WallTime wall, std::vector<Reception>& receptions);
   [[nodiscard]] Duration stamped_after(const Frame& frame) const;
 
   StationId station_;
   Receiver receiver_;
+  Pace pace_;
   Parser parser_;
   StampClock clock_;
   Duration gps_ahead_{};
   std::vector<Message> messages_;
+  std::vector<TimedMessage> timed_;
+  std::uint64_t stamps_ = 0;
   Counters counters_;
 };
 

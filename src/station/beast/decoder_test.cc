@@ -28,7 +28,8 @@ Message status(bool gps_time, bool true_utc) {
 }
 
 struct Receiving {
-  explicit Receiving(const std::string& kind) : decoder(7, known_receivers().at(kind)) {}
+  explicit Receiving(const std::string& kind, Pace pace = Pace::kLive)
+      : decoder(7, known_receivers().at(kind), pace) {}
 
   // Arrival times, from midnight, of messages read at `when`.
   std::vector<Duration> read(const std::vector<Message>& messages, Duration when = 0s) {
@@ -59,8 +60,8 @@ TEST(BeastDecoder, MovesEachKindsStampToTheStartOfTheReply) {
 TEST(BeastDecoder, ACounterRunsOnThroughItsWrapAndIgnoresTheWallClock) {
   constexpr std::uint64_t kLast = (std::uint64_t{1} << 48) - 1;
   Receiving receiver("dump1090-mutability");
-  EXPECT_THAT(receiver.read({at(kLast - 2), at(kLast), at(3), at(1)}),
-              ElementsAre(0ns, 166ns, 500ns, 333ns));
+  EXPECT_THAT(receiver.read({at(kLast - 2), at(kLast - 1), at(3), at(1)}),
+              ElementsAre(0ns, 83ns, 500ns, 333ns));
   EXPECT_THAT(receiver.read({at(3600 * 12'000'000ULL - 3)}, 1h + 1s), ElementsAre(1h));
 }
 
@@ -69,8 +70,53 @@ TEST(BeastDecoder, AStrayStampIsDroppedAndARestartIsFollowed) {
   constexpr std::uint64_t kStart = 0x123456789ABC;
   EXPECT_THAT(receiver.read({at(kStart), at(0x777777777777), at(kStart + 12)}),
               ElementsAre(0s, 1us));
-  EXPECT_THAT(receiver.read({at(100), at(112), at(124)}, 5s), ElementsAre(5s, 5s + 1us));
-  EXPECT_EQ(receiver.decoder.counters().bad_stamps, 2U);
+  EXPECT_THAT(receiver.read({at(100), at(112), at(124)}, 5s), ElementsAre(5s - 1us, 5s, 5s + 1us));
+  EXPECT_EQ(receiver.decoder.counters().bad_stamps, 1U);
+}
+
+TEST(BeastDecoder, UntimedFramesLeaveTheClockAloneWhateverMarksThem) {
+  constexpr std::uint64_t kStart = 0x123456789ABC;
+  for (const std::uint64_t mark : {0xFFFFFFFFFFFFULL, 0xFF004D4C4160ULL, 0x800000000000ULL, 1ULL}) {
+    Receiving receiver("dump1090-mutability");
+    EXPECT_THAT(receiver.read({at(kStart)}), ElementsAre(0s));
+    EXPECT_THAT(receiver.read({at(mark), at(mark), at(mark), at(kStart + 12)}, 40ms),
+                ElementsAre(1us));
+  }
+}
+
+TEST(BeastDecoder, StampsThatComeBackAreOnTheirOldScale) {
+  constexpr std::uint64_t kStart = 0x123456789ABC;
+  Receiving receiver("dump1090-mutability");
+  receiver.read({at(kStart)});
+  receiver.read({at(100), at(112)}, 40ms);
+  EXPECT_THAT(receiver.read({at(kStart + 12), at(kStart + 24)}, 80ms), ElementsAre(1us, 2us));
+}
+
+TEST(BeastDecoder, ARecordingKeepsEveryFrameAndItsTimeThroughPauses) {
+  const std::vector<Duration> times{0s, 17min, 17min + 1s, 1h, 14h, 14h + 1s, 15h};
+  for (const bool is_gps : {true, false}) {
+    for (const Frame& frame : {kShort, kModeAc}) {
+      Receiving receiver(is_gps ? "radarcape" : "beast", Pace::kRecorded);
+      std::vector<Message> messages;
+      for (const Duration time : times) {
+        const auto second = static_cast<std::uint64_t>(time / 1s) + 40'000;
+        messages.push_back(at(is_gps ? gps(second % 86'400, 0) : second * 12'000'000, frame));
+      }
+      receiver.read(messages);
+      receiver.decoder.finish(kMidnight, receiver.receptions);
+      ASSERT_EQ(receiver.receptions.size(), times.size());
+      for (std::size_t i = 0; i < times.size(); ++i) {
+        EXPECT_EQ(receiver.receptions[i].arrival - receiver.receptions[0].arrival, times[i]);
+      }
+    }
+  }
+}
+
+TEST(BeastDecoder, AStrayStampInARecordingIsNoPause) {
+  EXPECT_THAT(Receiving("radarcape", Pace::kRecorded)
+                  .read({at(gps(1, 64'000)), at(gps(9000, 0)), at(gps(2, 64'000)), at(gps(9000, 0)),
+                         at(gps(600, 64'000)), at(gps(601, 64'000))}),
+              ElementsAre(1s, 2s, 600s, 601s));
 }
 
 TEST(BeastDecoder, StaleModeAcRepliesAreNotARestart) {

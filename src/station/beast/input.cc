@@ -4,12 +4,15 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
+#include <array>
 #include <cerrno>
 #include <optional>
 #include <system_error>
 #include <utility>
 
 #include "net/socket.h"
+#include "station/beast/serial_port.h"
 
 namespace wam::station::beast {
 namespace {
@@ -18,6 +21,12 @@ constexpr std::string_view kEnd = "closed by the peer";
 constexpr Duration kReconnectAfter = 500ms;
 constexpr Duration kConnectPatience = 5s;
 constexpr Duration kSilencePatience = 90s;  // Idle receivers send a keep-alive every 60 s.
+
+// Each command is 0x1A, '1' and a letter. C is the binary format, d passes all formats, E adds time
+// stamps, and J turns Mode A/C on.
+constexpr std::array<std::uint8_t, 3> kAskForModeAc{0x1A, '1', 'J'};
+constexpr std::array<std::uint8_t, 12> kAskForAll{0x1A, '1', 'C', 0x1A, '1', 'd',
+                                                  0x1A, '1', 'E', 0x1A, '1', 'J'};
 
 // Bytes that are there now. A failure is returned, and so is the end of the stream.
 net::Socket::Transfer read_some(int descriptor, std::span<std::uint8_t> into) {
@@ -33,7 +42,8 @@ net::Socket::Transfer read_some(int descriptor, std::span<std::uint8_t> into) {
 // although nobody is going to read it yet.
 class TcpInput final : public Input {
  public:
-  TcpInput(net::Loop& loop, net::Endpoint receiver) : loop_(loop), receiver_(std::move(receiver)) {}
+  TcpInput(net::Loop& loop, net::Endpoint receiver, bool ask_for_mode_ac)
+      : loop_(loop), receiver_(std::move(receiver)), ask_for_mode_ac_(ask_for_mode_ac) {}
 
   Read read(std::span<std::uint8_t> into) override {
     const SteadyTime now = net::steady_now();
@@ -78,6 +88,9 @@ class TcpInput final : public Input {
         fail(*failure);
       } else {
         connected_ = true;
+        if (ask_for_mode_ac_) {
+          static_cast<void>(socket_->write(kAskForModeAc));  // A failure shows in the next read.
+        }
         unwatch();
         deadline_ = net::steady_now() + kSilencePatience;
       }
@@ -106,6 +119,7 @@ class TcpInput final : public Input {
 
   net::Loop& loop_;
   net::Endpoint receiver_;
+  bool ask_for_mode_ac_;
   std::optional<net::Socket> socket_;
   net::Descriptor unwatched_;
   bool connected_ = false;
@@ -113,17 +127,32 @@ class TcpInput final : public Input {
   std::string state_;
 };
 
+int open_file(const std::filesystem::path& path) {
+  if (path == "-") {
+    return ::dup(STDIN_FILENO);
+  }
+  std::error_code told_by_open;
+  const int access = is_character_file(path, told_by_open) ? O_RDWR : O_RDONLY;
+  return ::open(path.c_str(), access | O_NONBLOCK | O_NOCTTY);
+}
+
 class FileInput final : public Input {
  public:
   explicit FileInput(const std::filesystem::path& path)
-      : name_(path == "-" ? "standard input" : path.string()),
-        descriptor_(path == "-" ? ::dup(STDIN_FILENO)
-                                : ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY)) {
+      : name_(path == "-" ? "standard input" : path.string()), descriptor_(open_file(path)) {
     struct stat status {};
     if (descriptor_.get() < 0 || ::fstat(descriptor_.get(), &status) != 0) {
       fail(std::generic_category().message(errno));
     }
     live_ = !S_ISREG(status.st_mode);
+    serial_ = ::isatty(descriptor_.get()) != 0;
+    if (serial_) {
+      set_up_serial_port(descriptor_.get(), name_);
+      if (::write(descriptor_.get(), kAskForAll.data(), kAskForAll.size()) < 0) {
+        spdlog::warn("{}: cannot ask the receiver for time stamps and Mode A/C: {}", name_,
+                     std::generic_category().message(errno));
+      }
+    }
   }
 
   Read read(std::span<std::uint8_t> into) override {
@@ -134,6 +163,9 @@ class FileInput final : public Input {
     const net::Socket::Transfer got = read_some(descriptor_.get(), into);
     if (got.failure && got.failure != kEnd) {
       fail(*got.failure);
+    }
+    if (got.failure && serial_) {
+      fail("the receiver has been unplugged");
     }
     return {.bytes = got.bytes, .ended = got.failure.has_value()};
   }
@@ -148,12 +180,14 @@ class FileInput final : public Input {
   std::string name_;
   net::Descriptor descriptor_;
   bool live_ = false;
+  bool serial_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Input> tcp_input(net::Loop& loop, const net::Endpoint& receiver) {
-  return std::make_unique<TcpInput>(loop, receiver);
+std::unique_ptr<Input> tcp_input(net::Loop& loop, const net::Endpoint& receiver,
+                                 bool ask_for_mode_ac) {
+  return std::make_unique<TcpInput>(loop, receiver, ask_for_mode_ac);
 }
 
 std::unique_ptr<Input> file_input(const std::filesystem::path& path) {

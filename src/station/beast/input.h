@@ -1,4 +1,4 @@
-// Where a receiver's bytes come from: its TCP port, a file, or standard input.
+// Where a receiver's bytes come from: its TCP port, a serial port, a file, or standard input.
 #pragma once
 
 #include <cstddef>
@@ -35,7 +35,8 @@ class Input {
 };
 
 // It reconnects for ever.
-[[nodiscard]] std::unique_ptr<Input> tcp_input(net::Loop& loop, const net::Endpoint& receiver);
+[[nodiscard]] std::unique_ptr<Input> tcp_input(net::Loop& loop, const net::Endpoint& receiver,
+                                               bool ask_for_mode_ac);
 
 // "-" is standard input. Anything but a regular file counts as live. Throws Error, as read() may.
 [[nodiscard]] std::unique_ptr<Input> file_input(const std::filesystem::path& path);

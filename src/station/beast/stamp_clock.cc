@@ -1,5 +1,8 @@
 #include "station/beast/stamp_clock.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace wam::station::beast {
 namespace {
 
@@ -10,6 +13,10 @@ constexpr std::int64_t kSecondNs = 1'000'000'000;
 // Far more than a receiver holds back or reorders, and yet a stamp made of garbage passes only once
 // in 100,000 times for a counter, and once in 1,000 for GPS.
 constexpr Duration kLargestJump = 120s;
+// GPS stamps cannot show a longer one.
+constexpr Duration kLongestPause = 24h;
+// Seconds of a busy receiver's Mode A/C replies, which cannot show a restart by themselves.
+constexpr std::size_t kMostHeld = 1024;
 
 // The value nearest to zero that equals `value` modulo `period`.
 std::int64_t nearest(std::int64_t value, std::int64_t period) {
@@ -18,47 +25,107 @@ std::int64_t nearest(std::int64_t value, std::int64_t period) {
 
 }  // namespace
 
+std::int64_t StampClock::period() const {
+  return kind_ == StampKind::kGps ? kDayNs : kCounterPeriod;
+}
+
 Duration StampClock::length(std::int64_t units) const {
   // A tick is 250/3 ns. Dividing first keeps decades of them within 64 bits.
   return Duration{kind_ == StampKind::kGps ? units : units / 3 * 250 + units % 3 * 250 / 3};
 }
 
-std::optional<std::int64_t> StampClock::step_from(const std::optional<Reading>& before,
-                                                  const Reading& reading) const {
-  if (!before) {
-    return std::nullopt;
-  }
-  const std::int64_t step =
-      nearest(reading.units - before->units, kind_ == StampKind::kGps ? kDayNs : kCounterPeriod);
-  const bool follows = std::chrono::abs(length(step) - (reading.at - before->at)) <= kLargestJump;
-  return follows ? std::optional(step) : std::nullopt;
+// Empty unless the two are of one unbroken run.
+std::optional<std::int64_t> StampClock::step(const Reading& from, const Reading& to) const {
+  const std::int64_t units = nearest(to.units - from.units, period());
+  const Duration elapsed = pace_ == Pace::kLive ? to.at - from.at : Duration{};
+  return std::chrono::abs(length(units) - elapsed) <= kLargestJump ? std::optional(units)
+                                                                   : std::nullopt;
 }
 
-std::optional<StationTime> StampClock::read(std::uint64_t stamp, bool may_be_stale, SteadyTime now,
-                                            WallTime wall) {
-  Reading reading{static_cast<std::int64_t>(stamp), now};
+// The same, if a recording may have paused between them.
+std::optional<std::int64_t> StampClock::pause(const Reading& from, const Reading& to) const {
+  if (const auto units = step(from, to); units || pace_ == Pace::kLive) {
+    return units;
+  }
+  const std::int64_t ahead = ((to.units - from.units) % period() + period()) % period();
+  return length(ahead) < kLongestPause ? std::optional(ahead) : std::nullopt;
+}
+
+void StampClock::read(const Message& message, SteadyTime now, WallTime wall,
+                      std::vector<TimedMessage>& timed) {
+  Held newest{message, {static_cast<std::int64_t>(message.stamp), now}};
+  Reading& reading = newest.reading;
   if (kind_ == StampKind::kGps) {
     const std::int64_t ns = reading.units & ((1 << 30) - 1);
     reading.units = (reading.units >> 30) * kSecondNs + ns;
     if (ns >= kSecondNs || reading.units >= kDayNs + kSecondNs) {  // There may be a leap second.
-      return std::nullopt;
+      return;
     }
   }
-  if (const auto step = step_from(last_, reading)) {
-    units_since_origin_ += *step;
-  } else if (last_ && may_be_stale) {
-    return std::nullopt;
-  } else if (!last_ || step_from(outlier_, reading)) {
-    origin_.ns =
-        wall.ns + (kind_ == StampKind::kGps ? nearest(reading.units - wall.ns, kDayNs) : 0);
-    units_since_origin_ = 0;
-  } else {
-    outlier_ = reading;
-    return std::nullopt;
+  if (!scale_) {
+    start_scale(reading, wall);
   }
-  last_ = reading;
-  outlier_.reset();
-  return origin_ + length(units_since_origin_);
+  if (const auto units = step(scale_->last, reading)) {
+    take(newest, *units, timed);
+    held_.clear();
+    return;
+  }
+  const bool jumped = shows_a_jump(newest);
+  held_.push_back(newest);
+  if (jumped) {
+    follow_jump(reading, wall, timed);
+  } else if (held_.size() > kMostHeld) {
+    held_.pop_front();
+  }
+}
+
+// It takes a clock that runs, which a mark does not. And dump1090-mutability can hold Mode A/C
+// replies back for a long time, so those show only a jump ahead.
+bool StampClock::shows_a_jump(const Held& newest) const {
+  if (newest.message.frame.is_mode_ac() &&
+      nearest(newest.reading.units - scale_->last.units, period()) < 0) {
+    return false;
+  }
+  return std::ranges::any_of(
+      held_, [&](const Held& held) { return step(held.reading, newest.reading).value_or(0) != 0; });
+}
+
+void StampClock::follow_jump(const Reading& newest, WallTime wall,
+                             std::vector<TimedMessage>& timed) {
+  const Scale before = *scale_;
+  if (former_ && step(former_->last, newest)) {
+    scale_ = former_;
+  } else if (!pause(before.last, newest)) {
+    start_scale(newest, wall);
+  }
+  former_ = before;
+  for (const Held& held : std::exchange(held_, {})) {
+    // A lone message between two pauses lies in order between its neighbours.
+    const auto units = pause(scale_->last, held.reading);
+    if (units && (step(held.reading, newest) || *units < pause(scale_->last, newest))) {
+      take(held, *units, timed);
+    }
+  }
+}
+
+void StampClock::finish(std::vector<TimedMessage>& timed) {
+  for (const Held& held : std::exchange(held_, {})) {
+    if (const auto units = pause(scale_->last, held.reading)) {
+      take(held, *units, timed);
+    }
+  }
+}
+
+void StampClock::start_scale(const Reading& reading, WallTime wall) {
+  const std::int64_t off_ns =
+      kind_ == StampKind::kGps ? nearest(reading.units - wall.ns, kDayNs) : 0;
+  scale_ = {reading, {wall.ns + off_ns}};
+}
+
+void StampClock::take(const Held& held, std::int64_t units, std::vector<TimedMessage>& timed) {
+  scale_->last = held.reading;
+  scale_->units_since_origin += units;
+  timed.push_back({held.message, scale_->origin + length(scale_->units_since_origin)});
 }
 
 }  // namespace wam::station::beast

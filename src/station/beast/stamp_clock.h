@@ -3,12 +3,18 @@
 //
 // The agent's wall clock only picks the day, or where a counter starts. From then on the time is
 // the receiver's alone, for calibration needs a clock that nothing steers.
+//
+// A stamp far from those before may be garbage, a mark for "no time", a restart, or the end of a
+// pause in a recording. Only the next ones tell which, so its message is held until they do.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
+#include <vector>
 
 #include "geo/time.h"
+#include "station/beast/parser.h"
 
 namespace wam::station::beast {
 
@@ -17,15 +23,23 @@ enum class StampKind : std::uint8_t {
   kGps,      // 18 bits of seconds since UTC midnight, and 30 bits of nanoseconds.
 };
 
+// A live stream's stamps keep step with the time at which they are read. A recording's only rise.
+enum class Pace : std::uint8_t { kLive, kRecorded };
+
+struct TimedMessage {
+  Message message;
+  StationTime stamped;
+};
+
 class StampClock {
  public:
-  explicit StampClock(StampKind kind) : kind_(kind) {}
+  StampClock(StampKind kind, Pace pace) : kind_(kind), pace_(pace) {}
 
-  // Empty for a stamp that is impossible, or far from those before. If the next one agrees with it,
-  // the receiver has restarted, and the clock starts afresh. Stamps that `may_be_stale` never show
-  // a restart.
-  [[nodiscard]] std::optional<StationTime> read(std::uint64_t stamp, bool may_be_stale,
-                                                SteadyTime now, WallTime wall);
+  // Appends the held messages that this one bears out, and then itself unless it is held or bad.
+  void read(const Message& message, SteadyTime now, WallTime wall,
+            std::vector<TimedMessage>& timed);
+  // At the end of a recording: appends the held messages that may have followed a pause.
+  void finish(std::vector<TimedMessage>& timed);
 
   [[nodiscard]] StampKind kind() const { return kind_; }
 
@@ -34,16 +48,31 @@ class StampClock {
     std::int64_t units = 0;  // Ticks or nanoseconds, within one period.
     SteadyTime at;
   };
+  // One unbroken run of the receiver's clock.
+  struct Scale {
+    Reading last;
+    StationTime origin;
+    std::int64_t units_since_origin = 0;
+  };
+  struct Held {
+    Message message;
+    Reading reading;
+  };
 
+  [[nodiscard]] std::int64_t period() const;
   [[nodiscard]] Duration length(std::int64_t units) const;
-  [[nodiscard]] std::optional<std::int64_t> step_from(const std::optional<Reading>& before,
-                                                      const Reading& reading) const;
+  [[nodiscard]] std::optional<std::int64_t> step(const Reading& from, const Reading& to) const;
+  [[nodiscard]] std::optional<std::int64_t> pause(const Reading& from, const Reading& to) const;
+  [[nodiscard]] bool shows_a_jump(const Held& newest) const;
+  void follow_jump(const Reading& newest, WallTime wall, std::vector<TimedMessage>& timed);
+  void start_scale(const Reading& reading, WallTime wall);
+  void take(const Held& held, std::int64_t units, std::vector<TimedMessage>& timed);
 
   StampKind kind_;
-  std::optional<Reading> last_;
-  std::optional<Reading> outlier_;
-  StationTime origin_;
-  std::int64_t units_since_origin_ = 0;
+  Pace pace_;
+  std::optional<Scale> scale_;
+  std::optional<Scale> former_;  // The stamps may go back to it, if the jump was none.
+  std::deque<Held> held_;
 };
 
 }  // namespace wam::station::beast
