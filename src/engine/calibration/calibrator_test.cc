@@ -135,6 +135,27 @@ TEST(Calibrator, UtcComesFromTheAgentsWhenClocksRunFreeAndNoOneAgentMovesIt) {
   EXPECT_LT(grid.utc_error(20), 3ms);
 }
 
+TEST(Calibrator, SeveralSlowWallClocksMoveNeitherUtcNorAnyStation) {
+  for (const Duration slow : {Duration{200ms}, Duration{3s}, Duration{100s}}) {
+    GridNetwork grid({.free_running = true});
+    for (std::size_t index = 0; index < 12; ++index) {
+      GridStation& station = grid.stations[2 * index];
+      station.fault = [&station, slow](Reception& reception, auto& /*more*/) {
+        station.held_until = reception.delivered - GridNetwork::kEpoch;
+        reception.delivered = reception.delivered - slow;
+      };
+    }
+    grid.run(6s);
+    EXPECT_LT(grid.utc_error(21), 30ms);
+    for (GridStation& station : grid.stations) {
+      station.fault = nullptr;
+    }
+    grid.run(4s);
+    EXPECT_LT(grid.utc_error(21), 30ms);
+    EXPECT_EQ(grid.usable_count(), grid.stations.size());
+  }
+}
+
 TEST(Calibrator, LateLinksAreToldFromPromptOnes) {
   GridNetwork grid({.replies_per_tick = 8});
   grid.run(4s);

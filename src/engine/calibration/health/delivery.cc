@@ -13,6 +13,8 @@ constexpr Duration kImpossiblyLate = 60s;
 constexpr Duration kLongestBatch = 50ms;
 // The least lead creeps up by one part in this many, to follow a clock that is 100 ppm slow.
 constexpr int kLeadCreep = 4000;
+// A link's least delay may yet fall by this much, with the wait for a tick.
+constexpr Duration kLinkSlack = 50ms;
 
 }  // namespace
 
@@ -32,9 +34,18 @@ void Delivery::note(const Batch& batch, const StationClock& clock, WallTime tick
   through = batch.last_arrival;
 
   const Duration lead{batch.last_delivered.ns - batch.last_arrival.ns};
-  wall_lead = wall_lead && lead < *wall_lead + kImpossiblyLate
-                  ? std::min(lead, *wall_lead + advance / kLeadCreep)
-                  : lead;
+  const Duration by_tick{tick_time.ns - batch.last_arrival.ns};
+  if (wall_lead && lead < *wall_lead + kImpossiblyLate) {
+    const Duration creep = advance / kLeadCreep;
+    tick_lead = std::min(by_tick, tick_lead + creep);
+    // A batch that was held up is late by the tick too. If not, the wall clock has been put
+    // forward.
+    const Duration held_up = by_tick - tick_lead + kLinkSlack;
+    wall_lead = std::clamp(*wall_lead + creep, lead - held_up, lead);
+  } else {
+    wall_lead = lead;
+    tick_lead = by_tick;
+  }
 
   // Just after a jump, the clock in force is still the old one.
   if (known && std::chrono::abs(*through - clock.station_at) < kImpossiblyLate) {

@@ -19,6 +19,9 @@ struct Delivery {
   // The least of late of the agent's wall time less the stamp. A reception cannot be handed over
   // before it is heard, so UTC is at most the stamp plus this.
   std::optional<Duration> wall_lead;
+  // The same by the time of the tick, while there is a `wall_lead`. It is more than that by the
+  // link's least delay, and by however slow the agent's wall clock is.
+  Duration tick_lead{};
 
   // A batch that brings nothing newer changes nothing. `clock` may be unknown.
   void note(const Batch& batch, const StationClock& clock, WallTime tick_time, NetworkTime now);

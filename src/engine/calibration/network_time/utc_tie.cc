@@ -25,8 +25,30 @@ constexpr Duration kFarOff = 50ms;
 constexpr Duration kIslandFarOff = 10ms;
 constexpr int kSlewOneIn = 1000;
 
+// Links differ from the usual one by about this much.
+constexpr Duration kLinkSpread = 50ms;
+
+// From an agent to a tick, by their two clocks. The median of all agents.
+Duration usual_transit(const Records& records) {
+  std::vector<Duration> transits;
+  for (const StationRecord& station : records.stations) {
+    if (const Delivery& delivery = station.delivery; delivery.wall_lead) {
+      transits.push_back(delivery.tick_lead - *delivery.wall_lead);
+    }
+  }
+  return transits.empty() ? Duration{} : median(transits);
+}
+
+// The earliest agents decide, so one whose wall clock is slow must not count. Its batches seem to
+// take longer than the others', and then the ticks speak for it.
+Duration credible_lead(const Delivery& delivery, Duration transit) {
+  const Duration by_ticks = delivery.tick_lead - transit;
+  return *delivery.wall_lead + kLinkSpread < by_ticks ? by_ticks + kLinkSpread
+                                                      : *delivery.wall_lead;
+}
+
 // UTC less network time, by the island's clocks and agents.
-std::optional<Duration> estimate(const Records& records, const Island& island) {
+std::optional<Duration> estimate(const Records& records, const Island& island, Duration transit) {
   std::vector<double> by_stamp;
   std::vector<double> by_agent;
   for (const StationIndex index : island.stations) {
@@ -34,8 +56,8 @@ std::optional<Duration> estimate(const Records& records, const Island& island) {
     if (station.delivery.wall_lead) {
       const auto& map = station.stitched->map;
       by_stamp.push_back(-map.ns_after(NetworkTime{map.from.ns}, map.from));
-      by_agent.push_back(
-          -map.ns_after(NetworkTime{map.from.ns} + *station.delivery.wall_lead, map.from));
+      by_agent.push_back(-map.ns_after(
+          NetworkTime{map.from.ns} + credible_lead(station.delivery, transit), map.from));
     }
   }
   if (by_agent.size() < kFewestClocks) {
@@ -66,8 +88,9 @@ bool UtcTie::is_due(WallTime tick_time) const {
 }
 
 void UtcTie::update(Records& records, std::span<const Island> islands, WallTime tick_time) {
+  const Duration transit = usual_transit(records);
   for (const Island& island : islands) {
-    const std::optional<Duration> wanted = estimate(records, island);
+    const std::optional<Duration> wanted = estimate(records, island, transit);
     if (!wanted) {
       continue;
     }
