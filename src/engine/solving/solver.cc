@@ -16,9 +16,11 @@ using maths::square;
 
 constexpr double kSameSiteM = 100;
 
-// The Dead Sea's shore is at -410 m, and Concorde cruised at 18 km.
+// The Dead Sea's shore is at -410 m.
 constexpr double kLowestM = -600;
-constexpr double kHighestM = 25'000;
+// Concorde cruised at 18 km. Balloons reach 120,000 ft, which may be 38 km in warm air.
+constexpr double kHighestAircraftM = 25'000;
+constexpr double kHighestBalloonM = 40'000;
 
 // The geoid lies up to 106 m below the ellipsoid.
 constexpr double kLowestSeaM = -110;
@@ -70,9 +72,16 @@ bool enough_sites(std::span<const Timing> group, std::uint32_t used) {
 // again, for ducting, and 300 m for terrain and the geoid.
 double reach_m(double height_m) { return 6200 * std::sqrt(std::max(height_m, 0.0) + 300); }
 
-bool plausible(const Minimum& minimum, std::span<const Timing> group, std::uint32_t used) {
+// A wrong station is more common than a balloon, so one is found only where it is looked for.
+double ceiling_for(const std::optional<Height>& given) {
+  constexpr double kAboveTrafficM = 20'000;
+  return given && given->value_m > kAboveTrafficM ? kHighestBalloonM : kHighestAircraftM;
+}
+
+bool plausible(const Minimum& minimum, std::span<const Timing> group, std::uint32_t used,
+               double ceiling_m) {
   const double doubt_m = 3 * std::sqrt(minimum.covariance_m2(2, 2));
-  if (minimum.height_m + doubt_m < kLowestM || minimum.height_m - doubt_m > kHighestM) {
+  if (minimum.height_m + doubt_m < kLowestM || minimum.height_m - doubt_m > ceiling_m) {
     return false;
   }
   const double own_reach_m = reach_m(minimum.height_m + doubt_m);
@@ -133,7 +142,7 @@ class Search {
       if (!squares_.descend(seed, other)) {
         continue;
       }
-      if (!plausible(other, group_, squares_.used())) {
+      if (!plausible(other, group_, squares_.used(), ceiling_for(options_.height))) {
         reason = NoFix::kImplausible;
         continue;
       }
@@ -208,7 +217,7 @@ class Search {
     if (ambiguous_) {
       return NoFix::kAmbiguous;
     }
-    if (!plausible(best_, group_, squares_.used())) {
+    if (!plausible(best_, group_, squares_.used(), ceiling_for(options_.height))) {
       return NoFix::kImplausible;
     }
     if (best_.timed_height && inflation != 1) {

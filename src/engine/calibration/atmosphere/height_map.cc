@@ -17,6 +17,8 @@ using NodeKey = HeightEvidence::NodeKey;
 constexpr double kGridM = 150'000;
 constexpr double kAltitudeUnitM = 10'000;
 constexpr double kHighestM = 16'000;  // The parabola is not trusted above the traffic.
+// Nor does the traffic tell how warm the air above it is. 15 K is this share of its depth.
+constexpr double kUnknownAirShare = 0.07;
 
 // Pressure at a place changes by a few metres of height in this time, even in a storm.
 constexpr double kMemoryS = 120;
@@ -236,6 +238,7 @@ HeightOffset HeightMap::at(const Ecef& position, double pressure_alt_m) const {
     }
     variance_m2 += row * terms[i];
   }
+  variance_m2 += maths::square(kUnknownAirShare * std::max(pressure_alt_m - kHighestM, 0.0));
   return {terms.dot(region.coefficients_m.cast<double>()),
           std::sqrt(std::max(variance_m2, 0.0) + maths::square(kLeastSigmaM))};
 }
