@@ -115,13 +115,41 @@ std::optional<PressureAltitude> altitude_of_field(std::uint32_t field) {
   return ft ? std::optional(PressureAltitude{*ft, 100}) : std::nullopt;
 }
 
-bool holds_callsign(const Frame& frame) {
-  const int format = sound_format(frame);
-  if (format == 20 || format == 21) {
-    return frame.bytes[4] == 0x20;
+// The first byte of an ADS-B message, for its type and subtype together.
+constexpr int kEmergencyStatus = 28 << 3 | 1;
+constexpr int kSquawkTest = 23 << 3 | 7;
+
+bool is_adsb_message(const Frame& frame, int type_and_subtype) {
+  return adsb_type_code(frame) && frame.bytes[4] == type_and_subtype;
+}
+
+// Of a transponder that can tell: 4 on the ground, 5 in the air.
+std::optional<bool> ground_by_capability(std::uint32_t capability) {
+  return capability == 4 || capability == 5 ? std::optional(capability == 4) : std::nullopt;
+}
+
+FlightStatus status_of_reply(std::uint32_t status) {
+  if (status < 4) {
+    return {status >= 2, false, status % 2 == 1};
   }
-  const int type = adsb_type_code(frame).value_or(0);
-  return type >= 1 && type <= 4;
+  return status < 6 ? FlightStatus{status == 4, true} : FlightStatus{};
+}
+
+FlightStatus status_of_squitter(const Frame& frame, int type) {
+  if (type >= 5 && type <= 8) {
+    return {.on_ground = true};
+  }
+  if (type != 0 && (type < 9 || type == 19 || type > 22)) {
+    return {};
+  }
+  // The surveillance status: nothing, a lasting alert, a passing one, or ident. An alert hides
+  // ident.
+  const std::uint32_t status = frame_bits(frame, 38, 2);
+  const bool alert = status == 1 || status == 2;
+  const std::optional<bool> on_ground =
+      downlink_format(frame) == 17 ? ground_by_capability(frame_bits(frame, 6, 3)) : std::nullopt;
+  return {alert, alert ? std::nullopt : std::optional(status == 3),
+          type == 0 ? on_ground : on_ground.value_or(false)};
 }
 
 [[gnu::always_inline]] inline std::uint32_t parity_of(const Frame& frame) {
@@ -144,14 +172,21 @@ std::int32_t detail::packed_sender(const Frame& frame) {
                                    mask(overlay >= layout.overlay_limit));
 }
 
-std::optional<PressureAltitude> mode_s_altitude(const Frame& frame) {
+bool has_altitude_field(const Frame& frame) {
   const int format = sound_format(frame);
   if (format == 0 || format == 4 || format == 16 || format == 20) {
-    return altitude_of_field(frame_bits(frame, 20, 13));
+    return true;
   }
-  const int type = adsb_type_code(frame).value_or(0);
-  if (type < 9 || type > 18) {
+  const int type = adsb_type_code(frame).value_or(-1);
+  return type == 0 || (type >= 9 && type <= 18);
+}
+
+std::optional<PressureAltitude> mode_s_altitude(const Frame& frame) {
+  if (!has_altitude_field(frame)) {
     return std::nullopt;
+  }
+  if (!adsb_type_code(frame)) {
+    return altitude_of_field(frame_bits(frame, 20, 13));
   }
   const std::uint32_t field = frame_bits(frame, 41, 12);  // As above, less the metric bit.
   return altitude_of_field((field & 0xFC0) << 1 | (field & 0x3F));
@@ -159,14 +194,54 @@ std::optional<PressureAltitude> mode_s_altitude(const Frame& frame) {
 
 std::optional<Code> mode_s_squawk(const Frame& frame) {
   const int format = sound_format(frame);
-  if (format != 5 && format != 21) {
+  if (format == 5 || format == 21) {
+    return code_of_field(frame_bits(frame, 20, 13));
+  }
+  const bool in_status = is_adsb_message(frame, kEmergencyStatus);
+  if (!in_status && !is_adsb_message(frame, kSquawkTest)) {
     return std::nullopt;
   }
-  return code_of_field(frame_bits(frame, 20, 13));
+  const std::uint32_t field = frame_bits(frame, in_status ? 44 : 41, 13);
+  return field != 0 ? std::optional(code_of_field(field)) : std::nullopt;  // Older sets send zeros.
+}
+
+std::optional<int> adsb_emergency(const Frame& frame) {
+  if (!is_adsb_message(frame, kEmergencyStatus)) {
+    return std::nullopt;
+  }
+  return frame_bits(frame, 41, 3);
+}
+
+FlightStatus mode_s_status(const Frame& frame) {
+  const std::uint32_t field = frame_bits(frame, 6, 3);
+  switch (sound_format(frame)) {
+    case 4:
+    case 5:
+    case 20:
+    case 21:
+      return status_of_reply(field);
+    case 0:
+    case 16:
+      return {.on_ground = field >= 4};
+    case 11:
+      return {.on_ground = ground_by_capability(field)};
+    default:
+      const std::optional<int> type = adsb_type_code(frame);
+      return type ? status_of_squitter(frame, *type) : FlightStatus{};
+  }
+}
+
+bool has_callsign_field(const Frame& frame) {
+  const int format = sound_format(frame);
+  if (format == 20 || format == 21) {
+    return frame.bytes[4] == 0x20;
+  }
+  const int type = adsb_type_code(frame).value_or(0);
+  return type >= 1 && type <= 4;
 }
 
 std::optional<std::string> mode_s_callsign(const Frame& frame) {
-  if (!holds_callsign(frame)) {
+  if (!has_callsign_field(frame)) {
     return std::nullopt;
   }
   std::string callsign;

@@ -58,15 +58,39 @@ struct PressureAltitude {
   bool operator==(const PressureAltitude&) const = default;
 };
 
-// From DF0, 4, 16 and 20, and from ADS-B airborne positions with a barometric altitude.
+// DF0, 4, 16 and 20, and ADS-B airborne positions with a barometric altitude or with no position.
+[[nodiscard]] bool has_altitude_field(const Frame& frame);
+// Empty too if the field is blank or illegal.
 [[nodiscard]] std::optional<PressureAltitude> mode_s_altitude(const Frame& frame);
 
-// From DF5 and 21.
+// From DF5 and 21, and from the ADS-B status and test messages that give one.
 [[nodiscard]] std::optional<Code> mode_s_squawk(const Frame& frame);
 
-// From ADS-B identification, and from DF20 and 21 that carry register 2,0. Only A-Z, 0-9 and inner
-// spaces. Short enough never to allocate.
+// ADS-B identification, and DF20 and 21 that carry register 2,0.
+[[nodiscard]] bool has_callsign_field(const Frame& frame);
+// Empty too unless it is A-Z, 0-9 and inner spaces. Short enough never to allocate.
 [[nodiscard]] std::optional<std::string> mode_s_callsign(const Frame& frame);
+
+// Each is empty where the frame does not say.
+struct FlightStatus {
+  std::optional<bool> alert;  // The squawk is an emergency's, or has changed in the last 18 s.
+  std::optional<bool> ident;
+  std::optional<bool> on_ground;
+
+  bool operator==(const FlightStatus&) const = default;
+};
+
+// From the flight status of DF4, 5, 20 and 21, the vertical status of DF0 and 16, the capability of
+// DF11, and ADS-B positions.
+[[nodiscard]] FlightStatus mode_s_status(const Frame& frame);
+
+// The emergency state of an ADS-B status message: 0 for none, to 7.
+[[nodiscard]] std::optional<int> adsb_emergency(const Frame& frame);
+
+// Whether a DF18 says that its address is anonymous, or a vehicle's or an obstacle's.
+[[nodiscard]] constexpr bool has_non_icao_address(const Frame& frame) {
+  return frame.bytes[0] == (18 << 3 | 1);
+}
 
 // The kind of message in a DF17 or DF18: 1-4 identification, 9-18 and 20-22 airborne position.
 [[nodiscard]] std::optional<int> adsb_type_code(const Frame& frame);

@@ -34,6 +34,43 @@ TEST(ModeS, AnyBitErrorInAnExtendedSquitterIsNoticed) {
   }
 }
 
+TEST(ModeS, AStatusSquitterGivesTheEmergencyAndTheSquawk) {
+  const Frame distress = frame_of("8D1EFBB2E12AAA00000000F7D981");
+  EXPECT_EQ(adsb_emergency(distress), 1);
+  EXPECT_EQ(mode_s_squawk(distress), 07700);
+  const Frame older_set = frame_of("8D1EFBB2E1600000000000000000");
+  EXPECT_EQ(adsb_emergency(older_set), 3);
+  EXPECT_FALSE(mode_s_squawk(older_set));
+  const Frame resolution_advisory = frame_of("8D1EFBB2E22AAA00000000000000");
+  EXPECT_FALSE(adsb_emergency(resolution_advisory));
+  EXPECT_FALSE(mode_s_squawk(resolution_advisory));
+}
+
+TEST(ModeS, EachFormatSaysItsOwnPartOfTheFlightStatus) {
+  constexpr std::nullopt_t kUnsaid = std::nullopt;
+  const std::vector<std::pair<const char*, FlightStatus>> cases{
+      {"20000000000000", {false, false, false}},
+      {"2B000000000000", {true, false, true}},
+      {"24000000000000", {true, true, kUnsaid}},
+      {"AD00000000000000000000000000", {false, true, kUnsaid}},
+      {"26000000000000", {}},
+      {"04000000000000", {kUnsaid, kUnsaid, true}},
+      {"5C000000000000", {kUnsaid, kUnsaid, true}},
+      {"5E000000000000", {}},
+      {"8D0000005A000000000000000000", {true, kUnsaid, false}},
+      {"8D0000005E000000000000000000", {false, true, false}},
+      {"9100000038000000000000000000", {kUnsaid, kUnsaid, true}},
+      {"8D00000099000000000000000000", {}}};
+  for (const auto& [text, status] : cases) {
+    EXPECT_EQ(mode_s_status(frame_of(text)), status) << text;
+  }
+}
+
+TEST(ModeS, ASquitterWithNoPositionStillGivesTheAltitude) {
+  EXPECT_EQ(mode_s_altitude(frame_of("8D40621D00C38000000000000000")),
+            (PressureAltitude{38'000, 25}));
+}
+
 TEST(ModeS, AllCallRepliesMayCarryAnInterrogatorCode) {
   const Frame reply = frame_of("5D4CA1B2000000");
   EXPECT_EQ(mode_s_sender(signed_with(reply, 0)), (Sender{0x4CA1B2, true}));
