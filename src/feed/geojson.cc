@@ -56,6 +56,16 @@ void GeoJsonTracks::add(const engine::Report& report) {
   out += ']';
   piece.times_ms.push_back(to_ms(report.time - WallTime{}));
   piece.last = report;
+  const std::string_view emergency = emergency_name(report);
+  piece.emergency = emergency.empty() ? piece.emergency : emergency;
+  for (const auto& [name, set] : {std::pair{"ident_ms", report.ident},
+                                  {"on_ground_ms", report.on_ground},
+                                  {"alert_ms", report.alert},
+                                  {"emergency_ms", !emergency.empty()}}) {
+    if (set) {
+      piece.flagged_ms[name].push_back(piece.times_ms.back());
+    }
+  }
 }
 
 void GeoJsonTracks::end(const engine::Target& target) {
@@ -71,7 +81,16 @@ void GeoJsonTracks::end(const engine::Target& target) {
   if (piece.last.squawk) {
     properties["squawk"] = fmt::format("{:04o}", *piece.last.squawk);
   }
+  if (!piece.emergency.empty()) {
+    properties["emergency"] = piece.emergency;
+  }
+  if (piece.last.address_type == engine::AddressType::kNonIcao) {
+    properties["non_icao_address"] = true;
+  }
   properties["times_ms"] = boost::json::value_from(piece.times_ms);
+  for (const auto& [name, times_ms] : piece.flagged_ms) {
+    properties[name] = boost::json::value_from(times_ms);
+  }
   const std::string geometry =
       piece.times_ms.size() == 1
           ? fmt::format(R"({{"type":"Point","coordinates":{}}})", piece.coordinates)

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "feed/area.h"
@@ -24,6 +25,9 @@ class GeoJsonTracks final : public Consumer {
     std::string coordinates;
     std::vector<std::int64_t> times_ms;
     engine::Report last;
+    // Of the positions at which each flag was set, by its name.
+    std::map<std::string_view, std::vector<std::int64_t>> flagged_ms;
+    std::string_view emergency;  // The last that there was.
   };
 
   void add(const engine::Report& report);

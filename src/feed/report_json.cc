@@ -30,9 +30,9 @@ class Line {
   char* next_ = nullptr;
 };
 
-// For 32 fields, whose keys with their punctuation are no longer than this.
+// For 40 fields, whose keys with their punctuation are no longer than this.
 constexpr std::size_t kLongestKey = 24;
-constexpr std::size_t kRoomForFields = 32 * (kLongestKey + kLongestDecimal);
+constexpr std::size_t kRoomForFields = 40 * (kLongestKey + kLongestDecimal);
 
 // `key` comes with its punctuation. Inline, so that its length and the places are constants.
 [[gnu::always_inline]] inline void put(Line& out, std::string_view key,
@@ -91,6 +91,23 @@ void put_accuracy(const engine::Accuracy& accuracy, Line& out) {
 
 // These are rare, so they appear only when they say something.
 void put_flags(const engine::Report& report, Line& out) {
+  if (report.ident) {
+    out += R"(,"ident":true)";
+  }
+  if (report.on_ground) {
+    out += R"(,"on_ground":true)";
+  }
+  if (report.alert) {
+    out += R"(,"alert":true)";
+  }
+  if (const std::string_view emergency = emergency_name(report); !emergency.empty()) {
+    out += R"(,"emergency":")";
+    out += emergency;
+    out += "\"";
+  }
+  if (report.address_type == engine::AddressType::kNonIcao) {
+    out += R"(,"non_icao_address":true)";
+  }
   if (report.shared_address) {
     out += R"(,"shared_address":true)";
   }
@@ -118,6 +135,33 @@ std::string target_name(const engine::Target& target) {
     name += fmt::format("-{}", target.twin + 1);
   }
   return name;
+}
+
+std::string_view emergency_name(const engine::Report& report) {
+  using engine::Emergency;
+  const Emergency state = report.emergency;
+  const auto declares = [&](Emergency emergency, int squawk) {
+    return state == emergency || (state == Emergency::kNone && report.squawk == squawk);
+  };
+  if (declares(Emergency::kGeneral, 07700)) {
+    return "general";
+  }
+  if (declares(Emergency::kNoCommunications, 07600)) {
+    return "no_communications";
+  }
+  if (declares(Emergency::kUnlawfulInterference, 07500)) {
+    return "unlawful_interference";
+  }
+  switch (state) {
+    case Emergency::kMedical:
+      return "medical";
+    case Emergency::kMinimumFuel:
+      return "minimum_fuel";
+    case Emergency::kDownedAircraft:
+      return "downed_aircraft";
+    default:
+      return {};
+  }
 }
 
 void append_json(const engine::Report& report, std::string& out, std::optional<WallTime> received) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "engine/report.h"
 
@@ -19,5 +20,8 @@ namespace wam::feed {
 // without it is the line of a replay.
 void append_json(const engine::Report& report, std::string& out,
                  std::optional<WallTime> received = std::nullopt);
+
+// Such as "general": as broadcast, or else as the squawk declares. Empty if there is none.
+[[nodiscard]] std::string_view emergency_name(const engine::Report& report);
 
 }  // namespace wam::feed

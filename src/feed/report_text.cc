@@ -25,11 +25,22 @@ void put_squawk(std::string& out, std::optional<std::uint16_t> squawk) {
   out += squawk ? fmt::format(",{:04o}", *squawk) : ",";
 }
 
+// Readers keep a flag until they are told that it is clear.
+void put_flag(std::string& out, bool set, bool known) {
+  out += ',';
+  if (set || known) {
+    out += set ? "-1" : "0";
+  }
+}
+
 // SBS has room for six hex digits. Those from F00000 up stand for aircraft that share an address.
 std::string sbs_address(const engine::Report& report) {
   constexpr std::uint32_t kFirstTwin = 0xF00000;
   if (report.target.twin != 0) {
     return fmt::format("~{:06X}", kFirstTwin + report.track % 0x100000);
+  }
+  if (report.address_type == engine::AddressType::kNonIcao) {
+    return fmt::format("~{:06X}", report.target.id);
   }
   if (report.target.kind == engine::TargetKind::kModeAc) {
     return fmt::format("~{:06X}", report.target.id % kFirstTwin);
@@ -56,6 +67,15 @@ void put_speed_and_track(std::string& out, const std::optional<engine::Velocity>
 
 }  // namespace
 
+// New columns go last, so that readers who count them need not change.
+std::string csv_header(bool live) {
+  return fmt::format(
+      "seq,target,time_ns,published_ns,lat,lon,height_m,pressure_alt_ft,squawk,stations,"
+      "calibration_age_ms,track,callsign,east_m_per_s,north_m_per_s,up_m_per_s,error_major_m,"
+      "error_minor_m,error_bearing_deg,{}ident,on_ground,alert,emergency,non_icao_address\n",
+      live ? "received_ns," : "");
+}
+
 void append_csv(const engine::Report& report, std::string& out, std::optional<WallTime> received) {
   out += fmt::format("{},{},{},{}", report.seq, target_name(report.target), report.time.ns,
                      report.published.ns);
@@ -79,7 +99,8 @@ void append_csv(const engine::Report& report, std::string& out, std::optional<Wa
   if (received) {
     put(out, received->ns);
   }
-  out += '\n';
+  out += fmt::format(",{:d},{:d},{:d},{},{:d}\n", report.ident, report.on_ground, report.alert,
+                     emergency_name(report), report.address_type == engine::AddressType::kNonIcao);
 }
 
 void append_sbs(const engine::Report& report, std::string& out, std::optional<WallTime> received) {
@@ -94,11 +115,12 @@ void append_sbs(const engine::Report& report, std::string& out, std::optional<Wa
     append_decimal({std::lround(*report.velocity->up_cm_per_s * 0.6 / kMetresPerFoot)}, out);
   }
   put_squawk(out, report.squawk);
-  out += ",,";
-  if (const auto code = report.squawk) {
-    out += code == 07500 || code == 07600 || code == 07700 ? "-1" : "0";
-  }
-  out += ",,\r\n";
+  const bool is_mode_s = report.target.kind == engine::TargetKind::kModeS;
+  put_flag(out, report.alert, is_mode_s);
+  put_flag(out, !emergency_name(report).empty(), report.squawk.has_value());
+  put_flag(out, report.ident, true);
+  put_flag(out, report.on_ground, is_mode_s);
+  out += "\r\n";
 }
 
 }  // namespace wam::feed

@@ -49,7 +49,7 @@ std::unique_ptr<Consumer> make_writer(const WriterOptions& options, Sink sink) {
     case OutputFormat::kJson:
       return std::make_unique<Lines>(append_json, options, std::move(sink));
     case OutputFormat::kCsv:
-      sink(std::string(kCsvColumns) + (options.clock ? ",received_ns\n" : "\n"));
+      sink(csv_header(options.clock != nullptr));
       return std::make_unique<Lines>(append_csv, options, std::move(sink));
     case OutputFormat::kSbs:
       return std::make_unique<Lines>(append_sbs, options, std::move(sink));

@@ -1,6 +1,6 @@
 #include "feed/writer.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <boost/json/parse.hpp>
 
 #include "base/error.h"
@@ -30,20 +30,48 @@ TEST(Writer, SbsHas22Fields) {
   EXPECT_EQ(
       written({OutputFormat::kSbs}, {test_report(), kBare}),
       "MSG,3,1,1,ABCDEF,1,2026/12/13,12:00:00.000,2026/12/13,12:00:00.125,WAM12,35000,435,333,"
-      "-33.500000,-70.250000,1000,7700,,-1,,\r\n"
+      "-33.500000,-70.250000,1000,7700,0,-1,0,0\r\n"
       "MSG,3,1,1,~00001A,1,1970/01/01,00:00:00.000,1970/01/01,00:00:00.000,,,,,"
-      "0.000000,0.000000,,,,,,\r\n");
+      "0.000000,0.000000,,,,,0,\r\n");
 }
 
 TEST(Writer, CsvHasAFieldForEachColumn) {
   const std::string text = written(
       {.format = OutputFormat::kCsv, .clock = [] { return WallTime{7}; }}, {test_report(), kBare});
   const std::size_t rows = text.find('\n') + 1;
-  EXPECT_EQ(std::count(text.begin(), text.begin() + static_cast<std::ptrdiff_t>(rows), ','), 19);
+  EXPECT_EQ(std::count(text.begin(), text.begin() + static_cast<std::ptrdiff_t>(rows), ','), 24);
   EXPECT_EQ(text.substr(rows),
             "81,ABCDEF,1797163200000000000,1797163200125000000,-33.500000,-70.250000,10800.0,35000,"
-            "7700,1 2 9 20,310,4095,WAM12,-100.00,200.00,5.08,49.0,24.5,90,7\n"
-            "0,~00001A,0,0,0.000000,0.000000,,,,,0,0,,,,,0.0,0.0,0,7\n");
+            "7700,1 2 9 20,310,4095,WAM12,-100.00,200.00,5.08,49.0,24.5,90,7,0,0,0,general,0\n"
+            "0,~00001A,0,0,0.000000,0.000000,,,,,0,0,,,,,0.0,0.0,0,7,0,0,0,,0\n");
+}
+
+TEST(Writer, EveryFormatCarriesWhatATransponderFlags) {
+  using ::testing::EndsWith;
+  using ::testing::HasSubstr;
+  engine::Report report = test_report();
+  report.squawk = 01200;
+  report.ident = report.on_ground = report.alert = true;
+  report.emergency = engine::Emergency::kMinimumFuel;
+  report.address_type = engine::AddressType::kNonIcao;
+
+  EXPECT_THAT(written({OutputFormat::kJson}, {report}),
+              HasSubstr(R"("ident":true,"on_ground":true,"alert":true,"emergency":"minimum_fuel",)"
+                        R"("non_icao_address":true)"));
+  EXPECT_THAT(written({OutputFormat::kCsv}, {report}), EndsWith(",90,1,1,1,minimum_fuel,1\n"));
+  EXPECT_THAT(written({OutputFormat::kSbs}, {report}),
+              AllOf(HasSubstr(",~ABCDEF,"), EndsWith(",1200,-1,-1,-1,-1\r\n")));
+
+  engine::Report later = test_report();
+  later.squawk = 01200;
+  later.time = later.time + 1s;
+  const boost::json::value track =
+      boost::json::parse(written({OutputFormat::kGeoJson}, {report, later}))
+          .at_pointer("/features/0/properties");
+  EXPECT_EQ(track.at("emergency"), "minimum_fuel");
+  for (const char* flag : {"ident_ms", "on_ground_ms", "alert_ms", "emergency_ms"}) {
+    EXPECT_EQ(track.at(flag).as_array(), boost::json::array({1797163200000})) << flag;
+  }
 }
 
 TEST(Writer, AnAreaMayCrossLongitude180) {

@@ -25,6 +25,8 @@ enum Item : std::size_t {
   kHeight = 15,          // I020/105
   kAccuracy = 19,        // I020/500
   kStations = 20,        // I020/400
+  kRegisters = 21,       // I020/250
+  kFlightStatus = 22,    // I020/230
   kWarnings = 24,        // I020/030
   kExpansion = 27,
 };
@@ -36,13 +38,56 @@ constexpr int kLevelWithinCmPerS = 152;  // 300 ft/min.
 
 bool is_mode_s(const engine::Target& target) { return target.kind == engine::TargetKind::kModeS; }
 
-Record begin(SourceId source, const engine::Target& target, Step time) {
+void put_descriptor(Record& record, const engine::Report& report) {
+  constexpr int kIdent = 0x40;
+  constexpr int kOnGround = 0x10;
+  constexpr int kMore = 0x01;
+  constexpr int kNonIcaoAddress = 0x40;
+  // The third octet tells of DF18, and older decoders do not know it, so others go without.
+  const bool is_df18 = report.address_type != engine::AddressType::kIcao;
+  // As working systems set them. Some decoders label these bits the other way round.
+  record.item(kDescriptor).put((is_mode_s(report.target) ? 0x40 : 0x80) | kMore);
+  record.put((report.ident ? kIdent : 0) | (report.on_ground ? kOnGround : 0) |
+             (is_df18 ? kMore : 0));
+  if (is_df18) {
+    record.put(report.address_type == engine::AddressType::kNonIcao ? kNonIcaoAddress : 0);
+  }
+}
+
+Record begin(SourceId source, const engine::Report& report, Step time) {
   Record record;
   record.item(kSource).put(source.sac).put(source.sic);
-  // As working systems set them. Some decoders label these bits the other way round.
-  record.item(kDescriptor).put(is_mode_s(target) ? 0x41 : 0x81).put(0);
+  put_descriptor(record, report);
   record.item(kTimeOfDay).put(time_of_day(time), 3);
   return record;
+}
+
+void put_squawk(Record& record, const engine::Report& report) {
+  constexpr int kNotValidated = 0x8000;
+  constexpr int kNotHeardLately = 0x2000;
+  if (report.squawk) {
+    record.item(kModeA).put((report.squawk_stale ? kNotHeardLately : 0) | (*report.squawk & 07777),
+                            2);
+  } else if (report.former_squawk) {
+    record.item(kModeA).put(kNotValidated | kNotHeardLately | (*report.former_squawk & 07777), 2);
+  }
+}
+
+// No item holds an emergency state, so it goes in the register that the aircraft broadcasts it
+// from.
+void put_emergency(Record& record, engine::Emergency emergency) {
+  constexpr int kEmergencyStatus = 28 << 3 | 1;
+  constexpr int kRegister = 0x61;
+  record.item(kRegisters).put(1).put(kEmergencyStatus).put(static_cast<int>(emergency) << 5);
+  record.put(0, 5).put(kRegister);
+}
+
+// As a transponder codes it.
+int flight_status(const engine::Report& report) {
+  if (report.ident) {
+    return report.alert ? 4 : 5;
+  }
+  return (report.alert ? 2 : 0) | (report.on_ground ? 1 : 0);
 }
 
 int climb_bits(const std::optional<engine::Velocity>& velocity) {
@@ -131,7 +176,7 @@ void put_stations(Record& record, const Site& site, const std::vector<StationId>
 Record target_report(const Site& site, const engine::Report& report, TrackNumber track,
                      bool is_last) {
   const Site::InPlane plane = site.project(position_of(report));
-  Record record = begin(site.source().id, report.target, step_of(report.time));
+  Record record = begin(site.source().id, report, step_of(report.time));
   put_lat_lon(record, position_of(report));
   if (site.reference()) {
     record.item(kPlanePosition).put(to_signed(plane.position_m.x(), 0.5, 24), 3);
@@ -140,9 +185,7 @@ Record target_report(const Site& site, const engine::Report& report, TrackNumber
   record.item(kTrackNumber).put(track, 2);
   record.item(kTrackStatus)
       .put((is_last ? kTrackEnds : 0) | climb_bits(report.velocity) | kSmoothed);
-  if (report.squawk) {
-    record.item(kModeA).put(*report.squawk & 07777, 2);
-  }
+  put_squawk(record, report);
   if (report.velocity) {
     const Eigen::Vector2d cm_per_s =
         plane.from_east_north *
@@ -165,6 +208,12 @@ Record target_report(const Site& site, const engine::Report& report, TrackNumber
   const Eigen::Matrix2d covariance = covariance_m2(report.accuracy, plane.from_east_north);
   put_accuracy(record, covariance, report.accuracy.height_cm);
   put_stations(record, site, report.stations);
+  if (report.emergency != engine::Emergency::kNone) {
+    put_emergency(record, report.emergency);
+  }
+  if (const int status = flight_status(report); status != 0 && is_mode_s(report.target)) {
+    record.item(kFlightStatus).put(status << 10, 2);
+  }
   if (report.shared_address) {
     constexpr int kDuplicateAddress = 16;
     record.item(kWarnings).put(kDuplicateAddress << 1);
@@ -174,7 +223,7 @@ Record target_report(const Site& site, const engine::Report& report, TrackNumber
 }
 
 Record end_of_track(SourceId source, const engine::Target& target, TrackNumber track, Step time) {
-  Record record = begin(source, target, time);
+  Record record = begin(source, {.target = target}, time);
   record.item(kTrackNumber).put(track, 2);
   record.item(kTrackStatus).put(kTrackEnds | kClimbUnknown);
   if (is_mode_s(target)) {

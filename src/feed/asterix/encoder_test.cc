@@ -141,6 +141,31 @@ TEST_F(Asterix, AModeAcTargetHasNoAddressAndMayBeBelowSeaLevel) {
   EXPECT_THAT(fields["020_041_LON"], ElementsAre(-180));
 }
 
+TEST_F(Asterix, FlagsAndDoubtedSquawksAreCarried) {
+  std::vector reports{aircraft(1), aircraft(2), aircraft(3), aircraft(4)};
+  reports[1].ident = reports[1].squawk_stale = true;
+  reports[2].on_ground = true;
+  reports[2].address_type = engine::AddressType::kNonIcao;
+  reports[3].alert = true;
+  reports[3].former_squawk = 01200;
+  reports[3].squawk.reset();
+  reports[3].emergency = engine::Emergency::kMedical;
+  publish(reports);
+  Fields fields = decode({"020_020_SPI", "020_020_GBS", "020_070_V", "020_070_L", "020_070_MODE3A",
+                          "020_230_STAT", "020_250_BDS1", "020_250_BDS2", "020_161_TRN"});
+  EXPECT_THAT(fields["020_020_SPI"], ElementsAre(0, 1, 0, 0));
+  EXPECT_THAT(fields["020_020_GBS"], ElementsAre(0, 0, 1, 0));
+  EXPECT_THAT(fields["020_070_V"], ElementsAre(0, 0, 0, 1));
+  EXPECT_THAT(fields["020_070_L"], ElementsAre(0, 1, 0, 1));
+  EXPECT_THAT(fields["020_070_MODE3A"], ElementsAre(07700, 07700, 07700, 01200));
+  EXPECT_THAT(fields["020_230_STAT"], ElementsAre(5, 1, 2));
+  EXPECT_THAT(fields["020_250_BDS1"], ElementsAre(6));
+  EXPECT_THAT(fields["020_250_BDS2"], ElementsAre(1));
+  EXPECT_THAT(fields["020_161_TRN"], ElementsAre(1, 2, 3, 4));
+  // tshark shows neither the third octet of I020/020 nor what a register holds.
+  EXPECT_THAT(blocks.at(0), AllOf(HasSubstr("\x01\x02\x41\x11\x40"), HasSubstr("\x01\xE1\x40")));
+}
+
 TEST_F(Asterix, TimeRisesStrictlyAcrossMidnight) {
   publish({aircraft(1, 12h - 17ms), aircraft(1, 12h - 1ms), aircraft(1, 12h + 2ms),
            aircraft(1, 12h + 15ms)},
