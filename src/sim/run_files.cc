@@ -64,6 +64,7 @@ void append_claims(const Reply& reply, std::string& text) {
   text += reply.state.ident ? "I" : "";
   text += reply.state.on_ground ? "G" : "";
   text += reply.state.no_callsign ? "N" : "";
+  text += text.ends_with(',') ? "-" : "";
 }
 
 void append_truth(const Reply& reply, WallTime start, std::string& text) {

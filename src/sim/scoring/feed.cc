@@ -75,6 +75,12 @@ SeenReport read_report(const json::object& object) {
     report.ellipse = {number(object, "error_major_m"), number(object, "error_minor_m"),
                       number(object, "error_bearing_deg")};
   }
+  if (report.has_height && has("error_height_m")) {
+    report.height_bound_m = number(object, "error_height_m");
+  }
+  report.ident = has("ident") && object.at("ident") == true;
+  report.on_ground = has("on_ground") && object.at("on_ground") == true;
+  report.has_callsign = has("callsign");
   return report;
 }
 
@@ -83,7 +89,6 @@ SeenReport read_report(const json::object& object) {
 struct Feed::Line {
   SeenReport report;
   std::string target;
-  std::vector<StationId> stations;
   double calibration_age_ms = 0;
 };
 
@@ -105,8 +110,9 @@ Feed::Line Feed::parse(std::string_view text) {
             .target = std::string(*target),
             .calibration_age_ms = number(object, "calibration_age_ms")};
   for (const json::value& station : *stations) {
-    line.stations.push_back(to_number<StationId>(station, "a station", 1, ~StationId{0}));
+    line.report.stations.push_back(to_number<StationId>(station, "a station", 1, ~StationId{0}));
   }
+  std::ranges::sort(line.report.stations);
   return line;
 }
 
@@ -134,9 +140,8 @@ void Feed::check(Line& line) {
   const auto known = [&](StationId id) {
     return std::ranges::binary_search(network_->stations, id, {}, &Station::id);
   };
-  std::ranges::sort(line.stations);
-  require(line.stations.size() >= 4 && std::ranges::all_of(line.stations, known) &&
-              std::ranges::adjacent_find(line.stations) == line.stations.end(),
+  require(report.stations.size() >= 4 && std::ranges::all_of(report.stations, known) &&
+              std::ranges::adjacent_find(report.stations) == report.stations.end(),
           Promise::kFourStations);
   require(line.calibration_age_ms < 1000 * to_seconds(kBeaconLife), Promise::kFreshCalibration);
   require(!target.address ||
@@ -153,7 +158,7 @@ void Feed::add(std::string_view line) {
     Line parsed = parse(line);
     parsed.report.target = target_named(parsed.target);
     check(parsed);
-    reports_.push_back(parsed.report);
+    reports_.push_back(std::move(parsed.report));
   } catch (const Error& error) {
     breaches_.add(Promise::kWellFormed, fmt::format("line {}: {}", lines_, error.what()));
   }

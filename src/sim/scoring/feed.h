@@ -30,6 +30,11 @@ struct SeenReport {
   std::optional<double> pressure_alt_ft;
   std::optional<std::uint16_t> squawk;
   std::optional<Ellipse> ellipse;
+  std::optional<double> height_bound_m;
+  bool ident = false;
+  bool on_ground = false;
+  bool has_callsign = false;
+  std::vector<StationId> stations;  // Sorted.
 };
 
 struct SeenTarget {
@@ -50,6 +55,7 @@ class Feed {
 
   [[nodiscard]] const std::vector<SeenReport>& reports() const { return reports_; }
   [[nodiscard]] const std::vector<SeenTarget>& targets() const { return targets_; }
+  [[nodiscard]] const Network& network() const { return *network_; }
   [[nodiscard]] const Breaches& breaches() const { return breaches_; }
 
  private:

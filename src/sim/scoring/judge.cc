@@ -4,15 +4,16 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <map>
+#include <set>
 
+#include "sim/scoring/claims.h"
 #include "sim/scoring/matching.h"
 #include "sim/world/map.h"
 
 namespace wam::sim {
 namespace {
 
-constexpr double kAltitudeToleranceFt = 200;  // Two steps of Mode C.
-constexpr Duration kSquawkGrace = 10s;        // Two turns of a radar.
+constexpr double kAtBeaconM = 200;
 // A target is still on an aircraft between two reports that are no more intervals apart than this.
 constexpr double kLiveIntervals = 2.2;
 
@@ -39,6 +40,25 @@ void count_report(Tally& tally, const SeenReport& report, Falsehood falsehood) {
   tally.with_height.add(report.has_height);
   tally.with_altitude.add(report.pressure_alt_ft.has_value());
   tally.with_squawk.add(report.squawk.has_value());
+}
+
+void count_claims(Tally& tally, const ClaimFindings& claims) {
+  tally.wrong_altitudes.add_if_known(claims.wrong_altitude);
+  tally.repeated_altitudes.add_if_known(claims.repeated_altitude);
+  tally.wrong_squawks.add_if_known(claims.wrong_squawk);
+  tally.outdated_squawks.add_if_known(claims.outdated_squawk);
+  tally.emergencies_shown.add_if_known(claims.emergency_shown);
+  tally.idents_shown.add_if_known(claims.ident_shown);
+  tally.on_ground_shown.add_if_known(claims.on_ground_shown);
+  tally.wrong_flags.add_if_known(claims.wrong_flag);
+  tally.withdrawn_callsigns.add_if_known(claims.withdrawn_callsign);
+  tally.deaf_stations.add_if_known(claims.deaf_station);
+}
+
+bool at_beacon(const Network& network, const Geodetic& position) {
+  return std::ranges::any_of(network.beacons, [&](const Beacon& beacon) {
+    return offset_m(position, beacon.position).norm() < kAtBeaconM;
+  });
 }
 
 bool holds(const Ellipse& ellipse, const Eigen::Vector2d& east_north_m) {
@@ -73,10 +93,13 @@ class FlightJudge {
     find_second_targets();
     for (const Case& each : cases_) {
       if (scored_.holds(each.report->time)) {
-        count(each);
+        const ClaimFindings claims = judge_claims(*each.report, flight_);
+        count(each, claims);
         check(each);
+        note_claims(each, claims);
       }
     }
+    count_running_second_targets();
     count_continuity();
     count_intervals();
     count_presence();
@@ -139,23 +162,7 @@ class FlightJudge {
     }
   }
 
-  [[nodiscard]] bool squawked_lately(const Case& each) const {
-    const WallTime since = each.report->time - kSquawkGrace;
-    for (std::size_t i = each.sample + 1; i-- > 0 && flight_.samples[i].time >= since;) {
-      if (flight_.samples[i].squawk == each.report->squawk) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  [[nodiscard]] bool wrong_altitude(const Case& each) const {
-    const double truth_ft = flight_.samples[each.sample].pressure_alt_ft;
-    return std::abs(each.report->pressure_alt_ft.value_or(truth_ft) - truth_ft) >
-           kAltitudeToleranceFt;
-  }
-
-  void count(const Case& each) {
+  void count(const Case& each, const ClaimFindings& claims) {
     const SeenReport& report = *each.report;
     for (Tally* tally : tallies(zones_[each.sample])) {
       count_report(*tally, report, each.falsehood);
@@ -166,14 +173,10 @@ class FlightJudge {
       if (report.ellipse) {
         tally->in_ellipse.add(holds(*report.ellipse, each.error_m));
       }
-      if (report.pressure_alt_ft) {
-        tally->wrong_altitudes.add(wrong_altitude(each));
+      if (report.height_bound_m) {
+        tally->in_height_bound.add(std::abs(each.height_error_m) <= *report.height_bound_m);
       }
-      if (report.squawk) {
-        const bool lately = squawked_lately(each);
-        tally->wrong_squawks.add(!lately);
-        tally->outdated_squawks.add(lately && report.squawk != flight_.samples[each.sample].squawk);
-      }
+      count_claims(*tally, claims);
     }
   }
 
@@ -191,11 +194,40 @@ class FlightJudge {
         score_.breaches.add(Promise::kAge, describe(trial_, report));
       }
     }
-    if (wrong_altitude(each)) {
-      note(each, "wrong_altitude");
+    if (report.height_bound_m &&
+        std::abs(each.height_error_m) > std::max(kErrorBudgetM, 2 * *report.height_bound_m)) {
+      note(each, "wrong_height");
     }
-    if (report.squawk && !squawked_lately(each)) {
-      note(each, "wrong_squawk");
+  }
+
+  void note_claims(const Case& each, const ClaimFindings& claims) {
+    for (const auto& [found, what] :
+         {std::pair{claims.wrong_altitude == true, "wrong_altitude"},
+          std::pair{claims.repeated_altitude == true, "repeated_false_altitude"},
+          std::pair{claims.wrong_squawk == true, "wrong_squawk"},
+          std::pair{claims.emergency_shown == false, "emergency_not_shown"},
+          std::pair{claims.ident_shown == false, "ident_not_shown"},
+          std::pair{claims.on_ground_shown == false, "on_ground_not_shown"},
+          std::pair{claims.wrong_flag == true, "wrong_flag"},
+          std::pair{claims.withdrawn_callsign == true, "withdrawn_callsign"},
+          std::pair{claims.deaf_station == true, "deaf_station"}}) {
+      if (found) {
+        note(each, what);
+      }
+    }
+  }
+
+  void count_running_second_targets() {
+    std::set<std::size_t> second_last_time;
+    for (const Case& each : cases_) {
+      if (each.falsehood != Falsehood::kSecondTarget) {
+        second_last_time.erase(each.report->target);
+      } else if (!second_last_time.insert(each.report->target).second &&
+                 scored_.holds(each.report->time)) {
+        for (Tally* tally : tallies(zones_[each.sample])) {
+          ++tally->second_targets_running;
+        }
+      }
     }
   }
 
@@ -206,7 +238,8 @@ class FlightJudge {
         continue;
       }
       if (before != nullptr && scored_.holds(each.report->time)) {
-        const bool changed = !flight_.address && each.report->target != before->report->target;
+        const bool changed = !flight_.address && each.report->target != before->report->target &&
+                             !flight_.switched_off_between(before->report->time, each.report->time);
         for (Tally* tally : tallies(zones_[before->sample])) {
           tally->gap_s.add(to_seconds(each.report->time - before->report->time));
           tally->id_changes += changed ? 1 : 0;
@@ -289,6 +322,9 @@ void judge_ghost(const Trial& trial, const SeenReport& report, Score& score) {
   const bool mode_s = trial.feed.targets()[report.target].address.has_value();
   for (Tally* tally : tallies_for(score, mode_s, trial.airspace.zone_at(report.position))) {
     count_report(*tally, report, Falsehood::kNoAircraft);
+  }
+  if (!mode_s && at_beacon(trial.feed.network(), report.position)) {
+    score.breaches.add(Promise::kNoBeacons, describe(trial, report));
   }
   if (trial.list_incidents) {
     score.incidents.push_back(

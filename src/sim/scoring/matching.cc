@@ -2,6 +2,7 @@
 
 #include <tbb/parallel_for_each.h>
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "sim/world/map.h"
@@ -13,12 +14,20 @@ constexpr Duration kBeyondReplies = 1s;  // How long an aircraft exists before a
 constexpr double kSwitchCostM = 200;     // More than an error that still counts as delivered.
 constexpr double kWrongSquawkCostM = 50;
 constexpr double kVerticalWeight = 0.3;
+// What it costs a report to lie on an aircraft that has another target, in successive rounds. It
+// rises so that the target with the better alternative moves first. The last is about the worst
+// error of a sound report: a target that is further than that from a neighbour is not that
+// neighbour.
+constexpr std::array kSharingCostsM{10.0, 20.0, 40.0, 60.0};
 // Covers kFalseBeyondM and half a second of fast flight.
 constexpr double kSearchDeg = 0.014;
 
 bool flies_at(const TrueFlight& flight, WallTime time) {
   return time >= flight.samples.front().time - kBeyondReplies &&
-         time <= flight.samples.back().time + kBeyondReplies;
+         time <= flight.samples.back().time + kBeyondReplies &&
+         (std::chrono::abs(flight.samples[flight.nearest_sample(time)].time - time) <=
+              kBeyondReplies ||
+          !flight.switched_off_between(time, time));
 }
 
 std::multimap<Address, std::size_t> flights_by_address(const Truth& truth) {
@@ -78,6 +87,55 @@ class Sky {
   std::map<std::int64_t, std::vector<Dot>> seconds_;
 };
 
+// Which targets lie on each flight, and from when to when.
+class Tenancies {
+ public:
+  Tenancies(const Truth& truth, const Feed& feed)
+      : feed_(feed), of_flight_(truth.flights().size()) {}
+
+  // `reports` are all those of one target.
+  void add(const std::vector<std::size_t>& reports, const Matches& matches) {
+    std::optional<std::size_t> last_flight;
+    for (const std::size_t index : reports) {
+      const SeenReport& report = feed_.reports()[index];
+      const std::optional<std::size_t> flight = matches[index];
+      if (flight && flight == last_flight) {
+        of_flight_[*flight].back().to = report.time;
+      } else if (flight) {
+        of_flight_[*flight].push_back({report.target, report.time, report.time});
+      }
+      last_flight = flight;
+    }
+  }
+
+  void remove(const std::vector<std::size_t>& reports, const Matches& matches) {
+    for (const std::size_t index : reports) {
+      if (const auto flight = matches[index]) {
+        std::erase_if(of_flight_[*flight], [&](const Tenancy& tenancy) {
+          return tenancy.target == feed_.reports()[index].target;
+        });
+      }
+    }
+  }
+
+  [[nodiscard]] bool has_other_target(std::size_t flight, const SeenReport& report) const {
+    return std::ranges::any_of(of_flight_[flight], [&](const Tenancy& tenancy) {
+      return tenancy.target != report.target && tenancy.from <= report.time &&
+             report.time <= tenancy.to;
+    });
+  }
+
+ private:
+  struct Tenancy {
+    std::size_t target = 0;
+    WallTime from;
+    WallTime to;
+  };
+
+  const Feed& feed_;
+  std::vector<std::vector<Tenancy>> of_flight_;
+};
+
 // One node of the Viterbi search over a target's reports.
 struct Choice {
   std::size_t report = 0;
@@ -92,12 +150,15 @@ class Matcher {
       : truth_(truth), feed_(feed), sky_(truth, feed), by_address_(flights_by_address(truth)) {}
 
   // `reports` are those of one target.
-  void match(const std::vector<std::size_t>& reports, Matches& matches) const {
+  void match(const std::vector<std::size_t>& reports, const Tenancies& tenancies,
+             double sharing_cost_m, Matches& matches) const {
     std::vector<Choice> choices;
     std::size_t layer = 0;  // Where the choices for the last report that had any begin.
     for (const std::size_t report : reports) {
       const std::size_t next_layer = choices.size();
       for (Choice choice : choices_for(report)) {
+        const bool shared = tenancies.has_other_target(choice.flight, feed_.reports()[report]);
+        choice.cost_m += shared ? sharing_cost_m : 0;
         link(choice, choices, layer, next_layer);
         choices.push_back(choice);
       }
@@ -132,7 +193,10 @@ class Matcher {
   static double other_cost_m(const SeenReport& report, const Sample& sample) {
     double vertical_m = report.has_height ? report.position.height_m - sample.height_m : 0;
     if (report.pressure_alt_ft) {
-      vertical_m = (*report.pressure_alt_ft - sample.pressure_alt_ft) * kMetresPerFoot;
+      const double claimed_ft = sample.false_alt_ft().value_or(sample.pressure_alt_ft);
+      vertical_m =
+          kMetresPerFoot * std::min(std::abs(*report.pressure_alt_ft - sample.pressure_alt_ft),
+                                    std::abs(*report.pressure_alt_ft - claimed_ft));
     }
     return kVerticalWeight * std::min(std::abs(vertical_m), kFalseBeyondM) +
            (report.squawk.value_or(sample.squawk) == sample.squawk ? 0 : kWrongSquawkCostM);
@@ -193,7 +257,25 @@ Matches match_reports(const Truth& truth, const Feed& feed) {
   }
   const Matcher matcher(truth, feed);
   Matches matches(feed.reports().size());
-  tbb::parallel_for_each(by_target, [&](const auto& reports) { matcher.match(reports, matches); });
+  Tenancies tenancies(truth, feed);
+  tbb::parallel_for_each(
+      by_target, [&](const auto& reports) { matcher.match(reports, tenancies, 0, matches); });
+  for (const auto& reports : by_target) {
+    tenancies.add(reports, matches);
+  }
+  const auto shares = [&](std::size_t report) {
+    const auto flight = matches[report];
+    return flight && tenancies.has_other_target(*flight, feed.reports()[report]);
+  };
+  for (const double cost_m : kSharingCostsM) {
+    for (const auto& reports : by_target) {
+      if (std::ranges::any_of(reports, shares)) {
+        tenancies.remove(reports, matches);
+        matcher.match(reports, tenancies, cost_m, matches);
+        tenancies.add(reports, matches);
+      }
+    }
+  }
   return matches;
 }
 

@@ -13,7 +13,8 @@ constexpr double kFalseBeyondM = 1000;
 
 // For each report, the index of its flight. A Mode S target goes with an aircraft of its address,
 // however far off. Any other goes with the aircraft within kFalseBeyondM that best explains its
-// whole track, so that a close pass does not count as a change of identity.
+// whole track, so that a close pass does not count as a change of identity. Where two targets
+// then lie on one aircraft, one moves to a neighbour that has none and fits it about as well.
 using Matches = std::vector<std::optional<std::size_t>>;
 [[nodiscard]] Matches match_reports(const Truth& truth, const Feed& feed);
 

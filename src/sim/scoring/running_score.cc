@@ -22,6 +22,7 @@ void RunningScore::add(const std::vector<Reply>& replies) {
                   .pressure_alt_ft = reply.pressure_alt_ft,
                   .squawk = reply.squawk,
                   .heard_by = static_cast<std::uint16_t>(reply.heard_by)};
+    sample.set_false_alt_ft(reply.false_alt_ft);
     sample.set_position(reply.place.geodetic);
     new_rows_.push_back({reply.aircraft, reply.address, sample});
   }

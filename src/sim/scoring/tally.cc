@@ -65,7 +65,11 @@ void Tally::merge(const Tally& other) {
             &Tally::first_report_s, &Tally::false_reports, &Tally::far_off, &Tally::of_no_aircraft,
             &Tally::second_targets, &Tally::late, &Tally::with_height, &Tally::with_altitude,
             &Tally::with_squawk, &Tally::wrong_altitudes, &Tally::wrong_squawks,
-            &Tally::outdated_squawks, &Tally::in_ellipse);
+            &Tally::outdated_squawks, &Tally::in_ellipse, &Tally::in_height_bound,
+            &Tally::repeated_altitudes, &Tally::emergencies_shown, &Tally::idents_shown,
+            &Tally::on_ground_shown, &Tally::wrong_flags, &Tally::withdrawn_callsigns,
+            &Tally::deaf_stations);
+  second_targets_running += other.second_targets_running;
   id_changes += other.id_changes;
   mode_ac_hours += other.mode_ac_hours;
 }

@@ -15,6 +15,11 @@ struct Ratio {
   std::uint64_t whole = 0;
 
   void add(bool in_part) { merge({in_part ? 1U : 0U, 1}); }
+  void add_if_known(std::optional<bool> in_part) {
+    if (in_part) {
+      add(*in_part);
+    }
+  }
   void merge(const Ratio& other) {
     part += other.part;
     whole += other.whole;
@@ -69,7 +74,16 @@ struct Tally {
   Ratio wrong_squawks;
   Ratio outdated_squawks;
   Ratio in_ellipse;
+  Ratio in_height_bound;
+  Ratio repeated_altitudes;
+  Ratio emergencies_shown;
+  Ratio idents_shown;
+  Ratio on_ground_shown;
+  Ratio wrong_flags;
+  Ratio withdrawn_callsigns;
+  Ratio deaf_stations;
 
+  std::uint64_t second_targets_running = 0;  // Those whose target was one in its last report too.
   std::uint64_t id_changes = 0;
   double mode_ac_hours = 0;
 

@@ -21,15 +21,20 @@ enum Column : std::uint8_t {
   kLon,
   kHeight,
   kAltitude,
-  kHeardBy
+  kHeardBy,
+  kFalseAltitude,
+  kState,
+  kStations
 };
 
+constexpr double kFalseAltitudeStepFt = 10;
 constexpr std::string_view kListSeparators = " ;|,:";
 
 CsvReader open_truth(const std::filesystem::path& folder) {
   return {folder / "truth.csv",
           {"time_ns", "aircraft", "address", "squawk", "lat", "lon", "height_m", "pressure_alt_ft",
-           "heard_by"}};
+           "heard_by"},
+          {"false_alt_ft", "state", "stations"}};
 }
 
 bool lists_stations(const std::filesystem::path& folder) {
@@ -42,19 +47,26 @@ bool lists_stations(const std::filesystem::path& folder) {
   return false;
 }
 
-std::uint16_t count_usable(const CsvReader& row, const Usability& usability, WallTime time) {
-  const std::string_view list = row.text(kHeardBy);
-  std::uint16_t usable = 0;
+std::vector<StationId> read_stations(const CsvReader& row, Column column) {
+  const std::string_view list = row.text(column);
+  std::vector<StationId> stations;
   for (std::size_t at = list.find_first_not_of(kListSeparators); at != std::string_view::npos;) {
-    StationId station = 0;
-    const auto [end, error] = std::from_chars(&list[at], list.end(), station);
+    const auto [end, error] = std::from_chars(&list[at], list.end(), stations.emplace_back());
     if (error != std::errc{}) {
-      row.fail(kHeardBy, "is neither a count nor a list of station ids");
+      row.fail(column, "is not a list of station ids");
     }
-    usable += usability.usable(station, time) ? 1 : 0;
     at = list.find_first_not_of(kListSeparators, end - list.data());
   }
-  return usable;
+  return stations;
+}
+
+std::optional<TransponderState> read_state(const CsvReader& row) {
+  const std::string_view text = row.text(kState);
+  const auto has = [&](char letter) { return text.find(letter) != std::string_view::npos; };
+  if (text.empty()) {
+    return std::nullopt;
+  }
+  return TransponderState{.ident = has('I'), .on_ground = has('G'), .no_callsign = has('N')};
 }
 
 std::uint16_t read_squawk(const CsvReader& row) {
@@ -72,6 +84,28 @@ void Sample::set_position(const Geodetic& position) {
   lat_e7 = static_cast<std::int32_t>(std::lround(position.lat_deg * 1e7));
   lon_e7 = static_cast<std::int32_t>(std::lround(std::remainder(position.lon_deg, 360) * 1e7));
   height_m = static_cast<float>(position.height_m);
+}
+
+std::optional<double> Sample::false_alt_ft() const {
+  return false_alt_steps == kNoClaim ? std::nullopt
+                                     : std::optional(false_alt_steps * kFalseAltitudeStepFt);
+}
+
+void Sample::set_false_alt_ft(std::optional<double> altitude_ft) {
+  false_alt_steps =
+      altitude_ft ? static_cast<std::int16_t>(std::lround(*altitude_ft / kFalseAltitudeStepFt))
+                  : kNoClaim;
+}
+
+bool TrueFlight::switched_off_between(WallTime from, WallTime to) const {
+  auto later =
+      std::ranges::upper_bound(samples.begin() + 1, samples.end(), from, {}, &Sample::time);
+  for (; later != samples.end() && (later - 1)->time < to; ++later) {
+    if (later->time - (later - 1)->time > kLongestSilence) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::size_t TrueFlight::nearest_sample(WallTime time) const {
@@ -96,7 +130,8 @@ Geodetic TrueFlight::position_at(WallTime time) const {
           std::lerp(a.height_m, b.height_m, share)};
 }
 
-void Truth::add(const std::string& aircraft, std::optional<Address> address, const Sample& sample) {
+void Truth::add(const std::string& aircraft, std::optional<Address> address, const Sample& sample,
+                std::vector<StationId> stations) {
   const auto [entry, is_new] = index_of_.try_emplace(aircraft, flights_.size());
   if (is_new) {
     flights_.push_back({.name = aircraft, .first_seen = sample.time});
@@ -109,6 +144,12 @@ void Truth::add(const std::string& aircraft, std::optional<Address> address, con
     --place;
   }
   flight.samples.insert(place, sample);
+  if (!stations.empty()) {
+    std::ranges::sort(stations);
+    flight.hearings.insert(
+        std::ranges::upper_bound(flight.hearings, sample.time, {}, &Hearing::time),
+        {sample.time, std::move(stations)});
+  }
   start_ = std::min(start_, sample.time);
   end_ = std::max(end_, sample.time);
 }
@@ -116,6 +157,7 @@ void Truth::add(const std::string& aircraft, std::optional<Address> address, con
 void Truth::forget_before(WallTime time) {
   for (TrueFlight& flight : flights_) {
     std::erase_if(flight.samples, [&](const Sample& sample) { return sample.time < time; });
+    std::erase_if(flight.hearings, [&](const Hearing& hearing) { return hearing.time < time; });
   }
   std::erase_if(flights_, [](const TrueFlight& flight) { return flight.samples.empty(); });
   index_of_.clear();
@@ -136,14 +178,21 @@ Truth read_truth(const std::filesystem::path& folder, const Network& network) {
     sample.set_position(
         {row.number(kLat, -90, 90), row.number(kLon, -360, 360), row.number(kHeight, -1e4, 1e6)});
     sample.pressure_alt_ft = static_cast<std::int32_t>(row.number(kAltitude, -1e4, 1e6));
+    if (!row.text(kFalseAltitude).empty()) {
+      sample.set_false_alt_ft(row.number(kFalseAltitude, -1e4, 3e5));
+    }
+    sample.state = read_state(row);
+    std::vector<StationId> stations = read_stations(row, usability ? kHeardBy : kStations);
     if (usability) {
-      sample.heard_by = count_usable(row, *usability, sample.time);
+      sample.heard_by = static_cast<std::uint16_t>(std::ranges::count_if(
+          stations, [&](StationId station) { return usability->usable(station, sample.time); }));
     } else if (!row.text(kHeardBy).empty()) {
       sample.heard_by = static_cast<std::uint16_t>(row.integer(kHeardBy, 0, 65'535));
     }
     const bool mode_s = !row.text(kAddress).empty();
     truth.add(std::string(row.text(kAircraft)),
-              mode_s ? std::optional(read_address(row, kAddress)) : std::nullopt, sample);
+              mode_s ? std::optional(read_address(row, kAddress)) : std::nullopt, sample,
+              std::move(stations));
   }
   return truth;
 }
