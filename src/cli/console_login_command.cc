@@ -19,15 +19,12 @@ void add_console_login_command(CLI::App& app) {
   const auto options = std::make_shared<LoginOptions>();
   CLI::App* command = app.add_subcommand(
       "console-login", "Print a new password for the console, and store its hash");
-  command->footer("Any plain passwords in the file are hashed too. Nodes read it when they start.");
-  command->add_option("USER", options->user, "Who gets it, in place of any earlier one");
+  command->footer("Nodes read the file when they start.");
+  command->add_option("USER", options->user, "Who gets it, in place of any earlier one")
+      ->required();
   command->add_option("--logins", options->file, "The file for --console-logins")->required();
-  command->callback([options] {
-    const std::string password = console::update_logins(options->file, options->user);
-    if (!password.empty()) {
-      fmt::print("{}\n", password);
-    }
-  });
+  command->callback(
+      [options] { fmt::print("{}\n", console::make_login(options->file, options->user)); });
 }
 
 }  // namespace wam::cli

@@ -3,16 +3,26 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "geo/network.h"
+#include "geo/time.h"
 
 namespace wam::cluster {
+
+struct Certificate {
+  std::string role;  // With `name`, as `wam issue` takes them.
+  std::string name;
+  std::string serial;
+  WallTime expires;
+};
 
 struct Identity {
   enum class Role : std::uint8_t { kStation, kConsumer, kOperator };
 
   Role role = Role::kConsumer;
   std::optional<StationId> station;  // None for a concentrator, which speaks for every station.
+  std::optional<Certificate> certificate;
 };
 
 }  // namespace wam::cluster

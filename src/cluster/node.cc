@@ -11,6 +11,7 @@
 #include "cluster/ingest/store.h"
 #include "cluster/publish/feed_server.h"
 #include "cluster/status/health.h"
+#include "cluster/status/service_watch.h"
 #include "cluster/ticks/proposer.h"
 #include "cluster/ticks/settings_desk.h"
 #include "cluster/ticks/timekeeper.h"
@@ -76,6 +77,7 @@ struct Node::Parts {
   Upkeep upkeep;
 
   std::map<ClientId, Identity> clients;
+  ServiceWatch service{mesh, clients, options.certificate};
   TickNumber acknowledged = 0;
   std::optional<SteadyTime> propose_at;
   std::optional<SteadyTime> write_at;
@@ -130,7 +132,11 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
 void Node::Parts::answer(ClientId client, const OperatorRequest& request) {
   Shell& shell = mesh.shell();
   std::visit(Overloaded{
-                 [&](const AskStatus&) { reply(shell, client, status()); },
+                 [&](const AskStatus&) {
+                   NodeStatus full = status();
+                   full.certificates = service.certificates_in_use();
+                   reply(shell, client, full);
+                 },
                  [&](const AskSettings&) { reply(shell, client, mesh.settings()); },
                  [&](const ChangeSettings& change) { desk.on_change(client, change); },
                  [&](const GoOnWithout& order) {
@@ -169,6 +175,7 @@ bool Node::Parts::take(ClientId client, const Identity& identity, ByteView messa
 void Node::Parts::on_published(const SharedPublished& published) {
   timekeeper.on_publication(*published->publication);
   feed.on_publication(published->publication);
+  service.on_publication(*published->publication);
   if (options.on_published && feed.live()) {
     options.on_published(published);
   }
@@ -185,6 +192,7 @@ void Node::Parts::review() {
   computation.review();
   feed.poll();
   desk.poll();
+  service.poll();
   keep_up();
   if (is_due(condition_at, now, kConditionPeriod)) {
     tell_condition();
@@ -200,6 +208,7 @@ void Node::Parts::keep_up() {
 
 void Node::Parts::tell_condition() {
   const NodeStatus seen = assess(mesh, log, clock.read(mesh.now()));
+  service.review(seen);
   ClusterCondition condition{seen.tick_time, feed.live(), seen.survives_one_failure};
   for (const MemberStatus& member : seen.members) {
     if (member.state == NodeState::kDown) {
@@ -228,6 +237,7 @@ void Node::Parts::advance() {
 
 NodeStatus Node::Parts::status() const {
   NodeStatus status = assess(mesh, log, clock.read(mesh.now()));
+  service.complete(status);
   epochs.add_problems(status.problems);
   log.add_problems(status.problems);
   store.add_problems(status.problems);

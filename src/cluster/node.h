@@ -22,6 +22,8 @@ struct NodeOptions {
   NodeId self = 0;
   recording::Settings settings;  // From the cluster file. Newer ones on disk or from peers win.
 
+  std::optional<Certificate> certificate;
+
   // Called on the node's thread for each tick that this node publishes while it is live.
   std::function<void(const SharedPublished&)> on_published;
 

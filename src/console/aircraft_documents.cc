@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <tuple>
@@ -12,33 +13,76 @@ namespace {
 
 constexpr std::size_t kMostFound = 100;
 
+using Presence = Aircraft::Presence;
+
 // In rising order of urgency.
 enum class Condition : std::uint8_t {
   kEnded,
-  kUnplaced,
   kNormal,
+  kUnplaced,
   kWithheld,
+  kLost,
+  kIdent,
   kFalseAdsb,
-  kEmergency
+  kEmergency,
+  kLostEmergency
 };
 
 Condition condition_of(const Aircraft& aircraft) {
-  if (!aircraft.tracked) {
-    return aircraft.last ? Condition::kEnded : Condition::kUnplaced;
-  }
   if (aircraft.in_emergency()) {
-    return Condition::kEmergency;
+    return aircraft.tracked() ? Condition::kEmergency : Condition::kLostEmergency;
+  }
+  switch (aircraft.presence) {
+    case Presence::kGone:
+      return Condition::kEnded;
+    case Presence::kUnplaced:
+      return Condition::kUnplaced;
+    case Presence::kLost:
+      return Condition::kLost;
+    case Presence::kTracked:
+      break;
   }
   if (aircraft.false_adsb()) {
     return Condition::kFalseAdsb;
   }
-  return aircraft.withheld() ? Condition::kWithheld : Condition::kNormal;
+  if (aircraft.withheld()) {
+    return Condition::kWithheld;
+  }
+  return aircraft.last->ident ? Condition::kIdent : Condition::kNormal;
 }
 
 std::string_view condition_name(const Aircraft& aircraft) {
-  constexpr std::array<std::string_view, 6> kNames{"ended",    "unplaced",   "normal",
-                                                   "withheld", "false_adsb", "emergency"};
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"ended", "normal", "unplaced", "withheld", "lost", "ident",
+                                       "false_adsb", "emergency", "lost_emergency"});
   return kNames.at(static_cast<std::size_t>(condition_of(aircraft)));
+}
+
+std::string_view why_unreported(const Aircraft& aircraft) {
+  if (aircraft.presence == Presence::kUnplaced) {
+    return reason_meaning(aircraft.why);
+  }
+  return aircraft.presence != Presence::kGone && aircraft.withheld()
+             ? reason_meaning(aircraft.misses.back().reason)
+             : "";
+}
+
+// What the transponder says besides its code.
+std::string status_of(const Aircraft& aircraft) {
+  constexpr auto kEmergencies = std::to_array<std::string_view>(
+      {"", "general emergency", "medical emergency", "minimum fuel", "no communications",
+       "unlawful interference", "downed aircraft"});
+  if (!aircraft.last) {
+    return "";
+  }
+  const engine::Report& report = *aircraft.last;
+  const auto emergency = static_cast<std::size_t>(report.emergency);
+  std::vector<std::string_view> words{
+      emergency < kEmergencies.size() ? kEmergencies[emergency] : "emergency",
+      report.ident ? "ident" : "", report.alert ? "alert" : "",
+      report.on_ground ? "on ground" : ""};
+  std::erase(words, "");
+  return fmt::format("{}", fmt::join(words, ", "));
 }
 
 std::string squawk_of(const Aircraft& aircraft) {
@@ -50,21 +94,30 @@ std::string_view callsign_of(const Aircraft& aircraft) {
 }
 
 json::object summary_of(const Aircraft& aircraft) {
+  json::array former;
+  for (const auto& [code, until] : aircraft.former_squawks) {
+    former.push_back(json::object{{"squawk", code_text(code)}, {"until_ms", epoch_ms(until)}});
+  }
   return {{"name", feed::target_name(aircraft.target)},
           {"callsign", callsign_of(aircraft)},
           {"squawk", squawk_of(aircraft)},
           {"condition", condition_name(aircraft)},
-          {"reason", aircraft.withheld() ? reason_meaning(aircraft.misses.back().reason) : ""}};
+          {"status", status_of(aircraft)},
+          {"reason", why_unreported(aircraft)},
+          {"reported_ms", aircraft.last ? json::value(epoch_ms(aircraft.last->time)) : nullptr},
+          {"former_squawks", std::move(former)}};
 }
 
 bool matches(const Aircraft& aircraft, std::string_view query) {
   if (query.empty()) {
-    const Condition condition = condition_of(aircraft);
-    return condition != Condition::kNormal && condition != Condition::kEnded;
+    return condition_of(aircraft) > Condition::kNormal;
   }
   return boost::istarts_with(feed::target_name(aircraft.target), query) ||
          boost::istarts_with(callsign_of(aircraft), query) ||
-         squawk_of(aircraft).starts_with(query);
+         squawk_of(aircraft).starts_with(query) ||
+         std::ranges::any_of(aircraft.former_squawks, [&](const Aircraft::FormerSquawk& former) {
+           return code_text(former.code).starts_with(query);
+         });
 }
 
 // As the feed's consumers get it.
@@ -82,7 +135,7 @@ json::value report_of(const Aircraft& aircraft) {
 json::array plots_document(const AircraftTable& table, WallTime now) {
   json::array rows;
   for (const auto& [key, aircraft] : table.all()) {
-    if (!aircraft.tracked) {
+    if (!aircraft.last || condition_of(aircraft) == Condition::kEnded) {
       continue;
     }
     const engine::Report& report = *aircraft.last;
@@ -92,14 +145,15 @@ json::array plots_document(const AircraftTable& table, WallTime now) {
                     condition_name(aircraft), to_ms(now - report.time), report.lat_e6,
                     report.lon_e6, or_null(report.pressure_alt_ft), velocity.east_cm_per_s / 100,
                     velocity.north_cm_per_s / 100, feed::ellipse_95_dm(report.accuracy.major_cm),
-                    feed::ellipse_95_dm(report.accuracy.minor_cm), report.accuracy.bearing_deg});
+                    feed::ellipse_95_dm(report.accuracy.minor_cm), report.accuracy.bearing_deg,
+                    report.on_ground});
   }
   return rows;
 }
 
 std::optional<json::object> aircraft_document(const AircraftTable& table, std::string_view name) {
   for (const auto& [key, aircraft] : table.all()) {
-    if (feed::target_name(aircraft.target) != name) {
+    if (!boost::iequals(feed::target_name(aircraft.target), name)) {
       continue;
     }
     json::array misses;

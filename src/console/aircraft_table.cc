@@ -11,21 +11,41 @@ namespace {
 constexpr std::size_t kMostAircraft = 200'000;  // About 100 MB.
 // The end of a track may fall in ticks that this node did not publish live.
 constexpr Duration kUnreportedTrackLasts = 60s;
-// Long enough for a controller's call about a lost aircraft to reach the operator.
-constexpr Duration kRemembered = 10min;
+// The engine tells of an aircraft that it hears and cannot place every 5 s.
+constexpr Duration kHeardWithin = 12s;
+
+using Presence = Aircraft::Presence;
 
 std::uint64_t key_of(const engine::Target& target) {
   return std::uint64_t{target.id} << 16 | std::uint64_t{target.twin} << 8 |
          static_cast<std::uint64_t>(target.kind);
 }
 
-void add_miss(Aircraft& aircraft, const Miss& miss) {
-  if (aircraft.misses.size() == decltype(Aircraft::misses)::static_capacity) {
-    aircraft.misses.erase(aircraft.misses.begin());
+template <class Few, class Item>
+void add_newest(Few& few, const Item& item) {
+  if (few.size() == Few::static_capacity) {
+    few.erase(few.begin());
   }
-  aircraft.misses.push_back(miss);
-  aircraft.missed += aircraft.tracked ? 1 : 0;
+  few.push_back(item);
+}
+
+void add_miss(Aircraft& aircraft, const Miss& miss) {
+  add_newest(aircraft.misses, miss);
+  ++aircraft.missed;
   aircraft.accounted = std::max(aircraft.accounted, miss.due);
+}
+
+// While the network is mostly blind, the end of a track says nothing about the aircraft.
+Presence presence_of(const Aircraft& aircraft, WallTime now, bool mostly_blind) {
+  if (aircraft.tracked() && now - aircraft.last->time < kUnreportedTrackLasts) {
+    return Presence::kTracked;
+  }
+  const bool heard = aircraft.why && now - aircraft.heard < kHeardWithin;
+  if (!aircraft.last) {
+    return heard ? Presence::kUnplaced : Presence::kGone;
+  }
+  return heard || (mostly_blind && aircraft.presence != Presence::kGone) ? Presence::kLost
+                                                                         : Presence::kGone;
 }
 
 }  // namespace
@@ -43,8 +63,12 @@ bool Aircraft::withheld() const {
 }
 
 bool Aircraft::in_emergency() const {
+  if (!last) {
+    return false;
+  }
   // Unlawful interference, radio failure and emergency.
-  return last && (last->squawk == 07500 || last->squawk == 07600 || last->squawk == 07700);
+  return last->squawk == 07500 || last->squawk == 07600 || last->squawk == 07700 ||
+         last->emergency != engine::Emergency::kNone;
 }
 
 bool Aircraft::false_adsb() const { return last && last->adsb == engine::AdsbVerdict::kFalse; }
@@ -60,56 +84,89 @@ Aircraft* AircraftTable::entry(const engine::Target& target) {
 }
 
 void AircraftTable::on_report(const engine::Report& report) {
-  if (Aircraft* aircraft = entry(report.target)) {
-    aircraft->last = report;
-    aircraft->tracked = true;
-    aircraft->accounted = report.time;
-    ++aircraft->made;
+  Aircraft* aircraft = entry(report.target);
+  if (aircraft == nullptr) {
+    return;
   }
+  if (const auto& last = aircraft->last; last && last->squawk && last->squawk != report.squawk) {
+    auto& former = aircraft->former_squawks;
+    const auto again = std::ranges::find(former, *last->squawk, &Aircraft::FormerSquawk::code);
+    if (again != former.end()) {
+      former.erase(again);
+    }
+    add_newest(former, Aircraft::FormerSquawk{*last->squawk, last->time});
+  }
+  aircraft->last = report;
+  aircraft->presence = Presence::kTracked;
+  aircraft->heard = aircraft->accounted = report.time;
+  aircraft->why.reset();
+  ++aircraft->made;
 }
 
 bool AircraftTable::on_withheld(const engine::Withheld& withheld) {
   Aircraft* aircraft = entry(withheld.target);
-  if (aircraft != nullptr) {
+  if (aircraft == nullptr) {
+    return false;
+  }
+  if (withheld.reason != engine::Refusal::kNotHeard) {
+    aircraft->heard = std::max(aircraft->heard, withheld.due);
+    aircraft->why = withheld.reason;
+  }
+  if (aircraft->tracked()) {
     add_miss(*aircraft, {withheld.due, withheld.reason});
   }
-  return aircraft != nullptr && aircraft->tracked;
+  return aircraft->tracked();
 }
 
+// The next sweep decides whether it has gone.
 void AircraftTable::on_ended(const engine::Target& target) {
-  if (const auto found = table_.find(key_of(target)); found != table_.end()) {
-    found->second.tracked = false;
+  if (const auto found = table_.find(key_of(target)); found != table_.end() && found->second.last) {
+    found->second.presence = Presence::kLost;
   }
 }
 
 // A report may fall anywhere in its slot, so only a gap of two slots must hold an empty one.
-bool AircraftTable::note_mode_ac_miss(Aircraft& aircraft, WallTime now,
-                                      const engine::Sites& sites) const {
+bool AircraftTable::note_miss(Aircraft& aircraft, WallTime now, const engine::Sites& sites) const {
   using engine::Airspace;
   const WallTime since = std::max(aircraft.accounted, resumed_);
   const Duration gap = now - since - engine::kOldestReport;
   if (gap < 2 * slot_length(Airspace::kTerminal)) {
     return false;
   }
-  const Geodetic position{aircraft.last->lat_e6 * 1e-6, aircraft.last->lon_e6 * 1e-6, 0};
-  const Duration slot =
-      slot_length(sites.near_airport(to_ecef(position)) ? Airspace::kTerminal : Airspace::kEnRoute);
+  const auto& last = aircraft.last;
+  const bool terminal =
+      last && sites.near_airport(to_ecef({last->lat_e6 * 1e-6, last->lon_e6 * 1e-6, 0}));
+  const Duration slot = slot_length(terminal ? Airspace::kTerminal : Airspace::kEnRoute);
   if (gap < 2 * slot) {
     return false;
   }
-  add_miss(aircraft, {since + slot, std::nullopt});
+  Reason reason;
+  if (aircraft.target.kind == engine::TargetKind::kModeS) {
+    const bool heard = aircraft.why && now - aircraft.heard < kHeardWithin;
+    reason = heard ? aircraft.why : engine::Refusal::kNotHeard;
+  }
+  add_miss(aircraft, {since + slot, reason});
   return true;
 }
 
-std::uint32_t AircraftTable::sweep(WallTime now, const engine::Sites& sites) {
-  std::uint32_t missed = 0;
+std::vector<Reason> AircraftTable::sweep(WallTime now, const engine::Sites& sites,
+                                         const engine::Verdict& verdict) {
+  const bool mostly_blind = verdict.has(engine::Cause::kMostlyBlind);
+  std::vector<Reason> missed;
   for (auto at = table_.begin(); at != table_.end();) {
     Aircraft& aircraft = at->second;
-    aircraft.tracked = aircraft.tracked && now - aircraft.last->time < kUnreportedTrackLasts;
-    if (aircraft.tracked && aircraft.target.kind == engine::TargetKind::kModeAc) {
-      missed += note_mode_ac_miss(aircraft, now, sites) ? 1 : 0;
+    aircraft.presence = presence_of(aircraft, now, mostly_blind);
+    // In a network that sees, one that has never been placed is probably far outside it.
+    const bool due = aircraft.presence >= (mostly_blind ? Presence::kUnplaced : Presence::kLost);
+    const bool engine_tells =
+        aircraft.tracked() && aircraft.target.kind == engine::TargetKind::kModeS;
+    if (!due) {
+      aircraft.accounted = now;
+    } else if (!engine_tells && note_miss(aircraft, now, sites)) {
+      missed.push_back(aircraft.misses.back().reason);
     }
-    at = now - aircraft.accounted > kRemembered ? table_.erase(at) : std::next(at);
+    const Duration kept = aircraft.in_emergency() ? kEmergencyRemembered : kRemembered;
+    at = now - aircraft.heard > kept ? table_.erase(at) : std::next(at);
   }
   return missed;
 }

@@ -26,37 +26,60 @@ struct Miss {
 };
 
 struct Aircraft {
+  enum class Presence : std::uint8_t {
+    kGone,
+    kUnplaced,  // It is heard, and has never been reported.
+    kLost,      // Its track has ended, but it is still heard, or could not be.
+    kTracked,
+  };
+
+  struct FormerSquawk {
+    std::uint16_t code = 0;
+    WallTime until;
+  };
+
   engine::Target target;
   std::optional<engine::Report> last;
-  bool tracked = false;  // It has been reported, and its track has not ended.
+  Presence presence = Presence::kGone;
+  WallTime heard;  // The last sign of it.
+  Reason why;      // It was not placed then.
   std::uint32_t made = 0;
-  std::uint32_t missed = 0;                          // While it was tracked.
-  boost::container::static_vector<Miss, 10> misses;  // The newest, oldest first.
-  WallTime accounted;                                // The time of its last report or miss.
+  std::uint32_t missed = 0;
+  // In both, the newest few, oldest first.
+  boost::container::static_vector<Miss, 10> misses;
+  boost::container::static_vector<FormerSquawk, 4> former_squawks;
+  WallTime accounted;  // No update before this is still to be counted.
 
+  [[nodiscard]] bool tracked() const { return presence == Presence::kTracked; }
   // Its newest update was withheld.
   [[nodiscard]] bool withheld() const;
-  [[nodiscard]] bool in_emergency() const;
+  [[nodiscard]] bool in_emergency() const;  // By its last report.
   [[nodiscard]] bool false_adsb() const;
 };
 
 class AircraftTable {
  public:
+  // Long enough for a controller's call about a lost aircraft to reach the operator.
+  static constexpr Duration kRemembered = 10min;
+  static constexpr Duration kEmergencyRemembered = 1h;
+
   void on_report(const engine::Report& report);
-  // True if an update was due: the aircraft is tracked.
+  // True if it counts as a missed update: the aircraft is tracked. sweep() counts the others'.
   bool on_withheld(const engine::Withheld& withheld);
   void on_ended(const engine::Target& target);
   // Ticks before `now` were not seen, so their slots are not to count as missed.
   void resume_at(WallTime now) { resumed_ = now; }
 
-  // Call it each second. Forgets old aircraft, and returns how many Mode A/C updates were missed.
-  std::uint32_t sweep(WallTime now, const engine::Sites& sites);
+  // Call it each second. Forgets old aircraft, and returns the reason of each missed update that
+  // the engine does not tell of: those of Mode A/C tracks, and of aircraft without a track.
+  [[nodiscard]] std::vector<Reason> sweep(WallTime now, const engine::Sites& sites,
+                                          const engine::Verdict& verdict);
 
   [[nodiscard]] const std::unordered_map<std::uint64_t, Aircraft>& all() const { return table_; }
 
  private:
   Aircraft* entry(const engine::Target& target);
-  bool note_mode_ac_miss(Aircraft& aircraft, WallTime now, const engine::Sites& sites) const;
+  bool note_miss(Aircraft& aircraft, WallTime now, const engine::Sites& sites) const;
 
   std::unordered_map<std::uint64_t, Aircraft> table_;
   WallTime resumed_;

@@ -2,6 +2,7 @@
 
 #include "console/documents.h"
 #include "console/json_values.h"
+#include "console/verdict_document.h"
 #include "engine/calibration/order_statistics.h"
 
 namespace wam::console {
@@ -46,7 +47,17 @@ json::object cluster_document(const cluster::NodeStatus& status) {
   for (const cluster::MemberStatus& node : status.members) {
     nodes.push_back(node_of(node));
   }
+  const auto counter = [&](const char* name) {
+    const auto found = status.counters.find(name);
+    return found == status.counters.end() ? 0 : found->second;
+  };
   return {{"serving", status.serving},
+          {"time_ms", epoch_ms(status.tick_time)},
+          {"verdict", status.service ? json::value(verdict_document(*status.service)) : nullptr},
+          {"results_taken", counter("results_taken")},
+          {"results_taken_alone", counter("results_taken_alone")},
+          {"seconds_compared", counter("published_seconds_compared")},
+          {"seconds_differed", counter("published_seconds_differed")},
           {"survives_one_failure", status.survives_one_failure},
           {"problems", json::value_from(status.problems)},
           {"lane_copies", status.lane_copies},

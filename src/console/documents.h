@@ -5,15 +5,16 @@
 #include <boost/json/array.hpp>
 #include <boost/json/object.hpp>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "console/picture.h"
 
 namespace wam::console {
 
-constexpr int kDocumentsVersion = 1;
+constexpr int kDocumentsVersion = 2;
 
-// One short row for each tracked aircraft.
+// One short row for each aircraft that is tracked or lost.
 [[nodiscard]] boost::json::array plots_document(const AircraftTable& table, WallTime now);
 [[nodiscard]] std::optional<boost::json::object> aircraft_document(const AircraftTable& table,
                                                                    std::string_view name);
@@ -22,7 +23,8 @@ constexpr int kDocumentsVersion = 1;
                                                   std::string_view query);
 
 [[nodiscard]] boost::json::object network_document(const Network& network);
-[[nodiscard]] boost::json::object health_document(const engine::Context& context);
+[[nodiscard]] boost::json::object health_document(const engine::Context& context,
+                                                  std::span<const std::uint32_t> harm);
 [[nodiscard]] boost::json::array history_document(const std::deque<StationSample>& history);
 
 [[nodiscard]] boost::json::object cluster_document(const cluster::NodeStatus& status);

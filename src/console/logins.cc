@@ -6,7 +6,6 @@
 #include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <algorithm>
@@ -19,7 +18,6 @@
 namespace wam::console {
 namespace {
 
-constexpr std::size_t kShortestPassword = 16;
 // An address may guess a few times at once, as a person who mistypes does, and then 12 a minute.
 constexpr int kGuessesAtOnce = 5;
 constexpr Duration kBetweenGuesses = 5s;
@@ -32,7 +30,6 @@ constexpr Duration kBetweenHashes = 200ms;
 struct Line {
   std::string user;
   std::string secret;
-  bool plain = false;
 };
 
 // Empty if `setting` names no method.
@@ -47,10 +44,7 @@ std::string new_hash(const std::string& password) {
   std::array<char, CRYPT_GENSALT_OUTPUT_SIZE> setting{};
   crypt_gensalt_rn(nullptr, 0, nullptr, 0, setting.data(), setting.size());
   std::string hash = hash_with(password, setting.data());
-  if (hash.empty()) {
-    throw Error("cannot hash a password; it may have at most {} bytes",
-                CRYPT_MAX_PASSPHRASE_SIZE - 1);
-  }
+  ensure(!hash.empty(), "the system can hash a password");
   return hash;
 }
 
@@ -60,17 +54,10 @@ std::string new_password() {
   return fmt::format("{:02x}", fmt::join(bits, ""));
 }
 
-// A password may start with $ too, but does not have the very length of that method's hash.
+// A password may start with $ too, but does not have the very length of that method's hash. The
+// methods without a $ are those of DES, which can be broken.
 bool is_hash(const std::string& secret) {
   return secret.starts_with('$') && hash_with("", secret.c_str()).size() == secret.size();
-}
-
-// Such as htpasswd writes by default, or one that is cut short or locked with a "!". Taking it for
-// a password would let in whoever has seen the file.
-bool is_unusable_hash(const std::string& secret) {
-  constexpr std::size_t kShortestHash = 32;
-  return secret.starts_with("{SHA}") || secret.starts_with("{SSHA}") ||
-         (std::ranges::count(secret, '$') >= 3 && secret.size() >= kShortestHash);
 }
 
 std::vector<Line> read_lines(const std::filesystem::path& path) {
@@ -84,19 +71,13 @@ std::vector<Line> read_lines(const std::filesystem::path& path) {
     const std::size_t colon = text.find(':');
     if (text.empty() || text.starts_with('#')) {
       lines.push_back({.secret = text});
-    } else if (colon == 0 || colon == std::string::npos ||
-               text.size() - colon <= kShortestPassword) {
+    } else if (colon == 0 || colon == std::string::npos || !is_hash(text.substr(colon + 1))) {
       throw Error(
-          "{}:{}: not a login with a password of at least {} characters; `wam console-login` makes "
-          "one",
-          path.string(), lines.size() + 1, kShortestPassword);
+          "{}:{}: not USER:HASH, with a hash that can be checked here. Plain passwords are not "
+          "taken: delete the line, and make a login with `wam console-login`",
+          path.string(), lines.size() + 1);
     } else {
-      const std::string secret = text.substr(colon + 1);
-      lines.push_back({text.substr(0, colon), secret, !is_hash(secret)});
-      if (lines.back().plain && is_unusable_hash(secret)) {
-        throw Error("{}:{}: this hash cannot be checked here; `wam console-login` makes one",
-                    path.string(), lines.size());
-      }
+      lines.push_back({text.substr(0, colon), text.substr(colon + 1)});
     }
   }
   return lines;
@@ -135,40 +116,30 @@ std::string login_in(std::string_view authorization) {
 
 }  // namespace
 
-std::string update_logins(const std::filesystem::path& file, const std::string& user) {
-  if (user.starts_with('#') || user.find_first_of(":\r\n") != std::string::npos) {
-    throw Error("a user's name cannot start with #, or have a colon or a line break");
+std::string make_login(const std::filesystem::path& file, const std::string& user) {
+  if (user.empty() || user.starts_with('#') || user.find_first_of(":\r\n") != std::string::npos) {
+    throw Error("a user's name cannot be empty, start with #, or have a colon or a line break");
   }
-  const bool is_new = !user.empty() && !std::filesystem::exists(file);
-  std::vector<Line> lines = is_new ? std::vector<Line>{} : read_lines(file);
-  std::string password;
-  if (!user.empty()) {
-    password = new_password();
-    std::erase_if(lines, [&](const Line& line) { return line.user == user; });
-    lines.push_back({user, password, true});
-  }
+  std::vector<Line> lines = std::filesystem::exists(file) ? read_lines(file) : std::vector<Line>{};
+  std::string password = new_password();
+  std::erase_if(lines, [&](const Line& line) { return line.user == user; });
+  lines.push_back({user, new_hash(password)});
   std::string text;
   for (const Line& line : lines) {
-    text += fmt::format("{}{}{}\n", line.user, line.user.empty() ? "" : ":",
-                        line.plain ? new_hash(line.secret) : line.secret);
+    text += fmt::format("{}{}{}\n", line.user, line.user.empty() ? "" : ":", line.secret);
   }
   replace_for_its_readers(file, text);
   return password;
 }
 
 Logins::Logins(const std::filesystem::path& file) {
-  const std::vector<Line> lines = read_lines(file);
-  for (const Line& line : lines) {
+  for (const Line& line : read_lines(file)) {
     if (!line.user.empty()) {
-      hashes_.emplace(line.user, line.plain ? new_hash(line.secret) : line.secret);
+      hashes_.emplace(line.user, line.secret);
     }
   }
   if (hashes_.empty()) {
     throw Error("{}: has no login; `wam console-login` makes one", file.string());
-  }
-  if (std::ranges::any_of(lines, &Line::plain)) {
-    spdlog::warn("{0} has passwords in plain text; `wam console-login --logins {0}` hashes them",
-                 file.string());
   }
 }
 

@@ -14,16 +14,16 @@
 
 namespace wam::console {
 
-// Hashes every password that the file holds in plain text. If `user` is given, it also gets a new
-// random password, which is returned. Makes the file if need be. Throws Error.
-std::string update_logins(const std::filesystem::path& file, const std::string& user = {});
+// Gives `user` a new random password, which is returned, and stores its hash. Makes the file if
+// need be. Throws Error.
+std::string make_login(const std::filesystem::path& file, const std::string& user);
 
 // Not thread-safe.
 class Logins {
  public:
   enum class Verdict : std::uint8_t { kAccepted, kRefused, kTooManyGuesses };
 
-  // Each line is USER:HASH, as crypt(3) writes a hash, or USER:PASSWORD. Throws Error.
+  // Each line is USER:HASH, as crypt(3) writes a hash. Throws Error.
   explicit Logins(const std::filesystem::path& file);
 
   // `authorization` is the request's header, and `peer` the address that it came from.

@@ -28,14 +28,13 @@ class LoginFile : public testing::Test {
   }
 
   ScratchFolder folder;
-  std::filesystem::path file = folder.write("logins", "# Night shift\r\na:0123456789abcdef\r\n");
+  std::filesystem::path file = folder.write(
+      "logins", "# Night shift\r\na:$5$pepper$IuM67d8S4tzilG24SG0Np5OEMXc5smbegY3./xHhqSB\r\n");
 };
 
-TEST_F(LoginFile, PlainPasswordsWorkBeforeAndAfterTheyAreHashed) {
-  EXPECT_EQ(Logins(file).check(kRight, "x", kStart), kAccepted);
-  EXPECT_EQ(update_logins(file), "");
+TEST_F(LoginFile, ANewUserLeavesTheOthersAndTheComments) {
+  make_login(file, "b");
   EXPECT_THAT(text(), testing::StartsWith("# Night shift\na:$"));
-  EXPECT_THAT(text(), Not(HasSubstr("0123456789abcdef")));
   Logins logins(file);
   EXPECT_EQ(logins.check(kRight, "x", kStart), kAccepted);
   for (const char* header : {kWrong, "", "Basic", "Basic ====", "Basic YQ==", "Bearer YTo="}) {
@@ -44,11 +43,11 @@ TEST_F(LoginFile, PlainPasswordsWorkBeforeAndAfterTheyAreHashed) {
 }
 
 TEST_F(LoginFile, ANewPasswordReplacesTheUsersOldOneAndIsNotStored) {
-  const std::string password = update_logins(file, "a");
+  const std::string password = make_login(file, "a");
   EXPECT_EQ(password.size(), 32U);
   EXPECT_THAT(text(), Not(HasSubstr(password)));
   EXPECT_EQ(Logins(file).check(kRight, "x", kStart), kRefused);
-  EXPECT_THROW(update_logins(file, "a:b"), Error);
+  EXPECT_THROW(make_login(file, "a:b"), Error);
 }
 
 TEST_F(LoginFile, RootLeavesTheFileToItsOwner) {
@@ -56,7 +55,7 @@ TEST_F(LoginFile, RootLeavesTheFileToItsOwner) {
   if (::chown(file.c_str(), kNodeUser, kNodeUser) != 0) {
     GTEST_SKIP() << "needs root";
   }
-  update_logins(file);
+  make_login(file, "b");
   struct stat after {};
   ASSERT_EQ(::stat(file.c_str(), &after), 0);
   EXPECT_EQ(after.st_uid, kNodeUser);
@@ -65,7 +64,7 @@ TEST_F(LoginFile, RootLeavesTheFileToItsOwner) {
 TEST_F(LoginFile, AGroupThatCouldReadTheFileStillCan) {
   using std::filesystem::perms;
   std::filesystem::permissions(file, perms{0644});
-  update_logins(file);
+  make_login(file, "b");
   EXPECT_EQ(std::filesystem::status(file).permissions(), perms{0640});
 }
 
@@ -73,22 +72,14 @@ TEST_F(LoginFile, APasswordChangedThroughALinkEndsTheOldOne) {
   const std::filesystem::path link = file.parent_path() / "link";
   std::filesystem::create_symlink(file, link);
   ASSERT_EQ(Logins(file).check(kRight, "x", kStart), kAccepted);
-  update_logins(link, "a");
+  make_login(link, "a");
   EXPECT_EQ(Logins(file).check(kRight, "x", kStart), kRefused);
 }
 
-TEST_F(LoginFile, AHashFromOpenSslIsOneAndAPasswordWithADollarIsNot) {
-  folder.write("logins",
-               "a:$5$pepper$IuM67d8S4tzilG24SG0Np5OEMXc5smbegY3./xHhqSB\n"
-               "b:$6$0123456789abcdef\n");
-  Logins logins(file);
-  EXPECT_EQ(logins.check(kRight, "x", kStart), kAccepted);
-  EXPECT_EQ(logins.check("Basic YjokNiQwMTIzNDU2Nzg5YWJjZGVm", "x", kStart), kAccepted);
-}
-
-TEST_F(LoginFile, AHashThatCannotBeCheckedIsNotTakenForAPassword) {
+TEST_F(LoginFile, PlainPasswordsAndHashesThatCannotBeTrustedAreRefused) {
   for (const std::string hash :
-       {"$apr1$pepper12$0123456789abcdefghijkl",
+       {"0123456789abcdef", "$6$0123456789abcdef", "_J9..CCCCXBrJUJV154M", "",
+        "$apr1$pepper12$0123456789abcdefghijkl",
         "{SHA}0123456789abcdefghijklmnopq=", "{SSHA}0123456789abcdefghijklmnopqrstuv",
         "!$5$pepper$IuM67d8S4tzilG24SG0Np5OEMXc5smbegY3./xHhqSB",
         "$5$pepper$IuM67d8S4tzilG24SG0Np5OEMXc5smbegY3./xHhqS"}) {

@@ -50,8 +50,33 @@ class Scrape {
   std::vector<prometheus::MetricFamily> families_;
 };
 
+void add_verdict(const cluster::ServiceStatus& service, Scrape& out) {
+  const engine::Verdict& verdict = service.verdict;
+  out.gauge("wam_verdict", "0 fit, 1 degraded, 2 unfit.", static_cast<int>(verdict.fitness));
+  out.gauge("wam_serving", "The verdict is fit or degraded.",
+            verdict.fitness != engine::Fitness::kUnfit);
+  out.gauge("wam_verdict_since_timestamp_seconds", "When the verdict last changed.",
+            to_seconds(Duration{verdict.since.ns}));
+  for (const engine::Verdict::Reason& reason : verdict.reasons) {
+    out.gauge("wam_verdict_reason", "The verdict that this cause alone would give.",
+              static_cast<int>(fitness_with(reason.cause)),
+              {{"cause", std::string(name(reason.cause))}});
+  }
+  const engine::Verdict::Reason* blind = verdict.find(engine::Cause::kBlindArea);
+  out.gauge("wam_stations_in_blind_areas", "Too few of their neighbours are usable for a position.",
+            blind != nullptr ? blind->count : 0);
+}
+
 void add_cluster(const cluster::NodeStatus& status, Scrape& out) {
-  out.gauge("wam_serving", "Reports are being published on time.", status.serving);
+  if (status.service) {
+    add_verdict(*status.service, out);
+  }
+  for (const cluster::Certificate& certificate : status.certificates) {
+    out.gauge("wam_certificate_lasts_seconds", "This node's, and the shortest of its clients'.",
+              to_seconds(certificate.expires - status.tick_time),
+              {{"role", certificate.role}, {"holder", certificate.name}});
+  }
+  out.gauge("wam_lane_copies", "The setting.", status.lane_copies);
   out.gauge("wam_survives_one_failure", "Any one more node could fail.",
             status.survives_one_failure);
   out.gauge("wam_problems", "Problems that wam status would list.", status.problems.size());
@@ -92,7 +117,7 @@ void add_reports(const Picture& picture, Scrape& out) {
   std::uint64_t due = totals.made;
   for (const auto& [reason, count] : totals.missed) {
     due += count;
-    out.counter("wam_updates_missed_total", "Slots of tracked aircraft without a report.", count,
+    out.counter("wam_updates_missed_total", "Slots without a report.", count,
                 {{"reason", std::string(reason_name(reason))}});
   }
   out.counter("wam_updates_made_total", "Reports published.", totals.made);
@@ -107,19 +132,21 @@ void add_reports(const Picture& picture, Scrape& out) {
 }
 
 void add_aircraft(const AircraftTable& table, Scrape& out) {
-  std::size_t tracked = 0;
-  std::size_t emergencies = 0;
-  std::size_t false_adsb = 0;
-  for (const auto& [key, aircraft] : table.all()) {
-    if (aircraft.tracked) {
-      ++tracked;
-      emergencies += aircraft.in_emergency() ? 1 : 0;
-      false_adsb += aircraft.false_adsb() ? 1 : 0;
-    }
-  }
-  out.gauge("wam_aircraft", "Tracked now.", tracked);
-  out.gauge("wam_aircraft_in_emergency", "Squawking 7500, 7600 or 7700.", emergencies);
-  out.gauge("wam_aircraft_with_false_adsb", "Not where they claim to be.", false_adsb);
+  const auto count = [&](auto holds) {
+    return std::ranges::count_if(table.all(),
+                                 [&](const auto& entry) { return holds(entry.second); });
+  };
+  out.gauge("wam_aircraft", "Tracked now.", count([](const Aircraft& it) { return it.tracked(); }));
+  out.gauge("wam_aircraft_unplaced", "Without a track, though heard or lost in a blind network.",
+            count([](const Aircraft& it) {
+              return !it.tracked() && it.presence != Aircraft::Presence::kGone;
+            }));
+  out.gauge("wam_aircraft_in_emergency", "Tracked, and declaring an emergency.",
+            count([](const Aircraft& it) { return it.tracked() && it.in_emergency(); }));
+  out.gauge("wam_aircraft_lost_in_emergency", "Their tracks ended in the last hour.",
+            count([](const Aircraft& it) { return !it.tracked() && it.in_emergency(); }));
+  out.gauge("wam_aircraft_with_false_adsb", "Not where they claim to be.",
+            count([](const Aircraft& it) { return it.tracked() && it.false_adsb(); }));
 }
 
 void add_station(const Station& station, const engine::StationHealth& health, Scrape& out) {
@@ -130,9 +157,11 @@ void add_station(const Station& station, const engine::StationHealth& health, Sc
             named);
   out.gauge("wam_station_verdict", "What calibration makes of it.", 1,
             {id.front(), {"verdict", std::string(name(health.verdict))}});
-  out.gauge("wam_station_residual_seconds", "Its timing error on aircraft, one deviation.",
-            health.residual_ns * 1e-9, id);
-  if (health.link_delay) {
+  if (health.usable) {
+    out.gauge("wam_station_residual_seconds", "Its timing error on aircraft, one deviation.",
+              health.residual_ns * 1e-9, id);
+  }
+  if (health.link_delay && health.verdict != engine::StationVerdict::kSilent) {
     out.gauge("wam_station_link_delay_seconds", "From a reception to its tick.",
               to_seconds(*health.link_delay), id);
   }

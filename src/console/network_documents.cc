@@ -34,6 +34,8 @@ json::object health_of(const engine::StationHealth& station) {
   return {{"id", station.id},
           {"verdict", engine::name(station.verdict)},
           {"usable", station.usable},
+          {"since_ms", epoch_ms(station.since)},
+          {"heard_ms", station.last_heard ? json::value(epoch_ms(*station.last_heard)) : nullptr},
           {"link_delay_ms", milliseconds(station.link_delay)},
           {"calibration_age_ms", milliseconds(station.calibration_age)},
           {"clock_offset_ms", milliseconds(station.clock_offset)},
@@ -49,6 +51,7 @@ json::object health_of(const engine::StationHealth& station) {
 json::object health_of(const engine::BeaconHealth& beacon) {
   return {{"address", feed::target_name({.id = beacon.address})},
           {"verdict", engine::name(beacon.verdict)},
+          {"since_ms", epoch_ms(beacon.since)},
           {"heard_by", json::value_from(beacon.heard_by)},
           {"survey_error", survey_error_of(beacon.survey_error)}};
 }
@@ -83,13 +86,17 @@ json::object network_document(const Network& network) {
           {"airports", list_of(network.airports, airport)}};
 }
 
-json::object health_document(const engine::Context& context) {
+json::object health_document(const engine::Context& context, std::span<const std::uint32_t> harm) {
   const engine::NetworkHealth& health = context.health();
   const auto describe = [](const auto& it) { return health_of(it); };
+  json::array stations = list_of(health.stations, describe);
+  for (std::size_t i = 0; i < std::min(stations.size(), harm.size()); ++i) {
+    stations[i].as_object()["harm"] = harm[i];
+  }
   return {{"revision", context.network().revision},
           {"islands", health.islands},
           {"tied_to_utc", health.tied_to_utc},
-          {"stations", list_of(health.stations, describe)},
+          {"stations", std::move(stations)},
           {"beacons", list_of(health.beacons, describe)}};
 }
 

@@ -9,7 +9,7 @@ namespace wam::console {
 struct Options {
   std::filesystem::path certificate;  // PEM: the chain that browsers are shown.
   std::filesystem::path key;
-  std::filesystem::path logins;  // One USER:PASSWORD a line.
+  std::filesystem::path logins;  // One USER:HASH a line.
 };
 
 }  // namespace wam::console

@@ -54,8 +54,22 @@ bool Picture::ready(SteadyTime now) const {
 
 void Picture::on_published(const cluster::Published& published, Moment moment) {
   const engine::Publication& publication = *published.publication;
+  if (context_ && publication.tick.time < context_->tick().time) {  // Tick time was set back.
+    context_.reset();
+    aircraft_ = {};
+    histories_.clear();
+    sampled_ = {};
+  }
   if (!context_ || publication.tick.number != context_->tick().number + 1) {
     aircraft_.resume_at(publication.tick.time);
+    // Every aircraft is reported within 5 s, so a shorter gap hides none for good.
+    if (!context_ || publication.tick.time - context_->tick().time > 5s) {
+      watching_since_ = publication.tick.time;
+    }
+  }
+  if (const Network& network = published.context->network();
+      !neighbourhoods_ || neighbourhoods_->revision() != network.revision) {
+    neighbourhoods_.emplace(network);
   }
   context_ = published.context;
   published_at_ = moment.steady;
@@ -75,7 +89,7 @@ void Picture::on_published(const cluster::Published& published, Moment moment) {
     aircraft_.on_ended(end.target);
   }
   if (publication.condition) {
-    end_second();
+    end_second(publication.verdict.value_or(engine::Verdict{}));
   }
 }
 
@@ -98,10 +112,10 @@ void Picture::add_refusals(const engine::RefusalCounts& refusals) {
   }
 }
 
-void Picture::end_second() {
+void Picture::end_second(const engine::Verdict& verdict) {
   const WallTime now = context_->tick().time;
-  if (const std::uint32_t missed = aircraft_.sweep(now, context_->sites()); missed > 0) {
-    this_second_.counts.missed[std::nullopt] += missed;
+  for (const Reason reason : aircraft_.sweep(now, context_->sites(), verdict)) {
+    ++this_second_.counts.missed[reason];
   }
   totals_ += this_second_.counts;
   seconds_.push_back(std::exchange(this_second_, {}));
@@ -121,13 +135,32 @@ void Picture::sample_stations() {
                             ? std::optional(*station.clock_offset + utc_less_network)
                             : std::nullopt;
     std::deque<StationSample>& history = histories_[station.id];
-    history.push_back({sampled_, station.link_delay, station.calibration_age, offset,
-                       static_cast<float>(station.drift_ns_per_s), station.residual_ns});
+    // What is no longer measured leaves a gap, and is not drawn on as a flat line.
+    StationSample& sample = history.emplace_back(
+        StationSample{.time = sampled_, .calibration_age = station.calibration_age});
+    if (station.verdict != engine::StationVerdict::kSilent) {
+      sample.link_delay = station.link_delay;
+    }
+    if (station.usable) {
+      sample.clock_offset = offset;
+      sample.drift_ns_per_s = static_cast<float>(station.drift_ns_per_s);
+      sample.residual_ns = station.residual_ns;
+    }
     if (history.size() > kSamplesKept) {
       history.pop_front();
     }
   }
   std::erase_if(histories_, [&](const auto& entry) { return entry.second.back().time < sampled_; });
+}
+
+Duration Picture::memory() const {
+  return context_ ? std::min(context_->tick().time - watching_since_, AircraftTable::kRemembered)
+                  : 0s;
+}
+
+std::vector<std::uint32_t> Picture::harm() const {
+  return neighbourhoods_ ? neighbourhoods_->harm(context_->health().stations)
+                         : std::vector<std::uint32_t>{};
 }
 
 const std::deque<StationSample>& Picture::history_of(StationId station) const {

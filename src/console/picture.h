@@ -14,6 +14,7 @@
 #include "cluster/status/operator_protocol.h"
 #include "console/aircraft_table.h"
 #include "engine/calibration/context.h"
+#include "engine/verdict/blind_areas.h"
 
 namespace wam::console {
 
@@ -72,6 +73,11 @@ class Picture {
   [[nodiscard]] Duration age(SteadyTime now) const { return now - published_at_; }
   [[nodiscard]] bool fresh(SteadyTime now) const { return context_ && age(now) < kStaleAfter; }
 
+  // For how long this node has seen all that was published, up to what it keeps.
+  [[nodiscard]] Duration memory() const;
+  // For each station, as in the network description. See Neighbourhoods::harm().
+  [[nodiscard]] std::vector<std::uint32_t> harm() const;
+
   [[nodiscard]] const AircraftTable& aircraft() const { return aircraft_; }
   [[nodiscard]] const std::deque<StationSample>& history_of(StationId station) const;
 
@@ -84,13 +90,15 @@ class Picture {
  private:
   void add_report(const engine::Report& report, WallTime now);
   void add_refusals(const engine::RefusalCounts& refusals);
-  void end_second();
+  void end_second(const engine::Verdict& verdict);
   void sample_stations();
 
   cluster::NodeStatus status_;
   SteadyTime status_at_;
   std::shared_ptr<const engine::Context> context_;
   SteadyTime published_at_;
+  WallTime watching_since_;
+  std::optional<engine::Neighbourhoods> neighbourhoods_;
   AircraftTable aircraft_;
   std::map<StationId, std::deque<StationSample>> histories_;
   WallTime sampled_;

@@ -128,7 +128,7 @@ Response Site::detail(std::string_view kind, std::string_view key) {
     return json_response(history_document(picture_.history_of(number)));
   }
   if (kind == "coverage" && CoverageLayers::offers(number)) {
-    const SharedText layer = coverage_.at(number, picture_.context()->network());
+    const SharedText layer = coverage_.at(number, *picture_.context());
     return layer ? json_response(layer) : text_response(202, "Ask again in a moment.");
   }
   return not_found();
@@ -146,7 +146,9 @@ std::string Site::overview(SteadyTime now) const {
     picture["time_ms"] = epoch_ms(context->tick().time);
     picture["age_ms"] = to_ms(picture_.age(now));
     picture["figures"] = figures_document(picture_.recent());
-    picture["health"] = health_document(*context);
+    picture["health"] = health_document(*context, picture_.harm());
+    picture["memory_ms"] = to_ms(picture_.memory());
+    picture["coverage_key"] = CoverageLayers::key_of(*context);
     picture["plots"] = plots_document(picture_.aircraft(), context->tick().time);
   }
   return json::serialize(document);

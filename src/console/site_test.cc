@@ -190,9 +190,10 @@ TEST(Access, LeavesLoopbackOnlyWithTlsAndAStrongLogin) {
   const recording::Member far{1, "n1", "192.0.2.1", 7400};
   EXPECT_EQ(Access().listen_host(far, "0.0.0.0"), "127.0.0.1");
   EXPECT_THROW(Access{options}, Error);
-  std::ofstream(options.logins) << "a:short\n";
+  std::ofstream(options.logins) << "a:0123456789abcdef\n";
   EXPECT_THROW(Access{options}, Error);
-  std::ofstream(options.logins) << "# Night shift\r\na:0123456789abcdef\r\n";
+  std::ofstream(options.logins)
+      << "# Night shift\r\na:$5$pepper$IuM67d8S4tzilG24SG0Np5OEMXc5smbegY3./xHhqSB\r\n";
   EXPECT_THROW(Access({.logins = options.logins}), Error);
 
   Access access(options);

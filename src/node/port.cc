@@ -6,6 +6,7 @@
 #include "base/contains.h"
 #include "cluster/ingest/station_protocol.h"
 #include "net/members.h"
+#include "node/certificate.h"
 #include "node/peer_links.h"
 
 namespace wam::node {
@@ -204,7 +205,9 @@ void Port::accept(std::unique_ptr<net::SecureSocket> socket, const net::Holder& 
   }
   by_serial_[holder.serial].insert(id);
   if (holder.role != Role::kNode) {
-    handlers_.on_client_opened(id, identity_of(holder));
+    cluster::Identity identity = identity_of(holder);
+    identity.certificate = certificate_of(holder);
+    handlers_.on_client_opened(id, identity);
   }
 }
 

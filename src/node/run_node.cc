@@ -11,6 +11,7 @@
 #include "net/cluster_file.h"
 #include "net/loop.h"
 #include "net/members.h"
+#include "node/certificate.h"
 #include "node/etcd/etcd_register.h"
 #include "node/node_log.h"
 #include "node/process.h"
@@ -129,7 +130,8 @@ class RunningNode {
 void run_node(const NodeCommand& command, cluster::NodeOptions hooks) {
   const net::ClusterFile file = net::read_cluster_file(command.cluster_file);
   const recording::Member& self = file.member_named(command.name);
-  own_credentials(file, self);  // So that wrong keys are refused before anything is written.
+  // Wrong keys are refused before anything is written.
+  hooks.certificate = certificate_of(own_credentials(file, self).holder());
   if (file.settings.members.size() > 1) {
     static_cast<void>(find_etcd());  // Any node may be made a voter.
   }

@@ -22,7 +22,8 @@ class Login(unittest.TestCase):
         harness.run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=wam",
                     "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key,
                     "-out", self.certificate)
-        logins.write_text(f"{USER}:{PASSWORD}\n", encoding="utf-8")
+        harness.run("openssl", "passwd", "-6", PASSWORD, out=logins)
+        logins.write_text(f"{USER}:{logins.read_text()}")
         harness.run(WAM, "console-login", "day", "--logins", logins, out=sky.folder / "password")
         sky.up()
         sky.cluster.stop()

@@ -113,7 +113,7 @@ std::string Workbench::ending_of_one() {
 
 bool Workbench::becomes_healthy(const std::string& place) const {
   return eventually([&] {
-    return wam(fmt::format("status --cluster {}/cluster.toml", place))
+    return wam(fmt::format("status --nodes --cluster {}/cluster.toml", place))
         .text.starts_with("healthy: serving, and would survive");
   });
 }

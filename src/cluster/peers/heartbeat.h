@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/shell.h"
@@ -76,6 +77,14 @@ struct StorageNews {
   recording::Floors floors;     // For the next cut.
 };
 
+// For the verdict.
+struct ServiceNews {
+  std::optional<WallTime> certificate_expires;
+  std::optional<WallTime> client_certificate_expires;  // The first of its stations' and feeds'.
+  std::pair<TickNumber, Digest> published;             // Of a span of ticks that ends there.
+  bool disagrees = false;                              // With every other publisher, of late.
+};
+
 struct Heartbeat {
   WallTime wall_clock;
   std::optional<WallTime> agents_time;  // A moment ago, if any agent talks to this node.
@@ -84,6 +93,7 @@ struct Heartbeat {
   VoterNews voter;
   EngineNews engine;
   StorageNews storage;
+  ServiceNews service;
 };
 
 }  // namespace wam::cluster

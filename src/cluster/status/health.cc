@@ -114,7 +114,8 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
                     .network_revision = mesh.settings().network.revision,
                     .lane_copies = mesh.settings().lane_copies,
                     .retention = mesh.settings().retention,
-                    .counters = {mesh.counters().begin(), mesh.counters().end()}};
+                    .counters = {mesh.counters().begin(), mesh.counters().end()},
+                    .lineage = mesh.settings().lineage};
   if (const Chain::Link* top = log.chain().top(); top != nullptr) {
     status.settled = {top->cut->epoch, log.settled()};
     status.shedding = top->cut->tick.shedding;

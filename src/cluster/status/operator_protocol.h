@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/envelope.h"
+#include "cluster/identity.h"
 #include "engine/tick.h"
 #include "recording/recording.h"
 #include "recording/settings.h"
@@ -44,6 +45,11 @@ struct MemberStatus {
   bool repairing = false;
 };
 
+struct ServiceStatus {
+  engine::Verdict verdict;
+  std::vector<std::string> reasons;  // A sentence for each of the verdict's.
+};
+
 struct NodeStatus {
   recording::NodeId self = 0;
   recording::Position settled;
@@ -60,6 +66,11 @@ struct NodeStatus {
   std::vector<MemberStatus> members;
   std::vector<std::string> problems;              // One sentence each. Empty when all is well.
   std::map<std::string, std::uint64_t> counters;  // Since this node started.
+  std::optional<ServiceStatus> service;           // None if only other nodes publish.
+  // Its own and its clients'. For the console, of the clients' only the first to expire.
+  std::vector<Certificate> certificates;
+  std::string weakness;  // Why it would not survive one more failure.
+  recording::Lineage lineage;
 };
 
 struct AskStatus {};

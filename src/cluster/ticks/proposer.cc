@@ -9,6 +9,7 @@
 #include "base/contains.h"
 #include "cluster/consensus/membership.h"
 #include "cluster/publish/feed_protocol.h"
+#include "cluster/status/faults.h"
 #include "cluster/ticks/lost_traffic.h"
 #include "cluster/ticks/upgrade.h"
 #include "recording/lineage.h"
@@ -156,6 +157,7 @@ recording::Cut Proposer::next_cut() {
   const recording::Cut& last = top != nullptr ? *top->cut : none;
   recording::Cut cut;
   cut.tick = {.number = last.tick.number + 1, .shedding = shedder_.level()};
+  cut.tick.faults = cluster_faults(mesh_, cut.tick.time);
   cut.epoch = mesh_.mine().voter.epoch.number;
   cut.parent = top != nullptr ? top->hash : 0;
   cut.proposer = mesh_.self();

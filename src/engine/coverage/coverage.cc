@@ -110,11 +110,12 @@ void append_feature(const CoverageCell& cell, std::string& out) {
   fmt::format_to(std::back_inserter(out),
                  R"("properties":{{"chance":{:.2f},"error_m":{:.1f},"stations_in_sight":{},)"
                  R"("station_risks":{{{}}},"beacon_risks":{{{}}},"fragile":{},)"
-                 R"("needed_stations":[{}],"needed_beacons":[{}]}}}})",
+                 R"("needed_stations":[{}],"needed_beacons":[{}]{}}}}})",
                  prediction.chance, prediction.error_m, prediction.stations_in_sight,
                  fmt::join(stations.risks, ","), fmt::join(beacons.risks, ","),
                  !stations.needed.empty() || !beacons.needed.empty(),
-                 fmt::join(stations.needed, ","), fmt::join(beacons.needed, ","));
+                 fmt::join(stations.needed, ","), fmt::join(beacons.needed, ","),
+                 cell.lost ? R"(,"lost":true)" : "");
 }
 
 }  // namespace
@@ -126,13 +127,19 @@ double CoverageCell::area_km2() const {
 
 CoverageMap predict_coverage(const Network& network, const CoverageOptions& options) {
   const CoveragePredictor predictor(network, options.hearing);
+  std::optional<CoveragePredictor> at_present;
+  if (!options.down.empty()) {
+    at_present.emplace(network, options.hearing, options.down);
+  }
   const double reach_km = predictor.reach_m(options.height_m) / 1000;
   CoverageMap map{options.height_m, choose_cell_km(network, options, reach_km)};
   for (CoverageCell& cell : cells_in_reach(network, map.cell_km, reach_km)) {
     const Geodetic centre{(cell.south_deg + cell.north_deg) / 2,
                           (cell.west_deg + cell.east_deg) / 2, options.height_m};
     if (std::optional<Prediction> prediction = predictor.at(centre)) {
-      cell.prediction = std::move(*prediction);
+      std::optional<Prediction> present = at_present ? at_present->at(centre) : prediction;
+      cell.lost = !present;
+      cell.prediction = std::move(present ? *present : *prediction);
       map.cells.push_back(std::move(cell));
     }
   }

@@ -13,6 +13,7 @@ struct CoverageOptions {
   double height_m = 3000;         // Above the ellipsoid.
   std::optional<double> cell_km;  // By default, what gives about 30,000 cells in radio range.
   HearingModel hearing;
+  std::vector<StationId> down;  // Stations that cannot be used at present.
 };
 
 // Nearly square. None crosses longitude 180.
@@ -22,6 +23,7 @@ struct CoverageCell {
   double north_deg = 0;
   double east_deg = 0;
   Prediction prediction;  // For its centre.
+  bool lost = false;      // It has that only while no station is down.
 
   [[nodiscard]] double area_km2() const;
 };

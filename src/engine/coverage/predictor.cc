@@ -4,6 +4,7 @@
 #include <Eigen/LU>
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -21,9 +22,7 @@ using maths::square;
 
 // Of a height made from the pressure altitude, once the region's offset has been learned.
 constexpr double kHeightSigmaM = 30;
-// The longer half-axis at one standard deviation. A report may have 65 m, and a track of such
-// fixes halves their variance.
-constexpr double kWorstFixSigmaM = 92;
+constexpr double kPromisedErrorM = 150;  // At the 95th percentile.
 // Fading of a few decibels lets stations this far down the list be among the strongest.
 constexpr std::size_t kCandidatesPerHearer = 3;
 
@@ -36,13 +35,14 @@ double radius_95_m(const Eigen::Matrix2d& covariance_m2) {
 
 }  // namespace
 
-CoveragePredictor::CoveragePredictor(const Network& network, const HearingModel& model)
+CoveragePredictor::CoveragePredictor(const Network& network, const HearingModel& model,
+                                     std::span<const StationId> down)
     : model_(model), landscapes_(guess_landscapes(network, model.obstructed_share)) {
   const Sites sites(std::make_shared<const Network>(network));
   for (std::size_t i = 0; i < network.stations.size(); ++i) {
     const Station& station = network.stations[i];
-    antennas_.push_back(
-        {station.id, to_ecef(station.position), station.position.height_m, sites.all()[i].place});
+    antennas_.push_back({station.id, to_ecef(station.position), station.position.height_m,
+                         sites.all()[i].place, contains(down, station.id)});
   }
   std::ranges::transform(network.beacons, std::back_inserter(beacons_), &Beacon::address);
 }
@@ -81,6 +81,21 @@ std::vector<CoveragePredictor::Sight> CoveragePredictor::within_horizon(
   return sights;
 }
 
+// A station that goes down does not make further ones hear. So nothing is left where those that are
+// up would hear a reply fewer than four times between them.
+void CoveragePredictor::leave_out_those_down(Sights& sights) const {
+  const std::size_t sure = std::min(sights.size(), kFewestArrivals);
+  const auto is_up = [this](const Sight* sight) { return !antennas_[sight->station].down; };
+  const auto others = std::span(sights).subspan(sure);
+  const std::size_t hearing = std::min(others.size(), model_.stations_hearing - kFewestArrivals);
+  const std::size_t sure_up = std::ranges::count_if(std::span(sights).first(sure), is_up);
+  const std::size_t others_up = std::ranges::count_if(others, is_up);
+  if (others_up * hearing < (sure - sure_up) * others.size()) {
+    sights.clear();
+  }
+  std::erase_if(sights, std::not_fn(is_up));
+}
+
 // The nearest four hear, and fading picks the rest, so each of those counts by its chance.
 std::optional<double> CoveragePredictor::error_on_island(const Sights& sights,
                                                          const Islands& islands, std::size_t island,
@@ -107,7 +122,7 @@ std::optional<double> CoveragePredictor::error_on_island(const Sights& sights,
   const Eigen::Matrix2d covariance_m2 = information.inverse().topLeftCorner<2, 2>();
   // Written so that the NaN or negative variance of a singular matrix fails it.
   const bool usable = covariance_m2(0, 0) > 0 && covariance_m2(1, 1) > 0 &&
-                      major_sigma_m(covariance_m2) <= kWorstFixSigmaM;
+                      radius_95_m(covariance_m2) <= kPromisedErrorM;
   return usable ? std::optional(radius_95_m(covariance_m2)) : std::nullopt;
 }
 
@@ -161,6 +176,7 @@ std::optional<Prediction> CoveragePredictor::at(const Geodetic& aircraft) const 
     }
     counts.push_back(sights.size());
     sights.resize(std::min(sights.size(), kCandidatesPerHearer * model_.stations_hearing));
+    leave_out_those_down(sights);
     if (const std::optional<double> error = error_m(sights, landscape.islands)) {
       errors_m.push_back(*error);
       for (const Loss loss : blinding_losses(sights, landscape.islands)) {

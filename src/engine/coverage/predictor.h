@@ -37,9 +37,11 @@ struct Prediction {
 
 class CoveragePredictor {
  public:
-  CoveragePredictor(const Network& network, const HearingModel& model);
+  // `down` are stations that are part of the network and cannot be used at present.
+  CoveragePredictor(const Network& network, const HearingModel& model,
+                    std::span<const StationId> down = {});
 
-  // Empty if the engine would more likely than not give no position there.
+  // Empty if there would more likely than not be no position within the promised 150 m.
   [[nodiscard]] std::optional<Prediction> at(const Geodetic& aircraft) const;
 
   // No station is in sight of an aircraft at this height that is further from it.
@@ -51,6 +53,7 @@ class CoveragePredictor {
     Ecef position;
     double height_m = 0;
     std::size_t place = 0;  // The same for stations that count as one site.
+    bool down = false;
   };
   struct Sight {
     double range_m = 0;
@@ -61,6 +64,7 @@ class CoveragePredictor {
   using Sights = std::vector<const Sight*>;
 
   [[nodiscard]] std::vector<Sight> within_horizon(const Geodetic& aircraft) const;
+  void leave_out_those_down(Sights& sights) const;
   [[nodiscard]] std::optional<double> error_on_island(const Sights& sights, const Islands& islands,
                                                       std::size_t island,
                                                       std::optional<Loss> loss) const;

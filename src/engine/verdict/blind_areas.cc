@@ -41,7 +41,9 @@ Neighbourhoods::Neighbourhoods(const Network& network) : revision_(network.revis
   }
 }
 
-bool Neighbourhoods::is_blind(const Post& post, std::span<const StationHealth> stations) const {
+// The most that share a time scale.
+std::size_t Neighbourhoods::usable_sites(const Post& post,
+                                         std::span<const StationHealth> stations) const {
   using OnIsland = std::pair<std::uint32_t, std::size_t>;
   boost::container::small_vector<OnIsland, kHearing> sites;
   for (const std::size_t other : post.nearest) {
@@ -52,10 +54,26 @@ bool Neighbourhoods::is_blind(const Post& post, std::span<const StationHealth> s
       }
     }
   }
-  return std::ranges::none_of(sites, [&](const OnIsland& site) {
-    return std::cmp_greater_equal(std::ranges::count(sites, site.first, &OnIsland::first),
-                                  kFewestArrivals);
-  });
+  std::ptrdiff_t most = 0;
+  for (const OnIsland& site : sites) {
+    most = std::max(most, std::ranges::count(sites, site.first, &OnIsland::first));
+  }
+  return static_cast<std::size_t>(most);
+}
+
+std::vector<std::uint32_t> Neighbourhoods::harm(std::span<const StationHealth> stations) const {
+  constexpr std::size_t kEnough = kFewestArrivals + 2;
+  std::vector<std::uint32_t> harm(stations.size());
+  for (const Post& post : posts_) {
+    const std::size_t lacking = kEnough - std::min(kEnough, usable_sites(post, stations));
+    for (const std::size_t other : post.nearest) {
+      if (const std::size_t index = posts_[other].station;
+          index < stations.size() && !stations[index].usable) {
+        harm[index] += static_cast<std::uint32_t>(lacking);
+      }
+    }
+  }
+  return harm;
 }
 
 BlindArea Neighbourhoods::circle_around(std::span<const std::size_t> group) const {
@@ -84,7 +102,7 @@ Verdict::Reason Neighbourhoods::blind_areas(std::span<const StationHealth> stati
                          .of = static_cast<std::uint32_t>(posts_.size())};
   std::vector<std::size_t> blind;
   for (std::size_t i = 0; i < posts_.size(); ++i) {
-    if (is_blind(posts_[i], stations)) {
+    if (usable_sites(posts_[i], stations) < kFewestArrivals) {
       blind.push_back(i);
       reason.ids.push_back(posts_[i].id);
     }

@@ -26,6 +26,11 @@ class Neighbourhoods {
   // on one time scale. `stations` are as in the network description.
   [[nodiscard]] Verdict::Reason blind_areas(std::span<const StationHealth> stations) const;
 
+  // For each of `stations`, a rank of how much it is missed: over the neighbourhoods that it is in,
+  // how many usable sites they lack of the six that it takes to exclude a bad one. 0 if it is
+  // usable.
+  [[nodiscard]] std::vector<std::uint32_t> harm(std::span<const StationHealth> stations) const;
+
  private:
   struct Post {
     StationId id = 0;
@@ -35,7 +40,8 @@ class Neighbourhoods {
     std::vector<std::size_t> nearest;  // The posts of the nearest sites, from its own outwards.
   };
 
-  [[nodiscard]] bool is_blind(const Post& post, std::span<const StationHealth> stations) const;
+  [[nodiscard]] std::size_t usable_sites(const Post& post,
+                                         std::span<const StationHealth> stations) const;
   [[nodiscard]] BlindArea circle_around(std::span<const std::size_t> group) const;
 
   std::uint32_t revision_;

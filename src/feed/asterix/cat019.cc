@@ -26,9 +26,11 @@ int system_bits(const Site& site, const SystemState& state) {
   constexpr int kTimeInvalid = 0x10;
   constexpr int kBeaconFailed = 0x08;
   int bits = state.overloaded ? kOverload : 0;
-  if (!state.publishing) {
+  const engine::Fitness fitness =
+      state.verdict ? state.verdict->fitness_among(site.own_stations()) : engine::Fitness::kFit;
+  if (!state.publishing || fitness == engine::Fitness::kUnfit) {
     bits |= kNoGo;
-  } else if (state.overloaded || !state.nodes_down.empty()) {
+  } else if (state.overloaded || fitness == engine::Fitness::kDegraded) {
     bits |= kDegraded;
   }
   if (!state.network) {
@@ -43,11 +45,17 @@ int system_bits(const Site& site, const SystemState& state) {
 
 // There is room for four, so the voters are named. Each is "active", and good or faulted.
 int processor_bits(const SystemState& state) {
+  const auto is = [&](recording::NodeId node, engine::Cause cause) {
+    const engine::Verdict::Reason* reason = state.verdict ? state.verdict->find(cause) : nullptr;
+    return reason != nullptr && contains(reason->ids, std::uint32_t{node});
+  };
   int bits = 0;
   int shift = 6;
   for (const recording::Member& member : state.members) {
     if (member.voter && shift >= 0) {
-      bits |= (contains(state.nodes_down, member.id) ? 0b10 : 0b11) << shift;
+      const bool faulted = is(member.id, engine::Cause::kNodeDown) ||
+                           is(member.id, engine::Cause::kNodeOutOfService);
+      bits |= (faulted ? 0b10 : 0b11) << shift;
       shift -= 2;
     }
   }

@@ -13,7 +13,7 @@ struct SystemState {
   bool overloaded = false;
   std::optional<engine::NetworkCondition> network;  // None while it is not known.
   std::vector<recording::Member> members;
-  std::vector<recording::NodeId> nodes_down;
+  std::optional<engine::Verdict> verdict;  // None in a recording that was made without verdicts.
 };
 
 [[nodiscard]] Record system_status(const Site& site, const SystemState& state, Step time);

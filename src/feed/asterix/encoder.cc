@@ -59,10 +59,6 @@ void Encoder::on_welcome(const cluster::Welcome& welcome) {
   welcomed_ = true;
 }
 
-void Encoder::on_condition(const cluster::ClusterCondition& condition) {
-  state_.nodes_down = condition.nodes_down;
-}
-
 void Encoder::on_publication(const engine::Publication& publication) {
   const Step now = step_of(publication.tick.time);
   for (Part& part : parts_) {
@@ -83,6 +79,7 @@ void Encoder::on_publication(const engine::Publication& publication) {
   if (publication.condition) {
     state_.publishing = true;
     state_.network = publication.condition;
+    state_.verdict = publication.verdict;
     send_status(now);
   }
 }

@@ -18,7 +18,6 @@ class Encoder final : public Consumer {
   // Throws Error if an area has too many stations from the start. One that grows is flagged.
   void on_welcome(const cluster::Welcome& welcome) override;
   void on_publication(const engine::Publication& publication) override;
-  void on_condition(const cluster::ClusterCondition& condition) override;
   void on_silence(WallTime now) override;
 
  private:

@@ -170,8 +170,12 @@ void Site::describe(const Network& network) {
   too_many_stations_ = by_distance.count(0) > kMostStations;
   std::vector<StationId> stations;
   std::vector<Geodetic> positions;
+  own_.clear();
   disabled_.clear();
   for (const auto& [distance_km, station] : by_distance) {
+    if (distance_km == 0 && station->enabled) {
+      own_.push_back(station->id);
+    }
     if (distance_km <= kRadioHorizonKm && stations.size() < kMostStations) {
       stations.push_back(station->id);
       positions.push_back(station->position);

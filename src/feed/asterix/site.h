@@ -54,6 +54,8 @@ class Site {
   // The area's own stations and, as far as numbers last, the nearest outside it. A station's number
   // is its id where that fits.
   [[nodiscard]] const std::map<StationId, std::uint8_t>& numbers() const { return numbers_; }
+  // Those inside the area that are enabled.
+  [[nodiscard]] const std::vector<StationId>& own_stations() const { return own_; }
   [[nodiscard]] bool has_too_many_stations() const { return too_many_stations_; }
   [[nodiscard]] bool is_disabled(StationId station) const;
   [[nodiscard]] const std::vector<Beacon>& beacons() const { return beacons_; }
@@ -71,6 +73,7 @@ class Site {
 
   Source source_;
   std::map<StationId, std::uint8_t> numbers_;
+  std::vector<StationId> own_;
   std::vector<StationId> disabled_;
   std::vector<Beacon> beacons_;
   bool too_many_stations_ = false;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "base/contains.h"
@@ -10,6 +11,7 @@
 #include "net/keys.h"
 #include "net/loop.h"
 #include "net/members.h"
+#include "node/certificate.h"
 
 namespace wam::node {
 namespace {
@@ -25,12 +27,15 @@ const NodeStatus* status_in(const Answer& answer) {
   return answer.reply ? std::get_if<NodeStatus>(&*answer.reply) : nullptr;
 }
 
+bool knows_better(const NodeStatus& one, const NodeStatus& other) {
+  return std::tie(one.serving, one.settled) > std::tie(other.serving, other.settled);
+}
+
 const NodeStatus* best_informed(const std::vector<Answer>& answers) {
   const NodeStatus* best = nullptr;
   for (const Answer& answer : answers) {
     const NodeStatus* status = status_in(answer);
-    if (status != nullptr && (best == nullptr || std::tie(status->serving, status->settled) >
-                                                     std::tie(best->serving, best->settled))) {
+    if (status != nullptr && (best == nullptr || knows_better(*status, *best))) {
       best = status;
     }
   }
@@ -73,51 +78,106 @@ void gather_problems(Health& health) {
   }
 }
 
-std::vector<std::string> expiry_warnings(std::vector<net::Holder> holders, WallTime now) {
-  std::erase_if(holders, [&](const auto& holder) { return holder.expires - now > kExpiryWarning; });
-  const auto key = [](const net::Holder& holder) {
-    return std::tie(holder.expires.ns, holder.serial);
-  };
-  std::ranges::sort(holders, {}, key);
-  holders.erase(std::ranges::unique(holders, {}, key).begin(), holders.end());
+// A node that is cut off says unfit, and one that publishes knows better.
+cluster::ServiceStatus service_in(const std::vector<Answer>& answers, WallTime now) {
+  const NodeStatus* best = nullptr;
+  for (const Answer& answer : answers) {
+    const NodeStatus* status = status_in(answer);
+    if (status != nullptr && status->service && (best == nullptr || knows_better(*status, *best))) {
+      best = status;
+    }
+  }
+  return best != nullptr ? *best->service
+                         : cluster::ServiceStatus{engine::verdict_on_silence(now),
+                                                  {"no node that publishes answers"}};
+}
+
+struct Expiry {
+  cluster::Certificate certificate;
+  bool in_use = false;
+};
+
+// A renewal that lies in a folder is of no help, so only one that is seen in use ends a warning. Of
+// a holder that is not connected, the last certificate to have expired stands for all that have.
+std::vector<Expiry> expiries_of(const Health& health, const std::vector<net::Holder>& issued,
+                                WallTime now) {
+  using Name = std::pair<std::string, std::string>;
+  std::map<std::string, Expiry> by_serial;
+  std::set<Name> seen;
+  for (const NodeHealth& node : health.nodes) {
+    if (node.status) {
+      for (const cluster::Certificate& held : node.status->certificates) {
+        by_serial[held.serial] = {held, true};
+        seen.emplace(held.role, held.name);
+      }
+    }
+  }
+  std::map<Name, WallTime> last_expiry;
+  for (const net::Holder& holder : issued) {
+    WallTime& last = last_expiry[{std::string(net::role_name(holder.role)), holder.name}];
+    last = std::max(last, holder.expires);
+  }
+  for (const net::Holder& holder : issued) {
+    const cluster::Certificate certificate = certificate_of(holder);
+    const Name name{certificate.role, certificate.name};
+    if (!seen.contains(name) && (holder.expires > now || holder.expires == last_expiry[name])) {
+      by_serial[holder.serial] = {certificate};
+    }
+  }
+  std::vector<Expiry> expiries;
+  for (const auto& [serial, expiry] : by_serial) {
+    if (expiry.certificate.expires - now <= kExpiryWarning) {
+      expiries.push_back(expiry);
+    }
+  }
+  std::ranges::stable_sort(expiries, {}, [](const Expiry& it) { return it.certificate.expires; });
+  return expiries;
+}
+
+std::vector<std::string> expiry_warnings(const std::vector<Expiry>& expiries, WallTime now) {
   std::vector<std::string> warnings;
-  for (const net::Holder& holder : holders) {
+  for (const auto& [certificate, in_use] : expiries) {
     if (warnings.size() == kExpiriesNamed) {
       warnings.push_back(fmt::format("{} more certificates expire soon; see `wam certificates`",
-                                     holders.size() - kExpiriesNamed));
+                                     expiries.size() - kExpiriesNamed));
       break;
     }
-    const Duration left = net::round_duration(holder.expires - now);
-    warnings.push_back(
-        fmt::format("the certificate of {0} {1} {2}; renew it with `wam issue {0} {1}`",
-                    net::role_name(holder.role), holder.name,
-                    left > 0s ? "expires in " + net::duration_text(left) : "has expired"));
+    const Duration left = net::round_duration(certificate.expires - now);
+    warnings.push_back(fmt::format(
+        "the certificate of {0} {1} {2}; renew it with `wam issue {0} {1}`, and install that{3}",
+        certificate.role, certificate.name,
+        left > 0s ? "expires in " + net::duration_text(left) : "has expired",
+        in_use
+            ? ""
+            : fmt::format(" (if it is out of use: `wam revoke --serial {}`)", certificate.serial)));
   }
   return warnings;
 }
 
-// The operator's own, and where the authority is at hand, the newest of each holder.
+// The operator's own, and where the authority is at hand, all that are not revoked.
 std::vector<net::Holder> known_certificates(const net::ClusterFile& file) {
-  if (!net::has_authority(file)) {
-    return {file.credentials(net::Role::kOperator).holder()};
-  }
-  std::vector<net::Holder> newest;
-  for (net::Holder& holder : net::issued_keys(file)) {
-    if (contains(file.settings.revoked, holder.serial)) {
-      continue;
-    }
-    if (!newest.empty() && newest.back().role == holder.role && newest.back().name == holder.name) {
-      newest.pop_back();
-    }
-    newest.push_back(std::move(holder));
-  }
-  newest.push_back(file.credentials(net::Role::kOperator).holder());
-  return newest;
+  std::vector<net::Holder> known =
+      net::has_authority(file) ? net::issued_keys(file) : std::vector<net::Holder>{};
+  std::erase_if(known, [&](const auto& it) { return contains(file.settings.revoked, it.serial); });
+  known.push_back(file.credentials(net::Role::kOperator).holder());
+  return known;
 }
 
 }  // namespace
 
 bool Health::survives_one_failure() const { return serving() && cluster->survives_one_failure; }
+
+bool Health::is_new() const { return service.verdict.has(engine::Cause::kNoStationYet); }
+
+engine::Fitness Health::fitness_but_for_being_new() const {
+  engine::Fitness worst = engine::Fitness::kFit;
+  for (const engine::Verdict::Reason& reason : service.verdict.reasons) {
+    if (reason.cause != engine::Cause::kNoStationYet) {
+      worst = std::max(worst, fitness_with(reason.cause));
+    }
+  }
+  return worst;
+}
 
 bool Health::all_live() const {
   return serving() && std::ranges::all_of(nodes, [](const NodeHealth& node) {
@@ -125,9 +185,9 @@ bool Health::all_live() const {
          });
 }
 
-Health judge_health(const std::vector<Answer>& answers, std::vector<net::Holder> certificates,
+Health judge_health(const std::vector<Answer>& answers, const std::vector<net::Holder>& issued,
                     WallTime now) {
-  Health health;
+  Health health{.service = service_in(answers, now)};
   if (const NodeStatus* best = best_informed(answers)) {
     health.cluster = *best;
   }
@@ -140,12 +200,11 @@ Health judge_health(const std::vector<Answer>& answers, std::vector<net::Holder>
     if (const NodeStatus* status = status_in(answer)) {
       node.status = *status;
       node.own = entry_of(*status, answer.node.id);
-      certificates.push_back(*answer.identity);
     }
     health.nodes.push_back(std::move(node));
   }
   gather_problems(health);
-  health.warnings = expiry_warnings(std::move(certificates), now);
+  health.warnings = expiry_warnings(expiries_of(health, issued, now), now);
   return health;
 }
 

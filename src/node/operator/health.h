@@ -20,18 +20,27 @@ struct NodeHealth {
 struct Health {
   std::vector<NodeHealth> nodes;
   std::optional<cluster::NodeStatus> cluster;  // From the node that knows best.
+  cluster::ServiceStatus service;              // From a publisher, if one answers.
   std::vector<std::string> problems;
   std::vector<std::string> warnings;  // To be dealt with, though nothing is wrong yet.
 
   [[nodiscard]] bool serving() const { return cluster && cluster->serving; }
-  [[nodiscard]] bool healthy() const { return serving() && problems.empty(); }
+  [[nodiscard]] bool nodes_healthy() const { return serving() && problems.empty(); }
+  // The cluster has never heard a station. It is unfit, but nothing has failed.
+  [[nodiscard]] bool is_new() const;
+  // The verdict, but for a new cluster's lack of stations.
+  [[nodiscard]] engine::Fitness fitness_but_for_being_new() const;
+  [[nodiscard]] bool healthy() const {
+    return nodes_healthy() && fitness_but_for_being_new() == engine::Fitness::kFit;
+  }
   [[nodiscard]] bool survives_one_failure() const;
   [[nodiscard]] bool all_live() const;
 };
 
-// `answers` are to AskStatus. Warns of those `certificates` that expire soon, and of the nodes'.
+// `answers` are to AskStatus. Warns of the certificates that expire soon: those in use, and those
+// that were `issued`, unless their holder is seen to use another.
 [[nodiscard]] Health judge_health(const std::vector<net::Answer>& answers,
-                                  std::vector<net::Holder> certificates, WallTime now);
+                                  const std::vector<net::Holder>& issued, WallTime now);
 
 // Asks the nodes of the file, and any others that they know of. Takes at most twice `timeout`.
 [[nodiscard]] Health check_health(const net::ClusterFile& file, Duration timeout);

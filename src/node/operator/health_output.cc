@@ -6,8 +6,10 @@
 #include <boost/json/value_from.hpp>
 
 #include "base/table_text.h"
+#include "console/verdict_document.h"
 #include "net/durations.h"
 #include "net/members.h"
+#include "recording/history/time_text.h"
 
 namespace wam::node {
 namespace {
@@ -32,13 +34,40 @@ std::string duties(const cluster::MemberStatus& node) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-std::string headline(const Health& health) {
+std::string headline(const Health& health, Scope scope) {
+  using engine::Fitness;
   if (!health.serving()) {
     return health.cluster ? "NOT SERVING" : "NOT SERVING: no node answers";
   }
-  return fmt::format("{}: serving, and {} survive one more failure",
-                     health.healthy() ? "healthy" : "DEGRADED",
+  const Fitness fitness = health.fitness_but_for_being_new();
+  std::string_view word = health.is_new() ? "ready" : "healthy";
+  if (scope == Scope::kNodes) {
+    word = health.nodes_healthy() ? "healthy" : "DEGRADED";
+  } else if (fitness == Fitness::kUnfit) {
+    return "UNFIT: controllers cannot rely on the picture";
+  } else if (!health.healthy()) {
+    word = fitness == Fitness::kDegraded ? "DEGRADED" : "ATTENTION";
+  }
+  return fmt::format("{}: serving, and {} survive one more failure", word,
                      health.survives_one_failure() ? "would" : "would not");
+}
+
+std::string verdict_text(const Health& health) {
+  const auto& [verdict, sentences] = health.service;
+  const auto since = [&](WallTime time) {
+    if (!health.cluster) {
+      return std::string();
+    }
+    const Duration lasted = std::max<Duration>(health.cluster->tick_time - time, 1s);
+    return fmt::format(" for {}", net::duration_text(net::round_duration(lasted)));
+  };
+  std::string text =
+      fmt::format("  verdict: {}{}{}\n", name(verdict.fitness), since(verdict.since),
+                  health.cluster ? ", since " + recording::time_text(verdict.since) : "");
+  for (std::size_t i = 0; i < std::min(sentences.size(), verdict.reasons.size()); ++i) {
+    text += fmt::format("  reason{}: {}\n", since(verdict.reasons[i].since), sentences[i]);
+  }
+  return text;
 }
 
 std::string newest_tick(const cluster::NodeStatus& cluster) {
@@ -98,8 +127,11 @@ std::string bytes_text(double bytes) {
   return fmt::format("{:.1f} {}", bytes, kUnits[unit]);
 }
 
-std::string health_text(const Health& health) {
-  std::string text = headline(health) + '\n';
+std::string health_text(const Health& health, Scope scope) {
+  std::string text = headline(health, scope) + '\n';
+  if (scope == Scope::kService) {
+    text += verdict_text(health);
+  }
   for (const std::string& problem : health.problems) {
     text += fmt::format("  problem: {}\n", problem);
   }
@@ -123,6 +155,8 @@ std::string health_text(const Health& health) {
 
 std::string health_json(const Health& health) {
   json::object object{{"healthy", health.healthy()},
+                      {"verdict", console::verdict_document(health.service)},
+                      {"nodes_healthy", health.nodes_healthy()},
                       {"serving", health.serving()},
                       {"survives_one_failure", health.survives_one_failure()},
                       {"problems", json::value_from(health.problems)},

@@ -1,13 +1,17 @@
 // A cluster's health for people and for programs. docs/status.md describes both.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "node/operator/health.h"
 
 namespace wam::node {
 
-[[nodiscard]] std::string health_text(const Health& health);
+// The nodes alone are what counts while a cluster is set up or worked on without traffic.
+enum class Scope : std::uint8_t { kService, kNodes };
+
+[[nodiscard]] std::string health_text(const Health& health, Scope scope = Scope::kService);
 [[nodiscard]] std::string health_json(const Health& health);  // One line.
 
 // As 1.5 GB.

@@ -4,6 +4,7 @@
 #include <boost/json/parse.hpp>
 
 #include "net/members.h"
+#include "node/certificate.h"
 #include "node/operator/health_output.h"
 
 namespace wam::node {
@@ -15,7 +16,9 @@ using testing::HasSubstr;
 class HealthOfThree : public testing::Test {
  protected:
   HealthOfThree() {
-    cluster::NodeStatus status{.serving = true, .survives_one_failure = true};
+    cluster::NodeStatus status{.serving = true,
+                               .survives_one_failure = true,
+                               .service = cluster::ServiceStatus{{engine::Fitness::kFit}}};
     const recording::Settings settings = net::new_cluster(net::loopback_members(3, 9000));
     for (const recording::Member& member : settings.members) {
       status.members.push_back({.member = member, .state = cluster::NodeState::kLive});
@@ -37,14 +40,45 @@ class HealthOfThree : public testing::Test {
 };
 
 TEST_F(HealthOfThree, AnExpiringCertificateIsAWarningOnly) {
-  answers[1].identity->expires = now + 240h;
+  status_of(1).certificates = {{"node", "n2", "12", now + 240h}};
   EXPECT_TRUE(health().healthy());
   EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("node n2 expires in 10d")));
+}
+
+TEST_F(HealthOfThree, TheWarningOfExpiryFollowsTheCertificateInUse) {
+  const std::vector<net::Holder> issued{{net::Role::kStation, 4, "4", "a1", now + 240h},
+                                        {net::Role::kStation, 4, "4", "a2", now + 24000h}};
+  const auto warnings = [&] { return judge_health(answers, issued, now).warnings; };
+  EXPECT_THAT(warnings(), ElementsAre(HasSubstr("wam revoke --serial a1")));
+  status_of(0).certificates = {certificate_of(issued[0])};
+  EXPECT_THAT(warnings(), ElementsAre(HasSubstr("station 4 expires in 10d")));
+  status_of(0).certificates = {certificate_of(issued[1])};
+  EXPECT_THAT(warnings(), testing::IsEmpty());
+}
+
+TEST_F(HealthOfThree, SoundNodesDoNotMakeABlindServiceHealthy) {
+  status_of(0).service = {{engine::Fitness::kUnfit, now, {{engine::Cause::kMostlyBlind}}},
+                          {"blind"}};
+  EXPECT_FALSE(health().healthy());
+  EXPECT_THAT(health_text(health()), testing::StartsWith("UNFIT"));
+  EXPECT_TRUE(health().nodes_healthy());
+  EXPECT_THAT(health_text(health(), Scope::kNodes), testing::StartsWith("healthy"));
+}
+
+TEST_F(HealthOfThree, ANewClusterIsReadyThoughUnfit) {
+  status_of(0).service = {{engine::Fitness::kUnfit, now, {{engine::Cause::kNoStationYet}}},
+                          {"none yet"}};
+  EXPECT_TRUE(health().healthy());
+  EXPECT_THAT(health_text(health()), testing::StartsWith("ready: serving"));
+  EXPECT_THAT(health_text(health()), HasSubstr("verdict: unfit"));
 }
 
 TEST_F(HealthOfThree, ANodeThatIsCutOffDoesNotSpeakForTheCluster) {
   status_of(0).serving = false;
   status_of(0).problems = {"no ticks"};
+  status_of(0).service = {engine::verdict_on_silence(now), {"no reports"}};
+  status_of(1).service = status_of(2).service = {
+      {engine::Fitness::kDegraded, now, {{engine::Cause::kNodeDown}}}, {"n1 is down"}};
   status_of(1).problems = status_of(2).problems = {"n1 is down"};
   EXPECT_TRUE(health().serving());
   EXPECT_THAT(health().problems,

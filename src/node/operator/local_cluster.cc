@@ -106,8 +106,11 @@ bool await_service(const net::ClusterFile& file, NodeProcesses& nodes,
     const SteadyTime now = net::steady_now();
     if (health.all_live()) {
       live_since = live_since.value_or(now);
-      if (health.survives_one_failure() || health.nodes.size() == 1 ||
-          now - *live_since > kTimeToSettle) {
+      // The verdict lags the nodes by a few seconds.
+      const bool settled = (health.survives_one_failure() || health.nodes.size() == 1) &&
+                           !health.service.verdict.has(engine::Cause::kNoReports) &&
+                           !health.service.verdict.has(engine::Cause::kNodeDown);
+      if (settled || now - *live_since > kTimeToSettle) {
         return true;
       }
     }

@@ -1,0 +1,78 @@
+#include "cluster/status/faults.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace wam::cluster {
+namespace {
+
+using engine::Cause;
+
+constexpr Duration kTickTimeAlarm = 1s;
+// Status and the alerts warn long before either. This is for when nobody has acted on that.
+constexpr Duration kDiskAlarm = 1h;
+constexpr Duration kCertificateAlarm = 7 * 24h;
+
+// By the agents' clocks, which decide whether receptions look fresh. With no agent, by the nodes'.
+bool tick_time_is_wrong(const Mesh& mesh, WallTime now) {
+  struct Witnesses {
+    int all = 0;
+    int against = 0;
+  };
+  Witnesses agents;
+  Witnesses nodes;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (!peer.responsive || !peer.introduced) {
+      continue;
+    }
+    const WallTime then = now - (mesh.now() - peer.news_heard);
+    const auto hear = [&](WallTime reading, Witnesses& witnesses) {
+      ++witnesses.all;
+      witnesses.against += std::chrono::abs(reading - then) > kTickTimeAlarm ? 1 : 0;
+    };
+    hear(peer.news.wall_clock, nodes);
+    if (peer.news.agents_time) {
+      hear(*peer.news.agents_time, agents);
+    }
+  }
+  const Witnesses& asked = agents.all > 0 ? agents : nodes;
+  return 2 * asked.against > asked.all;
+}
+
+}  // namespace
+
+std::vector<engine::ClusterFault> cluster_faults(const Mesh& mesh, WallTime now) {
+  std::vector<engine::ClusterFault> faults;
+  const auto note = [&](bool holds, Cause cause, NodeId node = 0) {
+    if (holds) {
+      faults.push_back({cause, node});
+    }
+  };
+  std::size_t storing = 0;
+  bool published = false;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    note(!peer.alive, Cause::kNodeDown, peer.id());
+    if (!peer.alive) {
+      continue;
+    }
+    const Heartbeat& news = peer.news;
+    storing += news.storage.storing ? 1 : 0;
+    published = published || news.engine.publishing_live;
+    note(news.engine.out_of_service, Cause::kNodeOutOfService, peer.id());
+    note(!news.storage.storing, Cause::kNodeNotStoring, peer.id());
+    note(news.storage.storing && news.storage.disk_lasts.value_or(kDiskAlarm) < kDiskAlarm,
+         Cause::kDiskNearlyFull, peer.id());
+    const auto expires = [&](std::optional<WallTime> at) {
+      return at && *at - now < kCertificateAlarm;
+    };
+    note(expires(news.service.certificate_expires), Cause::kCertificateExpiring, peer.id());
+    note(expires(news.service.client_certificate_expires), Cause::kCertificateExpiring);
+    note(news.service.disagrees, Cause::kPublishersDisagree, peer.id());
+  }
+  note(!published, Cause::kNoReports);
+  note(storing < mesh.quorum(), Cause::kNotSaving);
+  note(tick_time_is_wrong(mesh, now), Cause::kTickTimeWrong);
+  return faults;
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,14 @@
+// What a proposer puts in its tick for the verdict: all that the engine cannot know by itself.
+#pragma once
+
+#include <vector>
+
+#include "cluster/peers/mesh.h"
+#include "engine/verdict/verdict.h"
+
+namespace wam::cluster {
+
+// `now` is tick time. Empty while all is well.
+[[nodiscard]] std::vector<engine::ClusterFault> cluster_faults(const Mesh& mesh, WallTime now);
+
+}  // namespace wam::cluster

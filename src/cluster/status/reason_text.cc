@@ -1,0 +1,88 @@
+#include "cluster/status/reason_text.h"
+
+#include <fmt/format.h>
+#include <algorithm>
+
+namespace wam::cluster {
+namespace {
+
+using engine::Cause;
+using Reason = engine::Verdict::Reason;
+
+// `one` follows the name of one node, and `several` those of several.
+std::string of_nodes(const Reason& reason, const recording::Settings& settings,
+                     std::string_view one, std::string_view several) {
+  std::vector<std::string> names;
+  for (const std::uint32_t id : reason.ids) {
+    const recording::Member* member = settings.member(static_cast<recording::NodeId>(id));
+    names.push_back(member != nullptr ? member->name : fmt::format("node {}", id));
+  }
+  return fmt::format("{} {}", fmt::join(names, ", "), names.size() == 1 ? one : several);
+}
+
+std::string areas_text(const Reason& reason, const Network& network) {
+  constexpr std::size_t kNamed = 3;
+  std::vector<std::string> texts;
+  for (const engine::BlindArea& area : reason.areas) {
+    if (texts.size() == kNamed) {
+      texts.emplace_back("and in smaller areas");
+      break;
+    }
+    const auto station = std::ranges::find(network.stations, area.near, &Station::id);
+    texts.push_back(fmt::format("within {} km of {:.2f}, {:.2f} (near station {} {})",
+                                area.radius_km, area.lat_e6 * 1e-6, area.lon_e6 * 1e-6, area.near,
+                                station != network.stations.end() ? station->name : ""));
+  }
+  return fmt::format("aircraft may go unseen {}", fmt::join(texts, "; "));
+}
+
+}  // namespace
+
+std::string reason_text(const Reason& reason, const recording::Settings& settings) {
+  const std::string share = fmt::format("{} of {}", reason.count, reason.of);
+  switch (reason.cause) {
+    case Cause::kNoReports:
+      return "no reports are being published on time";
+    case Cause::kNotSaving:
+      return "too few nodes can save receptions, and what is not saved is not reported";
+    case Cause::kNoStationYet:
+      return "no station has been heard yet";
+    case Cause::kMostlyBlind:
+      return fmt::format("too few stations are usable for a position around {} stations", share);
+    case Cause::kBlindArea:
+      return areas_text(reason, settings.network);
+    case Cause::kStationsLost:
+      return share + " stations cannot be used";
+    case Cause::kBeaconsLost:
+      return share + " beacons are silent";
+    case Cause::kAdsbDisagrees:
+      return fmt::format(
+          "{} reports with ADS-B disagree with it, so the survey is wrong or GNSS is being spoofed",
+          share);
+    case Cause::kNotTiedToUtc:
+      return "report times are not tied to UTC";
+    case Cause::kTickTimeWrong:
+      return "tick time is over 1 s from the agents' clocks or, without agents, from the nodes'";
+    case Cause::kOverloaded:
+      return "the cluster is overloaded, and drops fresh receptions";
+    case Cause::kNodeDown:
+      return of_nodes(reason, settings, "is down", "are down");
+    case Cause::kNodeOutOfService:
+      return of_nodes(reason, settings, "is out of service", "are out of service");
+    case Cause::kNodeNotStoring:
+      return of_nodes(reason, settings, "cannot save receptions", "cannot save receptions");
+    case Cause::kDiskNearlyFull:
+      return of_nodes(reason, settings, "has under an hour of disk", "have under an hour of disk");
+    case Cause::kCertificateExpiring:
+      return reason.ids.empty()
+                 ? "the certificate of a station or feed has under a week left"
+                 : of_nodes(reason, settings, "has a certificate with under a week left",
+                            "have certificates with under a week left");
+    case Cause::kPublishersDisagree:
+      return of_nodes(reason, settings, "published other reports than the other publishers",
+                      "published different reports");
+  }
+  return "a reason that this program does not know";
+}
+
+}  // namespace wam::cluster

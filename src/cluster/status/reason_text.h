@@ -1,0 +1,15 @@
+// The reasons of a verdict in an operator's words.
+#pragma once
+
+#include <string>
+
+#include "engine/verdict/verdict.h"
+#include "recording/settings.h"
+
+namespace wam::cluster {
+
+// One sentence, without its full stop. `settings` give nodes and stations their names.
+[[nodiscard]] std::string reason_text(const engine::Verdict::Reason& reason,
+                                      const recording::Settings& settings);
+
+}  // namespace wam::cluster

@@ -1,0 +1,116 @@
+#include "cluster/status/service_watch.h"
+
+#include <fmt/format.h>
+#include <algorithm>
+#include <utility>
+
+#include "cluster/status/reason_text.h"
+
+namespace wam::cluster {
+namespace {
+
+using engine::Fitness;
+
+constexpr Duration kVerdictLasts = 2s;  // One comes each second, and may be 750 ms on its way.
+
+std::vector<std::string> sentences_of(const engine::Verdict& verdict, const Mesh& mesh) {
+  std::vector<std::string> sentences;
+  sentences.reserve(verdict.reasons.size());
+  for (const engine::Verdict::Reason& reason : verdict.reasons) {
+    sentences.push_back(reason_text(reason, mesh.settings()));
+  }
+  return sentences;
+}
+
+bool says_the_same(const engine::Verdict& a, const engine::Verdict& b) {
+  using Reason = engine::Verdict::Reason;
+  return std::ranges::equal(a.reasons, b.reasons, {}, &Reason::cause, &Reason::cause);
+}
+
+}  // namespace
+
+ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own)
+    : mesh_(mesh), clients_(clients), own_(std::move(own)) {}
+
+void ServiceWatch::on_publication(const engine::Publication& publication) {
+  check_.on_publication(publication);
+  if (publication.verdict) {
+    published_ = publication.verdict;
+    published_at_ = publication.tick.time;
+  }
+}
+
+void ServiceWatch::review(const NodeStatus& status) {
+  const Certificate* soonest = nullptr;
+  for (const auto& [client, identity] : clients_) {
+    const auto& held = identity.certificate;
+    if (held && identity.role != Identity::Role::kOperator &&
+        (soonest == nullptr || held->expires < soonest->expires)) {
+      soonest = &*held;
+    }
+  }
+  soonest_of_clients_ = soonest != nullptr ? std::optional(*soonest) : std::nullopt;
+  ServiceNews& news = mesh_.mine().service;
+  news.certificate_expires = own_ ? std::optional(own_->expires) : std::nullopt;
+  news.client_certificate_expires =
+      soonest != nullptr ? std::optional(soonest->expires) : std::nullopt;
+
+  const std::optional<engine::Verdict> now = verdict(status);
+  relied_on_until_ = now && now->fitness == Fitness::kUnfit ? now->since : status.tick_time;
+  if (now && (!logged_ || !says_the_same(*now, *logged_))) {
+    logged_ = now;
+    mesh_.shell().log(
+        now->fitness == Fitness::kFit ? Severity::kInfo : Severity::kWarning,
+        fmt::format("the service is {}{}{}", name(now->fitness), now->reasons.empty() ? "" : ": ",
+                    fmt::join(sentences_of(*now, mesh_), "; ")));
+  }
+}
+
+std::optional<engine::Verdict> ServiceWatch::verdict(const NodeStatus& status) const {
+  const bool fresh =
+      published_ && std::chrono::abs(status.tick_time - published_at_) < kVerdictLasts;
+  if (fresh && (status.serving || published_->fitness == Fitness::kUnfit)) {
+    return published_;
+  }
+  if (status.serving) {
+    return std::nullopt;
+  }
+  return engine::verdict_on_silence(relied_on_until_.value_or(status.tick_time));
+}
+
+void ServiceWatch::complete(NodeStatus& status) const {
+  if (std::optional<engine::Verdict> known = verdict(status)) {
+    status.service = {*known, sentences_of(*known, mesh_)};
+  }
+  for (const std::optional<Certificate>& certificate : {own_, soonest_of_clients_}) {
+    if (certificate) {
+      status.certificates.push_back(*certificate);
+    }
+  }
+  // Its links go on, but none that breaks can be made again.
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    const auto& expires = peer.news.service.certificate_expires;
+    if (expires && *expires <= status.tick_time) {
+      status.survives_one_failure = false;
+      status.weakness = fmt::format("the certificate of {} has expired", peer.member.name);
+      status.problems.push_back(status.weakness);
+    }
+  }
+}
+
+std::vector<Certificate> ServiceWatch::certificates_in_use() const {
+  std::vector<Certificate> all;
+  for (const auto& [client, identity] : clients_) {
+    if (identity.certificate) {
+      all.push_back(*identity.certificate);
+    }
+  }
+  if (own_) {
+    all.push_back(*own_);
+  }
+  std::ranges::sort(all, {}, &Certificate::serial);
+  all.erase(std::ranges::unique(all, {}, &Certificate::serial).begin(), all.end());
+  return all;
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,45 @@
+// A node's part in the verdict: it tells the proposer what only this node knows, and repeats the
+// published verdict to operators.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/identity.h"
+#include "cluster/status/operator_protocol.h"
+#include "cluster/status/publisher_check.h"
+
+namespace wam::cluster {
+
+class ServiceWatch {
+ public:
+  using Clients = std::map<ClientId, Identity>;
+
+  // `clients` are those that are connected, and must outlive this.
+  ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own);
+
+  void on_publication(const engine::Publication& publication);
+  void poll() { check_.poll(); }
+  // Once a second, with what assess() gives.
+  void review(const NodeStatus& status);
+
+  // Adds the verdict and the soonest expiries.
+  void complete(NodeStatus& status) const;
+  [[nodiscard]] std::vector<Certificate> certificates_in_use() const;
+
+ private:
+  [[nodiscard]] std::optional<engine::Verdict> verdict(const NodeStatus& status) const;
+
+  Mesh& mesh_;
+  const Clients& clients_;
+  std::optional<Certificate> own_;
+  std::optional<Certificate> soonest_of_clients_;
+  PublisherCheck check_{mesh_};
+  std::optional<engine::Verdict> published_;
+  WallTime published_at_;
+  std::optional<WallTime> relied_on_until_;  // Or when this node first looked.
+  std::optional<engine::Verdict> logged_;
+};
+
+}  // namespace wam::cluster

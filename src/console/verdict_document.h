@@ -1,0 +1,12 @@
+// The verdict as JSON, for `wam status --json` and the page alike. docs/status.md describes it.
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "cluster/status/operator_protocol.h"
+
+namespace wam::console {
+
+[[nodiscard]] boost::json::object verdict_document(const cluster::ServiceStatus& service);
+
+}  // namespace wam::console
