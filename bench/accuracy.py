@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """Prints the accuracy table: each scenario solved on several seeds, and the worst seed's figures.
 
-False reports and id changes are counted over all seeds. Exits 1 on a broken promise.
+False reports and id changes are counted over all seeds. A second table pools the false reports of
+every run, and names the seeds that had any. Exits 1 on a broken promise.
 """
 
 import argparse
 import json
+import math
 import os
+import re
 import sys
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -17,8 +20,15 @@ from harness import Score
 
 SCENARIOS = (
     "peak corridor-quarter corridor-half corridor-all late-links clock-faults free-running "
-    "bad-weather"
+    "bad-weather bad-stations mixed-receivers few-beacons three-corridors ordinary-day "
+    "transponder-faults"
 ).split()
+
+FALSEHOODS = {
+    "second targets": "false_second_target",
+    "of no aircraft": "false_no_aircraft",
+    "far off": "false_far_off",
+}
 
 Worst = Callable[[Iterable[float]], float]
 
@@ -34,10 +44,13 @@ COLUMNS: list[tuple[str, str, str, Worst]] = [
     ("height %", "overall", "with_height_pct", min),
     ("ellipse % from", "overall", "in_ellipse_pct", min),
     ("to", "overall", "in_ellipse_pct", max),
+    ("in height bound %", "overall", "in_height_bound_pct", min),
     ("age p50 ms", "overall", "age_p50_ms", max),
     ("age max ms", "overall", "age_max_ms", max),
     ("wrong A/C squawk %", "mode_ac", "wrong_squawk_pct", max),
     ("wrong A/C altitude %", "mode_ac", "wrong_altitude_pct", max),
+    ("false altitude repeated %", "overall", "repeated_false_altitude_pct", max),
+    ("deaf station %", "overall", "deaf_station_pct", max),
     ("first S p95 s", "mode_s", "first_report_p95_s", max),
     ("first A/C p95 s", "mode_ac", "first_report_p95_s", max),
 ]
@@ -61,50 +74,131 @@ def values(scores: list[Score], of_class: str, figure: str) -> list[float]:
     return [value for value in found if value is not None]
 
 
+def total(scores: list[Score], *figures: str) -> int:
+    return int(sum(value for figure in figures for value in values(scores, "overall", figure)))
+
+
 def row(scores: list[Score]) -> list[str]:
     def cell(found: list[float], combine: Worst) -> str:
         return f"{combine(found):.4g}" if found else "-"
 
-    def total(figure: str) -> float:
-        return sum(values(scores, "overall", figure))
-
-    false = total("false_far_off") + total("false_no_aircraft") + total("false_second_target")
+    false = total(scores, *FALSEHOODS.values())
     changes = values(scores, "overall", "id_changes_per_hour")
     return [
         scores[0]["scenario"],
         *(cell(values(scores, of_class, figure), worst) for _, of_class, figure, worst in COLUMNS),
-        f"{100 * false / max(total('reports'), 1):.4f}",
+        f"{100 * false / max(total(scores, 'reports'), 1):.4f}",
         cell([change / len(changes) for change in changes], sum),
         ", ".join(sorted({promise for score in scores for promise in score["broken"]})) or "none",
     ]
 
 
-def main() -> int:
+def most_expected(seen: int) -> float:
+    """The 95% upper bound on the mean of a Poisson count, by Wilson and Hilferty's formula."""
+    events = seen + 1
+    return events * (1 - 1 / (9 * events) + 1.645 / (3 * math.sqrt(events))) ** 3
+
+
+def pooled_row(name: str, scores: list[Score], seeds: Iterable[int]) -> list[str]:
+    reports = total(scores, "reports")
+    false = total(scores, *FALSEHOODS.values())
+    scale = 10_000_000 / max(reports, 1)
+    return [
+        name,
+        str(len(scores)),
+        f"{reports:,}",
+        *(str(total(scores, figure)) for figure in FALSEHOODS.values()),
+        str(total(scores, "second_target_running")),
+        f"{false * scale:.1f}",
+        f"{most_expected(false) * scale:.1f}",
+        " ".join(str(seed) for seed in seeds) or "-",
+    ]
+
+
+def print_table(headings: list[str], rows: list[list[str]]) -> None:
+    for cells in [headings, ["---"] * len(headings), *rows]:
+        print(f"| {' | '.join(cells)} |")
+
+
+def print_tables(scores: list[Score]) -> None:
+    by_scenario: dict[str, list[Score]] = {}
+    for score in scores:
+        by_scenario.setdefault(score["scenario"], []).append(score)
+
+    headings = ["scenario", *(column[0] for column in COLUMNS)]
+    headings += ["false %", "id changes an hour", "promises broken"]
+    print_table(headings, [row(runs) for runs in by_scenario.values()])
+    print()
+
+    headings = ["scenario", "runs", "reports", *FALSEHOODS, "second twice running"]
+    headings += ["false in 10 million", "at most (95%)", "seeds with any"]
+    rows = [
+        pooled_row(name, runs, (run["seed"] for run in runs if total([run], *FALSEHOODS.values())))
+        for name, runs in by_scenario.items()
+    ]
+    print_table(headings, [*rows, pooled_row("all", scores, [])])
+
+
+def parse_options() -> argparse.Namespace:
     parser = harness.parser(__doc__, seconds=60)
-    parser.add_argument("scenarios", nargs="*", default=SCENARIOS, help="names or files")
+    parser.add_argument(
+        "scenarios",
+        nargs="*",
+        default=SCENARIOS,
+        help="names or files; NAME:7,12 runs just those seeds",
+    )
     parser.add_argument("--seeds", type=int, default=10, help="how many, counting up from --seed")
     parser.add_argument(
         "--jobs",
         type=int,
         default=min(os.cpu_count() or 1, 4),
-        help="runs at once; each takes 12 MB of disk for each simulated second",
+        help="runs at once; each takes 12 to 18 MB of disk for each simulated second",
     )
     parser.add_argument("--json", type=Path, help="also write each run's score to this file")
-    options = parser.parse_args()
+    parser.add_argument(
+        "--pool",
+        type=Path,
+        nargs="+",
+        metavar="FILE",
+        help="run nothing, and print the tables for these files from --json",
+    )
+    return parser.parse_args()
 
-    seeds = range(options.seed, options.seed + max(options.seeds, 1))
-    runs = [(scenario, seed) for scenario in options.scenarios for seed in seeds]
-    with ThreadPoolExecutor(options.jobs) as pool:
-        scores = list(pool.map(lambda run: measure(options, *run), runs))
-    if options.json:
-        options.json.write_text("".join(json.dumps(score) + "\n" for score in scores))
 
-    headings = ["scenario", *(column[0] for column in COLUMNS)]
-    headings += ["false %", "id changes an hour", "promises broken"]
-    table = [headings, ["---"] * len(headings)]
+def plan_runs(options: argparse.Namespace) -> list[tuple[str, int]]:
+    usual = range(options.seed, options.seed + max(options.seeds, 1))
+    runs = []
     for scenario in options.scenarios:
-        table.append(row([score for score in scores if score["scenario"] == scenario]))
-    print("\n".join(f"| {' | '.join(cells)} |" for cells in table))
+        if chosen := re.fullmatch(r"(.+):(\d+(?:,\d+)*)", scenario):
+            runs += [(chosen[1], int(seed)) for seed in chosen[2].split(",")]
+        else:
+            runs += [(scenario, seed) for seed in usual]
+    return list(dict.fromkeys(runs))
+
+
+def measure_all(options: argparse.Namespace) -> list[Score]:
+    """Writes each score as it comes, so that a long batch that is stopped keeps what it has."""
+    scores = []
+    with ThreadPoolExecutor(options.jobs) as pool, open(options.json or os.devnull, "w") as file:
+        for score in pool.map(lambda run: measure(options, *run), plan_runs(options)):
+            print(json.dumps(score), file=file, flush=True)
+            scores.append(score)
+    return scores
+
+
+def read_scores(paths: list[Path]) -> list[Score]:
+    """A scenario and seed that is there twice counts once, as it is in the later file."""
+    try:
+        scores = [json.loads(line) for path in paths for line in path.read_text().splitlines()]
+        return list({(score["scenario"], score["seed"]): score for score in scores}.values())
+    except (OSError, ValueError, KeyError, TypeError) as error:
+        harness.fail(f"--pool needs files that --json wrote: {error}")
+
+
+def main() -> int:
+    options = parse_options()
+    scores = read_scores(options.pool) if options.pool else measure_all(options)
+    print_tables(scores)
     return 1 if any(score["broken"] for score in scores) else 0
 
 

@@ -28,6 +28,7 @@ class Port {
   void add(const Reception& reception) {
     for (Client& client : clients_) {
       sim::append_beast(sim::model_of(site_), reception, client.unsent);
+      sim::append_untimed(site_, reception, client.unsent);
     }
   }
 

@@ -42,6 +42,7 @@ enum class FaultKind : std::uint8_t {
   kFrameStamp,
   kLevelStamp,
   kJabber,
+  kUntimedFrames,
 };
 
 constexpr auto kFaultNames = std::to_array<std::string_view>(
@@ -51,7 +52,7 @@ constexpr auto kFaultNames = std::to_array<std::string_view>(
      "mass_stall",     "misplaced_station", "station_in_feet", "misplaced_beacon",
      "beacon_in_feet", "shared_stream",     "twin_site",       "duplicates",
      "out_of_order",   "fed_back",          "moved_station",   "swapped_stations",
-     "frame_stamp",    "level_stamp",       "jabber"});
+     "frame_stamp",    "level_stamp",       "jabber",          "untimed_frames"});
 
 constexpr bool is_episode(FaultKind kind) { return kind < FaultKind::kMisplacedStation; }
 

@@ -54,6 +54,19 @@ std::uint64_t stamp(ReceiverModel model, const Reception& reception) {
   return (ns * 3 + 2) / 250;
 }
 
+void append_stamped(std::uint64_t time, const Reception& reception, Bytes& out) {
+  const Frame& frame = reception.frame;
+  std::array<std::uint8_t, kStampAndSignal> head{};
+  for (std::size_t i = 0; i < 6; ++i) {
+    head.at(i) = static_cast<std::uint8_t>(time >> (40 - 8 * i));
+  }
+  const double amplitude = std::pow(10, reception.signal_centi_dbfs / 2000.0);
+  head.back() = static_cast<std::uint8_t>(std::clamp(std::lround(255 * amplitude), 1L, 255L));
+  const std::uint8_t mode_s = frame.size == 7 ? kShort : kLong;
+  append_message(frame.is_mode_ac() ? kModeAc : mode_s, head, out);
+  append_escaped(ByteView(frame.bytes).first(frame.size), out);
+}
+
 }  // namespace
 
 std::string_view name_of(ReceiverModel model) {
@@ -66,17 +79,15 @@ ReceiverModel model_of(const Site& site) {
 }
 
 void append_beast(ReceiverModel model, const Reception& reception, Bytes& out) {
-  const Frame& frame = reception.frame;
-  const std::uint64_t time = stamp(model, reception);
-  std::array<std::uint8_t, kStampAndSignal> head{};
-  for (std::size_t i = 0; i < 6; ++i) {
-    head.at(i) = static_cast<std::uint8_t>(time >> (40 - 8 * i));
+  append_stamped(stamp(model, reception), reception, out);
+}
+
+void append_untimed(const Site& site, const Reception& after, Bytes& out) {
+  Random random(site.id, Stream::kReceiver, static_cast<std::uint64_t>(after.arrival.ns));
+  for (std::size_t left = random.chance(site.untimed_share) ? 1 + random.below(3) : 0; left > 0;
+       --left) {
+    append_stamped(~std::uint64_t{0}, after, out);
   }
-  const double amplitude = std::pow(10, reception.signal_centi_dbfs / 2000.0);
-  head.back() = static_cast<std::uint8_t>(std::clamp(std::lround(255 * amplitude), 1L, 255L));
-  const std::uint8_t mode_s = frame.size == 7 ? kShort : kLong;
-  append_message(frame.is_mode_ac() ? kModeAc : mode_s, head, out);
-  append_escaped(ByteView(frame.bytes).first(frame.size), out);
 }
 
 void append_heartbeat(ReceiverModel model, const Geodetic& position, Bytes& out) {

@@ -21,6 +21,9 @@ enum class ReceiverModel : std::uint8_t { kBeast, kMutability, kRadarcape };
 
 void append_beast(ReceiverModel model, const Reception& reception, Bytes& out);
 
+// A receiver may follow a frame with a few whose time it does not know. Their stamps are all ones.
+void append_untimed(const Site& site, const Reception& after, Bytes& out);
+
 // What the receiver sends about once a second: a keep-alive, or its status and position.
 void append_heartbeat(ReceiverModel model, const Geodetic& position, Bytes& out);
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <numeric>
+#include <set>
 
 #include "sim/stations/beast.h"
 #include "sim/stations/clock.h"
@@ -81,6 +82,20 @@ TEST(Link, DeliversInOrderAndFlushesAfterACut) {
       ASSERT_NEAR(delivery_s - (ms > 2000 ? std::max(ready_s, 5.0) : ready_s), 0.045, 0.035);
     }
   }
+}
+
+TEST(Beast, UntimedFramesComeInRunsOfUpToThree) {
+  constexpr std::size_t kMessageBytes = 11;
+  std::set<std::size_t> runs;
+  for (std::int64_t ns = 0; ns < 100; ++ns) {
+    Bytes out;
+    append_untimed({}, {.arrival = {ns}}, out);
+    ASSERT_TRUE(out.empty());
+    append_untimed({.untimed_share = 0.5}, {.arrival = {ns}}, out);
+    runs.insert(out.size() / kMessageBytes);
+    EXPECT_TRUE(out.empty() || std::count(&out[2], &out[8], 0xFF) == 6);
+  }
+  EXPECT_THAT(runs, testing::ElementsAre(0, 1, 2, 3));
 }
 
 TEST(Beast, EachModelStampsInItsOwnWayAndEscapes) {

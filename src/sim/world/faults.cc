@@ -195,6 +195,8 @@ class FaultPlanner {
         return misplace(world_.sites[victim], 3e3, 300e3);
       case kFrameStamp:
         return misstamp_frames(world_.sites[victim]);
+      case kUntimedFrames:
+        return world_.sites[victim].untimed_share = random_.log_uniform(0.002, 0.2);
       case kJabber:
         return random_.log_uniform(2000, 20'000);
       case kLevelStamp:

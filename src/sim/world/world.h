@@ -39,6 +39,7 @@ struct Site {
   ClockKind clock = ClockKind::kDisciplined;
   std::array<double, 3> frame_stamp_s{};  // How late it stamps Mode A/C, short and long frames.
   double level_stamp_s_per_db = 0;        // How much later it stamps a weaker signal.
+  double untimed_share = 0;  // Of frames, those that untimed ones follow on its Beast port.
   std::size_t backhaul = 0;
   bool stowaway = false;  // A second receiver that sends under another station's id.
 };
