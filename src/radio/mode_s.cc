@@ -115,10 +115,6 @@ std::optional<PressureAltitude> altitude_of_field(std::uint32_t field) {
   return ft ? std::optional(PressureAltitude{*ft, 100}) : std::nullopt;
 }
 
-// The first byte of an ADS-B message, for its type and subtype together.
-constexpr int kEmergencyStatus = 28 << 3 | 1;
-constexpr int kSquawkTest = 23 << 3 | 7;
-
 bool is_adsb_message(const Frame& frame, int type_and_subtype) {
   return adsb_type_code(frame) && frame.bytes[4] == type_and_subtype;
 }
@@ -197,8 +193,8 @@ std::optional<Code> mode_s_squawk(const Frame& frame) {
   if (format == 5 || format == 21) {
     return code_of_field(frame_bits(frame, 20, 13));
   }
-  const bool in_status = is_adsb_message(frame, kEmergencyStatus);
-  if (!in_status && !is_adsb_message(frame, kSquawkTest)) {
+  const bool in_status = is_adsb_message(frame, kAdsbEmergencyStatus);
+  if (!in_status && !is_adsb_message(frame, kAdsbSquawkTest)) {
     return std::nullopt;
   }
   const std::uint32_t field = frame_bits(frame, in_status ? 44 : 41, 13);
@@ -206,7 +202,7 @@ std::optional<Code> mode_s_squawk(const Frame& frame) {
 }
 
 std::optional<int> adsb_emergency(const Frame& frame) {
-  if (!is_adsb_message(frame, kEmergencyStatus)) {
+  if (!is_adsb_message(frame, kAdsbEmergencyStatus)) {
     return std::nullopt;
   }
   return frame_bits(frame, 41, 3);

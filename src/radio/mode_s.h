@@ -63,6 +63,10 @@ struct PressureAltitude {
 // Empty too if the field is blank or illegal.
 [[nodiscard]] std::optional<PressureAltitude> mode_s_altitude(const Frame& frame);
 
+// The first byte of an ADS-B message, for its type and subtype together.
+constexpr int kAdsbEmergencyStatus = 28 << 3 | 1;
+constexpr int kAdsbSquawkTest = 23 << 3 | 7;
+
 // From DF5 and 21, and from the ADS-B status and test messages that give one.
 [[nodiscard]] std::optional<Code> mode_s_squawk(const Frame& frame);
 

@@ -151,6 +151,14 @@ void HeightFilter::learn_offset(WallTime time, Estimate timed, double lasting_va
              static_cast<float>(square(regional_offset.sigma_m))};
 }
 
+std::optional<Height> HeightFilter::altitude(WallTime time) const {
+  if (!altitude_.recent(time)) {
+    return std::nullopt;
+  }
+  const Estimate estimate = altitude_.at(time);
+  return Height{estimate.value_m, std::sqrt(estimate.variance)};
+}
+
 std::optional<Height> HeightFilter::hint(WallTime time, Height regional_offset) const {
   if (!altitude_.recent(time)) {
     return std::nullopt;

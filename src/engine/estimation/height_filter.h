@@ -25,6 +25,11 @@ class HeightFilter {
   // The fix may be off by `mixed_sigmas` of that offset's, beyond what it says.
   void on_fix(WallTime time, const Fix& fix, Height regional_offset, double mixed_sigmas = 0);
 
+  // For when it was learned from altitudes that were wrong.
+  void forget_offset() { offset_ = {}; }
+
+  // The pressure altitude itself, brought forward to `time`. Empty if there is no recent one.
+  [[nodiscard]] std::optional<Height> altitude(WallTime time) const;
   // From the pressure altitude. Empty if there is no recent one.
   [[nodiscard]] std::optional<Height> hint(WallTime time, Height regional_offset) const;
   // For SolveOptions: that, or else loosely what earlier fixes gave. Range is so curved in height

@@ -93,7 +93,15 @@ void ModeSLane::hear(const Context& context, const Reception& reception, Door* d
   const auto calibrated = context.clocks().calibrate(reception);
   const auto* arrival = std::get_if<Arrival>(&calibrated);
   if (arrival == nullptr) {
-    ++refusals[refusal_for(std::get<NoArrival>(calibrated))];
+    const Refusal reason = refusal_for(std::get<NoArrival>(calibrated));
+    ++refusals[reason];
+    if (const Sender from = mode_s_sender(reception.frame).value();
+        reason == Refusal::kStaleCalibration && from.verified) {
+      door = door != nullptr ? door : open_door(context, from, refusals);
+      if (door != nullptr) {
+        door->entry->sender.note_uncalibrated(context.tick().time);
+      }
+    }
     return;
   }
   const Duration age = context.now() - arrival->time();
@@ -116,7 +124,7 @@ void ModeSLane::hear(const Context& context, const Reception& reception, Door* d
     entry.queue.hear(context, reception, arrival->time(), context.sites()[arrival->station()],
                      heard >= door->wants.due_from, refusals);
   } else if (door->wants.to_note(reception.frame, heard)) {
-    entry.sender.renew_squawk(heard);
+    entry.sender.renew_squawk(reception.frame, heard);
     door->wants = entry.sender.wants();
   }
 }
@@ -168,8 +176,12 @@ void ModeSLane::sweep(const Context& context, ModeSOutput& output) {
   for (auto& [address, entry] : entries_) {
     changed = entry.sender.sweep(context, output) || changed;
   }
-  const std::size_t gone = std::erase_if(entries_, [](const auto& each) {
-    return each.second.queue.empty() && each.second.sender.empty();
+  std::erase_if(waiting_, [&](const Entry* entry) {
+    return context.sites().is_beacon(entry->sender.address());
+  });
+  const std::size_t gone = std::erase_if(entries_, [&](const auto& each) {
+    return context.sites().is_beacon(each.first) ||
+           (each.second.queue.empty() && each.second.sender.empty());
   });
   if (changed || gone > 0) {
     open_all_doors();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "engine/mode_s/mode_s_solving.h"
 #include "radio/mode_s.h"
 
 namespace wam::engine {
@@ -10,12 +11,6 @@ namespace {
 
 // A bound on the work for one address, whatever is sent under it.
 constexpr std::size_t kMostAircraft = 12;
-
-// The sender of a Mode S reply is known, so a poor fit widens the ellipse rather than lose the fix.
-constexpr double kWorstMisfit = 20;
-// A track can use fixes that are too coarse to report alone: a long ellipse is still narrow.
-constexpr double kWorstFirstSigmaM = 150;
-constexpr double kWorstFixSigmaM = 400;
 
 // One reply never makes a target, because a bit error can turn its address into another. A fix
 // counts 1, or 2 if parity guards its address. The same error rarely repeats, and hardly ever soon.
@@ -37,20 +32,6 @@ constexpr Duration kCandidateLasts = 6s;
 constexpr Duration kTrackLasts = 30s;
 
 bool is_guarded(const Frame& frame) { return mode_s_sender(frame).value_or(Sender{}).verified; }
-
-// One spare measurement misses a bad station whose error moves the fix most.
-bool is_tested(const Fix& fix) { return fix.spare >= 2; }
-
-SolveOptions cold_options(const Context& context, const Frame& frame, const Witnesses& witnesses) {
-  SolveOptions options{.worst_sigma_m = kWorstFirstSigmaM, .worst_misfit = 2};
-  if (const auto altitude = mode_s_altitude(frame)) {
-    const double altitude_m = altitude->ft * kMetresPerFoot;
-    const Timing& nearest = *std::ranges::min_element(witnesses.timings(), {}, &Timing::time_ns);
-    const Height offset = regional_offset(context, nearest.station_ecef_m, altitude_m);
-    options.height = {altitude_m + offset.value_m, 1.5 * offset.sigma_m};
-  }
-  return options;
-}
 
 }  // namespace
 
@@ -75,10 +56,10 @@ void ModeSSender::announce_sketch(const Context& context, ModeSOutput& output) {
   }
 }
 
-void ModeSSender::renew_squawk(WallTime heard) {
+void ModeSSender::renew_squawk(const Frame& frame, WallTime heard) {
   if (aircraft_.size() == 1) {
-    aircraft_.front().track.renew_squawk(heard);
-    wants_.squawk_from = aircraft_.front().track.identity().squawk_stale_at();
+    aircraft_.front().track.renew(frame, heard);
+    wants_.squawk_from = aircraft_.front().track.claims().squawk_wanted_from();
   }
 }
 
@@ -93,10 +74,8 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
     if (!aircraft.track.confirmed()) {
       continue;  // Each fix that confirms a track must stand on its own.
     }
-    SolveOptions options{.worst_sigma_m = kWorstFixSigmaM, .worst_misfit = kWorstMisfit};
-    aircraft.track.prepare(group.frame(), context.to_utc(group.heard()), options);
-    witnesses.face(options.prior->position_ecef_m);
-    const auto result = solve(witnesses.timings(), options);
+    const auto result =
+        solve_on_track(aircraft.track, group.frame(), context.to_utc(group.heard()), witnesses);
     if (const auto* fix = std::get_if<Fix>(&result)) {
       const SolvedReply reply{group.frame(), witnesses, *fix, witnesses.sent(*fix)};
       if (nearest(reply) == &aircraft) {
@@ -108,14 +87,10 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
     }
   }
 
-  SolveOptions options = cold_options(context, group.frame(), witnesses);
-  auto result = solve(witnesses.timings(), options);
-  if (options.height && !std::holds_alternative<Fix>(result) &&
-      witnesses.timings().size() > kFewestArrivals) {
-    options.height.reset();       // The altimeter may be what is wrong.
-    options.most_exclusions = 0;  // Hardly a station too, and some place always fits the rest.
-    result = solve(witnesses.timings(), options);
-  }
+  const bool trust_altitude =
+      aircraft_.size() != 1 || !aircraft_.front().track.heights().disbelieves();
+  const auto result = solve_alone(
+      context, trust_altitude ? mode_s_altitude(group.frame()) : std::nullopt, witnesses);
   if (const auto* reason = std::get_if<NoFix>(&result)) {
     return refusal_for(*reason);
   }
@@ -180,6 +155,14 @@ std::ptrdiff_t ModeSSender::confirmed_count() const {
                                [](const Aircraft& each) { return each.track.confirmed(); });
 }
 
+// An anonymous address is not ICAO's, even if it has the same bits.
+bool ModeSSender::shares_address(const ModeSTrack& track) const {
+  return std::ranges::any_of(aircraft_, [&](const Aircraft& other) {
+    return &other.track != &track && other.track.confirmed() &&
+           other.track.claims().has_icao_address() == track.claims().has_icao_address();
+  });
+}
+
 // Draws the consequences of a fix that `aircraft` has just taken.
 void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
                         LaneOutput& output) {
@@ -192,7 +175,7 @@ void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const Solved
   if (reply.fix.left_out > 0) {
     output.refusals[Refusal::kBadResidual] += reply.fix.left_out;
   }
-  const bool shared = confirmed_count() > 1;
+  const bool shared = shares_address(track);
   const bool in_dispute = contested(track, reply.fix);
   if (const auto reason =
           in_dispute ? Refusal::kAmbiguous : track.report(context, reply, shared, output.mode_s)) {
@@ -201,7 +184,7 @@ void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const Solved
     reason_ = Refusal::kNotHeard;
   }
   if (track.confirmed() || aircraft_.size() == 1) {
-    announce(track, !shared && !in_dispute, output.mode_s);
+    announce(track, confirmed_count() <= 1 && !in_dispute, output.mode_s);
   }
   plan(context.tick().shedding);
 }
@@ -210,7 +193,7 @@ void ModeSSender::announce(ModeSTrack& track, bool undisputed, ModeSOutput& outp
   if (std::optional<Sighting> sighting = track.sight()) {
     sighting->confirmed = undisputed && (track.confirmed() || is_real());
     if (sketch_ && aircraft_.size() == 1) {
-      sketch_->complete(*sighting);
+      sketch_->complete(track, *sighting);
     }
     output.sightings.push_back(*sighting);
   }
@@ -272,9 +255,14 @@ void ModeSSender::give_up(const Context& context, const ModeSGroup& group, LaneO
     unsolved_ = std::min<std::uint8_t>(unsolved_ + 1, kVouchingReplies);
     last_unsolved_ = heard;
   }
-  if (aircraft_.empty() && heard - explained_ >= slot_length(Airspace::kEnRoute) &&
-      is_guarded(group.frame())) {
-    output.mode_s.withheld.push_back({{TargetKind::kModeS, address_, 0}, heard, reason_});
+  if (is_guarded(group.frame())) {
+    explain_absence(heard, reason_, output.mode_s);
+  }
+}
+
+void ModeSSender::explain_absence(WallTime heard, Refusal reason, ModeSOutput& output) {
+  if (aircraft_.empty() && heard - explained_ >= slot_length(Airspace::kEnRoute)) {
+    output.withheld.push_back({{TargetKind::kModeS, address_, 0}, heard, reason});
     explained_ = heard;
   }
 }
@@ -294,17 +282,26 @@ void ModeSSender::plan(Shedding shedding) {
 bool ModeSSender::sweep(const Context& context, ModeSOutput& output) {
   const std::size_t before = aircraft_.size();
   const WallTime now = context.tick().time;
-  const Refusal reason = context.tick().shedding == Shedding::kReports ? Refusal::kShed : reason_;
+  Refusal reason = context.tick().shedding == Shedding::kReports ? Refusal::kShed : reason_;
+  if (uncalibrated_ && std::chrono::abs(now - *uncalibrated_) > kVouchingGap) {
+    uncalibrated_.reset();
+  }
+  if (uncalibrated_ &&
+      (reason == Refusal::kNotHeard || (reason == Refusal::kTooFewStations && unsolved_ == 0))) {
+    reason = Refusal::kStaleCalibration;
+    explain_absence(*uncalibrated_, reason, output);
+  }
   if (std::chrono::abs(now - last_unsolved_) > kVouchingGap + kOldestReport) {
     unsolved_ = 0;
   }
   if (sketch_ && sketch_->expired(now)) {
     sketch_.reset();
   }
+  const bool is_beacon = context.sites().is_beacon(address_);  // By an edit of the network.
   for (std::size_t i = 0; i < aircraft_.size();) {
     ModeSTrack& track = aircraft_[i].track;
-    if (std::chrono::abs(now - track.last_fix()) <
-        (track.confirmed() || is_real() ? kTrackLasts : kCandidateLasts)) {
+    if (!is_beacon && std::chrono::abs(now - track.last_fix()) <
+                          (track.confirmed() || is_real() ? kTrackLasts : kCandidateLasts)) {
       if (track.confirmed() || aircraft_.size() == 1) {
         track.note_withheld(now, reason, output);
       }

@@ -31,7 +31,9 @@ class ModeSSender {
   void announce_sketch(const Context& context, ModeSOutput& output);
   void give_up(const Context& context, const ModeSGroup& group, LaneOutput& output);
   // A reply that was passed over carried the known squawk.
-  void renew_squawk(WallTime heard);
+  void renew_squawk(const Frame& frame, WallTime heard);
+  // A station heard a reply whose address parity guards, and its clock is not calibrated.
+  void note_uncalibrated(WallTime now) { uncalibrated_ = now; }
 
   // Starts to fetch from memory what locate() will need.
   void prefetch_track() const { prefetch(std::span(aircraft_).first(aircraft_.empty() ? 0 : 1)); }
@@ -41,7 +43,9 @@ class ModeSSender {
   bool sweep(const Context& context, ModeSOutput& output);
 
   [[nodiscard]] Address address() const { return address_; }
-  [[nodiscard]] bool empty() const { return aircraft_.empty() && unsolved_ == 0 && !sketch_; }
+  [[nodiscard]] bool empty() const {
+    return aircraft_.empty() && unsolved_ == 0 && !sketch_ && !uncalibrated_;
+  }
 
   void write(serial::Writer& writer) const;
   void read(serial::Reader& reader);
@@ -57,7 +61,7 @@ class ModeSSender {
   template <class Self>
   static auto saved(Self& self) {
     return std::tie(self.address_, self.reason_, self.unsolved_, self.planned_for_, self.aircraft_,
-                    self.explained_, self.last_unsolved_, self.sketch_);
+                    self.explained_, self.last_unsolved_, self.uncalibrated_, self.sketch_);
   }
 
   [[nodiscard]] Aircraft* nearest(const SolvedReply& reply);
@@ -67,11 +71,13 @@ class ModeSSender {
              LaneOutput& output);
   [[nodiscard]] int evidence_of(const SolvedReply& reply) const;
   [[nodiscard]] std::ptrdiff_t confirmed_count() const;
+  [[nodiscard]] bool shares_address(const ModeSTrack& track) const;
   void announce(ModeSTrack& track, bool undisputed, ModeSOutput& output);
   [[nodiscard]] bool contested(const ModeSTrack& track, const Fix& fix) const;
   [[nodiscard]] bool is_real() const;
   void confirm_if_real(Aircraft& candidate);
   void refuse(Refusal reason, RefusalCounts& refusals);
+  void explain_absence(WallTime heard, Refusal reason, ModeSOutput& output);
   void plan(Shedding shedding);
 
   Address address_ = 0;
@@ -83,7 +89,8 @@ class ModeSSender {
   ModeSWants wants_;    // Follows from the tracks.
   WallTime explained_;  // When it was last said why an address that is heard has no track.
   WallTime last_unsolved_;
-  std::optional<ModeSSketch> sketch_;  // While replies are heard and not solved.
+  std::optional<WallTime> uncalibrated_;  // When it was last heard so, if that was lately.
+  std::optional<ModeSSketch> sketch_;     // While replies are heard and not solved.
 };
 
 }  // namespace wam::engine

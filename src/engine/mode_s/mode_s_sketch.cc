@@ -35,9 +35,7 @@ void ModeSSketch::add(const Frame& frame, WallTime heard, std::span<const Timing
     return;
   }
   heard_ = heard;
-  if (const auto altitude = mode_s_altitude(frame)) {
-    heights_.on_altitude(heard, altitude->ft);
-  }
+  heights_.hear(frame, heard);
   if (const auto squawk = mode_s_squawk(frame)) {
     squawk_ = squawk;
     squawk_time_ = heard;
@@ -53,18 +51,26 @@ void ModeSSketch::add(const Frame& frame, WallTime heard, std::span<const Timing
   }
 }
 
+std::optional<std::int32_t> ModeSSketch::pressure_alt_ft(WallTime time) const {
+  return heights_.believed(time).pressure_alt_ft(time);
+}
+
+std::optional<Code> ModeSSketch::squawk() const {
+  return heard_ - squawk_time_ < kIdentityLasts ? squawk_ : std::nullopt;
+}
+
 std::optional<Motion> ModeSSketch::fit(const Context& context, const ModeSTrack* track) const {
   const WallTime time = glimpses_.back().time;
-  MotionClues clues{glimpses_, heights_};
+  MotionClues clues{glimpses_, heights_.believed(time)};
   if (track != nullptr && std::chrono::abs(time - track->last_fix()) < kGlimpseLasts) {
     clues.track = &track->filter();
     clues.seed = track->filter().position_at(time);
   } else if (last_) {
     clues.seed = position_of(*last_);
   }
-  clues.regional_offset = regional_offset(
-      context, clues.seed.value_or(glimpses_.back().timings.front().station_ecef_m),
-      heights_.pressure_alt_ft(heights_.last_altitude()).value_or(0) * kMetresPerFoot);
+  clues.regional_offset =
+      regional_offset(context, clues.seed.value_or(glimpses_.back().timings.front().station_ecef_m),
+                      pressure_alt_ft(heights_.last_altitude()).value_or(0) * kMetresPerFoot);
   return fit_motion(clues);
 }
 
@@ -78,12 +84,14 @@ std::optional<Sighting> ModeSSketch::sight(const Context& context, Address addre
   }
   tried_ = context.tick().time;
   grown_ = false;
-  if (track != nullptr && track->heights().last_altitude() > heights_.last_altitude()) {
+  // Only a track has the timing to check an altitude by.
+  if (track != nullptr && (track->heights().disbelieves() ||
+                           track->heights().last_altitude() > heights_.last_altitude())) {
     heights_ = track->heights();
   }
-  if (track != nullptr && track->identity().squawk_time() > squawk_time_) {
-    squawk_ = track->identity().squawk();
-    squawk_time_ = track->identity().squawk_time();
+  if (track != nullptr && track->claims().squawk_time() >= squawk_time_) {
+    squawk_ = track->claims().squawk(heard_);
+    squawk_time_ = track->claims().squawk_time();
   }
   const std::optional<Motion> motion = fit(context, track);
   last_.reset();
@@ -96,28 +104,27 @@ std::optional<Sighting> ModeSSketch::sight(const Context& context, Address addre
       .time = motion->time,
       .position_ecef_m = floats(position),
       .sigma_m = static_cast<float>(major_sigma_m(motion->place.covariance_m2)),
-      .pressure_alt_ft = heights_.pressure_alt_ft(motion->time),
-      .squawk = squawk_,
+      .pressure_alt_ft = pressure_alt_ft(motion->time),
+      .squawk = squawk(),
       .squawk_time = squawk_time_,
       .confirmed = glimpses_.size() >= kSureGlimpses || (track != nullptr && track->confirmed())};
   if (motion->velocity_sigma_m_per_s < kKnownVelocityMPerS) {
     last_->velocity_ecef_m_per_s =
         floats(motion->velocity_ecef_m_per_s +
-               heights_.climb_m_per_s().value_or(0) * position.normalized());
+               heights_.believed(motion->time).climb_m_per_s().value_or(0) * position.normalized());
   }
   return last_;
 }
 
 std::optional<Rumour> ModeSSketch::rumour(Address address) {
-  const std::optional<std::int32_t> altitude_ft =
-      heights_.pressure_alt_ft(heights_.last_altitude());
+  const std::optional<std::int32_t> altitude_ft = pressure_alt_ft(heights_.last_altitude());
   // Noise makes up an address at one station, but not twice.
   const bool real = !glimpses_.empty() || (altitude_ft && squawk_);
   if (last_ || !real || heard_ - rumoured_ < kFitEvery) {
     return std::nullopt;
   }
   rumoured_ = heard_;
-  Rumour rumour{{TargetKind::kModeS, address, 0}, heard_, altitude_ft, squawk_};
+  Rumour rumour{{TargetKind::kModeS, address, 0}, heard_, altitude_ft, squawk()};
   for (const Glimpse& glimpse :
        std::span(glimpses_).last(std::min(glimpses_.size(), kMostHyperbolas))) {
     const Timing& first = glimpse.timings[0];
@@ -129,13 +136,13 @@ std::optional<Rumour> ModeSSketch::rumour(Address address) {
   return rumour;
 }
 
-void ModeSSketch::complete(Sighting& sighting) const {
+void ModeSSketch::complete(const ModeSTrack& track, Sighting& sighting) const {
   if (squawk_time_ > sighting.squawk_time) {
-    sighting.squawk = squawk_;
+    sighting.squawk = squawk();
     sighting.squawk_time = squawk_time_;
   }
-  if (!sighting.pressure_alt_ft) {
-    sighting.pressure_alt_ft = heights_.pressure_alt_ft(sighting.time);
+  if (!sighting.pressure_alt_ft && !track.heights().disbelieves()) {
+    sighting.pressure_alt_ft = pressure_alt_ft(sighting.time);
   }
   if (!sighting.velocity_ecef_m_per_s && last_ && sighting.time - last_->time < kVelocityLasts) {
     sighting.velocity_ecef_m_per_s = last_->velocity_ecef_m_per_s;

@@ -31,7 +31,7 @@ class ModeSSketch {
   [[nodiscard]] std::optional<Rumour> rumour(Address address);
 
   // Fills in what a young track does not know yet.
-  void complete(Sighting& sighting) const;
+  void complete(const ModeSTrack& track, Sighting& sighting) const;
 
   // Whether `fix` is where its last sighting leads.
   [[nodiscard]] bool bears_out(WallTime sent, const Fix& fix) const;
@@ -46,13 +46,15 @@ class ModeSSketch {
 
  private:
   [[nodiscard]] std::optional<Motion> fit(const Context& context, const ModeSTrack* track) const;
+  [[nodiscard]] std::optional<std::int32_t> pressure_alt_ft(WallTime time) const;
+  [[nodiscard]] std::optional<Code> squawk() const;
 
   WallTime heard_;
   WallTime tried_;                 // The tick of the last fit.
   WallTime rumoured_;              // The last reply that a rumour told of.
   bool grown_ = false;             // Since then.
   std::vector<Glimpse> glimpses_;  // By rising time.
-  HeightFilter heights_;
+  ModeSHeights heights_;
   std::optional<Code> squawk_;
   WallTime squawk_time_;
   std::optional<Sighting> last_;  // Empty if the last fit failed.

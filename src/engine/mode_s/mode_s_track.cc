@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "engine/estimation/describe.h"
 #include "geo/maths.h"
 #include "radio/mode_s.h"
 
@@ -65,11 +64,9 @@ ModeSTrack::ModeSTrack(Address address, const Context& context, const SolvedRepl
 }
 
 void ModeSTrack::prepare(const Frame& frame, WallTime heard, SolveOptions& options) const {
-  HeightFilter heights = heights_;
-  if (const auto altitude = mode_s_altitude(frame)) {
-    heights.on_altitude(heard, altitude->ft);
-  }
-  options.height = heights.guide(heard, regional_offset_);
+  ModeSHeights heights = heights_;
+  heights.hear(frame, heard);
+  options.height = heights.believed(heard).guide(heard, regional_offset_);
   options.prior = filter_.prior_at(heard);
 }
 
@@ -89,7 +86,8 @@ double ModeSTrack::miss(const SolvedReply& reply) const {
 }
 
 bool ModeSTrack::belies_height(const SolvedReply& reply) const {
-  const std::optional<Height> expected = heights_.hint(reply.sent, regional_offset_);
+  const std::optional<Height> expected =
+      heights_.believed(reply.sent).hint(reply.sent, regional_offset_);
   return expected &&
          std::abs(reply.fix.height.value_m - expected->value_m) >
              kWildHeightM + kGateSigmas * (reply.fix.height.sigma_m + expected->sigma_m);
@@ -97,9 +95,10 @@ bool ModeSTrack::belies_height(const SolvedReply& reply) const {
 
 bool ModeSTrack::resembles(const ModeSTrack& other) const {
   const WallTime time = std::max(last_fix(), other.last_fix());
-  const auto own_ft = heights_.pressure_alt_ft(time);
-  const auto other_ft = other.heights_.pressure_alt_ft(time);
-  if (own_ft && other_ft && std::abs(*own_ft - *other_ft) > kOtherLevelFt) {
+  const auto own_ft = heights_.believed(time).pressure_alt_ft(time);
+  const auto other_ft = other.heights_.believed(time).pressure_alt_ft(time);
+  if ((own_ft && other_ft && std::abs(*own_ft - *other_ft) > kOtherLevelFt) ||
+      claims_.has_icao_address() != other.claims_.has_icao_address()) {
     return false;
   }
   return level_m(filter_.position_at(time), other.filter_.position_at(time)) < kDoubleImageM;
@@ -114,19 +113,19 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
   if (raw::altitude_mask(reply.frame) != 0) {
     altitude_tried_ = reply.sent;
   }
-  if (const auto altitude = mode_s_altitude(reply.frame)) {
-    heights_.on_altitude(reply.sent, altitude->ft);
-  }
+  heights_.hear(reply.frame, reply.sent);
   if (reply.sent - surveyed_ >= kSurveyEvery || filter_.fixes() < kYoungFixes) {
     const Ecef& position = reply.fix.position_ecef_m;
-    const std::optional<std::int32_t> altitude_ft = heights_.pressure_alt_ft(reply.sent);
+    const std::optional<std::int32_t> altitude_ft =
+        heights_.believed(reply.sent).pressure_alt_ft(reply.sent);
     regional_offset_ = regional_offset(
         context, position, altitude_ft ? *altitude_ft * kMetresPerFoot : reply.fix.height.value_m);
     airspace_ = airspace_at(position, context.sites());
     surveyed_ = reply.sent;
   }
   heights_.on_fix(reply.sent, reply.fix, regional_offset_);
-  identity_.learn(reply.frame, filter_);
+  claims_.hear(reply.frame, reply.sent);
+  adsb_.compare(reply.frame, filter_);
 }
 
 std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedReply& reply,
@@ -144,11 +143,12 @@ std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedRe
     return Refusal::kOffTrack;
   }
   Report report{.target = target_, .published = context.tick().time, .shared_address = shared};
-  if (!describe_motion(filter_, heights_, regional_offset_, report)) {
+  if (!heights_.describe(filter_, regional_offset_, report)) {
     return Refusal::kUncertain;
   }
   reply.witnesses.describe(reply.fix, report);
-  identity_.describe(reply.sent, report);
+  claims_.describe(slot_length(airspace_), report);
+  adsb_.describe(report);
   output.reports.push_back(std::move(report));
   cadence_.reported(reply.sent);
   return std::nullopt;
@@ -161,16 +161,17 @@ std::optional<Sighting> ModeSTrack::sight() {
   }
   announced_ = time;
   const TrackEstimate estimate = filter_.estimate();
+  const HeightFilter& heights = heights_.believed(time);
   Sighting sighting{target_,
                     time,
                     floats(estimate.position_ecef_m),
                     std::nullopt,
                     static_cast<float>(major_sigma_m(estimate.covariance_m2)),
-                    heights_.pressure_alt_ft(time),
-                    identity_.squawk(),
-                    identity_.squawk_time()};
+                    heights.pressure_alt_ft(time),
+                    claims_.squawk(time),
+                    claims_.squawk_time()};
   if (const auto level = filter_.velocity_m_per_s()) {
-    const Eigen::Vector3d local{level->x(), level->y(), heights_.climb_m_per_s().value_or(0)};
+    const Eigen::Vector3d local{level->x(), level->y(), heights.climb_m_per_s().value_or(0)};
     sighting.velocity_ecef_m_per_s =
         floats(rough_axes(estimate.position_ecef_m).transpose() * local);
   }
@@ -187,13 +188,15 @@ void ModeSTrack::note_withheld(WallTime now, Refusal reason, ModeSOutput& output
 
 ModeSWants ModeSTrack::wants(Shedding shedding) const {
   const WallTime due = next_due();
+  const WallTime altitude_from =
+      heights_.is_unsettled()
+          ? altitude_tried_ + kCloseSpacing
+          : std::max(heights_.last_altitude() + kAltitudeSpacing, altitude_tried_ + kAltitudeRetry);
   return {.any_from = wanted_from(due, shedding),
-          .altitude_from = std::max({heights_.last_altitude() + kAltitudeSpacing,
-                                     altitude_tried_ + kAltitudeRetry, last_fix() + kSameReply}),
+          .altitude_from = std::max(altitude_from, last_fix() + kSameReply),
           .due_from = confirmed_ ? due : WallTime{kLatestTimeNs},
-          .squawk_from = identity_.squawk_stale_at(),
-          .raw_callsign = identity_.raw_callsign(),
-          .raw_squawk = identity_.raw_squawk()};
+          .squawk_from = claims_.squawk_wanted_from(),
+          .known = claims_.known(last_fix())};
 }
 
 WallTime ModeSTrack::wanted_from(WallTime due, Shedding shedding) const {

@@ -8,10 +8,11 @@
 
 #include "engine/cadence.h"
 #include "engine/calibration/context.h"
-#include "engine/estimation/height_filter.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/lane_output.h"
-#include "engine/mode_s/mode_s_identity.h"
+#include "engine/mode_s/adsb_check.h"
+#include "engine/mode_s/mode_s_claims.h"
+#include "engine/mode_s/mode_s_heights.h"
 #include "engine/mode_s/mode_s_wants.h"
 #include "engine/solving/witnesses.h"
 
@@ -49,7 +50,8 @@ class ModeSTrack {
   // Whether the fix is kilometres above or below this aircraft, as a misplaced station can put it.
   [[nodiscard]] bool belies_height(const SolvedReply& reply) const;
 
-  // Whether the two could be one aircraft, misplaced: they are near, and no altitudes part them.
+  // Whether the two could be one aircraft, misplaced: they are near, and neither their altitudes
+  // nor the kinds of their addresses part them.
   [[nodiscard]] bool resembles(const ModeSTrack& other) const;
 
   // `reply` must be later than the last.
@@ -63,14 +65,15 @@ class ModeSTrack {
   // Owns up to slots that have passed without a report.
   void note_withheld(WallTime now, Refusal reason, ModeSOutput& output);
 
-  void renew_squawk(WallTime heard) { identity_.renew_squawk(heard); }
+  // `frame` was not solved, and says nothing new.
+  void renew(const Frame& frame, WallTime heard) { claims_.hear(frame, heard); }
 
   [[nodiscard]] ModeSWants wants(Shedding shedding) const;
   [[nodiscard]] WallTime next_due() const { return cadence_.next_due(airspace_); }
   [[nodiscard]] WallTime last_fix() const { return filter_.time(); }
   [[nodiscard]] const TrackFilter& filter() const { return filter_; }
-  [[nodiscard]] const HeightFilter& heights() const { return heights_; }
-  [[nodiscard]] const ModeSIdentity& identity() const { return identity_; }
+  [[nodiscard]] const ModeSHeights& heights() const { return heights_; }
+  [[nodiscard]] const ModeSClaims& claims() const { return claims_; }
 
   [[nodiscard]] const Target& target() const { return target_; }
   [[nodiscard]] bool announced() const { return announced_.ns != 0; }
@@ -85,7 +88,7 @@ class ModeSTrack {
   static auto fields(Self& self) {
     return std::tie(self.target_, self.confirmed_, self.airspace_, self.cadence_, self.announced_,
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
-                    self.filter_, self.heights_, self.identity_);
+                    self.filter_, self.heights_, self.claims_, self.adsb_);
   }
 
  private:
@@ -102,8 +105,9 @@ class ModeSTrack {
   WallTime altitude_tried_;  // The last reply of a kind that holds an altitude, usable or not.
   Height regional_offset_;
   TrackFilter filter_;
-  HeightFilter heights_;
-  ModeSIdentity identity_;
+  ModeSHeights heights_;
+  ModeSClaims claims_;
+  AdsbCheck adsb_;
 };
 
 }  // namespace wam::engine

@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "geo/geodesy.h"
+#include "radio/mode_s.h"
 
 namespace wam::feed::asterix {
 namespace {
@@ -76,9 +77,8 @@ void put_squawk(Record& record, const engine::Report& report) {
 // No item holds an emergency state, so it goes in the register that the aircraft broadcasts it
 // from.
 void put_emergency(Record& record, engine::Emergency emergency) {
-  constexpr int kEmergencyStatus = 28 << 3 | 1;
   constexpr int kRegister = 0x61;
-  record.item(kRegisters).put(1).put(kEmergencyStatus).put(static_cast<int>(emergency) << 5);
+  record.item(kRegisters).put(1).put(kAdsbEmergencyStatus).put(static_cast<int>(emergency) << 5);
   record.put(0, 5).put(kRegister);
 }
 

@@ -1,0 +1,48 @@
+#include "engine/mode_s/altitude_check.h"
+
+#include <cmath>
+#include <utility>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// Enough to follow an aircraft that climbs away from a stuck encoder, a few seconds behind.
+constexpr double kDriftM2PerS = 200;
+constexpr double kOutlierSigmas2 = 9;
+
+}  // namespace
+
+double AltitudeCheck::noise_variance(WallTime now) const {
+  return noise_variance_ + kDriftM2PerS * std::abs(to_seconds(now - time_));
+}
+
+void AltitudeCheck::measure(WallTime time, Height above, double lasting_share,
+                            double regional_sigma_m) {
+  const double variance = square(above.sigma_m);
+  const double miss_m = above.value_m - above_m_;
+  double own = noise_variance(time);
+  // One fix far off is an echo. A second on the same side is a step.
+  const bool far_off = square(miss_m) > kOutlierSigmas2 * (own + variance);
+  const std::int8_t side = miss_m > 0 ? 1 : -1;
+  const bool repeated = std::exchange(outlier_side_, far_off ? side : 0) == side;
+  if (far_off && !repeated) {
+    return;
+  }
+  own += far_off ? square(miss_m) : 0;
+  const double gain = own / (own + variance);
+  const double lasting = lasting_share * variance + square(regional_sigma_m);
+  time_ = time;
+  above_m_ += static_cast<float>(gain * miss_m);
+  noise_variance_ = static_cast<float>(gain * variance);
+  lasting_variance_ += static_cast<float>(gain * (lasting - lasting_variance_));
+}
+
+double AltitudeCheck::misfit(WallTime now, double above_m) const {
+  return square(above_m_ - above_m) / (noise_variance(now) + lasting_variance_);
+}
+
+}  // namespace wam::engine

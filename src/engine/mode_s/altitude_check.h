@@ -1,0 +1,41 @@
+// How far the arrival times put an aircraft above the altitude that it claims, over the last few
+// seconds. A plain value that serial.h can encode.
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+#include "engine/solving/solver.h"
+#include "geo/time.h"
+
+namespace wam::engine {
+
+class AltitudeCheck {
+ public:
+  // `above` is by one fix, and the next fixes repeat `lasting_share` of its variance.
+  // `regional_sigma_m` is the error that a sound altitude would have here.
+  void measure(WallTime time, Height above, double lasting_share, double regional_sigma_m);
+  // The claim is now higher by this.
+  void shift(double up_m) { above_m_ -= static_cast<float>(up_m); }
+
+  [[nodiscard]] double above_m() const { return above_m_; }
+  // The chi-square of the aircraft's being so far above its claim. Nought if nothing is known.
+  [[nodiscard]] double misfit(WallTime now, double above_m) const;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.time_, self.above_m_, self.noise_variance_, self.lasting_variance_,
+                    self.outlier_side_);
+  }
+
+ private:
+  [[nodiscard]] double noise_variance(WallTime now) const;
+
+  WallTime time_;  // Zero before the first measurement.
+  float above_m_ = 0;
+  float noise_variance_ = 0;      // What more fixes would average away.
+  float lasting_variance_ = 0;    // What they would not.
+  std::int8_t outlier_side_ = 0;  // Of the last fix: 1 far above, -1 far below.
+};
+
+}  // namespace wam::engine

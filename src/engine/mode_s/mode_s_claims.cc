@@ -1,0 +1,164 @@
+#include "engine/mode_s/mode_s_claims.h"
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+// A transponder keeps up an ident, or the alert for a new squawk, for this long.
+constexpr Duration kAlertLasts = 18s;
+// A turn of the slowest radar, and the wait until a flag is wanted again.
+constexpr Duration kFlagLasts = 15s;
+
+// A squawk is renewed without solving the reply. The others take a solve.
+constexpr Duration kSquawkRenewedEvery = 1s;
+constexpr Duration kFlagRenewedEvery = 2s;
+constexpr Duration kCallsignRenewedEvery = 20s;
+
+// The highest airport is at 4,411 m, and tyres are rated to 105 m/s.
+constexpr int kHighestGroundDm = 46'000;
+constexpr double kFastestOnGroundCmPerS = 11'000;
+
+bool is_emergency(Code code) { return code == 07500 || code == 07600 || code == 07700; }
+
+// A source that cannot tell says no, so a yes counts for more.
+template <class Value, std::size_t kSources>
+Value flag(const Claim<Value, kSources>& claim, WallTime now) {
+  const auto* best =
+      claim.best(now, kFlagLasts, [](Value value, std::size_t /*source*/) { return value; });
+  return best != nullptr ? best->value : Value{};
+}
+
+template <class Value, std::size_t kSources>
+bool wants_renewal(const Claim<Value, kSources>& claim, std::size_t source, WallTime now) {
+  return source < kSources && claim.of(source).value != Value{} &&
+         now - claim.of(source).heard > kFlagRenewedEvery;
+}
+
+bool must_be_flying(const Report& report) {
+  const Velocity velocity = report.velocity.value_or(Velocity{});
+  return report.height_dm > kHighestGroundDm ||
+         maths::hypot(velocity.east_cm_per_s, velocity.north_cm_per_s) > kFastestOnGroundCmPerS;
+}
+
+AddressType address_type_of(const Frame& squitter) {
+  if (downlink_format(squitter) == 17) {
+    return AddressType::kIcao;
+  }
+  return has_non_icao_address(squitter) ? AddressType::kNonIcao : AddressType::kIcaoNonTransponder;
+}
+
+// The state that is reserved is still an emergency.
+Emergency emergency_of(int state) {
+  return state <= static_cast<int>(Emergency::kDownedAircraft) ? static_cast<Emergency>(state)
+                                                               : Emergency::kGeneral;
+}
+
+}  // namespace
+
+void ModeSClaims::hear(const Frame& frame, WallTime time) {
+  const raw::Source source = raw::source(frame);
+  words_.note(frame);
+  if (source == raw::kSquitter) {
+    address_type_ = address_type_of(frame);
+  }
+  if (const std::optional<Code> code = mode_s_squawk(frame)) {
+    hear_squawk(source, *code, time);
+  }
+  if (const std::optional<int> state = adsb_emergency(frame)) {
+    emergency_.hear(0, emergency_of(*state), time);
+  }
+  if (has_callsign_field(frame)) {
+    callsign_.hear(source, mode_s_callsign(frame).value_or(""), time);
+  }
+  hear_status(source, mode_s_status(frame), time);
+}
+
+void ModeSClaims::hear_squawk(raw::Source source, Code code, WallTime time) {
+  if (const auto* former = best_squawk(time); former != nullptr && former->value != code) {
+    squawk_changed_ = time;
+  }
+  squawk_.hear(source, code, time);
+}
+
+void ModeSClaims::hear_status(raw::Source source, const FlightStatus& status, WallTime time) {
+  if (status.alert) {
+    if (*status.alert && !flag(alert_, time) && time - squawk_changed_ > kAlertLasts) {
+      alert_began_ = time;
+    }
+    alert_.hear(source, *status.alert, time);
+  }
+  if (status.ident) {
+    ident_.hear(source, *status.ident, time);
+  }
+  if (status.on_ground) {
+    on_ground_.hear(source, *status.on_ground, time);
+  }
+}
+
+// An ADS-B set may have a code of its own. What radars see is the surer, but for a call for help.
+const ModeSClaims::Squawk::Statement* ModeSClaims::best_squawk(WallTime now) const {
+  return squawk_.best(now, kIdentityLasts, [](Code code, std::size_t source) {
+    return std::pair(is_emergency(code), source == raw::kReply);
+  });
+}
+
+std::optional<Code> ModeSClaims::squawk(WallTime now) const {
+  const auto* best = best_squawk(now);
+  // An emergency code keeps up an alert of its own.
+  if (best == nullptr || (best->heard < alert_began_ && !is_emergency(best->value))) {
+    return std::nullopt;
+  }
+  return best->value;
+}
+
+WallTime ModeSClaims::squawk_wanted_from() const {
+  const WallTime heard = squawk_time();
+  return heard < alert_began_ ? alert_began_ : heard + kSquawkRenewedEvery;
+}
+
+raw::Words ModeSClaims::known(WallTime now) const {
+  const raw::Words unknown;
+  raw::Words words = words_;
+  const bool callsign_ages = now - callsign_.last_heard() > kCallsignRenewedEvery;
+  for (const raw::Source source : {raw::kReply, raw::kSquitter}) {
+    if (callsign_ages || callsign_.is_contested(source, now)) {
+      words.callsign[source] = unknown.callsign[source];
+    }
+    if (squawk_.is_contested(source, now) ||
+        (source == raw::kSquitter && wants_renewal(emergency_, 0, now))) {
+      words.squawk[source] = unknown.squawk[source];
+    }
+  }
+  for (std::size_t source = 0; source < raw::kSourceCount; ++source) {
+    if (wants_renewal(alert_, source, now) || wants_renewal(ident_, source, now) ||
+        wants_renewal(on_ground_, source, now)) {
+      words.status[source] = unknown.status[source];
+    }
+  }
+  return words;
+}
+
+void ModeSClaims::describe(Duration period, Report& report) const {
+  const WallTime now = report.time;
+  report.squawk = squawk(now);
+  if (const auto* best = best_squawk(now); report.squawk) {
+    report.squawk_stale = now - best->heard > period + kSquawkRenewedEvery;
+  } else if (best != nullptr) {
+    report.former_squawk = best->value;
+  }
+  // A reply does not name its register, so there another may pass for a callsign.
+  const auto* callsign = callsign_.best(
+      now, kIdentityLasts,
+      [](const std::string& /*value*/, std::size_t source) { return source == raw::kSquitter; });
+  if (callsign != nullptr) {
+    report.callsign = callsign->value;
+  }
+  report.emergency = flag(emergency_, now);
+  report.alert = flag(alert_, now);
+  report.ident = flag(ident_, now);
+  report.on_ground = flag(on_ground_, now) && !must_be_flying(report);
+  report.address_type = address_type_;
+}
+
+}  // namespace wam::engine

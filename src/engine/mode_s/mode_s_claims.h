@@ -1,0 +1,62 @@
+// What a Mode S aircraft says about itself, other than its altitude and position. Each field has a
+// source and an age, and is null once it has expired or is in doubt. Fed only with replies that are
+// this aircraft's, so that nothing is taken from another with the same address. A plain value that
+// serial.h can encode.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+
+#include "engine/mode_s/claim.h"
+#include "engine/mode_s/mode_s_wants.h"
+#include "engine/report.h"
+#include "radio/mode_s.h"
+
+namespace wam::engine {
+
+// Radars ask for the squawk every few seconds, and ADS-B sends the callsign every 5 or 10 s.
+constexpr Duration kIdentityLasts = 60s;
+
+class ModeSClaims {
+ public:
+  void hear(const Frame& frame, WallTime time);
+
+  // The words that need not be solved, for they were heard lately. As in ModeSWants.
+  [[nodiscard]] raw::Words known(WallTime now) const;
+  // From when it is worth noting that the squawk stands.
+  [[nodiscard]] WallTime squawk_wanted_from() const;
+
+  // `report` holds its time, height and velocity. Reports are due every `period`.
+  void describe(Duration period, Report& report) const;
+  [[nodiscard]] std::optional<Code> squawk(WallTime now) const;
+  [[nodiscard]] WallTime squawk_time() const { return squawk_.last_heard(); }
+  [[nodiscard]] bool has_icao_address() const { return address_type_ != AddressType::kNonIcao; }
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.words_, self.address_type_, self.squawk_changed_, self.alert_began_,
+                    self.squawk_, self.callsign_, self.emergency_, self.alert_, self.ident_,
+                    self.on_ground_);
+  }
+
+ private:
+  using Squawk = Claim<Code, 2>;
+
+  void hear_squawk(raw::Source source, Code code, WallTime time);
+  void hear_status(raw::Source source, const FlightStatus& status, WallTime time);
+  [[nodiscard]] const Squawk::Statement* best_squawk(WallTime now) const;
+
+  raw::Words words_;  // As last heard.
+  AddressType address_type_ = AddressType::kIcao;
+  WallTime squawk_changed_;
+  WallTime alert_began_;  // The last that told of a change of squawk which we had not heard.
+  Squawk squawk_;
+  Claim<std::string, 2> callsign_;  // Empty if it is blank or illegible.
+  Claim<Emergency, 1> emergency_;
+  Claim<bool, 2> alert_;
+  Claim<bool, 2> ident_;
+  Claim<bool, raw::kSourceCount> on_ground_;
+};
+
+}  // namespace wam::engine

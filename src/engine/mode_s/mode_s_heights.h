@@ -1,0 +1,71 @@
+// A Mode S aircraft's height, by the altitude that it claims and by the timing alone, and which of
+// the two to believe. A plain value that serial.h can encode.
+//
+// The altitude is in doubt while something as credible puts the aircraft elsewhere: the timing, the
+// altitude's own past before a jump, or the transponder's other kind of reply. It is believed again
+// when the timing rules that place out, or when it jumps there.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "engine/estimation/height_filter.h"
+#include "engine/estimation/track_filter.h"
+#include "engine/mode_s/altitude_check.h"
+#include "engine/report.h"
+#include "radio/mode_s.h"
+
+namespace wam::engine {
+
+class ModeSHeights {
+ public:
+  void hear(const Frame& frame, WallTime time);
+  // `regional_offset` is height less pressure altitude, as known for this place and level.
+  void on_fix(WallTime time, const Fix& fix, Height regional_offset);
+
+  // It has no altitude unless the aircraft's is believed.
+  [[nodiscard]] const HeightFilter& believed(WallTime now) const;
+  // Whether it has had altitudes, and they are withdrawn or in doubt.
+  [[nodiscard]] bool disbelieves() const { return withdrawn_ || doubt_m_ != 0 || wavers_; }
+  // A few more altitudes would settle what the last one has put in question.
+  [[nodiscard]] bool is_unsettled() const;
+  [[nodiscard]] WallTime last_altitude() const;  // Believed or not. Zero if there was none.
+
+  // As describe_motion().
+  [[nodiscard]] bool describe(const TrackFilter& track, Height regional_offset,
+                              Report& report) const;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.claimed_, self.timed_, self.check_, self.sources_, self.sent_,
+                    self.doubted_at_, self.doubt_m_, self.standing_, self.withdrawn_, self.wavers_);
+  }
+
+ private:
+  // Replies to radars, or ADS-B. They may have different encoders.
+  struct Source {
+    WallTime heard;            // Its last altitude. Zero if there was none, or it was withdrawn.
+    std::uint8_t dissent = 0;  // How many in a row have not fitted `claimed_`.
+  };
+
+  void accept(const PressureAltitude& altitude, WallTime time);
+  void weigh_dissent(const Source& source, const Source& other, const PressureAltitude& altitude,
+                     double jump_m);
+  void doubt(WallTime time, double above_m);
+  [[nodiscard]] bool rules_out(WallTime time, double above_m, double for_above_m) const;
+
+  HeightFilter claimed_;
+  HeightFilter timed_;  // Is told no altitudes.
+  AltitudeCheck check_;
+  std::array<Source, 2> sources_;
+  PressureAltitude sent_;  // The last that `claimed_` took.
+  WallTime doubted_at_;
+  float doubt_m_ = 0;          // How far above the claim the other place is. Nought for none.
+  std::uint8_t standing_ = 0;  // Altitudes that have agreed, with no source against them.
+  bool withdrawn_ = false;
+  bool wavers_ = false;  // It has little standing, and the last altitude did not fit.
+};
+
+}  // namespace wam::engine

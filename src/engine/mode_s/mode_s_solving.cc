@@ -1,0 +1,69 @@
+#include "engine/mode_s/mode_s_solving.h"
+
+#include <algorithm>
+
+namespace wam::engine {
+namespace {
+
+// The sender of a Mode S reply is known, so a poor fit widens the ellipse rather than lose the fix.
+constexpr double kWorstMisfit = 20;
+// A track can use fixes that are too coarse to report alone: a long ellipse is still narrow.
+constexpr double kWorstFirstSigmaM = 150;
+constexpr double kWorstFixSigmaM = 400;
+
+// Beyond this chi-square, and two more for each spare measurement, the given height may be to
+// blame.
+constexpr double kStrainedChiSquare = 12;
+
+// Where a balloon is looked for, and with how many stations: some place always fits a few.
+constexpr Height kStratosphere{30'000, 5000};
+constexpr std::size_t kFewestForABalloon = 7;
+
+}  // namespace
+
+std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& frame, WallTime heard,
+                                        Witnesses& witnesses) {
+  SolveOptions options{.worst_sigma_m = kWorstFixSigmaM, .worst_misfit = kWorstMisfit};
+  track.prepare(frame, heard, options);
+  witnesses.face(options.prior->position_ecef_m);
+  auto result = solve(witnesses.timings(), options);
+  // A wrong height passes for noise in the timing, which would then seem too vague to expose it.
+  Fix* fix = std::get_if<Fix>(&result);
+  if (fix != nullptr && options.height && is_tested(*fix) &&
+      fix->chi_square > kStrainedChiSquare + 2 * fix->spare) {
+    options.height.reset();
+    const auto unaided = solve(witnesses.timings(), options);
+    if (const Fix* own = std::get_if<Fix>(&unaided); own != nullptr && own->timed_height) {
+      fix->timed_height = own->timed_height;
+    }
+  }
+  return result;
+}
+
+std::variant<Fix, NoFix> solve_alone(const Context& context,
+                                     std::optional<PressureAltitude> altitude,
+                                     const Witnesses& witnesses) {
+  const std::span<const Timing> timings = witnesses.timings();
+  SolveOptions options{.worst_sigma_m = kWorstFirstSigmaM, .worst_misfit = 2};
+  if (altitude) {
+    const double altitude_m = altitude->ft * kMetresPerFoot;
+    const Timing& nearest = *std::ranges::min_element(timings, {}, &Timing::time_ns);
+    const Height offset = regional_offset(context, nearest.station_ecef_m, altitude_m);
+    options.height = {altitude_m + offset.value_m, 1.5 * offset.sigma_m};
+  }
+  auto result = solve(timings, options);
+  options.most_exclusions = 0;  // Hardly a station too, and some place always fits the rest.
+  if (altitude && !std::holds_alternative<Fix>(result) && timings.size() > kFewestArrivals) {
+    options.height.reset();  // The altimeter may be what is wrong.
+    result = solve(timings, options);
+  }
+  if (!std::holds_alternative<Fix>(result) && timings.size() >= kFewestForABalloon) {
+    options.height = kStratosphere;
+    if (auto aloft = solve(timings, options); std::holds_alternative<Fix>(aloft)) {
+      return aloft;
+    }
+  }
+  return result;
+}
+
+}  // namespace wam::engine

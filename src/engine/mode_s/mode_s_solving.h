@@ -1,0 +1,23 @@
+// How far a Mode S reply's solve leans on its track, and on the altitude that the aircraft claims.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "engine/mode_s/mode_s_track.h"
+
+namespace wam::engine {
+
+// One spare measurement misses a bad station whose error moves the fix most.
+[[nodiscard]] inline bool is_tested(const Fix& fix) { return fix.spare >= 2; }
+
+// As a reply of this aircraft's.
+[[nodiscard]] std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& frame,
+                                                      WallTime heard, Witnesses& witnesses);
+
+// With no help from a track.
+[[nodiscard]] std::variant<Fix, NoFix> solve_alone(const Context& context,
+                                                   std::optional<PressureAltitude> altitude,
+                                                   const Witnesses& witnesses);
+
+}  // namespace wam::engine
