@@ -67,7 +67,7 @@ struct Node::Parts {
   Gateway gateway{mesh};
   Store store{mesh, jobs, cache};
   CutLog log{mesh, jobs, clock};
-  EpochKeeper epochs{mesh, log};
+  EpochKeeper epochs;
   Proposer proposer;
   BlockSupply supply{mesh, cache};
   Checkpoints checkpoints;
@@ -92,6 +92,7 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
       mesh(shell, options.self, newest_settings(recording, options.settings),
            options.engine_version),
       jobs(shell, recording, [this] { advance(); }),
+      epochs(mesh, jobs, log, recording.promise()),
       proposer(mesh, log, epochs, clock, StoredLedger(recording, options.engine_version),
                [this] { advance(); }),
       checkpoints(mesh, jobs, recording.newest_checkpoint()),

@@ -49,6 +49,11 @@ class Register {
   virtual void join(std::uint64_t token, const std::vector<recording::Member>& voters) = 0;
   virtual void stop() = 0;  // The member is gone on return.
   [[nodiscard]] virtual State state() const = 0;
+  // Whether the member votes and answers clients itself. For some seconds after joining it may vote
+  // and have its swaps answered by a peer.
+  [[nodiscard]] virtual bool serves() const = 0;
+  // Tries for a few seconds to remove the seat of a node that no longer votes.
+  virtual void dismiss(const recording::Member& former) = 0;
   // Ends the member's connections, so that whoever holds one must show a certificate again. The
   // member keeps its vote. False if the system does not allow it.
   [[nodiscard]] virtual bool hang_up() = 0;

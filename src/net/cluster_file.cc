@@ -173,6 +173,19 @@ std::string path_text(const ClusterFile& file, const fs::path& folder) {
   return text.str();
 }
 
+// A file names three, though a cluster has four while a vote passes. Its readers soon learn which.
+std::vector<Member> with_three_voters(std::vector<Member> members) {
+  std::vector<Member*> likeliest(members.size());
+  std::ranges::transform(members, likeliest.begin(), [](Member& member) { return &member; });
+  std::ranges::stable_sort(likeliest, {}, [](const Member* member) {
+    return std::pair(!member->voter, member->leaving);
+  });
+  for (std::size_t rank = 0; rank < likeliest.size(); ++rank) {
+    likeliest[rank]->voter = rank < recording::kVoters;
+  }
+  return members;
+}
+
 }  // namespace
 
 const Member& ClusterFile::member_named(std::string_view name) const {
@@ -250,7 +263,7 @@ void write_cluster_file(const ClusterFile& file) {
   text += fmt::format("\n[retention]\nreceptions = \"{}\"\nreports = \"{}\"\n",
                       duration_text(settings.retention.receptions),
                       duration_text(settings.retention.reports));
-  for (const Member& member : settings.members) {
+  for (const Member& member : with_three_voters(settings.members)) {
     text += fmt::format(
         "\n[[node]]\nid = {}\nname = \"{}\"\nhost = \"{}\"\nport = {}\nzone = \"{}\"\nvoter = "
         "{}\n{}",

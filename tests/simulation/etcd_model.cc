@@ -12,6 +12,11 @@ constexpr Duration kHeartbeat = 24ms;
 constexpr Duration kElection = 120ms;
 constexpr Duration kLeastStart = 100ms;
 constexpr Duration kLongestStart = 400ms;
+constexpr Duration kLongestFounding = 2100ms;
+constexpr Duration kPortDelayAfterSnapshot = 5240ms;
+constexpr Duration kDismissalPatience = 3s;
+// A real one does once etcd is some minutes old, which few runs are.
+constexpr double kPercentCatchingUpBySnapshot = 50;
 
 std::vector<NodeId> ids_of(const std::vector<recording::Member>& members) {
   std::vector<NodeId> ids(members.size());
@@ -34,6 +39,7 @@ void EtcdGroup::seat_founder(const std::shared_ptr<EtcdMember>& member) {
     member->state = State::kStopped;
   } else {
     member->voting = true;
+    member->port_opens_at = wires_.timeline().now();
     seat->second = member;
   }
 }
@@ -41,7 +47,12 @@ void EtcdGroup::seat_founder(const std::shared_ptr<EtcdMember>& member) {
 void EtcdGroup::step_join(const std::shared_ptr<EtcdMember>& member,
                           const std::vector<NodeId>& voters) {
   if (member->state == State::kMember) {
-    member->voting = serves(*member);
+    member->voting = serves(*member) && reaches_leader_through_a_peer(*member);
+    Timeline& timeline = wires_.timeline();
+    if (member->voting) {
+      const bool by_snapshot = timeline.chance.percent(kPercentCatchingUpBySnapshot);
+      member->port_opens_at = timeline.now() + (by_snapshot ? kPortDelayAfterSnapshot : 0s);
+    }
     return;
   }
   if (!reaches_leader_through_a_peer(*member)) {
@@ -56,6 +67,12 @@ void EtcdGroup::step_join(const std::shared_ptr<EtcdMember>& member,
   } else {
     seats_[member->node] = member;
     member->state = State::kMember;
+  }
+}
+
+void EtcdGroup::dismiss(NodeId former) {
+  if (seats_.contains(former)) {
+    remove(former);
   }
 }
 
@@ -88,8 +105,19 @@ bool EtcdGroup::serves(const EtcdMember& member) const {
 
 bool EtcdGroup::reaches_leader_through_a_peer(const EtcdMember& member) const {
   return std::ranges::any_of(seats_, [&](const auto& seat) {
-    return seat.second && serves(*seat.second) && wires_.joins(member.node, seat.first);
+    return seat.first != member.node && std::ranges::binary_search(member.peers, seat.first) &&
+           seat.second && port_is_open(*seat.second) && serves(*seat.second) &&
+           wires_.joins(member.node, seat.first);
   });
+}
+
+bool EtcdGroup::port_is_open(const EtcdMember& member) const {
+  return member.port_opens_at && *member.port_opens_at <= wires_.timeline().now();
+}
+
+bool EtcdGroup::takes_requests_of(const EtcdMember& member) const {
+  return member.voting &&
+         (port_is_open(member) ? serves(member) : reaches_leader_through_a_peer(member));
 }
 
 void EtcdGroup::hold_elections() {
@@ -163,24 +191,26 @@ std::optional<NodeId> EtcdModel::leader() const {
 SimulatedRegister::SimulatedRegister(EtcdModel& model, NodeId node, std::shared_ptr<Life> life)
     : model_(model), timeline_(model.wires.timeline()), node_(node), life_(std::move(life)) {}
 
-void SimulatedRegister::start_member(State state) {
+void SimulatedRegister::start_member(State state, const std::vector<recording::Member>& voters) {
   stop();
-  member_ = std::make_shared<EtcdMember>(EtcdMember{node_, life_, state});
+  member_ = std::make_shared<EtcdMember>(
+      EtcdMember{.node = node_, .node_life = life_, .state = state, .peers = ids_of(voters)});
 }
 
 void SimulatedRegister::found(std::uint64_t token, const std::vector<recording::Member>& voters) {
   timeline_.note(
       "etcd", fmt::format("n{} founds {:x} with {}", node_, token, fmt::join(ids_of(voters), " ")));
-  start_member(State::kMember);
+  start_member(State::kMember, voters);
   group_ = &model_.found(token, ids_of(voters), node_);
-  life_->after(timeline_.chance.between(kLeastStart, kLongestStart),
+  const Duration longest = timeline_.chance.percent(30) ? kLongestFounding : kLongestStart;
+  life_->after(timeline_.chance.between(kLeastStart, longest),
                [group = group_, member = member_] { group->seat_founder(member); });
 }
 
 void SimulatedRegister::join(std::uint64_t token, const std::vector<recording::Member>& voters) {
   timeline_.note(
       "etcd", fmt::format("n{} joins {:x} with {}", node_, token, fmt::join(ids_of(voters), " ")));
-  start_member(State::kJoining);
+  start_member(State::kJoining, voters);
   keep_joining(token, ids_of(voters), kHeartbeat);
 }
 
@@ -212,6 +242,27 @@ void SimulatedRegister::stop() {
 
 State SimulatedRegister::state() const { return member_ ? member_->state : State::kStopped; }
 
+bool SimulatedRegister::serves() const {
+  return state() == State::kMember && member_->voting && group_->port_is_open(*member_);
+}
+
+void SimulatedRegister::dismiss(const recording::Member& former) {
+  keep_dismissing(former.id, timeline_.now() + kDismissalPatience);
+}
+
+void SimulatedRegister::keep_dismissing(NodeId former, Duration until) {
+  life_->after(kHeartbeat, [this, former, until, member = member_] {
+    if (member->state != State::kMember || timeline_.now() > until) {
+      return;
+    }
+    if (group_->takes_requests_of(*member)) {
+      group_->dismiss(former);
+    } else {
+      keep_dismissing(former, until);
+    }
+  });
+}
+
 Duration SimulatedRegister::draw_trip(NodeId leader) {
   const Duration trip = model_.wires.draw_delay(node_, leader) + 1ms;
   const bool late = timeline_.chance.percent(model_.mishap_percent / 2);
@@ -228,7 +279,7 @@ void SimulatedRegister::swap(const Bytes& expected, const Bytes& desired,
         }
       };
   life_->after(100ms + 2 * recent_swap_, [finish] { finish(std::nullopt); });
-  if (state() != State::kMember || !member_->voting || !group_->serves(*member_) ||
+  if (state() != State::kMember || !group_->takes_requests_of(*member_) ||
       timeline_.chance.percent(model_.mishap_percent)) {
     return;
   }

@@ -1,5 +1,5 @@
-// etcd, as far as the cluster's logic can tell: seats, a quorum, elections, one value, and requests
-// that are lost, late, or applied with the reply lost.
+// etcd, as far as the cluster's logic can tell: seats, a quorum, elections, one value, requests
+// that are lost, late, or applied with the reply lost, and the delays of journal/etcd.md.
 #pragma once
 
 #include <map>
@@ -20,6 +20,9 @@ struct EtcdMember {
   std::shared_ptr<Life> node_life;
   cluster::Register::State state = cluster::Register::State::kJoining;
   bool voting = false;
+  // One that caught up by snapshot votes at once, and opens its port for clients only later.
+  std::optional<Duration> port_opens_at;
+  std::vector<NodeId> peers;  // Those whose ports it knows.
 
   [[nodiscard]] bool running() const {
     return state != cluster::Register::State::kStopped && node_life->running();
@@ -34,11 +37,15 @@ class EtcdGroup {
   void seat_founder(const std::shared_ptr<EtcdMember>& member);
   // Does the next step of joining: a removal, the entry as a learner, or the promotion.
   void step_join(const std::shared_ptr<EtcdMember>& member, const std::vector<NodeId>& voters);
+  void dismiss(NodeId former);
   void hold_elections();
 
   // The leader, if it has a quorum.
   [[nodiscard]] const EtcdMember* leader() const;
   [[nodiscard]] bool serves(const EtcdMember& member) const;
+  [[nodiscard]] bool port_is_open(const EtcdMember& member) const;
+  // Through its own port or a peer's.
+  [[nodiscard]] bool takes_requests_of(const EtcdMember& member) const;
   // Runs `action` at once or, if there is no leader, perhaps when there is one again.
   void commit(Action action);
 
@@ -82,13 +89,16 @@ class SimulatedRegister final : public cluster::Register {
   void join(std::uint64_t token, const std::vector<recording::Member>& voters) override;
   void stop() override;
   [[nodiscard]] State state() const override;
+  [[nodiscard]] bool serves() const override;
+  void dismiss(const recording::Member& former) override;
   [[nodiscard]] bool hang_up() override { return true; }
   // NOLINTNEXTLINE(bugprone-exception-escape): not the swap of the standard library.
   void swap(const Bytes& expected, const Bytes& desired,
             std::function<void(std::optional<Bytes>)> done) override;
 
  private:
-  void start_member(State state);
+  void start_member(State state, const std::vector<recording::Member>& voters);
+  void keep_dismissing(NodeId former, Duration until);
   void keep_joining(std::uint64_t token, const std::vector<NodeId>& voters, Duration delay);
   [[nodiscard]] Duration draw_trip(NodeId leader);
 

@@ -25,14 +25,25 @@ BUGS = {
         }""",
     ),
     "settle_on_one_vote": (
-        "votes.push_back(words.voted.position);",
-        "votes.insert(votes.end(), 2, words.voted.position);",
+        "is_quorum(chain_.at(cut.tick)->cut->electorate, votes)",
+        "!votes.empty()",
     ),
     "start_an_epoch_without_all_voters": (
-        "peer.member.voter && peer.id() != without_",
-        "peer.member.voter && peer.id() != without_ &&"
-        " (peer.alive || std::ranges::count_if(mesh_.peers(), &Mesh::Peer::alive) < 2)",
+        "  if (without_ && std::erase(founders,",
+        """  if (std::ranges::count_if(mesh_.peers(), &Mesh::Peer::alive) >= 2) {
+    std::erase_if(founders, [&](NodeId node) { return !mesh_.peer(node)->alive; });
+  }
+  if (without_ && std::erase(founders,""",
     ),
+    # Settings travel without their cut, so the new voters may all lack the last ticks.
+    "take_the_founders_from_the_settings": (
+        "= all_electors(log_.electorate());",
+        """= mesh_.voters();
+  if (founders.size() > recording::kVoters) {
+    std::erase_if(founders, [&](NodeId node) { return mesh_.peer(node)->member.leaving; });
+  }""",
+    ),
+    "forget_the_promised_epoch": ("recording.save_promise(epoch);", "recording.save_promise(epoch * 0);"),
     "publish_a_lane_without_comparing": ("now - box.opened >= kSecondCopyWait", "now.ns > 0"),
 }
 

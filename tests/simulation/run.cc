@@ -152,6 +152,7 @@ class Run {
 
   void strike_alone() {
     recover();
+    recover();  // Of what was heard while the cluster was starting, which comes as backlog.
     timeline().run_for(500ms);
     take_longest_delay();
     const Fault& fault = draw_fault(0);

@@ -1,14 +1,17 @@
 #include "cluster/consensus/cut_log.h"
 
 #include <algorithm>
-#include <functional>
 #include <memory>
 #include <ranges>
+
+#include "base/contains.h"
 
 namespace wam::cluster {
 namespace {
 
 constexpr Duration kRepeatHead = 60ms;
+constexpr Duration kStalledAfter = 500ms;
+constexpr TickNumber kInStepWithinTicks = 1s / engine::kTickLength;
 constexpr Duration kFetchPatience = 40ms;
 constexpr Duration kRestAfterFailure = 200ms;
 constexpr TickNumber kCutsPerFetch = 1024;
@@ -110,7 +113,11 @@ void CutLog::sync() {
 }
 
 void CutLog::speak(TickNumber newest_checkpoint) {
-  if (!mesh_.is_voter() || chain_.top() == nullptr) {
+  if (chain_.top() == nullptr) {
+    return;
+  }
+  if (!is_seated(mesh_.self())) {
+    tell_those_behind();
     return;
   }
   const Chain::Link* synced = chain_.synced_since(newest_checkpoint + 1);
@@ -136,22 +143,42 @@ void CutLog::speak(TickNumber newest_checkpoint) {
   }
 }
 
-void CutLog::settle() {
-  TickNumber settled = settled_;
-  std::vector<Position> votes;
-  for (const NodeId voter : mesh_.voters()) {
-    const VoterWords& words = words_[voter];
-    if (chain_.holds(words.synced.position.tick, words.synced.hash)) {
-      settled = std::max(settled, words.synced.settled);
-    }
-    if (chain_.holds(words.voted.position.tick, words.voted.hash)) {
-      votes.push_back(words.voted.position);
+// A former voter may be the only one left with the cut that replaced it.
+void CutLog::tell_those_behind() {
+  if (since_settled() < kStalledAfter || mesh_.now() - spoken_at_ < kStalledAfter) {
+    return;
+  }
+  spoken_at_ = mesh_.now();
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (peer.responsive && peer.id() != mesh_.self() &&
+        peer.news.voter.top < chain_.top_position()) {
+      mesh_.send(peer.id(), Head{chain_.top()->cut, Head::Standing::kDecided, 0});
     }
   }
-  std::ranges::sort(votes, std::greater{});
-  for (std::size_t last = mesh_.quorum() - 1; last < votes.size(); ++last) {
-    if (votes[last].epoch == votes[last + 1 - mesh_.quorum()].epoch) {
-      settled = std::max(settled, votes[last].tick);
+}
+
+void CutLog::settle() {
+  const auto is_held = [this](const Word& word) {
+    return word.position.tick > settled_ && chain_.holds(word.position.tick, word.hash);
+  };
+  TickNumber settled = settled_;
+  for (const auto& [speaker, words] : words_) {
+    if (is_held(words.synced)) {
+      settled = std::max(settled, words.synced.settled);
+    }
+    if (!is_held(words.voted)) {
+      continue;
+    }
+    const Position cut = words.voted.position;
+    std::vector<NodeId> votes;  // A vote for a cut is one for those before it in its epoch too.
+    for (const auto& [voter, theirs] : words_) {
+      const Position voted = theirs.voted.position;
+      if (voted.epoch == cut.epoch && voted.tick >= cut.tick && is_held(theirs.voted)) {
+        votes.push_back(voter);
+      }
+    }
+    if (is_quorum(chain_.at(cut.tick)->cut->electorate, votes)) {
+      settled = std::max(settled, cut.tick);
     }
   }
   if (settled > settled_) {
@@ -165,11 +192,30 @@ bool CutLog::top_is_replicated() const {
   if (top == nullptr || top->cut->tick.number <= settled_) {
     return true;
   }
-  const auto holders = std::ranges::count_if(mesh_.voters(), [&](NodeId voter) {
-    const auto words = words_.find(voter);
-    return words != words_.end() && words->second.synced.hash == top->hash;
-  });
+  const auto holders = std::ranges::count_if(
+      words_, [&](const auto& words) { return words.second.synced.hash == top->hash; });
   return static_cast<std::size_t>(holders) >= mesh_.quorum();
+}
+
+Electorate CutLog::electorate() const {
+  const Chain::Link* top = chain_.top();
+  return electorate_of(top != nullptr ? top->cut.get() : nullptr, mesh_.settings());
+}
+
+bool CutLog::is_seated(NodeId node) const {
+  const Mesh::Peer* peer = mesh_.peer(node);
+  if (peer == nullptr || peer->member.voter || chain_.top() == nullptr) {
+    return peer != nullptr && peer->member.voter;
+  }
+  const Electorate& electorate = chain_.top()->cut->electorate;
+  return contains(electorate.present, node) || contains(electorate.next, node);
+}
+
+bool CutLog::votes_in_step(NodeId node) const {
+  const auto words = words_.find(node);
+  const Position top = chain_.top_position();
+  return words != words_.end() && words->second.voted.position.epoch == top.epoch &&
+         words->second.voted.position.tick + kInStepWithinTicks >= top.tick;
 }
 
 // Asks this node's own disk and one other node, a different one each time that nothing comes.

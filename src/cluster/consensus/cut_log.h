@@ -1,7 +1,7 @@
 // Learns cuts, syncs them, votes for them, and works out which are settled.
 //
-// A cut is settled once two voters have synced it while they were members of its epoch, and then so
-// is every cut before it. Only settled ticks are acknowledged or computed.
+// A cut is settled once a quorum of its electorate has synced it while they were members of its
+// epoch, and then so is every cut before it. Only settled ticks are acknowledged or computed.
 #pragma once
 
 #include <map>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/consensus/chain.h"
+#include "cluster/consensus/electorate.h"
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
 #include "cluster/status/disk_alarm.h"
@@ -33,9 +34,13 @@ class CutLog {
   [[nodiscard]] const Chain& chain() const { return chain_; }
   [[nodiscard]] TickNumber settled() const { return settled_; }
   [[nodiscard]] Duration since_settled() const { return mesh_.now() - settled_at_; }
-  // Whether the top is on two voters' disks. No cut is proposed on top of one that is not, so a cut
-  // that only etcd knows is always the last.
+  // Whether two nodes have synced the top, as an epoch's first cut requires.
   [[nodiscard]] bool top_is_replicated() const;
+  [[nodiscard]] Electorate electorate() const;  // Of the top.
+  // Whether the node is a voter or one of the top's electors, and so belongs in etcd.
+  [[nodiscard]] bool is_seated(NodeId node) const;
+  // Whether it has voted for a cut of the last second.
+  [[nodiscard]] bool votes_in_step(NodeId node) const;
 
   void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
 
@@ -54,6 +59,7 @@ class CutLog {
 
   void sync();
   void speak(TickNumber newest_checkpoint);
+  void tell_those_behind();
   void settle();
   void fetch_down_to(TickNumber first);
 

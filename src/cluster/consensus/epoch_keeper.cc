@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 #include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/contains.h"
 
 namespace wam::cluster {
 namespace {
@@ -13,6 +17,9 @@ constexpr Duration kStartPatience = 6s;  // For founders to start on a busy mach
 // A member that is silent this long while the others work is hung, and is replaced.
 constexpr Duration kHungAfter = 15s;
 constexpr Duration kCalmBeforeRenewal = 2s;
+// A former voter's seat counts towards etcd's quorum until the others have removed it.
+constexpr Duration kAwaitDismissal = 3s;
+constexpr Duration kRestAfterFailure = 200ms;
 
 std::uint32_t revoked_nodes(const recording::Settings& settings) {
   return std::ranges::count_if(settings.revoked, [](const std::string& serial) {
@@ -20,34 +27,39 @@ std::uint32_t revoked_nodes(const recording::Settings& settings) {
   });
 }
 
-std::vector<recording::Member> members_of(const std::vector<const Mesh::Peer*>& peers) {
-  std::vector<recording::Member> members;
-  members.reserve(peers.size());
-  for (const Mesh::Peer* peer : peers) {
-    members.push_back(peer->member);
-  }
-  return members;
+bool has_same_seats(const std::vector<recording::Member>& a,
+                    const std::vector<recording::Member>& b) {
+  return std::ranges::equal(a, b, {}, &recording::Member::id, &recording::Member::id);
 }
 
 }  // namespace
 
+EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised)
+    : mesh_(mesh),
+      jobs_(jobs),
+      log_(log),
+      alarm_(mesh, "the number of a new epoch"),
+      synced_promise_(promised) {
+  mine().promised = promised;
+}
+
 void EpochKeeper::poll() {
+  const Position top = mine().top = log_.chain().top_position();
+  mine().promised = std::max(mine().promised, top.epoch);
   if (mesh_.alone()) {
     if (mine().phase != Phase::kMember) {
-      enter(Phase::kMember, {log_.chain().top_position().epoch + 1, 0});
+      enter(Phase::kMember, {top.epoch + 1, 0});
       founding_ = Founding{};
-      mine().working = true;
+      mine().working = mine().dependable = true;
     }
     return;
   }
-  if (!mesh_.is_voter()) {
-    if (mine().phase != Phase::kOutside) {
-      mesh_.shell().cut_register().stop();
-      enter(Phase::kOutside, {});
-    }
+  if (!log_.is_seated(mesh_.self())) {
+    stand_down();
     return;
   }
   follow_member();
+  dismiss_former_voters();
   if (mine().phase == Phase::kPledged && try_to_found()) {
     return;
   }
@@ -60,8 +72,19 @@ void EpochKeeper::poll() {
   }
 }
 
+void EpochKeeper::stand_down() {
+  if (mine().phase != Phase::kOutside) {
+    enter(Phase::kOutside, {});
+  }
+  if (!seats_.empty() &&
+      (etcd().state() != Register::State::kMember || mesh_.now() - entered_ > kAwaitDismissal)) {
+    etcd().stop();
+    seats_.clear();
+  }
+}
+
 void EpochKeeper::follow_member() {
-  const Register::State state = mesh_.shell().cut_register().state();
+  const Register::State state = etcd().state();
   const Phase phase = mine().phase;
   if (phase == Phase::kMember && state != Register::State::kMember) {
     mesh_.shell().log(Severity::kWarning, "this node's etcd member has stopped");
@@ -69,19 +92,37 @@ void EpochKeeper::follow_member() {
   } else if (phase == Phase::kJoining && state != Register::State::kJoining) {
     enter(state == Register::State::kMember ? Phase::kMember : Phase::kOutside, mine().epoch);
   }
+  const NodeId self = mesh_.self();
+  const Electorate electorate = log_.electorate();
   mine().working =
       mine().phase == Phase::kMember && answered_ && mesh_.now() - *answered_ < kWorkingWithin;
+  mine().dependable = mine().working && etcd().serves() && log_.votes_in_step(self) &&
+                      contains(electorate.present, self) &&
+                      contains(electors_after(electorate), self);
   // An order that reached only some voters must not keep them apart once all are back.
-  const Mesh::Peer* left_out = without_ ? mesh_.peer(*without_) : nullptr;
-  if (mine().working || (left_out != nullptr && left_out->responsive)) {
+  if (without_ && (is_responsive(*without_) || !contains(all_electors(electorate), *without_))) {
     without_.reset();
+  }
+}
+
+void EpochKeeper::dismiss_former_voters() {
+  if (!mine().working) {
+    return;
+  }
+  for (const recording::Member& member : std::exchange(seats_, seated_members())) {
+    if (!log_.is_seated(member.id)) {
+      etcd().dismiss(member);
+    }
   }
 }
 
 void EpochKeeper::enter(Phase phase, const Epoch& epoch) {
   const bool told = mesh_.shell().etcd_knows_revocations();
-  mine() = {
-      .phase = phase, .epoch = epoch, .revoked_nodes = told ? revoked_nodes(mesh_.settings()) : 0};
+  mine() = {.phase = phase,
+            .epoch = epoch,
+            .promised = mine().promised,
+            .top = mine().top,
+            .revoked_nodes = told ? revoked_nodes(mesh_.settings()) : 0};
   entered_ = mesh_.now();
   answered_.reset();
   all_stuck_since_.reset();
@@ -89,43 +130,61 @@ void EpochKeeper::enter(Phase phase, const Epoch& epoch) {
   mesh_.announce();
 }
 
-std::vector<const Mesh::Peer*> EpochKeeper::needed_voters() const {
-  std::vector<const Mesh::Peer*> voters;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (peer.member.voter && peer.id() != without_) {
-      voters.push_back(&peer);
-    }
-  }
-  return voters;
+bool EpochKeeper::is_responsive(NodeId node) const {
+  const Mesh::Peer* peer = mesh_.peer(node);
+  return peer != nullptr && peer->responsive;
 }
 
+std::vector<recording::Member> EpochKeeper::seated_members() const {
+  std::vector<recording::Member> members = mesh_.settings().members;
+  std::erase_if(members, [&](const auto& member) { return !log_.is_seated(member.id); });
+  return members;
+}
+
+std::vector<NodeId> EpochKeeper::founders() const {
+  std::vector<NodeId> founders = all_electors(log_.electorate());
+  if (without_ && std::erase(founders, *without_) > 0 && founders.size() < mesh_.quorum()) {
+    founders = mesh_.voters();  // A cut needs two disks, so a voter that had dropped out steps in.
+    std::erase(founders, *without_);
+  }
+  return founders;
+}
+
+// Settings travel without their cut. Those of any tick but the first show that some disk has cuts.
+bool EpochKeeper::lacks_history() const {
+  return log_.chain().top() == nullptr && mesh_.settings().since.tick > 1;
+}
+
+// An epoch that any voter has promised to leave is as good as over.
 std::optional<Epoch> EpochKeeper::working_epoch() const {
   std::optional<Epoch> newest;
+  std::uint32_t promised = 0;
   for (const Mesh::Peer& peer : mesh_.peers()) {
     const VoterNews& voter = peer.news.voter;
-    if (peer.member.voter && peer.responsive && voter.working &&
-        voter.epoch.number >= log_.chain().top_position().epoch &&
-        (!newest || voter.epoch.number > newest->number)) {
-      newest = voter.epoch;
+    if (peer.responsive && log_.is_seated(peer.id())) {
+      promised = std::max(promised, voter.promised);
+      if (voter.working && (!newest || voter.epoch.number > newest->number)) {
+        newest = voter.epoch;
+      }
     }
   }
-  return newest;
+  return newest && newest->number >= promised ? newest : std::nullopt;
 }
 
 bool EpochKeeper::should_join(const Epoch& working) const {
   const VoterNews& me = mesh_.mine().voter;
-  if (me.working || !mesh_.settings_are_newest()) {
+  if (me.working || !mesh_.settings_are_newest() ||
+      (without_ && working.number == log_.chain().top_position().epoch)) {
     return false;
   }
   if (me.phase == Phase::kOutside || me.phase == Phase::kPledged) {
-    // The cut that makes a node a voter is settled by the two who stay, never by the newcomer.
-    return log_.settled() >= mesh_.settings().since.tick;
+    return true;
   }
   if (me.epoch != working) {
     return working.number >= me.epoch.number;
   }
   if (me.phase == Phase::kJoining) {
-    return joining_with_ != mesh_.voters();
+    return !has_same_seats(seats_, seated_members());
   }
   return mesh_.now() - answered_.value_or(entered_) > kHungAfter;
 }
@@ -133,16 +192,16 @@ bool EpochKeeper::should_join(const Epoch& working) const {
 // etcd checks for revocation only in a handshake, so a member that is older than a node's
 // revocation may still be serving its keys. They are renewed one by one, while all three are sound.
 bool EpochKeeper::should_renew() {
-  const auto voters = needed_voters();
-  const auto first_due = std::ranges::find_if(voters, [&](const Mesh::Peer* voter) {
-    return voter->news.voter.revoked_nodes < revoked_nodes(mesh_.settings());
+  const std::vector<NodeId> voters = mesh_.voters();
+  const auto first_due = std::ranges::find_if(voters, [&](NodeId voter) {
+    return mesh_.peer(voter)->news.voter.revoked_nodes < revoked_nodes(mesh_.settings());
   });
-  const bool all_sound = std::ranges::all_of(voters, [&](const Mesh::Peer* voter) {
-    return voter->responsive && voter->news.voter.working &&
-           voter->news.settings == mesh_.settings().since;
+  const bool all_sound = std::ranges::all_of(voters, [&](NodeId voter) {
+    const Heartbeat& news = mesh_.peer(voter)->news;
+    return is_responsive(voter) && news.voter.dependable && news.settings == mesh_.settings().since;
   });
-  if (voters.size() < 3 || !all_sound || first_due == voters.end() ||
-      (*first_due)->id() != mesh_.self() || !mesh_.shell().etcd_knows_revocations()) {
+  if (voters.size() < recording::kVoters || !all_sound || first_due == voters.end() ||
+      *first_due != mesh_.self() || !mesh_.shell().etcd_knows_revocations()) {
     turn_to_renew_since_.reset();
     return false;
   }
@@ -152,7 +211,7 @@ bool EpochKeeper::should_renew() {
 
 // A restart leaves two voters for half a second, so it is the second choice.
 void EpochKeeper::renew() {
-  if (mesh_.shell().cut_register().hang_up()) {
+  if (etcd().hang_up()) {
     mine().revoked_nodes = revoked_nodes(mesh_.settings());
     mesh_.count("etcd_hang_ups");
   } else {
@@ -164,103 +223,148 @@ void EpochKeeper::join(const Epoch& epoch) {
   mesh_.shell().log(Severity::kInfo, fmt::format("joining epoch {}", epoch.number));
   without_.reset();
   enter(Phase::kJoining, epoch);
-  joining_with_ = mesh_.voters();
-  mesh_.shell().cut_register().join(epoch.token, members_of(needed_voters()));
+  seats_ = seated_members();
+  etcd().join(epoch.token, seats_);
 }
 
 bool EpochKeeper::should_pledge() {
-  const auto voters = needed_voters();
-  // Nobody may join before the newest settings are settled, which may need one who has to join.
-  const bool stalled_on_settings = log_.settled() < mesh_.settings().since.tick &&
-                                   mesh_.now() - entered_ > kHungAfter &&
-                                   log_.since_settled() > kHungAfter;
-  const bool all_stuck = std::ranges::all_of(voters, [&](const Mesh::Peer* voter) {
-    return voter->responsive && (!voter->news.voter.working || stalled_on_settings);
-  });
-  if (!all_stuck) {
+  const std::vector<NodeId> needed = founders();
+  const std::optional<Epoch> working = working_epoch();
+  const bool has_cuts = working && working->number == mine().top.epoch;
+  // Only a founder may make an epoch's first cut, and all of them may have restarted before that.
+  const bool barren = !has_cuts && mesh_.now() - entered_ > kHungAfter;
+  // An etcd can have a quorum while the electors have none.
+  const bool stuck = !working || barren || (has_cuts && without_);
+  if (!stuck || lacks_history() || !contains(needed, mesh_.self()) ||
+      !std::ranges::all_of(needed, std::bind_front(&EpochKeeper::is_responsive, this))) {
     all_stuck_since_.reset();
     return false;
   }
   if (const auto& given = mine().pledge; mine().phase == Phase::kPledged) {
-    return given->settings != mesh_.settings().since || given->without != without_;
+    return given->head != mine().top || given->settings != mesh_.settings().since ||
+           given->founders != needed || given->ordered != without_.has_value();
   }
   all_stuck_since_ = all_stuck_since_.value_or(mesh_.now());
   const bool no_members = std::ranges::none_of(
-      voters, [](const Mesh::Peer* voter) { return voter->news.voter.phase == Phase::kMember; });
+      needed, [&](NodeId voter) { return mesh_.peer(voter)->news.voter.phase == Phase::kMember; });
   const bool starting = founding_ && !answered_ && mesh_.now() - entered_ < kStartPatience;
   return no_members || (!starting && mesh_.now() - *all_stuck_since_ > kQuorumPatience);
 }
 
 void EpochKeeper::pledge() {
-  mesh_.shell().cut_register().stop();
+  etcd().stop();
   enter(Phase::kPledged, mine().epoch);
-  const Position head = log_.chain().top_position();
-  mine().pledge = {mesh_.shell().random(), head,
-                   std::max({head.epoch, mine().epoch.number, mesh_.settings().since.epoch}),
-                   mesh_.settings().since, without_};
+  const Position settings = mesh_.settings().since;
+  mine().pledge = {mesh_.shell().random(),
+                   mine().top,
+                   std::max({mine().promised, mine().epoch.number, settings.epoch}),
+                   settings,
+                   founders(),
+                   without_.has_value()};
+}
+
+// Otherwise two foundings could take one number, or a later one a lower.
+bool EpochKeeper::has_promised(std::uint32_t epoch) {
+  mine().promised = std::max(mine().promised, epoch);
+  if (synced_promise_ < epoch && !syncing_ && !alarm_.failed_within(kRestAfterFailure)) {
+    syncing_ = true;
+    jobs_.write(
+        Queue::kCutLog, [epoch](recording::Recording& recording) { recording.save_promise(epoch); },
+        [this, epoch](const std::string& error) {
+          syncing_ = false;
+          if (alarm_.note(error)) {
+            synced_promise_ = epoch;
+          }
+        });
+  }
+  return synced_promise_ >= epoch;
 }
 
 bool EpochKeeper::try_to_found() {
-  const auto voters = needed_voters();
+  const Pledge own = *mine().pledge;
   std::vector<Pledge> pledges;
-  for (const Mesh::Peer* voter : voters) {
-    const auto& given = voter->news.voter.pledge;
-    if (!voter->responsive || !given || given->settings != mesh_.settings().since ||
-        given->without != without_) {
+  std::vector<recording::Member> members;
+  for (const NodeId founder : own.founders) {
+    if (!is_responsive(founder)) {
+      return false;
+    }
+    const auto& given = mesh_.peer(founder)->news.voter.pledge;
+    if (!given || given->head != own.head || given->settings != own.settings ||
+        given->founders != own.founders || given->ordered != own.ordered) {
       return false;
     }
     pledges.push_back(*given);
+    members.push_back(mesh_.peer(founder)->member);
   }
   const Digest seen = digest(serial::encode(pledges));
+  const Epoch epoch{std::ranges::max(pledges, {}, &Pledge::last_epoch).last_epoch + 1, seen};
+  if (epoch.number < mine().promised) {  // The pledge that it rested on has been withdrawn.
+    pledge();
+    return false;
+  }
+  if (!has_promised(epoch.number)) {
+    return false;
+  }
   if (std::exchange(mine().pledges_seen, seen) != seen) {
     mesh_.announce();
   }
-  if (!std::ranges::all_of(voters, [&](const Mesh::Peer* voter) {
-        return voter->news.voter.pledges_seen == seen;
+  if (!std::ranges::all_of(own.founders, [&](NodeId founder) {
+        return mesh_.peer(founder)->news.voter.pledges_seen == seen;
       })) {
     return false;
   }
-  const Pledge own = *mine().pledge;
-  const Epoch epoch{std::ranges::max(pledges, {}, &Pledge::last_epoch).last_epoch + 1, seen};
   enter(Phase::kMember, epoch);
-  mine().pledge = own;  // A slower voter still has to see all three.
+  mine().pledge = own;  // A slower founder still has to see them all.
   mine().pledges_seen = seen;
-  founding_ = {std::ranges::max(pledges, {}, &Pledge::head).head, without_};
-  mesh_.shell().log(Severity::kInfo, fmt::format("starting epoch {} after tick {}", epoch.number,
-                                                 founding_->head.tick));
+  founding_ = {own.head, own.ordered ? std::optional(Electorate{own.founders}) : std::nullopt};
+  mesh_.shell().log(Severity::kInfo,
+                    fmt::format("starting epoch {} after tick {}", epoch.number, own.head.tick));
   mesh_.count("epochs_founded");
-  mesh_.shell().cut_register().found(epoch.token, members_of(voters));
+  seats_ = members;
+  etcd().found(epoch.token, members);
   return true;
 }
 
 Outcome EpochKeeper::go_on_without(NodeId voter) {
   const Mesh::Peer* absent = mesh_.peer(voter);
-  if (absent == nullptr || !absent->member.voter || mesh_.voters().size() < 3) {
-    return {false, fmt::format("{} is not one of three voters", mesh_.name_of(voter))};
-  }
-  if (absent->alive) {
+  if (absent != nullptr && absent->alive) {
     return {false, fmt::format("{} is running", absent->member.name)};
   }
-  if (working_epoch()) {
+  if (log_.settled() > 0 && log_.since_settled() < kWorkingWithin) {
     return {false, "the cluster is not waiting for anyone"};
   }
+  if (!contains(all_electors(log_.electorate()), voter)) {
+    return {false, fmt::format("the cluster is not waiting for {}", mesh_.name_of(voter))};
+  }
   without_ = voter;
+  if (founders().size() < mesh_.quorum()) {
+    without_.reset();
+    return {false, fmt::format("one voter would be left without {}", mesh_.name_of(voter))};
+  }
   return {true, {}};
 }
 
 void EpochKeeper::add_problems(std::vector<std::string>& problems) const {
-  if (mesh_.alone() || working_epoch()) {
+  alarm_.add_problem(problems);
+  const bool working = working_epoch().has_value();
+  if (mesh_.alone() || (working && log_.since_settled() < kWorkingWithin)) {
     return;
   }
   std::vector<std::string> absent;
-  for (const Mesh::Peer* voter : needed_voters()) {
-    if (!voter->responsive) {
-      absent.push_back(voter->member.name);
+  for (const NodeId founder : founders()) {
+    if (!is_responsive(founder)) {
+      absent.push_back(mesh_.name_of(founder));
     }
   }
-  problems.push_back(absent.empty() ? "etcd has no quorum, and the voters are starting a new epoch"
-                                    : fmt::format("etcd has no quorum, and the voters wait for {}",
-                                                  fmt::join(absent, " and ")));
+  if (!absent.empty()) {
+    problems.push_back(fmt::format("{}the voters wait for {}",
+                                   working ? "" : "etcd has no quorum, and ",
+                                   fmt::join(absent, " and ")));
+  } else if (lacks_history()) {
+    problems.emplace_back("the voters wait for any node that has the cluster's history");
+  } else if (!working) {
+    problems.emplace_back("etcd has no quorum, and the voters are starting a new epoch");
+  }
 }
 
 }  // namespace wam::cluster

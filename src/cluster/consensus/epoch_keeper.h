@@ -1,30 +1,33 @@
 // Keeps a voter in a working etcd: it joins one if there is one, and otherwise founds a new one
-// together with all the other voters.
+// together with all the electors of the newest cut.
 //
 // Founding takes all of them because any one disk may be old. Each first pledges: it stops its
-// member, stops voting, and states its newest cut. Each founds only when every voter has seen the
-// same pledges. Every settled cut had two votes before the pledges, so at least one pledge covers
-// it, and the new epoch goes on from the highest.
+// member, stops voting, and states its newest cut. Once all have stated the same cut, each syncs
+// the new epoch's number and says which pledges it has seen, and founds when all have said the
+// same. docs/consensus.md has the argument.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/consensus/cut_log.h"
+#include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
+#include "cluster/status/disk_alarm.h"
 
 namespace wam::cluster {
 
 class EpochKeeper {
  public:
-  // What the first cut of an epoch must follow.
   struct Founding {
-    Position head;
-    std::optional<NodeId> without;
+    Position head;                      // What the epoch's first cut must follow.
+    std::optional<Electorate> imposed;  // By an operator's order to go on without an elector.
   };
 
-  EpochKeeper(Mesh& mesh, const CutLog& log) : mesh_(mesh), log_(log) {}
+  // `promised` is the number that this node's disk holds.
+  EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised);
 
   void poll();
   void on_etcd_answered() { answered_ = mesh_.now(); }
@@ -37,25 +40,36 @@ class EpochKeeper {
   using Phase = VoterNews::Phase;
 
   [[nodiscard]] VoterNews& mine() { return mesh_.mine().voter; }
-  [[nodiscard]] std::vector<const Mesh::Peer*> needed_voters() const;
+  [[nodiscard]] Register& etcd() { return mesh_.shell().cut_register(); }
+  [[nodiscard]] bool is_responsive(NodeId node) const;
+  [[nodiscard]] std::vector<recording::Member> seated_members() const;
+  [[nodiscard]] std::vector<NodeId> founders() const;
+  [[nodiscard]] bool lacks_history() const;
   [[nodiscard]] std::optional<Epoch> working_epoch() const;
   [[nodiscard]] bool should_join(const Epoch& working) const;
   [[nodiscard]] bool should_pledge();
   [[nodiscard]] bool should_renew();
+  void stand_down();
   void follow_member();
+  void dismiss_former_voters();
   void enter(Phase phase, const Epoch& epoch);
   void renew();
   void join(const Epoch& epoch);
   void pledge();
+  [[nodiscard]] bool has_promised(std::uint32_t epoch);
   bool try_to_found();
 
   Mesh& mesh_;
+  Jobs& jobs_;
   const CutLog& log_;
+  DiskAlarm alarm_;
+  std::uint32_t synced_promise_;
+  bool syncing_ = false;
   SteadyTime entered_;
   std::optional<SteadyTime> answered_;
   std::optional<SteadyTime> all_stuck_since_;
   std::optional<SteadyTime> turn_to_renew_since_;
-  std::vector<NodeId> joining_with_;
+  std::vector<recording::Member> seats_;  // In etcd, as far as this node has seen to it.
   std::optional<NodeId> without_;
   std::optional<Founding> founding_;
 };

@@ -3,10 +3,8 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <set>
-#include <tuple>
 
 #include "base/contains.h"
-#include "cluster/compute/placement.h"
 
 namespace wam::cluster {
 namespace {
@@ -14,8 +12,6 @@ namespace {
 using recording::kVoters;
 using recording::Member;
 using recording::Settings;
-
-constexpr Duration kVoterLostAfter = 10s;  // Longer than a restart, which needs no new voter.
 
 std::optional<std::string> objection_to_members(const Settings& wanted, const Settings& current) {
   std::set<std::string> names;
@@ -53,56 +49,6 @@ std::optional<std::string> objection_to_members(const Settings& wanted, const Se
   return std::nullopt;
 }
 
-const Mesh::Peer* voter_to_replace(const Mesh& mesh) {
-  for (const Mesh::Peer& peer : mesh.peers()) {
-    if (peer.member.voter &&
-        (peer.member.leaving || mesh.now() - peer.last_responsive > kVoterLostAfter)) {
-      return &peer;
-    }
-  }
-  return nullptr;
-}
-
-// A live node that can become a voter beside `staying`, from another zone if there is one.
-const Mesh::Peer* successor(const Mesh& mesh, const std::vector<const Mesh::Peer*>& staying) {
-  const Mesh::Peer* best = nullptr;
-  for (const Mesh::Peer& peer : mesh.peers()) {
-    if (peer.member.voter || peer.member.leaving || !peer.responsive ||
-        (peer.news.engine.computed == 0 && mesh.voters().size() >= kVoters) ||
-        peer.news.engine.out_of_service) {
-      continue;
-    }
-    if (std::ranges::none_of(
-            staying, [&](const auto* voter) { return same_zone(voter->member, peer.member); })) {
-      return &peer;
-    }
-    best = best != nullptr ? best : &peer;
-  }
-  return best;
-}
-
-std::optional<Settings> change_voters(const Mesh& mesh) {
-  const Mesh::Peer* going = mesh.voters().size() < kVoters ? nullptr : voter_to_replace(mesh);
-  std::vector<const Mesh::Peer*> staying;
-  for (const Mesh::Peer& peer : mesh.peers()) {
-    if (peer.member.voter && &peer != going) {
-      staying.push_back(&peer);
-    }
-  }
-  const bool both_sound = std::ranges::all_of(
-      staying, [](const auto* voter) { return voter->responsive && voter->news.voter.working; });
-  const Mesh::Peer* coming = staying.size() == 2 && both_sound ? successor(mesh, staying) : nullptr;
-  if (coming == nullptr) {
-    return std::nullopt;
-  }
-  Settings changed = mesh.settings();
-  for (Member& member : changed.members) {
-    member.voter =
-        member.id == coming->id() || member.id == staying[0]->id() || member.id == staying[1]->id();
-  }
-  return changed;
-}
-
 // Upkeep vouches for a leaver only once all the nodes that keep data have checked, so one that is
 // long dead does not have to.
 bool is_drained(const Mesh& mesh, NodeId leaver) {
@@ -138,6 +84,9 @@ std::optional<std::string> objection_to(const Settings& wanted, const Settings& 
   if (wanted.cluster != current.cluster) {
     return "the settings are another cluster's";
   }
+  if (wanted.lineage != current.lineage) {
+    return "the cluster keeps the record of its history itself";
+  }
   if (auto objection = objection_to_size(wanted)) {
     return objection;
   }
@@ -157,10 +106,7 @@ std::optional<std::string> objection_to(const Settings& wanted, const Settings& 
   return objection_to_members(wanted, current);
 }
 
-std::optional<Settings> next_membership_step(const Mesh& mesh) {
-  if (auto changed = change_voters(mesh)) {
-    return changed;
-  }
+std::optional<Settings> without_drained_leaver(const Mesh& mesh) {
   for (const Member& member : mesh.settings().members) {
     if (member.leaving && !member.voter && is_drained(mesh, member.id)) {
       Settings changed = mesh.settings();

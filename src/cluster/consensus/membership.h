@@ -15,8 +15,7 @@ namespace wam::cluster {
 [[nodiscard]] std::optional<std::string> objection_to(const recording::Settings& wanted,
                                                       const recording::Settings& current);
 
-// The next step towards three live voters and no drained leaver, if one is due. A step changes one
-// voter at most, so any two voters from before it and any two from after it have one in common.
-[[nodiscard]] std::optional<recording::Settings> next_membership_step(const Mesh& mesh);
+// The settings without a leaving node that no longer votes and whose blocks are held elsewhere.
+[[nodiscard]] std::optional<recording::Settings> without_drained_leaver(const Mesh& mesh);
 
 }  // namespace wam::cluster

@@ -1,5 +1,5 @@
-// What each node tells every other about itself, twenty times a second. Nothing here is agreed on:
-// it steers work, and never decides a report.
+// What each node tells every other about itself, twenty times a second. Pledges take part in
+// founding an epoch. The rest is not agreed on: it steers work, and never decides a report.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +33,8 @@ struct Pledge {
   Position head;
   std::uint32_t last_epoch = 0;
   Position settings;
-  std::optional<NodeId> without;
+  std::vector<NodeId> founders;
+  bool ordered = false;  // The operator has left an elector out of them.
 };
 
 struct VoterNews {
@@ -42,6 +43,11 @@ struct VoterNews {
   Phase phase = Phase::kOutside;
   Epoch epoch;
   bool working = false;  // Its etcd member has answered lately, so that etcd has a quorum.
+  // It works, answers for itself, and is an elector that keeps up: a vote to rely on if another
+  // fails.
+  bool dependable = false;
+  std::uint32_t promised = 0;  // It joins no epoch before this one.
+  Position top;                // Of the cuts that it knows.
   std::optional<Pledge> pledge;
   Digest pledges_seen = 0;          // Of every voter's pledge, once it has them all.
   std::uint32_t revoked_nodes = 0;  // How many there were when its member started.

@@ -45,6 +45,7 @@ Proposer::Proposer(Mesh& mesh, CutLog& log, EpochKeeper& epochs, const TickClock
       epochs_(epochs),
       clock_(clock),
       after_answer_(std::move(after_answer)),
+      succession_(mesh, log),
       stored_ledger_(std::move(stored_ledger)) {}
 
 void Proposer::on_offer(const Offer& offer) {
@@ -64,8 +65,11 @@ bool Proposer::may_propose() const {
   const Position top = log_.chain().top_position();
   const std::uint32_t epoch = mesh_.mine().voter.epoch.number;
   const auto& founding = epochs_.founding();
-  return (top.epoch == epoch || (top.epoch < epoch && founding && top >= founding->head)) &&
-         log_.top_is_replicated();
+  if (top.epoch == epoch) {
+    return top.tick <= log_.settled();
+  }
+  return top.epoch < epoch && founding && top >= founding->head && log_.top_is_replicated() &&
+         mesh_.settings_are_newest();
 }
 
 std::size_t Proposer::rank() const {
@@ -73,7 +77,7 @@ std::size_t Proposer::rank() const {
   const NodeId last = top != nullptr ? top->cut->proposer : 0;
   const auto turn = [last](NodeId id) { return static_cast<NodeId>(id - last); };
   return static_cast<std::size_t>(std::ranges::count_if(mesh_.peers(), [&](const Mesh::Peer& peer) {
-    return peer.member.voter && peer.responsive && turn(peer.id()) < turn(mesh_.self());
+    return peer.news.voter.working && peer.responsive && turn(peer.id()) < turn(mesh_.self());
   }));
 }
 
@@ -91,6 +95,7 @@ SteadyTime Proposer::due() {
 }
 
 std::optional<SteadyTime> Proposer::poll() {
+  succession_.poll();
   if (const Chain::Link* top = log_.chain().top(); top != nullptr) {
     shedder_.on_cut(top->cut->tick, heard_by_all_consumers(mesh_, top->cut->engine_version));
   }
@@ -157,7 +162,6 @@ recording::Cut Proposer::next_cut() {
   const recording::Cut& last = top != nullptr ? *top->cut : none;
   recording::Cut cut;
   cut.tick = {.number = last.tick.number + 1, .shedding = shedder_.level()};
-  cut.tick.faults = cluster_faults(mesh_, cut.tick.time);
   cut.epoch = mesh_.mine().voter.epoch.number;
   cut.parent = top != nullptr ? top->hash : 0;
   cut.proposer = mesh_.self();
@@ -167,10 +171,16 @@ recording::Cut Proposer::next_cut() {
   cut.gateways = offers_.reaches(mesh_.settings().members, last.gateways, mesh_.now());
   cut.skips = next_skips(cut.engine_version);
   clock_.stamp(cut, last, mesh_.now());
+  cut.tick.faults = cluster_faults(mesh_, cut.tick.time);
   cut.floors = last.floors.at_least(mesh_.mine().storage.floors);
-  cut.settings = next_settings(last.epoch != cut.epoch);
   if (last.epoch != cut.epoch) {
+    // The top may not be settled, so a change of electors in it is still to be voted on.
+    cut.electorate = epochs_.founding()->imposed.value_or(log_.electorate());
+    cut.settings = mesh_.settings();
     recording::add_branch(cut.settings->lineage, mesh_.shell().random(), last.tick, cut.tick);
+  } else {
+    cut.electorate.present = electors_after(last.electorate);
+    add_change(cut);
   }
   if (!cut.settings && cut.upgrade && cut.upgrade->warm_up_from == cut.tick.number) {
     cut.settings = mesh_.settings();  // The new engine has no checkpoint to take them from.
@@ -181,25 +191,23 @@ recording::Cut Proposer::next_cut() {
   return cut;
 }
 
-std::optional<recording::Settings> Proposer::next_settings(bool first_of_epoch) {
+// Of the electors or of the settings, never both: a vote is taken only from one that is no elector.
+void Proposer::add_change(recording::Cut& cut) {
   const recording::Settings& current = mesh_.settings();
-  if (first_of_epoch) {
-    recording::Settings settings = current;
-    for (recording::Member& member : settings.members) {
-      member.voter = member.voter && member.id != epochs_.founding()->without;
-    }
-    return settings;
+  if (current.since.epoch != cut.epoch || current.since.tick > log_.settled() ||
+      !mesh_.settings_are_newest()) {
+    return;
   }
-  const bool up_to_date = current.since.epoch == mesh_.mine().voter.epoch.number &&
-                          current.since.tick <= log_.settled() && mesh_.settings_are_newest();
-  if (!up_to_date) {
-    return std::nullopt;
+  if (auto electors = succession_.next_electors(cut.electorate.present)) {
+    cut.electorate.next = std::move(*electors);
+  } else if (auto change = std::exchange(change_, std::nullopt);
+             change && !objection_to(*change, current)) {
+    cut.settings = std::move(change);
+  } else if (auto voters = succession_.next_voters(cut.electorate.present)) {
+    cut.settings = std::move(voters);
+  } else {
+    cut.settings = without_drained_leaver(mesh_);
   }
-  if (auto change = std::exchange(change_, std::nullopt);
-      change && !objection_to(*change, current)) {
-    return change;
-  }
-  return next_membership_step(mesh_);
 }
 
 // A stage skips a tick once it has failed there on two nodes, and no publisher has got past it.

@@ -7,6 +7,7 @@
 
 #include "cluster/consensus/cut_log.h"
 #include "cluster/consensus/epoch_keeper.h"
+#include "cluster/consensus/succession.h"
 #include "cluster/peers/mesh.h"
 #include "cluster/publish/stored_ledger.h"
 #include "cluster/ticks/offers.h"
@@ -38,7 +39,7 @@ class Proposer {
   [[nodiscard]] std::size_t rank() const;
   [[nodiscard]] SteadyTime due();
   [[nodiscard]] recording::Cut next_cut();
-  [[nodiscard]] std::optional<recording::Settings> next_settings(bool first_of_epoch);
+  void add_change(recording::Cut& cut);
   [[nodiscard]] std::vector<recording::Skip> next_skips(std::uint32_t engine_version) const;
   void propose();
   void swap(const Bytes& expected, const Bytes& desired);
@@ -49,6 +50,7 @@ class Proposer {
   EpochKeeper& epochs_;
   const TickClock& clock_;
   std::function<void()> after_answer_;
+  Succession succession_;
   Offers offers_;
   Shedder shedder_;
   std::optional<recording::Settings> change_;

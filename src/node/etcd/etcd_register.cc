@@ -111,6 +111,14 @@ EtcdRegister::State EtcdRegister::state() const {
   return parts_->member ? parts_->member->state() : State::kStopped;
 }
 
+bool EtcdRegister::serves() const { return parts_->member && parts_->member->serves(); }
+
+void EtcdRegister::dismiss(const recording::Member& former) {
+  if (voting()) {
+    parts_->member->dismiss(former);
+  }
+}
+
 bool EtcdRegister::hang_up() { return parts_->member && parts_->member->hang_up(); }
 
 bool EtcdRegister::voting() const { return parts_->member && parts_->member->voting(); }

@@ -46,6 +46,8 @@ class EtcdRegister final : public cluster::Register {
   void join(std::uint64_t token, const std::vector<recording::Member>& voters) override;
   void stop() override;
   [[nodiscard]] State state() const override;
+  [[nodiscard]] bool serves() const override;
+  void dismiss(const recording::Member& former) override;
   [[nodiscard]] bool hang_up() override;
   // NOLINTNEXTLINE(bugprone-exception-escape): not the swap of the standard library.
   void swap(const Bytes& expected, const Bytes& desired,

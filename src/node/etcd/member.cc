@@ -26,6 +26,7 @@ constexpr Duration kRequestLimit = 500ms;  // Longer than an election.
 constexpr Duration kSwapLimit = 1s;
 // etcd takes one learner at a time. A sound one is promoted in under a second.
 constexpr Duration kLearnerPatience = 5s;
+constexpr Duration kDismissalPatience = 3s;  // Later the node may have been given a new seat.
 constexpr Duration kWatchGap = 1s;
 constexpr int kMostSilentChecks = 5;  // Counted, not timed: a paused node must forgive its member.
 constexpr std::size_t kLongestOutputLine = 1 << 16;
@@ -266,6 +267,24 @@ Task<void> Member::get_promoted(std::string id) {
       begin_voting();
       co_return;
     }
+  }
+}
+
+// Every voter tries, so one that cannot is not missed.
+Task<void> Member::remove_seat_at(std::string url) {
+  const Clock::time_point end = Clock::now() + kDismissalPatience;
+  for (; Clock::now() < end; co_await rest(kRetryGap)) {
+    Client& client = own_answers_ ? own_ : peer();
+    const auto list = co_await ask(client, kList, "{}");
+    const Roster roster = list ? Roster::parse(*list) : Roster();
+    if (roster.cluster_id != cluster_id_) {
+      continue;
+    }
+    const Seat* seat = roster.seat_at(url);
+    if (seat == nullptr) {
+      co_return;
+    }
+    co_await ask(client, "/v3/cluster/member/remove", naming(seat->id));
   }
 }
 

@@ -30,6 +30,8 @@ class Member : public std::enable_shared_from_this<Member> {
 
   [[nodiscard]] cluster::Register::State state() const { return state_; }
   [[nodiscard]] bool voting() const { return voting_; }
+  [[nodiscard]] bool serves() const { return voting_ && own_answers_; }
+  void dismiss(const recording::Member& former) { run(remove_seat_at(peer_url(former))); }
   [[nodiscard]] bool hang_up() const { return pid_ != 0 && end_connections_of(pid_); }
 
   // The value afterwards. Call it only while voting().
@@ -48,6 +50,7 @@ class Member : public std::enable_shared_from_this<Member> {
   Task<Roster> seek_admission();
   [[nodiscard]] const Seat* stuck_learner(const Roster& roster);
   Task<void> get_promoted(std::string id);
+  Task<void> remove_seat_at(std::string url);
   void begin_voting();
   Task<boost::json::value> first_answer(std::string path);
   Task<void> watch();
