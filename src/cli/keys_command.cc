@@ -1,14 +1,16 @@
 // wam issue, wam revoke and wam certificates: who may connect to a cluster.
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <memory>
 
-#include "base/contains.h"
 #include "base/error.h"
 #include "base/table_text.h"
 #include "cli/operator_options.h"
 #include "commands.h"
 #include "net/keys.h"
+#include "net/members.h"
+#include "net/operator_client.h"
 #include "node/operator/administration.h"
 #include "node/operator/set_up.h"
 
@@ -25,6 +27,7 @@ struct KeyOptions {
   std::string out;
   std::string serial;
   std::optional<Duration> lifetime;
+  bool unlisted = false;
 
   [[nodiscard]] net::Role parsed_role() const {
     const auto parsed = net::role_named(role);
@@ -39,49 +42,76 @@ std::string date_text(WallTime time) {
   return fmt::format("{:%F}", fmt::gmtime(static_cast<std::time_t>(time.ns / 1'000'000'000)));
 }
 
+// A node may found a cluster from its bundle, so that gets the settings of the present.
 void issue(const KeyOptions& options) {
-  const net::Holder holder = node::issue_bundle(
-      net::read_cluster_file(options.cluster), options.parsed_role(), options.name, options.out,
-      options.lifetime.value_or(net::kCertificateLifetime));
+  node::Administration cluster(options.cluster);
+  if (options.parsed_role() == net::Role::kNode) {
+    try {
+      cluster.refresh();
+    } catch (const Error&) {
+      spdlog::info("no node answers, so the bundle has the settings that were last seen from here");
+    }
+  }
+  const net::Holder holder =
+      node::issue_bundle(cluster.file(), options.parsed_role(), options.name, options.out,
+                         options.lifetime.value_or(net::kCertificateLifetime));
   fmt::print("Wrote the bundle of {} {} to {}: certificate {}, valid until {}\n", options.role,
              holder.name, options.out, holder.serial, date_text(holder.expires));
 }
 
-std::vector<std::string> chosen_serials(const node::Administration& cluster,
-                                        const KeyOptions& options) {
-  if (options.serial.empty() == options.name.empty()) {
-    throw Error("name either a role and a holder, as in `wam revoke station 12`, or a --serial");
-  }
-  if (options.serial.empty()) {
-    return cluster.serials_of(options.parsed_role(), options.name);
-  }
+[[noreturn]] void refuse_unlisted() {
+  throw Error(
+      "no such certificate was issued, as far as this copy of the authority knows; `wam "
+      "certificates` lists those that were, and --unlisted revokes one that it lacks");
+}
+
+void revoke_serial(node::Administration& cluster, const KeyOptions& options) {
   const std::string serial = CLI::detail::to_lower(options.serial);
-  if (std::ranges::count(net::issued_keys(cluster.file()), serial, &net::Holder::serial) == 0) {
-    return {};
+  if (serial.size() != 16 || serial.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    throw Error("a serial number is 16 hex digits, and '{}' is not", options.serial);
   }
-  return {serial};
+  if (!options.unlisted &&
+      std::ranges::count(net::issued_keys(cluster.file()), serial, &net::Holder::serial) == 0) {
+    refuse_unlisted();
+  }
+  cluster.revoke_certificates({serial});
+  fmt::print("Revoked {}\n", serial);
+}
+
+bool is_a_station(const net::ClusterFile& file, const std::string& name) {
+  return std::ranges::any_of(net::current_settings(file).network.stations,
+                             [&](const Station& one) { return std::to_string(one.id) == name; });
+}
+
+// A name that nobody knows is more likely a slip than a holder.
+void revoke_holder(node::Administration& cluster, const KeyOptions& options) {
+  const net::Role role = options.parsed_role();
+  if (!net::is_plain_name(options.name)) {
+    throw Error("'{}' is nobody's name: {}", options.name, net::kPlainNameRule);
+  }
+  if (cluster.serials_of(role, options.name).empty() &&
+      (role == net::Role::kNode ||
+       !(options.unlisted ||
+         (role == net::Role::kStation && is_a_station(cluster.file(), options.name))))) {
+    refuse_unlisted();
+  }
+  cluster.revoke_holder(role, options.name);
+  fmt::print("Revoked every certificate of {} {}\n", options.role, options.name);
 }
 
 void revoke(const KeyOptions& options) {
+  if (options.serial.empty() == options.name.empty()) {
+    throw Error("name either a role and a holder, as in `wam revoke station 12`, or a --serial");
+  }
   node::Administration cluster(options.cluster);
-  const std::vector<std::string> serials = chosen_serials(cluster, options);
-  if (serials.empty()) {
-    throw Error("no such certificate was issued; `wam certificates` lists those that were");
-  }
-  cluster.revoke_certificates(serials);
-  fmt::print("Revoked {}\n", fmt::join(serials, ", "));
-  if (options.role == net::role_name(net::Role::kNode)) {
-    fmt::print(
-        "If its keys were stolen: once `wam replace-node` has brought the cluster back to health, "
-        "restart the other voters one at a time, to end any etcd connection made with them.\n");
-  }
+  (options.serial.empty() ? revoke_holder : revoke_serial)(cluster, options);
 }
 
 void list(const KeyOptions& options) {
   const net::ClusterFile file = net::read_cluster_file(options.cluster);
   std::vector<std::vector<std::string>> rows{{"role", "name", "serial", "valid until"}};
   for (const net::Holder& holder : net::issued_keys(file)) {
-    const bool revoked = contains(file.settings.revoked, holder.serial);
+    const bool revoked = net::is_shut_out(file.settings, holder);
     rows.push_back({std::string(net::role_name(holder.role)), holder.name, holder.serial,
                     revoked ? "revoked" : date_text(holder.expires)});
   }
@@ -105,6 +135,7 @@ void add_keys_command(CLI::App& app) {
   command->add_option("ROLE", options->role, kRoles);
   command->add_option("NAME", options->name, kNames);
   command->add_option("--serial", options->serial, "One certificate, in place of ROLE and NAME");
+  command->add_flag("--unlisted", options->unlisted, "Even if the authority has no record of it");
   add_cluster_option(*command, options->cluster);
   command->callback([options] { revoke(*options); });
 

@@ -9,6 +9,8 @@
 #include "geo/network_csv.h"
 #include "geo/network_review.h"
 #include "net/operator_client.h"
+#include "node/operator/administration.h"
+#include "node/operator/network_edit.h"
 
 namespace wam::cli {
 namespace {
@@ -16,7 +18,7 @@ namespace {
 struct Arguments {
   std::filesystem::path folder;
   std::filesystem::path cluster;
-  bool remove = false;
+  node::Consent consent;
   feed::asterix::SourceId first_source;
   std::optional<std::uint32_t> tracks;
   std::filesystem::path areas;
@@ -45,46 +47,35 @@ void check(const Arguments& arguments) {
   }
 }
 
-// A file saved with a filter on, or cut short, looks just like a wish to remove the rest.
-void refuse_removals(const std::vector<std::string>& changes) {
-  const auto is_removal = [](const std::string& change) { return change.starts_with("remove "); };
-  if (const auto count = std::ranges::count_if(changes, is_removal); count > 0) {
-    throw Error(
-        "this would {}, and make {} removals in all; add --remove if that is meant, or keep "
-        "the row with \"no\" in a column \"enabled\"",
-        *std::ranges::find_if(changes, is_removal), count);
-  }
-}
-
 void apply(const Arguments& arguments) {
-  Network network = read_and_review(arguments.folder);
+  const Network network = read_and_review(arguments.folder);
+  node::Administration cluster(arguments.cluster);
+  const auto edited_from = node::revision_of(arguments.folder, cluster.file().settings.cluster);
   std::vector<std::string> made;
-  const recording::Settings settings = net::change_settings(
-      net::read_cluster_file(arguments.cluster), [&](recording::Settings& edited) {
-        const std::vector<std::string> changes = network_changes(edited.network, network);
-        if (changes.empty()) {
-          return;
-        }
-        if (!arguments.remove) {
-          refuse_removals(changes);
-        }
-        made = changes;
-        network.revision = edited.network.revision + 1;
-        edited.network = network;
-      });
+  recording::Settings in_force;
+  cluster.change([&](recording::Settings& settings) {
+    if (auto changes = network_changes(settings.network, network); !changes.empty()) {
+      made = std::move(changes);
+    }
+    node::edit_network(settings, network, edited_from, arguments.consent);
+    in_force = settings;
+  });
   print_lines(made);
   fmt::print("{}revision {} is in force\n", made.empty() ? "nothing to change: " : "",
-             settings.network.revision);
+             in_force.network.revision);
+  try {
+    node::note_revision(arguments.folder, in_force);
+  } catch (const Error& error) {
+    spdlog::warn("the folder cannot remember its revision: {}", error.what());
+  }
 }
 
 void save(const Arguments& arguments) {
-  if (exists(arguments.folder / "stations.csv")) {
-    throw Error("{}: holds a network description already; name a new folder",
-                arguments.folder.string());
-  }
-  const Network network = net::current_settings(net::read_cluster_file(arguments.cluster)).network;
-  write_network(arguments.folder, network, EnabledColumn::kAlways);
-  spdlog::info("wrote revision {} to {}", network.revision, arguments.folder.string());
+  const recording::Settings settings =
+      net::current_settings(net::read_cluster_file(arguments.cluster));
+  write_network(arguments.folder, settings.network, EnabledColumn::kAlways);
+  node::note_revision(arguments.folder, settings);
+  spdlog::info("wrote revision {} to {}", settings.network.revision, arguments.folder.string());
 }
 
 void propose_areas(const Arguments& arguments) {
@@ -130,7 +121,8 @@ void add_network_command(CLI::App& app) {
 
   CLI::App* command = add("apply", "Put a description in force on a running cluster", apply);
   command->add_option("--cluster", arguments->cluster, "The cluster file")->required();
-  command->add_flag("--remove", arguments->remove, "Remove what the files no longer have");
+  command->add_flag("--remove", arguments->consent.remove, "Remove what the files no longer have");
+  command->add_flag("--undo", arguments->consent.undo, "Even if that undoes newer edits");
 
   add("save", "Write the description that is in force into a new folder", save)
       ->add_option("--cluster", arguments->cluster, "The cluster file")

@@ -33,7 +33,11 @@ void run(Arguments arguments) {
     throw Error("--share needs --shift-ns, since every share must be shifted alike");
   }
   options.patience = std::chrono::seconds(arguments.patience_s);
-  ReceptionReader reader(arguments.folder / "receptions.csv");
+  const std::filesystem::path receptions = arguments.folder / "receptions.csv";
+  if (std::error_code unused; std::filesystem::equivalent(receptions, options.acked, unused)) {
+    throw Error("{}: is the file to play; give --acked another", receptions.string());
+  }
+  ReceptionReader reader(receptions);
   if (!station::play(net::read_cluster_file(arguments.cluster), options,
                      station::stations_in(arguments.folder),
                      [&reader](Reception& reception) { return reader.next(reception); })) {

@@ -10,6 +10,7 @@
 #include "node/operator/changes.h"
 #include "node/operator/disk_plan.h"
 #include "node/operator/health.h"
+#include "node/operator/retention_change.h"
 #include "node/operator/set_up.h"
 
 namespace wam::cli {
@@ -88,14 +89,19 @@ std::uint64_t smallest_disk_bytes(const net::ClusterFile& file) {
 
 struct SetOptions {
   std::string cluster;
+  bool delete_history = false;
   Choices choices;
 };
 
 void set(const SetOptions& options) {
   node::Administration cluster(options.cluster);
   cluster.change([&](recording::Settings& settings) {
-    const recording::Retention before = settings.retention;
+    const recording::Settings old = settings;
+    const recording::Retention& before = old.retention;
     options.choices.apply(settings);
+    if (!options.delete_history) {
+      node::refuse_deletion(cluster.file(), old, settings.retention);
+    }
     if (settings.retention.receptions > before.receptions ||
         settings.retention.reports > before.reports) {
       options.choices.require_fit(settings, smallest_disk_bytes(cluster.file()));
@@ -128,6 +134,8 @@ void add_set(CLI::App& app) {
   const auto options = std::make_shared<SetOptions>();
   CLI::App* command = app.add_subcommand("set", "Change retention or lane copies while running");
   add_cluster_option(*command, options->cluster);
+  command->add_flag("--delete-history", options->delete_history,
+                    "Even if a shorter retention deletes some");
   options->choices.add_to(*command);
   command->callback([options] { set(*options); });
 }

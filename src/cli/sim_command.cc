@@ -26,6 +26,7 @@ struct SimOptions {
   double seconds = 60;
   std::filesystem::path out;
   bool no_receptions = false;
+  bool overwrite = false;
   std::filesystem::path cluster;
   std::uint16_t beast_port = 0;
   bool score = false;
@@ -40,6 +41,12 @@ struct SimOptions {
 void check(const SimOptions& options) {
   if (options.out.empty() && options.cluster.empty()) {
     throw Error("say where the run goes: --out DIR, --cluster FILE, or both");
+  }
+  if (!options.out.empty() && !options.overwrite && sim::holds_others_files(options.out)) {
+    throw Error(
+        "{}: holds a network description or traffic that is not a run's own; name another "
+        "folder, or add --overwrite",
+        options.out.string());
   }
   if (options.share[0] < 1 || options.share[0] > options.share[1]) {
     throw Error("--share I/N needs I from 1 to N");
@@ -142,6 +149,8 @@ void add_sim_command(CLI::App& app) {
       ->check(CLI::Range(0.0, sim::kLongestRunS))
       ->capture_default_str();
   CLI::Option* out = command->add_option("--out", options->out, "Write the run to this folder");
+  command->add_flag("--overwrite", options->overwrite, "Even if the folder holds a survey")
+      ->needs(out);
   command->add_flag("--no-receptions", options->no_receptions, "Leave receptions.csv out")
       ->needs(out);
   CLI::Option* cluster =

@@ -261,9 +261,24 @@ void CsvReader::fail(std::size_t column, std::string_view cause) const {
   fail(fmt::format("{} {:?} {}", names_[column], text(column).substr(0, kLongestQuotation), cause));
 }
 
-std::string csv_field(std::string_view text) {
-  if (text.find_first_of(",\"\r\n") == std::string_view::npos) {
-    return std::string(text);
+namespace {
+
+// Apostrophes are passed over, so that a text which starts with the guard gets one too.
+bool needs_formula_guard(std::string_view text) {
+  const std::size_t first = text.find_first_not_of('\'');
+  return first != std::string_view::npos && text.find_first_of("=+-@\t\r") == first;
+}
+
+}  // namespace
+
+std::string_view without_formula_guard(std::string_view field) {
+  return field.starts_with('\'') && needs_formula_guard(field) ? field.substr(1) : field;
+}
+
+std::string csv_field(std::string_view plain) {
+  std::string text = (needs_formula_guard(plain) ? "'" : "") + std::string(plain);
+  if (text.find_first_of(",;\"\r\n") == std::string::npos) {
+    return text;
   }
   std::string quoted(csv_write(nullptr, 0, text.data(), text.size()), '\0');
   csv_write(quoted.data(), quoted.size(), text.data(), text.size());

@@ -81,7 +81,11 @@ class CsvReader {
   std::vector<std::string> unquoted_;  // What fields_ points to in a row with quotes.
 };
 
-// `text` as one field of a comma-separated row, in quotes if it needs them.
+// `text` as one field of a comma-separated row, in quotes if it needs them. What a spreadsheet
+// would take for a formula gets an apostrophe in front.
 [[nodiscard]] std::string csv_field(std::string_view text);
+
+// The text that csv_field() was given, from a field as it was read.
+[[nodiscard]] std::string_view without_formula_guard(std::string_view field);
 
 }  // namespace wam

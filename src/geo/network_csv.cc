@@ -32,7 +32,7 @@ CsvReader open_table(const std::filesystem::path& path, std::string_view own_col
 }
 
 std::string read_name(const CsvReader& row) {
-  std::string name(row.text(kName));
+  std::string name(without_formula_guard(row.text(kName)));
   if (name.size() > kLongestNameBytes) {
     row.fail(fmt::format("the name is longer than {} bytes", kLongestNameBytes));
   }
@@ -151,8 +151,23 @@ Network read_network(const std::filesystem::path& folder) {
   return network;
 }
 
+bool holds_network(const std::filesystem::path& folder) {
+  return std::ranges::any_of(kNetworkFiles, [&](std::string_view name) {
+    std::error_code unused;
+    return std::filesystem::exists(folder / name, unused);
+  });
+}
+
 void write_network(const std::filesystem::path& folder, const Network& network,
                    EnabledColumn column) {
+  if (holds_network(folder)) {
+    throw Error("{}: holds a network description already; name another folder", folder.string());
+  }
+  replace_network(folder, network, column);
+}
+
+void replace_network(const std::filesystem::path& folder, const Network& network,
+                     EnabledColumn column) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   if (error) {

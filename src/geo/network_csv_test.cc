@@ -89,5 +89,19 @@ TEST(NetworkCsv, ReadsBackWhatItWrote) {
   EXPECT_EQ(read_network(folder.path() / "new"), network);
 }
 
+TEST(NetworkCsv, WritesNoFormulaAndReadsEachNameBack) {
+  Network network;
+  for (const char* name : {"=HYPERLINK(\"x\")", "+1", "-1", "@A", "'=1", "'Cape", "a;=1", "'"}) {
+    network.airports.push_back({name});
+  }
+  const ScratchFolder folder;
+  write_network(folder.path(), network);
+  EXPECT_EQ(read_network(folder.path()), network);
+  CsvReader row(folder.path() / "airports.csv", {"name"});
+  while (row.next_row()) {
+    EXPECT_NE(row.text(0).find_first_of("=+-@"), 0U) << row.text(0);
+  }
+}
+
 }  // namespace
 }  // namespace wam

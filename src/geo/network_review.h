@@ -15,4 +15,9 @@ namespace wam {
 // Empty if the two are the same but for their revisions.
 [[nodiscard]] std::vector<std::string> network_changes(const Network& before, const Network& after);
 
+// Of one of those changes.
+[[nodiscard]] inline bool is_removal(const std::string& change) {
+  return change.starts_with("remove ");
+}
+
 }  // namespace wam

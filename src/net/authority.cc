@@ -12,8 +12,6 @@ namespace wam::net {
 namespace {
 
 constexpr Duration kAuthorityLifetime = 30 * 365 * 24h;
-// A new certificate must work on a machine whose clock is behind, even by a time zone.
-constexpr Duration kBackdating = 48h;
 
 void check(bool succeeded) {
   if (!succeeded) {

@@ -149,6 +149,15 @@ recording::Settings read_settings(const fs::path& path, const Fields& top) {
       settings.revoked.push_back(fmt::format("{:016x}", hex_number(top, serial)));
     }
   }
+  if (top.find("revoked_holder") != nullptr) {
+    for (const toml::node& table : top.list("revoked_holder")) {
+      const Fields holder(path, table, {"role", "name", "before_ns"});
+      settings.revoked_holders.push_back(
+          {holder.text("role"),
+           holder.text("name"),
+           {holder.number<std::int64_t>("before_ns", 0, kLatestTimeNs)}});
+    }
+  }
   return settings;
 }
 
@@ -235,7 +244,7 @@ ClusterFile read_cluster_file(const fs::path& path) {
   const toml::table table = parse(path);
   const Fields top(path, table,
                    {"version", "cluster", "network", "keys", "lane_copies", "next_node_id",
-                    "revoked", "retention", "node"});
+                    "revoked", "revoked_holder", "retention", "node"});
   if (top.get<std::int64_t>("version", "a whole number", {}) != kVersion) {
     top.fail(top.need("version"), fmt::format("this program reads only version {}", kVersion));
   }
@@ -269,6 +278,10 @@ void write_cluster_file(const ClusterFile& file) {
         "{}\n{}",
         member.id, member.name, member.host, member.port, member.zone, member.voter,
         member.leaving ? "leaving = true\n" : "");
+  }
+  for (const recording::RevokedHolder& holder : settings.revoked_holders) {
+    text += fmt::format("\n[[revoked_holder]]\nrole = \"{}\"\nname = \"{}\"\nbefore_ns = {}\n",
+                        holder.role, holder.name, holder.before.ns);
   }
   recording::replace_file(file.path, text);
 }

@@ -25,6 +25,9 @@ enum class Role : std::uint8_t {
 [[nodiscard]] std::string_view role_name(Role role);
 [[nodiscard]] std::optional<Role> role_named(std::string_view name);
 
+// A new certificate must work on a machine whose clock is behind, even by a time zone.
+constexpr Duration kBackdating = 48h;
+
 // What a certificate says of its holder.
 struct Holder {
   Role role = Role::kConsumer;
@@ -32,6 +35,7 @@ struct Holder {
   std::string name;
   std::string serial;  // Lower-case hex.
   WallTime expires;
+  WallTime issued;
 };
 
 // Throws Error.

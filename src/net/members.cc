@@ -158,7 +158,11 @@ bool is_shut_out(const recording::Settings& settings, const Holder& holder) {
   // A node that these settings have yet to hear of is not retired.
   const bool retired = holder.role == Role::kNode && holder.number < settings.next_node_id &&
                        settings.member(static_cast<recording::NodeId>(holder.number)) == nullptr;
-  return retired || contains(settings.revoked, holder.serial);
+  return retired || contains(settings.revoked, holder.serial) ||
+         std::ranges::any_of(settings.revoked_holders, [&](const recording::RevokedHolder& named) {
+           return named.role == role_name(holder.role) && named.name == holder.name &&
+                  holder.issued < named.before;
+         });
 }
 
 std::string address_text(const Member& member) {

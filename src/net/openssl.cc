@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <array>
+#include <algorithm>
 #include <charconv>
 #include <cstring>
 #include <ctime>
@@ -65,18 +66,24 @@ std::optional<Holder> holder_of(const X509& certificate) {
   const auto role = role_named(subject_field(certificate, NID_organizationalUnitName));
   const std::string digits = subject_field(certificate, NID_serialNumber);
   std::uint32_t number = 0;
+  std::tm start{};
   std::tm expiry{};
   if (!role ||
       std::from_chars(digits.data(), digits.data() + digits.size(), number).ec != std::errc{} ||
+      ASN1_TIME_to_tm(X509_get0_notBefore(&certificate), &start) != 1 ||
       ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) != 1) {
     return std::nullopt;
   }
-  const std::int64_t expiry_s = std::min(::timegm(&expiry), kLatestTimeNs / 1'000'000'000);
+  const auto time_of = [](std::tm& parts) {
+    return WallTime{} + std::chrono::seconds(std::clamp<std::int64_t>(
+                            ::timegm(&parts), 0, kLatestTimeNs / 1'000'000'000));
+  };
   return Holder{.role = *role,
                 .number = number,
                 .name = subject_field(certificate, NID_commonName),
                 .serial = serial_of(certificate),
-                .expires = WallTime{} + std::chrono::seconds(expiry_s)};
+                .expires = time_of(expiry),
+                .issued = time_of(start) + kBackdating};
 }
 
 }  // namespace wam::net

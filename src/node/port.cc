@@ -72,7 +72,8 @@ net::IsRevoked barred_by(const recording::Settings& settings) {
   return std::bind_front(net::is_shut_out,
                          recording::Settings{.members = settings.members,
                                              .next_node_id = settings.next_node_id,
-                                             .revoked = settings.revoked});
+                                             .revoked = settings.revoked,
+                                             .revoked_holders = settings.revoked_holders});
 }
 
 Port::Port(net::Loop& loop, const net::Credentials& credentials, const PortOptions& options,

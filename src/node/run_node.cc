@@ -7,13 +7,13 @@
 
 #include "base/error.h"
 #include "console/console.h"
-#include "geo/network_csv.h"
 #include "net/cluster_file.h"
 #include "net/loop.h"
 #include "net/members.h"
 #include "node/certificate.h"
 #include "node/etcd/etcd_register.h"
 #include "node/node_log.h"
+#include "node/operator/network_edit.h"
 #include "node/process.h"
 #include "node/real_shell.h"
 
@@ -137,7 +137,7 @@ void run_node(const NodeCommand& command, cluster::NodeOptions hooks) {
   }
   hooks.self = self.id;
   hooks.settings = file.settings;
-  hooks.settings.network = read_network(file.network_folder);
+  hooks.settings.network = read_revision(file.network_folder, file.settings.cluster);
 
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // Whoever read the log may have gone.
   const NodeLog log(command.name, command.verbose);

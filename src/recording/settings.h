@@ -66,6 +66,33 @@ struct Branch {
 // The branches that lead to the present, oldest first.
 using Lineage = std::vector<Branch>;
 
+// Shuts out every certificate that was issued to one holder before a time, whether or not the
+// authority still has a record of it.
+struct RevokedHolder {
+  std::string role;  // With `name`, as `wam issue` takes them.
+  std::string name;
+  WallTime before;
+
+  bool operator==(const RevokedHolder&) const = default;
+};
+
+struct Change {
+  std::uint32_t number = 0;  // Counts from 1.
+  WallTime time;
+  std::string author;
+  std::vector<std::string> phrases;
+
+  bool operator==(const Change&) const = default;
+};
+
+// See settings_log.h. Both lists are oldest first.
+struct SettingsLog {
+  std::vector<Change> changes;
+  std::vector<std::uint64_t> superseded_rows;  // Digests of stations, beacons and airports.
+
+  bool operator==(const SettingsLog&) const = default;
+};
+
 struct Settings {
   Position since;               // The cut that carried them. Zero for those of the cluster file.
   std::uint64_t cluster = 0;    // Random. Keeps the data of different clusters apart.
@@ -77,6 +104,8 @@ struct Settings {
   Network network;
   serial::Edition<2> edition_2;
   Lineage lineage;
+  std::vector<RevokedHolder> revoked_holders;
+  SettingsLog log;
 
   bool operator==(const Settings&) const = default;
 

@@ -7,7 +7,9 @@
 #include <boost/json.hpp>
 #include <cerrno>
 #include <cstring>
+#include <sstream>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "geo/network_csv.h"
 #include "radio/reception_csv.h"
@@ -133,7 +135,35 @@ json::object describe(const World& world, WallTime start) {
   return run;
 }
 
+std::string text_of(const std::filesystem::path& path) {
+  std::ostringstream text;
+  text << std::ifstream(path, std::ios::binary).rdbuf();
+  return text.str();
+}
+
+// By this a later run knows that nobody has typed a survey over the network description.
+constexpr std::string_view kSealKey = "network_digest";
+
+std::string seal_of(const std::filesystem::path& folder) {
+  Bytes all;
+  for (const std::string_view name : kNetworkFiles) {
+    std::ranges::copy(text_of(folder / name), std::back_inserter(all));
+  }
+  return fmt::format("{:016x}", digest(all));
+}
+
 }  // namespace
+
+bool holds_others_files(const std::filesystem::path& folder) {
+  if (!holds_network(folder) && !exists(folder / "receptions.csv") &&
+      !exists(folder / "truth.csv")) {
+    return false;
+  }
+  json::error_code unused;
+  const json::value run = json::parse(text_of(folder / "scenario.json"), unused);
+  const json::value* seal = run.is_object() ? run.get_object().if_contains(kSealKey) : nullptr;
+  return seal == nullptr || *seal != json::string(seal_of(folder));
+}
 
 RunFiles::RunFiles(const std::filesystem::path& folder, const World& world, WallTime start,
                    Contents contents)
@@ -141,9 +171,11 @@ RunFiles::RunFiles(const std::filesystem::path& folder, const World& world, Wall
       start_(start),
       claims_(world.scenario.eventful()),
       stations_(world.scenario.list_stations != 0) {
-  write_network(folder, world.network());
+  replace_network(folder, world.network());
+  json::object run = describe(world, start);
+  run[kSealKey] = seal_of(folder);
   std::ofstream scenario(folder / "scenario.json");
-  write(scenario, folder / "scenario.json", json::serialize(describe(world, start)) + '\n');
+  write(scenario, folder / "scenario.json", json::serialize(run) + '\n');
   truth_.open(folder / "truth.csv");
   write(truth_, folder / "truth.csv",
         fmt::format("{}{}{}\n", kTruthHeader, claims_ ? ",false_alt_ft,state" : "",

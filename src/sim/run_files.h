@@ -10,6 +10,9 @@
 
 namespace wam::sim {
 
+// Whether a run would overwrite anything but an earlier run's own files.
+[[nodiscard]] bool holds_others_files(const std::filesystem::path& folder);
+
 // Every failure is an Error that names the file.
 class RunFiles {
  public:

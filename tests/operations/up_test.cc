@@ -87,7 +87,7 @@ TEST_F(Up, ReusesItsFolderAndTakesUpAnEditedNetwork) {
 
   Network network = read_network(path("net"));
   network.stations.pop_back();
-  write_network(path("net"), network);
+  replace_network(path("net"), network);
   up("--retention 20m");
   const recording::Settings settings = net::current_settings(file());
   EXPECT_EQ(settings.cluster, cluster);

@@ -90,6 +90,13 @@ std::optional<std::string> objection_to(const Settings& wanted, const Settings& 
   if (auto objection = objection_to_size(wanted)) {
     return objection;
   }
+  const auto keeps_all = [](const auto& after, const auto& before) {
+    return std::ranges::all_of(before, [&](const auto& one) { return contains(after, one); });
+  };
+  if (!keeps_all(wanted.revoked, current.revoked) ||
+      !keeps_all(wanted.revoked_holders, current.revoked_holders)) {
+    return "a revocation cannot be taken back; issue new keys";
+  }
   if (wanted.lane_copies == 0) {
     return "a lane needs at least one copy";
   }

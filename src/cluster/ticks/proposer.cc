@@ -13,6 +13,7 @@
 #include "cluster/ticks/lost_traffic.h"
 #include "cluster/ticks/upgrade.h"
 #include "recording/lineage.h"
+#include "recording/settings_log.h"
 
 namespace wam::cluster {
 namespace {
@@ -187,6 +188,9 @@ recording::Cut Proposer::next_cut() {
   }
   if (cut.settings) {
     cut.settings->since = cut.position();
+    if (cut.settings->log == mesh_.settings().log) {  // An operator's change is in it already.
+      recording::log_change(mesh_.settings(), *cut.settings, cut.tick.time, "the cluster");
+    }
   }
   return cut;
 }

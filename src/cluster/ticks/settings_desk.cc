@@ -1,6 +1,9 @@
 #include "cluster/ticks/settings_desk.h"
 
+#include <fmt/format.h>
+
 #include "cluster/consensus/membership.h"
+#include "recording/settings_log.h"
 
 namespace wam::cluster {
 namespace {
@@ -15,7 +18,8 @@ void reply(Shell& shell, ClientId client, const OperatorReply& answer) {
   shell.send_to_client(client, share(pack(kOperatorReplyFormat, answer)));
 }
 
-void SettingsDesk::on_change(ClientId client, const ChangeSettings& change) {
+void SettingsDesk::on_change(ClientId client, ChangeSettings change, const std::string& author) {
+  recording::log_change(mesh_.settings(), change.settings, mesh_.shell().wall_clock(), author);
   if (const auto objection = objection_to(change.settings, mesh_.settings())) {
     reply(mesh_.shell(), client, Outcome{false, *objection});
   } else if (!requests_.emplace(client, Request{change, mesh_.now(), mesh_.now()}).second) {
@@ -44,7 +48,24 @@ std::optional<Outcome> SettingsDesk::pursue(Request& request) {
   return std::nullopt;
 }
 
+// A node that starts has the whole log to tell, and its newest entry is enough.
+void SettingsDesk::tell_changes() {
+  const std::vector<recording::Change>& changes = mesh_.settings().log.changes;
+  if (changes.empty() || changes.back().number == told_) {
+    return;
+  }
+  for (const recording::Change& change : changes) {
+    if (change.number > (told_ == 0 ? changes.back().number - 1 : told_)) {
+      mesh_.shell().log(Severity::kInfo,
+                        fmt::format("change {}, by {}: {}", change.number, change.author,
+                                    fmt::join(change.phrases, "; ")));
+    }
+  }
+  told_ = changes.back().number;
+}
+
 void SettingsDesk::poll() {
+  tell_changes();
   for (auto request = requests_.begin(); request != requests_.end();) {
     if (const auto outcome = pursue(request->second)) {
       reply(mesh_.shell(), request->first, *outcome);

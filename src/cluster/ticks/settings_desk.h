@@ -19,7 +19,7 @@ class SettingsDesk {
   SettingsDesk(Mesh& mesh, Jobs& jobs, const CutLog& log)
       : mesh_(mesh), jobs_(jobs), log_(log), alarm_(mesh, "settings") {}
 
-  void on_change(ClientId client, const ChangeSettings& change);
+  void on_change(ClientId client, ChangeSettings change, const std::string& author = "an operator");
   void poll();
 
   void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
@@ -32,6 +32,7 @@ class SettingsDesk {
   };
 
   [[nodiscard]] std::optional<Outcome> pursue(Request& request);
+  void tell_changes();
   void save();
 
   Mesh& mesh_;
@@ -40,6 +41,7 @@ class SettingsDesk {
   DiskAlarm alarm_;
   std::map<ClientId, Request> requests_;
   std::optional<Position> saved_;
+  std::uint32_t told_ = 0;  // The number of the last change that went to this node's log.
   bool saving_ = false;
 };
 

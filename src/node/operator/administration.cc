@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <thread>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "net/keys.h"
 #include "net/loop.h"
@@ -65,13 +66,18 @@ void Administration::refresh() { record(net::current_settings(file_)); }
 void Administration::change(const std::function<void(Settings&)>& edit) {
   record(net::change_settings(file_, [&](Settings& settings) {
     edit(settings);
+    keep_revocations(settings, file_.settings);
     revoke_retired(file_, settings);
   }));
 }
 
 void Administration::record(Settings settings) {
+  keep_network_in_force(file_, settings);
+  keep_revocations(settings, file_.settings);
   settings.since = {};
   settings.network = {};
+  settings.lineage = {};
+  settings.log = {};
   if (std::exchange(file_.settings, settings) != settings) {
     net::write_cluster_file(file_);
   }
@@ -84,6 +90,14 @@ std::vector<std::string> Administration::serials_of(net::Role role, const std::s
       serials.push_back(holder.serial);
     }
   }
+  // etcd goes by serial numbers alone, so a node is asked for one that the authority may have lost.
+  if (const Member* node =
+          role == net::Role::kNode ? net::find_member(file_.settings, name) : nullptr) {
+    const net::Answer answer = net::ask(file_, {*node}, cluster::AskStatus{}, kAnswerTime).front();
+    if (answer.identity && !contains(serials, answer.identity->serial)) {
+      serials.push_back(answer.identity->serial);
+    }
+  }
   return serials;
 }
 
@@ -91,6 +105,25 @@ void Administration::revoke_certificates(const std::vector<std::string>& serials
   refresh();
   check_revocation_live(file_, serials);
   change([&](Settings& settings) { revoke(settings, serials); });
+}
+
+void Administration::revoke_holder(net::Role role, const std::string& name) {
+  refresh();
+  std::vector<std::string> serials = serials_of(role, name);
+  if (const net::Holder self = file_.credentials(net::Role::kOperator).holder();
+      self.role == role && self.name == name) {
+    serials.push_back(self.serial);
+  }
+  check_revocation_live(file_, serials);
+  // A certificate's time is in whole seconds, and one that is issued next must be let in.
+  const WallTime now{std::chrono::floor<std::chrono::seconds>(Duration{net::wall_now().ns}) / 1ns};
+  change([&](Settings& settings) {
+    revoke(settings, serials);
+    const recording::RevokedHolder holder{std::string(net::role_name(role)), name, now};
+    if (role != net::Role::kNode && !contains(settings.revoked_holders, holder)) {
+      settings.revoked_holders.push_back(holder);
+    }
+  });
 }
 
 void Administration::add(const Member& member, const std::filesystem::path& folder) {

@@ -24,6 +24,8 @@ class Administration {
   // The serial numbers of all that was issued to this holder.
   [[nodiscard]] std::vector<std::string> serials_of(net::Role role, const std::string& name) const;
   void revoke_certificates(const std::vector<std::string>& serials);
+  // Also shuts out its certificates that the authority has no record of.
+  void revoke_holder(net::Role role, const std::string& name);
 
   // These write the node's bundle to `folder`.
   void add(const recording::Member& member, const std::filesystem::path& folder);

@@ -82,6 +82,15 @@ void revoke(Settings& settings, const std::vector<std::string>& serials) {
   }
 }
 
+void keep_revocations(Settings& settings, const Settings& known) {
+  revoke(settings, known.revoked);
+  for (const recording::RevokedHolder& holder : known.revoked_holders) {
+    if (!contains(settings.revoked_holders, holder)) {
+      settings.revoked_holders.push_back(holder);
+    }
+  }
+}
+
 void check_revocation(const std::vector<std::string>& serials, const net::Holder& self,
                       const std::vector<net::Answer>& answers) {
   if (contains(serials, self.serial)) {

@@ -20,6 +20,9 @@ void move_node(recording::Settings& settings, const recording::Member& successor
 
 void set_lane_copies(recording::Settings& settings, int copies);
 
+// Adds what `known` has revoked, which a cluster that was founded anew or restored may have lost.
+void keep_revocations(recording::Settings& settings, const recording::Settings& known);
+
 void revoke(recording::Settings& settings, const std::vector<std::string>& serials);
 
 // Throws if revoking `serials` would shut out the operator, or leave too few of the voters that

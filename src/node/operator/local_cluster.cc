@@ -8,16 +8,20 @@
 #include "base/error.h"
 #include "console/access.h"
 #include "geo/network_csv.h"
+#include "geo/network_review.h"
 #include "net/durations.h"
 #include "net/loop.h"
 #include "net/members.h"
+#include "net/operator_client.h"
 #include "net/socket.h"
 #include "node/etcd/etcd_register.h"
 #include "node/operator/administration.h"
 #include "node/operator/changes.h"
 #include "node/operator/disk_plan.h"
 #include "node/operator/health.h"
+#include "node/operator/network_edit.h"
 #include "node/operator/node_processes.h"
+#include "node/operator/retention_change.h"
 #include "node/operator/set_up.h"
 
 namespace wam::node {
@@ -47,18 +51,34 @@ void require_free_ports(const Settings& settings) {
   }
 }
 
-void apply_options(const LocalClusterOptions& options, const Network& network, Settings& settings) {
+void apply_options(const LocalClusterOptions& options, Settings& settings) {
   if (options.retention) {
     settings.retention = {*options.retention, *options.retention};
   }
   if (options.lane_copies) {
     set_lane_copies(settings, *options.lane_copies);
   }
-  Network wanted = network;
-  wanted.revision = settings.network.revision;
-  if (wanted != settings.network) {
-    settings.network = std::move(wanted);
-    ++settings.network.revision;
+}
+
+// The cluster's folder has the description that `wam up` was last given. If the one in force
+// differs, somebody has edited it since.
+void take_up(const LocalClusterOptions& options, const Network& network, Administration& cluster) {
+  const fs::path own_copy = cluster.file().network_folder;
+  const Network last_given = read_network(own_copy);
+  cluster.change([&](Settings& settings) {
+    const Settings before = settings;
+    apply_options(options, settings);
+    refuse_deletion(cluster.file(), before, settings.retention);
+    if (network_changes(last_given, settings.network).empty()) {
+      edit_network(settings, network, std::nullopt, {.remove = true, .undo = true});
+    } else if (!network_changes(network, settings.network).empty()) {
+      spdlog::warn("revision {} of the network stays in force; `wam network apply` replaces it",
+                   settings.network.revision);
+    }
+  });
+  if (network != last_given &&
+      network_changes(network, net::current_settings(cluster.file()).network).empty()) {
+    replace_network(own_copy, network);
   }
 }
 
@@ -72,7 +92,7 @@ net::ClusterFile create(const LocalClusterOptions& options, const Network& netwo
                       .nodes = nodes,
                       .receptions_per_s = usual_receptions_per_s(network)};
   settings.retention = fitting_retention(plan);
-  apply_options(options, network, settings);
+  apply_options(options, settings);
   if (options.retention) {
     require_fit(plan, settings.retention);
   }
@@ -153,7 +173,7 @@ void run_local_cluster(const LocalClusterOptions& options) {
   }
   Administration cluster(path);
   if (reused) {
-    cluster.change([&](Settings& settings) { apply_options(options, network, settings); });
+    take_up(options, network, cluster);
   }
   const recording::Retention& retention = cluster.file().settings.retention;
   const std::string ready = fmt::format(

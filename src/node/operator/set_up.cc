@@ -5,16 +5,41 @@
 #include "geo/network_csv.h"
 #include "net/files.h"
 #include "net/keys.h"
+#include "node/operator/network_edit.h"
 
 namespace wam::node {
 namespace {
 
 namespace fs = std::filesystem;
 
+// The description that the cluster was founded with may be the user's own survey, which stays.
+fs::path in_force_folder(const net::ClusterFile& file) {
+  return file.keys_folder / "authority" / "network";
+}
+
+void write_revision(const fs::path& folder, const recording::Settings& settings) {
+  replace_network(folder, settings.network);
+  net::sync_tree(folder);
+  note_revision(folder, settings);
+}
+
+// Only nodes shut clients out, so the others' bundles need no revoked holders.
+net::ClusterFile bundle_in(const fs::path& folder, const net::ClusterFile& file, net::Role role) {
+  net::ClusterFile bundle = net::ClusterFile::in(folder, file.settings);
+  if (role != net::Role::kNode) {
+    bundle.settings.revoked_holders.clear();
+  }
+  return bundle;
+}
+
 void finish_bundle(const net::ClusterFile& file, const net::ClusterFile& bundle, net::Role role) {
   if (role == net::Role::kNode) {
-    write_network(bundle.network_folder, read_network(file.network_folder));
-    net::sync_tree(bundle.network_folder);
+    const std::uint64_t cluster = file.settings.cluster;
+    const bool edited = revision_of(in_force_folder(file), cluster).has_value();
+    write_revision(
+        bundle.network_folder,
+        {.cluster = cluster,
+         .network = read_revision(edited ? in_force_folder(file) : file.network_folder, cluster)});
     net::sync_tree(bundle.keys_folder);
   }
   net::write_cluster_file(bundle);
@@ -29,6 +54,11 @@ net::ClusterFile create_cluster(const fs::path& folder, recording::Settings sett
   }
   if (const auto objection = cluster::objection_to_size(file.settings)) {
     throw Error("{}", *objection);
+  }
+  if (net::has_authority(file) &&
+      std::ranges::count(net::issued_keys(file), net::Role::kStation, &net::Holder::role) > 0) {
+    throw Error("{} holds another cluster's authority; use another folder",
+                file.keys_folder.string());
   }
   // The user's own description may be lying just there, with columns that a copy would lose.
   if (!fs::exists(file.network_folder)) {
@@ -49,12 +79,24 @@ void check_bundle_folder(const net::ClusterFile& file, const fs::path& folder) {
       net::read_cluster_file(there).settings.cluster != file.settings.cluster) {
     throw Error("{} belongs to another cluster; use another folder", there.string());
   }
+  if (const fs::path network = net::ClusterFile::in(folder, {}).network_folder;
+      !fs::exists(there) && holds_network(network) &&
+      !revision_of(network, file.settings.cluster)) {
+    throw Error("{} holds a network description; use another folder", network.string());
+  }
+}
+
+void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings) {
+  if (net::has_authority(file) && revision_of(in_force_folder(file), settings.cluster).value_or(1) <
+                                      settings.network.revision) {
+    write_revision(in_force_folder(file), settings);
+  }
 }
 
 net::Holder issue_bundle(const net::ClusterFile& file, net::Role role, const std::string& name,
                          const fs::path& folder, Duration lifetime) {
   check_bundle_folder(file, folder);
-  const net::ClusterFile bundle = net::ClusterFile::in(folder, file.settings);
+  const net::ClusterFile bundle = bundle_in(folder, file, role);
   if (std::error_code unused;
       fs::equivalent(bundle.path.parent_path(), file.path.parent_path(), unused)) {
     return net::issue_keys(file, file, role, name, lifetime);

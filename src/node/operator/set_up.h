@@ -21,6 +21,9 @@ net::Holder issue_bundle(const net::ClusterFile& file, net::Role role, const std
 // Throws if issue_bundle() would, for want of the authority or because of what `folder` holds.
 void check_bundle_folder(const net::ClusterFile& file, const std::filesystem::path& folder);
 
+// Keeps a copy of the newest description beside the authority, for the nodes' next bundles.
+void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings);
+
 // A node's bundle with the keys that create_cluster() made.
 void copy_node_bundle(const net::ClusterFile& file, const std::string& name,
                       const std::filesystem::path& folder);

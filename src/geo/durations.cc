@@ -1,10 +1,10 @@
-#include "net/durations.h"
+#include "geo/durations.h"
 
 #include <fmt/core.h>
 #include <array>
 #include <charconv>
 
-namespace wam::net {
+namespace wam {
 namespace {
 
 struct Unit {
@@ -47,4 +47,4 @@ Duration round_duration(Duration duration) {
   return duration - duration % 1s;
 }
 
-}  // namespace wam::net
+}  // namespace wam
