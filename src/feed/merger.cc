@@ -56,6 +56,7 @@ Merger::Merger(net::Switchboard& switchboard, const MergerOptions& options, Cons
     : switchboard_(switchboard),
       consumer_(consumer),
       seed_(options.seed),
+      members_(options.members),
       shortlist_(switchboard, by_preference(options.members), options.seed),
       publishers_(count_voters(options.members)),
       next_seq_(options.from_seq),
@@ -97,11 +98,19 @@ void Merger::on_message(net::Line line, ByteView message) {
 }
 
 void Merger::on_welcome(const cluster::Welcome& welcome) {
+  if (welcome.since < members_since_) {  // From a node that is cut off, or on an old disk.
+    return;
+  }
   if (count_voters(welcome.members) > 0) {
+    members_since_ = welcome.since;
     publishers_ = count_voters(welcome.members);
-    shortlist_.set_nodes(by_preference(welcome.members));
+    // The cluster file may be newer than this welcome. Ids rise, so it would then name higher ones.
+    std::erase_if(members_,
+                  [&](const auto& known) { return known.id <= welcome.members.back().id; });
+    members_.insert(members_.end(), welcome.members.begin(), welcome.members.end());
+    shortlist_.set_nodes(by_preference(members_));
     std::erase_if(refused_from_, [&](const auto& refusal) {
-      return std::ranges::count(welcome.members, refusal.first, &recording::Member::id) == 0;
+      return std::ranges::count(members_, refusal.first, &recording::Member::id) == 0;
     });
     std::erase_if(sources_, [&](const auto& source) { return !shortlist_.is_open(source.first); });
   }

@@ -65,6 +65,8 @@ class Merger final : public net::Caller {
   net::Switchboard& switchboard_;
   Consumer& consumer_;
   std::uint64_t seed_;
+  std::vector<recording::Member> members_;
+  recording::Position members_since_;
   net::Shortlist shortlist_;
   std::map<NodeId, Source> sources_;
   std::set<NodeId> lacking_;  // Those that no longer have next_seq_.

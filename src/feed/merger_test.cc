@@ -19,7 +19,9 @@ class Publishers : public ::testing::Test, public Consumer {
   Publishers() {
     wires.on_sent = [this](Line line, const Bytes& message) {
       const auto from = unpack<cluster::Subscribe>(cluster::kSubscribeFormat, message)->from_seq;
-      say(line, cluster::Welcome{members});
+      const auto odd = odd_welcomes.find(line.node);
+      say(line, odd != odd_welcomes.end() ? odd->second
+                                          : cluster::Welcome{.members = members, .since = {1, 50}});
       if (from && *from < oldest_kept[line.node]) {
         say(line, cluster::Unavailable{"too old", true});
         return;
@@ -34,7 +36,7 @@ class Publishers : public ::testing::Test, public Consumer {
   }
 
   void start(std::optional<std::uint64_t> from_seq) {
-    merger.emplace(wires, MergerOptions{net::TestSwitchboard::members(3), from_seq}, *this);
+    merger.emplace(wires, MergerOptions{cluster_file, from_seq}, *this);
     wires.caller = &*merger;
     run(500ms);
   }
@@ -67,6 +69,8 @@ class Publishers : public ::testing::Test, public Consumer {
 
   net::TestSwitchboard wires;
   std::vector<recording::Member> members = net::TestSwitchboard::members(3);
+  std::vector<recording::Member> cluster_file = members;
+  std::map<NodeId, cluster::Welcome> odd_welcomes;
   std::optional<Merger> merger;
   std::vector<engine::Publication> ticks;
   std::uint64_t next_seq = 1;
@@ -184,6 +188,22 @@ TEST_F(Publishers, FollowsTheVotersToNodesThatTheFileDoesNotName) {
   members.erase(members.begin(), members.begin() + 3);
   start(1);
   EXPECT_GE(first_in_use(), 4);
+  EXPECT_EQ(seen.back(), next_seq - 1);
+}
+
+TEST_F(Publishers, KeepsTheNodesThatAnOlderWelcomeLacks) {
+  odd_welcomes[3] = {members};
+  members = net::TestSwitchboard::members(5);
+  members.erase(members.begin(), members.begin() + 2);
+  cluster_file = members;
+  behind[3] = ticks.size();
+  for (const NodeId node : {1, 2, 4, 5}) {  // So the old welcome is the first.
+    wires.kill(node);
+  }
+  start(1);
+  wires.restart(4);
+  run(2s);
+  ASSERT_FALSE(seen.empty());
   EXPECT_EQ(seen.back(), next_seq - 1);
 }
 

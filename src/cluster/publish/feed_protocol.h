@@ -29,6 +29,8 @@ struct Subscribe {
 struct Welcome {
   std::vector<recording::Member> members;  // The voters among them publish.
   Network network;
+  serial::Edition<2> edition_2;
+  recording::Position since;  // Of the settings that these come from.
 };
 
 // Sent once a second.

@@ -88,7 +88,10 @@ void FeedServer::store() {
       });
 }
 
-Welcome FeedServer::welcome() const { return {mesh_.settings().members, mesh_.settings().network}; }
+Welcome FeedServer::welcome() const {
+  const recording::Settings& settings = mesh_.settings();
+  return {.members = settings.members, .network = settings.network, .since = settings.since};
+}
 
 void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe, std::uint8_t version) {
   Subscriber subscriber{version};
