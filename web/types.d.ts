@@ -1,12 +1,13 @@
 // The documents under /api/, which src/console/documents.h writes.
 
-type Condition = 'normal' | 'withheld' | 'false_adsb' | 'emergency' | 'ended' | 'unplaced';
+type Condition = 'normal' | 'withheld' | 'ident' | 'false_adsb' | 'emergency' | 'ended' |
+  'unplaced' | 'lost' | 'lost_emergency';
 
 type Plot = [
   name: string, callsign: string, squawk: string, condition: Condition, age_ms: number,
   lat_e6: number, lon_e6: number, pressure_alt_ft: number | null,
   east_m_per_s: number, north_m_per_s: number,
-  error_major_dm: number, error_minor_dm: number, error_bearing_deg: number,
+  error_major_dm: number, error_minor_dm: number, error_bearing_deg: number, on_ground: boolean,
 ];
 
 interface Overview {
@@ -20,12 +21,29 @@ interface Overview {
 interface Picture {
   time_ms: number;
   age_ms: number;
+  memory_ms: number;
+  coverage_key: string;
   figures: Figures;
   health: Health;
   plots: Plot[];
 }
 
+interface BlindArea { lat: number; lon: number; radius_km: number; near_station: number }
+
+interface Verdict {
+  fitness: 'fit' | 'degraded' | 'unfit';
+  since_ns: number;
+  reasons: { cause: string; text: string; since_ns: number; ids: number[]; areas: BlindArea[] }[];
+}
+
 interface Cluster {
+  time_ms: number;
+  verdict: Verdict | null;
+  results_taken: number;
+  results_taken_alone: number;
+  seconds_compared: number;
+  seconds_differed: number;
+  weakness: string;
   serving: boolean;
   survives_one_failure: boolean;
   problems: string[];
@@ -81,6 +99,9 @@ interface StationHealth extends StationFigures {
   id: number;
   verdict: string;
   usable: boolean;
+  since_ms: number;
+  heard_ms: number | null;
+  harm: number;
   island: number;
   noise_ns: number | null;
   bias_ns: number | null;
@@ -91,6 +112,7 @@ interface StationHealth extends StationFigures {
 interface BeaconHealth {
   address: string;
   verdict: string;
+  since_ms: number;
   heard_by: number[];
   survey_error: SurveyError | null;
 }
@@ -117,7 +139,10 @@ interface AircraftSummary {
   callsign: string;
   squawk: string;
   condition: Condition;
+  status: string;
   reason: string;
+  reported_ms: number | null;
+  former_squawks: { squawk: string; until_ms: number }[];
 }
 
 interface Found { total: number; aircraft: AircraftSummary[] }
@@ -147,9 +172,11 @@ interface AircraftDetail extends AircraftSummary {
   misses: { due_ms: number; reason: string }[];
 }
 
+interface Coverage { key: string; down: number; cells: GeoJSON.FeatureCollection }
+
 // What the page makes of them.
 
 type Tone = 'good' | 'warn' | 'bad' | 'odd' | 'dim' | 'plain';
 type Station = Place & StationHealth;
 type Beacon = Place & BeaconHealth;
-interface Ground { stations: Map<number, Station>; beacons: Beacon[] }
+interface Ground { time_ms: number; stations: Map<number, Station>; beacons: Beacon[] }

@@ -1,11 +1,30 @@
 # Prometheus alert rules for one wam cluster, scraped as job "wam". docs/runbook.md says what to do
 # about each. "critical": controllers are affected, or data is about to be. "warning": they are not.
 groups:
+  # These repeat the verdict, which has already waited out what is brief. A node that is cut off
+  # says unfit, so the best of the nodes' counts.
+  - name: wam-verdict
+    interval: 1s
+    rules:
+      - alert: WamUnfit
+        expr: max by (cause) (wam_verdict_reason) == 2 and on () min(wam_verdict) == 2
+        labels: {severity: critical}
+        annotations:
+          summary: Controllers cannot rely on the picture ({{ $labels.cause }}).
+
+      - alert: WamDegraded
+        expr: max by (cause) (wam_verdict_reason) == 1 and on () min(wam_verdict) == 1
+        labels:
+          severity: >-
+            {{ if match "^(node|disk|certificate)_" $labels.cause }}warning{{ else }}critical{{ end }}
+        annotations:
+          summary: The service is degraded ({{ $labels.cause }}).
+
   - name: wam
     interval: 5s
     rules:
       - alert: WamNotServing
-        expr: absent(wam_serving == 1)
+        expr: absent(wam_publishing == 1)
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -27,11 +46,32 @@ groups:
           summary: The node at {{ $labels.instance }} runs, and is not doing its share.
 
       - alert: WamNoMargin
-        expr: max(wam_survives_one_failure) == 0 and max(count by (instance) (wam_member_up)) > 1
+        expr: min(wam_survives_one_failure) == 0 and max(count by (instance) (wam_member_up)) > 1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: The cluster would not survive one more failure.
+
+      - alert: WamCertificateExpiring
+        expr: min by (role, holder) (wam_certificate_lasts_seconds) < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The certificate that {{ $labels.role }} {{ $labels.holder }} uses has
+            {{ $value | humanizeDuration }} left.
+
+      # Each failover takes a few alone, and so does a cluster with one node or one copy, always.
+      - alert: WamResultsUnchecked
+        expr: >-
+          max(rate(wam_events_total{event="results_taken_alone"}[2m])
+          / ignoring (event) rate(wam_events_total{event="results_taken"}[2m])) > 0.1
+          and max(wam_lane_copies) > 1 and max(count by (instance) (wam_member_up)) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of results are published without a second copy
+            to check them.
 
       - alert: WamOverloaded
         expr: max(wam_shedding_level) > 0

@@ -59,6 +59,7 @@ json::object cluster_document(const cluster::NodeStatus& status) {
           {"seconds_compared", counter("published_seconds_compared")},
           {"seconds_differed", counter("published_seconds_differed")},
           {"survives_one_failure", status.survives_one_failure},
+          {"weakness", status.weakness},
           {"problems", json::value_from(status.problems)},
           {"lane_copies", status.lane_copies},
           {"fewest_live_copies", status.fewest_live_copies},

@@ -14,10 +14,16 @@ namespace {
 
 using engine::Refusal;
 using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Key;
 using testing::Not;
 using testing::Pair;
+
+// The last two slots may not have been counted yet.
+auto about(std::uint64_t slots) {
+  return testing::AllOf(testing::Ge(slots - 2), testing::Le(slots));
+}
 
 // A node that is live, with one station, and a clock that the test moves.
 class ConsoleTest : public testing::Test {
@@ -37,14 +43,19 @@ class ConsoleTest : public testing::Test {
     now = now + 1s;
     tick = {tick.number + 1, tick.time + 1s};
     auto parts = engine::ideal_parts(sites, tick);
-    parts.health = std::make_shared<engine::NetworkHealth>(
-        engine::NetworkHealth{.stations = {{.id = 7, .usable = true}}});
+    parts.health =
+        std::make_shared<engine::NetworkHealth>(engine::NetworkHealth{.stations = {station}});
     engine::LaneOutput lane;
     lane.mode_s.withheld = std::move(withheld);
     picture.on_published(
         {std::make_shared<engine::Context>(std::move(parts)),
-         std::make_shared<engine::Publication>(engine::Publication{
-             tick, 1, std::move(reports), std::move(ended), engine::NetworkCondition{}}),
+         std::make_shared<engine::Publication>(engine::Publication{tick,
+                                                                   1,
+                                                                   std::move(reports),
+                                                                   std::move(ended),
+                                                                   engine::NetworkCondition{},
+                                                                   {},
+                                                                   verdict}),
          {lane}},
         {now, tick.time});
   }
@@ -56,7 +67,9 @@ class ConsoleTest : public testing::Test {
   boost::json::value document(std::string_view path) { return boost::json::parse(body(path)); }
 
   engine::Report report = feed::test_report();
+  engine::Verdict verdict{engine::Fitness::kFit};
   engine::Tick tick{0, report.time};
+  engine::StationHealth station{.id = 7, .usable = true};
   SteadyTime now;
   std::shared_ptr<engine::Sites> sites = std::make_shared<engine::Sites>(
       std::make_shared<Network>(Network{.stations = {{7, "a \"b\"\n\\", {50, 5, 0}}}}));
@@ -85,15 +98,92 @@ TEST_F(ConsoleTest, AircraftThatIsHeardAndNeverPlacedCanBeFoundButIsNotDue) {
 }
 
 TEST_F(ConsoleTest, EndedTrackLeavesTheMapAndIsRememberedForTenMinutes) {
+  report.squawk = 02451;
   publish({report}, {}, {{report.target, report.track}});
   EXPECT_TRUE(document("/api/overview").at("picture").at("plots").as_array().empty());
-  for (const char* query : {"/api/search/ABCDEF", "/api/search/wam1", "/api/search/7700"}) {
+  for (const char* query : {"/api/search/ABCDEF", "/api/search/wam1", "/api/search/2451"}) {
     EXPECT_EQ(document(query).at("total"), 1) << query;
   }
   for (int second = 0; second < 600; ++second) {
     publish();
   }
   EXPECT_EQ(get("/api/aircraft/ABCDEF").status, 404U);
+}
+
+TEST_F(ConsoleTest, AnAircraftThatIsStillHeardAfterItsTrackEndedStaysDueAndListed) {
+  report.squawk = 02451;
+  publish({report}, {}, {{report.target, report.track}});
+  for (int second = 1; second <= 100; ++second) {
+    publish({}, {{report.target, tick.time, Refusal::kStaleCalibration}});
+  }
+  EXPECT_EQ(document("/api/search/").at("aircraft").at(0).at("condition"), "lost");
+  EXPECT_EQ(document("/api/overview").at("picture").at("plots").as_array().size(), 1U);
+  EXPECT_THAT(picture.totals().missed, ElementsAre(Pair(Refusal::kStaleCalibration, about(20))));
+
+  for (int second = 1; second <= 100; ++second) {
+    publish();
+  }
+  EXPECT_EQ(document("/api/search/").at("total"), 0);
+  EXPECT_THAT(picture.totals().missed, ElementsAre(Pair(Refusal::kStaleCalibration, about(21))));
+}
+
+TEST_F(ConsoleTest, ATrackThatEndsInABlindNetworkStaysDueUntilTheNetworkSees) {
+  report.squawk = 02451;
+  report.target.kind = engine::TargetKind::kModeAc;
+  verdict = {engine::Fitness::kUnfit, {}, {{engine::Cause::kMostlyBlind}}};
+  publish({report}, {}, {{report.target, report.track}});
+  for (int second = 1; second <= 200; ++second) {
+    verdict = second <= 100 ? verdict : engine::Verdict{engine::Fitness::kFit};
+    publish();
+  }
+  EXPECT_THAT(picture.totals().missed, ElementsAre(Pair(std::nullopt, about(20))));
+}
+
+TEST_F(ConsoleTest, ALostEmergencyStaysInViewForAnHour) {
+  report.squawk = 02451;
+  report.emergency = engine::Emergency::kMinimumFuel;
+  report.ident = true;
+  publish({report}, {}, {{report.target, report.track}});
+  for (int second = 0; second < 3500; ++second) {
+    publish();
+  }
+  const auto listed = document("/api/search/").at("aircraft").at(0);
+  EXPECT_EQ(listed.at("condition"), "lost_emergency");
+  EXPECT_EQ(listed.at("status"), "minimum fuel, ident");
+  EXPECT_EQ(document("/api/overview").at("picture").at("plots").at(0).at(3), "lost_emergency");
+  EXPECT_THAT(body("/metrics"), HasSubstr("wam_aircraft_lost_in_emergency 1\n"));
+}
+
+TEST_F(ConsoleTest, ASquawkThatWasGivenUpIsStillFound) {
+  publish({report});
+  report.squawk = 02451;
+  publish({report});
+  const auto found = document("/api/search/7700").at("aircraft").at(0);
+  EXPECT_EQ(found.at("squawk"), "2451");
+  EXPECT_EQ(found.at("former_squawks").at(0).at("squawk"), "7700");
+}
+
+TEST_F(ConsoleTest, ASilentStationsLastReadingsAreNotGivenAsNew) {
+  station = {
+      .id = 7, .verdict = engine::StationVerdict::kSilent, .link_delay = 40ms, .residual_ns = 20};
+  publish();
+  const auto sample = document("/api/history/7").at(0);
+  EXPECT_TRUE(sample.at("link_delay_ms").is_null());
+  EXPECT_TRUE(sample.at("residual_ns").is_null());
+  EXPECT_THAT(body("/metrics"), Not(HasSubstr("wam_station_link_delay")));
+  EXPECT_THAT(body("/metrics"), Not(HasSubstr("wam_station_residual")));
+}
+
+TEST_F(ConsoleTest, ReadinessIsApartFromTheVerdict) {
+  cluster::NodeStatus status = picture.status();
+  status.service = {{engine::Fitness::kUnfit, {}, {{engine::Cause::kMostlyBlind}}}, {"blind"}};
+  status.certificates = {{"node", "n1", "1a", status.tick_time + 75s}};
+  picture.on_status(status, now);
+  EXPECT_EQ(get("/ready").status, 200U);
+  for (const char* line : {"wam_verdict 2\n", "wam_serving 0\n", R"({cause="mostly_blind"} 2)",
+                           R"(wam_certificate_lasts_seconds{role="node",holder="n1"} 75)"}) {
+    EXPECT_THAT(body("/metrics"), HasSubstr(line));
+  }
 }
 
 TEST_F(ConsoleTest, EmergenciesAndFalseAdsbComeFirst) {
@@ -148,7 +238,7 @@ TEST_F(ConsoleTest, HealthAndReadinessFollowTheNode) {
   EXPECT_EQ(get("/health").status, 200U);
   now = now + 5s;
   EXPECT_EQ(get("/health").status, 503U);
-  EXPECT_THAT(body("/metrics"), Not(HasSubstr("wam_serving")));
+  EXPECT_THAT(body("/metrics"), Not(HasSubstr("wam_survives_one_failure")));
 }
 
 TEST_F(ConsoleTest, NodeThatDoesNotPublishStillNamesTheOtherConsoles) {

@@ -13,6 +13,15 @@ std::string table(std::string_view title, const engine::RefusalCounts& counts) {
   return text;
 }
 
+template <class Key>
+std::string seconds_table(const std::map<Key, std::uint64_t>& seconds) {
+  std::string text;
+  for (const auto& [key, count] : seconds) {
+    text += fmt::format("{:>12}  {}\n", count, name(key));
+  }
+  return text;
+}
+
 }  // namespace
 
 void RunSummary::add(const TickResult& result) {
@@ -30,6 +39,12 @@ void RunSummary::add(const TickResult& result) {
     count_refusals(lane.refusals);
     for (const engine::Withheld& withheld : lane.mode_s.withheld) {
       ++withheld_[withheld.reason];
+    }
+  }
+  if (const auto& verdict = result.publication.verdict) {
+    ++seconds_by_fitness_[verdict->fitness];
+    for (const engine::Verdict::Reason& reason : verdict->reasons) {
+      ++seconds_by_cause_[reason.cause];
     }
   }
   if (result.context.health().time != health_time_) {
@@ -71,6 +86,8 @@ std::string RunSummary::text() const {
                   mode_s_reports_, mode_ac_reports_) +
       table("Receptions and replies refused", refusals_) +
       table("Mode S slots without a report", withheld_);
+  text += "Seconds by verdict, and by its reasons:\n" + seconds_table(seconds_by_fitness_) +
+          seconds_table(seconds_by_cause_);
   text += faults_.empty() ? "" : "Faults, by seconds from the start:\n";
   for (const auto& [key, fault] : faults_) {
     text += fmt::format("  {}: {} from {:.0f} to {:.0f}", fault.who, key.second,

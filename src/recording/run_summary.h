@@ -1,5 +1,5 @@
 // Adds up what a pipeline did, for the person who ran it: reports, the reason for every refusal,
-// and the stations and beacons that were at fault.
+// the stations and beacons that were at fault, and when the service was not fit.
 #pragma once
 
 #include <cstdint>
@@ -39,6 +39,8 @@ class RunSummary {
   engine::RefusalCounts refusals_;
   engine::RefusalCounts withheld_;
   std::map<FaultKey, Fault> faults_;
+  std::map<engine::Fitness, std::uint64_t> seconds_by_fitness_;
+  std::map<engine::Cause, std::uint64_t> seconds_by_cause_;
 };
 
 }  // namespace wam::recording

@@ -63,6 +63,10 @@ class Browser:
     def type(self, selector: str, text: str) -> None:
         self._act(selector, "value", text=text)
 
+    def point_at(self, x: int, y: int) -> None:
+        move = {"type": "pointerMove", "x": x, "y": y}
+        self._call("POST", "actions", actions=[{"type": "pointer", "id": "m", "actions": [move]}])
+
     def evaluate(self, expression: str, *arguments: object) -> Any:
         return self._call("POST", "execute/sync", script=f"return {expression}", args=arguments)
 

@@ -2,12 +2,80 @@
 rule_files: [../../packaging/alerts/wam.rules.yml]
 evaluation_interval: 5s
 tests:
+  - name: WamUnfit
+    interval: 1m
+    input_series:
+      - series: 'wam_verdict{instance="cut-off"}'
+        values: 2x5
+      - series: 'wam_verdict_reason{instance="cut-off",cause="no_reports"}'
+        values: 2 2 stale
+      - series: 'wam_verdict{instance="b"}'
+        values: 1 1 2x3
+      - series: 'wam_verdict_reason{instance="b",cause="mostly_blind"}'
+        values: _ _ 2x3
+    promql_expr_test:
+      - {eval_time: 1m, expr: 'ALERTS{alertname="WamUnfit"}'}
+      - eval_time: 2m
+        expr: 'ALERTS{alertname="WamUnfit"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamUnfit",alertstate="firing",severity="critical",cause="mostly_blind"}'
+            value: 1
+  - name: WamDegraded
+    interval: 1m
+    input_series:
+      - series: 'wam_verdict{instance="a"}'
+        values: 0 0 1x3
+      - series: 'wam_verdict_reason{instance="a",cause="adsb_disagrees"}'
+        values: _ _ 1x3
+      - series: 'wam_verdict_reason{instance="a",cause="node_down"}'
+        values: _ _ 1x3
+    promql_expr_test:
+      - {eval_time: 1m, expr: 'ALERTS{alertname="WamDegraded"}'}
+      - eval_time: 2m
+        expr: 'ALERTS{alertname="WamDegraded"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamDegraded",alertstate="firing",severity="critical",cause="adsb_disagrees"}'
+            value: 1
+          - labels: 'ALERTS{alertname="WamDegraded",alertstate="firing",severity="warning",cause="node_down"}'
+            value: 1
+  - name: WamCertificateExpiring
+    interval: 1m
+    input_series:
+      - series: 'wam_certificate_lasts_seconds{instance="a",role="node",holder="n1"}'
+        values: 5184100-60x5
+    promql_expr_test:
+      - {eval_time: 1m, expr: 'ALERTS{alertname="WamCertificateExpiring"}'}
+      - eval_time: 3m
+        expr: 'ALERTS{alertname="WamCertificateExpiring"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamCertificateExpiring",alertstate="firing",severity="warning",role="node",holder="n1"}'
+            value: 1
+  - name: WamResultsUnchecked
+    interval: 30s
+    input_series:
+      - series: 'wam_events_total{instance="a",event="results_taken"}'
+        values: 0+1000x30
+      - series: 'wam_events_total{instance="a",event="results_taken_alone"}'
+        values: 0+10x10 600+500x19
+      - series: 'wam_lane_copies{instance="a"}'
+        values: 2x30
+      - series: 'wam_member_up{instance="a",member="n1"}'
+        values: 1x30
+      - series: 'wam_member_up{instance="a",member="n2"}'
+        values: 1x30
+    promql_expr_test:
+      - {eval_time: 5m, expr: 'ALERTS{alertname="WamResultsUnchecked"}'}
+      - eval_time: 10m
+        expr: 'ALERTS{alertname="WamResultsUnchecked"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamResultsUnchecked",alertstate="firing",severity="warning"}'
+            value: 1
   - name: WamNotServing
     interval: 1m
     input_series:
-      - series: 'wam_serving{instance="a"}'
+      - series: 'wam_publishing{instance="a"}'
         values: 1 1 0x20
-      - series: 'wam_serving{instance="b"}'
+      - series: 'wam_publishing{instance="b"}'
         values: 0x22
     promql_expr_test:
       - {eval_time: 1m, expr: 'ALERTS{alertname="WamNotServing",alertstate="firing"}'}

@@ -16,6 +16,7 @@ from local_cluster import LocalCluster, start, stop
 WAM = Path(os.environ.get("WAM", harness.BUILT_WAM))
 BASE_PORT = int(os.environ.get("BASE_PORT", 26000))
 CONSOLE_PORTS = [BASE_PORT + 3, BASE_PORT + 7, BASE_PORT + 11]
+PROMETHEUS_PORT = BASE_PORT + 18
 SPARE_PORT = BASE_PORT + 19
 
 LOCAL = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -60,5 +61,5 @@ class Sky(contextlib.ExitStack):
     def up(self) -> None:
         self.cluster.up(self.run, BASE_PORT)
 
-    def play(self) -> None:
-        self.start(WAM, "play", self.run, "--cluster", self.cluster.file)
+    def play(self, *options: object) -> None:
+        self.start(WAM, "play", self.run, "--cluster", self.cluster.file, *options)

@@ -1,31 +1,21 @@
 """A real Prometheus scrapes a cluster, with the shipped rules, while three things go wrong."""
 
-import json
 import re
 import subprocess
 import unittest
-import urllib.parse
-from pathlib import Path
 
 import harness
-from sky import CONSOLE_PORTS, LOCAL, SPARE_PORT, WAM, Sky, eventually
+from prometheus import ROOT, RULES, TARGETS, query, start_prometheus
+from sky import LOCAL, WAM, Sky, eventually
 
-ROOT = Path(__file__).resolve().parents[2]
-RULES = ROOT / "packaging/alerts/wam.rules.yml"
-TARGETS = [f"127.0.0.1:{port}" for port in CONSOLE_PORTS]
 SILENT_FROM_S = 20
-
-
-def query(expression):
-    address = f"http://127.0.0.1:{SPARE_PORT}/api/v1/query?query={urllib.parse.quote(expression)}"
-    with LOCAL.open(address, timeout=5) as response:
-        return json.load(response)["data"]["result"]
 
 
 def firing():
     """Each alert with what it is about."""
     labels = [alert["metric"] for alert in query('ALERTS{alertstate="firing"}')]
-    return {(it["alertname"], it.get("station") or it.get("instance")) for it in labels}
+    return {(it["alertname"], it.get("station") or it.get("instance") or it.get("cause"))
+            for it in labels}
 
 
 def silence_a_station(sky):
@@ -52,14 +42,6 @@ def keep_for_longer_than_fits(sky):
     harness.run(*command, "--retention", nearly)
 
 
-def start_prometheus(sky):
-    job = {"job_name": "wam", "scrape_interval": "1s", "static_configs": [{"targets": TARGETS}]}
-    settings = sky.folder / "prometheus.yml"
-    settings.write_text(json.dumps({"rule_files": [str(RULES)], "scrape_configs": [job]}))
-    sky.start("prometheus", f"--config.file={settings}", f"--storage.tsdb.path={sky.folder}/tsdb",
-              f"--web.listen-address=127.0.0.1:{SPARE_PORT}")
-
-
 class Alerts(unittest.TestCase):
     def test_each_alert_has_a_test_and_a_line_in_the_runbook(self):
         for name in re.findall(r"alert: (\w+)", RULES.read_text()):
@@ -70,7 +52,7 @@ class Alerts(unittest.TestCase):
         with LOCAL.open(f"http://{TARGETS[0]}/metrics", timeout=5) as response:
             text = response.read()
         subprocess.run(["promtool", "check", "metrics"], input=text, check=True)
-        for name in set(re.findall(r"wam_\w+", RULES.read_text())):
+        for name in set(re.findall(r"wam_\w+", RULES.read_text())) - {"wam_verdict_reason"}:
             self.assertEqual(len(query(f"count({name})")), 1, name)
         for name in re.findall(r"# TYPE (\w+)", text.decode()):
             self.assertIn(f"`{name}`", (ROOT / "docs/monitoring.md").read_text())
@@ -81,17 +63,18 @@ class Alerts(unittest.TestCase):
         sky = self.enterContext(Sky(seconds=130))
         station = silence_a_station(sky)
         sky.up()
-        start_prometheus(sky)
+        start_prometheus(sky, "1s")
         sky.play()
         eventually(lambda: len(query("wam_adsb_distance_meters_count > 50")) == 3, "reports flow")
         self.check_the_metrics(station)
-        quiet = 'ALERTS{alertname=~"WamNodeDown|WamDiskFilling|WamNotServing"}'
+        quiet = 'ALERTS{alertname=~"WamNodeDown|WamDiskFilling|WamNotServing|WamUnfit|WamDegraded"}'
         eventually(lambda: not query(quiet), "none is even pending")
         self.assertEqual(firing(), set())
 
         keep_for_longer_than_fits(sky)
         sky.cluster.kill("n3")
         expected = {("WamNodeDown", TARGETS[2]), ("WamStationStale", station["id"])}
+        expected |= {("WamDegraded", "node_down")}
         expected |= {("WamDiskFilling", target) for target in TARGETS[:2]}
         eventually(lambda: firing() >= expected, f"{expected} fire", seconds=90)
         self.assertEqual(firing(), expected)

@@ -1,28 +1,49 @@
 // The list of aircraft, and one aircraft with the reasons for its gaps.
 import { element, facts, heading, link, sentence, table, toned } from './dom.js';
 import { stationTable } from './station_view.js';
-import { amount, conditions, position, span, timeOfDay } from './words.js';
+import { blindAreasOf } from './verdict_view.js';
+import { amount, conditions, isLost, position, span, timeOfDay } from './words.js';
 
 const KNOTS_PER_M_PER_S = 3600 / 1852;
 
-/** @param {AircraftSummary} aircraft */
-function conditionOf({ condition, reason }) {
+/** @param {AircraftSummary} aircraft @param {number} nowMs */
+function stateOf({ condition, status, reason, reported_ms: reportedMs }, nowMs) {
   const { tone, text } = conditions[condition];
-  const why = reason ? [element('br', {}), toned('dim', reason)] : [];
-  return element('span', {}, toned(tone, text), ...why);
+  const gone = reportedMs !== null && (isLost(condition) || condition === 'ended');
+  return {
+    word: toned(tone, gone ? `${text} ${span(Math.max(0, nowMs - reportedMs))} ago` : text),
+    detail: [status, reason].filter(Boolean).join('; '),
+  };
 }
 
-/** @param {Found} found @param {string} query */
-export function aircraftList({ total, aircraft }, query) {
-  const rows = aircraft.map((it) =>
-    [link('aircraft', it.name, it.name), it.callsign, it.squawk, conditionOf(it)]);
+/** @param {AircraftSummary & {old?: boolean}} it @param {string} query @param {number} nowMs */
+function aircraftRow(it, query, nowMs) {
+  const { word, detail } = stateOf(it, nowMs);
+  const former = query && it.former_squawks.find(({ squawk }) => squawk.startsWith(query));
+  const squawk = element('div', {}, it.squawk,
+    element('small', { class: 'dim' }, former ? `was ${former.squawk}` : ''));
+  const state = element('div', { class: it.old ? 'old' : '', title: detail },
+    word, element('small', { class: 'dim' }, detail));
+  return [link('aircraft', it.name, it.name), it.callsign, squawk, state];
+}
+
+/**
+ * @param {Found} found @param {string} query @param {Picture} picture
+ * @param {Verdict | null} verdict
+ */
+export function aircraftList({ total, aircraft }, query, picture, verdict) {
+  const rows = aircraft.map((it) => aircraftRow(it, query, picture.time_ms));
+  const sees = verdict && verdict.fitness !== 'unfit' && blindAreasOf(verdict).length === 0;
   const none = query
-    ? 'No such aircraft has been heard in the last 10 minutes.'
+    ? `No such aircraft has been heard in the last ${span(picture.memory_ms)}.`
     : 'Every aircraft that is heard is being reported.';
   return [
     heading(`${query ? 'Found' : 'Worth a look'}: ${amount(total)}`),
-    table(['Target', 'Callsign', 'Squawk', 'State'], rows),
-    sentence(total === 0 ? none : ''),
+    element('div', { class: 'steady aircraft' },
+      table(['Target', 'Callsign', 'Squawk', 'State'], rows)),
+    sentence(total === 0 && (sees || query) ? none : ''),
+    sentence(sees ? '' : 'The network is blind, at least in part, so aircraft may be missing here.',
+      'warn'),
     sentence(total > rows.length ? `Search for the other ${amount(total - rows.length)}.` : ''),
   ];
 }
@@ -56,19 +77,23 @@ function lastReport(report, ground, nowMs) {
       ['Oldest calibration', amount(report.calibration_age_ms, 'ms')],
     ]),
     heading(`The ${report.stations.length} stations behind it`),
-    stationTable(report.stations.flatMap((id) => ground.stations.get(id) ?? [])),
+    stationTable(report.stations.flatMap((id) => ground.stations.get(id) ?? []), nowMs),
   ];
 }
 
 /** @param {AircraftDetail} aircraft @param {Ground} ground @param {number} nowMs */
 export function aircraftView(aircraft, ground, nowMs) {
   const { name, callsign, squawk, report, made, missed, misses } = aircraft;
+  const { word, detail } = stateOf(aircraft, nowMs);
   return [
     element('h2', {}, [callsign, name, squawk].filter(Boolean).join(' · ')),
-    element('p', {}, conditionOf(aircraft)),
+    element('p', {}, word),
+    sentence(detail),
+    ...aircraft.former_squawks.map((it) =>
+      sentence(`Squawked ${it.squawk} until ${timeOfDay(it.until_ms)}.`)).reverse(),
     ...(report ? lastReport(report, ground, nowMs) : []),
     heading('Withheld updates'),
-    sentence(`${amount(made)} made and ${amount(missed)} withheld while it was tracked.`),
+    sentence(`${amount(made)} made and ${amount(missed)} withheld.`),
     table([], misses.map((miss) => [timeOfDay(miss.due_ms), toned('warn', miss.reason)]).reverse()),
   ];
 }

@@ -1,6 +1,6 @@
 // One figure of a station over time, as a small line chart.
 import { element, toned } from './dom.js';
-import { amount } from './words.js';
+import { amount, timeOfDay } from './words.js';
 
 /**
  * @param {StationSample[]} samples @param {keyof StationFigures} key
@@ -27,5 +27,6 @@ export function chart(samples, key, title, unit, places = 0) {
   const shape = { viewBox: '0 0 100 100', preserveAspectRatio: 'none', 'aria-hidden': 'true' };
   return element('figure', { class: 'chart' },
     element('figcaption', {}, title, toned('dim', range)),
-    element('svg', shape, element('path', { d: steps.join('') })));
+    element('svg', shape, element('path', { d: steps.join('') })),
+    element('small', {}, ...[0, 0.5, 1].map((at) => toned('dim', timeOfDay(start + at * length)))));
 }

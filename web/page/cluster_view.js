@@ -1,14 +1,7 @@
 // The cluster: the line of figures above the map, and the view of its nodes.
 import { element, facts, heading, sentence, table, toned } from './dom.js';
-import { amount, bytes, span, timeOfDay } from './words.js';
-
-/** @param {Cluster} cluster @returns {[Tone, string]} */
-function verdictOn({ serving, problems }) {
-  if (!serving) {
-    return ['bad', 'NOT SERVING'];
-  }
-  return problems.length > 0 ? ['warn', 'DEGRADED'] : ['good', 'Healthy'];
-}
+import { verdictOn, verdictView } from './verdict_view.js';
+import { amount, bytes, isLost, span, timeOfDay } from './words.js';
 
 /** @param {Cluster} cluster */
 const margin = (cluster) => (cluster.serving
@@ -26,25 +19,37 @@ const figure = (value, caption, tone = 'plain', kind = 'of-picture') =>
 /** @param {Picture} picture */
 function pictureFigures({ plots, health, figures }) {
   const usable = health.stations.filter((station) => station.usable).length;
-  const emergencies = plots.filter((plot) => plot[3] === 'emergency').length;
+  const tracked = plots.filter((plot) => !isLost(plot[3])).length;
+  /** @param {Condition} condition @param {string} caption @param {Tone} tone */
+  const ifAny = (condition, caption, tone) => {
+    const count = plots.filter((plot) => plot[3] === condition).length;
+    return count > 0 ? [figure(amount(count), caption, tone)] : [];
+  };
   const due = updatesDue(figures);
   return [
-    figure(amount(plots.length), 'aircraft'),
+    figure(amount(tracked), 'aircraft'),
+    ...ifAny('lost', 'lost', 'warn'),
     figure(`${amount(usable)} of ${amount(health.stations.length)}`, 'stations usable'),
     figure(amount(due > 0 ? 100 * figures.made / due : null, '%', 1), 'of due updates made'),
     figure(amount(figures.age_p99_ms, 'ms'), 'age, p99'),
     figure(amount(figures.adsb_p95_m, 'm'), 'from sound ADS-B, p95'),
-    ...(emergencies > 0 ? [figure(amount(emergencies), 'squawking an emergency', 'bad')] : []),
+    ...ifAny('emergency', 'squawking an emergency', 'bad'),
+    ...ifAny('lost_emergency', 'lost in an emergency', 'bad'),
   ];
 }
 
 /** @param {Overview} overview @param {Picture | null} picture @param {boolean} reached */
 export function summary({ cluster, node }, picture, reached) {
-  const [tone, verdict] = verdictOn(cluster);
+  const { tone, word, caption } = verdictOn(cluster);
+  const up = cluster.nodes.filter((it) => it.state === 'live').length;
+  const sound = cluster.survives_one_failure && cluster.problems.length === 0;
+  const problems = cluster.problems.length > 0 ? `; problems: ${cluster.problems.length}` : '';
   return [
-    reached
-      ? figure(verdict, margin(cluster), tone, '')
-      : figure('UNKNOWN', 'no node answers', 'bad', ''),
+    ...(reached
+      ? [figure(word, caption, tone, ''),
+        figure(`${up} of ${cluster.nodes.length} nodes`, margin(cluster) + problems,
+          sound ? 'plain' : 'warn', '')]
+      : [figure('UNKNOWN', 'no node answers', 'bad', '')]),
     ...(picture ? pictureFigures(picture) : []),
     figure(picture ? `${timeOfDay(picture.time_ms)} UTC` : '–', `from ${node}`),
   ];
@@ -89,15 +94,20 @@ function output({ figures, health }) {
 
 /** @param {Cluster} cluster @param {Picture | null} picture */
 export function clusterView(cluster, picture) {
-  const [tone, verdict] = verdictOn(cluster);
+  const alone = `${amount(cluster.results_taken_alone)} of ${amount(cluster.results_taken)}`;
+  const differed = `${amount(cluster.seconds_differed)} of ${amount(cluster.seconds_compared)}`;
   return [
-    element('h2', { class: tone }, verdict),
-    sentence(`It ${margin(cluster)}.`, cluster.survives_one_failure ? 'dim' : 'warn'),
-    ...cluster.problems.map((problem) => sentence(problem, 'warn')),
+    ...verdictView(cluster),
     heading('Nodes'),
+    sentence(`The cluster ${margin(cluster)}${cluster.weakness ? `: ${cluster.weakness}` : ''}.`,
+      cluster.survives_one_failure ? 'dim' : 'warn'),
+    ...cluster.problems.map((problem) => sentence(problem, 'warn')),
     table(['Node', 'State', 'Lanes', 'Used', 'Free', 'Full in'], cluster.nodes.map(nodeRow)),
     facts([
       ['Fewest live copies of a lane', `${cluster.fewest_live_copies} of ${cluster.lane_copies}`],
+      ['Results taken without a second copy', alone],
+      ['Seconds in which it published otherwise than the rest',
+        toned(cluster.seconds_differed ? 'bad' : 'plain', differed)],
       ['Receptions are kept for', span(cluster.retention_ms)],
       ['Engine version', amount(cluster.engine_version)],
     ]),

@@ -1,22 +1,62 @@
-// The layer of predicted coverage.
-import { byId, refresh, toned } from './dom.js';
+// The layer of predicted coverage, with the stations that are up.
+import { byId, element, link, refresh, toned } from './dom.js';
 import { colour } from './pen.js';
 
 // A third of the promised 150 m.
 const FINE_M = 50;
+const MOST_NAMED = 4;
 
 /** @param {GeoJSON.Feature} [cell] @returns {L.PathOptions} */
 function styleOf(cell) {
-  const { fragile, error_m: errorM } = cell?.properties ?? {};
+  const { lost, fragile, error_m: errorM } = cell?.properties ?? {};
   const tone = errorM <= FINE_M ? 'good' : 'warn';
-  return { stroke: false, fillColor: colour(fragile ? 'bad' : tone), fillOpacity: 0.2 };
+  return lost
+    ? { stroke: false, fillColor: colour('bad'), fillOpacity: 0.4 }
+    : { stroke: false, fillColor: colour(fragile ? 'odd' : tone), fillOpacity: 0.2 };
+}
+
+/** @param {Ground} ground @param {number} id */
+const nameOf = (ground, id) => `${id} ${ground.stations.get(id)?.name ?? ''}`;
+
+/** @param {GeoJSON.GeoJsonProperties} cell @param {Ground} ground */
+function describe(cell, ground) {
+  if (!cell || cell.lost) {
+    return 'Here: no position within 150 m, because stations are down.';
+  }
+  const needed = [
+    ...cell.needed_stations.map((/** @type {number} */ id) => `station ${nameOf(ground, id)}`),
+    ...cell.needed_beacons.map((/** @type {string} */ address) => `beacon ${address}`),
+  ];
+  const depends = needed.length > 0 ? ` Depends on ${needed.join(', ')}.` : '';
+  return `Here: within ${Math.round(cell.error_m)} m.${depends}`;
+}
+
+/** @param {Coverage} coverage @param {Ground} ground */
+function legendOf({ cells, down }, ground) {
+  const covered = cells.features.filter((cell) => !cell.properties?.lost);
+  /** @type {Map<number, number>} */
+  const needs = new Map();
+  for (const id of covered.flatMap((cell) => cell.properties?.needed_stations)) {
+    needs.set(id, (needs.get(id) ?? 0) + 1);
+  }
+  const most = [...needs].sort((a, b) => b[1] - a[1]).slice(0, MOST_NAMED);
+  const lostShare = Math.round(100 - 100 * covered.length / (cells.features.length || 1));
+  return [
+    document.createTextNode('Predicted'), toned('good', `■ within ${FINE_M} m`),
+    toned('warn', '■ within 150 m'), toned('odd', '■ depends on one station or beacon'),
+    ...(down > 0 ? [toned('bad', `■ lost: ${lostShare}%, with ${down} down`)] : []),
+    element('div', {}, most.length > 0 ? 'Most depends on' : '', ...most.map(([id]) =>
+      element('span', {}, link('stations', id, nameOf(ground, id))))),
+  ];
 }
 
 export class CoverageLayer {
   #source;
   #map;
-  #shown = '';
-  /** @type {L.Layer | undefined} */
+  #heightM = '';
+  #key = '';
+  #asking = false;
+  /** @type {L.GeoJSON | undefined} */
   #layer;
 
   /** @param {import('./source.js').Source} source @param {import('./map.js').LiveMap} map */
@@ -27,34 +67,40 @@ export class CoverageLayer {
 
   /**
    * Call it again until the node has computed it.
-   * @param {string} heightM Empty for none. @param {number} revision
+   * @param {string} heightM Empty for none. @param {string} key Changes when the layer does.
    */
-  async show(heightM, revision) {
-    const wanted = `${heightM} ${revision}`;
-    if (wanted === this.#shown) {
-      return;
-    }
+  async show(heightM, key) {
     const legend = byId('coverage-legend');
     legend.hidden = !heightM;
-    legend.textContent = 'Predicting the coverage…';
+    if (heightM !== this.#heightM) {
+      [this.#heightM, this.#key] = [heightM, ''];
+      this.#layer?.remove();
+      byId('coverage-cell').textContent = '';
+    }
+    if (!heightM || key === this.#key || this.#asking) {
+      return;
+    }
+    legend.textContent = this.#key
+      ? 'The network has changed: predicting the coverage again…'
+      : 'Predicting the coverage…';
+    this.#asking = true;
+    /** @type {Coverage | null} */
+    const coverage =
+      await this.#source.get(`coverage/${heightM}`).finally(() => { this.#asking = false; });
+    if (!coverage || heightM !== this.#heightM) {
+      return;
+    }
+    this.#key = coverage.key;
     this.#layer?.remove();
-    this.#shown = wanted;
-    const cells = heightM && await this.#source.get(`coverage/${heightM}`);
-    if (!heightM || wanted !== this.#shown) {
-      return;
-    }
-    if (!cells) {
-      this.#shown = '';
-      return;
-    }
-    this.#layer = L.geoJSON(cells, {
+    this.#layer = L.geoJSON(coverage.cells, {
       style: styleOf,
-      interactive: false,
       coordsToLatLng: ([lon, lat]) => this.#map.latLng(lat, lon),
     }).addTo(this.#map.leaflet);
-    refresh(legend, [
-      document.createTextNode('Predicted'), toned('good', `■ within ${FINE_M} m`),
-      toned('warn', '■ within 150 m'), toned('bad', '■ lost with one station or beacon'),
-    ]);
+    this.#layer.on('mouseover', (event) => {
+      const cell = event.propagatedFrom.feature.properties;
+      byId('coverage-cell').textContent = describe(cell, this.#map.scene.ground);
+    });
+    this.#layer.on('mouseout', () => { byId('coverage-cell').textContent = ''; });
+    refresh(legend, legendOf(coverage, this.#map.scene.ground));
   }
 }

@@ -1,5 +1,5 @@
 // What moves or changes on the map: aircraft, stations, beacons and the lines between them.
-import { conditions, verdictOf } from './words.js';
+import { conditions, isLost, verdictOf } from './words.js';
 
 /** @typedef {import('./pen.js').Pen} Pen */
 /** @typedef {import('./tracks.js').Track} Track */
@@ -8,8 +8,10 @@ import { conditions, verdictOf } from './words.js';
  * @property {Map<string, Track>} tracks
  * @property {Ground} ground
  * @property {Place[]} airports
- * @property {(place: Place) => L.Point} pointOf
- * @property {{aircraft?: string, station?: number, behind?: number[]}} chosen
+ * @property {BlindArea[]} blindAreas
+ * @property {(place: {lat: number, lon: number}) => L.Point} pointOf
+ * @property {{aircraft?: string, station?: number, behind?: number[],
+ *   at?: FeedReport | null}} chosen
  * @property {{labels: boolean, trails: boolean, links: boolean}} layers
  */
 
@@ -19,7 +21,7 @@ const MOST_STATIONS_NAMED = 30;
 const SHORT_TRAIL_POINTS = 4;
 const FAR_M_PER_PX = 600;
 const LEADER_S = 20;
-const STANDING_OUT = ['false_adsb', 'emergency']; // In rising order.
+const STANDING_OUT = ['ident', 'false_adsb', 'emergency', 'lost_emergency']; // In rising order.
 
 /** @param {Pen} pen @param {Scene} scene */
 function drawLinks(pen, { ground, pointOf, chosen, layers, tracks }) {
@@ -76,14 +78,38 @@ function nameGround(pen, { ground, pointOf, chosen, layers, airports }) {
 }
 
 /** @param {Plot} plot */
-function labelOf([name, callsign, squawk, condition, , , , altitudeFt]) {
+function labelOf([name, callsign, squawk, condition, , , , altitudeFt, , , , , , onGround]) {
   const level = altitudeFt === null ? '---' : String(Math.round(altitudeFt / 100)).padStart(3, '0');
-  const lines = [callsign || name, `${level} ${squawk}`];
+  const lines = [callsign || name, `${onGround ? 'GND' : level} ${squawk}`];
   return STANDING_OUT.includes(condition) ? [...lines, conditions[condition].text] : lines;
+}
+
+/** @param {Pen} pen @param {L.Point} point */
+function drawCross(pen, point) {
+  const [x, y] = pen.at(point);
+  pen.path([[x - 3, y - 3], [x + 3, y + 3]]).stroke();
+  pen.path([[x - 3, y + 3], [x + 3, y - 3]]).stroke();
+}
+
+/** @param {Pen} pen @param {Scene} scene */
+function drawBlindAreas(pen, { blindAreas, pointOf }) {
+  for (const area of blindAreas) {
+    // The map's scale grows with latitude, so it is taken at the area.
+    const edge = pointOf({ lat: area.lat + 0.01, lon: area.lon });
+    const pixelsPerKm = edge.distanceTo(pointOf(area)) * pen.scale / 1.112;
+    pen.use('bad', 0.8);
+    pen.ring(pointOf(area), area.radius_km * pixelsPerKm);
+    pen.use('bad', 0.07);
+    pen.ink.fill();
+  }
 }
 
 /** @param {Pen} pen @param {Track} track @param {boolean} crowded */
 function drawSymbol(pen, { plot, point }, crowded) {
+  if (isLost(plot[3])) {
+    drawCross(pen, point);
+    return;
+  }
   const [, , , , , , , , east, north, majorDm, minorDm, bearingDeg] = plot;
   const [x, y] = pen.at(point);
   const half = crowded && pen.metresPerPixel > FAR_M_PER_PX ? 1 : 2;
@@ -104,6 +130,7 @@ export function drawScene(pen, scene) {
   const { chosen, layers } = scene;
   const inView = [...scene.tracks.values()].filter((track) => pen.sees(track.point));
   const crowded = inView.length > MOST_LABELLED;
+  drawBlindAreas(pen, scene);
   pen.use('dim', crowded ? 0.35 : 0.5);
   for (const { trail, point } of layers.trails ? inView : []) {
     pen.line([...(crowded ? trail.slice(-SHORT_TRAIL_POINTS) : trail), point]);
@@ -116,7 +143,7 @@ export function drawScene(pen, scene) {
   drawGround(pen, scene);
   // The first label in a place wins it.
   /** @param {Track} track */
-  const rank = ({ plot }) => (plot[0] === chosen.aircraft ? 3 : STANDING_OUT.indexOf(plot[3]) + 1);
+  const rank = ({ plot }) => (plot[0] === chosen.aircraft ? 9 : STANDING_OUT.indexOf(plot[3]) + 1);
   /** @param {Track} track */
   const toneOf = ({ plot }) => (plot[0] === chosen.aircraft ? 'chosen' : conditions[plot[3]].tone);
   const notable = inView.filter((it) => rank(it) > 0).sort((a, b) => rank(b) - rank(a));
@@ -135,5 +162,11 @@ export function drawScene(pen, scene) {
     pen.line([...track.trail, track.point]);
     drawSymbol(pen, track, false);
     pen.ring(track.point, 7);
+  }
+  if (chosen.at && !scene.tracks.has(chosen.aircraft ?? '')) {
+    pen.use('chosen');
+    drawCross(pen, scene.pointOf(chosen.at));
+    pen.ring(scene.pointOf(chosen.at), 7);
+    pen.label(scene.pointOf(chosen.at), [chosen.aircraft ?? '', 'last seen here'], true);
   }
 }

@@ -6,6 +6,7 @@ import { askForLogin } from './login.js';
 import { LiveMap } from './map.js';
 import { Panel } from './panel.js';
 import { LoginNeeded, Source } from './source.js';
+import { blindAreasOf, showBanner } from './verdict_view.js';
 import { span } from './words.js';
 
 const POLL_MS = 1000;
@@ -26,8 +27,9 @@ let picture = null;
 let pictureAt = performance.now();
 let answeredAt = performance.now();
 
-/** @param {Network} places @param {Health} health Of the same revision. @returns {Ground} */
-const groundOf = (places, health) => ({
+/** @param {Network} places @param {Picture} fresh Of the same revision. @returns {Ground} */
+const groundOf = (places, { health, time_ms }) => ({
+  time_ms,
   stations: new Map(health.stations.map((it, i) => [it.id, { ...places.stations[i], ...it }])),
   beacons: health.beacons.map((it, i) => ({ ...places.beacons[i], ...it })),
 });
@@ -41,7 +43,7 @@ async function takePicture(fresh) {
     }
     map.showNetwork(network);
   }
-  map.showPicture(fresh, groundOf(network, fresh.health));
+  map.showPicture(fresh, groundOf(network, fresh));
   picture = fresh;
   pictureAt = answeredAt - fresh.age_ms;
 }
@@ -56,6 +58,7 @@ async function poll() {
   if (answer.picture && (!picture || answeredAt - answer.picture.age_ms > pictureAt)) {
     await takePicture(answer.picture);
   }
+  map.scene.blindAreas = blindAreasOf(answer.cluster.verdict);
   panel.show({ cluster: answer.cluster, picture });
   applyLayers();
 }
@@ -68,7 +71,10 @@ function showFreshness() {
   banner.hidden = ageMs < STALE_MS;
   banner.textContent =
     picture ? `STALE: this picture is ${span(ageMs)} old. ${cause}` : `No picture. ${cause}`;
-  document.title = banner.hidden ? 'wam' : 'STALE · wam';
+  const verdict = reached ? overview?.cluster.verdict ?? null : null;
+  const word = banner.hidden ? verdict?.fitness.toUpperCase() : 'STALE';
+  document.title = word && word !== 'FIT' ? `${word} · wam` : 'wam';
+  showBanner(verdict);
   document.body.classList.toggle('stale', !banner.hidden);
   document.body.classList.toggle('unreached', !reached);
   if (overview) {
@@ -81,10 +87,17 @@ function applyLayers() {
   map.scene.layers =
     { labels: wanted.has('labels'), trails: wanted.has('trails'), links: wanted.has('links') };
   map.redraw();
-  coverage.show(String(wanted.get('coverage')), network?.revision ?? 0);
+  coverage.show(String(wanted.get('coverage') ?? ''), picture?.coverage_key ?? '');
 }
 
-byId('layers').addEventListener('change', applyLayers);
+const coverageChoice = /** @type {HTMLSelectElement} */ (document.querySelector('[name=coverage]'));
+coverageChoice.value = new URLSearchParams(location.search).get('coverage') ?? '';
+coverageChoice.value ||= '';
+byId('layers').addEventListener('change', () => {
+  const query = coverageChoice.value ? `?coverage=${coverageChoice.value}` : '';
+  history.replaceState(null, '', `${location.pathname}${query}${location.hash}`);
+  applyLayers();
+});
 setInterval(showFreshness, POLL_MS / 4);
 
 for (;;) {

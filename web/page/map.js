@@ -13,12 +13,14 @@ export class LiveMap {
   /** @type {number | undefined} */
   #centreLon;
   #frameAsked = false;
+  #picked = '';
 
   /** @type {import('./draw.js').Scene} */
   scene = {
     tracks: new Map(),
-    ground: { stations: new Map(), beacons: [] },
+    ground: { time_ms: 0, stations: new Map(), beacons: [] },
     airports: [],
+    blindAreas: [],
     pointOf: (place) => this.#project(place.lat, place.lon),
     chosen: {},
     layers: { labels: true, trails: true, links: false },
@@ -33,10 +35,21 @@ export class LiveMap {
     L.control.scale({ position: 'bottomright', imperial: false }).addTo(this.leaflet);
     container.append(this.#canvas);
     this.#airports.addTo(this.leaflet);
+    // The banner of the verdict comes and goes.
+    new ResizeObserver(() => this.leaflet.invalidateSize({ pan: false })).observe(container);
     this.leaflet.on('move zoom resize', () => this.redraw());
     this.leaflet.on('click', (/** @type {L.LeafletMouseEvent} */ event) => {
-      location.hash = this.#nearest(event.latlng) ?? location.hash.split('/')[0];
+      const picked = this.#nearest(event.latlng) ?? location.hash.split('/')[0];
+      this.#picked = picked === location.hash ? '' : picked;
+      location.hash = picked;
     });
+  }
+
+  /** The address that a click on the map has just opened, once. */
+  takePick() {
+    const picked = this.#picked;
+    this.#picked = '';
+    return picked;
   }
 
   /**

@@ -2,7 +2,8 @@
 import { aircraftList, aircraftView } from './aircraft_view.js';
 import { clusterView } from './cluster_view.js';
 import { byId, element, refresh, sentence } from './dom.js';
-import { stationList, stationView } from './station_view.js';
+import { beaconList, stationList, stationView } from './station_view.js';
+import { SteadyRows } from './steady_rows.js';
 
 /** @typedef {{cluster: Cluster, picture: Picture | null}} Known */
 /**
@@ -13,8 +14,9 @@ import { stationList, stationView } from './station_view.js';
  */
 
 function route() {
-  const [tab, key = ''] = location.hash.slice(1).split('/');
-  return { tab: ['stations', 'cluster'].includes(tab) ? tab : 'aircraft', key };
+  // A mail program may have escaped the ~ of a Mode A/C target, or changed the case.
+  const [tab, key = ''] = location.hash.slice(1).replace(/%7e/gi, '~').toLowerCase().split('/');
+  return { tab: ['stations', 'beacons', 'cluster'].includes(tab) ? tab : 'aircraft', key };
 }
 
 export class Panel {
@@ -25,6 +27,7 @@ export class Panel {
   #known;
   #turn = 0;
   #mayMoveMap = true;
+  #rows = new SteadyRows(byId('panel'));
 
   /** @param {import('./source.js').Source} source @param {import('./map.js').LiveMap} map */
   constructor(source, map) {
@@ -32,11 +35,14 @@ export class Panel {
     this.#map = map;
     addEventListener('hashchange', () => {
       byId('panel').scrollTop = 0;
+      // What comes from a list or a link has to be found on the map. What is picked on it has not.
+      this.#mayMoveMap = location.hash !== map.takePick();
       this.#render();
     });
-    // What is picked from a list has to be found on the map. What is picked on the map has not.
-    byId('panel').addEventListener('click', (event) => {
-      this.#mayMoveMap = event.target instanceof HTMLAnchorElement;
+    this.#search.addEventListener('keydown', (event) => {
+      if (event.key === 'Enter') {
+        this.#openSoleResult();
+      }
     });
     document.querySelector('nav')?.addEventListener('click', () => {
       this.#search.value = '';
@@ -53,13 +59,21 @@ export class Panel {
     this.#render();
   }
 
+  async #openSoleResult() {
+    const view = this.#known && await this.#view(route().tab, '', this.#known);
+    const links = element('div', {}, ...view?.content ?? []).querySelectorAll('a');
+    if (links.length === 1) {
+      location.hash = links[0].hash;
+    }
+  }
+
   async #render() {
     const { tab, key } = route();
     for (const link of document.querySelectorAll('nav a')) {
       link.setAttribute('aria-current', String(link.getAttribute('href') === `#${tab}`));
     }
     this.#search.hidden = tab === 'cluster';
-    this.#search.placeholder = tab === 'stations' ? 'Id or name' : 'Address, callsign or squawk';
+    this.#search.placeholder = tab === 'aircraft' ? 'Address, callsign or squawk' : 'Id or name';
     const turn = ++this.#turn;
     const view = this.#known && await this.#view(tab, key, this.#known);
     if (!view || turn !== this.#turn) {
@@ -70,8 +84,8 @@ export class Panel {
     this.#map.scene.chosen = view.chosen ?? {};
     if (view.place && this.#mayMoveMap) {
       this.#map.goTo(view.place);
+      this.#mayMoveMap = false;
     }
-    this.#mayMoveMap = false;
     this.#map.redraw();
   }
 
@@ -81,9 +95,12 @@ export class Panel {
       return { content: clusterView(cluster, picture) };
     }
     const query = this.#search.value.trim();
+    if (picture && tab === 'beacons') {
+      return { content: beaconList(this.#map.scene.ground, query) };
+    }
     const view = picture && await (tab === 'stations'
       ? this.#stations(key, query)
-      : this.#aircraft(key, query, picture));
+      : this.#aircraft(key, query, picture, cluster.verdict));
     return view ?? { content: [sentence('Nothing is known of this, or no node answers.')] };
   }
 
@@ -91,7 +108,8 @@ export class Panel {
   async #stations(key, query) {
     const { ground } = this.#map.scene;
     if (!key) {
-      return { content: stationList(ground, query) };
+      return { content: stationList(ground, query,
+        (rows) => this.#rows.arrange(`stations/${query}`, rows, (it) => it.id)) };
     }
     const station = ground.stations.get(Number(key));
     return station && {
@@ -103,19 +121,23 @@ export class Panel {
 
   /**
    * @param {string} key @param {string} query @param {Picture} picture
-   * @returns {Promise<View | null>}
+   * @param {Verdict | null} verdict @returns {Promise<View | null>}
    */
-  async #aircraft(key, query, picture) {
+  async #aircraft(key, query, picture, verdict) {
     if (!key) {
       /** @type {Found | null} */
       const found = await this.#source.get(`search/${encodeURIComponent(query)}`);
-      return found && { content: aircraftList(found, query) };
+      if (!found) {
+        return null;
+      }
+      const aircraft = this.#rows.arrange(`aircraft/${query}`, found.aircraft, (it) => it.name);
+      return { content: aircraftList({ ...found, aircraft }, query, picture, verdict) };
     }
     /** @type {AircraftDetail | null} */
     const aircraft = await this.#source.get(`aircraft/${encodeURIComponent(key)}`);
     return aircraft && {
       content: aircraftView(aircraft, this.#map.scene.ground, picture.time_ms),
-      chosen: { aircraft: key, behind: aircraft.report?.stations },
+      chosen: { aircraft: aircraft.name, behind: aircraft.report?.stations, at: aircraft.report },
       place: aircraft.report,
     };
   }

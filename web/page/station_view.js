@@ -1,46 +1,66 @@
 // The list of stations and beacons, and one station with its clock's history.
 import { chart } from './chart.js';
 import { element, facts, heading, link, sentence, table, toned } from './dom.js';
-import { amount, position, span, surveyError, verdictOf } from './words.js';
+import { amount, position, since, span, surveyError, verdictOf } from './words.js';
 
 const MOST_LISTED = 250;
 const WORST_FIRST = ['bad', 'warn', 'dim', 'good'];
 
+/** A silent station has been so since it was last heard. @param {Station | Beacon} site */
+const startOf = (site) =>
+  (site.verdict === 'silent' && 'heard_ms' in site && site.heard_ms) || site.since_ms;
+
+/** @param {Station | Beacon} site @param {number} nowMs */
+const stateOf = (site, nowMs) => toned(verdictOf(site).tone, verdictOf(site).text +
+  (site.verdict === 'sound' ? '' : ` ${span(Math.max(0, nowMs - startOf(site)))}`));
+
 /** @param {Station | Beacon} site */
-const stateOf = (site) => toned(verdictOf(site).tone, verdictOf(site).text);
+const harmOf = (site) => ('harm' in site ? site.harm : 0);
 
 /** @template {Station | Beacon} T @param {T[]} sites */
-const worstFirst = (sites) => [...sites].sort((a, b) =>
+const worstFirst = (sites) => [...sites].sort((a, b) => harmOf(b) - harmOf(a) ||
   WORST_FIRST.indexOf(verdictOf(a).tone) - WORST_FIRST.indexOf(verdictOf(b).tone));
 
-/** @param {Station[]} stations */
-export const stationTable = (stations) => table(['Station', 'State', 'Link', 'Residual'],
-  stations.map((it) => [
-    link('stations', it.id, `${it.id} ${it.name}`), stateOf(it),
-    amount(it.link_delay_ms, 'ms'), amount(it.residual_ns, 'ns'),
-  ]));
+/** What is no longer measured is left out. @param {Station[]} stations @param {number} nowMs */
+export const stationTable = (stations, nowMs) => element('div', { class: 'steady sites' },
+  table(['Station', 'State', 'Link', 'Residual'], stations.map((it) => [
+    link('stations', it.id, `${it.id} ${it.name}`), stateOf(it, nowMs),
+    amount(it.verdict === 'silent' ? null : it.link_delay_ms, 'ms'),
+    amount(it.usable ? it.residual_ns : null, 'ns'),
+  ])));
 
-/** @param {Beacon[]} beacons */
-const beaconTable = (beacons) => table(['Beacon', 'State', 'Heard by'], beacons.map((it) => [
+/** @param {Beacon[]} beacons @param {number} nowMs */
+const beaconTable = (beacons, nowMs) => table(['Beacon', 'State', 'Heard by'], beacons.map((it) => [
   `${it.address} ${it.name}${it.survey_error ? ` (${surveyError(it.survey_error)})` : ''}`,
-  stateOf(it), amount(it.heard_by.length),
+  stateOf(it, nowMs), amount(it.heard_by.length),
 ]));
 
-/** @param {Ground} ground @param {string} query */
-export function stationList(ground, query) {
-  /** @param {string} text */
-  const matches = (text) => text.toLowerCase().includes(query.toLowerCase());
-  const stations = [...ground.stations.values()].filter((it) => matches(`${it.id} ${it.name}`));
-  const beacons = ground.beacons.filter((it) => matches(`${it.address} ${it.name}`));
-  const ailing = beacons.filter((it) => it.verdict !== 'sound');
-  const unlisted = stations.length - MOST_LISTED;
+/** @param {string} text @param {string} query */
+const matches = (text, query) => text.toLowerCase().includes(query.toLowerCase());
+
+/** @param {number} count */
+const theRest = (count) =>
+  sentence(count > MOST_LISTED ? `Search for the other ${amount(count - MOST_LISTED)}.` : '');
+
+/** @param {Ground} ground @param {string} query @param {(rows: Station[]) => Station[]} arrange */
+export function stationList({ stations, beacons, time_ms: nowMs }, query, arrange) {
+  const found = [...stations.values()].filter((it) => matches(`${it.id} ${it.name}`, query));
+  const ailing = beacons.filter((it) => it.verdict !== 'sound').length;
   return [
-    ...(ailing.length > 0 ? [heading('Beacons out of use'), beaconTable(ailing)] : []),
-    heading(`Stations: ${amount(stations.length)}`),
-    stationTable(worstFirst(stations).slice(0, MOST_LISTED)),
-    sentence(unlisted > 0 ? `Search for the other ${amount(unlisted)}.` : ''),
-    heading(`Beacons: ${amount(beacons.length)}`),
-    beaconTable(worstFirst(beacons).slice(0, MOST_LISTED)),
+    heading(`Stations: ${amount(found.length)}`),
+    sentence(`Those most missed come first. Beacons out of use: ${amount(ailing)}.`),
+    stationTable(arrange(worstFirst(found).slice(0, MOST_LISTED)), nowMs),
+    theRest(found.length),
+  ];
+}
+
+/** @param {Ground} ground @param {string} query */
+export function beaconList({ beacons, time_ms: nowMs }, query) {
+  const found = beacons.filter((it) => matches(`${it.address} ${it.name}`, query));
+  return [
+    heading(`Beacons: ${amount(found.length)}`),
+    beaconTable(worstFirst(found).slice(0, MOST_LISTED), nowMs),
+    theRest(found.length),
   ];
 }
 
@@ -62,25 +82,34 @@ function charts(history) {
 /** @param {Station} station @param {StationSample[]} history @param {Ground} ground */
 export function stationView(station, history, ground) {
   const { tone, meaning } = verdictOf(station);
-  const error = station.survey_error;
+  const { survey_error: error, heard_ms: heardMs, calibration_age_ms: calibrationAgeMs } = station;
+  const nowMs = ground.time_ms;
+  /** @param {string} reading @param {number | null} ageMs Null if it is current. */
+  const dated = (reading, ageMs) => (ageMs === null || reading === '–'
+    ? reading
+    : element('span', { class: 'old' }, `${reading}, ${span(ageMs)} ago`));
+  const linkAgeMs = station.verdict === 'silent' && heardMs ? nowMs - heardMs : null;
+  /** @param {number | null} value @param {string} unit */
+  const ofClock = (value, unit, places = 0) => dated(amount(value, unit, places),
+    station.usable ? null : Math.max(calibrationAgeMs ?? 0, nowMs - startOf(station)));
   return [
     element('h2', {}, `${station.id} · ${station.name}`),
-    sentence(meaning, tone),
+    sentence(`${meaning} Since ${since(startOf(station), nowMs)}.`, tone),
     facts([
       ['Position', `${position(station)}, ${amount(station.height_m, 'm')}`],
       ['Survey error', toned(error ? 'bad' : 'plain', surveyError(error))],
-      ['Link delay', amount(station.link_delay_ms, 'ms')],
-      ['Calibration age', amount(station.calibration_age_ms, 'ms')],
-      ['Clock less UTC', amount(station.clock_offset_ms, 'ms', 3)],
-      ['Drift', amount(station.drift_ns_per_s, 'ns/s', 1)],
+      ['Link delay', dated(amount(station.link_delay_ms, 'ms'), linkAgeMs)],
+      ['Calibration age', amount(calibrationAgeMs, 'ms')],
+      ['Clock less UTC', ofClock(station.clock_offset_ms, 'ms', 3)],
+      ['Drift', ofClock(station.drift_ns_per_s, 'ns/s', 1)],
       ['Clock jumps', amount(station.clock_jumps)],
-      ['Noise on beacons', amount(station.noise_ns, 'ns')],
-      ['Residual on aircraft', amount(station.residual_ns, 'ns')],
+      ['Noise on beacons', ofClock(station.noise_ns, 'ns')],
+      ['Residual on aircraft', ofClock(station.residual_ns, 'ns')],
       ['Bias taken out', amount(station.bias_ns, 'ns')],
       ['Time scale', station.island === 0 ? 'the main one' : `island ${station.island}`],
     ]),
     ...charts(history),
     heading('Beacons that it hears'),
-    beaconTable(ground.beacons.filter((beacon) => beacon.heard_by.includes(station.id))),
+    beaconTable(ground.beacons.filter((beacon) => beacon.heard_by.includes(station.id)), nowMs),
   ];
 }

@@ -25,6 +25,12 @@ export const bytes = (count) =>
 /** @param {number} ms */
 export const timeOfDay = (ms) => new Date(ms).toISOString().slice(11, 19);
 
+/** As "07:10:02 (4 min)". @param {number} thenMs @param {number} nowMs */
+export function since(thenMs, nowMs) {
+  const day = nowMs - thenMs >= 43_200_000 ? `${new Date(thenMs).toISOString().slice(0, 10)} ` : '';
+  return `${day}${timeOfDay(thenMs)} (${span(Math.max(0, nowMs - thenMs))})`;
+}
+
 /** @param {Place | FeedReport} place */
 export const position = ({ lat, lon }) => `${lat.toFixed(5)}, ${lon.toFixed(5)}`;
 
@@ -38,17 +44,23 @@ export const surveyError = (error) => (error
 export const conditions = {
   normal: { tone: 'plain', text: 'reported' },
   withheld: { tone: 'warn', text: 'withheld' },
+  lost: { tone: 'warn', text: 'lost' },
+  ident: { tone: 'good', text: 'IDENT' },
+  lost_emergency: { tone: 'bad', text: 'EMERGENCY, LOST' },
   false_adsb: { tone: 'odd', text: 'false ADS-B' },
   emergency: { tone: 'bad', text: 'EMERGENCY' },
   ended: { tone: 'dim', text: 'track ended' },
   unplaced: { tone: 'dim', text: 'heard, not placed' },
 };
 
+/** @param {Condition} condition */
+export const isLost = (condition) => condition.startsWith('lost');
+
 /** @type {Record<string, [Tone, string]>} */
 const verdicts = {
   sound: ['good', 'Calibrated, and in use.'],
   disabled: ['dim', 'Its receptions are saved, and not used.'],
-  silent: ['bad', 'Nothing has come from it for some seconds.'],
+  silent: ['bad', 'Nothing comes from it.'],
   late: ['warn', 'Its link is more than 1 s behind.'],
   no_beacon: ['bad', 'It shares no live beacon with another station.'],
   settling: ['warn', 'It hears a beacon, and its clock is being found.'],

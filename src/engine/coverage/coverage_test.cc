@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <cmath>
+#include <numeric>
 
 #include "base/error.h"
 
@@ -69,6 +70,30 @@ TEST(Coverage, DisabledStationsAndBeaconsDoNotCount) {
   network.beacons[0].enabled = false;
   EXPECT_FALSE(at_centre(network));
   EXPECT_THAT(predict_coverage({}, {}).cells, IsEmpty());
+}
+
+TEST(Coverage, CoveredMeansWithinThePromise) {
+  const CoverageMap map = predict_coverage(cross(0), {.cell_km = 2});
+  const auto error_m = [](const CoverageCell& cell) { return cell.prediction.error_m; };
+  EXPECT_NEAR(error_m(std::ranges::max(map.cells, {}, error_m)), 147, 3);
+}
+
+TEST(Coverage, AStationThatIsDownLeavesItsCellsLostAndNoFurtherOneHearsForIt) {
+  Network network = cross(0);
+  for (StationId id = 5; id <= 24; ++id) {
+    network.stations.push_back({id, "", {0.4 * std::sin(id), 0.4 * std::cos(id), 300}});
+  }
+  const auto covered_without = [&](StationId count) {
+    std::vector<StationId> down(count);
+    std::iota(down.begin(), down.end(), 1);
+    return CoveragePredictor(network, kOpenCountry, down).at({0, 0, 3000}).has_value();
+  };
+  EXPECT_TRUE(covered_without(3));
+  EXPECT_FALSE(covered_without(14));
+
+  const CoverageMap map = predict_coverage(cross(0), {.cell_km = 10, .down = {1}});
+  EXPECT_THAT(map.cells, testing::Each(testing::Field(&CoverageCell::lost, true)));
+  EXPECT_THAT(coverage_geojson(map), HasSubstr(R"("lost":true)"));
 }
 
 TEST(Coverage, ABeaconThatJoinsTwoIslandsIsNeededBetweenThem) {

@@ -54,8 +54,10 @@ class Asterix : public ::testing::Test {
     encoder->on_publication(test_publication(std::move(reports), std::move(ended)));
   }
 
-  void publish_condition(const engine::NetworkCondition& condition = {.tied_to_utc = true}) {
-    encoder->on_publication({.tick = {1, test_report().published}, .condition = condition});
+  void publish_condition(const engine::NetworkCondition& condition = {.tied_to_utc = true},
+                         const engine::Verdict& verdict = {engine::Fitness::kFit}) {
+    encoder->on_publication(
+        {.tick = {1, test_report().published}, .condition = condition, .verdict = verdict});
   }
 
   // The values of each field, in order. No packet may be malformed.
@@ -276,8 +278,9 @@ TEST_F(Asterix, ATrackPassesFromOneAreaToTheNext) {
 
 TEST_F(Asterix, StatusNamesWhatHasFailedAndGoesOnThroughSilence) {
   publish_condition();
-  encoder->on_condition({.nodes_down = {2}});
-  publish_condition({{3}, {4}, {2}, false});
+  publish_condition(
+      {{3}, {4}, {2}, false},
+      {engine::Fitness::kDegraded, {}, {{.cause = engine::Cause::kNodeDown, .ids = {2}}}});
   encoder->on_silence(test_report().published + 1s);
   Fields fields =
       decode({"019_550_NOGO", "019_550_TSV", "019_550_TTF", "019_551_TP2B", "019_552_RSI",
@@ -295,6 +298,21 @@ TEST_F(Asterix, StatusNamesWhatHasFailedAndGoesOnThroughSilence) {
   };
   EXPECT_TRUE(std::ranges::equal(second_to_fourth("019_552_RSS"), std::array{1, 0, 0}));
   EXPECT_TRUE(std::ranges::equal(second_to_fourth("019_552_RSO"), std::array{1, 0, 1}));
+}
+
+TEST_F(Asterix, EachAreaIsReleasedByItsOwnShareOfTheBlindStations) {
+  // Rows 0 and 1 are blind, and one station of the next three.
+  start({{{1, 1}},
+         {{1, 2}, {-34, -71, -33.47, -69}},
+         {{1, 3}, {-33.47, -71, -33.41, -69}},
+         {{1, 4}, {-33.41, -71, -33, -69}}});
+  engine::Verdict::Reason blind{.cause = engine::Cause::kBlindArea, .count = 40, .of = 220};
+  for (StationId id = 1; id <= blind.count; ++id) {
+    blind.ids.push_back(id);
+  }
+  publish_condition({.tied_to_utc = true}, {engine::Fitness::kDegraded, {}, {blind}});
+  publish_condition({.tied_to_utc = true}, engine::verdict_on_silence({}));
+  EXPECT_THAT(decode({"019_550_NOGO"})["019_550_NOGO"], ElementsAre(1, 2, 1, 0, 2, 2, 2, 2));
 }
 
 TEST_F(Asterix, ALargeNetworkNeedsAreasAndThoseProposedFit) {

@@ -1,0 +1,115 @@
+// What the nodes tell the verdict.
+#include "cluster/status/faults.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/peers/test_mesh.h"
+#include "cluster/status/service_watch.h"
+
+namespace wam::cluster {
+namespace {
+
+using enum engine::Cause;
+using engine::ClusterFault;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Node 1 of three, at tick time 0.
+class Faults : public testing::Test {
+ protected:
+  Faults() {
+    mesh.mine().engine.publishing_live = true;
+    news.assign(4, {.hears = {1}});
+  }
+
+  std::vector<ClusterFault> faults() {
+    hear();
+    return cluster_faults(mesh, {});
+  }
+
+  void hear() {
+    for (const NodeId node : {2, 3}) {
+      mesh.on_heard(node);
+      mesh.on_heartbeat(node, news[node]);
+    }
+    mesh.refresh();
+    mesh.beat();
+  }
+
+  // Each publisher's reports of one span have the target that is given for it.
+  void publish_span(std::array<Address, 3> targets) {
+    for (const NodeId node : {3, 2, 1}) {
+      PublisherCheck other(mesh);
+      for (TickNumber step = 1; step <= PublisherCheck::kSpanTicks; ++step) {
+        (node == 1 ? check : other)
+            .on_publication(
+                {.tick = {tick + step}, .reports = {{.target = {.id = targets.at(node - 1)}}}});
+      }
+      news[node].service.published = mesh.mine().service.published;
+    }
+    tick += PublisherCheck::kSpanTicks;
+    hear();
+    check.poll();
+  }
+
+  TestMesh cluster{3, 1};
+  Mesh& mesh = cluster.mesh;
+  std::vector<Heartbeat> news;
+  PublisherCheck check{mesh};
+  TickNumber tick = 0;
+};
+
+TEST_F(Faults, TwoFullDisksStopTheSaving) {
+  EXPECT_THAT(faults(), IsEmpty());
+  news[2].storage.storing = false;
+  news[3].storage.disk_lasts = 59min;
+  EXPECT_THAT(faults(),
+              ElementsAre(ClusterFault{kNodeNotStoring, 2}, ClusterFault{kDiskNearlyFull, 3}));
+  news[3].storage.storing = false;
+  EXPECT_THAT(faults(), testing::Contains(ClusterFault{kNotSaving}));
+}
+
+TEST_F(Faults, TickTimeIsJudgedByTheAgentsWhereThereAreAny) {
+  news[2].wall_clock = WallTime{} + 1h;
+  EXPECT_THAT(faults(), IsEmpty());
+  news[3].wall_clock = WallTime{} + 1h;
+  EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
+  news[2].agents_time = WallTime{};
+  EXPECT_THAT(faults(), IsEmpty());
+  news[2].agents_time = WallTime{} - 5s;
+  EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
+}
+
+TEST_F(Faults, CertificatesInUseCountAndAnExpiredOneEndsTheMargin) {
+  ServiceWatch::Clients clients{
+      {1, {Identity::Role::kOperator, {}, Certificate{"operator", "o", "1", WallTime{} + 1h}}}};
+  ServiceWatch watch(mesh, clients, Certificate{"node", "n1", "2", WallTime{} + 240h});
+  watch.review({});
+  EXPECT_THAT(faults(), IsEmpty());
+  clients[2] = {Identity::Role::kStation, 4, Certificate{"station", "4", "3", WallTime{} + 1h}};
+  watch.review({});
+  news[3].service.certificate_expires = WallTime{} - 1s;
+  EXPECT_THAT(faults(), ElementsAre(ClusterFault{kCertificateExpiring},
+                                    ClusterFault{kCertificateExpiring, 3}));
+  NodeStatus status{.serving = true, .survives_one_failure = true};
+  watch.complete(status);
+  EXPECT_FALSE(status.survives_one_failure);
+}
+
+TEST_F(Faults, OnlyThePublisherThatNoOtherAgreesWithIsNamed) {
+  for (int span = 0; span < 4; ++span) {
+    publish_span({7, 7, 8});
+  }
+  EXPECT_THAT(faults(), IsEmpty());
+  publish_span({8, 7, 7});
+  publish_span({7, 7, 7});
+  publish_span({7, 7, 7});
+  EXPECT_THAT(faults(), ElementsAre(ClusterFault{kPublishersDisagree, 1}));
+  EXPECT_EQ(mesh.counters().at("published_seconds_differed"), 1U);
+  cluster.pass(PublisherCheck::kShownFor);
+  publish_span({7, 7, 7});
+  EXPECT_THAT(faults(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace wam::cluster

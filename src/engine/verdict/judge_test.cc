@@ -1,0 +1,188 @@
+#include "engine/verdict/judge.h"
+
+#include <gmock/gmock.h>
+
+#include "engine/calibration/ideal_context.h"
+#include "engine/verdict/blind_areas.h"
+
+namespace wam::engine {
+namespace {
+
+using enum Cause;
+using enum Fitness;
+using testing::ElementsAre;
+using testing::Field;
+
+// Ten rows of ten stations, 22 km apart, across longitude 180. Station 1 is in the south-west.
+class Judging : public testing::Test {
+ protected:
+  Judging() {
+    for (StationId id = 1; id <= 100; ++id) {
+      const StationId row = (id - 1) / 10;
+      const double lon_deg = std::remainder(179.7 + (id - 1) % 10 * 0.2, 360);
+      network.stations.push_back({id, "", {row * 0.2, lon_deg, 50}});
+      health.stations.push_back({.id = id, .verdict = StationVerdict::kSound, .usable = true});
+    }
+    health.beacons.assign(4, {.verdict = BeaconVerdict::kSound});
+  }
+
+  template <class Which>
+  void set_stations(StationVerdict verdict, Which which) {
+    for (StationHealth& station : health.stations) {
+      if (which(station.id)) {
+        station.verdict = verdict;
+        station.usable = verdict == StationVerdict::kSound;
+      }
+    }
+  }
+  void set_stations(StationVerdict verdict) {
+    set_stations(verdict, [](StationId) { return true; });
+  }
+
+  // The judge is saved and loaded before each second, which must change nothing.
+  Verdict after(int seconds) {
+    Publication publication;
+    for (int second = 0; second < seconds; ++second) {
+      judge = serial::decode<Judge>(serial::encode(judge)).value();
+      tick.time = tick.time + 500ms;
+      step({.tick = tick});
+      tick.time = tick.time + 500ms;
+      publication = step({.tick = tick, .reports = reports, .condition = NetworkCondition{}});
+    }
+    return publication.verdict.value();
+  }
+
+  Publication step(Publication publication) {
+    auto parts =
+        ideal_parts(std::make_shared<Sites>(std::make_shared<const Network>(network)), tick);
+    parts.health = std::make_shared<NetworkHealth>(health);
+    judge.step(Context(std::move(parts)), publication);
+    return publication;
+  }
+
+  static std::vector<Cause> causes_of(const Verdict& verdict) {
+    std::vector<Cause> causes;
+    std::ranges::transform(verdict.reasons, std::back_inserter(causes), &Verdict::Reason::cause);
+    return causes;
+  }
+
+  void add_aircraft(int count, AdsbVerdict adsb) {
+    for (int i = 0; i < count; ++i) {
+      reports.push_back({.target = {.id = static_cast<Address>(reports.size())}, .adsb = adsb});
+    }
+  }
+
+  Network network;
+  NetworkHealth health{.tied_to_utc = true};
+  Tick tick{.time = WallTime{} + 480'000h};
+  std::vector<Report> reports;
+  Judge judge;
+};
+
+TEST_F(Judging, SilenceIsUnfitUntilTheStationsHaveBeenBackForThreeSeconds) {
+  EXPECT_EQ(after(5).fitness, kFit);
+  set_stations(StationVerdict::kSilent);
+  EXPECT_EQ(after(2).fitness, kUnfit);
+  const WallTime since = tick.time;
+  const Verdict blind = after(60);
+  EXPECT_THAT(causes_of(blind), ElementsAre(kMostlyBlind, kBlindArea, kStationsLost));
+  EXPECT_EQ(blind.since, since);
+  EXPECT_EQ(blind.reasons[0].since, since - 1s);
+  set_stations(StationVerdict::kSound);
+  EXPECT_EQ(after(2).fitness, kUnfit);
+  const Verdict back = after(1);
+  EXPECT_EQ(back, (Verdict{kFit, tick.time}));
+}
+
+TEST_F(Judging, AStallOfOneSecondAndScatteredLossesChangeNothing) {
+  const Verdict before = after(5);
+  set_stations(StationVerdict::kLate);
+  EXPECT_EQ(after(1), before);
+  set_stations(StationVerdict::kSound, [](StationId id) { return id % 7 != 0; });
+  EXPECT_EQ(after(10), before);
+}
+
+TEST_F(Judging, ABlindCornerIsDegradedAndSaysWhere) {
+  after(5);
+  set_stations(StationVerdict::kSilent, [](StationId id) { return id <= 40 && (id - 1) % 10 < 4; });
+  const Verdict verdict = after(2);
+  EXPECT_EQ(verdict.fitness, kDegraded);
+  ASSERT_THAT(causes_of(verdict), ElementsAre(kBlindArea));
+  ASSERT_EQ(verdict.reasons[0].areas.size(), 1U);
+  const BlindArea area = verdict.reasons[0].areas[0];
+  EXPECT_NEAR(area.lat_e6, 0.3e6, 0.1e6);
+  EXPECT_NEAR(std::abs(area.lon_e6), 180e6, 0.1e6);
+  EXPECT_NEAR(area.radius_km, 60, 15);
+
+  const std::vector<std::uint32_t> harm = Neighbourhoods(network).harm(health.stations);
+  EXPECT_GT(harm[11], harm[33]);
+  EXPECT_EQ(harm[99], 0U);
+}
+
+TEST_F(Judging, StationsOnDifferentTimeScalesOrAtOneSiteDoNotAddUp) {
+  for (StationHealth& station : health.stations) {
+    station.island = station.id / 2;
+  }
+  EXPECT_EQ(after(2).fitness, kUnfit);
+
+  network = {.revision = 2};
+  health.stations.clear();
+  for (StationId id = 1; id <= 6; ++id) {
+    network.stations.push_back({id, "", {id % 3 * 0.2, id * 1e-5, 50}});
+    health.stations.push_back({.id = id, .verdict = StationVerdict::kSound, .usable = true});
+  }
+  EXPECT_EQ(after(10).fitness, kUnfit);
+}
+
+TEST_F(Judging, BeaconsAreBlamedOnlyWhileStationsListen) {
+  after(5);
+  health.beacons.assign(4, {.verdict = BeaconVerdict::kSilent});
+  set_stations(StationVerdict::kNoBeacon);
+  EXPECT_TRUE(after(2).has(kBeaconsLost));
+  set_stations(StationVerdict::kSilent);
+  EXPECT_FALSE(after(3).has(kBeaconsLost));
+}
+
+TEST_F(Judging, ANewClusterSaysSoOnlyUntilItsFirstStationOrReport) {
+  set_stations(StationVerdict::kSilent);
+  EXPECT_THAT(causes_of(after(5)), ElementsAre(kNoStationYet));
+  const Judge fresh = judge;
+  set_stations(StationVerdict::kSettling, [](StationId id) { return id == 1; });
+  after(1);
+  set_stations(StationVerdict::kSilent);
+  EXPECT_FALSE(after(1).has(kNoStationYet));
+
+  judge = fresh;
+  step({.tick = tick, .first_seq = 81});
+  EXPECT_EQ(after(1).reasons.at(0).cause, kMostlyBlind);
+}
+
+TEST_F(Judging, MostAircraftDisagreeingDegradesItAndAFewDoNot) {
+  add_aircraft(2, AdsbVerdict::kFalse);
+  add_aircraft(20, AdsbVerdict::kNotHeard);
+  EXPECT_EQ(after(15).fitness, kFit);
+  add_aircraft(4, AdsbVerdict::kFalse);
+  add_aircraft(5, AdsbVerdict::kSound);
+  EXPECT_THAT(causes_of(after(12)), ElementsAre(kAdsbDisagrees));
+  add_aircraft(5, AdsbVerdict::kSound);
+  EXPECT_EQ(after(14).fitness, kFit);
+}
+
+TEST_F(Judging, TheClustersFaultsCountAndNameTheirNodes) {
+  tick.faults = {{kNodeNotStoring, 3}};
+  EXPECT_EQ(after(5).fitness, kDegraded);
+  tick.faults = {{kNodeNotStoring, 3}, {kNodeNotStoring, 1}, {kNotSaving}};
+  const Verdict verdict = after(2);
+  EXPECT_EQ(verdict.fitness, kUnfit);
+  EXPECT_THAT(*verdict.find(kNodeNotStoring), Field(&Verdict::Reason::ids, ElementsAre(1, 3)));
+}
+
+TEST_F(Judging, AStopOfTheTicksEndsASpellOfFitness) {
+  after(5);
+  tick.time = tick.time + 10s;
+  const Verdict back = after(1);
+  EXPECT_EQ(back, (Verdict{kFit, tick.time}));
+}
+
+}  // namespace
+}  // namespace wam::engine
