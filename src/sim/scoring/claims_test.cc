@@ -140,7 +140,7 @@ TEST_F(Scene, EmergencyIdentAndAWithdrawnCallsignAreDueAfterAWhile) {
 }
 
 TEST_F(Scene, AModeAcTrackOnABeaconBreaksItsPromise) {
-  fly("a", 0);
+  fly("passing", 1 / kDegreesPerM + 600);
   report("~1", 1 / kDegreesPerM + 50, {}, 20, 22);
   EXPECT_EQ(scored().breaches.by_promise[Promise::kNoBeacons].count, 2U);
 }

@@ -13,7 +13,6 @@
 namespace wam::sim {
 namespace {
 
-constexpr double kAtBeaconM = 200;
 // A target is still on an aircraft between two reports that are no more intervals apart than this.
 constexpr double kLiveIntervals = 2.2;
 
@@ -53,12 +52,6 @@ void count_claims(Tally& tally, const ClaimFindings& claims) {
   tally.wrong_flags.add_if_known(claims.wrong_flag);
   tally.withdrawn_callsigns.add_if_known(claims.withdrawn_callsign);
   tally.deaf_stations.add_if_known(claims.deaf_station);
-}
-
-bool at_beacon(const Network& network, const Geodetic& position) {
-  return std::ranges::any_of(network.beacons, [&](const Beacon& beacon) {
-    return offset_m(position, beacon.position).norm() < kAtBeaconM;
-  });
 }
 
 bool holds(const Ellipse& ellipse, const Eigen::Vector2d& east_north_m) {

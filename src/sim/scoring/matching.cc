@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kBeyondReplies = 1s;  // How long an aircraft exists before and after them.
 constexpr double kSwitchCostM = 200;     // More than an error that still counts as delivered.
+constexpr double kAtBeaconM = 200;
 constexpr double kWrongSquawkCostM = 50;
 constexpr double kVerticalWeight = 0.3;
 // What it costs a report to lie on an aircraft that has another target, in successive rounds. It
@@ -213,11 +214,13 @@ class Matcher {
     } else {
       flights = sky_.around(report);
     }
+    const double reach_m =
+        !address && at_beacon(feed_.network(), report.position) ? kAtBeaconM : kFalseBeyondM;
     std::vector<Choice> choices;
     for (const std::size_t candidate : flights) {
       const TrueFlight& flight = truth_.flights()[candidate];
       const double off_m = offset_m(flight.position_at(report.time), report.position).norm();
-      if (flies_at(flight, report.time) && (address || off_m <= kFalseBeyondM)) {
+      if (flies_at(flight, report.time) && (address || off_m <= reach_m)) {
         const Sample& sample = flight.samples[flight.nearest_sample(report.time)];
         choices.push_back({index, candidate, off_m + other_cost_m(report, sample)});
       }
@@ -249,6 +252,13 @@ std::optional<WallTime> passing_time(const TrueFlight& flight, const Geodetic& p
 }
 
 }  // namespace
+
+bool at_beacon(const Network& network, const Geodetic& position) {
+  return std::ranges::any_of(network.beacons, [&](const Beacon& beacon) {
+    return std::abs(beacon.position.lat_deg - position.lat_deg) < kSearchDeg &&
+           offset_m(position, beacon.position).norm() < kAtBeaconM;
+  });
+}
 
 Matches match_reports(const Truth& truth, const Feed& feed) {
   std::vector<std::vector<std::size_t>> by_target(feed.targets().size());

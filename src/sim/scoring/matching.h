@@ -18,6 +18,10 @@ constexpr double kFalseBeyondM = 1000;
 using Matches = std::vector<std::optional<std::size_t>>;
 [[nodiscard]] Matches match_reports(const Truth& truth, const Feed& feed);
 
+// Whether a beacon stands within 200 m. A Mode A/C report there is of no aircraft that is further
+// off.
+[[nodiscard]] bool at_beacon(const Network& network, const Geodetic& position);
+
 // What was added to the times of `truth` to make `feed`, found from where Mode S aircraft were.
 // Good to about a millisecond. Empty if there is nothing to go by.
 [[nodiscard]] std::optional<Duration> infer_shift(const Truth& truth, const Feed& feed);
