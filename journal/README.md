@@ -75,6 +75,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 - [The simulator: slices, hearing and what `heard_by` means](simulator.md)
 - [The scorer: matching reports to aircraft, and the grid's phase](scoring.md)
+- [Simulating an ordinary day, and scoring it fairly](ordinary-day.md)
 - [Simulating the cluster](simulation.md)
 - [A second, independent world](second-world.md)
 - [An independent check of the promises](independent-check.md)

@@ -52,7 +52,7 @@ corridor easy, so it was not done. The same losses left `dense-radio` at 767,000
 names (1.00M and 1.50M).
 
 It is still kinder than real air in one way: a station outside the chosen few is not disturbed by
-the reply at all.
+the reply at all, unless the scenario [says so](ordinary-day.md).
 
 ## `heard_by`
 
