@@ -11,6 +11,7 @@
 #include "engine/calibration/errors/traffic_study.h"
 #include "engine/calibration/health/diagnosis.h"
 #include "engine/calibration/health/jump_search.h"
+#include "engine/calibration/integrity/supervision.h"
 #include "engine/calibration/order_statistics.h"
 #include "engine/tiles/tiling.h"
 
@@ -36,7 +37,7 @@ constexpr Chore kFitBiases{1s, 575ms};
 constexpr Chore kReview{1s, 0ms};
 // Clocks are placed anew at the first listening after this, unless there is news that cannot wait.
 constexpr Duration kCalmUpdate = 150ms;
-constexpr Chore kSeams{1s, 550ms};  // At the next update.
+constexpr Chore kFitRegions{1s, 550ms};  // At the next update.
 
 // A link that is this much later than most is backlogged.
 constexpr Duration kBacklogBeyondMedian = 200ms;
@@ -114,9 +115,14 @@ struct Calibrator::State {
   }
 
   void update_clocks(WallTime now) {
-    if (kSeams.falls_between(updated_at, now)) {
-      traffic.close_seams(records);
+    if (kFitRegions.falls_between(updated_at, now)) {
+      traffic.fit_regions(records);
+      if (restart_unsound_areas(records, now)) {
+        traffic.restart(records);
+        sites = corrected_sites(*surveyed, records);
+      }
     }
+    check_beacon_ranges(records, now);
     timekeeper.update(records, now);
     make_table();
     updated_at = now;
@@ -127,6 +133,7 @@ struct Calibrator::State {
     const std::vector<StationIndex> moved = check_station_surveys(records);
     for (const StationIndex station : moved) {
       traffic.note_moved(station);
+      records.stations[station].integrity.note_correction();
     }
     if (!moved.empty()) {
       sites = corrected_sites(*surveyed, records);
@@ -154,7 +161,10 @@ struct Calibrator::State {
     clocks.reserve(records.stations.size());
     echoes.reserve(records.stations.size());
     for (const StationRecord& station : records.stations) {
-      clocks.push_back(station.clock);
+      StationClock& clock = clocks.emplace_back(station.clock);
+      if (!clock.refusal && station.integrity.bars_reports()) {
+        clock.refusal = NoArrival::kFaultyStation;
+      }
       echoes.push_back(station.errors.echo_map.echoes());
     }
     table = std::make_shared<const ClockTable>(sites, std::move(clocks), traffic.noise_by_signal(),

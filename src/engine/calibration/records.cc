@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/solving/limits.h"
 #include "engine/solving/propagation.h"
 
 namespace wam::engine {
@@ -26,6 +27,7 @@ std::vector<bool> reconcile_stations(std::vector<StationRecord>& records, const 
     moved.push_back(record.position != station.position);
     if (moved.back()) {
       record.errors = {};
+      record.integrity = {};
     }
     record.id = station.id;
     record.position = station.position;
@@ -61,6 +63,8 @@ void Measurements::note(StationTime arrival) {
 void survey(Path& path, const Beacon& beacon, StationIndex station, const Sites& sites, Air air) {
   path.index = station;
   path.flight_ns = flight_ns(beacon.position, sites[station], air);
+  path.beyond_horizon = (sites[station].position_ecef_m - to_ecef(beacon.position)).norm() >
+                        reach_m(beacon.position.height_m) + reach_m(sites[station].height_m);
 }
 
 void change_air(Records& records, const Sites& sites, Air air) {

@@ -11,6 +11,7 @@
 #include "engine/calibration/errors/station_errors.h"
 #include "engine/calibration/health/clock_watch.h"
 #include "engine/calibration/health/delivery.h"
+#include "engine/calibration/integrity/integrity.h"
 
 namespace wam::engine {
 
@@ -39,11 +40,12 @@ struct Measurements {
 struct StationRecord {
   StationId id = 0;
   Geodetic position;
-  StationClock clock;  // As in the table in force.
+  StationClock clock;  // As in the table in force, unless `integrity` bars it there.
   Measurements measured;
   ClockWatch watch;
   Delivery delivery;
   StationErrors errors;
+  Integrity integrity;
   std::uint32_t cell = 0;                 // The nearest of the beacons that it last heard.
   std::optional<StitchedClock> stitched;  // Empty while no beacon ties it to another station.
 
@@ -56,7 +58,7 @@ struct StationRecord {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.id, self.position, self.clock, self.measured, self.watch, self.delivery,
-                    self.errors, self.cell, self.stitched);
+                    self.errors, self.integrity, self.cell, self.stitched);
   }
 };
 
@@ -88,7 +90,7 @@ struct Records {
 // if the network is the one that the records were made for.
 void reconcile(Records& records, const Sites& sites);
 
-// Sets the path's `index` and `flight_ns`.
+// Sets the path's `index`, `flight_ns` and `beyond_horizon`.
 void survey(Path& path, const Beacon& beacon, StationIndex station, const Sites& sites, Air air);
 
 // Works out every path's flight time anew, if `air` is not that of the records.

@@ -79,6 +79,7 @@ struct Path {
   // From the network description, and not saved.
   StationIndex index = 0;
   double flight_ns = 0;
+  bool beyond_horizon = false;
 
   [[nodiscard]] ClockEvent event_of(ClockEvent::Kind kind, const BeaconSighting& sighting) const {
     return {kind, index, sighting.arrival, sighting.order};

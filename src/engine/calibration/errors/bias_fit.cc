@@ -23,7 +23,7 @@ constexpr float kForgottenInformation = 1e-8F;
 
 // A reply's weight is that of Student's distribution with this many degrees of freedom.
 constexpr double kTailFreedom = 4;
-// A reply that fits worse has a faulty station, which is for seams.h and station_errors.h.
+// A reply that fits worse has a faulty station, which is for regional_bias.h and station_errors.h.
 constexpr double kLeastTrust = 0.1;
 
 // What the iteration leaves undone shows again in the next second's replies.

@@ -28,6 +28,9 @@ class BiasFit {
   // Moves the biases by what the replies since the last call, `seconds` ago, show.
   void apply(Records& records, int seconds);
 
+  // Forgets all replies.
+  void restart(const Records& records);
+
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.nodes_, self.age_s_);
@@ -51,7 +54,6 @@ class BiasFit {
   // The lower triangle, for the stations and then the beacons.
   [[nodiscard]] Eigen::SparseMatrix<double> information(const Records& records) const;
   void fade(int seconds);
-  void restart(const Records& records);
 
   std::vector<Node> nodes_;
   int age_s_ = 0;

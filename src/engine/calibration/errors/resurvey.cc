@@ -161,8 +161,8 @@ bool beats(const Story& story, const Story& as_surveyed, double evidence) {
          story.misfit < std::max(kMostMisfit, as_surveyed.misfit / kGrossImprovement);
 }
 
-Resurvey elsewhere(const Story& story) {
-  return {Finding::kElsewhere, story.shift_m, story.offset_m, story.misfit};
+Resurvey find(Finding finding, const Story& story) {
+  return {finding, story.shift_m, story.offset_m, story.misfit};
 }
 
 }  // namespace
@@ -174,7 +174,7 @@ Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed)
   const Story as_surveyed = tell(lengths, Eigen::Vector3d::Zero(), 1);
   // Sound lengths lose about a half each.
   if (as_surveyed.loss < 0.3 * static_cast<double>(lengths.size()) + kEvidenceForFeet) {
-    return {Finding::kAsSurveyed};
+    return find(Finding::kAsSurveyed, as_surveyed);
   }
   const Eigen::Vector3d up = vertical_at(to_ecef(surveyed)).up;
   const Story in_feet = tell(lengths, up * surveyed.height_m * (kMetresPerFoot - 1), 1);
@@ -186,20 +186,20 @@ Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed)
       kFreeFitsChanceGain + (feet_effect_m > kLeastEffectM ? kFreeFitsShare * as_surveyed.loss : 0);
   if (beats(in_feet, as_surveyed, kEvidenceForFeet) && feet_effect_m > kMostByAirM &&
       in_feet.loss < anywhere.loss + allowance) {
-    return elsewhere(in_feet);
+    return find(Finding::kElsewhere, in_feet);
   }
   if (beats(anywhere, as_surveyed, kEvidenceForElsewhere) &&
       effect_m(lengths, anywhere.shift_m) > kLeastEffectM) {
     const Story kept = keep_level(lengths, anywhere, up);
     const double against_height = square(up.dot(kept.shift_m) / kUsualHeightErrorM) / 2;
     if (beats(anywhere, as_surveyed, kEvidenceForElsewhere + against_height)) {
-      return elsewhere(kept);
+      return find(Finding::kElsewhere, kept);
     }
   }
   const bool none_better =
       std::min(in_feet.loss, anywhere.loss) > as_surveyed.loss - kEvidenceForFeet;
-  return {none_better && as_surveyed.misfit < kMostMisfit ? Finding::kAsSurveyed
-                                                          : Finding::kUnclear};
+  return none_better && as_surveyed.misfit < kMostMisfit ? find(Finding::kAsSurveyed, as_surveyed)
+                                                         : Resurvey{};
 }
 
 }  // namespace wam::engine

@@ -23,7 +23,7 @@ struct Resurvey {
   enum class Finding : std::uint8_t { kUnclear, kAsSurveyed, kElsewhere };
 
   Finding finding = Finding::kUnclear;
-  // These are for kElsewhere.
+  // These are not for kUnclear.
   Eigen::Vector3d shift_m = Eigen::Vector3d::Zero();  // Along the ECEF axes.
   double offset_m = 0;
   double misfit = 0;  // The typical residual that is left, in standard deviations.

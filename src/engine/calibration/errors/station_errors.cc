@@ -15,14 +15,13 @@ using maths::square;
 
 constexpr int kMemory = 200;             // Samples.
 constexpr double kBiasWanderNs2 = 0.02;  // For each sample, which gives the bias about that memory.
-// A larger bias is for seams.h to find, together with the neighbours'. It cannot for a station
-// that hears few aircraft, which after a while goes its own way.
-constexpr Duration kTimeForSeams = 4s;
+// A larger bias is found by regional_bias.h, together with the neighbours', or while it is
+// excluded.
 constexpr float kMostBiasNs2 = 50 * 50;
 constexpr double kLongestEchoNs = 300;
 // A sample tells of the noise by the square of its share, but the earlier ones may have had more.
 constexpr double kLeastInformation = 0.1;
-constexpr double kMostErrorNs2 = 1e5 * 1e5;
+constexpr double kMostNoiseNs2 = 500 * 500;
 
 // Noise alone gives the trend a standard deviation of 0.26, and the energy one of 0.37 about 1.
 constexpr float kRecentGain = 1.0F / 8;
@@ -40,40 +39,39 @@ constexpr double kConfirmedWithin = 0.2;  // Two checks in a row must agree this
 // Aircraft are often weaker than beacons.
 constexpr double kAircraftNoiseRatio = 1.5;
 
-void keep_length(StationErrors& errors, const Residual& residual) {
-  if (!residual.firm) {
-    return;
-  }
-  const double from_survey_m = residual.to_aircraft_m.norm();
-  const double from_shift_m =
-      errors.shift_m ? (residual.to_aircraft_m - *errors.shift_m).norm() : from_survey_m;
-  const double excess_m =
-      (residual.late_ns.excess + residual.echo.late_ns + errors.bias_ns) * kLightMetresPerNs +
-      from_shift_m - from_survey_m;
-  const double variance_m2 =
-      (residual.late_ns.others_variance + kAircraftNoiseRatio * residual.beacon_noise_ns2) *
-      square(kLightMetresPerNs);
-  if (errors.lengths.size() >= kMostLengths) {
-    errors.lengths.erase(errors.lengths.begin());
-  }
-  errors.lengths.push_back({residual.to_aircraft_m.cast<float>(), static_cast<float>(excess_m),
-                            static_cast<float>(variance_m2)});
-  errors.new_lengths = std::min<std::uint16_t>(errors.new_lengths + 1, kMostLengths);
-}
-
 }  // namespace
 
 double Residual::sigmas() const {
   return late_ns.excess / std::sqrt(variance_ns2 + late_ns.others_variance);
 }
 
-void StationErrors::learn(const Residual& residual, WallTime now) {
+void StationErrors::keep_length(const Residual& residual) {
+  if (!residual.firm) {
+    return;
+  }
+  const double from_survey_m = residual.to_aircraft_m.norm();
+  const double from_shift_m = shift_m ? (residual.to_aircraft_m - *shift_m).norm() : from_survey_m;
+  const double excess_m =
+      (residual.late_ns.excess + residual.echo.late_ns + bias_ns) * kLightMetresPerNs +
+      from_shift_m - from_survey_m;
+  const double variance_m2 =
+      (residual.late_ns.others_variance + kAircraftNoiseRatio * residual.beacon_noise_ns2) *
+      square(kLightMetresPerNs);
+  if (lengths.size() >= kMostLengths) {
+    lengths.erase(lengths.begin());
+  }
+  lengths.push_back({residual.to_aircraft_m.cast<float>(), static_cast<float>(excess_m),
+                     static_cast<float>(variance_m2)});
+  new_lengths = std::min<std::uint16_t>(new_lengths + 1, kMostLengths);
+}
+
+void StationErrors::learn(const Residual& residual) {
   const double expected_ns2 = residual.variance_ns2 + residual.late_ns.others_variance;
   const double sigmas = std::clamp(residual.sigmas(), -kMostResidualSigmas, kMostResidualSigmas);
   double noise = noise_ns2.value_or(residual.beacon_noise_ns2);
   if (shift_m || proposed_shift_m || samples < kMostLengths ||
       is_troubled(residual.beacon_noise_ns2) || echo_map.count() >= kSuspectEchoCount) {
-    keep_length(*this, residual);
+    keep_length(residual);
   } else if (!lengths.empty()) {
     lengths.erase(lengths.begin());
     new_lengths = 0;
@@ -103,11 +101,7 @@ void StationErrors::learn(const Residual& residual, WallTime now) {
     trend /= 2;
     energy = std::min(energy, kEnergyTooHigh / 2);
   }
-  if (samples == 0 || !is_troubled(residual.beacon_noise_ns2)) {
-    calm_at = now;
-  }
-  bias_ns2 = static_cast<float>(
-      std::min(bias_variance, now - calm_at < kTimeForSeams ? kMostBiasNs2 : kMostErrorNs2));
+  bias_ns2 = std::min(static_cast<float>(bias_variance), kMostBiasNs2);
 
   // The share of the scatter that is the station's own says how much the sample tells of it.
   const double own_share = residual.noise_ns2 / expected_ns2;
@@ -115,9 +109,8 @@ void StationErrors::learn(const Residual& residual, WallTime now) {
   const double information = samples * std::max(square(own_share), kLeastInformation) + 10;
   noise *=
       echo && !far_off ? 1 : 1 + own_share * (square(sigmas) - 1) / (far_off ? 3 : information);
-  noise_ns2 = static_cast<float>(std::clamp(noise, ClockFilter::kLeastNoiseNs2, kMostErrorNs2));
+  noise_ns2 = static_cast<float>(std::clamp(noise, ClockFilter::kLeastNoiseNs2, kMostNoiseNs2));
   samples = static_cast<std::uint16_t>(std::min(samples + 1, kMemory));
-  sampled_at = now;
 }
 
 void StationErrors::move_bias(double ns) {
@@ -138,7 +131,7 @@ bool StationErrors::survey_is_due() const {
          new_lengths >= std::max<std::size_t>(2, lengths.size() / 4);
 }
 
-bool StationErrors::check_survey(const Geodetic& surveyed, double beacon_noise_ns2) {
+bool StationErrors::check_survey(const Geodetic& surveyed, double beacon_noise_ns2, bool faulty) {
   new_lengths = 0;
   const Resurvey found = resurvey(lengths, surveyed);
   const bool elsewhere = found.finding == Resurvey::Finding::kElsewhere;
@@ -150,7 +143,7 @@ bool StationErrors::check_survey(const Geodetic& surveyed, double beacon_noise_n
       return false;
     }
     // Once it is about right, the finer learning goes on undisturbed.
-    if (shift_m && (found.shift_m - *shift_m).norm() < kSameShiftM) {
+    if (shift_m && !faulty && (found.shift_m - *shift_m).norm() < kSameShiftM) {
       return false;
     }
     shift_m = found.shift_m;
@@ -161,14 +154,19 @@ bool StationErrors::check_survey(const Geodetic& surveyed, double beacon_noise_n
     bias_ns2 = *noise_ns2 / 8;
     return true;
   }
-  if (shift_m && found.finding == Resurvey::Finding::kAsSurveyed &&
-      lengths.size() == kMostLengths) {
+  if (found.finding != Resurvey::Finding::kAsSurveyed) {
+    return false;
+  }
+  const bool moves_back = shift_m && lengths.size() == kMostLengths;
+  if (moves_back) {
     bias_ns2 = kMostBiasNs2;
     shift_m.reset();
     echo_map = {};
-    return true;
   }
-  return false;
+  if (faulty && !shift_m) {
+    move_bias(found.offset_m / kLightMetresPerNs - bias_ns);
+  }
+  return moves_back;
 }
 
 bool StationErrors::is_unsettled() const {

@@ -41,7 +41,6 @@ struct StationErrors {
   float energy = 1;
   std::uint16_t samples = 0;
   WallTime sampled_at;
-  WallTime calm_at;  // When it last had no trouble.
   EchoMap echo_map;
 
   // Where it really is, along the ECEF axes. Its arrivals are solved from there.
@@ -50,7 +49,9 @@ struct StationErrors {
   std::vector<PathLength> lengths;  // While the survey is new or in question. Oldest first.
   std::uint16_t new_lengths = 0;
 
-  void learn(const Residual& residual, WallTime now);
+  void learn(const Residual& residual);
+  // For a residual that is too far off to learn from. It may still show where the station is.
+  void keep_length(const Residual& residual);
 
   void move_bias(double ns);
   void forget_bias() {
@@ -60,8 +61,9 @@ struct StationErrors {
   }
 
   [[nodiscard]] bool survey_is_due() const;
-  // Returns whether `shift_m` has changed.
-  bool check_survey(const Geodetic& surveyed, double beacon_noise_ns2);
+  // Returns whether `shift_m` has changed. A faulty station learns no other way, so it also
+  // gets its bias here.
+  bool check_survey(const Geodetic& surveyed, double beacon_noise_ns2, bool faulty);
 
   // Whether aircraft fit it much worse than its beacons do.
   [[nodiscard]] bool is_troubled(double beacon_noise_ns2) const;
@@ -71,7 +73,7 @@ struct StationErrors {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.bias_ns, self.bias_ns2, self.noise_ns2, self.trend, self.energy,
-                    self.samples, self.sampled_at, self.calm_at, self.echo_map, self.shift_m,
+                    self.samples, self.sampled_at, self.echo_map, self.shift_m,
                     self.proposed_shift_m, self.lengths, self.new_lengths);
   }
 };

@@ -17,7 +17,7 @@ Residual late_by(double ns) {
 StationErrors settled() {
   StationErrors errors;
   for (int i = 0; i < 200; ++i) {
-    errors.learn(late_by(i % 2 == 0 ? 25 : -25), {});
+    errors.learn(late_by(i % 2 == 0 ? 25 : -25));
   }
   return errors;
 }
@@ -25,7 +25,7 @@ StationErrors settled() {
 TEST(StationErrors, OneReplyNeverMakesADoubtfulBiasCertain) {
   StationErrors errors = settled();
   errors.move_bias(2000);
-  errors.learn(late_by(40), {});
+  errors.learn(late_by(40));
   EXPECT_GT(errors.bias_ns2, 400);
 }
 
@@ -33,7 +33,7 @@ TEST(StationErrors, OccasionalEchoesAreNotTakenForNoise) {
   StationErrors errors = settled();
   const float before_ns2 = *errors.noise_ns2;
   for (int i = 0; i < 200; ++i) {
-    errors.learn(late_by(i % 20 == 0 ? 400 : (i % 2 == 0 ? 26 : -26)), {});
+    errors.learn(late_by(i % 20 == 0 ? 400 : (i % 2 == 0 ? 26 : -26)));
   }
   EXPECT_NEAR(*errors.noise_ns2, before_ns2, 0.1 * before_ns2);
 }
@@ -43,7 +43,7 @@ TEST(StationErrors, ANewPlaceThatWaitsForItsSecondCheckGetsOne) {
   ASSERT_TRUE(errors.lengths.empty());
   errors.proposed_shift_m = Eigen::Vector3d(0, 0, -150);
   for (int i = 0; i < 8; ++i) {
-    errors.learn(late_by(i % 2 == 0 ? 25 : -25), {});
+    errors.learn(late_by(i % 2 == 0 ? 25 : -25));
   }
   EXPECT_TRUE(errors.survey_is_due());
 }

@@ -22,8 +22,8 @@ std::vector<PathLength> lengths_of(const BeaconRecord& beacon, const Records& re
   std::vector<PathLength> lengths;
   for (const Path& path : beacon.cell.paths()) {
     const StationErrors& errors = records.stations[path.index].errors;
-    if (errors.samples < kFewestSamples || !path.accepted_at ||
-        now - *path.accepted_at > kMaxCalibrationAge) {
+    if (errors.samples < kFewestSamples || records.stations[path.index].integrity.is_excluded() ||
+        !path.accepted_at || now - *path.accepted_at > kMaxCalibrationAge) {
       continue;
     }
     const Eigen::Vector3d said_m = surveyed[path.index].position_ecef_m - position;
@@ -54,7 +54,8 @@ std::vector<StationIndex> check_station_surveys(Records& records) {
 
   std::vector<StationIndex> moved;
   for (StationRecord* station : due) {
-    if (station->errors.check_survey(station->position, station->stitched->noise_ns2)) {
+    if (station->errors.check_survey(station->position, station->stitched->noise_ns2,
+                                     station->integrity.is_faulty())) {
       moved.push_back(static_cast<StationIndex>(station - records.stations.data()));
     }
   }

@@ -24,6 +24,16 @@ constexpr Duration kLongSampleGap = 1s;
 // Only one reply in 24 comes from the direction in question, so such a station counts for more.
 constexpr std::size_t kVotesOfAnOpenEcho = 2;
 
+// In each round, which is 100 ms. One search takes up to 0.2 ms.
+constexpr std::size_t kLeastSearches = 8;
+constexpr std::size_t kStationsPerSearch = 16;
+
+// An error of 150 m in range. Smaller ones are learned: as bias, noise, echoes or a wrong survey.
+constexpr double kOutlierNs = 500;
+constexpr double kOutlierSigmas = 3;
+// A prediction that is vaguer would not show such an error.
+constexpr double kWorstPredictionNs = 200;
+
 // Where timing tells less than this, it is also too far from linear in the height.
 constexpr double kWorstTimedHeightM = 200;
 // With a looser height, a low aircraft may be solved at its mirror image.
@@ -57,6 +67,13 @@ bool others_agree(const CrossCheck& check, std::size_t timing) {
   return check.spare >= 2 && check.chi_square - own_part < kMostChiSquarePerSpare * spare;
 }
 
+// A station that the fix leans on would be blamed for the errors of the others, magnified.
+bool is_outlier(const Residual& residual, bool used) {
+  const auto& [excess_ns, others_ns2] = residual.late_ns;
+  return std::abs(excess_ns) > kOutlierNs + kOutlierSigmas * std::sqrt(others_ns2) &&
+         (!used || others_ns2 < residual.variance_ns2);
+}
+
 bool is_wanted(std::span<const ReplySample> reply, const Records& records, const Sites& sites,
                WallTime now) {
   std::size_t usable = 0;
@@ -68,7 +85,10 @@ bool is_wanted(std::span<const ReplySample> reply, const Records& records, const
     }
     const StationErrors& errors = records.stations[*index].errors;
     const Duration gap = now - errors.sampled_at;
-    if (gap > kLongSampleGap || errors.is_unsettled()) {
+    const Integrity& integrity = records.stations[*index].integrity;
+    const bool eager = integrity.is_faulty() ? gap > kShortSampleGap
+                                             : errors.is_unsettled() || integrity.is_suspect();
+    if (gap > kLongSampleGap || eager) {
       return true;
     }
     ++usable;
@@ -86,35 +106,41 @@ bool is_within_one_part(const SampledReply& reply, const Records& records) {
          reply.stations.end();
 }
 
-void add_to_seams(Seams& seams, const SampledReply& reply, const CrossCheck& check,
-                  const Records& records) {
-  boost::container::static_vector<Seams::Row, kMostArrivals + 1> rows;
-  bool troubled = false;
-  for (std::size_t i = 0; i < check.rows.size(); ++i) {
-    const auto& [slope, residual_m, weight] = check.rows[i];
+void keep_for_regions(RegionalBias& regions, const SampledReply& reply, const Records& records,
+                      bool troubled) {
+  boost::container::static_vector<RegionalBias::Row, kMostArrivals + 1> rows;
+  for (std::size_t i = 0; i < reply.check.rows.size(); ++i) {
+    const auto& [slope, residual_m, weight] = reply.check.rows[i];
     const Eigen::Vector3f unit = slope.head<3>().cast<float>();
-    Seams::Row& row = rows.emplace_back();
-    row.slope = {unit.x(), unit.y(), unit.z()};
-    row.late_ns = static_cast<float>(residual_m / kLightMetresPerNs);
+    RegionalBias::Row row{.slope = {unit.x(), unit.y(), unit.z()}};
     if (i == reply.stations.size()) {
+      row.late_ns = static_cast<float>(residual_m / kLightMetresPerNs);
       row.variance_ns2 = static_cast<float>(1 / (weight * square(kLightMetresPerNs)));
-      continue;
+      rows.push_back(row);
+      break;
     }
     row.station = reply.stations[i];
     const StationRecord& station = records.stations[row.station];
+    if (station.integrity.is_faulty()) {
+      continue;
+    }
+    row.range_ns = static_cast<float>(
+        (reply.fix->position_ecef_m - reply.timings[i].station_ecef_m).norm() / kLightMetresPerNs);
+    row.late_ns = static_cast<float>(residual_m / kLightMetresPerNs + station.errors.bias_ns);
     const float beacon_noise_ns2 = station.stitched->noise_ns2;
     row.variance_ns2 = 2 * beacon_noise_ns2 + station.stitched->offset_ns2;
-    troubled =
-        troubled || seams.is_mending(row.station) || station.errors.is_troubled(beacon_noise_ns2);
+    rows.push_back(row);
+    troubled = troubled || regions.is_mending(row.station) || station.integrity.is_suspect() ||
+               station.errors.is_troubled(beacon_noise_ns2);
   }
   if (troubled) {
-    seams.add_troubled({rows.data(), rows.size()});
+    regions.add_troubled({rows.data(), rows.size()});
   } else {
-    seams.add_calm({rows.data(), rows.size()});
+    regions.add_calm({rows.data(), rows.size()});
   }
 }
 
-// No reply joins two islands, so each keeps its median bias. Else a seam would show when they
+// No reply joins two islands, so each keeps its median bias. Else a step would show when they
 // rejoin.
 void move_biases(Records& records, std::span<const double> late_ns) {
   std::map<IslandId, std::vector<double>> by_island;
@@ -129,7 +155,11 @@ void move_biases(Records& records, std::span<const double> late_ns) {
   for (std::size_t index = 0; index < late_ns.size(); ++index) {
     StationRecord& station = records.stations[index];
     if (station.stitched) {
-      station.errors.move_bias(late_ns[index] - by_island[station.stitched->island].front());
+      const double ns = late_ns[index] - by_island[station.stitched->island].front();
+      station.errors.move_bias(ns);
+      if (std::abs(ns) > kOutlierNs) {
+        station.integrity.note_correction();
+      }
     }
   }
 }
@@ -155,158 +185,130 @@ void centre_biases(Records& records) {
 
 void TrafficStudy::study(std::span<const ReplySample> samples, Records& records,
                          const ClockTable& table, WallTime tick_time) {
+  Round round{records, table, tick_time,
+              kLeastSearches + records.stations.size() / kStationsPerSearch};
   each_reply(samples, kReplySpread, [&](std::span<const ReplySample> reply) {
-    if (reply.size() >= kFewestStations) {
-      study_reply(reply, records, table, tick_time);
+    if (reply.size() >= kFewestStations && is_wanted(reply, records, table.sites(), tick_time)) {
+      study_reply(reply, round);
     }
   });
 }
 
-// Those of its receptions that are on the time scale of the first.
-//
-// The timings come from the records, which the last reply may have changed, and not from the table,
-// which is up to 200 ms behind. Against the table, each reply would correct the same error again.
-SampledReply TrafficStudy::calibrate(std::span<const ReplySample> samples, const Records& records,
-                                     const Sites& sites) const {
-  for (const ReplySample& sample : samples) {
-    if (const auto index = sites.index_of(sample.station)) {
-      prefetch_value(records.stations[*index].stitched);
-      prefetch_value(records.stations[*index].errors);
-      prefetch_line(&sites[*index]);
-    }
-  }
-  SampledReply reply;
-  reply.pressure_alt_m = samples.front().altitude_ft * kMetresPerFoot;
-  std::optional<IslandId> island;
-  for (const ReplySample& sample : samples) {
-    const std::optional<StationIndex> index = sites.index_of(sample.station);
-    if (!index || reply.stations.size() == kMostArrivals ||
-        std::ranges::count(reply.stations, *index) > 0) {
-      continue;
-    }
-    const StationRecord& station = records.stations[*index];
-    if (station.clock.refusal || !station.stitched || !station.clock.age_at(sample.arrival) ||
-        station.stitched->island != island.value_or(station.stitched->island)) {
-      continue;
-    }
-    island = station.stitched->island;
-    reply.stations.push_back(*index);
-    reply.signals_centi_dbfs.push_back(sample.signal_centi_dbfs);
-    reply.timings.push_back(
-        {sites[*index].position_ecef_m, sites[*index].height_m,
-         station.stitched->map.ns_after(samples.front().roughly, sample.arrival) -
-             station.errors.bias_ns,
-         station.noise_ns2() * noise_by_signal_.factor(sample.signal_centi_dbfs) +
-             station.steady_ns2() + station.clock.coasting_ns2(sample.arrival),
-         std::nullopt, air()});
-  }
-  return reply;
-}
-
-// Solves it however badly it fits, and then takes the known echoes off its timings.
-bool TrafficStudy::locate(SampledReply& reply, const ClockTable& table) {
-  // The station that heard first is near enough to choose a region.
-  const HeightOffset near = heights()->at(reply.timings[0].station_ecef_m, reply.pressure_alt_m);
-  const auto solved = solve(reply.span(), {.height = near.height_at(reply.pressure_alt_m),
-                                           .worst_sigma_m = 1e5,
-                                           .most_exclusions = 2,
-                                           .worst_misfit = 1e9});
-  if (!std::holds_alternative<Fix>(solved)) {
-    return false;
-  }
-  reply.fix = std::get<Fix>(solved);
-  reply.offset = heights()->at(reply.fix.position_ecef_m, reply.pressure_alt_m);
-  for (std::size_t i = 0; i < reply.stations.size(); ++i) {
-    const Echo echo = table.echo_towards(reply.stations[i], reply.fix.position_ecef_m);
-    reply.echoes.push_back(echo);
-    reply.timings[i].time_ns -= echo.late_ns;
-    reply.timings[i].variance_ns2 += square(echo.sigma_ns);
-  }
-  return true;
-}
-
-void TrafficStudy::study_reply(std::span<const ReplySample> samples, Records& records,
-                               const ClockTable& table, WallTime tick_time) {
-  if (!is_wanted(samples, records, table.sites(), tick_time)) {
+void TrafficStudy::study_reply(std::span<const ReplySample> samples, Round& round) {
+  Records& records = round.records;
+  SampledReply reply(samples, records, round.table.sites(), noise_by_signal_, air());
+  const std::span<const StationIndex> stations(reply.stations.data(), reply.stations.size());
+  if (stations.size() < kFewestStations || reply.reference_count < kFewestArrivals) {
     return;
   }
-  SampledReply reply = calibrate(samples, records, table.sites());
-  bias_fit_.prefetch_rows({reply.stations.data(), reply.stations.size()});
-  for (const StationIndex station : reply.stations) {
-    table.prefetch_echoes(station);
+  bias_fit_.prefetch_rows(stations);
+  for (const StationIndex station : stations) {
+    round.table.prefetch_echoes(station);
   }
-  if (reply.stations.size() < kFewestStations || !locate(reply, table)) {
+  const Consistency consistency = reply.locate(round.table, *heights(), round.searches_left);
+  if (consistency == Consistency::kUnclear) {
     return;
   }
-  const CrossCheck check =
-      cross_check(reply.span(), reply.offset.height_at(reply.pressure_alt_m), reply.fix);
-  learn_stations(reply, check, records, table, tick_time);
-  add_to_seams(seams_, reply, check, records);
+  for (const StationIndex station : stations) {
+    records.stations[station].errors.sampled_at = round.now;
+  }
+  if (consistency == Consistency::kUnexplained) {
+    for (const StationIndex station : stations.first(reply.reference_count)) {
+      records.stations[station].integrity.note_unexplained(reply.frame_key, round.now);
+    }
+    if (reply.fix) {
+      keep_for_regions(regions_, reply, records, true);
+    }
+    return;
+  }
+
+  for (std::size_t i = 0; i < stations.size(); ++i) {
+    learn_station(reply, i, round);
+  }
+  keep_for_regions(regions_, reply, records, false);
   if (is_within_one_part(reply, records) &&
-      std::ranges::none_of(reply.stations, [&](auto index) { return seams_.is_mending(index); })) {
-    bias_fit_.add({reply.stations.data(), reply.stations.size()}, check);
+      std::ranges::none_of(stations, [&](auto index) { return regions_.is_mending(index); })) {
+    bias_fit_.add(stations, reply.check);
   }
-  const std::optional<Eigen::Vector2d> per_air_m = air_.add(reply.span(), reply.fix);
-  if (check.height && per_air_m) {
-    learn_height(reply, *check.height, *per_air_m);
+  const std::optional<Eigen::Vector2d> per_air_m = air_.add(reply.span(), *reply.fix);
+  if (reply.check.height && per_air_m) {
+    learn_height(reply, *reply.check.height, *per_air_m);
   }
 }
 
-void TrafficStudy::learn_stations(const SampledReply& reply, const CrossCheck& check,
-                                  Records& records, const ClockTable& table, WallTime tick_time) {
-  const Ecef& position = reply.fix.position_ecef_m;
-  for (std::size_t i = 0; i < reply.stations.size(); ++i) {
-    if (!check.timings[i]) {
-      continue;
-    }
-    StationRecord& station = records.stations[reply.stations[i]];
-    const std::int16_t signal = reply.signals_centi_dbfs[i];
-    const Eigen::Vector3d from_site = position - reply.timings[i].station_ecef_m;
-    const Residual residual{*check.timings[i],
-                            reply.timings[i].variance_ns2,
-                            station.noise_ns2() * noise_by_signal_.factor(signal),
-                            station.stitched->noise_ns2,
-                            from_site + station.errors.shift_m.value_or(Eigen::Vector3d::Zero()),
-                            reply.offset.sigma_m < kFirmHeightM && others_agree(check, i),
-                            table.sector_towards(reply.stations[i], position),
-                            reply.echoes[i]};
-    if (station.errors.lengths.empty()) {
-      const double own_share =
-          residual.noise_ns2 / (residual.variance_ns2 + residual.late_ns.others_variance);
-      noise_by_signal_.learn(
-          signal,
-          own_share * (std::min(square(residual.sigmas()), square(kMostResidualSigmas)) - 1));
-    }
-    station.errors.learn(residual, tick_time);
+void TrafficStudy::learn_station(const SampledReply& reply, std::size_t timing,
+                                 const Round& round) {
+  const StationIndex index = reply.stations[timing];
+  StationRecord& station = round.records.stations[index];
+  Integrity& integrity = station.integrity;
+  integrity.note_explained();
+  if (!reply.check.timings[timing]) {
+    return;
   }
+  const Ecef& position = reply.fix->position_ecef_m;
+  const std::int16_t signal = reply.signals_centi_dbfs[timing];
+  const Eigen::Vector3d from_site = position - reply.timings[timing].station_ecef_m;
+  const Residual residual{*reply.check.timings[timing],
+                          reply.timings[timing].variance_ns2,
+                          station.noise_ns2() * noise_by_signal_.factor(signal),
+                          station.stitched->noise_ns2,
+                          from_site + station.errors.shift_m.value_or(Eigen::Vector3d::Zero()),
+                          reply.offset.sigma_m < kFirmHeightM && others_agree(reply.check, timing),
+                          round.table.sector_towards(index, position),
+                          reply.echoes[timing]};
+
+  const bool was_excluded = integrity.is_excluded();
+  const bool outlier = is_outlier(residual, reply.uses(timing));
+  if (outlier) {
+    integrity.note_outlier(reply.kind, reply.frame_key, round.now);
+  } else if (residual.late_ns.others_variance < square(kWorstPredictionNs)) {
+    integrity.note_fit(reply.kind, round.now);
+  }
+  if (outlier || was_excluded) {
+    station.errors.keep_length(residual);
+    return;
+  }
+  if (station.errors.lengths.empty()) {
+    const double own_share =
+        residual.noise_ns2 / (residual.variance_ns2 + residual.late_ns.others_variance);
+    noise_by_signal_.learn(
+        signal, own_share * (std::min(square(residual.sigmas()), square(kMostResidualSigmas)) - 1));
+  }
+  station.errors.learn(residual);
 }
 
 void TrafficStudy::learn_height(const SampledReply& reply, const Discrepancy& found,
                                 const Eigen::Vector2d& per_air_m) {
   const double variance_m2 =
-      found.others_variance * misfit_of(reply.fix) + square(kAltimeterSigmaM);
+      found.others_variance * misfit_of(*reply.fix) + square(kAltimeterSigmaM);
   if (variance_m2 > square(kWorstTimedHeightM) || reply.pressure_alt_m > kHighestAltitudeM) {
     return;
   }
   const double surprise =
       square(found.excess / kHalfWeightSigmas) / (variance_m2 + square(reply.offset.sigma_m));
   const double offset_m = reply.offset.offset_m - found.excess - per_air_m.dot(air_.departure());
-  height_samples_.push_back({reply.fix.position_ecef_m.cast<float>(),
+  height_samples_.push_back({reply.fix->position_ecef_m.cast<float>(),
                              static_cast<float>(reply.pressure_alt_m), static_cast<float>(offset_m),
                              static_cast<float>(variance_m2 * (1 + surprise)),
                              per_air_m.cast<float>()});
 }
 
-void TrafficStudy::close_seams(Records& records) {
+void TrafficStudy::fit_regions(Records& records) {
   centre_biases(records);
-  std::vector<std::uint32_t> cells;
-  cells.reserve(records.stations.size());
+  std::vector<RegionalBias::Station> stations;
+  stations.reserve(records.stations.size());
   for (const StationRecord& station : records.stations) {
-    cells.push_back(station.cell < records.beacons.size() ? station.cell : 0);
+    stations.push_back({station.cell < records.beacons.size() ? station.cell : 0,
+                        station.errors.bias_ns, station.integrity.is_excluded()});
   }
-  if (const auto late_ns = seams_.close(cells)) {
+  if (const auto late_ns = regions_.solve(stations)) {
     move_biases(records, *late_ns);
   }
+}
+
+void TrafficStudy::restart(const Records& records) {
+  regions_ = {};
+  bias_fit_.restart(records);
 }
 
 void TrafficStudy::fit_biases(Records& records) {

@@ -36,11 +36,15 @@ StationVerdict verdict_of(const StationRecord& station, const StationHealth& hea
   if (health.survey_error) {
     return StationVerdict::kMisplaced;
   }
+  if (station.integrity.is_faulty()) {
+    return StationVerdict::kTimingFault;
+  }
   if (health.link_delay > kLongestUsableDelay) {
     return StationVerdict::kLate;
   }
   if (health.usable || health.calibration_age.value_or(kMaxCalibrationAge) < kMaxCalibrationAge) {
-    return StationVerdict::kSound;
+    return station.integrity.bars_reports() ? StationVerdict::kRecalibrating
+                                            : StationVerdict::kSound;
   }
   return watch.lost_since ? StationVerdict::kSettling : StationVerdict::kNoBeacon;
 }
@@ -60,7 +64,8 @@ StationHealth diagnose(const StationRecord& station, const UtcTie& tie, WallTime
     health.drift_ns_per_s = -clock.rate / (1 + clock.rate) * 1e9;
     health.island = clock.island;
     const Duration delay = health.link_delay.value_or(0ns);
-    health.usable = !clock.refusal && delay <= kLongestUsableDelay &&
+    health.usable = !clock.refusal && !station.integrity.bars_reports() &&
+                    delay <= kLongestUsableDelay &&
                     *health.calibration_age - delay < kMaxCalibrationAge;
   }
   if (station.stitched) {

@@ -102,13 +102,15 @@ void Stitcher::collect_hearers(const Records& records, WallTime tick_time) {
       continue;
     }
     const Reading newest = *std::ranges::min_element(all, {}, &Reading::age_ns);
-    const bool may_bridge = !records.stations[station].watch.is_mixed(tick_time);
+    const StationRecord& record = records.stations[station];
+    const bool mixed = record.watch.is_mixed(tick_time);
     const auto stale = std::ranges::remove_if(all, [&](const Reading& reading) {
-      return (!may_bridge || reading.age_ns >= kOldestTieNs) && reading.path != newest.path;
+      return (mixed || reading.age_ns >= kOldestTieNs) && reading.path != newest.path;
     });
     const Duration since = tick_time - *newest.path->accepted_at + kUsualMeasurementAge;
-    hearers_.push_back(
-        {station, newest.path->accepted_arrival + since, all.first(all.size() - stale.size())});
+    hearers_.push_back({station, newest.path->accepted_arrival + since,
+                        all.first(all.size() - stale.size()),
+                        !record.integrity.is_excluded() && !record.errors.shift_m});
   }
 }
 
@@ -148,7 +150,8 @@ void Stitcher::collect_bridges(std::size_t beacon_count) {
   bridges_.clear();
   edges_.clear();
   for (const Hearer& hearer : hearers_) {
-    const std::span<const Reading> own = hearer.readings;
+    const std::span<const Reading> own =
+        hearer.readings.first(hearer.bridges ? hearer.readings.size() : 1);
     const double share =
         2.0 / static_cast<double>(std::min(own.size(), kMostBridgesPerReading + 1));
     for (std::size_t i = 0; i < own.size(); ++i) {
@@ -159,6 +162,19 @@ void Stitcher::collect_bridges(std::size_t beacon_count) {
     }
   }
   fit_.plan(beacon_count, edges_);
+}
+
+// A station that is no bridge may hear cells that nothing else joins.
+void Stitcher::drop_foreign_readings() {
+  for (Hearer& hearer : hearers_) {
+    if (!hearer.bridges) {
+      const GraphFit::Node root = fit_.root_of(hearer.readings.front().beacon);
+      const auto foreign = std::ranges::remove_if(hearer.readings, [&](const Reading& reading) {
+        return fit_.root_of(reading.beacon) != root;
+      });
+      hearer.readings = hearer.readings.first(hearer.readings.size() - foreign.size());
+    }
+  }
 }
 
 // Marks each bridge that another between the same two cells agrees with.
@@ -252,7 +268,9 @@ StitchedClock Stitcher::combine(const Hearer& hearer, NetworkTime now) {
   const auto variance_ns2 = [](const Reading& reading) {
     return reading.variance_ns2 + reading.path->bias.misfit_ns2;
   };
-  const Reading& best = *std::ranges::min_element(hearer.readings, {}, variance_ns2);
+  const Reading& best = hearer.bridges
+                            ? *std::ranges::min_element(hearer.readings, {}, variance_ns2)
+                            : hearer.readings.front();
   double weight = 0;
   double moment = 0;
   double rate_weight = 0;
@@ -314,6 +332,7 @@ const std::vector<Island>& Stitcher::stitch(Records& records, WallTime tick_time
   weigh_cells(records);
   read(records, now);
   collect_bridges(records.beacons.size());
+  drop_foreign_readings();
   find_seconders();
   for (int round = 0; round < kMostRounds; ++round) {
     if (place_cells(records, now) <= kSettledNs) {

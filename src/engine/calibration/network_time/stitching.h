@@ -46,6 +46,8 @@ class Stitcher {
     StationIndex station = 0;
     StationTime at;  // About the present.
     std::span<Reading> readings;
+    // If not, the survey of its paths is known to be wrong, and it only follows its first beacon.
+    bool bridges = true;
   };
   struct Bridge {
     const Reading* from = nullptr;
@@ -59,6 +61,7 @@ class Stitcher {
   void weigh_cells(const Records& records);
   void read(const Records& records, NetworkTime now);
   void collect_bridges(std::size_t beacon_count);
+  void drop_foreign_readings();
   void find_seconders();
   // Returns the largest change of any cell's offset.
   double place_cells(Records& records, NetworkTime now);

@@ -1,0 +1,123 @@
+#include "engine/calibration/integrity/integrity.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace wam::engine {
+namespace {
+
+// A bad sample adds 1. Heavy multipath makes 1% of them bad, and fails one test in 100,000.
+constexpr float kFailingSum = 3;
+constexpr float kCreditOfAFit = 0.5;
+// So ten good samples in a row end a short trouble, and thirty a long one.
+constexpr float kMostSum = 5;
+constexpr float kMostSumIfFaulty = 15;
+constexpr float kSumAfterCorrection = 3;
+
+constexpr Duration kBurst = 300ms;
+
+constexpr Duration kFaultyAfter = 8s;
+constexpr std::uint16_t kRepliesToProveFault = 12;
+constexpr Duration kRestartAfter = 5s;
+constexpr std::uint16_t kRepliesToRestart = 20;
+constexpr std::uint8_t kFitsToDisproveRange = 20;
+
+void count_reply(std::optional<Integrity::Spell>& spell) {
+  if (spell && spell->replies < 1000) {
+    ++spell->replies;
+  }
+}
+
+bool has_lasted(const std::optional<Integrity::Spell>& spell, Duration time, std::uint16_t replies,
+                WallTime now) {
+  return spell && now - spell->since >= time && spell->replies >= replies;
+}
+
+void follow(std::optional<Integrity::Spell>& spell, bool failed, WallTime now) {
+  spell = failed ? std::optional(spell.value_or(Integrity::Spell{now})) : std::nullopt;
+}
+
+}  // namespace
+
+void Cusum::count_against(float most) {
+  sum = std::min(sum + 1, most);
+  failed = failed || sum >= kFailingSum;
+}
+
+void Cusum::count_for() {
+  sum = std::max(sum - kCreditOfAFit, 0.0F);
+  failed = failed && sum > 0;
+}
+
+bool Integrity::is_repeat(std::uint32_t frame_key, WallTime now) {
+  if (frame_key == adverse_frame_key && now - adverse_at < kBurst) {
+    return true;
+  }
+  adverse_frame_key = frame_key;
+  adverse_at = now;
+  return false;
+}
+
+void Integrity::conclude(WallTime now) {
+  follow(exclusion,
+         std::ranges::any_of(own, &Cusum::failed) || (out_of_range && fits < kFitsToDisproveRange),
+         now);
+  faulty = faulty && exclusion;
+}
+
+void Integrity::note_fit(FrameKind kind, WallTime now) {
+  own[static_cast<std::size_t>(kind)].count_for();
+  fits = std::min<std::uint8_t>(fits + 1, kFitsToDisproveRange);
+  conclude(now);
+}
+
+void Integrity::note_outlier(FrameKind kind, std::uint32_t frame_key, WallTime now) {
+  if (!is_repeat(frame_key, now)) {
+    own[static_cast<std::size_t>(kind)].count_against(faulty ? kMostSumIfFaulty : kMostSum);
+    conclude(now);
+    count_reply(exclusion);
+    faulty =
+        faulty || (has_lasted(exclusion, kFaultyAfter, kRepliesToProveFault, now) && !area_failure);
+  }
+}
+
+void Integrity::note_explained() {
+  area.count_for();
+  if (!area.failed) {
+    area_failure.reset();
+  }
+}
+
+void Integrity::note_unexplained(std::uint32_t frame_key, WallTime now) {
+  if (!is_repeat(frame_key, now)) {
+    area.count_against(kMostSum);
+    follow(area_failure, area.failed, now);
+    count_reply(area_failure);
+  }
+}
+
+void Integrity::note_range(bool is_out_of_range, WallTime now) {
+  if (std::exchange(out_of_range, is_out_of_range) != is_out_of_range) {
+    conclude(now);
+  }
+  faulty = faulty || (out_of_range && fits == 0 && has_lasted(exclusion, kFaultyAfter, 0, now));
+}
+
+void Integrity::note_correction() {
+  if (exclusion) {
+    exclusion->replies = 0;
+  }
+  for (Cusum& test : own) {
+    test.sum = std::min(test.sum, kSumAfterCorrection);
+  }
+}
+
+bool Integrity::is_suspect() const {
+  return exclusion || area.is_raised() || std::ranges::any_of(own, &Cusum::is_raised);
+}
+
+bool Integrity::wants_restart(WallTime now) const {
+  return has_lasted(area_failure, kRestartAfter, kRepliesToRestart, now);
+}
+
+}  // namespace wam::engine

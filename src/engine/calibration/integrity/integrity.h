@@ -1,0 +1,82 @@
+// Whether aircraft bear out one station's calibration, and so whether reports may use it.
+//
+// Two things are watched, each by a cumulative-sum test on the sampled replies. If the other
+// stations of a reply agree and this one is far off, it is the station. If they do not agree among
+// themselves, it is the area. Neither test uses the noise that has been learned, which would grow
+// to fit any error.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "geo/time.h"
+
+namespace wam::engine {
+
+// Page's test, with hysteresis: it fails when over a third of the recent samples are bad.
+struct Cusum {
+  float sum = 0;
+  bool failed = false;
+
+  [[nodiscard]] bool is_raised() const { return sum > 0; }
+  void count_against(float most);
+  void count_for();
+};
+
+// Receivers stamp a different point of each, and may be right about one and wrong about another.
+enum class FrameKind : std::uint8_t { kShort, kLong };
+constexpr std::size_t kFrameKindCount = 2;
+
+struct Integrity {
+  std::array<Cusum, kFrameKindCount> own;
+  Cusum area;
+  // Its survey puts a beacon that it hears far out of radio range.
+  bool out_of_range = false;
+  bool faulty = false;
+  std::uint8_t fits = 0;  // Up to a limit.
+
+  // Each of these two has the time of its start, and the adverse replies since.
+  struct Spell {
+    WallTime since;
+    std::uint16_t replies = 0;
+  };
+  std::optional<Spell> exclusion;
+  std::optional<Spell> area_failure;
+  // The last adverse reply. One aircraft's burst of replies counts once.
+  std::uint32_t adverse_frame_key = 0;
+  WallTime adverse_at;
+
+  void note_fit(FrameKind kind, WallTime now);
+  void note_outlier(FrameKind kind, std::uint32_t frame_key, WallTime now);
+  // For a reply whose other stations agree, or do not.
+  void note_explained();
+  void note_unexplained(std::uint32_t frame_key, WallTime now);
+  // It has been given a new bias or place, so the replies so far prove no fault.
+  void note_correction();
+  void note_range(bool is_out_of_range, WallTime now);
+
+  // It takes no part in reports, in tying beacons together, or in what is learned of others.
+  [[nodiscard]] bool is_excluded() const { return exclusion.has_value(); }
+  [[nodiscard]] bool bars_reports() const { return exclusion || area_failure; }
+  // Whether a recent reply has told against it or its area.
+  [[nodiscard]] bool is_suspect() const;
+  // It has stayed excluded for longer than finding a new bias takes.
+  [[nodiscard]] bool is_faulty() const { return faulty; }
+  // Its area has stayed unsound for longer than correcting its biases takes.
+  [[nodiscard]] bool wants_restart(WallTime now) const;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.own, self.area, self.out_of_range, self.faulty, self.fits, self.exclusion,
+                    self.area_failure, self.adverse_frame_key, self.adverse_at);
+  }
+
+ private:
+  [[nodiscard]] bool is_repeat(std::uint32_t frame_key, WallTime now);
+  void conclude(WallTime now);
+};
+
+}  // namespace wam::engine

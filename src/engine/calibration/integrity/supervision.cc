@@ -1,0 +1,67 @@
+#include "engine/calibration/integrity/supervision.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "engine/calibration/order_statistics.h"
+
+namespace wam::engine {
+namespace {
+
+// If the beacon's other paths are long too, it is the beacon that is misplaced, or well sited.
+constexpr double kTimesTheUsualPath = 3;
+
+}  // namespace
+
+void check_beacon_ranges(Records& records, WallTime now) {
+  std::vector<bool> out_of_range(records.stations.size());
+  for (const BeaconRecord& beacon : records.beacons) {
+    const std::vector<Path>& paths = beacon.cell.paths();
+    if (std::ranges::none_of(paths, &Path::beyond_horizon)) {
+      continue;
+    }
+    std::vector<double> flights_ns(paths.size());
+    std::ranges::transform(paths, flights_ns.begin(), &Path::flight_ns);
+    const double longest_ns = kTimesTheUsualPath * median(flights_ns);
+    for (const Path& path : paths) {
+      if (path.locked && path.beyond_horizon && path.flight_ns > longest_ns) {
+        out_of_range[path.index] = true;
+      }
+    }
+  }
+  for (std::size_t index = 0; index < records.stations.size(); ++index) {
+    records.stations[index].integrity.note_range(out_of_range[index], now);
+  }
+}
+
+bool restart_unsound_areas(Records& records, WallTime now) {
+  const auto is_due = [&](const StationRecord& station) {
+    return station.integrity.wants_restart(now);
+  };
+  if (std::ranges::none_of(records.stations, is_due)) {
+    return false;
+  }
+  std::vector<bool> restarted(records.stations.size());
+  for (BeaconRecord& beacon : records.beacons) {
+    std::vector<Path>& paths = beacon.cell.paths();
+    if (std::ranges::any_of(
+            paths, [&](const Path& path) { return is_due(records.stations[path.index]); })) {
+      for (Path& path : paths) {
+        path.bias = {};
+        restarted[path.index] = true;
+      }
+    }
+  }
+  for (std::size_t index = 0; index < restarted.size(); ++index) {
+    StationRecord& station = records.stations[index];
+    if (restarted[index] || is_due(station)) {
+      station.errors = {};
+      if (auto& failure = station.integrity.area_failure) {
+        failure = {now};
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace wam::engine
