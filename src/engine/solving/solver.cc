@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "engine/solving/least_squares.h"
+#include "engine/solving/limits.h"
 #include "engine/solving/propagation.h"
 #include "engine/solving/seeds.h"
 #include "geo/maths.h"
@@ -40,15 +41,10 @@ constexpr double kEchoScore = 8;
 // A prior this sharp is worth a spare measurement in telling which station is bad.
 constexpr double kTellingPriorM = 30;
 
-// The 99.9th percentile of chi-square for each number of spare measurements, by Wilson and
-// Hilferty's approximation.
 const std::array<double, kMostArrivals> kChiSquareLimits = [] {
   std::array<double, kMostArrivals> limits{};
   for (std::size_t spare = 0; spare < limits.size(); ++spare) {
-    const double k = std::max(static_cast<double>(spare), 1.0);
-    const double variance = 2 / (9 * k);
-    const double root = 1 - variance + 3.09 * std::sqrt(variance);
-    limits[spare] = k * root * root * root;
+    limits[spare] = chi_square_limit(static_cast<int>(spare));
   }
   return limits;
 }();
@@ -67,10 +63,6 @@ bool enough_sites(std::span<const Timing> group, std::uint32_t used) {
   }
   return count == kFewestArrivals;
 }
-
-// The radio horizon is 4.12 km times the root of the height in metres. This allows half as much
-// again, for ducting, and 300 m for terrain and the geoid.
-double reach_m(double height_m) { return 6200 * std::sqrt(std::max(height_m, 0.0) + 300); }
 
 // A wrong station is more common than a balloon, so one is found only where it is looked for.
 double ceiling_for(const std::optional<Height>& given) {
