@@ -24,7 +24,7 @@ std::uint64_t reserve_bytes(const Space& space) {
 
 // With the size of the files that it speaks for. Those only grow, until they fall below a floor.
 struct StoredAuditLog {
-  AuditLog log;
+  Bytes log;
   Span receptions_from = 0;
   Span reports_from = 0;
   Span last_span = 0;
@@ -280,22 +280,20 @@ Footprint Recording::footprint_from(TickNumber span_start) const {
   return footprint;
 }
 
-void Recording::save_audit_log(const AuditLog& log) {
+void Recording::save_audit_log(const Bytes& log, TickNumber last) {
   parts_->reports.files().sync();
-  StoredAuditLog stored{log, span_of(floors().receptions), span_of(floors().reports)};
-  for (const AuditMark& mark : log.marks) {
-    stored.last_span = std::max(stored.last_span, span_of(mark.through));
-  }
+  StoredAuditLog stored{log, span_of(floors().receptions), span_of(floors().reports),
+                        span_of(last)};
   stored.bytes = parts_->bytes_under(stored);
   replace_file(parts_->files, parts_->folder / kAuditFile, kAuditFormat, serial::encode(stored));
 }
 
-AuditLog Recording::audit_log() const {
+Bytes Recording::audit_log() const {
   auto stored =
       read_value<StoredAuditLog>(parts_->files, parts_->folder / kAuditFile, kAuditFormat);
   const bool whole = stored && std::ranges::equal(parts_->bytes_under(*stored), stored->bytes,
                                                   std::greater_equal{});
-  return whole ? std::move(stored->log) : AuditLog{};
+  return whole ? std::move(stored->log) : Bytes{};
 }
 
 }  // namespace wam::recording

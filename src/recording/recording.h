@@ -9,7 +9,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -26,22 +25,6 @@ namespace wam::recording {
 struct DiskUse {
   std::uint64_t used_bytes = 0;
   std::uint64_t free_bytes = 0;  // Less the reserve for cuts and checkpoints.
-};
-
-// This folder was found to hold all that it should, up to a tick.
-struct AuditMark {
-  Digest duties = 0;  // Stands for what it should hold.
-  engine::TickNumber through = 0;
-
-  bool operator==(const AuditMark&) const = default;
-};
-
-// What the audits of this folder have found.
-struct AuditLog {
-  Lineage lineage;  // Of the history that it was held against.
-  std::vector<AuditMark> marks;
-  // Of blocks and cuts below the marks that no node had: how many, by the first tick of the audit.
-  std::map<engine::TickNumber, std::uint64_t> lost;
 };
 
 // What some stretch of history takes up.
@@ -121,9 +104,10 @@ class Recording {
   void delete_below(Floors floors);                     // The spans that lie wholly below them.
   [[nodiscard]] Footprint footprint_from(engine::TickNumber span_start) const;
 
-  void save_audit_log(const AuditLog& log);
-  // Empty if the folder has since lost files, as a careless copy may have.
-  [[nodiscard]] AuditLog audit_log() const;
+  // What audits have found of the ticks up to `last`, in upkeep's own encoding.
+  void save_audit_log(const Bytes& log, engine::TickNumber last);
+  // Empty if the folder has since lost files of those ticks, as a careless copy may have.
+  [[nodiscard]] Bytes audit_log() const;
 
  private:
   struct Parts;

@@ -6,6 +6,7 @@
 
 #include "cluster/compute/lane_duty.h"
 #include "cluster/compute/placement.h"
+#include "cluster/upkeep/margin.h"
 
 namespace wam::cluster {
 namespace {
@@ -33,7 +34,7 @@ MemberStatus status_of(const Mesh::Peer& peer, TickNumber settled, WallTime tick
   const Heartbeat& news = peer.news;
   return {.member = peer.member,
           .state = state_of(peer, settled),
-          .voting = peer.responsive && peer.member.voter && news.voter.working,
+          .voting = peer.responsive && peer.member.voter && news.voter.dependable,
           .publishing = peer.responsive && news.engine.publishing_live,
           .storing = peer.responsive && news.storage.storing,
           .engine_version = news.engine.version,
@@ -93,18 +94,6 @@ std::optional<std::string> stoppage_of(const NodeStatus& status, std::size_t quo
   return std::nullopt;
 }
 
-bool survives_one_failure(const Mesh& mesh, const NodeStatus& status) {
-  const auto count = [&](bool MemberStatus::*role) {
-    return std::ranges::count(status.members, true, role);
-  };
-  const bool short_of_copies = std::ranges::any_of(mesh.peers(), [](const Mesh::Peer& peer) {
-    return peer.responsive && peer.news.storage.short_of_copies;
-  });
-  return status.serving && count(&MemberStatus::voting) >= 3 &&
-         count(&MemberStatus::publishing) >= 2 && count(&MemberStatus::storing) >= 3 &&
-         status.fewest_live_copies >= 2 && !short_of_copies;
-}
-
 }  // namespace
 
 NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
@@ -116,7 +105,8 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
                     .retention = mesh.settings().retention,
                     .counters = {mesh.counters().begin(), mesh.counters().end()},
                     .lineage = mesh.settings().lineage};
-  if (const Chain::Link* top = log.chain().top(); top != nullptr) {
+  const Chain::Link* top = log.chain().top();
+  if (top != nullptr) {
     status.settled = {top->cut->epoch, log.settled()};
     status.shedding = top->cut->tick.shedding;
     status.engine_version = top->cut->engine_version;
@@ -137,7 +127,9 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
       static_cast<std::uint32_t>(fewest_live_copies(mesh, status.engine_version));
   const std::optional<std::string> stoppage = stoppage_of(status, mesh.quorum());
   status.serving = !stoppage;
-  status.survives_one_failure = survives_one_failure(mesh, status);
+  status.weakness =
+      stoppage.value_or(weakness_of(mesh, top != nullptr ? top->cut.get() : nullptr).value_or(""));
+  status.survives_one_failure = status.weakness.empty();
   if (stoppage) {
     status.problems.push_back(*stoppage);
   }

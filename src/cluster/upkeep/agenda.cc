@@ -14,20 +14,43 @@ Stretch top_chunk(const Stretch& stretch) {
           stretch.anchor};
 }
 
+TickNumber length_of(const Stretch& stretch) { return stretch.last - stretch.first + 1; }
+
 }  // namespace
 
-void Agenda::restart(TickNumber sound_through) {
-  items_.clear();
-  scrub_.reset();
-  followed_anchor_.reset();
-  followed_ = sound_through;
+Progress Progress::up_to(TickNumber last) const {
+  Progress kept{std::min(through, last), open};
+  for (const Stretch& stretch : open) {
+    if (stretch.anchor.tick > last) {
+      kept.through = std::min(kept.through, stretch.first - 1);
+    }
+  }
+  std::erase_if(kept.open, [&](const Stretch& stretch) { return stretch.last > kept.through; });
+  return kept;
 }
 
-void Agenda::follow(recording::Position settled) {
-  const TickNumber end =
-      (settled.tick - std::min(settled.tick, kLagTicks)) / kChunkTicks * kChunkTicks;
+TickNumber Progress::ticks_done() const {
+  TickNumber ticks = through;
+  for (const Stretch& stretch : open) {
+    ticks -= length_of(stretch);
+  }
+  return ticks;
+}
+
+void Agenda::restart(const Progress& progress) {
+  *this = {};
+  followed_ = progress.through;
+  for (const Stretch& stretch : progress.open) {
+    items_.push_back({stretch});
+  }
+}
+
+void Agenda::follow(const recording::Cut& settled, TickNumber floor) {
+  drop_below(floor);
+  const TickNumber tick = settled.tick.number;
+  const TickNumber end = (tick - std::min(tick, kLagTicks)) / kChunkTicks * kChunkTicks;
   if (end > followed_ + 1 && end > floor_) {
-    followed_anchor_ = {settled.tick, settled.epoch};
+    followed_anchor_ = {tick, settled.epoch, settled.hash()};
     items_.push_back({{std::max(followed_ + 1, floor_), end - 1, *followed_anchor_}});
     followed_ = end - 1;
   }
@@ -41,58 +64,85 @@ void Agenda::drop_below(TickNumber floor) {
   }
   if (scrub_ && scrub_->last < floor_) {
     scrub_.reset();
+  } else if (scrub_) {
+    scrub_->first = floor_;
+  }
+}
+
+void Agenda::seek_lost_again() {
+  for (Item& item : items_) {
+    if (item.lost) {
+      item = {item.stretch, SteadyTime{}};
+    }
   }
 }
 
 std::optional<Stretch> Agenda::next(SteadyTime now) const {
   std::optional<Stretch> newest;
   for (const Item& item : items_) {
-    if (item.retry_at <= now && (!newest || item.stretch.last > newest->last)) {
+    if (!item.lost && item.retry_at <= now && (!newest || item.stretch.last > newest->last)) {
       newest = top_chunk(item.stretch);
     }
   }
   return newest;
 }
 
+void Agenda::finish(const Stretch& chunk, const Outcome& outcome) {
+  const auto item =
+      std::ranges::find(items_, chunk.last, [](const Item& one) { return one.stretch.last; });
+  if (item == items_.end()) {
+    return;
+  }
+  // With no hash to go by, the older cuts could not be told from a dead fork's. They wait too.
+  const Stretch taken = outcome.below ? chunk : item->stretch;
+  if (taken.first <= item->stretch.first) {
+    items_.erase(item);
+  } else {
+    item->stretch = {item->stretch.first, chunk.first - 1, *outcome.below};
+  }
+  keep(taken, outcome);
+}
+
 std::optional<Stretch> Agenda::next_to_scrub() {
   if (!scrub_ && followed_anchor_ && followed_ >= floor_) {
-    scrub_ = {1, followed_, *followed_anchor_};
+    scrub_ = {floor_, followed_, *followed_anchor_};
   }
   return scrub_ ? std::optional(top_chunk(*scrub_)) : std::nullopt;
 }
 
-void Agenda::finish(const Stretch& chunk, const Anchor& below, std::optional<SteadyTime> retry_at) {
-  if (scrub_ && scrub_->last == chunk.last) {
-    scrub_ =
-        chunk.first > floor_ ? std::optional(Stretch{1, chunk.first - 1, below}) : std::nullopt;
+void Agenda::finish_scrub(const Stretch& chunk, const Outcome& outcome) {
+  scrub_.reset();
+  if (chunk.first > floor_) {
+    scrub_ = {floor_, chunk.first - 1,
+              outcome.below.value_or(Anchor{chunk.first - 1, chunk.anchor.epoch})};
   }
-  for (Item& item : items_) {
-    if (item.stretch.last == chunk.last) {
-      item.stretch = {item.stretch.first, chunk.first - 1, below};
-    }
-  }
-  std::erase_if(items_, [](const Item& item) { return item.stretch.last < item.stretch.first; });
-  if (retry_at && chunk.last >= floor_) {
-    put_off(chunk, *retry_at);
+  const auto listed = std::ranges::find_if(items_, [&](const Item& item) {
+    return item.stretch.first <= chunk.last && chunk.first <= item.stretch.last;
+  });
+  if (listed == items_.end()) {
+    keep(chunk, outcome);
+  } else if (listed->lost && !outcome.lost) {
+    *listed = {listed->stretch, SteadyTime{}};
   }
 }
 
-// A chunk joins the item above it if that was put off too, so that a long outage becomes one item.
-void Agenda::put_off(const Stretch& chunk, SteadyTime retry_at) {
-  const bool listed = std::ranges::any_of(items_, [&](const Item& item) {
-    return item.stretch.first <= chunk.first && chunk.last <= item.stretch.last;
-  });
-  if (listed) {
+// It joins the item above it if that had the same fate, so that a long outage becomes one item.
+void Agenda::keep(Stretch stretch, const Outcome& outcome) {
+  if ((!outcome.retry_at && !outcome.lost) || stretch.last < floor_) {
     return;
   }
   const auto above = std::ranges::find_if(items_, [&](const Item& item) {
-    return item.retry_at && item.stretch.first == chunk.last + 1;
+    return item.stretch.first == stretch.last + 1 &&
+           (outcome.lost ? item.lost.has_value() : item.retry_at.has_value());
   });
   if (above == items_.end()) {
-    items_.push_back({chunk, retry_at});
-  } else {
-    above->stretch.first = chunk.first;
-    above->retry_at = retry_at;  // So that it waits for the ticks below to have their turn.
+    items_.push_back({stretch, outcome.retry_at, outcome.lost});
+    return;
+  }
+  above->stretch.first = stretch.first;
+  above->retry_at = outcome.retry_at;  // So that it waits for the ticks below to have their turn.
+  if (outcome.lost) {
+    above->lost = *above->lost + *outcome.lost;
   }
 }
 
@@ -100,30 +150,43 @@ bool Agenda::is_recent(const Stretch& chunk) const {
   return chunk.first + kRecentTicks > followed_;
 }
 
-bool Agenda::has_backlog() const {
-  return std::ranges::any_of(
-      items_, [&](const Item& item) { return item.retry_at || !is_recent(item.stretch); });
-}
-
-bool Agenda::has_unseen_backlog() const {
-  return std::ranges::any_of(
-      items_, [&](const Item& item) { return !item.retry_at && !is_recent(item.stretch); });
-}
-
-TickNumber Agenda::sound_through() const {
-  TickNumber through = followed_;
+Holding Agenda::holding() const {
+  Holding holding{followed_, false};
   for (const Item& item : items_) {
-    through = std::min(through, item.stretch.first - 1);
+    if (!item.lost) {
+      holding = {std::min(holding.through, item.stretch.first - 1),
+                 holding.backlog || item.retry_at || !is_recent(item.stretch)};
+    }
   }
-  return through;
+  return holding;
 }
 
 TickNumber Agenda::ticks_left() const {
   TickNumber ticks = 0;
   for (const Item& item : items_) {
-    ticks += item.stretch.last - item.stretch.first + 1;
+    ticks += item.lost ? 0 : length_of(item.stretch);
   }
   return ticks;
+}
+
+std::optional<Agenda::Loss> Agenda::loss() const {
+  std::optional<Loss> loss;
+  for (const Item& item : items_) {
+    if (item.lost) {
+      const Loss before = loss.value_or(Loss{item.stretch.first});
+      loss = {std::min(before.first, item.stretch.first), std::max(before.last, item.stretch.last),
+              before.parts + *item.lost};
+    }
+  }
+  return loss;
+}
+
+Progress Agenda::progress() const {
+  Progress progress{followed_};
+  for (const Item& item : items_) {
+    progress.open.push_back(item.stretch);
+  }
+  return progress;
 }
 
 }  // namespace wam::cluster::upkeep

@@ -2,6 +2,7 @@
 // likeliest to be asked for, and a scrub of all the rest when there is nothing else to do.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <vector>
 
@@ -9,38 +10,63 @@
 
 namespace wam::cluster::upkeep {
 
+// All ticks up to `through` have been found whole, but for those of `open`.
+struct Progress {
+  TickNumber through = 0;
+  std::vector<Stretch> open;
+
+  // Less what it says of ticks after `last`, or has learnt from them.
+  [[nodiscard]] Progress up_to(TickNumber last) const;
+  [[nodiscard]] TickNumber ticks_done() const;
+};
+
+// How the audit of a chunk ended. With neither of the last two, the chunk is whole.
+struct Outcome {
+  // For the ticks before. None if the chain of cuts could not be followed that far.
+  std::optional<Anchor> below;
+  std::optional<SteadyTime> retry_at;
+  std::optional<std::uint64_t> lost;  // No node has this many of its parts.
+};
+
 class Agenda {
  public:
-  // Forgets all, and counts the ticks up to `sound_through` as audited.
-  void restart(TickNumber sound_through);
-  // Adds the whole chunks that lie well before `settled`.
-  void follow(recording::Position settled);
-  void drop_below(TickNumber floor);
+  struct Loss {
+    TickNumber first = 0;
+    TickNumber last = 0;
+    std::uint64_t parts = 0;
+  };
+
+  void restart(const Progress& progress);
+  // Adds the whole chunks that lie well before `settled`, and drops the ticks below `floor`.
+  void follow(const recording::Cut& settled, TickNumber floor);
+  void seek_lost_again();
 
   // The newest chunk that is due. It stays on the agenda until finish().
   [[nodiscard]] std::optional<Stretch> next(SteadyTime now) const;
+  void finish(const Stretch& chunk, const Outcome& outcome);
+
   // Starts again from the present once it has reached the floor.
   [[nodiscard]] std::optional<Stretch> next_to_scrub();
+  void finish_scrub(const Stretch& chunk, const Outcome& outcome);
   [[nodiscard]] bool scrub_ended() const { return !scrub_; }
-  // Takes a chunk off, or puts it off until `retry_at`. `below` is from its findings.
-  void finish(const Stretch& chunk, const Anchor& below, std::optional<SteadyTime> retry_at);
 
   // Whether it is among the last few, which the node is only now storing.
   [[nodiscard]] bool is_recent(const Stretch& chunk) const;
-  [[nodiscard]] bool has_backlog() const;
-  // Whether some of the backlog has not been looked at even once.
-  [[nodiscard]] bool has_unseen_backlog() const;
   [[nodiscard]] TickNumber followed() const { return followed_; }
-  [[nodiscard]] TickNumber sound_through() const;
+  [[nodiscard]] Holding holding() const;  // Of all that any node has.
   [[nodiscard]] TickNumber ticks_left() const;
+  [[nodiscard]] std::optional<Loss> loss() const;
+  [[nodiscard]] Progress progress() const;  // What is lost is open.
 
  private:
   struct Item {
     Stretch stretch;
     std::optional<SteadyTime> retry_at;
+    std::optional<std::uint64_t> lost;
   };
 
-  void put_off(const Stretch& chunk, SteadyTime retry_at);
+  void drop_below(TickNumber floor);
+  void keep(Stretch stretch, const Outcome& outcome);
 
   std::vector<Item> items_;  // They do not overlap.
   std::optional<Stretch> scrub_;

@@ -10,7 +10,7 @@ namespace {
 using recording::Cut;
 using recording::Recording;
 
-// An answer may pass this by one block. It takes 30 ms of a gigabit link.
+// An answer may pass this by one block.
 constexpr std::size_t kAnswerBytes = 4 << 20;
 
 // The settled cuts of the chunk, rising. Those that come from `supplied` are stored.
@@ -29,12 +29,16 @@ std::vector<Cut> settled_cuts(Recording& recording, const Stretch& chunk,
   Anchor& at = findings.below = chunk.anchor;
   while (at.tick >= chunk.first) {
     const auto [from, to] = candidates.equal_range(at.tick);
-    const auto found = std::find_if(from, to, [&](const auto& candidate) {
-      const Cut& cut = *candidate.second.first;
-      return at.hash ? cut.hash() == *at.hash : cut.epoch == at.epoch;
-    });
+    auto found = to;
+    for (auto next = from; next != to; ++next) {
+      const Cut& cut = *next->second.first;
+      const bool fits = at.hash ? cut.hash() == *at.hash : cut.epoch <= at.epoch;
+      if (fits && (found == to || cut.epoch > found->second.first->epoch)) {
+        found = next;
+      }
+    }
     if (found == to) {
-      findings.wants.cuts += at.tick <= chunk.last ? 1 : 0;
+      ++findings.wants.cuts;
       at = {at.tick - 1, at.epoch};
       continue;
     }
@@ -48,7 +52,7 @@ std::vector<Cut> settled_cuts(Recording& recording, const Stretch& chunk,
     at = {at.tick - 1, cut->epoch, cut->parent};
   }
   recording.append_cuts(fresh);
-  findings.cuts_restored = fresh.size();
+  findings.restored.cuts = fresh.size();
   std::ranges::reverse(settled);
   return settled;
 }
@@ -66,7 +70,7 @@ void audit_blocks(Recording& recording, const Duties& duties, std::span<const Cu
         std::for_each(from, to, [&](BlockId id) {
           findings.wants.blocks.push_back({id, cut.tick.number});
         });
-        findings.holders.insert(gateway.holders);
+        findings.holders.insert(gateway.holders.begin(), gateway.holders.end());
       }
     }
   }
@@ -92,23 +96,33 @@ std::optional<recording::Checkpoint> checkpoint_of_span(const Recording& recordi
 
 }  // namespace
 
-Findings audit(Recording& recording, const Duties& duties, const Stretch& chunk,
-               const Supply& supply) {
+Findings audit_receptions(Recording& recording, const Duties& duties, Floors floors,
+                          const Stretch& chunk, const Supply& supply) {
   Findings findings{{chunk.first, chunk.anchor.tick}};
-  const std::vector<Cut> cuts = settled_cuts(recording, chunk, supply.cuts, findings);
-  const Floors floors = recording.floors();  // A chunk lies wholly on one side of a floor.
-  if (chunk.first >= floors.receptions) {
-    audit_blocks(recording, duties, cuts, supply, findings);
-    if (supply.checkpoint) {
-      recording.save_checkpoint(*supply.checkpoint);
-    }
-    const bool ends_span = chunk.last == recording::last_tick_of(recording::span_of(chunk.last));
-    findings.wants.checkpoint =
-        duties.voter && ends_span && !checkpoint_of_span(recording, chunk.last);
+  std::vector<Cut> cuts = settled_cuts(recording, chunk, supply.cuts, findings);
+  std::erase_if(cuts, [&](const Cut& cut) { return cut.tick.number < floors.receptions; });
+  audit_blocks(recording, duties, cuts, supply, findings);
+  findings.restored.blocks = supply.blocks.size();
+  findings.disk_full = recording.disk_use().free_bytes == 0;
+  return findings;
+}
+
+Findings audit_reports(Recording& recording, Floors floors, const Stretch& chunk,
+                       const Supply& supply) {
+  Findings findings{.wants = {chunk.first, chunk.last}, .below = {chunk.first - 1}};
+  if (supply.checkpoint) {
+    recording.save_checkpoint(*supply.checkpoint);
   }
-  if (duties.voter && chunk.first >= floors.reports) {
-    findings.wants.publications = missing_publications(recording, chunk.first, chunk.last, supply);
+  findings.wants.checkpoint =
+      chunk.last >= floors.receptions &&
+      chunk.last == recording::last_tick_of(recording::span_of(chunk.last)) &&
+      !checkpoint_of_span(recording, chunk.last);
+  if (chunk.last >= floors.reports) {
+    findings.wants.publications =
+        missing_publications(recording, std::max(chunk.first, floors.reports), chunk.last, supply);
   }
+  findings.restored = {.publications = supply.publications.size(),
+                       .checkpoints = supply.checkpoint ? 1U : 0U};
   findings.disk_full = recording.disk_use().free_bytes == 0;
   return findings;
 }

@@ -15,8 +15,8 @@ namespace wam::cluster::upkeep {
 // 3.2 s. Audits cover aligned chunks of this length, which divides a span and is divided by a pack.
 constexpr TickNumber kChunkTicks = 128;
 
-// A point of settled history, from which the cuts before it can be told from dead forks: by parent
-// hash, or across a hole by epoch, since an epoch has one chain.
+// A point of settled history, from which the cuts before it can be told from dead forks by parent
+// hash. Below a cut that no node has there is no hash, and the highest epoch is taken instead.
 struct Anchor {
   TickNumber tick = 0;
   std::uint32_t epoch = 0;
@@ -31,17 +31,26 @@ struct Stretch {
 };
 
 struct Findings {
+  struct Restored {
+    std::uint64_t cuts = 0;
+    std::uint64_t blocks = 0;
+    std::uint64_t publications = 0;
+    std::uint64_t checkpoints = 0;
+  };
+
   Wants wants;
-  Anchor below;                           // For the ticks before.
-  std::set<std::vector<NodeId>> holders;  // Of the wanted blocks, as their cuts say.
+  Anchor below;              // For the ticks before. Only a guess if cuts are wanted.
+  std::set<NodeId> holders;  // Of the wanted blocks, as their cuts say.
   bool disk_full = false;
-  std::uint64_t cuts_restored = 0;
+  Restored restored;
 };
 
-// Stores what it can use of `supply`, packs the chunk, checks every checksum in it, and says what
-// is still lacking.
-[[nodiscard]] Findings audit(recording::Recording& recording, const Duties& duties,
-                             const Stretch& chunk, const Supply& supply);
+// These store what they can use of `supply`, check every checksum in the chunk, and say what is
+// still lacking above the floors. The first also packs the chunk.
+[[nodiscard]] Findings audit_receptions(recording::Recording& recording, const Duties& duties,
+                                        Floors floors, const Stretch& chunk, const Supply& supply);
+[[nodiscard]] Findings audit_reports(recording::Recording& recording, Floors floors,
+                                     const Stretch& chunk, const Supply& supply);
 
 [[nodiscard]] Supply gather(const recording::Recording& recording, const Wants& wants);
 

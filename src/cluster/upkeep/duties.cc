@@ -37,22 +37,19 @@ bool Duties::should_hold(const recording::GatewayReach& blocks, recording::TickN
   return std::ranges::count(chosen, self, &Member::id) != 0;
 }
 
-Digest Duties::fingerprint() const {
-  serial::Writer what;
-  what.put(voter);
-  what.put(std::ranges::count(keepers, self, &Member::id));
+Share Duties::share() const {
+  Share share{std::ranges::count(keepers, self, &Member::id) != 0};
   if (keepers.size() > kCopies) {
     for (const Member& keeper : keepers) {
-      what.put(std::tie(keeper.id, keeper.zone));
+      share.keepers.push_back(digest(serial::encode(std::tie(keeper.id, keeper.zone))));
     }
   }
-  return digest(what.take());
+  std::ranges::sort(share.keepers);
+  return share;
 }
 
-std::vector<recording::NodeId> Duties::keeper_ids() const {
-  std::vector<recording::NodeId> ids(keepers.size());
-  std::ranges::transform(keepers, ids.begin(), &Member::id);
-  return ids;
+bool Share::includes(const Share& other) const {
+  return !other.kept || (kept && std::ranges::includes(other.keepers, keepers));
 }
 
 }  // namespace wam::cluster::upkeep

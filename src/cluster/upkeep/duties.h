@@ -13,10 +13,23 @@ namespace wam::cluster::upkeep {
 // One more than an acknowledgement needs, so that after one failure there are still two.
 constexpr std::size_t kCopies = 3;
 
+// Stands for the blocks that a node should hold.
+struct Share {
+  bool kept = false;            // False for a node that is leaving, which should hold none.
+  std::vector<Digest> keepers;  // Sorted. Empty if they are so few that each holds every block.
+
+  bool operator==(const Share&) const = default;
+
+  // A further keeper takes blocks off the others, and never gives them any.
+  [[nodiscard]] bool includes(const Share& other) const;
+};
+
 struct Duties {
   recording::NodeId self = 0;
   bool voter = false;
   std::vector<recording::Member> keepers;  // Members that are neither leaving nor down for long.
+
+  bool operator==(const Duties&) const = default;
 
   // The first kCopies keepers in different zones: those to which the blocks were sent, and then
   // others in an order that is drawn from the source and the span. So the loss of a node moves only
@@ -24,9 +37,7 @@ struct Duties {
   [[nodiscard]] bool should_hold(const recording::GatewayReach& blocks,
                                  recording::TickNumber tick) const;
 
-  // Equal for duties that ask for the same data.
-  [[nodiscard]] Digest fingerprint() const;
-  [[nodiscard]] std::vector<recording::NodeId> keeper_ids() const;
+  [[nodiscard]] Share share() const;
 };
 
 }  // namespace wam::cluster::upkeep

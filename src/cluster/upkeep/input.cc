@@ -7,10 +7,13 @@
 namespace wam::cluster {
 
 UpkeepInput upkeep_input(const Mesh& mesh, const recording::Cut* settled, bool catching_up) {
-  UpkeepInput input{.settings = mesh.settings(), .settled = settled};
+  UpkeepInput input{.settings = mesh.settings(), .settled = settled, .published = ~TickNumber{0}};
   for (const Mesh::Peer& peer : mesh.peers()) {
     if (peer.responsive) {
       input.live.push_back(peer.id());
+    }
+    if (peer.member.voter) {
+      input.published = std::min(input.published, peer.news.engine.published.value_or(0));
     }
   }
   input.busy =

@@ -16,6 +16,7 @@ struct UpkeepInput {
   const recording::Cut* settled = nullptr;  // A recent one, if any is known.
   bool busy = false;                        // Catching up or overloaded: the past can wait.
   bool before_first_cut = false;            // Every voter says so.
+  engine::TickNumber published = 0;         // By every voter.
 
   [[nodiscard]] engine::TickNumber settled_tick() const {
     return settled != nullptr ? settled->tick.number : 0;

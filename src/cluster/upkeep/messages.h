@@ -9,12 +9,23 @@
 #include "recording/layout.h"
 #include "recording/recording.h"
 
+namespace wam::cluster {
+
+constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 2};
+
+}  // namespace wam::cluster
+
 namespace wam::cluster::upkeep {
 
 using recording::BlockId;
 using recording::Floors;
 using recording::NodeId;
 using recording::TickNumber;
+
+enum class Matter : std::uint8_t {
+  kReceptions,  // Cuts and blocks.
+  kReports,     // Publications and checkpoints.
+};
 
 struct WantedBlock {
   BlockId id;
@@ -39,7 +50,7 @@ struct Wants {
   }
 };
 
-// As much of it as another node has, and as fits in one message.
+// As much of it as another node has, up to a few megabytes.
 struct Supply {
   std::vector<recording::Cut> cuts;
   std::vector<recording::Block> blocks;
@@ -47,30 +58,65 @@ struct Supply {
   std::optional<recording::Checkpoint> checkpoint;
 };
 
+struct NextSlice {
+  Matter matter = Matter::kReceptions;
+  std::uint64_t id = 0;  // Of the request.
+  std::uint64_t offset = 0;
+  std::uint64_t bytes = 0;
+};
+
 struct Request {
-  std::uint64_t id = 0;
+  NextSlice first;
   Wants wants;
 };
 
-struct Answer {
+// Of an encoded Supply.
+struct Slice {
+  Matter matter = Matter::kReceptions;
   std::uint64_t id = 0;
-  Supply supply;
+  std::uint64_t offset = 0;
+  bool last = false;
+  Duration gathering{};  // How long the request waited for the disk.
+  Bytes bytes;
 };
 
 // How far a voter would let the floors rise.
 struct Proposal {
   recording::Retention retention;
   Floors floors;
+
+  bool operator==(const Proposal&) const = default;
 };
 
-// To every live node, once a second.
-struct News {
-  std::vector<NodeId> keepers;   // The nodes among which the sender shares out the blocks.
-  TickNumber sound_through = 0;  // It holds its share up to here.
+// What a node has shown by audit that it holds.
+struct Holding {
+  TickNumber through = 0;
+  bool backlog = false;  // It lacks some of the later ticks too, or has not looked.
+
+  bool operator==(const Holding&) const = default;
+};
+
+// What a node's disk says about retention.
+struct Reach {
   Floors floors;
-  std::optional<Proposal> proposal;
+  TickNumber first_tick = 0;  // 0 if it has no cut.
+  Proposal proposal;
+
+  bool operator==(const Reach&) const = default;
 };
 
-using Message = std::variant<News, Request, Answer>;
+// To every live node, once a second and whenever it changes.
+struct News {
+  Digest keepers = 0;  // Of the nodes among which the sender shares out the blocks.
+  // The last tick before the sender's start. Its disk may have lost what it had confirmed by then.
+  std::optional<TickNumber> in_doubt_through;
+  Holding receptions;
+  Holding reports;  // Only voters hold them.
+  std::optional<Reach> reach;
+
+  bool operator==(const News&) const = default;
+};
+
+using Message = std::variant<News, Request, NextSlice, Slice>;
 
 }  // namespace wam::cluster::upkeep

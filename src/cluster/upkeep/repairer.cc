@@ -2,90 +2,94 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <utility>
 
 namespace wam::cluster::upkeep {
 namespace {
 
-constexpr Duration kAnswerWait = 4s;  // Ten syncs of a slow disk.
 constexpr Duration kRetryGap = 5s;
-// Repair rests for as long as it has worked, and takes at most a quarter of a gigabit link.
-constexpr Duration kTimePerFetchedByte = 32ns;
+constexpr Duration kLongestWork = 4s;  // That earns a rest. Any more was a stall.
 // Eight times as fast as history is written, so 30 days take four.
 constexpr Duration kScrubGap = 400ms;
 constexpr Duration kGapBetweenScrubs = 20s;
-// While the node is busy, even packing rests nine times as long as it has worked.
 constexpr int kBusyRestFactor = 9;
-// While another keeps up, a publisher that is further behind skips to a checkpoint.
-constexpr TickNumber kFurthestPublisherLag = 3 * kChunkTicks;
+constexpr TickNumber kStoringTicks = 80;  // 2 s, by when what is published is on disk.
 
 }  // namespace
 
-Repairer::Repairer(Shell& shell, Jobs& jobs, Roster& roster, recording::AuditMark mark)
-    : shell_(shell),
+Repairer::Repairer(Matter matter, Shell& shell, Jobs& jobs, Roster& roster, Budget& budget)
+    : matter_(matter),
+      shell_(shell),
       jobs_(jobs),
       roster_(roster),
-      complete_(mark),
-      request_id_(shell.random()),
+      fetcher_(matter, shell, budget),
       scrub_at_(shell.now() + kGapBetweenScrubs) {}
 
-void Repairer::poll(recording::Position settled, Floors floors, bool busy) {
-  busy_ = busy;
-  if (task_ && task_->answer_due &&
-      (shell_.now() >= *task_->answer_due || !roster_.is_live(*task_->peer))) {
-    roster_.note_silence(*task_->peer);
-    ask_next_peer();
-  }
-  if (task_) {
-    return;
-  }
-  if (const Digest duties = roster_.duties().fingerprint(); duties != duties_) {
-    duties_ = duties;
-    // A mark past the present is of a history that an operator has given up.
-    const bool holds = complete_.duties == duties && complete_.through <= settled.tick;
-    agenda_.restart(holds ? complete_.through : 0);
-  }
-  agenda_.drop_below(floors.cuts());
-  lost_.erase(lost_.begin(), lost_.lower_bound(floors.receptions));
-  agenda_.follow(settled);
-  if (!agenda_.has_backlog()) {
-    short_of_copies_ = false;
-    complete_ = mark();
-  }
-  start_next();
+void Repairer::restart(const Progress& progress) {
+  fetcher_.cancel();
+  task_.reset();
+  agenda_.restart(progress);
 }
 
-void Repairer::start_next() {
-  const SteadyTime now = shell_.now();
-  if (busy_ && now < busy_rest_until_) {
+void Repairer::poll(const UpkeepInput& input, Floors floors, Effort effort) {
+  effort_ = effort;
+  published_ = input.published;
+  agenda_.follow(*input.settled, floors.cuts());
+  fetcher_.poll();
+  if (const auto peer = fetcher_.peer(); peer && (fetcher_.is_stuck() || !roster_.is_live(*peer))) {
+    fetcher_.cancel();
+    roster_.note_silence(*peer);
+    ask_next_peer();
+  }
+  if (task_ || auditing_) {
     return;
   }
-  std::optional<Stretch> chunk = agenda_.next(now);
-  const bool scrub = !chunk && now >= scrub_at_;
-  if (scrub) {
-    chunk = agenda_.next_to_scrub();
-  }
-  const bool urgent = chunk && !scrub && agenda_.is_recent(*chunk);
-  if (urgent || (chunk && !busy_ && now >= backlog_at_)) {
-    task_ = Task{*chunk, roster_.duties(), scrub, now};
+  floors_ = floors;
+  task_ = next_task();
+  if (task_) {
     run_audit({});
   }
 }
 
-void Repairer::run_audit(Supply supply) {
+std::optional<Repairer::Task> Repairer::next_task() {
+  const SteadyTime now = shell_.now();
+  if (effort_ != Effort::kUsual && now < busy_rest_until_) {
+    return std::nullopt;
+  }
+  const bool rested = now >= backlog_at_;
+  if (const std::optional<Stretch> chunk = agenda_.next(now)) {
+    const bool due = agenda_.is_recent(*chunk) || (rested && effort_ != Effort::kOnlyThePresent);
+    return due ? std::optional(Task{*chunk}) : std::nullopt;
+  }
+  const bool scrub = rested && effort_ == Effort::kUsual && now >= scrub_at_;
+  const std::optional<Stretch> chunk = scrub ? agenda_.next_to_scrub() : std::nullopt;
+  return chunk ? std::optional(Task{*chunk, true}) : std::nullopt;
+}
+
+void Repairer::run_audit(Fetcher::Fetched fetched) {
   const auto findings = std::make_shared<Findings>();
   const bool from_disk = task_->scrub && (agenda_.is_recent(task_->chunk) ||
                                           (task_->chunk.last + 1) % recording::kSpanTicks == 0);
+  task_->worked += fetched.gathering;
+  auditing_ = true;
   jobs_.write(
       Queue::kUpkeep,
-      [findings, from_disk, duties = task_->duties, chunk = task_->chunk,
-       supply = std::move(supply)](recording::Recording& recording) {
+      [findings, from_disk, matter = matter_, duties = roster_.duties(), floors = floors_,
+       chunk = task_->chunk, fetched = std::move(fetched)](recording::Recording& recording) {
         if (from_disk) {
           recording.drop_caches();
         }
-        *findings = audit(recording, duties, chunk, supply);
+        *findings = matter == Matter::kReceptions
+                        ? audit_receptions(recording, duties, floors, chunk, fetched.decode())
+                        : audit_reports(recording, floors, chunk, fetched.decode());
       },
-      [this, findings](const std::string& error) {
+      [this, findings, started = shell_.now()](const std::string& error) {
+        auditing_ = false;
         disk_error_ = error;
+        if (!task_) {
+          return;
+        }
+        task_->worked += shell_.now() - started;
         if (error.empty()) {
           on_audited(std::move(*findings));
         } else {
@@ -100,21 +104,18 @@ void Repairer::on_audited(Findings findings) {
   if (task_->scrub && !task_->findings && findings.wants.any()) {
     ++counters_["scrub_faults_found"];
   }
-  counters_["cuts_repaired"] += findings.cuts_restored;
-  for (const std::vector<NodeId>& holders : findings.holders) {
-    const auto up = [&](NodeId id) { return id != task_->duties.self && roster_.is_live(id); };
-    short_of_copies_ = short_of_copies_ || std::ranges::count_if(holders, up) < 2;
-  }
+  counters_["cuts_repaired"] += findings.restored.cuts;
+  counters_["blocks_repaired"] += findings.restored.blocks;
+  counters_["publications_repaired"] += findings.restored.publications;
+  counters_["checkpoints_repaired"] += findings.restored.checkpoints;
   task_->findings = std::move(findings);
 
   const Wants& wants = task_->findings->wants;
-  if (!wants.any()) {
-    lost_.erase(task_->chunk.first);
-    finish(true);
-  } else if (task_->findings->disk_full) {
-    finish(false);
-  } else if (gained) {
-    ask();  // It may have more than one answer could hold, or the blocks of the cuts that it gave.
+  if (!wants.any() || task_->findings->disk_full) {
+    finish(!wants.any());
+  } else if (gained && task_->peer) {
+    // It may have more than one answer could hold, or the blocks of the cuts that it gave.
+    fetcher_.ask(*task_->peer, wants);
   } else {
     if (task_->peer) {
       task_->answered.insert(*task_->peer);
@@ -124,105 +125,70 @@ void Repairer::on_audited(Findings findings) {
 }
 
 void Repairer::ask_next_peer() {
-  std::set<NodeId> likely;
-  for (const std::vector<NodeId>& holders : task_->findings->holders) {
-    likely.insert(holders.begin(), holders.end());
-  }
-  task_->peer = roster_.whom_to_ask(likely, task_->asked, task_->chunk.first / kChunkTicks);
+  task_->peer =
+      roster_.whom_to_ask(task_->findings->holders, task_->asked, task_->chunk.first / kChunkTicks);
   if (task_->peer) {
     task_->asked.insert(*task_->peer);
-    ask();
+    fetcher_.ask(*task_->peer, task_->findings->wants);
   } else {
-    finish(give_up());
+    finish(false, lost_for_good());
   }
 }
 
-void Repairer::ask() {
-  const Message request = Request{++request_id_, task_->findings->wants};
-  shell_.send_to_node(*task_->peer, Channel::kBulk, share(pack(kUpkeepFormat, request)));
-  task_->answer_due = shell_.now() + kAnswerWait;
+void Repairer::on_slice(NodeId from, Slice slice) {
+  if (auto fetched = fetcher_.on_slice(from, std::move(slice))) {
+    run_audit(std::move(*fetched));
+  }
 }
 
-void Repairer::on_answer(NodeId from, Answer answer) {
-  if (!task_ || !task_->answer_due || from != task_->peer || answer.id != request_id_) {
-    return;
+void Repairer::seek_lost_again() {
+  agenda_.seek_lost_again();
+  if (task_) {
+    task_->answered.clear();
   }
-  task_->answer_due.reset();
-  Supply& supply = answer.supply;
-  for (const recording::Block& block : supply.blocks) {
-    task_->bytes_fetched += block.traffic->size();
-  }
-  counters_["blocks_repaired"] += supply.blocks.size();
-  counters_["publications_repaired"] += supply.publications.size();
-  counters_["checkpoints_repaired"] += supply.checkpoint ? 1 : 0;
-  run_audit(std::move(supply));
 }
 
-// Whether what is still wanted will never be had. The scrub goes on looking for it.
-bool Repairer::give_up() {
+std::optional<std::uint64_t> Repairer::lost_for_good() const {
   const Wants& wants = task_->findings->wants;
-  const std::uint64_t lost = wants.cuts + wants.blocks.size();
-  // A publisher that is behind may yet compute what no voter has now.
-  const TickNumber patience = lost != 0 || busy_ ? recording::kSpanTicks : kFurthestPublisherLag;
-  const bool may_come = task_->chunk.last + patience > agenda_.followed() &&
-                        (lost != 0 || !wants.publications.empty());
-  if (may_come || !roster_.is_everyone(task_->answered, lost == 0)) {
-    return false;
-  }
-  if (!task_->scrub) {
-    counters_["publications_lost"] += wants.publications.size();
-  }
-  if (lost != 0 && lost_.insert_or_assign(task_->chunk.first, lost).second) {
-    shell_.log(Severity::kError,
-               fmt::format("No node has a sound copy of {} blocks and {} cuts of ticks {} to {}",
-                           wants.blocks.size(), wants.cuts, task_->chunk.first, task_->chunk.last));
-  }
-  return true;
+  const std::uint64_t parts = wants.cuts + wants.blocks.size() + wants.publications.size();
+  // A node that is behind may yet store, or compute, what none has now.
+  const bool all_past =
+      matter_ == Matter::kReports && task_->chunk.last + kStoringTicks < published_;
+  const bool may_come =
+      parts != 0 && !all_past && task_->chunk.last + recording::kSpanTicks > agenda_.followed();
+  return may_come || !roster_.is_everyone(task_->answered) ? std::nullopt : std::optional(parts);
 }
 
-void Repairer::finish(bool settled) {
+void Repairer::finish(bool whole, std::optional<std::uint64_t> lost) {
   const Task task = *std::exchange(task_, std::nullopt);
   const SteadyTime now = shell_.now();
-  const Anchor below =
-      task.findings ? task.findings->below : Anchor{task.chunk.first - 1, task.chunk.anchor.epoch};
-  const Duration worked = std::min(now - task.started, kAnswerWait);
+  Outcome outcome{.lost = lost};
+  if (task.findings && (task.findings->wants.cuts == 0 || lost)) {
+    outcome.below = task.findings->below;
+  }
+  if (!whole && !lost) {
+    outcome.retry_at = now + kRetryGap;
+  }
+  if (lost && matter_ == Matter::kReceptions && !agenda_.loss()) {
+    shell_.log(Severity::kError,
+               fmt::format("No node has a sound copy of {} blocks or cuts of ticks {} to {}", *lost,
+                           task.chunk.first, task.chunk.last));
+  }
+
+  const Duration worked = std::min(task.worked, kLongestWork);
   busy_rest_until_ = now + kBusyRestFactor * worked;
   if (task.scrub || !agenda_.is_recent(task.chunk)) {
-    backlog_at_ =
-        now + std::max(worked, kTimePerFetchedByte * static_cast<std::int64_t>(task.bytes_fetched));
+    backlog_at_ = now + worked;
   }
-  agenda_.finish(task.chunk, below, settled ? std::nullopt : std::optional(now + kRetryGap));
-  if (task.scrub) {
-    counters_["scrubs_finished"] += agenda_.scrub_ended() ? 1 : 0;
-    scrub_at_ = now + (agenda_.scrub_ended() ? kGapBetweenScrubs : kScrubGap);
+  if (!task.scrub) {
+    counters_[matter_ == Matter::kReceptions ? "ticks_audited" : "report_ticks_audited"] +=
+        task.chunk.last - task.chunk.first + 1;
+    agenda_.finish(task.chunk, outcome);
+    return;
   }
-}
-
-recording::AuditMark Repairer::mark() const {
-  // Until the agenda has caught up with changed duties, nothing is known about them.
-  const Digest duties = roster_.duties().fingerprint();
-  return {duties, duties == duties_ ? agenda_.sound_through() : 0};
-}
-
-void Repairer::add_to(UpkeepSummary& summary) const {
-  summary.repairing = agenda_.has_backlog();
-  // A block that this node has lost may have had only one other copy.
-  summary.short_of_copies =
-      summary.short_of_copies || short_of_copies_ || agenda_.has_unseen_backlog();
-  summary.counters.insert(counters_.begin(), counters_.end());
-  summary.counters["ticks_to_audit"] = agenda_.ticks_left();
-  if (!disk_error_.empty()) {
-    summary.problems.push_back(fmt::format("Repair cannot use the disk: {}.", disk_error_));
-  }
-  if (!lost_.empty()) {
-    std::uint64_t count = 0;
-    for (const auto& [tick, in_chunk] : lost_) {
-      count += in_chunk;
-    }
-    summary.problems.push_back(fmt::format(
-        "No node has a sound copy of {} blocks or cuts between ticks {} and {}.", count,
-        lost_.begin()->first, lost_.rbegin()->first / kChunkTicks * kChunkTicks + kChunkTicks - 1));
-  }
+  agenda_.finish_scrub(task.chunk, outcome);
+  scrub_at_ = now + (agenda_.scrub_ended() ? kGapBetweenScrubs : kScrubGap);
+  counters_["scrubs_finished"] += agenda_.scrub_ended() && matter_ == Matter::kReceptions ? 1 : 0;
 }
 
 }  // namespace wam::cluster::upkeep

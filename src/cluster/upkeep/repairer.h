@@ -1,4 +1,4 @@
-// Works through the agenda, one chunk at a time: audits it, and asks one peer after another for
+// Works through an agenda, one chunk at a time: audits it, and asks one peer after another for
 // what it lacks.
 #pragma once
 
@@ -11,59 +11,63 @@
 #include "cluster/jobs.h"
 #include "cluster/upkeep/agenda.h"
 #include "cluster/upkeep/roster.h"
+#include "cluster/upkeep/transfer.h"
 
 namespace wam::cluster::upkeep {
 
+enum class Effort : std::uint8_t {
+  kUsual,           // It rests for as long as it has worked.
+  kSlight,          // Nine times as long, and there is no scrub.
+  kOnlyThePresent,  // The same, and the backlog waits too.
+};
+
 class Repairer {
  public:
-  // `mark` is what an earlier run of this node had reached.
-  Repairer(Shell& shell, Jobs& jobs, Roster& roster, recording::AuditMark mark);
+  Repairer(Matter matter, Shell& shell, Jobs& jobs, Roster& roster, Budget& budget);
 
-  void poll(recording::Position settled, Floors floors, bool busy);
-  void on_answer(NodeId from, Answer answer);
+  void restart(const Progress& progress);  // For the roster's present duties.
+  void poll(const UpkeepInput& input, Floors floors, Effort effort);
+  void on_slice(NodeId from, Slice slice);
+  void seek_lost_again();
 
-  [[nodiscard]] recording::AuditMark mark() const;
-  [[nodiscard]] TickNumber followed() const { return agenda_.followed(); }
-  void add_to(UpkeepSummary& summary) const;
+  [[nodiscard]] const Agenda& agenda() const { return agenda_; }
+  [[nodiscard]] const std::string& disk_error() const { return disk_error_; }
+  [[nodiscard]] const std::map<std::string, std::uint64_t>& counters() const { return counters_; }
 
  private:
   struct Task {
     Stretch chunk;
-    Duties duties;
     bool scrub = false;
-    SteadyTime started;
+    Duration worked{};  // By disks, this node's and others'.
     std::optional<Findings> findings;
     std::set<NodeId> asked;
     std::set<NodeId> answered;
     std::optional<NodeId> peer;
-    std::optional<SteadyTime> answer_due;
-    std::uint64_t bytes_fetched = 0;
   };
 
-  void start_next();
-  void run_audit(Supply supply);
+  [[nodiscard]] std::optional<Task> next_task();
+  void run_audit(Fetcher::Fetched fetched);
   void on_audited(Findings findings);
   void ask_next_peer();
-  void ask();
-  [[nodiscard]] bool give_up();
-  void finish(bool settled);
+  [[nodiscard]] std::optional<std::uint64_t> lost_for_good() const;
+  void finish(bool whole, std::optional<std::uint64_t> lost = {});
 
+  Matter matter_;
   Shell& shell_;
   Jobs& jobs_;
   Roster& roster_;
+  Fetcher fetcher_;
   Agenda agenda_;
-  std::optional<Digest> duties_;   // The fingerprint that the agenda is for.
-  recording::AuditMark complete_;  // The last mark that had no backlog above it.
+  Floors floors_;
+  TickNumber published_ = 0;
+  Effort effort_ = Effort::kUsual;
   std::optional<Task> task_;
-  std::uint64_t request_id_;
+  bool auditing_ = false;  // A restart drops the task, and the job then ends in vain.
   SteadyTime backlog_at_;
   SteadyTime busy_rest_until_;
   SteadyTime scrub_at_;
 
-  bool busy_ = false;
-  bool short_of_copies_ = false;
   std::string disk_error_;
-  std::map<TickNumber, std::uint64_t> lost_;  // Blocks and cuts, by the first tick of their chunk.
   std::map<std::string, std::uint64_t> counters_;
 };
 

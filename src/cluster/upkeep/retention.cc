@@ -14,6 +14,13 @@ using engine::TickNumber;
 constexpr Duration kDeletionLag = 2 * recording::kSpanTicks * engine::kTickLength;
 constexpr double kLongestSeconds = 100 * 365 * 86'400.0;
 
+// Few ticks are longer, so a retention time holds at least as many as it would of these.
+constexpr Duration kSlowTick = engine::kTickLength * 9 / 8;
+
+TickNumber span_start(TickNumber tick) {
+  return recording::first_tick_of(recording::span_of(tick));
+}
+
 Duration from_seconds(double seconds) {
   return std::chrono::seconds(static_cast<std::int64_t>(std::clamp(seconds, 0.0, kLongestSeconds)));
 }
@@ -49,20 +56,25 @@ Duration retention_that_fits(std::uint64_t disk_bytes, double receptions_per_s, 
 
 namespace upkeep {
 
+recording::Floors highest_floors(const recording::Retention& retention, TickNumber now) {
+  const auto floor = [&](Duration keep) {
+    const auto ticks = static_cast<TickNumber>(std::max(keep, 0ns) / kSlowTick);
+    return span_start(now - std::min(now, ticks));
+  };
+  return {floor(retention.receptions), floor(retention.reports)};
+}
+
 recording::Floors expired_floors(const recording::Recording& recording,
                                  const recording::Retention& retention, const engine::Tick& now) {
-  // Tick time jumps if most clocks do. So that a wrong date cannot wipe the recording, a floor also
-  // stays behind by the number of ticks that its retention time holds, less a margin for slow ones.
-  const auto newest_expired = [&](Duration keep) -> TickNumber {
-    const auto ticks = static_cast<TickNumber>(std::max(keep, 0ns) / (engine::kTickLength * 9 / 8));
-    if (now.number <= ticks) {
-      return 0;
-    }
-    return std::min(now.number - ticks, recording.last_tick_by(now.time - keep));
+  const recording::Floors highest = highest_floors(retention, now.number);
+  const auto newest_expired = [&](Duration keep, TickNumber floor) -> TickNumber {
+    return floor == 0 ? 0
+                      : std::min(recording::last_tick_of(recording::span_of(floor)),
+                                 recording.last_tick_by(now.time - keep));
   };
-  const TickNumber reports = newest_expired(retention.reports);
-  return {recording.replayable_span_start_by(newest_expired(retention.receptions)),
-          recording::first_tick_of(recording::span_of(reports))};
+  return {
+      recording.replayable_span_start_by(newest_expired(retention.receptions, highest.receptions)),
+      span_start(newest_expired(retention.reports, highest.reports))};
 }
 
 std::optional<Duration> disk_lasts(const recording::Recording& recording,
@@ -71,8 +83,8 @@ std::optional<Duration> disk_lasts(const recording::Recording& recording,
   constexpr TickNumber kDayTicks = 24h / engine::kTickLength;
   constexpr TickNumber kLeastTicks = 10s / engine::kTickLength;
   const recording::Floors floors = recording.floors();
-  const TickNumber start = recording::first_tick_of(recording::span_of(std::max(
-      {floors.receptions, floors.reports, packed_through - std::min(packed_through, kDayTicks)})));
+  const TickNumber start = span_start(std::max(
+      {floors.receptions, floors.reports, packed_through - std::min(packed_through, kDayTicks)}));
   if (packed_through < start + kLeastTicks) {
     return std::nullopt;
   }

@@ -20,6 +20,10 @@ namespace wam::cluster {
 
 namespace upkeep {
 
+// No floor is honoured beyond these, whatever the clocks or a cut say. They count ticks.
+[[nodiscard]] recording::Floors highest_floors(const recording::Retention& retention,
+                                               engine::TickNumber now);
+
 // The highest floors that keep all that is inside its retention time at tick `now`, and a
 // checkpoint from which to replay it. Reads the disk.
 [[nodiscard]] recording::Floors expired_floors(const recording::Recording& recording,

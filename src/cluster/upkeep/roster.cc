@@ -35,13 +35,30 @@ void Roster::update(const UpkeepInput& input, SteadyTime now) {
       peer.leaving_since = std::max(input.settled_tick(), input.settings.since.tick);
     }
   }
+
+  Duties duties{self_};
+  for (const auto& [id, peer] : peers_) {
+    duties.voter = duties.voter || (id == self_ && peer.member.voter);
+    if (!peer.member.leaving && !is_long_down(peer)) {
+      duties.keepers.push_back(peer.member);
+    }
+  }
+  if (duties != duties_) {
+    duties_ = std::move(duties);
+    keepers_ = digest(serial::encode(duties_.keepers));
+  }
 }
 
-void Roster::hear(NodeId from, News news) {
-  if (const auto peer = peers_.find(from); peer != peers_.end()) {
-    peer->second.news = std::move(news);
-    peer->second.news_at = now_;
+bool Roster::hear(NodeId from, const News& news) {
+  const auto peer = peers_.find(from);
+  if (peer == peers_.end()) {
+    return false;
   }
+  const News* before = fresh_news(peer->second);
+  const bool is_back = before == nullptr || before->in_doubt_through != news.in_doubt_through;
+  peer->second.news = news;
+  peer->second.news_at = now_;
+  return is_back;
 }
 
 void Roster::note_silence(NodeId node) {
@@ -65,21 +82,6 @@ std::vector<NodeId> Roster::live_peers() const {
   return live;
 }
 
-std::size_t Roster::keepers_down() const {
-  return std::ranges::count_if(duties().keeper_ids(), [&](NodeId id) { return !is_live(id); });
-}
-
-Duties Roster::duties() const {
-  Duties duties{self_};
-  for (const auto& [id, peer] : peers_) {
-    duties.voter = duties.voter || (id == self_ && peer.member.voter);
-    if (!peer.member.leaving && !is_long_down(peer)) {
-      duties.keepers.push_back(peer.member);
-    }
-  }
-  return duties;
-}
-
 std::optional<NodeId> Roster::whom_to_ask(const std::set<NodeId>& likely,
                                           const std::set<NodeId>& asked, std::uint64_t turn) const {
   std::vector<NodeId> candidates = live_peers();
@@ -96,65 +98,96 @@ std::optional<NodeId> Roster::whom_to_ask(const std::set<NodeId>& likely,
   });
 }
 
-bool Roster::is_everyone(const std::set<NodeId>& answered, bool voters_only) const {
+bool Roster::is_everyone(const std::set<NodeId>& answered) const {
   return std::ranges::all_of(peers_, [&](const auto& entry) {
     const auto& [id, peer] = entry;
     const bool written_off = peer.member.leaving && is_long_down(peer);
-    return id == self_ || answered.contains(id) || written_off ||
-           (voters_only && !peer.member.voter);
+    return id == self_ || answered.contains(id) || written_off;
   });
 }
 
 Floors Roster::agreed_floors(const recording::Retention& retention) const {
-  const auto agreed = [&](TickNumber Floors::*floor) {
-    TickNumber reached = 0;
-    std::size_t voters = 0;
-    std::vector<TickNumber> proposed;
-    for (const auto& [id, peer] : peers_) {
-      voters += peer.member.voter ? 1 : 0;
-      const News* news = fresh_news(peer);
-      reached = std::max(reached, news == nullptr ? 0 : news->floors.*floor);
-      // A voter that proposes 0 has no data that old, and so no opinion.
-      if (news != nullptr && peer.member.voter && news->proposal &&
-          news->proposal->retention == retention && news->proposal->floors.*floor != 0) {
-        proposed.push_back(news->proposal->floors.*floor);
-      }
+  return {agreed_floor(retention, &Floors::receptions), agreed_floor(retention, &Floors::reports)};
+}
+
+TickNumber Roster::agreed_floor(const recording::Retention& retention,
+                                TickNumber Floors::*floor) const {
+  std::size_t voters = 0;
+  std::vector<TickNumber> proposed;
+  TickNumber reached = 0;
+  TickNumber oldest = ~TickNumber{0};
+  for (const auto& [id, peer] : peers_) {
+    voters += peer.member.voter ? 1 : 0;
+    const News* news = fresh_news(peer);
+    if (news == nullptr || !news->reach) {
+      oldest = 0;
+      continue;
     }
-    return proposed.size() * 2 > voters ? std::max(reached, std::ranges::min(proposed)) : reached;
-  };
-  return {agreed(&Floors::receptions), agreed(&Floors::reports)};
+    const Reach& reach = *news->reach;
+    reached = std::max(reached, reach.floors.*floor);
+    oldest = reach.first_tick == 0 ? oldest : std::min(oldest, reach.first_tick);
+    // A voter that proposes 0 has no data that old, and so no opinion.
+    const TickNumber proposal = std::max(reach.proposal.floors.*floor, reach.floors.*floor);
+    if (peer.member.voter && reach.proposal.retention == retention && proposal != 0) {
+      proposed.push_back(proposal);
+    }
+  }
+  // As when one node starts on an archive, and the others on empty disks.
+  const TickNumber held_by_none = oldest == ~TickNumber{0} ? 0 : std::min(reached, oldest);
+  return std::max(held_by_none, proposed.size() * 2 > voters ? std::ranges::min(proposed) : 0);
 }
 
 std::vector<NodeId> Roster::drained() const {
-  const std::vector<NodeId> keepers = duties().keeper_ids();
+  const std::vector<recording::Member>& keepers = duties_.keepers;
   const auto staying = static_cast<std::size_t>(
       std::ranges::count_if(peers_, [](const auto& peer) { return !peer.second.member.leaving; }));
   if (keepers.empty() || keepers.size() < std::min(kCopies, staying)) {
     return {};
   }
-  TickNumber sound_through = ~TickNumber{0};
-  for (const NodeId keeper : keepers) {
-    const News* news = fresh_news(peers_.at(keeper));
-    const bool same_shares = news != nullptr && news->keepers == keepers;
-    sound_through = std::min(sound_through, same_shares ? news->sound_through : 0);
+  TickNumber held_through = ~TickNumber{0};
+  for (const recording::Member& keeper : keepers) {
+    const News* news = matching_news(peers_.at(keeper.id));
+    if (news == nullptr) {
+      return {};
+    }
+    held_through = std::min({held_through, news->receptions.through,
+                             keeper.voter ? news->reports.through : held_through});
   }
   std::vector<NodeId> drained;
   for (const auto& [id, peer] : peers_) {
-    if (peer.leaving_since && sound_through >= *peer.leaving_since + kLeavingTicks) {
+    if (peer.leaving_since && held_through >= *peer.leaving_since + kLeavingTicks) {
       drained.push_back(id);
     }
   }
   return drained;
 }
 
-bool Roster::has_two_copies_through(TickNumber tick) const {
-  const auto holds = [&](NodeId id) {
-    const auto peer = peers_.find(id);
-    const News* news = peer != peers_.end() ? fresh_news(peer->second) : nullptr;
-    return (news != nullptr ? news->sound_through : 0) >= tick;
+bool Roster::has_all_copies() const {
+  TickNumber in_doubt_through = 0;
+  for (const auto& [id, peer] : peers_) {
+    const News* news = matching_news(peer);
+    if (!peer.live || news == nullptr || !news->in_doubt_through) {
+      return false;
+    }
+    in_doubt_through = std::max(in_doubt_through, *news->in_doubt_through);
+  }
+  const auto is_whole = [&](const Holding& holding) {
+    return !holding.backlog && holding.through >= in_doubt_through;
   };
-  return holds(self_) || std::ranges::all_of(duties().keeper_ids(),
-                                             [&](NodeId id) { return id == self_ || holds(id); });
+  std::size_t with_reports =
+      0;  // A new voter may take hours to fetch them, and two copies will do.
+  for (const auto& [id, peer] : peers_) {
+    if (!is_whole(peer.news->receptions)) {
+      return false;
+    }
+    with_reports += peer.member.voter && is_whole(peer.news->reports) ? 1 : 0;
+  }
+  return with_reports >= 2;
+}
+
+const News* Roster::matching_news(const Peer& peer) const {
+  const News* news = fresh_news(peer);
+  return news != nullptr && news->keepers == keepers_ ? news : nullptr;
 }
 
 bool Roster::is_long_down(const Peer& peer) const { return now_ - peer.seen > kLongDown; }

@@ -7,23 +7,24 @@
 #include <vector>
 
 #include "cluster/upkeep/duties.h"
+#include "cluster/upkeep/input.h"
 #include "cluster/upkeep/messages.h"
-#include "cluster/upkeep/upkeep.h"
 
 namespace wam::cluster::upkeep {
 
 class Roster {
  public:
-  explicit Roster(NodeId self) : self_(self) {}
+  explicit Roster(NodeId self) : self_(self), duties_{self} {}
 
   void update(const UpkeepInput& input, SteadyTime now);
-  void hear(NodeId from, News news);  // This node's own too.
-  void note_silence(NodeId node);     // It did not answer in time.
+  // This node's own too. Returns whether the sender has restarted, or been away.
+  bool hear(NodeId from, const News& news);
+  void note_silence(NodeId node);  // It did not answer in time.
 
   [[nodiscard]] bool is_live(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> live_peers() const;
-  [[nodiscard]] std::size_t keepers_down() const;
-  [[nodiscard]] Duties duties() const;
+  [[nodiscard]] const Duties& duties() const { return duties_; }
+  [[nodiscard]] Digest keepers() const { return keepers_; }
 
   // The live peer to ask next: one that answers before one that lately did not, and then one of
   // `likely` or a voter before the rest. `turn` spreads the load among equals.
@@ -31,13 +32,14 @@ class Roster {
                                                   const std::set<NodeId>& asked,
                                                   std::uint64_t turn) const;
   // Whether no other member could have what these did not.
-  [[nodiscard]] bool is_everyone(const std::set<NodeId>& answered, bool voters_only) const;
+  [[nodiscard]] bool is_everyone(const std::set<NodeId>& answered) const;
 
-  // The highest that any node has reached, or that most voters propose and none opposes.
+  // For the next cut. No one node's word raises them past anything that is on a disk.
   [[nodiscard]] Floors agreed_floors(const recording::Retention& retention) const;
   [[nodiscard]] std::vector<NodeId> drained() const;
-  // Whether this node holds its share up to `tick`, or else all the other keepers hold theirs.
-  [[nodiscard]] bool has_two_copies_through(TickNumber tick) const;
+  // Whether every node has shown that it holds its share, up to the latest start of any node.
+  // Whatever was acknowledged since then is on two disks that have not been away.
+  [[nodiscard]] bool has_all_copies() const;
 
  private:
   struct Peer {
@@ -50,10 +52,16 @@ class Roster {
     std::optional<SteadyTime> silent_at;
   };
 
+  [[nodiscard]] TickNumber agreed_floor(const recording::Retention& retention,
+                                        TickNumber Floors::*floor) const;
+  // Null unless it is fresh, and for the same keepers as this node sees.
+  [[nodiscard]] const News* matching_news(const Peer& peer) const;
   [[nodiscard]] bool is_long_down(const Peer& peer) const;
   [[nodiscard]] const News* fresh_news(const Peer& peer) const;
 
   NodeId self_;
+  Duties duties_;
+  Digest keepers_ = 0;
   SteadyTime now_;
   std::map<NodeId, Peer> peers_;  // The members, this node among them.
 };

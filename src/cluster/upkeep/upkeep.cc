@@ -1,10 +1,10 @@
 #include "cluster/upkeep/upkeep.h"
 
 #include <fmt/core.h>
-#include <set>
+#include <utility>
 
 #include "base/overloaded.h"
-#include "cluster/upkeep/repairer.h"
+#include "cluster/upkeep/repairs.h"
 #include "cluster/upkeep/retention.h"
 
 namespace wam::cluster {
@@ -15,7 +15,7 @@ using recording::Recording;
 
 constexpr Duration kNewsGap = 1s;
 constexpr Duration kChoresGap = 3s;  // About a chunk, so that the intake holds two at most.
-constexpr Duration kMarkGap = 30s;
+constexpr Duration kLogGap = 30s;
 constexpr std::uint64_t kAdvancesToThePresent = 5;  // More than there are voters.
 constexpr Duration kDiskWarning = 14 * 24h;         // Time to order a disk and fit it.
 
@@ -24,24 +24,29 @@ struct Chores {
   recording::Retention retention;
   engine::Tick now;
   TickNumber packed_through = 0;
-  Floors floors;
-  std::optional<recording::AuditMark> mark;
+  Floors floors;  // Of the cut.
+  AuditLog log;
+  bool log_is_due = false;
 
   recording::DiskUse disk;
   std::optional<Duration> lasts;
-  std::optional<Proposal> proposal;
+  std::optional<Reach> reach;
 
   void run(Recording& recording) {
     disk = recording.disk_use();
     if (now.number == 0) {
       return;
     }
-    recording.delete_below(floors);
-    recording.tidy_intake(now.number);
-    if (mark) {
-      recording.save_audit_log({.marks = {*mark}});
+    const Floors before = recording.floors();
+    recording.delete_below(floors.at_most(highest_floors(retention, now.number)));
+    // The log vouches for the files that are there, so it is void once some have gone.
+    if (log_is_due || recording.floors() != before) {
+      recording.save_audit_log(serial::encode(log), log.last_tick());
     }
-    proposal = {retention, expired_floors(recording, retention, now)};
+    recording.tidy_intake(now.number);
+    reach = {recording.floors(),
+             recording.first_tick(),
+             {retention, expired_floors(recording, retention, now)}};
     lasts = disk_lasts(recording, retention, packed_through);
   }
 };
@@ -62,22 +67,21 @@ struct Upkeep::Parts {
   NodeId self;
   Jobs jobs{shell, recording, [] {}};
   Roster roster{self};
-  Repairer repairer{shell, jobs, roster,
-                    recording.audit_log().marks.empty() ? recording::AuditMark{}
-                                                        : recording.audit_log().marks.front()};
+  Repairs repairs{shell, jobs, roster,
+                  serial::decode<AuditLog>(recording.audit_log()).value_or(AuditLog{})};
+  Supplier supplier{shell, jobs};
 
-  Floors floors = recording.floors();
+  Floors agreed_floors;
   Chores chores;  // The last that were done.
   std::string chores_error;
   bool doing_chores = false;
   SteadyTime chores_at = shell.now();
   SteadyTime news_at = shell.now();
-  SteadyTime mark_at = shell.now() + kMarkGap;
-  // The last tick before this start. The disk may have lost what it had confirmed up to there.
+  SteadyTime log_at = shell.now() + kLogGap;
+  News told;
   std::optional<TickNumber> in_doubt_through;
   TickNumber last_settled = 0;
   std::uint64_t advances_seen = 0;
-  std::set<NodeId> serving;
   std::uint64_t malformed_messages = 0;
 
   // The first settled ticks that it hears of may come from a voter that is behind as well.
@@ -90,49 +94,47 @@ struct Upkeep::Parts {
   }
 
   void tell_news() {
+    const News news{roster.keepers(), in_doubt_through, repairs.receptions().holding(),
+                    repairs.reports().holding(), chores.reach};
+    roster.hear(self, news);
+    if (std::exchange(told, news) == news && shell.now() < news_at) {
+      return;
+    }
     news_at = shell.now() + kNewsGap;
-    const News news{roster.duties().keeper_ids(), repairer.mark().through, floors, chores.proposal};
     const SharedBytes message = share(pack(kUpkeepFormat, Message{news}));
     for (const NodeId peer : roster.live_peers()) {
       shell.send_to_node(peer, Channel::kBulk, message);
     }
-    roster.hear(self, news);
+  }
+
+  void on_news(NodeId from, const News& news) {
+    if (roster.hear(from, news)) {
+      repairs.seek_lost_again();
+      news_at = shell.now();
+      tell_news();
+    }
   }
 
   void do_chores(const UpkeepInput& input) {
-    const auto next = std::make_shared<Chores>(Chores{
-        input.settings.retention, input.settled != nullptr ? input.settled->tick : engine::Tick{},
-        repairer.followed(), floors});
-    if (shell.now() >= mark_at) {
-      mark_at = shell.now() + kMarkGap;
-      next->mark = repairer.mark();
+    const auto next = std::make_shared<Chores>(Chores{input.settings.retention});
+    if (input.settled != nullptr) {
+      next->now = input.settled->tick;
+      next->floors = input.settled->floors;
+    }
+    next->packed_through = repairs.receptions().followed();
+    next->log = repairs.log();
+    if (shell.now() >= log_at) {
+      log_at = shell.now() + kLogGap;
+      next->log_is_due = true;
     }
     doing_chores = true;
     jobs.write(
         Queue::kUpkeep, [next](Recording& on_disk) { next->run(on_disk); },
         [this, next](const std::string& error) {
-          chores = *next;
+          chores = std::move(*next);
           chores_error = error;
           doing_chores = false;
-          chores_at = shell.now() + kChoresGap;
-        });
-  }
-
-  void serve(NodeId peer, Request request) {
-    if (!serving.insert(peer).second) {
-      return;  // It has given up on the last request. It will ask again.
-    }
-    jobs.read(
-        Queue::kUpkeep,
-        [request = std::move(request)](const Recording& on_disk) {
-          const Message answer = Answer{request.id, gather(on_disk, request.wants)};
-          return share(pack(kUpkeepFormat, answer));
-        },
-        [this, peer](const SharedBytes& answer) {
-          serving.erase(peer);
-          if (answer) {
-            shell.send_to_node(peer, Channel::kBulk, answer);
-          }
+          chores_at = shell.now() + (chores.now.number == 0 ? kNewsGap : kChoresGap);
         });
   }
 };
@@ -146,19 +148,16 @@ void Upkeep::poll(const UpkeepInput& input) {
   Parts& parts = *parts_;
   const SteadyTime now = parts.shell.now();
   parts.roster.update(input, now);
-  const Floors agreed = parts.roster.agreed_floors(input.settings.retention);
-  parts.floors = {std::max(parts.floors.receptions, agreed.receptions),
-                  std::max(parts.floors.reports, agreed.reports)};
   parts.find_end_of_doubt(input);
-  if (input.settled_tick() != 0) {
-    parts.repairer.poll(input.settled->position(), parts.floors, input.busy);
+  if (input.settled != nullptr) {
+    parts.repairs.poll(input, input.settled->floors.at_least(parts.recording.floors()));
   }
+  parts.supplier.poll();
   if (now >= parts.chores_at && !parts.doing_chores) {
     parts.do_chores(input);
   }
-  if (now >= parts.news_at) {
-    parts.tell_news();
-  }
+  parts.tell_news();
+  parts.agreed_floors = parts.roster.agreed_floors(input.settings.retention);
 }
 
 void Upkeep::on_message(NodeId from, ByteView message) {
@@ -168,37 +167,36 @@ void Upkeep::on_message(NodeId from, ByteView message) {
     ++parts.malformed_messages;
     return;
   }
-  std::visit(Overloaded{[&](News& news) { parts.roster.hear(from, std::move(news)); },
-                        [&](Request& request) { parts.serve(from, std::move(request)); },
-                        [&](Answer& answer) { parts.repairer.on_answer(from, std::move(answer)); }},
-             *sound);
+  std::visit(
+      Overloaded{[&](News& news) { parts.on_news(from, news); },
+                 [&](Request& request) { parts.supplier.on_request(from, std::move(request)); },
+                 [&](NextSlice& next) { parts.supplier.on_next(from, next); },
+                 [&](Slice& slice) { parts.repairs.on_slice(from, std::move(slice)); }},
+      *sound);
 }
 
 void Upkeep::tell(StorageNews& news) const {
-  UpkeepSummary all = summary();
-  news.disk = all.disk;
-  news.disk_lasts = all.disk_lasts;
-  news.repairing = all.repairing;
-  news.short_of_copies = all.short_of_copies;
-  news.drained = std::move(all.drained);
+  const Parts& parts = *parts_;
+  news.disk = parts.chores.disk;
+  news.disk_lasts = parts.chores.lasts;
+  news.repairing = parts.repairs.receptions().holding().backlog;
+  news.short_of_copies = !parts.roster.has_all_copies();
+  news.drained = parts.roster.drained();
+  news.floors = parts.agreed_floors;
 }
 
 UpkeepSummary Upkeep::summary() const {
   const Parts& parts = *parts_;
-  UpkeepSummary summary{parts.chores.disk, parts.chores.lasts};
-  summary.short_of_copies =
-      parts.roster.live_peers().empty() || parts.roster.keepers_down() >= 2 ||
-      !parts.roster.has_two_copies_through(parts.in_doubt_through.value_or(~TickNumber{0}));
-  summary.drained = parts.roster.drained();
+  UpkeepSummary summary;
   summary.counters["upkeep_malformed_messages"] = parts.malformed_messages;
-  parts.repairer.add_to(summary);
+  parts.repairs.add_to(summary);
   if (!parts.chores_error.empty()) {
     summary.problems.push_back(fmt::format("Upkeep cannot use the disk: {}.", parts.chores_error));
   }
-  if (summary.disk_lasts && *summary.disk_lasts < kDiskWarning) {
+  if (parts.chores.lasts && *parts.chores.lasts < kDiskWarning) {
     summary.problems.push_back(fmt::format(
         "The disk will be full in about {}; shorten the retention, or add disk space or nodes.",
-        rough_text(*summary.disk_lasts)));
+        rough_text(*parts.chores.lasts)));
   }
   return summary;
 }

@@ -1,6 +1,6 @@
 // Looks after one node's recording with no operator: packs it, fills its holes from other nodes,
-// finds and mends damage, and deletes what is past its retention time. It only ever pulls, so it
-// needs no agreement with the others. Not thread-safe; see shell.h.
+// finds and mends damage, and deletes what is past its retention time. It only ever pulls, and
+// deletes only what a cut allows. Not thread-safe; see shell.h.
 #pragma once
 
 #include <cstdint>
@@ -10,22 +10,15 @@
 #include <string>
 #include <vector>
 
-#include "base/envelope.h"
 #include "cluster/peers/heartbeat.h"
 #include "cluster/shell.h"
 #include "cluster/upkeep/input.h"
+#include "cluster/upkeep/messages.h"
 #include "recording/recording.h"
 
 namespace wam::cluster {
 
-constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 2};
-
 struct UpkeepSummary {
-  recording::DiskUse disk;
-  std::optional<Duration> disk_lasts;  // None if the retention fits.
-  bool repairing = false;
-  bool short_of_copies = false;  // Some saved blocks may be on one live disk only.
-  std::vector<NodeId> drained;   // Leaving nodes whose data is all held elsewhere.
   std::vector<std::string> problems;
   std::map<std::string, std::uint64_t> counters;
 };

@@ -165,7 +165,21 @@ std::vector<net::Holder> known_certificates(const net::ClusterFile& file) {
 
 }  // namespace
 
-bool Health::survives_one_failure() const { return serving() && cluster->survives_one_failure; }
+// Only a node itself knows that it has just restarted, so each must say so.
+std::optional<std::string> Health::weakness() const {
+  for (const NodeHealth& node : nodes) {
+    if (!node.status) {
+      return fmt::format("{} does not answer", node.member.name);
+    }
+  }
+  for (const NodeHealth& node : nodes) {
+    if (!node.status->survives_one_failure) {
+      return node.status->weakness;
+    }
+  }
+  const bool all_asked = cluster && nodes.size() == cluster->members.size();
+  return all_asked ? std::nullopt : std::optional("not every node has answered");
+}
 
 bool Health::is_new() const { return service.verdict.has(engine::Cause::kNoStationYet); }
 

@@ -33,7 +33,8 @@ struct Health {
   [[nodiscard]] bool healthy() const {
     return nodes_healthy() && fitness_but_for_being_new() == engine::Fitness::kFit;
   }
-  [[nodiscard]] bool survives_one_failure() const;
+  [[nodiscard]] std::optional<std::string> weakness() const;  // Why the next is false.
+  [[nodiscard]] bool survives_one_failure() const { return !weakness(); }
   [[nodiscard]] bool all_live() const;
 };
 

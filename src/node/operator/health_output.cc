@@ -132,6 +132,9 @@ std::string health_text(const Health& health, Scope scope) {
   if (scope == Scope::kService) {
     text += verdict_text(health);
   }
+  if (const auto weakness = health.weakness(); weakness && health.serving()) {
+    text += fmt::format("  no margin: {}\n", *weakness);
+  }
   for (const std::string& problem : health.problems) {
     text += fmt::format("  problem: {}\n", problem);
   }
@@ -159,6 +162,7 @@ std::string health_json(const Health& health) {
                       {"nodes_healthy", health.nodes_healthy()},
                       {"serving", health.serving()},
                       {"survives_one_failure", health.survives_one_failure()},
+                      {"weakness", health.weakness().value_or("")},
                       {"problems", json::value_from(health.problems)},
                       {"warnings", json::value_from(health.warnings)}};
   if (const auto& cluster = health.cluster) {

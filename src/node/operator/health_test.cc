@@ -86,6 +86,18 @@ TEST_F(HealthOfThree, ANodeThatIsCutOffDoesNotSpeakForTheCluster) {
   EXPECT_THAT(health_text(health()), testing::StartsWith("DEGRADED"));
 }
 
+TEST_F(HealthOfThree, TheAllClearTakesEveryNodesOwnWord) {
+  EXPECT_TRUE(health().survives_one_failure());
+  status_of(2).survives_one_failure = false;
+  status_of(2).weakness = "n3 is fetching history";
+  EXPECT_THAT(health_text(health()), HasSubstr("no margin: n3 is fetching history"));
+  EXPECT_FALSE(health().survives_one_failure());
+  answers[2] = {.node = answers[2].node};
+  EXPECT_EQ(health().weakness(), "n3 does not answer");
+  answers.pop_back();
+  EXPECT_FALSE(health().survives_one_failure());
+}
+
 TEST_F(HealthOfThree, ASilentNodeIsAProblemInJsonToo) {
   answers[2] = {.node = answers[2].node, .failure = "it said \"no\""};
   const boost::json::value json = boost::json::parse(health_json(health()));

@@ -1,0 +1,96 @@
+#include "cluster/upkeep/margin.h"
+
+#include <fmt/core.h>
+
+#include "cluster/compute/placement.h"
+
+namespace wam::cluster {
+namespace {
+
+using Weakness = std::optional<std::string>;
+
+bool computes(const Mesh::Peer& peer, const recording::Cut& newest) {
+  return peer.news.engine.version == newest.engine_version && !peer.news.engine.out_of_service;
+}
+
+Weakness weakness_of_node(const Mesh::Peer& peer, const recording::Cut& newest) {
+  const Heartbeat& news = peer.news;
+  if (!peer.responsive) {
+    return "is down or out of reach";
+  }
+  if (news.storage.repairing) {
+    return "is fetching history";
+  }
+  if (peer.member.voter && !news.voter.dependable) {
+    return "is not voting";
+  }
+  // A consumer listens to two voters, which may be any two.
+  if (peer.member.voter && computes(peer, newest) && !news.engine.publishing_live) {
+    return "is not publishing";
+  }
+  return std::nullopt;
+}
+
+Weakness weakness_without(const recording::Member& lost, const Mesh& mesh,
+                          const recording::Cut& newest) {
+  std::size_t voters = 0;
+  std::size_t stores = 0;
+  bool publisher = false;
+  LaneSet lanes;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (same_zone(peer.member, lost)) {
+      continue;
+    }
+    voters += peer.member.voter ? 1 : 0;
+    stores += peer.news.storage.storing ? 1 : 0;
+    if (computes(peer, newest)) {
+      publisher = publisher || (peer.member.voter && peer.news.engine.publishing_live);
+      lanes |= peer.news.engine.live;
+    }
+  }
+  if (voters < 2) {
+    return "too few voters";
+  }
+  if (stores < 2) {
+    return "too few nodes that store";
+  }
+  if (!publisher) {
+    return "no publisher";
+  }
+  return lanes.all() ? Weakness{} : "lanes that no node computes";
+}
+
+}  // namespace
+
+Weakness weakness_of(const Mesh& mesh, const recording::Cut* newest) {
+  if (mesh.alone()) {
+    return "it has only one node";
+  }
+  if (newest == nullptr) {
+    return "no tick is known";
+  }
+  if (newest->upgrade) {
+    return "a new engine is warming up";
+  }
+  if (newest->tick.shedding >= engine::Shedding::kSurplus) {
+    return "it is overloaded";
+  }
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (const Weakness weakness = weakness_of_node(peer, *newest)) {
+      return fmt::format("{} {}", peer.member.name, *weakness);
+    }
+  }
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    const recording::Member& member = peer.member;
+    if (const Weakness weakness = weakness_without(member, mesh, *newest)) {
+      return fmt::format("the loss of zone {} would leave {}",
+                         member.zone.empty() ? member.name : member.zone, *weakness);
+    }
+    if (peer.news.storage.short_of_copies) {
+      return "not every node has checked its share of history yet";
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,82 @@
+#include "cluster/upkeep/repairs.h"
+
+#include <fmt/core.h>
+#include <utility>
+
+namespace wam::cluster::upkeep {
+namespace {
+
+// Longer than any catching up. A node that stays busy must still get its copies in the end.
+constexpr Duration kLongestPause = 30s;
+
+}  // namespace
+
+Repairs::Repairs(Shell& shell, Jobs& jobs, Roster& roster, AuditLog log)
+    : shell_(shell),
+      roster_(roster),
+      receptions_(Matter::kReceptions, shell, jobs, roster, budget_),
+      reports_(Matter::kReports, shell, jobs, roster, budget_),
+      log_(std::move(log)),
+      calm_at_(shell.now()) {}
+
+void Repairs::poll(const UpkeepInput& input, Floors floors) {
+  if (roster_.duties() != duties_ || input.settings.lineage != log_.lineage) {
+    log_ = log();
+    log_.keep_to(input.settings.lineage, input.settled_tick());
+    duties_ = roster_.duties();
+    receptions_.restart(log_.progress_of(duties_->share()));
+    reports_.restart(duties_->voter ? log_.reports : Progress{});
+  }
+  Effort effort = Effort::kUsual;
+  if (input.busy) {
+    effort = shell_.now() - calm_at_ < kLongestPause ? Effort::kOnlyThePresent : Effort::kSlight;
+  } else {
+    calm_at_ = shell_.now();
+  }
+  receptions_.poll(input, floors, effort);
+  if (duties_->voter) {
+    reports_.poll(input, floors, effort);
+  }
+}
+
+void Repairs::on_slice(NodeId from, Slice slice) {
+  Repairer& repairer = slice.matter == Matter::kReceptions ? receptions_ : reports_;
+  repairer.on_slice(from, std::move(slice));
+}
+
+void Repairs::seek_lost_again() {
+  receptions_.seek_lost_again();
+  reports_.seek_lost_again();
+}
+
+AuditLog Repairs::log() const {
+  AuditLog log = log_;
+  if (duties_) {
+    log.note(duties_->share(), receptions().progress());
+    log.reports = duties_->voter ? reports().progress() : log.reports;
+  }
+  return log;
+}
+
+void Repairs::add_to(UpkeepSummary& summary) const {
+  for (const Repairer* repairer : {&receptions_, &reports_}) {
+    for (const auto& [name, count] : repairer->counters()) {
+      summary.counters[name] += count;
+    }
+  }
+  summary.counters["ticks_to_audit"] = receptions().ticks_left();
+  summary.counters["report_ticks_to_audit"] = reports().ticks_left();
+  summary.counters["publications_lost"] = reports().loss().value_or(Agenda::Loss{}).parts;
+  const std::string& error =
+      receptions_.disk_error().empty() ? reports_.disk_error() : receptions_.disk_error();
+  if (!error.empty()) {
+    summary.problems.push_back(fmt::format("Repair cannot use the disk: {}.", error));
+  }
+  if (const auto loss = receptions().loss()) {
+    summary.problems.push_back(
+        fmt::format("No node has a sound copy of {} blocks or cuts between ticks {} and {}.",
+                    loss->parts, loss->first, loss->last));
+  }
+}
+
+}  // namespace wam::cluster::upkeep
