@@ -49,7 +49,7 @@ struct Node::Parts {
   Parts(Shell& shell, recording::Recording& recording, NodeOptions given);
 
   void handle(NodeId from, const NodeMessage& message);
-  void answer(ClientId client, const OperatorRequest& request);
+  void answer(ClientId client, const Identity& identity, const OperatorRequest& request);
   bool take(ClientId client, const Identity& identity, ByteView message);
   void on_published(const SharedPublished& published);
   void keep_up();
@@ -130,7 +130,8 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
              message);
 }
 
-void Node::Parts::answer(ClientId client, const OperatorRequest& request) {
+void Node::Parts::answer(ClientId client, const Identity& identity,
+                         const OperatorRequest& request) {
   Shell& shell = mesh.shell();
   std::visit(Overloaded{
                  [&](const AskStatus&) {
@@ -139,7 +140,7 @@ void Node::Parts::answer(ClientId client, const OperatorRequest& request) {
                    reply(shell, client, full);
                  },
                  [&](const AskSettings&) { reply(shell, client, mesh.settings()); },
-                 [&](const ChangeSettings& change) { desk.on_change(client, change); },
+                 [&](const ChangeSettings& change) { desk.on_change(client, change, identity); },
                  [&](const GoOnWithout& order) {
                    reply(shell, client, epochs.go_on_without(order.voter));
                  },
@@ -169,7 +170,7 @@ bool Node::Parts::take(ClientId client, const Identity& identity, ByteView messa
   if (!request || identity.role != Identity::Role::kOperator) {
     return false;
   }
-  answer(client, *request);
+  answer(client, identity, *request);
   return true;
 }
 

@@ -135,7 +135,7 @@ TEST_F(Destruction, EveryChangeIsLoggedAndListed) {
   must("revoke station 2");
   must(fmt::format("add-node n4=127.0.0.1:{} --out n4", port_of(4)));
   const auto tells_all =
-      AllOf(HasSubstr("operator"), HasSubstr("put revision 2"), HasSubstr("disable station"),
+      AllOf(HasSubstr("operator first"), HasSubstr("put revision 2"), HasSubstr("disable station"),
             HasSubstr("run 3 copies"), HasSubstr("revoke station 2"), HasSubstr("add node n4"));
   EXPECT_THAT(operate("changes").text, AllOf(tells_all, HasSubstr("to station 2")));
   EXPECT_TRUE(eventually([&] { return testing::Value(read("up.log"), tells_all); }));

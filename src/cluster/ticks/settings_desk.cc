@@ -18,8 +18,9 @@ void reply(Shell& shell, ClientId client, const OperatorReply& answer) {
   shell.send_to_client(client, share(pack(kOperatorReplyFormat, answer)));
 }
 
-void SettingsDesk::on_change(ClientId client, ChangeSettings change, const std::string& author) {
-  recording::log_change(mesh_.settings(), change.settings, mesh_.shell().wall_clock(), author);
+void SettingsDesk::on_change(ClientId client, ChangeSettings change, const Identity& author) {
+  recording::log_change(mesh_.settings(), change.settings, mesh_.shell().wall_clock(),
+                        "operator " + author.certificate.value_or(Certificate{}).name);
   if (const auto objection = objection_to(change.settings, mesh_.settings())) {
     reply(mesh_.shell(), client, Outcome{false, *objection});
   } else if (!requests_.emplace(client, Request{change, mesh_.now(), mesh_.now()}).second) {

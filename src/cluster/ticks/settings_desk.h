@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/consensus/cut_log.h"
+#include "cluster/identity.h"
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
 #include "cluster/status/disk_alarm.h"
@@ -19,7 +20,7 @@ class SettingsDesk {
   SettingsDesk(Mesh& mesh, Jobs& jobs, const CutLog& log)
       : mesh_(mesh), jobs_(jobs), log_(log), alarm_(mesh, "settings") {}
 
-  void on_change(ClientId client, ChangeSettings change, const std::string& author = "an operator");
+  void on_change(ClientId client, ChangeSettings change, const Identity& author);
   void poll();
 
   void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
