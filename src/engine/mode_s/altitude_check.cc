@@ -34,14 +34,20 @@ void AltitudeCheck::measure(WallTime time, Height above, double lasting_share,
   }
   own += far_off ? square(miss_m) : 0;
   const double gain = own / (own + variance);
-  const double lasting = lasting_share * variance + square(regional_sigma_m);
+  const double lasting = lasting_share * variance;
   time_ = time;
+  regional_variance_ = static_cast<float>(square(regional_sigma_m));
   above_m_ += static_cast<float>(gain * miss_m);
   noise_variance_ = static_cast<float>(gain * variance);
   lasting_variance_ += static_cast<float>(gain * (lasting - lasting_variance_));
 }
 
 double AltitudeCheck::misfit(WallTime now, double above_m) const {
+  return square(above_m_ - above_m) /
+         (noise_variance(now) + lasting_variance_ + regional_variance_);
+}
+
+double AltitudeCheck::timing_misfit(WallTime now, double above_m) const {
   return square(above_m_ - above_m) / (noise_variance(now) + lasting_variance_);
 }
 

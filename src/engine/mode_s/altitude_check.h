@@ -18,14 +18,19 @@ class AltitudeCheck {
   // The claim is now higher by this.
   void shift(double up_m) { above_m_ -= static_cast<float>(up_m); }
 
+  // The claim has moved by this, and the aircraft may not have.
+  void loosen(double by_m) { noise_variance_ += static_cast<float>(by_m * by_m); }
+
   [[nodiscard]] double above_m() const { return above_m_; }
   // The chi-square of the aircraft's being so far above its claim. Nought if nothing is known.
   [[nodiscard]] double misfit(WallTime now, double above_m) const;
+  // The same by the timing's error alone, for a place that does not rest on the regional offset.
+  [[nodiscard]] double timing_misfit(WallTime now, double above_m) const;
 
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.time_, self.above_m_, self.noise_variance_, self.lasting_variance_,
-                    self.outlier_side_);
+                    self.regional_variance_, self.outlier_side_);
   }
 
  private:
@@ -33,8 +38,9 @@ class AltitudeCheck {
 
   WallTime time_;  // Zero before the first measurement.
   float above_m_ = 0;
-  float noise_variance_ = 0;      // What more fixes would average away.
-  float lasting_variance_ = 0;    // What they would not.
+  float noise_variance_ = 0;    // What more fixes would average away.
+  float lasting_variance_ = 0;  // What they would not.
+  float regional_variance_ = 0;
   std::int8_t outlier_side_ = 0;  // Of the last fix: 1 far above, -1 far below.
 };
 

@@ -23,14 +23,14 @@ bool is_emergency(Code code) { return code == 07500 || code == 07600 || code == 
 
 // A source that cannot tell says no, so a yes counts for more.
 template <class Value, std::size_t kSources>
-Value flag(const Claim<Value, kSources>& claim, WallTime now) {
+Value flag(const FieldClaim<Value, kSources>& claim, WallTime now) {
   const auto* best =
       claim.best(now, kFlagLasts, [](Value value, std::size_t /*source*/) { return value; });
   return best != nullptr ? best->value : Value{};
 }
 
 template <class Value, std::size_t kSources>
-bool wants_renewal(const Claim<Value, kSources>& claim, std::size_t source, WallTime now) {
+bool wants_renewal(const FieldClaim<Value, kSources>& claim, std::size_t source, WallTime now) {
   return source < kSources && claim.of(source).value != Value{} &&
          now - claim.of(source).heard > kFlagRenewedEvery;
 }

@@ -8,7 +8,7 @@
 #include <string>
 #include <tuple>
 
-#include "engine/mode_s/claim.h"
+#include "engine/mode_s/field_claim.h"
 #include "engine/mode_s/mode_s_wants.h"
 #include "engine/report.h"
 #include "radio/mode_s.h"
@@ -41,7 +41,7 @@ class ModeSClaims {
   }
 
  private:
-  using Squawk = Claim<Code, 2>;
+  using Squawk = FieldClaim<Code, 2>;
 
   void hear_squawk(raw::Source source, Code code, WallTime time);
   void hear_status(raw::Source source, const FlightStatus& status, WallTime time);
@@ -52,11 +52,11 @@ class ModeSClaims {
   WallTime squawk_changed_;
   WallTime alert_began_;  // The last that told of a change of squawk which we had not heard.
   Squawk squawk_;
-  Claim<std::string, 2> callsign_;  // Empty if it is blank or illegible.
-  Claim<Emergency, 1> emergency_;
-  Claim<bool, 2> alert_;
-  Claim<bool, 2> ident_;
-  Claim<bool, raw::kSourceCount> on_ground_;
+  FieldClaim<std::string, 2> callsign_;  // Empty if it is blank or illegible.
+  FieldClaim<Emergency, 1> emergency_;
+  FieldClaim<bool, 2> alert_;
+  FieldClaim<bool, 2> ident_;
+  FieldClaim<bool, raw::kSourceCount> on_ground_;
 };
 
 }  // namespace wam::engine

@@ -147,6 +147,38 @@ TEST(ModeSFaults, ThreeFreshClocksGiveNoReportAndAReason) {
   EXPECT_GT(output.refusals.at(Refusal::kStaleCalibration), 100U);
 }
 
+TEST(ModeSFaults, AnAircraftThatOnlyStaleClocksHearIsExplained) {
+  Sky sky;
+  set_clocks(sky, [](std::vector<StationClock>& clocks) {
+    for (StationClock& clock : clocks) {
+      clock.refusal = NoArrival::kStaleCalibration;
+    }
+  });
+  sky.fly({}, 0s, 14s);
+  const std::vector<Withheld> withheld = sky.run(30s).mode_s.withheld;
+  EXPECT_EQ(withheld.size(), 3U);
+  for (const Withheld& slot : withheld) {
+    EXPECT_EQ(slot.reason, Refusal::kStaleCalibration);
+  }
+}
+
+TEST(ModeSFaults, AnAddressThatBecomesABeaconsIsReportedNoMore) {
+  Sky sky;
+  sky.adjust = [](Context::Parts& parts) {
+    if (parts.tick.time > kStart + 5s) {
+      Network network = parts.clocks->sites().network();
+      network.beacons.front().address = Flight{}.address;
+      parts = ideal_parts(std::make_shared<const Sites>(std::make_shared<const Network>(network)),
+                          parts.tick);
+    }
+  };
+  sky.fly({}, 0s, 10s);
+  const ModeSOutput output = sky.run(10s).mode_s;
+  ASSERT_FALSE(output.reports.empty());
+  EXPECT_LT(output.reports.back().time, kStart + 6s);
+  EXPECT_EQ(output.ended.size(), 1U);
+}
+
 TEST(ModeSFaults, FourStationsAreEnough) {
   Sky sky;
   sky.link = [](StationId id, WallTime) {

@@ -23,13 +23,17 @@ class ModeSHeights {
  public:
   void hear(const Frame& frame, WallTime time);
   // `regional_offset` is height less pressure altitude, as known for this place and level.
-  void on_fix(WallTime time, const Fix& fix, Height regional_offset);
+  // `at_claim` is as in SolvedReply.
+  void on_fix(WallTime time, const Fix& fix, std::optional<Height> at_claim,
+              Height regional_offset);
 
   // It has no altitude unless the aircraft's is believed.
   [[nodiscard]] const HeightFilter& believed(WallTime now) const;
+  // The height by an altitude that is in doubt. Empty if there is none such.
+  [[nodiscard]] std::optional<Height> doubted(WallTime now, Height regional_offset) const;
   // Whether it has had altitudes, and they are withdrawn or in doubt.
   [[nodiscard]] bool disbelieves() const { return withdrawn_ || doubt_m_ != 0 || wavers_; }
-  // A few more altitudes would settle what the last one has put in question.
+  // The last altitude, or the timing, has raised a question that more replies would help to settle.
   [[nodiscard]] bool is_unsettled() const;
   [[nodiscard]] WallTime last_altitude() const;  // Believed or not. Zero if there was none.
 
@@ -40,19 +44,20 @@ class ModeSHeights {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.claimed_, self.timed_, self.check_, self.sources_, self.sent_,
-                    self.doubted_at_, self.doubt_m_, self.standing_, self.withdrawn_, self.wavers_);
+                    self.doubted_at_, self.doubt_m_, self.timed_share_, self.standing_,
+                    self.withdrawn_, self.wavers_);
   }
 
  private:
   // Replies to radars, or ADS-B. They may have different encoders.
   struct Source {
     WallTime heard;            // Its last altitude. Zero if there was none, or it was withdrawn.
-    std::uint8_t dissent = 0;  // How many in a row have not fitted `claimed_`.
+    std::uint8_t dissent = 0;  // How many in a row have not fitted `claimed_`, and have each other.
+    float jump_m = 0;          // How far above it the last of those was.
   };
 
   void accept(const PressureAltitude& altitude, WallTime time);
-  void weigh_dissent(const Source& source, const Source& other, const PressureAltitude& altitude,
-                     double jump_m);
+  void weigh_dissent(const Source& source, const Source& other, const PressureAltitude& altitude);
   void doubt(WallTime time, double above_m);
   [[nodiscard]] bool rules_out(WallTime time, double above_m, double for_above_m) const;
 
@@ -63,6 +68,7 @@ class ModeSHeights {
   PressureAltitude sent_;  // The last that `claimed_` took.
   WallTime doubted_at_;
   float doubt_m_ = 0;          // How far above the claim the other place is. Nought for none.
+  float timed_share_ = 0;      // Of recent fixes: those whose timing gave a height.
   std::uint8_t standing_ = 0;  // Altitudes that have agreed, with no source against them.
   bool withdrawn_ = false;
   bool wavers_ = false;  // It has little standing, and the last altitude did not fit.

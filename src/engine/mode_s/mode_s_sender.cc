@@ -77,7 +77,8 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
     const auto result =
         solve_on_track(aircraft.track, group.frame(), context.to_utc(group.heard()), witnesses);
     if (const auto* fix = std::get_if<Fix>(&result)) {
-      const SolvedReply reply{group.frame(), witnesses, *fix, witnesses.sent(*fix)};
+      const SolvedReply reply{group.frame(), witnesses, *fix, witnesses.sent(*fix),
+                              timed_at_claim(aircraft.track, *fix, witnesses)};
       if (nearest(reply) == &aircraft) {
         follow(context, aircraft, reply, output);
         return std::nullopt;

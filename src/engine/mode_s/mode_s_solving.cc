@@ -11,13 +11,12 @@ constexpr double kWorstMisfit = 20;
 constexpr double kWorstFirstSigmaM = 150;
 constexpr double kWorstFixSigmaM = 400;
 
-// Beyond this chi-square, and two more for each spare measurement, the given height may be to
-// blame.
-constexpr double kStrainedChiSquare = 12;
-
 // Where a balloon is looked for, and with how many stations: some place always fits a few.
 constexpr Height kStratosphere{30'000, 5000};
 constexpr std::size_t kFewestForABalloon = 7;
+
+// A sound fix is so about once in 1,000.
+bool is_strained(const Fix& fix) { return fix.chi_square > 12 + 2 * fix.spare; }
 
 }  // namespace
 
@@ -29,8 +28,7 @@ std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& fr
   auto result = solve(witnesses.timings(), options);
   // A wrong height passes for noise in the timing, which would then seem too vague to expose it.
   Fix* fix = std::get_if<Fix>(&result);
-  if (fix != nullptr && options.height && is_tested(*fix) &&
-      fix->chi_square > kStrainedChiSquare + 2 * fix->spare) {
+  if (fix != nullptr && options.height && is_tested(*fix) && is_strained(*fix)) {
     options.height.reset();
     const auto unaided = solve(witnesses.timings(), options);
     if (const Fix* own = std::get_if<Fix>(&unaided); own != nullptr && own->timed_height) {
@@ -38,6 +36,23 @@ std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& fr
     }
   }
   return result;
+}
+
+std::optional<Height> timed_at_claim(const ModeSTrack& track, const Fix& fix,
+                                     const Witnesses& witnesses) {
+  const std::optional<Height> doubted = track.doubted_height(witnesses.sent(fix));
+  if (!doubted) {
+    return std::nullopt;
+  }
+  const auto result = solve(witnesses.timings(), {.height = doubted,
+                                                  .prior = Prior{fix.position_ecef_m},
+                                                  .worst_sigma_m = kWorstFixSigmaM,
+                                                  .worst_misfit = kWorstMisfit});
+  const Fix* claimed = std::get_if<Fix>(&result);
+  if (claimed == nullptr || (is_strained(*claimed) && fix.timed_height)) {
+    return std::nullopt;
+  }
+  return claimed->timed_height;
 }
 
 std::variant<Fix, NoFix> solve_alone(const Context& context,

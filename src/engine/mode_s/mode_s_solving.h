@@ -15,6 +15,10 @@ namespace wam::engine {
 [[nodiscard]] std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& frame,
                                                       WallTime heard, Witnesses& witnesses);
 
+// For SolvedReply. A low aircraft's timing is fair to its altitude only when read at that height.
+[[nodiscard]] std::optional<Height> timed_at_claim(const ModeSTrack& track, const Fix& fix,
+                                                   const Witnesses& witnesses);
+
 // With no help from a track.
 [[nodiscard]] std::variant<Fix, NoFix> solve_alone(const Context& context,
                                                    std::optional<PressureAltitude> altitude,

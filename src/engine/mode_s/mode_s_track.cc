@@ -123,7 +123,7 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
     airspace_ = airspace_at(position, context.sites());
     surveyed_ = reply.sent;
   }
-  heights_.on_fix(reply.sent, reply.fix, regional_offset_);
+  heights_.on_fix(reply.sent, reply.fix, reply.timed_at_claim, regional_offset_);
   claims_.hear(reply.frame, reply.sent);
   adsb_.compare(reply.frame, filter_);
 }

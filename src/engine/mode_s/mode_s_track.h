@@ -27,6 +27,8 @@ struct SolvedReply {
   const Witnesses& witnesses;
   const Fix& fix;
   WallTime sent;
+  // The timing's height as read at an altitude that is in doubt. It leans towards that altitude.
+  std::optional<Height> timed_at_claim;
 };
 
 // Height less pressure altitude near `position`, for an aircraft that has taught us nothing yet.
@@ -43,6 +45,11 @@ class ModeSTrack {
 
   // The prior and the height for solving `frame`, if it is this aircraft's.
   void prepare(const Frame& frame, WallTime heard, SolveOptions& options) const;
+
+  // By an altitude that is in doubt.
+  [[nodiscard]] std::optional<Height> doubted_height(WallTime time) const {
+    return heights_.doubted(time, regional_offset_);
+  }
 
   // The distance from the prediction to the fix, as a share of what the aircraft could have flown.
   [[nodiscard]] double miss(const SolvedReply& reply) const;

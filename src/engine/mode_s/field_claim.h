@@ -12,7 +12,7 @@
 namespace wam::engine {
 
 template <class Value, std::size_t kSources>
-class Claim {
+class FieldClaim {
  public:
   struct Statement {
     Value value{};

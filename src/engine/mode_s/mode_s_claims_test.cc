@@ -1,0 +1,313 @@
+// What transponders say, and when it is believed: flights through a whole lane.
+#include <gtest/gtest.h>
+
+#include "engine/mode_s/test_flights.h"
+
+namespace wam::engine {
+namespace {
+
+using namespace test_flights;
+
+constexpr Address kAddress = 0x4CA1B2;
+constexpr std::uint32_t kSquawk1200 = 0x0808;
+constexpr std::uint32_t kSquawk2000 = 0x0200;
+constexpr std::uint32_t kSquawk7700 = 0x0AAA;
+constexpr int kDf17 = 17 << 3 | 5;
+
+Frame squitter(std::uint64_t message, int first_byte = kDf17) {
+  Frame frame{14, {static_cast<std::uint8_t>(first_byte), 0x4C, 0xA1, 0xB2}};
+  for (int i = 0; i < 7; ++i) {
+    frame.bytes[4 + i] = static_cast<std::uint8_t>(message >> (48 - 8 * i));
+  }
+  return sealed(frame, 0);
+}
+
+Frame identity_reply(std::uint32_t field, std::uint32_t status = 0) {
+  Frame frame = short_frame(5, field, 0);
+  frame.bytes[0] |= status;
+  return sealed(frame, kAddress);
+}
+
+Frame status_reply(std::uint32_t status) {
+  Frame frame = altitude_reply(kAddress, 3000);
+  frame.bytes[0] |= status;
+  return sealed(frame, kAddress);
+}
+
+Frame status_squitter(std::uint64_t state, std::uint64_t field) {
+  return squitter(0xE1ULL << 48 | state << 45 | field << 32);
+}
+
+Frame callsign_squitter(std::string_view callsign, int first_byte = kDf17) {
+  std::uint64_t message = 0x23;
+  for (const char sign : callsign) {
+    message = message << 6 | (sign & 0x3F);
+  }
+  return squitter(message, first_byte);
+}
+
+// With no position.
+Frame altitude_squitter(double altitude_m) {
+  const std::uint64_t field = frame_bits(altitude_reply(kAddress, altitude_m), 20, 13);
+  return squitter((field >> 7 << 6 | (field & 0x3F)) << 36);
+}
+
+Flight at_height(double height_m, double climb_m_per_s = 0, double km_per_s = 0.06) {
+  return {.path = [=](double s) {
+    return Eigen::Vector3d{km_per_s * s - 2, 2, height_m + climb_m_per_s * s};
+  }};
+}
+
+// Other traffic has shown that height is pressure altitude.
+std::shared_ptr<const HeightMap> calm_weather() {
+  std::vector<HeightSample> samples;
+  for (int i = 0; i < 100; ++i) {
+    const Ecef position = to_ecef(test_sky::place(i % 7 * 10 - 30, i % 5 * 10 - 20, 100.0 * i));
+    samples.push_back({position.cast<float>(), 100.0F * static_cast<float>(i), 0, 50 * 50});
+  }
+  HeightEvidence evidence;
+  evidence.add(samples, 1s);
+  return std::make_shared<const HeightMap>(evidence);
+}
+
+// What it sends, by the second and by the reply's number.
+using Script = std::function<Frame(double, int)>;
+
+struct Flown {
+  Flown(const Flight& flight, const Script& script, Duration length = 40s) {
+    Sky sky;
+    sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+    int number = 0;
+    for (Duration time = 0s; time < length; time += 170ms) {
+      sky.send(script(to_seconds(time), number++), flight.at(kStart + time), kStart + time);
+    }
+    reports = sky.run(length).mode_s.reports;
+  }
+
+  // One a second, or the test fails.
+  [[nodiscard]] std::vector<Report> between(Duration from, Duration to) const {
+    std::vector<Report> found;
+    std::ranges::copy_if(reports, std::back_inserter(found), [&](const Report& report) {
+      return report.time >= kStart + from && report.time < kStart + to;
+    });
+    EXPECT_GE(std::ssize(found), (to - from) / 1s - 1);
+    return found;
+  }
+
+  std::vector<Report> reports;
+};
+
+void expect_true_height(const Report& report, const Flight& flight) {
+  if (report.height_dm) {
+    EXPECT_NEAR(*report.height_dm / 10.0, vertical_at(flight.at(report.time)).height_m,
+                4 * report.accuracy.height_cm.value() / 100.0);
+  }
+}
+
+std::int32_t sent_ft(double altitude_m) {
+  return mode_s_altitude(altitude_reply(kAddress, altitude_m)).value().ft;
+}
+
+TEST(ModeSClaims, AnAltitudeThatJumpsIsNullUntilItJumpsBack) {
+  for (const double height_m : {400.0, 9000.0}) {
+    for (const double error_m : {-300.0, 300.0, 1200.0, 5000.0}) {
+      SCOPED_TRACE(testing::Message() << height_m << " " << error_m);
+      const Flight flight = at_height(height_m);
+      const Flown flown(flight, [&](double s, int /*number*/) {
+        return altitude_reply(kAddress, height_m + (s > 10 && s < 25 ? error_m : 0));
+      });
+      for (const Report& report : flown.between(13s, 25s)) {
+        EXPECT_FALSE(report.pressure_alt_ft);
+        EXPECT_TRUE(report.height_dm || height_m < 1000 || report.time < kStart + 15s);
+        expect_true_height(report, flight);
+      }
+      for (const Report& report : flown.between(29s, 40s)) {
+        EXPECT_EQ(report.pressure_alt_ft, sent_ft(height_m));
+      }
+    }
+  }
+}
+
+TEST(ModeSClaims, TheTimingExposesAnAltitudeThatIsStuckOrWasNeverRight) {
+  const Flight flight = at_height(6000, 15);
+  for (const double claimed_m : {6000.0, 2000.0, 11'000.0}) {
+    const Flown flown(
+        flight, [&](double /*s*/, int /*number*/) { return altitude_reply(kAddress, claimed_m); });
+    for (const Report& report : flown.between(30s, 40s)) {
+      EXPECT_FALSE(report.pressure_alt_ft) << claimed_m;
+      EXPECT_TRUE(report.height_dm);
+      expect_true_height(report, flight);
+    }
+  }
+}
+
+TEST(ModeSClaims, StrayAltitudesAreIgnoredEvenIfOneComesFirst) {
+  const Flown flown(at_height(1500), [](double /*s*/, int number) {
+    return altitude_reply(kAddress, number % 4 == 0 ? 3000 + number * 977 % 9000 : 1500);
+  });
+  for (const Report& report : flown.between(4s, 40s)) {
+    EXPECT_EQ(report.pressure_alt_ft, sent_ft(1500));
+  }
+}
+
+TEST(ModeSClaims, OfTwoAltitudesTheOneThatTheTimingBearsOutIsReported) {
+  for (const bool adsb_is_wrong : {true, false}) {
+    const Flown flown(at_height(9000), [&](double /*s*/, int number) {
+      return number % 2 == 0 ? altitude_squitter(adsb_is_wrong ? 10'000 : 9000)
+                             : altitude_reply(kAddress, adsb_is_wrong ? 9000 : 10'000);
+    });
+    for (const Report& report : flown.between(5s, 40s)) {
+      EXPECT_EQ(report.pressure_alt_ft, sent_ft(9000)) << adsb_is_wrong;
+    }
+  }
+}
+
+TEST(ModeSClaims, AWithdrawnAltitudeIsNullButOneThatAdsbNeverHadIsNot) {
+  const Flown flown(at_height(3000, 12), [](double s, int number) {
+    if (number % 2 == 0) {
+      return squitter(0);
+    }
+    return s < 20 ? altitude_reply(kAddress, 3000 + 12 * s) : short_frame(4, 0, kAddress);
+  });
+  for (const Report& report : flown.between(3s, 20s)) {
+    EXPECT_TRUE(report.pressure_alt_ft);
+  }
+  for (const Report& report : flown.between(23s, 40s)) {
+    EXPECT_FALSE(report.pressure_alt_ft);
+  }
+}
+
+TEST(ModeSClaims, AHardPullUpIsNoJump) {
+  const Flight flight{.path = [](double s) {
+    const double pull_s = std::clamp(s - 10, 0.0, 4.0);
+    return Eigen::Vector3d{0.2 * s, 2, 500 + 10 * pull_s * pull_s + 80 * std::max(s - 14, 0.0)};
+  }};
+  const Flown flown(flight, [&](double s, int /*number*/) {
+    return altitude_reply(kAddress, flight.path(s).z());
+  });
+  for (const Report& report : flown.between(3s, 40s)) {
+    EXPECT_NEAR(report.pressure_alt_ft.value_or(0) * kMetresPerFoot,
+                vertical_at(flight.at(report.time)).height_m, 60);
+  }
+}
+
+TEST(ModeSClaims, ABalloonIsReportedWithOrWithoutAnAltitude) {
+  const Flight flight = at_height(120'000 * kMetresPerFoot - 600, 0, 0.01);
+  constexpr std::uint32_t kGillham120000Ft = 0x048E;
+  const Frame altitude = short_frame(4, kGillham120000Ft, kAddress);
+  ASSERT_EQ(mode_s_altitude(altitude).value().ft, 120'000);
+  for (const bool has_altitude : {true, false}) {
+    const Flown flown(flight, [&](double /*s*/, int number) {
+      return has_altitude && number % 2 == 0 ? altitude : all_call(kAddress);
+    });
+    for (const Report& report : flown.between(3s, 40s)) {
+      EXPECT_EQ(report.pressure_alt_ft, has_altitude ? std::optional(120'000) : std::nullopt);
+      EXPECT_LT(error_m(report, flight), 50);
+      expect_true_height(report, flight);
+    }
+  }
+}
+
+TEST(ModeSClaims, AnEmergencyByAdsbOutranksTheSquawkThatRadarsGet) {
+  const Flown flown(at_height(3000), [](double s, int number) {
+    if (number % 5 == 0) {
+      return s > 10 && s < 30 ? status_squitter(1, kSquawk7700) : status_squitter(0, kSquawk2000);
+    }
+    return number % 5 == 2 ? identity_reply(kSquawk1200) : altitude_reply(kAddress, 3000);
+  });
+  for (const Report& report : flown.between(11s, 30s)) {
+    EXPECT_EQ(report.squawk, 07700);
+    EXPECT_EQ(report.emergency, Emergency::kGeneral);
+  }
+  for (const Report& report : flown.between(33s, 40s)) {
+    EXPECT_EQ(report.squawk, 01200);
+    EXPECT_EQ(report.emergency, Emergency::kNone);
+  }
+}
+
+TEST(ModeSClaims, AnAlertOutdatesTheSquawkUntilTheNewOneIsHeard) {
+  const Flown flown(at_height(3000), [](double s, int number) {
+    if (number % 3 == 0 && (s < 8 || s > 35)) {
+      return identity_reply(s < 8 ? kSquawk1200 : kSquawk2000);
+    }
+    return status_reply(s > 12 && s < 30 ? 2 : 0);
+  });
+  for (const Report& report : flown.between(10s, 12s)) {
+    EXPECT_TRUE(report.squawk == 01200 && report.squawk_stale && !report.alert);
+  }
+  for (const Report& report : flown.between(13s, 35s)) {
+    EXPECT_TRUE(!report.squawk && report.former_squawk == 01200);
+    EXPECT_TRUE(report.alert || report.time > kStart + 30s);
+  }
+  for (const Report& report : flown.between(36s, 40s)) {
+    EXPECT_TRUE(report.squawk == 02000 && !report.squawk_stale && !report.alert);
+  }
+}
+
+TEST(ModeSClaims, WhatIsNoLongerSaidExpiresAndWhatIsRepeatedDoesNot) {
+  const Flown flown(
+      at_height(3000),
+      [](double s, int number) {
+        if (s > 70 || number % 30 > 3) {
+          return all_call(kAddress);
+        }
+        return std::array{identity_reply(kSquawk1200, 5), callsign_squitter("WAM12   "),
+                          status_squitter(3, 0), all_call(kAddress)}[number % 30];
+      },
+      135s);
+  for (const Report& report : flown.between(7s, 70s)) {
+    EXPECT_TRUE(report.squawk == 01200 && report.callsign == "WAM12" && report.ident);
+    EXPECT_EQ(report.emergency, Emergency::kMinimumFuel);
+  }
+  for (const Report& report : flown.between(131s, 135s)) {
+    EXPECT_TRUE(!report.squawk && report.callsign.empty() && !report.ident);
+    EXPECT_EQ(report.emergency, Emergency::kNone);
+  }
+}
+
+TEST(ModeSClaims, ABlankOrIllegibleCallsignWithdrawsTheOldOne) {
+  for (const std::string_view later : {"        ", "@@@@@@@@", "D-EFGH  "}) {
+    const Flown flown(at_height(3000), [&](double s, int number) {
+      return number % 10 == 0 ? callsign_squitter(s < 10 ? "WAM12   " : later) : status_reply(0);
+    });
+    EXPECT_EQ(flown.between(8s, 10s).at(0).callsign, "WAM12");
+    for (const Report& report : flown.between(12s, 40s)) {
+      EXPECT_EQ(report.callsign, "");
+    }
+  }
+}
+
+TEST(ModeSClaims, TheGroundBitIsBelievedUnlessTheAircraftMustBeFlying) {
+  const auto on_ground = [](const Flight& flight) {
+    const Flown flown(flight, [&](double /*s*/, int number) {
+      Frame frame = altitude_reply(kAddress, flight.path(0).z());
+      frame.bytes[0] |= 1;
+      return number % 20 == 0 ? sealed(frame, kAddress) : short_frame(0, 0, kAddress);
+    });
+    return std::ranges::count_if(flown.between(10s, 40s), &Report::on_ground);
+  };
+  EXPECT_GE(on_ground(at_height(150, 0, 0.01)), 29);
+  EXPECT_EQ(on_ground(at_height(150, 0, 0.2)), 0);
+  EXPECT_EQ(on_ground(at_height(9000, 0, 0.05)), 0);
+}
+
+TEST(ModeSClaims, AnAnonymousAddressIsNotTheIcaoAircraftWithTheSameBits) {
+  Sky sky;
+  const Flight vehicle{.path = [](double /*s*/) { return Eigen::Vector3d{-4, 6, 3000}; }};
+  sky.fly({}, 0s, 20s);
+  for (Duration time = 2s; time < 20s; time += 170ms) {
+    sky.send(callsign_squitter("FOLLOWME", 18 << 3 | 1), vehicle.at(kStart + time), kStart + time);
+  }
+  std::array<int, 2> counts{};
+  for (const Report& report : sky.run(20s).mode_s.reports) {
+    const bool is_vehicle = error_m(report, vehicle) < 150;
+    ++counts.at(is_vehicle ? 1 : 0);
+    EXPECT_EQ(report.address_type, is_vehicle ? AddressType::kNonIcao : AddressType::kIcao);
+    EXPECT_EQ(report.callsign, is_vehicle ? "FOLLOWME" : "");
+    EXPECT_FALSE(report.shared_address);
+  }
+  EXPECT_GE(std::ranges::min(counts), 16);
+}
+
+}  // namespace
+}  // namespace wam::engine
