@@ -33,7 +33,11 @@ std::uint64_t Witness::next_seq() const {
 
 void FeedRules::check(const engine::Publication& publication) {
   const engine::Tick& tick = publication.tick;
-  if (last_tick_ && (tick.number <= last_tick_->number || tick.time <= last_tick_->time)) {
+  // Time rises, unless it was far ahead and is set back to after every report.
+  const bool set_back =
+      last_tick_ && last_tick_->time - tick.time > 1s && tick.time - last_published_ > 2s;
+  if (last_tick_ &&
+      (tick.number <= last_tick_->number || (tick.time <= last_tick_->time && !set_back))) {
     throw Violation("{}: tick {} does not come after tick {}", name_, tick.number,
                     last_tick_->number);
   }
@@ -48,6 +52,7 @@ void FeedRules::check(const engine::Report& report) {
     throw Violation("{}: report {} came where {} was due", name_, report.seq, *next_seq_);
   }
   next_seq_ = report.seq + 1;
+  last_published_ = report.published;
   if (std::exchange(last_times_[report.target], report.time) >= report.time) {
     throw Violation("{}: report {} is repeated or backdated", name_, report.seq);
   }

@@ -66,6 +66,7 @@ class FeedRules {
   std::string name_;
   std::optional<std::uint64_t> next_seq_;
   std::optional<engine::Tick> last_tick_;
+  WallTime last_published_;
   std::map<engine::Target, WallTime> last_times_;
 };
 
