@@ -20,11 +20,10 @@ function stateOf({ condition, status, reason, reported_ms: reportedMs }, nowMs) 
 function aircraftRow(it, query, nowMs) {
   const { word, detail } = stateOf(it, nowMs);
   const former = query && it.former_squawks.find(({ squawk }) => squawk.startsWith(query));
-  const squawk = element('div', {}, it.squawk,
-    element('small', { class: 'dim' }, former ? `was ${former.squawk}` : ''));
-  const state = element('div', { class: it.old ? 'old' : '', title: detail },
-    word, element('small', { class: 'dim' }, detail));
-  return [link('aircraft', it.name, it.name), it.callsign, squawk, state];
+  const note = [former && `was ${former.squawk}`, detail].filter(Boolean).join('; ');
+  const state = element('div', { class: it.old ? 'old' : '', title: note },
+    word, element('small', { class: 'dim' }, note));
+  return [link('aircraft', it.name, it.name), it.callsign, it.squawk, state];
 }
 
 /**

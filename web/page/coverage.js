@@ -11,7 +11,7 @@ function styleOf(cell) {
   const { lost, fragile, error_m: errorM } = cell?.properties ?? {};
   const tone = errorM <= FINE_M ? 'good' : 'warn';
   return lost
-    ? { stroke: false, fillColor: colour('bad'), fillOpacity: 0.4 }
+    ? { stroke: false, fillColor: colour('bad'), fillOpacity: 0.25 }
     : { stroke: false, fillColor: colour(fragile ? 'odd' : tone), fillOpacity: 0.2 };
 }
 

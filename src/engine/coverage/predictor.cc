@@ -22,7 +22,11 @@ using maths::square;
 
 // Of a height made from the pressure altitude, once the region's offset has been learned.
 constexpr double kHeightSigmaM = 30;
-constexpr double kPromisedErrorM = 150;  // At the 95th percentile.
+// The longer half-axis at one standard deviation. A report may have 65 m, and a track of such
+// fixes halves their variance. A loss blinds a place only past this.
+constexpr double kWorstFixSigmaM = 92;
+// At the 95th percentile. A place counts as covered only within this.
+constexpr double kPromisedErrorM = 150;
 // Fading of a few decibels lets stations this far down the list be among the strongest.
 constexpr std::size_t kCandidatesPerHearer = 3;
 
@@ -122,7 +126,7 @@ std::optional<double> CoveragePredictor::error_on_island(const Sights& sights,
   const Eigen::Matrix2d covariance_m2 = information.inverse().topLeftCorner<2, 2>();
   // Written so that the NaN or negative variance of a singular matrix fails it.
   const bool usable = covariance_m2(0, 0) > 0 && covariance_m2(1, 1) > 0 &&
-                      radius_95_m(covariance_m2) <= kPromisedErrorM;
+                      major_sigma_m(covariance_m2) <= kWorstFixSigmaM;
   return usable ? std::optional(radius_95_m(covariance_m2)) : std::nullopt;
 }
 
@@ -177,7 +181,8 @@ std::optional<Prediction> CoveragePredictor::at(const Geodetic& aircraft) const 
     counts.push_back(sights.size());
     sights.resize(std::min(sights.size(), kCandidatesPerHearer * model_.stations_hearing));
     leave_out_those_down(sights);
-    if (const std::optional<double> error = error_m(sights, landscape.islands)) {
+    const std::optional<double> error = error_m(sights, landscape.islands);
+ if (error && *error <= kPromisedErrorM) {
       errors_m.push_back(*error);
       for (const Loss loss : blinding_losses(sights, landscape.islands)) {
         ++times_blinding[loss];
