@@ -71,6 +71,7 @@ Ballots::Count Ballots::count(TickNumber tick, const std::vector<Expected>& expe
       });
       if (!another_is_expected || now - box.opened >= kSecondCopyWait) {
         taken = &box.votes.front();
+        ++count.alone;
       }
     }
     if (taken != nullptr) {

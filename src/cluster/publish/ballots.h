@@ -37,6 +37,7 @@ class Ballots {
   struct Count {
     std::vector<LaneResult> taken;  // In the order of the lanes.
     LaneSet open;
+    std::size_t alone = 0;  // Of those taken, how many no second copy has checked.
   };
 
   // Returns the nodes that these results have shown to be outvoted.

@@ -30,6 +30,9 @@ TEST(Ballots, TakesALoneResultWhenTheOtherIsLateOrNotExpected) {
   ballots.add(1, lane_zero_says(7), kStart);
   EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait), 7);
   EXPECT_FALSE(ballots.count(kTick, {{1, ~LaneSet{}}}, kStart).open[0]);
+  EXPECT_EQ(ballots.count(kTick, {}, kStart).alone, 1U);
+  ballots.add(2, lane_zero_says(7), kStart);
+  EXPECT_EQ(ballots.count(kTick, {}, kStart).alone, 0U);
 }
 
 TEST(Ballots, ResultsThatDifferWaitForAThirdWhichNamesTheOddOne) {

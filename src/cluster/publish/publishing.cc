@@ -147,6 +147,8 @@ void Publishing::poll(const CutLog& log) {
     ask_again(count.open);
     return;
   }
+  mesh_.count("results_taken", count.taken.size());
+  mesh_.count("results_taken_alone", count.alone);
   busy_ = true;
   const auto step =
       std::make_shared<Step>(Step{stage_, basis->second, std::move(count.taken), with_ledger});

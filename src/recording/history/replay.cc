@@ -81,6 +81,22 @@ TickNumber pass_over_upgrade(History& history, TickNumber first) {
   return to->tick.number;
 }
 
+// Those in force just before `first`, as far as can be told.
+std::shared_ptr<const Settings> settings_before(History& history, TickNumber first) {
+  const std::vector<TickNumber> ticks = history.checkpoint_ticks(0, first - 1);
+  for (const TickNumber tick : std::views::reverse(ticks)) {
+    if (std::optional<Checkpoint> checkpoint = history.checkpoint(tick)) {
+      for (Cut& cut : history.available_cuts(tick + 1, first - 1)) {
+        if (cut.settings) {
+          checkpoint->settings = std::move(*cut.settings);
+        }
+      }
+      return std::make_shared<const Settings>(std::move(checkpoint->settings));
+    }
+  }
+  return std::make_shared<const Settings>(history.newest_settings());
+}
+
 // Turns cuts into the pipeline's orders. The pipeline takes orders and gives results on different
 // threads.
 class Orders {
@@ -261,11 +277,16 @@ void read_published(History& history, const TimeRange& times, const ReplaySink& 
   } else if (!times.to) {
     range.last = history.last_published();
   }
-  const auto settings = std::make_shared<const Settings>(history.newest_settings());
+  auto settings = settings_before(history, range.first);
   for (TickNumber tick = range.first; tick <= range.last;) {
     const TickNumber last = std::min(range.last, tick + kBatchTicks - 1);
+    const std::vector<Cut> cuts = history.available_cuts(tick, last);
+    auto cut = cuts.begin();
     for (const engine::Publication& publication : history.available_publications(tick, last)) {
       if (publication.tick.number == tick) {
+        for (; cut != cuts.end() && cut->tick.number <= tick; ++cut) {
+          settings = cut->settings ? std::make_shared<const Settings>(*cut->settings) : settings;
+        }
         sink(settings, publication);
         ++tick;
       }

@@ -25,7 +25,8 @@ std::uint64_t replay(History& history, const TimeRange& times, int threads, cons
 void replay_stages(History& history, const TimeRange& times, int threads,
                    const std::function<void(const TickResult&)>& sink);
 
-// Works on the recording of any version of the engine. The settings are the newest throughout.
+// Works on the recording of any version of the engine. Where cuts and checkpoints have expired, the
+// newest settings stand in for those of the time.
 void read_published(History& history, const TimeRange& times, const ReplaySink& sink);
 
 struct StartingPoint {
