@@ -26,8 +26,8 @@ if(NOT WAM_SANITIZE)
   add_test(NAME Simulation.ThirdOpinions COMMAND simulate --nodes 12 --fault odd-copy --seeds 100)
 endif()
 
-# planted_bug(BUG SOURCE FAULT SYMPTOM) builds the simulation with a broken copy of SOURCE, which
-# the linker takes in place of the library's, and requires that fault to bring out the symptom.
+# planted_bug(BUG SOURCE FAULT SYMPTOM [NODES]) builds the simulation with a broken copy of SOURCE,
+# which the linker takes in place of the library's, and requires that fault to bring out the symptom.
 function(planted_bug bug source fault symptom)
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/plant_bug.py)
   add_custom_command(OUTPUT ${bug}.cc
@@ -37,7 +37,7 @@ function(planted_bug bug source fault symptom)
   target_link_libraries(${bug} PRIVATE simulation_main)
   add_test(NAME PlantedBug.${bug}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/catch-bug $<TARGET_FILE:simulate>
-                   $<TARGET_FILE:${bug}> ${fault} ${symptom})
+                   $<TARGET_FILE:${bug}> ${fault} ${symptom} ${ARGN})
 endfunction()
 
 if(NOT WAM_SANITIZE)
@@ -48,6 +48,10 @@ if(NOT WAM_SANITIZE)
   planted_bug(write_an_old_cut_after_a_pause cluster/ticks/proposer.cc pause "no recovery|differs")
   planted_bug(settle_on_one_vote cluster/consensus/cut_log.cc cut-from-peers ${lost})
   planted_bug(start_an_epoch_without_all_voters cluster/consensus/epoch_keeper.cc stale-majority
+              "differs|${lost}")
+  planted_bug(take_the_founders_from_the_settings cluster/consensus/epoch_keeper.cc
+              retire-and-lose-a-disk "differs|${lost}" 5)
+  planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc power-loss-in-a-founding
               "differs|${lost}")
   planted_bug(publish_a_lane_without_comparing cluster/publish/ballots.cc wrong-copy differs)
 endif()

@@ -15,6 +15,11 @@ void Strike::after(Duration delay, Action action) const {
   world.timeline.after(delay, std::move(action));
 }
 
+void Strike::also(std::string_view fault, Machine& machine, Duration its_length) const {
+  std::ranges::find(catalogue(), fault, &Fault::name)
+      ->strike({world, outsiders, machine, machine, its_length, all_mended});
+}
+
 namespace {
 
 // Processes
@@ -370,6 +375,7 @@ std::span<const Fault> catalogue() {
   static const std::vector<Fault> all = [] {
     std::vector<Fault> faults(kCatalogue.begin(), kCatalogue.end());
     faults.insert(faults.end(), operator_faults().begin(), operator_faults().end());
+    faults.insert(faults.end(), voter_faults().begin(), voter_faults().end());
     return faults;
   }();
   return all;

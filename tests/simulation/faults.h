@@ -23,6 +23,9 @@ struct Strike {
   void after(Duration delay, Action action) const;
   void mend(Action action) const { after(length, std::move(action)); }
 
+  // Strikes with another fault of the catalogue, as part of this one.
+  void also(std::string_view fault, Machine& machine, Duration its_length) const;
+
   [[nodiscard]] Chance& chance() const { return world.timeline.chance; }
 };
 
@@ -41,6 +44,7 @@ struct Fault {
 };
 
 [[nodiscard]] std::span<const Fault> operator_faults();
+[[nodiscard]] std::span<const Fault> voter_faults();
 [[nodiscard]] std::span<const Fault> catalogue();  // Those too.
 
 }  // namespace wam::simulation

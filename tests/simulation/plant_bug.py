@@ -43,7 +43,7 @@ BUGS = {
     std::erase_if(founders, [&](NodeId node) { return mesh_.peer(node)->member.leaving; });
   }""",
     ),
-    "forget_the_promised_epoch": ("recording.save_promise(epoch);", "recording.save_promise(epoch * 0);"),
+    "forget_the_promised_epoch": ("save_promise(epoch)", "save_promise(epoch * 0)"),
     "publish_a_lane_without_comparing": ("now - box.opened >= kSecondCopyWait", "now.ns > 0"),
 }
 

@@ -15,8 +15,11 @@ constexpr Duration kRecoveryLimit = 30s;
 
 int draw_size(std::uint64_t seed) {
   const std::size_t percentile = Chance(~seed).below(100);
-  if (percentile < 75) {
+  if (percentile < 70) {
     return percentile < 5 ? 1 : 3;
+  }
+  if (percentile < 82) {
+    return 4;
   }
   return percentile < 96 ? 5 : 12;
 }

@@ -4,6 +4,7 @@
 #include "faults.h"
 #include "process.h"
 #include "run.h"
+#include "scene.h"
 #include "witness.h"
 
 namespace wam::simulation {
@@ -64,26 +65,6 @@ TEST(MendedBug, ALaneThatCrashesInTheWarmUpDoesNotBlockAnUpgrade) {
 TEST(MendedBug, AColdStartFindsAnUpgradeThatHasNoCheckpointYet) {
   expect_seeds_to_pass(1, {"upgrade-all-at-once", "join-feed", "all-power-loss"});
 }
-
-// For a case that needs its faults on certain nodes.
-struct Scene {
-  Scene(std::uint64_t seed, int nodes) : world(seed, nodes) {}
-
-  void strike(std::string_view name, NodeId node) {
-    Machine& victim = *world.machines.at(node);
-    const Fault& fault = *std::ranges::find(catalogue(), name, &Fault::name);
-    fault.strike({world, outsiders, victim, victim, 2s, all_mended});
-  }
-
-  bool remove(std::string_view fault, NodeId node) {
-    strike(fault, node);
-    return world.timeline.run_until([&] { return world.settings().member(node) == nullptr; }, 30s);
-  }
-
-  World world;
-  Outsiders outsiders{world};
-  Duration all_mended{};
-};
 
 // Node 1 is retired and never exits, so it answers keep-alives and saves nothing. An agent that
 // still holds it as its second line has none when its gateway fails.

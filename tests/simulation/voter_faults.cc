@@ -1,0 +1,129 @@
+// Faults that strike while the voters change, or while they found an epoch.
+#include <array>
+
+#include "faults.h"
+#include "process.h"
+
+namespace wam::simulation {
+namespace {
+
+constexpr Duration kStalledSync = 2s;
+
+void restart_after(const Strike& s, Machine& machine, Duration delay) {
+  s.after(delay, [&machine] { machine.start(); });
+}
+
+void spoil_disk(const Strike& s, Machine& machine) {
+  if (s.chance().percent(50)) {
+    machine.disk.restore({});
+  } else {
+    machine.disk.restore(machine.old_copy);
+  }
+}
+
+void stall_syncs(const Strike& s, Machine& machine, Duration length) {
+  machine.extra_sync_time += kStalledSync;
+  s.after(length, [&machine] { machine.extra_sync_time -= kStalledSync; });
+}
+
+// At any step of passing the victim's vote on.
+void retire_and_fail(const Strike& s) {
+  s.also("retire-node", s.victim, s.length);
+  const auto* fault = s.chance().one_of<const char*>(
+      {"kill", "kill-etcd", "pause", "cut-off", "power-loss", "all-power-loss"});
+  s.after(s.chance().between(0s, 3s), [s, fault] {
+    s.also(fault, *s.world.machines.at(s.chance().one_of(s.world.machines_left())), s.length);
+  });
+}
+
+// The newest ticks are on the disk that is lost and on that of the leaver, which returns last.
+void retire_and_lose_a_disk(const Strike& s) {
+  const Duration crash = s.chance().between(0s, 8s);
+  for (const auto& [id, machine] : s.world.machines) {
+    if (id != s.victim.id && id != s.other.id && s.chance().percent(80)) {
+      stall_syncs(s, *machine, crash);
+    }
+  }
+  s.also("retire-node", s.victim, s.length);
+  s.after(crash, [s] {
+    for (const auto& [id, machine] : s.world.machines) {
+      machine->lose_power();
+      restart_after(s, *machine, id == s.victim.id ? s.length + 5s : s.length);
+    }
+    spoil_disk(s, s.other);
+  });
+}
+
+// Before, while or after the absent voter drops out of the electorate, or its vote passes on.
+template <bool kLosesItsDisk>
+void restart_beside_an_absent_voter(const Strike& s) {
+  const Duration alone = s.chance().between(2s, s.chance().percent(70) ? 5s : 12s);
+  s.also(s.chance().one_of<const char*>({"kill", "cut-off"}), s.victim,
+         alone + s.chance().between(0s, 8s));
+  s.after(alone, [s] {
+    s.also("power-loss", s.other, s.length);
+    if (kLosesItsDisk) {
+      spoil_disk(s, s.other);
+    }
+  });
+}
+
+void lose_zone(const Strike& s) {
+  const recording::Settings settings = s.world.settings();
+  for (const recording::Member& member : settings.members) {
+    if (member.zone == settings.member(s.victim.id)->zone && s.world.machines.contains(member.id)) {
+      s.also("power-loss", *s.world.machines.at(member.id), s.length);
+    }
+  }
+}
+
+void go_on_without_the_victim(const Strike& s) {
+  for (const auto& [id, machine] : s.world.machines) {
+    machine->lose_power();
+    restart_after(s, *machine, id == s.victim.id ? 9s : 0s);
+  }
+  s.after(2500ms, [s] {
+    for (const NodeId node : s.world.members()) {
+      s.outsiders.orders.emplace_back(s.world, node, cluster::GoOnWithout{s.victim.id});
+    }
+  });
+}
+
+void await_second_founding(const Strike& s, Duration give_up_at) {
+  const Process* process = s.victim.process();
+  if (s.world.timeline.now() < give_up_at &&
+      (process == nullptr || process->node().status().counters["epochs_founded"] < 2)) {
+    s.after(20ms, [s, give_up_at] { await_second_founding(s, give_up_at); });
+    return;
+  }
+  s.world.etcd.mishap_percent -= 100;
+  const Duration crash = s.chance().between(500ms, kStalledSync);
+  for (const auto& [id, machine] : s.world.machines) {
+    if (id != s.victim.id) {
+      stall_syncs(s, *machine, crash);
+    }
+  }
+  s.after(crash, [s] { go_on_without_the_victim(s); });
+}
+
+// One epoch makes no cut, and only the victim syncs the first of the next.
+void lose_power_in_a_founding(const Strike& s) {
+  s.world.etcd.mishap_percent += 100;
+  s.also("all-power-loss", s.victim, s.length);
+  await_second_founding(s, s.world.timeline.now() + s.length + 12s);
+}
+
+constexpr std::array kVoterFaults = std::to_array<Fault>({
+    {"retire-and-fail", retire_and_fail, Reach::kWider, 3},
+    {"retire-and-lose-a-disk", retire_and_lose_a_disk, Reach::kWider, 3, true},
+    {"restart-beside-absent-voter", restart_beside_an_absent_voter<false>, Reach::kWider, 3},
+    {"bad-disk-beside-absent-voter", restart_beside_an_absent_voter<true>, Reach::kWider, 3, true},
+    {"lose-zone", lose_zone, Reach::kWider, 4},
+    {"power-loss-in-a-founding", lose_power_in_a_founding, Reach::kWider, 3, true},
+});
+
+}  // namespace
+
+std::span<const Fault> voter_faults() { return kVoterFaults; }
+
+}  // namespace wam::simulation

@@ -1,0 +1,172 @@
+// How long reports stop when voters fail, restart or change.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "audit.h"
+#include "cluster/consensus/electorate.h"
+#include "process.h"
+#include "scene.h"
+
+namespace wam::simulation {
+namespace {
+
+class Voters : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void start(int nodes) {
+    scene.emplace(GetParam(), nodes);
+    ASSERT_TRUE(becomes_safe());
+    for (const auto& [id, machine] : world().machines) {
+      machine->old_copy = machine->disk.snapshot();
+    }
+    run_for(world().timeline.chance.between(1s, 2s));
+    take_silence_ms();
+  }
+
+  void TearDown() override {
+    if (HasFailure()) {
+      fmt::print("{}", world().timeline.story());
+    }
+    audit_durability(world());
+  }
+
+  World& world() { return scene->world; }
+  void run_for(Duration time) { world().timeline.run_for(time); }
+
+  bool becomes_safe() {
+    const auto says_so = [this](NodeId node) {
+      const Process* process = world().process(node);
+      return process != nullptr && process->node().status().survives_one_failure;
+    };
+    return world().timeline.run_until(
+        [&] { return std::ranges::all_of(world().members(), says_so); }, 30s);
+  }
+
+  std::int64_t take_silence_ms() {
+    Duration longest{};
+    for (Consumer& consumer : scene->outsiders.consumers) {
+      longest = std::max(longest, consumer.take_longest_silence());
+    }
+    return to_ms(longest);
+  }
+
+  void retire(NodeId node) {
+    const auto edit = [node](recording::Settings& settings) {
+      for (recording::Member& member : settings.members) {
+        member.leaving |= member.id == node;
+      }
+    };
+    scene->outsiders.operators.emplace_back(world(), edit, [] {});
+  }
+
+  std::vector<NodeId> voters() {
+    return cluster::electorate_of(nullptr, world().settings()).present;
+  }
+
+  std::optional<Scene> scene;
+};
+
+TEST_P(Voters, TwoGoOnByThemselvesIfTheThirdHasBeenDeadForAWhile) {
+  start(3);
+  scene->machine(1).kill();
+  for (const char* restart : {"kill", "all-power-loss", "old-disk"}) {
+    run_for(15s);
+    take_silence_ms();
+    world().disk_lost = true;
+    scene->strike(restart, 2, 100ms);
+    run_for(12s);
+    EXPECT_LT(take_silence_ms(), 10'000) << restart;
+  }
+  scene->machine(1).start();
+  EXPECT_TRUE(becomes_safe());
+}
+
+// The two may have settled a cut that the third never saw, and the restarted disk may be old.
+TEST_P(Voters, TwoWaitIfTheThirdDiedAsOneOfThemRestarted) {
+  start(3);
+  scene->machine(1).kill();
+  scene->strike("kill", 2, 100ms);
+  run_for(1s);
+  const engine::TickNumber last = world().witness.last_tick();
+  run_for(20s);
+  EXPECT_EQ(world().witness.last_tick(), last);
+  scene->machine(1).start();
+  EXPECT_TRUE(becomes_safe());
+}
+
+TEST_P(Voters, OneThatDroppedOutStepsInOnAnOrderWhenAnotherIsLost) {
+  start(3);
+  scene->strike(GetParam() % 2 == 0 ? "kill" : "cut-off", 1, 6s);
+  run_for(5s);
+  scene->machine(2).kill();
+  run_for(5s);
+  const engine::TickNumber last = world().witness.last_tick();
+  for (const NodeId node : {1, 3}) {
+    scene->outsiders.orders.emplace_back(world(), node, cluster::GoOnWithout{2});
+  }
+  run_for(8s);
+  EXPECT_GT(world().witness.last_tick(), last + 40);
+  scene->machine(2).start();
+  EXPECT_TRUE(becomes_safe());
+}
+
+TEST_P(Voters, OneMayDieAtAnyStepOfAnothersRetirement) {
+  start(5);
+  retire(1);
+  run_for(GetParam() % 2 == 0 ? 0s : world().timeline.chance.between(0s, 2s));
+  scene->machine(2).kill();
+  run_for(25s);
+  EXPECT_LT(take_silence_ms(), 1500);
+  EXPECT_EQ(voters(), (std::vector<NodeId>{3, 4, 5}));
+}
+
+TEST_P(Voters, MayRestartInTurnAsSoonAsStatusHasNoProblem) {
+  start(3);
+  for (int turn = 0; turn < 9; ++turn) {
+    scene->strike("kill", 1 + turn % 3, 10ms);
+    run_for(500ms);
+    const NodeId asked = 1 + world().timeline.chance.below(3);
+    ASSERT_TRUE(world().timeline.run_until(
+        [&] { return world().process(asked)->node().status().problems.empty(); }, 15s));
+  }
+  EXPECT_LT(take_silence_ms(), 1000);
+}
+
+TEST_P(Voters, AVoteReturnsToItsZoneBeforeTheAllClear) {
+  start(4);
+  const auto edit = [](recording::Settings& settings) {
+    settings.members[3].zone = settings.members[0].zone;
+  };
+  scene->outsiders.operators.emplace_back(world(), edit, [] {});
+  scene->strike("kill", 2, 15s);
+  run_for(14s);
+  EXPECT_EQ(voters(), (std::vector<NodeId>{1, 3, 4}));
+  ASSERT_TRUE(becomes_safe());
+  scene->machine(1).kill();
+  scene->machine(4).kill();
+  run_for(10s);
+  EXPECT_LT(take_silence_ms(), 1500);
+}
+
+TEST_P(Voters, ConsumersDoNotFollowOneThatKnowsOnlyRetiredNodes) {
+  start(3);
+  for (const NodeId node : {1, 2}) {
+    scene->strike("add-node", node);
+    run_for(3s);
+    retire(node);
+    ASSERT_TRUE(world().timeline.run_until(
+        [&] { return world().settings().member(node) == nullptr; }, 30s));
+    scene->machine(node).kill();
+    ASSERT_TRUE(becomes_safe());
+  }
+  world().disk_lost = true;
+  scene->strike("cut-from-peers", 3, 9s);
+  scene->strike("empty-disk", 3, 100ms);
+  run_for(8s);
+  EXPECT_LT(take_silence_ms(), 1500);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Voters, testing::Range<std::uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace wam::simulation
