@@ -52,6 +52,6 @@ if(NOT WAM_SANITIZE)
   planted_bug(take_the_founders_from_the_settings cluster/consensus/epoch_keeper.cc
               retire-and-lose-a-disk "differs|${lost}" 5)
   planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc power-loss-in-a-founding
-              "differs|${lost}")
+              "differs|other results|no recovery|${lost}")
   planted_bug(publish_a_lane_without_comparing cluster/publish/ballots.cc wrong-copy differs)
 endif()

@@ -292,7 +292,7 @@ void old_disk_while_another_is_cut_off(const Strike& s) {
 
 // The only voter that knows the newest ticks is out of reach of the two that could go on.
 void stale_majority(const Strike& s) {
-  cut_off({s.world, s.outsiders, s.other, s.victim, s.length, s.all_mended});
+  s.also(s.chance().one_of<const char*>({"cut-off", "kill"}), s.other, s.length);
   s.mend([s] {
     old_disk(s);
     for (const auto& [id, machine] : s.world.machines) {

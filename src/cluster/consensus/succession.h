@@ -8,8 +8,7 @@
 // An elector that is absent drops out of the electorate even if there is no successor. Every later
 // cut is then on both other disks, so those two can found an epoch by themselves.
 //
-// None of this matters for safety: the rules of docs/consensus.md hold for any step that keeps two
-// electors.
+// Safety does not depend on when these steps are taken. See docs/consensus.md.
 #pragma once
 
 #include <map>
