@@ -11,7 +11,7 @@
 #include "net/loop.h"
 #include "net/members.h"
 #include "node/certificate.h"
-#include "node/etcd/etcd_register.h"
+#include "node/etcd/program.h"
 #include "node/node_log.h"
 #include "node/operator/network_edit.h"
 #include "node/process.h"
@@ -133,7 +133,7 @@ void run_node(const NodeCommand& command, cluster::NodeOptions hooks) {
   // Wrong keys are refused before anything is written.
   hooks.certificate = certificate_of(own_credentials(file, self).holder());
   if (file.settings.members.size() > 1) {
-    static_cast<void>(find_etcd());  // Any node may be made a voter.
+    require_etcd();  // Any node may be made a voter.
   }
   hooks.self = self.id;
   hooks.settings = file.settings;

@@ -13,7 +13,7 @@ import harness
 from live_cluster import LEAD_NS, shift_to_start_at
 from local_cluster import Process, start, stop
 from machine import Machine
-from network import OUTSIDE, best_network
+from network import OUTSIDE, Loopback, best_network
 
 Status = dict[str, Any]  # As `wam status --json` prints it.
 
@@ -23,23 +23,30 @@ class Broken(Exception):
 
 
 class Rig(contextlib.ExitStack):
-    def __init__(self, wam: Path, traffic: Path, folder: Path, nodes: int) -> None:
+    def __init__(
+        self, wam: Path, traffic: Path, folder: Path, nodes: int, network: Loopback | None = None
+    ) -> None:
         super().__init__()
         self.wam = wam
         self.traffic = traffic
         self.folder = folder
         self.cluster_file = folder / "cluster" / "cluster.toml"
-        self.network = best_network(nodes)
+        self.network = network or best_network(nodes)
         self.callback(self.network.close)
         self.machines: list[Machine] = []
         self.consumers: list[Process] = []
         self.players: list[Process] = []
         self.shift_ns = 0
+        self.zones = {number: f"n{number}" for number in range(1, nodes + 1)}
         self._nodes = nodes
+        self._retired: set[str] = set()
 
     def start_cluster(self, base_port: int, sabotaged_engine: bool) -> None:
         numbers = range(1, self._nodes + 1)
-        places = (f"--node=n{n}={self.network.address(n)}:{base_port + 4 * n}" for n in numbers)
+        places = (
+            f"--node=n{n}={self.network.address(n)}:{base_port + 4 * n}@{self.zones[n]}"
+            for n in numbers
+        )
         sizes = ("--disk-gb", 1000, "--retention", "1h", "--report-retention", "1h")
         harness.run(
             self.wam, "init", self.cluster_file.parent, "--network", self.traffic, *sizes, *places
@@ -80,6 +87,10 @@ class Rig(contextlib.ExitStack):
             self._client(name, "play", self.traffic, f"--shift-ns={shift_ns}", *acked)
         )
 
+    def retire(self, name: str) -> None:
+        self._retired.add(name)
+        harness.run(*self._outside("retire-node", name, "--no-wait"))
+
     def status(self) -> Status:
         done = subprocess.run(self._outside("status", "--json"), capture_output=True, timeout=60)
         status: Status = json.loads(done.stdout)
@@ -100,7 +111,7 @@ class Rig(contextlib.ExitStack):
         began = time.monotonic()
         while not holds():
             for machine in self.machines:
-                if machine.ended_by_itself():
+                if machine.ended_by_itself() and machine.name not in self._retired:
                     raise Broken(f"{machine.name} ended by itself")
             if time.monotonic() - began > limit_s:
                 raise Broken(f"waited {limit_s} s for {what}: {self.status()['problems']}")

@@ -1,12 +1,9 @@
 #include "node/etcd/etcd_register.h"
 
-#include <unistd.h>
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <cstdlib>
 #include <set>
-#include <sstream>
 
 #include "base/error.h"
 #include "node/etcd/member.h"
@@ -36,22 +33,6 @@ struct PendingSwap {
 };
 
 }  // namespace
-
-std::filesystem::path find_etcd() {
-  const char* path = std::getenv("PATH");
-  std::istringstream folders(path != nullptr ? path : "/usr/local/bin:/usr/bin");
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    std::filesystem::path program = std::filesystem::path(folder) / "etcd";
-    std::error_code ignored;
-    if (!folder.empty() && std::filesystem::is_regular_file(program, ignored) &&
-        access(program.c_str(), X_OK) == 0) {
-      return program;
-    }
-  }
-  throw Error(
-      "etcd is not on the PATH. A cluster of several nodes needs release 3.4 or 3.5; on Debian, "
-      "install the package etcd-server");
-}
 
 struct EtcdRegister::Parts {
   asio::any_io_executor executor;

@@ -28,9 +28,6 @@ struct EtcdOptions {
   std::function<void(cluster::Severity, const std::string&)> log;
 };
 
-// The etcd program on the PATH. Throws Error, saying what to install, if there is none.
-[[nodiscard]] std::filesystem::path find_etcd();
-
 // Use it only on the one thread that runs `executor`. The member dies when that thread ends.
 class EtcdRegister final : public cluster::Register {
  public:

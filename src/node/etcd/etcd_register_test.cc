@@ -5,6 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 
+#include "node/etcd/program.h"
 #include "node/etcd/roster.h"
 #include "node/etcd/test_voters.h"
 
@@ -86,6 +87,22 @@ TEST_F(Etcd, AMemberThatCaughtUpBySnapshotVotesAndSwaps) {
   ASSERT_TRUE(voters.votes_soon(3)) << voters.log();
   voters.crash(1);
   EXPECT_EQ(voters.insist(3, kFirst, kSecond), kSecond);
+
+  // Until it serves, the one open port is another's, and a further restart would close that.
+  ASSERT_TRUE(voters.run_until([&] { return voters[3].serves(); }));
+  voters[1].join(7, voters.members({1, 3}));  // So it can ask no other, and removes seat 2.
+  ASSERT_TRUE(voters.votes_soon(1)) << voters.log();
+}
+
+TEST_F(Etcd, AFourthVoterJoinsAndTheOneThatItReplacesIsDismissed) {
+  found_three();
+  voters[4].join(7, voters.members({1, 2, 3, 4}));
+  ASSERT_TRUE(voters.votes_soon(4)) << voters.log();
+  EXPECT_EQ(voters.insist(1, kFirst, kSecond), kSecond);
+  voters[2].dismiss(voters.members({1})[0]);
+  ASSERT_TRUE(reaches(1, State::kStopped)) << voters.log();
+  voters.crash(2);  // With four seats, two members would be no quorum.
+  EXPECT_EQ(voters.insist(3, kSecond, kThird), kThird);
 }
 
 TEST_F(Etcd, AJoinerThatDiesAsALearnerCostsNoQuorumAndCanJoinAgain) {
@@ -176,14 +193,38 @@ TEST_F(Etcd, ABusyPortIsNamed) {
   EXPECT_THAT(voters.log(), HasSubstr("address already in use"));
 }
 
+// While it lives, the PATH is one folder.
+class OnlyPath {
+ public:
+  explicit OnlyPath(const std::filesystem::path& folder) {
+    const char* inherited = std::getenv("PATH");
+    before_ = inherited != nullptr ? inherited : "";
+    setenv("PATH", folder.c_str(), 1);
+  }
+  ~OnlyPath() { setenv("PATH", before_.c_str(), 1); }
+  OnlyPath(const OnlyPath&) = delete;
+  OnlyPath& operator=(const OnlyPath&) = delete;
+
+ private:
+  std::string before_;
+};
+
 TEST_F(Etcd, AMissingProgramIsNamed) {
-  const char* inherited = std::getenv("PATH");
-  const std::string path = inherited != nullptr ? inherited : "";
-  setenv("PATH", "/nonexistent", 1);
+  const OnlyPath path("/nonexistent");
   voters[1].found(7, voters.members({1}));
-  setenv("PATH", path.c_str(), 1);
   EXPECT_EQ(voters[1].state(), State::kStopped);
   EXPECT_THAT(voters.log(), HasSubstr("etcd-server"));
+}
+
+TEST_F(Etcd, AReleaseThatLacksOurOptionsIsRefusedByName) {
+  EXPECT_NO_THROW(require_etcd());
+  const ScratchFolder folder;
+  const OnlyPath path(folder.path());
+  for (const std::string release : {"3.3.25", "3.7.0", "3.40.1"}) {
+    std::ofstream(folder.path() / "etcd") << "#!/bin/sh\necho 'etcd Version: " << release << "'\n";
+    std::filesystem::permissions(folder.path() / "etcd", std::filesystem::perms::owner_all);
+    EXPECT_THAT(require_etcd, testing::ThrowsMessage<Error>(HasSubstr(release)));
+  }
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "node/etcd/program.h"
 
 namespace wam::node::etcd {
 

@@ -14,7 +14,7 @@
 #include "net/members.h"
 #include "net/operator_client.h"
 #include "net/socket.h"
-#include "node/etcd/etcd_register.h"
+#include "node/etcd/program.h"
 #include "node/operator/administration.h"
 #include "node/operator/changes.h"
 #include "node/operator/disk_plan.h"
@@ -159,7 +159,7 @@ void run_local_cluster(const LocalClusterOptions& options) {
   const bool reused = fs::exists(path);
   const net::ClusterFile file = reused ? reopen(options, path) : create(options, network);
   if (file.settings.members.size() > 1) {
-    static_cast<void>(find_etcd());
+    require_etcd();
   }
 
   const fs::path program = fs::read_symlink("/proc/self/exe");

@@ -1,0 +1,9 @@
+# With no limit on the silence, since the machine may be busy. The simulation has the limits.
+set(port 28400)
+foreach(name restart-beside-dead retire-and-kill restart-in-turn lose-zone retire-and-lose-disk)
+  add_test(NAME Voters.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>
+                   --correctness-only --base-port ${port} ${name})
+  set_tests_properties(Voters.${name} PROPERTIES LABELS processes TIMEOUT 400)
+  math(EXPR port "${port} + 30")
+endforeach()
