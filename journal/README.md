@@ -29,6 +29,8 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## The cluster
 
+- [Adding fields to stored and public values](editions.md)
+- [Commands that destroyed things unasked](no-silent-destruction.md)
 - [Settling cuts, and starting etcd afresh](epochs.md)
 - [Running etcd inside a node](etcd.md)
 - [The length of a tick](tick-length.md)

@@ -275,13 +275,13 @@ std::string_view without_formula_guard(std::string_view field) {
   return field.starts_with('\'') && needs_formula_guard(field) ? field.substr(1) : field;
 }
 
-std::string csv_field(std::string_view plain) {
-  std::string text = (needs_formula_guard(plain) ? "'" : "") + std::string(plain);
-  if (text.find_first_of(",;\"\r\n") == std::string::npos) {
-    return text;
+std::string csv_field(std::string_view text) {
+  std::string field = (needs_formula_guard(text) ? "'" : "") + std::string(text);
+  if (field.find_first_of(",;\"\r\n") == std::string::npos) {
+    return field;
   }
-  std::string quoted(csv_write(nullptr, 0, text.data(), text.size()), '\0');
-  csv_write(quoted.data(), quoted.size(), text.data(), text.size());
+  std::string quoted(csv_write(nullptr, 0, field.data(), field.size()), '\0');
+  csv_write(quoted.data(), quoted.size(), field.data(), field.size());
   return quoted;
 }
 

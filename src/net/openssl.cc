@@ -1,8 +1,8 @@
 #include "net/openssl.h"
 
 #include <openssl/err.h>
-#include <array>
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cstring>
 #include <ctime>
