@@ -10,7 +10,7 @@
 namespace wam::cluster {
 
 // Keeps what is sent.
-class TestShell final : public Shell {
+class TestShell : public Shell {
  public:
   [[nodiscard]] SteadyTime now() const override { return time; }
   [[nodiscard]] WallTime wall_clock() const override { return {}; }
