@@ -61,6 +61,7 @@ class Jobs {
   }
 
   [[nodiscard]] std::size_t compute_threads() const { return shell_.compute_threads(); }
+  [[nodiscard]] engine::ForEach for_each() const { return shell_.for_each(); }
 
  private:
   Shell& shell_;

@@ -119,13 +119,13 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
                  [&](const Head& head) { log.on_head(from, head); },
                  [&](const FetchCuts& fetch) { log.on_fetch(from, fetch); },
                  [&](const Cuts& cuts) { log.on_cuts(cuts); },
-                 [&](const LaneResults& results) { computation.on_results(from, results); },
+                 [&](const Plan& plan) { computation.on_plan(plan); },
+                 [&](const Results& results) { computation.on_results(from, results); },
                  [&](const FetchResults& fetch) { computation.on_fetch(from, fetch); },
-                 [&](const LaneStates& states) { computation.on_states(states); },
+                 [&](const FetchStates& fetch) { computation.on_fetch(from, fetch); },
+                 [&](const States& states) { computation.on_states(from, states); },
                  [&](const OddCopy& odd) { computation.on_odd_copy(odd); },
                  [&](const Handover& handover) { proposer.on_handover(handover); },
-                 [&](const FetchCheckpoint&) { checkpoints.on_fetch(from); },
-                 [&](const CheckpointCopy& copy) { checkpoints.on_copy(copy); },
              },
              message);
 }

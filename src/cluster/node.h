@@ -30,8 +30,8 @@ struct NodeOptions {
   // Tests of upgrades let one build pose as another.
   std::uint32_t engine_version = engine::kEngineVersion;
 
-  // For fault tests. Called on a compute thread with each lane's encoded output, which it may
-  // change. It may also throw or crash.
+  // For fault tests. Called on a compute thread with the stage id of each lane and tile, and with
+  // what that has encoded for the publisher, which it may change. It may also throw or crash.
   std::function<void(engine::LaneId, engine::TickNumber, Bytes&)> after_lane_step;
 };
 

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "engine/for_each.h"
 #include "geo/time.h"
 #include "recording/settings.h"
 
@@ -101,6 +102,8 @@ class Shell {
   // after a crash `work` is never destroyed.
   virtual void compute(std::function<void()> work, std::function<void(bool)> done) = 0;
   [[nodiscard]] virtual std::size_t compute_threads() const = 0;
+  // For `work` to call, so that idle compute threads help it.
+  [[nodiscard]] virtual engine::ForEach for_each() { return engine::one_by_one; }
 
   [[nodiscard]] virtual Register& cut_register() = 0;
 };

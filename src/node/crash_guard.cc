@@ -74,14 +74,15 @@ std::optional<JobFailure> run_guarded(const std::function<void()>& job) {
   std::call_once(installed, install_handlers);
   thread_local const SignalStack stack;
 
+  sigjmp_buf* const outer = escape;
   sigjmp_buf here;
   if (const int number = sigsetjmp(here, 0); number != 0) {
-    escape = nullptr;
+    escape = outer;
     return JobFailure{::sigdescr_np(number), true};
   }
   escape = &here;
   auto failure = run_catching(job);
-  escape = nullptr;
+  escape = outer;
   return failure;
 }
 

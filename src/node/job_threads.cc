@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 #include <algorithm>
+#include <atomic>
+#include <cstdlib>
+#include <memory>
 
+#include "base/error.h"
 #include "node/crash_guard.h"
 
 namespace wam::node {
@@ -25,6 +29,30 @@ void bury(std::function<void()> work) {
   const std::lock_guard lock(mutex);
   graves->push_back(std::move(work));
 }
+
+// The jobs of one for_each(). A helper may get to it only after all have ended.
+struct Batch {
+  const std::function<void(std::size_t)>* job = nullptr;
+  std::size_t count = 0;
+  std::atomic<std::size_t> next = 0;
+  std::mutex mutex;
+  std::condition_variable all_ended;
+  std::size_t ended = 0;
+  std::optional<JobFailure> failure;
+
+  void work() {
+    for (std::size_t index = next++; index < count; index = next++) {
+      auto failed = run_guarded([&] { (*job)(index); });
+      const std::lock_guard lock(mutex);
+      if (failed && (!failure || failed->crashed)) {
+        failure = std::move(failed);
+      }
+      if (++ended == count) {
+        all_ended.notify_one();
+      }
+    }
+  }
+};
 
 }  // namespace
 
@@ -61,6 +89,27 @@ void JobThreads::compute(std::function<void()> work, std::function<void(bool)> d
     work = nullptr;
     loop_.post([done = std::move(done), succeeded = !failure] { done(succeeded); });
   });
+}
+
+void JobThreads::for_each(std::size_t count, const std::function<void(std::size_t)>& job) {
+  if (count < 2) {
+    engine::one_by_one(count, job);
+    return;
+  }
+  const auto batch = std::make_shared<Batch>(&job, count);
+  for (std::size_t helpers = std::min(count - 1, computers_.unoccupied()); helpers > 0; --helpers) {
+    computers_.submit([batch] { batch->work(); });
+  }
+  batch->work();
+  std::unique_lock lock(batch->mutex);
+  batch->all_ended.wait(lock, [&] { return batch->ended == count; });
+  lock.unlock();
+  if (batch->failure && batch->failure->crashed) {
+    std::abort();  // To the caller's guard, which must not unwind through the broken objects.
+  }
+  if (batch->failure) {
+    throw Error("{}", batch->failure->cause);
+  }
 }
 
 void JobThreads::stop() {

@@ -18,6 +18,9 @@ class JobThreads {
   void run(cluster::Queue queue, std::function<void()> work, std::function<void()> done);
   void compute(std::function<void()> work, std::function<void(bool)> done);
   [[nodiscard]] std::size_t compute_threads() const { return computers_.limit(); }
+  // An engine::ForEach, for work on the compute threads. What `job` throws, and its crash, are the
+  // caller's.
+  void for_each(std::size_t count, const std::function<void(std::size_t)>& job);
 
   // Waits for the running jobs and drops the rest. The loop must not run again afterwards.
   void stop();

@@ -65,6 +65,9 @@ class RealShell final : public cluster::Shell {
     jobs_.compute(std::move(work), std::move(done));
   }
   [[nodiscard]] std::size_t compute_threads() const override { return jobs_.compute_threads(); }
+  [[nodiscard]] engine::ForEach for_each() override {
+    return std::bind_front(&JobThreads::for_each, &jobs_);
+  }
 
   [[nodiscard]] cluster::Register& cut_register() override { return *register_; }
 

@@ -36,6 +36,11 @@ void Workers::submit(std::function<void()> job) {
   }
 }
 
+std::size_t Workers::unoccupied() {
+  const std::lock_guard lock(mutex_);
+  return idle_.size() + limit_ - workers_.size();
+}
+
 void Workers::stop() {
   {
     const std::lock_guard lock(mutex_);

@@ -33,6 +33,7 @@ class Workers {
   void stop();
 
   [[nodiscard]] std::size_t limit() const { return limit_; }
+  [[nodiscard]] std::size_t unoccupied();  // How many jobs would start at once.
 
  private:
   struct Worker {

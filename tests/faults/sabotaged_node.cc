@@ -16,7 +16,8 @@ void spoil(engine::LaneId lane, engine::TickNumber tick, Bytes& output) {
   if (number == switches().crash_tick && lane == kCrashingLane) {
     std::abort();
   }
-  if (switches().wrong_from_tick == 0 || number < switches().wrong_from_tick) {
+  if (lane >= engine::kLaneCount || switches().wrong_from_tick == 0 ||
+      number < switches().wrong_from_tick) {
     return;
   }
   auto decoded = serial::decode<engine::LaneOutput>(output).value();

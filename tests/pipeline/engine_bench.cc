@@ -43,16 +43,19 @@ using LaneTimes = std::array<Duration, engine::kLaneCount>;
 // The lane time of the busiest node over the mean, with two copies of each lane.
 double imbalance(const LaneTimes& times, NodeId nodes) {
   std::vector<Member> members(nodes);
-  std::vector<cluster::Candidate> candidates;
+  std::vector<cluster::Seat> seats;
   for (NodeId id = 0; id < nodes; ++id) {
-    members[id] = {.id = id, .voter = id < 3};
-    candidates.push_back({&members[id], true});
+    members[id] = {.id = id};
+    seats.push_back({{&members[id], true}});
   }
-  const cluster::LanePlacement placement = cluster::place_lanes(candidates, 2, {});
+  cluster::Costs costs{};
+  std::ranges::transform(times, costs.begin(),
+                         [](Duration time) { return to_seconds(time) * 1e6; });
+  cluster::place_units(seats, costs, 2, {});
   std::vector<double> seconds(nodes);
-  for (std::size_t lane = 0; lane < times.size(); ++lane) {
-    for (const NodeId node : placement[lane]) {
-      seconds[node] += to_seconds(times[lane]);
+  for (NodeId node = 0; node < nodes; ++node) {
+    for (const cluster::UnitId unit : cluster::ids_of(seats[node].units)) {
+      seconds[node] += costs[unit];
     }
   }
   return std::ranges::max(seconds) * nodes / std::reduce(seconds.begin(), seconds.end());

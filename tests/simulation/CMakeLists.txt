@@ -53,5 +53,5 @@ if(NOT WAM_SANITIZE)
               retire-and-lose-a-disk "differs|${lost}" 5)
   planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc power-loss-in-a-founding
               "differs|other results|no recovery|${lost}")
-  planted_bug(publish_a_lane_without_comparing cluster/publish/ballots.cc wrong-copy differs)
+  planted_bug(publish_a_lane_without_comparing cluster/compute/ballots.cc wrong-copy differs)
 endif()

@@ -1,6 +1,7 @@
 // The blocks and parts of the last few seconds, in memory.
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
@@ -15,6 +16,11 @@ class BlockCache {
   // Six seconds of a continent on one node. Beyond it the oldest are read from a disk if needed.
   static constexpr std::size_t kMostBytes = 192 << 20;
 
+  struct Part {
+    SharedBytes traffic;
+    LaneSet lanes;
+  };
+
   void add(const BlockPart& part, SteadyTime now) {
     if (find(part.block.id, part.lanes)) {
       return;
@@ -27,16 +33,20 @@ class BlockCache {
     }
   }
 
+  // The part that holds most of these lanes, or null. Valid until the next change.
+  [[nodiscard]] const Part* fullest(BlockId id, const LaneSet& lanes) const {
+    const auto found = parts_.find(key_of(id));
+    if (found == parts_.end()) {
+      return nullptr;
+    }
+    return &*std::ranges::max_element(
+        found->second, {}, [&](const Part& part) { return (part.lanes & lanes).count(); });
+  }
+
   // Traffic that holds at least these lanes, or null.
   [[nodiscard]] SharedBytes find(BlockId id, const LaneSet& lanes) const {
-    if (const auto found = parts_.find(key_of(id)); found != parts_.end()) {
-      for (const Part& part : found->second) {
-        if ((lanes & ~part.lanes).none()) {
-          return part.traffic;
-        }
-      }
-    }
-    return nullptr;
+    const Part* part = fullest(id, lanes);
+    return part != nullptr && (lanes & ~part->lanes).none() ? part->traffic : nullptr;
   }
 
   void expire(SteadyTime now) {
@@ -49,10 +59,6 @@ class BlockCache {
   // A catch-up starts at most one checkpoint back, so it seldom has to read a disk.
   static constexpr Duration kKept = 6s;
 
-  struct Part {
-    SharedBytes traffic;
-    LaneSet lanes;
-  };
   using Key = std::pair<std::uint64_t, std::uint64_t>;
 
   static Key key_of(BlockId id) { return {id.source, id.number}; }

@@ -25,21 +25,25 @@ void BlockSupply::on_part(const BlockPart& part) {
   }
 }
 
-std::optional<std::vector<SharedBytes>> BlockSupply::gather(const recording::Cut& cut,
-                                                            const LaneSet& lanes, bool live) {
-  std::vector<SharedBytes> blocks;
+std::optional<BlockSupply::Gathered> BlockSupply::gather(const recording::Cut& cut,
+                                                         const LaneSet& lanes, bool live) {
+  Gathered gathered{.lanes = lanes};
   bool complete = true;
   for (const recording::GatewayReach& gateway : cut.gateways) {
     for (std::uint32_t back = gateway.count; back > 0; --back) {
       const BlockId id{gateway.source, gateway.reach - back + 1};
-      blocks.push_back(cache_.find(id, lanes));
-      if (!blocks.back()) {
-        complete = false;
+      const BlockCache::Part* part = cache_.fullest(id, lanes);
+      if (part == nullptr || (lanes & ~part->lanes).any()) {
         seek({id, cut.tick.number, lanes, live ? Channel::kLive : Channel::kBulk}, gateway.holders);
+      }
+      complete = complete && part != nullptr;
+      if (complete) {
+        gathered.blocks.push_back(part->traffic);
+        gathered.lanes &= part->lanes;
       }
     }
   }
-  return complete ? std::optional(std::move(blocks)) : std::nullopt;
+  return complete ? std::optional(std::move(gathered)) : std::nullopt;
 }
 
 // A catch-up asks for many ticks at once. While answers come, the rest are probably in the queue

@@ -17,11 +17,17 @@ class BlockSupply {
 
   void on_part(const BlockPart& part);
 
-  // The cut's blocks in order, each with at least `lanes`, or nothing while some are being fetched.
+  struct Gathered {
+    std::vector<SharedBytes> blocks;
+    LaneSet lanes;  // Those that were asked for and are in all of them, which may be none.
+  };
+
+  // The cut's blocks in order, or nothing while no part of some is here. What lacks any of `lanes`
+  // is fetched meanwhile.
   // For a `live` tick a part has a moment to come by itself, and is then asked of all its holders
   // at once. For a past tick one holder is asked at a time, and none again while answers flow.
-  [[nodiscard]] std::optional<std::vector<SharedBytes>> gather(const recording::Cut& cut,
-                                                               const LaneSet& lanes, bool live);
+  [[nodiscard]] std::optional<Gathered> gather(const recording::Cut& cut, const LaneSet& lanes,
+                                               bool live);
 
   void poll();
   // The ticks whose traffic has been sought in vain for a long time, counted from `since` on.

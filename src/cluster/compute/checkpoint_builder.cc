@@ -1,44 +1,96 @@
 #include "cluster/compute/checkpoint_builder.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
+#include "base/contains.h"
+
 namespace wam::cluster {
+namespace {
 
-SharedCheckpoint CheckpointBuilder::add_states(const LaneStates& states) {
-  Parts& parts = parts_[states.tick];
-  for (const LaneState& state : states.states) {
-    if (state.lane < parts.states.size()) {
-      parts.states[state.lane].emplace(digest(*state.saved), state.saved);
-    }
-  }
-  return complete(states.tick);
+constexpr std::size_t kMostMisses = 4;
+
+}  // namespace
+
+void CheckpointBuilder::begin(recording::Checkpoint without_units,
+                              std::vector<Ballots::Taken> results) {
+  without_units.lanes.resize(engine::kLaneCount);
+  without_units.tiles.resize(engine::kTileCount);
+  // The one under way is finished first, or a slow link would never finish any.
+  queue_.resize(std::min<std::size_t>(queue_.size(), 1));
+  queue_.push_back({std::move(without_units), std::move(results)});
+  poll();
 }
 
-SharedCheckpoint CheckpointBuilder::add_rest(recording::Checkpoint without_lanes,
-                                             const std::vector<LaneResult>& results) {
-  const TickNumber tick = without_lanes.tick.number;
-  Parts& parts = parts_[tick];
-  parts.rest = std::move(without_lanes);
-  for (const LaneResult& result : results) {
-    parts.wanted[result.lane] = result.state;
+void CheckpointBuilder::on_states(NodeId node, const States& states) {
+  transfer_.on_answer(node);
+  if (queue_.empty()) {
+    return;
   }
-  return complete(tick);
-}
-
-SharedCheckpoint CheckpointBuilder::complete(TickNumber tick) {
-  Parts& parts = parts_[tick];
-  for (std::size_t lane = 0; lane < engine::kLaneCount; ++lane) {
-    if (!parts.rest || !parts.states[lane].contains(parts.wanted[lane])) {
-      return nullptr;
+  Building& building = queue_.front();
+  recording::Checkpoint& checkpoint = building.checkpoint;
+  for (const SavedState& state : states.states) {
+    const UnitId id = state.stage;
+    if (id < kUnitCount && building.missing[id] && state.tick == checkpoint.tick.number &&
+        digest(*state.saved) == building.results[id].state) {
+      (is_lane(id) ? checkpoint.lanes[id] : checkpoint.tiles[id - engine::kLaneCount]) =
+          state.saved;
+      building.missing.reset(id);
+      progressed_ = true;
     }
   }
-  const auto checkpoint = std::make_shared<recording::Checkpoint>(std::move(*parts.rest));
-  for (std::size_t lane = 0; lane < engine::kLaneCount; ++lane) {
-    checkpoint->lanes.push_back(parts.states[lane].at(parts.wanted[lane]));
+  if (building.missing.none()) {
+    std::vector<Digest> digests;
+    digests.reserve(kUnitCount);
+    for (const Ballots::Taken& result : building.results) {
+      digests.push_back(result.state);
+    }
+    checkpoints_.on_made(std::make_shared<recording::Checkpoint>(std::move(checkpoint)), digests);
+    queue_.pop_front();
   }
-  forget_before(tick + 1);
-  return checkpoint;
+  poll();
+}
+
+void CheckpointBuilder::poll() {
+  while (!queue_.empty() && !transfer_.is_under_way()) {
+    Building& building = queue_.front();
+    building.misses += std::exchange(progressed_, false) ? 0 : 1;
+    if (building.misses <= kMostMisses && ask_for_more(building)) {
+      return;
+    }
+    mesh_.count("checkpoints_left_out");
+    queue_.pop_front();
+    progressed_ = true;
+  }
+}
+
+// This node's own states cost nothing, and so come first.
+bool CheckpointBuilder::ask_for_more(const Building& building) {
+  const auto missing = ids_of(building.missing);
+  const auto is_own = [&](UnitId id) {
+    return contains(building.results[id].witnesses, mesh_.self());
+  };
+  NodeId holder = mesh_.self();
+  if (building.misses > 0 || std::ranges::none_of(missing, is_own)) {
+    // Each publisher starts at another place, so that they do not all ask one node at once.
+    auto holders = building.results[missing[missing.size() * (mesh_.self() % 3) / 3]].witnesses;
+    holders.erase(std::remove_if(holders.begin(), holders.end(),
+                                 [&](NodeId node) {
+                                   const Mesh::Peer* peer = mesh_.peer(node);
+                                   return peer == nullptr || !peer->responsive;
+                                 }),
+                  holders.end());
+    if (holders.empty()) {
+      return false;
+    }
+    holder = holders[(mesh_.self() + building.misses) % holders.size()];
+  }
+  FetchStates fetch{FetchStates::Source::kTick, building.checkpoint.tick.number};
+  std::ranges::copy_if(missing, std::back_inserter(fetch.stages),
+                       [&](UnitId id) { return contains(building.results[id].witnesses, holder); });
+  transfer_.ask(holder, fetch);
+  return true;
 }
 
 }  // namespace wam::cluster

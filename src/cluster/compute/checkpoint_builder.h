@@ -1,35 +1,42 @@
-// Puts a whole checkpoint together from a publisher's own stages and the states that lanes send.
+// Puts a whole checkpoint together from a publisher's own stages and the units' states, which it
+// fetches from the nodes whose results it took.
 #pragma once
 
-#include <array>
-#include <map>
-#include <optional>
+#include <deque>
 #include <vector>
 
-#include "cluster/peers/node_protocol.h"
+#include "cluster/compute/ballots.h"
+#include "cluster/compute/checkpoints.h"
+#include "cluster/compute/state_transfer.h"
 
 namespace wam::cluster {
 
 class CheckpointBuilder {
  public:
-  // Each returns the checkpoint if that completes it. A lane's state counts only if it has the
-  // digest that was taken with the lane's result. One that is never completed is left for the next.
-  [[nodiscard]] SharedCheckpoint add_states(const LaneStates& states);
-  [[nodiscard]] SharedCheckpoint add_rest(recording::Checkpoint without_lanes,
-                                          const std::vector<LaneResult>& results);
+  CheckpointBuilder(Mesh& mesh, Checkpoints& checkpoints)
+      : mesh_(mesh), checkpoints_(checkpoints), transfer_(mesh) {}
 
-  void forget_before(TickNumber tick) { parts_.erase(parts_.begin(), parts_.lower_bound(tick)); }
+  // A state counts only if it has the digest that was taken with the unit's result. A checkpoint
+  // for which one cannot be had is left for the next.
+  void begin(recording::Checkpoint without_units, std::vector<Ballots::Taken> results);
+  void on_states(NodeId node, const States& states);
+  void poll();
 
  private:
-  struct Parts {
-    std::optional<recording::Checkpoint> rest;
-    std::array<Digest, engine::kLaneCount> wanted{};
-    std::array<std::map<Digest, SharedBytes>, engine::kLaneCount> states;
+  struct Building {
+    recording::Checkpoint checkpoint;
+    std::vector<Ballots::Taken> results;
+    UnitSet missing = ~UnitSet{};
+    std::size_t misses = 0;
   };
 
-  [[nodiscard]] SharedCheckpoint complete(TickNumber tick);
+  [[nodiscard]] bool ask_for_more(const Building& building);
 
-  std::map<TickNumber, Parts> parts_;
+  Mesh& mesh_;
+  Checkpoints& checkpoints_;
+  StateTransfer transfer_;
+  std::deque<Building> queue_;
+  bool progressed_ = true;  // Since the last request.
 };
 
 }  // namespace wam::cluster

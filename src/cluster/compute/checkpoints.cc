@@ -4,22 +4,22 @@
 #include <map>
 #include <memory>
 
+#include "cluster/compute/calibration.h"
+
 namespace wam::cluster {
 namespace {
 
 // Only a cold start needs one on disk, and can afford to compute 16 s again.
 constexpr TickNumber kSaveEveryTicks = 4 * kCheckpointTicks;
-constexpr Duration kFetchPatience = 1s;
-// A copy this fresh is used even if a newer checkpoint has appeared, or a slow link would chase on.
-constexpr Duration kCopyIsFresh = 1s;
 
-Digest contents_of(const recording::Checkpoint& checkpoint) {
-  std::vector<Digest> parts{checkpoint.cut, digest(checkpoint.calibrator),
-                            digest(checkpoint.publisher)};
-  for (const SharedBytes& lane : checkpoint.lanes) {
-    parts.push_back(digest(*lane));
+std::vector<Digest> digests_of_units(const recording::Checkpoint& checkpoint) {
+  std::vector<Digest> digests;
+  for (const auto* units : {&checkpoint.lanes, &checkpoint.tiles}) {
+    for (const SharedBytes& unit : *units) {
+      digests.push_back(digest(*unit));
+    }
   }
-  return digest(serial::encode(parts));
+  return digests;
 }
 
 }  // namespace
@@ -27,9 +27,12 @@ Digest contents_of(const recording::Checkpoint& checkpoint) {
 Checkpoints::Checkpoints(Mesh& mesh, Jobs& jobs, std::optional<recording::Checkpoint> from_disk)
     : mesh_(mesh), jobs_(jobs), alarm_(mesh, "checkpoints") {
   discard();
-  if (from_disk && from_disk->engine_version == mesh_.mine().engine.version) {
+  if (from_disk && from_disk->engine_version == mesh_.mine().engine.version &&
+      from_disk->lanes.size() == engine::kLaneCount &&
+      from_disk->tiles.size() == engine::kTileCount) {
     saved_tick_ = from_disk->tick.number;
-    hold(std::make_shared<const recording::Checkpoint>(std::move(*from_disk)));
+    const auto checkpoint = std::make_shared<const recording::Checkpoint>(std::move(*from_disk));
+    hold(checkpoint, digests_of_units(*checkpoint));
   }
 }
 
@@ -38,28 +41,55 @@ void Checkpoints::discard() {
   saved_tick_ = 0;
 }
 
-void Checkpoints::hold(const SharedCheckpoint& checkpoint) {
+void Checkpoints::hold(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units) {
   own_ = checkpoint;
-  leaving_.reset();
-  mesh_.mine().engine.checkpoint = {own_->tick.number, contents_of(*own_)};
+  of_units.insert(of_units.end(), {own_->cut, digest(own_->calibrator), digest(own_->publisher)});
+  mesh_.mine().engine.checkpoint = {own_->tick.number, digest(serial::encode(of_units))};
 }
 
-TickNumber Checkpoints::newest_known() const {
+void Checkpoints::review() { last_known_ = newest_known(); }
+
+TickNumber Checkpoints::newest(bool of_this_engine) const {
   TickNumber newest = 0;
+  std::size_t voters = 0;
   for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (peer.alive && mesh_.shares_engine(peer)) {
+    voters += peer.alive && peer.member.voter ? 1 : 0;
+    if (peer.alive && (!of_this_engine || mesh_.shares_engine(peer))) {
       newest = std::max(newest, peer.news.engine.checkpoint.tick);
     }
   }
-  return newest;
+  return voters < mesh_.quorum() ? std::max(newest, last_known_) : newest;
 }
 
-TickNumber Checkpoints::newest_of_any_engine() const {
-  TickNumber newest = 0;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    newest = std::max(newest, peer.alive ? peer.news.engine.checkpoint.tick : 0);
+std::vector<NodeId> Checkpoints::holders_of_newest() const {
+  const TickNumber newest = newest_known();
+  if (own_tick() >= newest) {
+    return {mesh_.self()};
   }
-  return newest;
+  std::vector<NodeId> holders;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (peer.responsive && mesh_.shares_engine(peer) &&
+        peer.news.engine.checkpoint.tick == newest) {
+      holders.push_back(peer.id());
+    }
+  }
+  return holders;
+}
+
+std::optional<SavedState> Checkpoints::state_of(StageId stage) const {
+  SavedState state{stage, own_tick()};
+  if (stage == recording::kCalibratorStage) {
+    state.saved = share(calibration_state_in(*own_));
+  } else if (stage == recording::kPublisherStage) {
+    state.saved = share(own_->publisher);
+  } else if (stage >= kUnitCount) {
+    return std::nullopt;
+  } else if (own_->lanes.empty()) {
+    state.saved = share({});
+  } else {
+    state.saved = is_lane(stage) ? own_->lanes[stage] : own_->tiles[stage - engine::kLaneCount];
+  }
+  return state;
 }
 
 bool Checkpoints::begin_at(TickNumber first) {
@@ -71,58 +101,13 @@ bool Checkpoints::begin_at(TickNumber first) {
   return true;
 }
 
-SharedCheckpoint Checkpoints::acquire() {
-  const SteadyTime now = mesh_.now();
-  const TickNumber newest = newest_known();
-  if (own_tick() >= newest || (copied_ && now - *copied_ < kCopyIsFresh)) {
-    return own_;
-  }
-  std::vector<NodeId> holders;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (peer.responsive && mesh_.shares_engine(peer) &&
-        peer.news.engine.checkpoint.tick == newest) {
-      holders.push_back(peer.id());
-    }
-  }
-  if (!holders.empty() && (!asked_ || now - *asked_ > kFetchPatience)) {
-    asked_ = now;
-    mesh_.send(holders[(mesh_.self() + turn_++) % holders.size()], FetchCheckpoint{});
-  }
-  return nullptr;
-}
-
-void Checkpoints::on_made(const SharedCheckpoint& checkpoint) {
+void Checkpoints::on_made(const SharedCheckpoint& checkpoint, const std::vector<Digest>& of_units) {
   if (checkpoint->tick.number > own_tick()) {
-    hold(checkpoint);
+    hold(checkpoint, of_units);
     if (saved_tick_ == 0 || own_tick() / kSaveEveryTicks > saved_tick_ / kSaveEveryTicks) {
       save();
     }
   }
-}
-
-void Checkpoints::on_fetch(NodeId asker) {
-  if (own_->lanes.empty()) {
-    return;
-  }
-  SharedBytes message = leaving_.lock();
-  if (!message) {
-    leaving_ = message = share(pack(kNodeFormat, NodeMessage(CheckpointCopy{own_})));
-  }
-  mesh_.shell().send_to_node(asker, Channel::kBulk, std::move(message));
-}
-
-void Checkpoints::on_copy(const CheckpointCopy& copy) {
-  const recording::Checkpoint& checkpoint = *copy.checkpoint;
-  asked_.reset();
-  if (checkpoint.tick.number <= own_tick() || checkpoint.lanes.size() != engine::kLaneCount ||
-      checkpoint.engine_version != mesh_.mine().engine.version) {
-    return;
-  }
-  hold(copy.checkpoint);
-  copied_ = mesh_.now();
-  mesh_.adopt(checkpoint.settings);
-  mesh_.count("checkpoints_fetched");
-  save();  // The cuts on this disk may start here.
 }
 
 void Checkpoints::save() {

@@ -1,4 +1,4 @@
-// This node's newest checkpoint, and the way to a newer one that another node has.
+// This node's newest checkpoint, and who has a newer one. Only publishers make them.
 #pragma once
 
 #include <optional>
@@ -11,7 +11,7 @@
 
 namespace wam::cluster {
 
-// Every 4 s. Whatever starts computing has at most this much to catch up.
+// Every 4 s. What starts from a checkpoint has about this much to catch up at most.
 constexpr TickNumber kCheckpointTicks = 160;
 
 constexpr bool is_checkpoint_tick(TickNumber tick) { return tick % kCheckpointTicks == 0; }
@@ -20,22 +20,25 @@ class Checkpoints {
  public:
   Checkpoints(Mesh& mesh, Jobs& jobs, std::optional<recording::Checkpoint> from_disk);
 
-  // The tick of the newest one on any live node, or 0.
-  [[nodiscard]] TickNumber newest_known() const;
-  [[nodiscard]] TickNumber newest_of_any_engine() const;
-  [[nodiscard]] TickNumber own_tick() const { return mesh_.mine().engine.checkpoint.tick; }
+  void review();
 
-  // A recent checkpoint to start from, or null while one is being fetched. Before this engine has
-  // made any, it is one with no stages, of the tick before the engine's first.
-  [[nodiscard]] SharedCheckpoint acquire();
+  // The tick of the newest one on any live node, or 0. It does not go back while too few voters are
+  // in reach to know better.
+  [[nodiscard]] TickNumber newest_known() const { return newest(true); }
+  [[nodiscard]] TickNumber newest_of_any_engine() const { return newest(false); }
+  [[nodiscard]] TickNumber own_tick() const { return mesh_.mine().engine.checkpoint.tick; }
+  // Those in reach, or only this node if it is one.
+  [[nodiscard]] std::vector<NodeId> holders_of_newest() const;
+
+  // From this node's own. Before this engine has made any, the states are empty, and of the tick
+  // before the engine's first.
+  [[nodiscard]] std::optional<SavedState> state_of(StageId stage) const;
 
   // This engine starts with no state at `first`, and whatever it computed earlier is void.
   // Returns whether that changed anything.
   bool begin_at(TickNumber first);
 
-  void on_made(const SharedCheckpoint& checkpoint);
-  void on_fetch(NodeId asker);
-  void on_copy(const CheckpointCopy& copy);
+  void on_made(const SharedCheckpoint& checkpoint, const std::vector<Digest>& of_units);
 
   // Whether two other nodes agree on this tick's checkpoint, and this node's differs.
   [[nodiscard]] bool is_odd() const;
@@ -44,20 +47,17 @@ class Checkpoints {
   void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
 
  private:
-  void hold(const SharedCheckpoint& checkpoint);
+  [[nodiscard]] TickNumber newest(bool of_this_engine) const;
+  void hold(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units = {});
   void save();
 
   Mesh& mesh_;
   Jobs& jobs_;
   DiskAlarm alarm_;
   SharedCheckpoint own_;
-  // `own_` as a message, while that is in any queue. When a node dies, all others ask together.
-  std::weak_ptr<const Bytes> leaving_;
   TickNumber saved_tick_ = 0;
   bool saving_ = false;
-  std::optional<SteadyTime> asked_;
-  std::optional<SteadyTime> copied_;
-  std::size_t turn_ = 0;
+  TickNumber last_known_ = 0;
 };
 
 }  // namespace wam::cluster

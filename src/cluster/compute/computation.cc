@@ -1,3 +1,4 @@
+// What to start and stop. stepping.cc has the rest of the class.
 #include "cluster/compute/computation.h"
 
 #include <fmt/core.h>
@@ -11,108 +12,149 @@
 namespace wam::cluster {
 namespace {
 
+using recording::kCalibratorStage;
+using recording::kPublisherStage;
 using recording::Skip;
-using recording::StageId;
 
-constexpr std::size_t kMostRuns = 3;
-constexpr TickNumber kLiveWithinTicks = 12;
-constexpr TickNumber kPrefetchTicks = 40;
-// Going through those ticks after every event took 7% of a lagging node's time.
-constexpr Duration kPrefetchPeriod = 5ms;
 // From this far behind a checkpoint, loading it is quicker than computing up to it.
 constexpr TickNumber kTooFarBehind = 120;
+// A node takes on more only while all that it has is this near the newest tick.
+constexpr TickNumber kKeepsUpWithinTicks = 6;
+// For the others to hear that a unit is wanted here, and for its input to begin to come.
+constexpr Duration kInputComesAfter = 100ms;
 constexpr Duration kStuckAfter = 1s;
 constexpr Duration kThirdOpinionTakes = 3s;  // At most, on a busy machine.
 constexpr Duration kRestAfterSameFailure = 1s;
-constexpr TickNumber kMostResultTicks = 4 * kCheckpointTicks;
+constexpr TickNumber kMostTicksKept = 4 * kCheckpointTicks;
 
 TickNumber back_from(TickNumber tick, TickNumber ticks) { return tick - std::min(tick, ticks); }
 
 std::string stage_name(StageId stage) {
-  if (stage < engine::kLaneCount) {
-    return fmt::format("lane {}", stage);
+  if (stage < kUnitCount) {
+    return is_lane(stage) ? fmt::format("lane {}", stage)
+                          : fmt::format("tile {}", stage - engine::kLaneCount);
   }
   if (stage == recording::kTrafficStage) {
     return "the search for receptions";
   }
-  return stage == recording::kCalibratorStage ? "calibration" : "the publisher";
+  return stage == kCalibratorStage ? "calibration" : "the publisher";
 }
 
 }  // namespace
 
 Computation::Computation(Mesh& mesh, Jobs& jobs, const CutLog& log, BlockSupply& supply,
-                         Checkpoints& checkpoints, LaneHook after_lane_step, PublicationSink sink)
+                         Checkpoints& checkpoints, UnitHook after_unit_step, PublicationSink sink)
     : mesh_(mesh),
       jobs_(jobs),
       log_(log),
       supply_(supply),
       checkpoints_(checkpoints),
-      after_lane_step_(std::move(after_lane_step)),
       sink_(std::move(sink)),
-      outbox_(mesh),
-      lost_traffic_(mesh, log.chain(), supply) {}
+      crew_(std::make_shared<Crew>(jobs, mesh.shell(), std::move(after_unit_step),
+                                   [this](const Crew::Yield& yield) { on_yield(yield); })) {}
 
-void Computation::on_results(NodeId node, const LaneResults& results) {
-  if (publishing_) {
-    publishing_->on_results(node, results);
-  }
-}
-
-void Computation::on_states(const LaneStates& states) {
-  if (publishing_) {
-    publishing_->on_states(states);
+void Computation::on_states(NodeId node, const States& states) {
+  if (states.source != FetchStates::Source::kTick) {
+    state_supply_.on_states(node, states);
+    start_what_is_missing();
+  } else if (publishing_) {
+    publishing_->on_states(node, states);
   }
 }
 
 void Computation::on_odd_copy(const OddCopy& odd) {
   if (!std::exchange(mine().out_of_service, true)) {
     mesh_.shell().log(Severity::kError,
-                      fmt::format("this node's result for lane {} in tick {} differs from two "
-                                  "others; it computes nothing more until it is restarted",
-                                  odd.lane, odd.tick));
+                      fmt::format("this node's result for {} in tick {} differs from two others; "
+                                  "it computes nothing more until it is restarted",
+                                  stage_name(odd.unit), odd.tick));
     stop_all();
     checkpoints_.discard();
   }
 }
 
-void Computation::stop_all() {
-  stop_runs();
-  publishing_.reset();
+std::optional<TickNumber> Computation::best_published() const {
+  return mesh_.best_published(mesh_.mine().engine.version);
 }
 
-void Computation::stop_runs() {
-  runs_.clear();
-  past_needed_since_.reset();
+// The tick that reports have reached. Under overload that is well before the newest.
+TickNumber Computation::front() const {
+  return std::min(best_published().value_or(log_.settled()), log_.settled());
+}
+
+UnitSet Computation::behind(TickNumber tick, TickNumber by) const {
+  return crew_->running_where(
+      [=](const Crew::Member& member) { return member.next_tick + by <= tick; });
+}
+
+bool Computation::has_work() const {
+  const Chain::Link* top = log_.chain().top();
+  const EngineNews& news = mesh_.mine().engine;
+  return !news.out_of_service && mesh_.peer(mesh_.self()) != nullptr &&
+         (top == nullptr || has_work_for(*top->cut, news.version));
+}
+
+void Computation::stop_computing() {
+  calibration_.reset();
+  crew_->stop(~UnitSet{});
+  outbox_.clear();
+  state_server_.clear();
+  state_supply_.clear();
   disputed_since_.reset();
-  outbox_.forget_before(std::numeric_limits<TickNumber>::max());
+}
+
+void Computation::stop_all() {
+  stop_computing();
+  publishing_.reset();
+  inbox_.clear();
 }
 
 void Computation::review() {
-  const Chain::Link* top = log_.chain().top();
-  if (mine().out_of_service || mesh_.peer(mesh_.self()) == nullptr ||
-      (top != nullptr && !has_work_for(*top->cut, mine().version))) {
-    stop_all();
-    duty_ = {};
-  } else {
+  checkpoints_.review();
+  if (has_work()) {
     // Also after the switch: every node may have restarted before this engine's first checkpoint.
     const recording::Upgrade* upgrade = log_.chain().newest_upgrade();
     if (upgrade != nullptr && upgrade->to_version == mine().version &&
         checkpoints_.begin_at(upgrade->warm_up_from)) {
       stop_all();
     }
-    // While no ticks come, this node may be the one that is cut off, and should take on nothing.
-    if (runs_.empty() || log_.since_settled() < kStuckAfter) {
-      duty_ = lane_duty(mesh_);
-    }
+    planner_.review();
+    duty_ = planner_.duty();
     lost_traffic_.review();
-    forget_mended_failures();
+    // A stage that failed is tried again once a cut lets it skip that tick, or a checkpoint is
+    // past.
+    std::erase_if(mine().failures, [&](const Skip& failure) {
+      return failure.tick <= checkpoints_.newest_known() ||
+             contains(log_.chain().skips_up_to(log_.settled()), failure);
+    });
+    watch_progress();
     stop_what_is_lost();
-    start_what_is_missing();
+    stop_units();
+  } else {
+    stop_all();
+    duty_ = {};
   }
-  const TickNumber newest = runs_.empty() ? 0 : runs_.front()->next_tick();
-  outbox_.forget_before(std::max(back_from(checkpoints_.newest_known(), kCheckpointTicks),
-                                 back_from(newest, kMostResultTicks)));
   tell();
+  start_what_is_missing();
+  forget_the_past();
+}
+
+void Computation::watch_progress() {
+  if (const TickNumber next = calibration_ ? calibration_->next_tick() : 0;
+      next != calibrated_.first) {
+    calibrated_ = {next, mesh_.now()};
+  }
+  if (const TickNumber last = front();
+      last != published_.first || last == log_.settled() || calibrated_.first <= last + 1) {
+    published_ = {last, mesh_.now()};
+  }
+}
+
+// They lack something, though this node has got past their tick. It may be results that were made
+// before a unit moved, or before the voters restarted from their disks.
+bool Computation::publishers_are_stuck() const {
+  return mesh_.now() - published_.second > kStuckAfter &&
+         published_.first >= checkpoints_.newest_known();
 }
 
 bool Computation::is_left_behind(TickNumber next_tick, SteadyTime progressed) const {
@@ -121,22 +163,10 @@ bool Computation::is_left_behind(TickNumber next_tick, SteadyTime progressed) co
          (next_tick <= checkpoint && mesh_.now() - progressed > kStuckAfter);
 }
 
-// After the voters have restarted from their disks, they may all be further back than the results
-// that this node has kept, and there may be no checkpoint to lift them past.
-bool Computation::publishers_need_the_past() {
-  const auto published = mesh_.best_published(mine().version);
-  const bool needed = published && !runs_.empty() && *published >= checkpoints_.newest_known() &&
-                      *published + 1 < runs_.front()->next_tick() &&
-                      !outbox_.has(*published + 1, runs_.front()->lanes());
-  past_needed_since_ =
-      needed ? past_needed_since_.value_or(mesh_.now()) : std::optional<SteadyTime>();
-  return needed && mesh_.now() - *past_needed_since_ > kStuckAfter;
-}
-
 // There may be no third node, or all three may differ. A fault that does not repeat itself is then
 // mended by computing again, and each attempt gets longer than the last.
 bool Computation::dispute_is_stuck() {
-  if (runs_.empty() || (duty_.disputed & runs_.front()->lanes()).none()) {
+  if ((duty_.disputed & crew_->running()).none()) {
     disputed_since_.reset();
     recomputations_ = duty_.disputed.any() ? recomputations_ : 0;
     return false;
@@ -147,10 +177,10 @@ bool Computation::dispute_is_stuck() {
 
 void Computation::stop_what_is_lost() {
   if (dispute_is_stuck()) {
-    mesh_.shell().log(Severity::kError, "no two copies of a lane agree; computing it again");
+    mesh_.shell().log(Severity::kError, "no two copies of a lane or tile agree; computing again");
     mesh_.count("disputes_recomputed");
     ++recomputations_;
-    stop_runs();  // The publisher remembers the dispute, and so takes no lone result.
+    stop_computing();  // The inbox remembers the dispute, and so takes no lone result.
   }
   if (checkpoints_.is_odd()) {
     mesh_.shell().log(Severity::kError,
@@ -159,62 +189,132 @@ void Computation::stop_what_is_lost() {
     checkpoints_.discard();
     stop_all();
   }
-  if (publishers_need_the_past() ||
-      (!runs_.empty() && is_left_behind(runs_.front()->next_tick(), progressed_))) {
+  if (calibration_ && calibration_->failed()) {
+    note_failure(calibration_->next_tick(), kCalibratorStage);
+  }
+  if (calibration_ &&
+      (calibration_->failed() || is_left_behind(calibrated_.first, calibrated_.second) ||
+       (publishers_are_stuck() && calibration_->first_kept() > checkpoints_.newest_known() + 1))) {
     stop_all();
   }
   if (publishing_ && publishing_->failed()) {
-    note_failure(publishing_->next_tick(), recording::kPublisherStage);
+    note_failure(publishing_->next_tick(), kPublisherStage);
   }
   if (publishing_ && (publishing_->failed() || !mesh_.is_voter() ||
                       is_left_behind(publishing_->next_tick(), publishing_->last_progress()))) {
     publishing_.reset();
   }
-  const TickNumber newest = checkpoints_.newest_known();
-  if (std::erase_if(runs_, [&](const auto& run) {
-        return run->next_tick() + kCheckpointTicks + kTooFarBehind <= newest;
-      }) > 0) {
-    mesh_.count("catch_ups_restarted");
+}
+
+// Those that are still assigned here start again, by a quicker way or from further back.
+void Computation::stop_units() {
+  const TickNumber checkpoint = checkpoints_.newest_known();
+  crew_->on_checkpoint(checkpoint);
+  const bool stuck = publishers_are_stuck();
+  UnitSet lost = crew_->running_where([&](const Crew::Member& member) {
+    return is_left_behind(member.next_tick, member.progressed) ||
+           (stuck && member.started_after > checkpoint);
+  });
+  // Nobody looks at these results any more. A node that cannot keep up so sheds its second copies.
+  lost |= behind(front(), 2 * kTicksStillCompared) & duty_.covered & ~duty_.disputed;
+  if (lost.any()) {
+    mesh_.count("units_started_again", lost.count());
   }
+  crew_->stop(lost | duty_.relieved);
+}
+
+bool Computation::has_failed(StageId stage) const {
+  return std::ranges::count(mesh_.mine().engine.failures, stage, &Skip::stage) > 0;
 }
 
 void Computation::start_what_is_missing() {
-  LaneSet lanes = duty_.assigned & ~running();
-  for (const Skip& failure : mine().failures) {
-    if (failure.stage < engine::kLaneCount) {
-      lanes.reset(failure.stage);
+  if (!has_work() || log_.settled() == 0 || mesh_.now() < rest_until_ ||
+      has_failed(kCalibratorStage)) {
+    return;
+  }
+  std::vector<StageId> stages;
+  if (!calibration_) {
+    stages.push_back(kCalibratorStage);
+  }
+  if (mesh_.is_voter() && !publishing_ && !has_failed(kPublisherStage)) {
+    stages.push_back(kPublisherStage);
+  }
+  UnitSet to_copy;
+  for (const UnitId unit : ids_of(duty_.assigned & ~crew_->running())) {
+    if (has_failed(unit)) {
+      continue;
+    }
+    if (duty_.covered[unit] && !duty_.disputed[unit] && !publishers_are_stuck()) {
+      to_copy.set(unit);
+    } else {
+      stages.push_back(unit);
     }
   }
-  const bool publisher =
-      mesh_.is_voter() && !publishing_ && !is_blocked(recording::kPublisherStage);
-  if ((lanes.none() && !publisher && !runs_.empty()) || runs_.size() >= kMostRuns ||
-      log_.settled() == 0 || mesh_.now() < rest_until_ || is_blocked(recording::kCalibratorStage)) {
-    return;
+  start_from_checkpoint(stages);
+  copy_units(stages.empty() ? to_copy : UnitSet{});
+}
+
+void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
+  if (calibration_ && calibration_->first_kept() > checkpoints_.newest_known() + 1) {
+    return;  // Until the next checkpoint, unless the publishers get stuck.
   }
-  const SharedCheckpoint start = checkpoints_.acquire();
-  if (!start) {
-    return;
+  const std::vector<SavedState> states = state_supply_.from_checkpoint(stages);
+  for (const SavedState& state : states) {
+    if (state.stage == kCalibratorStage) {
+      calibration_ = std::make_shared<Calibration>(jobs_, state);
+      calibrated_ = {state.tick + 1, mesh_.now()};
+    } else if (state.tick + 1 < calibration_->first_kept()) {
+      continue;
+    } else if (state.stage == kPublisherStage) {
+      publishing_ =
+          std::make_shared<Publishing>(mesh_, jobs_, checkpoints_, planner_, state, sink_);
+    } else {
+      crew_->start(state);
+      newcomers_.set(state.stage);
+    }
   }
-  if (runs_.empty()) {
-    progressed_ = mesh_.now();
-  }
-  runs_.push_back(std::make_shared<Run>(jobs_, start, lanes, after_lane_step_));
-  mesh_.count("catch_ups_started");
-  if (publisher) {
-    publishing_ = std::make_shared<Publishing>(mesh_, jobs_, checkpoints_, start, sink_);
+  if (!states.empty()) {
+    mesh_.count("catch_ups_started");
+    forget_the_past();
   }
 }
 
-// A stage that failed is tried again once a cut lets it skip that tick, or a checkpoint is past it.
-void Computation::forget_mended_failures() {
-  std::erase_if(mine().failures, [&](const Skip& failure) {
-    return failure.tick <= checkpoints_.newest_known() ||
-           contains(log_.chain().skips_up_to(log_.settled()), failure);
-  });
+void Computation::copy_units(const UnitSet& units) {
+  for (const SavedState& state : state_supply_.take_copies(units)) {
+    if (state.tick + 1 >= calibration_->first_kept()) {
+      crew_->start(state);
+      newcomers_.set(state.stage);
+      mesh_.count("units_copied");
+    }
+  }
+  const UnitSet rest = units & ~crew_->running();
+  const TickNumber newest = log_.settled();
+  if (rest.any() && mesh_.now() - wanted_more_at_ >= kInputComesAfter &&
+      calibration_->next_tick() + kKeepsUpWithinTicks > newest &&
+      (behind(newest, kKeepsUpWithinTicks) & all_lanes()).none() &&
+      behind(newest, kLiveWithinTicks).none()) {
+    state_supply_.ask_for_copies(rest, duty_.giving_up);
+  }
 }
 
-bool Computation::is_blocked(StageId stage) const {
-  return std::ranges::count(mesh_.mine().engine.failures, stage, &Skip::stage) > 0;
+void Computation::forget_the_past() {
+  const TickNumber checkpoint = checkpoints_.newest_known();
+  const TickNumber oldest = back_from(front(), kMostTicksKept);
+  const TickNumber first_result = std::max(back_from(checkpoint, kCheckpointTicks), oldest);
+  outbox_.forget_before(first_result);
+  state_server_.forget_before(first_result);
+  TickNumber first_input = front();
+  for (const UnitId unit : ids_of(crew_->running())) {
+    first_input = std::min(first_input, crew_->member(unit).next_tick);
+  }
+  if (publishing_) {
+    first_input = std::min(first_input, publishing_->next_tick());
+  }
+  first_input = back_from(first_input, kTicksStillCompared);
+  inbox_.keep(first_input, log_.settled() + kMostTicksAhead);
+  if (calibration_) {
+    calibration_->forget_before(std::min(std::max(checkpoint + 1, oldest), first_input));
+  }
 }
 
 void Computation::note_failure(TickNumber tick, StageId stage) {
@@ -228,133 +328,29 @@ void Computation::note_failure(TickNumber tick, StageId stage) {
   mesh_.shell().log(Severity::kError, fmt::format("{} failed in tick {}", stage_name(stage), tick));
 }
 
-LaneSet Computation::running() const {
-  LaneSet lanes;
-  for (const auto& run : runs_) {
-    lanes |= run->lanes();
-  }
-  return lanes;
-}
-
-void Computation::advance() {
-  join_runs();
-  const bool may_prefetch = mesh_.now() >= prefetch_at_;
-  for (const auto& run : runs_) {
-    if (!run->busy() &&
-        (run == runs_.front() || run->next_tick() < runs_.front()->next_tick() ||
-         (run->next_tick() == runs_.front()->next_tick() && runs_.front()->busy()))) {
-      if ((run->lanes() & duty_.relieved).any()) {
-        run->drop(duty_.relieved);
-      }
-      step(run, may_prefetch);
-    }
-  }
-  if (publishing_) {
-    publishing_->poll(log_);
-    publishing_->hand_over(log_);
-  }
-}
-
-void Computation::join_runs() {
-  std::erase_if(runs_, [main = runs_.empty() ? nullptr : runs_.front()](const auto& run) {
-    const bool joins = run != main && !run->busy() && !main->busy() && run->has_stepped() &&
-                       main->has_stepped() && run->next_tick() == main->next_tick();
-    if (joins) {
-      main->absorb(*run);
-    }
-    return joins;
-  });
-}
-
-void Computation::step(const std::shared_ptr<Run>& run, bool may_prefetch) {
-  const TickNumber tick = run->next_tick();
-  const TickNumber settled = log_.settled();
-  const Chain::Link* link = log_.chain().at(tick);
-  const TickNumber published =
-      std::max(mesh_.best_published(mine().version).value_or(0), checkpoints_.newest_known());
-  if (tick > settled || link == nullptr || tick > published + kMostTicksAhead ||
-      !link->cut->is_computed_by(mine().version)) {
-    return;
-  }
-  if (const auto& upgrade = link->cut->upgrade; upgrade && upgrade->warm_up_from == tick &&
-                                                upgrade->to_version == mine().version &&
-                                                run->has_stepped()) {
-    return;  // It is left over from an earlier warm-up.
-  }
-  const bool live = tick + kLiveWithinTicks >= settled;
-  const std::vector<Skip> skips = log_.chain().skips_up_to(settled);
-  const Skip lost{tick, recording::kTrafficStage, mine().version};
-  std::optional<std::vector<SharedBytes>> blocks;
-  if (contains(skips, lost)) {
-    blocks.emplace();
-  } else if (!contains(mine().failures, lost)) {
-    blocks = supply_.gather(*link->cut, run->lanes(), live);
-  }
-  if (!blocks && may_prefetch) {
-    prefetch_at_ = mesh_.now() + kPrefetchPeriod;
-    for (TickNumber later = tick + 1; later <= std::min(settled, tick + kPrefetchTicks); ++later) {
-      static_cast<void>(supply_.gather(*log_.chain().at(later)->cut, run->lanes(), live));
-    }
-  }
-  if (!blocks) {
-    return;
-  }
-  Run::Input input{link->cut, link->hash, std::move(*blocks)};
-  for (const Skip& skip : skips) {
-    if (skip.tick == tick && skip.engine_version == mine().version) {
-      input.skipping.push_back(skip.stage);
-    }
-  }
-  run->step(std::move(input),
-            [this, &stepped = *run](const Run::Yield& yield) { on_yield(stepped, yield); });
-}
-
-void Computation::on_yield(const Run& run, const Run::Yield& yield) {
-  for (const StageId stage : yield.failed) {
-    note_failure(yield.basis.tick(), stage);
-  }
-  const bool is_main = &run == runs_.front().get();
-  if (!yield.basis.context) {
-    if (is_main) {
-      stop_all();
-    }
-    std::erase_if(runs_, [&](const auto& other) { return other.get() == &run; });
-    return;
-  }
-  if (is_main) {
-    progressed_ = mesh_.now();
-  }
-  mesh_.count("lane_ticks_computed", yield.results.size());
-  outbox_.send(yield);
-  if (publishing_) {
-    publishing_->on_basis(yield.basis);
-  }
-}
-
 void Computation::tell() {
   EngineNews& news = mine();
-  const auto before = std::tuple(news.wanted, news.disputed);
-  news.wanted = duty_.assigned | running();
-  news.disputed = publishing_ ? publishing_->disputed() : LaneSet{};
-  news.live.reset();
-  for (const auto& run : runs_) {
-    if (run->next_tick() + kLiveWithinTicks > log_.settled()) {
-      news.live |= run->lanes();
-    }
+  const auto before = std::tuple(news.wanted, news.live, news.disputed);
+  const UnitSet wanted = duty_.assigned | crew_->running();
+  if ((wanted & ~news.wanted).any()) {
+    wanted_more_at_ = mesh_.now();
   }
-  news.computed = runs_.empty() ? 0 : runs_.front()->next_tick() - 1;
+  news.wanted = wanted;
+  news.disputed = inbox_.disputed();
+  news.live = crew_->running_where([front = front()](const Crew::Member& member) {
+    return member.next_tick + kLiveWithinTicks > front &&
+           member.next_tick > member.started_after + 1;
+  });
+  newcomers_ &= ~news.live;
+  news.computed = calibration_ ? calibration_->next_tick() - 1 : 0;
   news.published = publishing_ ? std::optional(publishing_->next_tick() - 1) : std::nullopt;
-  if (before != std::tuple(news.wanted, news.disputed)) {
+  if (before != std::tuple(news.wanted, news.live, news.disputed)) {
     mesh_.announce();
   }
 }
 
 TickNumber Computation::needs_from() const {
-  TickNumber first = std::numeric_limits<TickNumber>::max();
-  for (const auto& run : runs_) {
-    first = std::min(first, run->next_tick());
-  }
-  return first;
+  return calibration_ ? calibration_->next_tick() : std::numeric_limits<TickNumber>::max();
 }
 
 bool Computation::is_catching_up() const {
@@ -367,7 +363,7 @@ void Computation::add_problems(std::vector<std::string>& problems) const {
                                    failure.tick, mesh_.name_of(mesh_.self())));
   }
   if (mesh_.mine().engine.disputed.any()) {
-    problems.emplace_back("two copies of a lane disagree, and reports wait for a third");
+    problems.emplace_back("two copies of a lane or tile disagree, and reports wait for a third");
   }
   if (const auto ticks = supply_.ticks_not_found(); !ticks.empty()) {
     problems.push_back(

@@ -1,8 +1,5 @@
-// Keeps this node computing what it should: its lanes, and the publisher if it is a voter.
-//
-// There is one way to start anything. A new run begins at a checkpoint, computes forward, and is
-// joined to the main run when it gets there. That serves a node that has just started, one that has
-// fallen behind, a lane that moves here, a second opinion and a new voter alike.
+// Keeps this node computing what it should: the calibrator, its lanes and tiles, and the publisher
+// if it is a voter. It decides what to start and stop, and hands each stage its input.
 #pragma once
 
 #include <memory>
@@ -11,10 +8,10 @@
 #include <vector>
 
 #include "cluster/compute/block_supply.h"
-#include "cluster/compute/checkpoints.h"
-#include "cluster/compute/lane_duty.h"
+#include "cluster/compute/duty.h"
 #include "cluster/compute/result_outbox.h"
-#include "cluster/compute/run.h"
+#include "cluster/compute/state_server.h"
+#include "cluster/compute/state_supply.h"
 #include "cluster/consensus/cut_log.h"
 #include "cluster/publish/publishing.h"
 #include "cluster/ticks/lost_traffic.h"
@@ -24,11 +21,13 @@ namespace wam::cluster {
 class Computation {
  public:
   Computation(Mesh& mesh, Jobs& jobs, const CutLog& log, BlockSupply& supply,
-              Checkpoints& checkpoints, LaneHook after_lane_step, PublicationSink sink);
+              Checkpoints& checkpoints, UnitHook after_unit_step, PublicationSink sink);
 
-  void on_results(NodeId node, const LaneResults& results);
-  void on_states(const LaneStates& states);
+  void on_plan(const Plan& plan) { planner_.on_plan(plan); }
+  void on_results(NodeId node, const Results& results) { inbox_.on_results(node, results); }
   void on_fetch(NodeId node, const FetchResults& fetch) { outbox_.on_fetch(node, fetch); }
+  void on_fetch(NodeId node, const FetchStates& fetch) { state_server_.on_fetch(node, fetch); }
+  void on_states(NodeId node, const States& states);
   void on_odd_copy(const OddCopy& odd);
 
   void review();   // Decides what to start and stop. Call it every few milliseconds.
@@ -41,20 +40,33 @@ class Computation {
 
  private:
   [[nodiscard]] EngineNews& mine() { return mesh_.mine().engine; }
-  [[nodiscard]] bool is_blocked(recording::StageId stage) const;
-  [[nodiscard]] LaneSet running() const;
+  [[nodiscard]] std::optional<TickNumber> best_published() const;
+  [[nodiscard]] TickNumber front() const;
+  [[nodiscard]] UnitSet behind(TickNumber tick, TickNumber by) const;
+  [[nodiscard]] bool has_work() const;
+  [[nodiscard]] bool has_failed(StageId stage) const;
   [[nodiscard]] bool is_left_behind(TickNumber next_tick, SteadyTime progressed) const;
-  [[nodiscard]] bool publishers_need_the_past();
+  [[nodiscard]] bool publishers_are_stuck() const;
   [[nodiscard]] bool dispute_is_stuck();
-  void stop_runs();
+
+  void watch_progress();
+  void stop_computing();
   void stop_all();
   void stop_what_is_lost();
+  void stop_units();
   void start_what_is_missing();
-  void forget_mended_failures();
-  void join_runs();
-  void step(const std::shared_ptr<Run>& run, bool may_prefetch);
-  void on_yield(const Run& run, const Run::Yield& yield);
-  void note_failure(TickNumber tick, recording::StageId stage);
+  void start_from_checkpoint(const std::vector<StageId>& stages);
+  void copy_units(const UnitSet& units);
+  void forget_the_past();
+
+  [[nodiscard]] bool may_compute(TickNumber tick) const;
+  [[nodiscard]] std::vector<StageId> skipped_in(TickNumber tick) const;
+  [[nodiscard]] std::optional<BlockSupply::Gathered> traffic_of(TickNumber tick,
+                                                                const LaneSet& lanes);
+  void step_calibration();
+  void step_units(TickNumber tick, const UnitSet& units);
+  void on_yield(const Crew::Yield& yield);
+  void note_failure(TickNumber tick, StageId stage);
   void tell();
 
   Mesh& mesh_;
@@ -62,18 +74,25 @@ class Computation {
   const CutLog& log_;
   BlockSupply& supply_;
   Checkpoints& checkpoints_;
-  LaneHook after_lane_step_;
   PublicationSink sink_;
-  ResultOutbox outbox_;
-  LostTraffic lost_traffic_;
-  std::vector<std::shared_ptr<Run>> runs_;  // The first is the main run, and no other passes it.
+  Planner planner_{mesh_};
+  ResultInbox inbox_{mesh_};
+  ResultOutbox outbox_{mesh_};
+  std::shared_ptr<Calibration> calibration_;
+  std::shared_ptr<Crew> crew_;
   std::shared_ptr<Publishing> publishing_;
-  LaneDuty duty_;
-  SteadyTime progressed_;
+  StateServer state_server_{mesh_, checkpoints_, *crew_};
+  StateSupply state_supply_{mesh_, checkpoints_};
+  LostTraffic lost_traffic_{mesh_, log_.chain(), supply_};
+
+  Duty duty_;
+  UnitSet newcomers_;  // They have not yet been live here.
+  SteadyTime wanted_more_at_;
+  std::pair<TickNumber, SteadyTime> calibrated_;  // The next tick, and since when it has been.
+  std::pair<TickNumber, SteadyTime> published_;   // The last tick, and since when more is owed.
   recording::Skip last_failure_;
   SteadyTime rest_until_;
   SteadyTime prefetch_at_;
-  std::optional<SteadyTime> past_needed_since_;
   std::optional<SteadyTime> disputed_since_;
   int recomputations_ = 0;  // In this dispute.
 };

@@ -1,62 +1,43 @@
 #include "cluster/compute/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <optional>
 #include <tuple>
 
 #include "base/contains.h"
-#include "engine/routing.h"
 
 namespace wam::cluster {
 namespace {
 
-// Publishing and etcd cost a voter about as much as 32 lanes at the loads that call for a large
-// cluster. A small one has too few other nodes to take so many off its voters.
-constexpr std::size_t kSmallCluster = 6;
-int voter_load(std::size_t nodes) { return nodes <= kSmallCluster ? 6 : 32; }
+// What an idle unit counts for, so that an idle cluster is spread too, and small costs move
+// nothing.
+constexpr double kLeastCostUs = 20;
+// Publishing, checkpoints and etcd, as a share of one copy of all the units.
+constexpr double kVoteShare = 1.0 / 16;
+// As shares of the mean load: the difference at which units begin to move, and at which they stop.
+constexpr double kUneven = 0.25;
+constexpr double kEven = 0.08;
 
-// Lanes go to seats, and the first three seats bear a voter's load. So that a vote can pass on
-// without moving every lane, the new voter changes seats with the old in a large cluster, and in a
-// small one nobody does.
-std::vector<Candidate> seated(std::span<const Candidate> candidates) {
-  std::vector<Candidate> seats(candidates.begin(), candidates.end());
-  if (seats.size() <= kSmallCluster) {
-    return seats;
-  }
-  const auto others = seats.begin() + recording::kVoters;
-  for (Candidate& seat : std::span(seats.begin(), others)) {
-    const auto voter = std::find_if(others, seats.end(), is_voter);
-    if (!is_voter(seat) && voter != seats.end()) {
-      std::swap(seat, *voter);
-    }
-  }
-  return seats;
-}
+using Chosen = std::vector<std::size_t>;  // Indexes of nodes.
 
-// Aircraft with no code of their own share these: for visual flight in Europe and in America, for
-// those that were given none, and for those that Mode S identifies. Their lanes cost about so many
-// more of the others where such aircraft crowd (journal/lanes-by-hash-or-geography.md).
-constexpr std::array<std::pair<Code, int>, 4> kSharedCodes{
-    {{07000, 5}, {01200, 5}, {02000, 1}, {01000, 1}}};
-
-using Chosen = std::vector<std::size_t>;  // Indexes of candidates.
-
-// The node to add to `chosen`: one of a new zone, then the least loaded, then the next from
-// `start`.
-std::optional<std::size_t> pick(std::span<const Candidate> candidates, const Chosen& chosen,
-                                const std::vector<int>& load, std::size_t start) {
+// Of the available nodes that are not yet chosen: one that stays, then one of a new zone, then the
+// one of least `rank`, then the next from `start`.
+template <class Rank>
+std::optional<std::size_t> pick(std::span<const Candidate> nodes, const Chosen& chosen,
+                                std::size_t start, Rank rank) {
   std::optional<std::size_t> best;
-  std::tuple<bool, bool, int> best_cost;
-  for (std::size_t step = 0; step < candidates.size(); ++step) {
-    const std::size_t index = (start + step) % candidates.size();
-    if (!candidates[index].available || contains(chosen, index)) {
+  std::tuple<bool, bool, decltype(rank(0))> best_cost;
+  for (std::size_t step = 0; step < nodes.size(); ++step) {
+    const std::size_t index = (start + step) % nodes.size();
+    if (!nodes[index].available || contains(chosen, index)) {
       continue;
     }
-    const recording::Member& member = *candidates[index].member;
+    const recording::Member& member = *nodes[index].member;
     const bool zone_used = std::ranges::any_of(
-        chosen, [&](std::size_t other) { return same_zone(*candidates[other].member, member); });
-    const std::tuple cost(member.leaving, zone_used, load[index]);
+        chosen, [&](std::size_t other) { return same_zone(*nodes[other].member, member); });
+    const decltype(best_cost) cost(member.leaving, zone_used, rank(index));
     if (!best || cost < best_cost) {
       best = index;
       best_cost = cost;
@@ -65,79 +46,138 @@ std::optional<std::size_t> pick(std::span<const Candidate> candidates, const Cho
   return best;
 }
 
-void fill(std::span<const Candidate> candidates, std::size_t copies, std::size_t lane,
-          Chosen& chosen, std::vector<int>& load) {
-  while (chosen.size() < copies) {
-    // Turning the start from round to round pairs each node with many others.
-    const std::size_t start = lane + chosen.size() * (1 + lane / candidates.size());
-    const auto next = pick(candidates, chosen, load, start);
-    if (!next) {
-      return;
+// The seats, and the load on each.
+class Table {
+ public:
+  Table(std::span<Seat> seats, const Costs& costs) : seats_(seats), loads_(seats.size()) {
+    std::ranges::transform(costs, costs_.begin(), [](double cost) { return cost + kLeastCostUs; });
+    if (!std::ranges::all_of(seats, is_voter, &Seat::node)) {
+      vote_ = kVoteShare * std::reduce(costs_.begin(), costs_.end());
     }
-    chosen.push_back(*next);
-    load[*next] += weight_of_lane(static_cast<engine::LaneId>(lane));
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      for (const UnitId unit : ids_of(seats[seat].units)) {
+        loads_[seat] += costs_[unit];
+      }
+    }
   }
-}
+
+  [[nodiscard]] double cost(UnitId unit) const { return costs_[unit]; }
+  [[nodiscard]] double load(std::size_t seat) const {
+    return loads_[seat] + (is_voter(seats_[seat].node) ? vote_ : 0);
+  }
+  // A vote is a reason to take less, and never one to give something up.
+  [[nodiscard]] double gap(std::size_t from, std::size_t to) const {
+    return loads_[from] - load(to);
+  }
+
+  void set(std::size_t seat, UnitId unit, bool runs) {
+    if (seats_[seat].units[unit] != runs) {
+      seats_[seat].units[unit] = runs;
+      loads_[seat] += runs ? costs_[unit] : -costs_[unit];
+    }
+  }
+
+  // The unit that would leave the two most alike, among those that lose no zone by the move.
+  [[nodiscard]] std::optional<UnitId> best_to_move(std::size_t from, std::size_t to) const {
+    UnitSet movable = seats_[from].units & ~seats_[to].units;
+    for (const Seat& other : seats_) {
+      if (same_zone(*other.node.member, *seats_[to].node.member) &&
+          !same_zone(*other.node.member, *seats_[from].node.member)) {
+        movable &= ~other.units;
+      }
+    }
+    std::optional<UnitId> best;
+    double least_gap = 0.9 * gap(from, to);
+    for (const UnitId unit : ids_of(movable)) {
+      if (const double after = std::abs(gap(from, to) - 2 * costs_[unit]); after < least_gap) {
+        best = unit;
+        least_gap = after;
+      }
+    }
+    return best;
+  }
+
+  // Moves one unit between two of `takers` that differ by more than `least`, the furthest first.
+  bool move_one(Chosen& takers, double least) {
+    std::ranges::sort(takers, {}, [&](std::size_t seat) { return std::pair(load(seat), seat); });
+    for (auto from = takers.rbegin(); from != takers.rend(); ++from) {
+      for (const std::size_t to : takers) {
+        if (const auto unit = gap(*from, to) > least ? best_to_move(*from, to) : std::nullopt) {
+          set(*from, *unit, false);
+          set(to, *unit, true);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+ private:
+  std::span<Seat> seats_;
+  Costs costs_{};
+  double vote_ = 0;
+  std::vector<double> loads_;
+};
 
 }  // namespace
-
-int weight_of_lane(engine::LaneId lane) {
-  int weight = 1;
-  for (const auto& [code, extra] : kSharedCodes) {
-    weight += engine::lane_of_code(code) == lane ? extra : 0;
-  }
-  return weight;
-}
 
 bool same_zone(const recording::Member& a, const recording::Member& b) {
   return a.id == b.id || (!a.zone.empty() && a.zone == b.zone);
 }
 
-LanePlacement place_lanes(std::span<const Candidate> nodes, std::size_t copies,
-                          const LaneSet& disputed) {
-  const std::vector<Candidate> candidates = seated(nodes);
-  std::vector<Candidate> everyone;
-  std::vector<int> load;
-  for (const Candidate& candidate : candidates) {
-    everyone.push_back({candidate.member, true});
-    load.push_back(load.size() < recording::kVoters ? voter_load(candidates.size()) : 0);
+void place_units(std::span<Seat> seats, const Costs& costs, std::size_t copies,
+                 const UnitSet& disputed) {
+  std::vector<Candidate> nodes;
+  for (const Seat& seat : seats) {
+    nodes.push_back(seat.node);
   }
-  std::array<Chosen, engine::kLaneCount> chosen;
-  // The heavy lanes go first, so that the light ones can even out the load.
-  std::array<engine::LaneId, engine::kLaneCount> lanes{};
-  std::iota(lanes.begin(), lanes.end(), 0);
-  const auto light = std::ranges::stable_partition(
-      lanes, [](engine::LaneId lane) { return weight_of_lane(lane) > 1; });
-  for (const engine::LaneId lane : std::span(lanes.begin(), light.begin())) {
-    fill(everyone, copies, lane, chosen[lane], load);
-  }
-  for (std::size_t copy = 1; copy <= copies; ++copy) {
-    for (const engine::LaneId lane : light) {
-      fill(everyone, copy, lane, chosen[lane], load);
+  Table table(seats, costs);
+  // The heavy units go first, so that the light ones can even out the load.
+  auto units = ids_of(~UnitSet{});
+  std::ranges::stable_sort(units, std::greater{}, [&](UnitId unit) { return table.cost(unit); });
+  Chosen chosen;
+  for (const UnitId unit : units) {
+    const auto rank = [&](std::size_t seat) {
+      return std::tuple(!seats[seat].units[unit], !seats[seat].live[unit], table.load(seat));
+    };
+    for (chosen.clear(); chosen.size() < copies + (disputed[unit] ? 1 : 0);) {
+      // Turning the start from round to round pairs each node with many others.
+      const std::size_t start = unit + chosen.size() * (1 + unit / seats.size());
+      const auto next = pick(nodes, chosen, start, rank);
+      if (!next) {
+        break;
+      }
+      chosen.push_back(*next);
+    }
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      table.set(seat, unit, contains(chosen, seat));
     }
   }
-  for (const engine::LaneId lane : lanes) {
-    std::erase_if(chosen[lane], [&](std::size_t index) { return !candidates[index].available; });
-    fill(candidates, copies, lane, chosen[lane], load);
-  }
-  LanePlacement placement;
-  for (std::size_t lane = 0; lane < chosen.size(); ++lane) {
-    fill(candidates, disputed[lane] ? copies + 1 : copies, lane, chosen[lane], load);
-    for (const std::size_t index : chosen[lane]) {
-      placement[lane].push_back(candidates[index].member->id);
+}
+
+void even_out(std::span<Seat> seats, const Costs& costs) {
+  Table table(seats, costs);
+  Chosen takers;
+  double total = 0;
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    if (seats[seat].node.available && !seats[seat].node.member->leaving) {
+      takers.push_back(seat);
+      total += table.load(seat);
     }
   }
-  return placement;
+  const double mean = total / static_cast<double>(std::max<std::size_t>(takers.size(), 1));
+  for (double least = kUneven * mean; table.move_one(takers, least);) {
+    least = kEven * mean;
+  }
 }
 
 std::vector<NodeId> rank_stores(std::span<const Candidate> candidates, NodeId gateway) {
   const auto own =
       std::ranges::find(candidates, gateway, [](const Candidate& each) { return each.member->id; });
   const auto start = static_cast<std::size_t>(own - candidates.begin());
-  const std::vector<int> no_load(candidates.size());
   Chosen chosen;
   std::vector<NodeId> ranked;
-  while (const auto next = pick(candidates, chosen, no_load, start)) {
+  while (const auto next = pick(candidates, chosen, start, [](std::size_t) { return 0; })) {
     chosen.push_back(*next);
     ranked.push_back(candidates[*next].member->id);
   }

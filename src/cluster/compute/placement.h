@@ -1,5 +1,4 @@
-// Which nodes should run a lane or hold a block. Each node works this out from its own view. Views
-// may differ for a while, which can only give something more copies than it needs.
+// Which nodes should run a unit or hold a block.
 #pragma once
 
 #include <array>
@@ -21,16 +20,22 @@ struct Candidate {
 
 [[nodiscard]] bool same_zone(const recording::Member& a, const recording::Member& b);
 
-// The work that a lane is expected to be, where an ordinary lane is 1.
-[[nodiscard]] int weight_of_lane(engine::LaneId lane);
+// What each unit costs in a tick, in microseconds.
+using Costs = std::array<double, kUnitCount>;
 
-using LanePlacement = std::array<std::vector<NodeId>, engine::kLaneCount>;
+struct Seat {
+  Candidate node;
+  UnitSet units;
+  UnitSet live;
+};
 
-// Gives each lane `copies` available nodes (one more if it is in `disputed`), in different zones
-// where there are enough, and spreads the load evenly. When a node is not available only its own
-// lanes move.
-[[nodiscard]] LanePlacement place_lanes(std::span<const Candidate> nodes, std::size_t copies,
-                                        const LaneSet& disputed);
+// Gives each unit `copies` available nodes (one more if it is `disputed`), in different zones where
+// there are enough. A copy stays where it is if it can, and a new one goes to the least loaded.
+void place_units(std::span<Seat> seats, const Costs& costs, std::size_t copies,
+                 const UnitSet& disputed);
+
+// Moves units from loaded nodes to idle ones, if they differ much. A vote is never the reason.
+void even_out(std::span<Seat> seats, const Costs& costs);
 
 // The available nodes in the order in which `gateway` should use them as stores: itself, then the
 // nodes after it, those of zones not yet used first.

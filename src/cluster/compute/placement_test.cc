@@ -2,24 +2,29 @@
 
 #include <gmock/gmock.h>
 #include <algorithm>
-#include <map>
+#include <numeric>
 #include <string>
-
-#include "engine/routing.h"
 
 namespace wam::cluster {
 namespace {
 
-using ::testing::Contains;
-using ::testing::Each;
 using ::testing::ElementsAre;
-using ::testing::Gt;
 
 struct Cluster {
-  Cluster(NodeId nodes, int zones) {
+  Cluster(NodeId nodes, int zones) : members(nodes) {
     for (NodeId id = 1; id <= nodes; ++id) {
-      members.push_back({.id = id, .zone = std::to_string(id % zones), .voter = id <= 3});
+      members[id - 1] = {.id = id, .zone = std::to_string(id % zones), .voter = id <= 3};
+      seats.push_back({{&members[id - 1], true}});
     }
+    for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
+      costs[unit] = 200 + 70 * static_cast<double>(unit % 7);
+    }
+    plan();
+  }
+
+  void plan(const UnitSet& disputed = {}) {
+    place_units(seats, costs, 2, disputed);
+    even_out(seats, costs);
   }
 
   [[nodiscard]] std::vector<Candidate> without(NodeId down) const {
@@ -31,80 +36,115 @@ struct Cluster {
     return candidates;
   }
 
-  std::vector<recording::Member> members;
-};
-
-int most_lanes_on_one_node(const LanePlacement& placement) {
-  std::map<NodeId, int> lanes;
-  int most = 0;
-  for (const auto& nodes : placement) {
-    for (const NodeId node : nodes) {
-      most = std::max(most, ++lanes[node]);
+  [[nodiscard]] std::vector<const recording::Member*> copies_of(UnitId unit) const {
+    std::vector<const recording::Member*> copies;
+    for (const Seat& seat : seats) {
+      if (seat.units[unit]) {
+        copies.push_back(seat.node.member);
+      }
     }
+    return copies;
   }
-  return most;
-}
+
+  [[nodiscard]] bool has_each_in_two_zones() const {
+    return std::ranges::all_of(ids_of(~UnitSet{}), [this](UnitId unit) {
+      const auto copies = copies_of(unit);
+      return copies.size() == 2 && !same_zone(*copies[0], *copies[1]);
+    });
+  }
+
+  [[nodiscard]] double most_over_mean() const {
+    double most = 0;
+    for (const Seat& seat : seats) {
+      double load = 0;
+      for (const UnitId unit : ids_of(seat.units)) {
+        load += costs[unit];
+      }
+      most = std::max(most, load);
+    }
+    const auto up = std::ranges::count_if(seats, &Candidate::available, &Seat::node);
+    return most * static_cast<double>(up) / (2 * std::reduce(costs.begin(), costs.end()));
+  }
+
+  [[nodiscard]] std::size_t started_since(const std::vector<Seat>& before) const {
+    std::size_t started = 0;
+    for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+      started += (seats[seat].units & ~before[seat].units).count();
+    }
+    return started;
+  }
+
+  std::vector<recording::Member> members;
+  std::vector<Seat> seats;
+  Costs costs{};
+};
 
 TEST(Placement, SpreadsTwoCopiesEvenlyOverDifferentZones) {
   for (const NodeId nodes : {3, 6, 12, 24}) {
-    const LanePlacement placement = place_lanes(Cluster(nodes, 3).without(0), 2, {});
-    for (const auto& copies : placement) {
-      ASSERT_EQ(copies.size(), 2U);
-      EXPECT_NE(copies[0] % 3, copies[1] % 3);
-    }
-    const int sharing = nodes <= 6 ? nodes : nodes - 3;  // A large cluster spares its voters.
-    EXPECT_LE(most_lanes_on_one_node(placement), 2 * 96 / sharing + 4) << nodes;
+    const Cluster cluster(nodes, 3);
+    EXPECT_TRUE(cluster.has_each_in_two_zones()) << nodes;
+    EXPECT_LT(cluster.most_over_mean(), 1.2) << nodes;
   }
 }
 
-TEST(Placement, MovesOnlyTheLanesOfANodeThatIsDown) {
-  const Cluster cluster(12, 12);
-  const LanePlacement before = place_lanes(cluster.without(0), 2, {});
-  const LanePlacement after = place_lanes(cluster.without(5), 2, {});
-  for (std::size_t lane = 0; lane < before.size(); ++lane) {
-    EXPECT_EQ(after[lane].size(), 2U);
-    for (const NodeId node : before[lane]) {
-      EXPECT_THAT(after[lane], Contains(node).Times(node == 5 ? 0 : 1));
-    }
-  }
-  const int share = (most_lanes_on_one_node(before) + 7) / 8;  // Eight nodes that are no voters.
-  EXPECT_LE(most_lanes_on_one_node(after), most_lanes_on_one_node(before) + share);
+TEST(Placement, MovesOnlyTheUnitsOfANodeThatIsDownAndGivesItItsShareBack) {
+  Cluster cluster(12, 12);
+  std::vector<Seat> before = cluster.seats;
+  cluster.seats[4].node.available = false;
+  cluster.plan();
+  EXPECT_TRUE(cluster.seats[4].units.none());
+  EXPECT_EQ(cluster.started_since(before), before[4].units.count());
+  EXPECT_TRUE(cluster.has_each_in_two_zones());
+  EXPECT_LT(cluster.most_over_mean(), 1.2);
+
+  before = cluster.seats;
+  cluster.seats[4].node.available = true;
+  cluster.plan();
+  EXPECT_GT(cluster.seats[4].units.count(), 15U);
+  EXPECT_EQ(cluster.started_since(before), cluster.seats[4].units.count());
+  EXPECT_TRUE(cluster.has_each_in_two_zones());
 }
 
-TEST(Placement, GivesFewerLanesToTheNodesThatRunTheCommonestSquawk) {
-  const LanePlacement placement = place_lanes(Cluster(12, 12).without(0), 2, {});
-  for (const NodeId node : placement[engine::lane_of_code(07000)]) {
-    const auto runs = [node](const auto& nodes) { return std::ranges::count(nodes, node) > 0; };
-    EXPECT_LE(std::ranges::count_if(placement, runs), most_lanes_on_one_node(placement) - 4);
-  }
+TEST(Placement, ClearsTheNodesOfAUnitThatGrowsCostlyAndThenRests) {
+  Cluster cluster(12, 3);
+  cluster.costs[100] = 12'000;
+  cluster.plan();
+  EXPECT_LT(cluster.most_over_mean(), 1.2);
+  EXPECT_TRUE(cluster.has_each_in_two_zones());
+
+  const std::vector<Seat> before = cluster.seats;
+  cluster.costs[100] *= 1.1;
+  cluster.plan();
+  EXPECT_EQ(cluster.started_since(before), 0U);
 }
 
-TEST(Placement, LeavesTheVotersOfALargeClusterToPublish) {
-  for (const auto& copies : place_lanes(Cluster(12, 3).without(0), 2, {})) {
-    EXPECT_THAT(copies, Each(Gt(3)));
-  }
-}
-
-TEST(Placement, PassingAVoteOnStartsFewLanes) {
-  for (const auto& [nodes, most_started] : {std::pair(5, 0), std::pair(12, 2 * 96 / 9 + 4)}) {
+TEST(Placement, PassingAVoteOnMovesNothing) {
+  for (const NodeId nodes : {5, 12, 24}) {
     Cluster cluster(nodes, 3);
-    const LanePlacement before = place_lanes(cluster.without(1), 2, {});
+    cluster.seats[0].node.available = false;
+    cluster.plan();
+    const std::vector<Seat> before = cluster.seats;
     std::swap(cluster.members[0].voter, cluster.members[3].voter);
-    const LanePlacement after = place_lanes(cluster.without(1), 2, {});
-    int started = 0;
-    for (std::size_t lane = 0; lane < after.size(); ++lane) {
-      for (const NodeId node : after[lane]) {
-        started += std::ranges::count(before[lane], node) == 0 ? 1 : 0;
-      }
-    }
-    EXPECT_LE(started, most_started) << nodes;
+    cluster.plan();
+    EXPECT_EQ(cluster.started_since(before), 0U) << nodes;
   }
 }
 
-TEST(Placement, GivesADisputedLaneAThirdNode) {
-  const LanePlacement placement = place_lanes(Cluster(3, 3).without(0), 2, LaneSet{}.set(7));
-  EXPECT_EQ(placement[7].size(), 3U);
-  EXPECT_EQ(placement[8].size(), 2U);
+TEST(Placement, EmptiesANodeThatIsLeaving) {
+  Cluster cluster(5, 5);
+  cluster.members[4].leaving = true;
+  cluster.plan();
+  EXPECT_TRUE(cluster.seats[4].units.none());
+  EXPECT_TRUE(cluster.has_each_in_two_zones());
+}
+
+TEST(Placement, GivesADisputedUnitAThirdNode) {
+  Cluster cluster(3, 3);
+  cluster.plan(UnitSet{}.set(7));
+  EXPECT_EQ(cluster.copies_of(7).size(), 3U);
+  EXPECT_EQ(cluster.copies_of(8).size(), 2U);
+  cluster.plan();
+  EXPECT_TRUE(cluster.has_each_in_two_zones());
 }
 
 TEST(Placement, StoresStartAtTheGatewayAndUseNewZonesFirst) {

@@ -4,83 +4,115 @@
 #include <iterator>
 
 #include "base/contains.h"
-#include "cluster/compute/checkpoints.h"
-#include "cluster/publish/ballots.h"
+#include "cluster/compute/ballots.h"
+#include "cluster/compute/sections.h"
 
 namespace wam::cluster {
-namespace {
 
-// A state is large and its digest is in both copies' results, so one copy sends it: the publisher's
-// own, or else each in turn. If that has cost the publisher its last checkpoint, all do.
-bool owes_state(const Mesh& mesh, const Mesh::Peer& publisher, LaneId lane, TickNumber tick) {
-  const Heartbeat& news = publisher.news;
-  if (publisher.id() == mesh.self() || news.engine.checkpoint.tick + kCheckpointTicks < tick) {
-    return true;
+Readers ResultOutbox::readers_on(const Mesh::Peer& peer, TickNumber tick, bool of_lanes) const {
+  const auto is_of_use = [tick](std::optional<TickNumber> published) {
+    return tick + kTicksStillCompared > published.value_or(0);
+  };
+  Readers readers;
+  if (of_lanes && is_of_use(mesh_.best_published(mesh_.mine().engine.version))) {
+    readers = tiles_in(peer.news.engine.wanted);
   }
-  if (news.engine.live[lane]) {
-    return false;
-  }
-  std::vector<NodeId> copies;
-  for (const Mesh::Peer& peer : mesh.peers()) {
-    if (peer.responsive && mesh.shares_engine(peer) && peer.news.engine.live[lane] &&
-        contains(news.hears, peer.id())) {
-      copies.push_back(peer.id());
-    }
-  }
-  return copies.empty() || copies[(lane + publisher.id()) % copies.size()] == mesh.self();
+  readers[kPublisherReader] = peer.member.voter && is_of_use(peer.news.engine.published);
+  return readers;
 }
 
-}  // namespace
+// The reader's own copy supplies it, or else the live copies take turns. Where their views differ
+// and none does, the reader asks.
+UnitSet ResultOutbox::owed_to(const Mesh::Peer& reader, TickNumber tick,
+                              const std::vector<UnitResult>& results) const {
+  if (reader.id() == mesh_.self()) {
+    return ~UnitSet{};
+  }
+  UnitSet owed = reader.news.engine.disputed;
+  for (const auto& [asker, fetch] : standing_) {
+    if (asker == reader.id() && tick <= fetch.last) {
+      owed |= fetch.units;
+    }
+  }
+  boost::container::small_vector<const Mesh::Peer*, 24> heard;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (peer.responsive && mesh_.shares_engine(peer) && contains(reader.news.hears, peer.id())) {
+      heard.push_back(&peer);
+    }
+  }
+  for (const UnitResult& result : results) {
+    boost::container::small_vector<NodeId, 4> copies;
+    for (const Mesh::Peer* peer : heard) {
+      if (peer->news.engine.live[result.unit]) {
+        copies.push_back(peer->id());
+      }
+    }
+    if (!reader.news.engine.live[result.unit] &&
+        (copies.empty() || copies[(result.unit + reader.id()) % copies.size()] == mesh_.self())) {
+      owed.set(result.unit);
+    }
+  }
+  return owed;
+}
 
-void ResultOutbox::send(const Run::Yield& yield) {
-  if (yield.results.empty()) {
+void ResultOutbox::send_to(NodeId node, Results message, const UnitSet& with_output,
+                           Channel channel) {
+  for (UnitResult& result : message.results) {
+    if (!with_output[result.unit]) {
+      result.output.reset();
+    } else if (node != mesh_.self() && is_lane(result.unit)) {
+      result.output = share(sections_for(message.readers, **result.output));
+    }
+  }
+  if (node == mesh_.self()) {
+    message.readers.set();
+  }
+  mesh_.send(node, std::move(message), channel);
+}
+
+void ResultOutbox::send(TickNumber tick, const std::vector<UnitResult>& results) {
+  if (results.empty()) {
     return;
   }
-  const TickNumber tick = yield.basis.tick();
-  std::vector<LaneResult>& kept = kept_[tick];
-  kept.insert(kept.end(), yield.results.begin(), yield.results.end());
-
-  std::vector<NodeId> publishers;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    const auto& published = peer.news.engine.published;
-    if (peer.responsive && mesh_.shares_engine(peer) && peer.member.voter &&
-        tick + kTicksStillCompared > published.value_or(0)) {
-      publishers.push_back(peer.id());
-    }
+  UnitSet units;
+  for (const UnitResult& result : results) {
+    units.set(result.unit);
   }
-  mesh_.send(publishers, LaneResults{mesh_.mine().engine.version, tick, yield.results});
-  for (const NodeId publisher : publishers) {
-    LaneStates states{tick, {}};
-    std::ranges::copy_if(yield.states, std::back_inserter(states.states),
-                         [&](const LaneState& state) {
-                           return owes_state(mesh_, *mesh_.peer(publisher), state.lane, tick);
-                         });
-    if (!states.states.empty()) {
-      mesh_.send(publisher, states, Channel::kBulk);
+  std::vector<UnitResult>& kept = kept_[tick];
+  std::erase_if(kept, [&](const UnitResult& earlier) { return units[earlier.unit]; });
+  kept.insert(kept.end(), results.begin(), results.end());
+  std::erase_if(standing_,
+                [&](const auto& order) { return order.second.last + kTicksStillCompared < tick; });
+
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (!peer.responsive || !mesh_.shares_engine(peer)) {
+      continue;
+    }
+    if (const Readers readers = readers_on(peer, tick, is_lane(results.front().unit));
+        readers.any()) {
+      send_to(peer.id(), {mesh_.mine().engine.version, tick, readers, results},
+              owed_to(peer, tick, results), Channel::kLive);
     }
   }
 }
 
-void ResultOutbox::on_fetch(NodeId publisher, const FetchResults& fetch) {
+void ResultOutbox::on_fetch(NodeId asker, const FetchResults& fetch) {
+  if (fetch.also_as_they_come) {
+    // A stalled tick is asked for again and again.
+    std::erase_if(standing_, [&](const auto& order) {
+      return order.first == asker && (order.second.units & ~fetch.units).none();
+    });
+    standing_.emplace_back(asker, fetch);
+  }
   for (auto kept = kept_.lower_bound(fetch.first); kept != kept_.end() && kept->first <= fetch.last;
        ++kept) {
-    LaneResults answer{mesh_.mine().engine.version, kept->first, {}};
+    Results answer{mesh_.mine().engine.version, kept->first, fetch.readers};
     std::ranges::copy_if(kept->second, std::back_inserter(answer.results),
-                         [&](const LaneResult& result) { return fetch.lanes[result.lane]; });
+                         [&](const UnitResult& result) { return fetch.units[result.unit]; });
     if (!answer.results.empty()) {
-      mesh_.send(publisher, answer);
+      send_to(asker, std::move(answer), fetch.units, fetch.channel);
     }
   }
-}
-
-bool ResultOutbox::has(TickNumber tick, const LaneSet& lanes) const {
-  LaneSet missing = lanes;
-  if (const auto kept = kept_.find(tick); kept != kept_.end()) {
-    for (const LaneResult& result : kept->second) {
-      missing.reset(result.lane);
-    }
-  }
-  return missing.none();
 }
 
 }  // namespace wam::cluster

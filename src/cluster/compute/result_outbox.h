@@ -1,10 +1,10 @@
-// Sends this node's lane results to the publishers, and keeps them for one that has to ask.
+// Sends this node's results to the nodes that read them, one message to each for each step, and
+// keeps them for a node that has to ask. Every copy sends its digests, and one copy the output.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "cluster/compute/run.h"
 #include "cluster/peers/mesh.h"
 
 namespace wam::cluster {
@@ -13,16 +13,21 @@ class ResultOutbox {
  public:
   explicit ResultOutbox(Mesh& mesh) : mesh_(mesh) {}
 
-  void send(const Run::Yield& yield);
-  void on_fetch(NodeId publisher, const FetchResults& fetch);
+  void send(TickNumber tick, const std::vector<UnitResult>& results);
+  void on_fetch(NodeId asker, const FetchResults& fetch);
 
   void forget_before(TickNumber tick) { kept_.erase(kept_.begin(), kept_.lower_bound(tick)); }
-  // Whether all these lanes' results for the tick are kept.
-  [[nodiscard]] bool has(TickNumber tick, const LaneSet& lanes) const;
+  void clear() { kept_.clear(); }
 
  private:
+  [[nodiscard]] Readers readers_on(const Mesh::Peer& peer, TickNumber tick, bool of_lanes) const;
+  [[nodiscard]] UnitSet owed_to(const Mesh::Peer& reader, TickNumber tick,
+                                const std::vector<UnitResult>& results) const;
+  void send_to(NodeId node, Results message, const UnitSet& with_output, Channel channel);
+
   Mesh& mesh_;
-  std::map<TickNumber, std::vector<LaneResult>> kept_;
+  std::map<TickNumber, std::vector<UnitResult>> kept_;
+  std::vector<std::pair<NodeId, FetchResults>> standing_;
 };
 
 }  // namespace wam::cluster

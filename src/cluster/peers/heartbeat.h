@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/compute/units.h"
 #include "cluster/shell.h"
 #include "engine/tick.h"
 #include "recording/cut.h"
@@ -60,13 +61,23 @@ struct CheckpointNews {
   bool operator==(const CheckpointNews&) const = default;
 };
 
+struct PlanRevision {
+  std::uint64_t number = 0;
+  Digest contents = 0;
+
+  auto operator<=>(const PlanRevision&) const = default;
+};
+
+constexpr TickNumber kLiveWithinTicks = 12;
+
 struct EngineNews {
   std::uint32_t version = 0;
   bool out_of_service = false;
-  LaneSet wanted;  // Send it these lanes' receptions.
-  LaneSet live;    // It computes these at the present.
-  LaneSet disputed;
-  TickNumber computed = 0;
+  PlanRevision plan;
+  UnitSet wanted;  // Send it these units' input.
+  UnitSet live;    // It computes these, less than kLiveWithinTicks behind the publishers.
+  UnitSet disputed;
+  TickNumber computed = 0;              // By its calibrator.
   std::optional<TickNumber> published;  // None if it runs no publisher.
   bool publishing_live = false;
   CheckpointNews checkpoint;

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -76,34 +78,71 @@ struct Cuts {
   std::vector<SharedCut> cuts;  // Rising.
 };
 
-struct LaneResult {
-  LaneId lane = 0;
-  SharedBytes output;
-  Digest state = 0;  // Of the lane's saved state, in a checkpoint's tick.
+// Who runs which units. The one with the highest PlanRevision counts.
+struct Plan {
+  std::uint32_t engine_version = 0;
+  std::uint64_t number = 0;
+  std::map<NodeId, UnitSet> units;
 };
-struct LaneResults {
+
+struct ResultDigests {
+  Digest output = 0;  // Of all its sections.
+  Digest state = 0;   // Of the unit's saved state, in a checkpoint's tick.
+
+  bool operator==(const ResultDigests&) const = default;
+};
+struct UnitResult {
+  UnitId unit = 0;
+  ResultDigests digests;
+  std::uint32_t work_us = 0;
+  // The node whose copy this one was made from, until a checkpoint has compared them with any
+  // other.
+  NodeId copied_from = 0;
+  std::optional<SharedBytes> output;  // See compute/sections.h.
+};
+struct Results {
   std::uint32_t engine_version = 0;
   TickNumber tick = 0;
-  std::vector<LaneResult> results;
+  Readers readers;  // Whose sections the outputs hold.
+  std::vector<UnitResult> results;
 };
 struct FetchResults {
   TickNumber first = 0;
   TickNumber last = 0;
-  LaneSet lanes;
+  UnitSet units;
+  Readers readers;
+  Channel channel = Channel::kLive;
+  bool also_as_they_come = false;  // Send the outputs of those ticks that are still to be computed.
 };
 
-struct LaneState {
-  LaneId lane = 0;
-  SharedBytes saved;
-};
-struct LaneStates {
+// A stage's state after a tick.
+struct SavedState {
+  StageId stage = 0;
   TickNumber tick = 0;
-  std::vector<LaneState> states;
+  SharedBytes saved;
+  NodeId copied_from = 0;
+};
+// It gets one answer, with some of the first stages, or none.
+struct FetchStates {
+  enum class Source : std::uint8_t {
+    kPresent,           // Of units that the receiver runs.
+    kTick,              // The same, as it saved them in a checkpoint's tick.
+    kNewestCheckpoint,  // Of any stages.
+  };
+
+  Source source = Source::kPresent;
+  TickNumber tick = 0;
+  std::vector<StageId> stages;
+};
+struct States {
+  std::uint32_t engine_version = 0;
+  FetchStates::Source source = FetchStates::Source::kPresent;
+  std::vector<SavedState> states;
 };
 
-// Two other nodes agree on a lane's result, and the receiver's differs.
+// Two other nodes agree on a unit's result, and the receiver's differs.
 struct OddCopy {
-  LaneId lane = 0;
+  UnitId unit = 0;
   TickNumber tick = 0;
 };
 
@@ -113,14 +152,9 @@ struct Handover {
   Bytes ledger;
 };
 
-struct FetchCheckpoint {};
-struct CheckpointCopy {
-  SharedCheckpoint checkpoint;
-};
-
 using NodeMessage =
     std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock, BlocksStored,
-                 BlockPart, FetchPart, Offer, RelayedOffer, Head, FetchCuts, Cuts, LaneResults,
-                 FetchResults, LaneStates, OddCopy, FetchCheckpoint, CheckpointCopy, Handover>;
+                 BlockPart, FetchPart, Offer, RelayedOffer, Head, FetchCuts, Cuts, Plan, Results,
+                 FetchResults, FetchStates, States, OddCopy, Handover>;
 
 }  // namespace wam::cluster

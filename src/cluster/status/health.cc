@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/compute/lane_duty.h"
+#include "cluster/compute/duty.h"
 #include "cluster/compute/placement.h"
 #include "cluster/upkeep/margin.h"
 
@@ -32,18 +32,19 @@ NodeState state_of(const Mesh::Peer& peer, TickNumber settled) {
 
 MemberStatus status_of(const Mesh::Peer& peer, TickNumber settled, WallTime tick_time_then) {
   const Heartbeat& news = peer.news;
-  return {.member = peer.member,
-          .state = state_of(peer, settled),
-          .voting = peer.responsive && peer.member.voter && news.voter.dependable,
-          .publishing = peer.responsive && news.engine.publishing_live,
-          .storing = peer.responsive && news.storage.storing,
-          .engine_version = news.engine.version,
-          .lanes = peer.responsive ? static_cast<std::uint32_t>(news.engine.live.count()) : 0,
-          .computed_tick = news.engine.computed,
-          .clock_error = peer.responsive ? news.wall_clock - tick_time_then : Duration{},
-          .disk = news.storage.disk,
-          .disk_lasts = news.storage.disk_lasts,
-          .repairing = peer.responsive && news.storage.repairing};
+  return {
+      .member = peer.member,
+      .state = state_of(peer, settled),
+      .voting = peer.responsive && peer.member.voter && news.voter.dependable,
+      .publishing = peer.responsive && news.engine.publishing_live,
+      .storing = peer.responsive && news.storage.storing,
+      .engine_version = news.engine.version,
+      .lanes = peer.responsive ? static_cast<std::uint32_t>(lanes_in(news.engine.live).count()) : 0,
+      .computed_tick = news.engine.computed,
+      .clock_error = peer.responsive ? news.wall_clock - tick_time_then : Duration{},
+      .disk = news.storage.disk,
+      .disk_lasts = news.storage.disk_lasts,
+      .repairing = peer.responsive && news.storage.repairing};
 }
 
 void add_problems_of(const MemberStatus& node, NodeStatus& status) {

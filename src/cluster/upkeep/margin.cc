@@ -36,7 +36,7 @@ Weakness weakness_without(const recording::Member& lost, const Mesh& mesh,
   std::size_t voters = 0;
   std::size_t stores = 0;
   bool publisher = false;
-  LaneSet lanes;
+  UnitSet units;
   for (const Mesh::Peer& peer : mesh.peers()) {
     if (same_zone(peer.member, lost)) {
       continue;
@@ -45,7 +45,7 @@ Weakness weakness_without(const recording::Member& lost, const Mesh& mesh,
     stores += peer.news.storage.storing ? 1 : 0;
     if (computes(peer, newest)) {
       publisher = publisher || (peer.member.voter && peer.news.engine.publishing_live);
-      lanes |= peer.news.engine.live;
+      units |= peer.news.engine.live;
     }
   }
   if (voters < 2) {
@@ -57,7 +57,7 @@ Weakness weakness_without(const recording::Member& lost, const Mesh& mesh,
   if (!publisher) {
     return "no publisher";
   }
-  return lanes.all() ? Weakness{} : "lanes that no node computes";
+  return units.all() ? Weakness{} : "lanes or tiles that no node computes";
 }
 
 }  // namespace

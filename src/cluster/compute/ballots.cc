@@ -1,0 +1,173 @@
+#include "cluster/compute/ballots.h"
+
+#include <algorithm>
+
+namespace wam::cluster {
+namespace {
+
+// After the first digest. An output that is asked for then still comes within kSecondCopyWait.
+constexpr Duration kOutputOverdue = 40ms;
+
+}  // namespace
+
+bool Ballots::Box::add(const Vote& vote) {
+  if (const auto earlier = std::ranges::find(votes, vote.node, &Vote::node);
+      earlier != votes.end()) {
+    if (majority || (earlier->digests == vote.digests && earlier->origin == vote.origin)) {
+      return false;
+    }
+    votes.erase(earlier);
+  }
+  if (!majority && std::ranges::any_of(votes, [&](const Vote& other) {
+        return other.digests == vote.digests && other.origin != vote.origin;
+      })) {
+    majority = vote;
+  }
+  votes.push_back(vote);
+  return true;
+}
+
+bool Ballots::Box::is_unanimous() const {
+  return std::ranges::all_of(votes,
+                             [&](const Vote& vote) { return vote.digests == votes[0].digests; });
+}
+
+const Ballots::Vote* Ballots::Box::leading() const {
+  if (majority) {
+    return &*majority;
+  }
+  return !votes.empty() && is_unanimous() ? &votes.front() : nullptr;
+}
+
+const Ballots::Parcel* Ballots::Box::parcel_for(const Vote& vote, const Readers& readers) const {
+  const Parcel* best = nullptr;
+  std::size_t most = 0;
+  for (const Parcel& parcel : parcels) {
+    if (const std::size_t served = (parcel.readers & readers).count();
+        parcel.whole == vote.digests.output && served > most) {
+      best = &parcel;
+      most = served;
+    }
+  }
+  return best;
+}
+
+// A node that only repeats the fault of the one that it has copied is not to blame.
+void Ballots::name_dissent(const Box& box, const OddCopy& copy, std::vector<Dissent>& dissents) {
+  for (const Vote& vote : box.votes) {
+    const bool inherited = std::ranges::any_of(box.votes, [&](const Vote& other) {
+      return other.node != vote.node && other.node == vote.origin && other.digests == vote.digests;
+    });
+    if (vote.digests != box.majority->digests && !inherited) {
+      dissents.push_back({vote.node, copy});
+    }
+  }
+}
+
+std::vector<Ballots::Dissent> Ballots::add(NodeId node, const Results& results, SteadyTime now) {
+  std::vector<Dissent> dissents;
+  auto& boxes = boxes_[results.tick];
+  for (const UnitResult& result : results.results) {
+    if (result.unit >= boxes.size()) {
+      continue;
+    }
+    Box& box = boxes[result.unit];
+    box.opened = box.votes.empty() ? now : box.opened;
+    const Vote vote{node, result.copied_from != 0 ? result.copied_from : node, result.digests,
+                    result.work_us};
+    if (const Parcel* held = box.parcel_for(vote, results.readers);
+        result.output && (held == nullptr || (results.readers & ~held->readers).any())) {
+      box.parcels.push_back({result.digests.output, results.readers, *result.output});
+    }
+    const bool was_unanimous = box.is_unanimous();
+    if (!box.add(vote) || (was_unanimous && box.is_unanimous() && disputes_.empty())) {
+      continue;
+    }
+    if (!box.is_unanimous() || box.majority) {
+      disputes_[results.tick][result.unit] = !box.majority;
+    }
+    if (box.majority) {
+      name_dissent(box, {result.unit, results.tick}, dissents);
+    }
+  }
+  std::erase_if(disputes_, [](const auto& in_tick) { return in_tick.second.none(); });
+  return dissents;
+}
+
+Ballots::Count Ballots::count(const Need& need, std::span<const Expected> expected,
+                              SteadyTime now) const {
+  const auto boxes = boxes_.find(need.tick);
+  if (boxes == boxes_.end()) {
+    return {};
+  }
+  const UnitSet suspect = disputed();
+  Count count{need.readers};
+  std::array<const Parcel*, kUnitCount> parcels{};
+  // The tiles' results come last, so a look from the end is soon over while any is missing.
+  for (std::size_t unit = need.units(); unit-- > 0;) {
+    const Box& box = boxes->second[unit];
+    const auto is_awaited = [&](const Expected& other) {
+      return other.units[unit] && std::ranges::count(box.votes, other.node, &Vote::node) == 0;
+    };
+    const auto may_stand_alone = [&] {
+      return !suspect[unit] &&
+             (now - box.opened >= kSecondCopyWait || std::ranges::none_of(expected, is_awaited));
+    };
+    const Vote* vote = box.leading();
+    if (vote != nullptr && (box.majority || may_stand_alone())) {
+      parcels[unit] = box.parcel_for(*vote, count.served);
+    }
+    if (parcels[unit] == nullptr) {
+      return {};
+    }
+    count.served &= parcels[unit]->readers;
+  }
+  count.taken.reserve(need.units());
+  for (std::size_t unit = 0; unit < need.units(); ++unit) {
+    const Box& box = boxes->second[unit];
+    const Vote& leading = *box.leading();
+    Taken& taken = count.taken.emplace_back(
+        Taken{parcels[unit]->sections, leading.digests.state, leading.work_us});
+    for (const Vote& vote : box.votes) {
+      if (vote.digests == leading.digests) {
+        taken.witnesses.push_back(vote.node);
+      }
+    }
+  }
+  return count;
+}
+
+Ballots::Lack Ballots::lack(const Need& need, SteadyTime now) const {
+  const auto boxes = boxes_.find(need.tick);
+  if (boxes == boxes_.end()) {
+    return {~UnitSet{} >> (kUnitCount - need.units())};
+  }
+  const UnitSet suspect = disputed();
+  Lack lack;
+  for (std::size_t unit = 0; unit < need.units(); ++unit) {
+    const Box& box = boxes->second[unit];
+    const Vote* vote = box.leading();
+    const Parcel* parcel = vote != nullptr ? box.parcel_for(*vote, need.readers) : nullptr;
+    const bool supplied = parcel != nullptr && (need.readers & ~parcel->readers).none();
+    lack.open[unit] = !supplied || (suspect[unit] && !box.majority);
+    if (vote != nullptr && !supplied && (box.majority || now - box.opened >= kOutputOverdue)) {
+      lack.unsupplied[vote->node].set(unit);
+    }
+  }
+  return lack;
+}
+
+UnitSet Ballots::disputed() const {
+  UnitSet units;
+  for (const auto& [tick, in_tick] : disputes_) {
+    units |= in_tick;
+  }
+  return units;
+}
+
+void Ballots::forget_before(TickNumber tick) {
+  boxes_.erase(boxes_.begin(), boxes_.lower_bound(tick));
+  disputes_.erase(disputes_.begin(), disputes_.lower_bound(tick));
+}
+
+}  // namespace wam::cluster

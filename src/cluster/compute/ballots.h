@@ -1,0 +1,107 @@
+// Compares the copies of each unit's result, and decides which a tile or a publisher may use.
+//
+// A result is taken once two nodes agree on it. A lone one is taken if no other copy is expected,
+// or the other is late. Results that differ are disputed until a third node sides with one, or
+// a node computes its own again and then agrees. A copy and the one that it was made from count as
+// one node, since they would share a fault.
+#pragma once
+
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "cluster/peers/node_protocol.h"
+
+namespace wam::cluster {
+
+// A copy that is later than this is not compared any more.
+constexpr TickNumber kTicksStillCompared = 40;
+// How long a lone result waits for a copy that is expected. It is what a node's death adds to the
+// age of reports at each stage, until that node is no longer expected.
+constexpr Duration kSecondCopyWait = 60ms;
+
+class Ballots {
+ public:
+  struct Dissent {
+    NodeId node = 0;
+    OddCopy copy;
+  };
+
+  // A node, and the units whose results it can be expected to send.
+  struct Expected {
+    NodeId node = 0;
+    UnitSet units;
+  };
+
+  // Tiles need the results of the lanes, and the publisher those of all units.
+  struct Need {
+    TickNumber tick = 0;
+    Readers readers;
+
+    [[nodiscard]] std::size_t units() const {
+      return readers[kPublisherReader] ? kUnitCount : engine::kLaneCount;
+    }
+  };
+
+  struct Taken {
+    SharedBytes output;
+    Digest state = 0;
+    std::uint32_t work_us = 0;
+    boost::container::small_vector<NodeId, 2> witnesses;
+  };
+
+  struct Count {
+    Readers served;            // Those of the readers for whom everything is there.
+    std::vector<Taken> taken;  // By unit, unless none is served.
+  };
+
+  struct Lack {
+    UnitSet open;  // All that lack an output, or the votes to settle a dispute.
+    std::map<NodeId, UnitSet> unsupplied;  // These nodes' digests came, and no output in time.
+  };
+
+  // Returns the nodes that these results have shown to be outvoted.
+  std::vector<Dissent> add(NodeId node, const Results& results, SteadyTime now);
+
+  [[nodiscard]] Count count(const Need& need, std::span<const Expected> expected,
+                            SteadyTime now) const;
+  [[nodiscard]] Lack lack(const Need& need, SteadyTime now) const;
+
+  [[nodiscard]] UnitSet disputed() const;
+  void forget_before(TickNumber tick);
+
+ private:
+  struct Vote {
+    NodeId node = 0;
+    NodeId origin = 0;  // The node itself, or the one that it has copied.
+    ResultDigests digests;
+    std::uint32_t work_us = 0;
+  };
+  struct Parcel {
+    Digest whole = 0;
+    Readers readers;
+    SharedBytes sections;
+  };
+  struct Box {
+    boost::container::small_vector<Vote, 2> votes;
+    boost::container::small_vector<Parcel, 1> parcels;
+    SteadyTime opened;
+    std::optional<Vote> majority;
+
+    bool add(const Vote& vote);  // False if it changes nothing.
+    [[nodiscard]] bool is_unanimous() const;
+    [[nodiscard]] const Vote* leading() const;  // Null while it is empty or disputed.
+    // The one that serves most of `readers`. Null if none serves any.
+    [[nodiscard]] const Parcel* parcel_for(const Vote& vote, const Readers& readers) const;
+  };
+
+  static void name_dissent(const Box& box, const OddCopy& copy, std::vector<Dissent>& dissents);
+
+  std::map<TickNumber, std::array<Box, kUnitCount>> boxes_;
+  std::map<TickNumber, UnitSet> disputes_;
+};
+
+}  // namespace wam::cluster

@@ -1,0 +1,92 @@
+#include "cluster/compute/calibration.h"
+
+#include <utility>
+
+#include "base/error.h"
+#include "engine/calibration/calibrator.h"
+#include "recording/sorted_block.h"
+
+namespace wam::cluster {
+namespace {
+
+struct Start {
+  recording::Settings settings;
+  Bytes calibrator;  // Empty before the engine's first tick.
+};
+
+}  // namespace
+
+Bytes calibration_state_in(const recording::Checkpoint& checkpoint) {
+  return serial::encode(std::tie(checkpoint.settings, checkpoint.calibrator));
+}
+
+// Only the job of the current step touches this.
+struct Calibration::Stage {
+  SharedBytes start;  // Until the first step has loaded it.
+  std::shared_ptr<const recording::Settings> settings;
+  engine::Calibrator calibrator;
+  engine::CommonInput common;  // Kept between steps only for its memory.
+
+  void load() {
+    Start saved = serial::decode<Start>(*std::exchange(start, nullptr)).value();
+    settings = std::make_shared<const recording::Settings>(std::move(saved.settings));
+    if (!saved.calibrator.empty()) {
+      calibrator = engine::Calibrator::load(saved.calibrator).value();
+    }
+  }
+
+  Basis step(const Input& input) {
+    if (start) {
+      load();
+    }
+    if (input.cut->settings) {
+      settings = std::make_shared<const recording::Settings>(*input.cut->settings);
+    }
+    common.batches.clear();
+    common.receptions.clear();
+    if (input.skips) {
+      calibrator = {};
+    } else {
+      for (const SharedBytes& block : input.blocks) {
+        ensure(recording::BlockDealer(*block).deal_common(common), "a stored block decodes");
+      }
+    }
+    const std::shared_ptr<const Network> network(settings, &settings->network);
+    auto context = calibrator.step(input.cut->tick, network, common);
+    return {input.cut, input.cut_hash, settings, std::move(context),
+            input.saves ? share(calibrator.save()) : nullptr};
+  }
+};
+
+Calibration::Calibration(Jobs& jobs, const SavedState& start)
+    : jobs_(jobs), stage_(std::make_shared<Stage>()), next_tick_(start.tick + 1) {
+  stage_->start = start.saved;
+}
+
+void Calibration::step(Input input) {
+  ensure(!busy_ && !failed_ && input.cut->tick.number == next_tick_, "ticks come one by one");
+  busy_ = true;
+  const auto basis = std::make_shared<Basis>();
+  jobs_.compute(
+      weak_from_this(),
+      [stage = stage_, input = std::move(input), basis] { *basis = stage->step(input); },
+      [this, basis](bool succeeded) {
+        busy_ = false;
+        failed_ = !succeeded;
+        if (succeeded) {
+          bases_.emplace(next_tick_++, basis);
+          has_stepped_ = true;
+        }
+      });
+}
+
+TickNumber Calibration::first_kept() const {
+  return bases_.empty() ? next_tick_ : bases_.begin()->first;
+}
+
+SharedBasis Calibration::at(TickNumber tick) const {
+  const auto found = bases_.find(tick);
+  return found != bases_.end() ? found->second : nullptr;
+}
+
+}  // namespace wam::cluster

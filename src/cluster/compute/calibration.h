@@ -1,0 +1,68 @@
+// This node's calibrator, stepped through the settled ticks on the compute threads. It keeps each
+// tick's result, so that a unit or a publisher can start in the past without a second calibrator.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/jobs.h"
+#include "cluster/peers/node_protocol.h"
+
+namespace wam::engine {
+class Context;
+}
+
+namespace wam::cluster {
+
+// What every later stage needs of a tick.
+struct Basis {
+  SharedCut cut;
+  Digest cut_hash = 0;
+  std::shared_ptr<const recording::Settings> settings;
+  std::shared_ptr<const engine::Context> context;
+  SharedBytes calibrator;  // Its state, if that was asked for.
+
+  [[nodiscard]] TickNumber tick() const { return cut->tick.number; }
+};
+using SharedBasis = std::shared_ptr<const Basis>;
+
+// The state that a Calibration starts from.
+[[nodiscard]] Bytes calibration_state_in(const recording::Checkpoint& checkpoint);
+
+class Calibration : public std::enable_shared_from_this<Calibration> {
+ public:
+  struct Input {
+    SharedCut cut;
+    Digest cut_hash = 0;
+    std::vector<SharedBytes> blocks;
+    bool skips = false;
+    bool saves = false;
+  };
+
+  Calibration(Jobs& jobs, const SavedState& start);
+
+  [[nodiscard]] TickNumber next_tick() const { return next_tick_; }
+  [[nodiscard]] bool busy() const { return busy_; }
+  [[nodiscard]] bool failed() const { return failed_; }  // At next_tick(). It is then of no use.
+  [[nodiscard]] bool has_stepped() const { return has_stepped_; }
+  void step(Input input);
+
+  [[nodiscard]] TickNumber first_kept() const;
+  [[nodiscard]] SharedBasis at(TickNumber tick) const;  // Null unless it is kept.
+  void forget_before(TickNumber tick) { bases_.erase(bases_.begin(), bases_.lower_bound(tick)); }
+
+ private:
+  struct Stage;
+
+  Jobs& jobs_;
+  std::shared_ptr<Stage> stage_;
+  TickNumber next_tick_;
+  bool busy_ = false;
+  bool failed_ = false;
+  bool has_stepped_ = false;
+  std::map<TickNumber, SharedBasis> bases_;
+};
+
+}  // namespace wam::cluster

@@ -1,0 +1,142 @@
+#include "cluster/compute/crew.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/compute/checkpoints.h"
+
+namespace wam::cluster {
+namespace {
+
+// Waking another thread pays only for about this much work.
+constexpr std::size_t kWorkPerJobUs = 600;
+constexpr std::size_t kBytesSavedPerMicrosecond = 500;
+
+}  // namespace
+
+struct Crew::Underway {
+  UnitStep step;
+  bool in_background = false;
+  std::size_t most_jobs = 1;
+  std::size_t jobs_running = 0;
+};
+
+Crew::Crew(Jobs& jobs, const Shell& shell, UnitHook after_unit_step,
+           std::function<void(const Yield&)> on_yield)
+    : jobs_(jobs),
+      shell_(shell),
+      after_unit_step_(std::move(after_unit_step)),
+      on_yield_(std::move(on_yield)) {}
+
+void Crew::start(const SavedState& state) {
+  members_.at(state.stage) = {.unit = make_unit(state),
+                              .started_after = state.tick,
+                              .next_tick = state.tick + 1,
+                              .copied_from = state.copied_from,
+                              .progressed = shell_.now(),
+                              .state_bytes = state.saved->size()};
+  running_.set(state.stage);
+  waiting_[state.tick + 1].set(state.stage);
+}
+
+void Crew::stop_waiting(const UnitSet& units) {
+  for (auto& [tick, waiting] : waiting_) {
+    waiting &= ~units;
+  }
+  std::erase_if(waiting_, [](const auto& entry) { return entry.second.none(); });
+}
+
+void Crew::stop(const UnitSet& units) {
+  for (const UnitId id : ids_of(units & running_)) {
+    members_[id] = {};
+  }
+  running_ &= ~units;
+  stop_waiting(units);
+}
+
+void Crew::on_checkpoint(TickNumber tick) {
+  for (Member& member : members_) {
+    if (member.started_after < tick && tick < member.next_tick) {
+      member.copied_from = 0;
+    }
+  }
+}
+
+void Crew::step(Order order) {
+  stop_waiting(order.units);
+  const auto underway = std::make_shared<Underway>();
+  UnitStep& step = underway->step;
+  step.basis = std::move(order.basis);
+  step.inputs = std::move(order.inputs);
+  step.after_unit_step = after_unit_step_;
+  step.for_each = order.in_background ? engine::one_by_one : jobs_.for_each();
+  auto ids = ids_of(order.units);
+  // The longest first, so that the threads end together.
+  std::ranges::stable_sort(ids, std::greater{}, [&](UnitId id) { return members_[id].work_us; });
+  std::size_t work_us = 0;
+  step.tasks.reserve(ids.size());
+  for (const UnitId id : ids) {
+    const Member& member = members_[id];
+    const bool saves = order.saving[id] || is_checkpoint_tick(step.basis->tick());
+    step.tasks.push_back({id, member.unit, order.skipping[id], saves});
+    work_us += member.work_us + (saves ? member.state_bytes / kBytesSavedPerMicrosecond : 0);
+  }
+  underway->in_background = order.in_background;
+  if (order.in_background) {
+    ++background_steps_;
+  } else {
+    underway->most_jobs =
+        std::min({1 + work_us / kWorkPerJobUs, jobs_.compute_threads(), ids.size()});
+  }
+  run_jobs(underway);
+}
+
+// A job that fails leaves its unit without a result, and further jobs take the units after it.
+void Crew::run_jobs(const std::shared_ptr<Underway>& underway) {
+  if (underway->step.next_task >= underway->step.tasks.size()) {
+    finish(*underway);
+    return;
+  }
+  underway->jobs_running = underway->most_jobs;
+  for (std::size_t job = 0; job < underway->most_jobs; ++job) {
+    jobs_.compute(
+        weak_from_this(), [underway] { underway->step.work(); },
+        [this, underway](bool /*succeeded*/) {
+          if (--underway->jobs_running == 0) {
+            run_jobs(underway);
+          }
+        });
+  }
+}
+
+void Crew::finish(const Underway& underway) {
+  background_steps_ -= underway.in_background ? 1 : 0;
+  Yield yield{underway.step.basis->tick()};
+  yield.results.reserve(underway.step.tasks.size());
+  const SteadyTime now = shell_.now();
+  for (const UnitStep::Task& task : underway.step.tasks) {
+    Member& member = members_[task.id];
+    if (member.unit != task.unit) {
+      continue;
+    }
+    if (!task.result) {
+      yield.failed.set(task.id);
+      continue;
+    }
+    yield.results.push_back(*task.result);
+    yield.results.back().copied_from = member.copied_from;
+    member.work_us = task.result->work_us;
+    member.progressed = now;
+    waiting_[++member.next_tick].set(task.id);
+    if (task.saved) {
+      member.state_bytes = task.saved->size();
+      yield.states.push_back({task.id, yield.tick, task.saved, member.copied_from});
+    }
+  }
+  if (yield.failed.any()) {
+    stop(yield.failed);
+  }
+  on_yield_(yield);
+}
+
+}  // namespace wam::cluster

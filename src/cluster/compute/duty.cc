@@ -1,0 +1,167 @@
+#include "cluster/compute/duty.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+namespace wam::cluster {
+namespace {
+
+constexpr Duration kBetweenRevisions = 50ms;
+constexpr Duration kBetweenEvenings = 1s;
+// Longer than a heartbeat takes to show that a plan has arrived.
+constexpr Duration kPassOnAfter = 150ms;
+// Longer than a radar's turn, over which a tile's work swings.
+constexpr std::size_t kTicksAveraged = 256;
+constexpr std::size_t kFewestTicksMeasured = 40;
+
+PlanRevision revision_of(const Plan& plan) {
+  return {plan.number, digest(serial::encode(plan.units))};
+}
+
+UnitSet units_for(const Plan& plan, NodeId node) {
+  const auto found = plan.units.find(node);
+  return found != plan.units.end() ? found->second : UnitSet{};
+}
+
+}  // namespace
+
+void Planner::on_plan(const Plan& plan) {
+  const EngineNews& mine = mesh_.mine().engine;
+  if (plan.engine_version == mine.version && revision_of(plan) > mine.plan) {
+    adopt(plan);
+  }
+}
+
+void Planner::adopt(Plan plan) {
+  plan_ = std::move(plan);
+  mesh_.mine().engine.plan = revision_of(plan_);
+  pass_on_at_ = mesh_.now() + kPassOnAfter;
+}
+
+void Planner::on_work(UnitId unit, std::uint32_t work_us) {
+  ticks_measured_ += unit == 0 && ticks_measured_ < kTicksAveraged ? 1 : 0;
+  costs_.at(unit) += (work_us - costs_.at(unit)) / static_cast<double>(ticks_measured_);
+}
+
+// The voter that knows most: one that publishes has the costs, and one that hears more nodes can
+// better tell who is gone.
+bool Planner::is_mine_to_make() const {
+  const Mesh::Peer* best = nullptr;
+  const auto merit = [](const Mesh::Peer& peer) {
+    return std::tuple(peer.news.engine.publishing_live, peer.news.hears.size());
+  };
+  std::size_t voters = 0;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    voters += peer.responsive && peer.member.voter ? 1 : 0;
+    if (!peer.responsive || !mesh_.shares_engine(peer)) {
+      continue;
+    }
+    if (peer.news.engine.plan > mesh_.mine().engine.plan) {
+      return false;
+    }
+    if (peer.member.voter && !peer.news.engine.out_of_service &&
+        (best == nullptr || merit(peer) > merit(*best))) {
+      best = &peer;
+    }
+  }
+  // Without a quorum, this node may be the one that is cut off.
+  return best != nullptr && best->id() == mesh_.self() && voters >= mesh_.quorum();
+}
+
+UnitSet Planner::disputed() const {
+  UnitSet disputed;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (!peer.responsive || !mesh_.shares_engine(peer)) {
+      continue;
+    }
+    disputed |= peer.news.engine.disputed;
+    for (const recording::Skip& failure : peer.news.engine.failures) {
+      if (failure.stage < kUnitCount && mesh_.settings().lane_copies == 1) {
+        disputed.set(failure.stage);  // It takes a second node to confirm a failure.
+      }
+    }
+  }
+  return disputed;
+}
+
+void Planner::revise() {
+  std::vector<Seat> seats;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    const EngineNews& news = peer.news.engine;
+    // The first plan counts on those that are still starting.
+    const bool able = peer.introduced ? mesh_.shares_engine(peer) && !news.out_of_service
+                                      : plan_.number == 0 || plan_.units.contains(peer.id());
+    seats.push_back({{&peer.member, peer.alive && able}, units_for(plan_, peer.id()), news.live});
+  }
+  const UnitSet in_dispute = disputed();
+  place_units(seats, costs_, mesh_.settings().lane_copies, in_dispute);
+  if (mesh_.now() >= even_out_at_ && ticks_measured_ >= kFewestTicksMeasured && in_dispute.none()) {
+    even_out_at_ = mesh_.now() + kBetweenEvenings;
+    even_out(seats, costs_);
+  }
+  Plan plan{mesh_.mine().engine.version, plan_.number + 1};
+  for (const Seat& seat : seats) {
+    if (seat.units.any()) {
+      plan.units[seat.node.member->id] = seat.units;
+    }
+  }
+  if (plan.units != plan_.units) {
+    adopt(std::move(plan));
+    mesh_.send(mesh_.others(), plan_);
+    mesh_.count("plans_made");
+  }
+}
+
+void Planner::review() {
+  const SteadyTime now = mesh_.now();
+  if (now >= revise_at_ && is_mine_to_make()) {
+    revise_at_ = now + kBetweenRevisions;
+    revise();
+  }
+  if (now < pass_on_at_) {
+    return;
+  }
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (peer.responsive && mesh_.shares_engine(peer) &&
+        peer.news.engine.plan < mesh_.mine().engine.plan) {
+      mesh_.send(peer.id(), plan_);
+      pass_on_at_ = now + kPassOnAfter;
+    }
+  }
+}
+
+Duty Planner::duty() const {
+  Duty duty{.assigned = units_for(plan_, mesh_.self()), .disputed = disputed()};
+  UnitSet placed;
+  UnitSet awaited;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    const EngineNews& news = peer.news.engine;
+    const UnitSet assigned = units_for(plan_, peer.id());
+    const bool counts = peer.responsive && mesh_.shares_engine(peer) && peer.id() != mesh_.self();
+    const UnitSet live = counts ? news.live : UnitSet{};
+    placed |= assigned;
+    // Under another plan it might be about to let go, in the belief that this node stays.
+    awaited |= news.plan == mesh_.mine().engine.plan ? assigned & ~live : assigned;
+    duty.covered |= live;
+    if ((live & ~assigned).any()) {
+      duty.giving_up[peer.id()] = live & ~assigned;
+    }
+  }
+  duty.relieved = placed & ~awaited;
+  return duty;
+}
+
+std::size_t fewest_live_copies(const Mesh& mesh, std::uint32_t engine_version) {
+  auto fewest = std::ssize(mesh.peers());
+  for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
+    fewest = std::min(fewest, std::ranges::count_if(mesh.peers(), [&](const Mesh::Peer& peer) {
+                        const EngineNews& news = peer.news.engine;
+                        return peer.responsive && news.version == engine_version && news.live[unit];
+                      }));
+  }
+  return static_cast<std::size_t>(fewest);
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,49 @@
+// Which units this node should compute at present.
+//
+// One voter keeps the plan of who runs what, and every node follows the newest that it has seen.
+// Nothing rests on their agreeing: a node lets go of a unit only when it sees its successors run.
+#pragma once
+
+#include <map>
+
+#include "cluster/compute/placement.h"
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+struct Duty {
+  UnitSet assigned;
+  UnitSet relieved;  // Not assigned here, and live on all the nodes that they are assigned to.
+  UnitSet covered;   // Live on some other node.
+  UnitSet disputed;
+  std::map<NodeId, UnitSet> giving_up;  // What others run and are not assigned.
+};
+
+class Planner {
+ public:
+  explicit Planner(Mesh& mesh) : mesh_(mesh) {}
+
+  void on_plan(const Plan& plan);
+  void on_work(UnitId unit, std::uint32_t work_us);  // For every unit in each tick that counts.
+  void review();
+  [[nodiscard]] Duty duty() const;
+
+ private:
+  [[nodiscard]] bool is_mine_to_make() const;
+  [[nodiscard]] UnitSet disputed() const;
+  void revise();
+  void adopt(Plan plan);
+
+  Mesh& mesh_;
+  Plan plan_;
+  Costs costs_{};
+  std::size_t ticks_measured_ = 0;
+  SteadyTime revise_at_;
+  SteadyTime even_out_at_;
+  SteadyTime pass_on_at_;
+};
+
+// The least number of responsive nodes that compute any one lane or tile.
+[[nodiscard]] std::size_t fewest_live_copies(const Mesh& mesh, std::uint32_t engine_version);
+
+}  // namespace wam::cluster

@@ -1,0 +1,109 @@
+#include "cluster/compute/result_inbox.h"
+
+#include <fmt/core.h>
+#include <boost/container/small_vector.hpp>
+
+namespace wam::cluster {
+namespace {
+
+constexpr Duration kPatience = 120ms;
+constexpr Duration kBetweenLooks = 5ms;
+// A catch-up has one such stretch under way, which bounds its share of the links. Over a round trip
+// of 80 ms it still runs at five times the pace of the ticks.
+constexpr TickNumber kTicksPerFetch = 16;
+
+}  // namespace
+
+void ResultInbox::on_results(NodeId node, const Results& results) {
+  if (results.engine_version != mesh_.mine().engine.version || results.tick < first_ ||
+      results.tick > last_) {
+    return;
+  }
+  for (Asked& asked : asked_) {
+    if (asked.fetch.channel == Channel::kBulk && asked.fetch.first <= results.tick &&
+        results.tick <= asked.fetch.last) {
+      asked.at = mesh_.now();
+    }
+  }
+  const UnitSet disputed_before = ballots_.disputed();
+  for (const Ballots::Dissent& dissent : ballots_.add(node, results, mesh_.now())) {
+    mesh_.send(dissent.node, dissent.copy);
+  }
+  if (const UnitSet fresh = ballots_.disputed() & ~disputed_before; fresh.any()) {
+    mesh_.count("lane_copies_disagreed", fresh.count());
+    mesh_.shell().log(
+        Severity::kError,
+        fmt::format("copies of {} lanes or tiles disagree in tick {}; a third node will decide",
+                    fresh.count(), results.tick));
+  }
+}
+
+Ballots::Count ResultInbox::gather(const Ballots::Need& need, bool past) {
+  boost::container::small_vector<Ballots::Expected, 24> expected;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (peer.responsive && mesh_.shares_engine(peer)) {
+      expected.push_back({peer.id(), peer.news.engine.live});
+    }
+  }
+  Ballots::Count count = ballots_.count(need, {expected.data(), expected.size()}, mesh_.now());
+  if (count.served.none()) {
+    seek(need, past);
+  }
+  return count;
+}
+
+void ResultInbox::seek(const Ballots::Need& need, bool past) {
+  const SteadyTime now = mesh_.now();
+  Wait& wait =
+      waits_.try_emplace({need.tick, need.readers[kPublisherReader]}, now, now).first->second;
+  if (now < wait.look_at) {
+    return;
+  }
+  wait.look_at = now + kBetweenLooks;
+  std::erase_if(asked_, [&](const Asked& asked) { return now - asked.at > kPatience; });
+  const Ballots::Lack lack = ballots_.lack(need, now);
+  FetchResults fetch{need.tick, need.tick + kTicksPerFetch - 1, lack.open, need.readers,
+                     past ? Channel::kBulk : Channel::kLive};
+  if (past || now - wait.since > kPatience) {
+    // Any node may have them, since a unit leaves its results behind when it moves.
+    std::vector<NodeId> nodes;
+    for (const Mesh::Peer& peer : mesh_.peers()) {
+      if (peer.responsive && mesh_.shares_engine(peer)) {
+        nodes.push_back(peer.id());
+      }
+    }
+    ask(nodes, fetch);
+  }
+  if (past) {
+    return;
+  }
+  fetch.also_as_they_come = true;
+  for (const auto& [node, units] : lack.unsupplied) {
+    fetch.units = units;
+    ask({&node, 1}, fetch);
+  }
+}
+
+void ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch) {
+  for (const auto& [earlier, at] : asked_) {
+    if (earlier.first <= fetch.first && fetch.first <= earlier.last &&
+        (fetch.readers & ~earlier.readers).none() &&
+        earlier.also_as_they_come >= fetch.also_as_they_come) {
+      fetch.units &= ~earlier.units;
+    }
+  }
+  if (fetch.units.any()) {
+    asked_.push_back({fetch, mesh_.now()});
+    mesh_.send(nodes, fetch);
+    mesh_.count(fetch.also_as_they_come ? "outputs_asked_of_second_copy" : "results_fetched");
+  }
+}
+
+void ResultInbox::keep(TickNumber first, TickNumber last) {
+  first_ = first;
+  last_ = last;
+  ballots_.forget_before(first);
+  waits_.erase(waits_.begin(), waits_.lower_bound({first, false}));
+}
+
+}  // namespace wam::cluster

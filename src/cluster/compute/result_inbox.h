@@ -1,0 +1,50 @@
+// Collects the units' results for this node's tiles and publisher, and asks for those that do not
+// come by themselves.
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "cluster/compute/ballots.h"
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+class ResultInbox {
+ public:
+  explicit ResultInbox(Mesh& mesh) : mesh_(mesh) {}
+
+  void on_results(NodeId node, const Results& results);
+
+  // Serves none of the readers while something is missing. The results of a `past` tick were sent
+  // long ago, and are asked for at once.
+  [[nodiscard]] Ballots::Count gather(const Ballots::Need& need, bool past);
+
+  [[nodiscard]] UnitSet disputed() const { return ballots_.disputed(); }
+  // Results outside these ticks are forgotten, and refused.
+  void keep(TickNumber first, TickNumber last);
+  void clear() { ballots_ = {}; }
+
+ private:
+  struct Wait {
+    SteadyTime since;
+    SteadyTime look_at;
+  };
+  struct Asked {
+    FetchResults fetch;
+    SteadyTime at;  // Or when its answers last came.
+  };
+
+  void seek(const Ballots::Need& need, bool past);
+  void ask(std::span<const NodeId> nodes, FetchResults fetch);
+
+  Mesh& mesh_;
+  Ballots ballots_;
+  TickNumber first_ = 0;
+  TickNumber last_ = 0;
+  std::map<std::pair<TickNumber, bool>, Wait> waits_;  // By tick, and whether of the publisher.
+  std::vector<Asked> asked_;
+};
+
+}  // namespace wam::cluster

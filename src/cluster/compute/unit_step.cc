@@ -1,0 +1,150 @@
+#include "cluster/compute/unit_step.h"
+
+#include <utility>
+#include <variant>
+
+#include "base/error.h"
+#include "cluster/compute/checkpoints.h"
+#include "cluster/compute/sections.h"
+#include "engine/calibration/context.h"
+#include "engine/lane.h"
+#include "engine/tiles/tile.h"
+#include "engine/tiles/tile_input.h"
+#include "recording/sorted_block.h"
+
+namespace wam::cluster {
+
+class Unit {
+ public:
+  explicit Unit(SharedBytes start) : state_(std::move(start)) {}
+
+  template <class Stage>
+  Stage& stage(std::uint8_t id, bool afresh) {
+    const SharedBytes* start = std::get_if<SharedBytes>(&state_);
+    if (afresh || (start != nullptr && (*start)->empty())) {
+      state_ = Stage(id);
+    } else if (start != nullptr) {
+      state_ = Stage::load(**start).value();
+    }
+    return std::get<Stage>(state_);
+  }
+
+ private:
+  std::variant<SharedBytes, engine::Lane, engine::Tile> state_;
+};
+
+std::shared_ptr<Unit> make_unit(const SavedState& start) {
+  return std::make_shared<Unit>(start.saved);
+}
+
+namespace {
+
+using Task = UnitStep::Task;
+
+// Lanes took 240 to 330 ns a reception on every large scenario.
+constexpr std::size_t kReceptionsPerMicrosecond = 4;
+
+template <class Stage, class Output>
+void finish(const UnitStep& step, Task& task, const Stage& stage, const Output& for_publisher,
+            serial::Writer sections, std::size_t work_us) {
+  const TickNumber tick = step.basis->tick();
+  Bytes section = serial::encode(for_publisher);
+  if (step.after_unit_step && !task.skips) {
+    step.after_unit_step(task.id, tick, section);
+  }
+  put_section(sections, kPublisherReader, section);
+  const SharedBytes output = share(sections.take());
+  task.saved = task.saves ? share(stage.save()) : nullptr;
+  task.result = {.unit = task.id,
+                 .digests = {digest(*output), is_checkpoint_tick(tick) ? digest(*task.saved) : 0},
+                 .work_us = static_cast<std::uint32_t>(work_us),
+                 .output = output};
+}
+
+class LaneStepper {
+ public:
+  explicit LaneStepper(const UnitStep& step) : step_(step) {}
+
+  void operator()(Task& task) {
+    auto& lane = task.unit->stage<engine::Lane>(task.id, task.skips);
+    heard_.clear();
+    for (std::size_t block = 0; block < step_.inputs.size() && !task.skips; ++block) {
+      if (block == dealers_.size()) {
+        dealers_.emplace_back(*step_.inputs[block]);
+      }
+      ensure(dealers_[block].deal_lane(task.id, heard_), "a stored block decodes");
+    }
+    const engine::Context& context = *step_.basis->context;
+    lane.step(context, heard_, output_);
+    serial::Writer sections;
+    for (const engine::TileInput& input : engine::deal_to_tiles(output_, context.tiling())) {
+      section_.clear();
+      section_.put(input);
+      put_section(sections, input.tile, section_.view());
+    }
+    output_.mode_ac = {};
+    finish(step_, task, lane, output_, std::move(sections),
+           heard_.size() / kReceptionsPerMicrosecond);
+  }
+
+ private:
+  const UnitStep& step_;
+  std::vector<recording::BlockDealer> dealers_;
+  // Kept between lanes only for their memory, which is then still in the cache.
+  std::vector<Reception> heard_;
+  engine::LaneOutput output_;
+  serial::Writer section_;
+};
+
+class TileStepper {
+ public:
+  explicit TileStepper(const UnitStep& step) : step_(step) {
+    for (const SharedBytes& of_lane : step.inputs) {
+      each_section(*of_lane, [this](std::uint8_t reader, ByteView section) {
+        sections_.at(reader).push_back(section);
+      });
+    }
+  }
+
+  void operator()(Task& task) {
+    const auto id = static_cast<engine::TileId>(task.id - engine::kLaneCount);
+    auto& tile = task.unit->stage<engine::Tile>(id, task.skips);
+    const std::size_t count = task.skips ? 0 : sections_.at(id).size();
+    inputs_.resize(std::max(inputs_.size(), count));
+    std::vector<const engine::TileInput*> in_order;
+    in_order.reserve(count);
+    for (std::size_t index = 0; index < count; ++index) {
+      serial::Reader reader(sections_[id][index]);
+      reader.get(inputs_[index]);
+      ensure(reader.ok(), "a lane's output decodes");
+      in_order.push_back(&inputs_[index]);
+    }
+    const engine::TileOutput output = tile.step(*step_.basis->context, in_order, step_.for_each);
+    finish(step_, task, tile, output, {}, output.work_us);
+  }
+
+ private:
+  const UnitStep& step_;
+  std::array<std::vector<ByteView>, Readers{}.size()> sections_;
+  std::vector<engine::TileInput> inputs_;  // Kept between tiles only for its memory.
+};
+
+template <class Stepper>
+void work_with(UnitStep& step) {
+  std::optional<Stepper> stepper;
+  for (std::size_t index = step.next_task++; index < step.tasks.size(); index = step.next_task++) {
+    (stepper ? *stepper : stepper.emplace(step))(step.tasks[index]);
+  }
+}
+
+}  // namespace
+
+void UnitStep::work() {
+  if (is_lane(tasks.front().id)) {
+    work_with<LaneStepper>(*this);
+  } else {
+    work_with<TileStepper>(*this);
+  }
+}
+
+}  // namespace wam::cluster

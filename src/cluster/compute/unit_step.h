@@ -1,0 +1,42 @@
+// One tick of some lanes, or of some tiles, as the compute threads see it.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "cluster/compute/calibration.h"
+#include "engine/for_each.h"
+
+namespace wam::cluster {
+
+using UnitHook = std::function<void(UnitId, TickNumber, Bytes&)>;
+
+// The engine's state of one unit. It is loaded by its first step.
+class Unit;
+[[nodiscard]] std::shared_ptr<Unit> make_unit(const SavedState& start);
+
+struct UnitStep {
+  struct Task {
+    UnitId id = 0;
+    std::shared_ptr<Unit> unit;
+    bool skips = false;
+    bool saves = false;
+    std::optional<UnitResult> result;  // Stays empty if the unit fails.
+    SharedBytes saved;
+  };
+
+  SharedBasis basis;
+  std::vector<SharedBytes>
+      inputs;  // For lanes the tick's blocks, and for tiles the lanes' outputs.
+  std::vector<Task> tasks;
+  UnitHook after_unit_step;
+  engine::ForEach for_each;
+  std::atomic<std::size_t> next_task = 0;
+
+  // Does tasks until none is left. Several threads may call it at once.
+  void work();
+};
+
+}  // namespace wam::cluster
