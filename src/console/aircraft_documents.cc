@@ -69,18 +69,15 @@ std::string_view why_unreported(const Aircraft& aircraft) {
 
 // What the transponder says besides its code.
 std::string status_of(const Aircraft& aircraft) {
-  constexpr auto kEmergencies = std::to_array<std::string_view>(
-      {"", "general emergency", "medical emergency", "minimum fuel", "no communications",
-       "unlawful interference", "downed aircraft"});
   if (!aircraft.last) {
     return "";
   }
   const engine::Report& report = *aircraft.last;
-  const auto emergency = static_cast<std::size_t>(report.emergency);
-  std::vector<std::string_view> words{
-      emergency < kEmergencies.size() ? kEmergencies[emergency] : "emergency",
-      report.ident ? "ident" : "", report.alert ? "alert" : "",
-      report.on_ground ? "on ground" : ""};
+  std::string emergency(feed::emergency_name(report));
+  std::ranges::replace(emergency, '_', ' ');
+  std::vector<std::string_view> words{emergency, report.ident ? "ident" : "",
+                                      report.alert ? "alert" : "",
+                                      report.on_ground ? "on ground" : ""};
   std::erase(words, "");
   return fmt::format("{}", fmt::join(words, ", "));
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/cadence.h"
+#include "feed/report_json.h"
 #include "geo/geodesy.h"
 
 namespace wam::console {
@@ -62,14 +63,7 @@ bool Aircraft::withheld() const {
   return !misses.empty() && (!last || misses.back().due > last->time);
 }
 
-bool Aircraft::in_emergency() const {
-  if (!last) {
-    return false;
-  }
-  // Unlawful interference, radio failure and emergency.
-  return last->squawk == 07500 || last->squawk == 07600 || last->squawk == 07700 ||
-         last->emergency != engine::Emergency::kNone;
-}
+bool Aircraft::in_emergency() const { return last && !feed::emergency_name(*last).empty(); }
 
 bool Aircraft::false_adsb() const { return last && last->adsb == engine::AdsbVerdict::kFalse; }
 

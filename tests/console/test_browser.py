@@ -5,9 +5,12 @@ import unittest
 from collections import Counter
 
 from browser import Browser
-from sky import CONSOLE_PORTS, Sky, eventually
+from sky import CONSOLE_PORTS, LOCAL, Sky, eventually
 
 HOSTILE_NAME = "<script>document.title='run'</script><img src=x>"
+SILENT_FROM_S = 20
+SCALE = "document.querySelector('.leaflet-control-scale-line').outerHTML"
+ENTER = "\ue007"
 
 # How much of the map's top canvas has been drawn on, and a checksum of it.
 PAINT = """(canvas => {
@@ -23,7 +26,10 @@ def plant_hostile_name(sky):
 
 
 def plant_emergency(sky):
-    """Makes the best-heard aircraft without Mode S squawk 7700."""
+    """Makes the best-heard aircraft without Mode S squawk 7700, and later silences it.
+
+    The last station falls silent with it, and is returned.
+    """
     heard = Counter()
     for row in sky.rows("truth.csv"):
         heard[row["squawk"]] += 0 if row["address"] else int(row["heard_by"])
@@ -31,14 +37,21 @@ def plant_emergency(sky):
     receptions = sky.rows("receptions.csv")
     for row in receptions:
         row["frame"] = "7700" if row["frame"] == code else row["frame"]
-    sky.rewrite("receptions.csv", receptions)
+    station = sky.rows("stations.csv")[-1]["id"]
+    end_ns = int(receptions[0]["delivered_ns"]) + SILENT_FROM_S * 10**9
+    # Its replies with an altitude go too, with every other Mode A/C reply.
+    sky.rewrite("receptions.csv", [
+        row for row in receptions
+        if int(row["delivered_ns"]) < end_ns
+        or (len(row["frame"]) > 4 and row["station"] != station)])
+    return station
 
 
 class Visit(unittest.TestCase):
     def setUp(self):
-        self.sky = self.enterContext(Sky(seconds=120))
+        self.sky = self.enterContext(Sky(seconds=150))
         plant_hostile_name(self.sky)
-        plant_emergency(self.sky)
+        self.silent = plant_emergency(self.sky)
         self.sky.up()
         self.sky.play()
         self.page = Browser(self.sky)
@@ -49,14 +62,52 @@ class Visit(unittest.TestCase):
         self.page.await_text("#panel tr:nth-child(2)", "EMERGENCY")
         self.assertGreater(self.page.evaluate(PAINT)[0], 1000)
         self.page.photograph("aircraft")
+        self.emergency = self.page.text("#panel a")
+
+    def follow_a_pasted_link(self):
+        scale = self.page.evaluate(SCALE)
+        escaped = self.emergency.lower().replace("~", "%7E")
+        self.page.evaluate("location.hash = arguments[0]", f"aircraft/{escaped}")
+        self.page.await_text("#panel h2", self.emergency)
+        eventually(lambda: self.page.evaluate(SCALE) != scale, "the map moves")
+
+    def see_rows_stay_under_the_pointer(self):
+        self.page.evaluate("""import('./steady_rows.js').then(({SteadyRows}) => {
+          const rows = new SteadyRows(document.getElementById('panel'));
+          window.arranged = (ids) => rows.arrange('', ids.map(id => ({id})), it => it.id);
+          arranged([1, 2]);
+        })""")
+        self.page.point_at(1300, 300)
+        self.assertEqual(self.page.evaluate("arranged([3, 2])"),
+                         [{"id": 1, "old": True}, {"id": 2}, {"id": 3}])
+        self.page.point_at(300, 300)
+        self.assertEqual(self.page.evaluate("arranged([3, 2])"), [{"id": 3}, {"id": 2}])
+
+    def see_a_silent_station(self):
+        self.page.click("nav a[href='#stations']")
+        self.page.await_text("#panel tr:nth-child(2)", "silent")
+        self.assertRegex(self.page.text("#panel tr:nth-child(2)"), r"silent \d+.s\s+–\s+–")
+        self.page.photograph("stations")
+        self.page.click(f"#panel a[href='#stations/{self.silent}']")
+        self.page.await_text("#panel", "Nothing comes from it. Since ")
+        self.assertRegex(self.page.text("#panel"), r"Link delay\s+\d+.ms, \d+.s ago")
+        self.assertRegex(self.page.text("#panel .chart small"), r"(\d\d:\d\d:\d\d\s*){3}")
+        self.page.photograph("silent-station")
+
+    def see_the_emergency_stay_in_view(self):
+        self.page.click("nav a[href='#aircraft']")
+        self.page.await_text("#summary", "lost in an emergency", seconds=80)
+        self.page.await_text("#panel tr:nth-child(2)", "EMERGENCY, LOST")
+        self.page.click("#panel a")
+        self.page.await_text("#panel", "LAST REPORT")
+        self.page.photograph("lost-emergency")
 
     def see_a_station_with_a_hostile_name(self):
         self.page.click("nav a[href='#stations']")
         self.page.await_text("#panel", HOSTILE_NAME)
-        self.page.photograph("stations")
         self.page.type("#search", "<script>")
         self.page.await_text("#panel", "STATIONS: 1\n")
-        self.page.click("#panel a")
+        self.page.type("#search", ENTER)
         self.page.await_text("#panel h2", HOSTILE_NAME)
         self.page.await_text("#panel", "Clock offset")
         self.assertEqual(self.page.evaluate("document.querySelector('#panel img')"), None)
@@ -65,7 +116,12 @@ class Visit(unittest.TestCase):
 
     def see_the_coverage(self):
         self.page.click("option[value='3000']")
-        self.page.await_text("#legend", "within 150 m")
+        self.page.open(self.page.evaluate("location.origin + location.search"))
+        self.page.await_text("#legend", "with 1 down")
+        self.page.await_text("#legend", "Most depends on")
+        self.page.point_at(500, 400)
+        self.page.await_text("#coverage-cell", "Here: within")
+        self.page.photograph("coverage")
         self.page.click("option[value='']")
 
     def select_an_aircraft(self):
@@ -93,6 +149,15 @@ class Visit(unittest.TestCase):
         self.page.await_text("#panel", "would not survive one more failure")
         self.page.photograph("cluster")
 
+    def ask_a_restarted_node_for_a_lost_aircraft(self):
+        self.sky.cluster.restart("n1")
+        ready = f"http://127.0.0.1:{CONSOLE_PORTS[0]}/ready"
+        eventually(lambda: LOCAL.open(ready, timeout=5).close() is None, "n1 is back")
+        self.page.open(f"http://localhost:{CONSOLE_PORTS[0]}/")
+        self.page.type("#search", "7700")
+        self.page.await_text("#panel", self.emergency)
+        self.sky.cluster.kill("n1")
+
     def see_the_picture_go_stale(self):
         self.sky.cluster.kill("n2")
         self.page.await_text("#stale", "No node in reach is publishing", seconds=6)
@@ -104,10 +169,15 @@ class Visit(unittest.TestCase):
 
     def test_visit(self):
         self.see_the_emergency()
+        self.follow_a_pasted_link()
+        self.see_rows_stay_under_the_pointer()
         self.see_a_station_with_a_hostile_name()
+        self.see_a_silent_station()
         self.see_the_coverage()
+        self.see_the_emergency_stay_in_view()
         self.select_an_aircraft()
         self.see_the_picture_carry_on_without_its_node()
+        self.ask_a_restarted_node_for_a_lost_aircraft()
         self.see_the_picture_go_stale()
         self.assertEqual(self.page.errors(), [])
 

@@ -26,8 +26,15 @@ TEST(Status, SaysNotServingWhileAllDisksButOneAreFull) {
   };
   world.timeline.run_for(3s);
 
+  const auto verdict_has = [&](engine::Cause cause) {
+    return world.process(3)->node().status().service.value().verdict.has(cause);
+  };
+
   EXPECT_TRUE(fill(1));
+  EXPECT_TRUE(verdict_has(engine::Cause::kNodeNotStoring));
+  EXPECT_FALSE(verdict_has(engine::Cause::kNotSaving));
   EXPECT_FALSE(fill(2));
+  EXPECT_TRUE(verdict_has(engine::Cause::kNotSaving));
   EXPECT_LT(world.process(3)->node().status().since_last_tick, 1s);
   EXPECT_TRUE(serving_with(2, std::uint64_t{1} << 40));
 }
