@@ -87,7 +87,16 @@ every address that is heard would instead hold it down for ever in a real networ
 aircraft that has been reported stays due while it is heard. While the network is mostly blind, so do those that have never been placed,
 and those that fell silent, since silence then means nothing.
 
-FIGURES
+On three nodes with `small`, seed 1, and a fault from 30 s to 150 s of 180, in one run each:
+
+| fault | made of due, over the run | in each 30 s from 60 s to 150 s |
+|---|---|---|
+| none | 98.4% | 96 to 100% |
+| all beacons silent | 32.0%, where the old rule gave 69% | 0% |
+| three quarters of the stations silent | 67.3% | 51, 51 and 48% |
+
+In each of those runs, about 0.02% of 697,000 lane results were taken before a second copy had come, so that is counted and alerted on
+as a share. It is no reason for a verdict: what makes it last, a node that is down, is one already.
 
 ## Coverage
 

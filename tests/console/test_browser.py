@@ -65,6 +65,9 @@ class Visit(unittest.TestCase):
         self.emergency = self.page.text("#panel a")
 
     def follow_a_pasted_link(self):
+        near = self.page.evaluate(SCALE)
+        self.page.click(".leaflet-control-zoom-out")
+        eventually(lambda: self.page.evaluate(SCALE) != near, "the map zooms out")
         scale = self.page.evaluate(SCALE)
         escaped = self.emergency.lower().replace("~", "%7E")
         self.page.evaluate("location.hash = arguments[0]", f"aircraft/{escaped}")
