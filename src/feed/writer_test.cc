@@ -70,7 +70,7 @@ TEST(Writer, EveryFormatCarriesWhatATransponderFlags) {
           .at_pointer("/features/0/properties");
   EXPECT_EQ(track.at("emergency"), "minimum_fuel");
   for (const char* flag : {"ident_ms", "on_ground_ms", "alert_ms", "emergency_ms"}) {
-    EXPECT_EQ(track.at(flag).as_array(), boost::json::array({1797163200000})) << flag;
+    EXPECT_EQ(track.at(flag), boost::json::parse("[1797163200000]")) << flag;
   }
 }
 

@@ -10,10 +10,9 @@
 namespace wam::engine {
 namespace {
 
-using maths::square;
-
 // Two steps of a coarse encoder.
 constexpr double kSameLevelM = 61;
+// Of a sound altitude from its prediction.
 constexpr double kUsualMissM = 45;
 // How an aircraft may leave its expected climb: at once by 5,000 ft a minute, or at 1 g.
 constexpr double kSuddenClimbMPerS = 25;
@@ -28,7 +27,7 @@ constexpr double kNearlyAll = 0.75;  // Of the way back.
 // A turn of an approach radar.
 constexpr Duration kSourceLasts = 6s;
 
-// In chi-square. journal/claims.md has what each costs on sound traffic.
+// In chi-square. journal/claims.md has the measurements.
 constexpr double kSuspicious = 2.5 * 2.5;
 constexpr double kContradicting = 4 * 4;
 constexpr double kRulingOut = 9;
