@@ -1,6 +1,8 @@
 #include "engine/calibration/records.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 #include <utility>
 
 #include "engine/solving/limits.h"
@@ -43,6 +45,26 @@ std::vector<bool> reconcile_stations(std::vector<StationRecord>& records, const 
 double flight_ns(const Geodetic& beacon, const Site& site, Air air) {
   return flight_time_ns((site.position_ecef_m - to_ecef(beacon)).norm(), beacon.height_m,
                         site.height_m, air);
+}
+
+void find_neighbours(std::vector<BeaconRecord>& beacons) {
+  constexpr std::size_t kNeighbours = 4;
+  std::vector<Ecef> places(beacons.size());
+  std::ranges::transform(beacons, places.begin(),
+                         [](const BeaconRecord& beacon) { return to_ecef(beacon.position); });
+  std::vector<std::pair<double, std::uint32_t>> others;
+  for (std::uint32_t own = 0; own < beacons.size(); ++own) {
+    others.clear();
+    for (std::uint32_t other = 0; other < beacons.size(); ++other) {
+      if (other != own) {
+        others.emplace_back((places[other] - places[own]).squaredNorm(), other);
+      }
+    }
+    const auto nearest = std::span(others).first(std::min(others.size(), kNeighbours));
+    std::ranges::partial_sort(others, others.begin() + std::ssize(nearest));
+    beacons[own].neighbours.resize(nearest.size());
+    std::ranges::copy(std::views::values(nearest), beacons[own].neighbours.begin());
+  }
 }
 
 }  // namespace
@@ -120,6 +142,7 @@ void reconcile(Records& records, const Sites& sites) {
     record.address = beacon.address;
     record.position = beacon.position;
   }
+  find_neighbours(records.beacons);
 }
 
 }  // namespace wam::engine

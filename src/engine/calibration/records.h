@@ -69,6 +69,7 @@ struct BeaconRecord {
   TimeMap<CellTime, NetworkTime> to_network;
   std::uint32_t generation = 0;            // Of the cell's scale that `to_network` is for.
   std::optional<Eigen::Vector3d> shift_m;  // Where it seems to be instead, along the ECEF axes.
+  std::vector<std::uint32_t> neighbours;   // The nearest other beacons. Not saved.
   std::uint8_t findings = 0;               // How many checks in a row have found it there.
 
   template <class Self>

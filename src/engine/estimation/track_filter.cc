@@ -280,7 +280,7 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
 TrackEstimate TrackFilter::estimate() const {
   const Eigen::Matrix2d own{{covariance_[0], covariance_[1]}, {covariance_[1], covariance_[6]}};
   // The filter took each fix's whole variance for noise, so the lasting part is not counted twice.
-  return {position_ecef_m_, (1 - std::min<double>(lasting_share_, 0.4)) * own + lasting_m2()};
+  return {position_ecef_m_, (1.0 - lasting_share_) * own + lasting_m2()};
 }
 
 std::optional<Eigen::Vector2d> TrackFilter::velocity_m_per_s() const {

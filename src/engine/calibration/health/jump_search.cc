@@ -1,7 +1,9 @@
 #include "engine/calibration/health/jump_search.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "engine/calibration/order_statistics.h"
@@ -53,6 +55,19 @@ struct Suspect {
   }
 };
 
+// A steady clock that stamps in ticks of 83 ns rounds a periodic beacon the same way for seconds,
+// and then by a whole tick more. That is no jump.
+double rounding_ns2(const StationRecord& station) {
+  constexpr double kTickNs = 250.0 / 3;
+  constexpr double kSteadyRate = 100e-9;
+  const auto is_whole_ticks = [&](StationTime stamp) {
+    return ((station.measured.times[0] - stamp).count() * 3 + 3) % 250 <= 6;
+  };
+  const bool coarse = std::ranges::all_of(
+      std::span(station.measured.times).first(station.measured.count), is_whole_ticks);
+  return coarse && std::abs(station.clock.rate) < kSteadyRate ? kTickNs * kTickNs / 2 : 0;
+}
+
 // That three quarters of the network's clocks keep within.
 double usual_wander_ns2_per_s3(const Records& records) {
   std::vector<float> wanders;
@@ -89,7 +104,8 @@ void search_for_jumps(Records& records, WallTime now) {
       const std::optional<WallTime> surprised_at = station.watch.surprised_at;
       if (surprised_at && now - *surprised_at < kSuspectFor) {
         suspects[path.index].add(
-            path.log.jump_evidence(kLogNoiseFactor * path.filter.noise_ns2, usual_wander),
+            path.log.jump_evidence(kLogNoiseFactor * path.filter.noise_ns2 + rounding_ns2(station),
+                                   usual_wander),
             path.log.has_watched(station.measured.times[0]));
       }
     }

@@ -4,6 +4,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <cmath>
 #include <numeric>
+#include <random>
 #include <utility>
 
 #include "engine/calibration/order_statistics.h"
@@ -27,8 +28,12 @@ constexpr Duration kUsualMeasurementAge = 150ms;
 
 // A beacon's own error shows by half in each residual, so it is four times their square.
 constexpr double kCellMisfitWeight = 4;
-// A filter knows its variance within its cell. Placing the cell adds about a third.
-constexpr double kPlacingFactor = 1.35;
+// A filter's variance is against the other hearers' mean, which has a little error too.
+constexpr double kOwnFactor = 1.1;
+// Each draw costs one solve. A station's figure is the mean over them and four neighbouring cells.
+constexpr int kErrorDraws = 6;
+// Typical of the ties that traffic_ties.h accepts.
+constexpr double kTrafficTieNs = 25;
 // The error that the oscillator's wander causes is the same on all of a station's paths, so a
 // second beacon does not lessen it. It is a quarter of a filter's variance just after a
 // measurement, and more by the time that the table is used.
@@ -108,9 +113,9 @@ void Stitcher::collect_hearers(const Records& records, WallTime tick_time) {
       return (mixed || reading.age_ns >= kOldestTieNs) && reading.path != newest.path;
     });
     const Duration since = tick_time - *newest.path->accepted_at + kUsualMeasurementAge;
-    hearers_.push_back({station, newest.path->accepted_arrival + since,
-                        all.first(all.size() - stale.size()),
-                        !record.integrity.is_excluded() && !record.errors.shift_m});
+    hearers_.push_back(
+        {station, newest.path->accepted_arrival + since, all.first(all.size() - stale.size()),
+         !record.integrity.is_excluded() && !record.errors.shift_m, to_seconds(since)});
   }
 }
 
@@ -229,6 +234,42 @@ double Stitcher::place_cells(Records& records, NetworkTime now) {
   return largest_ns;
 }
 
+// Two cells side by side may be joined only by a long chain of single stations, whose errors add
+// up. So made-up errors of each bridge's size are put through the same fit, as Hutchinson's
+// estimator does, to see how far they move each cell against those around it.
+void Stitcher::find_placing_errors(const Records& records) {
+  std::vector<bool> heard(records.beacons.size());
+  for (const Hearer& hearer : hearers_) {
+    for (const Reading& reading : hearer.readings) {
+      heard[reading.beacon] = true;
+    }
+  }
+  scratch_ns_.clear();
+  for (const Bridge& bridge : bridges_) {
+    scratch_ns_.push_back(
+        std::sqrt((bridge.from->filter_ns2 + bridge.to->filter_ns2) / bridge.share));
+  }
+  placing_ns2_.assign(records.beacons.size(), 0);
+  std::minstd_rand signs;  // NOLINT(cert-msc32-c,cert-msc51-cpp): every node must draw the same.
+  for (int draw = 0; draw < kErrorDraws; ++draw) {
+    for (std::size_t i = 0; i < bridges_.size(); ++i) {
+      differences_[i].value =
+          signs() > std::minstd_rand::max() / 2 ? scratch_ns_[i] : -scratch_ns_[i];
+    }
+    const std::vector<double>& errors_ns = fit_.solve(differences_);
+    for (GraphFit::Node cell = 0; cell < records.beacons.size(); ++cell) {
+      const std::vector<std::uint32_t>& around = records.beacons[cell].neighbours;
+      // Half of the variance between two cells is each one's.
+      const double weight = 0.5 / (kErrorDraws * static_cast<double>(around.size()));
+      for (const GraphFit::Node other : around) {
+        const bool joined = fit_.root_of(other) == fit_.root_of(cell);
+        const double apart_ns = joined ? errors_ns[cell] - errors_ns[other] : kTrafficTieNs;
+        placing_ns2_[cell] += heard[other] ? weight * square(apart_ns) : 0;
+      }
+    }
+  }
+}
+
 void Stitcher::find_islands(std::size_t beacon_count) {
   std::vector<std::uint32_t> island_of_root(beacon_count, kNone);
   islands_.clear();
@@ -264,7 +305,7 @@ void Stitcher::find_parts(Records& records) {
   part_count_ = static_cast<std::size_t>(std::ranges::count(used, true));
 }
 
-StitchedClock Stitcher::combine(const Hearer& hearer, NetworkTime now) {
+StitchedClock Stitcher::combine(const Hearer& hearer, NetworkTime now) const {
   const auto variance_ns2 = [](const Reading& reading) {
     return reading.variance_ns2 + reading.path->bias.misfit_ns2;
   };
@@ -278,6 +319,7 @@ StitchedClock Stitcher::combine(const Hearer& hearer, NetworkTime now) {
   double noise_ns2 = 0;
   double independent_ns2 = 0;
   double common_ns = 0;
+  double placing_ns2 = 0;
   for (const Reading& reading : hearer.readings) {
     const double off_ns = reading.ns - best.ns;
     const double own = cauchy_weight(off_ns / 2, variance_ns2(reading));
@@ -289,18 +331,23 @@ StitchedClock Stitcher::combine(const Hearer& hearer, NetworkTime now) {
     rate_moment += own_rate * off_rate;
     independent_ns2 += own * own * reading.filter_ns2;
     common_ns += own * std::sqrt(reading.filter_ns2);
+    placing_ns2 += own * placing_ns2_[reading.beacon];
     noise_ns2 += own * reading.path->filter.noise_ns2;
   }
-  const double offset_ns2 = (1 - kWanderShare) * independent_ns2 + kWanderShare * square(common_ns);
+  const double growth_ns2_per_s2 = 2 / rate_weight + best.path->filter.wander_ns2_per_s3 / 2;
+  const double at_ns2 =
+      ((1 - kWanderShare) * independent_ns2 + kWanderShare * square(common_ns)) / square(weight);
+  // The table adds the growth since the last measurement, so it must not be in here too.
+  const double offset_ns2 =
+      std::max(at_ns2 - growth_ns2_per_s2 * square(hearer.coasted_s), at_ns2 / 3);
   const double ns = best.ns + moment / weight;
   for (Reading& reading : hearer.readings) {
     reading.residual_ns =
         hearer.readings.size() > 1 ? std::optional(ns - reading.ns) : std::nullopt;
   }
   return {.map = {hearer.at, now, ns, best.rate + rate_moment / rate_weight},
-          .offset_ns2 = static_cast<float>(kPlacingFactor * offset_ns2 / square(weight)),
-          .growth_ns2_per_s2 =
-              static_cast<float>(2 / rate_weight + best.path->filter.wander_ns2_per_s3 / 2),
+          .offset_ns2 = static_cast<float>(kOwnFactor * offset_ns2 + placing_ns2 / weight),
+          .growth_ns2_per_s2 = static_cast<float>(growth_ns2_per_s2),
           .noise_ns2 = static_cast<float>(noise_ns2 / weight)};
 }
 
@@ -340,6 +387,7 @@ const std::vector<Island>& Stitcher::stitch(Records& records, WallTime tick_time
     }
   }
   find_islands(records.beacons.size());
+  find_placing_errors(records);
 
   previous_.clear();
   for (StationRecord& station : records.stations) {

@@ -48,6 +48,7 @@ class Stitcher {
     std::span<Reading> readings;
     // If not, the survey of its paths is known to be wrong, and it only follows its first beacon.
     bool bridges = true;
+    double coasted_s = 0;  // From its newest measurement until `at`.
   };
   struct Bridge {
     const Reading* from = nullptr;
@@ -65,13 +66,15 @@ class Stitcher {
   void find_seconders();
   // Returns the largest change of any cell's offset.
   double place_cells(Records& records, NetworkTime now);
+  void find_placing_errors(const Records& records);
   void find_islands(std::size_t beacon_count);
   void find_parts(Records& records);
   void learn_path_biases(std::size_t beacon_count);
-  static StitchedClock combine(const Hearer& hearer, NetworkTime now);
+  [[nodiscard]] StitchedClock combine(const Hearer& hearer, NetworkTime now) const;
 
   std::vector<std::uint32_t> first_reading_;  // By station, and one more for the end.
   std::vector<double> cell_misfits_ns2_;
+  std::vector<double> placing_ns2_;  // By cell: its variance against the cells around it.
   std::vector<Reading> readings_;
   std::vector<Hearer> hearers_;
   std::vector<Bridge> bridges_;
