@@ -37,7 +37,7 @@ Accuracy ellipse_of(const Eigen::Matrix2d& covariance_m2, double major_m) {
 
 bool describe_place(const TrackEstimate& estimate, std::optional<Height> height, Report& report) {
   const double major_m = major_sigma_m(estimate.covariance_m2);
-  if (!std::isfinite(major_m) || major_m > kWorstHorizontalSigmaM) {
+  if (estimate.premature || !std::isfinite(major_m) || major_m > kWorstHorizontalSigmaM) {
     return false;
   }
   const Geodetic place = to_geodetic(estimate.position_ecef_m);

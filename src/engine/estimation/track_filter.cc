@@ -43,6 +43,12 @@ constexpr double kLeastWeight = 0.2;
 
 constexpr double kKnownVelocityMPerS = 12;
 
+// After a start, thousands of new tracks cross the limit for a report together, on clocks that are
+// still being learned, and one in a hundred at that limit is 150 m off. So for this long the error
+// that averaging cannot remove must be a sixth of that. Later it is as small as it will get.
+constexpr Duration kNewTrack = 5s;
+constexpr double kWorstLastingIfNewM = 25;
+
 // In the lower triangle of a symmetric 6 by 6 matrix, by columns.
 constexpr std::size_t packed_place(std::size_t i, std::size_t j) {
   const std::size_t column = std::min(i, j);
@@ -70,7 +76,8 @@ Eigen::Matrix3d rough_axes(const Eigen::Vector3d& position_ecef_m) {
 }
 
 TrackFilter::TrackFilter(WallTime time, const Fix& first)
-    : time_(time),
+    : born_(time),
+      time_(time),
       fixes_(1),
       position_ecef_m_(first.position_ecef_m),
       fix_information_(first.covariance_m2.inverse().cast<float>()),
@@ -280,7 +287,10 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
 TrackEstimate TrackFilter::estimate() const {
   const Eigen::Matrix2d own{{covariance_[0], covariance_[1]}, {covariance_[1], covariance_[6]}};
   // The filter took each fix's whole variance for noise, so the lasting part is not counted twice.
-  return {position_ecef_m_, (1.0 - lasting_share_) * own + lasting_m2()};
+  const Eigen::Matrix2d lasting = lasting_m2();
+  return {.position_ecef_m = position_ecef_m_,
+          .covariance_m2 = (1.0 - lasting_share_) * own + lasting,
+          .premature = time_ - born_ < kNewTrack && major_sigma_m(lasting) > kWorstLastingIfNewM};
 }
 
 std::optional<Eigen::Vector2d> TrackFilter::velocity_m_per_s() const {

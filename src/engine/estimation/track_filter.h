@@ -19,6 +19,8 @@ struct TrackEstimate {
   Eigen::Vector3d position_ecef_m;  // At the height of the last fix.
   Eigen::Matrix2d covariance_m2;    // East and north.
   double manoeuvre_m2 = 0;          // The part of each variance that allows for a sudden manoeuvre.
+  // The track is new, and calibration alone may put it far off. It is not to be reported yet.
+  bool premature = false;
 };
 
 // east_north_up() to within 10 microradians for an aircraft, in a third of the time.
@@ -58,9 +60,10 @@ class TrackFilter {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.time_, self.fixes_, self.position_ecef_m_, self.velocity_ecef_m_per_s_,
-                    self.acceleration_ecef_m_per_s2_, self.covariance_, self.fix_information_,
-                    self.lasting_share_, self.lean_, self.misfit_, self.surprised_, self.in_doubt_);
+    return std::tie(self.born_, self.time_, self.fixes_, self.position_ecef_m_,
+                    self.velocity_ecef_m_per_s_, self.acceleration_ecef_m_per_s2_, self.covariance_,
+                    self.fix_information_, self.lasting_share_, self.lean_, self.misfit_,
+                    self.surprised_, self.in_doubt_);
   }
 
  private:
@@ -79,6 +82,7 @@ class TrackFilter {
   template <class Matrix>
   void store(const Matrix& covariance);
 
+  WallTime born_;
   WallTime time_;
   std::uint32_t fixes_ = 0;
   // Vectors are kept in ECEF, so that the track may cross a pole or any meridian.
