@@ -67,6 +67,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 ## Operating
 
+- [One verdict on the service](verdict.md)
 - [A console that cannot delay a report](console.md)
 - [Explaining from the recording](explain.md)
 - [Predicting coverage](coverage.md)

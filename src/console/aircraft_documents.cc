@@ -73,7 +73,8 @@ std::string status_of(const Aircraft& aircraft) {
     return "";
   }
   const engine::Report& report = *aircraft.last;
-  std::string emergency(feed::emergency_name(report));
+  std::string emergency =
+      aircraft.in_emergency() ? fmt::format("emergency: {}", feed::emergency_name(report)) : "";
   std::ranges::replace(emergency, '_', ' ');
   std::vector<std::string_view> words{emergency, report.ident ? "ident" : "",
                                       report.alert ? "alert" : "",

@@ -149,7 +149,7 @@ TEST_F(ConsoleTest, ALostEmergencyStaysInViewForAnHour) {
   }
   const auto listed = document("/api/search/").at("aircraft").at(0);
   EXPECT_EQ(listed.at("condition"), "lost_emergency");
-  EXPECT_EQ(listed.at("status"), "minimum fuel, ident");
+  EXPECT_EQ(listed.at("status"), "emergency: minimum fuel, ident");
   EXPECT_EQ(document("/api/overview").at("picture").at("plots").at(0).at(3), "lost_emergency");
   EXPECT_THAT(body("/metrics"), HasSubstr("wam_aircraft_lost_in_emergency 1\n"));
 }

@@ -105,8 +105,8 @@ export function clusterView(cluster, picture) {
     table(['Node', 'State', 'Lanes', 'Used', 'Free', 'Full in'], cluster.nodes.map(nodeRow)),
     facts([
       ['Fewest live copies of a lane', `${cluster.fewest_live_copies} of ${cluster.lane_copies}`],
-      ['Results taken without a second copy', alone],
-      ['Seconds in which it published otherwise than the rest',
+      ['Results with no second copy', alone],
+      ['Seconds unlike other publishers\'',
         toned(cluster.seconds_differed ? 'bad' : 'plain', differed)],
       ['Receptions are kept for', span(cluster.retention_ms)],
       ['Engine version', amount(cluster.engine_version)],

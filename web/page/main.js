@@ -61,6 +61,7 @@ async function poll() {
   map.scene.blindAreas = blindAreasOf(answer.cluster.verdict);
   panel.show({ cluster: answer.cluster, picture });
   applyLayers();
+  showFreshness();
 }
 
 function showFreshness() {

@@ -121,11 +121,13 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
     status.members.push_back(status_of(peer, log.settled(), now - (mesh.now() - peer.news_heard)));
     add_problems_of(status.members.back(), status);
   }
-  if (status.problems.empty() && lanes_are_moving(mesh)) {
-    status.problems.emplace_back("lanes are moving between nodes");
-  }
   status.fewest_live_copies =
       static_cast<std::uint32_t>(fewest_live_copies(mesh, status.engine_version));
+  // Work also moves to even out the load, and then keeps all its copies.
+  if (status.problems.empty() && status.fewest_live_copies < status.lane_copies &&
+      lanes_are_moving(mesh)) {
+    status.problems.emplace_back("lanes are moving between nodes");
+  }
   const std::optional<std::string> stoppage = stoppage_of(status, mesh.quorum());
   status.serving = !stoppage;
   status.weakness =

@@ -12,6 +12,7 @@
 #include "net/loop.h"
 #include "net/members.h"
 #include "node/certificate.h"
+#include "recording/lineage.h"
 
 namespace wam::node {
 namespace {
@@ -22,6 +23,7 @@ using net::Answer;
 // Long enough to reach a remote station.
 constexpr Duration kExpiryWarning = 60 * 24h;
 constexpr std::size_t kExpiriesNamed = 5;
+constexpr Duration kBreakShownFor = 7 * 24h;
 
 const NodeStatus* status_in(const Answer& answer) {
   return answer.reply ? std::get_if<NodeStatus>(&*answer.reply) : nullptr;
@@ -154,6 +156,16 @@ std::vector<std::string> expiry_warnings(const std::vector<Expiry>& expiries, Wa
   return warnings;
 }
 
+void warn_of_breaks(const NodeStatus& status, std::vector<std::string>& warnings) {
+  using Cause = recording::Branch::Cause;
+  for (const recording::Branch& branch : status.lineage) {
+    if ((branch.cause == Cause::kFoundedAgain || branch.cause == Cause::kRestored) &&
+        status.tick_time - branch.began < kBreakShownFor) {
+      warnings.push_back(recording::branch_text(branch));
+    }
+  }
+}
+
 // The operator's own, and where the authority is at hand, all that are not revoked.
 std::vector<net::Holder> known_certificates(const net::ClusterFile& file) {
   std::vector<net::Holder> known =
@@ -219,6 +231,9 @@ Health judge_health(const std::vector<Answer>& answers, const std::vector<net::H
   }
   gather_problems(health);
   health.warnings = expiry_warnings(expiries_of(health, issued, now), now);
+  if (health.cluster) {
+    warn_of_breaks(*health.cluster, health.warnings);
+  }
   return health;
 }
 

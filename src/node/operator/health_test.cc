@@ -56,6 +56,14 @@ TEST_F(HealthOfThree, TheWarningOfExpiryFollowsTheCertificateInUse) {
   EXPECT_THAT(warnings(), testing::IsEmpty());
 }
 
+TEST_F(HealthOfThree, AHistoryThatBeganAgainIsAWarningForAWeek) {
+  using Cause = recording::Branch::Cause;
+  status_of(0).lineage = {{.cause = Cause::kFoundedAgain}, {.cause = Cause::kResumed}};
+  EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("history began again")));
+  status_of(0).tick_time = now + 7 * 24h;
+  EXPECT_THAT(health().warnings, testing::IsEmpty());
+}
+
 TEST_F(HealthOfThree, SoundNodesDoNotMakeABlindServiceHealthy) {
   status_of(0).service = {{engine::Fitness::kUnfit, now, {{engine::Cause::kMostlyBlind}}},
                           {"blind"}};
