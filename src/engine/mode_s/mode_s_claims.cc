@@ -7,8 +7,6 @@ namespace {
 
 // A transponder keeps up an ident, or the alert for a new squawk, for this long.
 constexpr Duration kAlertLasts = 18s;
-// A turn of the slowest radar, and the wait until a flag is wanted again.
-constexpr Duration kFlagLasts = 15s;
 
 // A squawk is renewed without solving the reply. The others take a solve.
 constexpr Duration kSquawkRenewedEvery = 1s;

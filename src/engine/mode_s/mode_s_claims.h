@@ -8,15 +8,13 @@
 #include <string>
 #include <tuple>
 
+#include "engine/claim_lifetimes.h"
 #include "engine/mode_s/field_claim.h"
 #include "engine/mode_s/mode_s_wants.h"
 #include "engine/report.h"
 #include "radio/mode_s.h"
 
 namespace wam::engine {
-
-// Radars ask for the squawk every few seconds, and ADS-B sends the callsign every 5 or 10 s.
-constexpr Duration kIdentityLasts = 60s;
 
 class ModeSClaims {
  public:

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "engine/cadence.h"
+#include "engine/claim_lifetimes.h"
 #include "engine/estimation/describe.h"
 #include "engine/mode_ac/tracking/association.h"
 #include "engine/report_place.h"
@@ -54,6 +55,18 @@ std::optional<std::int32_t> altitude_at(WallTime time, const Sighting& sighting,
   return *sighting.pressure_alt_ft + 25 * static_cast<std::int32_t>(std::round(climbed_ft / 25));
 }
 
+// What only Mode S replies say, for as long as it lasts. The last of them was `age` ago.
+void pass_on_claims(const Report& last, Duration age, Report& report) {
+  const bool flags_last = age < kFlagLasts;
+  report.callsign = age < kIdentityLasts ? last.callsign : "";
+  report.ident = flags_last && (last.ident || report.ident);
+  report.alert = flags_last && last.alert;
+  report.on_ground = flags_last && last.on_ground;
+  report.emergency = flags_last ? last.emergency : Emergency::kNone;
+  report.address_type = last.address_type;
+  report.former_squawk = flags_last && !report.squawk ? last.former_squawk : std::nullopt;
+}
+
 std::optional<TrackEstimate> combine(const TrackEstimate& expected, const Fix& fix) {
   const Eigen::Matrix<double, 2, 3> level = east_north_up(fix.position_ecef_m).topRows<2>();
   const Eigen::Vector2d miss_m = level * (expected.position_ecef_m - fix.position_ecef_m);
@@ -84,6 +97,7 @@ std::optional<Report> StandIns::on_report(const Report& report, const Context& c
   }
   Report& last = last_.find_or_add(report.target);
   if (report.time > last.time) {
+    standing_in_since_.erase(report.target);
     last = report;
     last.stations.clear();
   }
@@ -108,7 +122,6 @@ void StandIns::on_shadow(Report report, const Context& context) {
   const Report& last = known != nullptr ? *known : never;
   if (const auto slot = empty_slot(last, report.time, ground_of(report), context);
       slot && !last.shared_address) {
-    report.callsign = last.callsign;
     const Target target = report.target;
     // It has the whole track behind it, which no one plot has.
     hold(target, {*slot, kMostHearings, std::move(report)});
@@ -165,6 +178,8 @@ std::optional<Report> StandIns::release(const Target& target, const Waiting& wai
   std::optional<Report> report =
       unsolved != nullptr ? solve(*unsolved, last, context) : std::get<Report>(waiting.offer);
   if (report) {
+    const WallTime since = standing_in_since_.emplace(target, last.time).first->second;
+    pass_on_claims(last, report->time - since, *report);
     last = *report;
     last.stations.clear();
   }
@@ -194,6 +209,8 @@ std::optional<Report> StandIns::solve(const UnsolvedPlot& offer, const Report& l
 }
 
 void StandIns::sweep(WallTime now) {
+  std::erase_if(standing_in_since_,
+                [this](const auto& entry) { return last_.find(entry.first) == nullptr; });
   last_.erase_if(
       [now](const Report& last) { return std::chrono::abs(now - last.time) > kReportLasts; });
 }

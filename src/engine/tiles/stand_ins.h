@@ -40,7 +40,7 @@ class StandIns {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.last_, self.waiting_);
+    return std::tie(self.last_, self.waiting_, self.standing_in_since_);
   }
 
  private:
@@ -66,6 +66,8 @@ class StandIns {
 
   TargetTable<Report> last_;  // Without their stations.
   std::map<Target, Waiting> waiting_;
+  // The last Mode S report of each target whose last report is a stand-in.
+  std::map<Target, WallTime> standing_in_since_;
 };
 
 }  // namespace wam::engine

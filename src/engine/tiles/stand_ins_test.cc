@@ -35,7 +35,8 @@ class Hover : public testing::Test {
                                  .time = kStart + time,
                                  .height_dm = 9000,
                                  .callsign = "RESCUE1",
-                                 .accuracy = {.height_cm = 2000}},
+                                 .accuracy = {.height_cm = 2000},
+                                 .emergency = Emergency::kMedical},
                                 at(time + 50ms));
   }
 
@@ -104,6 +105,15 @@ TEST_F(Hover, AShadowFillsOnlyAnEmptySlotAndKeepsTheCallsign) {
   EXPECT_TRUE(overdue(1s).empty());
   shadow_report(1200ms);
   EXPECT_EQ(overdue(1525ms).at(0).callsign, "RESCUE1");
+}
+
+TEST_F(Hover, StandInsDoNotKeepItsClaimsAliveForEver) {
+  for (Duration time = 1200ms; time < 70s; time += 1s) {
+    shadow_report(time);
+    const Report report = overdue(time + 400ms).at(0);
+    EXPECT_EQ(report.emergency, time < 15s ? Emergency::kMedical : Emergency::kNone);
+    EXPECT_EQ(report.callsign, time < 60s ? "RESCUE1" : "");
+  }
 }
 
 TEST_F(Hover, AShadowNeedsNoEarlierReport) {
