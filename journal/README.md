@@ -17,6 +17,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Scalar against vector solving](solving-scalar-or-vector.md)
 - [How long a reply waits for its stations](waiting.md)
 - [Tracks, slots and heights](tracking.md)
+- [What a transponder says is a claim](claims.md)
 - [Mode A/C association](mode-ac-association.md)
 - [The last second targets](second-targets.md)
 - [One gate against second targets](track-standing.md)
@@ -52,6 +53,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 ## Stations and consumers
 
 - [The station agent: its clock, its spool and its CPU](station-agent.md)
+- [Stamps out of line, and slow wall clocks](receiver-faults.md)
 - [What a crowd of stations costs a node](station-connections.md)
 - [Sending everything twice, or resending when a receipt is slow](resending.md)
 - [One CSV reader for spreadsheets and for 2 million rows a second](csv.md)
