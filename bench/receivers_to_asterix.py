@@ -68,7 +68,7 @@ def fly(options: argparse.Namespace, folder: Path) -> None:
             bundle = folder / "bundles" / station["id"]
             harness.run(wam, "issue", "station", station["id"], *to_cluster, "--out", bundle)
         capture = cleanup.enter_context(asterix_capture.Capture(folder / "feed.pcap"))
-        udp = ("--asterix-udp", capture.address)
+        udp = ("--asterix-udp", capture.address, "--sac", 0, "--sic", 1)
         cleanup.callback(stop, start(wam, "feed", *to_cluster, *udp, log=log, out=folder / "feed"))
 
         start_s = time.time() + LEAD_S

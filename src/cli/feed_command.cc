@@ -1,6 +1,7 @@
 // wam feed: prints live reports, and passes them to controllers' systems.
 #include <memory>
 
+#include "base/error.h"
 #include "cli/writer_options.h"
 #include "commands.h"
 #include "feed/live_feed.h"
@@ -15,7 +16,13 @@ struct Arguments {
   std::string sbs;
 };
 
-void run(Arguments arguments) {
+void run(Arguments arguments, const CLI::App& command) {
+  const bool names_source = command.count("--sac") > 0 && command.count("--sic") > 0;
+  if (!arguments.asterix_udp.empty() && !names_source && arguments.feed.writer.sources.empty()) {
+    throw Error(
+        "--asterix-udp needs --sac and --sic, or --asterix-areas: a tracker tells its sensors "
+        "apart by them");
+  }
   for (const std::string& to : arguments.asterix_udp) {
     arguments.feed.asterix_udp.push_back(net::parse_endpoint(to));
   }
@@ -32,7 +39,9 @@ void add_feed_command(CLI::App& app) {
   feed::LiveFeedOptions& options = arguments->feed;
   CLI::App* command = app.add_subcommand("feed", "Print live reports, until SIGINT or SIGTERM");
   command->add_option("--cluster", arguments->cluster, "The cluster file")->required();
-  command->add_option("--from-seq", options.from_seq, "Start at this report (default: the present)")
+  command
+      ->add_option("--from-seq", options.from_seq,
+                   "Start standard output and the file at this report (default: the present)")
       ->check(CLI::Range(std::int64_t{1}, kLatestTimeNs).description(""));
   add_writer_options(*command, options.writer);
   command
@@ -46,10 +55,11 @@ void add_feed_command(CLI::App& app) {
       ->add_option("--multicast-interface", options.multicast.interface,
                    "Send multicast from the interface with this IPv4 address")
       ->type_name("ADDRESS");
-  command->add_option("--asterix-file", options.asterix_file, "Also append ASTERIX to this file");
+  command->add_option("--asterix-file", options.asterix_file,
+                      "Also append ASTERIX to this file, going on from where it ends");
   command->add_option("--sbs", arguments->sbs, "Also serve BaseStation lines on this TCP address")
       ->type_name("[HOST:]PORT");
-  command->callback([arguments] { run(*arguments); });
+  command->callback([arguments, command] { run(*arguments, *command); });
 }
 
 }  // namespace wam::cli

@@ -38,7 +38,7 @@ void replay(const ReplayArguments& arguments) {
   const auto sink = [&](const auto& settings, const engine::Publication& publication) {
     tell_silence(*writer, std::exchange(last_time, publication.tick.time), publication.tick.time);
     if (std::exchange(announced, settings) != settings) {
-      writer->on_welcome({settings->members, settings->network});
+      writer->on_welcome(cluster::welcome_for(*settings));
     }
     writer->on_publication(publication);
     reports += publication.reports.size();

@@ -24,6 +24,17 @@ double Area::distance_km(const Geodetic& position) const {
          kRadiansPerDegree * kMeanEarthRadiusM / 1000;
 }
 
+Geodetic Area::nearest_to(const Geodetic& position) const {
+  Geodetic nearest{std::clamp(position.lat_deg, south_deg, north_deg), position.lon_deg};
+  if (!contains(nearest)) {
+    const auto apart_deg = [&](double lon_deg) {
+      return std::abs(std::remainder(lon_deg - position.lon_deg, 360));
+    };
+    nearest.lon_deg = apart_deg(west_deg) <= apart_deg(east_deg) ? west_deg : east_deg;
+  }
+  return nearest;
+}
+
 Area parse_area(std::string_view text) {
   std::string spaced(text);
   std::ranges::replace(spaced, ',', ' ');

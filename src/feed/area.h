@@ -19,6 +19,8 @@ struct Area {
 
   // Zero inside. Outside it is good to a few percent over some hundreds of kilometres.
   [[nodiscard]] double distance_km(const Geodetic& position) const;
+  // The position itself if it is inside, or else where it would come in by parallel and meridian.
+  [[nodiscard]] Geodetic nearest_to(const Geodetic& position) const;
   [[nodiscard]] bool contains(const Geodetic& position) const { return distance_km(position) == 0; }
 };
 

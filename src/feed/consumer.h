@@ -18,7 +18,10 @@ class Consumer {
   // Before any publication, and again after a change. It may repeat.
   virtual void on_welcome(const cluster::Welcome& /*welcome*/) {}
   virtual void on_publication(const engine::Publication& publication) = 0;
-  virtual void on_condition(const cluster::ClusterCondition& /*condition*/) {}
+  // Tick time was `time` at some instant in the last `within`.
+  virtual void on_time(WallTime /*time*/, Duration /*within*/) {}
+  // What follows does not go on from what came before. Track numbers may be other aircraft's.
+  virtual void on_break() {}
   // Once a second while a live feed brings nothing current.
   virtual void on_silence(WallTime /*now*/) {}
   virtual void finish() {}

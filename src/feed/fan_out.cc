@@ -6,18 +6,15 @@
 namespace wam::feed {
 namespace {
 
-// By then an en-route aircraft is due its next report, and this one would only mislead.
-constexpr Duration kStaleAfter = 5s;
 constexpr Duration kSilenceAfter = 1s;
+constexpr Duration kDoubtAfter = 1s;
 
 }  // namespace
 
-FanOut::FanOut(std::function<SteadyTime()> clock)
-    : clock_(std::move(clock)), silence_due_(clock_() + kSilenceAfter) {}
+FanOut::FanOut(std::function<SteadyTime()> clock, Wants wants)
+    : clock_(std::move(clock)), wants_(wants), passed_on_(clock_()) {}
 
-void FanOut::add(std::unique_ptr<Consumer> output, Wants wants) {
-  outputs_.push_back({std::move(output), wants});
-}
+void FanOut::add(std::unique_ptr<Consumer> output) { outputs_.push_back(std::move(output)); }
 
 std::optional<WallTime> FanOut::tick_time() const {
   return offset_ns_ ? std::optional(WallTime{clock_().ns + *offset_ns_}) : std::nullopt;
@@ -26,17 +23,18 @@ std::optional<WallTime> FanOut::tick_time() const {
 void FanOut::set_tick_time(WallTime time) { offset_ns_ = time.ns - clock_().ns; }
 
 void FanOut::watch_for_silence(WallTime wall_clock) {
+  silence_due_ = std::max(silence_due_, passed_on_ + kSilenceAfter);
   if (clock_() >= silence_due_) {
     silence_due_ = std::max(silence_due_, clock_() - kSilenceAfter / 2) + kSilenceAfter;
-    for (const Output& output : outputs_) {
-      output.consumer->on_silence(tick_time().value_or(wall_clock));
+    for (const auto& output : outputs_) {
+      output->on_silence(tick_time().value_or(wall_clock));
     }
   }
 }
 
 void FanOut::on_welcome(const cluster::Welcome& welcome) {
-  for (const Output& output : outputs_) {
-    output.consumer->on_welcome(welcome);
+  for (const auto& output : outputs_) {
+    output->on_welcome(welcome);
   }
 }
 
@@ -44,30 +42,55 @@ void FanOut::on_publication(const engine::Publication& publication) {
   if (publication.tick.time > tick_time()) {
     set_tick_time(publication.tick.time);
   }
-  std::optional<engine::Publication> ends_only;
-  if (*tick_time() - publication.tick.time > kStaleAfter) {
-    ends_only = {.tick = publication.tick, .ended = publication.ended};
+  if (wants_ == Wants::kOnlyCurrent) {
+    pass_on_current(publication);
   } else {
-    silence_due_ = clock_() + kSilenceAfter;
-  }
-  for (const Output& output : outputs_) {
-    const bool withheld = ends_only && output.wants == Wants::kOnlyCurrent;
-    output.consumer->on_publication(withheld ? *ends_only : publication);
+    pass_on(publication);
+    passed_on_ = clock_();
   }
 }
 
-void FanOut::on_condition(const cluster::ClusterCondition& condition) {
-  if (condition.live) {
-    set_tick_time(condition.now);
+void FanOut::pass_on(const engine::Publication& publication) {
+  for (const auto& output : outputs_) {
+    output->on_publication(publication);
   }
-  for (const Output& output : outputs_) {
-    output.consumer->on_condition(condition);
+}
+
+// The end of a track is news however late it comes.
+void FanOut::pass_on_current(engine::Publication publication) {
+  const WallTime cutoff = *tick_time() - (kStaleAfter - kAllowedForLinks);
+  std::erase_if(publication.reports, [&](const auto& report) { return report.time < cutoff; });
+  if (publication.tick.time < cutoff) {
+    publication = {.tick = publication.tick, .ended = publication.ended};
+  } else {
+    passed_on_ = clock_();
+  }
+  if (!publication.reports.empty()) {
+    const WallTime oldest =
+        std::ranges::min_element(publication.reports, {}, &engine::Report::time)->time;
+    deadline_ = SteadyTime{oldest.ns - *offset_ns_} + kStaleAfter;
+  }
+  pass_on(publication);
+  deadline_.reset();
+}
+
+// A message may have waited, so it sets the clock back only as far as it cannot have.
+void FanOut::on_time(WallTime time, Duration within) {
+  const WallTime latest = time + within;
+  const WallTime now = std::clamp(tick_time().value_or(latest), time, latest);
+  set_tick_time(now);
+  doubts_the_time_ = wants_ == Wants::kOnlyCurrent && now - time > kDoubtAfter;
+}
+
+void FanOut::on_break() {
+  for (const auto& output : outputs_) {
+    output->on_break();
   }
 }
 
 void FanOut::finish() {
-  for (const Output& output : outputs_) {
-    output.consumer->finish();
+  for (const auto& output : outputs_) {
+    output->finish();
   }
 }
 

@@ -1,4 +1,4 @@
-// Hands a live feed to several outputs, and keeps what is stale from those that feed a display.
+// Hands a live feed to outputs that keep one pace, and keeps what is stale from displays.
 #pragma once
 
 #include <functional>
@@ -14,31 +14,46 @@ class FanOut final : public Consumer {
  public:
   enum class Wants : bool { kEverything, kOnlyCurrent };
 
-  explicit FanOut(std::function<SteadyTime()> clock);
+  // By then an en-route aircraft is due its next report, and this one would only mislead.
+  static constexpr Duration kStaleAfter = 5s;
+  // Of that, what is left for the way from the cluster and the way to the display.
+  static constexpr Duration kAllowedForLinks = 500ms;
 
-  void add(std::unique_ptr<Consumer> output, Wants wants);
+  FanOut(std::function<SteadyTime()> clock, Wants wants);
+
+  void add(std::unique_ptr<Consumer> output);
 
   // Call it several times a second. `wall_clock` serves until the cluster's time is known.
   void watch_for_silence(WallTime wall_clock);
+  // Since the last publication that was passed on, or the start.
+  [[nodiscard]] Duration silent_for() const { return clock_() - passed_on_; }
+
+  // While a publication is being passed on: when its oldest report turns stale.
+  [[nodiscard]] std::optional<SteadyTime> deadline() const { return deadline_; }
+  // The cluster's last word on the time was well behind ours. Either it waited on the way or tick
+  // time has gone back, and only a prompt answer can tell which.
+  [[nodiscard]] bool doubts_the_time() const { return doubts_the_time_; }
 
   void on_welcome(const cluster::Welcome& welcome) override;
   void on_publication(const engine::Publication& publication) override;
-  void on_condition(const cluster::ClusterCondition& condition) override;
+  void on_time(WallTime time, Duration within) override;
+  void on_break() override;
   void finish() override;
 
  private:
-  struct Output {
-    std::unique_ptr<Consumer> consumer;
-    Wants wants;
-  };
-
   [[nodiscard]] std::optional<WallTime> tick_time() const;
   void set_tick_time(WallTime time);
+  void pass_on(const engine::Publication& publication);
+  void pass_on_current(engine::Publication publication);
 
   std::function<SteadyTime()> clock_;
-  std::vector<Output> outputs_;
+  Wants wants_;
+  std::vector<std::unique_ptr<Consumer>> outputs_;
   // Tick time less this machine's steady clock. Its wall clock may be anything.
   std::optional<std::int64_t> offset_ns_;
+  bool doubts_the_time_ = false;
+  std::optional<SteadyTime> deadline_;
+  SteadyTime passed_on_;
   SteadyTime silence_due_;
 };
 

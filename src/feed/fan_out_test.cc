@@ -7,44 +7,92 @@
 namespace wam::feed {
 namespace {
 
-struct Counting final : Consumer {
-  void on_publication(const engine::Publication& publication) override {
-    reports += publication.reports.size();
-    ends += publication.ended.size();
-  }
-  void on_silence(WallTime now) override { silences.push_back(now - test_report().published); }
+using enum FanOut::Wants;
+using ::testing::ElementsAre;
 
-  std::size_t reports = 0;
+// A cluster whose tick time is noon at the start, and an output that notes what it is given.
+struct Rig {
+  struct Output final : Consumer {
+    explicit Output(Rig& owner) : rig(owner) {}
+    void on_publication(const engine::Publication& publication) override {
+      for (const engine::Report& report : publication.reports) {
+        rig.ages.push_back(rig.tick_time() - report.time);
+      }
+      rig.ends += publication.ended.size();
+    }
+    void on_silence(WallTime time) override { rig.silences.push_back(time - test_report().time); }
+
+    Rig& rig;
+  };
+
+  explicit Rig(FanOut::Wants wants) : fan_out([this] { return now; }, wants) {
+    fan_out.add(std::make_unique<Output>(*this));
+    fan_out.on_time(tick_time(), 0s);
+  }
+
+  [[nodiscard]] WallTime tick_time() const { return test_report().time + elapsed() - set_back; }
+  [[nodiscard]] Duration elapsed() const { return now - SteadyTime{}; }
+
+  // A tick and the time, which have both waited so long.
+  void receive(Duration waited, Duration age_of_report = 0s) {
+    engine::Report report = test_report();
+    report.time = tick_time() - waited - age_of_report;
+    fan_out.on_time(tick_time() - waited, elapsed());
+    fan_out.on_publication({.tick = {1, tick_time() - waited}, .reports = {report}, .ended = {{}}});
+  }
+
+  void be_absent_for_8_s() {
+    for (int step = 0; step < 80; ++step) {
+      now = now + 100ms;
+      fan_out.watch_for_silence(WallTime{});
+    }
+    for (Duration waited = 7s; waited >= 0s; waited -= 1s) {
+      receive(waited);
+    }
+  }
+
+  SteadyTime now;
+  Duration set_back{};
+  FanOut fan_out;
+  std::vector<Duration> ages;
   std::size_t ends = 0;
   std::vector<Duration> silences;
 };
 
 TEST(FanOut, AfterAnAbsenceADisplayHearsOfTheSilenceAndGetsNothingStale) {
-  SteadyTime now;
-  FanOut fan_out([&] { return now; });
-  const auto add = [&](FanOut::Wants wants) {
-    auto output = std::make_unique<Counting>();
-    const Counting* counts = output.get();
-    fan_out.add(std::move(output), wants);
-    return counts;
-  };
-  const Counting* display = add(FanOut::Wants::kOnlyCurrent);
-  const Counting* file = add(FanOut::Wants::kEverything);
+  Rig display(kOnlyCurrent);
+  display.be_absent_for_8_s();
+  EXPECT_THAT(display.silences, ElementsAre(1s, 2s, 3s, 4s, 5s, 6s, 7s, 8s));
+  EXPECT_THAT(display.ages, ElementsAre(4s, 3s, 2s, 1s, 0s));
+  EXPECT_EQ(display.ends, 8U);
+  EXPECT_FALSE(display.fan_out.doubts_the_time());
+}
 
-  engine::Publication publication = test_publication({test_report()}, {{}});
-  fan_out.on_publication(publication);
-  for (int step = 0; step < 80; ++step) {
-    now = now + 100ms;
-    fan_out.watch_for_silence(WallTime{});
-  }
-  EXPECT_THAT(display->silences, ::testing::ElementsAre(1s, 2s, 3s, 4s, 5s, 6s, 7s, 8s));
-  for (int second = 1; second <= 8; ++second) {
-    publication.tick.time = publication.tick.time + 1s;
-    fan_out.on_publication(publication);
-  }
-  EXPECT_EQ(file->reports, 9U);
-  EXPECT_EQ(display->reports, 7U);
-  EXPECT_EQ(display->ends, 9U);
+TEST(FanOut, AFileGetsEverything) {
+  Rig file(kEverything);
+  file.be_absent_for_8_s();
+  EXPECT_EQ(file.ages.size(), 8U);
+}
+
+TEST(FanOut, AReportIsJudgedByItsOwnTime) {
+  Rig display(kOnlyCurrent);
+  display.now = display.now + 4s;
+  display.receive(4s, 1200ms);
+  display.receive(4s, 100ms);
+  EXPECT_THAT(display.ages, ElementsAre(4100ms));
+}
+
+TEST(FanOut, FollowsTickTimeBackOnlyOnAPromptAnswer) {
+  Rig display(kOnlyCurrent);
+  display.now = display.now + 2h;
+  display.set_back = 1h;
+  display.receive(0s);
+  EXPECT_TRUE(display.ages.empty());
+  EXPECT_TRUE(display.fan_out.doubts_the_time());
+  display.fan_out.on_time(display.tick_time(), 10ms);
+  display.receive(0s);
+  EXPECT_THAT(display.ages, ElementsAre(0s));
+  EXPECT_FALSE(display.fan_out.doubts_the_time());
 }
 
 }  // namespace

@@ -1,11 +1,16 @@
 #include "feed/line_server.h"
 
+#include <linux/sockios.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <algorithm>
 #include <utility>
 
 namespace wam::feed {
 namespace {
 
 constexpr Duration kKeepAliveEvery = 10s;
+constexpr Duration kTendEvery = 50ms;
 
 }  // namespace
 
@@ -17,24 +22,50 @@ LineServer::LineServer(net::Loop& loop, const net::Endpoint& at)
                   }
                 }),
       timer_(loop) {
-  keep_alive();
+  tend();
 }
 
-void LineServer::send(std::string_view lines) {
-  idle_ = false;
+void LineServer::send(std::string_view lines, SteadyTime deadline) {
+  sent_ = net::steady_now();
   for (Client& client : clients_) {
     client.unsent.insert(client.unsent.end(), lines.begin(), lines.end());
+    client.due.push_back({client.written + client.unsent.size(), deadline});
     if (!client.waiting) {
       write(client);
     }
   }
-  clients_.remove_if([](const Client& client) {
-    return client.failed || client.unsent.size() > kMostUnsentBytes;
+  drop_laggards();
+}
+
+// What the kernel holds has not been delivered either.
+bool LineServer::is_overdue(Client& client) {
+  int unacknowledged = 0;
+  ::ioctl(client.descriptor, SIOCOUTQ, &unacknowledged);
+  const std::uint64_t delivered = client.written - static_cast<std::uint64_t>(unacknowledged);
+  while (!client.due.empty() && client.due.front().bytes <= delivered) {
+    client.due.pop_front();
+  }
+  const SteadyTime now = net::steady_now();
+  return std::ranges::any_of(client.due, [&](const Due& due) { return due.by < now; });
+}
+
+void LineServer::drop_laggards() {
+  clients_.remove_if([](Client& client) {
+    if (!client.failed && (client.unsent.size() > kMostUnsentBytes || is_overdue(client))) {
+      spdlog::warn("an SBS client is disconnected, because it has fallen behind");
+      client.socket.reset_on_close();
+      return true;
+    }
+    return client.failed;
   });
 }
 
 void LineServer::write(Client& client) {
+  if (is_overdue(client)) {
+    return;
+  }
   const net::Socket::Transfer sent = client.socket.write(client.unsent);
+  client.written += sent.bytes;
   client.unsent.erase(client.unsent.begin(),
                       client.unsent.begin() + static_cast<std::ptrdiff_t>(sent.bytes));
   client.failed = sent.failure.has_value();
@@ -44,12 +75,12 @@ void LineServer::write(Client& client) {
   }
 }
 
-void LineServer::keep_alive() {
-  if (idle_) {
-    send("\r\n");
+void LineServer::tend() {
+  if (const SteadyTime now = net::steady_now(); now - sent_ >= kKeepAliveEvery) {
+    send("\r\n", now + kKeepAliveEvery);
   }
-  idle_ = true;
-  timer_.after(kKeepAliveEvery, [this] { keep_alive(); });
+  drop_laggards();
+  timer_.after(kTendEvery, [this] { tend(); });
 }
 
 }  // namespace wam::feed

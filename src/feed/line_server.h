@@ -1,8 +1,9 @@
 // Serves lines of text to whoever connects, as BaseStation programs expect. A client that falls
-// behind is disconnected, and holds up nobody else.
+// behind is disconnected before anything stale can reach it, and holds up nobody else.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <list>
 #include <string>
 #include <string_view>
@@ -20,28 +21,39 @@ class LineServer {
   // Throws Error if it cannot listen.
   LineServer(net::Loop& loop, const net::Endpoint& at);
 
-  void send(std::string_view lines);
+  // A client whose machine has not taken them by `deadline` is disconnected.
+  void send(std::string_view lines, SteadyTime deadline);
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.port(); }
   [[nodiscard]] std::size_t clients() const { return clients_.size(); }
 
  private:
+  struct Due {
+    std::uint64_t bytes = 0;  // Since the client connected.
+    SteadyTime by;
+  };
   struct Client {
-    Client(net::Loop& loop, net::Descriptor connected) : socket(loop, std::move(connected)) {}
+    Client(net::Loop& loop, net::Descriptor connected)
+        : descriptor(connected.get()), socket(loop, std::move(connected)) {}
 
+    int descriptor;
     net::Socket socket;
     Bytes unsent;
+    std::uint64_t written = 0;
+    std::deque<Due> due;
     bool waiting = false;
     bool failed = false;
   };
 
   static void write(Client& client);
-  void keep_alive();
+  [[nodiscard]] static bool is_overdue(Client& client);
+  void drop_laggards();
+  void tend();
 
   std::list<Client> clients_;
   net::Acceptor acceptor_;
   net::Timer timer_;
-  bool idle_ = true;
+  SteadyTime sent_;
 };
 
 }  // namespace wam::feed

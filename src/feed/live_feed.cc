@@ -1,107 +1,149 @@
 #include "feed/live_feed.h"
 
 #include <spdlog/spdlog.h>
+#include <algorithm>
+#include <csignal>
 #include <cstdlib>
+#include <future>
 #include <list>
-#include <random>
 #include <thread>
 
-#include "feed/fan_out.h"
-#include "feed/line_server.h"
-#include "feed/merger.h"
-#include "net/output_file.h"
-#include "net/tls_switchboard.h"
+#include "base/error.h"
+#include "feed/outlet.h"
+#include "net/watchdog.h"
 
 namespace wam::feed {
 namespace {
 
-// A write to a pipe that nobody reads never returns, so signals are heard on another thread.
-class StopWatcher {
+constexpr Duration kMindEvery = 50ms;
+// In rounds and not in seconds, so that a pause of the whole process is no outlet's fault.
+constexpr int kStuckAfterRounds = 5s / kMindEvery;
+constexpr Duration kRetryAfter = 5s;
+constexpr Duration kMendedAfter = 20s;
+constexpr Duration kRemindEvery = 60s;
+constexpr Duration kTimeToStop = 2s;
+
+// Runs an outlet on a thread, and keeps the log told of its trouble.
+class Minder {
  public:
-  explicit StopWatcher(std::function<void()> on_stop) {
-    loop_.on_stop_signal([this, on_stop = std::move(on_stop)] {
-      on_stop();
-      give_up_.after(2s, [] {
-        spdlog::error("stopping with reports unwritten, because nothing reads them");
-        std::_Exit(EXIT_FAILURE);
-      });
-    });
-    thread_ = std::jthread([this] { loop_.run(); });
+  explicit Minder(std::unique_ptr<Outlet> outlet) : outlet_(std::move(outlet)) { start(); }
+  ~Minder() { stop(); }
+  Minder(const Minder&) = delete;
+  Minder& operator=(const Minder&) = delete;
+
+  void stop() { signals_.stop = true; }
+
+  void collect() {
+    if (running() && run_.wait_for(0s) == std::future_status::ready) {
+      try {
+        run_.get();
+        failure_.clear();
+      } catch (const Error& error) {
+        const std::string_view cause = error.what();
+        failure_ = cause.starts_with(outlet_->name()) ? std::string(cause)
+                                                      : outlet_->name() + ": " + error.what();
+        retry_at_ = net::steady_now() + kRetryAfter;
+      }
+    }
   }
-  ~StopWatcher() { loop_.stop(); }
-  StopWatcher(const StopWatcher&) = delete;
-  StopWatcher& operator=(const StopWatcher&) = delete;
+
+  void tend() {
+    ++signals_.idle_rounds;
+    if (!running()) {
+      complain(failure_);
+      if (outlet_->can_resume() && net::steady_now() >= retry_at_) {
+        start();
+      }
+    } else if (stuck()) {
+      complain(outlet_->name() + ": takes nothing. The other outputs go on.");
+    } else if (!failure_.empty() && net::steady_now() > retry_at_ + kMendedAfter) {
+      spdlog::info("{}: works again", outlet_->name());
+      failure_.clear();
+      said_.clear();
+    }
+  }
+
+  [[nodiscard]] bool running() const { return run_.valid(); }
+  [[nodiscard]] bool stuck() const { return running() && signals_.idle_rounds > kStuckAfterRounds; }
+  [[nodiscard]] const std::string& failure() const { return failure_; }
 
  private:
-  net::Loop loop_;
-  net::Timer give_up_{loop_};
-  std::jthread thread_;
-};
-
-class Outputs {
- public:
-  Outputs(net::Loop& loop, const LiveFeedOptions& options) : writer_(options.writer) {
-    using enum FanOut::Wants;
-    const FanOut::Wants display = options.from_seq ? kEverything : kOnlyCurrent;
-    writer_.clock = net::wall_now;
-    for (const net::Endpoint& to : options.asterix_udp) {
-      udp_.emplace_back(loop, to, options.multicast);
-    }
-    if (!udp_.empty()) {
-      add(OutputFormat::kAsterix, display, [this](std::string_view block) {
-        std::ranges::for_each(udp_, [&](UdpSender& sender) { sender.send(block); });
-      });
-    }
-    if (options.sbs) {
-      sbs_.emplace(loop, *options.sbs);
-      add(OutputFormat::kSbs, display, [this](std::string_view lines) { sbs_->send(lines); });
-    }
-    if (!options.asterix_file.empty()) {
-      file_.emplace(options.asterix_file, net::OutputFile::Mode::kAppend);
-      add(OutputFormat::kAsterix, kEverything,
-          [this](std::string_view block) { file_->write(block); });
-    }
-    add(options.writer.format, kEverything,
-        [this](std::string_view text) { standard_.write(text); });
+  void start() {
+    signals_.idle_rounds = 0;
+    run_ = std::async(std::launch::async, [this] { outlet_->run(signals_); });
   }
 
-  FanOut fan_out{net::steady_now};
-
- private:
-  void add(OutputFormat format, FanOut::Wants wants, Sink sink) {
-    writer_.format = format;
-    fan_out.add(make_writer(writer_, std::move(sink)), wants);
+  void complain(const std::string& trouble) {
+    if (trouble != said_ || net::steady_now() >= remind_at_) {
+      spdlog::error("{}", trouble);
+      said_ = trouble;
+      remind_at_ = net::steady_now() + kRemindEvery;
+    }
   }
 
-  WriterOptions writer_;
-  net::OutputFile standard_{"-"};
-  std::optional<net::OutputFile> file_;
-  std::list<UdpSender> udp_;
-  std::optional<LineServer> sbs_;
+  std::unique_ptr<Outlet> outlet_;
+  Outlet::Signals signals_;
+  std::string failure_;
+  std::string said_;
+  SteadyTime retry_at_;
+  SteadyTime remind_at_;
+  std::future<void> run_;  // Last, because it waits for the thread that uses the others.
 };
+
+// Whether any still runs.
+bool collect(std::list<Minder>& minders) {
+  std::ranges::for_each(minders, &Minder::collect);
+  return std::ranges::any_of(minders, &Minder::running);
+}
+
+void stop_all(std::list<Minder>& minders) {
+  std::ranges::for_each(minders, &Minder::stop);
+  for (const SteadyTime deadline = net::steady_now() + kTimeToStop; collect(minders);) {
+    if (net::steady_now() > deadline) {  // A write to a pipe that nobody reads never returns.
+      spdlog::error("stopping with reports unwritten, because nothing reads them");
+      std::_Exit(EXIT_FAILURE);
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+}
 
 }  // namespace
 
 void run_live_feed(const net::ClusterFile& cluster, const LiveFeedOptions& options) {
+  net::Watchdog watchdog;
+  static_cast<void>(cluster.credentials(net::Role::kConsumer));  // Wrong keys end all at once.
   net::Loop loop;
   bool stopped = false;
-  const StopWatcher watcher([&] { loop.post([&] { stopped = true; }); });
-  net::TlsSwitchboard switchboard(loop, cluster.credentials(net::Role::kConsumer),
-                                  {.revoked = cluster.settings.revoked});
-  Outputs outputs(loop, options);
-  Merger merger(switchboard, {cluster.settings.members, options.from_seq, std::random_device{}()},
-                outputs.fan_out);
-  switchboard.serve(merger);
-  while (!stopped) {
-    loop.run_for(50ms);
-    outputs.fan_out.watch_for_silence(net::wall_now());
+  loop.on_stop_signal([&] { stopped = true; });
+
+  const bool has_displays = !options.asterix_udp.empty() || options.sbs;
+  if (has_displays || !options.asterix_file.empty()) {
+    static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // They go on if a reader leaves.
   }
-  outputs.fan_out.finish();
-  if (merger.next_seq()) {
-    spdlog::info("to go on from here, use --from-seq {}", *merger.next_seq());
+  std::list<Minder> minders;
+  if (has_displays) {
+    minders.emplace_back(make_displays({cluster, options, true}));
   }
-  if (merger.disagreements() > 0) {
-    spdlog::warn("the publishers disagreed on {} ticks", merger.disagreements());
+  if (!options.asterix_file.empty()) {
+    minders.emplace_back(make_file({cluster, options, minders.empty()}));
+  }
+  if (options.writer.format != OutputFormat::kNone || minders.empty()) {
+    minders.emplace_back(make_standard_output({cluster, options, minders.empty()}));
+  }
+
+  while (!stopped && collect(minders)) {
+    std::ranges::for_each(minders, &Minder::tend);
+    // Others may wait on a reader or a disk, which a restart would not mend.
+    if (!has_displays || !minders.front().stuck()) {
+      watchdog.reassure();
+    }
+    loop.run_for(kMindEvery);
+  }
+  stop_all(minders);
+  for (const Minder& minder : minders) {
+    if (!minder.failure().empty()) {
+      throw Error("{}", minder.failure());
+    }
   }
 }
 

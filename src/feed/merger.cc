@@ -1,6 +1,6 @@
 #include "feed/merger.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "feed/area.h"
+#include "recording/lineage.h"
 
 namespace wam::feed {
 namespace {
@@ -44,7 +45,11 @@ bool is_sensible(const cluster::FeedMessage& message) {
   if (const auto* welcome = std::get_if<cluster::Welcome>(&message)) {
     return std::ranges::adjacent_find(welcome->members, std::greater_equal{},
                                       &recording::Member::id) == welcome->members.end() &&
-           std::ranges::all_of(welcome->network.stations, is_place, &Station::position);
+           std::ranges::all_of(welcome->network.stations, is_place, &Station::position) &&
+           is_place(welcome->reference_point.value_or(Geodetic{})) &&
+           std::ranges::all_of(welcome->lineage, [](const recording::Branch& branch) {
+             return is_time(branch.began) && is_time(branch.after);
+           });
   }
   const auto* condition = std::get_if<cluster::ClusterCondition>(&message);
   return condition == nullptr || is_time(condition->now);
@@ -60,7 +65,52 @@ Merger::Merger(net::Switchboard& switchboard, const MergerOptions& options, Cons
       shortlist_(switchboard, by_preference(options.members), options.seed),
       publishers_(count_voters(options.members)),
       next_seq_(options.from_seq),
-      polled_(switchboard.now()) {}
+      polled_(switchboard.now()) {
+  if (options.bookmark) {
+    next_seq_ = options.bookmark->next_seq;
+    last_tick_ = options.bookmark->last_tick;
+    lineage_ = options.bookmark->lineage;
+  }
+}
+
+std::optional<Bookmark> Merger::bookmark() const {
+  return next_seq_ ? std::optional(Bookmark{*next_seq_, last_tick_, lineage_}) : std::nullopt;
+}
+
+std::string Merger::why_silent() const {
+  std::vector<std::string> causes;
+  for (const auto& [node, source] : sources_) {
+    std::string cause = "has not answered";
+    if (const auto branch = break_at(node)) {
+      cause = "does not publish yet, and says that " + branch_text(*branch);
+    } else if (source.condition && source.condition->live) {
+      cause = "publishes, but what it sends is late or not yet what was asked for";
+    } else if (source.condition) {
+      cause = fmt::format("is up but does not publish, and finds {} other nodes down",
+                          source.condition->nodes_down.size());
+    }
+    causes.push_back(fmt::format("node {} {}", shortlist_.member(node).name, cause));
+  }
+  if (sources_.size() < 2 && !shortlist_.last_failure().empty()) {
+    causes.push_back(shortlist_.last_failure());
+  }
+  return causes.empty() ? "no node has answered" : fmt::format("{}", fmt::join(causes, "; "));
+}
+
+void Merger::ask_the_time() {
+  const auto oldest = std::ranges::min_element(sources_, {}, [](const auto& entry) {
+    const Source& source = entry.second;
+    return std::pair(!source.condition || !source.condition->live, source.opened);
+  });
+  if (oldest != sources_.end()) {
+    ask_again(oldest->first);
+  }
+}
+
+std::optional<recording::Branch> Merger::break_at(NodeId node) const {
+  return last_tick_ == 0 ? std::nullopt
+                         : find_break(lineage_, last_tick_, sources_.at(node).lineage);
+}
 
 // The others come last, in case the voters have changed since the cluster file was written.
 std::vector<recording::Member> Merger::by_preference(std::vector<recording::Member> members) const {
@@ -72,7 +122,7 @@ std::vector<recording::Member> Merger::by_preference(std::vector<recording::Memb
 
 void Merger::on_open(net::Line line) {
   shortlist_.opened(line.node);
-  sources_[line.node] = {switchboard_.now(), switchboard_.now(), 0, next_seq_};
+  sources_[line.node] = {switchboard_.now(), switchboard_.now(), 0, next_seq_, switchboard_.now()};
   switchboard_.send(line, pack(cluster::kSubscribeFormat, cluster::Subscribe{next_seq_}));
 }
 
@@ -91,14 +141,16 @@ void Merger::on_message(net::Line line, ByteView message) {
   std::visit(
       Overloaded{
           [&](engine::Publication& tick) { on_publication(line.node, tick, digest(message)); },
-          [&](const cluster::Welcome& welcome) { on_welcome(welcome); },
+          [&](const cluster::Welcome& welcome) { on_welcome(line.node, welcome); },
           [&](const cluster::ClusterCondition& state) { on_condition(line.node, state); },
           [&](const cluster::Unavailable& refusal) { on_unavailable(line.node, refusal); }},
       *decoded);
 }
 
-void Merger::on_welcome(const cluster::Welcome& welcome) {
-  if (welcome.since < members_since_) {  // From a node that is cut off, or on an old disk.
+void Merger::on_welcome(NodeId node, const cluster::Welcome& welcome) {
+  sources_.at(node).lineage = welcome.lineage;
+  // From a node that is cut off, on an old disk, or of another history.
+  if (welcome.since < members_since_ || break_at(node)) {
     return;
   }
   if (count_voters(welcome.members) > 0) {
@@ -121,6 +173,9 @@ void Merger::on_welcome(const cluster::Welcome& welcome) {
 }
 
 void Merger::on_publication(NodeId node, engine::Publication& publication, Digest copy) {
+  if (break_at(node)) {
+    return;
+  }
   const SteadyTime now = switchboard_.now();
   const engine::TickNumber tick = publication.tick.number;
   sources_.at(node).published = now;
@@ -132,6 +187,7 @@ void Merger::on_publication(NodeId node, engine::Publication& publication, Diges
   } else if (!next_seq_) {
     present_ = {present_ ? present_->since : now, end_seq};
     last_tick_ = tick;
+    lineage_ = sources_.at(node).lineage;
   } else if (publication.first_seq > *next_seq_) {
     on_closed({node},
               fmt::format("it skipped from report {} to {}", *next_seq_, publication.first_seq));
@@ -140,6 +196,7 @@ void Merger::on_publication(NodeId node, engine::Publication& publication, Diges
     publication.first_seq = *next_seq_;
     next_seq_ = std::max(*next_seq_, end_seq);
     last_tick_ = tick;
+    lineage_ = sources_.at(node).lineage;
     advanced_ = now;
     lacking_.clear();
     first_copies_.emplace(tick, copy);
@@ -176,11 +233,18 @@ void Merger::compare(NodeId node, engine::TickNumber tick, Digest copy) {
   }
 }
 
-// A publisher that is cut off believes that the others are down. One that keeps up knows better.
+// Only a live publisher is believed. One that is cut off may hold a branch that was never settled.
 void Merger::on_condition(NodeId node, const cluster::ClusterCondition& condition) {
-  if (advanced_ - sources_.at(node).published < kStalledAfter / 4) {
-    consumer_.on_condition(condition);
+  Source& source = sources_.at(node);
+  source.condition = condition;
+  if (!condition.live) {
+    return;
   }
+  if (const auto branch = break_at(node)) {
+    throw BrokenFeed("{}, so what it publishes does not go on from report {}", branch_text(*branch),
+                     (next_seq_ ? *next_seq_ : present_->next_seq) - 1);
+  }
+  consumer_.on_time(condition.now, switchboard_.now() - source.opened);
 }
 
 void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable) {
@@ -190,13 +254,13 @@ void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable
     ask_again(node);
     return;
   }
-  if (unavailable.past_reports_missing && next_seq_) {
+  if (unavailable.past_reports_missing && next_seq_ && !break_at(node)) {
     lacking_.insert(node);
     refused_from_[node] = source.asked_from;
     if (lacking_.size() >= publishers_) {
-      throw Error(
-          "no publisher has report {}: {}. It has expired, or seq leapt when a stopped cluster was "
-          "upgraded. Start again without --from-seq.",
+      throw BrokenFeed(
+          "no publisher has report {}: {}. It has expired, is of another history, or was skipped "
+          "when a stopped cluster was upgraded",
           *next_seq_, unavailable.reason);
     }
   }

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "feed/consumer.h"
 #include "net/shortlist.h"
 
@@ -16,13 +17,28 @@ namespace wam::feed {
 
 using recording::NodeId;
 
+// How far a consumer has got, and in which history.
+struct Bookmark {
+  std::uint64_t next_seq = 0;
+  engine::TickNumber last_tick = 0;
+  recording::Lineage lineage;
+};
+
+// The cluster cannot go on from the last report: no publisher has the next, or history has been
+// restored or has begun again.
+class BrokenFeed : public Error {
+ public:
+  using Error::Error;
+};
+
 struct MergerOptions {
   std::vector<recording::Member> members;  // From the cluster file. Publishers send newer ones.
   std::optional<std::uint64_t> from_seq;   // None: start at the present.
   std::uint64_t seed = 1;                  // Spreads consumers over the publishers.
+  std::optional<Bookmark> bookmark;        // In place of `from_seq`.
 };
 
-// on_message() throws Error once every publisher has said that it lacks the next report.
+// on_message() throws BrokenFeed, after which this is of no more use.
 class Merger final : public net::Caller {
  public:
   // `switchboard` and `consumer` must outlive this.
@@ -34,6 +50,12 @@ class Merger final : public net::Caller {
   SteadyTime poll() override;
 
   [[nodiscard]] std::optional<std::uint64_t> next_seq() const { return next_seq_; }
+  [[nodiscard]] std::optional<Bookmark> bookmark() const;
+  [[nodiscard]] const std::vector<recording::Member>& members() const { return members_; }
+  // For a log, while no publication comes.
+  [[nodiscard]] std::string why_silent() const;
+  // Connects afresh to a live publisher, whose first answer gives the time to within a round trip.
+  void ask_the_time();
   // Ticks whose second copy differed from the first.
   [[nodiscard]] std::uint64_t disagreements() const { return disagreements_; }
 
@@ -43,6 +65,9 @@ class Merger final : public net::Caller {
     SteadyTime published;  // Or opened.
     engine::TickNumber tick = 0;
     std::optional<std::uint64_t> asked_from;
+    SteadyTime opened;
+    recording::Lineage lineage;
+    std::optional<cluster::ClusterCondition> condition;
   };
 
   // The newest tick seen while looking for the present.
@@ -53,7 +78,8 @@ class Merger final : public net::Caller {
 
   [[nodiscard]] std::vector<recording::Member> by_preference(
       std::vector<recording::Member> members) const;
-  void on_welcome(const cluster::Welcome& welcome);
+  [[nodiscard]] std::optional<recording::Branch> break_at(NodeId node) const;
+  void on_welcome(NodeId node, const cluster::Welcome& welcome);
   void on_publication(NodeId node, engine::Publication& publication, Digest copy);
   void on_condition(NodeId node, const cluster::ClusterCondition& condition);
   void on_unavailable(NodeId node, const cluster::Unavailable& unavailable);
@@ -77,6 +103,7 @@ class Merger final : public net::Caller {
   std::optional<Present> present_;
   std::optional<std::uint64_t> next_seq_;
   engine::TickNumber last_tick_ = 0;
+  recording::Lineage lineage_;  // Of that tick.
   SteadyTime advanced_;
   SteadyTime polled_;
   std::map<engine::TickNumber, Digest> first_copies_;

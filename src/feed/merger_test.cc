@@ -4,6 +4,7 @@
 #include <random>
 
 #include "net/test_switchboard.h"
+#include "recording/lineage.h"
 
 namespace wam::feed {
 namespace {
@@ -20,8 +21,10 @@ class Publishers : public ::testing::Test, public Consumer {
     wires.on_sent = [this](Line line, const Bytes& message) {
       const auto from = unpack<cluster::Subscribe>(cluster::kSubscribeFormat, message)->from_seq;
       const auto odd = odd_welcomes.find(line.node);
-      say(line, odd != odd_welcomes.end() ? odd->second
-                                          : cluster::Welcome{.members = members, .since = {1, 50}});
+      say(line, odd != odd_welcomes.end()
+                    ? odd->second
+                    : cluster::Welcome{.members = members, .since = {1, 50}, .lineage = lineage});
+      say(line, cluster::ClusterCondition{wires.wall_clock(), odd == odd_welcomes.end()});
       if (from && *from < oldest_kept[line.node]) {
         say(line, cluster::Unavailable{"too old", true});
         return;
@@ -56,6 +59,18 @@ class Publishers : public ::testing::Test, public Consumer {
     }
   }
 
+  // Stops every node, keeps so many ticks, and makes more before a consumer is back.
+  void stop_and_keep(std::size_t kept, Duration unheard) {
+    std::optional<Bookmark> bookmark = merger->bookmark();
+    std::ranges::for_each(std::set(wires.open), [&](Line line) { wires.hang_up(line); });
+    merger.reset();
+    next_seq = kept < ticks.size() ? ticks[kept].first_seq : next_seq;
+    ticks.resize(kept);
+    recording::add_branch(lineage, 2, {kept}, {kept + 1, wires.wall_clock()});
+    run(unheard);
+    wires.caller = &merger.emplace(wires, MergerOptions{cluster_file, {}, 1, bookmark}, *this);
+  }
+
   [[nodiscard]] NodeId first_in_use() const { return wires.open.begin()->node; }
 
   void on_publication(const engine::Publication& publication) override {
@@ -71,6 +86,7 @@ class Publishers : public ::testing::Test, public Consumer {
   std::vector<recording::Member> members = net::TestSwitchboard::members(3);
   std::vector<recording::Member> cluster_file = members;
   std::map<NodeId, cluster::Welcome> odd_welcomes;
+  recording::Lineage lineage{{.id = 1, .first_tick = 1}};
   std::optional<Merger> merger;
   std::vector<engine::Publication> ticks;
   std::uint64_t next_seq = 1;
@@ -183,6 +199,40 @@ TEST_F(Publishers, ReportsThatNobodyHasAreAnErrorAndNotAGap) {
   EXPECT_TRUE(seen.empty());
 }
 
+TEST_F(Publishers, ARestartThatLosesNothingIsNoBreak) {
+  start(1);
+  stop_and_keep(ticks.size(), 1s);
+  run(1s);
+  EXPECT_EQ(seen.size(), next_seq - 1);
+}
+
+TEST_F(Publishers, ARestoredHistoryIsNamedEvenOnceItsSeqHasCaughtUp) {
+  start(1);
+  const std::size_t before = seen.size();
+  stop_and_keep(20, 5s);
+  EXPECT_THAT([&] { run(1s); }, ThrowsMessage<BrokenFeed>(HasSubstr("from disks that ended at")));
+  EXPECT_EQ(seen.size(), before);
+}
+
+TEST_F(Publishers, AHistoryThatBeganAgainIsNamed) {
+  start(std::nullopt);
+  stop_and_keep(0, 100ms);
+  EXPECT_THAT([&] { run(1s); }, ThrowsMessage<BrokenFeed>(HasSubstr("history began")));
+}
+
+TEST_F(Publishers, ANodeThatIsCutOffWithAnUnsettledBranchBreaksNothing) {
+  start(1);
+  const NodeId cut_off = first_in_use();
+  odd_welcomes[cut_off] = {.members = members, .since = {2, 9}, .lineage = lineage};
+  recording::add_branch(odd_welcomes[cut_off].lineage, 9, {8}, {9});
+  wires.kill(cut_off);
+  wires.restart(cut_off);
+  run(1s);
+  EXPECT_THAT(merger->why_silent(), HasSubstr("does not publish yet"));
+  run(5s);
+  EXPECT_EQ(seen.size(), next_seq - 1);
+}
+
 TEST_F(Publishers, FollowsTheVotersToNodesThatTheFileDoesNotName) {
   members = net::TestSwitchboard::members(6);
   members.erase(members.begin(), members.begin() + 3);
@@ -192,7 +242,7 @@ TEST_F(Publishers, FollowsTheVotersToNodesThatTheFileDoesNotName) {
 }
 
 TEST_F(Publishers, KeepsTheNodesThatAnOlderWelcomeLacks) {
-  odd_welcomes[3] = {members};
+  odd_welcomes[3] = {.members = members, .lineage = lineage};
   members = net::TestSwitchboard::members(5);
   members.erase(members.begin(), members.begin() + 2);
   cluster_file = members;

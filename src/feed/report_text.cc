@@ -33,17 +33,17 @@ void put_flag(std::string& out, bool set, bool known) {
   }
 }
 
-// SBS has room for six hex digits. Those from F00000 up stand for aircraft that share an address.
+// SBS has room for six hex digits, and many readers drop a line with anything else there. So a
+// target with no ICAO address of its own gets one from a block that Annex 10 gives to no state.
 std::string sbs_address(const engine::Report& report) {
-  constexpr std::uint32_t kFirstTwin = 0xF00000;
-  if (report.target.twin != 0) {
-    return fmt::format("~{:06X}", kFirstTwin + report.track % 0x100000);
-  }
-  if (report.address_type == engine::AddressType::kNonIcao) {
-    return fmt::format("~{:06X}", report.target.id);
-  }
+  constexpr std::uint32_t kBlockSize = 0x100000;
+  constexpr std::uint32_t kModeAcBlock = 0xD00000;
+  constexpr std::uint32_t kModeSBlock = 0xB00000;
   if (report.target.kind == engine::TargetKind::kModeAc) {
-    return fmt::format("~{:06X}", report.target.id % kFirstTwin);
+    return fmt::format("{:06X}", kModeAcBlock + report.target.id % kBlockSize);
+  }
+  if (report.target.twin != 0 || report.address_type == engine::AddressType::kNonIcao) {
+    return fmt::format("{:06X}", kModeSBlock + report.track % kBlockSize);
   }
   return target_name(report.target);
 }

@@ -21,6 +21,9 @@ UdpSender::UdpSender(net::Loop& loop, const net::Endpoint& to, const MulticastOp
   try {
     const ip::udp::endpoint address(ip::make_address(net::resolve(to.host)), to.port);
     state_ = std::make_unique<State>(State{{loop.context(), address.protocol()}, address});
+    // A host that is off fills the buffer while its address is sought, and must hold up no other.
+    state_->socket.non_blocking(true);
+    state_->socket.set_option(boost::asio::socket_base::send_buffer_size(4 << 20));
     state_->socket.set_option(ip::multicast::hops(multicast.hops));
     if (!multicast.interface.empty()) {
       state_->socket.set_option(

@@ -31,7 +31,7 @@ TEST(Writer, SbsHas22Fields) {
       written({OutputFormat::kSbs}, {test_report(), kBare}),
       "MSG,3,1,1,ABCDEF,1,2026/12/13,12:00:00.000,2026/12/13,12:00:00.125,WAM12,35000,435,333,"
       "-33.500000,-70.250000,1000,7700,0,-1,0,0\r\n"
-      "MSG,3,1,1,~00001A,1,1970/01/01,00:00:00.000,1970/01/01,00:00:00.000,,,,,"
+      "MSG,3,1,1,D0001A,1,1970/01/01,00:00:00.000,1970/01/01,00:00:00.000,,,,,"
       "0.000000,0.000000,,,,,0,\r\n");
 }
 
@@ -60,7 +60,7 @@ TEST(Writer, EveryFormatCarriesWhatATransponderFlags) {
                         R"("non_icao_address":true)"));
   EXPECT_THAT(written({OutputFormat::kCsv}, {report}), EndsWith(",90,1,1,1,minimum_fuel,1\n"));
   EXPECT_THAT(written({OutputFormat::kSbs}, {report}),
-              AllOf(HasSubstr(",~ABCDEF,"), EndsWith(",1200,-1,-1,-1,-1\r\n")));
+              AllOf(HasSubstr(",B00FFF,"), EndsWith(",1200,-1,-1,-1,-1\r\n")));
 
   engine::Report later = test_report();
   later.squawk = 01200;

@@ -1,6 +1,8 @@
 #include "net/output_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 #include <cerrno>
 #include <system_error>
 
@@ -17,8 +19,12 @@ OutputFile::OutputFile(const std::filesystem::path& path, Mode mode)
   }
   const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (mode == Mode::kAppend ? O_APPEND : O_TRUNC);
   descriptor_ = Descriptor(path == "-" ? ::dup(STDOUT_FILENO) : ::open(path.c_str(), flags, 0666));
-  if (descriptor_.get() < 0) {
-    throw Error("{}: cannot open: {}", name_, std::generic_category().message(errno));
+  require(descriptor_.get() >= 0, "open");
+}
+
+void OutputFile::require(bool succeeded, std::string_view action) const {
+  if (!succeeded) {
+    throw Error("{}: cannot {}: {}", name_, action, std::generic_category().message(errno));
   }
 }
 
@@ -27,10 +33,32 @@ void OutputFile::write(std::string_view bytes) {
     const ssize_t written = ::write(descriptor_.get(), bytes.data(), bytes.size());
     if (written >= 0) {
       bytes.remove_prefix(static_cast<std::size_t>(written));
-    } else if (errno != EINTR) {
-      throw Error("{}: cannot write: {}", name_, std::generic_category().message(errno));
+    } else {
+      require(errno == EINTR, "write");
     }
   }
+}
+
+void OutputFile::sync() { require(::fdatasync(descriptor_.get()) == 0, "sync"); }
+
+void OutputFile::truncate(std::uint64_t size) {
+  require(::ftruncate(descriptor_.get(), static_cast<off_t>(size)) == 0, "truncate");
+}
+
+OutputFile::Status OutputFile::status() const {
+  struct stat found {};
+  require(::fstat(descriptor_.get(), &found) == 0, "examine");
+  return {S_ISREG(found.st_mode), found.st_ino, static_cast<std::uint64_t>(found.st_size)};
+}
+
+bool OutputFile::lock() {
+  return !status().is_regular || ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 ||
+         errno != EWOULDBLOCK;
+}
+
+void detach_standard_output() {
+  const Descriptor nowhere(::open("/dev/null", O_WRONLY | O_CLOEXEC));
+  ::dup2(nowhere.get(), STDOUT_FILENO);
 }
 
 }  // namespace wam::net

@@ -2,6 +2,7 @@
 // a full disk is an error.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -14,13 +15,29 @@ class OutputFile {
  public:
   enum class Mode : bool { kReplace, kAppend };
 
-  // "-" is standard output. Both throw Error.
+  struct Status {
+    bool is_regular = false;
+    std::uint64_t inode = 0;
+    std::uint64_t size = 0;
+  };
+
+  // "-" is standard output. All throw Error.
   explicit OutputFile(const std::filesystem::path& path, Mode mode = Mode::kReplace);
   void write(std::string_view bytes);
+  void sync();
+  void truncate(std::uint64_t size);
+  [[nodiscard]] Status status() const;
+  // Until this is gone. False if it is a regular file that another has locked.
+  [[nodiscard]] bool lock();
 
  private:
+  void require(bool succeeded, std::string_view action) const;
+
   std::string name_;
   Descriptor descriptor_;
 };
+
+// Leaves an OutputFile of "-" as the only way to standard output.
+void detach_standard_output();
 
 }  // namespace wam::net

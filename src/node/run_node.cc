@@ -10,6 +10,7 @@
 #include "net/cluster_file.h"
 #include "net/loop.h"
 #include "net/members.h"
+#include "net/watchdog.h"
 #include "node/certificate.h"
 #include "node/etcd/program.h"
 #include "node/node_log.h"
@@ -51,7 +52,8 @@ std::size_t client_limit() {
 
 class RunningNode {
  public:
-  RunningNode(const NodeCommand& command, const net::ClusterFile& file) {
+  RunningNode(const NodeCommand& command, const net::ClusterFile& file, net::Watchdog& watchdog)
+      : watchdog_(watchdog) {
     loop_.on_stop_signal([this] { loop_.stop(); });
     // The recording locks the folder, so a second node on it fails before it can touch anything.
     patiently([&] { recording_.emplace(recording::real_file_system(), command.data); });
@@ -105,6 +107,7 @@ class RunningNode {
 
   void tell_console() {
     console_->on_status(node_->status());
+    watchdog_.reassure();
     console_timer_.after(console::Console::kBetweenStatuses, [this] { tell_console(); });
   }
 
@@ -113,6 +116,7 @@ class RunningNode {
     farewell_timer_.after(kFarewell, [this] { loop_.stop(); });
   }
 
+  net::Watchdog& watchdog_;
   net::Loop loop_;
   net::Timer poll_timer_{loop_};
   std::optional<SteadyTime> served_for_;  // The seal that the last round was for.
@@ -128,6 +132,7 @@ class RunningNode {
 }  // namespace
 
 void run_node(const NodeCommand& command, cluster::NodeOptions hooks) {
+  net::Watchdog watchdog;
   const net::ClusterFile file = net::read_cluster_file(command.cluster_file);
   const recording::Member& self = file.member_named(command.name);
   // Wrong keys are refused before anything is written.
@@ -141,7 +146,7 @@ void run_node(const NodeCommand& command, cluster::NodeOptions hooks) {
 
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // Whoever read the log may have gone.
   const NodeLog log(command.name, command.verbose);
-  RunningNode node(command, file);
+  RunningNode node(command, file, watchdog);
   spdlog::info("started at {}", net::address_text(self));
   node.run(std::move(hooks));
   spdlog::info("stopping");

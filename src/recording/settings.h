@@ -106,6 +106,7 @@ struct Settings {
   Lineage lineage;
   std::vector<RevokedHolder> revoked_holders;
   SettingsLog log;
+  std::optional<Geodetic> reference_point;  // Kept from the first change on. See reference_point.h.
 
   bool operator==(const Settings&) const = default;
 

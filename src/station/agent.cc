@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "net/watchdog.h"
 #include "recording/whole_file.h"
 #include "station/beast/input.h"
 #include "station/gateway_plan.h"
@@ -70,10 +71,11 @@ class Agent {
     loop_.on_stop_signal([this] { stopped_ = true; });
   }
 
-  void run() {
+  void run(net::Watchdog& watchdog) {
     SteadyTime warn_at = net::steady_now() + kWarnEvery;
     SteadyTime report_at = net::steady_now() + kReportEvery;
     while (!stopped_ && (!ended_ || held() > 0 || spool_news_.has_more)) {
+      watchdog.reassure();
       read_when_due();  // Also notices a receiver that has gone silent.
       loop_.run_for(SpoolWorker::kWriteEvery);
       spool_news_ = spool_.exchange(link_.sender().outbox().old_receptions() < kLoadBelow);
@@ -204,7 +206,8 @@ class Agent {
 }  // namespace
 
 void run_agent(const net::ClusterFile& cluster, const AgentOptions& options) {
-  Agent(cluster, options).run();
+  net::Watchdog watchdog;
+  Agent(cluster, options).run(watchdog);
 }
 
 }  // namespace wam::station

@@ -26,9 +26,10 @@ std::vector<Bytes> seeds() {
   first.first_seq = 81;
   const Network network{.stations = {{1, "A", {-33, -70}}, {300, "B"}}, .beacons = {{3}}};
   return {
-      serial::encode(Messages{cluster::Welcome{net::TestSwitchboard::members(3), network}, first,
-                              cluster::ClusterCondition{first.tick.time, true, true, {2}}, second,
-                              first, cluster::Unavailable{"gone", true}}),
+      serial::encode(Messages{
+          cluster::welcome_for({.members = net::TestSwitchboard::members(3), .network = network}),
+          first, cluster::ClusterCondition{first.tick.time, true, true, {2}}, second, first,
+          cluster::Unavailable{"gone", true}}),
       serial::encode(cluster::Subscribe{81})};
 }
 
@@ -40,12 +41,11 @@ void try_input(ByteView input) {
   }
   using enum feed::OutputFormat;
   net::TestSwitchboard wires;
-  feed::FanOut outputs([&] { return wires.now(); });
+  feed::FanOut outputs([&] { return wires.now(); }, feed::FanOut::Wants::kOnlyCurrent);
   for (const feed::OutputFormat format : {kJson, kCsv, kSbs, kGeoJson}) {
-    outputs.add(feed::make_writer({format}, [](std::string_view) {}),
-                feed::FanOut::Wants::kEverything);
+    outputs.add(feed::make_writer({format}, [](std::string_view) {}));
   }
-  outputs.add(feed::make_writer({kAsterix}, check_block), feed::FanOut::Wants::kOnlyCurrent);
+  outputs.add(feed::make_writer({kAsterix}, check_block));
   feed::Merger merger(wires, {net::TestSwitchboard::members(3), 81}, outputs);
   wires.caller = &merger;
   wires.on_sent = [&](net::Line line, const Bytes&) {

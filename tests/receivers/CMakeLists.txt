@@ -1,6 +1,7 @@
 # Real processes from a receiver's port to a consumer's. They share their tools with bench/.
 set(WAM_RECEIVER_TEST_PORT 27600 CACHE STRING "The first of 300 ports for the tests of receivers")
 math(EXPR second_port "${WAM_RECEIVER_TEST_PORT} + 200")
+math(EXPR third_port "${WAM_RECEIVER_TEST_PORT} + 270")
 
 add_test(NAME Receivers.BeastToAsterixWhileANodeIsKilled
          COMMAND python3 ${PROJECT_SOURCE_DIR}/bench/receivers_to_asterix.py --scenario small
@@ -10,5 +11,9 @@ add_test(NAME Receivers.AgentsAndConsumers
          COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
                  WAM=$<TARGET_FILE:wam> BASE_PORT=${second_port}
                  python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_edges.py)
+add_test(NAME Receivers.FeedsThroughStallsAndRestores
+         COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
+                 WAM=$<TARGET_FILE:wam> BASE_PORT=${third_port}
+                 python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_feeds.py)
 set_tests_properties(Receivers.BeastToAsterixWhileANodeIsKilled Receivers.AgentsAndConsumers
-                     PROPERTIES LABELS processes TIMEOUT 300)
+                     Receivers.FeedsThroughStallsAndRestores PROPERTIES LABELS processes TIMEOUT 300)

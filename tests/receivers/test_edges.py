@@ -2,6 +2,7 @@
 
 import collections
 import csv
+import itertools
 import json
 import os
 import shutil
@@ -32,6 +33,11 @@ def beast(frame, ticks):
     return bytes([0x1A, 0x31 + len(payload) // 7]) + body.replace(b"\x1a", b"\x1a\x1a")
 
 
+def place_of(report):
+    """To the precision of ASTERIX."""
+    return tuple(round(float(report[axis]) * 2**25 / 180) for axis in ("lat", "lon"))
+
+
 def eventually(condition, seconds=30):
     deadline = time.monotonic() + seconds
     while not (result := condition()):
@@ -50,12 +56,14 @@ def connect(port):
     return eventually(attempt)
 
 
-class Edges(unittest.TestCase):
+class OnCluster(unittest.TestCase):
+    SECONDS = 10
+
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="wam-edges-")))
         self.flight = self.folder / "run"
         self.log = self.folder / "log"
-        harness.simulate(WAM, "small", 1, 10, self.flight)
+        harness.simulate(WAM, "small", 1, self.SECONDS, self.flight)
         self.station = next(csv.DictReader(self.lines(self.flight / "stations.csv")))["id"]
         self.cluster = LocalCluster(WAM, self.folder / "data", 3)
         self.addCleanup(self.cluster.stop)
@@ -70,6 +78,8 @@ class Edges(unittest.TestCase):
         self.addCleanup(stop, process)
         return process
 
+
+class Edges(OnCluster):
     def agent(self, *more, station=None):
         who = ("--id", station or self.station, "--receiver", "dump1090-mutability")
         return self.start(WAM, "station", *self.to_cluster, *who, *more)
@@ -167,7 +177,8 @@ class Edges(unittest.TestCase):
         pcap = self.folder / "feed.pcap"
         with asterix_capture.Capture(pcap, group="239.255.86.0") as capture:
             on_loopback = ("--multicast-interface", "127.0.0.1", "--multicast-ttl", 0)
-            outputs = ("--asterix-udp", capture.address, *on_loopback, "--sbs", BASE_PORT + 53)
+            udp = ("--asterix-udp", capture.address, "--sac", 1, "--sic", 2, *on_loopback)
+            outputs = (*udp, "--sbs", BASE_PORT + 53)
             feed = self.start(WAM, "feed", *self.to_cluster, *outputs, out=first)
             with connect(BASE_PORT + 53) as client, client.makefile() as sbs:
                 player = self.start(WAM, "play", self.flight, *self.to_cluster)
@@ -185,12 +196,19 @@ class Edges(unittest.TestCase):
         self.assertEqual(seqs, sorted(set(seqs)))
         self.assertEqual(asterix_capture.count_malformed(pcap), 0)
         reports = list(asterix_capture.reports(pcap, collections.defaultdict(int)))
-        self.assertEqual(len({(each["target"], each["time_ns"]) for each in reports}), len(seqs))
 
         self.start(WAM, "feed", *self.to_cluster, "--from-seq", 1, "--format", "csv", out=whole)
         eventually(lambda: len(self.lines(whole)) > seqs[-1])
         resumed = [int(row["seq"]) for row in csv.DictReader(self.lines(whole))]
         self.assertEqual(resumed, list(range(1, len(resumed) + 1)))
+
+        # UDP and standard output each have all but one run of reports: those of the restart.
+        seq_of = {place_of(row): int(row["seq"]) for row in csv.DictReader(self.lines(whole))}
+        for sent in (seqs, [seq_of[place_of(report)] for report in reports]):
+            steps = [new - old for old, new in itertools.pairwise(sent) if new != old + 1]
+            self.assertEqual((sent[0], sent[-1]), (1, seqs[-1]))
+            self.assertLessEqual(len(steps), 1)
+            self.assertGreater(min(steps, default=1), 0)
 
 
 if __name__ == "__main__":

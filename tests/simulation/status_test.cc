@@ -36,7 +36,24 @@ TEST(Status, SaysNotServingWhileAllDisksButOneAreFull) {
   EXPECT_FALSE(fill(2));
   EXPECT_TRUE(verdict_has(engine::Cause::kNotSaving));
   EXPECT_LT(world.process(3)->node().status().since_last_tick, 1s);
+
+  // What cannot be recorded is not published, and consumers are told why.
+  const std::uint64_t reports = world.witness.reports();
+  const engine::TickNumber from = world.witness.last_tick();
+  world.timeline.run_for(3s);
+  EXPECT_EQ(world.witness.reports(), reports);
+  int verdicts = 0;
+  for (const auto& [tick, seen] : world.witness.ticks()) {
+    if (const auto& verdict = seen.publication.verdict; verdict && tick > from) {
+      ++verdicts;
+      EXPECT_EQ(verdict->fitness, engine::Fitness::kUnfit);
+      EXPECT_TRUE(verdict->has(engine::Cause::kNotSaving));
+    }
+  }
+  EXPECT_GE(verdicts, 2);
+
   EXPECT_TRUE(serving_with(2, std::uint64_t{1} << 40));
+  EXPECT_GT(world.witness.reports(), reports);
 }
 
 // Of the moments in and after a fault at n1, those at which another node calls itself unfit.

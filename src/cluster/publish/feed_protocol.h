@@ -9,6 +9,7 @@
 
 #include "base/envelope.h"
 #include "engine/report.h"
+#include "recording/reference_point.h"
 #include "recording/settings.h"
 
 namespace wam::cluster {
@@ -30,10 +31,20 @@ struct Welcome {
   std::vector<recording::Member> members;  // The voters among them publish.
   Network network;
   serial::Edition<2> edition_2;
-  recording::Position since;  // Of the settings that these come from.
+  recording::Position since;   // Of the settings that these come from.
+  recording::Lineage lineage;  // Of the publications that follow.
+  std::optional<Geodetic> reference_point;
 };
 
-// Sent once a second.
+[[nodiscard]] inline Welcome welcome_for(const recording::Settings& settings) {
+  return {.members = settings.members,
+          .network = settings.network,
+          .since = settings.since,
+          .lineage = settings.lineage,
+          .reference_point = recording::reference_point(settings)};
+}
+
+// Sent after the first welcome, and then once a second.
 struct ClusterCondition {
   WallTime now;  // The publisher's estimate of tick time.
   bool live = false;

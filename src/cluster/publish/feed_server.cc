@@ -5,11 +5,14 @@
 #include <utility>
 
 #include "cluster/compute/checkpoints.h"
+#include "recording/lineage.h"
 
 namespace wam::cluster {
 namespace {
 
 constexpr Duration kLiveWithin = 750ms;
+// By then a live publisher has all that any other had published when the consumer asked.
+constexpr Duration kCaughtUpAfter = 2s;
 constexpr std::size_t kRecentTicks = 400;
 constexpr TickNumber kStoreEveryTicks = 20;
 constexpr std::size_t kMostStoresUnderWay = 60;  // Past that the disk has stalled; repair fills in.
@@ -56,7 +59,8 @@ void FeedServer::on_publication(const SharedPublication& publication) {
   mesh_.count("reports_published", publication->reports.size());
   for (auto& [client, subscriber] : subscribers_) {
     if (!subscriber.next_seq && live()) {
-      subscriber = {subscriber.version, publication->first_seq, tick};
+      subscriber.next_seq = publication->first_seq;
+      subscriber.next_tick = tick;
     }
   }
   serve_all();
@@ -88,33 +92,38 @@ void FeedServer::store() {
       });
 }
 
-Welcome FeedServer::welcome() const {
+// Comes before any other message, so that a consumer knows whose history a publication is.
+void FeedServer::welcome(ClientId client, Subscriber& subscriber) {
   const recording::Settings& settings = mesh_.settings();
-  return {.members = settings.members, .network = settings.network, .since = settings.since};
+  if (std::exchange(subscriber.welcomed_with, settings.since) != settings.since) {
+    mesh_.shell().send_to_client(client, message_of(welcome_for(settings), subscriber.version));
+  }
 }
 
 void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe, std::uint8_t version) {
-  Subscriber subscriber{version};
+  Subscriber subscriber{.version = version, .subscribed = mesh_.now()};
   if (subscribe.from_seq) {
     subscriber.next_seq = std::max<std::uint64_t>(*subscribe.from_seq, 1);
   }
-  if (subscribers_.emplace(client, subscriber).second) {
-    mesh_.shell().send_to_client(client, message_of(welcome(), version));
+  if (const auto [added, is_new] = subscribers_.emplace(client, subscriber); is_new) {
+    welcome(client, added->second);
+    condition_.now = clock_.read(mesh_.now());
+    condition_.live = live();
+    mesh_.shell().send_to_client(client, message_of(condition_, version));
   }
 }
 
-void FeedServer::tell_everyone(const FeedMessage& message) {
-  for (const auto& [client, subscriber] : subscribers_) {
+void FeedServer::tell_everyone(const ClusterCondition& condition) {
+  condition_ = condition;
+  for (auto& [client, subscriber] : subscribers_) {
     if (mesh_.shell().unsent_bytes(client) < 2 * kMostUnsentBytes) {
-      mesh_.shell().send_to_client(client, message_of(message, subscriber.version));
+      welcome(client, subscriber);
+      mesh_.shell().send_to_client(client, message_of(condition, subscriber.version));
     }
   }
 }
 
 void FeedServer::poll() {
-  if (std::exchange(welcomed_with_, mesh_.settings().since) != mesh_.settings().since) {
-    tell_everyone(welcome());
-  }
   mesh_.mine().engine.publishing_live = live();
   if (!mesh_.mine().engine.published) {
     store();
@@ -122,7 +131,25 @@ void FeedServer::poll() {
   while (!subscribers_.empty() && (!mesh_.is_voter() || mesh_.mine().engine.out_of_service)) {
     turn_away(subscribers_.begin()->first, {"this node does not publish"});
   }
+  turn_away_those_ahead();
   serve_all();
+}
+
+// They have had their reports from a history that has since been replaced, or asked in error.
+void FeedServer::turn_away_those_ahead() {
+  if (!live()) {
+    return;
+  }
+  const std::uint64_t next_seq = seq_after(*recent_.back().publication);
+  for (auto next = subscribers_.begin(); next != subscribers_.end();) {
+    const auto& [client, subscriber] = *next++;
+    if (subscriber.next_seq > next_seq && mesh_.now() - subscriber.subscribed > kCaughtUpAfter) {
+      const recording::Lineage& lineage = mesh_.settings().lineage;
+      turn_away(client, {fmt::format("the next report will be {}{}", next_seq,
+                                     lineage.empty() ? "" : ", and " + branch_text(lineage.back())),
+                         true});
+    }
+  }
 }
 
 void FeedServer::serve_all() {
@@ -164,6 +191,7 @@ void FeedServer::serve(ClientId client, Subscriber& subscriber) {
     if (!message) {
       message = message_of(*recent.publication, subscriber.version);
     }
+    welcome(client, subscriber);
     mesh_.shell().send_to_client(client, message);
     subscriber.advance_past(*recent.publication);
   }
@@ -177,12 +205,12 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
   subscriber.reading = true;
   jobs_.read(
       Queue::kReads,
-      [seq = *subscriber.next_seq,
-       version = subscriber.version](const recording::Recording& recording) {
-        Stored stored{.after = {version}};
-        for (engine::Publication& publication : recording.read_publications(seq, kTicksPerRead)) {
+      [subscriber](const recording::Recording& recording) {
+        Stored stored{.after = subscriber};
+        for (engine::Publication& publication :
+             recording.read_publications(*subscriber.next_seq, kTicksPerRead)) {
           stored.after.advance_past(publication);
-          stored.messages.push_back(message_of(std::move(publication), version));
+          stored.messages.push_back(message_of(std::move(publication), subscriber.version));
         }
         return stored;
       },
@@ -197,10 +225,12 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
               {fmt::format("this node does not have report {}", *found->second.next_seq), true});
           return;
         }
+        found->second = stored.after;
+        found->second.reading = false;
+        welcome(client, found->second);
         for (const SharedBytes& message : stored.messages) {
           mesh_.shell().send_to_client(client, message);
         }
-        found->second = stored.after;
         serve(client, found->second);
       });
 }

@@ -26,7 +26,7 @@ class FeedServer {
   void on_publication(const SharedPublication& publication);
   void on_subscribe(ClientId client, const Subscribe& subscribe, std::uint8_t version);
   void on_closed(ClientId client) { subscribers_.erase(client); }
-  void tell_everyone(const FeedMessage& message);
+  void tell_everyone(const ClusterCondition& condition);
   void poll();
 
   // Whether the newest publication is of the present.
@@ -43,16 +43,19 @@ class FeedServer {
     std::optional<std::uint64_t> next_seq;  // None until one who starts at the present has started.
     std::optional<TickNumber> next_tick;    // None until it has had a publication.
     bool reading = false;
+    SteadyTime subscribed;
+    std::optional<Position> welcomed_with;
 
     void advance_past(const engine::Publication& publication);
   };
 
   void serve_all();
+  void welcome(ClientId client, Subscriber& subscriber);
+  void turn_away_those_ahead();
   void serve(ClientId client, Subscriber& subscriber);
   [[nodiscard]] std::optional<std::size_t> next_recent(const Subscriber& subscriber) const;
   void read_stored(ClientId client, Subscriber& subscriber);
   void turn_away(ClientId client, const Unavailable& why);
-  [[nodiscard]] Welcome welcome() const;
   void store();
 
   Mesh& mesh_;
@@ -63,7 +66,7 @@ class FeedServer {
   std::vector<SharedPublication> unstored_;
   std::size_t stores_under_way_ = 0;
   std::map<ClientId, Subscriber> subscribers_;
-  Position welcomed_with_;
+  ClusterCondition condition_;  // The last that was sent.
 };
 
 }  // namespace wam::cluster

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/consensus/membership.h"
+#include "recording/reference_point.h"
 #include "recording/settings_log.h"
 
 namespace wam::cluster {
@@ -19,6 +20,7 @@ void reply(Shell& shell, ClientId client, const OperatorReply& answer) {
 }
 
 void SettingsDesk::on_change(ClientId client, ChangeSettings change, const Identity& author) {
+  change.settings.reference_point = recording::reference_point(mesh_.settings());
   recording::log_change(mesh_.settings(), change.settings, mesh_.shell().wall_clock(),
                         "operator " + author.certificate.value_or(Certificate{}).name);
   if (const auto objection = objection_to(change.settings, mesh_.settings())) {

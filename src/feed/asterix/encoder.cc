@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <algorithm>
+#include <limits>
 
 #include "base/error.h"
 
@@ -16,6 +17,7 @@ constexpr Step kOldestReport = 1500ms / kStep;
 constexpr Step kAbandonedAfter = 5min / kStep;
 constexpr Step kOverflowShownFor = 6s / kStep;  // Longer than the time between two reports.
 
+// As the one source of a feed with no file of areas does.
 bool renumbers_unasked(const Source& source) { return !source.first_track && !source.may_renumber; }
 
 void require_fit(const Site& site, const Network& network) {
@@ -30,8 +32,7 @@ void require_fit(const Site& site, const Network& network) {
   if (renumbers_unasked(source) && network.stations.size() > kMostStations) {
     throw Error(
         "in a network of over {} stations, two feeds could give one aircraft different numbers in "
-        "ASTERIX source {}/{}; make a new file for --asterix-areas with `wam network areas`, or "
-        "accept that with a column first_track that says \"all\"",
+        "ASTERIX source {}/{}; make a file for --asterix-areas with `wam network areas`",
         kMostStations, source.id.sac, source.id.sic);
   }
 }
@@ -52,6 +53,9 @@ void Encoder::on_welcome(const cluster::Welcome& welcome) {
   state_.members = welcome.members;
   for (Part& part : parts_) {
     part.site.describe(welcome.network);
+    if (welcome.reference_point) {
+      part.site.refer_to(*welcome.reference_point);
+    }
     if (!welcomed_) {
       require_fit(part.site, welcome.network);
     }
@@ -81,6 +85,17 @@ void Encoder::on_publication(const engine::Publication& publication) {
     state_.network = publication.condition;
     state_.verdict = publication.verdict;
     send_status(now);
+  }
+}
+
+// No number rests, or this feed would number the next tracks unlike one that starts now.
+void Encoder::on_break() {
+  for (Part& part : parts_) {
+    for (TrackTable::Track* track : part.tracks.silent_since(std::numeric_limits<Step>::max())) {
+      end_track(part, *track, track->last);
+    }
+    part.tracks = {};
+    reports_.flush();
   }
 }
 

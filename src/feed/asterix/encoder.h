@@ -18,6 +18,7 @@ class Encoder final : public Consumer {
   // Throws Error if an area has too many stations from the start. One that grows is flagged.
   void on_welcome(const cluster::Welcome& welcome) override;
   void on_publication(const engine::Publication& publication) override;
+  void on_break() override;
   void on_silence(WallTime now) override;
 
  private:

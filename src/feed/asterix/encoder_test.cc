@@ -47,7 +47,8 @@ class Asterix : public ::testing::Test {
 
   void start(const std::vector<Source>& sources, StationId stations = 220) {
     encoder.emplace(sources, [this](std::string_view block) { blocks.emplace_back(block); });
-    encoder->on_welcome({net::TestSwitchboard::members(3), grid(stations)});
+    encoder->on_welcome(cluster::welcome_for(
+        {.members = net::TestSwitchboard::members(3), .network = grid(stations)}));
   }
 
   void publish(std::vector<engine::Report> reports, std::vector<engine::TrackEnd> ended = {}) {
@@ -229,9 +230,16 @@ TEST_F(Asterix, PastTheNumbersOfOneSourceALaterFeedStillNumbersAlike) {
   EXPECT_THAT(fields["019_550_OVL"], ElementsAre(0, 0, 0, 0, 0, 1));
 }
 
-TEST_F(Asterix, AFileOfAreasWithoutFirstTracksStillCarriesEveryTrack) {
+TEST_F(Asterix, AFileOfAreasMustSayWhichTracksEachCarries) {
   ScratchFolder folder;
-  start(read_sources(folder.write("a.csv", "sac,sic,south,west,north,east\n1,2,-90,-80,0,0\n")));
+  EXPECT_THAT(
+      [&] {
+        return read_sources(
+            folder.write("old.csv", "sac,sic,south,west,north,east\n1,2,-90,-80,0,0\n"));
+      },
+      ::testing::ThrowsMessage<Error>(HasSubstr("first_track")));
+  start(read_sources(
+      folder.write("a.csv", "sac,sic,south,west,north,east,first_track\n1,2,-90,-80,0,0,all\n")));
   publish({aircraft(7), aircraft(20'480 + 7)});
   EXPECT_THAT(decode({"020_161_TRN"})["020_161_TRN"], ElementsAre(7, 8));
   EXPECT_THROW(std::ignore = read_sources(folder.write(
@@ -256,13 +264,45 @@ TEST_F(Asterix, ALargeNetworkMustSayHowItsTracksAreNumbered) {
     return read_sources(folder.write(
         "a.csv", "sac,sic,south,west,north,east,first_track\n1,2,-90,-80,-33.4,0," + first_track));
   };
-  EXPECT_NO_THROW(start(corner(""), 255));
-  EXPECT_THROW(start(corner(""), 256), Error);
+  const Source without_file{{1, 2}, {-90, -80, -33.4, 0}};
+  EXPECT_NO_THROW(start({without_file}, 255));
+  EXPECT_THROW(start({without_file}, 256), Error);
+  EXPECT_THROW(corner(""), Error);
   EXPECT_NO_THROW(start(corner("all"), 256));
   EXPECT_NO_THROW(start(corner("0"), 256));
   EXPECT_THROW(corner("0\n1,3,-90,-80,-33.4,0,8192"), Error);
   EXPECT_THROW(corner("0\n1,3,-90,-80,-33.4,0,0"), Error);
   EXPECT_THROW(corner("0\n1,3,-90,-80,-33.4,0,all"), Error);
+}
+
+TEST_F(Asterix, EachAreaRefersToItsNearestPointToTheClustersWhateverItsStations) {
+  ScratchFolder folder;
+  const auto sources = read_sources(folder.write(
+      "a.csv",
+      "sac,sic,south,west,north,east,first_track,reference_lat,reference_lon\n"
+      "1,1,-40,-80,-30,-60,0,,\n1,2,-30,-68,0,170,0,,\n1,3,-50,-80,-40,0,0,-45.5,-71\n"));
+  for (const StationId stations : {5, 220}) {
+    start(sources);
+    encoder->on_welcome({.network = grid(stations), .reference_point = Geodetic{-34, -72}});
+    publish_condition();
+  }
+  Fields fields = decode({"019_600_LAT", "019_600_LON"});
+  const auto are = [](const std::vector<double>& degrees) {
+    return ::testing::Pointwise(DoubleNear(1e-6), degrees);
+  };
+  EXPECT_THAT(fields["019_600_LAT"], are({-34, -30, -45.5, -34, -30, -45.5}));
+  EXPECT_THAT(fields["019_600_LON"], are({-72, -68, -71, -72, -68, -71}));
+}
+
+TEST_F(Asterix, ABreakInHistoryEndsEveryTrackAndFreesItsNumber) {
+  publish({aircraft(7)});
+  encoder->on_break();
+  engine::Report other = aircraft(8, 2s);
+  other.track = 7;
+  publish({other});
+  Fields fields = decode({"020_161_TRN", "020_170_TRE"});
+  EXPECT_THAT(fields["020_161_TRN"], ElementsAre(7, 7, 7));
+  EXPECT_THAT(fields["020_170_TRE"], ElementsAre(0, 1, 0));
 }
 
 TEST_F(Asterix, ATrackPassesFromOneAreaToTheNext) {

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "geo/csv_reader.h"
 #include "geo/geodesy.h"
+#include "recording/reference_point.h"
 
 namespace wam::feed::asterix {
 namespace {
@@ -51,18 +52,8 @@ void split(const Area& area, std::span<Geodetic> stations, std::vector<Area>& ar
   split(high, stations.subspan(half), areas);
 }
 
-// Rounded to whole degrees, so that an edit of the network seldom moves it.
-Geodetic centre_of(const std::vector<Geodetic>& positions) {
-  Ecef sum = Ecef::Zero();
-  for (const Geodetic& position : positions) {
-    sum += to_ecef(position);
-  }
-  const Geodetic centre = to_geodetic(sum.normalized() * kMeanEarthRadiusM);
-  return {std::round(centre.lat_deg), std::round(centre.lon_deg)};
-}
-
 std::optional<std::uint32_t> first_track_in(const CsvReader& row, std::size_t column) {
-  if (row.text(column).empty() || row.text(column) == kAllTracks) {
+  if (row.text(column) == kAllTracks) {
     return std::nullopt;
   }
   const auto first = static_cast<std::uint32_t>(row.integer(column, 0, 1 << 30));
@@ -99,7 +90,7 @@ std::vector<Area> propose_areas(const Network& network) {
   }
   std::vector<Geodetic> stations;
   std::ranges::transform(network.stations, std::back_inserter(stations), &Station::position);
-  const double middle_deg = centre_of(stations).lon_deg;
+  const double middle_deg = recording::centre_of(network.stations)->lon_deg;
   for (Geodetic& station : stations) {
     station.lon_deg = middle_deg + wrapped(station.lon_deg - middle_deg);
   }
@@ -111,7 +102,8 @@ std::vector<Area> propose_areas(const Network& network) {
 }  // namespace
 
 std::vector<Source> read_sources(const std::filesystem::path& file) {
-  CsvReader row(file, {"sac", "sic", "south", "west", "north", "east"}, {"first_track"});
+  CsvReader row(file, {"sac", "sic", "south", "west", "north", "east", "first_track"},
+                {"reference_lat", "reference_lon"});
   std::vector<Source> sources;
   std::set<SourceId> used;
   while (row.next_row()) {
@@ -121,6 +113,9 @@ std::vector<Source> read_sources(const std::filesystem::path& file) {
                         row.number(5, -180, 180)},
                        first_track_in(row, 6),
                        row.text(6) == kAllTracks});
+    if (!row.text(7).empty() || !row.text(8).empty()) {
+      sources.back().reference_point = {row.number(7, -90, 90), row.number(8, -180, 180)};
+    }
     if (!used.insert(sources.back().id).second) {
       row.fail("an earlier area has the same sac and sic");
     }
@@ -137,11 +132,12 @@ std::vector<Source> read_sources(const std::filesystem::path& file) {
 
 std::string sources_csv(const std::vector<Source>& sources) {
   std::string text = "sac,sic,south,west,north,east,first_track\n";
-  for (const auto& [id, area, first_track, may_renumber] : sources) {
+  for (const Source& source : sources) {
+    const Area& area = source.area;
     text += fmt::format(
-        "{},{},{:.3f},{:.3f},{:.3f},{:.3f},{}\n", id.sac, id.sic, area.south_deg, area.west_deg,
-        area.north_deg, area.east_deg,
-        first_track ? std::to_string(*first_track) : std::string(may_renumber ? kAllTracks : ""));
+        "{},{},{:.3f},{:.3f},{:.3f},{:.3f},{}\n", source.id.sac, source.id.sic, area.south_deg,
+        area.west_deg, area.north_deg, area.east_deg,
+        source.first_track ? std::to_string(*source.first_track) : std::string(kAllTracks));
   }
   return text;
 }
@@ -169,7 +165,6 @@ void Site::describe(const Network& network) {
   }
   too_many_stations_ = by_distance.count(0) > kMostStations;
   std::vector<StationId> stations;
-  std::vector<Geodetic> positions;
   own_.clear();
   disabled_.clear();
   for (const auto& [distance_km, station] : by_distance) {
@@ -178,7 +173,6 @@ void Site::describe(const Network& network) {
     }
     if (distance_km <= kRadioHorizonKm && stations.size() < kMostStations) {
       stations.push_back(station->id);
-      positions.push_back(station->position);
       if (!station->enabled) {
         disabled_.push_back(station->id);
       }
@@ -191,11 +185,12 @@ void Site::describe(const Network& network) {
       beacons_.push_back(beacon);
     }
   }
-  if (!reference_ && !positions.empty()) {
-    reference_ = centre_of(positions);
-    origin_ = to_ecef(*reference_);
-    axes_ = east_north_up(origin_);
-  }
+}
+
+void Site::refer_to(const Geodetic& point_of_cluster) {
+  reference_ = source_.reference_point.value_or(source_.area.nearest_to(point_of_cluster));
+  origin_ = to_ecef(*reference_);
+  axes_ = east_north_up(origin_);
 }
 
 void Site::number(const std::vector<StationId>& stations) {

@@ -24,7 +24,8 @@ struct Source {
   // It carries the tracks from this multiple of kTrackNumbers up to the next, so that every feed
   // process numbers them alike. None: all tracks, as far as this process finds numbers for them.
   std::optional<std::uint32_t> first_track;
-  bool may_renumber = false;  // The operator has asked for all tracks, knowing that.
+  bool may_renumber = false;                // The operator has asked for all tracks, knowing that.
+  std::optional<Geodetic> reference_point;  // None: the area's nearest to the cluster's.
 
   bool operator==(const Source&) const = default;
 
@@ -33,8 +34,9 @@ struct Source {
   }
 };
 
-// A file with the columns sac,sic,south,west,north,east, and perhaps first_track, which may be
-// "all". Throws Error, also if an area's sources would leave tracks out or send them twice.
+// A file with the columns sac,sic,south,west,north,east and first_track, which may be "all", and
+// perhaps reference_lat and reference_lon. Throws Error, also if an area's sources would leave
+// tracks out or send them twice.
 [[nodiscard]] std::vector<Source> read_sources(const std::filesystem::path& file);
 [[nodiscard]] std::string sources_csv(const std::vector<Source>& sources);
 
@@ -47,8 +49,9 @@ class Site {
  public:
   explicit Site(const Source& source) : source_(source) {}
 
-  // Stations that stay keep their numbers, and the reference point stays where it first was.
+  // Stations that stay keep their numbers.
   void describe(const Network& network);
+  void refer_to(const Geodetic& point_of_cluster);
 
   [[nodiscard]] const Source& source() const { return source_; }
   // The area's own stations and, as far as numbers last, the nearest outside it. A station's number

@@ -78,6 +78,7 @@ void Administration::record(Settings settings) {
   settings.network = {};
   settings.lineage = {};
   settings.log = {};
+  settings.reference_point = {};
   if (std::exchange(file_.settings, settings) != settings) {
     net::write_cluster_file(file_);
   }

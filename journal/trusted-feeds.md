@@ -1,0 +1,64 @@
+# Feeds that a display can trust
+
+## The problems
+
+All were reproduced with 0.2.0 on three nodes.
+
+- After a 15 s pause of `wam feed`, 382 reports over 5 s old went out by UDP. A stalled reader of standard output
+  gave 610. The feed set its clock to each queued message, so whatever had queued with it looked fresh.
+- A file on a full disk ended the process, and the controllers' UDP with it. A restart left a gap in the file.
+- After a restore from a backup, a running feed waited for a `seq` of the lost history, and said nothing.
+- A standby that was started after an edit of the network put one aircraft 90 km from where the main feed did.
+
+Only the chosen designs were built. The others fell to the arguments given.
+
+## One subscription for each pace
+
+| option | verdict |
+|---|---|
+| One subscription, and a bounded queue and a thread for each output. | A full queue must drop reports or stall the rest. Refilling it from the cluster needs a second subscription anyway. |
+| Spill the queue to disk. | The disk may be what failed, and the cluster already has the reports on three. |
+| **A subscription each for displays, the file and standard output.** | TCP is the queue, and the publishers' disks are the spill. A retry after a full disk is the same code as a restart. |
+
+It costs up to six connections in place of two, and outputs no longer start and stop on the same tick.
+
+## Knowing the time
+
+The feed's wall clock may be wrong, and tick time may be slewed by 5% or set back, so neither can just be believed.
+
+| option | verdict |
+|---|---|
+| Never set the estimate back. | Displays stay blank for good once tick time goes back. |
+| Let it sink at the fastest slew. | A link that is always 10 s behind is believed after 200 s, and an hour's step takes 20 hours. |
+| **Bound it from both sides,** as NTP does. | A message is no newer than now, and no older than its connection. When the two disagree by a second, a fresh connection settles it in a round trip. |
+
+Reports are cut off at 4.5 s by their own time, which leaves half a second for the links. The deadline is checked again
+just before each send, since a pause can fall between the two. For SBS it also covers the kernel's send queue: a client
+that is dropped at 2 MiB, as before, could by then have been minutes behind on a quiet night.
+
+`--from-seq` used to turn the filter off, and the log recommends that option at every exit. Ending the exemption once the
+feed had caught up would still show a controller the past, so displays now ignore the option.
+
+## Seeing a break
+
+`seq` and tick numbers cannot show one, since a restored history catches up with both. The welcome carries the lineage of
+history. A different lineage alone is not enough either: a voter that is cut off may hold a branch that was never settled,
+and a feed would then end for a fault that it should ride out. So such a node is ignored until it publishes live.
+
+A file could have gone on after a break, with a line in the log. It fails instead: a file that is evidence should hold one
+history, and the cluster keeps the reports until somebody decides.
+
+The bookmark holds the file's length, and a restart cuts off what follows it. That tail may be the only copy left after a
+restore, so it is cut only once the cluster has sent the next tick.
+
+## The reference point
+
+Rounding the stations' centre to a degree made a move rare and large. The point is now in the settings, which replay also
+has. It is stored by the first change, since until then the stations are the founders', and so a cluster of 0.2.0 keeps the
+point that a fresh feed gave it. Storing a point for each area would need the cluster to know of areas, and storing the
+founding stations would add 50 kB to a continent's settings. So an area takes its own nearest point to the cluster's.
+
+## SBS addresses
+
+Of the versions of readsb's `decodeSbsLine` that were opened, most drop a line whose address is not six characters, and
+Debian 13's lost 9 of 61 targets so. Keeping `~` behind an option would have left aircraft missing by default.

@@ -1,0 +1,194 @@
+#include "feed/outlet.h"
+
+#include <spdlog/spdlog.h>
+#include <list>
+#include <utility>
+
+#include "feed/feed_file.h"
+#include "feed/line_server.h"
+#include "feed/subscription.h"
+#include "feed/verdict_log.h"
+
+namespace wam::feed {
+namespace {
+
+constexpr Duration kSaveEvery = 1s;
+
+FanOut fan_out_for(const OutletOptions& options, FanOut::Wants wants) {
+  FanOut outputs(net::steady_now, wants);
+  if (options.logs_verdict) {
+    outputs.add(std::make_unique<VerdictLog>());
+  }
+  return outputs;
+}
+
+std::unique_ptr<Consumer> live_writer(const OutletOptions& options, OutputFormat format,
+                                      Sink sink) {
+  WriterOptions writer = options.feed.writer;
+  writer.format = format;
+  writer.clock = net::wall_now;
+  return make_writer(writer, std::move(sink));
+}
+
+bool goes_on(Outlet::Signals& signals) {
+  signals.idle_rounds = 0;
+  return !signals.stop;
+}
+
+class Displays final : public Outlet {
+ public:
+  explicit Displays(const OutletOptions& options)
+      : cluster_(options.cluster), outputs_(fan_out_for(options, FanOut::Wants::kOnlyCurrent)) {
+    for (const net::Endpoint& to : options.feed.asterix_udp) {
+      udp_.emplace_back(loop_, to, options.feed.multicast);
+    }
+    if (!udp_.empty()) {
+      outputs_.add(live_writer(options, OutputFormat::kAsterix, [this](std::string_view block) {
+        for (UdpSender& sender : udp_) {
+          if (is_in_time()) {
+            sender.send(block);
+          }
+        }
+      }));
+    }
+    if (options.feed.sbs) {
+      sbs_.emplace(loop_, *options.feed.sbs);
+      outputs_.add(live_writer(options, OutputFormat::kSbs, [this](std::string_view lines) {
+        if (is_in_time()) {
+          sbs_->send(lines, *outputs_.deadline());
+        }
+      }));
+    }
+  }
+
+  [[nodiscard]] std::string name() const override { return "displays"; }
+
+  void run(Signals& signals) override {
+    Subscription subscription(loop_, cluster_, name(), outputs_);
+    subscription.start(std::nullopt);
+    while (goes_on(signals)) {
+      try {
+        subscription.step();
+      } catch (const BrokenFeed& broken) {
+        spdlog::warn("{}. Displays go on from the present.", broken.what());
+        outputs_.on_break();
+        subscription.start(std::nullopt);
+      }
+    }
+    subscription.finish();
+  }
+
+ private:
+  // The process may have been paused since the reports were chosen.
+  [[nodiscard]] bool is_in_time() const {
+    return !outputs_.deadline() || net::steady_now() < *outputs_.deadline();
+  }
+
+  const net::ClusterFile& cluster_;
+  net::Loop loop_;
+  std::list<UdpSender> udp_;
+  std::optional<LineServer> sbs_;
+  FanOut outputs_;
+};
+
+class File final : public Outlet {
+ public:
+  explicit File(const OutletOptions& options)
+      : options_(options), path_(options.feed.asterix_file), from_seq_(options.feed.from_seq) {}
+
+  [[nodiscard]] std::string name() const override { return path_.string(); }
+  [[nodiscard]] bool can_resume() const override { return true; }
+
+  void run(Signals& signals) override {
+    try {
+      record(signals);
+    } catch (const BrokenFeed& broken) {
+      throw Error("{}. To go on from the present, move the file away and delete {}.", broken.what(),
+                  FeedFile::bookmark_path(path_).string());
+    }
+  }
+
+ private:
+  void record(Signals& signals) {
+    FeedFile file(path_, !from_seq_);
+    FanOut outputs = fan_out_for(options_, FanOut::Wants::kEverything);
+    outputs.add(live_writer(options_, OutputFormat::kAsterix,
+                            [&](std::string_view block) { file.add(block); }));
+    net::Loop loop;
+    Subscription subscription(loop, options_.cluster, name(), outputs);
+    if (const auto bookmark = file.bookmark()) {
+      subscription.resume(*bookmark);
+    } else {
+      subscription.start(from_seq_);
+    }
+    for (SteadyTime saved = net::steady_now(); goes_on(signals);) {
+      subscription.step();
+      file.write(subscription.bookmark());
+      if (file.bookmark()) {
+        from_seq_.reset();
+      }
+      if (net::steady_now() - saved >= kSaveEvery) {
+        file.save();
+        saved = net::steady_now();
+      }
+    }
+    subscription.finish();
+    file.save();
+    if (const auto bookmark = file.bookmark()) {
+      spdlog::info("{} will go on from report {}", name(), bookmark->next_seq);
+    }
+  }
+
+  OutletOptions options_;
+  std::filesystem::path path_;
+  std::optional<std::uint64_t> from_seq_;  // Until the file has a bookmark of this run.
+};
+
+class StandardOutput final : public Outlet {
+ public:
+  explicit StandardOutput(const OutletOptions& options) : options_(options) {}
+
+  [[nodiscard]] std::string name() const override { return "standard output"; }
+
+  void run(Signals& signals) override {
+    net::OutputFile file("-");
+    net::detach_standard_output();  // So that the reader sees the end when this outlet ends.
+    FanOut outputs = fan_out_for(options_, FanOut::Wants::kEverything);
+    outputs.add(live_writer(options_, options_.feed.writer.format,
+                            [&](std::string_view text) { file.write(text); }));
+    net::Loop loop;
+    Subscription subscription(loop, options_.cluster, name(), outputs);
+    subscription.start(options_.feed.from_seq);
+    try {
+      while (goes_on(signals)) {
+        subscription.step();
+      }
+    } catch (const BrokenFeed& broken) {
+      subscription.finish();
+      throw Error("{}. To go on from the present, start again without --from-seq.", broken.what());
+    }
+    subscription.finish();
+    if (const auto bookmark = subscription.bookmark()) {
+      spdlog::info("to go on from here, use --from-seq {}", bookmark->next_seq);
+    }
+  }
+
+ private:
+  OutletOptions options_;
+};
+
+}  // namespace
+
+std::unique_ptr<Outlet> make_displays(const OutletOptions& options) {
+  return std::make_unique<Displays>(options);
+}
+
+std::unique_ptr<Outlet> make_file(const OutletOptions& options) {
+  return std::make_unique<File>(options);
+}
+
+std::unique_ptr<Outlet> make_standard_output(const OutletOptions& options) {
+  return std::make_unique<StandardOutput>(options);
+}
+
+}  // namespace wam::feed

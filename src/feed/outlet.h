@@ -1,0 +1,43 @@
+// The outputs of `wam feed`. Each outlet has its own thread and its own subscription, so none waits
+// for another or ends with it, and one that falls behind is served from the cluster's disks.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "feed/live_feed.h"
+
+namespace wam::feed {
+
+class Outlet {
+ public:
+  // Shared with the thread that watches over the outlets.
+  struct Signals {
+    std::atomic<bool> stop = false;
+    std::atomic<int> idle_rounds = 0;  // The outlet sets it back at each step.
+  };
+
+  virtual ~Outlet() = default;
+
+  [[nodiscard]] virtual std::string name() const = 0;
+  // Whether run() may be called again after it has failed, and then leaves no gap.
+  [[nodiscard]] virtual bool can_resume() const { return false; }
+  // Until told to stop. Throws Error.
+  virtual void run(Signals& signals) = 0;
+};
+
+// What they share must outlive them. Only one should log the verdict.
+struct OutletOptions {
+  const net::ClusterFile& cluster;
+  const LiveFeedOptions& feed;
+  bool logs_verdict = false;
+};
+
+// UDP and SBS. They get only what is current, and go on across a break in history. Throws Error.
+[[nodiscard]] std::unique_ptr<Outlet> make_displays(const OutletOptions& options);
+// These get every report, or fail.
+[[nodiscard]] std::unique_ptr<Outlet> make_file(const OutletOptions& options);
+[[nodiscard]] std::unique_ptr<Outlet> make_standard_output(const OutletOptions& options);
+
+}  // namespace wam::feed

@@ -1,0 +1,24 @@
+// Says in the log why a feed that runs has few reports or none.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "feed/consumer.h"
+
+namespace wam::feed {
+
+class VerdictLog final : public Consumer {
+ public:
+  void on_welcome(const cluster::Welcome& welcome) override;
+  void on_publication(const engine::Publication& publication) override;
+
+ private:
+  void note(const engine::Verdict& verdict);
+
+  recording::Settings names_;
+  std::vector<engine::Cause> causes_;  // Those last logged.
+  int empty_seconds_ = 0;
+};
+
+}  // namespace wam::feed
