@@ -73,6 +73,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [A console that cannot delay a report](console.md)
 - [Explaining from the recording](explain.md)
 - [Predicting coverage](coverage.md)
+- [Feeds that a display can trust](trusted-feeds.md)
 - [Packaging](packaging.md)
 - [The first real upgrade](upgrades.md)
 
