@@ -122,7 +122,7 @@ struct Calibrator::State {
         sites = corrected_sites(*surveyed, records);
       }
     }
-    check_beacon_ranges(records, now);
+    check_places(records, now);
     timekeeper.update(records, now);
     make_table();
     updated_at = now;

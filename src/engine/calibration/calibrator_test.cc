@@ -73,6 +73,39 @@ TEST(Calibrator, VariancesAreHonest) {
   EXPECT_LT(sum / count, 1.5);
 }
 
+// Only the stations of one end hear both rows of beacons, so at the other end the two sides of the
+// middle line are many bridges apart.
+TEST(Calibrator, VariancesAllowForALongChainBetweenNeighbouringCells) {
+  constexpr std::size_t kColumns = 16;
+  GridNetwork grid(
+      {.columns = kColumns, .beacon_period = 800ms, .beacon_loss = 0, .wander_ns2_per_s3 = 80});
+  for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+    const bool south = index < 2 * kColumns;
+    grid.stations[index].fault = [=](Reception& reception, std::vector<Reception>& /*more*/) {
+      const bool from_south =
+          beacon_address(reception.frame) < GridNetwork::kFirstBeacon + kColumns / 2;
+      reception.from_beacon = south == from_south || index % kColumns == 0;
+    };
+  }
+  grid.run(20s);
+  double sum = 0;
+  int count = 0;
+  for (int look = 0; look < 100; ++look) {
+    grid.run(700ms);
+    const std::size_t south = 2 * kColumns - 3;
+    const std::size_t north = south + kColumns;
+    if (grid.context->health().islands == 1 && grid.usable(south) && grid.usable(north)) {
+      sum += maths::square(grid.disagreement_ns(south, north)) /
+             (std::get<Arrival>(grid.probe(south)).lasting_ns2() +
+              std::get<Arrival>(grid.probe(north)).lasting_ns2());
+      ++count;
+    }
+  }
+  ASSERT_GT(count, 50);
+  EXPECT_GT(sum / count, 0.4);
+  EXPECT_LT(sum / count, 2);
+}
+
 TEST(Calibrator, ClocksThatKeepUtcAreFoundFromTwoTransmissions) {
   const auto usable_after_two = [](bool free_running) {
     GridNetwork grid({.beacon_period = 1s,

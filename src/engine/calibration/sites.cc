@@ -60,6 +60,7 @@ void Sites::join_places() {
 void Sites::move_station(StationIndex index, const Eigen::Vector3d& shift_m) {
   Site& site = sites_[index];
   site.position_ecef_m += shift_m;
+  site.east_north = east_north_up(site.position_ecef_m).topRows<2>().cast<float>();
   site.height_m = vertical_at(site.position_ecef_m).height_m;
 }
 

@@ -29,8 +29,9 @@ struct GridPlan {
   double beacon_loss = 0.05;
   double noise_ns = 20;
   double wander_ns2_per_s3 = 1;
-  bool free_running = false;  // Any start and up to 100 ppm, with stamps in steps of 83 ns.
-  int replies_per_tick = 0;   // From aircraft, and all of them sampled.
+  bool free_running = false;    // Any start and up to 100 ppm, with stamps in steps of 83 ns.
+  int replies_per_tick = 0;     // From aircraft, and all of them sampled.
+  double long_frame_share = 0;  // Of those.
   std::function<double(const Geodetic&)> height_less_altitude_m = [](const Geodetic&) { return 0; };
   std::uint64_t seed = 1;
 };
@@ -265,8 +266,13 @@ class GridNetwork {
       Geodetic at =
           place(between(-0.3, plan.columns - 0.7), between(-0.3, plan.rows - 0.7), altitude_m);
       at.height_m += plan.height_less_altitude_m(at) + 15 * normal();
-      send(test_flights::altitude_reply(static_cast<Address>(between(1, 0xE00000)), altitude_m), at,
-           now_ + between(0ns, kTickLength), 80, false);
+      const Duration sent = now_ + between(0ns, kTickLength);
+      const auto address = static_cast<Address>(between(1, 0xE00000));
+      Frame frame = test_flights::altitude_reply(address, altitude_m);
+      if (address % 100 < 100 * plan.long_frame_share) {
+        frame = test_flights::sealed({14, {20 << 3, 0, frame.bytes[2], frame.bytes[3]}}, address);
+      }
+      send(frame, at, sent, 80, false);
     }
   }
 

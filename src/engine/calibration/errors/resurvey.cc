@@ -18,12 +18,15 @@ using Finding = Resurvey::Finding;
 
 constexpr std::size_t kUnknowns = 4;  // The shift and the offset.
 constexpr int kRounds = 8;
+constexpr int kRoundsIfFar = 24;
 constexpr double kDegreesOfFreedom = 4;
 // An echo can only lengthen a path, so one that is too short has fewer excuses.
 constexpr double kDegreesOfFreedomIfShort = 20;
 constexpr double kSigmasPerMedianDeviation = 1.48;
 // Holds a direction that the lengths do not reveal near the survey, loosely.
 constexpr double kPriorSigmaM = 1000;
+// Across the map that widens with a misfit beyond this, which a shift of some 300 m gives.
+constexpr double kMisfitOfPriorSigma = 10;
 constexpr double kSigmasToRaise = 3;
 // The geoid, or a forgotten mast. A region whose biases are still being mended mimics far more.
 constexpr double kUsualHeightErrorM = 100;
@@ -96,12 +99,18 @@ Story tell(std::span<const PathLength> lengths, const Eigen::Vector3d& shift_m, 
   return story;
 }
 
+// The vertical at the story's place, and how much higher than the survey that is.
+std::pair<Eigen::Vector3d, double> rise_of(const Story& story, const Geodetic& surveyed) {
+  const Vertical vertical = vertical_at(to_ecef(surveyed) + story.shift_m);
+  return {vertical.up, vertical.height_m - surveyed.height_m};
+}
+
 // Nearly level paths say little of height, so the survey's stands unless they contradict it.
 Story keep_level(std::span<const PathLength> lengths, const Story& story,
-                 const Eigen::Vector3d& up) {
+                 const Geodetic& surveyed) {
+  const auto [up, raised_m] = rise_of(story, surveyed);
   const Eigen::Vector4d with_height = story.covariance_m2.leftCols<3>() * up;
   const double height_m2 = up.dot(with_height.head<3>());
-  const double raised_m = up.dot(story.shift_m);
   if (!(square(raised_m) < square(kSigmasToRaise) * height_m2)) {
     return story;
   }
@@ -112,12 +121,19 @@ Story keep_level(std::span<const PathLength> lengths, const Story& story,
 }
 
 // Gauss-Newton, with weights that tighten as the misfit falls.
-Story fit_anywhere(std::span<const PathLength> lengths, Story story) {
-  const Eigen::Vector4d prior = Eigen::Vector4d(1, 1, 1, 0) / square(kPriorSigmaM);
-  for (int round = 0; round < kRounds; ++round) {
-    Eigen::Matrix4d information = prior.asDiagonal();
+Story fit_anywhere(std::span<const PathLength> lengths, Story story, const Geodetic& surveyed) {
+  const Ecef origin = to_ecef(surveyed);
+  const double level_sigma_m = kPriorSigmaM * std::max(1.0, story.misfit / kMisfitOfPriorSigma);
+  for (int round = 0; round < (level_sigma_m > kPriorSigmaM ? kRoundsIfFar : kRounds); ++round) {
+    const Vertical vertical = vertical_at(origin + story.shift_m);
+    const Eigen::Matrix3d upright = vertical.up * vertical.up.transpose();
+    const Eigen::Matrix3d level = (Eigen::Matrix3d::Identity() - upright) / square(level_sigma_m);
+    Eigen::Matrix4d information = Eigen::Matrix4d::Zero();
+    information.topLeftCorner<3, 3>() = level + upright / square(kPriorSigmaM);
     Eigen::Vector4d gradient;
-    gradient << -story.shift_m / square(kPriorSigmaM), 0;
+    gradient << vertical.up * (surveyed.height_m - vertical.height_m) / square(kPriorSigmaM) -
+                    level * story.shift_m,
+        0;
     for (const PathLength& length : lengths) {
       Eigen::Vector4d slope;
       slope << (story.shift_m - length.far_end_m.cast<double>()).normalized(), 1;
@@ -179,7 +195,7 @@ Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed)
   const Eigen::Vector3d up = vertical_at(to_ecef(surveyed)).up;
   const Story in_feet = tell(lengths, up * surveyed.height_m * (kMetresPerFoot - 1), 1);
   const Story anywhere =
-      lengths.size() >= kUnknowns + 2 ? fit_anywhere(lengths, as_surveyed) : as_surveyed;
+      lengths.size() >= kUnknowns + 2 ? fit_anywhere(lengths, as_surveyed, surveyed) : as_surveyed;
 
   const double feet_effect_m = effect_m(lengths, in_feet.shift_m);
   const double allowance =
@@ -190,8 +206,8 @@ Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed)
   }
   if (beats(anywhere, as_surveyed, kEvidenceForElsewhere) &&
       effect_m(lengths, anywhere.shift_m) > kLeastEffectM) {
-    const Story kept = keep_level(lengths, anywhere, up);
-    const double against_height = square(up.dot(kept.shift_m) / kUsualHeightErrorM) / 2;
+    const Story kept = keep_level(lengths, anywhere, surveyed);
+    const double against_height = square(rise_of(kept, surveyed).second / kUsualHeightErrorM) / 2;
     if (beats(anywhere, as_surveyed, kEvidenceForElsewhere + against_height)) {
       return find(Finding::kElsewhere, kept);
     }

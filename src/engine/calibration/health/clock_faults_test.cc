@@ -214,6 +214,22 @@ TEST(ClockFaults, TwoReceiversOnOneStreamAreLeftOut) {
   }
 }
 
+TEST(ClockFaults, RoundingAPeriodicBeaconToTicksIsNoJump) {
+  GridNetwork grid(
+      {.beacon_period = 500ms, .beacon_jitter = 0, .noise_ns = 10, .wander_ns2_per_s3 = 0.1});
+  for (GridStation& station : grid.stations) {
+    station.rate /= 4;
+    station.fault = [](Reception& reception, std::vector<Reception>& /*more*/) {
+      reception.arrival.ns -= reception.arrival.ns * 3 % 250 / 3;
+    };
+  }
+  for (int look = 0; look < 12; ++look) {
+    grid.run(5s);
+    ASSERT_THAT(grid.named(), ::testing::IsEmpty()) << look;
+  }
+  EXPECT_EQ(grid.usable_count(), grid.stations.size());
+}
+
 TEST(ClockFaults, StationsThatStepTogetherDoNotVouchForEachOther) {
   GridNetwork grid;
   grid.run(8s);

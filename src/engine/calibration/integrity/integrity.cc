@@ -60,7 +60,8 @@ bool Integrity::is_repeat(std::uint32_t frame_key, WallTime now) {
 
 void Integrity::conclude(WallTime now) {
   follow(exclusion,
-         std::ranges::any_of(own, &Cusum::failed) || (out_of_range && fits < kFitsToDisproveRange),
+         std::ranges::any_of(own, &Cusum::failed) || far_away ||
+             (out_of_range && fits < kFitsToDisproveRange),
          now);
   faulty = faulty && exclusion;
 }
@@ -96,11 +97,12 @@ void Integrity::note_unexplained(std::uint32_t frame_key, WallTime now) {
   }
 }
 
-void Integrity::note_range(bool is_out_of_range, WallTime now) {
-  if (std::exchange(out_of_range, is_out_of_range) != is_out_of_range) {
-    conclude(now);
-  }
-  faulty = faulty || (out_of_range && fits == 0 && has_lasted(exclusion, kFaultyAfter, 0, now));
+void Integrity::note_place(bool is_out_of_range, bool is_far_away, WallTime now) {
+  out_of_range = is_out_of_range;
+  far_away = is_far_away;
+  conclude(now);
+  faulty = far_away || faulty ||
+           (out_of_range && fits == 0 && has_lasted(exclusion, kFaultyAfter, 0, now));
 }
 
 void Integrity::note_correction() {

@@ -35,6 +35,7 @@ struct Integrity {
   Cusum area;
   // Its survey puts a beacon that it hears far out of radio range.
   bool out_of_range = false;
+  bool far_away = false;  // It has been found kilometres from its survey.
   bool faulty = false;
   std::uint8_t fits = 0;  // Up to a limit.
 
@@ -56,7 +57,7 @@ struct Integrity {
   void note_unexplained(std::uint32_t frame_key, WallTime now);
   // It has been given a new bias or place, so the replies so far prove no fault.
   void note_correction();
-  void note_range(bool is_out_of_range, WallTime now);
+  void note_place(bool is_out_of_range, bool is_far_away, WallTime now);
 
   // It takes no part in reports, in tying beacons together, or in what is learned of others.
   [[nodiscard]] bool is_excluded() const { return exclusion.has_value(); }
@@ -70,8 +71,8 @@ struct Integrity {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.own, self.area, self.out_of_range, self.faulty, self.fits, self.exclusion,
-                    self.area_failure, self.adverse_frame_key, self.adverse_at);
+    return std::tie(self.own, self.area, self.out_of_range, self.far_away, self.faulty, self.fits,
+                    self.exclusion, self.area_failure, self.adverse_frame_key, self.adverse_at);
   }
 
  private:

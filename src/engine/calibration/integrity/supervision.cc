@@ -10,10 +10,12 @@ namespace {
 
 // If the beacon's other paths are long too, it is the beacon that is misplaced, or well sited.
 constexpr double kTimesTheUsualPath = 3;
+// Used from farther off, such stations made 95% ellipses hold as little as 82%.
+constexpr double kFarAwayM = 5000;
 
 }  // namespace
 
-void check_beacon_ranges(Records& records, WallTime now) {
+void check_places(Records& records, WallTime now) {
   std::vector<bool> out_of_range(records.stations.size());
   for (const BeaconRecord& beacon : records.beacons) {
     const std::vector<Path>& paths = beacon.cell.paths();
@@ -30,7 +32,9 @@ void check_beacon_ranges(Records& records, WallTime now) {
     }
   }
   for (std::size_t index = 0; index < records.stations.size(); ++index) {
-    records.stations[index].integrity.note_range(out_of_range[index], now);
+    StationRecord& station = records.stations[index];
+    const auto& shift_m = station.errors.shift_m;
+    station.integrity.note_place(out_of_range[index], shift_m && shift_m->norm() > kFarAwayM, now);
   }
 }
 
