@@ -16,11 +16,11 @@
 namespace wam::engine {
 
 // Stations that beacons have tied together within the last second. Where two parts of one island
-// meet, a beacon may be failing. Has meaning within one stitching only.
+// meet, a beacon may be failing. Has meaning within one adjustment only.
 using PartId = std::uint32_t;
 
-// A station's clock against network time by beacons alone, as of the last stitching.
-struct StitchedClock {
+// A station's clock against network time by beacons alone, as of the last adjustment.
+struct AdjustedClock {
   TimeMap<StationTime, NetworkTime> map;
   float offset_ns2 = 0;  // At the last measurement.
   float growth_ns2_per_s2 = 0;
@@ -47,18 +47,18 @@ struct StationRecord {
   StationErrors errors;
   Integrity integrity;
   std::uint32_t cell = 0;                 // The nearest of the beacons that it last heard.
-  std::optional<StitchedClock> stitched;  // Empty while no beacon ties it to another station.
+  std::optional<AdjustedClock> adjusted;  // Empty while no beacon ties it to another station.
 
-  // Both need `stitched`. The second is of the clock and the bias, just after a measurement.
-  [[nodiscard]] float noise_ns2() const { return errors.noise_ns2.value_or(stitched->noise_ns2); }
+  // Both need `adjusted`. The second is of the clock and the bias, just after a measurement.
+  [[nodiscard]] float noise_ns2() const { return errors.noise_ns2.value_or(adjusted->noise_ns2); }
   [[nodiscard]] float steady_ns2() const {
-    return errors.bias_ns2 + stitched->offset_ns2 + watch.doubt_ns2();
+    return errors.bias_ns2 + adjusted->offset_ns2 + watch.doubt_ns2();
   }
 
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.id, self.position, self.clock, self.measured, self.watch, self.delivery,
-                    self.errors, self.integrity, self.cell, self.stitched);
+                    self.errors, self.integrity, self.cell, self.adjusted);
   }
 };
 

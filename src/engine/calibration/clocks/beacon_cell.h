@@ -3,7 +3,7 @@
 // Nobody knows when the beacon sends. Each station's filter predicts the send time from its own
 // arrival; their robust weighted mean is taken as the truth, and each filter learns from the mean
 // of the others. A cell knows no geometry: the constant flight time is part of each filter's
-// offset, and stitching.h takes it out again.
+// offset, and clock_adjustment.h takes it out again.
 #pragma once
 
 #include <cstddef>

@@ -6,7 +6,7 @@
 namespace wam::engine {
 namespace {
 
-// A round is one stitching. There are five a second, and ten while a gross error is being watched.
+// A round is one adjustment. There are five a second, and ten while a gross error is being watched.
 constexpr int kMemoryRounds = 300;
 // Nothing is learned until the fit has had time to settle who is wrong.
 constexpr int kRoundsToWatch = 10;

@@ -20,7 +20,7 @@ struct PathBias {
   std::uint16_t rounds = 0;
 
   [[nodiscard]] double variance_ns2() const;
-  // Once for each stitching, with the station's clock less what this path says of it.
+  // Once for each adjustment, with the station's clock less what this path says of it.
   // `cell_move_ns` is what has just been added to the residuals of all of its beacon's paths.
   void learn(double residual_ns, double cell_move_ns);
 };

@@ -48,14 +48,14 @@ void on_found(const ClockEvent& event, Records& records, WallTime now) {
       path->locked = false;
       path->has_news = true;
     }
-  } else if (station.stitched && (!far_off || !outdated.empty())) {
+  } else if (station.adjusted && (!far_off || !outdated.empty())) {
     station.measured.note(event.arrival);
     return;
   }
   station.watch.doubts = 0;
 
   station.delivery.forget_stamps();
-  station.stitched.reset();
+  station.adjusted.reset();
   station.measured = {};
   station.measured.note(event.arrival);
 }
@@ -120,18 +120,18 @@ void write_clock(StationRecord& station, WallTime now) {
   }
   // A clock that has just been found has no say in UTC yet. An island of such clocks keeps the time
   // that its founder happened to start with, which is late by a link's delay and a wait.
-  if (!station.stitched || !station.delivery.wall_lead) {
+  if (!station.adjusted || !station.delivery.wall_lead) {
     clock.refusal = clock.is_known() ? NoArrival::kStaleCalibration : NoArrival::kNotCalibrated;
     return;
   }
-  const StitchedClock& stitched = *station.stitched;
-  clock.station_at = stitched.map.from;
-  clock.network_at = stitched.map.to + round_ns(stitched.map.fraction_ns - station.errors.bias_ns);
-  clock.rate = stitched.map.rate;
+  const AdjustedClock& adjusted = *station.adjusted;
+  clock.station_at = adjusted.map.from;
+  clock.network_at = adjusted.map.to + round_ns(adjusted.map.fraction_ns - station.errors.bias_ns);
+  clock.rate = adjusted.map.rate;
   clock.noise_ns2 = station.noise_ns2();
   clock.steady_ns2 = station.steady_ns2();
-  clock.growth_ns2_per_s2 = stitched.growth_ns2_per_s2;
-  clock.island = stitched.island;
+  clock.growth_ns2_per_s2 = adjusted.growth_ns2_per_s2;
+  clock.island = adjusted.island;
   const bool faulty = station.watch.in_doubt() || station.watch.is_mixed(now);
   clock.refusal = faulty ? std::optional(NoArrival::kFaultyStation) : std::nullopt;
 }
@@ -222,9 +222,9 @@ void Timekeeper::update(Records& records, WallTime now) {
   note_lost(records, now);
   const NetworkTime present = tie_.to_network(now);
   const std::vector<Island> islands =
-      tie_by_traffic(stitcher_.stitch(records, now, present), crossings_, records, present);
-  in_parts_ = stitcher_.part_count() != 1;
-  urgent_ = in_parts_ || stitcher_.is_learning() || most_clocks_wander(records);
+      tie_by_traffic(adjustment_.adjust(records, now, present), crossings_, records, present);
+  in_parts_ = adjustment_.part_count() != 1;
+  urgent_ = in_parts_ || adjustment_.is_learning() || most_clocks_wander(records);
   steer(records, islands, present);
   if (tie_.is_due(now) || islands.size() > 1) {
     tie_.update(records, islands, now);

@@ -6,8 +6,8 @@
 #include <span>
 #include <tuple>
 
+#include "engine/calibration/network_time/clock_adjustment.h"
 #include "engine/calibration/network_time/crossings.h"
-#include "engine/calibration/network_time/stitching.h"
 #include "engine/calibration/network_time/utc_tie.h"
 #include "engine/calibration/records.h"
 
@@ -29,7 +29,7 @@ class Timekeeper {
   // Whether the last update found more than one PartId.
   [[nodiscard]] bool is_in_parts() const { return in_parts_; }
 
-  // Brings each station's `stitched` and `clock` up to date.
+  // Brings each station's `adjusted` and `clock` up to date.
   void update(Records& records, WallTime now);
 
   [[nodiscard]] const UtcTie& tie() const { return tie_; }
@@ -61,7 +61,7 @@ class Timekeeper {
   std::uint32_t waiting_ = 0;  // Measurements since the last update that would let a station in.
 
   ClockEvents events_;  // Empty between calls.
-  Stitcher stitcher_;
+  ClockAdjustment adjustment_;
 };
 
 }  // namespace wam::engine

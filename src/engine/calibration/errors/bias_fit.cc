@@ -131,7 +131,7 @@ void BiasFit::apply(Records& records, int seconds) {
   if (late_ns.allFinite()) {
     auto late = late_ns.begin();
     for (StationRecord& station : records.stations) {
-      station.errors.bias_ns += station.stitched ? *late : 0;
+      station.errors.bias_ns += station.adjusted ? *late : 0;
       ++late;
     }
   }

@@ -28,7 +28,7 @@ Members members_of(std::span<const ReplySample> samples, const Records& records,
                    const Sites& sites) {
   for (const ReplySample& sample : samples) {
     if (const auto index = sites.index_of(sample.station)) {
-      prefetch_value(records.stations[*index].stitched);
+      prefetch_value(records.stations[*index].adjusted);
       prefetch_value(records.stations[*index].errors);
       prefetch_line(&sites[*index]);
     }
@@ -41,11 +41,11 @@ Members members_of(std::span<const ReplySample> samples, const Records& records,
       continue;
     }
     const StationRecord& station = records.stations[*index];
-    if (station.clock.refusal || !station.stitched || !station.clock.age_at(sample.arrival) ||
-        station.stitched->island != island.value_or(station.stitched->island)) {
+    if (station.clock.refusal || !station.adjusted || !station.clock.age_at(sample.arrival) ||
+        station.adjusted->island != island.value_or(station.adjusted->island)) {
       continue;
     }
-    island = station.stitched->island;
+    island = station.adjusted->island;
     const auto earlier = std::ranges::find(members, *index, &Member::index);
     if (earlier == members.end()) {
       members.push_back({&sample, *index});
@@ -85,7 +85,7 @@ SampledReply::SampledReply(std::span<const ReplySample> samples, const Records& 
   reference_count = put_references_first(members, records);
   for (const auto& [sample, index] : members) {
     const StationRecord& station = records.stations[index];
-    const StitchedClock& clock = *station.stitched;
+    const AdjustedClock& clock = *station.adjusted;
     const double coasting_ns2 = station.clock.coasting_ns2(sample->arrival);
     stations.push_back(index);
     signals_centi_dbfs.push_back(sample->signal_centi_dbfs);

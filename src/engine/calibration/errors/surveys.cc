@@ -43,7 +43,7 @@ std::vector<PathLength> lengths_of(const BeaconRecord& beacon, const Records& re
 std::vector<StationIndex> check_station_surveys(Records& records) {
   std::vector<StationRecord*> due;
   for (StationRecord& station : records.stations) {
-    if (station.stitched && station.errors.survey_is_due()) {
+    if (station.adjusted && station.errors.survey_is_due()) {
       due.push_back(&station);
     }
   }
@@ -54,7 +54,7 @@ std::vector<StationIndex> check_station_surveys(Records& records) {
 
   std::vector<StationIndex> moved;
   for (StationRecord* station : due) {
-    if (station->errors.check_survey(station->position, station->stitched->noise_ns2,
+    if (station->errors.check_survey(station->position, station->adjusted->noise_ns2,
                                      station->integrity.is_faulty())) {
       moved.push_back(static_cast<StationIndex>(station - records.stations.data()));
     }

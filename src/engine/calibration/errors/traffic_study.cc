@@ -101,7 +101,7 @@ bool is_wanted(std::span<const ReplySample> reply, const Records& records, const
 // Between parts, a reply measures their tie. Biases that were fitted to it would take up the tie's
 // error, and keep it after the beacons are back.
 bool is_within_one_part(const SampledReply& reply, const Records& records) {
-  const auto part_of = [&](StationIndex index) { return records.stations[index].stitched->part; };
+  const auto part_of = [&](StationIndex index) { return records.stations[index].adjusted->part; };
   return std::ranges::adjacent_find(reply.stations, std::not_equal_to{}, part_of) ==
          reply.stations.end();
 }
@@ -127,8 +127,8 @@ void keep_for_regions(RegionalBias& regions, const SampledReply& reply, const Re
     row.range_ns = static_cast<float>(
         (reply.fix->position_ecef_m - reply.timings[i].station_ecef_m).norm() / kLightMetresPerNs);
     row.late_ns = static_cast<float>(residual_m / kLightMetresPerNs + station.errors.bias_ns);
-    const float beacon_noise_ns2 = station.stitched->noise_ns2;
-    row.variance_ns2 = 2 * beacon_noise_ns2 + station.stitched->offset_ns2;
+    const float beacon_noise_ns2 = station.adjusted->noise_ns2;
+    row.variance_ns2 = 2 * beacon_noise_ns2 + station.adjusted->offset_ns2;
     rows.push_back(row);
     troubled = troubled || regions.is_mending(row.station) || station.integrity.is_suspect() ||
                station.errors.is_troubled(beacon_noise_ns2);
@@ -145,8 +145,8 @@ void keep_for_regions(RegionalBias& regions, const SampledReply& reply, const Re
 void move_biases(Records& records, std::span<const double> late_ns) {
   std::map<IslandId, std::vector<double>> by_island;
   for (std::size_t index = 0; index < late_ns.size(); ++index) {
-    if (const auto& stitched = records.stations[index].stitched) {
-      by_island[stitched->island].push_back(late_ns[index]);
+    if (const auto& adjusted = records.stations[index].adjusted) {
+      by_island[adjusted->island].push_back(late_ns[index]);
     }
   }
   for (auto& [island, all_ns] : by_island) {
@@ -154,8 +154,8 @@ void move_biases(Records& records, std::span<const double> late_ns) {
   }
   for (std::size_t index = 0; index < late_ns.size(); ++index) {
     StationRecord& station = records.stations[index];
-    if (station.stitched) {
-      const double ns = late_ns[index] - by_island[station.stitched->island].front();
+    if (station.adjusted) {
+      const double ns = late_ns[index] - by_island[station.adjusted->island].front();
       station.errors.move_bias(ns);
       if (std::abs(ns) > kOutlierNs) {
         station.integrity.note_correction();
@@ -251,7 +251,7 @@ void TrafficStudy::learn_station(const SampledReply& reply, std::size_t timing,
   const Residual residual{*reply.check.timings[timing],
                           reply.timings[timing].variance_ns2,
                           station.noise_ns2() * noise_by_signal_.factor(signal),
-                          station.stitched->noise_ns2,
+                          station.adjusted->noise_ns2,
                           from_site + station.errors.shift_m.value_or(Eigen::Vector3d::Zero()),
                           reply.offset.sigma_m < kFirmHeightM && others_agree(reply.check, timing),
                           round.table.sector_towards(index, position),

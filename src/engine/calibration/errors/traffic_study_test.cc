@@ -112,7 +112,7 @@ TEST(TrafficStudy, AMisplacedBeaconsErrorIsLearnedBeforeItIsAllThatIsLeft) {
   }
 }
 
-TEST(TrafficStudy, ASeamBehindTheOnlyBeaconThatJoinsTwoRegionsIsClosed) {
+TEST(TrafficStudy, AStepBehindTheOnlyBeaconThatJoinsTwoRegionsIsRemoved) {
   GridNetwork grid({.columns = 14, .rows = 3, .replies_per_tick = 3});
   grid.described.beacons[3].position.lon_deg += 400 * kDegreesPerMetre;
   grid.run(20s);
@@ -122,11 +122,11 @@ TEST(TrafficStudy, ASeamBehindTheOnlyBeaconThatJoinsTwoRegionsIsClosed) {
 
 TEST(TrafficStudy, ASmallStepBetweenTwoRegionsIsRemovedAndNotSmearedIntoASlope) {
   GridNetwork grid({.columns = 14, .rows = 3, .replies_per_tick = 3});
-  const double seam_lon_deg = grid.beacons[3].position.lon_deg;
+  const double step_lon_deg = grid.beacons[3].position.lon_deg;
   for (GridStation& station : grid.stations) {
-    if (station.position.lon_deg > seam_lon_deg) {
+    if (station.position.lon_deg > step_lon_deg) {
       station.echo_ns = [=](const Geodetic& sender) {
-        return sender.height_m == 400 && sender.lon_deg <= seam_lon_deg ? 120 : 0;
+        return sender.height_m == 400 && sender.lon_deg <= step_lon_deg ? 120 : 0;
       };
     }
   }
@@ -138,7 +138,7 @@ TEST(TrafficStudy, ASmallStepBetweenTwoRegionsIsRemovedAndNotSmearedIntoASlope) 
   EXPECT_LT(across_ns, 40);
 }
 
-TEST(TrafficStudy, MendingOneIslandLeavesNoSeamWhenItRejoinsTheOther) {
+TEST(TrafficStudy, MendingOneIslandLeavesNoStepWhenItRejoinsTheOther) {
   GridNetwork grid({.columns = 18, .replies_per_tick = 4});
   grid.run(8s);
   const auto set_middle_beacons = [&](bool on) {

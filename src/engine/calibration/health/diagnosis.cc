@@ -68,8 +68,8 @@ StationHealth diagnose(const StationRecord& station, const UtcTie& tie, WallTime
                     delay <= kLongestUsableDelay &&
                     *health.calibration_age - delay < kMaxCalibrationAge;
   }
-  if (station.stitched) {
-    health.noise_ns = std::sqrt(station.stitched->noise_ns2);
+  if (station.adjusted) {
+    health.noise_ns = std::sqrt(station.adjusted->noise_ns2);
   }
   health.residual_ns = std::sqrt(station.errors.noise_ns2.value_or(0));
   health.bias_ns = static_cast<float>(station.errors.bias_ns);
@@ -118,8 +118,8 @@ NetworkHealth diagnose(const Records& records, const Sites& sites, const UtcTie&
   health.stations.reserve(records.stations.size());
   for (const StationRecord& station : records.stations) {
     health.stations.push_back(diagnose(station, tie, now));
-    if (station.stitched) {
-      health.islands = std::max(health.islands, station.stitched->island + 1);
+    if (station.adjusted) {
+      health.islands = std::max(health.islands, station.adjusted->island + 1);
     }
   }
   for (std::size_t i = 0; i < records.beacons.size(); ++i) {

@@ -31,14 +31,14 @@ Members members_of(std::span<const ReplySample> reply, const Records& records,
     const auto calibrated =
         table.calibrate(sample.station, sample.arrival, sample.signal_centi_dbfs);
     const Arrival* arrival = std::get_if<Arrival>(&calibrated);
-    if (arrival == nullptr || !records.stations[arrival->station()].stitched) {
+    if (arrival == nullptr || !records.stations[arrival->station()].adjusted) {
       continue;
     }
     const auto same = std::ranges::find(members, arrival->station(),
                                         [](const Member& one) { return one.arrival.station(); });
     if (same == members.end()) {
       members.push_back(
-          {*arrival, sample.arrival, records.stations[arrival->station()].stitched->part});
+          {*arrival, sample.arrival, records.stations[arrival->station()].adjusted->part});
     } else if (same->stamp != sample.arrival) {
       return {};
     }
@@ -141,10 +141,10 @@ bool spans_parts(std::span<const ReplySample> reply, const Records& records, con
   std::optional<PartId> part;
   return std::ranges::any_of(reply, [&](const ReplySample& sample) {
     const auto index = sites.index_of(sample.station);
-    if (!index || !records.stations[*index].stitched) {
+    if (!index || !records.stations[*index].adjusted) {
       return false;
     }
-    const PartId own = records.stations[*index].stitched->part;
+    const PartId own = records.stations[*index].adjusted->part;
     return std::exchange(part, own).value_or(own) != own;
   });
 }

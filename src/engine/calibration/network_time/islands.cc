@@ -17,7 +17,7 @@ double median_rate(const Records& records, const Island& island) {
   std::vector<double> rates;
   rates.reserve(island.stations.size());
   for (const StationIndex station : island.stations) {
-    rates.push_back(records.stations[station].stitched->map.rate);
+    rates.push_back(records.stations[station].adjusted->map.rate);
   }
   return median(rates);
 }
@@ -34,7 +34,7 @@ void number_islands(std::vector<Island>& islands, Records& records) {
                            [](const Island& island) { return island.stations.size(); });
   for (IslandId id = 0; id < islands.size(); ++id) {
     for (const StationIndex station : islands[id].stations) {
-      records.stations[station].stitched->island = id;
+      records.stations[station].adjusted->island = id;
     }
   }
 }
@@ -45,7 +45,7 @@ void shift(Records& records, const Island& island, NetworkTime now, double ns, d
     map.rate += rate * (1 + map.rate);
   };
   for (const StationIndex station : island.stations) {
-    move(records.stations[station].stitched->map);
+    move(records.stations[station].adjusted->map);
   }
   for (const std::size_t beacon : island.beacons) {
     move(records.beacons[beacon].to_network);
@@ -53,12 +53,12 @@ void shift(Records& records, const Island& island, NetworkTime now, double ns, d
 }
 
 void keep_smooth(Records& records, const Island& island,
-                 std::span<const std::optional<StitchedClock>> previous, NetworkTime now) {
+                 std::span<const std::optional<AdjustedClock>> previous, NetworkTime now) {
   std::vector<double> moves_ns;
   std::vector<double> rates;
   for (const StationIndex station : island.stations) {
     if (const auto& before = previous[station]) {
-      const auto& map = records.stations[station].stitched->map;
+      const auto& map = records.stations[station].adjusted->map;
       moves_ns.push_back(before->map.ns_after(now, map.from) - map.ns_after(now, map.from));
       rates.push_back(before->map.rate - map.rate);
     }

@@ -96,17 +96,17 @@ std::map<GraphFit::Edge, std::vector<Point>> points_of(std::vector<Crossing>& cr
                                                        const Records& records, NetworkTime now) {
   const auto time_ns = [&](const Crossing::End& end) {
     const StationRecord& station = records.stations[end.station];
-    return station.stitched->map.ns_after(now, end.stamp) - station.errors.bias_ns;
+    return station.adjusted->map.ns_after(now, end.stamp) - station.errors.bias_ns;
   };
   std::erase_if(crossings, [&](const Crossing& crossing) {
-    return !records.stations[crossing.from.station].stitched ||
-           !records.stations[crossing.to.station].stitched ||
+    return !records.stations[crossing.from.station].adjusted ||
+           !records.stations[crossing.to.station].adjusted ||
            std::abs(time_ns(crossing.from)) >= to_ns(kOldestTie);
   });
   std::map<GraphFit::Edge, std::vector<Point>> points;
   for (const Crossing& crossing : crossings) {
-    const StitchedClock& from = *records.stations[crossing.from.station].stitched;
-    const StitchedClock& to = *records.stations[crossing.to.station].stitched;
+    const AdjustedClock& from = *records.stations[crossing.from.station].adjusted;
+    const AdjustedClock& to = *records.stations[crossing.to.station].adjusted;
     if (from.island != to.island) {
       const double s = time_ns(crossing.from) * 1e-9;
       const double late_ns = time_ns(crossing.to) - time_ns(crossing.from) - crossing.apart_ns;

@@ -54,7 +54,7 @@ std::optional<Duration> estimate(const Records& records, const Island& island, D
   for (const StationIndex index : island.stations) {
     const StationRecord& station = records.stations[index];
     if (station.delivery.wall_lead) {
-      const auto& map = station.stitched->map;
+      const auto& map = station.adjusted->map;
       by_stamp.push_back(-map.ns_after(NetworkTime{map.from.ns}, map.from));
       by_agent.push_back(-map.ns_after(
           NetworkTime{map.from.ns} + credible_lead(station.delivery, transit), map.from));

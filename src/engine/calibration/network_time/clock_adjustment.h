@@ -18,15 +18,15 @@
 namespace wam::engine {
 
 // Holds only working storage: what it gives never depends on its earlier calls.
-class Stitcher {
+class ClockAdjustment {
  public:
-  // Sets each station's `stitched` and each beacon's `to_network`. Returns the islands by IslandId,
+  // Sets each station's `adjusted` and each beacon's `to_network`. Returns the islands by IslandId,
   // largest first.
-  [[nodiscard]] const std::vector<Island>& stitch(Records& records, WallTime tick_time,
+  [[nodiscard]] const std::vector<Island>& adjust(Records& records, WallTime tick_time,
                                                   NetworkTime now);
-  // Whether that stitching left the gross error of a path half learned.
+  // Whether that adjustment left the gross error of a path half learned.
   [[nodiscard]] bool is_learning() const { return learning_; }
-  // How many values of PartId that stitching gave out.
+  // How many values of PartId that adjustment gave out.
   [[nodiscard]] std::size_t part_count() const { return part_count_; }
 
  private:
@@ -70,7 +70,7 @@ class Stitcher {
   void find_islands(std::size_t beacon_count);
   void find_parts(Records& records);
   void learn_path_biases(std::size_t beacon_count);
-  [[nodiscard]] StitchedClock combine(const Hearer& hearer, NetworkTime now) const;
+  [[nodiscard]] AdjustedClock combine(const Hearer& hearer, NetworkTime now) const;
 
   std::vector<std::uint32_t> first_reading_;  // By station, and one more for the end.
   std::vector<double> cell_misfits_ns2_;
@@ -86,7 +86,7 @@ class Stitcher {
   std::vector<Island> islands_;
   std::size_t part_count_ = 0;
   bool learning_ = false;
-  std::vector<std::optional<StitchedClock>> previous_;
+  std::vector<std::optional<AdjustedClock>> previous_;
   std::vector<double> scratch_ns_;
   std::vector<double> scratch_rates_;
 };

@@ -1,4 +1,4 @@
-#include "engine/calibration/network_time/stitching.h"
+#include "engine/calibration/network_time/clock_adjustment.h"
 
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
@@ -66,7 +66,7 @@ double robust_weight(bool seconded, double difference, double variance) {
 
 }  // namespace
 
-void Stitcher::collect_readings(Records& records, WallTime tick_time, NetworkTime now) {
+void ClockAdjustment::collect_readings(Records& records, WallTime tick_time, NetworkTime now) {
   const auto is_live = [&](const Path& path) {
     return path.locked && path.accepted_at && tick_time - *path.accepted_at < kOldestReading;
   };
@@ -98,7 +98,7 @@ void Stitcher::collect_readings(Records& records, WallTime tick_time, NetworkTim
   }
 }
 
-void Stitcher::collect_hearers(const Records& records, WallTime tick_time) {
+void ClockAdjustment::collect_hearers(const Records& records, WallTime tick_time) {
   hearers_.clear();
   for (StationIndex station = 0; station + 1 < first_reading_.size(); ++station) {
     const std::span<Reading> all(readings_.data() + first_reading_[station],
@@ -120,7 +120,7 @@ void Stitcher::collect_hearers(const Records& records, WallTime tick_time) {
 }
 
 // Where most of a beacon's paths disagree with their stations' other beacons, it is the beacon.
-void Stitcher::weigh_cells(const Records& records) {
+void ClockAdjustment::weigh_cells(const Records& records) {
   cell_misfits_ns2_.clear();
   for (const BeaconRecord& beacon : records.beacons) {
     scratch_ns_.clear();
@@ -134,7 +134,7 @@ void Stitcher::weigh_cells(const Records& records) {
   }
 }
 
-void Stitcher::read(const Records& records, NetworkTime now) {
+void ClockAdjustment::read(const Records& records, NetworkTime now) {
   for (const Hearer& hearer : hearers_) {
     for (Reading& reading : hearer.readings) {
       const Path& path = *reading.path;
@@ -151,7 +151,7 @@ void Stitcher::read(const Records& records, NetworkTime now) {
   }
 }
 
-void Stitcher::collect_bridges(std::size_t beacon_count) {
+void ClockAdjustment::collect_bridges(std::size_t beacon_count) {
   bridges_.clear();
   edges_.clear();
   for (const Hearer& hearer : hearers_) {
@@ -170,7 +170,7 @@ void Stitcher::collect_bridges(std::size_t beacon_count) {
 }
 
 // A station that is no bridge may hear cells that nothing else joins.
-void Stitcher::drop_foreign_readings() {
+void ClockAdjustment::drop_foreign_readings() {
   for (Hearer& hearer : hearers_) {
     if (!hearer.bridges) {
       const GraphFit::Node root = fit_.root_of(hearer.readings.front().beacon);
@@ -183,7 +183,7 @@ void Stitcher::drop_foreign_readings() {
 }
 
 // Marks each bridge that another between the same two cells agrees with.
-void Stitcher::find_seconders() {
+void ClockAdjustment::find_seconders() {
   last_of_pair_.assign(fit_.pair_count(), kNone);
   earlier_of_pair_.resize(bridges_.size());
   for (std::uint32_t i = 0; i < bridges_.size(); ++i) {
@@ -200,7 +200,7 @@ void Stitcher::find_seconders() {
   }
 }
 
-double Stitcher::place_cells(Records& records, NetworkTime now) {
+double ClockAdjustment::place_cells(Records& records, NetworkTime now) {
   differences_.clear();
   for (const auto& [from, to, share, seconded] : bridges_) {
     const double rate = from->rate - to->rate;
@@ -237,7 +237,7 @@ double Stitcher::place_cells(Records& records, NetworkTime now) {
 // Two cells side by side may be joined only by a long chain of single stations, whose errors add
 // up. So made-up errors of each bridge's size are put through the same fit, as Hutchinson's
 // estimator does, to see how far they move each cell against those around it.
-void Stitcher::find_placing_errors(const Records& records) {
+void ClockAdjustment::find_placing_errors(const Records& records) {
   std::vector<bool> heard(records.beacons.size());
   for (const Hearer& hearer : hearers_) {
     for (const Reading& reading : hearer.readings) {
@@ -270,7 +270,7 @@ void Stitcher::find_placing_errors(const Records& records) {
   }
 }
 
-void Stitcher::find_islands(std::size_t beacon_count) {
+void ClockAdjustment::find_islands(std::size_t beacon_count) {
   std::vector<std::uint32_t> island_of_root(beacon_count, kNone);
   islands_.clear();
   for (const Hearer& hearer : hearers_) {
@@ -288,7 +288,7 @@ void Stitcher::find_islands(std::size_t beacon_count) {
   }
 }
 
-void Stitcher::find_parts(Records& records) {
+void ClockAdjustment::find_parts(Records& records) {
   boost::disjoint_sets_with_storage<> parts(records.beacons.size());
   for (const Bridge& bridge : bridges_) {
     if (std::max(bridge.from->age_ns, bridge.to->age_ns) < kOldestInPartNs) {
@@ -299,13 +299,13 @@ void Stitcher::find_parts(Records& records) {
   for (const Hearer& hearer : hearers_) {
     const Reading& newest = *std::ranges::min_element(hearer.readings, {}, &Reading::age_ns);
     const auto part = static_cast<PartId>(parts.find_set(newest.beacon));
-    records.stations[hearer.station].stitched->part = part;
+    records.stations[hearer.station].adjusted->part = part;
     used[part] = true;
   }
   part_count_ = static_cast<std::size_t>(std::ranges::count(used, true));
 }
 
-StitchedClock Stitcher::combine(const Hearer& hearer, NetworkTime now) const {
+AdjustedClock ClockAdjustment::combine(const Hearer& hearer, NetworkTime now) const {
   const auto variance_ns2 = [](const Reading& reading) {
     return reading.variance_ns2 + reading.path->bias.misfit_ns2;
   };
@@ -353,7 +353,7 @@ StitchedClock Stitcher::combine(const Hearer& hearer, NetworkTime now) const {
 
 // The cell of a misplaced beacon has no good place, and wanders among its bridges. Its paths'
 // errors are steady against each other all the same, and learning them brings it to rest.
-void Stitcher::learn_path_biases(std::size_t beacon_count) {
+void ClockAdjustment::learn_path_biases(std::size_t beacon_count) {
   learning_ = false;
   std::vector<std::vector<double>> moves_ns(beacon_count);
   for (const Hearer& hearer : hearers_) {
@@ -373,7 +373,8 @@ void Stitcher::learn_path_biases(std::size_t beacon_count) {
   }
 }
 
-const std::vector<Island>& Stitcher::stitch(Records& records, WallTime tick_time, NetworkTime now) {
+const std::vector<Island>& ClockAdjustment::adjust(Records& records, WallTime tick_time,
+                                                   NetworkTime now) {
   collect_readings(records, tick_time, now);
   collect_hearers(records, tick_time);
   weigh_cells(records);
@@ -391,11 +392,11 @@ const std::vector<Island>& Stitcher::stitch(Records& records, WallTime tick_time
 
   previous_.clear();
   for (StationRecord& station : records.stations) {
-    previous_.push_back(std::exchange(station.stitched, std::nullopt));
+    previous_.push_back(std::exchange(station.adjusted, std::nullopt));
   }
   for (const Hearer& hearer : hearers_) {
     StationRecord& station = records.stations[hearer.station];
-    station.stitched = combine(hearer, now);
+    station.adjusted = combine(hearer, now);
     station.cell = std::ranges::min_element(hearer.readings, {}, [](const Reading& reading) {
                      return reading.path->flight_ns;
                    })->beacon;
