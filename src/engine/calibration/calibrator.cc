@@ -87,6 +87,7 @@ struct Calibrator::State {
   void adopt(const std::shared_ptr<const Network>& network) {
     if (std::exchange(revision, network->revision) != network->revision) {
       timekeeper.crossings().clear();
+      traffic.note_edit();
     }
     surveyed = std::make_shared<const Sites>(network);
     tiling = std::make_shared<const Tiling>(*network);

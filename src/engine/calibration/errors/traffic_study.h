@@ -32,6 +32,8 @@ class TrafficStudy {
   // Moves the biases of whole regions, if the latest replies show them far off.
   void fit_regions(Records& records);
 
+  // The replies that it holds name stations by index, so an edit voids them.
+  void note_edit() { regions_ = {}; }
   void note_moved(StationIndex station) { regions_.forget(station); }
 
   // Once a second. It changes nothing but `errors.bias_ns`.
