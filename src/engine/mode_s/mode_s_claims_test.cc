@@ -81,7 +81,10 @@ struct Flown {
     for (Duration time = 0s; time < length; time += 170ms) {
       sky.send(script(to_seconds(time), number++), flight.at(kStart + time), kStart + time);
     }
-    reports = sky.run(length).mode_s.reports;
+    const LaneOutput output = sky.run(length);
+    EXPECT_TRUE(output ==
+                sky.run(length, [](Lane& lane) { lane = Lane::load(lane.save()).value(); }));
+    reports = output.mode_s.reports;
   }
 
   // One a second, or the test fails.

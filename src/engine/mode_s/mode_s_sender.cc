@@ -59,7 +59,7 @@ void ModeSSender::announce_sketch(const Context& context, ModeSOutput& output) {
 void ModeSSender::renew_squawk(const Frame& frame, WallTime heard) {
   if (aircraft_.size() == 1) {
     aircraft_.front().track.renew(frame, heard);
-    wants_.squawk_from = aircraft_.front().track.claims().squawk_wanted_from();
+    plan(planned_for_);
   }
 }
 
