@@ -23,6 +23,11 @@ class TargetTable {
     return place == places_.end() ? nullptr : &rows_[place->second];
   }
 
+  [[nodiscard]] const Row* find(const Target& target) const {
+    const auto place = places_.find(key_of(target));
+    return place == places_.end() ? nullptr : &rows_[place->second];
+  }
+
   Row& find_or_add(const Target& target) {
     const auto [place, added] = places_.try_emplace(key_of(target), rows_.size());
     if (added) {

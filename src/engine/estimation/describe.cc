@@ -13,11 +13,6 @@ namespace {
 constexpr double kWorstHorizontalSigmaM = 65;
 constexpr double kWorstSpatialSigmaM = 72;
 
-// The timing contradicts a true altitude by this much once in 2,000.
-constexpr double kContradictingSigmas = 3.5;
-// Under one squawk in 200 reads as an altitude within this of the aircraft's.
-constexpr double kLoneCodeWithinM = 300;
-
 template <class Whole>
 Whole rounded(double value) {
   return static_cast<Whole>(std::floor(value + 0.5));
@@ -80,27 +75,6 @@ bool describe_motion(const TrackFilter& track, const HeightFilter& heights, Heig
     }
   }
   return true;
-}
-
-void describe_codes(const CodeHistory& codes, const HeightFilter& heights, Height regional_offset,
-                    Report& report) {
-  using Grounds = CodeHistory::Grounds;
-
-  report.squawk = codes.unrivalled_squawk(report.time);
-  const Grounds grounds = codes.altitude_grounds();
-  const std::optional<Height> above = heights.above_altitude(report.time, regional_offset);
-  const bool contradicted =
-      above && std::abs(above->value_m) > kContradictingSigmas * above->sigma_m;
-  const bool borne_out = above && std::abs(above->value_m) + 2 * above->sigma_m < kLoneCodeWithinM;
-  const bool may_be_no_altitude = grounds == Grounds::kRivalled || contradicted ||
-                                  (grounds == Grounds::kTimingAlone && !borne_out);
-  if (may_be_no_altitude || grounds == Grounds::kTooWeak) {
-    report.pressure_alt_ft.reset();
-  }
-  if (may_be_no_altitude) {
-    report.height_dm.reset();
-    report.accuracy.height_cm.reset();
-  }
 }
 
 }  // namespace wam::engine

@@ -4,7 +4,6 @@
 #include "engine/estimation/height_filter.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/mode_ac/mode_ac_output.h"
-#include "engine/mode_ac/tracking/code_history.h"
 #include "engine/report.h"
 
 namespace wam::engine {
@@ -22,10 +21,5 @@ namespace wam::engine {
 // velocity.
 [[nodiscard]] bool describe_motion(const TrackFilter& track, const HeightFilter& heights,
                                    Height regional_offset, Report& report);
-
-// After describe_motion() of a Mode A/C track: sets the squawk, and takes back an altitude that may
-// be a squawk or a garbled reply. In the first case the height, which rests on it, goes too.
-void describe_codes(const CodeHistory& codes, const HeightFilter& heights, Height regional_offset,
-                    Report& report);
 
 }  // namespace wam::engine

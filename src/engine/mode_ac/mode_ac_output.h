@@ -40,9 +40,11 @@ struct Plot {
   Code code = 0;
   bool may_be_altitude = false;  // The code is a Gillham altitude, and the timing fits that height.
   Trust trust = Trust::kDoubtful;
-  bool garbled = false;  // The code was not read, but is the one expected and may have been sent.
-  bool sought = false;   // Salvaged: `may_be_altitude` then only repeats what was expected.
+  bool garbled = false;  // No two stations read the same code. Never so of a lane's plot.
+  bool ident = false;    // Most of its receptions have the ident pulse.
   std::uint16_t calibration_age_ms = 0;
+  // Light's way between the receptions of other replies with its code, at its stations.
+  std::uint16_t spacing_m = UINT16_MAX;
   boost::container::static_vector<Hearing, kMostHearings> hearings;
 
   bool operator==(const Plot&) const = default;
@@ -62,6 +64,9 @@ struct Leftover {
   std::uint32_t variance_ns2 = 0;
   std::uint16_t calibration_age_ms = 0;
   Code code = 0;
+  bool ident = false;
+  // A lane that has too many hands over a sample, which still tells how thick the clutter is.
+  std::uint8_t stands_for = 1;
 
   bool operator==(const Leftover&) const = default;
 };

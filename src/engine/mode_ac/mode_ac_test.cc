@@ -90,6 +90,39 @@ TEST_F(ModeAc, TwoOnOneCodeKeepTheirIdsThroughACrossing) {
   expect_one_target_each(fly(20s), aircraft, 15);
 }
 
+TEST_F(ModeAc, TwoInFormationOnOneCodeAndLevelAreBothReported) {
+  aircraft.push_back(straight({-10, 4.15, 3048}, {0.12, 0, 0}));
+  expect_one_target_each(fly(20s), aircraft, 14);
+}
+
+TEST_F(ModeAc, OneBesideAModeSAircraftIsReportedToo) {
+  aircraft.push_back(straight({-10, 4.15, 3048}, {0.12, 0, 0}));
+  sky.fly(aircraft[1].flight, 0s, 20s);
+  const auto targets = fly(20s).by_target();
+  ASSERT_THAT(targets, SizeIs(2));
+  EXPECT_THAT(targets.rbegin()->second, SizeIs(Ge(14)));
+  EXPECT_LT(worst_error_m(targets.rbegin()->second, aircraft[0]), 50);
+}
+
+TEST_F(ModeAc, IdentIsShownWhileTheSquawkCarriesIt) {
+  interrogate(sky, aircraft, 100ms, 20s);
+  for (Reception& reception : sky.receptions) {
+    if (mode_ac_code(reception.frame) == 07000 && reception.arrival.ns > (kStart + 8s).ns &&
+        reception.arrival.ns < (kStart + 12s).ns) {
+      reception.frame.bytes[1] |= 0x80U;
+    }
+  }
+  const Published published = publish(sky, 20s);
+  expect_one_target_each(published, aircraft, 17);
+  for (const Report& report : published.reports) {
+    const double seconds = to_seconds(report.time - kStart);
+    if (std::abs(seconds - 8.5) > 0.5 && std::abs(seconds - 12.5) > 0.5) {
+      EXPECT_EQ(report.ident, seconds > 8 && seconds < 12) << seconds;
+    }
+    EXPECT_EQ(report.squawk, 07000);
+  }
+}
+
 TEST_F(ModeAc, ThirtyOnOneCodeAndLevelAnsweringOnePulseGiveNoGhost) {
   aircraft.clear();
   for (int i = 0; i < 30; ++i) {

@@ -8,7 +8,7 @@
 #include "engine/calibration/context.h"
 #include "engine/mode_ac/tracking/mode_ac_tracker.h"
 #include "engine/report_place.h"
-#include "engine/tiles/stand_ins.h"
+#include "engine/tiles/gap_filler.h"
 #include "engine/tiles/tile_input.h"
 
 namespace wam::engine {
@@ -23,33 +23,32 @@ constexpr std::uint64_t kStepNs = 2000;
 constexpr std::uint64_t kPlotNs = 1000;
 constexpr std::uint64_t kLeftoverNs = 100;
 
-template <std::size_t... kList>
-void append(const TrackerInput& part, TrackerInput& all, std::index_sequence<kList...> /*lists*/) {
-  const auto append_list = [](const auto& from, auto& to) {
-    to.insert(to.end(), from.begin(), from.end());
-  };
-  (append_list(boost::pfr::get<kList>(part), boost::pfr::get<kList>(all)), ...);
+template <class Item>
+void append(const std::vector<Item>& part, std::vector<Item>& all) {
+  all.insert(all.end(), part.begin(), part.end());
 }
 
 }  // namespace
 
 struct Tile::State {
   ModeAcTracker tracker;
-  StandIns stand_ins;
+  GapFiller gap_filler;
   std::uint32_t next_id = 1;
   std::int64_t second = 0;  // Of the last tick.
   TrackerInput joined;      // Only its memory lasts.
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.tracker, self.stand_ins, self.next_id, self.second);
+    return std::tie(self.tracker, self.gap_filler, self.next_id, self.second);
   }
 
   void join(std::span<const TileInput* const> inputs) {
     boost::pfr::for_each_field(joined, [](auto& list) { list.clear(); });
     for (const TileInput* input : inputs) {
-      append(input->found, joined,
-             std::make_index_sequence<boost::pfr::tuple_size_v<TrackerInput>>{});
+      append(input->found.plots, joined.plots);
+      append(input->found.leftovers, joined.leftovers);
+      append(input->found.sightings, joined.sightings);
+      append(input->found.rumours, joined.rumours);
     }
   }
 
@@ -58,22 +57,22 @@ struct Tile::State {
     std::vector<Report> reports;
     for (const TileInput* input : inputs) {
       for (const Report& report : input->mode_s_reports) {
-        if (std::optional<Report> earlier = stand_ins.on_report(report, context)) {
+        if (std::optional<Report> earlier = gap_filler.on_report(report, context)) {
           reports.push_back(std::move(*earlier));
         }
       }
     }
     for (const auto& [plot, sighting] : yield.of_mode_s) {
-      stand_ins.on_plot(plot, sighting, context);
+      gap_filler.on_plot(plot, sighting, context);
     }
-    for (const Report& report : yield.shadows) {
-      stand_ins.on_shadow(report, context);
+    for (const auto& [report, sighting] : yield.of_followers) {
+      gap_filler.on_follower(report, sighting, context);
     }
-    std::ranges::move(stand_ins.overdue(context), std::back_inserter(reports));
+    std::ranges::move(gap_filler.overdue(context), std::back_inserter(reports));
     const WallTime now = context.tick().time;
     if (const std::int64_t present = Duration{now.ns} / 1s;
         std::exchange(second, present) != present) {
-      stand_ins.sweep(now);
+      gap_filler.sweep(now);
     }
     return reports;
   }

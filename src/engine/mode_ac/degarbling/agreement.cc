@@ -33,7 +33,7 @@ class Search {
     Eigen::Vector4d state;
     Eigen::Matrix4d covariance;
     double odds = 1;
-    std::uint32_t members = 1;
+    std::uint32_t members = 0;
     std::uint32_t stations = 0;
     std::size_t count = 1;
   };
@@ -77,8 +77,8 @@ class Search {
                         maths::square(maths::square(1 + miss2 * (1 / kFreedom)));
     if (odds * hope_[i + 1] > best_.odds) {
       grow({branch.state + pull * (miss_m * weight),
-            branch.covariance - pull * (weight * pull.transpose()), odds, branch.members | 1U << i,
-            branch.stations | cue.station_bit, branch.count + 1},
+            branch.covariance - pull * (weight * pull.transpose()), odds,
+            branch.members | 1U << cue.source, branch.stations | cue.station_bit, branch.count + 1},
            i + 1);
     }
   }
@@ -92,14 +92,33 @@ class Search {
 
 }  // namespace
 
-Agreement best_agreement(std::span<const Cue> cues, const Eigen::Matrix3d& covariance_m2,
-                         double least_odds, std::size_t fewest) {
-  Search search(cues.first(std::min(cues.size(), kMostCues)), least_odds, fewest);
+Cues Cues::moved_by(const Eigen::Vector3d& off_m) const {
+  Cues moved = *this;
+  for (Cue& cue : moved.all) {
+    cue.sent_m -= cue.direction.dot(off_m);
+  }
+  const std::span<Cue> agreed(moved.all.data(), grouped);
+  const auto median = std::ranges::find_if(agreed, [&](const Cue& cue) {
+    const auto is_earlier = [&](const Cue& other) { return other.sent_m < cue.sent_m; };
+    return std::ranges::count_if(agreed, is_earlier) == (std::ssize(agreed) - 1) / 2;
+  });
+  if (median != agreed.end()) {
+    std::iter_swap(agreed.begin(), median);
+  }
+  return moved;
+}
+
+Agreement best_agreement(const Cues& cues, const Eigen::Matrix3d& covariance_m2, double least_odds,
+                         std::size_t fewest) {
+  const Cue& first = cues.all.front();
+  Search search({cues.all.data(), cues.all.size()}, least_odds, fewest);
   Search::Branch root{.state = Eigen::Vector4d::Zero(),
                       .covariance = Eigen::Matrix4d::Zero(),
-                      .stations = cues[0].station_bit};
+                      .odds = cues.first_odds,
+                      .members = 1U << first.source,
+                      .stations = first.station_bit};
   root.covariance.topLeftCorner<3, 3>() = covariance_m2;
-  root.covariance(3, 3) = cues[0].variance_m2;
+  root.covariance(3, 3) = first.variance_m2;
   search.grow(root, 1);
   return search.best();
 }

@@ -23,11 +23,12 @@ struct Cue {
   // The odds that its station hears a reply, over the clutter there in a metre of light's way.
   double worth_m = 0;
   std::uint32_t station_bit = 0;
+  std::uint8_t source = 0;  // Its bit in Agreement::members.
 };
 
 struct Agreement {
   double odds = 0;
-  std::uint32_t members = 0;                          // Bit i is set if cue i is of the reply.
+  std::uint32_t members = 0;                          // The cues that are of the reply.
   Eigen::Vector3d shift_m = Eigen::Vector3d::Zero();  // From where it was expected.
   Eigen::Matrix3d covariance_m2 = Eigen::Matrix3d::Zero();
   int updates = 0;  // The work that it took.
@@ -40,12 +41,15 @@ struct Cues {
   Ecef about = Ecef::Zero();  // The place that the implied send times are for.
   double first_odds = 0;      // That the first is this aircraft's, before the others are seen.
   boost::container::static_vector<Cue, kMostCues> all;
+  std::size_t grouped = 0;  // So many at the front were found to agree somewhere.
+
+  // For an aircraft that is so far east, north and up of `about`. The grouped cue with the median
+  // send time comes first, since it is of the reply if most are.
+  [[nodiscard]] Cues moved_by(const Eigen::Vector3d& off_m) const;
 };
 
-// The best set of `fewest` or more that holds the first cue. The odds leave out the first's worth.
-// No members if none beats `least_odds`.
-[[nodiscard]] Agreement best_agreement(std::span<const Cue> cues,
-                                       const Eigen::Matrix3d& covariance_m2, double least_odds,
-                                       std::size_t fewest);
+// The best set of `fewest` or more that holds the first cue. No members if none beats `least_odds`.
+[[nodiscard]] Agreement best_agreement(const Cues& cues, const Eigen::Matrix3d& covariance_m2,
+                                       double least_odds, std::size_t fewest);
 
 }  // namespace wam::engine

@@ -19,7 +19,12 @@ std::vector<Cue> true_cues() {
 }
 
 Agreement best_of(const std::vector<Cue>& cues) {
-  return best_agreement(cues, maths::square(50) * Eigen::Matrix3d::Identity(), 1, 4);
+  Cues numbered{.first_odds = 1};
+  for (Cue cue : cues) {
+    cue.source = static_cast<std::uint8_t>(numbered.all.size());
+    numbered.all.push_back(cue);
+  }
+  return best_agreement(numbered, maths::square(50) * Eigen::Matrix3d::Identity(), 1, 4);
 }
 
 TEST(Agreement, FindsWhereTheAircraftIs) {

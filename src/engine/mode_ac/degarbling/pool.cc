@@ -10,6 +10,8 @@ namespace {
 
 // A station with fewer leftovers is far from any thick crowd, and needs no long memory.
 constexpr double kQuietInflowPerS = 30;
+constexpr double kPlotsClutterPerS = 100;
+constexpr float kLeastInflowPerS = 0.01F;
 
 // Stations take turns to be swept. The inflow is a running mean that spans 2.5 s.
 constexpr std::size_t kSweepTicks = 16;
@@ -29,103 +31,123 @@ std::uint32_t count_before(std::span<const Pool::Entry> entries, NetworkTime tim
 
 }  // namespace
 
-void Pool::begin_tick(const Context& context) {
+void Pool::begin_tick(std::span<const StationIndex> stations, const Context& context) {
   stations_.resize(context.sites().size());
-  for (std::size_t i = context.tick().number % kSweepTicks; i < stations_.size();
-       i += kSweepTicks) {
-    stations_[i].inflow_per_s *= kInflowKept;
+  for (std::size_t i = context.tick().number % kSweepTicks; i < stations.size(); i += kSweepTicks) {
+    Station& station = stations_[stations[i]];
+    const float kept_share = station.inflow_per_s > kLeastInflowPerS ? kInflowKept : 0;
+    station.inflow_per_s *= kept_share;
+    station.clutter_per_s *= kept_share;
     // What is claimed stays for as long as a lane could hand it over again.
-    const Duration kept = stations_[i].inflow_per_s > kQuietInflowPerS ? kMemory : kOldestReport;
-    std::erase_if(stations_[i].entries, [kept, now = context.now()](const Entry& entry) {
+    const Duration kept = station.inflow_per_s > kQuietInflowPerS ? kMemory : kOldestReport;
+    std::erase_if(station.entries, [kept, now = context.now()](const Entry& entry) {
       return std::chrono::abs(now - entry.time) > (entry.claimed() ? kOldestReport : kept);
     });
   }
 }
 
-void Pool::add(std::span<const Leftover> leftovers, const Context& context) {
+std::size_t Pool::add(std::span<const Leftover> leftovers, std::span<const Plot* const> plots,
+                      const Context& context) {
+  std::size_t refused = 0;
   for (const Leftover& leftover : leftovers) {
-    if (insert(leftover, context.now())) {
+    const Inserted inserted = insert(leftover, context.now());
+    if (inserted != Inserted::kUnwanted) {
       stations_[leftover.station].inflow_per_s += kInflowOfOnePerS;
+      stations_[leftover.station].clutter_per_s +=
+          kInflowOfOnePerS * static_cast<float>(leftover.stands_for);
+    }
+    refused += inserted == Inserted::kNoRoom ? 1 : 0;
+  }
+  for (const Plot* plot : plots) {
+    if (const Group group = group_of(*plot, context);
+        clutter_at(group).pooled_per_s > kPlotsClutterPerS) {
+      for (const Leftover& member : group) {
+        refused += insert(member, context.now()) == Inserted::kNoRoom ? 1 : 0;
+      }
     }
   }
+  return refused;
 }
 
-void Pool::add(const Plot& plot, const Context& context) {
-  for (const Leftover& member : group_of(plot, context)) {
-    insert(member, context.now());
-  }
-}
-
-bool Pool::insert(const Leftover& leftover, NetworkTime now) {
+Pool::Inserted Pool::insert(const Leftover& leftover, NetworkTime now) {
   if (leftover.station >= stations_.size() || leftover.variance_ns2 == 0 ||
       leftover.time > now + kOldestReport || leftover.time < now - kMemory) {
-    return false;
+    return Inserted::kUnwanted;
   }
   Station& station = stations_[leftover.station];
   std::vector<Entry>& entries = station.entries;
   const auto next = entries.begin() + first_from(leftover.station, leftover.time - kSameReception);
-  if (entries.size() >= kMostKept ||
-      (next != entries.end() && next->time <= leftover.time + kSameReception)) {
-    return false;
+  if (next != entries.end() && next->time <= leftover.time + kSameReception) {
+    return Inserted::kUnwanted;
   }
-  entries.insert(next, {leftover.time, static_cast<float>(leftover.variance_ns2),
-                        leftover.calibration_age_ms, leftover.code});
+  if (entries.size() >= kMostKept) {
+    return Inserted::kNoRoom;
+  }
+  entries.insert(
+      next, {leftover.time, static_cast<float>(leftover.variance_ns2), leftover.calibration_age_ms,
+             static_cast<std::uint16_t>(leftover.code % kCodeCount +
+                                        (leftover.ident ? Entry::kIdent : 0))});
   station.oldest_news = std::min(station.oldest_news.value_or(leftover.time), leftover.time);
-  return true;
+  return Inserted::kYes;
 }
 
-void Pool::claim(std::span<const Place> places) {
-  for (const Place place : places) {
-    stations_[place.station].entries[place.row].pulses |= Entry::kClaimed;
+Clutter Pool::clutter_at(const Group& group) const {
+  const auto third_greatest = [&](float Station::*rate) {
+    std::array<float, 3> greatest{};
+    for (const Leftover& member : group) {
+      float value = stations_[member.station].*rate;
+      for (float& kept : greatest) {
+        if (value > kept) {
+          std::swap(value, kept);
+        }
+      }
+    }
+    return greatest.back();
+  };
+  return {third_greatest(&Station::clutter_per_s), third_greatest(&Station::inflow_per_s)};
+}
+
+void Pool::mark_read(std::span<const StationIndex> stations) {
+  for (const StationIndex station : stations) {
+    stations_[station].oldest_news.reset();
   }
 }
 
-void Pool::claim(const Plot& plot, const Context& context) {
-  for (const Leftover& member : group_of(plot, context)) {
-    if (const std::optional<Place> place = find(member)) {
-      claim({&*place, 1});
+void Pool::write(serial::Writer& writer) const {
+  const auto is_used = [](const Station& station) {
+    return !station.entries.empty() || station.inflow_per_s > 0 || station.oldest_news;
+  };
+  writer.put(static_cast<std::uint32_t>(std::ranges::count_if(stations_, is_used)));
+  for (StationIndex index = 0; index < stations_.size(); ++index) {
+    if (is_used(stations_[index])) {
+      writer.put(index);
+      writer.put(stations_[index]);
     }
   }
 }
 
-bool Pool::is_claimed(const Plot& plot, const Context& context) const {
-  const auto claimed = [this](const Leftover& member) {
-    const std::optional<Place> place = find(member);
-    return place && (*this)[*place].claimed();
-  };
-  return 2 * std::ranges::count_if(group_of(plot, context), claimed) > std::ssize(plot.hearings);
-}
-
-float Pool::most_inflow_per_s() const {
-  return stations_.empty()
-             ? 0
-             : std::ranges::max_element(stations_, {}, &Station::inflow_per_s)->inflow_per_s;
-}
-
-// An aircraft far from a crowd may share a station or two with it, and is not hidden by that.
-Garbling Pool::garbling_around(const Plot& plot) const {
-  constexpr std::ptrdiff_t kFewestBusy = 3;
-  const auto exceeds = [&](float limit_per_s) {
-    return std::ranges::count_if(plot.hearings, [&](const Hearing& hearing) {
-             return inflow_per_s(hearing.station) > limit_per_s;
-           }) >= kFewestBusy;
-  };
-  if (!exceeds(kHeavyInflowPerS)) {
-    return Garbling::kSlight;
-  }
-  return exceeds(kThickInflowPerS) ? Garbling::kThick : Garbling::kHeavy;
-}
-
-void Pool::mark_read() {
-  for (Station& station : stations_) {
-    station.oldest_news.reset();
+void Pool::read(serial::Reader& reader) {
+  constexpr StationIndex kMostStations = 1 << 20;
+  stations_.clear();
+  for (auto count = reader.next<std::uint32_t>(); count > 0 && reader.ok(); --count) {
+    const auto index = reader.next<StationIndex>();
+    if (index < stations_.size() || index >= kMostStations) {
+      reader.fail();
+      return;
+    }
+    stations_.resize(index + 1);
+    reader.get(stations_.back());
   }
 }
 
 Leftover Pool::leftover_at(Place place) const {
   const Entry& entry = (*this)[place];
-  return {entry.time, place.station, static_cast<std::uint32_t>(entry.variance_ns2),
-          entry.calibration_age_ms, entry.code()};
+  return {entry.time,
+          place.station,
+          static_cast<std::uint32_t>(entry.variance_ns2),
+          entry.calibration_age_ms,
+          entry.code(),
+          (entry.pulses & Entry::kIdent) != 0};
 }
 
 // Most times that are asked for are recent, so the search gallops back from the end.

@@ -6,20 +6,26 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <tuple>
 #include <vector>
 
+#include "base/serial.h"
 #include "engine/calibration/context.h"
 #include "engine/mode_ac/grouping/plotting.h"
 #include "engine/mode_ac/mode_ac_output.h"
 
 namespace wam::engine {
 
-// How many receptions the lanes fail to group, around one aircraft.
-enum class Garbling : std::uint8_t {
-  kSlight,
-  kHeavy,  // A plot may well hold a neighbour's reception.
-  kThick,  // An aircraft may give no plot for many seconds.
+// The receptions that the lanes fail to group, at the third busiest station of a reply. An aircraft
+// far from a crowd may share a station or two with it, and is not hidden by that.
+struct Clutter {
+  // From this much on, an aircraft may give the lanes no plot for many seconds.
+  static constexpr float kThickPerS = 120;
+
+  float per_s = 0;
+  float pooled_per_s = 0;  // Less than that if the lanes hand over only a sample.
+
+  // This decides what is spent, and never what is believed.
+  [[nodiscard]] bool worth_searching() const { return pooled_per_s > kThickPerS; }
 };
 
 class Pool {
@@ -30,19 +36,15 @@ class Pool {
   // For one station. Replies last 21 us, so it can read no more than a few thousand a second.
   static constexpr std::size_t kMostKept = 30'000;
 
-  // Leftovers a second at the third busiest station that hears an aircraft
-  // (journal/garbled-replies.md).
-  static constexpr float kHeavyInflowPerS = 100;
-  static constexpr float kThickInflowPerS = 120;
-
   struct Entry {
     NetworkTime time;
     float variance_ns2 = 0;
     std::uint16_t calibration_age_ms = 0;
-    std::uint16_t pulses = 0;  // Its code, and kClaimed. An entry then takes 16 bytes.
+    std::uint16_t pulses = 0;  // Its code, and these two. An entry then takes 16 bytes.
 
-    static constexpr std::uint16_t kClaimed = kCodeCount;
-    [[nodiscard]] Code code() const { return pulses % kClaimed; }
+    static constexpr std::uint16_t kIdent = kCodeCount;
+    static constexpr std::uint16_t kClaimed = 2 * kCodeCount;
+    [[nodiscard]] Code code() const { return pulses % kCodeCount; }
     [[nodiscard]] bool claimed() const { return pulses >= kClaimed; }
   };
 
@@ -54,10 +56,12 @@ class Pool {
     auto operator<=>(const Place&) const = default;
   };
 
-  void begin_tick(const Context& context);
-  // Both ignore a reception that it holds already.
-  void add(std::span<const Leftover> leftovers, const Context& context);
-  void add(const Plot& plot, const Context& context);
+  // `stations` are those that leftovers come from.
+  void begin_tick(std::span<const StationIndex> stations, const Context& context);
+  // Ignores a reception that it holds already. A plot goes in only where the clutter is such that
+  // neighbours search. Returns how many there was no room for.
+  [[nodiscard]] std::size_t add(std::span<const Leftover> leftovers,
+                                std::span<const Plot* const> plots, const Context& context);
 
   [[nodiscard]] std::span<const Entry> at(StationIndex station) const {
     return stations_[station].entries;  // By rising time.
@@ -70,38 +74,35 @@ class Pool {
   [[nodiscard]] std::uint32_t first_from(StationIndex station, NetworkTime time,
                                          std::uint32_t row) const;
 
-  void claim(std::span<const Place> places);
-  void claim(const Plot& plot, const Context& context);
-  // Whether most of its receptions are.
-  [[nodiscard]] bool is_claimed(const Plot& plot, const Context& context) const;
+  [[nodiscard]] std::optional<Place> find(const Leftover& leftover) const;
+  void claim(Place place) { stations_[place.station].entries[place.row].pulses |= Entry::kClaimed; }
 
   // How many leftovers a second the lanes have lately had from the station.
   [[nodiscard]] float inflow_per_s(StationIndex station) const {
     return stations_[station].inflow_per_s;
   }
-  [[nodiscard]] float most_inflow_per_s() const;
-  [[nodiscard]] Garbling garbling_around(const Plot& plot) const;
+  [[nodiscard]] Clutter clutter_at(const Group& group) const;
 
   // The time of the station's oldest entry that was added since the last call of mark_read().
   [[nodiscard]] std::optional<NetworkTime> oldest_news(StationIndex station) const {
     return stations_[station].oldest_news;
   }
-  void mark_read();
+  void mark_read(std::span<const StationIndex> stations);
 
-  template <class Self>
-  static auto fields(Self& self) {
-    return std::tie(self.stations_);
-  }
+  // Only the stations that have had a leftover take room.
+  void write(serial::Writer& writer) const;
+  void read(serial::Reader& reader);
 
  private:
   struct Station {
     std::vector<Entry> entries;
     float inflow_per_s = 0;
+    float clutter_per_s = 0;
     std::optional<NetworkTime> oldest_news;
   };
 
-  bool insert(const Leftover& leftover, NetworkTime now);
-  [[nodiscard]] std::optional<Place> find(const Leftover& leftover) const;
+  enum class Inserted : std::uint8_t { kYes, kUnwanted, kNoRoom };
+  Inserted insert(const Leftover& leftover, NetworkTime now);
 
   std::vector<Station> stations_;  // By StationIndex.
 };

@@ -229,6 +229,7 @@ void BurstGrouper::accept(const Reply& reply, double chance, Source* source) {
   Plot& plot = plots_.emplace_back(plot_of(reply.group, fix, burst_.epoch(), context_));
   plot.code = burst_.code();
   plot.may_be_altitude = reply.may_be_altitude;
+  plot.spacing_m = static_cast<std::uint16_t>(std::min<double>(reply.spacing_m, UINT16_MAX));
   plot.trust = trust_in(reply, chance);
 
   // Receptions that the solve had no room for are of this reply too, and must not start a search.

@@ -19,6 +19,7 @@ constexpr std::int64_t kBudgetPerReception = 80;
 constexpr std::int64_t kMostBudget = 400'000;
 
 constexpr std::size_t kMostLeftovers = 4000;  // In one tick.
+constexpr std::uint8_t kSampledOneIn = 31;
 
 // With dense radio a smaller run is garbled, and no late link will complete it.
 constexpr std::size_t kSmallestDenseRun = 3;
@@ -38,13 +39,18 @@ std::size_t drop(std::span<Waiting> run) {
   return count;
 }
 
-void hand_over(std::span<const Waiting> run, const ClockTable& clocks,
-               std::vector<Leftover>& leftovers) {
+// With `sparing`, only a sample that the time of arrival picks.
+void hand_over(std::span<const Waiting> run, bool sparing, const ClockTable& clocks,
+               std::vector<Leftover>& leftovers, RefusalCounts& refusals) {
   for (const Waiting& waiting : run) {
-    if (waiting.stage == Stage::kDue && leftovers.size() < kMostLeftovers) {
-      if (const std::optional<Leftover> leftover = leftover_of(waiting, clocks)) {
-        leftovers.push_back(*leftover);
-      }
+    if (waiting.stage != Stage::kDue || (sparing && waiting.time.ns % kSampledOneIn != 0)) {
+      continue;
+    }
+    if (leftovers.size() >= kMostLeftovers) {
+      ++refusals[Refusal::kOverflow];
+    } else if (std::optional<Leftover> leftover = leftover_of(waiting, clocks)) {
+      leftover->stands_for = sparing ? kSampledOneIn : 1;
+      leftovers.push_back(*leftover);
     }
   }
 }
@@ -99,14 +105,12 @@ void ModeAcLane::group(const Context& context, ModeAcOutput& output, RefusalCoun
   BurstGrouper grouper(context, grouping_, output.plots, refusals);
   std::size_t dropped = 0;
   const auto visit = [&](std::span<Waiting> run) {
-    if (dense && run.size() < kSmallestDenseRun) {
-      dropped += drop(run);
-      return;
+    const bool hopeless = dense && run.size() < kSmallestDenseRun;
+    if (!hopeless) {
+      grouper.group(run);
     }
-    grouper.group(run);
-    if (!sparing) {
-      hand_over(run, context.clocks(), output.leftovers);
-    }
+    hand_over(run, sparing, context.clocks(), output.leftovers, refusals);
+    dropped += hopeless ? drop(run) : 0;
   };
   room_.look(context.now(), context.now() - context.prompt_delay(), std::cref(visit), refusals);
   if (dropped > 0) {

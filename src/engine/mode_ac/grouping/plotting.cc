@@ -7,11 +7,6 @@
 
 namespace wam::engine {
 
-namespace {
-
-// How much the position leans on its most needed station: the error that leaving it out would add.
-// If that station's reception is of another reply, the fix may be several times as far off while
-// its residuals show nothing (Baarda's external reliability).
 double fragility_m(const Timings& timings, const Fix& fix, std::optional<Height> height) {
   constexpr double kAnyHeightSigmaM = 5000;
   Eigen::Matrix4d information = Eigen::Matrix4d::Zero();  // East, north, up and send time.
@@ -32,8 +27,6 @@ double fragility_m(const Timings& timings, const Fix& fix, std::optional<Height>
   }
   return std::sqrt(worst_m2);
 }
-
-}  // namespace
 
 // The limits at which under one group in 20 is mixed (journal/mode-ac-association.md).
 bool firm_in_crowd(const Timings& timings, const Fix& fix, std::optional<Height> height,
@@ -56,24 +49,43 @@ Group group_of(const Plot& plot, const Context& context) {
   Group group;
   for (const Hearing& hearing : plot.hearings) {
     group.push_back({context.to_network(plot.time) + Duration{hearing.after_ns}, hearing.station,
-                     hearing.variance_ns2, plot.calibration_age_ms, plot.code});
+                     hearing.variance_ns2, plot.calibration_age_ms, plot.code, plot.ident});
   }
   return group;
+}
+
+Timing timing_of(const Leftover& heard, NetworkTime epoch, const std::optional<Prior>& near,
+                 const Context& context) {
+  const Site& site = context.sites()[heard.station];
+  const Echo echo =
+      near ? context.clocks().echo_towards(heard.station, near->position_ecef_m) : Echo{};
+  return {site.position_ecef_m,
+          site.height_m,
+          static_cast<double>((heard.time - epoch).count()) - echo.late_ns,
+          heard.variance_ns2 + maths::square(echo.sigma_ns),
+          std::nullopt,
+          context.air()};
 }
 
 Timings timings_of(const Group& group, NetworkTime epoch, const std::optional<Prior>& near,
                    const Context& context) {
   Timings timings;
   for (const Leftover& member : group) {
-    const Site& site = context.sites()[member.station];
-    const Echo echo =
-        near ? context.clocks().echo_towards(member.station, near->position_ecef_m) : Echo{};
-    timings.push_back({site.position_ecef_m, site.height_m,
-                       static_cast<double>((member.time - epoch).count()) - echo.late_ns,
-                       member.variance_ns2 + maths::square(echo.sigma_ns), std::nullopt,
-                       context.air()});
+    timings.push_back(timing_of(member, epoch, near, context));
   }
   return timings;
+}
+
+std::optional<Fix> solve_group(const Group& group, NetworkTime epoch, const Ecef& near,
+                               std::optional<Height> height, const Context& context) {
+  constexpr double kWorstSigmaM = 400;
+  const Timings timings = timings_of(group, epoch, Prior{near}, context);
+  const auto solved = solve({timings.data(), timings.size()}, {.height = height,
+                                                               .prior = Prior{near},
+                                                               .worst_sigma_m = kWorstSigmaM,
+                                                               .most_exclusions = 1});
+  const auto* fix = std::get_if<Fix>(&solved);
+  return fix != nullptr ? std::optional(*fix) : std::nullopt;
 }
 
 std::variant<Fix, NoFix> solve_roughly(const Timings& timings, std::optional<Height> height,
@@ -99,6 +111,7 @@ Plot plot_of(const Group& group, const Fix& fix, NetworkTime epoch, const Contex
                              member.variance_ns2});
     plot.calibration_age_ms = std::max(plot.calibration_age_ms, member.calibration_age_ms);
   }
+  plot.ident = 2 * std::ranges::count(group, true, &Leftover::ident) > std::ssize(group);
   return plot;
 }
 

@@ -28,14 +28,19 @@ using Group = boost::container::static_vector<Leftover, kMostHearings>;
   if (arrival == nullptr) {
     return std::nullopt;
   }
-  return Leftover{arrival->time(), arrival->station(),
+  return Leftover{arrival->time(),
+                  arrival->station(),
                   static_cast<std::uint32_t>(std::min(arrival->variance_ns2(), kUselessNs2)) + 1,
-                  static_cast<std::uint16_t>(to_ms(arrival->calibration_age())), waiting.code};
+                  static_cast<std::uint16_t>(to_ms(arrival->calibration_age())),
+                  waiting.code,
+                  waiting.ident};
 }
 
 [[nodiscard]] Group group_of(const Plot& plot, const Context& context);
 
 // Standing multipath is taken out if the aircraft is known to be `near` a place.
+[[nodiscard]] Timing timing_of(const Leftover& heard, NetworkTime epoch,
+                               const std::optional<Prior>& near, const Context& context);
 [[nodiscard]] Timings timings_of(const Group& group, NetworkTime epoch,
                                  const std::optional<Prior>& near, const Context& context);
 
@@ -45,12 +50,23 @@ using Group = boost::container::static_vector<Leftover, kMostHearings>;
                                                      std::optional<Height> height,
                                                      const std::optional<Prior>& prior);
 
+// Solves a reply again for an aircraft that is known to be `near` a place.
+[[nodiscard]] std::optional<Fix> solve_group(const Group& group, NetworkTime epoch,
+                                             const Ecef& near, std::optional<Height> height,
+                                             const Context& context);
+
 // The width of the window that the residual test leaves for one more station.
 constexpr double kResidualWindowM = 30;
 
 // The chance that `hits` of `stations` each have a stray reception in a window, where one such
 // window in `odds` has one.
 [[nodiscard]] double chance_of(std::size_t hits, std::size_t stations, double odds);
+
+// How much the position leans on its most needed station: the error that leaving it out would add.
+// If that station's reception is of another reply, the fix may be several times as far off while
+// its residuals show nothing (Baarda's external reliability).
+[[nodiscard]] double fragility_m(const Timings& timings, const Fix& fix,
+                                 std::optional<Height> height);
 
 // Whether a fix stands although other replies were heard among its receptions. `checks` is the
 // number of its stations, and one more if the code says how high the aircraft is.

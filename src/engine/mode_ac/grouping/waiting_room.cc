@@ -63,7 +63,8 @@ void write_list(const std::vector<Waiting>& list, serial::Writer& writer) {
   for (const Waiting& waiting : list) {
     writer.put(std::tuple(waiting.time - std::exchange(last, waiting.time),
                           waiting.arrival.ns - waiting.time.ns, waiting.station,
-                          waiting.signal_centi_dbfs, Code{waiting.code}));
+                          waiting.signal_centi_dbfs,
+                          static_cast<Code>(waiting.code + (waiting.ident ? kCodeCount : 0))));
   }
 }
 
@@ -86,7 +87,8 @@ std::vector<Waiting> read_list(Stage stage, serial::Reader& reader) {
                            station,
                            signal,
                            static_cast<Code>(code % kCodeCount),
-                           stage});
+                           stage,
+                           code >= kCodeCount});
   }
   return list;
 }

@@ -39,7 +39,8 @@ struct Waiting {
   StationId station = 0;
   std::int16_t signal_centi_dbfs = 0;
   Code code : 12 = 0;
-  Stage stage : 4 = Stage::kNew;
+  Stage stage : 3 = Stage::kNew;
+  bool ident : 1 = false;
 };
 
 // A plain value that serial.h can encode.
@@ -60,6 +61,7 @@ class WaitingRoom {
     waiting.station = reception.station;
     waiting.signal_centi_dbfs = reception.signal_centi_dbfs;
     waiting.code = mode_ac_code(reception.frame);
+    waiting.ident = mode_ac_ident(reception.frame);
     return true;
   }
 

@@ -49,7 +49,7 @@ class GroundGrid {
     std::uint32_t row = 0;
   };
 
-  static constexpr std::size_t kFewestBuckets = 1024;
+  static constexpr std::size_t kFewestBuckets = 64;
 
   static Eigen::Vector3i cell_of(const Eigen::Vector3f& ground_m);
   [[nodiscard]] std::size_t bucket_of(const Eigen::Vector3i& cell) const;

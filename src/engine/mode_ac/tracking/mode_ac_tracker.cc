@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
+#include <queue>
 
-#include "base/overloaded.h"
-#include "engine/mode_ac/tracking/doubles.h"
-#include "geo/maths.h"
+#include "engine/mode_ac/degarbling/pool_search.h"
+#include "engine/mode_ac/initiation/local_traffic.h"
+#include "engine/mode_ac/tracking/correlation.h"
 
 namespace wam::engine {
 namespace {
@@ -13,20 +15,21 @@ namespace {
 // Twice the most aircraft ever tracked at once in the whole world.
 constexpr std::size_t kMostTracks = 50'000;
 
-// A salvaged plot with lower odds steers its track, but may well be of no reply, and is not
-// reported.
-constexpr double kLeastReportedOdds = 3000;
-
-// The same for any plot that is hardly likelier to be its track's than not.
-constexpr double kLeastReportedSupport = 10;
-constexpr double kLeastUntestedSupport = 50;
-
 // Between sweeps, which are due every second.
 constexpr Duration kOutage = 2500ms;
+// A reply has reached the stations within 150 km by then.
+constexpr Duration kUsualWay = 500us;
+
+// A reply that tells something of a Mode S aircraft or of a companion must be this sure.
+constexpr double kTellingGain = 3;
+
+constexpr std::size_t kItemsInJob = 16;
+constexpr std::uint64_t kSearchUnitNs = 5;
+constexpr std::uint64_t kUpdateNs = 15'000;
 
 bool is_sound(const Plot& plot, const Context& context) {
   return std::chrono::abs(context.tick().time - plot.time) < 2 * kOldestReport &&
-         plot.position_ecef_m.allFinite() &&
+         plot.position_ecef_m.allFinite() && plot.spread_m2.allFinite() &&
          std::ranges::all_of(plot.hearings, [&](const Hearing& hearing) {
            return hearing.station < context.sites().size() && hearing.variance_ns2 > 0;
          });
@@ -34,309 +37,372 @@ bool is_sound(const Plot& plot, const Context& context) {
 
 }  // namespace
 
-// The work of one tick.
+// The work of one tick. Whatever only reads runs in parallel, and is committed in a fixed order.
 class ModeAcTracker::Step {
  public:
-  Step(ModeAcTracker& tracker, const Context& context, std::uint32_t& next_id,
-       RefusalCounts& refusals, Yield& yield)
-      : sky_(tracker.sky_),
-        strays_(tracker.strays_),
-        gleaner_(tracker.gleaner_),
-        context_(context),
+  Step(ModeAcTracker& tracker, const Scene& scene, std::uint32_t& next_id, RefusalCounts& refusals,
+       Yield& yield)
+      : tracker_(tracker),
+        table_(tracker.table_),
+        pool_(tracker.pool_),
+        scene_(scene),
+        context_(scene.context),
         next_id_(next_id),
         refusals_(refusals),
         yield_(yield) {}
 
   // `plots` are by rising time.
-  void run(std::span<const Plot* const> plots) {
-    const std::vector<Claim> claims = gleaner_.claim(sky_, context_);
-    feed_tracks(plots, claims);
-    // From here on tracks are added, which voids the claims' pointers to targets.
-    promote_candidates();
-    begin_tracks();
-    std::vector<Discovery> discoveries = gleaner_.scout(seeds_, sky_, context_);
-    adopt(discoveries);
-    for (const auto& [row, last] : due_) {
-      report(sky_.tracks()[row], last);
+  void run(std::span<const Plot* const> plots, WallTime from, WallTime to) {
+    share_out(search_pool(from, to, scene_));
+    const std::vector<const Plot*> unassociated = assign(plots);
+    update_tracks();
+    initiate(unassociated, from, to);
+    for (const auto& [row, replies] : assigned_) {
+      report(row);
     }
   }
 
  private:
-  void feed_tracks(std::span<const Plot* const> plots, std::span<const Claim> claims) {
-    auto claim = claims.begin();
-    for (const Plot* plot : plots) {
-      for (; claim != claims.end() && claim->reply.plot.time < plot->time + kDeadTime; ++claim) {
-        on_claim(*claim);
+  struct Offer {
+    Detection detection;
+    std::optional<Contest> contest;
+  };
+
+  void for_each(std::size_t count, const std::function<void(std::size_t)>& work) const {
+    const auto job = [&](std::size_t index) {
+      for (std::size_t i = index * kItemsInJob; i < std::min(count, (index + 1) * kItemsInJob);
+           ++i) {
+        work(i);
       }
-      if (!gleaner_.has_gone(*plot, context_) && !on_plot(*plot)) {
-        strangers_.push_back(plot);
+    };
+    if (count > kItemsInJob) {
+      scene_.surroundings.for_each((count + kItemsInJob - 1) / kItemsInJob, job);
+    } else {
+      job(0);
+    }
+  }
+
+  void count_work(std::int64_t work, std::size_t cut_short) {
+    yield_.search_ns += kSearchUnitNs * static_cast<std::uint64_t>(work);
+    if (cut_short > 0) {
+      refusals_[Refusal::kOverflow] += cut_short;
+    }
+  }
+
+  [[nodiscard]] bool is_claimed(const Detection::Reception& reception) const {
+    return reception.place && pool_[*reception.place].claimed();
+  }
+
+  // The likeliest reply takes its receptions first, so each is in at most one.
+  void share_out(SearchResult first) {
+    std::priority_queue<std::pair<double, std::size_t>> order;  // Odds, and places in `proposals_`.
+    const auto queue = [&](SearchResult found) {
+      count_work(found.work, found.cut_short);
+      for (auto& proposal : found.proposals) {
+        order.emplace(proposal->odds, proposals_.size());
+        proposals_.push_back(std::move(proposal));
+      }
+    };
+    queue(std::move(first));
+    while (!order.empty()) {
+      const Proposal& proposal = *proposals_[order.top().second];
+      order.pop();
+      const auto& receptions = proposal.detection.receptions;
+      if (std::any_of(receptions.begin(), receptions.begin() + proposal.detection.grouped,
+                      [&](const auto& one) { return is_claimed(one); })) {
+        queue(search_again(proposal, scene_));
+      } else {
+        commit(proposal.contest);
       }
     }
-    std::for_each(claim, claims.end(), [this](const Claim& rest) { on_claim(rest); });
   }
 
-  void promote_candidates() {
-    for (const auto& [candidate, reply] : fed_) {
-      if (candidate->id() == 0 && candidate->time() == reply->plot.time) {
-        promote(*candidate, *reply);
-        shadow(*candidate, *reply);
+  // Returns the plots that no known aircraft sent.
+  std::vector<const Plot*> assign(std::span<const Plot* const> plots) {
+    offers_.resize(plots.size());
+    for_each(plots.size(), [&](std::size_t i) {
+      Offer& offer = offers_[i];
+      offer.detection = detection_of(*plots[i], pool_, context_);
+      if (offer.detection.grouped >= kFewestArrivals) {
+        offer.contest.emplace(offer.detection, scene_);
+      }
+    });
+    std::vector<std::pair<double, std::size_t>> order;
+    for (std::size_t i = 0; i < offers_.size(); ++i) {
+      if (offers_[i].contest) {
+        order.emplace_back(-offers_[i].contest->best_odds(), i);
       }
     }
-  }
-
-  void begin_tracks() {
-    const std::size_t known = sky_.tracks().size();
-    for (const Plot* plot : strangers_) {
-      if (sky_.tracks().size() == known || !on_plot(*plot)) {
-        begin(*plot);
+    std::ranges::sort(order);
+    std::vector<const Plot*> unassociated;
+    for (const auto& [odds, i] : order) {
+      if (!commit(*offers_[i].contest) && offers_[i].detection.grouped > kFewestArrivals) {
+        unassociated.push_back(plots[i]);
       }
     }
+    std::ranges::stable_sort(unassociated, {}, &Plot::time);
+    return unassociated;
   }
 
-  void adopt(std::span<Discovery> discoveries) {
-    for (Discovery& found : discoveries) {
-      pass_on(found.last, found.track);
-      if (!promote(found.track, found.last)) {
-        gleaner_.keep(std::move(found.track));
-      }
-    }
-  }
-
-  // False if it is a stranger's.
-  bool on_plot(const Plot& plot) {
-    const Attribution sender = attribute(plot, sky_, context_);
-    std::visit(
-        Overloaded{[&](const OfTrack& match) {
-                     gleaner_.on_explained(plot, context_);
-                     extend(*match.track, plot, match.fix, nullptr);
-                   },
-                   [&](OfModeS mode_s) {
-                     gleaner_.on_explained(plot, context_);
-                     on_mode_s(plot, mode_s);
-                   },
-                   [&](Refusal refusal) { ++refusals_[refusal]; }, [](OfStranger /*unused*/) {}},
-        sender);
-    return !std::holds_alternative<OfStranger>(sender);
-  }
-
-  void on_mode_s(const Plot& plot, const OfModeS& sender) {
-    sender.neighbour->on_plot(plot);
-    if (plot.firm() && sender.sole) {
-      yield_.of_mode_s.emplace_back(plot, sender.neighbour->last);
-    }
-  }
-
-  void on_claim(const Claim& claim) {
-    ModeAcTrack& track = *claim.track;
-    if (track.id() != 0) {
-      extend(track, claim.reply.plot, claim.reply.fix, &claim.reply);
-    } else if (claim.reply.plot.time >= track.time() + kDeadTime) {
-      feed_candidate(track, claim.reply, sky_, context_);
-      fed_.emplace_back(&track, &claim.reply);
-      pass_on(claim.reply, track);
-    }
-  }
-
-  // A candidate's reply may be a known aircraft's. A Mode S aircraft keeps its candidate for good,
-  // which thins the pool. A target can claim its own replies, and would only be starved by one.
-  void pass_on(const SalvagedPlot& reply, ModeAcTrack& candidate) {
-    if (!reply.plot.firm() || reply.plot.garbled) {
-      return;
-    }
-    const Attribution sender = attribute(reply.plot, sky_, context_);
-    if (const auto* mode_s = std::get_if<OfModeS>(&sender)) {
-      on_mode_s(reply.plot, *mode_s);
-    } else if (const auto* match = std::get_if<OfTrack>(&sender)) {
-      match->track->note_garbling(reply.plot.time, Garbling::kThick);
-      extend(*match->track, reply.plot, match->fix, &reply);
-      candidate.drop();
-    }
-  }
-
-  // Makes a target of a candidate, which then has an id.
-  bool promote(ModeAcTrack& track, const SalvagedPlot& last) {
-    const std::size_t codes = track.codes().heard().size();
-    if (track.dropped() || codes == 0 || !track.evidence().convinces(codes > 1) ||
-        !track.standing().reportable() || last.odds < kLeastReportedOdds ||
-        context_.tick().time - last.plot.time > kOldestReport ||
-        sky_.tracks().size() >= kMostTracks) {
+  // False if no known aircraft sent it.
+  bool commit(const Contest& contest) {
+    const std::optional<Decision> decision = contest.decide();
+    if (!decision) {
       return false;
     }
-    const SolvedPlot solved{&last.plot, last.fix};
-    if (!identify(track, {&solved, 1}, sky_, context_, next_id_)) {
-      track.set_id(0);
-      return false;
+    const Assignment& reply = decision->assignment;
+    const Detection& detection = *reply.detection;
+    for (std::size_t i = 0; i < detection.receptions.size(); ++i) {
+      if (const auto& place = detection.receptions[i].place;
+          place && (reply.members >> i & 1U) != 0) {
+        pool_.claim(*place);
+      }
     }
-    track.put_on_probation();  // What convinced it may all have agreed by chance.
-    add(track, last.plot, last.fix);
+    if (decision->repeated) {
+      return true;
+    }
+    const std::uint32_t row = decision->sender.row;
+    if (decision->sender.kind == Contender::Kind::kModeS) {
+      table_.mode_s()[row].answers.add(decision->sent);
+      on_mode_s(table_.mode_s()[row], reply);
+      return true;
+    }
+    Track& track = table_.tracks()[row];
+    track.answers().add(decision->sent);
+    assigned_[row].push_back(reply);
+    if (decision->companion && reply.gain > kTellingGain) {
+      track.correlation().companion = *decision->companion;
+      track.correlation().accompanied = context_.to_utc(decision->sent);
+    }
+    if (const auto& mode_s = track.correlation().mode_s) {
+      if (const ModeSNeighbour* neighbour = table_.find(*mode_s)) {
+        offer_to_gaps(*neighbour, reply);
+      }
+    }
     return true;
   }
 
-  void shadow(ModeAcTrack& track, const SalvagedPlot& last) {
-    const std::optional<Target>& mode_s = track.standing().shadowed();
-    if (mode_s && track.id() == 0 && track.standing().on_its_aircraft() &&
-        track.evidence().holds() && last.odds >= kLeastReportedOdds) {
-      if (std::optional<Report> report = track.report(last.plot, last.fix, context_)) {
-        report->target = *mode_s;
-        yield_.shadows.push_back(std::move(*report));
+  void offer_to_gaps(const ModeSNeighbour& neighbour, const Assignment& reply) {
+    const Plot* plot = reply.detection->plot;
+    if (plot != nullptr && plot->firm() && reply.gain > kTellingGain &&
+        reply.members == (MemberMask{1} << plot->hearings.size()) - 1) {
+      yield_.of_mode_s.emplace_back(*plot, neighbour.last);
+    }
+  }
+
+  void on_mode_s(const ModeSNeighbour& neighbour, const Assignment& reply) {
+    offer_to_gaps(neighbour, reply);
+    if (reply.detection->clutter.worth_searching() && reply.gain > kTellingGain &&
+        neighbour.last.velocity_ecef_m_per_s) {
+      to_follow_.emplace(neighbour.target, reply);
+    }
+  }
+
+  void update_tracks() {
+    std::vector<std::pair<Track*, std::vector<Assignment>*>> jobs;
+    for (auto& [row, replies] : assigned_) {
+      jobs.emplace_back(&table_.tracks()[row], &replies);
+      yield_.search_ns += kUpdateNs * replies.size();
+    }
+    for_each(jobs.size(), [&](std::size_t i) {
+      const auto [track, replies] = jobs[i];
+      std::ranges::stable_sort(*replies, {},
+                               [](const Assignment& one) { return one.detection->sent; });
+      for (const Assignment& reply : *replies) {
+        update(*track, reply);
+      }
+    });
+  }
+
+  // Receptions that other replies have claimed are no longer alternatives.
+  void update(Track& track, Assignment reply) const {
+    Detection own = *reply.detection;
+    for (std::size_t i = 0; i < own.receptions.size(); ++i) {
+      if ((reply.members >> i & 1U) == 0 && is_claimed(own.receptions[i])) {
+        own.receptions[i].worth_m = 0;
+      }
+    }
+    reply.detection = &own;
+    track.update(reply, scene_.surroundings.stations, context_);
+  }
+
+  void initiate(std::span<const Plot* const> unassociated, WallTime from, WallTime to) {
+    for (const auto& [target, reply] : to_follow_) {
+      follow(*table_.find(target), reply);
+    }
+    std::vector<const Plot*> seeds;
+    const std::size_t known = table_.tracks().size();
+    for (const Plot* plot : unassociated) {
+      if (is_of_new_track(*plot, known)) {
+        continue;
+      }
+      const bool thick = pool_.clutter_at(group_of(*plot, context_)).worth_searching();
+      if (!begin_from(*plot, thick) && thick) {
+        seeds.push_back(plot);
+      }
+    }
+    Initiator::Outcome found = tracker_.initiator_.search(seeds, from, to, scene_);
+    count_work(found.work, found.untried);
+    for (auto& [track, places] : found.discoveries) {
+      const auto taken =
+          std::ranges::count_if(places, [&](auto at) { return pool_[at].claimed(); });
+      if (3 * taken < std::ssize(places)) {
+        std::ranges::for_each(places, [&](Pool::Place place) { pool_.claim(place); });
+        add(std::move(track));
       }
     }
   }
 
-  void add(ModeAcTrack& track, const Plot& last, const Fix& fix) {
-    if (track.due(last.time, context_)) {
-      due_[sky_.tracks().size()] = {&last, fix};
+  // Amid clutter, a Mode S aircraft gets a track, which thins the pool and fills its empty slots.
+  void follow(const ModeSNeighbour& neighbour, Assignment reply) {
+    bool followed = false;
+    table_.tracks_near(ground_below(reply.detection->position),
+                       [&](const Track& track, std::uint32_t /*row*/) {
+                         followed |= track.correlation().mode_s == neighbour.target;
+                       });
+    if (!followed) {
+      const WallTime sent = context_.to_utc(reply.detection->sent);
+      Track track(neighbour, sent, traffic_at(reply.detection->position, sent, scene_).rates);
+      update(track, reply);
+      add(std::move(track));
     }
-    track.move_footprint(last.time);
-    sky_.add(track);
   }
 
-  void begin(const Plot& plot) {
-    if (may_be_mode_s(plot, sky_)) {
-      ++refusals_[Refusal::kAmbiguous];
-      return;
+  // The later plots of the pass that began a track.
+  bool is_of_new_track(const Plot& plot, std::size_t known) {
+    bool near = false;
+    table_.tracks_near(ground_below(plot.position()),
+                       [&](const Track& /*track*/, std::uint32_t row) { near |= row >= known; });
+    if (!near) {
+      return false;
     }
-    if (gleaner_.garbling_around(plot) == Garbling::kThick) {
-      seeds_.push_back(&plot);
-      if (!plot.firm()) {
-        ++refusals_[Refusal::kUnconfirmed];
-        return;
-      }
+    const Detection detection = detection_of(plot, pool_, context_);
+    const auto decision =
+        detection.grouped >= kFewestArrivals ? Contest(detection, scene_).decide() : std::nullopt;
+    if (decision && decision->sender.kind == Contender::Kind::kTrack && !decision->repeated) {
+      table_.tracks()[decision->sender.row].answers().add(decision->sent);
+      update(table_.tracks()[decision->sender.row], decision->assignment);
+      assigned_[decision->sender.row];
     }
-    if (sky_.tracks().size() >= kMostTracks || !strays_.add(plot)) {
+    return decision.has_value();
+  }
+
+  // Amid thick clutter a doubtful plot is only a seed, since such plots lie on every line.
+  bool begin_from(const Plot& plot, bool thick) {
+    if (thick && !plot.firm()) {
+      ++refusals_[Refusal::kUnconfirmed];
+      return false;
+    }
+    if (!tracker_.unassociated_.add(plot)) {
+      ++refusals_[Refusal::kOverflow];
+      return false;
+    }
+    Run run = tracker_.unassociated_.find_run();
+    std::optional<Track> track = track_from(run, scene_);
+    if (!track) {
+      ++refusals_[Refusal::kUnconfirmed];
+      return false;
+    }
+    tracker_.unassociated_.remove(run);
+    add(std::move(*track));
+    return true;
+  }
+
+  void add(Track track) {
+    if (table_.tracks().size() >= kMostTracks) {
       ++refusals_[Refusal::kOverflow];
       return;
     }
-    Run run = strays_.find_run();
-    std::vector<SolvedPlot> taken;
-    std::optional<ModeAcTrack> track = run.convincing() ? follow(run, taken) : std::nullopt;
-    if (!track || !run.convincing() || track->time() != plot.time ||
-        !identify(*track, taken, sky_, context_, next_id_)) {
-      ++refusals_[Refusal::kUnconfirmed];
+    track.set_id(next_id_++);
+    assigned_[table_.add(std::move(track))];
+  }
+
+  void report(std::uint32_t row) {
+    Track& track = table_.tracks()[row];
+    std::optional<Report> draft = track.take_draft();
+    const bool confirmed = track.score().at(track.time()) >= TrackScore::kConfirming;
+    if (track.dropped() || (confirmed && !draft)) {
       return;
     }
-    if (!run.certain()) {
-      track->put_on_probation();
-    }
-    strays_.remove(run);
-    add(*track, plot, taken.back().fix);
-  }
-
-  // Makes a track of `run`, and leaves in that only the plots that the track took.
-  std::optional<ModeAcTrack> follow(Run& run, std::vector<SolvedPlot>& taken) {
-    std::optional<ModeAcTrack> track;
-    for (const Plot* plot : std::exchange(run.plots, {})) {
-      const std::optional<Fix> fix =
-          track ? fit(*plot, *track, context_)
-                : solve_plot(*plot, context_, plot->position(), std::nullopt);
-      if (!fix) {
-        ++run.bystanders;
-        continue;
-      }
-      if (track) {
-        track->update(*plot, *fix, context_);
-      } else {
-        track.emplace(*plot, *fix, context_);
-      }
-      run.plots.push_back(plot);
-      taken.push_back({plot, *fix});
-    }
-    return track;
-  }
-
-  // A report waits for the end of the tick, since a radar asks for the altitude just after the
-  // code.
-  void extend(ModeAcTrack& track, const Plot& plot, const Fix& fix, const SalvagedPlot* salvaged) {
-    if (plot.time < track.time() + kDeadTime) {
-      return;
-    }
-    const auto row = static_cast<std::size_t>(&track - sky_.tracks().data());
-    const auto pending = due_.find(row);
-    const Testimony testimony = testimony_of(plot, fix, track, sky_, context_);
-    const bool tested = plot.hearings.size() > kFewestArrivals;
-    const bool sure = (salvaged == nullptr || salvaged->odds >= kLeastReportedOdds) &&
-                      testimony.support >= (tested ? kLeastReportedSupport : kLeastUntestedSupport);
-    if (pending != due_.end() &&
-        (!sure || Duration{plot.time.ns} / 1s != Duration{track.time().ns} / 1s)) {
-      report(track, pending->second);
-      due_.erase(pending);
-    }
-    track.standing().weigh(plot.time, testimony);
-    track.note_garbling(plot.time, gleaner_.garbling_around(plot));
-    if (salvaged != nullptr) {
-      track.update(*salvaged, context_);
-    } else {
-      track.update(plot, fix, context_);
-    }
-    if (sure && (due_.contains(row) || track.due(plot.time, context_))) {
-      due_[row] = {&plot, fix};
-    }
-  }
-
-  void report(ModeAcTrack& track, const SolvedPlot& last) {
-    if (track.on_probation() || (track.amid_garbling() && !track.evidence().holds())) {
+    const Identity identity = correlate(row, table_, context_);
+    const Correlation& correlation = track.correlation();
+    if (!draft) {
       ++refusals_[Refusal::kUnconfirmed];
-    } else if (track.dropped() || !track.standing().reportable()) {
+    } else if (correlation.mode_s && correlation.sure && !track.dropped()) {
+      draft->target = *correlation.mode_s;
+      yield_.of_followers.emplace_back(std::move(*draft), table_.find(*correlation.mode_s)->last);
+    } else if (identity != Identity::kOwn) {
       ++refusals_[Refusal::kAmbiguous];
-    } else if (auto report = track.report(*last.plot, last.fix, context_)) {
-      yield_.reports.push_back(std::move(*report));
-    } else {
-      ++refusals_[Refusal::kUncertain];
+    } else if (track.due(draft->time, context_)) {
+      if (!track.was_reported()) {
+        tracker_.initiator_.on_new_aircraft();
+      }
+      draft->target = track.target();
+      track.on_reported(draft->time, context_);
+      yield_.reports.push_back(std::move(*draft));
     }
   }
 
-  Sky& sky_;
-  Strays& strays_;
-  Gleaner& gleaner_;
+  ModeAcTracker& tracker_;
+  TrackTable& table_;
+  Pool& pool_;
+  const Scene& scene_;
   const Context& context_;
   std::uint32_t& next_id_;
   RefusalCounts& refusals_;
   Yield& yield_;
-  std::vector<const Plot*> strangers_;
-  std::vector<const Plot*> seeds_;
-  std::vector<std::pair<ModeAcTrack*, const SalvagedPlot*>> fed_;  // Candidates.
-  std::map<std::size_t, SolvedPlot> due_;                          // By row in the sky.
+  std::vector<std::unique_ptr<Proposal>> proposals_;
+  std::vector<Offer> offers_;  // The lanes' plots.
+  // By row. Every track that has had a reply in this tick is here.
+  std::map<std::uint32_t, std::vector<Assignment>> assigned_;
+  std::map<Target, Assignment> to_follow_;
 };
 
 ModeAcTracker::Yield ModeAcTracker::step(const Context& context, const TrackerInput& input,
-                                         const Surroundings& /*surroundings*/,
-                                         std::uint32_t& next_id, RefusalCounts& refusals) {
+                                         const Surroundings& surroundings, std::uint32_t& next_id,
+                                         RefusalCounts& refusals) {
   Yield yield;
-  std::vector<const Plot*> plots;
+  const WallTime now = context.tick().time;
+  std::size_t overflow = 0;
   for (const Sighting& sighting : input.sightings) {
-    sky_.on_sighting(sighting);
+    table_.on_sighting(sighting);
   }
   for (const Rumour& rumour : input.rumours) {
-    if (!sky_.on_rumour(rumour)) {
-      ++refusals[Refusal::kOverflow];
-    }
+    overflow += table_.on_rumour(rumour) ? 0 : 1;
   }
+  // A run must not span an outage, before Mode S aircraft are sighted again. And these two name
+  // stations by their places in one network description.
+  if (std::exchange(revision_, context.network().revision) != context.network().revision ||
+      now - swept_ >= kOutage) {
+    unassociated_.clear();
+    pool_ = {};
+  }
+  if (now - swept_ >= 1s) {
+    swept_ = now;
+    table_.sweep(context, surroundings.covers, yield.ended);
+    unassociated_.sweep(now);
+  }
+
+  std::vector<const Plot*> plots;
   for (const Plot& plot : input.plots) {
     if (is_sound(plot, context)) {
       plots.push_back(&plot);
     }
   }
-  if (context.tick().time - swept_ >= kOutage) {
-    strays_.clear();  // Or a run could span the gap, before Mode S aircraft are sighted again.
-    gleaner_ = {};
-  }
-  if (context.tick().time - swept_ >= 1s) {
-    swept_ = context.tick().time;
-    sky_.sweep(swept_, yield.ended);
-    strays_.sweep(swept_);
-  }
-  if (revision_ != context.network().revision) {
-    revision_ = context.network().revision;
-    strays_.clear();  // These name stations by their places in the old description.
-    gleaner_ = {};
-  }
   std::ranges::stable_sort(plots, {}, &Plot::time);
-  gleaner_.take_in(input.leftovers, plots, context);
-  for (const Plot* plot : plots) {
-    sky_.prefetch_near(ground_below(plot->position()));
+  pool_.begin_tick(surroundings.stations, context);
+  overflow += pool_.add(input.leftovers, plots, context);
+  if (overflow > 0) {
+    refusals[Refusal::kOverflow] += overflow;
   }
-  yield.of_mode_s.reserve(plots.size());
-  Step(*this, context, next_id, refusals, yield).run(plots);
+
+  const WallTime to = now - context.prompt_delay() - kUsualWay;
+  const WallTime from = std::exchange(searched_until_, to);
+  const Scene scene{context, surroundings, pool_, table_, unassociated_};
+  Step(*this, scene, next_id, refusals, yield).run(plots, from, to);
+  if (is_time_to_look_back(from, to)) {
+    pool_.mark_read(surroundings.stations);
+  }
   return yield;
 }
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include "engine/mode_ac/tracking/code_history.h"
+#include "engine/estimation/height_filter.h"
+#include "engine/mode_ac/tracking/code_filter.h"
+#include "engine/mode_ac/tracking/motion_mixture.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -21,13 +23,10 @@ constexpr double kAccelerationMPerS2 = 5;
 
 }  // namespace
 
-Footprint footprint_of(const TrackEstimate& expected) {
-  return {ground_below(expected.position_ecef_m),
-          static_cast<float>(kLeastFootprintM + 3 * std::sqrt(expected.covariance_m2.trace()))};
-}
-
-bool may_be_garbled_from(const ExpectedCodes& sent, Code code) {
-  return std::ranges::any_of(sent, [code](ExpectedCode one) { return holds(code, one.code); });
+Footprint footprint_of(const Forecast& expected) {
+  const double variance_m2 = expected.level_m2() + kHardTurn.spread_m2(expected.seconds).x();
+  return {ground_below(expected.position),
+          static_cast<float>(kLeastFootprintM + 2 * std::sqrt(variance_m2))};
 }
 
 TrackEstimate ModeSNeighbour::predict(WallTime time) const {
@@ -43,29 +42,54 @@ TrackEstimate ModeSNeighbour::predict(WallTime time) const {
   return {position, variance_m2 * Eigen::Matrix2d::Identity()};
 }
 
-ExpectedCodes ModeSNeighbour::codes() const {
-  ExpectedCodes codes;
-  if (last.squawk) {
-    codes.push_back({*last.squawk, false});
-  }
-  for (const int off_ft : {-50, 50}) {
-    if (const auto code =
-            last.pressure_alt_ft ? gillham_code(*last.pressure_alt_ft + off_ft) : std::nullopt) {
-      codes.push_back({*code, true});
-    }
-  }
-  return codes;
+Forecast ModeSNeighbour::in_steady_flight(WallTime time) const {
+  // A sighting from a few pairs of stations has a long tail.
+  constexpr double kWidening = 1.5;
+  constexpr double kSteadyMPerS2 = 1.5;
+  constexpr double kHeightSigmaM = 80;
+
+  const double seconds = to_seconds(time - last.time);
+  const Eigen::Vector3d velocity =
+      vector_of(last.velocity_ecef_m_per_s.value_or(std::array<float, 3>{}));
+  const double level_m2 =
+      square(kWidening * last.sigma_m) + square(0.5 * kSteadyMPerS2 * seconds * seconds) +
+      square((last.velocity_ecef_m_per_s ? kSpeedErrorMPerS : kAnySpeedMPerS) * seconds);
+  const double up_m2 = square(last.pressure_alt_ft ? kHeightSigmaM : kLooseHeightSigmaM) +
+                       square(kSpeedErrorMPerS * seconds);
+  return {vector_of(last.position_ecef_m) + seconds * velocity, velocity,
+          Eigen::Vector3d{level_m2, level_m2, up_m2}.asDiagonal(), seconds};
 }
 
-double ModeSNeighbour::code_cost(const Plot& plot) const {
-  if (last.squawk == plot.code) {
-    return kKnownCodeCost;
+double ModeSNeighbour::probability(WallTime time) const {
+  constexpr double kOverdueS = 4;
+  return 1 / (1 + square(square(to_seconds(time - last.time) / kOverdueS)));
+}
+
+double ModeSNeighbour::chance_of(const CodeReading& reading, WallTime time) const {
+  // Its lane learns of a new squawk only when a radar next asks for it in Mode S.
+  constexpr double kUnheardChange = 0.02;
+  constexpr double kFaultyAltitude = 0.005;  // In either mode.
+
+  double chance = reading.chance_as_squawk();
+  if (last.squawk) {
+    chance = kUnheardChange * chance + reading.chance_if(*last.squawk);
   }
-  const bool may_be_unknown = !last.squawk || (!last.pressure_alt_ft && plot.may_be_altitude);
-  const double most = may_be_unknown ? kFirstCodeCost : kOtherCodeCost;
-  return last.pressure_alt_ft
-             ? std::min(most, climb_cost(plot, *last.pressure_alt_ft, plot.time - last.time))
-             : most;
+  if (!last.pressure_alt_ft) {
+    return kModeShare * (chance + reading.chance_as_altitude());
+  }
+  const double seconds = to_seconds(time - last.time);
+  const Eigen::Vector3d up = vector_of(last.position_ecef_m).normalized();
+  const double climb_m_per_s =
+      last.velocity_ecef_m_per_s ? up.dot(vector_of(*last.velocity_ecef_m_per_s)) : 0;
+  const double expected_ft = *last.pressure_alt_ft + climb_m_per_s * seconds / kMetresPerFoot;
+  if (const std::optional<std::int32_t> read_ft = gillham_altitude_ft(reading.code)) {
+    chance += level_change_chance(expected_ft, *read_ft, seconds);
+  }
+  for (const int off_ft : {-50, 50}) {
+    const std::optional<Code> sent = gillham_code(static_cast<std::int32_t>(expected_ft) + off_ft);
+    chance += sent && *sent != reading.code ? 0.5 * reading.chance_if(*sent) : 0;
+  }
+  return kModeShare * (chance + kFaultyAltitude * reading.chance_as_altitude());
 }
 
 }  // namespace wam::engine

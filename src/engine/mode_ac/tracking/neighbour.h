@@ -1,5 +1,4 @@
-// What the Mode A/C tracker expects of an aircraft at one moment, whether Mode S or Mode A/C, so
-// that both kinds compete for a plot on equal terms.
+// A Mode S aircraft, which answers in Mode A/C too, and so competes with the tracks for replies.
 #pragma once
 
 #include <array>
@@ -7,11 +6,11 @@
 #include <optional>
 
 #include "engine/estimation/track_filter.h"
-#include "engine/mode_ac/degarbling/quest.h"
-#include "engine/mode_ac/mode_ac_output.h"
+#include "engine/mode_ac/degarbling/code_reading.h"
+#include "engine/mode_ac/tracking/answers.h"
 #include "engine/mode_ac/tracking/ground_grid.h"
+#include "engine/mode_ac/tracking/kinematics.h"
 #include "engine/mode_s/mode_s_output.h"
-#include "engine/solving/solver.h"
 
 namespace wam::engine {
 
@@ -28,29 +27,21 @@ namespace wam::engine {
 }
 
 // Covers the plots of the second before and the second after the moment of `expected`.
-[[nodiscard]] Footprint footprint_of(const TrackEstimate& expected);
+[[nodiscard]] Footprint footprint_of(const Forecast& expected);
 
-// Whether `code` has all the pulses of one of `sent`, since garbling only adds pulses.
-[[nodiscard]] bool may_be_garbled_from(const ExpectedCodes& sent, Code code);
-
-// A Mode S aircraft, which answers in Mode A/C too. A plain value that serial.h can encode.
+// A plain value that serial.h can encode.
 struct ModeSNeighbour {
   Target target;
   Sighting last;
-  WallTime first_sighted;
-  WallTime squawk_heard;  // In Mode A.
   Footprint footprint;
+  Answers answers;
 
-  void on_plot(const Plot& plot) {
-    // Its altitude may be passing through the code of a squawk that it has just left.
-    squawk_heard = plot.code == last.squawk && !plot.may_be_altitude ? plot.time : squawk_heard;
-  }
-
-  [[nodiscard]] TrackEstimate predict(WallTime time) const;
-  // Its squawk, and the codes of the altitudes on either side of its own, as far as known.
-  [[nodiscard]] ExpectedCodes codes() const;
-  [[nodiscard]] bool may_garble_to(Code code) const { return may_be_garbled_from(codes(), code); }
-  [[nodiscard]] double code_cost(const Plot& plot) const;
+  [[nodiscard]] TrackEstimate predict(WallTime time) const;  // With room for a turn.
+  [[nodiscard]] Forecast in_steady_flight(WallTime time) const;
+  // That it is still there. It is sighted every 1 to 2 s, unless it has landed or is garbled.
+  [[nodiscard]] double probability(WallTime time) const;
+  // The chance that its reply at `time` would read so.
+  [[nodiscard]] double chance_of(const CodeReading& reading, WallTime time) const;
 };
 
 }  // namespace wam::engine

@@ -1,0 +1,44 @@
+// What a reply's receptions say of its code, when overlapping replies may have added pulses.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "engine/mode_ac/mode_ac_output.h"
+
+namespace wam::engine {
+
+// Radars ask for the squawk and the altitude in turn.
+constexpr double kModeShare = 0.5;
+
+struct CodeReading {
+  Code code = 0;              // The pulses that the receptions have in common.
+  std::uint8_t intact = 0;    // Receptions with no other pulse.
+  std::uint8_t variants = 1;  // Different codes among them.
+  bool ident = false;         // Most have the ident pulse.
+  bool no_altitude = false;   // The arrival times rule out the height that it would stand for.
+  float garbling_chance = 0;  // That all of them gained the same pulses.
+
+  // Two stations read it alike, so it may be believed although nobody expected it.
+  [[nodiscard]] bool legible() const { return intact >= 2; }
+
+  // The chance of this reading if the aircraft sent `sent`.
+  [[nodiscard]] double chance_if(Code sent) const;
+  // Its chance from an aircraft of which nothing is known: in Mode A, in Mode C, and in either.
+  [[nodiscard]] double chance_as_squawk() const;
+  [[nodiscard]] double chance_as_altitude() const;
+  [[nodiscard]] double chance() const {
+    return kModeShare * (chance_as_squawk() + chance_as_altitude());
+  }
+};
+
+// `receptions` must not be empty. `clutter_per_s` is as in Clutter.
+[[nodiscard]] CodeReading read_code(std::span<const Leftover> receptions, double clutter_per_s);
+
+// The share of aircraft that have this squawk.
+[[nodiscard]] double squawk_share(Code code);
+
+// Whether a controller gave it to one aircraft alone.
+[[nodiscard]] bool is_discrete(Code squawk);
+
+}  // namespace wam::engine

@@ -1,0 +1,110 @@
+#include "engine/mode_ac/degarbling/pool_search.h"
+
+#include <algorithm>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+// For one track in one tick, in the degarbler's units: half a millisecond.
+constexpr std::int64_t kBudget = 100'000;
+constexpr std::size_t kTracksInJob = 16;
+
+// A track that lacks a plot looks back this often. The last look of a second ends with its slot.
+constexpr Duration kBetweenLooks = 250ms;
+// One that looks at every tick looks back only for a link that is later than this.
+constexpr Duration kLateLink = 100ms;
+// Where a track is placed no better than this, some neighbour is too likely to fit.
+constexpr double kVaguestM = 300;
+
+struct Look {
+  std::uint32_t row = 0;
+  WallTime from;
+  WallTime to;
+};
+
+// From when a track that lacks a plot should look again, for what has come since it last did.
+WallTime look_back_to(const Track& track, bool starved, WallTime to, const Scene& scene) {
+  if (track.wants_reply_from() >= to) {
+    return to;
+  }
+  const Context& context = scene.context;
+  NetworkTime oldest = context.to_network(to);
+  for (const DetectionRates::Rate& rate : track.rates().all()) {
+    if (const std::optional<StationIndex> station = context.sites().index_of(rate.station)) {
+      oldest = std::min(oldest, scene.pool.oldest_news(*station).value_or(oldest));
+    }
+  }
+  // A reply is sent before it is heard, and the last look ended within a tick of its news.
+  const WallTime first = context.to_utc(oldest) - kTickLength;
+  const bool seen = starved && to - first - kBetweenLooks < kLateLink;
+  return seen ? to : std::max(first, track.wants_reply_from());
+}
+
+SearchResult run(std::span<const Look> looks, const Scene& scene) {
+  SearchResult result;
+  std::int64_t budget = 0;
+  Degarbler degarbler(scene.pool, scene.context, budget);
+  for (const auto& [row, from, to] : looks) {
+    const Track& track = scene.table.tracks()[row];
+    const SearchGate gate = track.gate(from, to, scene.context);
+    if (gate.covariance_m2(0, 0) + gate.covariance_m2(1, 1) > maths::square(kVaguestM)) {
+      continue;
+    }
+    budget = kBudget;
+    for (const ReplyHypothesis& reply : degarbler.find(gate, track.rates())) {
+      result.proposals.push_back(std::make_unique<Proposal>(row, reply, scene));
+    }
+    result.work += kBudget - budget;
+    result.cut_short += degarbler.spent() ? 1 : 0;
+  }
+  return result;
+}
+
+}  // namespace
+
+bool is_time_to_look_back(WallTime from, WallTime to) {
+  return Duration{from.ns} / kBetweenLooks != Duration{to.ns} / kBetweenLooks;
+}
+
+SearchResult search_pool(WallTime from, WallTime to, const Scene& scene) {
+  const bool looks_back = is_time_to_look_back(from, to);
+  const WallTime oldest = scene.context.tick().time - kOldestReport;
+  std::vector<Look> looks;
+  for (std::uint32_t row = 0; row < scene.table.tracks().size(); ++row) {
+    const Track& track = scene.table.tracks()[row];
+    const bool starved = !track.correlation().mode_s && track.starved(to);
+    if (track.dropped() || !(looks_back || starved)) {
+      continue;
+    }
+    const WallTime wanted =
+        std::min(starved ? from : to, looks_back ? look_back_to(track, starved, to, scene) : to);
+    if (const WallTime first = std::max({wanted, oldest, track.time() + kDeadTime}); first < to) {
+      looks.push_back({row, first, to});
+    }
+  }
+  if (looks.empty()) {
+    return {};
+  }
+  std::vector<SearchResult> parts((looks.size() + kTracksInJob - 1) / kTracksInJob);
+  scene.surroundings.for_each(parts.size(), [&](std::size_t job) {
+    const auto rest = std::span(looks).subspan(job * kTracksInJob);
+    parts[job] = run(rest.first(std::min(rest.size(), kTracksInJob)), scene);
+  });
+  SearchResult all;
+  for (SearchResult& part : parts) {
+    std::ranges::move(part.proposals, std::back_inserter(all.proposals));
+    all.work += part.work;
+    all.cut_short += part.cut_short;
+  }
+  return all;
+}
+
+SearchResult search_again(const Proposal& lost, const Scene& scene) {
+  const WallTime sent = scene.context.to_utc(lost.detection.sent);
+  const Look look{lost.searcher, sent - kDeadTime / 10, sent + kDeadTime / 10};
+  return run({&look, 1}, scene);
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,42 @@
+// Which tracks search the pool in a tick, over which span, and what they find.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "engine/mode_ac/tracking/contest.h"
+
+namespace wam::engine {
+
+// A reply that a track has found. It may yet go to another.
+struct Proposal {
+  Proposal(std::uint32_t row, const ReplyHypothesis& reply, const Scene& scene)
+      : searcher(row),
+        odds(reply.odds),
+        detection(detection_of(reply, scene.pool)),
+        contest(detection, scene) {}
+
+  std::uint32_t searcher;  // Its row.
+  double odds;
+  Detection detection;
+  Contest contest;  // It points to the detection, so a proposal stays in its place.
+};
+
+struct SearchResult {
+  std::vector<std::unique_ptr<Proposal>> proposals;
+  std::int64_t work = 0;      // In the degarbler's units.
+  std::size_t cut_short = 0;  // Searches that ran out of their budget.
+};
+
+// Whether tracks look back in this tick, for all that has come since they last did.
+[[nodiscard]] bool is_time_to_look_back(WallTime from, WallTime to);
+
+// Of every track that wants a reply, in parallel and each with its own budget. The tick's new
+// receptions are of replies sent from `from` until `to`.
+[[nodiscard]] SearchResult search_pool(WallTime from, WallTime to, const Scene& scene);
+
+// For a proposal that has lost receptions to a better one.
+[[nodiscard]] SearchResult search_again(const Proposal& lost, const Scene& scene);
+
+}  // namespace wam::engine

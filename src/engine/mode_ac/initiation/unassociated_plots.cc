@@ -1,0 +1,207 @@
+#include "engine/mode_ac/initiation/unassociated_plots.h"
+
+#include <Eigen/LU>
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "engine/mode_ac/tracking/code_filter.h"
+#include "engine/mode_ac/tracking/neighbour.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// Any shorter, and a line has no direction.
+constexpr Duration kShortestRun = 1s;
+// Four turns of an approach radar, or two of a slow one.
+constexpr Duration kLongestRun = 24s;
+
+constexpr double kFastestMPerS = 450;
+
+constexpr double kBendMPerS2 = 1.5;
+constexpr double kScatterM = 12;
+constexpr double kOnLine2 = 10;  // In squared standard deviations.
+
+constexpr std::size_t kMostKept = 200'000;
+constexpr std::size_t kMostCompared = 600;
+constexpr int kMostLines = 48;
+constexpr std::size_t kMany = 40;
+
+// What a plot on the line earns, less its miss, its vagueness and the oddness of its code.
+constexpr double kPlotGain = 20;
+
+constexpr double kOtherCodeCost = 14;
+
+// So near a place plots are counted, and an aircraft leaves about so many there.
+constexpr float kCountedWithinM = 2000;
+constexpr double kPlotsOfOneSender = 20;
+
+// Twice the logarithm of the odds against one aircraft's sending both codes.
+double code_cost(const Plot& plot, const Plot& other) {
+  constexpr double kOtherModeCost = 3;
+  if (plot.code == other.code) {
+    return 0;
+  }
+  if (plot.may_be_altitude != other.may_be_altitude) {
+    return kOtherModeCost;
+  }
+  const auto feet = gillham_altitude_ft(plot.code);
+  const auto other_ft = gillham_altitude_ft(other.code);
+  if (!plot.may_be_altitude || !feet || !other_ft) {
+    return kOtherCodeCost;
+  }
+  // One of the two may be a squawk that reads as an altitude.
+  return std::min(kOtherCodeCost, -2 * maths::log(level_change_chance(
+                                           *other_ft, *feet, to_seconds(plot.time - other.time))));
+}
+
+// Steady flight from one plot to another.
+class Line {
+ public:
+  Line(const Plot& first, const Plot& last, const Eigen::Matrix<double, 2, 3>& level)
+      : first_(first), last_(last), level_(level) {}
+
+  // Zero if `plot` is not on the line.
+  [[nodiscard]] double gain(const Plot& plot) const {
+    const double since_s = to_seconds(plot.time - first_.time);
+    const double until_s = to_seconds(last_.time - plot.time);
+    const double part = since_s / (since_s + until_s);
+    const Eigen::Vector2d miss_m = level_ * (plot.position() - first_.position() -
+                                             part * (last_.position() - first_.position()));
+    Eigen::Matrix2d spread_m2 = plot.covariance_m2() + square(1 - part) * first_.covariance_m2() +
+                                square(part) * last_.covariance_m2();
+    spread_m2.diagonal().array() +=
+        square(kScatterM) + square(0.5 * kBendMPerS2 * since_s * until_s);
+    if (miss_m.squaredNorm() > kOnLine2 * spread_m2.trace()) {
+      return 0;
+    }
+    const double miss2 = miss_m.dot(spread_m2.inverse() * miss_m);
+    if (miss2 > kOnLine2) {
+      return 0;
+    }
+    const double oddness = std::min(code_cost(plot, first_), code_cost(plot, last_));
+    return std::max(0.0, kPlotGain - miss2 - oddness -
+                             maths::log(spread_m2.determinant() / square(square(kScatterM))));
+  }
+
+  [[nodiscard]] double gain(std::span<const Plot* const> plots) const {
+    double sum = 0;
+    for (const Plot* plot : plots) {
+      sum += gain(*plot);
+    }
+    return sum;
+  }
+
+ private:
+  const Plot& first_;
+  const Plot& last_;
+  const Eigen::Matrix<double, 2, 3>& level_;  // From ECEF to east and north.
+};
+
+bool within_reach(const Plot& earlier, const Plot& later) {
+  const Duration before = later.time - earlier.time;
+  return before >= 0s && before < kLongestRun &&
+         level_distance_m2(earlier.position(), later.position()) <
+             square(kFastestMPerS * to_seconds(before) +
+                    3 * (std::sqrt((earlier.covariance_m2() + later.covariance_m2()).trace()) +
+                         kScatterM));
+}
+
+}  // namespace
+
+double UnassociatedPlots::senders_per_m2(const Eigen::Vector3f& ground_m) const {
+  int count = 0;
+  counting_grid_.near(ground_m, [&](std::uint32_t /*row*/) { ++count; });
+  return count / (kPlotsOfOneSender * std::numbers::pi * square(kCountedWithinM));
+}
+
+bool UnassociatedPlots::add(const Plot& plot) {
+  if (plots_.size() >= kMostKept) {
+    return false;
+  }
+  plots_.push_back(plot);
+  index(static_cast<std::uint32_t>(plots_.size() - 1));
+  return true;
+}
+
+Run UnassociatedPlots::find_run() const {
+  const Plot& last = plots_.back();
+  std::vector<const Plot*> near;
+  grid_.near(ground_below(last.position()), [&](std::uint32_t row) {
+    if (within_reach(plots_[row], last) && code_cost(plots_[row], last) < kOtherCodeCost) {
+      near.push_back(&plots_[row]);
+    }
+  });
+  std::ranges::stable_sort(near, {}, &Plot::time);
+  near.erase(near.begin(),
+             near.end() - static_cast<std::ptrdiff_t>(std::min(near.size(), kMostCompared)));
+
+  // Among many, a common squawk lies on almost any line, so lines are drawn through altitudes.
+  const bool many = near.size() > kMany;
+  if (many && last.in_crowd() && !last.may_be_altitude) {
+    return {};
+  }
+  const Eigen::Matrix<double, 2, 3> level = east_north_up(last.position()).topRows<2>();
+  const Plot* best_first = nullptr;
+  double best_gain = 0;
+  int lines = 0;
+  for (const Plot* first : near | std::views::reverse) {
+    const bool unlike = many && first->may_be_altitude != last.may_be_altitude;
+    if (last.time - first->time < kShortestRun || unlike || ++lines > kMostLines) {
+      continue;
+    }
+    const double gain = Line(*first, last, level).gain(near) - code_cost(*first, last);
+    if (gain > best_gain) {
+      best_gain = gain;
+      best_first = first;
+    }
+  }
+  Run run;
+  if (best_first != nullptr) {
+    const Line line(*best_first, last, level);
+    std::ranges::copy_if(near, std::back_inserter(run),
+                         [&](const Plot* plot) { return line.gain(*plot) > 0; });
+  }
+  return run;
+}
+
+void UnassociatedPlots::remove(const Run& run) {
+  for (const Plot* plot : run) {
+    plots_[plot - plots_.data()].time = {};
+  }
+}
+
+void UnassociatedPlots::sweep(WallTime now) {
+  std::erase_if(
+      plots_, [now](const Plot& plot) { return std::chrono::abs(now - plot.time) > kLongestRun; });
+  index_all();
+}
+
+void UnassociatedPlots::clear() {
+  plots_.clear();
+  grid_.clear();
+  counting_grid_.clear();
+}
+
+void UnassociatedPlots::read(serial::Reader& reader) {
+  reader.get(plots_);
+  index_all();
+}
+
+void UnassociatedPlots::index(std::uint32_t row) {
+  grid_.add({ground_below(plots_[row].position()), GroundGrid::kLargestRadiusM}, row);
+  counting_grid_.add({ground_below(plots_[row].position()), kCountedWithinM}, row);
+}
+
+void UnassociatedPlots::index_all() {
+  grid_.clear();
+  counting_grid_.clear();
+  for (std::uint32_t row = 0; row < plots_.size(); ++row) {
+    index(row);
+  }
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,53 @@
+// When a transponder lately replied. It answers an interrogation once, so a second reply just then
+// is another aircraft's. A plain value that serial.h can encode.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <tuple>
+
+#include "engine/mode_ac/degarbling/search_gate.h"
+
+namespace wam::engine {
+
+class Answers {
+ public:
+  enum class Match : std::uint8_t {
+    kNone,
+    kSame,  // Other stations' part of it, which garbling sent to another lane.
+    kOther,
+  };
+
+  // `sent` is as the receptions imply it for this aircraft's place.
+  [[nodiscard]] Match match(NetworkTime sent) const {
+    constexpr Duration kSameSending = 400ns;
+    for (const NetworkTime known : sent_) {
+      if (const Duration apart = std::chrono::abs(sent - known); apart < kDeadTime) {
+        return apart < kSameSending ? Match::kSame : Match::kOther;
+      }
+    }
+    return Match::kNone;
+  }
+
+  void add(NetworkTime sent) {
+    if (sent_.size() == decltype(sent_)::static_capacity) {
+      sent_.erase(std::ranges::min_element(sent_));
+    }
+    sent_.push_back(sent);
+  }
+
+  void forget_before(NetworkTime time) {
+    const auto is_old = [time](NetworkTime sent) { return sent < time; };
+    sent_.erase(std::remove_if(sent_.begin(), sent_.end(), is_old), sent_.end());
+  }
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.sent_);
+  }
+
+ private:
+  boost::container::static_vector<NetworkTime, 8> sent_;
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,274 @@
+#include "engine/mode_ac/tracking/code_filter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdlib>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+constexpr double kSquawkChangesPerS = 1.0 / 600;
+// That a reply which was given to the track is another aircraft's.
+constexpr double kForeignChance = 2e-3;
+
+// Before anything is heard, an aircraft may be anywhere in so deep a layer.
+constexpr double kAnyAltitudeM = 6000;
+constexpr double kNoAltitudeChance = 0.02;
+// Site monitors and faulty encoders send an altitude that is not theirs.
+constexpr double kFalseAltitudeChance = 2e-4;
+// An encoder that leaps, fails or comes back.
+constexpr double kLeapChance = 1e-6;
+
+constexpr double kLeastWeight = 1e-12;
+
+// The density of Student's t with five degrees of freedom.
+double long_tailed(double miss, double sigma) {
+  const double fall = 1 + square(miss / sigma) / 5;
+  return 0.38 / (sigma * fall * fall * fall);
+}
+
+std::optional<std::int32_t> feet_of(const std::optional<CodeFilter::Heard>& altitude) {
+  return altitude ? gillham_altitude_ft(altitude->code) : std::nullopt;
+}
+
+bool same(const std::optional<CodeFilter::Heard>& a, const std::optional<CodeFilter::Heard>& b) {
+  return a ? b && a->code == b->code : !b;
+}
+
+}  // namespace
+
+double level_change_chance(double from_ft, std::int32_t to_ft, double seconds) {
+  constexpr double kRoundingFt = 45;
+  constexpr double kUsualFtPerS = 8;
+  constexpr double kSteepFtPerS = 60;
+  constexpr double kSteepShare = 0.03;
+
+  const auto chance = [&](double ft_per_s) {
+    return gillham::kStepFt *
+           long_tailed(to_ft - from_ft, kRoundingFt + ft_per_s * std::abs(seconds));
+  };
+  return chance(kUsualFtPerS) + kSteepShare * chance(kSteepFtPerS) + kLeapChance;
+}
+
+// Calls `visit` with each hypothesis that `from` may become, weighted by the reading's chance.
+template <class Visit>
+void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, WallTime time,
+                        Doubts doubts, Visit visit) const {
+  const Heard heard{reading.code, time};
+  const auto seconds_since = [time](const Heard& last) {
+    return std::abs(to_seconds(time - last.time));
+  };
+  const auto offer = [&](double chance, const auto& squawk, const auto& altitude) {
+    if (chance > 0) {
+      visit(Hypothesis{from.weight * kModeShare * chance, squawk, altitude});
+    }
+  };
+  const auto may_be_garbled_from = [&](const std::optional<Heard>& own) {
+    return own && own->code != heard.code && own->code != 0 && holds(heard.code, own->code);
+  };
+  double unchanged = doubts.foreign;
+  if (may_be_garbled_from(from.squawk) || may_be_garbled_from(from.altitude) ||
+      ((!from.squawk || !from.altitude) && !same(from.squawk, heard) &&
+       !same(from.altitude, heard))) {
+    unchanged += doubts.garbled_again;
+  }
+
+  // Mode A. A code that it has not been heard to send is believed only if it is legible.
+  const double changed = from.squawk ? kSquawkChangesPerS * (1 + seconds_since(*from.squawk)) : 1;
+  if (same(from.squawk, heard)) {
+    offer(1, heard, from.altitude);
+  } else {
+    const double as_read = reading.legible() ? squawk_share(heard.code) : 0;
+    offer(same(from.altitude, heard) ? 0 : changed * as_read, heard, from.altitude);
+    unchanged += changed * (reading.chance_as_squawk() - as_read +
+                            reading.garbling_chance * (1.0 / kCodeCount));
+    unchanged += from.squawk ? reading.chance_if(from.squawk->code) : 0;
+  }
+
+  // Mode C.
+  const std::optional<std::int32_t> read_ft = gillham_altitude_ft(heard.code);
+  if (const std::optional<std::int32_t> last_ft = feet_of(from.altitude)) {
+    const double seconds = seconds_since(*from.altitude);
+    const double expected_ft = *last_ft + climb_ft_per_s_ * seconds;
+    double chance = heard.code == 0 && reading.legible() ? kLeapChance : 0;
+    if (read_ft) {
+      // Level flight is no evidence against an altitude, however long it lasts.
+      const bool level = read_ft == last_ft && std::abs(expected_ft - *last_ft) < gillham::kStepFt;
+      chance = level ? 1 : level_change_chance(expected_ft, *read_ft, seconds);
+    }
+    offer(chance, from.squawk, heard);
+    for (const int step_ft : {-gillham::kStepFt, 0, gillham::kStepFt}) {
+      const std::optional<Code> sent = gillham_code(*last_ft + step_ft);
+      if (sent && *sent != heard.code && holds(heard.code, *sent)) {
+        unchanged += reading.chance_if(*sent) *
+                     level_change_chance(expected_ft, *last_ft + step_ft, seconds);
+      }
+    }
+  } else if (same(from.altitude, heard)) {
+    offer(1, from.squawk, heard);
+  } else {
+    const double first = from.altitude ? kSquawkChangesPerS : 1;
+    const double level_share = gillham::kStepFt * kMetresPerFoot / kAnyAltitudeM *
+                               (reading.no_altitude ? kFalseAltitudeChance : 1);
+    const double share = read_ft ? level_share : (heard.code == 0 ? kNoAltitudeChance : 0);
+    offer(reading.legible() && !same(from.squawk, heard) ? first * share : 0, from.squawk, heard);
+    unchanged +=
+        first * (reading.legible() ? reading.garbling_chance : 1) * (share + 1.0 / kCodeCount);
+  }
+  offer(unchanged, from.squawk, from.altitude);
+}
+
+double CodeFilter::timing_factor(const Hypothesis& hypothesis) const {
+  const std::optional<std::int32_t> feet = feet_of(hypothesis.altitude);
+  if (!feet || timed_sigma_m_ == 0) {
+    return 1;
+  }
+  const double miss_m = *feet * kMetresPerFoot - timed_altitude_m_;
+  const double sigma_m = timed_sigma_m_;
+  return std::max(kAnyAltitudeM, 2.5 * sigma_m) * long_tailed(miss_m, sigma_m) +
+         kFalseAltitudeChance;
+}
+
+double CodeFilter::chance_of(const CodeReading& reading, WallTime time) const {
+  constexpr double kNegligible = 1e-4;
+  const Doubts doubts{kForeignChance * reading.chance()};
+  double chance = 0;
+  for (const Hypothesis& from : hypotheses_) {
+    if (posterior(from) < kNegligible) {
+      break;
+    }
+    branch(from, reading, time, doubts, [&](const Hypothesis& to) { chance += posterior(to); });
+  }
+  return chance;
+}
+
+void CodeFilter::update(const CodeReading& reading, WallTime time, double foreign_chance) {
+  // What garbled one reply of a pass garbles the next alike, and may well do so at a later pass.
+  constexpr double kAgainChance = 0.3;
+  constexpr double kUsualGarbling = 0.03;
+  constexpr Duration kNeighboursStay = 15s;
+  // A search finds receptions that hold the code which it seeks, so one that none of them reads
+  // says little.
+  constexpr double kIllegibleChance = 0.3;
+
+  const auto last =
+      std::ranges::find(recent_.begin(), recent_.end() - 1, reading.code, &Heard::code);
+  const Duration since = last->code == reading.code ? time - last->time : kNeighboursStay;
+  if (since < kBeamPass) {
+    return;
+  }
+  const double again = since < kNeighboursStay ? kAgainChance : 0;
+  Doubts doubts{(kForeignChance + foreign_chance) * (reading.chance() + again),
+                again * std::min(1.0, reading.garbling_chance / kUsualGarbling)};
+  if (reading.legible()) {
+    *last = {reading.code, time};
+    std::rotate(recent_.begin(), last, last + 1);
+  } else {
+    doubts.foreign += kIllegibleChance / square(std::max(1, reading.variants - 2));
+  }
+  boost::container::static_vector<Hypothesis, 3 * kMostHypotheses> next;
+  for (const Hypothesis& from : hypotheses_) {
+    branch(from, reading, time, doubts, [&](const Hypothesis& to) {
+      const auto twin = std::ranges::find_if(next, [&](const Hypothesis& other) {
+        return same(to.squawk, other.squawk) && same(to.altitude, other.altitude);
+      });
+      if (twin == next.end()) {
+        next.push_back(to);
+      } else {
+        const double weight = twin->weight + to.weight;
+        *twin = to.weight > twin->weight ? to : *twin;
+        twin->weight = weight;
+      }
+    });
+  }
+  std::ranges::stable_sort(next, std::greater{}, [&](const auto& one) { return posterior(one); });
+  next.resize(std::min(next.size(), kMostHypotheses));
+  while (posterior(next.back()) < kLeastWeight * posterior(next.front())) {
+    next.pop_back();
+  }
+  hypotheses_.assign(next.begin(), next.end());
+  normalize();
+}
+
+void CodeFilter::set_timed_altitude(Height altitude) {
+  timed_altitude_m_ = static_cast<float>(altitude.value_m);
+  timed_sigma_m_ = static_cast<float>(altitude.sigma_m);
+  normalize();
+}
+
+void CodeFilter::normalize() {
+  double sum = 0;
+  double last = 0;
+  bool sorted = true;
+  for (const Hypothesis& one : hypotheses_) {
+    const double own = posterior(one);
+    sorted = sorted && (sum == 0 || own <= last);
+    sum += own;
+    last = own;
+  }
+  for (Hypothesis& one : hypotheses_) {
+    one.weight /= sum;
+  }
+  if (!sorted) {
+    std::ranges::stable_sort(hypotheses_, std::greater{},
+                             [&](const Hypothesis& one) { return posterior(one); });
+  }
+}
+
+std::optional<CodeFilter::Estimate> CodeFilter::squawk() const {
+  const std::optional<Heard>& best = hypotheses_.front().squawk;
+  if (!best) {
+    return std::nullopt;
+  }
+  Estimate estimate{*best};
+  for (const Hypothesis& one : hypotheses_) {
+    estimate.probability += same(one.squawk, best) ? posterior(one) : 0;
+  }
+  return estimate;
+}
+
+std::optional<CodeFilter::Estimate> CodeFilter::altitude() const {
+  const std::optional<std::int32_t> best_ft = feet_of(hypotheses_.front().altitude);
+  if (!best_ft) {
+    return std::nullopt;
+  }
+  Estimate estimate{*hypotheses_.front().altitude};
+  for (const Hypothesis& one : hypotheses_) {
+    if (const auto feet = feet_of(one.altitude);
+        feet && std::abs(*feet - *best_ft) <= gillham::kStepFt) {
+      estimate.probability += one.weight * (timing_factor(one) - kFalseAltitudeChance);
+    }
+  }
+  return estimate;
+}
+
+void CodeFilter::aim(SearchGate& gate, WallTime time) const {
+  constexpr double kLikely = 0.9;
+  constexpr Duration kFreshCode = 3s;
+  constexpr double kStaleCodeShare = 0.1;
+
+  gate.codes.clear();
+  gate.other_share = 0;
+  const Hypothesis& best = hypotheses_.front();
+  for (const bool is_altitude : {false, true}) {
+    const std::optional<Heard>& known = is_altitude ? best.altitude : best.squawk;
+    if (known) {
+      gate.codes.push_back({known->code, is_altitude});
+    }
+    const std::optional<Estimate> estimate = is_altitude ? altitude() : squawk();
+    const bool unknown = !known || (estimate && estimate->probability < kLikely);
+    gate.other_share += unknown ? kModeShare : (time - known->time > kFreshCode) * kStaleCodeShare;
+  }
+  if (const std::optional<std::int32_t> feet = feet_of(best.altitude);
+      feet && std::abs(climb_ft_per_s_) > 1) {
+    if (const auto next = gillham_code(*feet + (climb_ft_per_s_ > 0 ? 1 : -1) * gillham::kStepFt)) {
+      gate.codes.push_back({*next, true});
+    }
+  }
+}
+
+}  // namespace wam::engine

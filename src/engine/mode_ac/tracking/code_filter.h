@@ -1,0 +1,86 @@
+// Which of an aircraft's codes is its squawk and which its altitude: a few weighted hypotheses, by
+// Bayes's rule. Each reply may repeat a code, bring a new squawk or a new altitude, or be garbled.
+// A plain value that serial.h can encode.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+#include <tuple>
+
+#include "engine/mode_ac/degarbling/code_reading.h"
+#include "engine/mode_ac/degarbling/search_gate.h"
+#include "engine/solving/solver.h"
+
+namespace wam::engine {
+
+// The chance that an aircraft which was at `from_ft` is at `to_ft` so many seconds later.
+[[nodiscard]] double level_change_chance(double from_ft, std::int32_t to_ft, double seconds);
+
+class CodeFilter {
+ public:
+  struct Heard {
+    Code code = 0;
+    WallTime time;  // When it last was.
+  };
+  // Of the likeliest hypothesis, with the share of all that agree with it.
+  struct Estimate {
+    Heard heard;
+    double probability = 0;
+  };
+
+  // The chance that the aircraft's reply at `time` would read so.
+  [[nodiscard]] double chance_of(const CodeReading& reading, WallTime time) const;
+  // `foreign_chance` is that the reply is another aircraft's after all.
+  void update(const CodeReading& reading, WallTime time, double foreign_chance = 0);
+
+  // The pressure altitude that the arrival times alone imply. Its error lasts, so it replaces the
+  // last and is not counted again.
+  void set_timed_altitude(Height altitude);
+  void set_climb(double ft_per_s) { climb_ft_per_s_ = static_cast<float>(ft_per_s); }
+
+  [[nodiscard]] std::optional<Estimate> squawk() const;
+  // Hypotheses within one step agree. An altitude that the timing rules out has no probability.
+  [[nodiscard]] std::optional<Estimate> altitude() const;
+
+  // Sets the codes to search for.
+  void aim(SearchGate& gate, WallTime time) const;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.hypotheses_, self.timed_altitude_m_, self.timed_sigma_m_,
+                    self.climb_ft_per_s_, self.recent_);
+  }
+
+ private:
+  static constexpr std::size_t kMostHypotheses = 8;
+
+  struct Hypothesis {
+    double weight = 1;  // Without the timing.
+    std::optional<Heard> squawk;
+    std::optional<Heard> altitude;  // The code 0000 says that it has none to give.
+  };
+
+  // Chances of a reading that hold whatever the codes are, and if it holds one of them.
+  struct Doubts {
+    double foreign = 0;
+    double garbled_again = 0;
+  };
+
+  template <class Visit>
+  void branch(const Hypothesis& from, const CodeReading& reading, WallTime time, Doubts doubts,
+              Visit visit) const;
+  [[nodiscard]] double timing_factor(const Hypothesis& hypothesis) const;
+  [[nodiscard]] double posterior(const Hypothesis& hypothesis) const {
+    return hypothesis.weight * timing_factor(hypothesis);
+  }
+  void normalize();
+
+  // The likeliest first. Their posteriors sum to 1.
+  boost::container::static_vector<Hypothesis, kMostHypotheses> hypotheses_{Hypothesis{}};
+  float timed_altitude_m_ = 0;
+  float timed_sigma_m_ = 0;  // 0 if the timing says nothing.
+  float climb_ft_per_s_ = 0;
+  std::array<Heard, 5> recent_{};  // The last different codes, newest first.
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,105 @@
+#include "engine/mode_ac/tracking/code_filter.h"
+
+#include <gtest/gtest.h>
+
+namespace wam::engine {
+namespace {
+
+constexpr double kSure = 0.998;
+
+Code at_ft(std::int32_t feet) { return gillham_code(feet).value(); }
+
+class CodeFilterTest : public testing::Test {
+ protected:
+  void passes(int count, std::initializer_list<Code> codes, float garbling_chance = 1e-3F) {
+    for (int pass = 0; pass < count; ++pass) {
+      time = time + 700ms;
+      for (const Code code : codes) {
+        time = time + 4ms;
+        filter.update({.code = code, .intact = 6, .garbling_chance = garbling_chance}, time);
+      }
+    }
+  }
+  void timing_says(double feet, double sigma_m) {
+    filter.set_timed_altitude({feet * kMetresPerFoot, sigma_m});
+  }
+  static std::optional<Code> sure(const std::optional<CodeFilter::Estimate>& estimate) {
+    return estimate && estimate->probability > kSure ? std::optional(estimate->heard.code)
+                                                     : std::nullopt;
+  }
+  [[nodiscard]] std::optional<Code> squawk() const { return sure(filter.squawk()); }
+  [[nodiscard]] std::optional<Code> altitude() const { return sure(filter.altitude()); }
+
+  CodeFilter filter;
+  WallTime time{1'800'000'000'000'000'000};
+};
+
+TEST_F(CodeFilterTest, ACodeThatIsNoAltitudeIsTheSquawkAndTheOtherTheAltitude) {
+  passes(3, {02451, at_ft(9500)});
+  EXPECT_EQ(squawk(), 02451);
+  EXPECT_EQ(altitude(), at_ft(9500));
+}
+
+TEST_F(CodeFilterTest, TwoSteadyCodesThatBothFitStayInDoubtUntilOneSteps) {
+  timing_says(5500, 400);
+  passes(20, {at_ft(5200), at_ft(6000)});
+  EXPECT_EQ(squawk(), std::nullopt);
+  EXPECT_EQ(altitude(), std::nullopt);
+  passes(2, {at_ft(5200), at_ft(6100)});
+  passes(2, {at_ft(5200), at_ft(6200)});
+  EXPECT_EQ(squawk(), at_ft(5200));
+  EXPECT_EQ(altitude(), at_ft(6200));
+}
+
+TEST_F(CodeFilterTest, TheTimingTellsWhichOfTwoSteadyCodesIsTheAltitude) {
+  timing_says(6000, 100);
+  passes(3, {at_ft(35000), at_ft(6000)});
+  EXPECT_EQ(squawk(), at_ft(35000));
+  EXPECT_EQ(altitude(), at_ft(6000));
+}
+
+TEST_F(CodeFilterTest, ALoneAltitudeNeverBecomesTheSquawkAsWell) {
+  timing_says(5000, 100);
+  passes(200, {at_ft(5000)});
+  EXPECT_EQ(squawk(), std::nullopt);
+}
+
+TEST_F(CodeFilterTest, ASiteMonitorsFalseAltitudeIsNeitherItsSquawkNorItsAltitude) {
+  timing_says(300, 100);
+  passes(20, {07777, at_ft(60000)});
+  EXPECT_EQ(squawk(), 07777);
+  EXPECT_EQ(altitude(), std::nullopt);
+}
+
+TEST_F(CodeFilterTest, BareFramingPulsesAreNoSquawk) {
+  passes(3, {0, 04321});
+  EXPECT_EQ(squawk(), 04321);
+  EXPECT_EQ(altitude(), std::nullopt);
+}
+
+TEST_F(CodeFilterTest, ANewSquawkIsBelievedWithinAFewPasses) {
+  passes(10, {07000, at_ft(3000)});
+  passes(4, {02451, at_ft(3000)});
+  EXPECT_EQ(squawk(), 02451);
+}
+
+TEST_F(CodeFilterTest, ASquawkThatKeepsGainingTheSamePulseIsNotTakenForANewOne) {
+  passes(10, {01200, at_ft(2000)}, 0.1F);
+  for (int round = 0; round < 10; ++round) {
+    passes(3, {07200, at_ft(2000)}, 0.1F);
+    EXPECT_EQ(filter.squawk().value().heard.code, 01200);
+    passes(1, {01200, at_ft(2000)}, 0.1F);
+  }
+}
+
+TEST_F(CodeFilterTest, AnAltitudeMayClimbThroughTheSquawksCode) {
+  timing_says(4000, 150);
+  for (std::int32_t feet = 3000; feet <= 5000; feet += 100) {
+    passes(3, {at_ft(4000), at_ft(feet)});
+  }
+  EXPECT_EQ(squawk(), at_ft(4000));
+  EXPECT_EQ(altitude(), at_ft(5000));
+}
+
+}  // namespace
+}  // namespace wam::engine

@@ -1,0 +1,247 @@
+#include "engine/mode_ac/tracking/contest.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numbers>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// Unknown aircraft in an empty sky: one in 500 km². Clutter tells of more: each sends so many
+// replies a second, and a station hears those over about so large an area.
+constexpr double kLeastUnknownPerM2 = 2e-9;
+constexpr double kRepliesPerS = 6;
+constexpr double kHeardOverM2 = 7e8;
+
+// An unknown aircraft is tried so near the detection.
+constexpr double kUnknownSigmaM = 200;
+constexpr double kUnknownHeightSigmaM = 1000;
+
+// Within this, a range is linear in the position to a metre or so.
+constexpr double kLinearM = 120;
+// Three receptions are enough to make a neighbour a rival.
+constexpr std::size_t kFewestShared = 3;
+constexpr double kLeastOdds = 0.1;
+
+// The table's aircraft can be taken back this far.
+constexpr Duration kOldestContest = 3s;
+constexpr double kLeastProbability = 0.02;
+constexpr double kCompanionM = 400;
+
+}  // namespace
+
+Contest::Contest(const Detection& detection, const Scene& scene)
+    : detection_(&detection),
+      scene_(&scene),
+      cues_(detection.cues_at(detection.position, scene.context)),
+      reading_(detection.reading(detection.all_grouped())) {
+  const Eigen::Vector3f ground_m = ground_below(detection.position);
+  const double unknown_per_m2 = kLeastUnknownPerM2 + scene.unassociated.senders_per_m2(ground_m) +
+                                detection.clutter.per_s / (kRepliesPerS * kHeardOverM2);
+  const Eigen::Vector3d sigmas_m{kUnknownSigmaM, kUnknownSigmaM, kUnknownHeightSigmaM};
+  const Agreement anyone =
+      best_agreement(cues_.moved_by(Eigen::Vector3d::Zero()), sigmas_m.cwiseAbs2().asDiagonal(),
+                     kLeastOdds, kFewestShared);
+  if (anyone.members != 0) {
+    const CodeReading reading = detection.reading(anyone.members);
+    unknown_odds_ = anyone.odds * unknown_per_m2 * 2 * std::numbers::pi * square(kUnknownSigmaM) *
+                    code_ratio(reading, unknown_chance(reading));
+  }
+
+  const WallTime sent = scene.context.to_utc(detection.sent);
+  if (scene.context.tick().time - sent > kOldestContest) {
+    return;
+  }
+  scene.table.mode_s_near(ground_m, [&](const ModeSNeighbour& neighbour, std::uint32_t row) {
+    enter({{Contender::Kind::kModeS, row}, neighbour.target, neighbour.probability(sent)},
+          neighbour.in_steady_flight(sent), neighbour);
+  });
+  scene.table.tracks_near(ground_m, [&](const Track& track, std::uint32_t row) {
+    enter({{Contender::Kind::kTrack, row},
+           track.correlation().mode_s.value_or(track.target()),
+           std::max(track.score().probability(sent), kLeastProbability)},
+          track.motion().predict(sent), track.codes());
+  });
+}
+
+void Contest::enter(const Track& new_track) {
+  enter({{Contender::Kind::kNewTrack}, new_track.correlation().mode_s.value_or(new_track.target())},
+        new_track.motion().predict(scene_->context.to_utc(detection_->sent)), new_track.codes());
+}
+
+template <class Codes>
+void Contest::enter(Entry entry, const Forecast& expected, const Codes& codes) {
+  entry.apart_m2 = level_distance_m2(expected.position, detection_->position);
+  near_ +=
+      entry.sender.kind != Contender::Kind::kTrack || entry.identity.kind == TargetKind::kModeAc
+          ? 1
+          : 0;
+  fit(entry, expected);
+  if (entry.members != 0) {
+    const CodeReading reading =
+        entry.members == detection_->all_grouped() ? reading_ : detection_->reading(entry.members);
+    const WallTime sent = scene_->context.to_utc(detection_->sent);
+    entry.odds = entry.timing_odds * code_ratio(reading, codes.chance_of(reading, sent));
+  }
+  if (entry.odds > kLeastOdds || entry.apart_m2 < square(kCompanionM)) {
+    entries_.push_back(entry);
+  }
+}
+
+// The best of steady flight and the manoeuvres.
+void Contest::fit(Entry& entry, const Forecast& expected) const {
+  constexpr double kGateSigmas2 = 16;
+
+  const Context& context = scene_->context;
+  const Eigen::Matrix3d axes = rough_axes(expected.position);
+  const auto try_with = [&](const Cues& near, double chance, const Eigen::Vector3d& spread_m2) {
+    const Cues cues = near.moved_by(axes * (expected.position - near.about));
+    Eigen::Matrix3d covariance_m2 = expected.covariance_m2;
+    covariance_m2.diagonal() += spread_m2;
+    const Agreement agreement = best_agreement(
+        cues, covariance_m2, std::max(entry.timing_odds, kLeastOdds) / chance, kFewestShared);
+    const Cue& first = cues.all.front();
+    if (agreement.members != 0 || entry.sent.ns == 0) {
+      entry.timing_odds = agreement.members != 0 ? chance * agreement.odds : 0;
+      entry.members = agreement.members;
+      entry.about = near.about;
+      entry.sent = detection_->sent + Duration{std::lround(first.sent_m / kLightMetresPerNs)};
+    }
+  };
+  const auto is_within = [&](const Eigen::Vector3d& spread_m2) {
+    return entry.apart_m2 <
+           kGateSigmas2 * (expected.level_m2() / 2 + spread_m2.x() + square(detection_->sigma_m));
+  };
+
+  // A place that is vague, or far off, is no place to take ranges as linear.
+  const bool sharp = expected.covariance_m2.trace() < square(2 * kLinearM);
+  std::optional<Cues> near;
+  if (sharp) {
+    near = cues_near(expected.position);
+    try_with(*near, 1, Eigen::Vector3d::Zero());
+    if (std::cmp_greater_equal(std::popcount(entry.members), detection_->grouped) &&
+        entry.timing_odds > unknown_odds_ * 100) {
+      return;
+    }
+  }
+  if (!is_within(kHardTurn.spread_m2(expected.seconds))) {
+    return;
+  }
+  if (!sharp || entry.apart_m2 > square(kLinearM)) {
+    const Height height{vertical_at(expected.position).height_m,
+                        std::sqrt(expected.covariance_m2(2, 2))};
+    if (const auto fix =
+            detection_->solve(detection_->all_grouped(), detection_->position, height, context)) {
+      near = cues_near(fix->position_ecef_m);
+    } else if (!sharp) {
+      near = cues_near(detection_->position +
+                       (height.value_m - vertical_at(detection_->position).height_m) *
+                           axes.row(2).transpose());
+    }
+  }
+  if (!sharp) {
+    try_with(*near, 1, Eigen::Vector3d::Zero());
+  }
+  for (const Manoeuvre& manoeuvre : {kTurn, kHardTurn}) {
+    if (const Eigen::Vector3d spread_m2 = manoeuvre.spread_m2(expected.seconds);
+        spread_m2.x() > expected.level_m2() / 4 && is_within(spread_m2)) {
+      try_with(*near, manoeuvre.chance(expected.seconds), spread_m2);
+    }
+  }
+}
+
+Cues Contest::cues_near(const Ecef& place) const {
+  return (place - cues_.about).squaredNorm() < square(kLinearM)
+             ? cues_
+             : detection_->cues_at(place, scene_->context);
+}
+
+// Neighbours often share a squawk or a level.
+double Contest::unknown_chance(const CodeReading& reading) const {
+  const auto shared = [&](Code code) {
+    return scene_->table.share_of(code) * reading.chance_if(code);
+  };
+  return std::max({reading.chance(), shared(reading.code), shared(detection_->sought.value_or(0))});
+}
+
+// Of a code's chance, to that which the receptions' worths allow for.
+double Contest::code_ratio(const CodeReading& reading, double chance) const {
+  constexpr double kLeastChance = 1e-6;
+  return chance / std::max(kLeastChance, detection_->sought
+                                             ? kModeShare * reading.chance_if(*detection_->sought)
+                                             : unknown_chance(reading));
+}
+
+// Receptions of several neighbours can mimic a reply far more often than independent clutter would.
+// Each further station makes that rarer, and so does a quiet channel.
+double Contest::most_gain(MemberMask members) const {
+  constexpr double kOfFourStations = 4.5;
+  constexpr double kOfEachFurther = 3;
+  constexpr double kUsualClutterPerS = 300;
+  constexpr double kDoubtfulLoss = 2;
+  constexpr double kMost = 14;
+
+  const bool doubtful = detection_->plot != nullptr && !detection_->plot->firm();
+  return std::min(kMost,
+                  kOfFourStations + kOfEachFurther * (std::popcount(members) - 4) +
+                      maths::log(kUsualClutterPerS / (detection_->clutter.per_s + kRepliesPerS)) -
+                      (doubtful ? kDoubtfulLoss : 0));
+}
+
+double Contest::best_odds() const {
+  return entries_.empty() ? 0 : std::ranges::max(entries_, {}, &Entry::odds).odds;
+}
+
+std::optional<Decision> Contest::decide() const {
+  const TrackTable& table = scene_->table;
+  const auto match_of = [&](const Entry& entry) {
+    if (entry.sender.kind == Contender::Kind::kNewTrack) {
+      return Answers::Match::kNone;
+    }
+    return (entry.sender.kind == Contender::Kind::kModeS
+                ? table.mode_s()[entry.sender.row].answers
+                : table.tracks()[entry.sender.row].answers())
+        .match(entry.sent);
+  };
+  const auto weight_of = [&](const Entry& entry) {
+    return match_of(entry) == Answers::Match::kOther ? 0 : entry.probability * entry.odds;
+  };
+  const auto best = std::ranges::max_element(entries_, {}, weight_of);
+  if (best == entries_.end() || weight_of(*best) <= 1 + unknown_odds_) {
+    return std::nullopt;
+  }
+  // A track that follows a Mode S aircraft takes its replies for it.
+  const auto follower = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.identity == best->identity && entry.sender.kind != Contender::Kind::kModeS &&
+           weight_of(entry) > 1 + unknown_odds_;
+  });
+  const Entry& winner = follower != entries_.end() ? *follower : *best;
+  Decision decision{.sender = winner.sender,
+                    .sent = winner.sent,
+                    .repeated = match_of(winner) == Answers::Match::kSame ||
+                                std::cmp_less(std::popcount(winner.members), kFewestArrivals)};
+  double others = 1 + unknown_odds_;
+  double nearest_m2 = square(kCompanionM);
+  for (const Entry& entry : entries_) {
+    others += entry.identity == winner.identity ? 0 : weight_of(entry);
+    if (entry.apart_m2 < nearest_m2 && match_of(entry) == Answers::Match::kOther) {
+      nearest_m2 = entry.apart_m2;
+      decision.companion = entry.identity;
+    }
+  }
+  others += winner.odds * maths::exp(-most_gain(winner.members));
+  decision.assignment = {detection_,
+                         winner.members,
+                         winner.about,
+                         others * winner.timing_odds / winner.odds,
+                         maths::log(winner.odds / others),
+                         near_ > 1};
+  return decision;
+}
+
+}  // namespace wam::engine

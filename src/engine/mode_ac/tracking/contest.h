@@ -1,0 +1,72 @@
+// Who sent a detection. Every aircraft near it, and an unknown one, is given the odds that it did
+// against clutter: the density of the arrival times at its place, times the chance of the code.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <optional>
+
+#include "engine/mode_ac/tracking/scene.h"
+
+namespace wam::engine {
+
+// An aircraft of the table, or a track that is not in it yet.
+struct Contender {
+  enum class Kind : std::uint8_t { kTrack, kModeS, kNewTrack };
+  Kind kind = Kind::kTrack;
+  std::uint32_t row = 0;
+
+  auto operator<=>(const Contender&) const = default;
+};
+
+struct Decision {
+  Contender sender;
+  Assignment assignment;
+  NetworkTime sent;                 // As the receptions imply it for the sender's place.
+  bool repeated = false;            // The sender has this reply already.
+  std::optional<Target> companion;  // The nearest that answered the same interrogation.
+};
+
+// Making one only reads the scene, and is most of the work. `detection` must outlive it.
+class Contest {
+ public:
+  Contest(const Detection& detection, const Scene& scene);
+
+  void enter(const Track& new_track);
+
+  [[nodiscard]] double best_odds() const;
+  // Leaves out the aircraft that have since been given another answer to that interrogation. Empty
+  // if an unknown aircraft or clutter is likelier than any of the rest.
+  [[nodiscard]] std::optional<Decision> decide() const;
+
+ private:
+  struct Entry {
+    Contender sender;
+    Target identity;         // A Mode S aircraft and the track that follows it are no rivals.
+    double probability = 1;  // That the aircraft is there.
+    double timing_odds = 0;
+    double odds = 0;  // With the code.
+    MemberMask members = 0;
+    NetworkTime sent;
+    Ecef about = Ecef::Zero();
+    double apart_m2 = 0;
+  };
+
+  template <class Codes>
+  void enter(Entry entry, const Forecast& expected, const Codes& codes);
+  void fit(Entry& entry, const Forecast& expected) const;
+  [[nodiscard]] Cues cues_near(const Ecef& place) const;
+  [[nodiscard]] double unknown_chance(const CodeReading& reading) const;
+  [[nodiscard]] double code_ratio(const CodeReading& reading, double chance) const;
+  [[nodiscard]] double most_gain(MemberMask members) const;
+
+  const Detection* detection_;
+  const Scene* scene_;
+  Cues cues_;  // About the detection's own position.
+  CodeReading reading_;
+  double unknown_odds_ = 0;
+  int near_ = 0;  // Aircraft that were tried.
+  boost::container::small_vector<Entry, 4> entries_;
+};
+
+}  // namespace wam::engine

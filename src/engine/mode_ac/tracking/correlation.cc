@@ -1,0 +1,306 @@
+#include "engine/mode_ac/tracking/correlation.h"
+
+#include <Eigen/LU>
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// Natural logarithms of the odds that two are one: from the first they are merged, and from the
+// second the junior is withheld.
+constexpr double kSame = 3;
+constexpr double kPossible = -2;
+// A track leaves its Mode S aircraft when the two have disagreed for two sightings.
+constexpr Duration kPartingTakes = 3s;
+
+// Before any evidence. A senior that is being heard would have taken its own replies, and a Mode S
+// aircraft that is not placed may be any track within range.
+constexpr double kHeardPrior = -4;
+constexpr double kModeSPrior = -2;
+constexpr double kRumourPrior = -5;
+
+// Evidence is weighed against another aircraft of a crowded approach.
+constexpr double kAircraftPerM2 = 1e-6;
+constexpr double kStreamSigmaMPerS = 30;
+constexpr double kSameLevel = 1.5;
+constexpr double kSameSharedSquawk = 0.5;
+constexpr double kSameDiscreteSquawk = 4.5;
+constexpr double kContradiction = -5;
+constexpr double kOnHyperbola = 3.5;
+
+// What two estimates of one aircraft differ by, besides their stated errors.
+constexpr double kScatterM = 12;
+constexpr double kScatterMPerS = 5;
+
+constexpr Duration kCompanionLasts = 10s;
+// A comparison that a track has passed is made again only with news from about then or later.
+constexpr Duration kNewsDelay = 1500ms;
+
+struct Snapshot {
+  Forecast place;
+  std::optional<double> speed_variance;  // Along each axis. Empty if the velocity is not known.
+  std::optional<Code> squawk;
+  std::optional<std::int32_t> altitude_ft;
+  WallTime altitude_time;
+};
+
+Snapshot snapshot_of(const Track& track, WallTime time) {
+  constexpr double kLikely = 0.95;
+  const Kinematics::Square& covariance = track.motion().overall().covariance;
+  Snapshot snapshot{track.motion().predict(time), 0.5 * (covariance(3, 3) + covariance(4, 4))};
+  if (const auto squawk = track.codes().squawk(); squawk && squawk->probability > kLikely) {
+    snapshot.squawk = squawk->heard.code;
+  }
+  if (const auto altitude = track.codes().altitude(); altitude && altitude->probability > kLikely) {
+    snapshot.altitude_ft = gillham_altitude_ft(altitude->heard.code);
+    snapshot.altitude_time = altitude->heard.time;
+  }
+  return snapshot;
+}
+
+Snapshot snapshot_of(const ModeSNeighbour& neighbour, WallTime time) {
+  const Sighting& last = neighbour.last;
+  return {neighbour.in_steady_flight(time),
+          last.velocity_ecef_m_per_s ? std::optional(square(kScatterMPerS + last.sigma_m / 4))
+                                     : std::nullopt,
+          last.squawk, last.pressure_alt_ft, last.time};
+}
+
+double code_evidence(const Snapshot& a, const Snapshot& b) {
+  double evidence = 0;
+  if (a.squawk && b.squawk) {
+    const double same = is_discrete(*a.squawk) ? kSameDiscreteSquawk : kSameSharedSquawk;
+    const bool garbled = holds(*a.squawk, *b.squawk) || holds(*b.squawk, *a.squawk);
+    evidence += a.squawk == b.squawk ? same : (garbled ? kContradiction / 2 : kContradiction);
+  }
+  if (a.altitude_ft && b.altitude_ft) {
+    constexpr double kSameLevelFt = 200;
+    constexpr double kClimbFtPerS = 50;
+    const double reach_ft =
+        kSameLevelFt + kClimbFtPerS * std::abs(to_seconds(a.altitude_time - b.altitude_time));
+    evidence += std::abs(*a.altitude_ft - *b.altitude_ft) <= reach_ft ? kSameLevel : kContradiction;
+  }
+  return evidence;
+}
+
+// `own` is as of its last reply. Errors have a long tail, and `other` may have manoeuvred since.
+double motion_evidence(const Snapshot& own, const Snapshot& other) {
+  struct Case {
+    double chance;
+    double widening;
+    Manoeuvre manoeuvre;
+  };
+  constexpr std::array<Case, 3> kCases{{{1, 1, {}}, {0.05, 4, kTurn}, {0.003, 9, kHardTurn}}};
+  constexpr double kLeastRatio = 1e-12;
+
+  const Eigen::Matrix<double, 2, 3> level = rough_axes(own.place.position).topRows<2>();
+  const Eigen::Vector2d miss_m = level * (other.place.position - own.place.position);
+  const double miss_m2_per_s2 =
+      (level * (other.place.velocity_m_per_s - own.place.velocity_m_per_s)).squaredNorm();
+  const double seconds = other.place.seconds;
+  double ratio = kLeastRatio;
+  for (const auto& [chance, widening, manoeuvre] : kCases) {
+    Eigen::Matrix2d spread_m2 =
+        (own.place.covariance_m2 + other.place.covariance_m2).topLeftCorner<2, 2>();
+    spread_m2.diagonal().array() += square(kScatterM);
+    spread_m2 *= widening;
+    spread_m2.diagonal().array() += manoeuvre.spread_m2(seconds).x();
+    double miss2 = miss_m.dot(spread_m2.inverse() * miss_m);
+    double density = 1 / (2 * std::numbers::pi * std::sqrt(spread_m2.determinant()));
+    if (own.speed_variance && other.speed_variance) {
+      const double variance = widening * (*own.speed_variance + *other.speed_variance +
+                                          square(kScatterMPerS) + square(seconds)) +
+                              square(manoeuvre.acceleration_m_per_s2 * seconds) +
+                              square(manoeuvre.swerve_m_per_s);
+      miss2 += miss_m2_per_s2 / variance;
+      density *= std::max(1.0, square(kStreamSigmaMPerS) / variance);
+    }
+    ratio += chance * density / kAircraftPerM2 * maths::exp(-0.5 * std::min(miss2, 200.0));
+  }
+  return maths::log(ratio);
+}
+
+// Only garbling keeps a Mode S aircraft from being placed well, if its Mode A/C replies are.
+double hiding_evidence(const Track& track) {
+  constexpr double kLeastChance = 0.02;
+  return maths::log(std::clamp(track.clutter_per_s() / Clutter::kThickPerS, kLeastChance, 1.0));
+}
+
+double rumour_log_odds(const Track& track, const Snapshot& own, const Rumour& rumour) {
+  // For timing noise, the air, and the error of a track that is taken back by some seconds.
+  constexpr double kOnHyperbolaM = 40;
+  constexpr double kDriftMPerS = 6;
+  constexpr Duration kFarthestBack = 10s;
+
+  // The longer a track lasts, the likelier its Mode S replies would have been placed.
+  constexpr double kPlacedPerS = 0.3;
+  constexpr double kMostAgeS = 15;
+  double log_odds = kRumourPrior + hiding_evidence(track) -
+                    kPlacedPerS * std::min(to_seconds(track.time() - track.began()), kMostAgeS) +
+                    code_evidence(own, {.squawk = rumour.squawk,
+                                        .altitude_ft = rumour.pressure_alt_ft,
+                                        .altitude_time = rumour.time});
+  double last_baseline_m = 0;
+  for (const Hyperbola& hyperbola : rumour.hyperbolas) {
+    const Duration back = std::chrono::abs(track.time() - hyperbola.time);
+    if (back < kFarthestBack && log_odds > kPossible - 3 * kOnHyperbola) {
+      const Ecef position = own.place.position +
+                            to_seconds(hyperbola.time - track.time()) * own.place.velocity_m_per_s;
+      const double miss_m = (position - vector_of(hyperbola.second_ecef_m)).norm() -
+                            (position - vector_of(hyperbola.first_ecef_m)).norm() -
+                            hyperbola.second_farther_m;
+      // One pair of stations says the same again, and says little of a place in line with it.
+      const double baseline_m =
+          (vector_of(hyperbola.second_ecef_m) - vector_of(hyperbola.first_ecef_m)).norm();
+      const double reach_m = kOnHyperbolaM + kDriftMPerS * to_seconds(back);
+      const bool weak = std::abs(std::exchange(last_baseline_m, baseline_m) - baseline_m) < 1 ||
+                        baseline_m - std::abs(hyperbola.second_farther_m) < 10 * reach_m;
+      log_odds += std::abs(miss_m) > reach_m ? kContradiction : kOnHyperbola / (weak ? 4 : 1);
+    }
+  }
+  return log_odds;
+}
+
+// A beacon may be a transponder that answers radars too.
+bool is_a_beacon(const Snapshot& own, const Network& network) {
+  constexpr double kSlowMPerS = 30;
+  constexpr double kNearDeg = 0.02;
+  constexpr double kSurveyM = 30;
+
+  if (own.place.velocity_m_per_s.squaredNorm() > square(kSlowMPerS) + 9 * *own.speed_variance) {
+    return false;
+  }
+  const double lat_deg = to_geodetic(own.place.position).lat_deg;
+  return std::ranges::any_of(network.beacons, [&](const Beacon& beacon) {
+    return std::abs(beacon.position.lat_deg - lat_deg) < kNearDeg &&
+           motion_evidence(own, {{.position = to_ecef(beacon.position),
+                                  .covariance_m2 = square(kSurveyM) * Eigen::Matrix3d::Identity()},
+                                 0}) > kPossible;
+  });
+}
+
+double companion_evidence(const Track& track, const Target& other, WallTime time) {
+  const Correlation& known = track.correlation();
+  return known.companion == other && time - known.accompanied < kCompanionLasts ? kContradiction
+                                                                                : 0;
+}
+
+// One that has been reported, and then the older.
+bool is_senior(const Track& a, const Track& b) {
+  return std::pair(!a.was_reported(), a.target().id) < std::pair(!b.was_reported(), b.target().id);
+}
+
+// The better track goes on, under the senior's id.
+void merge(Track& track, Track& other) {
+  const WallTime now = std::max(track.time(), other.time());
+  const bool better = track.score().at(now) >= other.score().at(now);
+  Track& kept = better ? track : other;
+  Track& dropped = better ? other : track;
+  if (is_senior(dropped, kept)) {
+    kept.swap_identity(dropped);
+  }
+  if (!kept.correlation().mode_s) {
+    kept.correlation().mode_s = dropped.correlation().mode_s;
+    kept.correlation().agreed = dropped.correlation().agreed;
+  }
+  dropped.drop();
+}
+
+Identity against_tracks(Track& track, const Snapshot& own, TrackTable& table) {
+  const WallTime time = track.time();
+  Identity identity = Identity::kOwn;
+  table.tracks_near(ground_below(own.place.position), [&](const Track& other, std::uint32_t row) {
+    if (&other == &track || track.dropped() ||
+        other.time() < track.correlation().cleared - kNewsDelay) {
+      return;
+    }
+    const Snapshot theirs = snapshot_of(other, time);
+    const double log_odds = std::clamp(-other.score().at(time), kHeardPrior, 0.0) +
+                            motion_evidence(own, theirs) + code_evidence(own, theirs) +
+                            std::min(companion_evidence(track, other.target(), time),
+                                     companion_evidence(other, track.target(), time));
+    if (log_odds > kSame) {
+      merge(track, table.tracks()[row]);
+    } else if (log_odds > kPossible && other.was_reported() && is_senior(other, track) &&
+               other.score().at(time) > 0) {
+      identity = Identity::kDoubtful;
+    }
+  });
+  return track.dropped() ? Identity::kOther : identity;
+}
+
+Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& table) {
+  const WallTime time = track.time();
+  Correlation& known = track.correlation();
+  const auto log_odds_of = [&](const ModeSNeighbour& neighbour) {
+    const Snapshot theirs = snapshot_of(neighbour, time);
+    constexpr double kVagueM = 200;
+    const bool vague = theirs.place.level_m2() > square(kVagueM);
+    return kModeSPrior + (vague ? hiding_evidence(track) : 0) + motion_evidence(own, theirs) +
+           code_evidence(own, theirs) + companion_evidence(track, neighbour.target, time);
+  };
+
+  // It stays with the aircraft that it follows until a sighting says otherwise, or none comes.
+  if (known.mode_s) {
+    const ModeSNeighbour* followed = table.find(*known.mode_s);
+    const double log_odds = followed != nullptr ? log_odds_of(*followed) : kPossible;
+    known.agreed = log_odds > kPossible ? time : known.agreed;
+    known.sure = log_odds > (known.sure ? kPossible : 2 * kSame) && followed->last.confirmed;
+    if (time - known.agreed < kPartingTakes) {
+      return Identity::kOther;
+    }
+    known = {};
+  }
+  double best = kPossible;
+  table.mode_s_near(ground_below(own.place.position), [&](const ModeSNeighbour& neighbour,
+                                                          std::uint32_t /*row*/) {
+    if (neighbour.last.time < known.cleared - kNewsDelay) {
+      return;
+    }
+    if (const double log_odds = log_odds_of(neighbour); log_odds > best) {
+      best = log_odds;
+      known.mode_s = best > kSame ? std::optional(neighbour.target) : std::nullopt;
+    }
+  });
+  if (known.mode_s) {
+    known.agreed = time;
+    return Identity::kOther;
+  }
+  const bool rumoured = std::ranges::any_of(table.rumours(), [&](const Rumour& rumour) {
+    return rumour.time >= known.cleared - kNewsDelay &&
+           rumour_log_odds(track, own, rumour) > kPossible;
+  });
+  return best > kPossible || rumoured ? Identity::kDoubtful : Identity::kOwn;
+}
+
+}  // namespace
+
+Identity correlate(std::uint32_t row, TrackTable& table, const Context& context) {
+  Track& track = table.tracks()[row];
+  const Snapshot own = snapshot_of(track, track.time());
+  const bool confirmed = track.score().at(track.time()) >= TrackScore::kConfirming;
+  if (track.score().before_pass() < 0) {
+    // It was lost, and may have come upon any aircraft.
+    track.correlation().cleared = {};
+    track.correlation().sure = false;
+  }
+  Identity identity = against_tracks(track, own, table);
+  if (!track.dropped()) {
+    identity = std::max(identity, against_mode_s(track, own, table));
+  }
+  if (identity == Identity::kOwn && is_a_beacon(own, context.network())) {
+    return Identity::kOther;
+  }
+  if (identity == Identity::kOwn && confirmed) {
+    track.correlation().cleared = track.time();
+  }
+  return identity;
+}
+
+}  // namespace wam::engine

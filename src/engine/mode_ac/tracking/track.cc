@@ -1,0 +1,311 @@
+#include "engine/mode_ac/tracking/track.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "engine/estimation/describe.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// A report lists the stations of one reply, which must be this much likelier its own than not.
+constexpr double kSureGain = 3;
+// A Mode S transponder squitters at least this often (ICAO Annex 10, volume IV), so by then it
+// would have shown itself.
+constexpr Duration kLeastAge = 1200ms;
+// Three turns of a slow radar.
+constexpr Duration kLongestSilence = 37s;
+
+// A code is used from the first probability, and stated from the second.
+constexpr double kBelieved = 0.8;
+constexpr double kStated = 0.998;
+constexpr double kStatedAltitude = 0.99;
+// A squawk or an ident that has not been heard for so long may have been changed.
+constexpr Duration kSquawkLasts = 8s;
+
+constexpr double kKnownVelocityMPerS = 12;
+constexpr double kKnownClimbMPerS = 3;
+
+std::int32_t centimetres(double metres) {
+  return static_cast<std::int32_t>(std::lround(100 * metres));
+}
+
+Kinematics motion_of(const Forecast& expected) {
+  constexpr double kSpeedSigmaMPerS = 10;
+  constexpr double kAccelerationSigmaMPerS2 = 2;
+  Kinematics motion;
+  motion.mean.segment<3>(3) = rough_axes(expected.position) * expected.velocity_m_per_s;
+  motion.covariance.topLeftCorner<3, 3>() = expected.covariance_m2;
+  motion.covariance.diagonal().segment<3>(3).setConstant(square(kSpeedSigmaMPerS));
+  motion.covariance.diagonal().tail<2>().setConstant(square(kAccelerationSigmaMPerS2));
+  return motion;
+}
+
+// Range is so curved in height that a fix near the ground says little of small errors in it, and
+// yet rules out a great one. Only solving again at that height shows so.
+bool is_no_altitude(const CodeReading& reading, const Assignment& reply, const Fix& fix,
+                    const Context& context) {
+  constexpr double kFarM = 1000;
+  const std::optional<Height> coded =
+      reading.legible() ? height_of(reading.code, fix.position_ecef_m, context) : std::nullopt;
+  if (!coded || std::abs(coded->value_m - fix.height.value_m) < kFarM) {
+    return false;
+  }
+  const auto there = reply.detection->solve(reply.members, fix.position_ecef_m, coded, context);
+  return !there || there->left_out > fix.left_out ||
+         there->chi_square > fix.chi_square + kDecisiveChiSquare;
+}
+
+}  // namespace
+
+Track::Track(MotionMixture motion, DetectionRates rates, double score)
+    : began_(motion.time()),
+      motion_(std::move(motion)),
+      score_(began_, score),
+      rates_(std::move(rates)),
+      clean_at_(began_) {}
+
+Track::Track(const ModeSNeighbour& neighbour, WallTime time, DetectionRates rates)
+    : Track({time, neighbour.in_steady_flight(time).position,
+             motion_of(neighbour.in_steady_flight(time))},
+            std::move(rates), 0) {
+  const Sighting& sighting = neighbour.last;
+  for (const std::optional<Code> code :
+       {sighting.squawk,
+        sighting.pressure_alt_ft ? gillham_code(*sighting.pressure_alt_ft) : std::nullopt}) {
+    if (code) {
+      codes_.update({.code = *code, .intact = kMostHearings}, sighting.time - kBeamPass);
+    }
+  }
+  correlation_.mode_s = neighbour.target;
+  correlation_.agreed = time;
+}
+
+void Track::update(const Assignment& reply, std::span<const StationIndex> stations,
+                   const Context& context) {
+  constexpr std::uint8_t kRepliesBetweenSurveys = 16;
+
+  const Detection& detection = *reply.detection;
+  const WallTime sent = context.to_utc(detection.sent);
+  if (sent < time() - kDeadTime) {
+    return;
+  }
+  motion_.update(std::max(sent, time()), detection.cues_at(reply.about, context), reply.other_odds);
+  score_.on_reply(time(), reply.gain);
+
+  const Ecef position = motion_.position();
+  const double height_m = vertical_at(position).height_m;
+  const Height offset = context.heights().at(position, height_m).of_one_aircraft();
+  const double height_sigma_m = std::sqrt(motion_.overall().covariance(2, 2));
+  const std::optional<Fix> fix = detection.solve(
+      reply.members, position, Height{height_m, 2 * height_sigma_m + offset.sigma_m}, context);
+  const Group group = detection.group(reply.members);
+  CodeReading reading = read(reply);
+  reading.no_altitude = fix && is_no_altitude(reading, reply, *fix, context);
+  learn_codes(reading, fix, reply, offset);
+
+  clutter_ = detection.clutter;
+  if (reading.intact > kFewestArrivals) {
+    note_clean(sent);
+  }
+  rates_.on_reply(group, context.sites());
+  if (replies_++ % kRepliesBetweenSurveys == 0) {
+    rates_.try_others(position, stations, context.sites());
+  }
+
+  // The last sure reply of a slot is reported, since a radar asks for the altitude just after the
+  // code.
+  const bool slot_has_draft =
+      draft_ && was_reported() && Duration{draft_->time.ns} / 1s != Duration{sent.ns} / 1s;
+  if (fix && score_.at(sent) >= TrackScore::kConfirming && sent - began_ >= kLeastAge &&
+      context.tick().time - sent < kOldestReport && !slot_has_draft &&
+      (correlation_.mode_s || due(sent, context)) && is_sure_of(reply, *fix, context)) {
+    if (std::optional<Report> report = describe(those_used(group, *fix), offset, context.sites())) {
+      draft_ = std::move(report);
+    }
+  }
+}
+
+// Amid clutter the odds flatter a track that is vaguely placed, and a reply that hangs on one
+// station, so those need more (journal/one-model.md).
+bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& context) const {
+  constexpr double kUsualSigmaM = 7;
+  constexpr double kUsualFragilityM = 25;
+  constexpr double kFragilityGain = 1.5;
+
+  const Detection& detection = *reply.detection;
+  const Kinematics::Square& covariance = motion_.overall().covariance;
+  const double fragile_m =
+      fragility_m(timings_of(detection.group(reply.members), detection.sent, std::nullopt, context),
+                  fix, Height{fix.height.value_m, std::sqrt(covariance(2, 2))});
+  const double doubt =
+      (covariance(0, 0) + covariance(1, 1)) / square(kUsualSigmaM) +
+      kFragilityGain * maths::log(std::clamp(fragile_m / kUsualFragilityM, 1.0, 40.0));
+  const double thickness = square(detection.clutter.per_s / Clutter::kThickPerS);
+  return reply.gain >= kSureGain + doubt * thickness / (1 + thickness);
+}
+
+// One close neighbour garbles a reply alike at every station, however quiet the channel is.
+CodeReading Track::read(const Assignment& reply) {
+  constexpr float kNeighbourGarbling = 0.1F;
+  constexpr float kGain = 0.1F;
+
+  CodeReading reading = reply.detection->reading(reply.members);
+  const auto has_gained_pulses = [&](const std::optional<CodeFilter::Estimate>& own) {
+    return own && own->heard.code != reading.code && holds(reading.code, own->heard.code);
+  };
+  const auto altitude = codes_.altitude();
+  const bool garbled = reading.variants > 1 || has_gained_pulses(codes_.squawk()) ||
+                       (has_gained_pulses(altitude) && !gillham_altitude_ft(reading.code));
+  garbled_share_ += kGain * (static_cast<float>(garbled) - garbled_share_);
+  if (reading.variants == 1) {
+    reading.garbling_chance =
+        std::max({reading.garbling_chance, std::min(garbled_share_, kNeighbourGarbling),
+                  reply.has_neighbour ? kNeighbourGarbling : 0});
+  }
+  return reading;
+}
+
+void Track::learn_codes(const CodeReading& reading, const std::optional<Fix>& fix,
+                        const Assignment& reply, Height offset) {
+  constexpr double kLeastTimedSigmaM = 60;
+  constexpr double kLeapChance = 0.01;
+
+  // Amid clutter a group may be mixed, and wrong in height by so many times the offset's error.
+  const double mixing = std::min<double>(reply.detection->clutter.per_s / Clutter::kThickPerS, 1.5);
+  if (fix) {
+    timed_heights_.on_fix(time(), *fix, offset, mixing);
+  }
+  if (const std::optional<Height> timed = timed_heights_.height(time(), offset)) {
+    codes_.set_timed_altitude(
+        {timed->value_m - offset.value_m,
+         maths::hypot(timed->sigma_m, std::max(offset.sigma_m, kLeastTimedSigmaM))});
+  }
+  codes_.update(reading, time(), 1 / (1 + maths::exp(reply.gain - kSureGain)));
+  if (const auto squawk = codes_.squawk(); squawk && squawk->heard.time == time()) {
+    ident_at_ = reading.ident ? time() : WallTime{};
+  }
+
+  const auto altitude = codes_.altitude();
+  if (!altitude || altitude->probability < 1 - kBelieved) {
+    heights_ = {};
+  } else if (altitude->probability > kBelieved && altitude->heard.time > heights_.last_altitude()) {
+    const std::int32_t feet = *gillham_altitude_ft(altitude->heard.code);
+    const std::optional<std::int32_t> last_ft = gillham_altitude_ft(altitude_code_);
+    const double seconds = to_seconds(altitude->heard.time - heights_.last_altitude());
+    if (last_ft && level_change_chance(*last_ft, feet, seconds) < square(kLeapChance)) {
+      heights_ = {};
+    }
+    altitude_code_ = altitude->heard.code;
+    heights_.on_altitude(altitude->heard.time, feet);
+    codes_.set_climb(heights_.climb_m_per_s().value_or(0) / kMetresPerFoot);
+    if (const std::optional<Height> known = heights_.hint(time(), offset)) {
+      motion_.on_altitude(*known);
+    }
+  }
+  if (fix && heights_.last_altitude().ns != 0) {
+    heights_.on_fix(time(), *fix, offset, mixing);
+  }
+}
+
+std::optional<Report> Track::describe(const Group& used, Height offset, const Sites& sites) const {
+  // The filter takes errors of clocks and surveys for noise, but they do not average out.
+  constexpr double kWidening = 1.4;
+  constexpr double kLastingM = 1.5;
+
+  const Kinematics& motion = motion_.overall();
+  const auto altitude = codes_.altitude();
+  const bool believed = altitude && altitude->probability > kBelieved;
+  Report report{.target = target(), .time = time()};
+  Eigen::Matrix2d covariance_m2 = kWidening * motion.covariance.topLeftCorner<2, 2>();
+  covariance_m2.diagonal().array() += square(kLastingM);
+  const HeightFilter& heights = believed ? heights_ : timed_heights_;
+  if (!describe_place({motion_.position(), covariance_m2}, heights.height(time(), offset),
+                      report)) {
+    return std::nullopt;
+  }
+  if (motion.covariance(3, 3) + motion.covariance(4, 4) < 2 * square(kKnownVelocityMPerS)) {
+    report.velocity = {centimetres(motion.mean[3]), centimetres(motion.mean[4]), std::nullopt};
+    if (const std::optional<double> climb = heights.climb_m_per_s()) {
+      report.velocity->up_cm_per_s = centimetres(*climb);
+    }
+  }
+  if (altitude && altitude->probability > kStatedAltitude) {
+    report.pressure_alt_ft = heights_.pressure_alt_ft(time());
+  }
+  if (const auto squawk = codes_.squawk();
+      squawk && squawk->probability > kStated && time() - squawk->heard.time < kSquawkLasts) {
+    report.squawk = squawk->heard.code;
+    report.squawk_stale = squawk->heard.time <= cadence_.last_report();
+  }
+  report.ident = ident_at_.ns != 0 && time() - ident_at_ < kSquawkLasts;
+  for (const Leftover& heard : used) {
+    report.stations.push_back(sites[heard.station].id);
+    report.calibration_age_ms = std::max(report.calibration_age_ms, heard.calibration_age_ms);
+  }
+  std::ranges::sort(report.stations);
+  return report;
+}
+
+bool Track::due(WallTime sent, const Context& context) const {
+  return cadence_.due(sent, Airspace::kEnRoute) ||
+         (cadence_.due(sent, Airspace::kTerminal) &&
+          context.sites().near_airport(motion_.position(), kTerminalMarginM));
+}
+
+void Track::on_reported(WallTime sent, const Context& context) {
+  constexpr double kFlightBetweenReportsM = 3000;
+  cadence_.reported(sent);
+  en_route_ = !context.sites().near_airport(motion_.position(), kFlightBetweenReportsM);
+}
+
+void Track::swap_identity(Track& other) {
+  std::swap(id_, other.id_);
+  std::swap(cadence_, other.cadence_);
+}
+
+bool Track::has_ended(WallTime now) const {
+  return dropped_ || std::chrono::abs(now - time()) > kLongestSilence ||
+         score_.at(now) < TrackScore::kEnding;
+}
+
+SearchGate Track::gate(WallTime from, WallTime to, const Context& context) const {
+  // A search takes this multiple of the covariance, and this share of a turn.
+  constexpr double kWidening = 1.5;
+  constexpr double kTurnShare = 0.75;
+
+  SearchGate gate{.from = context.to_network(from), .to = context.to_network(to)};
+  const Forecast expected = motion_.predict(from + (to - from) / 2);
+  expected.aim(gate);
+  gate.covariance_m2 *= kWidening;
+  gate.covariance_m2.diagonal() += kTurnShare * kTurn.spread_m2(expected.seconds);
+  codes_.aim(gate, to);
+  return gate;
+}
+
+// En route a slot is long, and the lanes are given the first part of it.
+WallTime Track::wants_reply_from() const {
+  constexpr Duration kPatience = 2s;
+  return en_route_ ? std::max(cadence_.next_due(Airspace::kEnRoute), time() + kPatience)
+                   : cadence_.next_due(Airspace::kTerminal);
+}
+
+void Track::note_clean(WallTime time) {
+  constexpr float kGain = 0.2F;
+  if (const Duration gap = time - std::exchange(clean_at_, time); gap > kBeamPass) {
+    clean_gap_s_ += kGain * (static_cast<float>(to_seconds(gap)) - clean_gap_s_);
+  }
+}
+
+bool Track::starved(WallTime now) const {
+  // Between replies that a lane can find, on average and at present. Seven radars pass every 0.7 s.
+  constexpr double kLongGapS = 1.2;
+  constexpr Duration kLongSilence = 3s;
+  return clutter_.worth_searching() && (clean_gap_s_ > kLongGapS || now - clean_at_ > kLongSilence);
+}
+
+}  // namespace wam::engine

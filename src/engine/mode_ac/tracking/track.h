@@ -1,0 +1,130 @@
+// One aircraft as its Mode A/C replies show it. A plain value that serial.h can encode.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <tuple>
+
+#include "engine/cadence.h"
+#include "engine/estimation/height_filter.h"
+#include "engine/mode_ac/tracking/answers.h"
+#include "engine/mode_ac/tracking/code_filter.h"
+#include "engine/mode_ac/tracking/detection.h"
+#include "engine/mode_ac/tracking/motion_mixture.h"
+#include "engine/mode_ac/tracking/neighbour.h"
+#include "engine/mode_ac/tracking/track_score.h"
+
+namespace wam::engine {
+
+// A detection as the reply of one aircraft.
+struct Assignment {
+  const Detection* detection = nullptr;
+  MemberMask members = 0;
+  Ecef about = Ecef::Zero();   // Near enough to the aircraft for ranges to be linear there.
+  double other_odds = 1;       // For MotionMixture::update().
+  double gain = 0;             // For TrackScore::on_reply().
+  bool has_neighbour = false;  // Near enough for their replies to overlap.
+};
+
+// What track-to-track association has found.
+struct Correlation {
+  WallTime cleared;              // It was then no other known aircraft.
+  std::optional<Target> mode_s;  // The aircraft that it follows.
+  WallTime agreed;               // The two then last did.
+  bool sure = false;             // Of that, so that it may fill the aircraft's empty slots.
+  // The last aircraft that answered the same interrogation beside it, and so is another.
+  Target companion;
+  WallTime accompanied;
+};
+
+class Track {
+ public:
+  Track() = default;  // Only to be loaded into.
+  Track(MotionMixture motion, DetectionRates rates, double score);
+  // For a Mode S aircraft whose Mode A/C replies are worth following.
+  Track(const ModeSNeighbour& neighbour, WallTime time, DetectionRates rates);
+
+  // A reply from before the last is ignored. `stations` are those that leftovers come from.
+  void update(const Assignment& reply, std::span<const StationIndex> stations,
+              const Context& context);
+  // The report that this tick's replies allow, if the track is confirmed and is sure of one of
+  // them. Take it in the same tick.
+  [[nodiscard]] std::optional<Report> take_draft() { return std::exchange(draft_, std::nullopt); }
+  void on_reported(WallTime sent, const Context& context);
+  [[nodiscard]] bool was_reported() const { return cadence_.last_report().ns != 0; }
+  [[nodiscard]] bool due(WallTime sent, const Context& context) const;
+
+  [[nodiscard]] Target target() const { return {TargetKind::kModeAc, id_}; }
+  void set_id(std::uint32_t id) { id_ = id; }
+  // Both then keep their own motion and codes.
+  void swap_identity(Track& other);
+
+  void drop() { dropped_ = true; }
+  [[nodiscard]] bool dropped() const { return dropped_; }
+  [[nodiscard]] bool has_ended(WallTime now) const;
+
+  [[nodiscard]] WallTime began() const { return began_; }
+  [[nodiscard]] WallTime time() const { return motion_.time(); }  // Of the last reply.
+  [[nodiscard]] const MotionMixture& motion() const { return motion_; }
+  [[nodiscard]] const CodeFilter& codes() const { return codes_; }
+  [[nodiscard]] const TrackScore& score() const { return score_; }
+  [[nodiscard]] double clutter_per_s() const { return clutter_.per_s; }
+  [[nodiscard]] const DetectionRates& rates() const { return rates_; }
+  [[nodiscard]] Answers& answers() { return answers_; }
+  [[nodiscard]] const Answers& answers() const { return answers_; }
+  [[nodiscard]] Correlation& correlation() { return correlation_; }
+  [[nodiscard]] const Correlation& correlation() const { return correlation_; }
+
+  // For searching the pool.
+  [[nodiscard]] SearchGate gate(WallTime from, WallTime to, const Context& context) const;
+  [[nodiscard]] WallTime wants_reply_from() const;
+  // Whether the clutter is thick and the lanes find too few of its replies.
+  [[nodiscard]] bool starved(WallTime now) const;
+
+  [[nodiscard]] const Footprint& footprint() const { return footprint_; }
+  void move_footprint(WallTime now) { footprint_ = footprint_of(motion_.predict(now)); }
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.id_, self.began_, self.motion_, self.codes_, self.score_, self.heights_,
+                    self.timed_heights_, self.altitude_code_, self.rates_, self.answers_,
+                    self.correlation_, self.cadence_, self.footprint_, self.ident_at_,
+                    self.clean_at_, self.clean_gap_s_, self.clutter_, self.garbled_share_,
+                    self.replies_, self.en_route_, self.dropped_);
+  }
+
+ private:
+  [[nodiscard]] bool is_sure_of(const Assignment& reply, const Fix& fix,
+                                const Context& context) const;
+  [[nodiscard]] CodeReading read(const Assignment& reply);
+  void learn_codes(const CodeReading& reading, const std::optional<Fix>& fix,
+                   const Assignment& reply, Height offset);
+  void note_clean(WallTime time);
+  [[nodiscard]] std::optional<Report> describe(const Group& used, Height offset,
+                                               const Sites& sites) const;
+
+  std::uint32_t id_ = 0;
+  WallTime began_;
+  MotionMixture motion_;
+  CodeFilter codes_;
+  TrackScore score_;
+  HeightFilter heights_;        // Given the altitudes that are believed.
+  HeightFilter timed_heights_;  // Given none, so that it can test them.
+  Code altitude_code_ = 0;      // The last that was believed.
+  DetectionRates rates_;
+  Answers answers_;
+  Correlation correlation_;
+  Cadence cadence_;  // On whole seconds, which the lanes rely on when they thin their plots.
+  Footprint footprint_;
+  WallTime ident_at_;      // Zero unless its last squawk came with the ident pulse.
+  WallTime clean_at_;      // Of its last reply that a lane could find.
+  float clean_gap_s_ = 2;  // A running mean of the time between those.
+  Clutter clutter_;
+  float garbled_share_ = 0;   // Of its recent replies.
+  std::uint8_t replies_ = 0;  // Counted round and round.
+  bool en_route_ = false;     // Until its next report, at least.
+  bool dropped_ = false;
+  std::optional<Report> draft_;
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,115 @@
+#include "engine/mode_ac/tracking/track_table.h"
+
+namespace wam::engine {
+namespace {
+
+// By then it may be anywhere in its largest footprint.
+constexpr Duration kSightingLasts = 25s;
+// A turn of a slow radar.
+constexpr Duration kRumourLasts = 12s;
+// Every track reads them all.
+constexpr std::size_t kMostRumours = 2000;
+
+}  // namespace
+
+std::uint32_t TrackTable::add(Track track) {
+  const auto row = static_cast<std::uint32_t>(tracks_.size());
+  track.move_footprint(track.time());
+  track_grid_.add(track.footprint(), row);
+  tracks_.push_back(std::move(track));
+  return row;
+}
+
+void TrackTable::on_sighting(const Sighting& sighting) {
+  const auto count = static_cast<std::uint32_t>(mode_s_.rows().size());
+  ModeSNeighbour& neighbour = mode_s_.find_or_add(sighting.target);
+  neighbour.last = sighting;
+  if (mode_s_.rows().size() > count) {
+    neighbour.footprint = footprint_of(neighbour.in_steady_flight(sighting.time));
+    mode_s_grid_.add(neighbour.footprint, count);
+  }
+}
+
+bool TrackTable::on_rumour(const Rumour& rumour) {
+  if (rumours_.rows().size() >= kMostRumours && rumours_.find(rumour.target) == nullptr) {
+    return false;
+  }
+  rumours_.find_or_add(rumour.target) = rumour;
+  return true;
+}
+
+void TrackTable::sweep(const Context& context, const std::function<bool(const Ecef&)>& covers,
+                       std::vector<Target>& ended) {
+  const WallTime now = context.tick().time;
+  std::erase_if(tracks_, [&](const Track& track) {
+    const bool ends = track.has_ended(now) || !covers(track.motion().position());
+    if (ends && track.was_reported()) {
+      ended.push_back(track.target());
+    }
+    return ends;
+  });
+  mode_s_.erase_if([now](const ModeSNeighbour& neighbour) {
+    return std::chrono::abs(now - neighbour.last.time) > kSightingLasts;
+  });
+  rumours_.erase_if([&](const Rumour& rumour) {
+    const ModeSNeighbour* placed = mode_s_.find(rumour.target);
+    return std::chrono::abs(now - rumour.time) > kRumourLasts ||
+           (placed != nullptr && placed->last.time >= rumour.time &&
+            placed->last.velocity_ecef_m_per_s);
+  });
+  const WallTime middle = now + 300ms;  // Of the replies that the coming second will bring.
+  for (Track& track : tracks_) {
+    track.move_footprint(middle);
+  }
+  for (ModeSNeighbour& neighbour : mode_s_.rows()) {
+    neighbour.footprint = footprint_of(neighbour.in_steady_flight(middle));
+    neighbour.answers.forget_before(context.now() - kOldestReport);
+  }
+  count_codes();
+  index();
+}
+
+void TrackTable::count_codes() {
+  constexpr double kPriorTracks = 10;
+  const auto share =
+      static_cast<float>(kModeShare / (static_cast<double>(tracks_.size()) + kPriorTracks));
+  code_shares_.clear();
+  for (const Track& track : tracks_) {
+    for (const auto& estimate : {track.codes().squawk(), track.codes().altitude()}) {
+      if (estimate) {
+        code_shares_.try_emplace(estimate->heard.code, -share).first->second += share;
+      }
+    }
+  }
+  code_shares_.erase(std::remove_if(code_shares_.begin(), code_shares_.end(),
+                                    [](const auto& one) { return one.second <= 0; }),
+                     code_shares_.end());
+}
+
+void TrackTable::index() {
+  track_grid_.clear();
+  for (std::uint32_t row = 0; row < tracks_.size(); ++row) {
+    track_grid_.add(tracks_[row].footprint(), row);
+  }
+  mode_s_grid_.clear();
+  for (std::uint32_t row = 0; row < mode_s_.rows().size(); ++row) {
+    mode_s_grid_.add(mode_s_.rows()[row].footprint, row);
+  }
+}
+
+void TrackTable::write(serial::Writer& writer) const {
+  writer.put(tracks_);
+  writer.put(mode_s_);
+  writer.put(rumours_);
+  writer.put(code_shares_);
+}
+
+void TrackTable::read(serial::Reader& reader) {
+  reader.get(tracks_);
+  reader.get(mode_s_);
+  reader.get(rumours_);
+  reader.get(code_shares_);
+  index();
+}
+
+}  // namespace wam::engine

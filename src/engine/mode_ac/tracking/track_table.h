@@ -1,0 +1,73 @@
+// Every aircraft that a Mode A/C reply may have come from, indexed by place.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "engine/mode_ac/tracking/ground_grid.h"
+#include "engine/mode_ac/tracking/neighbour.h"
+#include "engine/mode_ac/tracking/track.h"
+#include "engine/target_table.h"
+
+namespace wam::engine {
+
+// Adding an aircraft may move the others of its kind in memory. Only sweep() changes their order.
+class TrackTable {
+ public:
+  std::uint32_t add(Track track);  // Returns its row.
+  void on_sighting(const Sighting& sighting);
+  [[nodiscard]] bool on_rumour(const Rumour& rumour);  // False if there is no room.
+
+  // Forgets what has ended, naming the targets that do, and moves the footprints. Call it every
+  // second.
+  void sweep(const Context& context, const std::function<bool(const Ecef&)>& covers,
+             std::vector<Target>& ended);
+
+  [[nodiscard]] std::span<Track> tracks() { return tracks_; }
+  [[nodiscard]] std::span<const Track> tracks() const { return tracks_; }
+  [[nodiscard]] std::span<ModeSNeighbour> mode_s() { return mode_s_.rows(); }
+  [[nodiscard]] std::span<const ModeSNeighbour> mode_s() const { return mode_s_.rows(); }
+  [[nodiscard]] const ModeSNeighbour* find(const Target& mode_s) const {
+    return mode_s_.find(mode_s);
+  }
+  [[nodiscard]] std::span<const Rumour> rumours() const { return rumours_.rows(); }
+
+  // Of the tracks' replies, those with this code, not counting the first track that has it.
+  [[nodiscard]] double share_of(Code code) const {
+    const auto found = code_shares_.find(code);
+    return found == code_shares_.end() ? 0 : found->second;
+  }
+
+  // These call `visit` with each aircraft and its row.
+  template <class Visit>
+  void tracks_near(const Eigen::Vector3f& ground_m, Visit visit) const {
+    track_grid_.near(ground_m, [&](std::uint32_t row) {
+      if (!tracks_[row].dropped()) {
+        visit(tracks_[row], row);
+      }
+    });
+  }
+  template <class Visit>
+  void mode_s_near(const Eigen::Vector3f& ground_m, Visit visit) const {
+    mode_s_grid_.near(ground_m, [&](std::uint32_t row) { visit(mode_s_.rows()[row], row); });
+  }
+
+  void write(serial::Writer& writer) const;
+  void read(serial::Reader& reader);
+
+ private:
+  void count_codes();
+  void index();
+
+  std::vector<Track> tracks_;
+  TargetTable<ModeSNeighbour> mode_s_;
+  TargetTable<Rumour> rumours_;
+  boost::container::flat_map<Code, float> code_shares_;
+  GroundGrid track_grid_;
+  GroundGrid mode_s_grid_;
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,235 @@
+#include "engine/tiles/gap_filler.h"
+
+#include <Eigen/LU>
+#include <algorithm>
+
+#include "engine/cadence.h"
+#include "engine/claim_lifetimes.h"
+#include "engine/estimation/describe.h"
+#include "engine/mode_ac/grouping/plotting.h"
+#include "engine/report_place.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// At five Mode S replies a second, one slot in forty has had none by now.
+constexpr Duration kOverdueAfter = 750ms;
+// No reply is held for longer than the links take and this, the mean gap between Mode S replies.
+// With usual links that leaves room for a failover within the 750 ms that reports aim for.
+constexpr Duration kLongestHeld = 200ms;
+constexpr Duration kOldestHeld = kOldestReport - 2 * kTickLength;
+// A slot en route, and the wait in the next. An aircraft with no report for longer is not trusted.
+constexpr Duration kReportLasts = 11s;
+
+// The fix must be within four standard deviations of the track, and so near it that the promise
+// would hold even if the reply were a neighbour's.
+constexpr double kFarthestDistance2 = 16;
+constexpr double kHarmlessMissM = 100;
+
+// How much a rate of climb may have changed since the last report.
+constexpr double kClimbSigmaMPerS = 3;
+constexpr double kUnknownClimbSigmaMPerS = 10;
+
+std::optional<Height> height_at(WallTime time, const Report& last) {
+  if (!last.height_dm) {
+    return std::nullopt;
+  }
+  const double seconds = to_seconds(time - last.time);
+  const auto up_cm_per_s = last.velocity ? last.velocity->up_cm_per_s : std::nullopt;
+  return Height{0.1 * *last.height_dm + 0.01 * up_cm_per_s.value_or(0) * seconds,
+                maths::hypot(0.01 * last.accuracy.height_cm.value_or(0),
+                             seconds * (up_cm_per_s ? kClimbSigmaMPerS : kUnknownClimbSigmaMPerS))};
+}
+
+// To the nearest 25 ft. Empty if the rate of climb is not known.
+std::optional<std::int32_t> altitude_at(WallTime time, const Sighting& sighting,
+                                        const Report& last) {
+  if (!sighting.pressure_alt_ft || !last.velocity || !last.velocity->up_cm_per_s) {
+    return std::nullopt;
+  }
+  const double climbed_ft =
+      0.01 * *last.velocity->up_cm_per_s * to_seconds(time - sighting.time) / kMetresPerFoot;
+  return *sighting.pressure_alt_ft + 25 * static_cast<std::int32_t>(std::round(climbed_ft / 25));
+}
+
+// What only Mode S replies say, for as long as it lasts. The last of them was `age` ago.
+void pass_on_claims(const Report& last, Duration age, Report& report) {
+  const bool flags_last = age < kFlagLasts;
+  report.callsign = age < kIdentityLasts ? last.callsign : "";
+  report.ident = flags_last && (last.ident || report.ident);
+  report.alert = flags_last && last.alert;
+  report.on_ground = flags_last && last.on_ground;
+  report.emergency = flags_last ? last.emergency : Emergency::kNone;
+  report.address_type = last.address_type;
+  report.former_squawk = flags_last && !report.squawk ? last.former_squawk : std::nullopt;
+}
+
+std::optional<TrackEstimate> combine(const TrackEstimate& expected, const Fix& fix) {
+  const Eigen::Matrix<double, 2, 3> level = east_north_up(fix.position_ecef_m).topRows<2>();
+  const Eigen::Vector2d miss_m = level * (expected.position_ecef_m - fix.position_ecef_m);
+  const Eigen::Matrix2d sharpness = (expected.covariance_m2 + fix.covariance_m2).inverse();
+  const Eigen::Matrix2d gain = fix.covariance_m2 * sharpness;
+  const Eigen::Vector2d pull_m = gain * miss_m;
+  if (miss_m.dot(sharpness * miss_m) > kFarthestDistance2 ||
+      (miss_m - pull_m).squaredNorm() > square(kHarmlessMissM)) {
+    return std::nullopt;
+  }
+  return TrackEstimate{fix.position_ecef_m + level.transpose() * pull_m,
+                       fix.covariance_m2 - gain * fix.covariance_m2};
+}
+
+// A track may have slipped onto a neighbour, and only a recent sighting can show that it has not.
+bool is_near(const Report& report, const Sighting& sighting) {
+  const TrackEstimate expected = ModeSNeighbour{.last = sighting}.predict(report.time);
+  const Vertical vertical = vertical_at(expected.position_ecef_m);
+  const double miss_m2 =
+      (expected.position_ecef_m - vertical.height_m * vertical.up - ground_of(report))
+          .squaredNorm();
+  return report.time - sighting.time < kReportLasts &&
+         miss_m2 < square(kHarmlessMissM) + expected.covariance_m2.trace();
+}
+
+}  // namespace
+
+std::optional<Report> GapFiller::on_report(const Report& report, const Context& context) {
+  std::optional<Report> earlier;
+  if (const auto waiting = waiting_.find(report.target); waiting != waiting_.end()) {
+    const Waiting& held = waiting->second;
+    if (report.time >= held.slot.to) {
+      earlier = release(report.target, held, context);
+    }
+    // A report from before the plot's slot may come after it, by a slower link.
+    if (report.time >= held.slot.from) {
+      waiting_.erase(waiting);
+    }
+  }
+  Last& last = last_.find_or_add(report.target);
+  last.mode_s = std::max(last.mode_s, report.time);
+  if (report.time > last.report.time) {
+    last.report = report;
+    last.report.stations.clear();
+  }
+  return earlier;
+}
+
+void GapFiller::on_plot(const Plot& plot, const Sighting& sighting, const Context& context) {
+  const Last* known = last_.find(sighting.target);
+  const Report* last = known != nullptr ? &known->report : nullptr;
+  if (last == nullptr || last->shared_address || !sighting.velocity_ecef_m_per_s ||
+      plot.time - last->time > kReportLasts) {
+    return;
+  }
+  if (const std::optional<Slot> slot = empty_slot(*last, plot.time, plot.position(), context)) {
+    hold(sighting.target,
+         {*slot, plot.hearings.size(), UnsolvedPlot{plot, sighting, context.network().revision}});
+  }
+}
+
+void GapFiller::on_follower(Report report, const Sighting& sighting, const Context& context) {
+  const Report never{.target = report.target};
+  const Last* known = last_.find(report.target);
+  const Report& last = known != nullptr ? known->report : never;
+  if (const auto slot = empty_slot(last, report.time, ground_of(report), context);
+      slot && !last.shared_address && is_near(report, sighting)) {
+    if (last.time.ns != 0 && !last.pressure_alt_ft) {
+      // Its lane doubts the transponder's altitude.
+      report.pressure_alt_ft.reset();
+      report.height_dm.reset();
+      report.accuracy.height_cm.reset();
+    }
+    const Target target = report.target;
+    // It has the whole track behind it, which no one plot has.
+    hold(target, {*slot, kMostHearings, std::move(report)});
+  }
+}
+
+std::optional<GapFiller::Slot> GapFiller::empty_slot(const Report& last, WallTime time,
+                                                     const Ecef& position, const Context& context) {
+  Cadence cadence(last.target.id);
+  cadence.reported(last.time);
+  if (!cadence.due(time, Airspace::kTerminal)) {
+    return std::nullopt;
+  }
+  const Airspace airspace = airspace_at(position, context.sites());
+  if (!cadence.due(time, airspace)) {
+    return std::nullopt;
+  }
+  cadence.reported(time);
+  const WallTime to = cadence.next_due(airspace);
+  const WallTime from = to - slot_length(airspace);
+  return Slot{from, to,
+              std::min(std::min(from + kOverdueAfter, time + kLongestHeld) + context.prompt_delay(),
+                       time + kOldestHeld)};
+}
+
+void GapFiller::hold(const Target& target, Waiting offered) {
+  const auto held = waiting_.find(target);
+  if (held == waiting_.end()) {
+    waiting_.emplace(target, std::move(offered));
+  } else if (offered.slot.from < held->second.slot.to &&
+             offered.stations >= held->second.stations) {
+    held->second = std::move(offered);
+  }
+}
+
+std::vector<Report> GapFiller::overdue(const Context& context) {
+  std::vector<Report> reports;
+  std::erase_if(waiting_, [&](const auto& entry) {
+    if (context.tick().time < entry.second.slot.overdue) {
+      return false;
+    }
+    if (std::optional<Report> report = release(entry.first, entry.second, context)) {
+      reports.push_back(std::move(*report));
+    }
+    return true;
+  });
+  return reports;
+}
+
+std::optional<Report> GapFiller::release(const Target& target, const Waiting& waiting,
+                                         const Context& context) {
+  Last& known = last_.find_or_add(target);
+  Report& last = known.report;
+  const auto* unsolved = std::get_if<UnsolvedPlot>(&waiting.offer);
+  std::optional<Report> report =
+      unsolved != nullptr ? solve(*unsolved, last, context) : std::get<Report>(waiting.offer);
+  if (report) {
+    pass_on_claims(last, report->time - known.mode_s, *report);
+    last = *report;
+    last.stations.clear();
+  }
+  return report;
+}
+
+std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Report& last,
+                                       const Context& context) {
+  const auto& [plot, sighting, revision] = offer;
+  if (revision != context.network().revision) {
+    return std::nullopt;
+  }
+  const TrackEstimate expected = ModeSNeighbour{.last = sighting}.predict(plot.time);
+  const std::optional<Height> height = height_at(plot.time, last);
+  const std::optional<Fix> fix = solve_group(group_of(plot, context), context.to_network(plot.time),
+                                             expected.position_ecef_m, height, context);
+  const auto estimate = fix ? combine(expected, *fix) : std::nullopt;
+  Report report = last;
+  if (!estimate || !describe_place(*estimate, height, report)) {
+    return std::nullopt;
+  }
+  report.time = plot.time;
+  report.pressure_alt_ft = altitude_at(plot.time, sighting, last);
+  report.squawk = sighting.squawk;
+  report.calibration_age_ms = plot.calibration_age_ms;
+  report.stations = stations_used(plot, *fix, context.sites());
+  return report;
+}
+
+void GapFiller::sweep(WallTime now) {
+  last_.erase_if(
+      [now](const Last& last) { return std::chrono::abs(now - last.report.time) > kReportLasts; });
+}
+
+}  // namespace wam::engine

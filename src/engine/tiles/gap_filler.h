@@ -1,0 +1,77 @@
+// Reports a Mode S aircraft from its Mode A/C replies, when a slot would otherwise be empty. Such a
+// reply is only believed to be that aircraft's, so it waits for a Mode S reply, must agree with the
+// track, and never feeds it. A plain value that serial.h can encode.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "engine/calibration/context.h"
+#include "engine/mode_ac/tracking/neighbour.h"
+#include "engine/target_table.h"
+
+namespace wam::engine {
+
+// A plot of a Mode S aircraft. Most are never needed, so it is not solved until it is.
+struct UnsolvedPlot {
+  Plot plot;
+  Sighting sighting;
+  std::uint32_t revision = 0;  // Of the network whose stations the plot names.
+};
+
+class GapFiller {
+ public:
+  // Call with each report from a lane. What it returns is for an earlier slot, and goes out first.
+  [[nodiscard]] std::optional<Report> on_report(const Report& report, const Context& context);
+
+  // `plot` has been attributed to the aircraft of `sighting`.
+  void on_plot(const Plot& plot, const Sighting& sighting, const Context& context);
+
+  // `report` is from a Mode A/C track that follows the aircraft of `sighting`, and names it.
+  void on_follower(Report report, const Sighting& sighting, const Context& context);
+
+  // The reports for slots whose Mode S replies are overdue. Call at the end of each tick.
+  [[nodiscard]] std::vector<Report> overdue(const Context& context);
+
+  void sweep(WallTime now);
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.last_, self.waiting_);
+  }
+
+ private:
+  struct Slot {
+    WallTime from;
+    WallTime to;
+    WallTime overdue;
+  };
+  struct Waiting {
+    Slot slot;
+    std::size_t stations = 0;
+    std::variant<UnsolvedPlot, Report> offer;
+  };
+
+  // Empty if it has a report.
+  [[nodiscard]] static std::optional<Slot> empty_slot(const Report& last, WallTime time,
+                                                      const Ecef& position, const Context& context);
+  void hold(const Target& target, Waiting offered);
+  std::optional<Report> release(const Target& target, const Waiting& waiting,
+                                const Context& context);
+  [[nodiscard]] static std::optional<Report> solve(const UnsolvedPlot& offer, const Report& last,
+                                                   const Context& context);
+
+  struct Last {
+    Target target;
+    Report report;    // Without its stations.
+    WallTime mode_s;  // Of the last report from a Mode S reply.
+  };
+
+  TargetTable<Last> last_;
+  std::map<Target, Waiting> waiting_;
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,138 @@
+#include "engine/tiles/gap_filler.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "engine/calibration/ideal_context.h"
+#include "engine/solving/test_sky.h"
+
+namespace wam::engine {
+namespace {
+
+using test_sky::place;
+
+constexpr WallTime kStart{1'800'000'000'000'000'000};
+constexpr Target kTarget{TargetKind::kModeS, 20'000, 0};  // Its slots begin on the second.
+
+// A helicopter hovers at an airport. Its last Mode S report was 100 ms after the start.
+class Hover : public testing::Test {
+ protected:
+  Hover() {
+    Network network{.airports = {{"", place(0, 0, 0), 30}}};
+    for (const Geodetic& position : {place(-40, -30, 20), place(35, -42, 310), place(48, 25, 90),
+                                     place(-35, 41, 700), place(4, -3, 150)}) {
+      network.stations.push_back(
+          {static_cast<StationId>(network.stations.size() + 1), "", position});
+    }
+    sites_ = std::make_shared<const Sites>(std::make_shared<const Network>(network));
+    EXPECT_FALSE(mode_s_report(100ms));
+  }
+
+  Context at(Duration time) const { return Context(ideal_parts(sites_, {1, kStart + time})); }
+
+  std::optional<Report> mode_s_report(Duration time) {
+    return gap_filler_.on_report({.target = kTarget,
+                                  .time = kStart + time,
+                                  .height_dm = 9000,
+                                  .callsign = "RESCUE1",
+                                  .accuracy = {.height_cm = 2000},
+                                  .emergency = Emergency::kMedical},
+                                 at(time + 50ms));
+  }
+
+  void mode_a_reply(Duration time, double east_km = 10) {
+    const Ecef from = to_ecef(place(east_km, 5, 900));
+    Plot plot{.time = kStart + time,
+              .position_ecef_m = from.cast<float>(),
+              .trust = Trust::kCertain,
+              .calibration_age_ms = 321};
+    for (StationIndex station = 0; station < sites_->size(); ++station) {
+      const double ns = test_sky::true_flight_ns(from, (*sites_)[station].position_ecef_m);
+      plot.hearings.push_back({station, static_cast<std::int32_t>(ns), 400});
+    }
+    gap_filler_.on_plot(plot, sighting(100ms), at(time + 50ms));
+  }
+
+  static Sighting sighting(Duration time) {
+    const Eigen::Vector3f at = to_ecef(place(10, 5, 900)).cast<float>();
+    return {kTarget, kStart + time, {at.x(), at.y(), at.z()}, {{0, 0, 0}}, 5};
+  }
+
+  void follower_report(Duration time, const Target& target = kTarget, double east_km = 10) {
+    const Geodetic position = place(east_km, 5, 900);
+    gap_filler_.on_follower({.target = target,
+                             .time = kStart + time,
+                             .lat_e6 = static_cast<std::int32_t>(position.lat_deg * 1e6),
+                             .lon_e6 = static_cast<std::int32_t>(position.lon_deg * 1e6)},
+                            sighting(time - 1s), at(time + 50ms));
+  }
+
+  std::vector<Report> overdue(Duration time) { return gap_filler_.overdue(at(time)); }
+
+ private:
+  std::shared_ptr<const Sites> sites_;
+  GapFiller gap_filler_;
+};
+
+TEST_F(Hover, AModeAReplyFillsASlotOnceItsModeSRepliesAreOverdue) {
+  mode_a_reply(1200ms);
+  EXPECT_TRUE(overdue(1375ms).empty());
+  const Report report = overdue(1525ms).at(0);
+  EXPECT_EQ(report.target, kTarget);
+  EXPECT_EQ(report.time, kStart + 1200ms);
+  EXPECT_EQ(report.callsign, "RESCUE1");
+  EXPECT_EQ(report.calibration_age_ms, 321);
+  EXPECT_THAT(report.stations, testing::ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_NEAR(report.lat_e6, place(10, 5, 900).lat_deg * 1e6, 20);
+
+  mode_a_reply(1950ms);
+  EXPECT_TRUE(overdue(2s).empty());
+}
+
+TEST_F(Hover, ItIsNotUsedInASlotThatHasAModeSReport) {
+  mode_a_reply(600ms);
+  mode_a_reply(1200ms);
+  EXPECT_FALSE(mode_s_report(1400ms));
+  EXPECT_TRUE(overdue(2s).empty());
+}
+
+TEST_F(Hover, ItGoesOutAheadOfTheNextSlotsReport) {
+  mode_a_reply(1960ms);
+  EXPECT_EQ(mode_s_report(2010ms).value().time, kStart + 1960ms);
+  EXPECT_TRUE(overdue(2100ms).empty());
+}
+
+TEST_F(Hover, AFollowerFillsOnlyAnEmptySlotAndKeepsTheCallsign) {
+  follower_report(600ms);
+  EXPECT_TRUE(overdue(1s).empty());
+  follower_report(1200ms);
+  EXPECT_EQ(overdue(1525ms).at(0).callsign, "RESCUE1");
+}
+
+TEST_F(Hover, FilledSlotsDoNotKeepItsClaimsAliveForEver) {
+  for (Duration time = 1200ms; time < 70s; time += 1s) {
+    follower_report(time);
+    const Report report = overdue(time + 400ms).at(0);
+    EXPECT_EQ(report.emergency, time < 15s ? Emergency::kMedical : Emergency::kNone);
+    EXPECT_EQ(report.callsign, time < 60s ? "RESCUE1" : "");
+  }
+}
+
+TEST_F(Hover, AFollowerNeedsNoEarlierReport) {
+  constexpr Target kNeverSolved{TargetKind::kModeS, 40'000, 0};
+  follower_report(1200ms, kNeverSolved);
+  EXPECT_EQ(overdue(1525ms).at(0).target, kNeverSolved);
+}
+
+TEST_F(Hover, AFollowerThatHasLeftItsAircraftFillsNothing) {
+  follower_report(1200ms, kTarget, 10.2);
+  EXPECT_TRUE(overdue(1900ms).empty());
+}
+
+TEST_F(Hover, AReplyFromElsewhereDoesNotMoveTheAircraft) {
+  mode_a_reply(1200ms, 10.3);
+  EXPECT_TRUE(overdue(1900ms).empty());
+}
+
+}  // namespace
+}  // namespace wam::engine
