@@ -4,6 +4,8 @@
 """
 
 import json
+import os
+import signal
 import subprocess
 import time
 import unittest
@@ -128,6 +130,17 @@ class Verdict(unittest.TestCase):
             print(f"CAT019 says {fitness} after {(first_ns - began_ns) / SECOND_NS:.1f} s")
         self.assertEqual(statuses[-1][1]["019_551_TP3B"], ["0"])
 
+    def edit_the_network_and_stop_the_ticks(self):
+        """Replay must not give the new station in earlier statuses, and must tell of the stop."""
+        sky = self.sky
+        stations = sky.rows("stations.csv")
+        sky.rewrite("stations.csv", [*stations, {**stations[0], "id": "200", "name": "new"}])
+        harness.run(WAM, "network", "apply", sky.run, "--cluster", sky.cluster.file)
+        os.killpg(sky.cluster.groups["n2"], signal.SIGSTOP)
+        time.sleep(3.5)
+        os.killpg(sky.cluster.groups["n2"], signal.SIGCONT)
+        eventually(lambda: json.loads(self.status("--json").stdout)["serving"], "ticks go on")
+
     def check_replay(self, sent):
         """A status that a feed makes up in a silence has its own time, and no list of stations."""
         live = [block for block in blocks_of(sent) if block[0] == 19 and len(block) > 40]
@@ -137,7 +150,9 @@ class Verdict(unittest.TestCase):
             again = self.sky.folder / "again.ast"
             harness.run(WAM, "replay", *folders, "--format", "asterix", "--sac", 1, "--sic", 2,
                         *options, out=again)
-            self.assertEqual(set(live) - set(blocks_of(again)), set(), options)
+            replayed = [block for block in blocks_of(again) if block[0] == 19]
+            self.assertEqual(set(live) - set(replayed), set(), options)
+            self.assertGreaterEqual(sum(len(block) <= 40 for block in replayed), 3, options)
 
     def test_every_view_repeats_it(self):
         sky = self.sky
@@ -162,7 +177,8 @@ class Verdict(unittest.TestCase):
             self.assertIn("n3 is down", self.page.text("#verdict"))
             time.sleep(2)
             stop(feed)
-        time.sleep(1)  # Reports are stored twice a second.
+        self.edit_the_network_and_stop_the_ticks()
+        time.sleep(2)  # Reports are stored twice a second.
         sky.cluster.stop()
         self.check_cat019(pcap)
         self.check_replay(sent)

@@ -115,6 +115,8 @@ std::vector<Reason> Judge::look(const Context& context) {
            station.verdict != StationVerdict::kDisabled;
   });
   if (!has_heard_) {
+    // No report can have been missed yet, so the publishers' start need not linger as a reason.
+    std::erase_if(seen, [](const Reason& reason) { return reason.cause == Cause::kNoReports; });
     seen.push_back({Cause::kNoStationYet});
     return seen;
   }

@@ -145,7 +145,9 @@ TEST_F(Judging, BeaconsAreBlamedOnlyWhileStationsListen) {
 
 TEST_F(Judging, ANewClusterSaysSoOnlyUntilItsFirstStationOrReport) {
   set_stations(StationVerdict::kSilent);
+  tick.faults = {{kNoReports}};
   EXPECT_THAT(causes_of(after(5)), ElementsAre(kNoStationYet));
+  tick.faults.clear();
   const Judge fresh = judge;
   set_stations(StationVerdict::kSettling, [](StationId id) { return id == 1; });
   after(1);
