@@ -43,6 +43,9 @@ enum class FaultKind : std::uint8_t {
   kLevelStamp,
   kJabber,
   kUntimedFrames,
+  // More episodes. A kind's number chooses its random stream, so new kinds go last.
+  kBiasStep,
+  kAreaScatter,
 };
 
 constexpr auto kFaultNames = std::to_array<std::string_view>(
@@ -52,9 +55,13 @@ constexpr auto kFaultNames = std::to_array<std::string_view>(
      "mass_stall",     "misplaced_station", "station_in_feet", "misplaced_beacon",
      "beacon_in_feet", "shared_stream",     "twin_site",       "duplicates",
      "out_of_order",   "fed_back",          "moved_station",   "swapped_stations",
-     "frame_stamp",    "level_stamp",       "jabber",          "untimed_frames"});
+     "frame_stamp",    "level_stamp",       "jabber",          "untimed_frames",
+     "bias_step",      "area_scatter"});
 
-constexpr bool is_episode(FaultKind kind) { return kind < FaultKind::kMisplacedStation; }
+constexpr bool is_episode(FaultKind kind) {
+  return kind < FaultKind::kMisplacedStation || kind == FaultKind::kBiasStep ||
+         kind == FaultKind::kAreaScatter;
+}
 
 // Traffic that random routes lack. A scenario gives how many aircraft there are of each.
 enum class Special : std::uint8_t {

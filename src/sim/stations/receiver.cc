@@ -70,6 +70,12 @@ void Receiver::begin(const Fault& fault) {
     case kMassStall:
       link_.suffer(fault);
       break;
+    case kBiasStep:
+      bias_step_ = fault;
+      break;
+    case kAreaScatter:
+      scatter_ = fault;
+      break;
     case kJabber:
       next_jabber_s_ = jabber_gap_s_ = 1 / fault.size;
       break;
@@ -128,8 +134,12 @@ double Receiver::timing_error_s(const Signal& signal) {
   if (random_.chance(scenario_->multipath_share)) {
     error_ns += random_.exponential(scenario_->multipath_mean_ns);
   }
-  const double misstamp_s = site_->frame_stamp_s.at(signal.reply->frame.size / 7) +
-                            site_->level_stamp_s_per_db * (kStrongDbfs - signal.level_dbfs);
+  double misstamp_s = site_->frame_stamp_s.at(signal.reply->frame.size / 7) +
+                      site_->level_stamp_s_per_db * (kStrongDbfs - signal.level_dbfs);
+  if (signal.reply->aircraft != 0) {
+    misstamp_s += signal.arrival_s < bias_step_.end_s ? bias_step_.size : 0;
+    misstamp_s += signal.arrival_s < scatter_.end_s ? random_.unit() * scatter_.size : 0;
+  }
   return cable_s_ + error_ns * 1e-9 + misstamp_s;
 }
 

@@ -63,6 +63,8 @@ class Receiver {
 
   std::deque<Fault> to_come_;
   std::vector<Fault> wrong_rates_;
+  Fault bias_step_;  // Both are of aircraft only, so beacons do not show them.
+  Fault scatter_{.end_s = 0};
   double deaf_until_s_ = 0;
   bool repeats_ = false;
   bool reorders_ = false;

@@ -41,6 +41,10 @@ Extent extent_of(FaultKind kind) {
       return {2, 15};
     case kMassStall:
       return {0.4, 2};
+    case kBiasStep:
+      return {10, 30, 50e-9, 5e-6};
+    case kAreaScatter:
+      return {5, 20, 1e-6, 20e-6};
     default:
       return {4, 20};
   }
@@ -109,6 +113,7 @@ class FaultPlanner {
     switch (kind_) {
       case kBackhaulStall:
       case kLateBackhaul:
+      case kAreaScatter:
         return those(stations(), [&](std::size_t other) {
           return world_.sites[other].backhaul == world_.sites[site].backhaul;
         });
