@@ -15,7 +15,8 @@ namespace {
 
 // Longer than an election of etcd. The other publisher serves meanwhile, so there is no hurry.
 constexpr Duration kStalledAfter = 1s;
-constexpr Duration kSilentAfter = 4s;  // A publisher sends its condition every second.
+constexpr Duration kAllStalledAfter = 400ms;  // Longer than most elections.
+constexpr Duration kSilentAfter = 4s;         // A publisher sends its condition every second.
 // A second publisher is awaited this long at the start, in case the first is behind.
 constexpr Duration kWaitForSecond = 300ms;
 constexpr std::size_t kTicksCompared = 2400;  // A minute.
@@ -304,6 +305,11 @@ SteadyTime Merger::poll() {
 }
 
 void Merger::check_sources(SteadyTime now) {
+  // Both may have died without a word, while the third goes on.
+  const bool all_stalled = last_tick_ > 0 && now - advanced_ > kAllStalledAfter;
+  if (all_stalled) {
+    shortlist_.hurry();
+  }
   for (auto next = sources_.begin(); next != sources_.end();) {
     const auto [node, source] = *next++;
     if (now - source.heard > kSilentAfter) {
@@ -312,7 +318,7 @@ void Merger::check_sources(SteadyTime now) {
       ask_again(node);
     } else if (source.tick > 0 && advanced_ - source.published > kStalledAfter) {
       on_closed({node}, "it has stopped publishing");
-    } else if (now - source.published > kStalledAfter ||
+    } else if (now - source.published > (all_stalled ? kAllStalledAfter : kStalledAfter) ||
                (source.tick > 0 && last_tick_ - source.tick > cluster::kMostTicksBehind)) {
       shortlist_.shun(node);
     }
