@@ -45,11 +45,7 @@ bool changed; /* Some cut has changed the electors. */
 
 #define POSITION(c) (cut[c].epoch * 16 + cut[c].tick)
 #define ELECTORS(c) (cut[c].present | cut[c].next)
-#ifdef PLANT_SETTLE_WITHOUT_NEXT_ELECTORS
-#define IS_QUORUM(votes, c) MAJORITY(votes, cut[c].present)
-#else
 #define IS_QUORUM(votes, c) (MAJORITY(votes, cut[c].present) && MAJORITY(votes, cut[c].next))
-#endif
 #define FOUNDED(f) (f < foundings && founding[f].awaited == 0)
 #define HEAD(f) founding[f].head
 

@@ -49,7 +49,6 @@ void EpochKeeper::poll() {
   if (mesh_.alone()) {
     if (mine().phase != Phase::kMember) {
       enter(Phase::kMember, {top.epoch + 1, 0});
-      founding_ = Founding{};
       mine().working = mine().dependable = true;
     }
     return;
@@ -99,8 +98,9 @@ void EpochKeeper::follow_member() {
   mine().dependable = mine().working && etcd().serves() && log_.votes_in_step(self) &&
                       contains(electorate.present, self) &&
                       contains(electors_after(electorate), self);
-  // An order that reached only some voters must not keep them apart once all are back.
-  if (without_ && (is_responsive(*without_) || !contains(all_electors(electorate), *without_))) {
+  // An order that reached only some voters must not keep them apart once it is not needed.
+  if (without_ && (is_responsive(*without_) || !contains(all_electors(electorate), *without_) ||
+                   is_settling())) {
     without_.reset();
   }
 }
@@ -126,13 +126,16 @@ void EpochKeeper::enter(Phase phase, const Epoch& epoch) {
   entered_ = mesh_.now();
   answered_.reset();
   all_stuck_since_.reset();
-  founding_.reset();
   mesh_.announce();
 }
 
 bool EpochKeeper::is_responsive(NodeId node) const {
   const Mesh::Peer* peer = mesh_.peer(node);
   return peer != nullptr && peer->responsive;
+}
+
+bool EpochKeeper::is_settling() const {
+  return log_.settled() > 0 && log_.since_settled() < kWorkingWithin;
 }
 
 std::vector<recording::Member> EpochKeeper::seated_members() const {
@@ -171,10 +174,13 @@ std::optional<Epoch> EpochKeeper::working_epoch() const {
   return newest && newest->number >= promised ? newest : std::nullopt;
 }
 
+bool EpochKeeper::is_ordered_out_of(const Epoch& working) const {
+  return without_ && working.number == log_.chain().top_position().epoch;
+}
+
 bool EpochKeeper::should_join(const Epoch& working) const {
   const VoterNews& me = mesh_.mine().voter;
-  if (me.working || !mesh_.settings_are_newest() ||
-      (without_ && working.number == log_.chain().top_position().epoch)) {
+  if (me.working || !mesh_.settings_are_newest() || is_ordered_out_of(working)) {
     return false;
   }
   if (me.phase == Phase::kOutside || me.phase == Phase::kPledged) {
@@ -230,11 +236,8 @@ void EpochKeeper::join(const Epoch& epoch) {
 bool EpochKeeper::should_pledge() {
   const std::vector<NodeId> needed = founders();
   const std::optional<Epoch> working = working_epoch();
-  const bool has_cuts = working && working->number == mine().top.epoch;
-  // Only a founder may make an epoch's first cut, and all of them may have restarted before that.
-  const bool barren = !has_cuts && mesh_.now() - entered_ > kHungAfter;
-  // An etcd can have a quorum while the electors have none.
-  const bool stuck = !working || barren || (has_cuts && without_);
+  // An etcd can have a quorum while the electors have none, which takes an order to mend.
+  const bool stuck = !working || is_ordered_out_of(*working);
   if (!stuck || lacks_history() || !contains(needed, mesh_.self()) ||
       !std::ranges::all_of(needed, std::bind_front(&EpochKeeper::is_responsive, this))) {
     all_stuck_since_.reset();
@@ -247,7 +250,7 @@ bool EpochKeeper::should_pledge() {
   all_stuck_since_ = all_stuck_since_.value_or(mesh_.now());
   const bool no_members = std::ranges::none_of(
       needed, [&](NodeId voter) { return mesh_.peer(voter)->news.voter.phase == Phase::kMember; });
-  const bool starting = founding_ && !answered_ && mesh_.now() - entered_ < kStartPatience;
+  const bool starting = mine().pledge && !answered_ && mesh_.now() - entered_ < kStartPatience;
   return no_members || (!starting && mesh_.now() - *all_stuck_since_ > kQuorumPatience);
 }
 
@@ -297,7 +300,8 @@ bool EpochKeeper::try_to_found() {
     members.push_back(mesh_.peer(founder)->member);
   }
   const Digest seen = digest(serial::encode(pledges));
-  const Epoch epoch{std::ranges::max(pledges, {}, &Pledge::last_epoch).last_epoch + 1, seen};
+  const Epoch epoch{std::ranges::max(pledges, {}, &Pledge::last_epoch).last_epoch + 1, seen,
+                    own.head, own.ordered ? own.founders : std::vector<NodeId>{}};
   if (epoch.number < mine().promised) {  // The pledge that it rested on has been withdrawn.
     pledge();
     return false;
@@ -316,7 +320,6 @@ bool EpochKeeper::try_to_found() {
   enter(Phase::kMember, epoch);
   mine().pledge = own;  // A slower founder still has to see them all.
   mine().pledges_seen = seen;
-  founding_ = {own.head, own.ordered ? std::optional(Electorate{own.founders}) : std::nullopt};
   mesh_.shell().log(Severity::kInfo,
                     fmt::format("starting epoch {} after tick {}", epoch.number, own.head.tick));
   mesh_.count("epochs_founded");
@@ -330,7 +333,7 @@ Outcome EpochKeeper::go_on_without(NodeId voter) {
   if (absent != nullptr && absent->alive) {
     return {false, fmt::format("{} is running", absent->member.name)};
   }
-  if (log_.settled() > 0 && log_.since_settled() < kWorkingWithin) {
+  if (is_settling()) {
     return {false, "the cluster is not waiting for anyone"};
   }
   if (!contains(all_electors(log_.electorate()), voter)) {
@@ -347,7 +350,7 @@ Outcome EpochKeeper::go_on_without(NodeId voter) {
 void EpochKeeper::add_problems(std::vector<std::string>& problems) const {
   alarm_.add_problem(problems);
   const bool working = working_epoch().has_value();
-  if (mesh_.alone() || (working && log_.since_settled() < kWorkingWithin)) {
+  if (mesh_.alone() || (working && is_settling())) {
     return;
   }
   std::vector<std::string> absent;

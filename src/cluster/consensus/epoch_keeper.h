@@ -21,11 +21,6 @@ namespace wam::cluster {
 
 class EpochKeeper {
  public:
-  struct Founding {
-    Position head;                      // What the epoch's first cut must follow.
-    std::optional<Electorate> imposed;  // By an operator's order to go on without an elector.
-  };
-
   // `promised` is the number that this node's disk holds.
   EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised);
 
@@ -33,7 +28,6 @@ class EpochKeeper {
   void on_etcd_answered() { answered_ = mesh_.now(); }
   [[nodiscard]] Outcome go_on_without(NodeId voter);
 
-  [[nodiscard]] const std::optional<Founding>& founding() const { return founding_; }
   void add_problems(std::vector<std::string>& problems) const;
 
  private:
@@ -42,10 +36,12 @@ class EpochKeeper {
   [[nodiscard]] VoterNews& mine() { return mesh_.mine().voter; }
   [[nodiscard]] Register& etcd() { return mesh_.shell().cut_register(); }
   [[nodiscard]] bool is_responsive(NodeId node) const;
+  [[nodiscard]] bool is_settling() const;
   [[nodiscard]] std::vector<recording::Member> seated_members() const;
   [[nodiscard]] std::vector<NodeId> founders() const;
   [[nodiscard]] bool lacks_history() const;
   [[nodiscard]] std::optional<Epoch> working_epoch() const;
+  [[nodiscard]] bool is_ordered_out_of(const Epoch& working) const;
   [[nodiscard]] bool should_join(const Epoch& working) const;
   [[nodiscard]] bool should_pledge();
   [[nodiscard]] bool should_renew();
@@ -71,7 +67,6 @@ class EpochKeeper {
   std::optional<SteadyTime> turn_to_renew_since_;
   std::vector<recording::Member> seats_;  // In etcd, as far as this node has seen to it.
   std::optional<NodeId> without_;
-  std::optional<Founding> founding_;
 };
 
 }  // namespace wam::cluster

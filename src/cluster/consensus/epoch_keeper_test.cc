@@ -152,7 +152,18 @@ TEST_F(Epochs, AnOrderLeavesOutOnlyAnElectorThatIsAway) {
   EXPECT_FALSE(keeper.go_on_without(5).done);
   ASSERT_TRUE(keeper.go_on_without(2).done);
   agree({3});
-  EXPECT_EQ(keeper.founding().value().imposed, (Electorate{{1, 3}}));
+  EXPECT_THAT(news().epoch.imposed, ElementsAre(1, 3));
+}
+
+TEST_F(Epochs, AnOrderLapsesOnceTicksSettleWithoutIt) {
+  join();
+  others.erase(2);
+  pass(2s);
+  ASSERT_TRUE(keeper.go_on_without(2).done);
+  decide({{1, 2, 3}});
+  hear_from({3}, Head::Standing::kVoted);
+  pass(5s);
+  EXPECT_TRUE(news().working);
 }
 
 }  // namespace

@@ -77,7 +77,6 @@ class VoterShell final : public TestShell {
 // Node 1 of five. At first nodes 1 to 3 are the voters.
 struct TestVoter {
   static constexpr NodeId kSelf = 1;
-  static constexpr Epoch kEpoch{1, 77};
 
   static recording::Settings first_settings() {
     recording::Settings settings = TestMesh::settings_of(5);
@@ -98,7 +97,7 @@ struct TestVoter {
   [[nodiscard]] const VoterNews& news() const { return mesh.mine().voter; }
 
   // Learns of a cut that follows the top.
-  SharedCut decide(Electorate electorate, std::uint32_t epoch = kEpoch.number) {
+  SharedCut decide(Electorate electorate, std::uint32_t epoch = 1) {
     const Chain::Link* last = log.chain().top();
     recording::Cut cut{.tick = {.number = log.chain().top_position().tick + 1},
                        .epoch = epoch,
@@ -120,12 +119,12 @@ struct TestVoter {
     }
   }
 
-  void set_working(NodeId node, Epoch epoch = kEpoch) {
+  void set_working(NodeId node) {
     others.at(node).voter = {.phase = VoterNews::Phase::kMember,
-                             .epoch = epoch,
+                             .epoch = {.number = 1, .token = 77},
                              .working = true,
                              .dependable = true,
-                             .promised = epoch.number};
+                             .promised = 1};
   }
 
   // As a member of the first epoch, which has settled one cut.

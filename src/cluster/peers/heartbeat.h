@@ -24,6 +24,8 @@ using recording::Position;
 struct Epoch {
   std::uint32_t number = 0;
   std::uint64_t token = 0;
+  Position head;                // The pledged cut. The epoch's first follows this or a higher one.
+  std::vector<NodeId> imposed;  // Its first electors, if an operator's order has left one out.
 
   bool operator==(const Epoch&) const = default;
 };

@@ -64,12 +64,11 @@ void Proposer::on_relayed(const RelayedOffer& relayed) { offers_.add(relayed.off
 
 bool Proposer::may_propose() const {
   const Position top = log_.chain().top_position();
-  const std::uint32_t epoch = mesh_.mine().voter.epoch.number;
-  const auto& founding = epochs_.founding();
-  if (top.epoch == epoch) {
+  const Epoch& epoch = mesh_.mine().voter.epoch;
+  if (top.epoch == epoch.number) {
     return top.tick <= log_.settled();
   }
-  return top.epoch < epoch && founding && top >= founding->head && log_.top_is_replicated() &&
+  return top.epoch < epoch.number && top >= epoch.head && log_.top_is_replicated() &&
          mesh_.settings_are_newest();
 }
 
@@ -176,7 +175,8 @@ recording::Cut Proposer::next_cut() {
   cut.floors = last.floors.at_least(mesh_.mine().storage.floors);
   if (last.epoch != cut.epoch) {
     // The top may not be settled, so a change of electors in it is still to be voted on.
-    cut.electorate = epochs_.founding()->imposed.value_or(log_.electorate());
+    const std::vector<NodeId>& imposed = mesh_.mine().voter.epoch.imposed;
+    cut.electorate = imposed.empty() ? log_.electorate() : Electorate{imposed};
     cut.settings = mesh_.settings();
     recording::add_branch(cut.settings->lineage, mesh_.shell().random(), last.tick, cut.tick);
   } else {

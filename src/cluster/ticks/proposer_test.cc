@@ -59,7 +59,7 @@ TEST_F(Proposing, NoCutFollowsOneThatIsNotSettled) {
 TEST_F(Proposing, AnEpochsFirstCutRepeatsAChangeOfElectorsThatMayNotBeSettled) {
   const Electorate joint{{1, 2, 3}, {1, 3, 4}};
   decide(joint);
-  while (!keeper.founding()) {
+  while (shell.etcd.founded_with.empty()) {
     step();
     others[2].voter = others[3].voter = others[4].voter = news();
   }
