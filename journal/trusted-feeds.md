@@ -36,6 +36,9 @@ Reports are cut off at 4.5 s by their own time, which leaves half a second for t
 just before each send, since a pause can fall between the two. For SBS it also covers the kernel's send queue: a client
 that is dropped at 2 MiB, as before, could by then have been minutes behind on a quiet night.
 
+A display that is over 30 s behind starts afresh at the present. Working through the backlog would deliver the ends of
+tracks, but after an hour's outage of a thin link it would keep the screen blank long after the link was back.
+
 `--from-seq` used to turn the filter off, and the log recommends that option at every exit. Ending the exemption once the
 feed had caught up would still show a controller the past, so displays now ignore the option.
 

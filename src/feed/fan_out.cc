@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kSilenceAfter = 1s;
 constexpr Duration kDoubtAfter = 1s;
+constexpr Duration kFarBehindAfter = 30s;  // A display has dropped its tracks by then.
 
 }  // namespace
 
@@ -60,6 +61,7 @@ void FanOut::pass_on(const engine::Publication& publication) {
 void FanOut::pass_on_current(engine::Publication publication) {
   const WallTime cutoff = *tick_time() - (kStaleAfter - kAllowedForLinks);
   std::erase_if(publication.reports, [&](const auto& report) { return report.time < cutoff; });
+  is_far_behind_ = *tick_time() - publication.tick.time > kFarBehindAfter;
   if (publication.tick.time < cutoff) {
     publication = {.tick = publication.tick, .ended = publication.ended};
   } else {
@@ -83,6 +85,7 @@ void FanOut::on_time(WallTime time, Duration within) {
 }
 
 void FanOut::on_break() {
+  is_far_behind_ = false;
   for (const auto& output : outputs_) {
     output->on_break();
   }

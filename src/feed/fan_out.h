@@ -33,6 +33,8 @@ class FanOut final : public Consumer {
   // The cluster's last word on the time was well behind ours. Either it waited on the way or tick
   // time has gone back, and only a prompt answer can tell which.
   [[nodiscard]] bool doubts_the_time() const { return doubts_the_time_; }
+  // For displays: it would be quicker to start afresh at the present than to catch up.
+  [[nodiscard]] bool is_far_behind() const { return is_far_behind_; }
 
   void on_welcome(const cluster::Welcome& welcome) override;
   void on_publication(const engine::Publication& publication) override;
@@ -52,6 +54,7 @@ class FanOut final : public Consumer {
   // Tick time less this machine's steady clock. Its wall clock may be anything.
   std::optional<std::int64_t> offset_ns_;
   bool doubts_the_time_ = false;
+  bool is_far_behind_ = false;
   std::optional<SteadyTime> deadline_;
   SteadyTime passed_on_;
   SteadyTime silence_due_;

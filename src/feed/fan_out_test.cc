@@ -68,6 +68,17 @@ TEST(FanOut, AfterAnAbsenceADisplayHearsOfTheSilenceAndGetsNothingStale) {
   EXPECT_FALSE(display.fan_out.doubts_the_time());
 }
 
+TEST(FanOut, ADisplayDoesNotWaitOutALongBacklog) {
+  Rig display(kOnlyCurrent);
+  display.now = display.now + 1h;
+  display.receive(10s);
+  EXPECT_FALSE(display.fan_out.is_far_behind());
+  display.receive(10min);
+  EXPECT_TRUE(display.fan_out.is_far_behind());
+  display.fan_out.on_break();
+  EXPECT_FALSE(display.fan_out.is_far_behind());
+}
+
 TEST(FanOut, AFileGetsEverything) {
   Rig file(kEverything);
   file.be_absent_for_8_s();

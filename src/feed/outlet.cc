@@ -66,13 +66,19 @@ class Displays final : public Outlet {
   void run(Signals& signals) override {
     Subscription subscription(loop_, cluster_, name(), outputs_);
     subscription.start(std::nullopt);
+    const auto skip_to_present = [&](std::string_view why) {
+      spdlog::warn("{}. Displays go on from the present.", why);
+      outputs_.on_break();
+      subscription.start(std::nullopt);
+    };
     while (goes_on(signals)) {
       try {
         subscription.step();
       } catch (const BrokenFeed& broken) {
-        spdlog::warn("{}. Displays go on from the present.", broken.what());
-        outputs_.on_break();
-        subscription.start(std::nullopt);
+        skip_to_present(broken.what());
+      }
+      if (outputs_.is_far_behind()) {
+        skip_to_present("the feed has fallen far behind");
       }
     }
     subscription.finish();
