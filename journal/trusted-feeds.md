@@ -32,6 +32,11 @@ The feed's wall clock may be wrong, and tick time may be slewed by 5% or set bac
 | Let it sink at the fastest slew. | A link that is always 10 s behind is believed after 200 s, and an hour's step takes 20 hours. |
 | **Bound it from both sides,** as NTP does. | A message is no newer than now, and no older than its connection. When the two disagree by a second, a fresh connection settles it in a round trip. |
 
+| `small`, seed 7, paused for 15 s and for 35 s | reports by UDP | over 5 s old | oldest |
+|---|---|---|---|
+| 0.2.0 | 2,216 | 1,211 | 35.1 s |
+| now | 975 | 0 | 4.48 s |
+
 Reports are cut off at 4.5 s by their own time, which leaves half a second for the links. The deadline is checked again
 just before each send, since a pause can fall between the two. For SBS it also covers the kernel's send queue: a client
 that is dropped at 2 MiB, as before, could by then have been minutes behind on a quiet night.
@@ -47,6 +52,10 @@ feed had caught up would still show a controller the past, so displays now ignor
 `seq` and tick numbers cannot show one, since a restored history catches up with both. The welcome carries the lineage of
 history. A different lineage alone is not enough either: a voter that is cut off may hold a branch that was never settled,
 and a feed would then end for a fault that it should ride out. So such a node is ignored until it publishes live.
+
+The first version took it that a node's settings are never older than what it publishes. One simulated run in 340 showed
+otherwise: a node on an empty disk published from a checkpoint before it had the settings, and the feed then took the next
+sound welcome for a break. A publisher now adopts the settings of each tick first.
 
 A file could have gone on after a break, with a line in the log. It fails instead: a file that is evidence should hold one
 history, and the cluster keeps the reports until somebody decides.

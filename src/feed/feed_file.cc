@@ -27,7 +27,7 @@ FeedFile::FeedFile(const fs::path& path, bool resume)
   if (!stored) {
     return;
   }
-  written_ = unpack<Mark>(kBookmarkFormat, stored->read(0, stored->size()));
+  written_ = unpack<FileMark>(kBookmarkFormat, stored->read(0, stored->size()));
   if (!written_) {
     throw Error("{}: is damaged; delete it to go on from the present",
                 bookmark_path(path).string());

@@ -14,6 +14,13 @@
 
 namespace wam::feed {
 
+// What FILE.bookmark holds.
+struct FileMark {
+  Bookmark feed;
+  std::uint64_t inode = 0;  // Another file may have been put in its place.
+  std::uint64_t size = 0;
+};
+
 // All throw Error. After that, only a new one can go on.
 class FeedFile {
  public:
@@ -30,16 +37,10 @@ class FeedFile {
   void save();
 
  private:
-  struct Mark {
-    Bookmark feed;
-    std::uint64_t inode = 0;  // Another file may have been put in its place.
-    std::uint64_t size = 0;
-  };
-
   std::filesystem::path path_;
   net::OutputFile file_;
   std::string unwritten_;
-  std::optional<Mark> written_;
+  std::optional<FileMark> written_;
   bool saved_ = true;
   bool has_tail_ = false;  // Past the bookmark that it was opened with.
 };

@@ -143,6 +143,9 @@ void Publishing::finish(Step& step) {
   ++next_tick_;
   progressed_ = mesh_.now();
   note_results(step);
+  // A node on an empty disk may have these from a checkpoint before any peer has sent them, and
+  // consumers must be told whose history this tick is.
+  mesh_.adopt(*basis.settings);
   if (basis.cut->engine_version == mesh_.mine().engine.version) {
     sink_(step.published);
   }
