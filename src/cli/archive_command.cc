@@ -15,6 +15,12 @@ struct ArchiveArguments {
   recording::Path out;
 };
 
+std::string stretch_text(recording::History& history, recording::TickRange ticks) {
+  return fmt::format(
+      "{} to {} (ticks {} to {})", recording::time_text(history.cut(ticks.first).tick.time),
+      recording::time_text(history.cut(ticks.last).tick.time), ticks.first, ticks.last);
+}
+
 void archive(const ArchiveArguments& arguments) {
   recording::History history = arguments.history.open();
   TickProgress progress;
@@ -23,11 +29,13 @@ void archive(const ArchiveArguments& arguments) {
                          arguments.out, [&](const engine::Tick& tick) { progress.reached(tick); });
   if (added.empty()) {
     fmt::print("nothing to add; an hour is copied once it has ended, or with --to\n");
-    return;
+  } else {
+    fmt::print("added {}\n", stretch_text(history, added));
   }
-  fmt::print("added {} to {} (ticks {} to {})\n",
-             recording::time_text(history.cut(added.first).tick.time),
-             recording::time_text(history.cut(added.last).tick.time), added.first, added.last);
+  if (!recording::real_file_system().list(arguments.out / recording::kCutsFolder).empty()) {
+    recording::History made(recording::real_file_system(), {&arguments.out, 1}, [](auto&) {});
+    fmt::print("it holds {}\n", stretch_text(made, made.kept().front()));
+  }
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "commands.h"
 #include "net/output_file.h"
 #include "recording/history/replay.h"
+#include "recording/history/stored_check.h"
 
 namespace wam::cli {
 namespace {
@@ -45,17 +46,26 @@ void replay(const ReplayArguments& arguments) {
     progress.reached(publication.tick);
   };
 
+  recording::StoredCheck stored(history);
   if (arguments.published) {
     recording::read_published(history, arguments.history.times, sink);
     spdlog::info("{} reports, as published", reports);
   } else {
     const auto receptions =
-        recording::replay(history, arguments.history.times, arguments.threads, sink);
+        recording::replay(history, arguments.history.times, arguments.threads,
+                          [&](const auto& settings, const engine::Publication& publication) {
+                            stored.check(publication);
+                            sink(settings, publication);
+                          });
     spdlog::info("{} reports from {} receptions in {:.2f} s: {:.0f} receptions/s", reports,
                  receptions, progress.seconds(),
                  static_cast<double>(receptions) / progress.seconds());
   }
   writer->finish();
+  if (const auto difference = stored.difference()) {
+    spdlog::error("{}", *difference);
+    throw CLI::RuntimeError(1);
+  }
 }
 
 }  // namespace
@@ -64,6 +74,7 @@ void add_replay_command(CLI::App& app) {
   const auto arguments = std::make_shared<ReplayArguments>();
   CLI::App* command =
       app.add_subcommand("replay", "Compute the reports again from the nodes' data folders");
+  command->footer("Exits with 1 if they differ from the reports that were stored.");
   arguments->history.add_to(*command);
   command
       ->add_option("--threads", arguments->threads,

@@ -14,9 +14,12 @@
 #include "node/certificate.h"
 #include "node/etcd/program.h"
 #include "node/node_log.h"
+#include "node/operator/history_note.h"
 #include "node/operator/network_edit.h"
+#include "node/operator/restoration.h"
 #include "node/process.h"
 #include "node/real_shell.h"
+#include "recording/history/restore.h"
 
 namespace wam::node {
 namespace {
@@ -50,6 +53,24 @@ std::size_t client_limit() {
   return std::min(PortOptions{}.max_clients, descriptors / 2);
 }
 
+void prepare_recording(recording::Recording& recording, const net::ClusterFile& file,
+                       const recording::Member& self) {
+  if (const auto cut = restoring_cut_of(file)) {
+    if (!recording.head()) {
+      spdlog::warn("the data folder is empty, so the restored history must be on another node");
+    }
+    recording::add_restoring_cut(recording, *cut);
+  }
+  const auto stored = recording.settings();
+  const recording::Member* known = stored ? stored->member(self.id) : nullptr;
+  if (known != nullptr && net::address_text(*known) != net::address_text(self)) {
+    spdlog::warn(
+        "the data folder has this node at {}; an edit of the cluster file moves no node, but "
+        "`wam replace-node` and `wam restore` do",
+        net::address_text(*known));
+  }
+}
+
 class RunningNode {
  public:
   RunningNode(const NodeCommand& command, const net::ClusterFile& file, net::Watchdog& watchdog)
@@ -57,6 +78,7 @@ class RunningNode {
     loop_.on_stop_signal([this] { loop_.stop(); });
     // The recording locks the folder, so a second node on it fails before it can touch anything.
     patiently([&] { recording_.emplace(recording::real_file_system(), command.data); });
+    prepare_recording(*recording_, file, file.member_named(command.name));
     group_.emplace(command.data / "pid");
     console_.emplace(file.member_named(command.name), command.listen, command.console);
     const ShellOptions options{.file = file,
@@ -143,6 +165,10 @@ void run_node(const NodeCommand& command, cluster::NodeOptions hooks) {
   hooks.self = self.id;
   hooks.settings = file.settings;
   hooks.settings.network = read_revision(file.network_folder, file.settings.cluster);
+
+  if (has_seen_history(file)) {
+    hooks.settings.lineage = {recording::Branch{}};
+  }
 
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // Whoever read the log may have gone.
   const NodeLog log(command.name, command.verbose);

@@ -22,6 +22,7 @@ class CutStore {
   // Every cut in the range, with repeats and dead forks. Of two for a tick, the winner is later.
   [[nodiscard]] std::vector<Cut> read_all(TickNumber first, TickNumber last) const;
   [[nodiscard]] std::optional<Cut> first_of(std::uint32_t epoch) const;
+  [[nodiscard]] std::optional<Cut> newest_before(TickNumber end) const;
   [[nodiscard]] TickNumber first_tick() const;  // 0 if there is no cut.
   // The last tick here whose time is at most `time`, or 0. Where time was set back, the later ticks
   // count.
@@ -33,7 +34,6 @@ class CutStore {
  private:
   template <class Visit>
   void each(Span span, Visit visit) const;
-  [[nodiscard]] std::optional<Cut> newest_before(TickNumber end) const;
   // Of the ticks from `first` and before `end`, among which time rises. Below `first` if none.
   [[nodiscard]] TickNumber last_tick_by(WallTime time, TickNumber first, TickNumber end) const;
   // The highest epoch that has a cut at or before this one's tick.

@@ -42,7 +42,8 @@ void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
   }
   std::erase_if(lineage, [&](const Branch& dead) { return dead.first_tick >= first.number; });
   if (lineage.size() >= kMostBranches) {
-    const auto plain = std::ranges::find(lineage, Cause::kResumed, &Branch::cause);
+    const auto plain =
+        std::ranges::find(lineage.begin() + 1, lineage.end(), Cause::kResumed, &Branch::cause);
     lineage.erase(plain != lineage.end() ? plain : lineage.begin() + 1);
   }
   lineage.push_back({id, cause, first.number, first.time, last.time});

@@ -31,13 +31,15 @@ struct StoredAuditLog {
   std::vector<std::uint64_t> bytes;
 };
 
-// An archive's first tick is its floor, and stays so if a node is started on it.
+// An archive that a node is started on becomes a data folder, with its first tick as its floors.
 Floors read_floors(FileSystem& files, const Path& folder) {
   const auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
-  const TickNumber first = label && label->first > 1 ? label->first : 0;
-  return read_value<Floors>(files, folder / kFloorsFile, kFloorsFormat)
-      .value_or(Floors{})
-      .at_least({first, first});
+  auto floors = read_value<Floors>(files, folder / kFloorsFile, kFloorsFormat);
+  if (label && !floors) {
+    floors = {label->first, label->first};
+    replace_file(files, folder / kFloorsFile, kFloorsFormat, serial::encode(*floors));
+  }
+  return floors.value_or(Floors{});
 }
 
 }  // namespace

@@ -60,6 +60,9 @@ void Agenda::drop_below(TickNumber floor) {
   floor_ = std::max(floor_, floor);
   std::erase_if(items_, [&](const Item& item) { return item.stretch.last < floor_; });
   for (Item& item : items_) {
+    if (item.lost && item.stretch.first < floor_) {
+      item = {item.stretch, SteadyTime{}};  // What is left of it may be whole.
+    }
     item.stretch.first = std::max(item.stretch.first, floor_);
   }
   if (scrub_ && scrub_->last < floor_) {

@@ -94,6 +94,16 @@ std::optional<recording::Checkpoint> checkpoint_of_span(const Recording& recordi
                                       recording::last_tick_of(span));
 }
 
+// One in each span, and the one with which a history that was restored from an archive begins.
+bool lacks_checkpoint(const Recording& recording, TickNumber floor, const Stretch& chunk) {
+  const bool begins_here = floor > 1 && floor % recording::kSpanTicks != 0 &&
+                           chunk.first <= floor && floor <= chunk.last;
+  const bool ends_span = chunk.last == recording::last_tick_of(recording::span_of(chunk.last));
+  return begins_here
+             ? !recording.checkpoint_between(floor, floor)
+             : ends_span && chunk.last >= floor && !checkpoint_of_span(recording, chunk.last);
+}
+
 }  // namespace
 
 Findings audit_receptions(Recording& recording, const Duties& duties, Floors floors,
@@ -113,10 +123,7 @@ Findings audit_reports(Recording& recording, Floors floors, const Stretch& chunk
   if (supply.checkpoint) {
     recording.save_checkpoint(*supply.checkpoint);
   }
-  findings.wants.checkpoint =
-      chunk.last >= floors.receptions &&
-      chunk.last == recording::last_tick_of(recording::span_of(chunk.last)) &&
-      !checkpoint_of_span(recording, chunk.last);
+  findings.wants.checkpoint = lacks_checkpoint(recording, floors.receptions, chunk);
   if (chunk.last >= floors.reports) {
     findings.wants.publications =
         missing_publications(recording, std::max(chunk.first, floors.reports), chunk.last, supply);

@@ -41,7 +41,7 @@ struct Wants {
   std::uint32_t cuts = 0;  // How many. The answer has all of the range.
   std::vector<WantedBlock> blocks;
   std::vector<TickNumber> publications;
-  bool checkpoint = false;  // Any one of `first`'s span.
+  bool checkpoint = false;  // The earliest of `first`'s span.
 
   bool operator==(const Wants&) const = default;
 

@@ -12,6 +12,7 @@
 #include "net/loop.h"
 #include "net/members.h"
 #include "node/certificate.h"
+#include "node/operator/history_note.h"
 #include "recording/lineage.h"
 
 namespace wam::node {
@@ -240,8 +241,8 @@ Health judge_health(const std::vector<Answer>& answers, const std::vector<net::H
 Health check_health(const net::ClusterFile& file, Duration timeout) {
   auto answers = net::ask(file, file.settings.members, cluster::AskStatus{}, timeout);
   std::vector<recording::Member> news;
-  if (const NodeStatus* best = best_informed(answers)) {
-    for (const cluster::MemberStatus& entry : best->members) {
+  if (const NodeStatus* first = best_informed(answers)) {
+    for (const cluster::MemberStatus& entry : first->members) {
       const recording::Member* known = file.settings.member(entry.member.id);
       if (known == nullptr || net::address_text(*known) != net::address_text(entry.member)) {
         news.push_back(entry.member);
@@ -253,6 +254,12 @@ Health check_health(const net::ClusterFile& file, Duration timeout) {
     answers.push_back(std::move(answer));
   }
   std::ranges::sort(answers, {}, [](const Answer& answer) { return answer.node.id; });
+  const NodeStatus* best = best_informed(answers);
+  for (Answer& answer : answers) {
+    if (best != nullptr && status_in(answer) == best) {
+      mark_break(file, std::get<NodeStatus>(*answer.reply));
+    }
+  }
   return judge_health(answers, known_certificates(file), net::wall_now());
 }
 

@@ -4,12 +4,14 @@
 #include <array>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_from.hpp>
+#include <ranges>
 
 #include "base/table_text.h"
 #include "console/verdict_document.h"
 #include "net/durations.h"
 #include "net/members.h"
 #include "recording/history/time_text.h"
+#include "recording/lineage.h"
 
 namespace wam::node {
 namespace {
@@ -76,6 +78,27 @@ std::string newest_tick(const cluster::NodeStatus& cluster) {
   }
   return fmt::format("tick {} of epoch {}, {} ms ago", cluster.settled.tick, cluster.settled.epoch,
                      to_ms(cluster.since_last_tick));
+}
+
+// The newest restore, or else the beginning. None before the first tick.
+std::optional<recording::Branch> origin_of(const Health& health) {
+  using Cause = recording::Branch::Cause;
+  const recording::Lineage& lineage = health.cluster->lineage;
+  for (const recording::Branch& branch : std::views::reverse(lineage)) {
+    if (branch.cause == Cause::kRestored) {
+      return branch;
+    }
+  }
+  const bool begun = !lineage.empty() && lineage.front().first_tick != 0;
+  return begun ? std::optional(lineage.front()) : std::nullopt;
+}
+
+json::object history_json(const recording::Branch& origin) {
+  constexpr std::array kCauses{"founded", "founded_again", "resumed", "restored"};
+  return {{"id", fmt::format("{:016x}", origin.id)},
+          {"origin", kCauses.at(static_cast<std::size_t>(origin.cause))},
+          {"since_ns", origin.began.ns},
+          {"first_tick", origin.first_tick}};
 }
 
 std::vector<std::string> row_of(const NodeHealth& node) {
@@ -152,6 +175,9 @@ std::string health_text(const Health& health, Scope scope) {
         cluster->fewest_live_copies, cluster->lane_copies,
         net::duration_text(cluster->retention.receptions),
         net::duration_text(cluster->retention.reports));
+    if (const auto origin = origin_of(health)) {
+      text += recording::branch_text(*origin) + '\n';
+    }
   }
   return text;
 }
@@ -177,6 +203,9 @@ std::string health_json(const Health& health) {
                    {"fewest_live_copies", cluster->fewest_live_copies},
                    {"receptions_retention_s", cluster->retention.receptions / 1s},
                    {"reports_retention_s", cluster->retention.reports / 1s}});
+    if (const auto origin = origin_of(health)) {
+      object["history"] = history_json(*origin);
+    }
   }
   std::ranges::transform(health.nodes, std::back_inserter(object["nodes"].emplace_array()),
                          node_json);

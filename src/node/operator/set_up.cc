@@ -5,6 +5,7 @@
 #include "geo/network_csv.h"
 #include "net/files.h"
 #include "net/keys.h"
+#include "node/operator/history_note.h"
 #include "node/operator/network_edit.h"
 
 namespace wam::node {
@@ -34,12 +35,9 @@ net::ClusterFile bundle_in(const fs::path& folder, const net::ClusterFile& file,
 
 void finish_bundle(const net::ClusterFile& file, const net::ClusterFile& bundle, net::Role role) {
   if (role == net::Role::kNode) {
-    const std::uint64_t cluster = file.settings.cluster;
-    const bool edited = revision_of(in_force_folder(file), cluster).has_value();
-    write_revision(
-        bundle.network_folder,
-        {.cluster = cluster,
-         .network = read_revision(edited ? in_force_folder(file) : file.network_folder, cluster)});
+    write_revision(bundle.network_folder,
+                   {.cluster = file.settings.cluster, .network = newest_network(file)});
+    copy_history_note(file, bundle);
     net::sync_tree(bundle.keys_folder);
   }
   net::write_cluster_file(bundle);
@@ -84,6 +82,12 @@ void check_bundle_folder(const net::ClusterFile& file, const fs::path& folder) {
       !revision_of(network, file.settings.cluster)) {
     throw Error("{} holds a network description; use another folder", network.string());
   }
+}
+
+Network newest_network(const net::ClusterFile& file) {
+  const std::uint64_t cluster = file.settings.cluster;
+  const bool edited = revision_of(in_force_folder(file), cluster).has_value();
+  return read_revision(edited ? in_force_folder(file) : file.network_folder, cluster);
 }
 
 void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings) {

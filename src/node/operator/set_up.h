@@ -21,6 +21,8 @@ net::Holder issue_bundle(const net::ClusterFile& file, net::Role role, const std
 // Throws if issue_bundle() would, for want of the authority or because of what `folder` holds.
 void check_bundle_folder(const net::ClusterFile& file, const std::filesystem::path& folder);
 
+// The newest description that this folder knows of.
+[[nodiscard]] Network newest_network(const net::ClusterFile& file);
 // Keeps a copy of the newest description beside the authority, for the nodes' next bundles.
 void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings);
 

@@ -1,6 +1,8 @@
 #include "recording/history/archive.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "base/error.h"
 #include "recording/history/replay.h"
@@ -11,68 +13,122 @@ namespace {
 
 constexpr TickNumber kStepTicks = 8 * kPackTicks;
 
+using Progress = std::function<void(const engine::Tick&)>;
+
+// Calls `visit` with the pieces of `range` that lie between multiples of `ticks`.
+template <class Visit>
+void in_pieces(TickRange range, TickNumber ticks, Visit visit) {
+  for (TickNumber first = range.first; first <= range.last; first = (first / ticks + 1) * ticks) {
+    visit(TickRange{first, std::min(range.last, (first / ticks + 1) * ticks - 1)});
+  }
+}
+
 class Archive {
  public:
-  Archive(FileSystem& files, const Path& folder)
-      : files_(files),
+  Archive(History& history, FileSystem& files, const Path& folder)
+      : history_(history),
+        files_(files),
         folder_(folder),
         label_(read_label(files, folder)),
         lock_(claim_folder(files, folder)),
         cuts_(files, folder),
         blocks_(files, folder),
         reports_(files, folder),
-        checkpoints_(files, folder) {}
-
-  // Where to go on, if anything has been copied.
-  std::optional<TickNumber> resume_at(History& history) const {
-    const std::optional<Cut> head = cuts_.head();
-    if (!head) {
-      return std::nullopt;
-    }
-    const TickNumber next = head->tick.number + 1;
-    const TickNumber known = history.head().tick.number;
-    const bool follows = next <= known ? history.cut(next).parent == head->hash()
-                                       : next == known + 1 && history.head() == *head;
-    if (!follows) {
-      throw Error("{}: holds a history that these folders do not continue", folder_.string());
-    }
-    return next;
+        checkpoints_(files, folder) {
+    // This run goes on from whatever an interrupted one has left.
+    blocks_.packs().files().sync_inherited();
+    reports_.files().sync_inherited();
+    cuts_.files().sync_inherited();
   }
 
-  void prepare(History& history, TickRange range, const std::optional<Checkpoint>& start) {
-    if (!cuts_.head()) {
+  [[nodiscard]] std::optional<Cut> first_cut() const {
+    const std::vector<Cut> first = cuts_.read(label_.first, label_.first);
+    return first.empty() ? std::nullopt : std::optional(first.front());
+  }
+
+  // The last tick that it shares with the history. Its own last cut may never have been settled.
+  [[nodiscard]] TickNumber last_tick() const {
+    const Cut head = cuts_.head().value();
+    const TickNumber tick = head.tick.number;
+    if (const TickNumber known = history_.head().tick.number; tick > known) {
+      require_same(history_.head());
+      return tick;
+    }
+    const std::vector<Cut> twin = history_.available_cuts(tick, tick);
+    if (twin.empty() ? history_.cut(tick + 1).parent == head.hash() : twin.front() == head) {
+      return tick;
+    }
+    if (twin.empty() || twin.front().parent != head.parent || twin.front().epoch <= head.epoch) {
+      fail_other_history();
+    }
+    return tick - 1;
+  }
+
+  void require_same(const Cut& cut) const {
+    if (cuts_.read(cut.tick.number, cut.tick.number) != std::vector{cut}) {
+      fail_other_history();
+    }
+  }
+
+  // Copies from the checkpoint before `range`, or its first if `open_start`. Returns that tick.
+  TickNumber begin_with(TickRange range, bool open_start, const Progress& on_progress) {
+    const StartingPoint start = starting_point(history_, range, open_start);
+    range.first = start.checkpoint ? start.checkpoint->tick.number : start.first;
+    const bool is_new = !first_cut();
+    if (is_new) {
       label_ = {range.first};
+      save_label();
     }
-    std::ranges::copy(history.skips_in(range), std::back_inserter(label_.skips));
-    replace_file(files_, folder_ / kArchiveFile, kArchiveFormat, serial::encode(label_));
-    replace_file(files_, folder_ / kSettingsFile, kSettingsFormat,
-                 serial::encode(history.newest_settings()));
-    if (start) {
-      checkpoints_.save(*start);
+    if (start.checkpoint) {
+      checkpoints_.save(*start.checkpoint);
     }
+    unreplayable_through_ = start.first - 1;
+    copy(range, on_progress);
+    label_.first = range.first;  // Only now, if it has yet to meet what was there.
+    save_label();
+    return range.first;
   }
 
   // The cuts go last, so that the archive is whole up to its head at every moment.
-  void copy(History& history, const std::vector<Cut>& cuts) {
-    const TickNumber first = cuts.front().tick.number;
-    const TickNumber last = cuts.back().tick.number;
-    blocks_.pack(cuts, [&](BlockId id, TickNumber tick) {
-      return std::optional(history.traffic(id, cuts[tick - first]));
+  void copy(TickRange range, const Progress& on_progress) {
+    std::set<Skip> skips(label_.skips.begin(), label_.skips.end());
+    std::ranges::copy(history_.skips_in(range), std::inserter(skips, skips.end()));
+    label_.skips.assign(skips.begin(), skips.end());
+    save_label();
+    replace_file(files_, folder_ / kSettingsFile, kSettingsFormat,
+                 serial::encode(history_.newest_settings()));
+    CutReader reader(history_, range);
+    in_pieces(range, kSpanTicks, [&](TickRange span) {
+      add_reports(span);
+      in_pieces(span, kStepTicks, [&](TickRange step) {
+        std::vector<Cut> cuts;
+        while (cuts.size() <= step.last - step.first) {
+          cuts.push_back(reader.next().value());
+        }
+        copy_step(cuts);
+        on_progress(cuts.back().tick);
+      });
     });
-    const Span span = span_of(first);
-    for (const TickNumber tick : history.checkpoint_ticks(first, last)) {
-      const bool wanted = checkpoints_.ticks(first_tick_of(span), last_tick_of(span)).empty();
-      if (const auto checkpoint = wanted ? history.checkpoint(tick) : std::nullopt) {
-        checkpoints_.save(*checkpoint);
-      }
-    }
-    const auto publications = history.available_publications(first, last);
-    unpublished_ += cuts.size() - publications.size();
-    reports_.append(publications, Sync::kNow);
-    cuts_.append(cuts);
   }
 
-  std::uint64_t unpublished() const { return unpublished_; }
+  // Those of the range that it lacks, and that the history can still give.
+  void mend_reports(TickRange range) {
+    range.first = std::max({range.first, label_.first + 1, history_.kept().back().first + 1});
+    range.last = std::min(range.last, history_.head().tick.number);
+    in_pieces(range, kSpanTicks, [&](TickRange span) { add_reports(span); });
+  }
+
+  void tell_of_reports() const {
+    if (computed_ != 0) {
+      history_.notify(
+          fmt::format("{} ticks had no stored reports, so theirs were computed", computed_));
+    }
+    if (left_out_ != 0) {
+      history_.notify(fmt::format(
+          "{} ticks have no stored reports, and only the release that ran then computes them",
+          left_out_));
+    }
+  }
 
  private:
   static ArchiveLabel read_label(FileSystem& files, const Path& folder) {
@@ -80,13 +136,90 @@ class Archive {
     const auto is_ours = [](const FolderEntry& entry) {
       return entry.name == kLockFile || entry.name.ends_with(kUnfinishedSuffix);
     };
-    if (!label && !(std::ranges::all_of(files.list(folder), is_ours) &&
-                    files.list(folder / kCutsFolder).empty())) {
+    const bool is_empty = std::ranges::all_of(files.list(folder), is_ours) &&
+                          files.list(folder / kCutsFolder).empty();
+    if (label ? files.open(folder / kFloorsFile) != nullptr : !is_empty) {
       throw Error("{}: is neither empty nor an archive", folder.string());
     }
     return label.value_or(ArchiveLabel{});
   }
 
+  [[noreturn]] void fail_other_history() const {
+    throw Error("{}: holds a history that these folders do not continue; use a new folder",
+                folder_.string());
+  }
+
+  void save_label() {
+    replace_file(files_, folder_ / kArchiveFile, kArchiveFormat, serial::encode(label_));
+  }
+
+  void copy_step(const std::vector<Cut>& cuts) {
+    const TickNumber first = cuts.front().tick.number;
+    blocks_.pack(cuts, [&](BlockId id, TickNumber tick) {
+      return std::optional(history_.traffic(id, cuts[tick - first]));
+    });
+    const Span span = span_of(first);
+    for (const TickNumber tick : history_.checkpoint_ticks(first, cuts.back().tick.number)) {
+      const bool wanted = checkpoints_.ticks(first_tick_of(span), last_tick_of(span)).empty();
+      if (const auto checkpoint = wanted ? history_.checkpoint(tick) : std::nullopt) {
+        checkpoints_.save(*checkpoint);
+      }
+    }
+    cuts_.append(cuts);
+  }
+
+  // Of one span at most. Past its head, what it has may be of a cut that was never settled.
+  void add_reports(TickRange range) {
+    const std::optional<Cut> head = cuts_.head();
+    const TickNumber trusted = head ? head->tick.number - 1 : 0;
+    const auto all = std::views::iota(range.first, range.last + 1);
+    std::set<TickNumber> lacking(all.begin(), all.end());
+    for (const TickNumber tick : reports_.sound_ticks(range.first, std::min(range.last, trusted))) {
+      lacking.erase(tick);
+    }
+    if (lacking.empty()) {
+      return;
+    }
+    std::vector<engine::Publication> found;
+    const auto add = [&](const engine::Publication& publication) {
+      if (lacking.erase(publication.tick.number) != 0) {
+        found.push_back(publication);
+      }
+      if (found.size() == kStepTicks) {
+        reports_.append(std::exchange(found, {}), Sync::kLater);
+      }
+    };
+    in_pieces({*lacking.begin(), *lacking.rbegin()}, kStepTicks, [&](TickRange step) {
+      std::ranges::for_each(history_.available_publications(step.first, step.last), add);
+    });
+    pass_over_other_engines(lacking);
+    if (!lacking.empty()) {
+      computed_ += lacking.size();
+      replay_ticks(history_, {*lacking.begin(), *lacking.rbegin()}, add);
+    }
+    reports_.append(found, Sync::kLater);
+    reports_.files().sync();
+  }
+
+  // Throws Error unless their reports have expired, or were never stored because of a stop.
+  void pass_over_other_engines(std::set<TickNumber>& lacking) {
+    lacking.erase(lacking.begin(), lacking.upper_bound(unreplayable_through_));
+    if (lacking.empty()) {
+      return;
+    }
+    TickNumber excused_until = history_.floors().reports;
+    for (const Cut& cut : history_.available_cuts(*lacking.begin(), *lacking.rbegin())) {
+      const TickNumber tick = cut.tick.number;
+      if (cut.engine_version != engine::kEngineVersion && lacking.erase(tick) != 0) {
+        ++left_out_;
+        if (tick >= excused_until && tick <= history_.last_published()) {
+          excused_until = pass_over_upgrade(history_, tick);
+        }
+      }
+    }
+  }
+
+  History& history_;
   FileSystem& files_;
   Path folder_;
   ArchiveLabel label_;
@@ -95,7 +228,9 @@ class Archive {
   BlockStore blocks_;
   ReportLog reports_;
   CheckpointStore checkpoints_;
-  std::uint64_t unpublished_ = 0;
+  TickNumber unreplayable_through_ = 0;
+  std::uint64_t computed_ = 0;
+  std::uint64_t left_out_ = 0;
 };
 
 // Of the oldest tick that retention has left, if its cut is there.
@@ -105,45 +240,48 @@ WallTime start_time(History& history) {
   return oldest.empty() ? WallTime{} : oldest.front().tick.time;
 }
 
+TickRange widen(Archive& out, History& history, const TimeRange& times, TickRange range,
+                const Progress& on_progress) {
+  const TickRange held{out.first_cut()->tick.number, out.last_tick()};
+  TickRange added{held.last + 1, range.last};
+  // Its first tick is only the checkpoint's, unless history began there.
+  const bool earlier = times.from ? range.first <= held.first : range.last < held.first;
+  if (earlier && held.first > 1 && range.first + (times.from ? 0 : 1) <= held.first) {
+    out.require_same(history.cut(held.first));
+    added = {out.begin_with({range.first, held.first}, !times.from, on_progress),
+             range.last > held.last ? range.last : held.first - 1};
+  }
+  // An earlier release may have left out the reports of its last half second.
+  const TickNumber last_span = held.last - std::min(held.last, kSpanTicks);
+  out.mend_reports({times.from ? std::min(range.first, last_span) : last_span, held.last});
+  if (range.last > held.last) {
+    out.copy({held.last + 1, range.last}, on_progress);
+  }
+  return added;
+}
+
 }  // namespace
 
 TickRange archive(History& history, const TimeRange& times, FileSystem& files, const Path& folder,
-                  const std::function<void(const engine::Tick&)>& on_progress) {
+                  const Progress& on_progress) {
   const WallTime head_time = history.head().tick.time;
   const WallTime to = times.to.value_or(head_time - Duration(head_time.ns) % 1h);
-  Archive out(files, (folder / "").parent_path());
-  const std::optional<TickNumber> resume = out.resume_at(history);
+  Archive out(history, files, (folder / "").parent_path());
   if (!times.to && to <= times.from.value_or(start_time(history))) {
+    if (times.from) {
+      throw Error("no hour has ended since that time; give --to as well");
+    }
     return {};
   }
-  TickRange range = history.ticks_of({times.from, to}, resume ? 1 : history.floors().receptions);
-  std::optional<Checkpoint> start;
-  if (resume) {
-    range.first = *resume;
-  } else if (!range.empty()) {
-    StartingPoint point = starting_point(history, range, !times.from);
-    start = std::move(point.checkpoint);
-    range.first = start ? start->tick.number : point.first;
-  }
+  const TickRange range = history.ticks_of({times.from, to}, history.floors().receptions);
   if (range.empty()) {
-    return range;
+    throw Error("these folders hold nothing of that time range");
   }
-
-  out.prepare(history, range, start);
-  CutReader reader(history, range);
-  std::vector<Cut> cuts;
-  while (std::optional<Cut> cut = reader.next()) {
-    const engine::Tick tick = cuts.emplace_back(std::move(*cut)).tick;
-    if (tick.number == range.last || (tick.number + 1) % kStepTicks == 0) {
-      out.copy(history, std::exchange(cuts, {}));
-      on_progress(tick);
-    }
-  }
-  if (out.unpublished() != 0) {
-    history.notify(
-        fmt::format("{} ticks have no stored reports; replay computes them", out.unpublished()));
-  }
-  return range;
+  const TickRange added =
+      out.first_cut() ? widen(out, history, times, range, on_progress)
+                      : TickRange{out.begin_with(range, !times.from, on_progress), range.last};
+  out.tell_of_reports();
+  return added;
 }
 
 }  // namespace wam::recording

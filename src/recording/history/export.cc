@@ -1,5 +1,6 @@
 #include "recording/history/export.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 
 namespace wam::recording {
@@ -32,16 +33,50 @@ void RepeatFilter::filter(const engine::Traffic& traffic, const ReceptionSink& s
   }
 }
 
+namespace {
+
+// Of ticks that are no longer kept, whatever some folder still has. Returns how many blocks.
+std::uint64_t read_remains(History& history, TickRange range,
+                           const std::function<void(const engine::Traffic&)>& visit) {
+  std::uint64_t blocks = 0;
+  for (const Span span : history.spans_with_blocks()) {
+    const TickNumber first = std::max(range.first, first_tick_of(span));
+    const TickNumber last = std::min(range.last, last_tick_of(span));
+    for (const Cut& cut :
+         first <= last ? history.available_cuts(first, last) : std::vector<Cut>{}) {
+      for (const BlockId id : cut.blocks()) {
+        if (const auto traffic = history.available_traffic(id, cut)) {
+          visit(*traffic);
+          ++blocks;
+        }
+      }
+    }
+  }
+  return blocks;
+}
+
+}  // namespace
+
 void read_receptions(History& history, const TimeRange& times, const ReceptionSink& sink,
                      const std::function<void(const engine::Tick&)>& on_tick) {
-  const TickRange range = history.ticks_of(times, history.floors().receptions);
   RepeatFilter repeats;
-  CutReader cuts(history, range);
-  while (const std::optional<Cut> cut = cuts.next()) {
-    history.each_block(*cut, [&](const engine::Traffic& block) { repeats.filter(block, sink); });
-    on_tick(cut->tick);
+  const auto visit = [&](const engine::Traffic& block) { repeats.filter(block, sink); };
+  TickNumber next = 1;
+  for (const TickRange part : history.parts_of(times, &Floors::receptions)) {
+    if (const auto blocks = times.from ? 0 : read_remains(history, {next, part.first - 1}, visit)) {
+      history.notify(fmt::format(
+          "some folder still had {} blocks from before tick {}; they are included, and may not be "
+          "all that there were",
+          blocks, part.first));
+    }
+    CutReader cuts(history, part);
+    while (const std::optional<Cut> cut = cuts.next()) {
+      history.each_block(*cut, visit);
+      on_tick(cut->tick);
+    }
+    next = part.last + 1;
   }
-  if (range.last == history.head().tick.number) {
+  if (next > history.head().tick.number) {
     history.require_nothing_after_head();
   }
 }

@@ -38,6 +38,8 @@ std::vector<Item> merge(Folders& folders, TickNumber first, TickNumber last, Rea
   return items;
 }
 
+bool by_number(const engine::Tick& a, const engine::Tick& b) { return a.number < b.number; }
+
 // Not through Cut::blocks(), so that an absurd count fails at its first block and needs no memory.
 template <class Visit>
 void each_block_id(const Cut& cut, Visit visit) {
@@ -81,12 +83,13 @@ History::History(FileSystem& files, std::span<const Path> folders, Notify notify
   }
   read_labels();
   find_ends();
+  floors_ = {kept(&Floors::receptions).front().first, kept(&Floors::reports).front().first};
+  require_one_history();
 }
 
 void History::read_labels() {
   const Folder* named = nullptr;
-  std::optional<TickNumber> archived_from;
-  for (const Folder& folder : folders_) {
+  for (Folder& folder : folders_) {
     if (auto settings =
             read_value<Settings>(files_, folder.path / kSettingsFile, kSettingsFormat)) {
       if (named != nullptr && settings->cluster != settings_.cluster) {
@@ -98,41 +101,109 @@ void History::read_labels() {
       }
       named = &folder;
     }
-    if (const auto floors = read_value<Floors>(files_, folder.path / kFloorsFile, kFloorsFormat)) {
-      floors_ = {std::max(floors_.receptions, floors->receptions),
-                 std::max(floors_.reports, floors->reports)};
-    }
+    const auto floors = read_value<Floors>(files_, folder.path / kFloorsFile, kFloorsFormat);
+    folder.floors = folder.floors.at_least(floors.value_or(Floors{}));
     if (auto label = read_value<ArchiveLabel>(files_, folder.path / kArchiveFile, kArchiveFormat)) {
-      archived_from = std::min(archived_from.value_or(label->first), label->first);
+      // Its first tick is a checkpoint's, whose reports it could not compute.
+      const bool reported = !folder.reports->sound_ticks(label->first, label->first).empty();
+      folder.floors = folder.floors.at_least({label->first, label->first + (reported ? 0 : 1)});
+      folder.is_archive = !floors;  // Or a node has since been started on it.
       archived_skips_.insert(archived_skips_.end(), label->skips.begin(), label->skips.end());
     }
-  }
-  if (archived_from) {
-    floors_ = {*archived_from, *archived_from};
-    settings_.members.clear();  // An archive is whole by itself.
   }
 }
 
 void History::find_ends() {
   std::size_t with_cuts = 0;
+  bool with_archive = false;
   for (Folder& folder : folders_) {
-    if (std::optional<Cut> head = folder.cuts->head(); !head) {
+    folder.head = folder.cuts->head();
+    if (!folder.head) {
       notify_(fmt::format("{}: holds no recording", folder.path.string()));
-    } else if (++with_cuts == 1 || head->position() > head_.position()) {
-      head_ = std::move(*head);
+    } else if (++with_cuts == 1 || folder.head->position() > head_.position()) {
+      head_ = *folder.head;
     }
-    if (const auto last = folder.reports->last(); last && last->time > last_published_.time) {
-      last_published_ = *last;
+    folder.last_published = folder.reports->last().value_or(engine::Tick{});
+    with_archive = with_archive || folder.is_archive;
+    // An interrupted archive has reports past its end, and those of its last cut may be void.
+    if (folder.is_archive) {
+      const engine::Tick end = folder.head ? folder.head->tick : engine::Tick{};
+      folder.last_published = std::min(folder.last_published, end, by_number);
     }
+    last_published_ = std::max(last_published_, folder.last_published, by_number);
   }
   if (with_cuts == 0) {
     throw Error("no folder holds a recording; name the nodes' own data folders, as in D/n1 D/n2");
   }
-  if (with_cuts + 1 < settings_.members.size()) {
+  if (!with_archive && with_cuts + 1 < settings_.members.size()) {
     notify_(fmt::format("only {} of the {} nodes' folders are here, so the end may be missing",
                         with_cuts, settings_.members.size()));
   }
   eras_.push_back(era(head_.epoch));
+}
+
+// What was published was settled, so it is in no dead fork. After a restore from an older copy, or
+// a start on empty disks, the same ticks are numbered again at other times.
+void History::require_one_history() {
+  for (const Folder& folder : folders_) {
+    const engine::Tick& last = folder.last_published;
+    const TickNumber tick = last.number - (folder.is_archive && last.number > 0 ? 1 : 0);
+    const std::vector<engine::Publication> stored = folder.reports->read(tick, tick);
+    const std::vector<Cut> cuts = available_cuts(tick, tick);
+    const bool is_overruled = tick > head_.tick.number && last.time < head_.tick.time &&
+                              folder.head && folder.head->epoch < head_.epoch;
+    if (is_overruled ||
+        (!stored.empty() && !cuts.empty() && stored.front().tick.time != cuts.front().tick.time)) {
+      throw Error(
+          "{} holds reports up to {} that the other folders' history has replaced, as after a "
+          "restore; read it by itself",
+          folder.path.string(), time_text(last.time));
+    }
+  }
+}
+
+std::vector<TickRange> History::kept(TickNumber Floors::*floor) const {
+  std::vector<TickRange> stretches;
+  TickRange of_nodes;
+  for (const Folder& folder : folders_) {
+    if (folder.head && folder.is_archive) {
+      stretches.push_back({folder.floors.*floor, folder.head->tick.number});
+    } else if (!folder.is_archive) {
+      const Cut& head = folder.head.value_or(Cut{});
+      of_nodes = {std::max({of_nodes.first, folder.floors.*floor, head.floors.*floor}),
+                  std::max(of_nodes.last, head.tick.number)};
+    }
+  }
+  if (of_nodes.last != 0) {
+    stretches.push_back(of_nodes);
+  }
+  std::ranges::sort(stretches, {}, &TickRange::first);
+  std::vector<TickRange> joined;
+  for (TickRange stretch : stretches) {
+    stretch.last = std::min(stretch.last, head_.tick.number);
+    if (!joined.empty() && stretch.first <= joined.back().last + 1) {
+      joined.back().last = std::max(joined.back().last, stretch.last);
+    } else {
+      joined.push_back(stretch);
+    }
+  }
+  return joined;
+}
+
+std::vector<TickRange> History::parts_of(const TimeRange& times, TickNumber Floors::*floor) {
+  const TickRange all = ticks_of(times, floors_.*floor);
+  std::vector<TickRange> parts;
+  for (TickRange part : times.from ? std::vector{all} : kept(floor)) {
+    part.last = std::min(part.last, all.last);
+    if (!part.empty() && !parts.empty()) {
+      notify_(fmt::format("ticks {} to {} have expired, and were not archived",
+                          parts.back().last + 1, part.first - 1));
+    }
+    if (!part.empty()) {
+      parts.push_back(part);
+    }
+  }
+  return parts;
 }
 
 TickRange History::ticks_of(const TimeRange& times, TickNumber floor) {
@@ -169,10 +240,11 @@ TickNumber History::last_tick_before(WallTime time) {
 }
 
 void History::require_nothing_after_head() const {
-  if (last_published_.time > head_.tick.time) {
-    fail_missing(fmt::format("the cuts after tick {} ({}), though reports go on to {}",
-                             head_.tick.number, time_text(head_.tick.time),
-                             time_text(last_published_.time)));
+  if (last_published_.number > head_.tick.number) {
+    fail_missing(
+        fmt::format("the cuts after tick {} ({}), though reports go on to {}", head_.tick.number,
+                    time_text(head_.tick.time), time_text(last_published_.time)),
+        head_.tick.number);
   }
 }
 
@@ -187,21 +259,36 @@ History::Era History::era(std::uint32_t epoch) const {
   return found;
 }
 
+// Across a gap, as between an archive and the nodes' folders, there is no hash to go by.
+std::optional<History::Era> History::era_before(const Cut& start) const {
+  const TickNumber tick = start.tick.number - 1;
+  bool is_gap = true;
+  std::optional<Position> newest;
+  for (const Folder& folder : folders_) {
+    for (const Cut& cut : folder.cuts->read_all(tick, tick)) {
+      if (cut.epoch < start.epoch && cut.hash() == start.parent) {
+        return era(cut.epoch);
+      }
+      is_gap = false;
+    }
+    const std::optional<Cut> before = tick > 0 ? folder.cuts->newest_before(tick) : std::nullopt;
+    if (before && before->epoch < start.epoch) {
+      newest = std::max(newest, std::optional(before->position()));
+    }
+  }
+  return is_gap && newest ? std::optional(era(newest->epoch)) : std::nullopt;
+}
+
 // An epoch has one chain, so parent hashes need following only where epochs meet.
 std::optional<std::uint32_t> History::epoch_of(TickNumber tick) {
   const auto holds_tick = [&](const Era& one) {
     return one.start && one.start->tick.number <= tick;
   };
   while (!eras_end_ && eras_.back().start && !holds_tick(eras_.back())) {
-    const Cut start = *eras_.back().start;
-    eras_end_ = true;
-    for (const Folder& folder : folders_) {
-      for (const Cut& cut : folder.cuts->read_all(start.tick.number - 1, start.tick.number - 1)) {
-        if (eras_end_ && cut.epoch < start.epoch && cut.hash() == start.parent) {
-          eras_.push_back(era(cut.epoch));
-          eras_end_ = false;
-        }
-      }
+    const std::optional<Era> earlier = era_before(*eras_.back().start);
+    eras_end_ = !earlier;
+    if (earlier) {
+      eras_.push_back(*earlier);
     }
   }
   const auto found = std::ranges::find_if(eras_, holds_tick);
@@ -236,7 +323,24 @@ void History::find_block(BlockId id, const Cut& cut, const Accept& accept) {
   }
   fail_missing(fmt::format("block {:016x}/{} of tick {} ({})", id.source, id.number,
                            cut.tick.number, time_text(cut.tick.time)),
-               cut.tick.number, floors_.receptions);
+               cut.tick.number);
+}
+
+std::optional<engine::Traffic> History::available_traffic(BlockId id, const Cut& cut) {
+  std::optional<engine::Traffic> traffic;
+  const auto take = [&](FoundBlock block) { return (traffic = block.take()).has_value(); };
+  return search_folders(id, cut.tick.number, take) ? std::move(traffic) : std::nullopt;
+}
+
+std::set<Span> History::spans_with_blocks() {
+  std::set<Span> spans;
+  for (Folder& folder : folders_) {
+    std::ranges::copy(folder.blocks->packs().files().spans(), std::inserter(spans, spans.end()));
+    if (folder.head) {
+      spans.insert(span_of(folder.head->tick.number));  // Its last blocks are not packed yet.
+    }
+  }
+  return spans;
 }
 
 void History::each_block(const Cut& cut, const std::function<void(engine::Traffic)>& visit) {
@@ -340,10 +444,16 @@ std::vector<engine::Publication> History::available_publications(TickNumber firs
   });
 }
 
-void fail_missing(const std::string& what, TickNumber tick, TickNumber floor) {
-  if (tick < floor) {
-    throw Error("no folder has {}: what came before tick {} has expired, or was not archived", what,
-                floor);
+void History::fail_missing(const std::string& what, TickNumber tick,
+                           TickNumber Floors::*floor) const {
+  for (const TickRange stretch : kept(floor)) {
+    if (tick < stretch.first) {
+      throw Error("no folder has {}: what came before tick {} has expired, or was not archived",
+                  what, stretch.first);
+    }
+    if (tick <= stretch.last) {
+      break;
+    }
   }
   throw Error("missing or damaged in every folder: {}", what);
 }
@@ -359,8 +469,7 @@ std::optional<Cut> CutReader::next() {
   }
   if (ahead_.empty() || ahead_.front().tick.number != tick) {
     const TickNumber last = ahead_.empty() ? batch_end : ahead_.front().tick.number - 1;
-    fail_missing(fmt::format("the cuts of ticks {} to {}", tick, last), tick,
-                 history_.floors().receptions);
+    history_.fail_missing(fmt::format("the cuts of ticks {} to {}", tick, last), tick);
   }
   Cut cut = std::move(ahead_.front());
   ahead_.pop_front();

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -36,9 +37,6 @@ struct TickRange {
   [[nodiscard]] bool empty() const { return last < first; }
 };
 
-// Throws the Error for something of `tick` that no folder has, which below `floor` is no loss.
-[[noreturn]] void fail_missing(const std::string& what, TickNumber tick = 0, TickNumber floor = 0);
-
 // A block that has been read and has passed its checksum, but may not be decoded yet.
 struct FoundBlock {
   BlockId id;
@@ -59,16 +57,24 @@ struct FoundBlocks {
 
 class History {
  public:
-  // Throws Error if the folders hold no cut, or belong to different clusters.
+  // Throws Error if the folders hold no cut, or belong to different clusters or histories.
   History(FileSystem& files, std::span<const Path> folders, Notify notify);
 
   [[nodiscard]] const Cut& head() const { return head_; }
   [[nodiscard]] const Settings& newest_settings() const { return settings_; }
-  [[nodiscard]] Floors floors() const { return floors_; }  // At least 1.
+  // The stretches that should be here whole, rising and apart: those of the archives, and what
+  // retention has left to the nodes. There is at least one.
+  [[nodiscard]] std::vector<TickRange> kept(TickNumber Floors::*floor = &Floors::receptions) const;
+  [[nodiscard]] Floors floors() const { return floors_; }  // Where the first of those starts.
   void notify(const std::string& sentence) const { notify_(sentence); }
 
   // An open start is `floor`, and an open end is the head.
   [[nodiscard]] TickRange ticks_of(const TimeRange& times, TickNumber floor);
+  // The same, but with an open start it leaves out what lies between the stretches that are kept.
+  [[nodiscard]] std::vector<TickRange> parts_of(const TimeRange& times, TickNumber Floors::*floor);
+  // Throws the Error for something of `tick` that no folder has, which may have expired.
+  [[noreturn]] void fail_missing(const std::string& what, TickNumber tick,
+                                 TickNumber Floors::*floor = &Floors::receptions) const;
   // Throws if reports show that the cluster went on after the last cut that is here.
   void require_nothing_after_head() const;
 
@@ -76,6 +82,8 @@ class History {
   [[nodiscard]] std::vector<Cut> available_cuts(TickNumber first, TickNumber last);
   [[nodiscard]] Cut cut(TickNumber tick);
   [[nodiscard]] engine::Traffic traffic(BlockId id, const Cut& cut);
+  [[nodiscard]] std::optional<engine::Traffic> available_traffic(BlockId id, const Cut& cut);
+  [[nodiscard]] std::set<Span> spans_with_blocks();
   // In the order in which the engine takes them.
   void each_block(const Cut& cut, const std::function<void(engine::Traffic)>& visit);
   // The same, leaving the decoding to the caller, who may do it on another thread.
@@ -104,6 +112,10 @@ class History {
     std::optional<CutStore> cuts;
     std::optional<BlockStore> blocks;
     std::deque<std::shared_ptr<PackReader>> readers;  // The newest first.
+    Floors floors{1, 1};
+    bool is_archive = false;
+    std::optional<Cut> head;
+    engine::Tick last_published;
 
     [[nodiscard]] bool read_on(BlockId id, const Accept& accept);
     [[nodiscard]] bool read_afresh(BlockId id, TickNumber tick, const Accept& accept);
@@ -115,6 +127,8 @@ class History {
 
   void read_labels();
   void find_ends();
+  void require_one_history();
+  [[nodiscard]] std::optional<Era> era_before(const Cut& start) const;
   [[nodiscard]] Era era(std::uint32_t epoch) const;
   [[nodiscard]] std::optional<std::uint32_t> epoch_of(TickNumber tick);
   [[nodiscard]] TickNumber last_tick_before(WallTime time);

@@ -10,84 +10,15 @@
 #include "engine/publishing/ledger.h"
 #include "recording/history/archive.h"
 #include "recording/history/delivery_sorter.h"
-#include "recording/history/replay.h"
+#include "recording/history/stored_check.h"
+#include "recording/history/test_folders.h"
 #include "recording/history/time_text.h"
-#include "recording/memory_file_system.h"
-#include "recording/pipeline.h"
-#include "recording/sample_data.h"
 
 namespace wam::recording {
 namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-
-std::vector<Reception> receptions_of(TickNumber first, TickNumber last) {
-  std::vector<Reception> all;
-  for (TickNumber tick = first; tick <= last; ++tick) {
-    std::ranges::copy(sample::traffic({1, tick}).receptions, std::back_inserter(all));
-  }
-  return all;
-}
-
-ReceptionSink appending_to(std::vector<Reception>& all) {
-  return
-      [&all](std::span<const Reception> some) { all.insert(all.end(), some.begin(), some.end()); };
-}
-
-class Folders : public testing::Test {
- protected:
-  // Stores the cuts with their blocks and publications, and packs all but the last few.
-  void store(const Path& folder, std::span<const Cut> some) {
-    Recording recording(disk, folder);
-    recording.append_cuts(some);
-    std::vector<Block> blocks;
-    std::vector<engine::Publication> publications;
-    for (const Cut& cut : some) {
-      blocks.push_back(sample::block({1, cut.tick.number}));
-      publications.push_back(sample::publication(cut.tick.number));
-    }
-    recording.append_blocks(std::span(blocks).first(blocks.size() - 3));
-    recording.pack_blocks(some.first(some.size() - 3));
-    recording.tidy_intake(1);
-    recording.append_blocks(std::span(blocks).last(3));
-    recording.append_publications(publications);
-  }
-
-  void store_checkpoint(const Path& folder, const Cut& cut) {
-    Checkpoint checkpoint;
-    Pipeline().save(checkpoint);
-    checkpoint.tick = cut.tick;
-    checkpoint.cut = cut.hash();
-    Recording(disk, folder).save_checkpoint(checkpoint);
-  }
-
-  History open(const std::vector<Path>& folders = {"n1", "n2", "n3"}) {
-    return {disk, folders, [this](const std::string& sentence) { notes += sentence + "\n"; }};
-  }
-
-  static std::vector<Reception> exported(History history, const TimeRange& times = {}) {
-    std::vector<Reception> all;
-    read_receptions(history, times, appending_to(all), [](const engine::Tick&) {});
-    return all;
-  }
-
-  // The first and last tick, and how many there were.
-  static std::array<TickNumber, 3> replayed(History history, const TimeRange& times = {}) {
-    std::array<TickNumber, 3> seen{};
-    replay(history, times, 1, [&](const auto&, const engine::Publication& publication) {
-      seen = {seen[2] == 0 ? publication.tick.number : seen[0], publication.tick.number,
-              seen[2] + 1};
-    });
-    return seen;
-  }
-
-  static WallTime at(TickNumber tick) { return sample::tick(tick).time; }
-
-  MemoryFileSystem disk;
-  std::vector<Cut> cuts = sample::chain(100);
-  std::string notes;
-};
 
 TEST_F(Folders, HolesInOneAreFilledFromAnother) {
   store("n1", std::span(cuts).first(60));
@@ -209,6 +140,46 @@ TEST_F(Folders, WhatRetentionLeavesReplaysAndWhatItTookIsNamed) {
               ThrowsMessage<Error>(HasSubstr("has expired")));
   History history = open({"n1"});
   EXPECT_TRUE(archive(history, {}, disk, "archive", {}).empty());  // No hour has ended.
+}
+
+TEST_F(Folders, ExportHasWhatAnOldFolderKeptOfExpiredTicks) {
+  cuts = sample::chain(kSpanTicks + 50);
+  store("n1", cuts);
+  store("n2", std::span(cuts).first(100));
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  std::vector<Reception> all = receptions_of(1, 100);
+  std::ranges::copy(receptions_of(kSpanTicks, kSpanTicks + 50), std::back_inserter(all));
+  EXPECT_EQ(exported(open()), all);
+  EXPECT_THAT(notes, HasSubstr("still had 100 blocks"));
+}
+
+TEST_F(Folders, OfAHistoryThatWasReplacedAreRefused) {
+  std::vector<Cut> restored(cuts.begin(), cuts.begin() + 50);
+  while (restored.size() < 120) {
+    Cut cut = sample::cut_after(&restored.back(), 2);
+    cut.tick.time = cut.tick.time + 1h;
+    restored.push_back(cut);
+  }
+  store("n1", cuts);
+  for (const std::size_t length : {70, 120}) {
+    store("n2", std::span(restored).first(length), 50);
+    EXPECT_THAT([&] { open(); }, ThrowsMessage<Error>(HasSubstr("n1 holds reports")));
+  }
+}
+
+TEST_F(Folders, ReplayThatDiffersFromTheStoredReportsIsNoticed) {
+  store("n1", cuts, 90);
+  const History history = open();
+  StoredCheck check(history);
+  for (TickNumber tick = 1; tick <= 100; ++tick) {
+    engine::Publication computed = sample::publication(tick);
+    if (tick == 40) {
+      EXPECT_FALSE(check.difference());
+      ++computed.reports.back().lat_e6;
+    }
+    check.check(computed);
+  }
+  EXPECT_THAT(check.difference(), testing::Optional(HasSubstr("1 of 90 ticks, first in tick 40")));
 }
 
 TEST_F(Folders, AnotherEngineVersionIsNamedAndItsReportsStayReadable) {

@@ -57,28 +57,9 @@ std::optional<Checkpoint> checkpoint_before(History& history, TickNumber first) 
     }
   }
   if (first > 1 && history.floors().receptions > 1) {
-    fail_missing(fmt::format("a checkpoint before tick {}", first), 0, history.floors().receptions);
+    history.fail_missing(fmt::format("a checkpoint before tick {}", first), 0);
   }
   return std::nullopt;
-}
-
-// The tick at which stored reports go on, if `first` lacks them because the old engine's publishers
-// were stopped for an upgrade. Throws Error otherwise.
-TickNumber pass_over_upgrade(History& history, TickNumber first) {
-  // Half a second that was not yet stored, the start of the nodes, and a whole warm-up of 15 s.
-  constexpr TickNumber kMostUnstoredTicks = 20s / engine::kTickLength;
-  const std::vector<Cut> cuts = history.available_cuts(first, first + kMostUnstoredTicks);
-  const auto to = std::ranges::find_if(cuts, &Cut::switches_engine);
-  if (to == cuts.end() || to->tick.number == first ||
-      !history.available_publications(first, to->tick.number - 1).empty()) {
-    fail_missing(fmt::format("the reports of tick {}", first), first, history.floors().reports);
-  }
-  history.notify(fmt::format(
-      "no reports were stored in the {} ticks before the upgrade; {} computes them with "
-      "`replay --from {} --to {}`",
-      to->tick.number - first, release_of_engine(to->upgrade->from_version),
-      cuts.front().tick.time.ns, to->tick.time.ns));
-  return to->tick.number;
 }
 
 // Those in force just before `first`, as far as can be told.
@@ -187,6 +168,23 @@ class Orders {
 
 }  // namespace
 
+TickNumber pass_over_upgrade(History& history, TickNumber first) {
+  // Half a second that was not yet stored, the start of the nodes, and a whole warm-up of 15 s.
+  constexpr TickNumber kMostUnstoredTicks = 20s / engine::kTickLength;
+  const std::vector<Cut> cuts = history.available_cuts(first, first + kMostUnstoredTicks);
+  const auto to = std::ranges::find_if(cuts, &Cut::switches_engine);
+  if (to == cuts.end() || to->tick.number == first ||
+      !history.available_publications(first, to->tick.number - 1).empty()) {
+    history.fail_missing(fmt::format("the reports of tick {}", first), first, &Floors::reports);
+  }
+  history.notify(fmt::format(
+      "no reports were stored in the {} ticks before the upgrade; {} computes them with "
+      "`replay --from {} --to {}`",
+      to->tick.number - first, release_of_engine(to->upgrade->from_version),
+      cuts.front().tick.time.ns, to->tick.time.ns));
+  return to->tick.number;
+}
+
 StartingPoint starting_point(History& history, TickRange& range, bool open_start) {
   StartingPoint start;
   if (open_start && range.first > 1) {
@@ -197,7 +195,9 @@ StartingPoint starting_point(History& history, TickRange& range, bool open_start
       }
     }
     if (!start.checkpoint) {
-      fail_missing(fmt::format("a checkpoint between ticks {} and {}", range.first, range.last));
+      history.fail_missing(
+          fmt::format("a checkpoint between ticks {} and {}", range.first, range.last),
+          range.first);
     }
     range.first = start.checkpoint->tick.number + 1;
   } else {
@@ -217,13 +217,9 @@ StartingPoint starting_point(History& history, TickRange& range, bool open_start
 namespace {
 
 template <class Sink>
-std::uint64_t recompute(History& history, const TimeRange& times, int threads,
-                        std::uint32_t engine_version, const Sink& sink) {
-  TickRange shown = history.ticks_of(times, history.floors().receptions);
-  if (shown.empty()) {
-    return 0;
-  }
-  StartingPoint start = starting_point(history, shown, !times.from);
+std::uint64_t recompute_part(History& history, TickRange shown, bool open_start, int threads,
+                             std::uint32_t engine_version, const Sink& sink) {
+  StartingPoint start = starting_point(history, shown, open_start);
   if (shown.empty()) {
     return 0;
   }
@@ -252,6 +248,16 @@ std::uint64_t recompute(History& history, const TimeRange& times, int threads,
   return orders.receptions();
 }
 
+template <class Sink>
+std::uint64_t recompute(History& history, const TimeRange& times, int threads,
+                        std::uint32_t engine_version, const Sink& sink) {
+  std::uint64_t receptions = 0;
+  for (const TickRange part : history.parts_of(times, &Floors::receptions)) {
+    receptions += recompute_part(history, part, !times.from, threads, engine_version, sink);
+  }
+  return receptions;
+}
+
 }  // namespace
 
 std::uint64_t replay(History& history, const TimeRange& times, int threads, const ReplaySink& sink,
@@ -261,22 +267,22 @@ std::uint64_t replay(History& history, const TimeRange& times, int threads, cons
       [&](const auto& settings, const TickResult& result) { sink(settings, result.publication); });
 }
 
+void replay_ticks(History& history, TickRange range,
+                  const std::function<void(const engine::Publication&)>& sink) {
+  recompute_part(history, range, false, 0, engine::kEngineVersion,
+                 [&](const auto&, const TickResult& result) { sink(result.publication); });
+}
+
 void replay_stages(History& history, const TimeRange& times, int threads,
                    const std::function<void(const TickResult&)>& sink) {
   recompute(history, times, threads, engine::kEngineVersion,
             [&](const auto&, const TickResult& result) { sink(result); });
 }
 
-void read_published(History& history, const TimeRange& times, const ReplaySink& sink) {
+namespace {
+
+void read_published_part(History& history, TickRange range, const ReplaySink& sink) {
   constexpr TickNumber kBatchTicks = 256;
-  TickRange range = history.ticks_of(times, history.floors().reports);
-  if (range.last > history.last_published()) {
-    history.notify(fmt::format("the last {} ticks have no stored reports; replay computes them",
-                               range.last - history.last_published()));
-    range.last = history.last_published();
-  } else if (!times.to) {
-    range.last = history.last_published();
-  }
   auto settings = settings_before(history, range.first);
   for (TickNumber tick = range.first; tick <= range.last;) {
     const TickNumber last = std::min(range.last, tick + kBatchTicks - 1);
@@ -294,6 +300,22 @@ void read_published(History& history, const TimeRange& times, const ReplaySink& 
     if (tick <= last) {
       tick = pass_over_upgrade(history, tick);
     }
+  }
+}
+
+}  // namespace
+
+void read_published(History& history, const TimeRange& times, const ReplaySink& sink) {
+  const TickNumber end = history.last_published();
+  for (TickRange part : history.parts_of(times, &Floors::reports)) {
+    if (part.last > end) {
+      history.notify(fmt::format("the last {} ticks have no stored reports; replay computes them",
+                                 part.last - end));
+      part.last = end;
+    } else if (!times.to && part.last == history.head().tick.number) {
+      part.last = end;
+    }
+    read_published_part(history, part, sink);
   }
 }
 

@@ -21,13 +21,20 @@ using ReplaySink =
 std::uint64_t replay(History& history, const TimeRange& times, int threads, const ReplaySink& sink,
                      std::uint32_t engine_version = engine::kEngineVersion);
 
-// The same, showing what each stage took and gave.
+void replay_ticks(History& history, TickRange range,
+                  const std::function<void(const engine::Publication&)>& sink);
+
+// As replay(), showing what each stage took and gave.
 void replay_stages(History& history, const TimeRange& times, int threads,
                    const std::function<void(const TickResult&)>& sink);
 
 // Works on the recording of any version of the engine. Where cuts and checkpoints have expired, the
 // newest settings stand in for those of the time.
 void read_published(History& history, const TimeRange& times, const ReplaySink& sink);
+
+// The tick at which stored reports go on, if `first` lacks them because the old engine's publishers
+// were stopped for an upgrade. Throws Error otherwise.
+[[nodiscard]] TickNumber pass_over_upgrade(History& history, TickNumber first);
 
 struct StartingPoint {
   TickNumber first = 1;                  // The first tick to compute.

@@ -1,0 +1,57 @@
+// wam restore: brings a cluster back from its data folders or an archive.
+#include <fmt/format.h>
+#include <memory>
+
+#include "cli/history_options.h"
+#include "cli/operator_options.h"
+#include "commands.h"
+#include "net/members.h"
+#include "node/operator/restoration.h"
+#include "recording/history/time_text.h"
+
+namespace wam::cli {
+namespace {
+
+struct RestoreOptions {
+  HistoryOptions history;
+  std::string cluster;
+  std::vector<std::string> nodes;
+};
+
+void restore(const RestoreOptions& options) {
+  net::ClusterFile file = net::read_cluster_file(options.cluster);
+  recording::History history = options.history.open();
+  const recording::Cut cut = node::restore_cluster(file, history, options.nodes);
+  const recording::Settings& settings = file.settings;
+  fmt::print("History goes on after {} (tick {}), with network revision {}.\n",
+             recording::time_text(history.head().tick.time), cut.tick.number - 1,
+             settings.network.revision);
+  fmt::print(
+      "Give each node a copy of its data folder, or each voter a copy of the archive. Then start "
+      "it with its new bundle:\n");
+  for (const recording::Member& member : settings.members) {
+    fmt::print(
+        "  {} to {}{}\n",
+        (std::filesystem::path(options.cluster).parent_path() / "bundles" / member.name).string(),
+        net::address_text(member), member.voter ? ", a voter" : "");
+  }
+  if (!options.nodes.empty()) {
+    fmt::print("Stations, consumers and operators need new bundles too, for the new addresses.\n");
+  }
+}
+
+}  // namespace
+
+void add_restore_command(CLI::App& app) {
+  const auto options = std::make_shared<RestoreOptions>();
+  CLI::App* command = app.add_subcommand(
+      "restore", "Make bundles with which a cluster that is gone goes on from a copy of its data");
+  options->history.add_folders_to(*command);
+  add_cluster_option(*command, options->cluster);
+  command->add_option("--node", options->nodes, "Once for each node that has a new address")
+      ->allow_extra_args(false)
+      ->type_name("NAME=HOST[:PORT][@ZONE]");
+  command->callback([options] { restore(*options); });
+}
+
+}  // namespace wam::cli

@@ -1,0 +1,78 @@
+#include "node/operator/history_note.h"
+
+#include <optional>
+
+#include "base/error.h"
+#include "recording/lineage.h"
+#include "recording/whole_file.h"
+
+namespace wam::node {
+namespace {
+
+using recording::Branch;
+
+constexpr Format kNoteFormat{{'W', 'H', 'N'}, 1, Versions::kEditions};
+constexpr engine::TickNumber kTicksBetweenNotes = 2s / engine::kTickLength;
+
+struct Note {
+  std::uint64_t cluster = 0;
+  recording::Lineage lineage;
+  engine::TickNumber seen = 0;
+  std::optional<Branch> newest_break;
+};
+
+std::filesystem::path path_of(const net::ClusterFile& file) {
+  return file.path.parent_path() / "history-seen";
+}
+
+// It only adds to what status says, so a folder that cannot be used is no reason to fail.
+Note read_note(const net::ClusterFile& file) {
+  try {
+    const auto note =
+        recording::read_value<Note>(recording::real_file_system(), path_of(file), kNoteFormat);
+    return note && note->cluster == file.settings.cluster ? *note : Note{};
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+void write_note(const net::ClusterFile& file, const Note& note) {
+  try {
+    recording::replace_file(recording::real_file_system(), path_of(file), kNoteFormat,
+                            serial::encode(note));
+  } catch (const Error&) {
+    return;
+  }
+}
+
+}  // namespace
+
+void mark_break(const net::ClusterFile& file, cluster::NodeStatus& status) {
+  recording::Lineage& lineage = status.lineage;
+  Note note = read_note(file);
+  // Until then the newest branch may turn out to be a dead fork.
+  const bool settled =
+      status.serving && !lineage.empty() && status.settled.tick >= lineage.back().first_tick;
+  if (settled &&
+      (lineage != note.lineage || status.settled.tick >= note.seen + kTicksBetweenNotes)) {
+    const std::optional<Branch> found = recording::find_break(note.lineage, note.seen, lineage);
+    note = {file.settings.cluster, lineage, status.settled.tick, found ? found : note.newest_break};
+    write_note(file, note);
+  }
+  for (Branch& branch : lineage) {
+    if (branch == note.newest_break) {
+      branch.cause =
+          branch.first_tick == 1 ? Branch::Cause::kFoundedAgain : Branch::Cause::kRestored;
+    }
+  }
+}
+
+bool has_seen_history(const net::ClusterFile& file) { return read_note(file).seen != 0; }
+
+void copy_history_note(const net::ClusterFile& from, const net::ClusterFile& to) {
+  if (const Note note = read_note(from); note.seen != 0) {
+    write_note(to, note);
+  }
+}
+
+}  // namespace wam::node

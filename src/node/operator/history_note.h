@@ -1,0 +1,17 @@
+// Nodes whose disks have all been put back, or emptied, cannot know it. So `wam status` notes,
+// beside the cluster file, how far it has seen history go.
+#pragma once
+
+#include "cluster/status/operator_protocol.h"
+#include "net/cluster_file.h"
+
+namespace wam::node {
+
+// Marks the branch that took the place of ticks which were seen from here, as restored or as begun
+// again. Brings the note up to date, if it can be written.
+void mark_break(const net::ClusterFile& file, cluster::NodeStatus& status);
+
+[[nodiscard]] bool has_seen_history(const net::ClusterFile& file);
+void copy_history_note(const net::ClusterFile& from, const net::ClusterFile& to);
+
+}  // namespace wam::node

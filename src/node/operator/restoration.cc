@@ -1,0 +1,150 @@
+#include "node/operator/restoration.h"
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+#include "base/error.h"
+#include "net/keys.h"
+#include "net/loop.h"
+#include "net/members.h"
+#include "net/operator_client.h"
+#include "node/operator/changes.h"
+#include "node/operator/set_up.h"
+#include "recording/history/restore.h"
+#include "recording/settings_log.h"
+#include "recording/whole_file.h"
+
+namespace wam::node {
+namespace {
+
+namespace fs = std::filesystem;
+using recording::Member;
+using recording::Settings;
+
+constexpr const char* kRestoreFile = "restore";
+constexpr Duration kAnswerTime = 2s;
+
+// Two clusters would then share the stations, and give out the same `seq`.
+void require_stopped(const net::ClusterFile& file) {
+  for (const net::Answer& answer :
+       net::ask(file, file.settings.members, cluster::AskStatus{}, kAnswerTime)) {
+    if (answer.reply) {
+      throw Error(
+          "{} still runs at {}; stop every node first, or use `wam replace-node` if the cluster "
+          "is serving",
+          answer.node.name, net::address_text(answer.node));
+    }
+  }
+}
+
+void move_members(std::vector<Member>& members, const std::vector<std::string>& moves) {
+  for (const std::string& text : moves) {
+    const Member place = net::parse_member(text);
+    const auto member = std::ranges::find(members, place.name, &Member::name);
+    if (member == members.end()) {
+      throw Error("the copy has no node named '{}'; add nodes once the cluster runs", place.name);
+    }
+    member->host = place.host;
+    member->port = place.port;
+    member->zone = text.find('@') != std::string::npos ? place.zone : member->zone;
+  }
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (const auto fault = net::fault_of_member(members[i], std::span(members).first(i))) {
+      throw Error("{}", *fault);
+    }
+  }
+}
+
+// The copy may be from while a vote was passing. Those that have the reports keep theirs.
+void choose_voters(std::vector<Member>& members) {
+  const std::size_t due = std::min(members.size(), recording::kVoters);
+  std::set<std::string> zones;
+  std::set<recording::NodeId> chosen;
+  for (const bool was_voter : {true, false}) {
+    for (const Member& member : members) {
+      if (member.voter == was_voter && chosen.size() < due && zones.insert(member.zone).second) {
+        chosen.insert(member.id);
+      }
+    }
+  }
+  if (chosen.size() < due) {
+    throw Error("the nodes lie in {} zones, and it takes {} to survive the loss of one",
+                zones.size(), due);
+  }
+  for (Member& member : members) {
+    member.voter = chosen.contains(member.id);
+  }
+}
+
+// The copy may be older than the admin machine's folder, or newer.
+void add_what_is_known_here(Settings& settings, const net::ClusterFile& file) {
+  keep_revocations(settings, file.settings);
+  settings.next_node_id = std::max(settings.next_node_id, file.settings.next_node_id);
+  const recording::Retention& retention = file.settings.retention;
+  settings.retention = {std::max(settings.retention.receptions, retention.receptions),
+                        std::max(settings.retention.reports, retention.reports)};
+  if (Network network = newest_network(file); network.revision > settings.network.revision) {
+    settings.network = std::move(network);
+  }
+}
+
+void save_cut(const fs::path& folder, const recording::Cut& cut) {
+  recording::replace_file(recording::real_file_system(), folder / kRestoreFile,
+                          recording::kCutFormat, serial::encode(cut));
+}
+
+}  // namespace
+
+recording::Cut restore_cluster(net::ClusterFile& file, recording::History& history,
+                               const std::vector<std::string>& moves) {
+  net::require_authority(file);
+  if (history.newest_settings().cluster != file.settings.cluster) {
+    throw Error("these folders are not of the cluster of {}", file.path.string());
+  }
+  const Settings before = recording::settings_to_restore(history);
+  Settings settings = before;
+  move_members(settings.members, moves);
+  choose_voters(settings.members);
+  add_what_is_known_here(settings, file);
+  for (const net::Holder& holder : net::issued_keys(file)) {
+    if (holder.role == net::Role::kNode) {
+      revoke(settings, {holder.serial});
+    }
+  }
+  require_stopped(file);
+
+  const WallTime now = net::wall_now();
+  recording::log_change(before, settings, now, "wam restore");
+  std::random_device random;
+  recording::Cut cut = recording::restoring_cut(
+      history, settings, std::uniform_int_distribution<std::uint64_t>()(random), now);
+
+  file.settings = std::move(settings);
+  keep_network_in_force(file, file.settings);
+  const fs::path folder = file.path.parent_path();
+  for (const Member& member : file.settings.members) {
+    net::issue_keys(file, file, net::Role::kNode, member.name);
+    copy_node_bundle(file, member.name, folder / "bundles" / member.name);
+    save_cut(folder / "bundles" / member.name, cut);
+  }
+  save_cut(folder, cut);
+  net::write_cluster_file(file);
+  return cut;
+}
+
+std::optional<recording::Cut> restoring_cut_of(const net::ClusterFile& file) {
+  const fs::path path = file.path.parent_path() / kRestoreFile;
+  if (!fs::is_regular_file(path)) {
+    return std::nullopt;
+  }
+  auto cut = recording::read_value<recording::Cut>(recording::real_file_system(), path,
+                                                   recording::kCutFormat);
+  if (!cut || !cut->settings || cut->settings->lineage.empty() ||
+      cut->settings->cluster != file.settings.cluster) {
+    throw Error("{}: is damaged, or another cluster's; copy the bundle again", path.string());
+  }
+  return cut;
+}
+
+}  // namespace wam::node

@@ -1,0 +1,175 @@
+#include "recording/history/archive.h"
+
+#include "base/error.h"
+#include "recording/history/restore.h"
+#include "recording/history/test_folders.h"
+
+namespace wam::recording {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class Archives : public Folders {
+ protected:
+  TickRange add(const TimeRange& times, const Path& folder = "archive") {
+    History history = open();
+    return archive(history, times, disk, folder, [](const engine::Tick&) {});
+  }
+
+  // The first and last tick of the stored reports. Throws at a hole.
+  std::array<TickNumber, 2> published(const std::vector<Path>& folders = {"archive"}) {
+    History history = open(folders);
+    std::vector<TickNumber> ticks;
+    read_published(history, {}, [&](const auto&, const engine::Publication& publication) {
+      ticks.push_back(publication.tick.number);
+    });
+    return {ticks.front(), ticks.back()};
+  }
+
+  void store_with_checkpoints(std::initializer_list<TickNumber> ticks) {
+    store("n1", cuts);
+    for (const TickNumber tick : ticks) {
+      store_checkpoint(fmt::format("n{}", 1 + tick / 30 % 3), cuts[tick - 1]);
+    }
+  }
+};
+
+TEST_F(Archives, AnEarlierOrWiderRangeIsAdded) {
+  store_with_checkpoints({20, 40, 70});
+  add({at(75), at(80)});
+  EXPECT_EQ(add({at(45), at(50)}).first, 40U);
+  EXPECT_EQ(exported(open({"archive"})), receptions_of(40, 79));
+  add({at(25), at(90)});
+  EXPECT_EQ(replayed(open({"archive"})), (std::array<TickNumber, 3>{21, 89, 69}));
+  add({std::nullopt, at(10)});
+  disk.lose_power();
+  EXPECT_EQ(exported(open({"archive"})), receptions_of(1, 89));
+  EXPECT_EQ(published(), (std::array<TickNumber, 2>{1, 89}));
+}
+
+TEST_F(Archives, OneThatIsInterruptedAtAnyMomentIsWholeAndCanBeFinished) {
+  store_with_checkpoints({20, 70});
+  add({at(75), at(80)});
+  const auto before = disk.snapshot();
+  for (int operations = 0;; ++operations) {
+    disk.restore(before);
+    disk.fail_after(operations);
+    bool finished = true;
+    try {
+      add({at(25), at(95)});
+    } catch (const Error&) {
+      finished = false;
+    }
+    disk.fail_after(-1);
+    disk.lose_power();
+    EXPECT_GE(published()[1], 79U);
+    EXPECT_NO_THROW(replayed(open({"archive"})));
+    add({at(25), at(95)});
+    ASSERT_EQ(exported(open({"archive"})), receptions_of(20, 94)) << operations;
+    ASSERT_EQ(published(), (std::array<TickNumber, 2>{20, 94})) << operations;
+    if (finished) {
+      break;
+    }
+  }
+}
+
+TEST_F(Archives, ARangeThatCannotBeGivenIsAnError) {
+  cuts = sample::chain(kSpanTicks + 50);
+  store_with_checkpoints({20});
+  store_checkpoint("n1", cuts[kSpanTicks + 9]);
+  add({at(30), at(40)}, "early");
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  add({at(kSpanTicks + 20), at(kSpanTicks + 30)});
+  EXPECT_THAT(
+      [&] {
+        add({at(30), at(kSpanTicks + 30)});
+      },
+      ThrowsMessage<Error>(HasSubstr("expired")));
+  EXPECT_THAT(
+      [&] {
+        add({std::nullopt, at(kSpanTicks + 30)}, "early");
+      },
+      ThrowsMessage<Error>(HasSubstr("expired")));
+  EXPECT_THROW(add({at(9000), at(9100)}), Error);
+  EXPECT_THROW(add({at(kSpanTicks + 20), std::nullopt}), Error);
+}
+
+TEST_F(Archives, ReportsThatWereNotStoredYetLeaveNoHole) {
+  store("n1", std::span(cuts).first(60), 40);
+  add({std::nullopt, at(200)});
+  EXPECT_THAT(notes, HasSubstr("20 ticks had no stored reports"));
+  EXPECT_EQ(published(), (std::array<TickNumber, 2>{1, 60}));
+  store("n1", cuts);
+  add({std::nullopt, at(200)});
+  EXPECT_EQ(published(), (std::array<TickNumber, 2>{1, 100}));
+}
+
+TEST_F(Archives, ALastCutThatWasNeverSettledIsReplaced) {
+  store("n1", std::span(cuts).first(60), 40);
+  add({std::nullopt, at(200)});
+  cuts.resize(59);
+  while (cuts.size() < 100) {
+    cuts.push_back(sample::cut_after(&cuts.back(), 2));
+  }
+  store("n1", cuts);
+  EXPECT_EQ(add({std::nullopt, at(200)}).first, 60U);
+  History history = open({"archive"});
+  EXPECT_EQ(history.cut(60), cuts[59]);
+  EXPECT_EQ(history.available_publications(60, 60).at(0), sample::publication(60));
+}
+
+TEST_F(Archives, OneThatStartsLaterThanTheNodesDataHidesNoneOfIt) {
+  store_with_checkpoints({70});
+  add({at(75), at(80)});
+  EXPECT_EQ(exported(open({"archive", "n1", "n2", "n3"})), receptions_of(1, 100));
+  EXPECT_EQ(published({"archive", "n1"}), (std::array<TickNumber, 2>{1, 100}));
+}
+
+TEST_F(Archives, SeveralAreReadAcrossTheirGapsAndEpochs) {
+  cuts.resize(50);
+  while (cuts.size() < 100) {
+    cuts.push_back(sample::cut_after(&cuts.back(), 2));
+  }
+  store_with_checkpoints({20, 70});
+  add({at(25), at(30)}, "first");
+  add({at(75), at(80)}, "second");
+  std::vector<Reception> all = receptions_of(20, 29);
+  std::ranges::copy(receptions_of(70, 79), std::back_inserter(all));
+  EXPECT_EQ(exported(open({"second", "first"})), all);
+  EXPECT_THAT(notes, HasSubstr("ticks 30 to 69 have expired"));
+  EXPECT_EQ(replayed(open({"second", "first"})), (std::array<TickNumber, 3>{21, 79, 18}));
+}
+
+using Restore = Archives;
+
+TEST_F(Restore, ItsCutFollowsTheCopyAndNeverVoidsLaterHistory) {
+  store_with_checkpoints({20});
+  add({at(25), at(60)});
+  History copy = open({"archive"});
+  const Cut cut = restoring_cut(copy, settings_to_restore(copy), 7, at(5000));
+  EXPECT_EQ(cut.floors, (Floors{20, 20}));
+
+  Recording newer(disk, "n1");
+  EXPECT_THAT([&] { add_restoring_cut(newer, cut); }, ThrowsMessage<Error>(HasSubstr("goes on")));
+  EXPECT_EQ(newer.head(), cuts.back());
+
+  Recording node(disk, "archive");
+  add_restoring_cut(node, cut);
+  const Cut next = sample::cut_after(&cut, cut.epoch + 1);
+  node.append_cuts({&next, 1});
+  add_restoring_cut(node, cut);
+  EXPECT_EQ(open({"archive"}).available_cuts(59, 100), (std::vector{cuts[58], cut, next}));
+  EXPECT_THROW(add_restoring_cut(node, restoring_cut(copy, {}, 8, at(6000))), Error);
+}
+
+TEST_F(Restore, RefusesACopyThatCannotBeComputedToItsEnd) {
+  store("n1", std::span(cuts).first(60));
+  Recording(disk, "n1").append_cuts(std::span(cuts).subspan(60));
+  History copy = open();
+  EXPECT_THAT([&] { static_cast<void>(settings_to_restore(copy)); },
+              ThrowsMessage<Error>(HasSubstr("of tick 61")));
+}
+
+}  // namespace
+}  // namespace wam::recording

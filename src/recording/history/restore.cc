@@ -1,0 +1,83 @@
+#include "recording/history/restore.h"
+
+#include <algorithm>
+
+#include "base/contains.h"
+#include "base/error.h"
+#include "recording/history/replay.h"
+#include "recording/history/time_text.h"
+#include "recording/lineage.h"
+
+namespace wam::recording {
+namespace {
+
+// Past any epoch that the cluster can have reached between the copy and its loss, so that neither
+// a client nor an old disk takes that lost history for the newer.
+constexpr std::uint32_t kEpochsPassedOver = 1000;
+
+}  // namespace
+
+Settings settings_to_restore(History& history) {
+  history.require_nothing_after_head();
+  const TickNumber last = history.head().tick.number;
+  TickRange range{last + 1, last};
+  const StartingPoint start = starting_point(history, range, false);
+  range.first = start.first;
+
+  Settings settings = history.newest_settings();
+  const std::vector<Skip> skips = history.skips_in(range);
+  CutReader cuts(history, range);
+  while (const std::optional<Cut> cut = cuts.next()) {
+    if (cut->settings && cut->settings->since > settings.since) {
+      settings = *cut->settings;
+    }
+    if (!contains(skips, Skip{cut->tick.number, kTrafficStage, cut->engine_version})) {
+      history.each_block(*cut, [](const engine::Traffic&) {});
+    }
+  }
+  return settings;
+}
+
+Cut restoring_cut(const History& history, Settings settings, std::uint64_t branch, WallTime now) {
+  const Cut& last = history.head();
+  Cut cut{.tick = {last.tick.number + 1, last.tick.time + 1ms},
+          .epoch = std::max(last.epoch, settings.since.epoch) + kEpochsPassedOver,
+          .parent = last.hash(),
+          .engine_version = last.engine_version,
+          .upgrade = last.upgrade && !last.upgrade->ledger ? last.upgrade : std::nullopt,
+          .floors = last.floors.at_least({history.kept(&Floors::receptions).back().first,
+                                          history.kept(&Floors::reports).back().first}),
+          .rising_since = last.rising_since};
+  settings.since = cut.position();
+  add_branch(settings.lineage, branch, last.tick, {cut.tick.number, now}, Branch::Cause::kRestored);
+  cut.settings = std::move(settings);
+  return cut;
+}
+
+void add_restoring_cut(Recording& recording, const Cut& cut) {
+  const Settings& settings = cut.settings.value();
+  const Branch& branch = settings.lineage.back();
+  const std::optional<Settings> stored = recording.settings();
+  const std::optional<Cut> head = recording.head();
+  if (stored && stored->cluster != settings.cluster) {
+    throw Error("the data folder belongs to another cluster than the cluster file");
+  }
+  if (stored && contains(stored->lineage, branch)) {
+    return;
+  }
+  const bool has_it = head && (stored ? *head == cut : head->position() >= cut.position());
+  if (head && !has_it &&
+      (head->epoch >= cut.epoch ||
+       (head->tick.number >= cut.tick.number && head->tick.time > branch.after))) {
+    throw Error(
+        "the data folder goes on to {}, and this bundle is from a restore of a copy that ends at "
+        "{}; name this folder to `wam restore` too, or start on the copy or an empty folder",
+        time_text(head->tick.time), time_text(branch.after));
+  }
+  if (!has_it) {
+    recording.append_cuts({&cut, 1});
+  }
+  recording.save_settings(settings);
+}
+
+}  // namespace wam::recording

@@ -1,0 +1,161 @@
+// Backup and restore, as docs/backup.md describes them.
+#include <fmt/core.h>
+#include <boost/json/parse.hpp>
+#include <csignal>
+#include <sstream>
+
+#include "geo/network_csv.h"
+#include "net/loop.h"
+#include "net/members.h"
+#include "net/operator_client.h"
+#include "workbench.h"
+
+namespace wam::operations {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+
+class Restore : public Workbench {
+ protected:
+  // Leaves a cluster that has reported, and whose settings are no longer its first.
+  void SetUp() override {
+    fs::remove_all(path("net"));
+    ASSERT_EQ(wam("sim small --seed 1 --seconds 6 --out net").code, 0);
+    up_ = up();
+    must("network save edited");
+    Network network = read_network(path("edited"));
+    network.airports.push_back({"new strip", network.stations.front().position, 5});
+    replace_network(path("edited"), network);
+    must("network apply edited");
+    must("issue consumer thief --out thief");
+    must("revoke consumer thief");
+    must("play net");
+  }
+
+  void stop_all() {
+    ::kill(up_, SIGTERM);
+    ASSERT_EQ(ending_of_one(), "up exited with code 0");
+  }
+
+  void copy(const std::string& from, const std::string& to) const {
+    fs::remove_all(path(to));
+    fs::copy(path(from), path(to), fs::copy_options::recursive);
+  }
+
+  [[nodiscard]] std::string new_addresses() const {
+    return fmt::format("--node n1=127.0.0.1:{} --node n2=127.0.0.1:{} --node n3=127.0.0.1:{}",
+                       port_of(4), port_of(5), port_of(2));
+  }
+
+  void start_bundles() {
+    for (const std::string name : {"n1", "n2", "n3"}) {
+      start_from_bundle("d/bundles/" + name, name);
+    }
+  }
+
+  [[nodiscard]] std::vector<std::int64_t> seqs(const std::string& arguments) const {
+    const Result replayed = wam("replay " + arguments);
+    EXPECT_EQ(replayed.code, 0);
+    std::vector<std::int64_t> all;
+    std::istringstream lines(replayed.text);
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with('{')) {
+        all.push_back(boost::json::parse(line).at("seq").as_int64());
+      }
+    }
+    return all;
+  }
+
+  // `copy` is what it was restored from, and `node` the one data folder that is then read.
+  void expect_carried_on(const std::string& copy, const std::string& node) {
+    ASSERT_TRUE(becomes_healthy());
+    EXPECT_THAT(operate("status").text,
+                AllOf(HasSubstr("warning: history was restored"), HasSubstr("network revision 2"),
+                      Not(HasSubstr("problem"))));
+    EXPECT_TRUE(net::is_shut_out(net::current_settings(file()),
+                                 net::read_holder(path("thief/keys/consumer/certificate.crt"))));
+    must("play net");
+    const std::vector<std::int64_t> before = seqs(copy);
+    const std::vector<std::int64_t> all = seqs(node);
+    ASSERT_FALSE(before.empty());
+    ASSERT_GT(all.size(), before.size());
+    EXPECT_EQ(all.front(), before.front());
+    EXPECT_EQ(all.back() - all.front() + 1, std::ssize(all));
+  }
+
+  // It starts at a checkpoint after the first tick, and has reports after that.
+  void archive_the_end() {
+    ASSERT_TRUE(eventually([&] { return !fs::is_empty(path("d/n1/checkpoints")); }));
+    const auto now = [] { return net::wall_now().ns; };
+    const std::int64_t from = now();
+    must("play net");
+    const Result made =
+        wam(fmt::format("archive d/n1 d/n2 d/n3 --from {} --to {} --out archive", from, now()));
+    ASSERT_EQ(made.code, 0) << made.text;
+    ASSERT_THAT(made.text, Not(HasSubstr("(ticks 1 to")));
+  }
+
+ private:
+  pid_t up_ = 0;
+};
+
+TEST_F(Restore, FromDataFoldersAtNewAddresses) {
+  EXPECT_THAT(operate("restore d/n1 d/n2 d/n3").text, HasSubstr("still runs"));
+  stop_all();
+  must("restore d/n1 d/n2 d/n3 " + new_addresses());
+  copy("d/n1", "d/bundles/n1/data");
+  copy("d/n2", "d/bundles/n2/data");
+  start_bundles();
+  expect_carried_on("d/n1 d/n2 d/n3", "d/bundles/n3/data");
+  EXPECT_THAT(operate("changes").text, HasSubstr("move node n1"));
+}
+
+TEST_F(Restore, FromAnArchiveOnOneNodeWithARevocationThatCameAfterIt) {
+  archive_the_end();
+  must("issue consumer late --out late");
+  must("revoke consumer late");
+  stop_all();
+  must("restore archive " + new_addresses());
+  copy("archive", "d/bundles/n2/data");
+  start_bundles();
+  expect_carried_on("archive", "d/bundles/n1/data");
+  EXPECT_TRUE(net::is_shut_out(net::current_settings(file()),
+                               net::read_holder(path("late/keys/consumer/certificate.crt"))));
+}
+
+TEST_F(Restore, AnArchivePutBackByHandMakesAWholeClusterAndStatusNamesTheBreak) {
+  archive_the_end();
+  const auto tick = [&] {
+    return boost::json::parse(operate("status --json").text).at("tick").as_int64();
+  };
+  const std::int64_t archived = tick();
+  ASSERT_TRUE(eventually([&] { return tick() > archived + 100; }));
+  stop_all();
+  copy("archive", "d/n1");
+  fs::remove_all(path("d/n2"));
+  fs::remove_all(path("d/n3"));
+  up();
+  expect_carried_on("archive", "d/n3");
+}
+
+TEST_F(Restore, AStopIsNoBreakAndEmptyDisksAre) {
+  stop_all();
+  const pid_t again = up();
+  EXPECT_THAT(operate("status").text,
+              AllOf(HasSubstr("history began at"), Not(HasSubstr("warning: history"))));
+  ::kill(again, SIGTERM);
+  ASSERT_EQ(ending_of_one(), "up exited with code 0");
+  for (const char* node : {"d/n1", "d/n2", "d/n3"}) {
+    fs::remove_all(path(node));
+  }
+  up();
+  EXPECT_THAT(operate("status").text, HasSubstr("warning: history began again"));
+  must("issue operator other --out other");
+  EXPECT_THAT(wam("status --json --cluster other/cluster.toml").text, HasSubstr("founded_again"));
+}
+
+}  // namespace
+}  // namespace wam::operations
