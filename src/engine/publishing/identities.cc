@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "engine/cadence.h"
 #include "engine/tiles/tiling.h"
 
 namespace wam::engine {
@@ -14,14 +13,16 @@ constexpr double kPartingLogOdds = 0;
 
 }  // namespace
 
-// Two slots can pass between a track's reports with only one of them empty.
-bool Identities::Known::is_current(WallTime reported, WallTime now) const {
-  return now - reported < 2 * interval + kOldestReport;
+// Two slots can pass between reports with neither of them empty.
+bool Identities::Known::is_current(WallTime now) const {
+  return now - last.time < 2 * interval + kOldestReport;
 }
 
+// A track that has let a whole slot pass is taken as lost.
 bool Identities::Known::is_followed_by(TileId tile, WallTime now) const {
   return std::ranges::any_of(feeders, [&](const Feeder& feeder) {
-    return feeder.track.first == tile && is_current(feeder.time, now);
+    const WallTime slot = feeder.time - Duration{feeder.time.ns} % interval;
+    return feeder.track.first == tile && now - slot < 2 * interval + kOldestReport;
   });
 }
 
@@ -34,7 +35,6 @@ Identities::Identities(const Ledger& ledger) {
                              .lon_e6 = seen->lon_e6,
                              .pressure_alt_ft = seen->pressure_alt_ft,
                              .squawk = seen->squawk});
-      known.interval = slot_length(Airspace::kEnRoute);
     }
   }
 }
@@ -90,7 +90,7 @@ std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState
       best = &known;
       best_log_odds = log_odds;
     }
-    doubtful |= known.is_current(known.last.time, state.time) && may_overlap(known.last, state);
+    doubtful |= known.is_current(state.time) && may_overlap(known.last, state);
   }
   if (best != nullptr) {
     return best;

@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "engine/cadence.h"
 #include "engine/calibration/context.h"
 #include "engine/publishing/ledger.h"
 #include "engine/publishing/track_match.h"
@@ -54,10 +55,10 @@ class Identities {
     Target target;
     TrackState last;  // As published.
     TileTrack last_from;
-    Duration interval{};
+    Duration interval = slot_length(Airspace::kEnRoute);
     boost::container::small_vector<Feeder, 2> feeders;
 
-    [[nodiscard]] bool is_current(WallTime reported, WallTime now) const;
+    [[nodiscard]] bool is_current(WallTime now) const;
     [[nodiscard]] bool is_followed_by(TileId tile, WallTime now) const;
   };
 
