@@ -33,6 +33,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Adding fields to stored and public values](editions.md)
 - [Commands that destroyed things unasked](no-silent-destruction.md)
 - [Settling cuts, and starting etcd afresh](epochs.md)
+- [Naming the electors in each cut](electorate.md)
 - [Running etcd inside a node](etcd.md)
 - [The length of a tick](tick-length.md)
 - [Lanes by hash against lanes by geography](lanes-by-hash-or-geography.md)
