@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import json
 import math
+import shutil
 import subprocess
 import sys
 import time
@@ -41,6 +42,8 @@ def fly(options: argparse.Namespace, folder: Path, cluster: LocalCluster) -> Non
         cluster.stop()
         stop(feed)
         cluster.wam = options.next
+        for name, path in cluster.folders.items():
+            shutil.copytree(path, folder / "kept" / name)
         for name in cluster.folders:
             cluster.restart(name)
         feed = start(options.wam, "feed", *to_cluster, log=log, out=folder / "after.jsonl")
@@ -79,6 +82,11 @@ def count_mixed_up(before: list[Report], after: list[Report]) -> int:
     return int(moved + reused + backdated + (after[0]["seq"] <= before[-1]["seq"]))
 
 
+def kept_in(folder: Path) -> list[Path]:
+    """The copies from before the upgrade. The old program may not read what the new one writes."""
+    return sorted((folder / "kept").iterdir())
+
+
 def count_unequal(options: argparse.Namespace, folder: Path, nodes: list[Path]) -> int:
     switch_ns = find_switch_ns(options.next, nodes)
     before, after = (read_feed(folder / name) for name in ("before.jsonl", "after.jsonl"))
@@ -88,7 +96,7 @@ def count_unequal(options: argparse.Namespace, folder: Path, nodes: list[Path]) 
     harness.run(options.next, "archive", *nodes, *everything, "--out", folder / "archive")
     unequal = 0
     for what, program, sources, choice, expected in (
-        ("the old program, before the switch", options.wam, nodes, f"--to={switch_ns}", before),
+        ("the old program, on the copies", options.wam, kept_in(folder), everything[0], before),
         ("the new program, after it", options.next, nodes, f"--from={switch_ns}", after),
         ("the stored reports", options.next, nodes, "--published", stored),
         ("the archive, after it", options.next, [folder / "archive"], f"--from={switch_ns}", after),
@@ -106,12 +114,14 @@ def explain(program: Path, nodes: list[Path], report: Report) -> subprocess.Comp
     return subprocess.run([program, "explain", *nodes, *query], capture_output=True, text=True)
 
 
-def count_unexplained(options: argparse.Namespace, nodes: list[Path], *reports: Report) -> int:
+def count_unexplained(
+    options: argparse.Namespace, kept: list[Path], nodes: list[Path], *reports: Report
+) -> int:
     old, new = reports
     release = subprocess.run([options.wam, "--version"], capture_output=True, text=True).stdout
     refusal = explain(options.next, nodes, old).stderr
     print(f"the new program, asked to explain an old report: {refusal.strip()}")
-    failures = [done.stderr for done in (explain(options.wam, nodes, old),
+    failures = [done.stderr for done in (explain(options.wam, kept, old),
                                          explain(options.next, nodes, new)) if done.returncode]
     print(f"each program explains its own report: {failures or 'yes'}")
     return len(failures) + (f"wam {release.strip()}" not in refusal)
@@ -129,7 +139,8 @@ def measure(options: argparse.Namespace, folder: Path) -> int:
         harness.fail(f"{len(before)} reports before the upgrade, and {len(after)} after it")
     nodes = list(cluster.folders.values())
     faults = count_mixed_up(before, after) + count_unequal(options, folder, nodes)
-    faults += count_unexplained(options, nodes, before[len(before) // 2], after[len(after) // 2])
+    samples = before[len(before) // 2], after[len(after) // 2]
+    faults += count_unexplained(options, kept_in(folder), nodes, *samples)
     lost = count_lost(options.next, folder, nodes)
     print(f"{lost} acknowledged receptions lost")
     return 1 if faults + lost else 0
