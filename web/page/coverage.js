@@ -90,7 +90,7 @@ export class CoverageLayer {
     if (!coverage || heightM !== this.#heightM) {
       return;
     }
-    this.#key = coverage.key;
+    this.#key = coverage.key === key ? key : 'outdated';
     this.#layer?.remove();
     this.#layer = L.geoJSON(coverage.cells, {
       style: styleOf,
@@ -101,6 +101,7 @@ export class CoverageLayer {
       byId('coverage-cell').textContent = describe(cell, this.#map.scene.ground);
     });
     this.#layer.on('mouseout', () => { byId('coverage-cell').textContent = ''; });
-    refresh(legend, legendOf(coverage, this.#map.scene.ground));
+    const outdated = coverage.key === key ? [] : [toned('warn', 'The network has changed since.')];
+    refresh(legend, [...legendOf(coverage, this.#map.scene.ground), ...outdated]);
   }
 }

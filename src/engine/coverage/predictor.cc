@@ -182,7 +182,7 @@ std::optional<Prediction> CoveragePredictor::at(const Geodetic& aircraft) const 
     sights.resize(std::min(sights.size(), kCandidatesPerHearer * model_.stations_hearing));
     leave_out_those_down(sights);
     const std::optional<double> error = error_m(sights, landscape.islands);
- if (error && *error <= kPromisedErrorM) {
+    if (error && *error <= kPromisedErrorM) {
       errors_m.push_back(*error);
       for (const Loss loss : blinding_losses(sights, landscape.islands)) {
         ++times_blinding[loss];
