@@ -8,13 +8,13 @@ from pathlib import Path
 import fault_log
 import layout
 from delivery import Delivery
-from fault_checks import excused_spans, fault_table, no_silence, on_time
+from fault_checks import excused_spans, fault_table, no_gap, no_silence, on_time, overload_spans
 from feed import Feed
 from feed_checks import check_feed
 from field_checks import check_fields
 from log_checks import no_breakdown
 from matching import Matches
-from status_checks import honest_status
+from status_checks import check_status, read_answers
 from stream_checks import check_digests, check_visits
 from truth import Truth
 from truth_checks import check_against_truth
@@ -29,11 +29,12 @@ def check(record: Path) -> tuple[list[Verdict], list[str]]:
     feed = Feed(record / layout.STEADY_FEED)
     matches = Matches(truth, feed)
     delivery = Delivery(truth, feed, matches)
-    verdicts = [*check_digests(record), check_visits(record, feed, excused),
+    answers = read_answers(record)
+    verdicts = [*check_digests(record, feed, answers), check_visits(record, feed, excused),
                 *check_feed(record, feed), *check_against_truth(feed, matches, delivery),
                 *check_fields(truth, feed, matches), on_time(feed, excused),
-                no_silence(delivery, excused), honest_status(record, feed, faults),
-                no_breakdown(record)]
+                no_silence(delivery, excused + overload_spans(faults)), no_gap(feed, truth, faults),
+                *check_status(record, answers, feed, faults), no_breakdown(record)]
     return verdicts, fault_table(feed, delivery, faults)
 
 

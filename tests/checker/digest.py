@@ -2,12 +2,13 @@
 """Reduces a stream of receptions or reports to a few kilobytes that can be compared elsewhere.
 
 A digest maps a bucket to its number of lines and the sum of their CRC-32s. Receptions are bucketed
-by the second of `delivered_ns`, in any order. Reports are bucketed by their place in the stream,
-which also seeds each CRC, so their order counts.
+by the second of `delivered_ns`, in any order. Reports are bucketed by `seq`. Each one's CRC is
+seeded by its step from the `seq` before, so their order counts.
 """
 
 import argparse
 import json
+import re
 import sys
 import zlib
 from dataclasses import dataclass, field
@@ -16,11 +17,12 @@ from typing import IO, Iterable, Iterator
 
 import numpy as np
 
-VERSION = 1
+VERSION = 2
 CHUNK_BYTES = 1 << 19
 REPORTS_PER_BUCKET = 1000
 TIME_DIGITS = 19  # From the year 2001 to 2286.
 SECOND_DIGITS = 10
+SEQ = re.compile(rb'{"seq":(\d+),')
 
 
 @dataclass
@@ -87,10 +89,20 @@ def without_receipt(line: bytes) -> bytes:
     return published + b"}" if found else line.rstrip(b"\n")
 
 
+def seq_of(line: bytes) -> int:
+    """0 if the line has none."""
+    found = SEQ.match(line)
+    return int(found[1]) if found else 0
+
+
 def of_reports(lines: Iterable[bytes]) -> Digest:
     digest = Digest()
-    for place, line in enumerate(lines):
-        digest.add(place // REPORTS_PER_BUCKET, 1, zlib.crc32(without_receipt(line), place))
+    last = None
+    for line in lines:
+        seq = seq_of(line)
+        step = 1 if last is None else seq - last
+        digest.add((seq - 1) // REPORTS_PER_BUCKET, 1, zlib.crc32(without_receipt(line), step))
+        last = seq
     return digest
 
 

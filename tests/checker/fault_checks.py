@@ -6,9 +6,10 @@ import numpy as np
 
 import layout
 from delivery import DEADLINE_NS, EN_ROUTE_S, WINDOW_S, Delivery, Tally
-from fault_log import RETURN_NS, Fault, is_single
+from fault_log import OVERLOAD, RETURN_NS, Fault, failures, is_single
 from feed import Feed
 from geometry import Flags, Integers
+from truth import Truth
 from verdict import Verdict, culprits
 
 # From a window's start to the end of its last slot, since a slot counts at its middle.
@@ -17,6 +18,7 @@ ALWAYS = [(0, 2**62)]
 SILENT_PERCENT = 50
 GOAL_POINTS = 0.5
 GOAL_AGE_MS = 750
+FIRST_REPORT_NS = 15 * layout.SECOND_NS
 
 Spans = list[tuple[int, int]]
 
@@ -26,9 +28,15 @@ def excused_spans(faults: list[Fault]) -> Spans:
     spans = []
     for fault in faults:
         if not is_single(fault, faults):
-            end_ns = max(other.end_ns for other in faults if other.start_ns <= fault.start_ns)
+            end_ns = max(other.end_ns for other in failures(faults)
+                         if other.start_ns <= fault.start_ns)
             spans.append((fault.start_ns, end_ns + RETURN_NS))
     return spans
+
+
+def overload_spans(faults: list[Fault]) -> Spans:
+    """When reports may be fewer, though never late or absent."""
+    return [(fault.start_ns, fault.over_ns) for fault in faults if fault.kind == OVERLOAD]
 
 
 def touches(starts_ns: Integers, ends_ns: Integers, spans: Spans) -> Flags:
@@ -44,6 +52,35 @@ def on_time(feed: Feed, excused: Spans) -> Verdict:
     oldest_ms = feed.age_ns[held].max(initial=0) / layout.MILLISECOND_NS
     return Verdict("on_time", not late.any(),
                    f"{culprits(feed, late, 'are over 1.5 s old')}; the oldest {oldest_ms:.0f} ms")
+
+
+def silences(feed: Feed, end_ns: int) -> tuple[Integers, Integers]:
+    """The start and end of each wait for the next report, until the traffic ends."""
+    times_ns = np.append(feed.received_ns, end_ns)
+    return times_ns[:-1], times_ns[1:]
+
+
+def no_gap(feed: Feed, truth: Truth, faults: list[Fault]) -> Verdict:
+    starts_ns, ends_ns = silences(feed, int(truth.time_ns[-1]))
+    lengths_ns = ends_ns - starts_ns
+    long = lengths_ns > 100 * layout.MILLISECOND_NS
+    starts_ns, ends_ns, lengths_ns = starts_ns[long], ends_ns[long], lengths_ns[long]
+    limits_ns = np.full(len(starts_ns), DEADLINE_NS)
+    for start_ns, end_ns in excused_spans(faults):
+        limits_ns[touches(starts_ns, ends_ns, [(start_ns, end_ns)]) & (ends_ns < end_ns)] = 2**62
+    for fault in faults:
+        if fault.silence_ms:
+            during = touches(starts_ns, ends_ns, [(fault.start_ns, fault.over_ns)])
+            limits_ns[during] = np.minimum(limits_ns[during],
+                                           fault.silence_ms * layout.MILLISECOND_NS)
+    wrong = lengths_ns > limits_ns
+    found = [f"{length_ns / 1e9:.1f} s at {(start_ns - truth.start_ns) / 1e9:.1f} s"
+             for start_ns, length_ns in zip(starts_ns[wrong], lengths_ns[wrong])]
+    first_ns = int(feed.received_ns.min(initial=2**62)) - truth.start_ns
+    return Verdict("no_gap", not found and first_ns <= FIRST_REPORT_NS,
+                   f"{len(found)} silences are too long{examples(found)}; the longest with a limit "
+                   f"was {lengths_ns[limits_ns < 2**62].max(initial=0) / 1e6:.0f} ms; "
+                   f"the first report took {first_ns / 1e9:.1f} s")
 
 
 def worst_window(tally: Tally, excused: Spans, if_none: float) -> float:

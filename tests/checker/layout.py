@@ -14,6 +14,7 @@ BEACON_RECEPTIONS = "beacon-receptions.csv"
 FAULTS = "faults.csv"
 STEADY_FEED = "steady.jsonl"
 STATUS = "status.jsonl"
+TROUBLE = "trouble.txt"  # Why the injector could not go on, if it could not.
 
 # Of these there are several. The star is a name.
 EXPORTS = "export-*.digest"

@@ -1,92 +1,86 @@
-#!/usr/bin/python3
-"""Makes a record on this machine, with a cluster under load and random faults, and checks it."""
+"""Makes a record on this machine, with a cluster under load and a drill, and checks it."""
 
 import argparse
 import contextlib
+import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 from typing import Iterator
 
-import fault_log
 import layout
-from injector import Injector, LocalCluster
+from drills import DRILLS, Drill
+from injector import Injector
+from status_checks import VERDICT_NS
+from testbed import Testbed, Trouble
 
 CALM_START_S = 25
-CALM_END_S = 25
-LAST_REPORTS_S = 3
+CALM_END_S = 45  # For the last round to end under load.
+BLIND_END_S = VERDICT_NS / layout.SECOND_NS + 2
 
 
-def start(script: str, options: argparse.Namespace, *arguments: str) -> subprocess.Popen[bytes]:
-    """Starts one of the commands that make a record, with its log in the record."""
-    with open(options.record / f"{script}.log", "wb") as log:
-        return subprocess.Popen([sys.executable, Path(__file__).with_name(f"{script}.py"),
-                                 options.record, f"--wam={options.wam}", *arguments],
-                                stdout=log, stderr=log)
+def script(name: str, options: argparse.Namespace) -> list[str]:
+    return [sys.executable, "-B", str(Path(__file__).with_name(f"{name}.py")), str(options.record)]
 
 
 @contextlib.contextmanager
-def ended_afterwards(process: subprocess.Popen[bytes]) -> Iterator[subprocess.Popen[bytes]]:
-    with process:
+def running(name: str, options: argparse.Namespace, bed: Testbed,
+            *arguments: str) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs one of the commands that make a record, with its log in the record."""
+    command = [*bed.outside, *script(name, options), f"--wam={options.wam}",
+               f"--cluster={bed.file}", *arguments]
+    with open(options.record / f"{name}.log", "wb") as log, subprocess.Popen(
+            command, stdout=log, stderr=log, start_new_session=True) as process:
         try:
             yield process
         finally:
             process.terminate()
 
 
-@contextlib.contextmanager
-def running_cluster(options: argparse.Namespace, data: Path) -> Iterator[LocalCluster]:
-    """Ends by killing every node, so that nothing is saved by a clean shutdown."""
-    network = options.record / "network"
-    subprocess.run([options.wam, "sim", options.scenario, f"--seed={options.seed}", "--seconds=0",
-                    "--out", network], check=True)
-    command = [options.wam, "up", "--network", network, "--data", data,
-               f"--nodes={options.nodes}", f"--base-port={options.base_port}"]
-    with open(options.record / "up.log", "wb") as log, ended_afterwards(
-            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)) as up:
-        if not any(line.startswith(b"ready") for line in up.stdout or []):
-            sys.exit(f"the cluster did not start: see {log.name}")
-        cluster = LocalCluster(options.wam, options.record, data, options.nodes)
-        try:
-            yield cluster
-        finally:
-            for name in list(cluster.groups):
-                cluster.kill(name)
-
-
-def fly(options: argparse.Namespace, cluster: LocalCluster) -> None:
-    common = [f"--cluster={cluster.file}", f"--seed={options.seed}"]
-    traffic = [f"--scenario={options.scenario}", f"--seconds={options.seconds}"]
-    until_ns = time.time_ns() + (options.seconds - CALM_END_S) * layout.SECOND_NS
-    log = options.record / layout.FAULTS
-    log.write_text(fault_log.HEADER)
-    with (ended_afterwards(start("consume", options, *common)),
-          ended_afterwards(start("watch", options, f"--cluster={cluster.file}")),
-          ended_afterwards(start("load", options, *common, *traffic)) as load):
+def fly(options: argparse.Namespace, bed: Testbed, drill: Drill) -> None:
+    seed = f"--seed={options.seed}"
+    injector = Injector(bed, options.seed)
+    drill.start(injector)
+    until = time.monotonic() + options.seconds - CALM_END_S
+    with (running("consume", options, bed, seed), running("watch", options, bed),
+          running("load", options, bed, seed, f"--scenario={options.scenario}",
+                  f"--seconds={options.seconds}") as load):
+        injector.load_group = load.pid
         time.sleep(CALM_START_S)
-        Injector(cluster, options.seed).run(log, until_ns, options.multiple)
+        try:
+            while time.monotonic() < until:
+                drill.round(injector)
+            injector.settle()
+        except Trouble as trouble:
+            (options.record / layout.TROUBLE).write_text(str(trouble))
+        except BaseException:
+            os.killpg(load.pid, signal.SIGKILL)
+            raise
         load.wait()
-        time.sleep(LAST_REPORTS_S)
+        time.sleep(BLIND_END_S)
 
 
 def main() -> int:
     parser = layout.parser(__doc__)
     layout.add_traffic_options(parser)
-    parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--base-port", type=int, default=21000)
-    parser.add_argument("--multiple", action="store_true", help="also kill two nodes, and all")
+    parser.add_argument("--drill", choices=DRILLS, default="mixed")
+    parser.add_argument("--zones", help="a letter for each node, in place of the drill's own")
     options = parser.parse_args()
+    options.record = options.record.resolve()
     options.record.mkdir(parents=True)
-    data = options.record / "data"
-    with running_cluster(options, data) as cluster:
-        fly(options, cluster)
-    start("audit", options, *(str(data / name) for name in cluster.names)).wait()
-    status = subprocess.call([sys.executable, Path(__file__).with_name("check.py"), options.record])
+    drill = DRILLS[options.drill]
+    with Testbed(options, list(options.zones or drill.zones)) as bed:
+        fly(options, bed, drill)
+    with open(options.record / "audit.log", "wb") as log:
+        subprocess.run([*script("audit", options), f"--wam={options.wam}",
+                        *(machine.folder for machine in bed.members.values())],
+                       stderr=log, check=False)
+    status = subprocess.call(script("check", options))
     if status == 0:
-        for folder in filter(Path.is_dir, data.iterdir()):
-            shutil.rmtree(folder)
+        shutil.rmtree(bed.data)
     return status
 
 

@@ -74,7 +74,8 @@ class RecordTest(unittest.TestCase):
         with open(self.record / layout.STATUS, "w", encoding="utf-8") as file:
             for second in range(SECONDS):
                 asked_ns = self.reports[0]["time_ns"] + second * layout.SECOND_NS
-                answer = {"healthy": True, "serving": True, "asked_ns": asked_ns,
+                answer = {"healthy": True, "serving": True, "survives_one_failure": True,
+                          "verdict": {"fitness": "fit"}, "asked_ns": asked_ns,
                           "answered_ns": asked_ns + layout.MILLISECOND_NS}
                 print(json.dumps(answer | dict(changes).get(second, {})), file=file)
 

@@ -2,43 +2,140 @@
 
 import json
 from pathlib import Path
+from typing import Any, Callable
 
 import numpy as np
 
 import layout
+from delivery import DEADLINE_NS
 from fault_checks import excused_spans, touches
 from fault_log import Fault
 from feed import Feed
+from geometry import Flags, Integers
 from verdict import Verdict, examples
 
+Answer = dict[str, Any]
 ANSWER_NS = 3 * layout.SECOND_NS
-MARGIN_NS = layout.SECOND_NS  # For a fault's times, which an injector may know only roughly.
-ABSENT_KINDS = ("kill", "kill-two", "kill-all", "power-loss", "empty-disk", "old-disk", "cut-off")
+VERDICT_NS = 15 * layout.SECOND_NS  # For the verdict to follow a change.
+STALL_NS = 750 * layout.MILLISECOND_NS  # From a tick to its reports; more makes the service unfit.
+REFILLED_KINDS = ("empty-disk", "lose-machine")
+ABSENT_KINDS = ("kill", "power-loss", "old-disk", "cut-off", "pause", *REFILLED_KINDS)
 
 
-def absences(faults: list[Fault]) -> list[tuple[int, int]]:
-    """When some node certainly could not answer."""
-    return [(fault.start_ns + MARGIN_NS, fault.end_ns - MARGIN_NS) for fault in faults
-            if fault.kind in ABSENT_KINDS or fault.kind.startswith("pause")]
+def read_answers(record: Path) -> list[Answer]:
+    answers = map(json.loads, (record / layout.STATUS).read_bytes().splitlines())
+    return sorted(answers, key=lambda answer: int(answer["asked_ns"]))
 
 
-def honest_status(record: Path, feed: Feed, faults: list[Fault]) -> Verdict:
-    answers = [json.loads(line) for line in (record / layout.STATUS).read_bytes().splitlines()]
-    asked_ns, answered_ns, healthy, serving = (
-        np.array([answer.get(name, 0) for answer in answers], np.int64)
-        for name in ("asked_ns", "answered_ns", "healthy", "serving"))
-    absent = np.zeros(len(answers), bool)
-    for start_ns, end_ns in absences(faults):
-        absent |= (asked_ns >= start_ns) & (answered_ns <= end_ns)
-    reporting = ((asked_ns > feed.received_ns.min(initial=2**62))
-                 & (answered_ns < feed.received_ns.max(initial=0))
-                 & ~touches(asked_ns, answered_ns, excused_spans(faults)))
-    wrongs = {"took over 3 s": answered_ns - asked_ns > ANSWER_NS,
-              "said healthy with a node away": absent & (healthy == 1),
-              "did not say serving": reporting & (serving == 0)}
-    problems = [f"{wrong.sum()} {what}, first at {asked_ns[wrong][0]}"
+class Answers:
+    """One row for each answer."""
+
+    def __init__(self, answers: list[Answer], feed: Feed, faults: list[Fault]) -> None:
+        self.all = answers
+        self.asked_ns: Integers = np.array([each["asked_ns"] for each in answers], np.int64)
+        self.answered_ns: Integers = np.array([each["answered_ns"] for each in answers], np.int64)
+        self.absent: Flags = np.zeros(len(answers), bool)  # Some node certainly could not answer.
+        for fault in faults:
+            if fault.kind in ABSENT_KINDS:
+                self.absent |= (self.asked_ns >= fault.start_ns) & (self.answered_ns <= fault.end_ns)
+        self.reporting: Flags = ((self.asked_ns > feed.received_ns.min(initial=2**62))
+                                 & (self.answered_ns < feed.received_ns.max(initial=0))
+                                 & ~touches(self.asked_ns, self.answered_ns, excused_spans(faults)))
+
+    def where(self, condition: Callable[[Answer], object]) -> Flags:
+        return np.array([bool(condition(answer)) for answer in self.all], bool)
+
+    def problems(self, wrongs: dict[str, Flags]) -> list[str]:
+        return [f"{wrong.sum()} {what}, first at {self.asked_ns[wrong][0]}"
                 for what, wrong in wrongs.items() if wrong.any()]
-    slowest_s = (answered_ns - asked_ns).max(initial=0) / layout.SECOND_NS
-    return Verdict("honest_status", bool(reporting.any()) and not problems,
-                   f"the slowest of {len(answers)} answers took {slowest_s:.2f} s"
+
+
+def honest_status(answers: Answers) -> Verdict:
+    took_ns = answers.answered_ns - answers.asked_ns
+    problems = answers.problems({
+        "took over 3 s": took_ns > ANSWER_NS,
+        "said healthy with a node away": answers.absent & answers.where(lambda a: a.get("healthy")),
+        "did not say serving": answers.reporting & ~answers.where(lambda a: a.get("serving"))})
+    return Verdict("honest_status", bool(answers.reporting.any()) and not problems,
+                   f"the slowest of {len(took_ns)} answers took {took_ns.max(initial=0) / 1e9:.2f} s"
                    f"{examples(problems)}")
+
+
+def used_bytes(answer: Answer) -> dict[str, int]:
+    return {node["name"]: node["disk_used_bytes"] for node in answer.get("nodes", [])
+            if "disk_used_bytes" in node}
+
+
+def half_empty(answers: Answers, fault: Fault) -> Flags:
+    """The answers after a disk's loss, up to the first all-clear, in which it holds too little.
+
+    That is under half of what it held before, and of what another node holds now. Half leaves room
+    for retention, and for copies that were spare.
+    """
+    name = fault.nodes[0]
+    before, wrong = 0, np.zeros(len(answers.all), bool)
+    for place, answer in enumerate(answers.all):
+        used = used_bytes(answer)
+        if answer["answered_ns"] < fault.start_ns:
+            before = used.get(name, before)
+        elif answer["asked_ns"] > fault.end_ns and name in used:
+            wrong[place] = 2 * used[name] < min(before, max(used.values()))
+            if not wrong[place]:
+                break
+    return wrong
+
+
+def all_clear(answers: Answers, faults: list[Fault]) -> Verdict:
+    clear = answers.where(lambda answer: answer.get("survives_one_failure"))
+    unsound = answers.where(lambda answer: any(
+        node["state"] != "live" or node["repairing"] for node in answer.get("nodes", [])))
+    refilling = np.zeros(len(clear), bool)
+    for fault in faults:
+        if fault.kind in REFILLED_KINDS:
+            refilling |= half_empty(answers, fault)
+    problems = answers.problems({"with a node away": clear & answers.absent,
+                                 "beside a node listed as not live, or repairing": clear & unsound,
+                                 "beside a disk that was half refilled": clear & refilling})
+    return Verdict("all_clear", bool(clear.any()) and not problems,
+                   f"{clear.sum()} answers gave it; {answers.absent.sum()} came with a node away, "
+                   f"and {refilling.sum()} early in a refill{examples(problems)}")
+
+
+def time_since(events_ns: Integers, times_ns: Integers) -> Integers:
+    """From the last event before each time. Very long if there was none."""
+    events_ns = np.concatenate([[0], np.sort(events_ns)])
+    since_ns: Integers = times_ns - events_ns[np.searchsorted(events_ns, times_ns, "right") - 1]
+    return since_ns
+
+
+def honest_verdict(answers: Answers, feed: Feed) -> Verdict:
+    fitness = np.array([answer.get("verdict", {}).get("fitness", "") for answer in answers.all])
+    timely_ns = feed.received_ns[feed.age_ns <= DEADLINE_NS]
+    blind_ns = np.minimum(time_since(timely_ns, answers.asked_ns),
+                          time_since(timely_ns, answers.answered_ns))
+    blind = blind_ns > VERDICT_NS
+    stalled = ((np.diff(feed.received_ns, prepend=0) > STALL_NS)
+               | (feed.received_ns - feed.published_ns > STALL_NS))
+    flowing = (answers.reporting & (blind_ns < STALL_NS)
+               & (time_since(feed.received_ns[stalled], answers.answered_ns) > VERDICT_NS))
+    usable = np.isin(fitness, ("fit", "degraded"))
+    problems = answers.problems({"were not unfit after 15 s with no report": blind & usable,
+                                 "were unfit after 15 s of timely reports": flowing & ~usable})
+    return Verdict("honest_verdict", bool(usable.any()) and not problems,
+                   f"{blind.sum()} answers came while blind; a verdict other than unfit outlasted "
+                   f"the reports by {blind_ns[usable].max(initial=0) / 1e9:.1f} s"
+                   f"{examples(problems)}")
+
+
+def recovers(record: Path, answers: list[Answer]) -> Verdict:
+    trouble = record / layout.TROUBLE
+    if trouble.exists():
+        return Verdict("recovers", False, trouble.read_text())
+    clear = bool(answers and answers[-1].get("survives_one_failure"))
+    return Verdict("recovers", clear, f"the last answer {'gave' if clear else 'lacks'} the all-clear")
+
+
+def check_status(record: Path, said: list[Answer], feed: Feed, faults: list[Fault]) -> list[Verdict]:
+    answers = Answers(said, feed, faults)
+    return [honest_status(answers), all_clear(answers, faults), honest_verdict(answers, feed),
+            recovers(record, said)]

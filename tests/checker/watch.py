@@ -14,14 +14,18 @@ import layout
 BETWEEN_QUESTIONS_S = 0.3
 
 
-def ask(wam: Path, cluster: Path) -> dict[str, Any]:
+def ask(wam: list[str], cluster: Path, record: Path) -> dict[str, Any]:
+    """Adds the answer to the record, in one write, so that several may ask at once."""
     asked_ns = time.time_ns()
-    answer = subprocess.run([wam, "status", "--cluster", cluster, "--json"], capture_output=True,
+    answer = subprocess.run([*wam, "status", "--cluster", cluster, "--json"], capture_output=True,
                             check=False).stdout
     status: dict[str, Any] = json.loads(answer or "{}")
     for node in status.get("nodes", []):
-        node.pop("counters", None)
-    return status | {"asked_ns": asked_ns, "answered_ns": time.time_ns()}
+        node["ticks_to_audit"] = node.pop("counters", {}).get("ticks_to_audit")
+    status |= {"asked_ns": asked_ns, "answered_ns": time.time_ns()}
+    with open(record / layout.STATUS, "ab", buffering=0) as file:
+        file.write(json.dumps(status).encode() + b"\n")
+    return status
 
 
 def main() -> None:
@@ -32,9 +36,8 @@ def main() -> None:
     stop = threading.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: stop.set())
-    with open(options.record / layout.STATUS, "w", encoding="utf-8") as file:
-        while not stop.wait(BETWEEN_QUESTIONS_S):
-            print(json.dumps(ask(options.wam, options.cluster)), file=file, flush=True)
+    while not stop.wait(BETWEEN_QUESTIONS_S):
+        ask([str(options.wam)], options.cluster, options.record)
 
 
 if __name__ == "__main__":
