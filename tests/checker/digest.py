@@ -97,7 +97,7 @@ def seq_of(line: bytes) -> int:
 
 def of_reports(lines: Iterable[bytes]) -> Digest:
     digest = Digest()
-    last = None
+    last: int | None = None
     for line in lines:
         seq = seq_of(line)
         step = 1 if last is None else seq - last

@@ -10,7 +10,7 @@ from fault_log import OVERLOAD, RETURN_NS, Fault, failures, is_single
 from feed import Feed
 from geometry import Flags, Integers
 from truth import Truth
-from verdict import Verdict, culprits
+from verdict import Verdict, culprits, examples
 
 # From a window's start to the end of its last slot, since a slot counts at its middle.
 REACH_NS = WINDOW_S * layout.SECOND_NS + EN_ROUTE_S * layout.SECOND_NS // 2
@@ -56,7 +56,7 @@ def on_time(feed: Feed, excused: Spans) -> Verdict:
 
 def silences(feed: Feed, end_ns: int) -> tuple[Integers, Integers]:
     """The start and end of each wait for the next report, until the traffic ends."""
-    times_ns = np.append(feed.received_ns, end_ns)
+    times_ns = np.append(np.sort(feed.received_ns), end_ns)
     return times_ns[:-1], times_ns[1:]
 
 

@@ -79,6 +79,25 @@ class RecordTest(unittest.TestCase):
                           "answered_ns": asked_ns + layout.MILLISECOND_NS}
                 print(json.dumps(answer | dict(changes).get(second, {})), file=file)
 
+    def at(self, seconds: float) -> int:
+        return int(self.reports[0]["time_ns"]) + int(seconds * layout.SECOND_NS)
+
+    def between(self, start_s: float, end_s: float) -> list[Report]:
+        return [each for each in self.reports if self.at(start_s) <= each["time_ns"]
+                < self.at(end_s)]
+
+    def silence(self, start_s: float, end_s: float) -> None:
+        silent = {report["seq"] for report in self.between(start_s, end_s)}
+        self.reports = [report for report in self.reports if report["seq"] not in silent]
+        self.publish()
+
+    def fault(self, start_s: float, end_s: float, kind: str, *nodes: str) -> fault_log.Fault:
+        return fault_log.Fault(self.at(start_s), self.at(end_s), kind, nodes)
+
+    def log(self, *faults: fault_log.Fault) -> None:
+        rows = "".join(fault.row() for fault in faults)
+        (self.record / layout.FAULTS).write_text(fault_log.HEADER + rows)
+
     def broken(self) -> set[str]:
         return {verdict.promise for verdict in check(self.record)[0] if not verdict.kept}
 

@@ -17,6 +17,7 @@ from verdict import Verdict, examples
 Answer = dict[str, Any]
 ANSWER_NS = 3 * layout.SECOND_NS
 VERDICT_NS = 15 * layout.SECOND_NS  # For the verdict to follow a change.
+DUE_NS = 3 * layout.SECOND_NS  # From a verdict of fit to the first report.
 STALL_NS = 750 * layout.MILLISECOND_NS  # From a tick to its reports; more makes the service unfit.
 REFILLED_KINDS = ("empty-disk", "lose-machine")
 ABSENT_KINDS = ("kill", "power-loss", "old-disk", "cut-off", "pause", *REFILLED_KINDS)
@@ -35,9 +36,8 @@ class Answers:
         self.asked_ns: Integers = np.array([each["asked_ns"] for each in answers], np.int64)
         self.answered_ns: Integers = np.array([each["answered_ns"] for each in answers], np.int64)
         self.absent: Flags = np.zeros(len(answers), bool)  # Some node certainly could not answer.
-        for fault in faults:
-            if fault.kind in ABSENT_KINDS:
-                self.absent |= (self.asked_ns >= fault.start_ns) & (self.answered_ns <= fault.end_ns)
+        for fault in filter(lambda each: each.kind in ABSENT_KINDS, faults):
+            self.absent |= (self.asked_ns >= fault.start_ns) & (self.answered_ns <= fault.end_ns)
         self.reporting: Flags = ((self.asked_ns > feed.received_ns.min(initial=2**62))
                                  & (self.answered_ns < feed.received_ns.max(initial=0))
                                  & ~touches(self.asked_ns, self.answered_ns, excused_spans(faults)))
@@ -57,8 +57,8 @@ def honest_status(answers: Answers) -> Verdict:
         "said healthy with a node away": answers.absent & answers.where(lambda a: a.get("healthy")),
         "did not say serving": answers.reporting & ~answers.where(lambda a: a.get("serving"))})
     return Verdict("honest_status", bool(answers.reporting.any()) and not problems,
-                   f"the slowest of {len(took_ns)} answers took {took_ns.max(initial=0) / 1e9:.2f} s"
-                   f"{examples(problems)}")
+                   f"the slowest of {len(took_ns)} answers took "
+                   f"{took_ns.max(initial=0) / 1e9:.2f} s{examples(problems)}")
 
 
 def used_bytes(answer: Answer) -> dict[str, int]:
@@ -111,12 +111,14 @@ def time_since(events_ns: Integers, times_ns: Integers) -> Integers:
 def honest_verdict(answers: Answers, feed: Feed) -> Verdict:
     fitness = np.array([answer.get("verdict", {}).get("fitness", "") for answer in answers.all])
     timely_ns = feed.received_ns[feed.age_ns <= DEADLINE_NS]
-    blind_ns = np.minimum(time_since(timely_ns, answers.asked_ns),
-                          time_since(timely_ns, answers.answered_ns))
+    since_ns = time_since(timely_ns, answers.asked_ns)
+    # The service is fit before its first report is due.
+    imminent = time_since(timely_ns, answers.answered_ns + DUE_NS) < DUE_NS
+    blind_ns = np.where(imminent, 0, since_ns)
     blind = blind_ns > VERDICT_NS
     stalled = ((np.diff(feed.received_ns, prepend=0) > STALL_NS)
                | (feed.received_ns - feed.published_ns > STALL_NS))
-    flowing = (answers.reporting & (blind_ns < STALL_NS)
+    flowing = (answers.reporting & (since_ns < STALL_NS)
                & (time_since(feed.received_ns[stalled], answers.answered_ns) > VERDICT_NS))
     usable = np.isin(fitness, ("fit", "degraded"))
     problems = answers.problems({"were not unfit after 15 s with no report": blind & usable,
@@ -132,10 +134,11 @@ def recovers(record: Path, answers: list[Answer]) -> Verdict:
     if trouble.exists():
         return Verdict("recovers", False, trouble.read_text())
     clear = bool(answers and answers[-1].get("survives_one_failure"))
-    return Verdict("recovers", clear, f"the last answer {'gave' if clear else 'lacks'} the all-clear")
+    return Verdict("recovers", clear, f"the run ended with{'' if clear else 'out'} the all-clear")
 
 
-def check_status(record: Path, said: list[Answer], feed: Feed, faults: list[Fault]) -> list[Verdict]:
+def check_status(record: Path, said: list[Answer], feed: Feed,
+                 faults: list[Fault]) -> list[Verdict]:
     answers = Answers(said, feed, faults)
     return [honest_status(answers), all_clear(answers, faults), honest_verdict(answers, feed),
             recovers(record, said)]

@@ -1,25 +1,16 @@
 """Each check of the reports fails when all consumers and the replay agree on a wrong feed."""
 
-import fault_log
+from dataclasses import replace
+
 import layout
 from check import check
-from fault_log import Fault
 from sample_record import RecordTest, Report
-
-SECOND_NS = layout.SECOND_NS
 
 
 class ReportTest(RecordTest):
     def assert_breaks(self, *promises: str) -> None:
         self.publish()
         super().assert_breaks(*promises)
-
-    def at(self, seconds: float) -> int:
-        return int(self.reports[0]["time_ns"]) + int(seconds * SECOND_NS)
-
-    def between(self, start_s: float, end_s: float) -> list[Report]:
-        return [each for each in self.reports if self.at(start_s) <= each["time_ns"]
-                < self.at(end_s)]
 
     def mode_s_report(self) -> Report:
         return next(each for each in self.between(20, 30) if not each["target"].startswith("~"))
@@ -28,9 +19,9 @@ class ReportTest(RecordTest):
         """Everything from 20 to 27 s comes late, with these faults in the log."""
         for report in self.between(20, 27):
             report["received_ns"] = self.at(29)
-        rows = [Fault(self.at(start_s), self.at(end_s), "kill", nodes).row()
-                for start_s, end_s, nodes in faults]
-        (self.record / layout.FAULTS).write_text(fault_log.HEADER + "".join(rows))
+        self.log(*(self.fault(start_s, end_s, "kill", *nodes) for start_s, end_s, nodes in faults))
+        self.watch(*((second, {"healthy": False, "survives_one_failure": False})
+                     for second in range(10, 23)))
 
     def test_a_duplicate(self) -> None:
         self.reports.append(dict(self.reports[-1]))
@@ -134,32 +125,39 @@ class ReportTest(RecordTest):
         self.assert_breaks("on_time")
 
     def test_silence(self) -> None:
-        silent = {report["seq"] for report in self.between(20, 27)}
-        self.reports = [report for report in self.reports if report["seq"] not in silent]
-        self.assert_breaks("no_silence")
+        self.silence(20, 27)
+        self.assert_breaks("no_silence", "no_gap")
+
+    def test_a_short_silence_while_a_node_retires_and_another_dies(self) -> None:
+        self.log(self.fault(19, 30, "retire", "n1"), self.fault(20.1, 20.2, "kill", "n2"))
+        self.silence(20, 21.8)
+        self.assert_breaks("no_gap")
+
+    def test_a_fault_that_follows_the_all_clear_excuses_nothing(self) -> None:
+        first, second = self.fault(18.1, 18.2, "kill", "n1"), self.fault(20.1, 20.2, "kill", "n2")
+        self.silence(20, 21.8)
+        self.log(first, second)
+        self.assert_breaks()
+        self.log(first, replace(second, cleared=True))
+        self.assert_breaks("no_gap")
+
+    def test_steps_with_a_limit_of_their_own(self) -> None:
+        self.log(replace(self.fault(20.1, 20.2, "kill", "n1", "n2"), silence_ms=5000))
+        self.silence(20, 27)
+        self.assert_breaks("no_gap")
+
+    def test_overload_excuses_fewer_reports_but_no_silence(self) -> None:
+        self.log(self.fault(20, 27, "overload"))
+        self.silence(20, 27)
+        self.assert_breaks("no_gap")
 
     def test_silence_of_mode_ac_alone(self) -> None:
         self.reports = [report for report in self.reports if report["target"][0] != "~"]
         self.assert_breaks("no_silence")
 
-    def test_a_slow_status(self) -> None:
-        self.watch((20, {"answered_ns": self.at(23.1)}))
-        self.assert_breaks("honest_status")
-
-    def test_a_status_that_denies_the_reports(self) -> None:
-        self.watch((20, {"serving": False}))
-        self.assert_breaks("honest_status")
-
-    def test_a_status_that_hides_a_dead_node(self) -> None:
-        fault = Fault(self.at(19.5), self.at(22.5), "kill", ("n1",))
-        (self.record / layout.FAULTS).write_text(fault_log.HEADER + fault.row())
-        self.assert_breaks("honest_status")
-        self.watch((21, {"healthy": False}))
-        self.assert_breaks()
-
     def test_one_failure_excuses_nothing_and_its_cost_is_shown(self) -> None:
         self.outage((20, 22, ("n1",)))
-        self.assert_breaks("on_time", "no_silence")
+        self.assert_breaks("on_time", "no_silence", "no_gap")
         self.assertRegex(check(self.record)[1][-1], r"kill n1 +\d\.\d+ +[89]\d{3} .* share age$")
 
     def test_a_second_failure_during_a_rejoin_excuses_an_outage(self) -> None:
@@ -168,4 +166,4 @@ class ReportTest(RecordTest):
 
     def test_service_must_return_after_two_failures(self) -> None:
         self.outage((-15, -12, ("n1", "n2")))
-        self.assert_breaks("on_time", "no_silence")
+        self.assert_breaks("on_time", "no_silence", "no_gap")

@@ -50,7 +50,8 @@ class StreamTest(RecordTest):
             layout.named(self.record, pattern, "a").unlink()
         (self.record / layout.STATUS).write_text("")
         self.assert_breaks("saved_once", "replay", "same_feed", "starts_at_present",
-                           "honest_status", "no_breakdown")
+                           "honest_status", "all_clear", "honest_verdict", "recovers",
+                           "no_breakdown")
 
     def test_a_stage_that_crashed(self) -> None:
         layout.named(self.record, layout.LOGS, "b").write_text(
@@ -61,13 +62,25 @@ class StreamTest(RecordTest):
         self.reports[300]["lat"] += 1e-6
         replay = digest.of_reports(lines_of(self.reports))
         replay.save(layout.named(self.record, layout.REPLAYS, "b"))
-        self.assert_breaks("replay")
+        self.assert_breaks("replay", "one_seq")
+
+    def test_a_visitor_that_gets_another_report_under_a_number(self) -> None:
+        self.reports[210]["squawk"] = "7501"
+        self.visit(lines_of(self.reports[200:220]))
+        self.assert_breaks("one_seq")
+
+    def test_retention_excuses_only_what_is_older(self) -> None:
+        self.export(self.rows[:1] + self.rows[len(self.rows) // 2:])
+        self.watch((49, {"receptions_retention_s": 15}))
+        self.assert_breaks()
+        self.watch((49, {"receptions_retention_s": 35}))
+        self.assert_breaks("saved_once")
 
     def test_a_consumer_that_got_two_reports_swapped(self) -> None:
         lines = lines_of(self.reports)
         lines[300], lines[301] = lines[301], lines[300]
         digest.of_reports(lines).save(layout.named(self.record, layout.CONSUMERS, "b"))
-        self.assert_breaks("same_feed")
+        self.assert_breaks("same_feed", "one_seq")
 
     def test_a_visitor_that_gets_a_repeat(self) -> None:
         self.visit(lines_of(self.reports[119:130]))
@@ -85,7 +98,7 @@ class StreamTest(RecordTest):
     def test_a_gap_in_the_sequence(self) -> None:
         self.reports[-1]["seq"] += 1
         (self.record / layout.STEADY_FEED).write_bytes(b"".join(lines_of(self.reports)))
-        self.assert_breaks("sequence", "replay", "same_feed")
+        self.assert_breaks("sequence", "replay", "same_feed", "one_seq")
 
     def test_a_torn_line(self) -> None:
         with open(self.record / layout.STEADY_FEED, "ab") as file:

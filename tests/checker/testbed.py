@@ -47,7 +47,8 @@ class Testbed(contextlib.ExitStack):
         self.data.mkdir()
         places = [f"--node={self.place(name, number)}" for number, name in enumerate(self.zones, 1)]
         subprocess.run([self.wam, "init", self.file.parent, "--network", network, "--disk-gb=1000",
-                        "--retention=1h", "--report-retention=1h", *places], check=True)
+                        "--retention=1h", "--report-retention=1h", *places], check=True,
+                       stdout=subprocess.DEVNULL)
         for name in self.zones:
             self.install(name, self.file.parent / "bundles" / name)
 
@@ -86,7 +87,7 @@ class Testbed(contextlib.ExitStack):
     def status(self) -> Status:
         return watch.ask([*self.outside, str(self.wam)], self.file, self.record)
 
-    def wait_until(self, what: str, condition: Callable[[Status], bool]) -> Status:
+    def wait_until(self, what: str, condition: Callable[[Status], object]) -> Status:
         deadline = time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline:
             status = self.status()
