@@ -148,11 +148,11 @@ Consistency SampledReply::locate(const ClockTable& table, const HeightMap& heigh
     tolerant[i].variance_ns2 = tolerances_ns2[i];
   }
   const Isolation found = isolate_faults({tolerant.data(), reference_count}, height);
-  if (found.consistency != Consistency::kExplained) {
+  if (found.agreeing == 0) {
     return found.consistency;
   }
   fit(found.agreeing, height, table, heights);
-  return fix ? Consistency::kExplained : Consistency::kUnclear;
+  return fix ? found.consistency : Consistency::kUnclear;
 }
 
 }  // namespace wam::engine

@@ -209,13 +209,16 @@ void TrafficStudy::study_reply(std::span<const ReplySample> samples, Round& roun
   if (consistency == Consistency::kUnclear) {
     return;
   }
-  for (const StationIndex station : stations) {
-    records.stations[station].errors.sampled_at = round.now;
+  for (std::size_t i = 0; i < stations.size(); ++i) {
+    StationRecord& station = records.stations[stations[i]];
+    station.errors.sampled_at = round.now;
+    if (consistency == Consistency::kExplained) {
+      station.integrity.note_explained();
+    } else if (i < reply.reference_count) {
+      station.integrity.note_unexplained(reply.frame_key, round.now);
+    }
   }
   if (consistency == Consistency::kUnexplained) {
-    for (const StationIndex station : stations.first(reply.reference_count)) {
-      records.stations[station].integrity.note_unexplained(reply.frame_key, round.now);
-    }
     if (reply.fix) {
       keep_for_regions(regions_, reply, records, true);
     }
@@ -241,7 +244,6 @@ void TrafficStudy::learn_station(const SampledReply& reply, std::size_t timing,
   const StationIndex index = reply.stations[timing];
   StationRecord& station = round.records.stations[index];
   Integrity& integrity = station.integrity;
-  integrity.note_explained();
   if (!reply.check.timings[timing]) {
     return;
   }

@@ -39,9 +39,9 @@ class Contest {
 
   [[nodiscard]] bool has_winner() const { return best_ < kNone; }
   [[nodiscard]] bool any_fix() const { return any_fix_; }
-  [[nodiscard]] Isolation result() const {
+  [[nodiscard]] Isolation result(Consistency if_clear = Consistency::kExplained) const {
     const bool clear = agreeing_ != 0 && second_ > kRivalFactor * best_ + kRivalMargin;
-    return clear ? Isolation{Consistency::kExplained, agreeing_} : Isolation{};
+    return clear ? Isolation{if_clear, agreeing_} : Isolation{};
   }
 
  private:
@@ -103,7 +103,7 @@ Isolation isolate_faults(std::span<const Timing> group, const Height& height) {
     }
   }
   if (pairs.has_winner()) {
-    return pairs.result();
+    return pairs.result(Consistency::kStrained);
   }
   // With no fix at all, it may be only the geometry.
   return {singles.any_fix() || pairs.any_fix() ? Consistency::kUnexplained : Consistency::kUnclear};

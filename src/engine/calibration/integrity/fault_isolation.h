@@ -16,13 +16,14 @@ namespace wam::engine {
 
 enum class Consistency : std::uint8_t {
   kUnclear,      // Nothing can be said: too few stations, a wrong altitude, or two explanations.
-  kExplained,    // The timings agree, but for two at most, and only one choice of those will do.
+  kExplained,    // The timings agree, but for one at most, and only one choice of it will do.
+  kStrained,     // The same for two. That may be two stations, or chance in an unsound area.
   kUnexplained,  // They disagree whichever two are left out.
 };
 
 struct Isolation {
   Consistency consistency = Consistency::kUnclear;
-  std::uint32_t agreeing = 0;  // For kExplained: bit i is set if timing i is among them.
+  std::uint32_t agreeing = 0;  // Where some do: bit i is set if timing i is among them.
 };
 
 // The variances in `group` are what a sound station may be off by. Its timings beyond the twelfth
