@@ -17,8 +17,11 @@ struct PathBias {
   float rest_ns = 0;
   float misfit_ns2 = 0;
   std::uint8_t steady_rounds = 0;  // For which a gross rest has stayed the same.
+  std::uint8_t conflict_rounds = 0;
   std::uint16_t rounds = 0;
 
+  // Whether it has stayed as far from the station's other paths as only a wrong place explains.
+  [[nodiscard]] bool is_in_conflict() const;
   [[nodiscard]] double variance_ns2() const;
   // Once for each adjustment, with the station's clock less what this path says of it.
   // `cell_move_ns` is what has just been added to the residuals of all of its beacon's paths.

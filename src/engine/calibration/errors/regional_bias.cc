@@ -3,6 +3,7 @@
 #include <Eigen/LU>
 #include <Eigen/SparseCholesky>
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <cmath>
 #include <ranges>
 
@@ -21,6 +22,9 @@ using Pairs = std::vector<std::pair<StationIndex, StationIndex>>;
 constexpr double kTroubledMisfit = 6;
 constexpr double kTroubledShare = 0.7;
 constexpr int kFewestReplies = 4;
+// Seen from one aircraft, a bias cannot be told from an echo or from that aircraft's position.
+constexpr std::size_t kFewestPlaces = 3;
+constexpr float kSamePlaceNs = 10e3;
 constexpr int kFewestForOwnBias = 3;
 // The first solve leaves a gentle slope that no single reply shows, so a few more follow.
 constexpr std::uint8_t kMendingRounds = 4;
@@ -49,14 +53,27 @@ bool is_timing(const Row& row) { return row.station != Row::kHeight; }
 struct Unknown {
   int replies = 0;
   int misfits = 0;
+  boost::container::static_vector<Eigen::Vector3f, kFewestPlaces> misfit_places_ns;
   int node = 0;
   double late_ns = 0;  // Beyond the bias that it has.
   double factor = 1;   // On its variances.
   double variance_ns2 = 0;
   double redundancy = 0;  // The degrees of freedom that its residuals have.
 
+  void note_misfit(const Row& row) {
+    ++misfits;
+    const Eigen::Vector3f place_ns = row.range_ns * Eigen::Vector3f(row.slope.data());
+    const auto is_near = [&](const Eigen::Vector3f& other) {
+      return (other - place_ns).norm() < kSamePlaceNs;
+    };
+    if (misfit_places_ns.size() < kFewestPlaces &&
+        std::ranges::none_of(misfit_places_ns, is_near)) {
+      misfit_places_ns.push_back(place_ns);
+    }
+  }
   [[nodiscard]] bool mostly_misfits() const {
-    return replies >= kFewestReplies && misfits >= kTroubledShare * replies;
+    return replies >= kFewestReplies && misfits >= kTroubledShare * replies &&
+           misfit_places_ns.size() == kFewestPlaces;
   }
   [[nodiscard]] bool is_explained() const {
     return redundancy >= kLeastRedundancy &&
@@ -179,7 +196,9 @@ class Adjustment {
       for (const Row& row : reply.rows | std::views::filter(is_timing)) {
         Unknown& unknown = unknowns_[row.station];
         ++unknown.replies;
-        unknown.misfits += reply.misfit > kTroubledMisfit ? 1 : 0;
+        if (reply.misfit > kTroubledMisfit) {
+          unknown.note_misfit(row);
+        }
         unknown.variance_ns2 = row.variance_ns2;
       }
     }

@@ -1,6 +1,7 @@
 #include "engine/calibration/errors/sampled_reply.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "engine/solving/limits.h"
@@ -21,6 +22,7 @@ constexpr int kMostEchoes = 2;
 struct Member {
   const ReplySample* sample = nullptr;
   StationIndex index = 0;
+  IslandId island = 0;
 };
 using Members = SampledReply::List<Member>;
 
@@ -34,26 +36,35 @@ Members members_of(std::span<const ReplySample> samples, const Records& records,
     }
   }
   Members members;
-  std::optional<IslandId> island;
   for (const ReplySample& sample : samples) {
     const std::optional<StationIndex> index = sites.index_of(sample.station);
     if (!index || members.size() == kMostArrivals) {
       continue;
     }
     const StationRecord& station = records.stations[*index];
-    if (station.clock.refusal || !station.adjusted || !station.clock.age_at(sample.arrival) ||
-        station.adjusted->island != island.value_or(station.adjusted->island)) {
+    if (station.clock.refusal || !station.adjusted || !station.clock.age_at(sample.arrival)) {
       continue;
     }
-    island = station.adjusted->island;
     const auto earlier = std::ranges::find(members, *index, &Member::index);
     if (earlier == members.end()) {
-      members.push_back({&sample, *index});
+      members.push_back({&sample, *index, station.adjusted->island});
     } else if (sample.arrival - earlier->sample->arrival > kSameTransmission) {
       return {};
     }
   }
   return members;
+}
+
+void keep_largest_island(Members& members) {
+  if (std::ranges::adjacent_find(members, std::not_equal_to{}, &Member::island) == members.end()) {
+    return;
+  }
+  const IslandId largest = std::ranges::max(members, {}, [&](const Member& member) {
+                             return std::ranges::count(members, member.island, &Member::island);
+                           }).island;
+  const auto others = std::ranges::remove_if(
+      members, [&](const Member& member) { return member.island != largest; });
+  members.erase(others.begin(), others.end());
 }
 
 // Keeps the order of time within both parts, and returns how many the references are. Where most
@@ -82,8 +93,9 @@ SampledReply::SampledReply(std::span<const ReplySample> samples, const Records& 
       kind(samples.front().kind),
       pressure_alt_m(samples.front().altitude_ft * kMetresPerFoot) {
   Members members = members_of(samples, records, sites);
+  keep_largest_island(members);
   reference_count = put_references_first(members, records);
-  for (const auto& [sample, index] : members) {
+  for (const auto& [sample, index, island] : members) {
     const StationRecord& station = records.stations[index];
     const AdjustedClock& clock = *station.adjusted;
     const double coasting_ns2 = station.clock.coasting_ns2(sample->arrival);

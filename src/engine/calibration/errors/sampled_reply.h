@@ -35,7 +35,7 @@ struct SampledReply {
   List<Echo> echoes;  // Taken off the timings.
   CrossCheck check;
 
-  // Takes those of `samples` that are on the time scale of the first, and none if a station has
+  // Takes those of `samples` that are of the largest island, and none if a station has
   // heard the frame twice.
   //
   // The timings come from the records, which the last reply may have changed, and not from the

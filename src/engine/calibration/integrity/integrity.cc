@@ -20,7 +20,9 @@ constexpr Duration kFaultyAfter = 8s;
 constexpr std::uint16_t kRepliesToProveFault = 12;
 constexpr Duration kRestartAfter = 5s;
 constexpr std::uint16_t kRepliesToRestart = 20;
-constexpr std::uint8_t kFitsToDisproveRange = 20;
+// Time to find a bad bridge among cells that stand alone. A cell may be too small to clear itself.
+constexpr Duration kBridgesCutFor = 4s;
+constexpr std::uint8_t kFitsToOverruleBeacons = 20;
 
 void count_reply(std::optional<Integrity::Spell>& spell) {
   if (spell && spell->replies < 1000) {
@@ -61,14 +63,14 @@ bool Integrity::is_repeat(std::uint32_t frame_key, WallTime now) {
 void Integrity::conclude(WallTime now) {
   follow(exclusion,
          std::ranges::any_of(own, &Cusum::failed) || far_away ||
-             (out_of_range && fits < kFitsToDisproveRange),
+             (contradicted && fits < kFitsToOverruleBeacons),
          now);
   faulty = faulty && exclusion;
 }
 
 void Integrity::note_fit(FrameKind kind, WallTime now) {
   own[static_cast<std::size_t>(kind)].count_for();
-  fits = std::min<std::uint8_t>(fits + 1, kFitsToDisproveRange);
+  fits = std::min<std::uint8_t>(fits + 1, kFitsToOverruleBeacons);
   conclude(now);
 }
 
@@ -86,6 +88,7 @@ void Integrity::note_explained() {
   area.count_for();
   if (!area.failed) {
     area_failure.reset();
+    restarted = false;
   }
 }
 
@@ -97,12 +100,13 @@ void Integrity::note_unexplained(std::uint32_t frame_key, WallTime now) {
   }
 }
 
-void Integrity::note_place(bool is_out_of_range, bool is_far_away, WallTime now) {
-  out_of_range = is_out_of_range;
+void Integrity::note_place(bool is_contradicted, bool is_far_away, WallTime now) {
+  contradicted = is_contradicted;
   far_away = is_far_away;
+  restarted = restarted && !has_lasted(area_failure, kBridgesCutFor, 0, now);
   conclude(now);
   faulty = far_away || faulty ||
-           (out_of_range && fits == 0 && has_lasted(exclusion, kFaultyAfter, 0, now));
+           (contradicted && fits == 0 && has_lasted(exclusion, kFaultyAfter, 0, now));
 }
 
 void Integrity::note_correction() {
@@ -111,6 +115,17 @@ void Integrity::note_correction() {
   }
   for (Cusum& test : own) {
     test.sum = std::min(test.sum, kSumAfterCorrection);
+  }
+}
+
+void Integrity::note_restart(WallTime now) {
+  if (area_failure) {
+    area_failure = {now};
+    area.sum = std::min(area.sum, kSumAfterCorrection);
+    restarted = true;
+  }
+  if (!faulty) {
+    note_correction();
   }
 }
 

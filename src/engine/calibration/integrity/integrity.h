@@ -33,11 +33,12 @@ constexpr std::size_t kFrameKindCount = 2;
 struct Integrity {
   std::array<Cusum, kFrameKindCount> own;
   Cusum area;
-  // Its survey puts a beacon that it hears far out of radio range.
-  bool out_of_range = false;
+  // Its beacons contradict its survey. Aircraft that bear it out overrule them.
+  bool contradicted = false;
   bool far_away = false;  // It has been found kilometres from its survey.
   bool faulty = false;
-  std::uint8_t fits = 0;  // Up to a limit.
+  bool restarted = false;  // Its area has just been, and is not yet sound again.
+  std::uint8_t fits = 0;   // Up to a limit.
 
   // Each of these two has the time of its start, and the adverse replies since.
   struct Spell {
@@ -57,10 +58,14 @@ struct Integrity {
   void note_unexplained(std::uint32_t frame_key, WallTime now);
   // It has been given a new bias or place, so the replies so far prove no fault.
   void note_correction();
-  void note_place(bool is_out_of_range, bool is_far_away, WallTime now);
+  void note_restart(WallTime now);
+  // At each update of the clocks.
+  void note_place(bool is_contradicted, bool is_far_away, WallTime now);
 
   // It takes no part in reports, in tying beacons together, or in what is learned of others.
   [[nodiscard]] bool is_excluded() const { return exclusion.has_value(); }
+  // In an area that has restarted, the bridges between beacons may be what is wrong.
+  [[nodiscard]] bool may_bridge() const { return !exclusion && !restarted; }
   [[nodiscard]] bool bars_reports() const { return exclusion || area_failure; }
   // Whether a recent reply has told against it or its area.
   [[nodiscard]] bool is_suspect() const;
@@ -71,8 +76,9 @@ struct Integrity {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.own, self.area, self.out_of_range, self.far_away, self.faulty, self.fits,
-                    self.exclusion, self.area_failure, self.adverse_frame_key, self.adverse_at);
+    return std::tie(self.own, self.area, self.contradicted, self.far_away, self.faulty,
+                    self.restarted, self.fits, self.exclusion, self.area_failure,
+                    self.adverse_frame_key, self.adverse_at);
   }
 
  private:

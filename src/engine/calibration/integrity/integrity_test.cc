@@ -60,6 +60,12 @@ TEST(Integrity, AStationThatStandsFarFromItsSurveyIsLeftOutAndNamedHoweverFar) {
   }
 }
 
+TEST(Integrity, BeaconsAloneShowAFarStationThatHearsTwo) {
+  GridNetwork grid({.beacon_range_km = 100});
+  grid.described.stations[10].position.lon_deg -= 30e3 * kDegreesPerMetre;
+  expect_only_left_out(grid, {10});
+}
+
 TEST(Integrity, TwoStationsThatSendUnderEachOthersIdsAreBothLeftOut) {
   GridNetwork grid = twenty_stations(1);
   std::swap(grid.described.stations[kVictim].position,

@@ -13,10 +13,9 @@ constexpr double kTimesTheUsualPath = 3;
 // Used from farther off, such stations made 95% ellipses hold as little as 82%.
 constexpr double kFarAwayM = 5000;
 
-}  // namespace
+constexpr int kFewestToOutvote = 2;
 
-void check_places(Records& records, WallTime now) {
-  std::vector<bool> out_of_range(records.stations.size());
+void mark_out_of_range(const Records& records, std::vector<bool>& contradicted) {
   for (const BeaconRecord& beacon : records.beacons) {
     const std::vector<Path>& paths = beacon.cell.paths();
     if (std::ranges::none_of(paths, &Path::beyond_horizon)) {
@@ -27,14 +26,51 @@ void check_places(Records& records, WallTime now) {
     const double longest_ns = kTimesTheUsualPath * median(flights_ns);
     for (const Path& path : paths) {
       if (path.locked && path.beyond_horizon && path.flight_ns > longest_ns) {
-        out_of_range[path.index] = true;
+        contradicted[path.index] = true;
       }
     }
   }
+}
+
+// The stations whose beacons disagree, where most other hearers of each find that they agree.
+std::vector<bool> outvoted_stations(const Records& records) {
+  std::vector<bool> in_conflict(records.stations.size());
+  for (const BeaconRecord& beacon : records.beacons) {
+    for (const Path& path : beacon.cell.paths()) {
+      if (path.locked && path.bias.is_in_conflict()) {
+        in_conflict[path.index] = true;
+      }
+    }
+  }
+  std::vector<bool> outvoted = in_conflict;
+  for (const BeaconRecord& beacon : records.beacons) {
+    int conflicts = 0;
+    int agreements = 0;
+    for (const Path& path : beacon.cell.paths()) {
+      if (in_conflict[path.index]) {
+        ++conflicts;
+      } else if (path.bias.misfit_ns2 > 0) {  // A station with no other beacon has none.
+        ++agreements;
+      }
+    }
+    if (conflicts > 0 && agreements < kFewestToOutvote * conflicts) {
+      for (const Path& path : beacon.cell.paths()) {
+        outvoted[path.index] = false;
+      }
+    }
+  }
+  return outvoted;
+}
+
+}  // namespace
+
+void check_places(Records& records, WallTime now) {
+  std::vector<bool> contradicted = outvoted_stations(records);
+  mark_out_of_range(records, contradicted);
   for (std::size_t index = 0; index < records.stations.size(); ++index) {
     StationRecord& station = records.stations[index];
     const auto& shift_m = station.errors.shift_m;
-    station.integrity.note_place(out_of_range[index], shift_m && shift_m->norm() > kFarAwayM, now);
+    station.integrity.note_place(contradicted[index], shift_m && shift_m->norm() > kFarAwayM, now);
   }
 }
 
@@ -60,9 +96,7 @@ bool restart_unsound_areas(Records& records, WallTime now) {
     StationRecord& station = records.stations[index];
     if (restarted[index] || is_due(station)) {
       station.errors = {};
-      if (auto& failure = station.integrity.area_failure) {
-        failure = {now};
-      }
+      station.integrity.note_restart(now);
     }
   }
   return true;

@@ -5,9 +5,10 @@
 
 namespace wam::engine {
 
-// Excludes each station that has been found far from its survey, or whose survey is far out of
-// range of a beacon that it hears. The receptions of one that is hundreds of kilometres off join no
-// other station's, so aircraft would never show it.
+// Excludes each station that has been found far from its survey, or whose survey its beacons
+// contradict: one is far out of radio range, or two put its clock far apart. That needs no
+// aircraft, and the receptions of a station that is hundreds of kilometres off join no reply
+// anyway.
 void check_places(Records& records, WallTime now);
 
 // Where an area has stayed unsound, forgets all that aircraft have taught about its stations and

@@ -115,7 +115,7 @@ void ClockAdjustment::collect_hearers(const Records& records, WallTime tick_time
     const Duration since = tick_time - *newest.path->accepted_at + kUsualMeasurementAge;
     hearers_.push_back(
         {station, newest.path->accepted_arrival + since, all.first(all.size() - stale.size()),
-         !record.integrity.is_excluded() && !record.errors.shift_m, to_seconds(since)});
+         record.integrity.may_bridge() && !record.errors.shift_m, to_seconds(since)});
   }
 }
 

@@ -46,7 +46,7 @@ class ClockAdjustment {
     StationIndex station = 0;
     StationTime at;  // About the present.
     std::span<Reading> readings;
-    // If not, the survey of its paths is known to be wrong, and it only follows its first beacon.
+    // If not, its paths are in doubt, and it only follows its first beacon.
     bool bridges = true;
     double coasted_s = 0;  // From its newest measurement until `at`.
   };
