@@ -18,8 +18,7 @@ every 3 s, so the code for rare faults is never cold.
 | In what order? | Newest first, following parent hashes back from a settled cut. | Oldest first: a dead fork extends the true chain just as history does, so it cannot be told apart going forwards. |
 | When is a node gone? | After 60 s. | At once, which turns every restart into copying; or after many minutes, which leaves two copies for that long. |
 
-With three keepers or fewer everyone holds everything, so a node's coming and going starts no new pass. A
-saved mark spares a returning node from checking 30 days again.
+With three keepers or fewer everyone holds everything, so a node's coming and going starts no new pass.
 
 ## Measured
 
@@ -34,6 +33,44 @@ The median age of reports was about 100 ms before and during the repair. The p99
 and 156 ms from the kill to the end of the repair, against 136 to 363 ms at other times, so on this machine
 any effect of repair is lost in that of the other load. The node's memory peaked at 164 MB.
 
+## Costing what was missed
+
+Release 0.2.0 kept one mark, for one digest of a node's duties. With more than three nodes any change of keepers or
+of voters changed that digest, and every node read all its history again: 5.6 hours at the least for 30 days, with no all-clear.
+
+| option | a node returns | a node is added | a vote passes |
+|---|---|---|---|
+| one mark (45b3e8f) | all read all, if the pass for its absence had ended | all read all | two nodes read all |
+| waiting ten minutes before a node counts as gone (unbuilt) | the same, later, with two copies meanwhile | the same | the same |
+| **a mark for each set of keepers, and reports apart** | what it missed | it alone, the cuts | it alone, the reports |
+
+The last rests on two facts. A node never gives up a copy, so a finding stays true. And a further keeper only takes blocks off the
+others, so a finding under some keepers holds under more. The log also keeps the stretches that are still open, each with its hash.
+
+The log says how many bytes of files it speaks for, and is void if there are fewer: a copy of a running node's folder can have the
+log and lack the data. The marks of 0.2.0 are not read, since they [could be false](all-clear.md).
+
+I first gave one repairer both agendas. Each chunk then took a further round trip, and the test of a
+refill over a lossy network ran out of time. The two now run side by side on one budget, and a slice is asked for again after 1 s.
+
+## The budget
+
+Answers of 4 MB went out at once, on a connection of their own but through the same queue as live traffic. They now come in
+slices, one at a time, sized by how much longer than the quickest round trip they take.
+
+Three nodes in network namespaces on a busy 32-core machine, at 150,000 receptions a second. The links of n1 and n2 were held to a rate, and n3 was wiped
+45 s in. One run each; the delay is from a tick to the consumer, during the refill.
+
+| link | answers | p50 | p99 | worst | p99 before the wipe | refill |
+|---|---|---|---|---|---|---|
+| 100 Mbit/s | whole (45b3e8f) | 14 ms | 237 ms | 246 ms | 53 ms | 23 s |
+| | sliced | 11 ms | 54 ms | 94 ms | 61 ms | 20 s |
+| 50 Mbit/s | whole | 70 ms | 428 ms | 1,670 ms | 72 ms | over 43 s |
+| | sliced | 14 ms | 137 ms | 370 ms | 144 ms | 40 s |
+
+At 30 Mbit/s live traffic alone fills the link: the worst delay was 1.1 s before the wipe, and 1.4 and 1.5 s during the refill.
+A fixed lower rate was not built. It would make a refill of 30 days take weeks on a fast link, and still fill a slower one.
+
 ## Mistakes
 
 - I took a node to be whole until an audit found a hole. The cluster simulation caught status saying that
@@ -44,3 +81,5 @@ any effect of repair is lost in that of the other load. The node's memory peaked
   a count of ticks. The price is that data outlasts its time after a long stop.
 - A returning node with old settings could apply a retention that had since been lengthened. Deleting
   therefore takes proposals from most voters, made under the same retention.
+- Every node then also adopted any floor that a peer said it had reached. One false message, in a test, deleted every cut on all three nodes
+  within 10 s. Floors now come from cuts. That alone would only move the trust to the proposer, so each node also bounds them by its own count of ticks.

@@ -15,3 +15,8 @@ fault_test(kill 28100)
 fault_test(cut-off 28120)
 fault_test(all-power-loss-and-a-disk 28140)
 fault_test(crash-lane 28160)
+
+add_test(NAME Faults.wipe-in-turn
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/wipe-in-turn --wam $<TARGET_FILE:wam>
+                 --judge $<TARGET_FILE:wam> --seconds 24 --wipes 4 --base-port 28900)
+set_tests_properties(Faults.wipe-in-turn PROPERTIES LABELS processes TIMEOUT 400)

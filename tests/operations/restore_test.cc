@@ -8,6 +8,7 @@
 #include "net/loop.h"
 #include "net/members.h"
 #include "net/operator_client.h"
+#include "recording/recording.h"
 #include "workbench.h"
 
 namespace wam::operations {
@@ -155,6 +156,20 @@ TEST_F(Restore, AStopIsNoBreakAndEmptyDisksAre) {
   EXPECT_THAT(operate("status").text, HasSubstr("warning: history began again"));
   must("issue operator other --out other");
   EXPECT_THAT(wam("status --json --cluster other/cluster.toml").text, HasSubstr("founded_again"));
+}
+
+TEST_F(Restore, ReplayFailsIfTheStoredReportsAreOthers) {
+  stop_all();
+  {
+    recording::Recording recording(recording::real_file_system(), path("d/n1"));
+    std::vector<engine::Publication> stored = recording.read_publications(1, 1);
+    ++stored.at(0).reports.at(0).lat_e6;
+    recording.restore_publications(stored);
+  }
+  const Result replayed = wam("replay d/n1");
+  EXPECT_EQ(replayed.code, 1);
+  EXPECT_THAT(replayed.text, HasSubstr("differ from the stored ones in 1 of"));
+  EXPECT_EQ(wam("replay d/n2").code, 0);
 }
 
 }  // namespace

@@ -38,6 +38,34 @@ TEST(TickClock, JumpsOnlyForward) {
   EXPECT_EQ(drift_with({-1h, -1h, -1h}), -50ms);
 }
 
+// The cut after one at noon, once all clocks have been a minute behind it for `lasted`.
+recording::Cut cut_after(Duration lasted, std::optional<WallTime> newest_report,
+                         bool with_stations = true) {
+  const recording::Cut last{.tick = {7, kNoon + lasted}};
+  TickClock clock;
+  clock.limit_setting_back(newest_report);
+  for (const Duration since : {Duration{}, lasted}) {
+    const WallTime time = kNoon - 1min + since;
+    clock.anchor(kNoon + since, kBoot + since);
+    clock.set_witnesses({time, time}, std::vector(with_stations ? 1 : 0, time), kBoot + since, 2);
+  }
+  recording::Cut cut{.tick = {8}};
+  clock.stamp(cut, last, kBoot + lasted);
+  return cut;
+}
+
+TEST(TickClock, IsSetBackOnlyOnTheStationsWordAndNeverToBeforeAReport) {
+  const recording::Cut back = cut_after(3s, kNoon - 1min);
+  EXPECT_EQ(back.tick.time, kNoon - 57s);
+  EXPECT_EQ(back.rising_since, 8U);
+  EXPECT_EQ(back.skips.size(), engine::kLaneCount + engine::kTileCount + 2);
+
+  EXPECT_GT(cut_after(1s, kNoon - 1h).tick.time, kNoon);
+  EXPECT_GT(cut_after(3s, kNoon - 1h, false).tick.time, kNoon);
+  EXPECT_GT(cut_after(3s, kNoon - 58s).tick.time, kNoon);
+  EXPECT_GT(cut_after(3s, std::nullopt).tick.time, kNoon);
+}
+
 TEST(TickClock, CutsThatArriveLateDoNotHoldItBack) {
   TickClock clock;
   clock.set_witnesses({kNoon, kNoon}, {}, kBoot, 2);

@@ -156,7 +156,8 @@ std::optional<std::uint64_t> Repairer::lost_for_good() const {
       matter_ == Matter::kReports && task_->chunk.last + kStoringTicks < published_;
   const bool may_come =
       parts != 0 && !all_past && task_->chunk.last + recording::kSpanTicks > agenda_.followed();
-  return may_come || !roster_.is_everyone(task_->answered) ? std::nullopt : std::optional(parts);
+  return may_come || !roster_.is_everyone(task_->answered, matter_) ? std::nullopt
+                                                                    : std::optional(parts);
 }
 
 void Repairer::finish(bool whole, std::optional<std::uint64_t> lost) {

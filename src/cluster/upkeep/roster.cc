@@ -98,10 +98,12 @@ std::optional<NodeId> Roster::whom_to_ask(const std::set<NodeId>& likely,
   });
 }
 
-bool Roster::is_everyone(const std::set<NodeId>& answered) const {
+bool Roster::is_everyone(const std::set<NodeId>& answered, Matter matter) const {
   return std::ranges::all_of(peers_, [&](const auto& entry) {
     const auto& [id, peer] = entry;
-    const bool written_off = peer.member.leaving && is_long_down(peer);
+    // Reports can be computed again, so a node that is down and no voter is not awaited for them.
+    const bool written_off = (peer.member.leaving && is_long_down(peer)) ||
+                             (matter == Matter::kReports && !peer.live && !peer.member.voter);
     return id == self_ || answered.contains(id) || written_off;
   });
 }

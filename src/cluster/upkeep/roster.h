@@ -32,7 +32,7 @@ class Roster {
                                                   const std::set<NodeId>& asked,
                                                   std::uint64_t turn) const;
   // Whether no other member could have what these did not.
-  [[nodiscard]] bool is_everyone(const std::set<NodeId>& answered) const;
+  [[nodiscard]] bool is_everyone(const std::set<NodeId>& answered, Matter matter) const;
 
   // For the next cut. No one node's word raises them past anything that is on a disk.
   [[nodiscard]] Floors agreed_floors(const recording::Retention& retention) const;
