@@ -60,8 +60,8 @@ def play(options: argparse.Namespace, scratch: Path) -> int:
         stdin=acked_out)
     simulator = subprocess.Popen(
         [options.wam, "sim", options.scenario, f"--seed={options.seed}", "--threads=2",
-         f"--seconds={options.seconds}", f"--start-ns={time.time_ns() + LEAD_NS}", "--out", world],
-        stdout=subprocess.PIPE)
+         f"--seconds={options.seconds}", f"--start-ns={time.time_ns() + LEAD_NS}", "--out", world,
+         "--overwrite"], stdout=subprocess.PIPE)
     player = subprocess.Popen(
         [options.wam, "play", scratch, "--cluster", options.cluster, "--shift-ns=0",
          f"--acked=/dev/fd/{acked_in}", *options.play_option],

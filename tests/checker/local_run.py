@@ -50,6 +50,8 @@ def fly(options: argparse.Namespace, bed: Testbed, drill: Drill) -> None:
                   f"--seconds={options.seconds}") as load):
         injector.load_group = load.pid
         time.sleep(CALM_START_S)
+        if load.poll() is not None:
+            sys.exit(f"the load has ended: see {options.record / 'load.log'}")
         try:
             while time.monotonic() < until:
                 drill.round(injector)
@@ -69,6 +71,7 @@ def main() -> int:
     parser.add_argument("--drill", choices=DRILLS, default="mixed")
     parser.add_argument("--zones", help="a letter for each node, in place of the drill's own")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     options.record = options.record.resolve()
     options.record.mkdir(parents=True)
     drill = DRILLS[options.drill]
