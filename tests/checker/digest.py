@@ -49,6 +49,14 @@ class Digest:
         path.write_text(json.dumps({"version": VERSION, "error": self.error, "buckets": rows}))
 
     @staticmethod
+    def sum_of(paths: Iterable[Path]) -> "Digest":
+        total = Digest()
+        for path in paths:
+            for bucket, (count, checksum) in Digest.load(path).buckets.items():
+                total.add(bucket, count, checksum)
+        return total
+
+    @staticmethod
     def load(path: Path) -> "Digest":
         saved = json.loads(path.read_text())
         if saved["version"] != VERSION:

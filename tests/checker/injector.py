@@ -12,7 +12,10 @@ from typing import Iterator
 import fault_log
 import layout
 from network import OUTSIDE
-from testbed import Status, Testbed
+from testbed import Status, Testbed, Trouble
+
+COPIES = 3
+REFILLED_SHARE = 0.95  # Blocks that are packed afresh may take a little less room.
 
 
 class Injector:
@@ -21,6 +24,7 @@ class Injector:
         self.draw = random.Random(seed)
         self.faults: list[fault_log.Fault] = []
         self.cleared = False
+        self.wiped: dict[str, int] = {}  # What each held, if it must hold all that again.
         self.load_group = 0  # The process group of the stations.
         self.save()
 
@@ -47,6 +51,10 @@ class Injector:
         """Waits for the all-clear. Returns the voters and the other nodes, each shuffled."""
         nodes = self.bed.wait_for_all_clear()["nodes"]
         self.cleared = True
+        while self.wiped:
+            name, before = self.wiped.popitem()
+            if (now := self.bed.block_bytes(name)) < REFILLED_SHARE * before:
+                raise Trouble(f"the all-clear came while {name} held {now} bytes of {before}")
         self.draw.shuffle(nodes)
         return ([node["name"] for node in nodes if node["voter"]],
                 [node["name"] for node in nodes if not node["voter"]])
@@ -89,6 +97,8 @@ class Injector:
                 for machine in machines:
                     machine.drop_unsynced(torn=self.draw.random() < 0.5)
             elif kind == "empty-disk":
+                if len(self.bed.zones) == COPIES:
+                    self.wiped[names[0]] = self.bed.block_bytes(names[0])
                 machines[0].empty_disk()
             elif kind == "old-disk":
                 machines[0].restore_old_copy()

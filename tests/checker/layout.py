@@ -9,7 +9,6 @@ MILLISECOND_NS = 1_000_000
 
 WORLD = "world"  # The network description, truth.csv and scenario.json.
 SENT = "sent.digest"
-ACKED = "acked.digest"
 BEACON_RECEPTIONS = "beacon-receptions.csv"
 FAULTS = "faults.csv"
 STEADY_FEED = "steady.jsonl"
@@ -17,6 +16,7 @@ STATUS = "status.jsonl"
 TROUBLE = "trouble.txt"  # Why the injector could not go on, if it could not.
 
 # Of these there are several. The star is a name.
+ACKED = "acked-*.digest"  # Of each share of the stations.
 EXPORTS = "export-*.digest"
 REPLAYS = "replay-*.digest"
 CONSUMERS = "consumer-*.digest"

@@ -5,6 +5,7 @@
 """
 
 import argparse
+import contextlib
 import fcntl
 import os
 import subprocess
@@ -12,7 +13,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import IO
+from typing import IO, Iterator
 
 import numpy as np
 
@@ -48,40 +49,72 @@ def pass_on(receptions: IO[bytes], player: IO[bytes], record: Path) -> None:
     sent.save(record / layout.SENT)
 
 
-def play(options: argparse.Namespace, scratch: Path) -> int:
-    world = options.record / layout.WORLD
-    world.mkdir(parents=True)
+def simulate(options: argparse.Namespace, world: Path) -> subprocess.Popen[bytes]:
+    """The receptions come on its standard output."""
     (world / "receptions.csv").symlink_to("/dev/stdout")
-    (scratch / "receptions.csv").symlink_to("/dev/stdin")
+    start_ns = options.start_ns or time.time_ns() + LEAD_NS
+    return subprocess.Popen(
+        [options.wam, "sim", options.scenario, f"--seed={options.seed}", f"--start-ns={start_ns}",
+         f"--threads={options.threads}", f"--seconds={options.seconds}", "--out", world,
+         "--overwrite"], stdout=subprocess.PIPE)
+
+
+@contextlib.contextmanager
+def playing(options: argparse.Namespace, source: int | IO[bytes]) -> Iterator[IO[bytes] | None]:
+    """Yields the player's input, if `source` is a new pipe. Digests what is acknowledged."""
+    share = [f"--share={options.share}"] if options.share else []
+    part = options.share.partition("/")[0] if options.share else "all"
     acked_out, acked_in = os.pipe()
     fcntl.fcntl(acked_in, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
-    digester = subprocess.Popen(
-        [sys.executable, digest.__file__, "receptions", options.record / layout.ACKED],
-        stdin=acked_out)
-    simulator = subprocess.Popen(
-        [options.wam, "sim", options.scenario, f"--seed={options.seed}", "--threads=2",
-         f"--seconds={options.seconds}", f"--start-ns={time.time_ns() + LEAD_NS}", "--out", world,
-         "--overwrite"], stdout=subprocess.PIPE)
-    player = subprocess.Popen(
-        [options.wam, "play", scratch, "--cluster", options.cluster, "--shift-ns=0",
-         f"--acked=/dev/fd/{acked_in}", *options.play_option],
-        stdin=subprocess.PIPE, pass_fds=[acked_in])
-    os.close(acked_in)
-    os.close(acked_out)
-    assert simulator.stdout and player.stdin
-    with simulator, player:
-        pass_on(simulator.stdout, player.stdin, options.record)
+    with tempfile.TemporaryDirectory() as scratch:
+        Path(scratch, "receptions.csv").symlink_to("/dev/stdin")
+        digester = subprocess.Popen([sys.executable, digest.__file__, "receptions",
+                                     layout.named(options.record, layout.ACKED, part)],
+                                    stdin=acked_out)
+        with digester, subprocess.Popen(
+                [options.wam, "play", scratch, "--cluster", options.cluster, "--shift-ns=0",
+                 f"--acked=/dev/fd/{acked_in}", *share, *options.play_option],
+                stdin=source, pass_fds=[acked_in]) as player:
+            os.close(acked_in)
+            os.close(acked_out)
+            yield player.stdin
+    if player.returncode or digester.returncode:
+        sys.exit("the player failed")
+
+
+def play_share(options: argparse.Namespace) -> int:
+    with tempfile.TemporaryDirectory() as world:
+        Path(world, "truth.csv").symlink_to(os.devnull)
+        with simulate(options, Path(world)) as simulator:
+            assert simulator.stdout
+            with playing(options, simulator.stdout):
+                pass
+    return simulator.returncode
+
+
+def record(options: argparse.Namespace) -> int:
+    world = options.record / layout.WORLD
+    world.mkdir()
+    with simulate(options, world) as simulator, contextlib.ExitStack() as outputs:
+        player = (outputs.enter_context(playing(options, subprocess.PIPE)) if options.cluster
+                  else outputs.enter_context(open(os.devnull, "wb")))
+        assert simulator.stdout and player
+        pass_on(simulator.stdout, player, options.record)
     (world / "receptions.csv").unlink()
-    return digester.wait() or simulator.returncode or player.returncode
+    return simulator.returncode
 
 
 def main() -> int:
     parser = layout.parser(__doc__)
-    parser.add_argument("--cluster", type=Path, required=True)
+    parser.add_argument("--cluster", type=Path, help="without it, only record what is to be sent")
     layout.add_traffic_options(parser)
+    parser.add_argument("--share", metavar="I/N", help="only play, and only this part")
+    parser.add_argument("--start-ns", type=int, help="the same for every share and the record")
+    parser.add_argument("--threads", type=int, default=2, help="of the simulator")
     parser.add_argument("--play-option", action="append", default=[], help="given to wam play")
-    with tempfile.TemporaryDirectory() as scratch:
-        return play(parser.parse_args(), Path(scratch))
+    options = parser.parse_args()
+    options.record.mkdir(parents=True, exist_ok=True)
+    return play_share(options) if options.share else record(options)
 
 
 if __name__ == "__main__":

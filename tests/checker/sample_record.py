@@ -43,8 +43,8 @@ class RecordTest(unittest.TestCase):
         (world / "receptions.csv").unlink()
         cls.rows = receptions.splitlines(keepends=True)
         pass_on(io.BytesIO(receptions), io.BytesIO(), cls.sound)
-        for copy in (cls.sound / layout.ACKED, layout.named(cls.sound, layout.EXPORTS, "a")):
-            shutil.copy(cls.sound / layout.SENT, copy)
+        for pattern in (layout.ACKED, layout.EXPORTS):
+            shutil.copy(cls.sound / layout.SENT, layout.named(cls.sound, pattern, "a"))
         (cls.sound / layout.FAULTS).write_text(fault_log.HEADER)
         layout.named(cls.sound, layout.LOGS, "a").write_text(
             'time=2027-01-05T12:43:05.762Z level=warning node=n3 msg="n1 is out of reach"\n')

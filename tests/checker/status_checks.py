@@ -67,21 +67,24 @@ def used_bytes(answer: Answer) -> dict[str, int]:
 
 
 def half_empty(answers: Answers, fault: Fault) -> Flags:
-    """The answers after a disk's loss, up to the first all-clear, in which it holds too little.
+    """The answers after a disk's loss at which it certainly held too little.
 
     That is under half of what it held before, and of what another node holds now. Half leaves room
-    for retention, and for copies that were spare.
+    for retention, and for copies that were spare. A node measures its disk only every few seconds,
+    so a low figure proves this up to the answer in which it first appears.
     """
     name = fault.nodes[0]
-    before, wrong = 0, np.zeros(len(answers.all), bool)
+    before, last, first_place = 0, -1, len(answers.all)
+    wrong = np.zeros(len(answers.all), bool)
     for place, answer in enumerate(answers.all):
         used = used_bytes(answer)
         if answer["answered_ns"] < fault.start_ns:
             before = used.get(name, before)
-        elif answer["asked_ns"] > fault.end_ns and name in used:
-            wrong[place] = 2 * used[name] < min(before, max(used.values()))
-            if not wrong[place]:
+        elif answer["asked_ns"] > fault.end_ns and used.get(name, last) != last:
+            if 2 * used[name] >= min(before, max(used.values())):
                 break
+            last, first_place = used[name], min(first_place, place)
+            wrong[first_place:place + 1] = True
     return wrong
 
 

@@ -72,12 +72,11 @@ def expiry_ns(answers: list[Answer]) -> int:
 def check_digests(record: Path, feed: Feed, answers: list[Answer]) -> list[Verdict]:
     kept_ns = expiry_ns(answers)
     expired = int(feed.seq[feed.published_ns < kept_ns].max(initial=0))
-    acked = Digest.load(record / layout.ACKED)
+    acked = Digest.sum_of(record.glob(layout.ACKED))
     with open(record / layout.STEADY_FEED, "rb") as file:
         received = digest.of_reports(file)
     return [
-        compare("all_acknowledged", Digest.load(record / layout.SENT), [record / layout.ACKED],
-                name_second),
+        compare("all_acknowledged", acked, [record / layout.SENT], name_second),
         compare("saved_once", acked, sorted(record.glob(layout.EXPORTS)), name_second,
                 -(-kept_ns // layout.SECOND_NS)),
         compare("replay", received, sorted(record.glob(layout.REPLAYS)), name_reports,

@@ -36,7 +36,7 @@ class StatusTest(RecordTest):
         self.log(self.fault(20.2, 20.8, "empty-disk", "n1"))
         self.watch((20, nodes(1000)), (21, nodes(10) | AWAY), (22, nodes(400)))
         self.assert_breaks("all_clear")
-        self.watch((20, nodes(1000)), (21, nodes(10) | AWAY), (22, nodes(900)))
+        self.watch((20, nodes(1000)), (21, nodes(10) | AWAY), (22, nodes(10)), (23, nodes(900)))
         self.assert_breaks()
 
     def test_a_verdict_that_is_fit_while_blind(self) -> None:

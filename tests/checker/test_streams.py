@@ -25,7 +25,8 @@ class StreamTest(RecordTest):
     def test_a_reception_that_was_never_acknowledged(self) -> None:
         self.export(self.rows[:-1])
         layout.named(self.record, layout.EXPORTS, "a").unlink()
-        digest.of_receptions(io.BytesIO(b"".join(self.rows[:-1]))).save(self.record / layout.ACKED)
+        digest.of_receptions(io.BytesIO(b"".join(self.rows[:-1]))).save(
+            layout.named(self.record, layout.ACKED, "a"))
         self.assert_breaks("all_acknowledged")
 
     def test_a_lost_reception(self) -> None:

@@ -84,6 +84,13 @@ class Testbed(contextlib.ExitStack):
         self.command(verb, self.place(name, self.machines + 1), f"--out={bundle}")
         self.install(name, bundle)
 
+    def block_bytes(self, name: str) -> int:
+        total = 0
+        for path in self.members[name].folder.glob("blocks/*"):
+            with contextlib.suppress(FileNotFoundError):
+                total += path.stat().st_size
+        return total
+
     def status(self) -> Status:
         return watch.ask([*self.outside, str(self.wam)], self.file, self.record)
 
