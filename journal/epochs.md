@@ -10,6 +10,8 @@ A cut is settled when two voters have synced it *while members of its own epoch*
 two voters at any time, has Raft's well-known flaw: a cut of epoch 1 that is copied to a second disk
 during epoch 3 can still lose to an unsettled cut of epoch 2 on a disk restored from backup.
 
+Who the voters are is the subject of [a later entry](electorate.md).
+
 No cut is proposed until the one before is on two disks. Without that, a proposer that reaches etcd but
 not its peers could run far ahead, and etcd would have to keep a history for the others to read. With
 it, etcd holds one value. The price is that a tick cannot be shorter than a commit plus a sync and two

@@ -96,7 +96,8 @@ std::optional<std::vector<NodeId>> Succession::next_electors(
   } else if (electors.size() >= kVoters && coming < going.base()) {
     coming->elector = true;
     going->elector = false;
-  } else if (electors.size() >= kVoters && going->absent_for > kDropOutAfter) {
+  } else if (electors.size() > kVoters ||  // As after a restore from while a vote was passing.
+             (electors.size() == kVoters && going->absent_for > kDropOutAfter)) {
     going->elector = false;
   } else {
     return std::nullopt;

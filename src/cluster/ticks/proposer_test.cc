@@ -84,6 +84,14 @@ TEST_F(Proposing, AnAbsentElectorDropsOutAndComesBack) {
   EXPECT_THAT(electors(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(Proposing, FourElectorsBecomeThree) {
+  join();
+  decide({{1, 2, 3, 4}});
+  set_working(4);
+  run(1s);
+  EXPECT_THAT(electors(), ElementsAre(1, 2, 3));
+}
+
 TEST_F(Proposing, AnElectorThatAnotherStillHearsStays) {
   join();
   others.erase(3);
