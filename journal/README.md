@@ -11,6 +11,9 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Learning biases one at a time, or together](biases-together.md)
 - [Calibration's cost, and its stated errors](calibration-cost.md)
 - [Wrong surveys](survey-errors.md)
+- [Stations and areas that do not fit](integrity.md)
+- [Calibration ran away after an overload](runaway.md)
+- [The stated error, with poor receivers and few beacons](stated-error.md)
 - [Assuming the air, or learning it](refraction.md)
 - [Solving one reply](solving.md)
 - [Solving every reply, or only those that a report needs](solving-only-needed-replies.md)

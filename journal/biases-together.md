@@ -12,7 +12,7 @@ it did not shrink: the errors' standard deviation went from 32 to 38 ns, while c
 
 Half of that scenario's stations have a standing echo of up to 150 ns in one direction, and beacons are heard
 through it too. So a step of that size arises wherever few paths join two regions. It is too small for
-`seams.h`, which wants most replies to misfit. Each station's own filter then moves it towards its neighbours,
+the regional solve, which wants most replies to misfit. Each station's own filter then moves it towards its neighbours,
 which turns the step into a slope. A fix absorbs nearly all of a slope by moving, so little is left in any
 residual to learn from. This is the known weakness of relaxation: it removes rough errors and keeps smooth ones.
 

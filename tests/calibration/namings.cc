@@ -17,8 +17,10 @@ constexpr Duration kCounterSpan{(std::int64_t{1} << 48) * 250 / 3};  // 48 bits 
 
 bool is_to_be_named(const std::string& kind) {
   static const std::set<std::string> kinds = {
-      "clock_step",      "reboot",           "drift_jump",     "wrong_rate",   "misplaced_station",
-      "station_in_feet", "misplaced_beacon", "beacon_in_feet", "shared_stream"};
+      "clock_step",        "reboot",          "drift_jump",       "wrong_rate",
+      "misplaced_station", "station_in_feet", "misplaced_beacon", "beacon_in_feet",
+      "shared_stream",     "moved_station",   "swapped_stations", "frame_stamp",
+      "level_stamp"};
   return kinds.contains(kind);
 }
 
