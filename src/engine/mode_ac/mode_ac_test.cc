@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
+#include "geo/maths.h"
 
 namespace wam::engine::test_flights {
 namespace {
@@ -83,6 +84,74 @@ TEST_F(ModeAc, KeepsItsIdThroughASquawkChange) {
     EXPECT_EQ(report.squawk.value_or(truth), truth);
   }
   EXPECT_EQ(published.reports.back().squawk, 02451);
+}
+
+TEST_F(ModeAc, AnEmergencyIsShownSoonThoughItOnlyAddsPulses) {
+  aircraft.push_back(straight({-10, 4.6, 3350}, {0.12, 0, 0}, 01234));
+  aircraft[0].squawk = [](double s) { return s < 10 ? Code{07000} : Code{07700}; };
+  const Published published = fly(20s);
+  expect_one_target_each(published, aircraft, 16);
+  for (const Report& report : published.reports) {
+    if (report.time > kStart + 14s && error_m(report, aircraft[0].flight) < 50) {
+      EXPECT_EQ(report.squawk, 07700);
+    }
+  }
+}
+
+TEST_F(ModeAc, TheSquawkIsWithdrawnWhenOnlyAltitudesCome) {
+  interrogate(sky, aircraft, 100ms, 20s);
+  std::erase_if(sky.receptions, [](const Reception& reception) {
+    return mode_ac_code(reception.frame) == 07000 && reception.arrival.ns > (kStart + 8s).ns;
+  });
+  const Published published = publish(sky, 20s);
+  expect_one_target_each(published, aircraft, 17);
+  EXPECT_EQ(published.reports.back().squawk, std::nullopt);
+  EXPECT_EQ(published.reports.back().pressure_alt_ft, 10000);
+}
+
+TEST_F(ModeAc, TwoSquawksThatTakeTurnsGiveOneTargetAndNeitherSquawk) {
+  aircraft[0].squawk = [](double s) {
+    return static_cast<int>(s / 0.7) % 2 == 0 ? Code{02451} : Code{05126};
+  };
+  const Published published = fly(20s);
+  expect_one_target_each(published, aircraft, 16);
+  EXPECT_THAT(published.reports, Each(Field(&Report::squawk, std::nullopt)));
+}
+
+TEST_F(ModeAc, ASquawkThatReadsAsANearbyAltitudeGivesOneTargetAndNoWrongCode) {
+  aircraft = {level(gillham_code(10800).value())};
+  const Published published = fly(20s);
+  expect_one_target_each(published, aircraft, 16);
+  for (const Report& report : published.reports) {
+    EXPECT_EQ(report.pressure_alt_ft.value_or(10000), 10000);
+  }
+}
+
+TEST_F(ModeAc, AModeSAircraftInAHardTurnIsNotShownAgain) {
+  aircraft[0].flight.path = [](double s) {  // 4 g from the eighth second on.
+    const double angle = 0.2 * std::max(s - 8, 0.0);
+    return Eigen::Vector3d{-10 + 0.2 * std::min(s, 8.0) + maths::sin(angle), 5 - maths::cos(angle),
+                           3048};
+  };
+  sky.fly(aircraft[0].flight, 0s, 25s);
+  EXPECT_THAT(fly(25s).by_target(), SizeIs(1));
+}
+
+TEST_F(ModeAc, AModeSAircraftThatIsOutOfSightForAWhileIsNotShownAgain) {
+  sky.fly(aircraft[0].flight, 0s, 6s);
+  sky.fly(aircraft[0].flight, 14s, 20s);
+  EXPECT_THAT(fly(20s).by_target(), SizeIs(1));
+}
+
+TEST_F(ModeAc, AGarbledCopyOfEachReplyMakesNoSecondTarget) {
+  interrogate(sky, aircraft, 100ms, 20s);
+  const std::vector<Reception> clean = sky.receptions;
+  for (Reception reception : clean) {
+    reception.frame = mode_ac_frame(mode_ac_code(reception.frame) | 00015);
+    reception.arrival.ns += 15;
+    sky.receptions.push_back(reception);
+  }
+  expect_one_target_each(publish(sky, 20s), aircraft, 16);
 }
 
 TEST_F(ModeAc, TwoOnOneCodeKeepTheirIdsThroughACrossing) {

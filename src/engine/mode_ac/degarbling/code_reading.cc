@@ -72,6 +72,12 @@ double CodeReading::chance_if(Code sent) const {
   if (sent == code || !holds(code, sent)) {
     return sent == code ? 1 : 0;
   }
+  // Two replies that arrive together read as the sum of their codes.
+  constexpr double kSumChance = 0.2;
+  if (std::ranges::any_of(neighbours,
+                          [&](Code other) { return other != code && (sent | other) == code; })) {
+    return kSumChance;
+  }
   return garbling_chance *
          kPatternChances[kPulses - std::popcount(sent)][std::popcount<Code>(code ^ sent)];
 }

@@ -1,6 +1,7 @@
 // What a reply's receptions say of its code, when overlapping replies may have added pulses.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <span>
 
@@ -18,6 +19,8 @@ struct CodeReading {
   bool ident = false;         // Most have the ident pulse.
   bool no_altitude = false;   // The arrival times rule out the height that it would stand for.
   float garbling_chance = 0;  // That all of them gained the same pulses.
+  // The codes of aircraft so near that their replies may have come on top of this one.
+  boost::container::static_vector<Code, 12> neighbours;
 
   // Two stations read it alike, so it may be believed although nobody expected it.
   [[nodiscard]] bool legible() const { return intact >= 2; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstring>
 
@@ -30,7 +31,11 @@ constexpr double kPathSigmaM = 2;
 constexpr double kLeastShare = 0.05;
 constexpr double kMostShare = 0.75;
 
-constexpr std::size_t kBins = 16384;
+// Send times are counted into bins, round and round. Too few would make strangers seem to agree,
+// and too many would not stay in the processor's cache.
+constexpr std::size_t kBinsForReception = 32;
+constexpr std::size_t kFewestBins = 8192;
+constexpr std::size_t kMostBins = 65536;
 
 constexpr double kSpacingScale = 1.4;
 
@@ -57,6 +62,14 @@ bool GatedReceptions::list(const SearchGate& gate, const DetectionRates& rates) 
     face(view, gate, height_m);
   }
   window_m_ = window_for(gate);
+  std::size_t rows = 0;
+  for (const View& view : views_) {
+    rows += view.end_row - view.first_row;
+  }
+  bin_mask_ = std::clamp(std::bit_ceil(kBinsForReception * rows), kFewestBins, kMostBins) - 1;
+  if (gated_.size() < rows) {
+    gated_.resize(2 * rows);
+  }
   for (std::size_t number = 0; number < views_.size(); ++number) {
     list_at(number, gate);
   }
@@ -130,7 +143,7 @@ void GatedReceptions::list_at(std::size_t number, const SearchGate& gate) {
   const std::span<const Pool::Entry> entries = pool_.at(view.station);
   const NetworkTime middle = gate.middle();
   const std::size_t end_row = view.end_row;
-  gated_.resize(std::max(gated_.size(), count_ + end_row - view.first_row));
+  const std::size_t bin_mask = bin_mask_;
   const double m_per_ns = kLightMetresPerNs * view.doppler;
   const double path_m = view.path_m * view.doppler;
   const double bins_per_m = 2 / window_m_;
@@ -140,8 +153,8 @@ void GatedReceptions::list_at(std::size_t number, const SearchGate& gate) {
     const Pool::Entry& entry = entries[row];
     const double sent_m = static_cast<double>((entry.time - middle).count()) * m_per_ns - path_m;
     const auto bin =
-        static_cast<std::uint64_t>(static_cast<std::int64_t>(sent_m * bins_per_m + kPositive)) %
-        kBins;
+        static_cast<std::uint64_t>(static_cast<std::int64_t>(sent_m * bins_per_m + kPositive)) &
+        bin_mask;
     *next = {sent_m, static_cast<std::uint16_t>(row), static_cast<std::uint16_t>(bin), entry.code(),
              static_cast<std::uint16_t>(number)};
     const std::uint64_t missing = sent & ~(entry.pulses * kEach);
@@ -158,7 +171,7 @@ void GatedReceptions::list_at(std::size_t number, const SearchGate& gate) {
 std::span<const Gated> GatedReceptions::clustered() {
   constexpr std::uint64_t kFourSetsTopBit = 0x7C7C7C;
   constexpr std::uint64_t kTopBits = 0x808080;
-  thread_local std::array<std::uint8_t, kBins + 8> counts{};  // All zero between calls.
+  thread_local std::array<std::uint8_t, kMostBins + 8> counts{};  // All zero between calls.
 
   std::uint8_t* const bins = counts.data() + 2;
   for (const Gated& one : all()) {

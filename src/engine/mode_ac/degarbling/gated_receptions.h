@@ -103,6 +103,7 @@ class GatedReceptions {
   double unheard_ = 1;          // The chance that no station hears a reply.
   Eigen::Matrix3d axes_ = Eigen::Matrix3d::Identity();
   double window_m_ = 0;
+  std::size_t bin_mask_ = 0;
   std::vector<Gated> gated_;  // By view and then by time. Neither ever shrinks.
   std::vector<Gated> clustered_;
   std::size_t count_ = 0;

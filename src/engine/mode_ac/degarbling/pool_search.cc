@@ -74,7 +74,12 @@ SearchResult search_pool(WallTime from, WallTime to, const Scene& scene) {
   std::vector<Look> looks;
   for (std::uint32_t row = 0; row < scene.table.tracks().size(); ++row) {
     const Track& track = scene.table.tracks()[row];
-    const bool starved = !track.correlation().mode_s && track.starved(to);
+    const std::optional<Target>& mode_s = track.correlation().mode_s;
+    if (const ModeSNeighbour* followed = mode_s ? scene.table.find(*mode_s) : nullptr;
+        followed != nullptr && !followed->is_faint(to)) {
+      continue;
+    }
+    const bool starved = !mode_s && track.starved(to);
     if (track.dropped() || !(looks_back || starved)) {
       continue;
     }

@@ -7,6 +7,7 @@ namespace wam::engine {
 namespace {
 
 constexpr std::int32_t kHighestAltitudeFt = 62'700;  // Above this, pulse D2 is set.
+constexpr double kBalloonSigmaM = 1000;
 // A true altitude that is refused becomes a squawk, so a poor altimeter gets this much room.
 constexpr double kAltitudeAllowanceM = 60;
 constexpr double kOtherHeightSigmas = 5;
@@ -84,6 +85,13 @@ std::variant<Reply, NoFix> solve_reply(const Burst& burst, const Members& member
   reply.may_be_altitude = coded && std::holds_alternative<Fix>(solved);
   if (coded && !reply.may_be_altitude) {
     solved = solve_at(hint.height);
+  }
+  // A balloon. Twice as many squawks read as such altitudes, so they are tried last.
+  if (const auto feet = gillham_altitude_ft(burst.code()); feet > kHighestAltitudeFt &&
+                                                           std::holds_alternative<NoFix>(solved) &&
+                                                           reply.group.size() > kFewestMembers) {
+    solved = solve_at(Height{*feet * kMetresPerFoot, kBalloonSigmaM});
+    reply.may_be_altitude = true;
   }
   if (const auto* reason = std::get_if<NoFix>(&solved)) {
     result = *reason;

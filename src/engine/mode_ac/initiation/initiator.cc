@@ -22,13 +22,14 @@ constexpr std::size_t kFewestOfLoneSeed = 6;
 // A proposal that ends below this is not worth following.
 constexpr double kLeastScore = 3;
 
-// With no new aircraft, searching may take a hundredth of a core.
-constexpr std::int64_t kIncome = 50'000;
-constexpr std::int64_t kReward = 3'000'000;
+// With no new aircraft, searching may take a thousandth of a core in each tile.
+constexpr std::int64_t kIncome = 4'000;
+constexpr std::int64_t kReward = 2'000'000;
+constexpr std::int64_t kFirstSavings = 8'000'000;
 constexpr std::int64_t kMostSavings = 200'000'000;
 constexpr std::int64_t kMostInTick = 4'000'000;
 // A blind search leaves this much for the lanes' plots, which are better seeds and come only once.
-constexpr std::int64_t kReserve = 10'000'000;
+constexpr std::int64_t kReserve = 2'000'000;
 constexpr std::int64_t kMostForSeed = 1'000'000;
 constexpr std::int64_t kUsualForSeed = 150'000;
 
@@ -75,6 +76,8 @@ std::optional<Discovery> fly_along(const FlightFit& flight, double score, WallTi
       }
     }
   }
+  // The fit has seen these replies already, so only a later one may be reported.
+  std::ignore = found.track.take_draft();
   return !found.places.empty() && found.track.score().at(until) >= kSeedScore - 1
              ? std::optional(std::move(found))
              : std::nullopt;
@@ -174,9 +177,12 @@ std::optional<Track> follow_run(Run& run, Height height, const Scene& scene) {
   constexpr double kAccelerationMPerS2 = 1.5;
 
   const Context& context = scene.context;
-  const Plot& first = *run.front();
-  const std::optional<Fix> fix = solve_group(
-      group_of(first, context), context.to_network(first.time), first.position(), height, context);
+  std::optional<Fix> fix;
+  run.erase(run.begin(), std::ranges::find_if(run, [&](const Plot* plot) {
+              fix = solve_group(group_of(*plot, context), context.to_network(plot->time),
+                                plot->position(), height, context);
+              return fix.has_value();
+            }));
   if (!fix) {
     return std::nullopt;
   }
@@ -185,7 +191,7 @@ std::optional<Track> follow_run(Run& run, Height height, const Scene& scene) {
       Kinematics::Vector{kPlaceM,     kPlaceM,     height.sigma_m,      kSpeedMPerS,
                          kSpeedMPerS, kClimbMPerS, kAccelerationMPerS2, kAccelerationMPerS2}
           .cwiseAbs2();
-  Track track({first.time, fix->position_ecef_m, motion}, {}, kFirstScore);
+  Track track({run.front()->time, fix->position_ecef_m, motion}, {}, kFirstScore);
   std::erase_if(run, [&](const Plot* plot) {
     const Detection detection = detection_of(*plot, scene.pool, context);
     return detection.grouped < kFewestArrivals || !offer(detection, track, scene);
@@ -228,11 +234,13 @@ std::optional<Track> track_from(Run& run, const Scene& scene) {
 
 Initiator::Outcome Initiator::search(std::span<const Plot* const> seeds, WallTime from, WallTime to,
                                      const Scene& scene) {
-  savings_ = std::min(savings_ + kIncome, kMostSavings);
+  // Income alone fills the savings only as far as a first search needs.
+  savings_ = std::min(savings_ + (savings_ < 0 ? kIncome : 0), kMostSavings);
+  const std::int64_t spendable = savings_ + kFirstSavings;
   Outcome outcome;
-  const std::int64_t granted = std::clamp<std::int64_t>(savings_, 0, kMostInTick);
+  const std::int64_t granted = std::clamp<std::int64_t>(spendable, 0, kMostInTick);
   std::vector<Plot> blind;
-  if (savings_ > kReserve) {
+  if (spendable > kReserve) {
     std::int64_t budget = granted / 2;
     blind = search_blind(std::max(from, to - kBeamPass), to, budget, scene);
     outcome.work = granted / 2 - budget;

@@ -22,7 +22,7 @@ struct Discovery {
 };
 
 // Searches the pool for aircraft that give the lanes too few plots. It lives on what it finds: each
-// new aircraft pays for the search for the next.
+// aircraft that the lanes could not have found pays for the search for the next.
 class Initiator {
  public:
   struct Outcome {
@@ -43,7 +43,7 @@ class Initiator {
   }
 
  private:
-  std::int64_t savings_ = 50'000'000;
+  std::int64_t savings_ = 0;  // Beyond those that it begins with.
 };
 
 }  // namespace wam::engine

@@ -20,7 +20,7 @@ class Answers {
 
   // `sent` is as the receptions imply it for this aircraft's place.
   [[nodiscard]] Match match(NetworkTime sent) const {
-    constexpr Duration kSameSending = 400ns;
+    constexpr Duration kSameSending = 200ns;
     for (const NetworkTime known : sent_) {
       if (const Duration apart = std::chrono::abs(sent - known); apart < kDeadTime) {
         return apart < kSameSending ? Match::kSame : Match::kOther;

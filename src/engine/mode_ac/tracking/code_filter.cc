@@ -17,6 +17,7 @@ constexpr double kForeignChance = 2e-3;
 
 // Before anything is heard, an aircraft may be anywhere in so deep a layer.
 constexpr double kAnyAltitudeM = 6000;
+constexpr double kLowFt = 10'000;
 constexpr double kNoAltitudeChance = 0.02;
 // Site monitors and faulty encoders send an altitude that is not theirs.
 constexpr double kFalseAltitudeChance = 2e-4;
@@ -77,6 +78,10 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
     unchanged += doubts.garbled_again;
   }
 
+  if (from.squawk && !same(from.squawk, heard) && !same(from.altitude, heard)) {
+    unchanged += doubts.second_squawk;
+  }
+
   // Mode A. A code that it has not been heard to send is believed only if it is legible.
   const double changed = from.squawk ? kSquawkChangesPerS * (1 + seconds_since(*from.squawk)) : 1;
   if (same(from.squawk, heard)) {
@@ -114,7 +119,9 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
     const double first = from.altitude ? kSquawkChangesPerS : 1;
     const double level_share = gillham::kStepFt * kMetresPerFoot / kAnyAltitudeM *
                                (reading.no_altitude ? kFalseAltitudeChance : 1);
-    const double share = read_ft ? level_share : (heard.code == 0 ? kNoAltitudeChance : 0);
+    // Aircraft without Mode S seldom fly high.
+    const double share = read_ft ? level_share * (0.1 + 2 / (1 + square(*read_ft / kLowFt)))
+                                 : (heard.code == 0 ? kNoAltitudeChance : 0);
     offer(reading.legible() && !same(from.squawk, heard) ? first * share : 0, from.squawk, heard);
     unchanged +=
         first * (reading.legible() ? reading.garbling_chance : 1) * (share + 1.0 / kCodeCount);
@@ -150,6 +157,8 @@ void CodeFilter::update(const CodeReading& reading, WallTime time, double foreig
   // What garbled one reply of a pass garbles the next alike, and may well do so at a later pass.
   constexpr double kAgainChance = 0.3;
   constexpr double kUsualGarbling = 0.03;
+  constexpr double kUsualStations = 5;
+  constexpr double kSecondSquawkShare = 0.03;
   constexpr Duration kNeighboursStay = 15s;
   // A search finds receptions that hold the code which it seeks, so one that none of them reads
   // says little.
@@ -163,7 +172,9 @@ void CodeFilter::update(const CodeReading& reading, WallTime time, double foreig
   }
   const double again = since < kNeighboursStay ? kAgainChance : 0;
   Doubts doubts{(kForeignChance + foreign_chance) * (reading.chance() + again),
-                again * std::min(1.0, reading.garbling_chance / kUsualGarbling)};
+                again * std::min(1.0, reading.garbling_chance / kUsualGarbling) /
+                    std::max(1.0, reading.intact - kUsualStations + 1),
+                again * kSecondSquawkShare};
   if (reading.legible()) {
     *last = {reading.code, time};
     std::rotate(recent_.begin(), last, last + 1);

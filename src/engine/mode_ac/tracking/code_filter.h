@@ -42,6 +42,13 @@ class CodeFilter {
   // Hypotheses within one step agree. An altitude that the timing rules out has no probability.
   [[nodiscard]] std::optional<Estimate> altitude() const;
 
+  [[nodiscard]] std::optional<Code> likeliest_squawk() const {
+    return code_of(hypotheses_.front().squawk);
+  }
+  [[nodiscard]] std::optional<Code> likeliest_altitude() const {
+    return code_of(hypotheses_.front().altitude);
+  }
+
   // Sets the codes to search for.
   void aim(SearchGate& gate, WallTime time) const;
 
@@ -64,8 +71,12 @@ class CodeFilter {
   struct Doubts {
     double foreign = 0;
     double garbled_again = 0;
+    double second_squawk = 0;  // If it is neither, and yet has come before.
   };
 
+  [[nodiscard]] static std::optional<Code> code_of(const std::optional<Heard>& heard) {
+    return heard ? std::optional(heard->code) : std::nullopt;
+  }
   template <class Visit>
   void branch(const Hypothesis& from, const CodeReading& reading, WallTime time, Doubts doubts,
               Visit visit) const;

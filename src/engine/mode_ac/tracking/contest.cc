@@ -35,11 +35,36 @@ constexpr double kCompanionM = 400;
 
 }  // namespace
 
+const ModeSNeighbour* plain_sender_of(const Plot& plot, const TrackTable& table) {
+  constexpr double kGateVariances = 4;  // Of both axes together.
+
+  const Eigen::Vector3f ground_m = ground_below(plot.position());
+  const ModeSNeighbour* sender = nullptr;
+  int count = 0;
+  table.mode_s_near(ground_m, [&](const ModeSNeighbour& neighbour, std::uint32_t /*row*/) {
+    const std::optional<std::int32_t> feet = gillham_altitude_ft(plot.code);
+    const std::optional<std::int32_t>& own_ft = neighbour.last.pressure_alt_ft;
+    const bool has_code = plot.code == neighbour.last.squawk ||
+                          (feet && own_ft && std::abs(*feet - *own_ft) <= gillham::kStepFt);
+    sender = has_code ? &neighbour : sender;
+    count += has_code ? 1 : 0;
+  });
+  table.tracks_near(ground_m, [&](const Track& /*track*/, std::uint32_t /*row*/) { count += 2; });
+  if (count != 1 || sender->is_faint(plot.time) || !sender->last.velocity_ecef_m_per_s) {
+    return nullptr;
+  }
+  const Forecast expected = sender->in_steady_flight(plot.time);
+  const double reach_m2 = kGateVariances * (expected.level_m2() + plot.covariance_m2().trace());
+  return level_distance_m2(expected.position, plot.position()) <
+                 std::min(reach_m2, square(kLinearM))
+             ? sender
+             : nullptr;
+}
+
 Contest::Contest(const Detection& detection, const Scene& scene)
     : detection_(&detection),
       scene_(&scene),
-      cues_(detection.cues_at(detection.position, scene.context)),
-      reading_(detection.reading(detection.all_grouped())) {
+      cues_(detection.cues_at(detection.position, scene.context)) {
   const Eigen::Vector3f ground_m = ground_below(detection.position);
   const double unknown_per_m2 = kLeastUnknownPerM2 + scene.unassociated.senders_per_m2(ground_m) +
                                 detection.clutter.per_s / (kRepliesPerS * kHeardOverM2);
@@ -57,16 +82,50 @@ Contest::Contest(const Detection& detection, const Scene& scene)
   if (scene.context.tick().time - sent > kOldestContest) {
     return;
   }
+  boost::container::small_vector<Contender, 8> near;
   scene.table.mode_s_near(ground_m, [&](const ModeSNeighbour& neighbour, std::uint32_t row) {
-    enter({{Contender::Kind::kModeS, row}, neighbour.target, neighbour.probability(sent)},
-          neighbour.in_steady_flight(sent), neighbour);
+    const std::optional<std::int32_t>& feet = neighbour.last.pressure_alt_ft;
+    note_neighbour(neighbour.last.squawk, feet ? gillham_code(*feet) : std::nullopt);
+    near.push_back({Contender::Kind::kModeS, row});
   });
   scene.table.tracks_near(ground_m, [&](const Track& track, std::uint32_t row) {
-    enter({{Contender::Kind::kTrack, row},
-           track.correlation().mode_s.value_or(track.target()),
-           std::max(track.score().probability(sent), kLeastProbability)},
-          track.motion().predict(sent), track.codes());
+    if (!track.correlation().mode_s) {
+      note_neighbour(track.codes().likeliest_squawk(), track.codes().likeliest_altitude());
+    }
+    near.push_back({Contender::Kind::kTrack, row});
   });
+  for (const Contender contender : near) {
+    if (contender.kind == Contender::Kind::kModeS) {
+      const ModeSNeighbour& neighbour = scene.table.mode_s()[contender.row];
+      enter({contender, neighbour.target, neighbour.probability(sent)},
+            neighbour.in_steady_flight(sent), neighbour);
+    } else {
+      const Track& track = scene.table.tracks()[contender.row];
+      enter({contender, track.correlation().mode_s.value_or(track.target()),
+             std::max(track.score().probability(sent), kLeastProbability)},
+            track.motion().predict(sent), track.codes());
+    }
+  }
+}
+
+void Contest::note_neighbour(std::optional<Code> squawk, std::optional<Code> altitude) {
+  ++count_near_;
+  for (const std::optional<Code> code : {squawk, altitude}) {
+    if (code && codes_near_.size() < decltype(codes_near_)::static_capacity) {
+      codes_near_.push_back(*code);
+    }
+  }
+}
+
+// One close neighbour garbles a reply alike at every station, however quiet the channel is.
+CodeReading Contest::read(MemberMask members) const {
+  constexpr float kNeighbourGarbling = 0.1F;
+  CodeReading reading = detection_->reading(members);
+  if (count_near_ > 1 && reading.variants == 1) {
+    reading.garbling_chance = std::max(reading.garbling_chance, kNeighbourGarbling);
+    reading.neighbours = codes_near_;
+  }
+  return reading;
 }
 
 void Contest::enter(const Track& new_track) {
@@ -77,16 +136,12 @@ void Contest::enter(const Track& new_track) {
 template <class Codes>
 void Contest::enter(Entry entry, const Forecast& expected, const Codes& codes) {
   entry.apart_m2 = level_distance_m2(expected.position, detection_->position);
-  near_ +=
-      entry.sender.kind != Contender::Kind::kTrack || entry.identity.kind == TargetKind::kModeAc
-          ? 1
-          : 0;
   fit(entry, expected);
   if (entry.members != 0) {
-    const CodeReading reading =
-        entry.members == detection_->all_grouped() ? reading_ : detection_->reading(entry.members);
+    const CodeReading reading = read(entry.members);
     const WallTime sent = scene_->context.to_utc(detection_->sent);
-    entry.odds = entry.timing_odds * code_ratio(reading, codes.chance_of(reading, sent));
+    const double chance = codes.chance_of(reading, sent);
+    entry.odds = entry.timing_odds * code_ratio(reading, chance);
   }
   if (entry.odds > kLeastOdds || entry.apart_m2 < square(kCompanionM)) {
     entries_.push_back(entry);
@@ -240,7 +295,7 @@ std::optional<Decision> Contest::decide() const {
                          winner.about,
                          others * winner.timing_odds / winner.odds,
                          maths::log(winner.odds / others),
-                         near_ > 1};
+                         read(winner.members)};
   return decision;
 }
 

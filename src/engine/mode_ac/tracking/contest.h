@@ -27,6 +27,10 @@ struct Decision {
   std::optional<Target> companion;  // The nearest that answered the same interrogation.
 };
 
+// The Mode S aircraft that sent `plot`, if it is alone there and has that place and code. This
+// spares most plots their contest.
+[[nodiscard]] const ModeSNeighbour* plain_sender_of(const Plot& plot, const TrackTable& table);
+
 // Making one only reads the scene, and is most of the work. `detection` must outlive it.
 class Contest {
  public:
@@ -56,6 +60,8 @@ class Contest {
   void enter(Entry entry, const Forecast& expected, const Codes& codes);
   void fit(Entry& entry, const Forecast& expected) const;
   [[nodiscard]] Cues cues_near(const Ecef& place) const;
+  void note_neighbour(std::optional<Code> squawk, std::optional<Code> altitude);
+  [[nodiscard]] CodeReading read(MemberMask members) const;
   [[nodiscard]] double unknown_chance(const CodeReading& reading) const;
   [[nodiscard]] double code_ratio(const CodeReading& reading, double chance) const;
   [[nodiscard]] double most_gain(MemberMask members) const;
@@ -63,9 +69,9 @@ class Contest {
   const Detection* detection_;
   const Scene* scene_;
   Cues cues_;  // About the detection's own position.
-  CodeReading reading_;
   double unknown_odds_ = 0;
-  int near_ = 0;  // Aircraft that were tried.
+  decltype(CodeReading::neighbours) codes_near_;
+  int count_near_ = 0;
   boost::container::small_vector<Entry, 4> entries_;
 };
 

@@ -22,7 +22,6 @@ constexpr Duration kPartingTakes = 3s;
 // Before any evidence. A senior that is being heard would have taken its own replies, and a Mode S
 // aircraft that is not placed may be any track within range.
 constexpr double kHeardPrior = -4;
-constexpr double kModeSPrior = -2;
 constexpr double kRumourPrior = -5;
 
 // Evidence is weighed against another aircraft of a crowded approach.
@@ -31,7 +30,7 @@ constexpr double kStreamSigmaMPerS = 30;
 constexpr double kSameLevel = 1.5;
 constexpr double kSameSharedSquawk = 0.5;
 constexpr double kSameDiscreteSquawk = 4.5;
-constexpr double kContradiction = -5;
+constexpr double kContradiction = -4.5;
 constexpr double kOnHyperbola = 3.5;
 
 // What two estimates of one aircraft differ by, besides their stated errors.
@@ -48,6 +47,8 @@ struct Snapshot {
   std::optional<Code> squawk;
   std::optional<std::int32_t> altitude_ft;
   WallTime altitude_time;
+  WallTime squawk_heard;
+  WallTime squawk_since;
 };
 
 Snapshot snapshot_of(const Track& track, WallTime time) {
@@ -56,6 +57,8 @@ Snapshot snapshot_of(const Track& track, WallTime time) {
   Snapshot snapshot{track.motion().predict(time), 0.5 * (covariance(3, 3) + covariance(4, 4))};
   if (const auto squawk = track.codes().squawk(); squawk && squawk->probability > kLikely) {
     snapshot.squawk = squawk->heard.code;
+    snapshot.squawk_heard = squawk->heard.time;
+    snapshot.squawk_since = track.squawk_since();
   }
   if (const auto altitude = track.codes().altitude(); altitude && altitude->probability > kLikely) {
     snapshot.altitude_ft = gillham_altitude_ft(altitude->heard.code);
@@ -69,15 +72,27 @@ Snapshot snapshot_of(const ModeSNeighbour& neighbour, WallTime time) {
   return {neighbour.in_steady_flight(time),
           last.velocity_ecef_m_per_s ? std::optional(square(kScatterMPerS + last.sigma_m / 4))
                                      : std::nullopt,
-          last.squawk, last.pressure_alt_ft, last.time};
+          last.squawk,
+          last.pressure_alt_ft,
+          last.time,
+          last.squawk_time};
+}
+
+bool may_garble_to(const Snapshot& sender, Code heard) {
+  const std::optional<Code> altitude =
+      sender.altitude_ft ? gillham_code(*sender.altitude_ft) : std::nullopt;
+  return (sender.squawk && holds(heard, *sender.squawk)) || (altitude && holds(heard, *altitude));
 }
 
 double code_evidence(const Snapshot& a, const Snapshot& b) {
   double evidence = 0;
-  if (a.squawk && b.squawk) {
-    const double same = is_discrete(*a.squawk) ? kSameDiscreteSquawk : kSameSharedSquawk;
-    const bool garbled = holds(*a.squawk, *b.squawk) || holds(*b.squawk, *a.squawk);
-    evidence += a.squawk == b.squawk ? same : (garbled ? kContradiction / 2 : kContradiction);
+  if (a.squawk && a.squawk == b.squawk) {
+    evidence += is_discrete(*a.squawk) ? kSameDiscreteSquawk : kSameSharedSquawk;
+  } else if (a.squawk && b.squawk) {
+    // One may be garbled, or else out of date, unless each was heard after the other began.
+    const bool garbled = may_garble_to(a, *b.squawk) || may_garble_to(b, *a.squawk);
+    const bool both = a.squawk_heard > b.squawk_since && b.squawk_heard > a.squawk_since;
+    evidence += kContradiction * (both ? 2 : 1) * (garbled ? 0.5 : 1);
   }
   if (a.altitude_ft && b.altitude_ft) {
     constexpr double kSameLevelFt = 200;
@@ -207,7 +222,6 @@ void merge(Track& track, Track& other) {
   }
   if (!kept.correlation().mode_s) {
     kept.correlation().mode_s = dropped.correlation().mode_s;
-    kept.correlation().agreed = dropped.correlation().agreed;
   }
   dropped.drop();
 }
@@ -239,20 +253,27 @@ Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& tab
   const WallTime time = track.time();
   Correlation& known = track.correlation();
   const auto log_odds_of = [&](const ModeSNeighbour& neighbour) {
-    const Snapshot theirs = snapshot_of(neighbour, time);
+    Snapshot theirs = snapshot_of(neighbour, time);
     constexpr double kVagueM = 200;
     const bool vague = theirs.place.level_m2() > square(kVagueM);
-    return kModeSPrior + (vague ? hiding_evidence(track) : 0) + motion_evidence(own, theirs) +
-           code_evidence(own, theirs) + companion_evidence(track, neighbour.target, time);
+    // Its lane may know an old squawk, and either altitude may be false, which moves the track.
+    constexpr double kShiftForHeight = 0.1;
+    theirs.place.covariance_m2.diagonal().array() += square(
+        kShiftForHeight *
+        std::min(1000.0, std::abs(own.place.position.norm() - theirs.place.position.norm())));
+    return (known.cleared.ns == 0 ? 0 : kHeardPrior) + (vague ? hiding_evidence(track) : 0) +
+           code_evidence(own, theirs) + motion_evidence(own, theirs) +
+           companion_evidence(track, neighbour.target, time);
   };
 
   // It stays with the aircraft that it follows until a sighting says otherwise, or none comes.
   if (known.mode_s) {
     const ModeSNeighbour* followed = table.find(*known.mode_s);
     const double log_odds = followed != nullptr ? log_odds_of(*followed) : kPossible;
-    known.agreed = log_odds > kPossible ? time : known.agreed;
-    known.sure = log_odds > (known.sure ? kPossible : 2 * kSame) && followed->last.confirmed;
-    if (time - known.agreed < kPartingTakes) {
+    known.disagreed =
+        log_odds > kPossible ? std::nullopt : std::optional(known.disagreed.value_or(time));
+    known.sure = log_odds > (known.sure ? 0 : 2 * kSame + 2) && followed->last.confirmed;
+    if (time - known.disagreed.value_or(time) < kPartingTakes) {
       return Identity::kOther;
     }
     known = {};
@@ -269,7 +290,7 @@ Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& tab
     }
   });
   if (known.mode_s) {
-    known.agreed = time;
+    known.cleared = {};
     return Identity::kOther;
   }
   const bool rumoured = std::ranges::any_of(table.rumours(), [&](const Rumour& rumour) {

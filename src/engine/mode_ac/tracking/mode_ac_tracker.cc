@@ -111,8 +111,8 @@ class ModeAcTracker::Step {
       if (std::any_of(receptions.begin(), receptions.begin() + proposal.detection.grouped,
                       [&](const auto& one) { return is_claimed(one); })) {
         queue(search_again(proposal, scene_));
-      } else {
-        commit(proposal.contest);
+      } else if (const std::optional<Decision> decision = proposal.contest.decide()) {
+        commit(*decision);
       }
     }
   }
@@ -136,7 +136,9 @@ class ModeAcTracker::Step {
     std::ranges::sort(order);
     std::vector<const Plot*> unassociated;
     for (const auto& [odds, i] : order) {
-      if (!commit(*offers_[i].contest) && offers_[i].detection.grouped > kFewestArrivals) {
+      if (const std::optional<Decision> decision = offers_[i].contest->decide()) {
+        commit(*decision);
+      } else if (offers_[i].detection.grouped > kFewestArrivals) {
         unassociated.push_back(plots[i]);
       }
     }
@@ -144,13 +146,8 @@ class ModeAcTracker::Step {
     return unassociated;
   }
 
-  // False if no known aircraft sent it.
-  bool commit(const Contest& contest) {
-    const std::optional<Decision> decision = contest.decide();
-    if (!decision) {
-      return false;
-    }
-    const Assignment& reply = decision->assignment;
+  void commit(const Decision& decision) {
+    const Assignment& reply = decision.assignment;
     const Detection& detection = *reply.detection;
     for (std::size_t i = 0; i < detection.receptions.size(); ++i) {
       if (const auto& place = detection.receptions[i].place;
@@ -158,28 +155,27 @@ class ModeAcTracker::Step {
         pool_.claim(*place);
       }
     }
-    if (decision->repeated) {
-      return true;
+    if (decision.repeated) {
+      return;
     }
-    const std::uint32_t row = decision->sender.row;
-    if (decision->sender.kind == Contender::Kind::kModeS) {
-      table_.mode_s()[row].answers.add(decision->sent);
+    const std::uint32_t row = decision.sender.row;
+    if (decision.sender.kind == Contender::Kind::kModeS) {
+      table_.mode_s()[row].answers.add(decision.sent);
       on_mode_s(table_.mode_s()[row], reply);
-      return true;
+      return;
     }
     Track& track = table_.tracks()[row];
-    track.answers().add(decision->sent);
+    track.answers().add(decision.sent);
     assigned_[row].push_back(reply);
-    if (decision->companion && reply.gain > kTellingGain) {
-      track.correlation().companion = *decision->companion;
-      track.correlation().accompanied = context_.to_utc(decision->sent);
+    if (decision.companion && reply.gain > kTellingGain) {
+      track.correlation().companion = *decision.companion;
+      track.correlation().accompanied = context_.to_utc(decision.sent);
     }
     if (const auto& mode_s = track.correlation().mode_s) {
       if (const ModeSNeighbour* neighbour = table_.find(*mode_s)) {
         offer_to_gaps(*neighbour, reply);
       }
     }
-    return true;
   }
 
   void offer_to_gaps(const ModeSNeighbour& neighbour, const Assignment& reply) {
@@ -193,7 +189,7 @@ class ModeAcTracker::Step {
   void on_mode_s(const ModeSNeighbour& neighbour, const Assignment& reply) {
     offer_to_gaps(neighbour, reply);
     if (reply.detection->clutter.worth_searching() && reply.gain > kTellingGain &&
-        neighbour.last.velocity_ecef_m_per_s) {
+        neighbour.last.velocity_ecef_m_per_s && neighbour.is_faint(context_.tick().time)) {
       to_follow_.emplace(neighbour.target, reply);
     }
   }
@@ -253,7 +249,7 @@ class ModeAcTracker::Step {
     }
   }
 
-  // Amid clutter, a Mode S aircraft gets a track, which thins the pool and fills its empty slots.
+  // A Mode S aircraft that garbling hides gets a track, which fills its empty slots.
   void follow(const ModeSNeighbour& neighbour, Assignment reply) {
     bool followed = false;
     table_.tracks_near(ground_below(reply.detection->position),
@@ -334,7 +330,7 @@ class ModeAcTracker::Step {
     } else if (identity != Identity::kOwn) {
       ++refusals_[Refusal::kAmbiguous];
     } else if (track.due(draft->time, context_)) {
-      if (!track.was_reported()) {
+      if (!track.was_reported() && track.is_hidden()) {
         tracker_.initiator_.on_new_aircraft();
       }
       draft->target = track.target();
@@ -385,8 +381,13 @@ ModeAcTracker::Yield ModeAcTracker::step(const Context& context, const TrackerIn
 
   std::vector<const Plot*> plots;
   for (const Plot& plot : input.plots) {
-    if (is_sound(plot, context)) {
+    if (!is_sound(plot, context)) {
+      continue;
+    }
+    if (const ModeSNeighbour* sender = plain_sender_of(plot, table_); sender == nullptr) {
       plots.push_back(&plot);
+    } else if (plot.firm()) {
+      yield.of_mode_s.emplace_back(plot, sender->last);
     }
   }
   std::ranges::stable_sort(plots, {}, &Plot::time);

@@ -16,6 +16,8 @@ using maths::square;
 // A jet's flight in a second and a half, and the error of a poor plot.
 constexpr double kLeastFootprintM = 1200;
 
+constexpr Duration kLateSighting = 3500ms;
+
 // One standard deviation of each.
 constexpr double kAnySpeedMPerS = 180;
 constexpr double kSpeedErrorMPerS = 6;
@@ -63,6 +65,18 @@ Forecast ModeSNeighbour::in_steady_flight(WallTime time) const {
 double ModeSNeighbour::probability(WallTime time) const {
   constexpr double kOverdueS = 4;
   return 1 / (1 + square(square(to_seconds(time - last.time) / kOverdueS)));
+}
+
+bool ModeSNeighbour::is_faint(WallTime time) const {
+  constexpr Duration kLasts = 15s;
+  return time - last.time > kLateSighting || time - overdue_at < kLasts;
+}
+
+void ModeSNeighbour::on_sighting(const Sighting& sighting) {
+  if (last.time.ns != 0 && sighting.time - last.time > kLateSighting) {
+    overdue_at = sighting.time;
+  }
+  last = sighting;
 }
 
 double ModeSNeighbour::chance_of(const CodeReading& reading, WallTime time) const {

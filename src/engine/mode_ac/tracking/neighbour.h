@@ -35,11 +35,15 @@ struct ModeSNeighbour {
   Sighting last;
   Footprint footprint;
   Answers answers;
+  WallTime overdue_at;  // When it was last sighted late.
 
   [[nodiscard]] TrackEstimate predict(WallTime time) const;  // With room for a turn.
   [[nodiscard]] Forecast in_steady_flight(WallTime time) const;
   // That it is still there. It is sighted every 1 to 2 s, unless it has landed or is garbled.
   [[nodiscard]] double probability(WallTime time) const;
+  // Whether its Mode S replies have lately been too few to rely on.
+  [[nodiscard]] bool is_faint(WallTime time) const;
+  void on_sighting(const Sighting& sighting);
   // The chance that its reply at `time` would read so.
   [[nodiscard]] double chance_of(const CodeReading& reading, WallTime time) const;
 };

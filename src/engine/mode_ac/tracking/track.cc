@@ -82,7 +82,6 @@ Track::Track(const ModeSNeighbour& neighbour, WallTime time, DetectionRates rate
     }
   }
   correlation_.mode_s = neighbour.target;
-  correlation_.agreed = time;
 }
 
 void Track::update(const Assignment& reply, std::span<const StationIndex> stations,
@@ -109,6 +108,9 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
   learn_codes(reading, fix, reply, offset);
 
   clutter_ = detection.clutter;
+  constexpr float kShareGain = 0.1F;
+  clean_share_ +=
+      kShareGain * (static_cast<float>(reading.intact > kFewestArrivals) - clean_share_);
   if (reading.intact > kFewestArrivals) {
     note_clean(sent);
   }
@@ -134,6 +136,7 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
 // station, so those need more (journal/one-model.md).
 bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& context) const {
   constexpr double kUsualSigmaM = 7;
+  constexpr double kCrowdPerS = 240;
   constexpr double kUsualFragilityM = 25;
   constexpr double kFragilityGain = 1.5;
 
@@ -145,16 +148,16 @@ bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& c
   const double doubt =
       (covariance(0, 0) + covariance(1, 1)) / square(kUsualSigmaM) +
       kFragilityGain * maths::log(std::clamp(fragile_m / kUsualFragilityM, 1.0, 40.0));
-  const double thickness = square(detection.clutter.per_s / Clutter::kThickPerS);
+  const double thickness = square(detection.clutter.per_s / kCrowdPerS);
   return reply.gain >= kSureGain + doubt * thickness / (1 + thickness);
 }
 
-// One close neighbour garbles a reply alike at every station, however quiet the channel is.
+// What has garbled its replies alike at every station may be a neighbour that nobody tracks.
 CodeReading Track::read(const Assignment& reply) {
-  constexpr float kNeighbourGarbling = 0.1F;
+  constexpr float kMostGarbling = 0.1F;
   constexpr float kGain = 0.1F;
 
-  CodeReading reading = reply.detection->reading(reply.members);
+  CodeReading reading = reply.reading;
   const auto has_gained_pulses = [&](const std::optional<CodeFilter::Estimate>& own) {
     return own && own->heard.code != reading.code && holds(reading.code, own->heard.code);
   };
@@ -164,8 +167,7 @@ CodeReading Track::read(const Assignment& reply) {
   garbled_share_ += kGain * (static_cast<float>(garbled) - garbled_share_);
   if (reading.variants == 1) {
     reading.garbling_chance =
-        std::max({reading.garbling_chance, std::min(garbled_share_, kNeighbourGarbling),
-                  reply.has_neighbour ? kNeighbourGarbling : 0});
+        std::max(reading.garbling_chance, std::min(garbled_share_, kMostGarbling));
   }
   return reading;
 }
@@ -185,7 +187,9 @@ void Track::learn_codes(const CodeReading& reading, const std::optional<Fix>& fi
         {timed->value_m - offset.value_m,
          maths::hypot(timed->sigma_m, std::max(offset.sigma_m, kLeastTimedSigmaM))});
   }
+  const std::optional<Code> last_squawk = codes_.likeliest_squawk();
   codes_.update(reading, time(), 1 / (1 + maths::exp(reply.gain - kSureGain)));
+  squawk_since_ = codes_.likeliest_squawk() == last_squawk ? squawk_since_ : time();
   if (const auto squawk = codes_.squawk(); squawk && squawk->heard.time == time()) {
     ident_at_ = reading.ident ? time() : WallTime{};
   }
@@ -301,11 +305,17 @@ void Track::note_clean(WallTime time) {
   }
 }
 
+bool Track::is_hidden() const {
+  constexpr double kLeastCleanShare = 0.35;
+  return clutter_.worth_searching() && clean_share_ < kLeastCleanShare;
+}
+
 bool Track::starved(WallTime now) const {
   // Between replies that a lane can find, on average and at present. Seven radars pass every 0.7 s.
   constexpr double kLongGapS = 1.2;
   constexpr Duration kLongSilence = 3s;
-  return clutter_.worth_searching() && (clean_gap_s_ > kLongGapS || now - clean_at_ > kLongSilence);
+  return (is_hidden() && clean_gap_s_ > kLongGapS) ||
+         (clutter_.worth_searching() && now - clean_at_ > kLongSilence);
 }
 
 }  // namespace wam::engine

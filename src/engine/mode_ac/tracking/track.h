@@ -20,18 +20,18 @@ namespace wam::engine {
 struct Assignment {
   const Detection* detection = nullptr;
   MemberMask members = 0;
-  Ecef about = Ecef::Zero();   // Near enough to the aircraft for ranges to be linear there.
-  double other_odds = 1;       // For MotionMixture::update().
-  double gain = 0;             // For TrackScore::on_reply().
-  bool has_neighbour = false;  // Near enough for their replies to overlap.
+  Ecef about = Ecef::Zero();  // Near enough to the aircraft for ranges to be linear there.
+  double other_odds = 1;      // For MotionMixture::update().
+  double gain = 0;            // For TrackScore::on_reply().
+  CodeReading reading;
 };
 
 // What track-to-track association has found.
 struct Correlation {
-  WallTime cleared;              // It was then no other known aircraft.
-  std::optional<Target> mode_s;  // The aircraft that it follows.
-  WallTime agreed;               // The two then last did.
-  bool sure = false;             // Of that, so that it may fill the aircraft's empty slots.
+  WallTime cleared;                   // It was then no other known aircraft.
+  std::optional<Target> mode_s;       // The aircraft that it follows.
+  std::optional<WallTime> disagreed;  // Since when the two have.
+  bool sure = false;                  // Of that, so that it may fill the aircraft's empty slots.
   // The last aircraft that answered the same interrogation beside it, and so is another.
   Target companion;
   WallTime accompanied;
@@ -67,6 +67,7 @@ class Track {
   [[nodiscard]] WallTime time() const { return motion_.time(); }  // Of the last reply.
   [[nodiscard]] const MotionMixture& motion() const { return motion_; }
   [[nodiscard]] const CodeFilter& codes() const { return codes_; }
+  [[nodiscard]] WallTime squawk_since() const { return squawk_since_; }
   [[nodiscard]] const TrackScore& score() const { return score_; }
   [[nodiscard]] double clutter_per_s() const { return clutter_.per_s; }
   [[nodiscard]] const DetectionRates& rates() const { return rates_; }
@@ -78,6 +79,8 @@ class Track {
   // For searching the pool.
   [[nodiscard]] SearchGate gate(WallTime from, WallTime to, const Context& context) const;
   [[nodiscard]] WallTime wants_reply_from() const;
+  // Whether the lanes could have found few of its replies.
+  [[nodiscard]] bool is_hidden() const;
   // Whether the clutter is thick and the lanes find too few of its replies.
   [[nodiscard]] bool starved(WallTime now) const;
 
@@ -88,9 +91,10 @@ class Track {
   static auto fields(Self& self) {
     return std::tie(self.id_, self.began_, self.motion_, self.codes_, self.score_, self.heights_,
                     self.timed_heights_, self.altitude_code_, self.rates_, self.answers_,
-                    self.correlation_, self.cadence_, self.footprint_, self.ident_at_,
-                    self.clean_at_, self.clean_gap_s_, self.clutter_, self.garbled_share_,
-                    self.replies_, self.en_route_, self.dropped_);
+                    self.correlation_, self.cadence_, self.footprint_, self.squawk_since_,
+                    self.ident_at_, self.clean_at_, self.clean_gap_s_, self.clean_share_,
+                    self.clutter_, self.garbled_share_, self.replies_, self.en_route_,
+                    self.dropped_);
   }
 
  private:
@@ -116,9 +120,11 @@ class Track {
   Correlation correlation_;
   Cadence cadence_;  // On whole seconds, which the lanes rely on when they thin their plots.
   Footprint footprint_;
+  WallTime squawk_since_;  // When its likeliest squawk became so.
   WallTime ident_at_;      // Zero unless its last squawk came with the ident pulse.
   WallTime clean_at_;      // Of its last reply that a lane could find.
   float clean_gap_s_ = 2;  // A running mean of the time between those.
+  float clean_share_ = 0;  // Of its recent replies.
   Clutter clutter_;
   float garbled_share_ = 0;   // Of its recent replies.
   std::uint8_t replies_ = 0;  // Counted round and round.

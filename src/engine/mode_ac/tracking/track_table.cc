@@ -23,7 +23,7 @@ std::uint32_t TrackTable::add(Track track) {
 void TrackTable::on_sighting(const Sighting& sighting) {
   const auto count = static_cast<std::uint32_t>(mode_s_.rows().size());
   ModeSNeighbour& neighbour = mode_s_.find_or_add(sighting.target);
-  neighbour.last = sighting;
+  neighbour.on_sighting(sighting);
   if (mode_s_.rows().size() > count) {
     neighbour.footprint = footprint_of(neighbour.in_steady_flight(sighting.time));
     mode_s_grid_.add(neighbour.footprint, count);
