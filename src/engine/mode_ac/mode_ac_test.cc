@@ -115,7 +115,9 @@ TEST_F(ModeAc, TwoSquawksThatTakeTurnsGiveOneTargetAndNeitherSquawk) {
   };
   const Published published = fly(20s);
   expect_one_target_each(published, aircraft, 16);
-  EXPECT_THAT(published.reports, Each(Field(&Report::squawk, std::nullopt)));
+  for (const Report& report : published.reports) {
+    EXPECT_TRUE(report.time < kStart + 2500ms || !report.squawk);  // Once each has come twice.
+  }
 }
 
 TEST_F(ModeAc, ASquawkThatReadsAsANearbyAltitudeGivesOneTargetAndNoWrongCode) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "base/contains.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -12,6 +13,9 @@ namespace {
 using maths::square;
 
 constexpr double kSquawkChangesPerS = 1.0 / 600;
+// A pilot who changes squawk sets each of these so much more often than any one discrete code.
+constexpr std::array<Code, 3> kEmergencies{07500, 07600, 07700};
+constexpr double kEmergencyFactor = 30;
 // That a reply which was given to the track is another aircraft's.
 constexpr double kForeignChance = 2e-3;
 
@@ -78,8 +82,13 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
     unchanged += doubts.garbled_again;
   }
 
-  if (from.squawk && !same(from.squawk, heard) && !same(from.altitude, heard)) {
+  if (from.squawk && !holds(from.squawk->code, heard.code) && !same(from.altitude, heard)) {
     unchanged += doubts.second_squawk;
+    const bool garbled = may_be_garbled_from(from.squawk) || may_be_garbled_from(from.altitude);
+    if (!garbled && reading.legible() && from.altitude &&
+        (reading.no_altitude || !gillham_altitude_ft(heard.code))) {
+      offer(doubts.second_squawk / 2, heard, from.altitude);
+    }
   }
 
   // Mode A. A code that it has not been heard to send is believed only if it is legible.
@@ -88,7 +97,9 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
     offer(1, heard, from.altitude);
   } else {
     const double as_read = reading.legible() ? squawk_share(heard.code) : 0;
-    offer(same(from.altitude, heard) ? 0 : changed * as_read, heard, from.altitude);
+    const bool emergency = from.squawk && contains(kEmergencies, heard.code);
+    offer(same(from.altitude, heard) ? 0 : changed * as_read * (emergency ? kEmergencyFactor : 1),
+          heard, from.altitude);
     unchanged += changed * (reading.chance_as_squawk() - as_read +
                             reading.garbling_chance * (1.0 / kCodeCount));
     unchanged += from.squawk ? reading.chance_if(from.squawk->code) : 0;
@@ -158,7 +169,7 @@ void CodeFilter::update(const CodeReading& reading, WallTime time, double foreig
   constexpr double kAgainChance = 0.3;
   constexpr double kUsualGarbling = 0.03;
   constexpr double kUsualStations = 5;
-  constexpr double kSecondSquawkShare = 0.03;
+  constexpr double kSecondSquawkShare = 0.1;
   constexpr Duration kNeighboursStay = 15s;
   // A search finds receptions that hold the code which it seeks, so one that none of them reads
   // says little.
@@ -181,7 +192,7 @@ void CodeFilter::update(const CodeReading& reading, WallTime time, double foreig
   } else {
     doubts.foreign += kIllegibleChance / square(std::max(1, reading.variants - 2));
   }
-  boost::container::static_vector<Hypothesis, 3 * kMostHypotheses> next;
+  boost::container::static_vector<Hypothesis, 4 * kMostHypotheses> next;
   for (const Hypothesis& from : hypotheses_) {
     branch(from, reading, time, doubts, [&](const Hypothesis& to) {
       const auto twin = std::ranges::find_if(next, [&](const Hypothesis& other) {
