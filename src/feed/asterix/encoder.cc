@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/error.h"
 
@@ -65,6 +66,10 @@ void Encoder::on_welcome(const cluster::Welcome& welcome) {
 
 void Encoder::on_publication(const engine::Publication& publication) {
   const Step now = step_of(publication.tick.time);
+  // Tick time was set back. A track that ended while it was ahead would hide its aircraft.
+  if (now < std::exchange(last_tick_, now)) {
+    on_break();
+  }
   for (Part& part : parts_) {
     for (const engine::Report& report : publication.reports) {
       send_report(part, report, now);

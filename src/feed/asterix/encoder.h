@@ -38,6 +38,7 @@ class Encoder final : public Consumer {
   Blocks reports_;
   Blocks statuses_;
   SystemState state_;
+  Step last_tick_ = 0;
   bool shedding_ = false;  // At any time since the last status.
   bool welcomed_ = false;
 };

@@ -52,13 +52,14 @@ class Asterix : public ::testing::Test {
   }
 
   void publish(std::vector<engine::Report> reports, std::vector<engine::TrackEnd> ended = {}) {
-    encoder->on_publication(test_publication(std::move(reports), std::move(ended)));
+    const engine::Publication publication = test_publication(std::move(reports), std::move(ended));
+    tick = publication.tick;
+    encoder->on_publication(publication);
   }
 
   void publish_condition(const engine::NetworkCondition& condition = {.tied_to_utc = true},
                          const engine::Verdict& verdict = {engine::Fitness::kFit}) {
-    encoder->on_publication(
-        {.tick = {1, test_report().published}, .condition = condition, .verdict = verdict});
+    encoder->on_publication({.tick = tick, .condition = condition, .verdict = verdict});
   }
 
   // The values of each field, in order. No packet may be malformed.
@@ -92,6 +93,7 @@ class Asterix : public ::testing::Test {
   }
 
   std::optional<Encoder> encoder;
+  engine::Tick tick{1, test_report().published};
   std::vector<std::string> blocks;
 };
 
@@ -303,6 +305,18 @@ TEST_F(Asterix, ABreakInHistoryEndsEveryTrackAndFreesItsNumber) {
   Fields fields = decode({"020_161_TRN", "020_170_TRE"});
   EXPECT_THAT(fields["020_161_TRN"], ElementsAre(7, 7, 7));
   EXPECT_THAT(fields["020_170_TRE"], ElementsAre(0, 1, 0));
+}
+
+TEST_F(Asterix, ATrackThatEndedWhileTickTimeWasAheadIsReportedOnceThatIsSetBack) {
+  publish({aircraft(7), aircraft(8)});
+  encoder->on_publication({.tick = {2, test_report().published + 1h},
+                           .ended = {{aircraft(7).target, 7}, {aircraft(8).target, 8}}});
+  engine::Report returned = aircraft(7, 70s);
+  returned.track = 8;
+  publish({returned});
+  Fields fields = decode({"020_161_TRN", "020_170_TRE"});
+  EXPECT_THAT(fields["020_161_TRN"], ElementsAre(7, 8, 7, 8, 8));
+  EXPECT_THAT(fields["020_170_TRE"], ElementsAre(0, 0, 1, 1, 0));
 }
 
 TEST_F(Asterix, ATrackPassesFromOneAreaToTheNext) {
