@@ -98,12 +98,14 @@ class Shell {
 
   // `work` runs on another thread and may block on the disk. It must not throw.
   virtual void run(Queue queue, std::function<void()> work, std::function<void()> done) = 0;
-  // `work` runs on any of compute_threads() threads. `done` gets false if it threw or crashed;
-  // after a crash `work` is never destroyed.
+  // `work` runs on another thread, and compute_threads() of them keep the machine busy. `done` gets
+  // false if it threw or crashed; after a crash `work` is never destroyed.
   virtual void compute(std::function<void()> work, std::function<void(bool)> done) = 0;
   [[nodiscard]] virtual std::size_t compute_threads() const = 0;
-  // For `work` to call, so that idle compute threads help it.
+  // These two are for `work` to call. Idle compute threads help with the first, and the second is
+  // the processor time that the calling thread has used.
   [[nodiscard]] virtual engine::ForEach for_each() { return engine::one_by_one; }
+  [[nodiscard]] virtual Duration thread_time() const { return {}; }
 
   [[nodiscard]] virtual Register& cut_register() = 0;
 };

@@ -21,6 +21,9 @@ constexpr int kUpkeepNiceness = 10;
 // that the design gives one node, and each further thread would only bring its own heap.
 constexpr std::size_t kFewestComputeThreads = 2;
 constexpr std::size_t kMostComputeThreads = 8;
+// The lanes of a long tick take every processor, and the later stages of the tick before must not
+// queue behind them.
+constexpr std::size_t kSpareComputeThreads = 2;
 
 // Keeps a crashed job for ever: its destructor would walk the same broken objects.
 void bury(std::function<void()> work) {
@@ -63,9 +66,8 @@ JobThreads::JobThreads(net::Loop& loop)
                {"wam-reads", 1},
                {"wam-reports", 1},
                {"wam-upkeep", 1, kUpkeepNiceness}}},
-      computers_("wam-compute",
-                 std::clamp(usable_processors(), kFewestComputeThreads, kMostComputeThreads),
-                 kComputeNiceness) {}
+      compute_threads_(std::clamp(usable_processors(), kFewestComputeThreads, kMostComputeThreads)),
+      computers_("wam-compute", compute_threads_ + kSpareComputeThreads, kComputeNiceness) {}
 
 void JobThreads::run(cluster::Queue queue, std::function<void()> work, std::function<void()> done) {
   queues_.at(static_cast<std::size_t>(queue))
@@ -97,7 +99,9 @@ void JobThreads::for_each(std::size_t count, const std::function<void(std::size_
     return;
   }
   const auto batch = std::make_shared<Batch>(&job, count);
-  for (std::size_t helpers = std::min(count - 1, computers_.unoccupied()); helpers > 0; --helpers) {
+  const std::size_t idle =
+      std::max(computers_.unoccupied(), kSpareComputeThreads) - kSpareComputeThreads;
+  for (std::size_t helpers = std::min(count - 1, idle); helpers > 0; --helpers) {
     computers_.submit([batch] { batch->work(); });
   }
   batch->work();

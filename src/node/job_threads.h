@@ -17,7 +17,7 @@ class JobThreads {
 
   void run(cluster::Queue queue, std::function<void()> work, std::function<void()> done);
   void compute(std::function<void()> work, std::function<void(bool)> done);
-  [[nodiscard]] std::size_t compute_threads() const { return computers_.limit(); }
+  [[nodiscard]] std::size_t compute_threads() const { return compute_threads_; }
   // An engine::ForEach, for work on the compute threads. What `job` throws, and its crash, are the
   // caller's.
   void for_each(std::size_t count, const std::function<void(std::size_t)>& job);
@@ -28,6 +28,7 @@ class JobThreads {
  private:
   net::Loop& loop_;
   std::array<Workers, 5> queues_;
+  std::size_t compute_threads_;
   Workers computers_;
 };
 

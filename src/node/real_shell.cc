@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <boost/asio/io_context.hpp>
+#include <ctime>
 
 #include "base/contains.h"
 #include "base/error.h"
@@ -69,6 +70,12 @@ RealShell::RealShell(net::Loop& loop, ShellOptions options, PortHandlers handler
 void RealShell::stop() {
   register_->stop();
   jobs_.stop();
+}
+
+Duration RealShell::thread_time() const {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
 }
 
 void RealShell::log(cluster::Severity severity, const std::string& message) {

@@ -32,7 +32,6 @@ class Workers {
   // Waits for the running jobs. The others, and any submitted later, never run.
   void stop();
 
-  [[nodiscard]] std::size_t limit() const { return limit_; }
   [[nodiscard]] std::size_t unoccupied();  // How many jobs would start at once.
 
  private:

@@ -7,6 +7,8 @@ namespace {
 
 // After the first digest. An output that is asked for then still comes within kSecondCopyWait.
 constexpr Duration kOutputOverdue = 40ms;
+// After a stall of this node's own, all others seem silent until their messages have been read.
+constexpr Duration kSilentCopyWait = 10ms;
 
 }  // namespace
 
@@ -107,7 +109,8 @@ Ballots::Count Ballots::count(const Need& need, std::span<const Expected> expect
   for (std::size_t unit = need.units(); unit-- > 0;) {
     const Box& box = boxes->second[unit];
     const auto is_awaited = [&](const Expected& other) {
-      return other.units[unit] && std::ranges::count(box.votes, other.node, &Vote::node) == 0;
+      return other.units[unit] && std::ranges::count(box.votes, other.node, &Vote::node) == 0 &&
+             (!other.silent || now - box.opened < kSilentCopyWait);
     };
     const auto may_stand_alone = [&] {
       return !suspect[unit] &&
@@ -126,13 +129,14 @@ Ballots::Count Ballots::count(const Need& need, std::span<const Expected> expect
   for (std::size_t unit = 0; unit < need.units(); ++unit) {
     const Box& box = boxes->second[unit];
     const Vote& leading = *box.leading();
-    Taken& taken = count.taken.emplace_back(
-        Taken{parcels[unit]->sections, leading.digests.state, leading.work_us});
+    Taken& taken = count.taken.emplace_back(Taken{parcels[unit]->sections, leading.digests.state});
     for (const Vote& vote : box.votes) {
       if (vote.digests == leading.digests) {
         taken.witnesses.push_back(vote.node);
+        taken.work_us += vote.work_us;
       }
     }
+    taken.work_us /= static_cast<std::uint32_t>(std::max<std::size_t>(taken.witnesses.size(), 1));
   }
   return count;
 }

@@ -19,8 +19,8 @@ namespace wam::cluster {
 
 // A copy that is later than this is not compared any more.
 constexpr TickNumber kTicksStillCompared = 40;
-// How long a lone result waits for a copy that is expected. It is what a node's death adds to the
-// age of reports at each stage, until that node is no longer expected.
+// How long a lone result waits for a copy that is expected. It is the most that a slow node adds to
+// the age of reports at each stage.
 constexpr Duration kSecondCopyWait = 60ms;
 
 class Ballots {
@@ -34,6 +34,7 @@ class Ballots {
   struct Expected {
     NodeId node = 0;
     UnitSet units;
+    bool silent = false;  // It is awaited only for as long as it takes to read what has come.
   };
 
   // Tiles need the results of the lanes, and the publisher those of all units.

@@ -70,6 +70,7 @@ void Crew::step(Order order) {
   step.inputs = std::move(order.inputs);
   step.after_unit_step = after_unit_step_;
   step.for_each = order.in_background ? engine::one_by_one : jobs_.for_each();
+  step.thread_time = [&shell = shell_] { return shell.thread_time(); };
   auto ids = ids_of(order.units);
   // The longest first, so that the threads end together.
   std::ranges::stable_sort(ids, std::greater{}, [&](UnitId id) { return members_[id].work_us; });

@@ -42,7 +42,7 @@ Ballots::Count ResultInbox::gather(const Ballots::Need& need, bool past) {
   boost::container::small_vector<Ballots::Expected, 24> expected;
   for (const Mesh::Peer& peer : mesh_.peers()) {
     if (peer.responsive && mesh_.shares_engine(peer)) {
-      expected.push_back({peer.id(), peer.news.engine.live});
+      expected.push_back({peer.id(), peer.news.engine.live, mesh_.is_silent(peer)});
     }
   }
   Ballots::Count count = ballots_.count(need, {expected.data(), expected.size()}, mesh_.now());

@@ -36,7 +36,8 @@ UnitSet ResultOutbox::owed_to(const Mesh::Peer& reader, TickNumber tick,
   }
   boost::container::small_vector<const Mesh::Peer*, 24> heard;
   for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (peer.responsive && mesh_.shares_engine(peer) && contains(reader.news.hears, peer.id())) {
+    if (peer.responsive && !mesh_.is_silent(peer) && mesh_.shares_engine(peer) &&
+        contains(reader.news.hears, peer.id())) {
       heard.push_back(&peer);
     }
   }

@@ -1,5 +1,6 @@
 #include "cluster/compute/unit_step.h"
 
+#include <algorithm>
 #include <utility>
 #include <variant>
 
@@ -129,11 +130,19 @@ class TileStepper {
   std::vector<engine::TileInput> inputs_;  // Kept between tiles only for its memory.
 };
 
+// The counted work misjudges some lanes eightfold, and the timed work lacks what helpers did.
 template <class Stepper>
 void work_with(UnitStep& step) {
   std::optional<Stepper> stepper;
+  Duration began = step.thread_time();
   for (std::size_t index = step.next_task++; index < step.tasks.size(); index = step.next_task++) {
-    (stepper ? *stepper : stepper.emplace(step))(step.tasks[index]);
+    Task& task = step.tasks[index];
+    (stepper ? *stepper : stepper.emplace(step))(task);
+    const Duration ended = step.thread_time();
+    const auto timed_us = static_cast<std::uint32_t>((ended - std::exchange(began, ended)) / 1us);
+    if (task.result) {
+      task.result->work_us = std::max(task.result->work_us, timed_us);
+    }
   }
 }
 

@@ -105,6 +105,10 @@ std::vector<NodeId> Mesh::others() const {
   return ids;
 }
 
+bool Mesh::is_silent(const Peer& other) const {
+  return other.id() != self_ && now() - other.heard > kHeartbeatPeriod * 3 / 2;
+}
+
 std::optional<TickNumber> Mesh::best_published(std::uint32_t engine_version) const {
   std::optional<TickNumber> best;
   for (const Peer& candidate : peers_) {

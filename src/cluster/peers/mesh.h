@@ -60,6 +60,8 @@ class Mesh {
   [[nodiscard]] bool shares_engine(const Peer& other) const {
     return other.news.engine.version == mine().engine.version;
   }
+  // Nothing has come from it for longer than between two heartbeats. It may still be responsive.
+  [[nodiscard]] bool is_silent(const Peer& other) const;
   // The furthest tick of any live node's publisher of this engine, if one runs.
   [[nodiscard]] std::optional<TickNumber> best_published(std::uint32_t engine_version) const;
 
