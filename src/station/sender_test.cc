@@ -143,6 +143,20 @@ TEST_F(Gateways, SendsOnceToTheFirstAndHoldsTheSecondReady) {
   EXPECT_LE(longest, 55ms);
 }
 
+TEST_F(Gateways, SendsNothingTwiceWhileTheGatewaySaysThatItWaitsForTheCluster) {
+  run(1s);
+  stalled = true;
+  for (int said = 0; said < 8; ++said) {
+    run(50ms);
+    wires.reply({1}, pack(cluster::kReceiptFormat, cluster::Receipt{}));
+  }
+  EXPECT_EQ(repeats(), 0);
+  run(150ms);
+  EXPECT_GT(repeats(), 0);
+  stalled = false;
+  expect_all_saved();
+}
+
 TEST_F(Gateways, ADeadGatewayIsReplacedAndLaterReturnedTo) {
   run(1s);
   wires.kill(1);

@@ -87,6 +87,9 @@ void Steering::sent(NodeId node, std::uint64_t receptions) {
 void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused, bool busy) {
   const SteadyTime now = switchboard_.now();
   Health& health = open_.at(node);
+  if (saved + refused == 0 && !health.keep_alive_sent) {
+    health.excused = now;
+  }
   health.keep_alive_sent.reset();
   health.last_heard = now;
   const std::optional<Duration> took = health.gauge.answered(saved + refused, now);
@@ -113,7 +116,8 @@ Duration Steering::overdue_after() const {
 
 bool Steering::is_failing(NodeId node, SteadyTime now) const {
   const Health& health = open_.at(node);
-  return health.busy || health.gauge.lag(now) >= overdue_after();
+  return health.busy ||
+         (health.gauge.lag(now) >= overdue_after() && health.excused <= now - kSoonestOverdue);
 }
 
 // A gateway answers a keep-alive at once, also while it cannot save.

@@ -52,7 +52,8 @@ class Steering {
     std::optional<SteadyTime> keep_alive_sent;  // And not yet answered.
     std::optional<SteadyTime> last_heard;
     std::optional<SteadyTime> last_saved;
-    bool busy = false;  // By its last receipt that named anything.
+    std::optional<SteadyTime> excused;  // It said that it waits for the rest of the cluster.
+    bool busy = false;                  // By its last receipt that named anything.
   };
 
   struct Contest {

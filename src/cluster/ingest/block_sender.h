@@ -23,6 +23,8 @@ class BlockSender {
   // Repeats what may have been lost, and turns to further stores where some are slow.
   void retry();
 
+  [[nodiscard]] std::size_t durable() const { return durable_; }  // How many of the oldest are.
+
   // Forgets the oldest blocks that `cut` or an earlier one names, and returns how many.
   [[nodiscard]] std::size_t take_settled(const recording::Cut& cut);
   // Forgets all blocks. Those already offered may still be cut.
@@ -52,7 +54,7 @@ class BlockSender {
   BlockId next_;
   std::deque<Pending> pending_;
   std::map<NodeId, Progress> progress_;
-  std::size_t durable_ = 0;         // How many of the oldest are.
+  std::size_t durable_ = 0;
 };
 
 }  // namespace wam::cluster

@@ -22,6 +22,8 @@ constexpr std::size_t kKeptRunReceptions = 256;
 // Longer than any election. By then the receptions are too old for a report anyway.
 constexpr Duration kBusyAfter = 1500ms;
 constexpr Duration kGiveUpAfter = 5s;
+// Just under two ticks, and well before an agent takes a receipt for overdue.
+constexpr Duration kStallAfter = 45ms;
 
 constexpr std::array<std::string_view, 5> kRefusalCounters{
     "receptions_refused_busy", "receptions_refused_too_fast", "receptions_refused_unknown_station",
@@ -137,9 +139,39 @@ void Gateway::take_backlog() {
   mesh_.count("receptions_taken_as_backlog", taken);
 }
 
+// Then no other gateway would do better.
+bool Gateway::waits_only_for_a_cut() const {
+  const SteadyTime now = mesh_.now();
+  const auto is_heard_voter = [this](const Mesh::Peer& peer) {
+    return peer.member.voter && peer.responsive && !mesh_.is_silent(peer);
+  };
+  const std::size_t durable = sender_.durable();
+  return durable > 0 && now - std::max(settled_at_, sealed_.front().at) > kStallAfter &&
+         (durable == sealed_.size() || now - sealed_[durable].at <= kStallAfter) &&
+         std::cmp_greater_equal(std::ranges::count_if(mesh_.peers(), is_heard_voter),
+                                mesh_.quorum());
+}
+
+// Otherwise every agent would send everything to a second gateway too, and so double the load that
+// the cluster has to catch up on after an election.
+void Gateway::ask_for_patience() {
+  Receipts empty;
+  for (const Sealed& sealed : sealed_) {
+    for (const Owed& owed : sealed.owed) {
+      empty.try_emplace(owed.client);
+    }
+  }
+  send(empty);
+  asked_for_patience_at_ = mesh_.now();
+  mesh_.count("stalls_told_to_stations");
+}
+
 void Gateway::seal() {
   if (!sealed_.empty() && mesh_.now() - sealed_.front().at > kGiveUpAfter) {
     give_up_on_sealed();
+  }
+  if (mesh_.now() - asked_for_patience_at_ > kStallAfter && waits_only_for_a_cut()) {
+    ask_for_patience();
   }
   sender_.retry();
   take_backlog();
@@ -177,6 +209,7 @@ void Gateway::seal_open() {
 }
 
 void Gateway::on_settled(const recording::Cut& cut) {
+  settled_at_ = mesh_.now();
   shedding_ = cut.tick.shedding != engine::Shedding::kNothing;
   Receipts receipts;
   for (std::size_t saved = sender_.take_settled(cut); saved > 0; --saved, sealed_.pop_front()) {

@@ -60,6 +60,8 @@ class Gateway {
   void seal_open();
   void take_backlog();
   void give_up_on_sealed();
+  [[nodiscard]] bool waits_only_for_a_cut() const;
+  void ask_for_patience();
   void send(ClientId client, const Receipt& receipt);
   void send(const Receipts& receipts);
 
@@ -79,6 +81,8 @@ class Gateway {
   std::map<ClientId, std::size_t> backlog_runs_;  // Of clients that are paused meanwhile.
   std::size_t backlog_receptions_ = 0;
   bool shedding_ = false;
+  SteadyTime settled_at_;
+  SteadyTime asked_for_patience_at_;
 };
 
 }  // namespace wam::cluster

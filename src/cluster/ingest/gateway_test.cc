@@ -65,6 +65,23 @@ TEST(Gateway, AFloodIsSealedInSeveralBlocks) {
   EXPECT_THAT(sizes, ElementsAre(131'072, 131'072, 65'536));
 }
 
+TEST(Gateway, TellsStationsOfAStallOnlyIfItsOwnBlocksAreOnTwoDisks) {
+  for (const bool stored : {false, true}) {
+    Rig rig(3, 1);
+    for (std::uint64_t block = 1; block <= 6; ++block) {
+      ASSERT_TRUE(rig.take(Rig::upload_of(1, block, 1)));
+      rig.gateway.seal();
+      rig.gateway.on_stored(1, {{{rig.wires.random(), block}}});
+      if (stored || block == 1) {
+        rig.gateway.on_stored(2, {{{rig.wires.random(), block}}});
+      }
+      rig.pass(engine::kTickLength);
+    }
+    // The second block is not yet overdue when the first is.
+    EXPECT_EQ(rig.mesh.counters().at("stalls_told_to_stations"), stored ? 2U : 1U);
+  }
+}
+
 // The stores are slow, and confirm a block while twelve more are on their way.
 TEST(Gateway, SendsABlockAgainOnlyToAStoreThatHasStoppedOrPassedItOver) {
   constexpr std::uint64_t kLag = 12;
