@@ -8,8 +8,9 @@ namespace {
 
 using engine::Shedding;
 
-// Of the 1.5 s promised, links and grouping take up to 350 ms, and a prediction needs a margin.
-constexpr Duration kLongestWait = 750ms;
+// Of the 1.5 s promised, a report may have used 450 ms before its tick, and a prediction needs a
+// margin.
+constexpr Duration kLongestWait = 650ms;
 // A healthy cluster lags by about 100 ms, and by twice that at a checkpoint.
 constexpr Duration kCalmLag = 250ms;
 constexpr Duration kLagForSurplus = 325ms;
@@ -31,7 +32,9 @@ void Shedder::on_cut(const engine::Tick& tick, engine::TickNumber published) {
     return;
   }
   Totals totals;
-  if (!marks_.empty() && tick.number > marks_.back().tick.number) {
+  Duration working{};
+  if (!marks_.empty() && tick.number > marks_.back().tick.number &&
+      tick.time > marks_.back().tick.time) {
     const Mark& last = marks_.back();
     Duration length = tick.time - last.tick.time;
     if (published + 1 >= last.tick.number) {
@@ -39,10 +42,13 @@ void Shedder::on_cut(const engine::Tick& tick, engine::TickNumber published) {
     }
     totals = {last.cut.all + length,
               last.cut.unshed + (tick.shedding == Shedding::kReports ? 0s : length)};
+    const auto next = first_after(published);
+    const bool on_shed = next != marks_.end() && next->tick.shedding == Shedding::kReports;
+    working = last.working + (on_shed ? 0s : length);
   } else {
     *this = {};
   }
-  marks_.push_back({tick, totals});
+  marks_.push_back({tick, working, totals});
   marks_.back().published = totals_at(published);
   if (marks_.size() > kMostMarks) {
     marks_.pop_front();
@@ -54,10 +60,14 @@ void Shedder::on_cut(const engine::Tick& tick, engine::TickNumber published) {
   level_ = totals.all - needed_at_ < kMildLevelsHold ? std::max(level_, held) : level_;
 }
 
+std::deque<Shedder::Mark>::const_iterator Shedder::first_after(engine::TickNumber tick) const {
+  return std::ranges::upper_bound(marks_, tick, {},
+                                  [](const Mark& mark) { return mark.tick.number; });
+}
+
 // Ticks before the first mark are taken to be of the usual length, and unshed.
 Shedder::Totals Shedder::totals_at(engine::TickNumber tick) const {
-  const auto after =
-      std::ranges::upper_bound(marks_, tick, {}, [](const Mark& mark) { return mark.tick.number; });
+  const auto after = first_after(tick);
   if (after != marks_.begin()) {
     return std::prev(after)->cut;
   }
@@ -65,11 +75,12 @@ Shedder::Totals Shedder::totals_at(engine::TickNumber tick) const {
   return {after->cut.all - before, after->cut.unshed - before};
 }
 
-// How much the publishers would finish in `kLongestWait`, at their pace over the last `span`.
+// How much the publishers would finish in `kLongestWait`, at their pace over the last `span` of
+// work.
 Duration Shedder::pace_over(Duration span) const {
   const Mark& now = marks_.back();
   for (const Mark& then : std::views::reverse(marks_)) {
-    if (const Duration passed = now.cut.all - then.cut.all; passed >= span) {
+    if (const Duration passed = now.working - then.working; passed >= span) {
       return (now.published.unshed - then.published.unshed) * to_ms(kLongestWait) / to_ms(passed);
     }
   }
@@ -78,7 +89,7 @@ Duration Shedder::pace_over(Duration span) const {
 
 // By Little's law. The short span sees a sudden overload early, but a passing stall looks the same.
 Duration Shedder::room() const {
-  const Duration sudden = std::max(pace_over(kCalmLag), kLagForSurplus);
+  const Duration sudden = std::max(pace_over(kCalmLag), kLagForSurplus + 2 * engine::kTickLength);
   return std::clamp(std::min(pace_over(kLongestWait), sudden), kLeastRoom, kLongestWait);
 }
 
@@ -88,8 +99,10 @@ Shedding Shedder::needed() const {
   if (lag <= kCalmLag) {
     return Shedding::kNothing;
   }
-  // Once begun, it goes on until the lag is gone: single ticks between shed ones would be wasted.
-  if (now.tick.shedding == Shedding::kReports || now.cut.unshed - now.published.unshed > room()) {
+  // Once begun, it goes on until nothing waits: single ticks between shed ones would be wasted.
+  // What lag is left then comes from slow links and machines, and silence would not mend it.
+  const Duration waiting = now.cut.unshed - now.published.unshed;
+  if (lag > kLongestWait || waiting > (now.tick.shedding == Shedding::kReports ? 0s : room())) {
     return Shedding::kReports;
   }
   return lag > kLagForSurplus ? Shedding::kSurplus : Shedding::kBacklog;

@@ -23,10 +23,12 @@ class Shedder {
   };
   struct Mark {
     engine::Tick tick;
-    Totals cut;        // Up to this tick.
-    Totals published;  // Up to the one that the publishers had reached.
+    Duration working{};  // The time so far that the publishers have not spent on shed ticks.
+    Totals cut;          // Up to this tick.
+    Totals published;    // Up to the one that the publishers had reached.
   };
 
+  [[nodiscard]] std::deque<Mark>::const_iterator first_after(engine::TickNumber tick) const;
   [[nodiscard]] Totals totals_at(engine::TickNumber tick) const;
   [[nodiscard]] Duration pace_over(Duration span) const;
   [[nodiscard]] Duration room() const;

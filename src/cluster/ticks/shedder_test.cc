@@ -31,7 +31,7 @@ class Queue {
     finished_.push_back(free_at_);
     longest_wait = shed ? longest_wait : std::max(longest_wait, free_at_ - tick_.time);
     ++ticks[tick_.shedding];
-    for (; finished_.front() + kHeartbeatDelay <= tick_.time; finished_.pop_front()) {
+    for (; finished_.front() + transit + kHeartbeatDelay <= tick_.time; finished_.pop_front()) {
       ++published_;
     }
     shedder_.on_cut(tick_, published_);
@@ -40,6 +40,7 @@ class Queue {
   [[nodiscard]] Shedding level() const { return shedder_.level(); }
 
   std::map<Shedding, int> ticks;
+  Duration transit{};       // What links and late copies add to every tick, shed or not.
   Duration longest_wait{};  // Of a tick that was not shed.
 
  private:
@@ -97,6 +98,21 @@ TEST(Shedder, ShedsInOrderAndRecoversSoon) {
   queue.run(10s, 2);
   queue.run(3s, 0.3);
   EXPECT_EQ(queue.level(), Shedding::kNothing);
+}
+
+TEST(Shedder, ALagThatSheddingCannotMendEndsNoReports) {
+  Queue queue = at_ease();
+  queue.transit = 300ms;
+  queue.stall(1s);
+  queue.run(3s, 0.5);
+  EXPECT_GT(queue.ticks[Shedding::kReports], 0);
+  queue.ticks.clear();
+  queue.run(5s, 0.5);
+  EXPECT_EQ(queue.ticks[Shedding::kReports], 0);
+
+  queue.run(20s, 1.5);
+  EXPECT_LT(queue.ticks[Shedding::kReports], 800 * 6 / 10);
+  EXPECT_LT(queue.longest_wait, 1100ms);
 }
 
 // As when the whole machine is starved, and not only the engine.
