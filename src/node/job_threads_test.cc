@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <unistd.h>
+#include <atomic>
 #include <csignal>
 #include <latch>
 #include <numeric>
@@ -84,6 +85,21 @@ TEST_F(NodeJobs, EveryComputeThreadCanWorkAtOnce) {
     jobs.compute([&] { all.arrive_and_wait(); }, [&](bool) { ++done; });
   }
   EXPECT_TRUE(net::run_until(loop, [&] { return done == jobs.compute_threads(); }));
+}
+
+TEST_F(NodeJobs, IdleThreadsHelpAJobAndTheirFailureIsTheJobs) {
+  std::latch both(2);
+  EXPECT_TRUE(computes([&] { jobs.for_each(2, [&](std::size_t) { both.arrive_and_wait(); }); }));
+
+  const std::vector<std::function<void()>> failures{[] { throw std::runtime_error("planted"); },
+                                                    write_to_nowhere};
+  for (const auto& failure : failures) {
+    std::atomic<int> others = 0;
+    EXPECT_FALSE(computes([&] {
+      jobs.for_each(100, [&](std::size_t index) { index == 50 ? failure() : void(++others); });
+    }));
+    EXPECT_EQ(others, 99);
+  }
 }
 
 TEST(CrashGuardDeathTest, ACrashOutsideAJobStillEndsTheProcess) {

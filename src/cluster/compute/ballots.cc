@@ -133,10 +133,9 @@ Ballots::Count Ballots::count(const Need& need, std::span<const Expected> expect
     for (const Vote& vote : box.votes) {
       if (vote.digests == leading.digests) {
         taken.witnesses.push_back(vote.node);
-        taken.work_us += vote.work_us;
+        taken.work_us.push_back(vote.work_us);
       }
     }
-    taken.work_us /= static_cast<std::uint32_t>(std::max<std::size_t>(taken.witnesses.size(), 1));
   }
   return count;
 }

@@ -50,8 +50,8 @@ class Ballots {
   struct Taken {
     SharedBytes output;
     Digest state = 0;
-    std::uint32_t work_us = 0;
     boost::container::small_vector<NodeId, 2> witnesses;
+    boost::container::small_vector<std::uint32_t, 2> work_us;  // Of each witness.
   };
 
   struct Count {

@@ -13,8 +13,9 @@ namespace wam::cluster {
 
 class BlockCache {
  public:
-  // Six seconds of a continent on one node. Beyond it the oldest are read from a disk if needed.
-  static constexpr std::size_t kMostBytes = 192 << 20;
+  // Six seconds of ten million receptions a second on eight nodes. Beyond it the oldest are read
+  // from a disk if needed.
+  static constexpr std::size_t kMostBytes = 512 << 20;
 
   struct Part {
     SharedBytes traffic;

@@ -81,7 +81,9 @@ std::vector<NodeId> BlockSupply::whom_to_ask(BlockId id, const std::vector<NodeI
   }
   // A cut names the stores of all of a gateway's blocks, so with more than three some lack this
   // one.
-  if (live || holders_failed || nodes.empty() || holders.size() > kStoresPerBlock) {
+  const bool few_are_missing = searches_.size() <= mesh_.peers().size();
+  if ((live && few_are_missing) || holders_failed || nodes.empty() ||
+      holders.size() > kStoresPerBlock) {
     return nodes;
   }
   if (tries == 0 && contains(nodes, mesh_.self())) {

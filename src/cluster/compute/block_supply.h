@@ -25,9 +25,12 @@ class BlockSupply {
   // The cut's blocks in order, or nothing while no part of some is here. What lacks any of `lanes`
   // is fetched meanwhile.
   // For a `live` tick a part has a moment to come by itself, and is then asked of all its holders
-  // at once. For a past tick one holder is asked at a time, and none again while answers flow.
+  // at once, unless so many are missing that this node's own links must be full. For a past tick
+  // one holder is asked at a time, and none again while answers flow.
   [[nodiscard]] std::optional<Gathered> gather(const recording::Cut& cut, const LaneSet& lanes,
                                                bool live);
+
+  [[nodiscard]] std::size_t searches() const { return searches_.size(); }
 
   void poll();
   // The ticks whose traffic has been sought in vain for a long time, counted from `since` on.

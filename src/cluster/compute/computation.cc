@@ -53,6 +53,15 @@ Computation::Computation(Mesh& mesh, Jobs& jobs, const CutLog& log, BlockSupply&
       crew_(std::make_shared<Crew>(jobs, mesh.shell(), std::move(after_unit_step),
                                    [this](const Crew::Yield& yield) { on_yield(yield); })) {}
 
+void Computation::on_fetch(NodeId node, const FetchResults& fetch) {
+  outbox_.on_fetch(node, fetch);
+  for (const UnitId unit : ids_of(fetch.units & crew_->running())) {
+    if (fetch.first <= crew_->member(unit).started_after) {
+      past_wanted_at_[unit] = mesh_.now();
+    }
+  }
+}
+
 void Computation::on_states(NodeId node, const States& states) {
   if (states.source != FetchStates::Source::kTick) {
     state_supply_.on_states(node, states);
@@ -152,9 +161,8 @@ void Computation::watch_progress() {
 
 // They lack something, though this node has got past their tick. It may be results that were made
 // before a unit moved, or before the voters restarted from their disks.
-bool Computation::publishers_are_stuck() const {
-  return mesh_.now() - published_.second > kStuckAfter &&
-         published_.first >= checkpoints_.newest_known();
+bool Computation::publishers_are_stuck_for(Duration time) const {
+  return mesh_.now() - published_.second > time && published_.first >= checkpoints_.newest_known();
 }
 
 bool Computation::is_left_behind(TickNumber next_tick, SteadyTime progressed) const {
@@ -194,7 +202,8 @@ void Computation::stop_what_is_lost() {
   }
   if (calibration_ &&
       (calibration_->failed() || is_left_behind(calibrated_.first, calibrated_.second) ||
-       (publishers_are_stuck() && calibration_->first_kept() > checkpoints_.newest_known() + 1))) {
+       (publishers_are_stuck_for(kStuckAfter) &&
+        calibration_->first_kept() > checkpoints_.newest_known() + 1))) {
     stop_all();
   }
   if (publishing_ && publishing_->failed()) {
@@ -210,13 +219,23 @@ void Computation::stop_what_is_lost() {
 void Computation::stop_units() {
   const TickNumber checkpoint = checkpoints_.newest_known();
   crew_->on_checkpoint(checkpoint);
-  const bool stuck = publishers_are_stuck();
   UnitSet lost = crew_->running_where([&](const Crew::Member& member) {
-    return is_left_behind(member.next_tick, member.progressed) ||
-           (stuck && member.started_after > checkpoint);
+    return is_left_behind(member.next_tick, member.progressed);
   });
-  // Nobody looks at these results any more. A node that cannot keep up so sheds its second copies.
-  lost |= behind(front(), 2 * kTicksStillCompared) & duty_.covered & ~duty_.disputed;
+  if (publishers_are_stuck_for(kStuckAfter)) {
+    for (const UnitId unit : ids_of(crew_->running())) {
+      if (crew_->member(unit).started_after > checkpoint &&
+          mesh_.now() - past_wanted_at_[unit] < kStuckAfter / 2) {
+        lost.set(unit);
+        from_the_past_.set(unit);
+      }
+    }
+  } else {
+    // Nobody looks at these results any more. A node that cannot keep up so sheds its second
+    // copies.
+    lost |= behind(front(), 2 * kTicksStillCompared) & duty_.covered & ~duty_.disputed;
+    from_the_past_.reset();
+  }
   if (lost.any()) {
     mesh_.count("units_started_again", lost.count());
   }
@@ -244,7 +263,8 @@ void Computation::start_what_is_missing() {
     if (has_failed(unit)) {
       continue;
     }
-    if (duty_.covered[unit] && !duty_.disputed[unit] && !publishers_are_stuck()) {
+    if (duty_.covered[unit] && !duty_.disputed[unit] && !from_the_past_[unit] &&
+        !publishers_are_stuck_for(kThirdOpinionTakes)) {
       to_copy.set(unit);
     } else {
       stages.push_back(unit);

@@ -2,6 +2,7 @@
 // if it is a voter. It decides what to start and stop, and hands each stage its input.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -25,7 +26,7 @@ class Computation {
 
   void on_plan(const Plan& plan) { planner_.on_plan(plan); }
   void on_results(NodeId node, const Results& results) { inbox_.on_results(node, results); }
-  void on_fetch(NodeId node, const FetchResults& fetch) { outbox_.on_fetch(node, fetch); }
+  void on_fetch(NodeId node, const FetchResults& fetch);
   void on_fetch(NodeId node, const FetchStates& fetch) { state_server_.on_fetch(node, fetch); }
   void on_states(NodeId node, const States& states);
   void on_odd_copy(const OddCopy& odd);
@@ -46,7 +47,7 @@ class Computation {
   [[nodiscard]] bool has_work() const;
   [[nodiscard]] bool has_failed(StageId stage) const;
   [[nodiscard]] bool is_left_behind(TickNumber next_tick, SteadyTime progressed) const;
-  [[nodiscard]] bool publishers_are_stuck() const;
+  [[nodiscard]] bool publishers_are_stuck_for(Duration time) const;
   [[nodiscard]] bool dispute_is_stuck();
 
   void watch_progress();
@@ -86,8 +87,11 @@ class Computation {
   LostTraffic lost_traffic_{mesh_, log_.chain(), supply_};
 
   Duty duty_;
-  UnitSet newcomers_;  // They have not yet been live here.
+  UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.
+  UnitSet newcomers_;      // They have not yet been live here.
   SteadyTime wanted_more_at_;
+  // When a node last asked for results from before the unit started here.
+  std::array<SteadyTime, kUnitCount> past_wanted_at_{};
   std::pair<TickNumber, SteadyTime> calibrated_;  // The next tick, and since when it has been.
   std::pair<TickNumber, SteadyTime> published_;   // The last tick, and since when more is owed.
   recording::Skip last_failure_;

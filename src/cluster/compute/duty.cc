@@ -12,9 +12,6 @@ constexpr Duration kBetweenRevisions = 50ms;
 constexpr Duration kBetweenEvenings = 1s;
 // Longer than a heartbeat takes to show that a plan has arrived.
 constexpr Duration kPassOnAfter = 150ms;
-// Longer than a radar's turn, over which a tile's work swings.
-constexpr std::size_t kTicksAveraged = 256;
-constexpr std::size_t kFewestTicksMeasured = 40;
 
 PlanRevision revision_of(const Plan& plan) {
   return {plan.number, digest(serial::encode(plan.units))};
@@ -38,11 +35,6 @@ void Planner::adopt(Plan plan) {
   plan_ = std::move(plan);
   mesh_.mine().engine.plan = revision_of(plan_);
   pass_on_at_ = mesh_.now() + kPassOnAfter;
-}
-
-void Planner::on_work(UnitId unit, std::uint32_t work_us) {
-  ticks_measured_ += unit == 0 && ticks_measured_ < kTicksAveraged ? 1 : 0;
-  costs_.at(unit) += (work_us - costs_.at(unit)) / static_cast<double>(ticks_measured_);
 }
 
 // The voter that knows most: one that publishes has the costs, and one that hears more nodes can
@@ -93,13 +85,16 @@ void Planner::revise() {
     // The first plan counts on those that are still starting.
     const bool able = peer.introduced ? mesh_.shares_engine(peer) && !news.out_of_service
                                       : plan_.number == 0 || plan_.units.contains(peer.id());
-    seats.push_back({{&peer.member, peer.alive && able}, units_for(plan_, peer.id()), news.live});
+    seats.push_back({{&peer.member, peer.alive && able},
+                     units_for(plan_, peer.id()),
+                     news.live,
+                     meter_.slowness_of(peer.id())});
   }
   const UnitSet in_dispute = disputed();
-  place_units(seats, costs_, mesh_.settings().lane_copies, in_dispute);
-  if (mesh_.now() >= even_out_at_ && ticks_measured_ >= kFewestTicksMeasured && in_dispute.none()) {
+  place_units(seats, meter_.costs(), mesh_.settings().lane_copies, in_dispute);
+  if (mesh_.now() >= even_out_at_ && meter_.has_measured() && in_dispute.none()) {
     even_out_at_ = mesh_.now() + kBetweenEvenings;
-    even_out(seats, costs_);
+    even_out(seats, meter_.costs());
   }
   Plan plan{mesh_.mine().engine.version, plan_.number + 1};
   for (const Seat& seat : seats) {

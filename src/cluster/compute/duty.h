@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "cluster/compute/placement.h"
+#include "cluster/compute/cost_meter.h"
 #include "cluster/peers/mesh.h"
 
 namespace wam::cluster {
@@ -24,7 +24,7 @@ class Planner {
   explicit Planner(Mesh& mesh) : mesh_(mesh) {}
 
   void on_plan(const Plan& plan);
-  void on_work(UnitId unit, std::uint32_t work_us);  // For every unit in each tick that counts.
+  [[nodiscard]] CostMeter& costs() { return meter_; }
   void review();
   [[nodiscard]] Duty duty() const;
 
@@ -36,8 +36,7 @@ class Planner {
 
   Mesh& mesh_;
   Plan plan_;
-  Costs costs_{};
-  std::size_t ticks_measured_ = 0;
+  CostMeter meter_;
   SteadyTime revise_at_;
   SteadyTime even_out_at_;
   SteadyTime pass_on_at_;

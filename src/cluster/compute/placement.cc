@@ -63,11 +63,11 @@ class Table {
 
   [[nodiscard]] double cost(UnitId unit) const { return costs_[unit]; }
   [[nodiscard]] double load(std::size_t seat) const {
-    return loads_[seat] + (is_voter(seats_[seat].node) ? vote_ : 0);
+    return (loads_[seat] + (is_voter(seats_[seat].node) ? vote_ : 0)) * seats_[seat].slowness;
   }
   // A vote is a reason to take less, and never one to give something up.
   [[nodiscard]] double gap(std::size_t from, std::size_t to) const {
-    return loads_[from] - load(to);
+    return loads_[from] * seats_[from].slowness - load(to);
   }
 
   void set(std::size_t seat, UnitId unit, bool runs) {
@@ -87,9 +87,12 @@ class Table {
       }
     }
     std::optional<UnitId> best;
-    double least_gap = 0.9 * gap(from, to);
+    double least_gap = gap(from, to);
     for (const UnitId unit : ids_of(movable)) {
-      if (const double after = std::abs(gap(from, to) - 2 * costs_[unit]); after < least_gap) {
+      // One that is nearly as large as the gap would only turn it round.
+      const double closes = costs_[unit] * (seats_[from].slowness + seats_[to].slowness);
+      const double after = std::abs(gap(from, to) - closes);
+      if (after < least_gap && closes < 1.5 * gap(from, to)) {
         best = unit;
         least_gap = after;
       }

@@ -27,6 +27,7 @@ struct Seat {
   Candidate node;
   UnitSet units;
   UnitSet live;
+  double slowness = 1;  // What a cost is multiplied by here.
 };
 
 // Gives each unit `copies` available nodes (one more if it is `disputed`), in different zones where

@@ -80,10 +80,11 @@ struct Cluster {
 };
 
 TEST(Placement, SpreadsTwoCopiesEvenlyOverDifferentZones) {
-  for (const NodeId nodes : {3, 6, 12, 24}) {
-    const Cluster cluster(nodes, 3);
+  // The mean counts no votes, and voters get less.
+  for (const auto& [nodes, most] : {std::pair(3, 1.01), {6, 1.11}, {12, 1.12}, {24, 1.15}}) {
+    const Cluster cluster(static_cast<NodeId>(nodes), 3);
     EXPECT_TRUE(cluster.has_each_in_two_zones()) << nodes;
-    EXPECT_LT(cluster.most_over_mean(), 1.2) << nodes;
+    EXPECT_LT(cluster.most_over_mean(), most) << nodes;
   }
 }
 
@@ -105,6 +106,16 @@ TEST(Placement, MovesOnlyTheUnitsOfANodeThatIsDownAndGivesItItsShareBack) {
   EXPECT_TRUE(cluster.has_each_in_two_zones());
 }
 
+TEST(Placement, GivesANewNodeItsShareOfAnIdleCluster) {
+  Cluster cluster(3, 3);
+  cluster.costs = {};
+  cluster.seats[2].node.available = false;
+  cluster.plan();
+  cluster.seats[2].node.available = true;
+  cluster.plan();
+  EXPECT_GT(cluster.seats[2].units.count(), 120U);
+}
+
 TEST(Placement, ClearsTheNodesOfAUnitThatGrowsCostlyAndThenRests) {
   Cluster cluster(12, 3);
   cluster.costs[100] = 12'000;
@@ -116,6 +127,15 @@ TEST(Placement, ClearsTheNodesOfAUnitThatGrowsCostlyAndThenRests) {
   cluster.costs[100] *= 1.1;
   cluster.plan();
   EXPECT_EQ(cluster.started_since(before), 0U);
+}
+
+TEST(Placement, GivesASlowNodeLess) {
+  Cluster cluster(6, 6);
+  const std::size_t before = cluster.seats[5].units.count();
+  cluster.seats[5].slowness = 2;
+  cluster.plan();
+  EXPECT_LT(cluster.seats[5].units.count(), before * 3 / 4);
+  EXPECT_TRUE(cluster.has_each_in_two_zones());
 }
 
 TEST(Placement, PassingAVoteOnMovesNothing) {

@@ -10,9 +10,14 @@ namespace {
 
 using recording::Skip;
 
+// About 40 ticks of five gateways. Counted in blocks, since an overloaded cluster's ticks are long.
+constexpr std::size_t kPrefetchBlocks = 200;
 constexpr TickNumber kPrefetchTicks = 40;
 // Going through those ticks after every event took 7% of a lagging node's time.
 constexpr Duration kPrefetchPeriod = 5ms;
+
+// Lanes would drop the receptions of such a tick, so they are neither fetched nor decoded.
+bool is_shed(const recording::Cut& cut) { return cut.tick.shedding == engine::Shedding::kReports; }
 
 }  // namespace
 
@@ -61,18 +66,22 @@ std::optional<BlockSupply::Gathered> Computation::traffic_of(TickNumber tick,
     return BlockSupply::Gathered{.lanes = lanes};
   }
   const TickNumber settled = log_.settled();
-  const bool live = tick + kLiveWithinTicks >= settled;
-  const auto gather = [&](TickNumber of) {
+  const auto gather = [&](TickNumber of, bool live) {
     const Chain::Link* link = log_.chain().at(of);
-    return link != nullptr ? supply_.gather(*link->cut, lanes, live) : std::nullopt;
+    return link != nullptr
+               ? supply_.gather(*link->cut, is_shed(*link->cut) ? LaneSet{} : lanes, live)
+               : std::nullopt;
   };
+  const bool live = tick + kLiveWithinTicks >= settled;
   const bool given_up =
       contains(mine().failures, Skip{tick, recording::kTrafficStage, mine().version});
-  auto traffic = given_up ? std::nullopt : gather(tick);
+  auto traffic = given_up ? std::nullopt : gather(tick, live);
   if ((!traffic || traffic->lanes != lanes) && mesh_.now() >= prefetch_at_) {
     prefetch_at_ = mesh_.now() + kPrefetchPeriod;
-    for (TickNumber later = tick + 1; later <= std::min(settled, tick + kPrefetchTicks); ++later) {
-      static_cast<void>(gather(later));
+    for (TickNumber later = tick + 1;
+         later <= std::min(settled, tick + kPrefetchTicks) && supply_.searches() < kPrefetchBlocks;
+         ++later) {
+      static_cast<void>(gather(later, live));
     }
   }
   return traffic;
@@ -114,6 +123,8 @@ void Computation::step_units(TickNumber tick, const UnitSet& units) {
     for (Ballots::Taken& of_lane : count.taken) {
       order.inputs.push_back(std::move(of_lane.output));
     }
+  } else if (is_shed(*order.basis->cut)) {
+    order.units = units;
   } else if (auto traffic = traffic_of(tick, lanes_in(units))) {
     order.units = units_of(traffic->lanes);
     order.inputs = std::move(traffic->blocks);

@@ -127,15 +127,13 @@ void Publishing::hand_over(const CutLog& log) {
 }
 
 void Publishing::note_results(const Step& step) {
-  std::uint64_t alone = 0;
-  for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
-    alone += step.results[unit].witnesses.size() < 2 ? 1 : 0;
-    if (step.basis->cut->tick.shedding != engine::Shedding::kReports) {
-      planner_.on_work(static_cast<UnitId>(unit), step.results[unit].work_us);
-    }
+  if (step.basis->cut->tick.shedding != engine::Shedding::kReports) {
+    planner_.costs().add(step.results);
   }
+  const auto alone = std::ranges::count_if(
+      step.results, [](const Ballots::Taken& taken) { return taken.witnesses.size() < 2; });
   mesh_.count("results_taken", kUnitCount);
-  mesh_.count("results_taken_alone", alone);
+  mesh_.count("results_taken_alone", static_cast<std::uint64_t>(alone));
 }
 
 void Publishing::finish(Step& step) {

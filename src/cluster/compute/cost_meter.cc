@@ -1,0 +1,45 @@
+#include "cluster/compute/cost_meter.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace wam::cluster {
+namespace {
+
+// Longer than a radar's turn, over which a unit's work swings.
+constexpr std::size_t kTicksAveraged = 256;
+constexpr std::size_t kFewestTicks = 40;
+// Until a node has done much more work than this in that time, it counts as average.
+constexpr double kPriorUs = 100'000;
+
+}  // namespace
+
+void CostMeter::add(std::span<const Ballots::Taken> of_tick) {
+  ticks_ = std::min(ticks_ + 1, kTicksAveraged);
+  constexpr double kKept = 1 - 1.0 / kTicksAveraged;
+  for (auto& [node, compared] : compared_) {
+    compared = {compared.own_us * kKept, compared.mean_us * kKept};
+  }
+  for (std::size_t unit = 0; unit < of_tick.size(); ++unit) {
+    const Ballots::Taken& taken = of_tick[unit];
+    const std::size_t copies = taken.witnesses.size();
+    const double mean_us = std::reduce(taken.work_us.begin(), taken.work_us.end(), 0.0) /
+                           static_cast<double>(std::max<std::size_t>(copies, 1));
+    costs_.at(unit) += (mean_us - costs_.at(unit)) / static_cast<double>(ticks_);
+    for (std::size_t copy = 0; copy < copies && copies > 1; ++copy) {
+      Compared& compared = compared_[taken.witnesses[copy]];
+      compared.own_us += taken.work_us[copy];
+      compared.mean_us += mean_us;
+    }
+  }
+}
+
+bool CostMeter::has_measured() const { return ticks_ >= kFewestTicks; }
+
+double CostMeter::slowness_of(NodeId node) const {
+  const auto found = compared_.find(node);
+  const Compared compared = found != compared_.end() ? found->second : Compared{};
+  return (compared.own_us + kPriorUs) / (compared.mean_us + kPriorUs);
+}
+
+}  // namespace wam::cluster

@@ -1,0 +1,32 @@
+// What each unit costs and how slow each node is, from the work that comes with the results.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "cluster/compute/ballots.h"
+#include "cluster/compute/placement.h"
+
+namespace wam::cluster {
+
+class CostMeter {
+ public:
+  void add(std::span<const Ballots::Taken> of_tick);  // By unit.
+
+  [[nodiscard]] bool has_measured() const;
+  [[nodiscard]] const Costs& costs() const { return costs_; }
+  // The time that the node takes, over the mean of its own and its partners' for the same units.
+  [[nodiscard]] double slowness_of(NodeId node) const;
+
+ private:
+  struct Compared {
+    double own_us = 0;
+    double mean_us = 0;
+  };
+
+  Costs costs_{};
+  std::map<NodeId, Compared> compared_;
+  std::size_t ticks_ = 0;
+};
+
+}  // namespace wam::cluster

@@ -1,0 +1,133 @@
+// Lanes and tiles that move, crash or differ.
+#include <gtest/gtest.h>
+
+#include "audit.h"
+#include "cluster/compute/units.h"
+#include "engine/tiles/tiling.h"
+#include "outsiders.h"
+#include "process.h"
+#include "world.h"
+
+namespace wam::simulation {
+namespace {
+
+struct Moving {
+  Moving(std::uint64_t seed, int nodes) : world(seed, nodes) { world.timeline.run_for(6s); }
+
+  // Of the nodes that run.
+  std::uint64_t counted(const std::string& name) {
+    std::uint64_t total = 0;
+    for (const NodeId node : world.members()) {
+      if (const Process* process = world.process(node); process != nullptr) {
+        total += process->node().status().counters[name];
+      }
+    }
+    return total;
+  }
+
+  cluster::NodeStatus status(NodeId node = 2) { return world.process(node)->node().status(); }
+
+  bool regains_two_copies(Duration within, NodeId seen_by = 2) {
+    world.timeline.run_for(400ms);
+    return world.timeline.run_until([&] { return status(seen_by).fewest_live_copies == 2; },
+                                    within);
+  }
+
+  [[nodiscard]] cluster::UnitId used_tile() const {
+    const engine::Tiling tiling(world.first_settings.network);
+    return cluster::ids_of(cluster::copy_bits<cluster::UnitSet>(
+                               tiling.used(), 0, engine::kTileCount, engine::kLaneCount))
+        .at(0);
+  }
+
+  void expect_reports_and_a_sound_history(engine::TickNumber past) {
+    EXPECT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > past; }, 6s))
+        << world.timeline.story();
+    world.timeline.run_for(1s);
+    for (const auto& [id, machine] : world.machines) {
+      machine->kill();
+    }
+    audit_history(world);
+  }
+
+  World world;
+  Outsiders outsiders{world};
+};
+
+TEST(Moving, ALostVotersUnitsAreCopiedAsTheyAreAndItsVotePassesWithoutMore) {
+  Moving run(1, 12);
+  run.world.machines.at(1)->kill();
+  const std::uint64_t from_checkpoints = run.counted("catch_ups_started");
+  ASSERT_TRUE(run.regains_two_copies(3s));
+  EXPECT_EQ(run.counted("catch_ups_started"), from_checkpoints);
+  const std::uint64_t copied = run.counted("units_copied");
+  EXPECT_GT(copied, 0U);
+
+  const auto three_publish = [&] {
+    return std::ranges::count(run.status().members, true, &cluster::MemberStatus::publishing) == 3;
+  };
+  ASSERT_TRUE(run.world.timeline.run_until(three_publish, 15s));
+  run.world.timeline.run_for(2s);
+  EXPECT_EQ(run.counted("units_copied"), copied);
+}
+
+TEST(Moving, ANodeThatReturnsGetsItsShareWithNoUnitEverShortOfACopy) {
+  Moving run(2, 5);
+  run.world.machines.at(5)->kill();
+  ASSERT_TRUE(run.regains_two_copies(3s));
+  run.world.machines.at(5)->start();
+  EXPECT_FALSE(
+      run.world.timeline.run_until([&] { return run.status().fewest_live_copies < 2; }, 3s));
+  EXPECT_GT(run.status(5).counters["units_copied"], cluster::kUnitCount / 4);
+  run.expect_reports_and_a_sound_history(0);
+}
+
+TEST(Moving, ANodeThatFallsBehindLetsGoAndReportsDoNotWait) {
+  Moving run(3, 5);
+  run.world.machines.at(5)->extra_compute_time = 4 * engine::kTickLength;
+  EXPECT_FALSE(run.world.timeline.run_until(
+      [&] { return run.status().shedding >= engine::Shedding::kSurplus; }, 5s));
+  EXPECT_GT(run.counted("units_started_again"), 0U);
+  run.world.machines.at(5)->extra_compute_time = 0s;
+  EXPECT_TRUE(run.regains_two_copies(4s));
+  run.expect_reports_and_a_sound_history(0);
+}
+
+TEST(Moving, ATileThatDiffersIsJudgedByAThirdNodeFromTheLanesPastResults) {
+  Moving run(4, 3);
+  const engine::TickNumber tick = run.world.witness.last_tick() + 10;
+  // Two of three run it, so at least one of these does.
+  for (const NodeId odd : {1, 2}) {
+    if (run.counted("lane_copies_disagreed") == 0) {
+      run.world.engine_faults = {{tick, run.used_tile(), odd}};
+      run.world.timeline.run_for(2s);
+    }
+  }
+  EXPECT_EQ(std::ranges::count(run.status(3).members, cluster::NodeState::kOutOfService,
+                               &cluster::MemberStatus::state),
+            1);
+  EXPECT_EQ(run.counted("disputes_recomputed"), 0U);
+  run.expect_reports_and_a_sound_history(tick + 200);
+}
+
+// The tile starts again from the checkpoint, and needs results that went with the restarts.
+TEST(Moving, ATileThatCrashesIsSkippedEvenWhenTheLanesHaveJustMoved) {
+  Moving run(5, 5);
+  World& world = run.world;
+  ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > 330; }, 4s));
+  for (const NodeId node : {4, 5}) {
+    world.machines.at(node)->kill();
+    world.machines.at(node)->start();
+    ASSERT_TRUE(run.regains_two_copies(2s));
+  }
+  const engine::TickNumber tick = world.witness.last_tick() + 10;
+  ASSERT_LT(tick, 480U);
+  world.engine_faults.push_back({tick, run.used_tile()});
+  ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > tick; }, 4s));
+  EXPECT_EQ(run.counted("engine_failures"), 2U);
+  EXPECT_GT(run.counted("units_started_again"), 0U);
+  run.expect_reports_and_a_sound_history(tick + 200);
+}
+
+}  // namespace
+}  // namespace wam::simulation
