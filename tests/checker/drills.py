@@ -84,10 +84,10 @@ def multiple(do: Injector) -> None:
 
 
 def wipe_in_turn(do: Injector) -> None:
-    """On the all-clear's word alone."""
-    for name in list(do.bed.members):
+    """Zone by zone, on the all-clear's word alone."""
+    for zone in sorted(set(do.bed.zones.values())):
         do.settle()
-        do.crash("empty-disk", 0, name)
+        do.crash("empty-disk", 0, *(name for name in do.bed.members if do.bed.zones[name] == zone))
 
 
 def restart_in_turn(do: Injector) -> None:
@@ -110,11 +110,43 @@ def fork(do: Injector) -> None:
                 time.sleep(2)
                 later.enter_context(do.retiring(leaver))
                 time.sleep(do.draw.choice((0, 0.1, 0.5)))
-            with do.down("empty-disk", wiped, *stalled):
+            with do.down("kill", *stalled), do.down("empty-disk", wiped):
                 stalls.close()
     do.add()
     do.settle()
     time.sleep(5)
+
+
+def tangle(do: Injector) -> None:
+    """Failures that overlap, with one bad disk among them, and perhaps while a voter retires."""
+    voters, others = do.settle()
+    nodes = voters + others
+    bad_disk = do.draw.choice(voters)
+    do.back_up(bad_disk)
+    with contextlib.ExitStack() as retirement:
+        if others:
+            leaver = do.draw.choice([name for name in voters if name != bad_disk])
+            retirement.enter_context(do.retiring(leaver))
+            nodes.remove(leaver)
+        mend = {name: contextlib.ExitStack() for name in nodes}
+        failed: set[str] = set()
+        for _ in range(8):
+            name = do.draw.choice(nodes)
+            if name in failed:
+                mend[name].close()
+            elif name == bad_disk:
+                kind, bad_disk = do.draw.choice(("old-disk", "empty-disk")), ""
+                mend[name].enter_context(do.down(kind, name))
+            elif do.draw.random() < 0.5:
+                mend[name].enter_context(do.down("kill", name))
+            else:
+                mend[name].enter_context(do.cut_off(name, from_clients=False))
+            failed ^= {name}
+            time.sleep(do.draw.choice((0, 0.3, 1.5, 3, 6)))
+        for stack in mend.values():
+            stack.close()
+    if others:
+        do.add()
 
 
 def dead_then_restart(do: Injector) -> None:
@@ -187,6 +219,7 @@ DRILLS = {
     "multiple": Drill("abc", multiple),
     "wipe-in-turn": Drill("abc", wipe_in_turn),
     "restart-in-turn": Drill("abc", restart_in_turn),
+    "tangle": Drill("abc", tangle),
     "fork": Drill("abcde", fork),
     "dead-then-restart": Drill("abc", dead_then_restart),
     "retire-and-kill": Drill("abcde", retire_and_kill),

@@ -93,15 +93,15 @@ class Injector:
         for machine in machines:
             machine.kill()
         with self.logged(kind, *names, silence_ms=silence_ms):
-            if kind == "power-loss":
-                for machine in machines:
+            for machine in machines:
+                if kind == "power-loss":
                     machine.drop_unsynced(torn=self.draw.random() < 0.5)
-            elif kind == "empty-disk":
-                if len(self.bed.zones) == COPIES:
-                    self.wiped[names[0]] = self.bed.block_bytes(names[0])
-                machines[0].empty_disk()
-            elif kind == "old-disk":
-                machines[0].restore_old_copy()
+                elif kind == "empty-disk":
+                    if len(self.bed.zones) == COPIES:
+                        self.wiped[machine.name] = self.bed.block_bytes(machine.name)
+                    machine.empty_disk()
+                elif kind == "old-disk":
+                    machine.restore_old_copy()
             yield
         for machine in machines:
             machine.start()
