@@ -72,6 +72,11 @@ class Register {
   return recent + (took - recent) / (took > recent ? 16 : 4);
 }
 
+struct ThreadTime {
+  SteadyTime now;
+  Duration used{};  // The processor time of the calling thread.
+};
+
 class Shell {
  public:
   virtual ~Shell() = default;
@@ -102,10 +107,9 @@ class Shell {
   // false if it threw or crashed; after a crash `work` is never destroyed.
   virtual void compute(std::function<void()> work, std::function<void(bool)> done) = 0;
   [[nodiscard]] virtual std::size_t compute_threads() const = 0;
-  // These two are for `work` to call. Idle compute threads help with the first, and the second is
-  // the processor time that the calling thread has used.
+  // These two are for `work` to call. Idle compute threads help with the first.
   [[nodiscard]] virtual engine::ForEach for_each() { return engine::one_by_one; }
-  [[nodiscard]] virtual Duration thread_time() const { return {}; }
+  [[nodiscard]] virtual ThreadTime thread_time() const { return {}; }
 
   [[nodiscard]] virtual Register& cut_register() = 0;
 };

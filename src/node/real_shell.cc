@@ -72,10 +72,10 @@ void RealShell::stop() {
   jobs_.stop();
 }
 
-Duration RealShell::thread_time() const {
+cluster::ThreadTime RealShell::thread_time() const {
   timespec used{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+  return {now(), std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec)};
 }
 
 void RealShell::log(cluster::Severity severity, const std::string& message) {

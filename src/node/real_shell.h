@@ -68,7 +68,7 @@ class RealShell final : public cluster::Shell {
   [[nodiscard]] engine::ForEach for_each() override {
     return std::bind_front(&JobThreads::for_each, &jobs_);
   }
-  [[nodiscard]] Duration thread_time() const override;
+  [[nodiscard]] cluster::ThreadTime thread_time() const override;
 
   [[nodiscard]] cluster::Register& cut_register() override { return *register_; }
 

@@ -184,8 +184,8 @@ def crash_lane(rig: Rig, victim: Machine) -> None:
         raise Broken("no node counted the crash")
 
 
-def wrong_copy(rig: Rig, victim: Machine) -> None:
-    victim.set("wrong_from_tick", 1)
+def wrong_copy(of_tile: bool, rig: Rig, victim: Machine) -> None:
+    victim.set("wrong_from_tick", 2 if of_tile else 1)
     alarm = "out of service"
     rig.wait_until(alarm, lambda: alarm in [node["state"] for node in rig.status()["nodes"]])
     restart(victim)
@@ -247,7 +247,8 @@ CASES = {
     "wrong-clock-at-start": Case(start_with_wrong_clock),
     "stop-reading": Case(stop_reading, each_node=False),
     "backlog": Case(send_backlog, each_node=False),
-    "wrong-copy": Case(wrong_copy, sabotaged_engine=True),
+    "wrong-copy": Case(partial(wrong_copy, False), sabotaged_engine=True),
+    "wrong-tile": Case(partial(wrong_copy, True), sabotaged_engine=True),
     "crash-lane": wider(crash_lane, each_node=False, sabotaged_engine=True),
     "reconnect-stations": wider(reconnect_stations, each_node=False),
     "kill-two": wider(kill_two),

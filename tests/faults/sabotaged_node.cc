@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "engine/lane_output.h"
+#include "engine/tiles/tile.h"
 #include "node/run_node.h"
 #include "sabotage.h"
 
@@ -11,19 +12,32 @@ namespace {
 
 constexpr engine::LaneId kCrashingLane = 7;
 
-void spoil(engine::LaneId lane, engine::TickNumber tick, Bytes& output) {
+template <class Output, class ReportsOf>
+void move_a_report(Bytes& encoded, ReportsOf reports_of) {
+  auto output = serial::decode<Output>(encoded).value();
+  if (!reports_of(output).empty() && switches().wrong_from_tick.exchange(0) != 0) {
+    reports_of(output).front().lat_e6 += 100'000;
+    encoded = serial::encode(output);
+  }
+}
+
+// An odd `wrong_from_tick` strikes a lane, and an even one a tile.
+void spoil(recording::StageId unit, engine::TickNumber tick, Bytes& output) {
   const auto number = static_cast<std::int64_t>(tick);
-  if (number == switches().crash_tick && lane == kCrashingLane) {
+  if (number == switches().crash_tick && unit == kCrashingLane) {
     std::abort();
   }
-  if (lane >= engine::kLaneCount || switches().wrong_from_tick == 0 ||
-      number < switches().wrong_from_tick) {
+  const std::int64_t from = switches().wrong_from_tick;
+  const bool is_lane = unit < engine::kLaneCount;
+  if (from == 0 || number < from || is_lane != (from % 2 == 1)) {
     return;
   }
-  auto decoded = serial::decode<engine::LaneOutput>(output).value();
-  if (!decoded.mode_s.reports.empty() && switches().wrong_from_tick.exchange(0) != 0) {
-    decoded.mode_s.reports.front().lat_e6 += 100'000;
-    output = serial::encode(decoded);
+  if (is_lane) {
+    move_a_report<engine::LaneOutput>(
+        output, [](engine::LaneOutput& lane) -> auto& { return lane.mode_s.reports; });
+  } else {
+    move_a_report<engine::TileOutput>(
+        output, [](engine::TileOutput& tile) -> auto& { return tile.reports; });
   }
 }
 

@@ -44,6 +44,7 @@ using Task = UnitStep::Task;
 
 // Lanes took 240 to 330 ns a reception on every large scenario.
 constexpr std::size_t kReceptionsPerMicrosecond = 4;
+constexpr int kMostWaiting = 4;  // In multiples of the processor time.
 
 template <class Stage, class Output>
 void finish(const UnitStep& step, Task& task, const Stage& stage, const Output& for_publisher,
@@ -130,16 +131,19 @@ class TileStepper {
   std::vector<engine::TileInput> inputs_;  // Kept between tiles only for its memory.
 };
 
-// The counted work misjudges some lanes eightfold, and the timed work lacks what helpers did.
+// The counted work misjudges some lanes eightfold, and the timed work lacks what helpers did. The
+// time includes waiting for a processor, so that a crowded machine is given less, but not a pause.
 template <class Stepper>
 void work_with(UnitStep& step) {
   std::optional<Stepper> stepper;
-  Duration began = step.thread_time();
+  ThreadTime began = step.thread_time();
   for (std::size_t index = step.next_task++; index < step.tasks.size(); index = step.next_task++) {
     Task& task = step.tasks[index];
     (stepper ? *stepper : stepper.emplace(step))(task);
-    const Duration ended = step.thread_time();
-    const auto timed_us = static_cast<std::uint32_t>((ended - std::exchange(began, ended)) / 1us);
+    const ThreadTime ended = step.thread_time();
+    const auto timed_us = static_cast<std::uint32_t>(
+        std::min(ended.now - began.now, kMostWaiting * (ended.used - began.used)) / 1us);
+    began = ended;
     if (task.result) {
       task.result->work_us = std::max(task.result->work_us, timed_us);
     }

@@ -33,7 +33,7 @@ struct UnitStep {
   std::vector<Task> tasks;
   UnitHook after_unit_step;
   engine::ForEach for_each;
-  std::function<Duration()> thread_time;
+  std::function<ThreadTime()> thread_time;
   std::atomic<std::size_t> next_task = 0;
 
   // Does tasks until none is left. Several threads may call it at once.
