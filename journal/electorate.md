@@ -45,7 +45,8 @@ would have left the publisher to start cold after the switch. A fourth voter nee
 It costs a second cut with settings, and a cluster file still has to name exactly three for older programs.
 
 Four seats in etcd need three for a quorum. So the former voter keeps its member running until the others have removed
-its seat: stopping first would make one more death fatal, which is what `retire-and-kill` did.
+its seat: stopping first would make one more death fatal, which is what `retire-and-kill` did. The all-clear
+waits for that removal too. Without it, 2 of 80 simulated losses of a zone struck in between, and left two seats of four.
 
 ## What the simulation's etcd lacked
 

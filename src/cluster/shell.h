@@ -53,8 +53,9 @@ class Register {
   // Whether the member votes and answers clients itself. For some seconds after joining it may vote
   // and have its swaps answered by a peer.
   [[nodiscard]] virtual bool serves() const = 0;
-  // Tries for a few seconds to remove the seat of a node that no longer votes.
+  // Keeps trying to remove the seat of a node that no longer votes. Only for a member that votes.
   virtual void dismiss(const recording::Member& former) = 0;
+  [[nodiscard]] virtual bool is_dismissing() const = 0;
   // Ends the member's connections, so that whoever holds one must show a certificate again. The
   // member keeps its vote. False if the system does not allow it.
   [[nodiscard]] virtual bool hang_up() = 0;

@@ -14,7 +14,6 @@ constexpr Duration kLeastStart = 100ms;
 constexpr Duration kLongestStart = 400ms;
 constexpr Duration kLongestFounding = 2100ms;
 constexpr Duration kPortDelayAfterSnapshot = 5240ms;
-constexpr Duration kDismissalPatience = 3s;
 // A real one does once etcd is some minutes old, which few runs are.
 constexpr double kPercentCatchingUpBySnapshot = 50;
 
@@ -247,18 +246,20 @@ bool SimulatedRegister::serves() const {
 }
 
 void SimulatedRegister::dismiss(const recording::Member& former) {
-  keep_dismissing(former.id, timeline_.now() + kDismissalPatience);
+  ++member_->dismissals;
+  keep_dismissing(former.id);
 }
 
-void SimulatedRegister::keep_dismissing(NodeId former, Duration until) {
-  life_->after(kHeartbeat, [this, former, until, member = member_] {
-    if (member->state != State::kMember || timeline_.now() > until) {
+void SimulatedRegister::keep_dismissing(NodeId former) {
+  life_->after(timeline_.chance.between(5ms, 300ms), [this, former, member = member_] {
+    if (member->state != State::kMember) {
       return;
     }
     if (group_->takes_requests_of(*member)) {
       group_->dismiss(former);
+      --member->dismissals;
     } else {
-      keep_dismissing(former, until);
+      keep_dismissing(former);
     }
   });
 }

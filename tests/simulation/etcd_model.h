@@ -22,6 +22,7 @@ struct EtcdMember {
   bool voting = false;
   // One that caught up by snapshot votes at once, and opens its port for clients only later.
   std::optional<Duration> port_opens_at;
+  int dismissals = 0;         // Under way.
   std::vector<NodeId> peers;  // Those whose ports it knows.
 
   [[nodiscard]] bool running() const {
@@ -91,6 +92,7 @@ class SimulatedRegister final : public cluster::Register {
   [[nodiscard]] State state() const override;
   [[nodiscard]] bool serves() const override;
   void dismiss(const recording::Member& former) override;
+  [[nodiscard]] bool is_dismissing() const override { return member_ && member_->dismissals > 0; }
   [[nodiscard]] bool hang_up() override { return true; }
   // NOLINTNEXTLINE(bugprone-exception-escape): not the swap of the standard library.
   void swap(const Bytes& expected, const Bytes& desired,
@@ -98,7 +100,7 @@ class SimulatedRegister final : public cluster::Register {
 
  private:
   void start_member(State state, const std::vector<recording::Member>& voters);
-  void keep_dismissing(NodeId former, Duration until);
+  void keep_dismissing(NodeId former);
   void keep_joining(std::uint64_t token, const std::vector<NodeId>& voters, Duration delay);
   [[nodiscard]] Duration draw_trip(NodeId leader);
 

@@ -114,6 +114,7 @@ void EpochKeeper::dismiss_former_voters() {
       etcd().dismiss(member);
     }
   }
+  mine().spare_seat = seats_.size() > recording::kVoters || etcd().is_dismissing();
 }
 
 void EpochKeeper::enter(Phase phase, const Epoch& epoch) {

@@ -130,6 +130,10 @@ TEST_F(Epochs, AFormerVoterIsDismissedOnlyOnceItIsNoElector) {
   decide({{1, 2}});
   step();
   EXPECT_THAT(etcd.dismissed, ElementsAre(3));
+  EXPECT_TRUE(news().spare_seat);
+  etcd.dismissed.clear();
+  step();
+  EXPECT_FALSE(news().spare_seat);
 }
 
 TEST_F(Epochs, AFormerVoterKeepsItsMemberWhileTheOthersRemoveItsSeat) {

@@ -29,6 +29,7 @@ class TestRegister final : public Register {
   [[nodiscard]] State state() const override { return present; }
   [[nodiscard]] bool serves() const override { return port_is_open; }
   void dismiss(const recording::Member& former) override { dismissed.push_back(former.id); }
+  [[nodiscard]] bool is_dismissing() const override { return !dismissed.empty(); }
   [[nodiscard]] bool hang_up() override { return true; }
   // NOLINTNEXTLINE(bugprone-exception-escape): not the swap of the standard library.
   void swap(const Bytes& expected, const Bytes& desired,

@@ -49,6 +49,7 @@ struct VoterNews {
   // It works, answers for itself, and is an elector that keeps up: a vote to rely on if another
   // fails.
   bool dependable = false;
+  bool spare_seat = false;  // Its etcd has four, or may still have, and needs three for a quorum.
   std::uint32_t promised = 0;  // It joins no epoch before this one.
   Position top;                // Of the cuts that it knows.
   std::optional<Pledge> pledge;

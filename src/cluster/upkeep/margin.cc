@@ -24,6 +24,9 @@ Weakness weakness_of_node(const Mesh::Peer& peer, const recording::Cut& newest) 
   if (peer.member.voter && !news.voter.dependable) {
     return "is not voting";
   }
+  if (news.voter.spare_seat) {
+    return "has yet to see a vote passed on";
+  }
   // A consumer listens to two voters, which may be any two.
   if (peer.member.voter && computes(peer, newest) && !news.engine.publishing_live) {
     return "is not publishing";

@@ -100,6 +100,10 @@ void EtcdRegister::dismiss(const recording::Member& former) {
   }
 }
 
+bool EtcdRegister::is_dismissing() const {
+  return parts_->member && parts_->member->is_dismissing();
+}
+
 bool EtcdRegister::hang_up() { return parts_->member && parts_->member->hang_up(); }
 
 bool EtcdRegister::voting() const { return parts_->member && parts_->member->voting(); }

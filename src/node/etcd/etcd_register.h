@@ -45,6 +45,7 @@ class EtcdRegister final : public cluster::Register {
   [[nodiscard]] State state() const override;
   [[nodiscard]] bool serves() const override;
   void dismiss(const recording::Member& former) override;
+  [[nodiscard]] bool is_dismissing() const override;
   [[nodiscard]] bool hang_up() override;
   // NOLINTNEXTLINE(bugprone-exception-escape): not the swap of the standard library.
   void swap(const Bytes& expected, const Bytes& desired,

@@ -100,6 +100,8 @@ TEST_F(Etcd, AFourthVoterJoinsAndTheOneThatItReplacesIsDismissed) {
   ASSERT_TRUE(voters.votes_soon(4)) << voters.log();
   EXPECT_EQ(voters.insist(1, kFirst, kSecond), kSecond);
   voters[2].dismiss(voters.members({1})[0]);
+  EXPECT_TRUE(voters[2].is_dismissing());
+  ASSERT_TRUE(voters.run_until([&] { return !voters[2].is_dismissing(); }));
   ASSERT_TRUE(reaches(1, State::kStopped)) << voters.log();
   voters.crash(2);  // With four seats, two members would be no quorum.
   EXPECT_EQ(voters.insist(3, kSecond, kThird), kThird);

@@ -27,7 +27,6 @@ constexpr Duration kRequestLimit = 500ms;  // Longer than an election.
 constexpr Duration kSwapLimit = 1s;
 // etcd takes one learner at a time. A sound one is promoted in under a second.
 constexpr Duration kLearnerPatience = 5s;
-constexpr Duration kDismissalPatience = 3s;  // Later the node may have been given a new seat.
 constexpr Duration kWatchGap = 1s;
 constexpr int kMostSilentChecks = 5;  // Counted, not timed: a paused node must forgive its member.
 constexpr std::size_t kLongestOutputLine = 1 << 16;
@@ -271,10 +270,14 @@ Task<void> Member::get_promoted(std::string id) {
   }
 }
 
-// Every voter tries, so one that cannot is not missed.
+void Member::dismiss(const recording::Member& former) {
+  ++dismissals_;
+  run(remove_seat_at(peer_url(former)));
+}
+
+// A seat with another id is a new one, given to a node that has become a voter again.
 Task<void> Member::remove_seat_at(std::string url) {
-  const Clock::time_point end = Clock::now() + kDismissalPatience;
-  for (; Clock::now() < end; co_await rest(kRetryGap)) {
+  for (std::string id;; co_await rest(kRetryGap)) {
     Client& client = own_answers_ ? own_ : peer();
     const auto list = co_await ask(client, kList, "{}");
     const Roster roster = list ? Roster::parse(*list) : Roster();
@@ -282,10 +285,12 @@ Task<void> Member::remove_seat_at(std::string url) {
       continue;
     }
     const Seat* seat = roster.seat_at(url);
-    if (seat == nullptr) {
+    if (seat == nullptr || (!id.empty() && seat->id != id)) {
+      --dismissals_;
       co_return;
     }
-    co_await ask(client, "/v3/cluster/member/remove", naming(seat->id));
+    id = seat->id;
+    co_await ask(client, "/v3/cluster/member/remove", naming(id));
   }
 }
 

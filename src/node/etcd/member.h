@@ -31,7 +31,8 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] cluster::Register::State state() const { return state_; }
   [[nodiscard]] bool voting() const { return voting_; }
   [[nodiscard]] bool serves() const { return voting_ && own_answers_; }
-  void dismiss(const recording::Member& former) { run(remove_seat_at(peer_url(former))); }
+  void dismiss(const recording::Member& former);
+  [[nodiscard]] bool is_dismissing() const { return dismissals_ > 0; }
   [[nodiscard]] bool hang_up() const { return pid_ != 0 && end_connections_of(pid_); }
 
   // The value afterwards. Call it only while voting().
@@ -73,6 +74,7 @@ class Member : public std::enable_shared_from_this<Member> {
   cluster::Register::State state_ = cluster::Register::State::kJoining;
   bool voting_ = false;
   bool own_answers_ = false;
+  int dismissals_ = 0;  // Under way.
   std::string cluster_id_;
   std::size_t peer_turn_ = 0;
   pid_t pid_ = 0;
