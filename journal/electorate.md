@@ -27,7 +27,8 @@ an epoch on top of it whose cut the new electors settle, and then a founding by 
 It was not synced. If one epoch made no cut, and only n1 synced the first cut of the next before the power failed,
 the other two could go on under the lower number, and n1's dead cut outranked all their work when it returned. With
 the sync taken out again, the simulation's `power-loss-in-a-founding` fails on its first seed. The promise must be
-on every founder's disk, so a founder whose disk takes no write now holds up a founding, and status names it.
+on every founder's disk, so a founder whose disk takes no write now holds up a founding, and status names it. That is one
+reason why an elector whose disk has stopped counts as absent.
 Two disks would do against reuse of a number, but not against votes in the old epoch.
 
 ## Dropping an absent elector

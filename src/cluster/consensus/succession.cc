@@ -20,10 +20,10 @@ constexpr Duration kLostAfter = 10s;
 constexpr Duration kRetryAfter = 60s;
 constexpr Duration kPollPeriod = 50ms;
 
-// One that only this node cannot hear is not absent.
-bool is_present(const Mesh& mesh, const Mesh::Peer& voter) {
+// One whose disk takes no cuts is absent. One that only this node cannot hear is not.
+bool is_present(const Mesh& mesh, const CutLog& log, const Mesh::Peer& voter) {
   if (voter.responsive || contains(mesh.mine().hears, voter.id())) {
-    return voter.news.voter.working;
+    return voter.news.voter.working && log.votes_in_step(voter.id());
   }
   return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& other) {
     return other.responsive && other.news.voter.working && contains(other.news.hears, voter.id());
@@ -45,7 +45,7 @@ void Succession::poll() {
   const Duration passed = mesh_.now() - std::exchange(polled_, mesh_.now());
   const bool can_judge = mesh_.mine().voter.working;
   for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (!can_judge || !log_.is_seated(peer.id()) || is_present(mesh_, peer)) {
+    if (!can_judge || !log_.is_seated(peer.id()) || is_present(mesh_, log_, peer)) {
       absent_for_.erase(peer.id());
     } else {
       absent_for_[peer.id()] += std::min(passed, 2 * kPollPeriod);

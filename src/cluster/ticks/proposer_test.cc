@@ -84,6 +84,13 @@ TEST_F(Proposing, AnAbsentElectorDropsOutAndComesBack) {
   EXPECT_THAT(electors(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(Proposing, AnElectorWhoseDiskTakesNoCutsDropsOut) {
+  join();
+  disk_works = false;
+  run(6s);
+  EXPECT_THAT(electors(), ElementsAre(2, 3));
+}
+
 TEST_F(Proposing, FourElectorsBecomeThree) {
   join();
   decide({{1, 2, 3, 4}});
