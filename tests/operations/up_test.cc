@@ -95,6 +95,20 @@ TEST_F(Up, ReusesItsFolderAndTakesUpAnEditedNetwork) {
   EXPECT_EQ(settings.retention.receptions, 20min);
 }
 
+TEST_F(Up, NeverOverwritesASurveyThatLiesInItsFolder) {
+  Network network = read_network(path("net"));
+  write_network(path("d/network"), network, EnabledColumn::kAlways);
+  const std::string survey = read("d/network/stations.csv");
+  ::kill(up("--nodes 1"), SIGINT);
+  ASSERT_EQ(ending_of_one(), "up exited with code 0");
+
+  network.stations.pop_back();
+  replace_network(path("net"), network);
+  up();
+  EXPECT_EQ(net::current_settings(file()).network.stations, network.stations);
+  EXPECT_EQ(read("d/network/stations.csv"), survey);
+}
+
 TEST_F(Up, RefusesWhatCannotWorkAndWritesNothing) {
   const std::string command = fmt::format("up --network net --data d --base-port {}", port_of(1));
   EXPECT_THAT(wam(command + " --nodes 2").text, HasSubstr("one node, or three or more"));

@@ -60,11 +60,16 @@ void apply_options(const LocalClusterOptions& options, Settings& settings) {
   }
 }
 
-// The cluster's folder has the description that `wam up` was last given. If the one in force
-// differs, somebody has edited it since.
+// Apart from the cluster file's network folder, which may be the user's own survey.
+fs::path last_given_folder(const net::ClusterFile& file) {
+  return file.keys_folder / "authority" / "last-given";
+}
+
+// If the description in force is not the one that `wam up` was last given, somebody has edited it.
 void take_up(const LocalClusterOptions& options, const Network& network, Administration& cluster) {
-  const fs::path own_copy = cluster.file().network_folder;
-  const Network last_given = read_network(own_copy);
+  const fs::path own_copy = last_given_folder(cluster.file());
+  const Network last_given =
+      read_network(holds_network(own_copy) ? own_copy : cluster.file().network_folder);
   cluster.change([&](Settings& settings) {
     const Settings before = settings;
     apply_options(options, settings);
@@ -76,8 +81,7 @@ void take_up(const LocalClusterOptions& options, const Network& network, Adminis
                    settings.network.revision);
     }
   });
-  if (network != last_given &&
-      network_changes(network, net::current_settings(cluster.file()).network).empty()) {
+  if (network_changes(network, net::current_settings(cluster.file()).network).empty()) {
     replace_network(own_copy, network);
   }
 }
@@ -96,7 +100,9 @@ net::ClusterFile create(const LocalClusterOptions& options, const Network& netwo
   if (options.retention) {
     require_fit(plan, settings.retention);
   }
-  return create_cluster(options.data, settings);
+  net::ClusterFile file = create_cluster(options.data, settings);
+  replace_network(last_given_folder(file), network);
+  return file;
 }
 
 net::ClusterFile reopen(const LocalClusterOptions& options, const fs::path& path) {
