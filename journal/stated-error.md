@@ -64,3 +64,8 @@ on 220 stations:
 
 It costs `peak` 1.4% of its reports in the first 10 s and nothing later. `ordinary-day`, where clocks are found late, loses 0.1 to 0.5
 point of Mode S delivery over 60 s to this and the wider variances together.
+
+A node that was too busy to report for 25 s then showed the same tail with settled clocks: 1 of 1,555 reports, among first
+fixes from four stations in a line. So a new track's whole error is limited to 40 m too, and a gap of 12 s makes a track new.
+On the worst map of `peak`, that took the worst early report from 260 to 112 m, for 0.01 point of delivery and no later
+first report.

@@ -43,11 +43,14 @@ constexpr double kLeastWeight = 0.2;
 
 constexpr double kKnownVelocityMPerS = 12;
 
-// After a start, thousands of new tracks cross the limit for a report together, on clocks that are
-// still being learned, and one in a hundred at that limit is 150 m off. So for this long the error
-// that averaging cannot remove must be a sixth of that. Later it is as small as it will get.
+// After a start or an outage, thousands of new tracks cross the limit for a report together, and
+// one in a hundred at that limit is 150 m off. So for this long the limit is tighter, and most of
+// all on the error of clocks that are still being learned. Later it is as small as it will get.
 constexpr Duration kNewTrack = 5s;
+constexpr double kWorstSigmaIfNewM = 40;
 constexpr double kWorstLastingIfNewM = 25;
+// After this long with no fix, a track knows no more than a new one.
+constexpr Duration kForgottenAfter = 12s;
 
 // In the lower triangle of a symmetric 6 by 6 matrix, by columns.
 constexpr std::size_t packed_place(std::size_t i, std::size_t j) {
@@ -241,6 +244,7 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
     return;
   }
   const double t = to_seconds(time - time_);
+  born_ = time - time_ > kForgottenAfter ? time : born_;
   const Level level = rough_axes(fix.position_ecef_m).topRows<2>();
 
   // The state is relative to the fix, so the innovation is its position negated.
@@ -288,9 +292,11 @@ TrackEstimate TrackFilter::estimate() const {
   const Eigen::Matrix2d own{{covariance_[0], covariance_[1]}, {covariance_[1], covariance_[6]}};
   // The filter took each fix's whole variance for noise, so the lasting part is not counted twice.
   const Eigen::Matrix2d lasting = lasting_m2();
+  const Eigen::Matrix2d whole = (1.0 - lasting_share_) * own + lasting;
   return {.position_ecef_m = position_ecef_m_,
-          .covariance_m2 = (1.0 - lasting_share_) * own + lasting,
-          .premature = time_ - born_ < kNewTrack && major_sigma_m(lasting) > kWorstLastingIfNewM};
+          .covariance_m2 = whole,
+          .premature = time_ - born_ < kNewTrack && (major_sigma_m(whole) > kWorstSigmaIfNewM ||
+                                                     major_sigma_m(lasting) > kWorstLastingIfNewM)};
 }
 
 std::optional<Eigen::Vector2d> TrackFilter::velocity_m_per_s() const {

@@ -19,7 +19,7 @@ struct TrackEstimate {
   Eigen::Vector3d position_ecef_m;  // At the height of the last fix.
   Eigen::Matrix2d covariance_m2;    // East and north.
   double manoeuvre_m2 = 0;          // The part of each variance that allows for a sudden manoeuvre.
-  // The track is new, and calibration alone may put it far off. It is not to be reported yet.
+  // The track is new, and may be far off. It is not to be reported yet.
   bool premature = false;
 };
 

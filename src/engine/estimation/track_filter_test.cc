@@ -118,19 +118,21 @@ TEST(TrackFilter, OneWildFixBarelyMovesTheTrackAndAnOldOneNotAtAll) {
   EXPECT_TRUE(filter.in_doubt());
 }
 
-TEST(TrackFilter, ANewTrackWaitsWhileCalibrationAloneMayPutItFarOff) {
-  const auto premature_after = [](Duration age, double lasting_share) {
+TEST(TrackFilter, ANewTrackWaitsWhileItMayBeFarOff) {
+  const auto premature_after = [](Duration age, double sigma_m, double lasting_share) {
     const Fix fix{.position_ecef_m = to_ecef({45, 10, 5000}),
-                  .covariance_m2 = Eigen::Matrix2d::Identity() * 50 * 50,
+                  .covariance_m2 = Eigen::Matrix2d::Identity() * sigma_m * sigma_m,
                   .lasting_share = lasting_share};
     const WallTime start{1'800'000'000'000'000'000};
     TrackFilter filter(start, fix);
     filter.update(start + age, fix);
     return filter.estimate().premature;
   };
-  EXPECT_TRUE(premature_after(1s, 0.7));
-  EXPECT_FALSE(premature_after(1s, 0.15));
-  EXPECT_FALSE(premature_after(6s, 0.7));
+  EXPECT_FALSE(premature_after(1s, 35, 0.15));
+  EXPECT_TRUE(premature_after(1s, 35, 0.7));
+  EXPECT_TRUE(premature_after(1s, 55, 0.15));
+  EXPECT_FALSE(premature_after(6s, 55, 0.7));
+  EXPECT_TRUE(premature_after(20s, 55, 0.7));
 }
 
 }  // namespace
