@@ -1,15 +1,19 @@
 #!/usr/bin/env python3
 """Stops a whole cluster under load, and starts a program with another engine on its data.
 
-Exits 1 if a seq, a Mode A/C id or a track number passes to something else, on a backdated report
-or a lost reception, or unless replay and explain give or name what each program reported.
+The old program's agents and feed run throughout. Exits 1 on a gap or a repeat in seq, if a Mode A/C
+id or a track number passes to something else, on a backdated report or a lost reception, or unless
+replay, archive, explain and a refilled node give or name what each program reported.
 """
 
 import argparse
 import contextlib
 import json
 import math
+import os
+import re
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -19,12 +23,46 @@ from typing import Any
 import harness
 from live_cluster import FIRST_KILL_S, count_lost
 from local_cluster import LocalCluster, start, stop
-from rolling_upgrade import find_switch_ns, read_feed
+from rolling_upgrade import count_disorder, find_switch_ns, read_feed, wait_for
 
 Report = dict[str, Any]
 
 FASTEST_M_PER_S = 400
 TRACK_REST_NS = 60 * 10**9
+
+
+def stop_nodes(options: argparse.Namespace, cluster: LocalCluster) -> None:
+    for name in cluster.folders:
+        if options.crash:
+            cluster.kill(name)
+        else:
+            os.kill(cluster.groups[name], signal.SIGTERM)
+        time.sleep(options.stagger)
+    cluster.stop()
+
+
+def upgrade(options: argparse.Namespace, folder: Path, cluster: LocalCluster) -> None:
+    """As docs/operations.md says."""
+    stop_nodes(options, cluster)
+    cluster.wam = options.next
+    for name, path in cluster.folders.items():
+        if not options.unprepared:
+            harness.run(options.next, "prepare-upgrade", path, "--old", options.wam)
+        shutil.copytree(path, folder / "kept" / name)
+    for name in cluster.folders:
+        cluster.restart(name)
+
+
+def refill(cluster: LocalCluster, name: str) -> None:
+    def is_clear(status: dict[str, Any]) -> bool:
+        return bool(status["nodes_healthy"] and status["survives_one_failure"])
+
+    wait_for(cluster, "the all-clear", is_clear)
+    cluster.kill(name)
+    wait_for(cluster, f"{name} is missed", lambda status: not is_clear(status))
+    shutil.rmtree(cluster.folders[name])
+    cluster.restart(name)
+    wait_for(cluster, f"{name} is refilled", is_clear)
 
 
 def fly(options: argparse.Namespace, folder: Path, cluster: LocalCluster) -> None:
@@ -33,24 +71,24 @@ def fly(options: argparse.Namespace, folder: Path, cluster: LocalCluster) -> Non
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(cluster.stop)
         cluster.up(folder / "run", options.base_port)
-        feed = start(options.wam, "feed", *to_cluster, log=log, out=folder / "before.jsonl")
-        cleanup.callback(stop, feed)
+        feeds = [
+            start(options.wam, "feed", *to_cluster, log=log, out=folder / "feed.jsonl"),
+            start(options.next, "feed", *to_cluster, "--from-seq=1", log=log,
+                  out=folder / "next-feed.jsonl"),
+        ]
         play = ("play", folder / "run", "--acked", folder / "acked.csv")
         player = start(options.wam, *play, *to_cluster, log=log)
-        cleanup.callback(stop, player)
+        for process in (*feeds, player):
+            cleanup.callback(stop, process)
         time.sleep(FIRST_KILL_S + 7)  # So that the checkpoint on disk is some seconds old.
-        cluster.stop()
-        stop(feed)
-        cluster.wam = options.next
-        for name, path in cluster.folders.items():
-            shutil.copytree(path, folder / "kept" / name)
-        for name in cluster.folders:
-            cluster.restart(name)
-        feed = start(options.wam, "feed", *to_cluster, log=log, out=folder / "after.jsonl")
-        cleanup.callback(stop, feed)
+        upgrade(options, folder, cluster)
         if player.wait() != 0:
             harness.fail(f"wam play exited with {player.returncode}:\n{log.read_text()}")
         time.sleep(1.5)  # The last reports' deadline.
+        if any(feed.poll() is not None for feed in feeds):
+            harness.fail(f"a feed has ended:\n{log.read_text()[-2000:]}")
+        if options.nodes > 1:
+            refill(cluster, "n1")
 
 
 def is_one_flight(old: Report, new: Report) -> bool:
@@ -79,7 +117,13 @@ def count_mixed_up(before: list[Report], after: list[Report]) -> int:
         f"{sum(name[0] == '~' for name in last)} Mode A/C ids came back\n"
         f"{moved} ids and {reused} track numbers passed to another aircraft; {backdated} backdated"
     )
-    return int(moved + reused + backdated + (after[0]["seq"] <= before[-1]["seq"]))
+    return int(moved + reused + backdated)
+
+
+def read_lines(path: Path) -> list[str]:
+    """Without the flags that an earlier release does not print."""
+    flags = re.compile(r',"(ident|on_ground|alert|emergency|non_icao_address)":[^,}]+')
+    return [flags.sub("", line) for line in read_feed(path)]
 
 
 def kept_in(folder: Path) -> list[Path]:
@@ -87,26 +131,30 @@ def kept_in(folder: Path) -> list[Path]:
     return sorted((folder / "kept").iterdir())
 
 
-def count_unequal(options: argparse.Namespace, folder: Path, nodes: list[Path]) -> int:
-    switch_ns = find_switch_ns(options.next, nodes)
-    before, after = (read_feed(folder / name) for name in ("before.jsonl", "after.jsonl"))
-    unstored_ns = json.loads(before[-1])["published_ns"] - 10**9
-    stored = [line for line in before if json.loads(line)["published_ns"] < unstored_ns] + after
+def count_unequal(options: argparse.Namespace, folder: Path, nodes: list[Path], switch_ns: int) -> int:
+    feed = read_lines(folder / "feed.jsonl")
+    old = sum(json.loads(line)["published_ns"] < switch_ns for line in feed)
     everything = ("--from=2020-01-01T00:00Z", f"--to={time.time_ns()}")
     harness.run(options.next, "archive", *nodes, *everything, "--out", folder / "archive")
+    archive, since = [folder / "archive"], f"--from={switch_ns}"
+    until = f"--to={json.loads(feed[old - 1])['published_ns'] + 1}"
     unequal = 0
     for what, program, sources, choice, expected in (
-        ("the old program, on the copies", options.wam, kept_in(folder), everything[0], before),
-        ("the new program, after it", options.next, nodes, f"--from={switch_ns}", after),
-        ("the stored reports", options.next, nodes, "--published", stored),
-        ("the archive, after it", options.next, [folder / "archive"], f"--from={switch_ns}", after),
-        ("the archive's stored reports", options.next, [folder / "archive"], "--published", stored),
+        ("the old program, on the copies", options.wam, kept_in(folder), until, feed[:old]),
+        ("the new program, after it", options.next, nodes, since, feed[old:]),
+        ("the stored reports", options.next, nodes, "--published", feed),
+        ("those of n1 alone", options.next, nodes[:1], "--published", feed),
+        ("the archive, after it", options.next, archive, since, feed[old:]),
+        ("the archive's stored reports", options.next, archive, "--published", feed),
     ):
         harness.run(program, "replay", *sources, choice, out=folder / "replay.jsonl")
-        lacking = set(expected) - set((folder / "replay.jsonl").read_text().splitlines())
-        print(f"{what}: lacks {len(lacking)} of the feed's {len(expected)} reports")
-        unequal += len(lacking)
-    return unequal
+        replayed = read_lines(folder / "replay.jsonl")
+        equal = replayed == expected
+        print(f"{what}: {len(replayed)} reports, {'equal to' if equal else 'UNLIKE'} the feed")
+        unequal += not equal
+    equal = read_lines(folder / "next-feed.jsonl") == read_lines(folder / "feed.jsonl")
+    print(f"the new program's feed from seq 1 is {'equal to' if equal else 'UNLIKE'} the old one's")
+    return unequal + (not equal)
 
 
 def explain(program: Path, nodes: list[Path], report: Report) -> subprocess.CompletedProcess[str]:
@@ -131,18 +179,22 @@ def measure(options: argparse.Namespace, folder: Path) -> int:
     harness.simulate(options.judge, options.scenario, options.seed, options.seconds, folder / "run")
     cluster = LocalCluster(options.wam, folder / "data", options.nodes)
     fly(options, folder, cluster)
-    before, after = (
-        [json.loads(line) for line in read_feed(folder / name)]
-        for name in ("before.jsonl", "after.jsonl")
-    )
+    nodes = list(cluster.folders.values())
+    switch_ns = find_switch_ns(options.next, nodes)
+    lines = (folder / "feed.jsonl").read_text().splitlines()
+    reports = [json.loads(line) for line in lines]
+    before = [report for report in reports if report["published_ns"] < switch_ns]
+    after = reports[len(before):]
     if not before or not after:
         harness.fail(f"{len(before)} reports before the upgrade, and {len(after)} after it")
-    nodes = list(cluster.folders.values())
-    faults = count_mixed_up(before, after) + count_unequal(options, folder, nodes)
+    faults = count_disorder(lines, math.inf) + count_mixed_up(before, after)
+    faults += count_unequal(options, folder, nodes, switch_ns)
     samples = before[len(before) // 2], after[len(after) // 2]
     faults += count_unexplained(options, kept_in(folder), nodes, *samples)
     lost = count_lost(options.next, folder, nodes)
-    print(f"{lost} acknowledged receptions lost")
+    if options.nodes <= 3:
+        lost += count_lost(options.next, folder, nodes[:1])
+    print(f"{lost} acknowledged receptions lost, from all folders or from n1 alone")
     return 1 if faults + lost else 0
 
 
@@ -150,6 +202,9 @@ def main() -> int:
     parser = harness.cluster_parser(__doc__, seconds=40, scenario="peak")
     parser.add_argument("--next", type=Path, required=True, help="the program to upgrade to")
     parser.add_argument("--nodes", type=int, default=3, help="for wam up")
+    parser.add_argument("--stagger", type=float, default=0, help="seconds between two nodes' stops")
+    parser.add_argument("--crash", action="store_true", help="stop them with SIGKILL")
+    parser.add_argument("--unprepared", action="store_true", help="run no wam prepare-upgrade")
     options = parser.parse_args()
     with harness.keepable_folder(options) as folder:
         return measure(options, folder)

@@ -93,7 +93,7 @@ def read_feed(path: Path) -> list[str]:
     return [re.sub(r',"received_ns":\d+', "", line) for line in path.read_text().splitlines()]
 
 
-def count_disorder(lines: list[str]) -> int:
+def count_disorder(lines: list[str], longest_silence_ms: float = LONGEST_SILENCE_MS) -> int:
     reports = [json.loads(line) for line in lines]
     pairs = list(zip(reports, reports[1:]))
     misnumbered = sum(after["seq"] != before["seq"] + 1 for before, after in pairs)
@@ -107,7 +107,7 @@ def count_disorder(lines: list[str]) -> int:
         f"{len(reports)} reports: {misnumbered} gaps or repeats in seq, {backdated} backdated, "
         f"longest silence {silence_ms:.0f} ms"
     )
-    return int(misnumbered + backdated + (silence_ms > LONGEST_SILENCE_MS))
+    return int(misnumbered + backdated + (silence_ms > longest_silence_ms))
 
 
 def find_switch_ns(program: Path, nodes: list[Path]) -> int:

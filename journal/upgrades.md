@@ -25,7 +25,7 @@ Mode A/C ids and 58 of 60 track numbers belonged to other aircraft. A display wo
 The result goes into a cut, as a handed-over ledger does, so replay does not depend on whose disk it came
 from. Now 9 of 9 ids and 59 or 60 of 60 track numbers stay with their aircraft, and none passes to another.
 
-**`seq` still leaps.** The hope was that a clean stop leaves every report on disk. It does not: 0.1.0 stores them
+**`seq` still leapt** ([until 0.3.0](#an-unbroken-seq-through-a-stop)). The hope was that a clean stop leaves every report on disk. It does not: 0.1.0 stores them
 every 20 ticks, and had sent 7 and 13 ticks more than it stored in two stops by SIGTERM. Only the old engine
 can say how many reports those held, and a gap is better than a repeat. For the same reason the next 4,096 ids and
 64 track numbers are passed over. Those two margins are estimates, where the one for `seq` is a bound.
@@ -55,3 +55,32 @@ names the block and with no wrong answer. The remedy, not built, is to seal no s
 Running the same check backwards showed more: 0.1.0 starts a blank ledger, so 302 Mode A/C
 ids and 3,037 track numbers passed to other aircraft, and its archive stops at the unpacked blocks. Going back one node at a
 time has neither fault: both programs then export the same 10,286,499 receptions.
+
+## An unbroken `seq` through a stop
+
+A stopped upgrade from 0.2.0 took `seq` from 26,599 to 90,300,000, which ends that release's feed. Its disk has every cut,
+but stored reports only up to a multiple of 20 ticks, and only its engine can compute the rest. The old warm-up made
+it worse: 16 or more ticks after the restart still belonged to an engine that no node ran.
+
+| option | why not, or why |
+|---|---|
+| Go on from the highest `seq` that a returning consumer asks for. | One that is away may have seen more, and its numbers would then name two reports. The stored reports keep a hole. |
+| Silence the stations before the stop, so that the last ticks are empty. | The new program cannot tell that from the disk without the old engine, and the outage is longer. |
+| Keep the old engine in the program. | A second copy of the engine, for half a second of reports. |
+| The node finds and runs the old program. | It would run whatever lies at a known path, and with over three nodes it lacks the blocks. |
+| A command has the old program replay those ticks. | Chosen for 0.2.0 and for crashes: `wam prepare-upgrade`. The operator names the program and the folders. |
+| A clean stop stores what was sent, and says that it is all. | Chosen from 0.3.0 on. It needs no step. |
+
+Three things make these safe.
+
+- **The first cut after the stop switches.** The old engine's ticks then end at a place that the log itself shows, and
+  a ledger that reaches it is exact, whoever brings it. Every voter hands over its own, so the proposer's disk no longer matters.
+- **Computed reports wait in a file of their own.** One disk's head may never have been settled. Put straight into the
+  stored reports, that tick would have named reports under numbers that the new engine gives again. They are stored only when the
+  settled cut before the switch is among them.
+- **A clean stop cannot reach the head,** since the last cuts are decided and not yet computed. So each voter records the last tick that it
+  sent, and withdraws that word when it starts again. With the word of all, the ticks after it are skipped in the log, so that the old
+  engine's replay gives them no reports either. A node that has not caught up since its start gives no word.
+
+The word is wrong if a voter's disk is put back to an older cleanly stopped copy during the very stop, and that voter was ahead of both others.
+JSON lacks track ends, so a track that ended in the computed ticks ends again 60 s later, under the same number.

@@ -10,6 +10,7 @@
 #include "cluster/ingest/gateway.h"
 #include "cluster/ingest/store.h"
 #include "cluster/publish/feed_server.h"
+#include "cluster/publish/stored_ledger.h"
 #include "cluster/status/health.h"
 #include "cluster/status/service_watch.h"
 #include "cluster/ticks/proposer.h"
@@ -72,6 +73,7 @@ struct Node::Parts {
   BlockSupply supply{mesh, cache};
   Checkpoints checkpoints;
   FeedServer feed{mesh, jobs, clock};
+  DiskHandover handover;
   Computation computation;
   SettingsDesk desk{mesh, jobs, log};
   Upkeep upkeep;
@@ -93,9 +95,9 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
            options.engine_version),
       jobs(shell, recording, [this] { advance(); }),
       epochs(mesh, jobs, log, recording.promise()),
-      proposer(mesh, log, epochs, clock, StoredLedger(recording, options.engine_version),
-               [this] { advance(); }),
+      proposer(mesh, log, epochs, clock, [this] { advance(); }),
       checkpoints(mesh, jobs, recording.newest_checkpoint()),
+      handover(mesh, jobs, recording),
       computation(mesh, jobs, log, supply, checkpoints, options.after_lane_step,
                   [this](const SharedPublished& published) { on_published(published); }),
       upkeep(shell, recording, options.self) {
@@ -125,7 +127,7 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
                  [&](const FetchStates& fetch) { computation.on_fetch(from, fetch); },
                  [&](const States& states) { computation.on_states(from, states); },
                  [&](const OddCopy& odd) { computation.on_odd_copy(odd); },
-                 [&](const Handover& handover) { proposer.on_handover(handover); },
+                 [&](const Handover& ledger) { proposer.on_handover(from, ledger); },
              },
              message);
 }
@@ -193,6 +195,7 @@ void Node::Parts::review() {
   supply.poll();
   computation.review();
   feed.poll();
+  handover.poll(log);
   desk.poll();
   service.poll();
   keep_up();
@@ -254,7 +257,8 @@ NodeStatus Node::Parts::status() const {
 }
 
 Node::Node(Shell& shell, recording::Recording& recording, NodeOptions options)
-    : parts_(std::make_unique<Parts>(shell, recording, std::move(options))) {}
+    : recording_(recording),
+      parts_(std::make_unique<Parts>(shell, recording, std::move(options))) {}
 
 Node::~Node() = default;
 
@@ -308,6 +312,8 @@ void Node::on_client_closed(ClientId client) {
   parts_->clients.erase(client);
   parts_->feed.on_closed(client);
 }
+
+void Node::close() { parts_->feed.close(recording_); }
 
 NodeStatus Node::status() const { return parts_->status(); }
 

@@ -54,11 +54,16 @@ class Node {
   void on_client_message(ClientId client, ByteView message);
   void on_client_closed(ClientId client);
 
+  // For a clean stop, once nothing more will be sent: leaves on disk what another engine needs to
+  // go on with the feed. Throws Error.
+  void close();
+
   [[nodiscard]] NodeStatus status() const;
   [[nodiscard]] const recording::Settings& settings() const;
 
  private:
   struct Parts;
+  recording::Recording& recording_;
   std::unique_ptr<Parts> parts_;
 };
 

@@ -78,7 +78,6 @@ void put_motion(const std::optional<engine::Velocity>& velocity, Line& out) {
 }
 
 void put_accuracy(const engine::Accuracy& accuracy, Line& out) {
-  constexpr double kInterval95 = 1.96;
   put(out, R"(,"error_major_m":)", ellipse_95_dm(accuracy.major_cm), 1);
   put(out, R"(,"error_minor_m":)", ellipse_95_dm(accuracy.minor_cm), 1);
   put(out, R"(,"error_bearing_deg":)", accuracy.bearing_deg);
@@ -122,7 +121,6 @@ void put_flags(const engine::Report& report, Line& out) {
 }  // namespace
 
 std::int64_t ellipse_95_dm(std::uint32_t deviation_cm) {
-  constexpr double kEllipse95 = 2.4477;  // sqrt(-2 ln 0.05), for a normal error in two dimensions.
   return scaled_dm(deviation_cm, kEllipse95);
 }
 

@@ -9,6 +9,9 @@
 
 namespace wam::feed {
 
+constexpr double kInterval95 = 1.96;
+constexpr double kEllipse95 = 2.4477;  // sqrt(-2 ln 0.05), for a normal error in two dimensions.
+
 // A half-axis of the 95% ellipse, from the standard deviation along it.
 [[nodiscard]] std::int64_t ellipse_95_dm(std::uint32_t deviation_cm);
 

@@ -101,6 +101,7 @@ class RunningNode {
     tell_console();
     poll();
     loop_.run();
+    node_->close();
   }
 
  private:

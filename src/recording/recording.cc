@@ -179,6 +179,21 @@ std::uint32_t Recording::promise() const {
       .value_or(0);
 }
 
+void Recording::save_last_reports(const LastReports& last) {
+  replace_file(parts_->files, parts_->folder / kLastReportsFile, kLastReportsFormat,
+               serial::encode(last));
+}
+
+void Recording::remove_last_reports() {
+  parts_->files.remove(parts_->folder / kLastReportsFile);
+  parts_->files.sync_folder(parts_->folder);
+}
+
+std::optional<LastReports> Recording::last_reports() const {
+  return read_value<LastReports>(parts_->files, parts_->folder / kLastReportsFile,
+                                 kLastReportsFormat);
+}
+
 DiskUse Recording::disk_use() const {
   Parts& parts = *parts_;
   return {parts.blocks.intake().bytes() + parts.blocks.packs().files().bytes() +

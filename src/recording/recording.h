@@ -19,6 +19,7 @@
 #include "recording/checkpoint.h"
 #include "recording/cut.h"
 #include "recording/file_system.h"
+#include "recording/last_reports.h"
 
 namespace wam::recording {
 
@@ -72,6 +73,10 @@ class Recording {
   // The highest epoch that this node has agreed to found, or 0.
   void save_promise(std::uint32_t epoch);  // Synced on return. One call at a time.
   [[nodiscard]] std::uint32_t promise() const;
+
+  void save_last_reports(const LastReports& last);  // Synced on return, as is their removal.
+  void remove_last_reports();
+  [[nodiscard]] std::optional<LastReports> last_reports() const;
 
   [[nodiscard]] DiskUse disk_use() const;
 

@@ -23,6 +23,7 @@ class Process final : private cluster::Shell {
 
   // Leaves the disk jobs that were under way half done, and closes the connections.
   void die();
+  void close() { node_->close(); }
   void kill_etcd() { register_.stop(); }
 
   // Returns the stream to this node. A null message on either stream closes the connection.

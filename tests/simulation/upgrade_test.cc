@@ -62,6 +62,110 @@ TEST_P(ColdUpgrade, NoIdOrTrackNumberPassesToAnotherAircraft) {
   }
 }
 
+// Stops the nodes in turn between two stores of reports, and starts them with the next engine.
+// `stop` may prepare a machine. Returns the last tick that was published before.
+engine::TickNumber upgrade_stopped(World& world, Duration apart,
+                                   const std::function<void(Machine&)>& stop) {
+  world.timeline.run_for(6s);
+  while (world.witness.last_tick() % 20 != 5) {
+    world.timeline.run_for(5ms);
+  }
+  for (const auto& [id, machine] : world.machines) {
+    stop(*machine);
+    machine->engine_version = engine::kEngineVersion + 1;
+    world.timeline.run_for(apart);
+  }
+  const engine::TickNumber last_tick = world.witness.last_tick();
+  for (const auto& [id, machine] : world.machines) {
+    machine->start();
+  }
+  world.timeline.run_for(10s);
+  return last_tick;
+}
+
+// Both what was published and what each node has stored.
+void expect_unbroken(World& world, engine::TickNumber last_old) {
+  EXPECT_EQ(targets_from(world, last_old + 1).size(), 4U);
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+  }
+  for (const auto& [id, machine] : world.machines) {
+    const recording::Recording recording(machine->disk, kDataFolder);
+    FeedRules rules("stored", 1);
+    const auto stored = recording.publications_between(1, last_old + 200);
+    ASSERT_EQ(stored.size(), last_old + 200) << "on node " << id;
+    for (const engine::Publication& publication : stored) {
+      rules.check(publication);
+      if (const auto sent = world.witness.ticks().find(publication.tick.number);
+          sent != world.witness.ticks().end()) {
+        EXPECT_EQ(publication.reports, sent->second.publication.reports);
+      }
+    }
+  }
+}
+
+void stop_cleanly(Machine& machine) {
+  machine.process()->close();
+  machine.kill();
+}
+
+// A slow engine leaves ticks that were cut and never published.
+TEST_P(ColdUpgrade, SeqGoesOnAfterACleanStop) {
+  for (const Duration apart : {0ms, 150ms}) {
+    World world(1, GetParam());
+    const Outsiders outsiders{world};
+    for (const auto& [id, machine] : world.machines) {
+      machine->extra_compute_time = 10ms;
+    }
+    const engine::TickNumber last_old = upgrade_stopped(world, apart, stop_cleanly);
+    expect_unbroken(world, last_old);
+    const std::vector<Path> folders{kDataFolder};
+    recording::History history(world.machines.at(GetParam())->disk, folders, [](const auto&) {});
+    EXPECT_TRUE(apart > 0s || !history.skips_in({1, last_old + 200}).empty());
+  }
+}
+
+// As `wam prepare-upgrade` does, with a cut more that never lasted.
+TEST_P(ColdUpgrade, SeqGoesOnAfterACrashIfTheLastTicksAreComputed) {
+  World world(1, GetParam());
+  const Outsiders outsiders{world};
+  expect_unbroken(world, upgrade_stopped(world, 150ms, [&](Machine& machine) {
+                    machine.kill();
+                    if (machine.id != GetParam()) {
+                      return;
+                    }
+                    recording::LastReports last{engine::kEngineVersion};
+                    const std::vector<Path> folders{kDataFolder};
+                    recording::History history(machine.disk, folders, [](const auto&) {});
+                    recording::replay_ticks(
+                        history, {history.last_published() + 1, history.head().tick.number},
+                        [&](const auto& publication) { last.computed.push_back(publication); });
+                    engine::Publication voided{last.computed.back().tick};
+                    ++voided.tick.number;
+                    voided.reports.push_back({.seq = 999'999, .track = 1});
+                    last.computed.push_back(voided);
+                    recording::Recording(machine.disk, kDataFolder).save_last_reports(last);
+                  }));
+}
+
+TEST_P(ColdUpgrade, SeqLeapsIfTheVotersCrashedSinceTheirLastCleanStop) {
+  World world(1, GetParam());
+  const Outsiders outsiders{world};
+  world.witness.seq_may_leap = true;
+  world.timeline.run_for(3s);
+  for (const auto& [id, machine] : world.machines) {
+    stop_cleanly(*machine);
+    machine->start();
+  }
+  const engine::TickNumber last_old = upgrade_stopped(world, 0s, &Machine::kill);
+  std::uint64_t seq = 0;
+  for (const auto& [tick, sighting] : world.witness.ticks()) {
+    EXPECT_GE(sighting.publication.first_seq, seq);
+    seq = sighting.publication.first_seq + sighting.publication.reports.size();
+  }
+  EXPECT_GT(seq, last_old * 100'000);
+}
+
 TEST(StoredLedger, InTheMiddleOfARollingOneKeepsTheTrackNumbers) {
   World world(1, 3);
   const Outsiders outsiders{world};
@@ -79,8 +183,8 @@ TEST(StoredLedger, InTheMiddleOfARollingOneKeepsTheTrackNumbers) {
   ASSERT_EQ(recording.newest_checkpoint().value().engine_version, engine::kEngineVersion + 1);
   ASSERT_EQ(recording.head().value().engine_version, engine::kEngineVersion);
 
-  const engine::Ledger ledger = cluster::StoredLedger(recording, engine::kEngineVersion + 1)
-                                    .carried_to(recording.head()->tick);
+  const engine::Ledger ledger =
+      cluster::read_stored_ledger(recording, engine::kEngineVersion + 1).ledger;
   std::map<engine::Target, std::uint32_t> tracks;
   for (const engine::Ledger::Entry& entry : ledger.entries()) {
     tracks[entry.target] = entry.track;

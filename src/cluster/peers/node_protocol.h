@@ -146,11 +146,20 @@ struct OddCopy {
   TickNumber tick = 0;
 };
 
-// From an old engine's publisher that has published every tick before an upgrade's switch.
+// From an old engine's publisher that has published every tick before an upgrade's switch, or from
+// the disk of a voter that has been upgraded.
 struct Handover {
+  struct FromDisk {
+    engine::Tick known;                      // The last that the ledger has seen.
+    std::optional<TickNumber> sent_through;  // By that voter, if it stopped cleanly.
+  };
+
   TickNumber switch_at = 0;
   Bytes ledger;
+  std::optional<FromDisk> from_disk;
 };
+
+constexpr Duration kHandOverAgainAfter = 100ms;
 
 using NodeMessage =
     std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock, BlocksStored,

@@ -49,6 +49,7 @@ void FeedServer::on_publication(const SharedPublication& publication) {
     recent_.clear();
   }
   recent_.push_back({publication});
+  furthest_ = tick > furthest_.number ? publication->tick : furthest_;
   if (recent_.size() > kRecentTicks) {
     recent_.pop_front();
   }
@@ -90,6 +91,26 @@ void FeedServer::store() {
         --stores_under_way_;
         alarm_.note(error);
       });
+}
+
+void FeedServer::close(recording::Recording& recording) const {
+  if (recent_.empty()) {
+    return;
+  }
+  const std::vector<TickNumber> stored = recording.published_ticks(
+      recent_.front().publication->tick.number, recent_.back().publication->tick.number);
+  std::vector<engine::Publication> rest;
+  for (const Recent& recent : recent_) {
+    if (!std::ranges::binary_search(stored, recent.publication->tick.number)) {
+      rest.push_back(*recent.publication);
+    }
+  }
+  recording.append_publications(rest);
+  recording.sync_publications();
+  // Otherwise it is still catching up, and may have sent more before it last started.
+  if (furthest_.time > clock_.read(mesh_.now()) - (mesh_.now() - started_)) {
+    recording.save_last_reports({mesh_.mine().engine.version, furthest_.number});
+  }
 }
 
 // Comes before any other message, so that a consumer knows whose history a publication is.

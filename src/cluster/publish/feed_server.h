@@ -21,13 +21,15 @@ namespace wam::cluster {
 class FeedServer {
  public:
   FeedServer(Mesh& mesh, Jobs& jobs, const TickClock& clock)
-      : mesh_(mesh), jobs_(jobs), clock_(clock), alarm_(mesh, "reports") {}
+      : mesh_(mesh), jobs_(jobs), clock_(clock), alarm_(mesh, "reports"), started_(mesh.now()) {}
 
   void on_publication(const SharedPublication& publication);
   void on_subscribe(ClientId client, const Subscribe& subscribe, std::uint8_t version);
   void on_closed(ClientId client) { subscribers_.erase(client); }
   void tell_everyone(const ClusterCondition& condition);
   void poll();
+  // The last call. Stores all that was sent, and says that it is all. Throws Error.
+  void close(recording::Recording& recording) const;
 
   // Whether the newest publication is of the present.
   [[nodiscard]] bool live() const;
@@ -62,6 +64,8 @@ class FeedServer {
   Jobs& jobs_;
   const TickClock& clock_;
   DiskAlarm alarm_;
+  SteadyTime started_;
+  engine::Tick furthest_;      // That has been published since then.
   std::deque<Recent> recent_;  // Of consecutive ticks.
   std::vector<SharedPublication> unstored_;
   std::size_t stores_under_way_ = 0;

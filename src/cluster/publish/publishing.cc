@@ -11,8 +11,6 @@
 namespace wam::cluster {
 namespace {
 
-constexpr Duration kHandOverAgainAfter = 100ms;
-
 template <class Output>
 std::vector<Output> decoded(std::span<const Ballots::Taken> results) {
   std::vector<Output> outputs(results.size());

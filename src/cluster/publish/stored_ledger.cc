@@ -1,19 +1,14 @@
 #include "cluster/publish/stored_ledger.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 #include <utility>
-#include <vector>
+
+#include "cluster/ticks/upgrade.h"
 
 namespace wam::cluster {
 namespace {
 
-using engine::TickNumber;
-
-// No tick yields this many reports, so a seq made from it is past every one used before.
-constexpr std::uint64_t kSeqPerTick = 100'000;
-// Mode A/C ids that unknown ticks may have used: a whole sky at once, and then 40 a second.
-constexpr std::uint32_t kIdsAtOnce = 4096;
-constexpr std::uint32_t kIdsPerTick = 1;
 constexpr TickNumber kTicksPerRead = 256;
 
 // The newest may be from the new engine's warm-up, with a ledger that no consumer saw.
@@ -31,51 +26,137 @@ std::optional<recording::Checkpoint> late_checkpoint_of(std::uint32_t engine_ver
 
 }  // namespace
 
-StoredLedger::StoredLedger(const recording::Recording& recording, std::uint32_t engine_version) {
-  const auto head = recording.head();
-  if (!head || head->engine_version == engine_version) {
+void StoredLedger::follow(const engine::Publication& publication) {
+  if (publication.tick.number != known.number + 1) {
     return;
   }
-  if (const auto checkpoint = late_checkpoint_of(head->engine_version, recording)) {
-    if (auto ledger = unpack<engine::Ledger>(engine::kLedgerFormat, checkpoint->publisher)) {
-      ledger_ = std::move(*ledger);
-      known_through_ = checkpoint->tick.number;
-    }
-  }
-  for (TickNumber first = known_through_ + 1; first == known_through_ + 1; first += kTicksPerRead) {
-    for (const auto& publication :
-         recording.publications_between(first, first + kTicksPerRead - 1)) {
-      if (publication.tick.number == known_through_ + 1) {
-        follow(publication);
-      }
-    }
-  }
-}
-
-// The same calls as the publisher made, so the same numbers result.
-void StoredLedger::follow(const engine::Publication& publication) {
-  for (engine::Report report : publication.reports) {
-    static_cast<void>(ledger_.admit(report));
-    if (report.target.kind == engine::TargetKind::kModeAc) {
-      ledger_.next_mode_ac_id() = std::max(ledger_.next_mode_ac_id(), report.target.id + 1);
-    }
+  for (const engine::Report& report : publication.reports) {
+    ledger.follow(report);
   }
   std::vector<engine::TrackEnd> ended_again;
   for (const engine::TrackEnd& ended : publication.ended) {
-    ledger_.end(ended.target, publication.tick.time, ended_again);
+    ledger.end(ended.target, publication.tick.time, ended_again);
   }
   if (publication.condition) {
-    ledger_.sweep(publication.tick.time, ended_again);
+    ledger.sweep(publication.tick.time, ended_again);
   }
-  known_through_ = publication.tick.number;
+  known = publication.tick;
 }
 
-engine::Ledger StoredLedger::carried_to(const engine::Tick& tick) const {
-  const TickNumber unknown = tick.number - std::min(tick.number, known_through_);
-  engine::Ledger ledger = ledger_;
-  ledger.next_mode_ac_id() += kIdsAtOnce + static_cast<std::uint32_t>(unknown) * kIdsPerTick;
-  ledger.leap(tick.number * kSeqPerTick, tick.time);
-  return ledger;
+StoredLedger read_stored_ledger(const recording::Recording& recording,
+                                std::uint32_t engine_version) {
+  StoredLedger stored;
+  const auto head = recording.head();
+  if (!head) {
+    return stored;
+  }
+  const bool unfinished = head->upgrade && head->upgrade->switch_at;
+  const std::uint32_t old_version = unfinished ? head->upgrade->from_version : head->engine_version;
+  if (old_version == engine_version) {
+    return stored;
+  }
+  if (const auto checkpoint = late_checkpoint_of(old_version, recording)) {
+    if (auto ledger = unpack<engine::Ledger>(engine::kLedgerFormat, checkpoint->publisher)) {
+      stored.ledger = std::move(*ledger);
+      stored.known = checkpoint->tick;
+    }
+  }
+  for (TickNumber first = stored.known.number + 1; first == stored.known.number + 1;
+       first += kTicksPerRead) {
+    for (const auto& publication :
+         recording.publications_between(first, first + kTicksPerRead - 1)) {
+      stored.follow(publication);
+    }
+  }
+  if (auto last = recording.last_reports(); last && last->engine_version == old_version) {
+    stored.last = std::move(*last);
+  }
+  return stored;
+}
+
+DiskHandover::DiskHandover(Mesh& mesh, Jobs& jobs, recording::Recording& recording)
+    : mesh_(mesh), jobs_(jobs), stored_(read_stored_ledger(recording, mesh.mine().engine.version)) {
+  if (const auto last = recording.last_reports();
+      last && last->engine_version == mesh.mine().engine.version) {
+    recording.remove_last_reports();
+  }
+}
+
+void DiskHandover::poll(const CutLog& log) {
+  const recording::Upgrade* upgrade = log.chain().newest_upgrade();
+  if (upgrade == nullptr || upgrade->to_version != mesh_.mine().engine.version ||
+      !upgrade->switch_at || !mesh_.is_voter()) {
+    return;
+  }
+  const TickNumber switch_at = *upgrade->switch_at;
+  const Chain::Link* last_old = log.chain().at(switch_at - 1);
+  if (switch_at == finished_switch_ || switch_at > log.settled() || last_old == nullptr) {
+    return;
+  }
+  take_computed(last_old->cut->tick);
+  if (const SharedCut with_ledger = find_ledger(log, switch_at)) {
+    store_unsent(log, *with_ledger);
+    finished_switch_ = switch_at;
+    stored_ = {};
+  } else if (!storing_ && mesh_.now() >= send_at_) {
+    send_at_ = mesh_.now() + kHandOverAgainAfter;
+    mesh_.send(mesh_.voters(), Handover{switch_at,
+                                        pack(engine::kLedgerFormat, stored_.ledger),
+                                        {{stored_.known, stored_.last.sent_through}}});
+  }
+}
+
+// They count only if they were computed from the cuts that were settled in the end.
+void DiskHandover::take_computed(const engine::Tick& last_old) {
+  std::vector<engine::Publication> computed = std::exchange(stored_.last.computed, {});
+  const auto last = std::ranges::find(computed, last_old, &engine::Publication::tick);
+  if (last == computed.end()) {
+    return;
+  }
+  computed.erase(std::next(last), computed.end());
+  for (const engine::Publication& publication : computed) {
+    stored_.follow(publication);
+  }
+  store(std::move(computed));
+}
+
+// The ticks that the old engine never published have no reports, and are stored as such.
+void DiskHandover::store_unsent(const CutLog& log, const recording::Cut& with_ledger) {
+  const recording::Upgrade& upgrade = *with_ledger.upgrade;
+  const auto ledger = unpack<engine::Ledger>(engine::kLedgerFormat, *upgrade.ledger);
+  if (!ledger) {
+    return;
+  }
+  mesh_.shell().log(Severity::kInfo,
+                    fmt::format("engine version {} takes over in tick {}, from seq {}",
+                                upgrade.to_version, *upgrade.switch_at, ledger->next_seq()));
+  std::vector<engine::Publication> unsent;
+  for (const recording::Skip& skip : with_ledger.skips) {
+    const Chain::Link* link = log.chain().at(skip.tick);
+    if (skip.engine_version == upgrade.from_version && link != nullptr) {
+      unsent.push_back({.tick = link->cut->tick, .first_seq = ledger->next_seq()});
+    }
+  }
+  if (!unsent.empty()) {
+    store(std::move(unsent));
+  }
+}
+
+void DiskHandover::store(std::vector<engine::Publication> publications) {
+  storing_ = true;
+  jobs_.write(
+      Queue::kReports,
+      [publications = std::move(publications)](recording::Recording& recording) {
+        recording.append_publications(publications);
+        recording.sync_publications();
+      },
+      [this](const std::string& error) {
+        storing_ = false;
+        if (!error.empty()) {
+          mesh_.shell().log(Severity::kError,
+                            "cannot store the earlier engine's last reports: " + error);
+        }
+      });
 }
 
 }  // namespace wam::cluster

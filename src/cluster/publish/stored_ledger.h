@@ -1,29 +1,52 @@
-// The ledger of an earlier engine, as far as this node's disk shows it. An upgrade goes on from
-// this when no old publisher is left to hand over, as after a stop of the whole cluster.
+// The ledger of an earlier engine, as far as this node's disk shows it. After a stop of the whole
+// cluster no old publisher is left to hand over, so each voter hands over this instead.
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
+#include "cluster/consensus/cut_log.h"
+#include "cluster/jobs.h"
+#include "cluster/peers/mesh.h"
 #include "engine/publishing/ledger.h"
+#include "recording/last_reports.h"
 #include "recording/recording.h"
 
 namespace wam::cluster {
 
-class StoredLedger {
- public:
-  // Reads the newest checkpoint's ledger and the reports stored after it, unless the recording is
-  // already this engine's.
-  StoredLedger(const recording::Recording& recording, std::uint32_t engine_version);
+struct StoredLedger {
+  engine::Ledger ledger;
+  engine::Tick known;  // The last tick that it has seen.
+  recording::LastReports last;
 
-  // For a feed that goes on at `tick`. A publisher stores its reports up to half a second after it
-  // sends them, and this disk may be old, so this leaps past whatever later ticks may have used.
-  [[nodiscard]] engine::Ledger carried_to(const engine::Tick& tick) const;
+  // Does nothing unless `publication` is of the next tick.
+  void follow(const engine::Publication& publication);
+};
+
+// The newest checkpoint's ledger and the reports stored after it. Blank if the recording is already
+// this engine's.
+[[nodiscard]] StoredLedger read_stored_ledger(const recording::Recording& recording,
+                                              std::uint32_t engine_version);
+
+// Hands the stored ledger over, and completes the earlier engine's stored reports.
+class DiskHandover {
+ public:
+  // Withdraws the word of this engine's last clean stop, since it is about to publish again.
+  DiskHandover(Mesh& mesh, Jobs& jobs, recording::Recording& recording);
+
+  void poll(const CutLog& log);
 
  private:
-  void follow(const engine::Publication& publication);
+  void take_computed(const engine::Tick& last_old);
+  void store_unsent(const CutLog& log, const recording::Cut& with_ledger);
+  void store(std::vector<engine::Publication> publications);
 
-  engine::Ledger ledger_;
-  engine::TickNumber known_through_ = 0;
+  Mesh& mesh_;
+  Jobs& jobs_;
+  StoredLedger stored_;
+  TickNumber finished_switch_ = 0;
+  bool storing_ = false;
+  SteadyTime send_at_;
 };
 
 }  // namespace wam::cluster

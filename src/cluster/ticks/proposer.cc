@@ -11,7 +11,6 @@
 #include "cluster/publish/feed_protocol.h"
 #include "cluster/status/faults.h"
 #include "cluster/ticks/lost_traffic.h"
-#include "cluster/ticks/upgrade.h"
 #include "recording/lineage.h"
 #include "recording/settings_log.h"
 
@@ -40,14 +39,13 @@ TickNumber heard_by_all_consumers(const Mesh& mesh, std::uint32_t engine_version
 }  // namespace
 
 Proposer::Proposer(Mesh& mesh, CutLog& log, EpochKeeper& epochs, const TickClock& clock,
-                   StoredLedger stored_ledger, std::function<void()> after_answer)
+                   std::function<void()> after_answer)
     : mesh_(mesh),
       log_(log),
       epochs_(epochs),
       clock_(clock),
       after_answer_(std::move(after_answer)),
-      succession_(mesh, log),
-      stored_ledger_(std::move(stored_ledger)) {}
+      succession_(mesh, log) {}
 
 void Proposer::on_offer(const Offer& offer) {
   offers_.add(offer, mesh_.now());
@@ -165,11 +163,9 @@ recording::Cut Proposer::next_cut() {
   cut.epoch = mesh_.mine().voter.epoch.number;
   cut.parent = top != nullptr ? top->hash : 0;
   cut.proposer = mesh_.self();
-  cut.upgrade = next_upgrade(mesh_, last, handover_, stored_ledger_);
-  cut.engine_version =
-      cut.upgrade && cut.upgrade->switch_at ? cut.upgrade->to_version : last.engine_version;
+  carry_upgrade_on(mesh_, log_.chain(), handovers_, last, cut);
   cut.gateways = offers_.reaches(mesh_.settings().members, last.gateways, mesh_.now());
-  cut.skips = next_skips(cut.engine_version);
+  std::ranges::copy(next_skips(cut.engine_version), std::back_inserter(cut.skips));
   clock_.stamp(cut, last, mesh_.now());
   cut.tick.faults = cluster_faults(mesh_, cut.tick.time);
   cut.floors = last.floors.at_least(mesh_.mine().storage.floors);

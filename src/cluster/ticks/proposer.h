@@ -9,10 +9,10 @@
 #include "cluster/consensus/epoch_keeper.h"
 #include "cluster/consensus/succession.h"
 #include "cluster/peers/mesh.h"
-#include "cluster/publish/stored_ledger.h"
 #include "cluster/ticks/offers.h"
 #include "cluster/ticks/shedder.h"
 #include "cluster/ticks/tick_clock.h"
+#include "cluster/ticks/upgrade.h"
 
 namespace wam::cluster {
 
@@ -23,13 +23,13 @@ class Proposer {
  public:
   // `after_answer` runs after each answer from etcd.
   Proposer(Mesh& mesh, CutLog& log, EpochKeeper& epochs, const TickClock& clock,
-           StoredLedger stored_ledger, std::function<void()> after_answer);
+           std::function<void()> after_answer);
 
   void on_offer(const Offer& offer);
   void on_relayed(const RelayedOffer& relayed);
   void on_change(const ChangeSettings& change) { change_ = change.settings; }
 
-  void on_handover(const Handover& handover) { handover_ = handover; }
+  void on_handover(NodeId from, const Handover& handover) { handovers_[from] = handover; }
 
   // Returns when it next has something to do, if it knows.
   std::optional<SteadyTime> poll();
@@ -54,8 +54,7 @@ class Proposer {
   Offers offers_;
   Shedder shedder_;
   std::optional<recording::Settings> change_;
-  Handover handover_;
-  StoredLedger stored_ledger_;
+  Handovers handovers_;
   bool swapping_ = false;
   SteadyTime swapped_;
   std::optional<Position> ready_after_;  // The top for which `ready_at_` holds.

@@ -41,8 +41,7 @@ class Proposing : public testing::Test, protected TestVoter {
 
   [[nodiscard]] const std::vector<NodeId>& electors() const { return top().electorate.present; }
 
-  Proposer proposer{mesh, log, keeper, clock, StoredLedger(recording, engine::kEngineVersion),
-                    [] {}};
+  Proposer proposer{mesh, log, keeper, clock, [] {}};
 };
 
 TEST_F(Proposing, NoCutFollowsOneThatIsNotSettled) {

@@ -1,5 +1,6 @@
 #include "cluster/ticks/upgrade.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 
 #include "engine/publishing/ledger.h"
@@ -11,6 +12,7 @@ namespace {
 constexpr TickNumber kWarmUpTicks = 600;
 constexpr TickNumber kPublishedWithinTicks = 8;
 constexpr TickNumber kLedgerPatienceTicks = 160;
+constexpr TickNumber kLeastPatienceTicks = 20;  // For a node that has just started to load cuts.
 
 // How many live voters run this version, and have published at least up to `published`.
 std::size_t voters_with(const Mesh& mesh, std::uint32_t version, TickNumber published = 0) {
@@ -31,41 +33,119 @@ std::optional<recording::Upgrade> begin(const Mesh& mesh, const recording::Cut& 
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<recording::Upgrade> next_upgrade(const Mesh& mesh, const recording::Cut& last,
-                                               const Handover& handover,
-                                               const StoredLedger& stored) {
-  if (!last.upgrade || last.upgrade->ledger) {
-    return begin(mesh, last);
-  }
-  recording::Upgrade upgrade = *last.upgrade;
-  const TickNumber tick = last.tick.number + 1;
-  const bool nobody_left = voters_with(mesh, upgrade.to_version) == mesh.voters().size();
-  if (upgrade.switch_at) {
-    if (handover.switch_at == upgrade.switch_at) {
-      upgrade.ledger = handover.ledger;
-    } else if (nobody_left || tick > *upgrade.switch_at + kLedgerPatienceTicks) {
-      upgrade.ledger = pack(engine::kLedgerFormat, stored.carried_to(last.tick));
-    }
-    return upgrade;
-  }
-  if (voters_with(mesh, upgrade.to_version) < mesh.quorum()) {
+// The upgrade in `cut`, if it had not switched in `last`.
+std::optional<recording::Upgrade> warm_up(const Mesh& mesh, const recording::Cut& last,
+                                          const recording::Cut& cut) {
+  auto upgrade = last.upgrade && !last.upgrade->ledger ? last.upgrade : begin(mesh, last);
+  if (!upgrade || voters_with(mesh, upgrade->to_version) < mesh.quorum()) {
     return std::nullopt;
   }
+  const TickNumber tick = cut.tick.number;
+  if (cut.epoch != last.epoch && voters_with(mesh, upgrade->from_version) == 0) {
+    // So the old engine is given no tick that it has not had the chance to store.
+    upgrade->switch_at = upgrade->warm_up_from = tick;
+    return upgrade;
+  }
   const auto is_past = [&](TickNumber published) {
-    return voters_with(mesh, upgrade.to_version, published) >= mesh.quorum();
+    return voters_with(mesh, upgrade->to_version, published) >= mesh.quorum();
   };
   // With no old publisher left, every tick of warming up is a tick without reports.
+  const bool nobody_left = voters_with(mesh, upgrade->to_version) == mesh.voters().size();
   const TickNumber warm_at =
-      upgrade.warm_up_from + (nobody_left ? 2 * kPublishedWithinTicks : kWarmUpTicks);
+      upgrade->warm_up_from + (nobody_left ? 2 * kPublishedWithinTicks : kWarmUpTicks);
   if (tick >= warm_at && is_past(tick - kPublishedWithinTicks)) {
-    upgrade.switch_at = tick;
-  } else if (tick >= upgrade.warm_up_from + kWarmUpTicks && !is_past(tick - kWarmUpTicks / 2)) {
+    upgrade->switch_at = tick;
+  } else if (tick >= upgrade->warm_up_from + kWarmUpTicks && !is_past(tick - kWarmUpTicks / 2)) {
     // It is stuck on a tick: no cut lets it skip one, and no third node may be there to judge.
-    upgrade.warm_up_from = tick;
+    upgrade->warm_up_from = tick;
   }
   return upgrade;
+}
+
+// The last tick that a ledger has seen, or 0 if that was of a cut which did not last.
+TickNumber seen_through(const Handover& handover, const Chain& chain) {
+  if (!handover.from_disk) {
+    return handover.switch_at - 1;
+  }
+  const engine::Tick& known = handover.from_disk->known;
+  const Chain::Link* link = chain.at(known.number);
+  return link == nullptr || link->cut->tick == known ? known.number : 0;
+}
+
+// Whether no consumer can have had a tick after `seen`: every voter stopped cleanly before it sent
+// one, and the voters have been the same since.
+bool none_sent_after(TickNumber seen, TickNumber switch_at, const Mesh& mesh, const Chain& chain,
+                     const Handovers& handovers) {
+  const Chain::Link* first = chain.at(seen);
+  for (TickNumber tick = seen + 1; first != nullptr && tick < switch_at; ++tick) {
+    if (chain.at(tick)->cut->settings) {
+      return false;
+    }
+  }
+  return first != nullptr && std::ranges::all_of(mesh.voters(), [&](NodeId voter) {
+           const auto found = handovers.find(voter);
+           return found != handovers.end() && found->second.from_disk &&
+                  found->second.from_disk->sent_through.value_or(switch_at) <= seen;
+         });
+}
+
+// Past whatever the ticks after `seen` may have used.
+engine::Ledger leapt(engine::Ledger ledger, TickNumber seen, const engine::Tick& tick) {
+  // No tick yields this many reports.
+  constexpr std::uint64_t kSeqPerTick = 100'000;
+  // Mode A/C ids: a whole sky at once, and then 40 a second.
+  constexpr std::uint32_t kIdsAtOnce = 4096;
+  ledger.next_mode_ac_id() +=
+      kIdsAtOnce + static_cast<std::uint32_t>(tick.number - std::min(tick.number, seen));
+  ledger.leap(tick.number * kSeqPerTick, tick.time);
+  return ledger;
+}
+
+// Puts the ledger into `cut`, once it is known or no better one is to be expected.
+void choose_ledger(Mesh& mesh, const Chain& chain, Handovers handovers, const recording::Cut& last,
+                   recording::Cut& cut) {
+  recording::Upgrade& upgrade = *cut.upgrade;
+  const TickNumber switch_at = *upgrade.switch_at;
+  std::erase_if(handovers, [&](const auto& entry) { return entry.second.switch_at != switch_at; });
+  const auto best = std::ranges::max_element(
+      handovers, {}, [&](const auto& entry) { return seen_through(entry.second, chain); });
+  const TickNumber seen = best == handovers.end() ? 0 : seen_through(best->second, chain);
+  const Bytes ledger = best == handovers.end() ? Bytes{} : best->second.ledger;
+  if (seen + 1 == switch_at && seen > 0) {
+    upgrade.ledger = ledger;
+  } else if (seen < switch_at && none_sent_after(seen, switch_at, mesh, chain, handovers)) {
+    upgrade.ledger = ledger;
+    // Or the old engine's replay would give them reports, under the numbers of the new one's.
+    for (TickNumber tick = seen + 1; tick < switch_at; ++tick) {
+      cut.skips.push_back({tick, recording::kPublisherStage, upgrade.from_version});
+    }
+  } else if (cut.tick.number > switch_at + (handovers.size() >= mesh.voters().size()
+                                                ? kLeastPatienceTicks
+                                                : kLedgerPatienceTicks)) {
+    const engine::Ledger after =
+        leapt(unpack<engine::Ledger>(engine::kLedgerFormat, ledger).value_or(engine::Ledger()),
+              seen, last.tick);
+    upgrade.ledger = pack(engine::kLedgerFormat, after);
+    mesh.shell().log(
+        Severity::kWarning,
+        fmt::format("seq leaps to {}: no voter has the reports that engine version {} may have "
+                    "sent after tick {}; `wam prepare-upgrade` before the start prevents this",
+                    after.next_seq(), upgrade.from_version, seen));
+  }
+}
+
+}  // namespace
+
+void carry_upgrade_on(Mesh& mesh, const Chain& chain, const Handovers& handovers,
+                      const recording::Cut& last, recording::Cut& cut) {
+  if (last.upgrade && last.upgrade->switch_at && !last.upgrade->ledger) {
+    cut.upgrade = last.upgrade;
+    choose_ledger(mesh, chain, handovers, last, cut);
+  } else {
+    cut.upgrade = warm_up(mesh, last, cut);
+  }
+  cut.engine_version =
+      cut.upgrade && cut.upgrade->switch_at ? cut.upgrade->to_version : last.engine_version;
 }
 
 bool has_work_for(const recording::Cut& top, std::uint32_t version) {

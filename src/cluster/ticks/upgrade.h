@@ -1,22 +1,23 @@
 // Changing the engine without a gap in the feed. Once two voters run another version, it warms up
 // beside the old one. A cut then switches to it, and a later one records the old publisher's ledger
-// for the new one to go on from. If none is left, the ledger comes from the proposer's disk.
+// for the new one to go on from. After a stop the first cut switches, and the ledger comes from the
+// voters' disks.
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <map>
 
 #include "cluster/consensus/cut_log.h"
 #include "cluster/peers/mesh.h"
-#include "cluster/publish/stored_ledger.h"
 
 namespace wam::cluster {
 
-// The state of the upgrade in the cut after `last`. `handover` is the newest that was received.
-[[nodiscard]] std::optional<recording::Upgrade> next_upgrade(const Mesh& mesh,
-                                                             const recording::Cut& last,
-                                                             const Handover& handover,
-                                                             const StoredLedger& stored);
+using Handovers = std::map<NodeId, Handover>;  // The newest from each node.
+
+// Gives `cut`, which follows `last` and has its number and epoch, the state of the upgrade and its
+// engine version. It may add skips.
+void carry_upgrade_on(Mesh& mesh, const Chain& chain, const Handovers& handovers,
+                      const recording::Cut& last, recording::Cut& cut);
 
 // Whether an engine of this version is needed while `top` is the newest cut.
 [[nodiscard]] bool has_work_for(const recording::Cut& top, std::uint32_t version);

@@ -46,16 +46,39 @@ std::optional<Refusal> Ledger::admit(Report& report) {
   if (report.time - entry.last_time < kLeastSpacing) {
     return Refusal::kTooLate;
   }
-  entry.last_time = report.time;
+  note(entry, report);
   if (entry.track == 0) {
     entry.track = take_number();
-  }
-  if (report.target.kind == TargetKind::kModeAc) {
-    entry.last_seen = {report.lat_e6, report.lon_e6, report.squawk, report.pressure_alt_ft};
   }
   report.track = entry.track;
   report.seq = next_seq_++;
   return std::nullopt;
+}
+
+void Ledger::follow(const Report& report) {
+  Entry& entry = entries_.find_or_add(report.target);
+  note(entry, report);
+  if (entry.track != report.track) {
+    std::vector<TrackEnd> missed;
+    end(entry, report.published, missed);
+    while (highest_number_ < report.track) {
+      free_numbers_.insert(++highest_number_);
+    }
+    free_numbers_.erase(report.track);
+    std::erase_if(resting_numbers_, [&](const auto& rest) { return rest.number == report.track; });
+    entry.track = report.track;
+  }
+  if (report.target.kind == TargetKind::kModeAc) {
+    next_mode_ac_id_ = std::max(next_mode_ac_id_, report.target.id + 1);
+  }
+  next_seq_ = report.seq + 1;
+}
+
+void Ledger::note(Entry& entry, const Report& report) {
+  entry.last_time = report.time;
+  if (report.target.kind == TargetKind::kModeAc) {
+    entry.last_seen = {report.lat_e6, report.lon_e6, report.squawk, report.pressure_alt_ft};
+  }
 }
 
 void Ledger::end(const Target& target, WallTime now, std::vector<TrackEnd>& ended) {
@@ -71,6 +94,9 @@ void Ledger::sweep(WallTime now, std::vector<TrackEnd>& ended) {
     }
     return entry.track == 0 && now - entry.last_time > kRemembered;
   });
+  for (RestingNumber& resting : resting_numbers_) {
+    resting.since = std::min(resting.since, now);  // Tick time may have been set back.
+  }
   while (!resting_numbers_.empty() && now - resting_numbers_.front().since >= kNumberRest) {
     free_numbers_.insert(resting_numbers_.front().number);
     resting_numbers_.pop_front();

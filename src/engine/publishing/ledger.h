@@ -49,6 +49,9 @@ class Ledger {
   // be the time of the tick.
   [[nodiscard]] std::optional<Refusal> admit(Report& report);
 
+  // Takes in a report that was published, with its seq and track number, by any version's rules.
+  void follow(const Report& report);
+
   // Does nothing unless `target` has a live track.
   void end(const Target& target, WallTime now, std::vector<TrackEnd>& ended);
 
@@ -75,6 +78,7 @@ class Ledger {
     WallTime since;
   };
 
+  static void note(Entry& entry, const Report& report);
   std::uint32_t take_number();
   void end(Entry& entry, WallTime now, std::vector<TrackEnd>& ended);
 

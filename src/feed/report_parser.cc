@@ -1,0 +1,104 @@
+#include "feed/report_parser.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/value_to.hpp>
+#include <cmath>
+#include <stdexcept>
+
+#include "base/error.h"
+#include "feed/report_json.h"
+
+namespace wam::feed {
+namespace {
+
+class Fields {
+ public:
+  explicit Fields(std::string_view line) : object_(boost::json::parse(line).as_object()) {}
+
+  template <class T>
+  [[nodiscard]] std::optional<T> get(std::string_view key) const {
+    const boost::json::value* value = object_.if_contains(key);
+    return value == nullptr || value->is_null() ? std::nullopt
+                                                : std::optional(boost::json::value_to<T>(*value));
+  }
+
+  template <class T = std::int32_t>
+  [[nodiscard]] std::optional<T> scaled(std::string_view key, double factor) const {
+    const auto number = get<double>(key);
+    return number ? std::optional(static_cast<T>(std::llround(*number * factor))) : std::nullopt;
+  }
+
+ private:
+  boost::json::object object_;
+};
+
+engine::Target target_named(const std::string& name) {
+  const bool mode_ac = name.starts_with('~');
+  const std::size_t dash = name.find('-');
+  return {mode_ac ? engine::TargetKind::kModeAc : engine::TargetKind::kModeS,
+          static_cast<std::uint32_t>(std::stoul(name.substr(mode_ac ? 1 : 0), nullptr, 16)),
+          static_cast<std::uint8_t>(
+              dash == std::string::npos ? 0 : std::stoi(name.substr(dash + 1)) - 1)};
+}
+
+void read_flags(const Fields& fields, engine::Report& report) {
+  report.ident = fields.get<bool>("ident").value_or(false);
+  report.on_ground = fields.get<bool>("on_ground").value_or(false);
+  report.alert = fields.get<bool>("alert").value_or(false);
+  report.shared_address = fields.get<bool>("shared_address").value_or(false);
+  if (fields.get<bool>("non_icao_address").value_or(false)) {
+    report.address_type = engine::AddressType::kNonIcao;
+  }
+  if (const auto adsb = fields.get<std::string>("adsb")) {
+    report.adsb = *adsb == "sound" ? engine::AdsbVerdict::kSound : engine::AdsbVerdict::kFalse;
+  }
+  report.adsb_distance_dm = fields.scaled<std::uint32_t>("adsb_distance_m", 10);
+  const auto emergency = fields.get<std::string>("emergency");
+  while (emergency && emergency_name(report) != *emergency) {
+    if (report.emergency == engine::Emergency::kDownedAircraft) {
+      throw std::invalid_argument("no such emergency");
+    }
+    report.emergency = static_cast<engine::Emergency>(static_cast<int>(report.emergency) + 1);
+  }
+}
+
+engine::Report report_of(const Fields& fields) {
+  engine::Report report{
+      .seq = fields.get<std::uint64_t>("seq").value(),
+      .target = target_named(fields.get<std::string>("target").value()),
+      .time = {fields.get<std::int64_t>("time_ns").value()},
+      .published = {fields.get<std::int64_t>("published_ns").value()},
+      .lat_e6 = fields.scaled("lat", 1e6).value(),
+      .lon_e6 = fields.scaled("lon", 1e6).value(),
+      .height_dm = fields.scaled("height_m", 10),
+      .pressure_alt_ft = fields.get<std::int32_t>("pressure_alt_ft"),
+      .stations = fields.get<std::vector<StationId>>("stations").value(),
+      .calibration_age_ms = fields.get<std::uint16_t>("calibration_age_ms").value(),
+      .track = fields.get<std::uint32_t>("track").value(),
+      .callsign = fields.get<std::string>("callsign").value_or(""),
+      .accuracy = {fields.scaled<std::uint32_t>("error_major_m", 100 / kEllipse95).value(),
+                   fields.scaled<std::uint32_t>("error_minor_m", 100 / kEllipse95).value(),
+                   fields.get<std::uint8_t>("error_bearing_deg").value(),
+                   fields.scaled<std::uint32_t>("error_height_m", 100 / kInterval95)}};
+  if (const auto squawk = fields.get<std::string>("squawk")) {
+    report.squawk = static_cast<std::uint16_t>(std::stoul(*squawk, nullptr, 8));
+  }
+  if (const auto east = fields.scaled("east_m_per_s", 100)) {
+    report.velocity = {*east, fields.scaled("north_m_per_s", 100).value(),
+                       fields.scaled("up_m_per_s", 100)};
+  }
+  read_flags(fields, report);
+  return report;
+}
+
+}  // namespace
+
+engine::Report parse_report(std::string_view line) {
+  try {
+    return report_of(Fields(line));
+  } catch (const std::exception& error) {
+    throw Error("not a report ({}): {}", error.what(), line.substr(0, 80));
+  }
+}
+
+}  // namespace wam::feed
