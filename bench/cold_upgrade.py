@@ -131,7 +131,9 @@ def kept_in(folder: Path) -> list[Path]:
     return sorted((folder / "kept").iterdir())
 
 
-def count_unequal(options: argparse.Namespace, folder: Path, nodes: list[Path], switch_ns: int) -> int:
+def count_unequal(
+    options: argparse.Namespace, folder: Path, nodes: list[Path], switch_ns: int
+) -> int:
     feed = read_lines(folder / "feed.jsonl")
     old = sum(json.loads(line)["published_ns"] < switch_ns for line in feed)
     everything = ("--from=2020-01-01T00:00Z", f"--to={time.time_ns()}")

@@ -261,7 +261,7 @@ void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable
     if (lacking_.size() >= publishers_) {
       throw BrokenFeed(
           "no publisher has report {}: {}. It has expired, is of another history, or was skipped "
-          "when a stopped cluster was upgraded",
+          "in an upgrade",
           *next_seq_, unavailable.reason);
     }
   }
