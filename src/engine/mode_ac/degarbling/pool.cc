@@ -31,7 +31,8 @@ std::uint32_t count_before(std::span<const Pool::Entry> entries, NetworkTime tim
 
 }  // namespace
 
-void Pool::begin_tick(std::span<const StationIndex> stations, const Context& context) {
+void Pool::begin_tick(std::span<const StationIndex> stations, bool long_memory,
+                      const Context& context) {
   stations_.resize(context.sites().size());
   for (std::size_t i = context.tick().number % kSweepTicks; i < stations.size(); i += kSweepTicks) {
     Station& station = stations_[stations[i]];
@@ -39,7 +40,8 @@ void Pool::begin_tick(std::span<const StationIndex> stations, const Context& con
     station.inflow_per_s *= kept_share;
     station.clutter_per_s *= kept_share;
     // What is claimed stays for as long as a lane could hand it over again.
-    const Duration kept = station.inflow_per_s > kQuietInflowPerS ? kMemory : kOldestReport;
+    const Duration kept =
+        long_memory && station.inflow_per_s > kQuietInflowPerS ? kMemory : kOldestReport;
     std::erase_if(station.entries, [kept, now = context.now()](const Entry& entry) {
       return std::chrono::abs(now - entry.time) > (entry.claimed() ? kOldestReport : kept);
     });

@@ -56,8 +56,9 @@ class Pool {
     auto operator<=>(const Place&) const = default;
   };
 
-  // `stations` are those that leftovers come from.
-  void begin_tick(std::span<const StationIndex> stations, const Context& context);
+  // `stations` are those that leftovers come from. Without `long_memory` it keeps only what is
+  // young enough for a report.
+  void begin_tick(std::span<const StationIndex> stations, bool long_memory, const Context& context);
   // Ignores a reception that it holds already. A plot goes in only where the clutter is such that
   // neighbours search. Returns how many there was no room for.
   [[nodiscard]] std::size_t add(std::span<const Leftover> leftovers,

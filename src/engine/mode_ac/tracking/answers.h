@@ -18,12 +18,13 @@ class Answers {
     kOther,
   };
 
-  // `sent` is as the receptions imply it for this aircraft's place.
-  [[nodiscard]] Match match(NetworkTime sent) const {
-    constexpr Duration kSameSending = 200ns;
+  // `sent` is as the receptions imply it for this aircraft's place, which is known to `sigma_m`.
+  [[nodiscard]] Match match(NetworkTime sent, double sigma_m = 0) const {
+    constexpr double kNoiseM = 45;
+    const Duration same{static_cast<std::int64_t>((kNoiseM + 3 * sigma_m) / kLightMetresPerNs)};
     for (const NetworkTime known : sent_) {
       if (const Duration apart = std::chrono::abs(sent - known); apart < kDeadTime) {
-        return apart < kSameSending ? Match::kSame : Match::kOther;
+        return apart < same ? Match::kSame : Match::kOther;
       }
     }
     return Match::kNone;

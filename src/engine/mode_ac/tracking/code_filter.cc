@@ -23,7 +23,8 @@ constexpr double kForeignChance = 2e-3;
 constexpr double kAnyAltitudeM = 6000;
 constexpr double kLowFt = 10'000;
 constexpr double kNoAltitudeChance = 0.02;
-// Site monitors and faulty encoders send an altitude that is not theirs.
+// A faulty encoder sends an altitude that is not its own. Site monitors often do, on purpose.
+constexpr Code kSiteMonitor = 07777;
 constexpr double kFalseAltitudeChance = 2e-4;
 // An encoder that leaps, fails or comes back.
 constexpr double kLeapChance = 1e-6;
@@ -63,7 +64,7 @@ double level_change_chance(double from_ft, std::int32_t to_ft, double seconds) {
 template <class Visit>
 void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, WallTime time,
                         Doubts doubts, Visit visit) const {
-  const Heard heard{reading.code, time};
+  const Heard heard{reading.code, time, reading.no_altitude};
   const auto seconds_since = [time](const Heard& last) {
     return std::abs(to_seconds(time - last.time));
   };
@@ -94,7 +95,7 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
   // Mode A. A code that it has not been heard to send is believed only if it is legible.
   const double changed = from.squawk ? kSquawkChangesPerS * (1 + seconds_since(*from.squawk)) : 1;
   if (same(from.squawk, heard)) {
-    offer(1, heard, from.altitude);
+    offer(same(from.altitude, heard) ? 0.5 : 1, heard, from.altitude);
   } else {
     const double as_read = reading.legible() ? squawk_share(heard.code) : 0;
     const bool emergency = from.squawk && contains(kEmergencies, heard.code);
@@ -116,7 +117,7 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
       const bool level = read_ft == last_ft && std::abs(expected_ft - *last_ft) < gillham::kStepFt;
       chance = level ? 1 : level_change_chance(expected_ft, *read_ft, seconds);
     }
-    offer(chance, from.squawk, heard);
+    offer(same(from.squawk, heard) ? chance / 2 : chance, from.squawk, heard);
     for (const int step_ft : {-gillham::kStepFt, 0, gillham::kStepFt}) {
       const std::optional<Code> sent = gillham_code(*last_ft + step_ft);
       if (sent && *sent != heard.code && holds(heard.code, *sent)) {
@@ -128,8 +129,7 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
     offer(1, from.squawk, heard);
   } else {
     const double first = from.altitude ? kSquawkChangesPerS : 1;
-    const double level_share = gillham::kStepFt * kMetresPerFoot / kAnyAltitudeM *
-                               (reading.no_altitude ? kFalseAltitudeChance : 1);
+    const double level_share = gillham::kStepFt * kMetresPerFoot / kAnyAltitudeM;
     // Aircraft without Mode S seldom fly high.
     const double share = read_ft ? level_share * (0.1 + 2 / (1 + square(*read_ft / kLowFt)))
                                  : (heard.code == 0 ? kNoAltitudeChance : 0);
@@ -140,15 +140,22 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
   offer(unchanged, from.squawk, from.altitude);
 }
 
-double CodeFilter::timing_factor(const Hypothesis& hypothesis) const {
+double CodeFilter::true_altitude_factor(const Hypothesis& hypothesis) const {
   const std::optional<std::int32_t> feet = feet_of(hypothesis.altitude);
+  if (feet && hypothesis.altitude->no_altitude) {
+    return 0;
+  }
   if (!feet || timed_sigma_m_ == 0) {
     return 1;
   }
-  const double miss_m = *feet * kMetresPerFoot - timed_altitude_m_;
   const double sigma_m = timed_sigma_m_;
-  return std::max(kAnyAltitudeM, 2.5 * sigma_m) * long_tailed(miss_m, sigma_m) +
-         kFalseAltitudeChance;
+  return std::max(kAnyAltitudeM, 2.5 * sigma_m) *
+         long_tailed(*feet * kMetresPerFoot - timed_altitude_m_, sigma_m);
+}
+
+double CodeFilter::timing_factor(const Hypothesis& hypothesis) const {
+  const bool monitor = hypothesis.altitude && code_of(hypothesis.squawk) == kSiteMonitor;
+  return true_altitude_factor(hypothesis) + (monitor ? 1 : kFalseAltitudeChance);
 }
 
 double CodeFilter::chance_of(const CodeReading& reading, WallTime time) const {
@@ -262,7 +269,7 @@ std::optional<CodeFilter::Estimate> CodeFilter::altitude() const {
   for (const Hypothesis& one : hypotheses_) {
     if (const auto feet = feet_of(one.altitude);
         feet && std::abs(*feet - *best_ft) <= gillham::kStepFt) {
-      estimate.probability += one.weight * (timing_factor(one) - kFalseAltitudeChance);
+      estimate.probability += one.weight * true_altitude_factor(one);
     }
   }
   return estimate;

@@ -20,7 +20,8 @@ class CodeFilter {
  public:
   struct Heard {
     Code code = 0;
-    WallTime time;  // When it last was.
+    WallTime time;             // When it last was.
+    bool no_altitude = false;  // As the arrival times then said.
   };
   // Of the likeliest hypothesis, with the share of all that agree with it.
   struct Estimate {
@@ -80,6 +81,8 @@ class CodeFilter {
   template <class Visit>
   void branch(const Hypothesis& from, const CodeReading& reading, WallTime time, Doubts doubts,
               Visit visit) const;
+  // Of its altitude being true, and of that or false, as against any altitude.
+  [[nodiscard]] double true_altitude_factor(const Hypothesis& hypothesis) const;
   [[nodiscard]] double timing_factor(const Hypothesis& hypothesis) const;
   [[nodiscard]] double posterior(const Hypothesis& hypothesis) const {
     return hypothesis.weight * timing_factor(hypothesis);

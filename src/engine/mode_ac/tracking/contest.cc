@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <numbers>
+#include <ranges>
 
 #include "geo/maths.h"
 
@@ -74,6 +75,7 @@ Contest::Contest(const Detection& detection, const Scene& scene)
                      kLeastOdds, kFewestShared);
   if (anyone.members != 0) {
     const CodeReading reading = detection.reading(anyone.members);
+    anyone_odds_ = anyone.odds;
     unknown_odds_ = anyone.odds * unknown_per_m2 * 2 * std::numbers::pi * square(kUnknownSigmaM) *
                     code_ratio(reading, unknown_chance(reading));
   }
@@ -103,7 +105,7 @@ Contest::Contest(const Detection& detection, const Scene& scene)
       const Track& track = scene.table.tracks()[contender.row];
       enter({contender, track.correlation().mode_s.value_or(track.target()),
              std::max(track.score().probability(sent), kLeastProbability)},
-            track.motion().predict(sent), track.codes());
+            track.motion().predict(sent), track.codes(), track.wingman_chance());
     }
   }
 }
@@ -134,7 +136,9 @@ void Contest::enter(const Track& new_track) {
 }
 
 template <class Codes>
-void Contest::enter(Entry entry, const Forecast& expected, const Codes& codes) {
+void Contest::enter(Entry entry, const Forecast& expected, const Codes& codes,
+                    double wingman_chance) {
+  entry.sigma_m = std::sqrt(expected.level_m2());
   entry.apart_m2 = level_distance_m2(expected.position, detection_->position);
   fit(entry, expected);
   if (entry.members != 0) {
@@ -142,6 +146,9 @@ void Contest::enter(Entry entry, const Forecast& expected, const Codes& codes) {
     const WallTime sent = scene_->context.to_utc(detection_->sent);
     const double chance = codes.chance_of(reading, sent);
     entry.odds = entry.timing_odds * code_ratio(reading, chance);
+    // An aircraft that flies with it would send much the same codes.
+    unknown_odds_ += anyone_odds_ * wingman_chance * code_ratio(reading, chance) *
+                     maths::exp(-0.5 * entry.apart_m2 / square(kUnknownSigmaM));
   }
   if (entry.odds > kLeastOdds || entry.apart_m2 < square(kCompanionM)) {
     entries_.push_back(entry);
@@ -240,7 +247,19 @@ double Contest::most_gain(MemberMask members) const {
   constexpr double kUsualClutterPerS = 300;
   constexpr double kDoubtfulLoss = 2;
   constexpr double kMost = 14;
+  constexpr double kOfSum = 2;
 
+  // Two neighbours' replies that arrive together read as one from between them.
+  const Code code = detection_->reading(members).code;
+  // Altitudes and shared squawks have so few pulses that many are sums by chance.
+  const bool rare = is_discrete(code) && !gillham_altitude_ft(code);
+  const auto is_part = [&](Code part) { return rare && part != code && holds(code, part); };
+  for (const Code one : codes_near_ | std::views::filter(is_part)) {
+    if (std::ranges::any_of(codes_near_,
+                            [&](Code other) { return other != code && (one | other) == code; })) {
+      return kOfSum;
+    }
+  }
   const bool doubtful = detection_->plot != nullptr && !detection_->plot->firm();
   return std::min(kMost,
                   kOfFourStations + kOfEachFurther * (std::popcount(members) - 4) +
@@ -261,7 +280,7 @@ std::optional<Decision> Contest::decide() const {
     return (entry.sender.kind == Contender::Kind::kModeS
                 ? table.mode_s()[entry.sender.row].answers
                 : table.tracks()[entry.sender.row].answers())
-        .match(entry.sent);
+        .match(entry.sent, entry.sigma_m);
   };
   const auto weight_of = [&](const Entry& entry) {
     return match_of(entry) == Answers::Match::kOther ? 0 : entry.probability * entry.odds;
@@ -289,13 +308,17 @@ std::optional<Decision> Contest::decide() const {
       decision.companion = entry.identity;
     }
   }
+  const bool close = std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.identity != winner.identity && entry.apart_m2 < square(kCompanionM);
+  });
   others += winner.odds * maths::exp(-most_gain(winner.members));
   decision.assignment = {detection_,
                          winner.members,
                          winner.about,
                          others * winner.timing_odds / winner.odds,
                          maths::log(winner.odds / others),
-                         read(winner.members)};
+                         read(winner.members),
+                         close};
   return decision;
 }
 

@@ -54,10 +54,11 @@ class Contest {
     NetworkTime sent;
     Ecef about = Ecef::Zero();
     double apart_m2 = 0;
+    double sigma_m = 0;  // Of where it was expected.
   };
 
   template <class Codes>
-  void enter(Entry entry, const Forecast& expected, const Codes& codes);
+  void enter(Entry entry, const Forecast& expected, const Codes& codes, double wingman_chance = 0);
   void fit(Entry& entry, const Forecast& expected) const;
   [[nodiscard]] Cues cues_near(const Ecef& place) const;
   void note_neighbour(std::optional<Code> squawk, std::optional<Code> altitude);
@@ -68,7 +69,8 @@ class Contest {
 
   const Detection* detection_;
   const Scene* scene_;
-  Cues cues_;  // About the detection's own position.
+  Cues cues_;               // About the detection's own position.
+  double anyone_odds_ = 0;  // By timing alone, of an aircraft that is surely near.
   double unknown_odds_ = 0;
   decltype(CodeReading::neighbours) codes_near_;
   int count_near_ = 0;

@@ -182,21 +182,24 @@ double rumour_log_odds(const Track& track, const Snapshot& own, const Rumour& ru
   return log_odds;
 }
 
-// A beacon may be a transponder that answers radars too.
-bool is_a_beacon(const Snapshot& own, const Network& network) {
-  constexpr double kSlowMPerS = 30;
+// A beacon may be a transponder that answers radars too. Its survey and the track may both be off.
+// An aircraft that flies over one is told by its speed, once its track has proved itself elsewhere.
+bool is_a_beacon(const Track& track, const Snapshot& own, const Network& network) {
+  constexpr double kSlowMPerS = 15;
   constexpr double kNearDeg = 0.02;
-  constexpr double kSurveyM = 30;
+  constexpr double kSurveyM = 80;
+  constexpr double kGateVariances = 16;
 
-  if (own.place.velocity_m_per_s.squaredNorm() > square(kSlowMPerS) + 9 * *own.speed_variance) {
+  if (track.was_reported() &&
+      own.place.velocity_m_per_s.squaredNorm() >
+          square(kSlowMPerS) + 2 * kGateVariances * own.speed_variance.value_or(0)) {
     return false;
   }
   const double lat_deg = to_geodetic(own.place.position).lat_deg;
   return std::ranges::any_of(network.beacons, [&](const Beacon& beacon) {
     return std::abs(beacon.position.lat_deg - lat_deg) < kNearDeg &&
-           motion_evidence(own, {{.position = to_ecef(beacon.position),
-                                  .covariance_m2 = square(kSurveyM) * Eigen::Matrix3d::Identity()},
-                                 0}) > kPossible;
+           level_distance_m2(own.place.position, to_ecef(beacon.position)) <
+               square(kSurveyM) + kGateVariances * own.place.level_m2();
   });
 }
 
@@ -315,7 +318,7 @@ Identity correlate(std::uint32_t row, TrackTable& table, const Context& context)
   if (!track.dropped()) {
     identity = std::max(identity, against_mode_s(track, own, table));
   }
-  if (identity == Identity::kOwn && is_a_beacon(own, context.network())) {
+  if (identity == Identity::kOwn && is_a_beacon(track, own, context.network())) {
     return Identity::kOther;
   }
   if (identity == Identity::kOwn && confirmed) {

@@ -20,6 +20,9 @@ constexpr Duration kOutage = 2500ms;
 // A reply has reached the stations within 150 km by then.
 constexpr Duration kUsualWay = 500us;
 
+// Where so many aircraft are hidden from the lanes, new ones are worth tracing back.
+constexpr int kFewestHidden = 5;
+
 // A reply that tells something of a Mode S aircraft or of a companion must be this sure.
 constexpr double kTellingGain = 3;
 
@@ -372,11 +375,17 @@ ModeAcTracker::Yield ModeAcTracker::step(const Context& context, const TrackerIn
       now - swept_ >= kOutage) {
     unassociated_.clear();
     pool_ = {};
+    hidden_at_ = now;
   }
   if (now - swept_ >= 1s) {
     swept_ = now;
     table_.sweep(context, surroundings.covers, yield.ended);
     unassociated_.sweep(now);
+    const auto is_hidden = [](const Track& track) {
+      return track.was_reported() && track.is_hidden();
+    };
+    hidden_at_ =
+        std::ranges::count_if(table_.tracks(), is_hidden) >= kFewestHidden ? now : hidden_at_;
   }
 
   std::vector<const Plot*> plots;
@@ -391,7 +400,7 @@ ModeAcTracker::Yield ModeAcTracker::step(const Context& context, const TrackerIn
     }
   }
   std::ranges::stable_sort(plots, {}, &Plot::time);
-  pool_.begin_tick(surroundings.stations, context);
+  pool_.begin_tick(surroundings.stations, now - hidden_at_ < Pool::kMemory, context);
   overflow += pool_.add(input.leftovers, plots, context);
   if (overflow > 0) {
     refusals[Refusal::kOverflow] += overflow;

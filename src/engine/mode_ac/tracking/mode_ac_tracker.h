@@ -32,7 +32,7 @@ class ModeAcTracker {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.swept_, self.searched_until_, self.revision_, self.table_,
+    return std::tie(self.swept_, self.searched_until_, self.hidden_at_, self.revision_, self.table_,
                     self.unassociated_, self.pool_, self.initiator_);
   }
 
@@ -40,7 +40,8 @@ class ModeAcTracker {
   class Step;
 
   WallTime swept_;
-  WallTime searched_until_;     // The send time up to which the prompt links have delivered.
+  WallTime searched_until_;  // The send time up to which the prompt links have delivered.
+  WallTime hidden_at_;       // When aircraft were last hidden from the lanes, or nothing was known.
   std::uint32_t revision_ = 0;  // Of the network description.
   TrackTable table_;
   UnassociatedPlots unassociated_;

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "base/contains.h"
 #include "engine/estimation/describe.h"
 #include "geo/maths.h"
 
@@ -103,8 +104,9 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
   const std::optional<Fix> fix = detection.solve(
       reply.members, position, Height{height_m, 2 * height_sigma_m + offset.sigma_m}, context);
   const Group group = detection.group(reply.members);
-  CodeReading reading = read(reply);
+  CodeReading reading = reply.reading;
   reading.no_altitude = fix && is_no_altitude(reading, reply, *fix, context);
+  note_garbling(reading);
   learn_codes(reading, fix, reply, offset);
 
   clutter_ = detection.clutter;
@@ -132,8 +134,8 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
   }
 }
 
-// Amid clutter the odds flatter a track that is vaguely placed, and a reply that hangs on one
-// station, so those need more (journal/one-model.md).
+// Amid clutter or beside another aircraft, the odds flatter a track that is vaguely placed, and a
+// reply that hangs on one station, so those need more (journal/one-model.md).
 bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& context) const {
   constexpr double kUsualSigmaM = 7;
   constexpr double kCrowdPerS = 240;
@@ -148,28 +150,28 @@ bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& c
   const double doubt =
       (covariance(0, 0) + covariance(1, 1)) / square(kUsualSigmaM) +
       kFragilityGain * maths::log(std::clamp(fragile_m / kUsualFragilityM, 1.0, 40.0));
-  const double thickness = square(detection.clutter.per_s / kCrowdPerS);
+  constexpr double kClose = 0.7;
+  const double thickness = square(detection.clutter.per_s / kCrowdPerS) +
+                           (reply.has_close_neighbour ? kClose : wingman_chance());
   return reply.gain >= kSureGain + doubt * thickness / (1 + thickness);
 }
 
 // What has garbled its replies alike at every station may be a neighbour that nobody tracks.
-CodeReading Track::read(const Assignment& reply) {
+void Track::note_garbling(CodeReading& reading) {
   constexpr float kMostGarbling = 0.1F;
   constexpr float kGain = 0.1F;
 
-  CodeReading reading = reply.reading;
-  const auto has_gained_pulses = [&](const std::optional<CodeFilter::Estimate>& own) {
-    return own && own->heard.code != reading.code && holds(reading.code, own->heard.code);
-  };
-  const auto altitude = codes_.altitude();
-  const bool garbled = reading.variants > 1 || has_gained_pulses(codes_.squawk()) ||
-                       (has_gained_pulses(altitude) && !gillham_altitude_ft(reading.code));
+  const std::array own{codes_.likeliest_squawk(), codes_.likeliest_altitude()};
+  const auto is_held = [&](std::optional<Code> code) { return code && holds(reading.code, *code); };
+  // A legal altitude may be the next step of a climb.
+  const bool garbled =
+      reading.variants > 1 || (!contains(own, reading.code) && std::ranges::any_of(own, is_held) &&
+                               (reading.no_altitude || !gillham_altitude_ft(reading.code)));
   garbled_share_ += kGain * (static_cast<float>(garbled) - garbled_share_);
   if (reading.variants == 1) {
     reading.garbling_chance =
         std::max(reading.garbling_chance, std::min(garbled_share_, kMostGarbling));
   }
-  return reading;
 }
 
 void Track::learn_codes(const CodeReading& reading, const std::optional<Fix>& fix,
@@ -241,8 +243,11 @@ std::optional<Report> Track::describe(const Group& used, Height offset, const Si
   if (altitude && altitude->probability > kStatedAltitude) {
     report.pressure_alt_ft = heights_.pressure_alt_ft(time());
   }
-  if (const auto squawk = codes_.squawk();
-      squawk && squawk->probability > kStated && time() - squawk->heard.time < kSquawkLasts) {
+  // Thick garbling fills every place of a reply, time after time.
+  const bool filled =
+      codes_.likeliest_squawk() == kCodeCount - 1 && clutter_.per_s > 2 * Clutter::kThickPerS;
+  if (const auto squawk = codes_.squawk(); squawk && !filled && squawk->probability > kStated &&
+                                           time() - squawk->heard.time < kSquawkLasts) {
     report.squawk = squawk->heard.code;
     report.squawk_stale = squawk->heard.time <= cadence_.last_report();
   }
@@ -303,6 +308,13 @@ void Track::note_clean(WallTime time) {
   if (const Duration gap = time - std::exchange(clean_at_, time); gap > kBeamPass) {
     clean_gap_s_ += kGain * (static_cast<float>(to_seconds(gap)) - clean_gap_s_);
   }
+}
+
+// On a quiet channel, only a close neighbour garbles reply after reply.
+double Track::wingman_chance() const {
+  constexpr double kLeastChance = 0.002;
+  constexpr double kQuietPerS = 60;
+  return kLeastChance + garbled_share_ / (1 + square(square(clutter_.per_s / kQuietPerS)));
 }
 
 bool Track::is_hidden() const {

@@ -24,6 +24,7 @@ struct Assignment {
   double other_odds = 1;      // For MotionMixture::update().
   double gain = 0;            // For TrackScore::on_reply().
   CodeReading reading;
+  bool has_close_neighbour = false;
 };
 
 // What track-to-track association has found.
@@ -76,6 +77,9 @@ class Track {
   [[nodiscard]] Correlation& correlation() { return correlation_; }
   [[nodiscard]] const Correlation& correlation() const { return correlation_; }
 
+  // That an aircraft which nobody tracks flies in formation with it.
+  [[nodiscard]] double wingman_chance() const;
+
   // For searching the pool.
   [[nodiscard]] SearchGate gate(WallTime from, WallTime to, const Context& context) const;
   [[nodiscard]] WallTime wants_reply_from() const;
@@ -100,7 +104,7 @@ class Track {
  private:
   [[nodiscard]] bool is_sure_of(const Assignment& reply, const Fix& fix,
                                 const Context& context) const;
-  [[nodiscard]] CodeReading read(const Assignment& reply);
+  void note_garbling(CodeReading& reading);
   void learn_codes(const CodeReading& reading, const std::optional<Fix>& fix,
                    const Assignment& reply, Height offset);
   void note_clean(WallTime time);
