@@ -76,6 +76,14 @@ TEST_F(LedgerTest, TrackNumbersAreLowAndRestBeforeReuse) {
   EXPECT_EQ(track_of(9, 62s), 1U);
 }
 
+TEST_F(LedgerTest, ANumberRestsNoLongerBecauseTickTimeWasAhead) {
+  EXPECT_EQ(track_of(7, 0s), 1U);
+  ledger.sweep(kNoon + 1h, ended);
+  ledger.sweep(kNoon + 5s, ended);
+  ledger.sweep(kNoon + 66s, ended);
+  EXPECT_EQ(track_of(8, 66s), 1U);
+}
+
 // Another version of the engine must be able to read these bytes. If this fails, give kLedgerFormat
 // a new version and keep a reader for the old one.
 TEST_F(LedgerTest, TheFormatIsStable) {
