@@ -93,6 +93,18 @@ TEST(Moving, ANodeThatFallsBehindLetsGoAndReportsDoNotWait) {
   run.expect_reports_and_a_sound_history(0);
 }
 
+TEST(Moving, ANodeWhoseResultsAreAlwaysLateIsGivenLess) {
+  Moving run(6, 4);
+  const auto lanes = [&] { return run.status().members.back().lanes; };
+  const std::uint32_t before = lanes();
+  for (const NodeId other : {1, 2, 3}) {
+    run.world.wires.path(4, other).extra_delay += 200ms;
+  }
+  run.world.timeline.run_for(10s);
+  EXPECT_LT(lanes(), before * 3 / 4);
+  EXPECT_EQ(run.status().fewest_live_copies, 2U);
+}
+
 TEST(Moving, ATileThatDiffersIsJudgedByAThirdNodeFromTheLanesPastResults) {
   Moving run(4, 3);
   const engine::TickNumber tick = run.world.witness.last_tick() + 10;

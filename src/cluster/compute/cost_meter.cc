@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
+
+#include "base/contains.h"
 
 namespace wam::cluster {
 namespace {
@@ -11,14 +14,29 @@ constexpr std::size_t kTicksAveraged = 256;
 constexpr std::size_t kFewestTicks = 40;
 // Until a node has done much more work than this in that time, it counts as average.
 constexpr double kPriorUs = 100'000;
+// In each tick. It doubles in 6 s of being late, and halves in a minute, so that it settles where a
+// node is late in one tick of ten.
+constexpr double kHandicapGrows = 1.003;
+constexpr double kHandicapFades = 1.0003;
+constexpr double kMostHandicap = 4;
 
 }  // namespace
 
-void CostMeter::add(std::span<const Ballots::Taken> of_tick) {
+void CostMeter::add(std::span<const Ballots::Taken> of_tick,
+                    std::span<const Ballots::Expected> expected) {
   ticks_ = std::min(ticks_ + 1, kTicksAveraged);
   constexpr double kKept = 1 - 1.0 / kTicksAveraged;
   for (auto& [node, compared] : compared_) {
-    compared = {compared.own_us * kKept, compared.mean_us * kKept};
+    compared = {compared.own_us * kKept, compared.mean_us * kKept,
+                std::max(compared.handicap / kHandicapFades, 1.0)};
+  }
+  for (const Ballots::Expected& node : expected) {
+    const auto in_time = std::ranges::count_if(
+        of_tick, [&](const Ballots::Taken& taken) { return contains(taken.witnesses, node.node); });
+    if (std::cmp_less(4 * in_time, 3 * node.units.count())) {
+      double& handicap = compared_[node.node].handicap;
+      handicap = std::min(handicap * kHandicapGrows, kMostHandicap);
+    }
   }
   for (std::size_t unit = 0; unit < of_tick.size(); ++unit) {
     const Ballots::Taken& taken = of_tick[unit];
@@ -39,7 +57,7 @@ bool CostMeter::has_measured() const { return ticks_ >= kFewestTicks; }
 double CostMeter::slowness_of(NodeId node) const {
   const auto found = compared_.find(node);
   const Compared compared = found != compared_.end() ? found->second : Compared{};
-  return (compared.own_us + kPriorUs) / (compared.mean_us + kPriorUs);
+  return compared.handicap * (compared.own_us + kPriorUs) / (compared.mean_us + kPriorUs);
 }
 
 }  // namespace wam::cluster

@@ -11,17 +11,20 @@ namespace wam::cluster {
 
 class CostMeter {
  public:
-  void add(std::span<const Ballots::Taken> of_tick);  // By unit.
+  // The results of one tick by unit, and the units that each node should have sent.
+  void add(std::span<const Ballots::Taken> of_tick, std::span<const Ballots::Expected> expected);
 
   [[nodiscard]] bool has_measured() const;
   [[nodiscard]] const Costs& costs() const { return costs_; }
   // The time that the node takes, over the mean of its own and its partners' for the same units.
+  // Results that come too late bring no times, so it also rises while many are late.
   [[nodiscard]] double slowness_of(NodeId node) const;
 
  private:
   struct Compared {
     double own_us = 0;
     double mean_us = 0;
+    double handicap = 1;
   };
 
   Costs costs_{};

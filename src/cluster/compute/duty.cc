@@ -37,6 +37,25 @@ void Planner::adopt(Plan plan) {
   pass_on_at_ = mesh_.now() + kPassOnAfter;
 }
 
+void Planner::on_results(std::span<const Ballots::Taken> of_tick) {
+  boost::container::small_vector<Ballots::Expected, 24> expected;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    const EngineNews& news = peer.news.engine;
+    if (!peer.responsive || news.computed == 0) {
+      settled_in_.erase(peer.id());
+    } else if (settled_in_.contains(peer.id())) {
+      expected.push_back({peer.id(), units_for(plan_, peer.id())});
+    } else if (news.live.any() && news.live == news.wanted) {
+      settled_in_.insert(peer.id());
+    }
+  }
+  // A publisher that is catching up takes whichever copy's results it has fetched first.
+  if (!mesh_.mine().engine.publishing_live) {
+    expected.clear();
+  }
+  meter_.add(of_tick, {expected.data(), expected.size()});
+}
+
 // The voter that knows most: one that publishes has the costs, and one that hears more nodes can
 // better tell who is gone.
 bool Planner::is_mine_to_make() const {

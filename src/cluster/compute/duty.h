@@ -5,6 +5,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <span>
 
 #include "cluster/compute/cost_meter.h"
 #include "cluster/peers/mesh.h"
@@ -24,7 +26,7 @@ class Planner {
   explicit Planner(Mesh& mesh) : mesh_(mesh) {}
 
   void on_plan(const Plan& plan);
-  [[nodiscard]] CostMeter& costs() { return meter_; }
+  void on_results(std::span<const Ballots::Taken> of_tick);
   void review();
   [[nodiscard]] Duty duty() const;
 
@@ -37,6 +39,7 @@ class Planner {
   Mesh& mesh_;
   Plan plan_;
   CostMeter meter_;
+  std::set<NodeId> settled_in_;  // They have run all their units since they came within reach.
   SteadyTime revise_at_;
   SteadyTime even_out_at_;
   SteadyTime pass_on_at_;

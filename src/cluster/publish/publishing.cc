@@ -126,7 +126,7 @@ void Publishing::hand_over(const CutLog& log) {
 
 void Publishing::note_results(const Step& step) {
   if (step.basis->cut->tick.shedding != engine::Shedding::kReports) {
-    planner_.costs().add(step.results);
+    planner_.on_results(step.results);
   }
   const auto alone = std::ranges::count_if(
       step.results, [](const Ballots::Taken& taken) { return taken.witnesses.size() < 2; });
