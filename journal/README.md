@@ -42,6 +42,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Lanes by hash against lanes by geography](lanes-by-hash-or-geography.md)
 - [How many copies of a lane, and whether to wait for both](lane-copies.md)
 - [One way to start computing](catching-up.md)
+- [Moving work in small pieces](moving-work.md)
 - [A crash in the engine](crash-containment.md)
 - [Links between nodes](node-links.md)
 - [Blocks sorted by lane](sorted-blocks.md)

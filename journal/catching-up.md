@@ -4,6 +4,8 @@
 lane moves, a third opinion is needed, and a node becomes a voter. After a power loss on all machines,
 there must also be one tick for which the state of every stage exists somewhere.
 
+A unit that runs elsewhere is [now copied from there](moving-work.md). The checkpoint serves the other cases.
+
 ## Options
 
 These were weighed on paper; only the last was built.

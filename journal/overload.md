@@ -107,7 +107,7 @@ returns, with their true times, and as old as the outage was long. Skipping them
 
 ## A vote passes on at ten million a second
 
-**Open.** On 24 separate machines of 4 cores under `headroom` (10.8M/s, seed 20140, commit e82e5d9), a voter was killed 3 s
+[Since mended](moving-work.md). On 24 separate machines of 4 cores under `headroom` (10.8M/s, seed 20140, commit e82e5d9), a voter was killed 3 s
 before the load began. Both runs went the same way, and delivered 13% and 6%:
 
 | second | what happened |
@@ -127,7 +127,7 @@ move, and more nodes fetch. At beaac69, 22 machines held this load with one down
 At 1.5M/s it does not happen: twelve nodes on one machine, with a voter down, delivered 99.95% (`bench/live_cluster.py --scenario continent
 --nodes 12 --down --seconds 35 --seed 22020`).
 
-No remedy has been tried. The options are to leave the new voter its lanes, to move them one at a time, to fetch only the lane's state and the
+The options were to leave the new voter its lanes, to move them one at a time, to fetch only the lane's state and the
 clocks, or to fetch from the lane's other copy.
 
 The same campaign showed that six machines hold less than 0.1.0 did: 95% at 3.0M/s, where it gave over 99% on other seeds. They shed from
