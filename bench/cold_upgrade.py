@@ -47,7 +47,8 @@ def upgrade(options: argparse.Namespace, folder: Path, cluster: LocalCluster) ->
     cluster.wam = options.next
     for name, path in cluster.folders.items():
         if not options.unprepared:
-            harness.run(options.next, "prepare-upgrade", path, "--old", options.wam)
+            named = cluster.folders.values() if options.nodes > 3 else [path]
+            harness.run(options.next, "prepare-upgrade", *named, "--old", options.wam)
         shutil.copytree(path, folder / "kept" / name)
     for name in cluster.folders:
         cluster.restart(name)
