@@ -50,8 +50,8 @@ if(NOT WAM_SANITIZE)
   planted_bug(start_an_epoch_without_all_voters cluster/consensus/epoch_keeper.cc stale-majority
               "differs|${lost}")
   planted_bug(take_the_founders_from_the_settings cluster/consensus/epoch_keeper.cc
-              retire-and-lose-a-disk "differs|${lost}" 5)
+              retire-and-lose-a-disk "differs|history went on|${lost}" 5)
   planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc power-loss-in-a-founding
-              "differs|other results|no recovery|${lost}")
+              "differs|history went on|other results|no recovery|${lost}")
   planted_bug(publish_a_lane_without_comparing cluster/compute/ballots.cc wrong-copy differs)
 endif()

@@ -43,6 +43,8 @@ struct Fault {
   bool only_alone = false;  // The promises do not cover it together with another.
 };
 
+void retire(const Strike& s);  // The victim, with no node added in its place.
+
 [[nodiscard]] std::span<const Fault> operator_faults();
 [[nodiscard]] std::span<const Fault> voter_faults();
 [[nodiscard]] std::span<const Fault> catalogue();  // Those too.

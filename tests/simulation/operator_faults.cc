@@ -35,24 +35,6 @@ void add_node(const Strike& s) {
   add_node_then(s, [] {});
 }
 
-// Two of the first nodes stay, for an agent that has yet to hear of the others.
-void retire(const Strike& s) {
-  const Settings& first = s.world.first_settings;
-  if (first.member(s.victim.id) != nullptr) {
-    if (s.world.retired.size() + 2 >= first.members.size() && !s.victim.gone_for_good) {
-      return;
-    }
-    s.world.retired.insert(s.victim.id);
-  }
-  const auto edit = [id = s.victim.id](Settings& settings) {
-    const auto found = std::ranges::find(settings.members, id, &recording::Member::id);
-    if (found != settings.members.end()) {
-      found->leaving = true;
-    }
-  };
-  s.outsiders.operators.emplace_back(s.world, edit, [] {});
-}
-
 void retire_node(const Strike& s) {
   add_node_then(s, [s] { retire(s); });
 }
@@ -155,6 +137,24 @@ constexpr std::array kOperatorFaults = std::to_array<Fault>({
 });
 
 }  // namespace
+
+// Two of the first nodes stay, for an agent that has yet to hear of the others.
+void retire(const Strike& s) {
+  const Settings& first = s.world.first_settings;
+  if (first.member(s.victim.id) != nullptr) {
+    if (s.world.retired.size() + 2 >= first.members.size() && !s.victim.gone_for_good) {
+      return;
+    }
+    s.world.retired.insert(s.victim.id);
+  }
+  const auto edit = [id = s.victim.id](Settings& settings) {
+    const auto found = std::ranges::find(settings.members, id, &recording::Member::id);
+    if (found != settings.members.end()) {
+      found->leaving = true;
+    }
+  };
+  s.outsiders.operators.emplace_back(s.world, edit, [] {});
+}
 
 std::span<const Fault> operator_faults() { return kOperatorFaults; }
 

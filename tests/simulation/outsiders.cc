@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "process.h"
 #include "sky.h"
 #include "station/gateway_plan.h"
 
@@ -20,6 +21,18 @@ std::vector<recording::Member> in_some_order(World& world) {
     std::swap(members[left - 1], members[world.timeline.chance.below(left)]);
   }
   return members;
+}
+
+// Until then a loss of power may undo them, and a real command would not have returned.
+bool are_settled(World& world, const recording::Settings& settings) {
+  return std::ranges::any_of(world.members(), [&](NodeId member) {
+    const Process* process = world.process(member);
+    if (process == nullptr || process->node().settings().since != settings.since) {
+      return false;
+    }
+    const recording::Position settled = process->node().status().settled;
+    return settled.epoch == settings.since.epoch && settled.tick >= settings.since.tick;
+  });
 }
 
 }  // namespace
@@ -170,7 +183,9 @@ SteadyTime Operator::poll() {
   recording::Settings edited = present;
   edit_(edited);
   if (done_ && edited == present) {
-    std::exchange(done_, nullptr)();
+    if (are_settled(world_, present)) {
+      std::exchange(done_, nullptr)();
+    }
   } else if (done_) {
     const recording::Member node = world_.timeline.chance.one_of(present.members);
     line_ = {node.id, false};

@@ -1,5 +1,7 @@
 // Faults that strike while the voters change, or while they found an epoch.
 #include <array>
+#include <set>
+#include <string>
 
 #include "faults.h"
 #include "process.h"
@@ -7,7 +9,7 @@
 namespace wam::simulation {
 namespace {
 
-constexpr Duration kStalledSync = 2s;
+constexpr Duration kStalledSync = 1200ms;  // Too slow for a vote that is in step.
 
 void restart_after(const Strike& s, Machine& machine, Duration delay) {
   s.after(delay, [&machine] { machine.start(); });
@@ -38,13 +40,23 @@ void retire_and_fail(const Strike& s) {
 
 // The newest ticks are on the disk that is lost and on that of the leaver, which returns last.
 void retire_and_lose_a_disk(const Strike& s) {
-  const Duration crash = s.chance().between(0s, 8s);
+  const Duration crash = s.chance().between(0s, 12s);
+  std::set<std::string> zones_left;
+  for (const recording::Member& member : s.world.settings().members) {
+    if (member.id != s.victim.id && !member.leaving) {
+      zones_left.insert(member.zone);
+    }
+  }
+  if (s.world.single_fault && zones_left.size() >= recording::kVoters) {
+    retire(s);  // A node that was added first would have a quick disk.
+  } else {
+    s.also("retire-node", s.victim, s.length);
+  }
   for (const auto& [id, machine] : s.world.machines) {
-    if (id != s.victim.id && id != s.other.id && s.chance().percent(80)) {
+    if (id != s.victim.id && id != s.other.id && s.chance().percent(90)) {
       stall_syncs(s, *machine, crash);
     }
   }
-  s.also("retire-node", s.victim, s.length);
   s.after(crash, [s] {
     for (const auto& [id, machine] : s.world.machines) {
       machine->lose_power();
