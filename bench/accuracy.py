@@ -24,6 +24,18 @@ SCENARIOS = (
     "transponder-faults"
 ).split()
 
+# Every run that has shown a second target, with any version. Some took minutes to: see --seconds.
+KNOWN = [
+    "peak-corridor:104,604",
+    "corridor-half:312,702,703,9010",
+    "corridor-all:1308,9001,61102",
+    "bad-weather:702,711",
+    "dense-radio:505,9001",
+    f"{Path(__file__).parent}/scenarios/dense-900.toml:512,705",
+    "transponder-faults:1,31004,31010,32004,32009",
+    "ordinary-day:1",
+]
+
 FALSEHOODS = {
     "second targets": "false_second_target",
     "of no aircraft": "false_no_aircraft",
@@ -147,6 +159,9 @@ def parse_options() -> argparse.Namespace:
         default=SCENARIOS,
         help="names or files; NAME:7,12 runs just those seeds",
     )
+    parser.add_argument(
+        "--known", action="store_true", help="run the seeds that once gave a second target"
+    )
     parser.add_argument("--seeds", type=int, default=10, help="how many, counting up from --seed")
     parser.add_argument(
         "--jobs",
@@ -168,7 +183,7 @@ def parse_options() -> argparse.Namespace:
 def plan_runs(options: argparse.Namespace) -> list[tuple[str, int]]:
     usual = range(options.seed, options.seed + max(options.seeds, 1))
     runs = []
-    for scenario in options.scenarios:
+    for scenario in KNOWN if options.known else options.scenarios:
         if chosen := re.fullmatch(r"(.+):(\d+(?:,\d+)*)", scenario):
             runs += [(chosen[1], int(seed)) for seed in chosen[2].split(",")]
         else:

@@ -11,7 +11,7 @@
 
 namespace wam::engine {
 
-// More stations than this add little to a position, and cost the publisher's time.
+// More stations than this add little to a position, and cost the tracker's time.
 constexpr std::size_t kMostHearings = 12;
 
 struct Hearing {
@@ -31,7 +31,7 @@ enum class Trust : std::uint8_t {
 };
 
 // One reply of an unknown aircraft. Its lane cannot know how high that aircraft is, which the
-// position depends on, so the arrival times go with it and the publisher solves them again.
+// position depends on, so the arrival times go with it and the tracker solves them again.
 struct Plot {
   WallTime time;  // When it was sent.
   Eigen::Vector3f position_ecef_m = Eigen::Vector3f::Zero();

@@ -78,7 +78,7 @@ std::span<const ReplyHypothesis> Degarbler::find(const SearchGate& gate,
   return replies_;
 }
 
-// Looks for a reply that holds the first of `gated`. It may replace the last reply.
+// Looks for a reply that holds the first of `gated`. It may replace the last hypothesis.
 void Degarbler::examine(std::span<const Gated> gated, const Reading& reading,
                         const SearchGate& gate) {
   Cues cues{.first_odds = gated_.first_odds(gated.front(), reading)};

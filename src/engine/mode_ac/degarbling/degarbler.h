@@ -2,7 +2,7 @@
 //
 // Where replies overlap, most receptions gain pulses and so go to other lanes, but their times stay
 // true. Given where the aircraft is, each reception implies a send time, and those of one reply
-// agree. A reply carries the odds that it is such a reply, against the clutter around it.
+// agree. A hypothesis carries the odds that it is such a reply, against the clutter around it.
 #pragma once
 
 #include <boost/container/static_vector.hpp>

@@ -166,8 +166,9 @@ void GatedReceptions::list_at(std::size_t number, const SearchGate& gate) {
   free_count_ += end_row - view.first_row - claimed;
 }
 
-// Most gated imply a send time that no other does. Counting them in bins shows which, for much less
-// than sorting them all would cost. The sums of three bins are taken side by side, in one word.
+// Most receptions imply a send time that no other does. Counting them in bins shows which, for much
+// less than sorting them all would cost. The sums of three bins are taken side by side, in one
+// word.
 std::span<const Gated> GatedReceptions::clustered() {
   constexpr std::uint64_t kFourSetsTopBit = 0x7C7C7C;
   constexpr std::uint64_t kTopBits = 0x808080;

@@ -75,7 +75,7 @@ class GatedReceptions {
     double variance_m2 = 0;  // Besides that of a reception.
     double path_m = 0;
     double doppler = 1;
-    std::size_t end = 0;  // Of its gated.
+    std::size_t end = 0;  // Of its receptions in `gated_`.
   };
 
   // The rows of one station that the last gate there could use. Most gates of a tick are alike.

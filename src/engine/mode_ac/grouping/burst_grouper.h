@@ -3,7 +3,7 @@
 // Known sources claim their receptions first, which is cheap however dense the burst. The rest are
 // searched blind, within a budget. A group stands only if receptions of different replies were
 // unlikely to agree as well, judged by how crowded the burst is and how many choices were tried.
-// Groups of four are left to the publisher, whose tracks can test them.
+// Groups of four are left to the tiles, whose tracks can test them.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // The Mode A/C half of a lane: turns the receptions of its codes into anonymous plots, which the
-// publisher tracks. docs/mode-ac.md gives the method. A plain value that serial.h can encode.
+// tiles track. docs/mode-ac.md gives the method. A plain value that serial.h can encode.
 #pragma once
 
 #include <span>

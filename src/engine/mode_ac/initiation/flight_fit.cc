@@ -92,7 +92,7 @@ void FlightFit::learn(ExpectedCode code) {
     return;
   }
   read_.push_back(code.code);
-  // It takes the place of its traffic's code of that kind.
+  // It takes the place of its neighbours' code of that kind.
   codes_.erase(std::remove_if(codes_.begin(), codes_.end(),
                               [&](ExpectedCode other) {
                                 return other.code == code.code ||

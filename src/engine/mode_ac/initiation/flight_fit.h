@@ -49,7 +49,7 @@ class FlightFit {
   Kinematics::Vector prior_information_;
   Kinematics motion_;  // At the epoch.
   std::vector<Reply> replies_;
-  ExpectedCodes codes_;  // Its traffic's, and those read from it.
+  ExpectedCodes codes_;  // Its neighbours', and those read from it.
   boost::container::static_vector<Code, 2> read_;
   DetectionRates rates_;
 };

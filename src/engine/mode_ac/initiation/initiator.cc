@@ -18,13 +18,12 @@ using maths::square;
 constexpr double kFirstScore = -5;
 constexpr double kFittedScore = -8;
 constexpr double kSeedScore = -2;
-constexpr std::size_t kFewestOfLoneSeed = 6;
 // A proposal that ends below this is not worth following.
 constexpr double kLeastScore = 3;
 
 // With no new aircraft, searching may take a thousandth of a core in each tile.
 constexpr std::int64_t kIncome = 4'000;
-constexpr std::int64_t kReward = 2'000'000;
+constexpr std::int64_t kReward = 3'000'000;
 constexpr std::int64_t kFirstSavings = 8'000'000;
 constexpr std::int64_t kMostSavings = 200'000'000;
 constexpr std::int64_t kMostInTick = 4'000'000;
@@ -95,7 +94,7 @@ std::optional<Discovery> follow_up(const Plot& seed, WallTime until, std::int64_
   until = std::max(until, seed.time + kDeadTime);
   std::optional<Discovery> found =
       flight ? fly_along(*flight, kFittedScore, until, degarbler, scene) : std::nullopt;
-  if (!found && seed.firm() && seed.hearings.size() >= kFewestOfLoneSeed) {
+  if (!found && seed.firm() && seed.hearings.size() > kFewestArrivals) {
     // Its later passes may bear it out.
     found = fly_along(FlightFit(seed, traffic, scene.context), kSeedScore, until, degarbler, scene);
   }

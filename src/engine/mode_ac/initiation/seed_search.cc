@@ -27,10 +27,10 @@ constexpr double kLeastHeightM2 = -square(1500);
 constexpr double kBusyInflowPerS = 40;
 constexpr std::size_t kFewestInBurst = 3;
 
-// A reception this far from the prediction gives half a vote. A place needs two stations that check
-// it, besides the three that gave it.
+// A reception this far from the prediction gives half a vote. A place needs more than one station
+// to check it, besides the three that gave it.
 constexpr double kHalfVoteM = 30;
-constexpr double kLeastVotes = 4.5;
+constexpr double kLeastVotes = 4;
 constexpr std::size_t kFewestPartners = 5;
 
 // In units of the budget.

@@ -11,8 +11,8 @@ namespace {
 // A Mode S transponder squitters every second, so by then it would have shown itself.
 constexpr Duration kShortestTrace = 1500ms;
 
-// The figures from here on are from journal/garbled-replies.md. Evidence is the natural logarithm
-// of the odds, and the passes are besides the seed's.
+// A flight need only be worth following, since its track's score decides. Evidence is the natural
+// logarithm of the odds, and the passes are besides the seed's.
 constexpr double kFewestPasses = 1;
 constexpr double kLeastEvidence = 8;
 constexpr double kMostTries = 20;

@@ -29,7 +29,6 @@ constexpr double kStatedAltitude = 0.99;
 constexpr Duration kSquawkLasts = 8s;
 
 constexpr double kKnownVelocityMPerS = 12;
-constexpr double kKnownClimbMPerS = 3;
 
 std::int32_t centimetres(double metres) {
   return static_cast<std::int32_t>(std::lround(100 * metres));
@@ -147,13 +146,15 @@ bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& c
   const double fragile_m =
       fragility_m(timings_of(detection.group(reply.members), detection.sent, std::nullopt, context),
                   fix, Height{fix.height.value_m, std::sqrt(covariance(2, 2))});
-  const double doubt =
-      (covariance(0, 0) + covariance(1, 1)) / square(kUsualSigmaM) +
+  const double place_doubt = (covariance(0, 0) + covariance(1, 1)) / square(kUsualSigmaM);
+  const double reply_doubt =
       kFragilityGain * maths::log(std::clamp(fragile_m / kUsualFragilityM, 1.0, 40.0));
   constexpr double kClose = 0.7;
   const double thickness = square(detection.clutter.per_s / kCrowdPerS) +
                            (reply.has_close_neighbour ? kClose : wingman_chance());
-  return reply.gain >= kSureGain + doubt * thickness / (1 + thickness);
+  const double weight = thickness / (1 + thickness);
+  return reply.gain >= kSureGain + weight * reply_doubt &&
+         score_.gain_of_pass() >= kSureGain + weight * place_doubt;
 }
 
 // What has garbled its replies alike at every station may be a neighbour that nobody tracks.
@@ -318,7 +319,7 @@ double Track::wingman_chance() const {
 }
 
 bool Track::is_hidden() const {
-  constexpr double kLeastCleanShare = 0.35;
+  constexpr double kLeastCleanShare = 0.5;
   return clutter_.worth_searching() && clean_share_ < kLeastCleanShare;
 }
 

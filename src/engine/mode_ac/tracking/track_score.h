@@ -12,7 +12,7 @@ namespace wam::engine {
 class TrackScore {
  public:
   // A track is reported from the first and ends below the second.
-  static constexpr double kConfirming = 10;
+  static constexpr double kConfirming = 9;
   static constexpr double kEnding = -4;
 
   TrackScore() = default;  // Only to be loaded into.
@@ -25,6 +25,7 @@ class TrackScore {
   // It falls in silence, by how seldom this aircraft is silent for so long.
   [[nodiscard]] double at(WallTime time) const;
   [[nodiscard]] double probability(WallTime time) const;
+  [[nodiscard]] double gain_of_pass() const { return gain_; }
   [[nodiscard]] double before_pass() const { return before_; }  // Of its last reply.
 
   template <class Self>
