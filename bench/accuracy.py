@@ -26,6 +26,7 @@ SCENARIOS = (
 
 # Every run that has shown a second target, with any version. Some took minutes to: see --seconds.
 KNOWN = [
+    "peak:104",
     "peak-corridor:104,604",
     "corridor-half:312,702,703,9010",
     "corridor-all:1308,9001,61102",

@@ -1,0 +1,90 @@
+# One model for Mode A/C tracking
+
+**Problem.** The tracker of 0.2.0 decided by 11 veto rules, four credit rules and four caps on the odds, and judged a
+track by seven measures. [Each batch of long runs](second-targets.md) found a new kind of second target, and each got a
+new rule. Its safeguards hung on a flag, "amid garbling", that lapsed under overload and with dense radio. On the new
+scenarios it showed beacons as aircraft, and with faulty transponders it gave 166 to 384 reports under a second target
+in each of ten runs.
+
+**Choice.** [Four likelihood ratios](../docs/mode-ac.md): a contest for each reply, one track score, track-to-track
+association, and weighted code hypotheses (e66596f). The old tracker is last in f0f47aa.
+
+The score is Sittler's and Blackman's, with the survival term of a Bernoulli filter. I did not build full
+multiple-hypothesis tracking over several passes. Assignment is greedy, the surest first, and what is deferred lives in
+each track's Gaussian sum. So that choice is by reasoning and not by a trial: the wrong reports that I traced were wrong
+ranges within one track, and seldom two tracks that had swapped.
+
+| tracking, initiation and search, without tests | before | after |
+|---|---|---|
+| measures of a track | 7 | 1, and the doubt of a report |
+| rules that override them | 19 | 6: least age, beacon, sum of codes, 7777 in thick clutter, no report from a fitted flight, parting from a Mode S aircraft |
+| safeguards that a mode turned off | 7 | 0 |
+| motion filters in a track | 2 | 1 |
+| lines | 6,350 | 6,300 |
+| named constants, by `grep` | 275 | 310 |
+
+**The constants did not fall.** More of them are now chances and rates of the world, but they were set by eye.
+
+## Trials
+
+I tuned on `wam sim`, cut down to the corridor and 200 other aircraft, on its worst maps (`corridor-all` 4, 311, 21003
+and 21006; `corridor-half` 312 and 21003), and labelled every update by the truth. The second world was mostly a judge,
+but its `corridor_one_pulse` shaped three changes. One map moves by a point or two with any change. None of the trials
+was committed.
+
+| finding | change | effect |
+|---|---|---|
+| With a fixed 1 in 10 for code 7000 and 1 in 50 for a level, ghosts gained 3 to 5 at each pass in a corridor where most aircraft share those. | An unknown aircraft's codes are as common as in the tile's tracks. | With a first limit on vagueness, p99.9 on map 311 fell from 341 m to 153 m. |
+| Mixed groups of 200 aircraft on one code and pulse fitted seven stations. | A plot's receptions are worth only the spacing of its burst. | False reports in `corridor_one_pulse` fell from 38 to 0. |
+| Over half of the true seeds could not be traced back. | A seed may become a tentative track alone. | Maps 311 and 21003: 83 to 89%, and 75 to 80%. |
+| Sixty times the income for initiation. | None. | Nothing on three maps, and 4 points on 21003 for twice the CPU. |
+| A pass's later replies count to the power 0.7, not 0.4. | None: a repeated wrong reception is then not lived down. | About 1 point. |
+| A plot with an unexpected code also goes to initiation. | None: one reply then fed two tracks. | 0.6 points on the ordinary day, and a second target at `peak`. |
+| Tracks hopped between the members of a formation. | A track that is garbled on a quiet channel may have an unknown wingman, and reports beside a neighbour need more. | Five ordinary days, cut down: 22 false reports to 3, for 2.1 points. |
+| The timing's verdict on an altitude, counted once at first sight, was never lived down. | It replaces the last verdict. | |
+| An altitude's chance of staying level was 0.76 a pass, so a lone altitude became the squawk in time. | It is 1. | With two smaller causes, wrong squawks in `corridor_one_pulse` fell from 14% to 0. |
+
+## What tells a false report
+
+I expected the score to. It does not, on maps where a cluster of stations gives a bearing and one far station the range.
+A ghost there has a real aircraft's bearing and codes, and only its range is chance. Of 158,000 labelled updates with a
+score over 7, 1,432 were over 120 m off and 763 were of no reply. A greedy logistic regression chose:
+
+| to predict | first | second | adds little |
+|---|---|---|---|
+| over 120 m off | the spread of the track's Gaussian sum | the reply's fragility (what leaving out its key station adds to the error) | gain, score, stations, age |
+| of no reply | the same spread | fragility | gain, somewhat |
+
+Keeping the 85% with the least spread let 2 far ones through. A rule mostly on the gain, at the same share, let 81. So a
+report needs more gain with the square of the spread and the logarithm of the fragility, weighted by the clutter, since
+poor geometry on a quiet channel is harmless.
+
+**The price** is more than the one point that was allowed. That test and the rule against reporting from a fitted flight
+together cost 2 to 6 points on the worst maps, which is about all that the new initiation had gained.
+
+## Dense radio
+
+Handing over the leftovers of a share of the stations, on two cut-down runs of 40 s, before the savings below:
+
+| share | Mode A/C delivered | CPU s |
+|---|---|---|
+| none (kept) | 77.9%, 83.2% | 12, 11 |
+| a quarter | 78.9%, 89.0% | 18, 18 |
+| half | 82.2%, 93.2% | 21, 27 |
+| all | 89.8%, 95.8% | 33, 38 |
+
+Even all of them do not reach 99.5%, and the cluster could not hold ten million receptions a second with them. A lane
+sees only its own codes, so it cannot tell which stations' leftovers are needed. A way for tiles to ask is the next step.
+
+## Cost
+
+The first version took 21 s for 25 s of a tenth of the busy continent, with its corridor, on a loaded machine.
+
+| change | tracker s |
+|---|---|
+| initiation earns only from targets that the lanes could not have found; plain Mode S plots skip the contest | 17 |
+| a Mode S aircraft is followed in the pool only after a gap of 3.5 s, not 2.5 s; a smaller income | 6 |
+
+Mode A/C delivered fell from 99.1% to 96.4% there (0.2.0: 95.9%). Searching four times a second in place of every tick
+lost 5 points and cost more. Resting after a good pass saved nothing that I could measure. What is left is the listing of receptions for
+each hidden track at each tick, which learning the radars' turns would cut.
