@@ -160,6 +160,10 @@ std::vector<engine::Publication> Recording::read_publications(std::uint64_t seq,
   return parts_->reports.read_from_seq(seq, limit);
 }
 
+std::optional<engine::Publication> Recording::publication_before(std::uint64_t seq) const {
+  return parts_->reports.read_before_seq(seq);
+}
+
 void Recording::save_settings(const Settings& settings) {
   const std::scoped_lock saving(parts_->saving_settings);
   replace_file(parts_->files, parts_->folder / kSettingsFile, kSettingsFormat,

@@ -66,6 +66,8 @@ class Recording {
   // Up to `limit` publications of consecutive ticks, from the one that holds report `seq`.
   [[nodiscard]] std::vector<engine::Publication> read_publications(std::uint64_t seq,
                                                                    std::size_t limit) const;
+  // The newest whose first seq is below `seq`.
+  [[nodiscard]] std::optional<engine::Publication> publication_before(std::uint64_t seq) const;
 
   void save_settings(const Settings& settings);  // Synced on return.
   [[nodiscard]] std::optional<Settings> settings() const;

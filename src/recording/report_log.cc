@@ -82,6 +82,18 @@ std::vector<engine::Publication> ReportLog::read_from_seq(std::uint64_t seq,
   return publications;
 }
 
+std::optional<engine::Publication> ReportLog::read_before_seq(std::uint64_t seq) const {
+  const auto is_before = [&](const Key& key) { return key.first_seq < seq; };
+  TickNumber last = 0;
+  for (const Span span : index_.spans_around(is_before)) {
+    index_.each(span, [&](const Key& key, const StoredBody&) {
+      last = is_before(key) ? std::max(last, key.tick) : last;
+    });
+  }
+  std::vector<engine::Publication> found = read(last, last);
+  return found.empty() ? std::nullopt : std::optional(std::move(found.front()));
+}
+
 std::optional<engine::Tick> ReportLog::last() const {
   const std::vector<Span> spans = files_.spans();
   for (const Span span : std::views::reverse(spans)) {

@@ -11,6 +11,10 @@
 
 namespace wam::recording {
 
+// Before the switch of an upgrade with a stop: half a second that was not yet stored, the start of
+// the nodes, and a whole warm-up of 15 s.
+constexpr TickNumber kMostUnstoredTicks = 20s / engine::kTickLength;
+
 class ReportLog {
  public:
   ReportLog(FileSystem& files, const Path& data_folder);
@@ -22,6 +26,8 @@ class ReportLog {
   // Up to `limit` of consecutive ticks, from the one that holds report `seq`.
   [[nodiscard]] std::vector<engine::Publication> read_from_seq(std::uint64_t seq,
                                                                std::size_t limit) const;
+  // The newest whose first seq is below `seq`.
+  [[nodiscard]] std::optional<engine::Publication> read_before_seq(std::uint64_t seq) const;
   // Those with a publication whose checksum holds, rising.
   [[nodiscard]] std::vector<TickNumber> sound_ticks(TickNumber first, TickNumber last) const;
   [[nodiscard]] std::optional<engine::Tick> last() const;

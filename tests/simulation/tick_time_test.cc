@@ -55,7 +55,7 @@ TEST(TickTime, NewClusterThatStartedAheadReportsSoonAfterStationsConnect) {
 }
 
 // The newest report is then known only from the disks.
-TEST(TickTime, HistoryThatIsAheadComesBackAfterARestartAndIsFoundByTime) {
+void come_back_after_a_restart(bool with_next_engine) {
   World world(2, 3);
   Outsiders outsiders{world};
   world.timeline.run_for(8s);
@@ -68,12 +68,17 @@ TEST(TickTime, HistoryThatIsAheadComesBackAfterARestartAndIsFoundByTime) {
   for (const auto& [id, machine] : world.machines) {
     machine->kill();
     machine->wall_clock_error = 0s;
+    machine->engine_version += with_next_engine ? 1 : 0;
     machine->start();
   }
-  world.timeline.run_for(5s);
+  world.witness.seq_may_leap = with_next_engine;
+  world.timeline.run_for(with_next_engine ? 20s : 5s);
   ASSERT_GT(tick_time_error(world), 59min);
   cut_off_stations(world, -1);
   ASSERT_TRUE(reports_come_within(world, outsiders, 15s)) << world.timeline.story();
+  if (with_next_engine) {
+    return;  // The audit divides history between the engines by time.
+  }
   const engine::Tick after = world.witness.ticks().rbegin()->second.publication.tick;
   stop_and_audit(world);
 
@@ -82,6 +87,12 @@ TEST(TickTime, HistoryThatIsAheadComesBackAfterARestartAndIsFoundByTime) {
   EXPECT_EQ(history.ticks_of({before.time, {}}, 1).first, before.number);
   EXPECT_EQ(history.ticks_of({after.time, {}}, 1).first, after.number);
 }
+
+TEST(TickTime, HistoryThatIsAheadComesBackAfterARestartAndIsFoundByTime) {
+  come_back_after_a_restart(false);
+}
+
+TEST(TickTime, HistoryThatIsAheadComesBackAfterAnUpgrade) { come_back_after_a_restart(true); }
 
 TEST(TickTime, NodesThatShareAWrongClockDoNotDrawItAwayFromTheStations) {
   for (const Duration error : {Duration(1h), Duration(-1h)}) {

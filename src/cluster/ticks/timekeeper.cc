@@ -1,9 +1,38 @@
 #include "cluster/ticks/timekeeper.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
+#include "recording/report_log.h"
+
 namespace wam::cluster {
+namespace {
+
+// Zero if there never was one, and none if the disk cannot show which it was.
+std::optional<WallTime> time_of_report_before(std::uint64_t seq,
+                                              const recording::Recording& recording) {
+  while (seq > 1) {
+    const std::optional<engine::Publication> last = recording.publication_before(seq);
+    if (!last) {
+      return std::nullopt;
+    }
+    const TickNumber tick = last->tick.number;
+    // Either `seq` leapt at an upgrade, or some reports are missing here.
+    if (last->first_seq + last->reports.size() != seq &&
+        std::ranges::none_of(recording.read_cuts(tick + 1, tick + recording::kMostUnstoredTicks),
+                             &recording::Cut::switches_engine)) {
+      return std::nullopt;
+    }
+    if (!last->reports.empty()) {
+      return last->tick.time;
+    }
+    seq = last->first_seq;
+  }
+  return WallTime{};
+}
+
+}  // namespace
 
 void Timekeeper::on_publication(const engine::Publication& publication) {
   if (!publication.reports.empty()) {
@@ -46,9 +75,8 @@ void Timekeeper::look_up_newest_report() {
   looking_ = true;
   jobs_.read(
       Queue::kReads,
-      [seq = next_seq_ - 1](const recording::Recording& recording) {
-        const auto found = recording.read_publications(seq, 1);
-        return found.empty() ? std::nullopt : std::optional(found.front().tick.time);
+      [seq = next_seq_](const recording::Recording& recording) {
+        return time_of_report_before(seq, recording);
       },
       [this, next_seq = next_seq_](std::optional<WallTime> time) {
         looking_ = false;

@@ -169,8 +169,6 @@ class Orders {
 }  // namespace
 
 TickNumber pass_over_upgrade(History& history, TickNumber first) {
-  // Half a second that was not yet stored, the start of the nodes, and a whole warm-up of 15 s.
-  constexpr TickNumber kMostUnstoredTicks = 20s / engine::kTickLength;
   const std::vector<Cut> cuts = history.available_cuts(first, first + kMostUnstoredTicks);
   const auto to = std::ranges::find_if(cuts, &Cut::switches_engine);
   if (to == cuts.end() || to->tick.number == first ||
