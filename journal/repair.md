@@ -82,4 +82,5 @@ A fixed lower rate was not built. It would make a refill of 30 days take weeks o
 - A returning node with old settings could apply a retention that had since been lengthened. Deleting
   therefore takes proposals from most voters, made under the same retention.
 - Every node then also adopted any floor that a peer said it had reached. One false message, in a test, deleted every cut on all three nodes
-  within 10 s. Floors now come from cuts. That alone would only move the trust to the proposer, so each node also bounds them by its own count of ticks.
+  within 10 s. Floors now come from cuts. That alone would only move the trust to the proposer, so each node also bounds them by its own count of ticks. A false floor in a cut would still have ended repair for good,
+  with the all-clear on. It is now taken back once every member has shown that it has neither reached nor proposed it.

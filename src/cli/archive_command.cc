@@ -1,14 +1,18 @@
 // wam archive: copies closed hours from data folders to a folder that replays by itself.
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <memory>
 
 #include "cli/history_options.h"
 #include "commands.h"
+#include "net/loop.h"
 #include "recording/history/archive.h"
 #include "recording/history/time_text.h"
 
 namespace wam::cli {
 namespace {
+
+constexpr Duration kUsualLag = 5s;  // Far more than a running node is ever behind.
 
 struct ArchiveArguments {
   HistoryOptions history;
@@ -22,6 +26,7 @@ std::string stretch_text(recording::History& history, recording::TickRange ticks
 }
 
 void archive(const ArchiveArguments& arguments) {
+  const WallTime started = net::wall_now();
   recording::History history = arguments.history.open();
   TickProgress progress;
   const recording::TickRange added =
@@ -35,6 +40,14 @@ void archive(const ArchiveArguments& arguments) {
   if (!recording::real_file_system().list(arguments.out / recording::kCutsFolder).empty()) {
     recording::History made(recording::real_file_system(), {&arguments.out, 1}, [](auto&) {});
     fmt::print("it holds {}\n", stretch_text(made, made.kept().front()));
+  }
+  // A timer that reads the folder of a dead node must not go on succeeding.
+  const std::optional<WallTime> to = arguments.history.times.to;
+  const WallTime end = history.head().tick.time;
+  if (to && *to <= started && *to - end > kUsualLag) {
+    spdlog::error("the archive lacks the end of the range, because these folders end at {}",
+                  recording::time_text(end));
+    throw CLI::RuntimeError(1);
   }
 }
 

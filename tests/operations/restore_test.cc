@@ -172,5 +172,15 @@ TEST_F(Restore, ReplayFailsIfTheStoredReportsAreOthers) {
   EXPECT_EQ(wam("replay d/n2").code, 0);
 }
 
+TEST_F(Restore, ABackupOfFoldersThatHaveStoppedGrowingFails) {
+  stop_all();
+  const auto backup = [&] {
+    return wam(fmt::format("archive d/n1 --to {} --out archive", net::wall_now().ns));
+  };
+  EXPECT_TRUE(eventually([&] { return backup().code == 1; }));
+  EXPECT_THAT(backup().text, HasSubstr("lacks the end of the range"));
+  EXPECT_FALSE(seqs("archive --published").empty());
+}
+
 }  // namespace
 }  // namespace wam::operations

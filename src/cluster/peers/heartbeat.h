@@ -94,7 +94,8 @@ struct StorageNews {
   bool repairing = false;
   bool short_of_copies = true;  // Until every node is known to hold its share of history.
   std::vector<NodeId> drained;  // Leaving nodes whose blocks are all held elsewhere.
-  recording::Floors floors;     // For the next cut.
+  recording::Floors floors;     // The least for the next cut.
+  std::optional<recording::Floors> true_floors;  // If those of the cuts have gone wrong.
 };
 
 // For the verdict.

@@ -132,6 +132,13 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
   status.serving = !stoppage;
   status.weakness =
       stoppage.value_or(weakness_of(mesh, top != nullptr ? top->cut.get() : nullptr).value_or(""));
+  for (const MemberStatus& node : status.members) {
+    // One with another engine computes nothing, and is not expected to.
+    if (status.weakness.empty() && node.state != NodeState::kLive &&
+        node.engine_version == status.engine_version) {
+      status.weakness = fmt::format("{} is {}", node.member.name, state_name(node.state));
+    }
+  }
   status.survives_one_failure = status.weakness.empty();
   if (stoppage) {
     status.problems.push_back(*stoppage);

@@ -168,7 +168,8 @@ recording::Cut Proposer::next_cut() {
   std::ranges::copy(next_skips(cut.engine_version), std::back_inserter(cut.skips));
   clock_.stamp(cut, last, mesh_.now());
   cut.tick.faults = cluster_faults(mesh_, cut.tick.time);
-  cut.floors = last.floors.at_least(mesh_.mine().storage.floors);
+  cut.floors =
+      mesh_.mine().storage.true_floors.value_or(last.floors).at_least(mesh_.mine().storage.floors);
   if (last.epoch != cut.epoch) {
     // The top may not be settled, so a change of electors in it is still to be voted on.
     const std::vector<NodeId>& imposed = mesh_.mine().voter.epoch.imposed;

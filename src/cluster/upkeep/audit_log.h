@@ -17,6 +17,7 @@ struct AuditLog {
   };
 
   recording::Lineage lineage;
+  Floors floors;  // Nothing below them was looked at.
   std::vector<Entry> receptions;
   Progress reports;
 

@@ -20,6 +20,11 @@ Repairs::Repairs(Shell& shell, Jobs& jobs, Roster& roster, AuditLog log)
       calm_at_(shell.now()) {}
 
 void Repairs::poll(const UpkeepInput& input, Floors floors) {
+  if (floors.at_least(log_.floors) != floors) {  // They were wrong, and have been put right.
+    log_ = {};
+    duties_.reset();
+  }
+  log_.floors = floors;
   if (roster_.duties() != duties_ || input.settings.lineage != log_.lineage) {
     log_ = log();
     log_.keep_to(input.settings.lineage, input.settled_tick());

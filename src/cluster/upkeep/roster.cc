@@ -139,6 +139,18 @@ TickNumber Roster::agreed_floor(const recording::Retention& retention,
   return std::max(held_by_none, proposed.size() * 2 > voters ? std::ranges::min(proposed) : 0);
 }
 
+std::optional<Floors> Roster::highest_claimed() const {
+  Floors highest;
+  for (const auto& [id, peer] : peers_) {
+    const News* news = fresh_news(peer);
+    if (news == nullptr || !news->reach) {
+      return std::nullopt;
+    }
+    highest = highest.at_least(news->reach->floors).at_least(news->reach->proposal.floors);
+  }
+  return highest;
+}
+
 std::vector<NodeId> Roster::drained() const {
   const std::vector<recording::Member>& keepers = duties_.keepers;
   const auto staying = static_cast<std::size_t>(
@@ -168,7 +180,7 @@ bool Roster::has_all_copies() const {
   TickNumber in_doubt_through = 0;
   for (const auto& [id, peer] : peers_) {
     const News* news = matching_news(peer);
-    if (!peer.live || news == nullptr || !news->in_doubt_through) {
+    if (!peer.live || news == nullptr || !news->in_doubt_through || !news->reach) {
       return false;
     }
     in_doubt_through = std::max(in_doubt_through, *news->in_doubt_through);

@@ -36,6 +36,8 @@ class Roster {
 
   // For the next cut. No one node's word raises them past anything that is on a disk.
   [[nodiscard]] Floors agreed_floors(const recording::Retention& retention) const;
+  // The highest that any member has reached or proposes. None unless all have said.
+  [[nodiscard]] std::optional<Floors> highest_claimed() const;
   [[nodiscard]] std::vector<NodeId> drained() const;
   // Whether every node has shown that it holds its share, up to the latest start of any node.
   // Whatever was acknowledged since then is on two disks that have not been away.

@@ -167,6 +167,7 @@ class World {
   Duration clock_jump{};
   std::uint64_t loss_percent = 0;
   bool busy = false;
+  Floors next_floors;  // The next cut has at least these.
 
  private:
   void store_tick(const std::vector<NodeId>& live) {
@@ -176,8 +177,10 @@ class World {
       recording::add_branch(settings.lineage, random_(),
                             cuts.empty() ? engine::Tick{} : cuts.back().tick, cut.tick);
     }
+    const StorageNews told = news(live.front());
     const Floors floors = cuts.empty() ? Floors{} : cuts.back().floors;
-    cut.floors = floors.at_least(news(live.front()).floors);
+    cut.floors = told.true_floors.value_or(floors).at_least(told.floors);
+    cut.floors = cut.floors.at_least(std::exchange(next_floors, {}));
     std::vector<NodeId>& holders = cut.gateways.front().holders = live;
     std::erase_if(holders, [&](NodeId id) { return settings.member(id)->leaving; });
     holders.resize(std::min<std::size_t>(holders.size(), 3));

@@ -14,7 +14,8 @@ using namespace upkeep;
 using recording::Recording;
 
 constexpr Duration kNewsGap = 1s;
-constexpr Duration kChoresGap = 3s;  // About a chunk, so that the intake holds two at most.
+constexpr Duration kChoresGap = 3s;        // About a chunk, so that the intake holds two at most.
+constexpr Duration kFloorsPatience = 10s;  // Longer than any news takes.
 constexpr Duration kLogGap = 30s;
 constexpr std::uint64_t kAdvancesToThePresent = 5;  // More than there are voters.
 constexpr Duration kDiskWarning = 14 * 24h;         // Time to order a disk and fit it.
@@ -72,6 +73,9 @@ struct Upkeep::Parts {
   Supplier supplier{shell, jobs};
 
   Floors agreed_floors;
+  // While the floors in the cuts are higher than any member accounts for.
+  std::optional<SteadyTime> floors_wrong_since;
+  Floors true_floors;
   Chores chores;  // The last that were done.
   std::string chores_error;
   bool doing_chores = false;
@@ -91,6 +95,15 @@ struct Upkeep::Parts {
     if (!in_doubt_through && (advances_seen >= kAdvancesToThePresent || input.before_first_cut)) {
       in_doubt_through = input.settled_tick();
     }
+  }
+
+  // A floor that went wrong in one proposer's memory would otherwise end repair for good.
+  void check_floors(const recording::Cut& settled) {
+    const Floors claimed = roster.highest_claimed().value_or(settled.floors).at_least({1, 1});
+    true_floors = settled.floors.at_most(claimed);
+    floors_wrong_since = true_floors != settled.floors
+                             ? std::optional(floors_wrong_since.value_or(shell.now()))
+                             : std::nullopt;
   }
 
   void tell_news() {
@@ -150,6 +163,7 @@ void Upkeep::poll(const UpkeepInput& input) {
   parts.roster.update(input, now);
   parts.find_end_of_doubt(input);
   if (input.settled != nullptr) {
+    parts.check_floors(*input.settled);
     parts.repairs.poll(input, input.settled->floors.at_least(parts.recording.floors()));
   }
   parts.supplier.poll();
@@ -180,9 +194,12 @@ void Upkeep::tell(StorageNews& news) const {
   news.disk = parts.chores.disk;
   news.disk_lasts = parts.chores.lasts;
   news.repairing = parts.repairs.receptions().holding().backlog;
-  news.short_of_copies = !parts.roster.has_all_copies();
+  news.short_of_copies = parts.floors_wrong_since || !parts.roster.has_all_copies();
   news.drained = parts.roster.drained();
   news.floors = parts.agreed_floors;
+  const bool lasts =
+      parts.floors_wrong_since && parts.shell.now() - *parts.floors_wrong_since > kFloorsPatience;
+  news.true_floors = lasts ? std::optional(parts.true_floors) : std::nullopt;
 }
 
 UpkeepSummary Upkeep::summary() const {

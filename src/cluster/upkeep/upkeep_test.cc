@@ -282,10 +282,15 @@ TEST(Upkeep, NoOneNodesWordDeletesHistory) {
   }
   EXPECT_EQ(world.cuts.back().floors.at_least({1, 1}), (Floors{1, 1}));
 
-  world.cuts.back().floors = absurd;  // As if the proposer's own memory were corrupt.
+  world.next_floors = absurd;  // As if the proposer's own memory were corrupt.
   world.run(10s);
   EXPECT_EQ(world[1].recording->floors(), Floors{});
   EXPECT_EQ(world.fewest_copies(), 2U);
+
+  world[3].wipe();
+  ASSERT_TRUE(world.run_until_all_clear(60s));
+  EXPECT_EQ(world.cuts.back().floors, (Floors{1, 1}));
+  EXPECT_EQ(world.fewest_copies(), 3U);
 }
 
 TEST(Upkeep, ClockThatJumpsAYearDeletesNothing) {
