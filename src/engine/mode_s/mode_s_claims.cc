@@ -1,5 +1,7 @@
 #include "engine/mode_s/mode_s_claims.h"
 
+#include <utility>
+
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -7,6 +9,9 @@ namespace {
 
 // A transponder keeps up an ident, or the alert for a new squawk, for this long.
 constexpr Duration kAlertLasts = 18s;
+
+// Two slots en route. An aircraft that is reported in each is never unheard for longer.
+constexpr Duration kLongestUnheard = 10s;
 
 // A squawk is renewed without solving the reply. The others take a solve.
 constexpr Duration kSquawkRenewedEvery = 1s;
@@ -57,6 +62,9 @@ Emergency emergency_of(int state) {
 void ModeSClaims::hear(const Frame& frame, WallTime time) {
   const raw::Source source = raw::source(frame);
   words_.note(frame);
+  if (time - std::exchange(heard_, time) > kLongestUnheard) {
+    change_missed_ = time;
+  }
   if (source == raw::kSquitter) {
     address_type_ = address_type_of(frame);
   }
@@ -82,7 +90,7 @@ void ModeSClaims::hear_squawk(raw::Source source, Code code, WallTime time) {
 void ModeSClaims::hear_status(raw::Source source, const FlightStatus& status, WallTime time) {
   if (status.alert) {
     if (*status.alert && !flag(alert_, time) && time - squawk_changed_ > kAlertLasts) {
-      alert_began_ = time;
+      change_missed_ = time;
     }
     alert_.hear(source, *status.alert, time);
   }
@@ -104,7 +112,7 @@ const ModeSClaims::Squawk::Statement* ModeSClaims::best_squawk(WallTime now) con
 std::optional<Code> ModeSClaims::squawk(WallTime now) const {
   const auto* best = best_squawk(now);
   // An emergency code keeps up an alert of its own.
-  if (best == nullptr || (best->heard < alert_began_ && !is_emergency(best->value))) {
+  if (best == nullptr || (best->heard < change_missed_ && !is_emergency(best->value))) {
     return std::nullopt;
   }
   return best->value;
@@ -112,7 +120,7 @@ std::optional<Code> ModeSClaims::squawk(WallTime now) const {
 
 WallTime ModeSClaims::squawk_wanted_from() const {
   const WallTime heard = squawk_time();
-  return heard < alert_began_ ? alert_began_ : heard + kSquawkRenewedEvery;
+  return heard < change_missed_ ? change_missed_ : heard + kSquawkRenewedEvery;
 }
 
 raw::Words ModeSClaims::known(WallTime now) const {

@@ -33,9 +33,9 @@ class ModeSClaims {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.words_, self.address_type_, self.squawk_changed_, self.alert_began_,
-                    self.squawk_, self.callsign_, self.emergency_, self.alert_, self.ident_,
-                    self.on_ground_);
+    return std::tie(self.words_, self.address_type_, self.squawk_changed_, self.change_missed_,
+                    self.heard_, self.squawk_, self.callsign_, self.emergency_, self.alert_,
+                    self.ident_, self.on_ground_);
   }
 
  private:
@@ -48,7 +48,9 @@ class ModeSClaims {
   raw::Words words_;  // As last heard.
   AddressType address_type_ = AddressType::kIcao;
   WallTime squawk_changed_;
-  WallTime alert_began_;  // The last that told of a change of squawk which we had not heard.
+  // The last sign that a change of squawk may have gone unheard: an alert, or a gap in hearing.
+  WallTime change_missed_;
+  WallTime heard_;
   Squawk squawk_;
   FieldClaim<std::string, 2> callsign_;  // Empty if it is blank or illegible.
   FieldClaim<Emergency, 1> emergency_;

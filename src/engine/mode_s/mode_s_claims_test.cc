@@ -1,6 +1,7 @@
 // What transponders say, and when it is believed: flights through a whole lane.
 #include <gtest/gtest.h>
 
+#include "engine/mode_s/mode_s_claims.h"
 #include "engine/mode_s/test_flights.h"
 
 namespace wam::engine {
@@ -245,6 +246,17 @@ TEST(ModeSClaims, AnAlertOutdatesTheSquawkUntilTheNewOneIsHeard) {
   for (const Report& report : flown.between(36s, 40s)) {
     EXPECT_TRUE(report.squawk == 02000 && !report.squawk_stale && !report.alert);
   }
+}
+
+TEST(ModeSClaims, AGapInHearingOutdatesTheSquawkUntilItIsHeardAgain) {
+  ModeSClaims claims;
+  claims.hear(identity_reply(kSquawk1200), kStart);
+  claims.hear(all_call(kAddress), kStart + 9s);
+  EXPECT_EQ(claims.squawk(kStart + 9s), 01200);
+  claims.hear(all_call(kAddress), kStart + 29s);
+  EXPECT_EQ(claims.squawk(kStart + 29s), std::nullopt);
+  claims.hear(identity_reply(kSquawk1200), kStart + 30s);
+  EXPECT_EQ(claims.squawk(kStart + 30s), 01200);
 }
 
 TEST(ModeSClaims, WhatIsNoLongerSaidExpiresAndWhatIsRepeatedDoesNot) {
