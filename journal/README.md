@@ -22,6 +22,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Tracks, slots and heights](tracking.md)
 - [What a transponder says is a claim](claims.md)
 - [Mode A/C association](mode-ac-association.md)
+- [Dividing Mode A/C tracking into tiles](tiles.md)
 - [The last second targets](second-targets.md)
 - [One gate against second targets](track-standing.md)
 - [One model for Mode A/C tracking](one-model.md)

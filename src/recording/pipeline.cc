@@ -74,7 +74,7 @@ struct Pipeline::Work {
   engine::TickInput input;
   std::shared_ptr<const engine::Context> context;
   std::array<engine::LaneOutput, engine::kLaneCount> outputs;
-  std::array<std::vector<engine::TileInput>, engine::kLaneCount> dealt;
+  std::array<engine::TileDealer, engine::kLaneCount> dealers;
   std::array<std::vector<const engine::TileInput*>, engine::kTileCount> tile_inputs;
   std::array<engine::TileOutput, engine::kTileCount> tracked;
   engine::Publication publication;
@@ -90,8 +90,8 @@ struct Pipeline::Work {
     for (auto& inputs : tile_inputs) {
       inputs.clear();
     }
-    for (const auto& of_lane : dealt) {
-      for (const engine::TileInput& each : of_lane) {
+    for (const engine::TileDealer& dealer : dealers) {
+      for (const engine::TileInput& each : dealer.dealt()) {
         tile_inputs.at(each.tile).push_back(&each);
       }
     }
@@ -260,7 +260,7 @@ bool Pipeline::Flow::step_lanes(std::size_t first, Stretch& stretch) {
         work.input.lanes[id].clear();
       }
       lane.step(*work.context, work.input.lanes[id], work.outputs[id]);
-      work.dealt[id] = engine::deal_to_tiles(work.outputs[id], work.context->tiling());
+      work.dealers[id].deal(work.outputs[id], work.context->tiling());
     }
   }
   return (stretch.lanes_left -= kLanesTogether) == 0;

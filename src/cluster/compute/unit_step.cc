@@ -79,7 +79,7 @@ class LaneStepper {
     const engine::Context& context = *step_.basis->context;
     lane.step(context, heard_, output_);
     serial::Writer sections;
-    for (const engine::TileInput& input : engine::deal_to_tiles(output_, context.tiling())) {
+    for (const engine::TileInput& input : to_tiles_.deal(output_, context.tiling())) {
       section_.clear();
       section_.put(input);
       put_section(sections, input.tile, section_.view());
@@ -95,6 +95,7 @@ class LaneStepper {
   // Kept between lanes only for their memory, which is then still in the cache.
   std::vector<Reception> heard_;
   engine::LaneOutput output_;
+  engine::TileDealer to_tiles_;
   serial::Writer section_;
 };
 

@@ -1,6 +1,7 @@
 // What a Mode A/C tracker is given in one tick.
 #pragma once
 
+#include <boost/pfr/core.hpp>
 #include <functional>
 #include <span>
 #include <vector>
@@ -19,6 +20,10 @@ struct TrackerInput {
   std::vector<Rumour> rumours;
 
   bool operator==(const TrackerInput&) const = default;
+
+  void make_empty() {
+    boost::pfr::for_each_field(*this, [](auto& list) { list.clear(); });
+  }
 };
 
 struct Surroundings {

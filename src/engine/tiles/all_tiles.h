@@ -13,6 +13,7 @@ namespace wam::engine {
 
 struct AllTiles {
   std::vector<Tile> tiles;
+  std::vector<TileDealer> dealers;
 
   AllTiles() {
     for (std::size_t id = 0; id < kTileCount; ++id) {
@@ -22,10 +23,10 @@ struct AllTiles {
 
   [[nodiscard]] std::vector<TileOutput> step(const Context& context,
                                              std::span<const LaneOutput> lanes) {
-    std::vector<std::vector<TileInput>> dealt;
+    dealers.resize(lanes.size());
     std::array<std::vector<const TileInput*>, kTileCount> inputs;
-    for (const LaneOutput& lane : lanes) {
-      for (const TileInput& input : dealt.emplace_back(deal_to_tiles(lane, context.tiling()))) {
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+      for (const TileInput& input : dealers[lane].deal(lanes[lane], context.tiling())) {
         inputs.at(input.tile).push_back(&input);
       }
     }

@@ -1,6 +1,5 @@
 #include "engine/tiles/tile.h"
 
-#include <boost/pfr/core.hpp>
 #include <utility>
 
 #include "base/contains.h"
@@ -43,7 +42,7 @@ struct Tile::State {
   }
 
   void join(std::span<const TileInput* const> inputs) {
-    boost::pfr::for_each_field(joined, [](auto& list) { list.clear(); });
+    joined.make_empty();
     for (const TileInput* input : inputs) {
       append(input->found.plots, joined.plots);
       append(input->found.leftovers, joined.leftovers);

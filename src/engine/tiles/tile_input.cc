@@ -1,6 +1,5 @@
 #include "engine/tiles/tile_input.h"
 
-#include <algorithm>
 #include <array>
 
 #include "engine/report_place.h"
@@ -17,15 +16,18 @@ Ecef ecef_of(const std::array<float, 3>& floats) {
 
 }  // namespace
 
-std::vector<TileInput> deal_to_tiles(const LaneOutput& output, const Tiling& tiling) {
-  std::vector<TileInput> inputs;
+std::span<const TileInput> TileDealer::deal(const LaneOutput& output, const Tiling& tiling) {
+  used_ = 0;
   std::array<std::uint8_t, kTileCount> rows{};  // Counted from 1.
   const auto input_of = [&](TileId tile) -> TileInput& {
     if (rows[tile] == 0) {
-      inputs.push_back({tile});
-      rows[tile] = static_cast<std::uint8_t>(inputs.size());
+      TileInput& input = used_ < inputs_.size() ? inputs_[used_] : inputs_.emplace_back();
+      input.tile = tile;
+      input.found.make_empty();
+      input.mode_s_reports.clear();
+      rows[tile] = static_cast<std::uint8_t>(++used_);
     }
-    return inputs[rows[tile] - 1];
+    return inputs_[rows[tile] - 1];
   };
   for (const Plot& plot : output.mode_ac.plots) {
     for (const TileId tile : tiling.tiles_near(plot.position(), kTrackedMarginM)) {
@@ -57,8 +59,7 @@ std::vector<TileInput> deal_to_tiles(const LaneOutput& output, const Tiling& til
       input_of(tile).mode_s_reports.emplace_back(report).stations = {};
     }
   }
-  std::ranges::sort(inputs, {}, &TileInput::tile);
-  return inputs;
+  return dealt();
 }
 
 }  // namespace wam::engine

@@ -1,6 +1,7 @@
 // Deals a lane's output out among the tiles.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "engine/lane_output.h"
@@ -22,8 +23,18 @@ struct TileInput {
   bool operator==(const TileInput&) const = default;
 };
 
-// By rising tile, and only for tiles that get something. The publisher needs nothing of
-// `output.mode_ac`.
-[[nodiscard]] std::vector<TileInput> deal_to_tiles(const LaneOutput& output, const Tiling& tiling);
+// Keeps its memory from one output to the next.
+class TileDealer {
+ public:
+  // One input for each tile that gets something, valid until the next call. The publisher needs
+  // nothing of `output.mode_ac`.
+  std::span<const TileInput> deal(const LaneOutput& output, const Tiling& tiling);
+
+  [[nodiscard]] std::span<const TileInput> dealt() const { return {inputs_.data(), used_}; }
+
+ private:
+  std::vector<TileInput> inputs_;
+  std::size_t used_ = 0;
+};
 
 }  // namespace wam::engine
