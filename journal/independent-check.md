@@ -2,7 +2,64 @@
 
 The scorer and the fault suite were written with the system, so they may share its mistakes.
 `tests/checker` was written from the requirements and `docs/`, without reading the source or
-the other tests. Its README defines each check. Each run below was made once, at `peak-corridor`.
+the other tests. Its README defines each check. Each run below was made once, at `peak-corridor`
+unless it names another load.
+
+## On the way to 0.3.0
+
+### Five more checks, and drills
+
+The promises were listed afresh. The run of 0.2.0 had shown an early all-clear that no check read, and nothing
+covered changes of membership. So `all_clear`, `honest_verdict`, `no_gap`, `one_seq` and `recovers` were added, with
+drills that follow an operator's steps. A fault that follows an all-clear now excuses nothing, however soon it comes.
+Reports are digested by `seq` and not by place, so that a recording can be checked after retention has cut its start.
+
+The drills borrow the fault suite's namespaces and its means of stalling a disk, and none of its checks. To see that
+they bite, `fork` was run on 0.2.0 (seed 61020): it lost 76,369 acknowledged receptions in three rounds, and broke
+`one_seq` and `all_clear` too.
+
+### On one machine
+
+The load is `tests/checker/modest.toml`, about 24,000 receptions a second. The 32 cores were shared, at the load
+average shown. Age and silence leave out multiple failures, but for the one with a limit of 10 s. In every run the
+export and both replays were whole with each folder left out.
+
+| drill, zones | commit, seed | events | load | greatest age | longest silence | broken |
+|---|---|---|---|---|---|---|
+| `mixed` | `e315acf`, 61011 | 52 | 52 | 503 ms | 347 ms | **`all_clear`: 1 answer** |
+| `wipe-in-turn` | `e315acf`, 61012 | 27 | 43 | 869 ms | 624 ms | |
+| `fork` | `e315acf`, 61013 | 20 | 44 | 392 ms | 191 ms | |
+| `retire-and-kill` | `e315acf`, 61014 | 18 | 43 | 417 ms | 237 ms | |
+| `restart-in-turn` | `e315acf`, 61015 | 45 | 45 | 626 ms | 455 ms | |
+| `lose-zone` | `e315acf`, 61016 | 8 | 61 | 499 ms | 319 ms | |
+| `dead-then-restart` | `e315acf`, 61017 | 6 | 61 | 356 ms | 4,284 ms | |
+| `old-members` | `96733c7`, 61018 | 12 | 63 | 359 ms | 215 ms | |
+| `clocks-ahead` | `96733c7`, 61019 | 5 | 66 | 354 ms | 151 ms | |
+| `multiple` | `11134bf`, 61021 | 8 | 51 | 360 ms | 201 ms | **`right_squawk`: 63 reports** |
+| `restart-in-turn` | `11134bf`, 61022 | 66 | 52 | 529 ms | 445 ms | |
+| `mixed`, abcabc | `11134bf`, 61023 | 46 | 55 | 455 ms | 342 ms | |
+| `tangle` | `11134bf`, 61024 | 57 | 56 | 382 ms | 189 ms | |
+| `tangle`, abcde | `11134bf`, 61025 | 64 | 56 | 355 ms | 148 ms | **`right_squawk`: 93 reports** |
+| `wipe-in-turn`, abcabc | `69e5dd6`, 61026 | 18 | 73 | 568 ms | 226 ms | |
+| `tangle`, abca | `69e5dd6`, 61027 | 55 | 71 | 353 ms | 137 ms | |
+| `fork`, abcd | `69e5dd6`, 61028 | 25 | 73 | 363 ms | 178 ms | |
+| `single` | `69e5dd6`, 61029 | 18 | 72 | 538 ms | 256 ms | |
+
+The verdict was unfit within 3.8 s of the last report in each. After `clocks-ahead` the first report took 2.8 s.
+
+- **An all-clear beside a node that was catching up** (61011). It came 0.2 s after a partition of 2 s had healed.
+- **An old squawk after a stop** (61021, 61025). A Mode S aircraft that changed its squawk during a stop of 20 s was
+  reported with the old one for up to 5 s. A squawk lasts 60 s, and the alert that would reveal a missed change only 18 s.
+- **My mistake: a stale size.** `all_clear` first compared `disk_used_bytes` in the same answer, and accused 12 answers
+  in 61011 and 61012. That figure is up to 3 s old: it stood still while `ticks_to_audit` fell to 0. A low figure now counts
+  only up to its first appearance, which is weaker, so on three nodes the injector also measures the folder itself.
+
+### The scorer's new matching
+
+`wam score` now moves one of two targets on an aircraft to an unreported neighbour, which could hide second targets.
+On `corridor-all` (seeds 61101 and 61102), 300 reports were copied under new targets, 15 or 60 m off, with and without
+a fifth of the real targets removed. It counted the same as 0.2.0's scorer in every case. Both call about a quarter of those
+copies changes of id and not second targets.
 
 ## Release 0.2.0
 
