@@ -55,7 +55,8 @@ std::span<const ReplyHypothesis> Degarbler::find(const SearchGate& gate,
   }
   const double window_m = gated_.window_m();
   const std::span<const Gated> clustered = gated_.clustered();
-  budget_ -= kGatedCost * std::ssize(gated_.all()) + kClusteredCost * std::ssize(clustered);
+  budget_ -= kGatedCost * static_cast<std::int64_t>(gated_.count()) +
+             kClusteredCost * std::ssize(clustered);
   std::size_t end = 0;
   for (std::size_t first = 0; first < clustered.size() && !spent(); ++first) {
     while (end < clustered.size() && clustered[end].sent_m - clustered[first].sent_m < window_m) {

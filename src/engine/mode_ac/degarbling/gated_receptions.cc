@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 #include <cstring>
 
 #include "engine/mode_ac/degarbling/code_reading.h"
+#include "engine/mode_ac/degarbling/pair.h"
 #include "engine/mode_ac/grouping/waiting_room.h"
 #include "engine/solving/propagation.h"
 #include "geo/maths.h"
@@ -47,170 +49,294 @@ constexpr double light_m(Duration duration) {
 // are lost, or in lanes' plots, so it is under 1 even for none.
 double intact_chance(int overlaps) { return 0.8 / (1 + 0.6 * overlaps); }
 
+struct CodeCounts {
+  int intact = 0;
+  int held = 0;  // With the intact.
+};
+
+// Eight at a time. A comparison gives -1 where it holds.
+CodeCounts count_codes(std::span<const Code> heard, Code sent) {
+  using Codes = Code __attribute__((vector_size(16)));
+  constexpr std::size_t kWidth = sizeof(Codes) / sizeof(Code);
+  constexpr std::size_t kMostAtOnce = kWidth * INT16_MAX;
+
+  CodeCounts counts;
+  while (heard.size() >= kWidth) {
+    const std::size_t whole = std::min(heard.size() / kWidth * kWidth, kMostAtOnce);
+    decltype(Codes{} == sent) intact{};
+    decltype(intact) held{};
+    for (std::size_t i = 0; i < whole; i += kWidth) {
+      Codes codes;
+      std::memcpy(&codes, &heard[i], sizeof codes);
+      intact -= codes == sent;
+      held -= (codes & sent) == sent;
+    }
+    for (std::size_t i = 0; i < kWidth; ++i) {
+      counts.intact += intact[i];
+      counts.held += held[i];
+    }
+    heard = heard.subspan(whole);
+  }
+  for (const Code code : heard) {
+    counts.intact += static_cast<int>(code == sent);
+    counts.held += static_cast<int>(holds(code, sent));
+  }
+  return counts;
+}
+
+Pair radio_path_m(Pair distance_m, Pair from_height_m, double to_height_m, Air air) {
+  return distance_m * (1.0 + air.uniform +
+                       static_cast<double>(air.layered) *
+                           mean_refractivity(distance_m * distance_m, from_height_m, to_height_m));
+}
+
 }  // namespace
 
+// Most receptions imply a send time that no other does. Counting them in bins shows which, for much
+// less than sorting them all would cost.
 bool GatedReceptions::list(const SearchGate& gate, const DetectionRates& rates) {
+  constexpr std::size_t kMargin = 8;
+  thread_local std::array<std::uint8_t, kMostBins + 2 * kMargin> counts{};  // Zero between calls.
+
   count_ = free_count_ = 0;
   readings_.clear();
   list_views(gate, rates);
   if (views_.size() < kFewestArrivals) {
     return false;
   }
-  axes_ = east_north_up(gate.position);
-  const double height_m = vertical_at(gate.position).height_m;
-  for (View& view : views_) {
-    face(view, gate, height_m);
-  }
+  middle_ = gate.middle();
+  face(gate);
   window_m_ = window_for(gate);
   std::size_t rows = 0;
   for (const View& view : views_) {
     rows += view.end_row - view.first_row;
   }
-  bin_mask_ = std::clamp(std::bit_ceil(kBinsForReception * rows), kFewestBins, kMostBins) - 1;
-  if (gated_.size() < rows) {
-    gated_.resize(2 * rows);
+  if (marks_.size() < rows) {
+    marks_.resize(2 * rows);
+    codes_.resize(2 * rows);
   }
-  for (std::size_t number = 0; number < views_.size(); ++number) {
-    list_at(number, gate);
-  }
+  const std::size_t bin_count =
+      std::clamp(std::bit_ceil(kBinsForReception * rows), kFewestBins, kMostBins);
+  std::uint8_t* const bins = counts.data() + kMargin;
+  mark(gate, bin_count, bins);
+  list_clustered(bins);
+  std::fill_n(bins, bin_count, 0);
   return count_ >= kFewestArrivals;
 }
 
-const GatedReceptions::Rows& GatedReceptions::rows_for(StationIndex station,
-                                                       const SearchGate& gate) {
-  Rows& rows = rows_[station % rows_.size()];
-  if (rows.station != station || rows.from != gate.from || rows.to != gate.to) {
-    const std::uint32_t first = pool_.first_from(station, gate.from);
-    rows = {station, gate.from, gate.to, first,
-            pool_.first_from(station, gate.to + kLongestFlight, first)};
+const GatedReceptions::Ear& GatedReceptions::ear_for(StationId id, const SearchGate& gate) {
+  Ear& ear = ears_[id % ears_.size()];
+  if (ear.id != id) {
+    ear = {.id = id};
+    if (const std::optional<StationIndex> station = context_.sites().index_of(id);
+        station && !context_.clocks().refuses(*station)) {
+      const auto end = static_cast<std::uint32_t>(pool_.at(*station).size());
+      ear = {id, true, context_.clocks().island_of(*station), *station, end, end};
+    }
   }
-  return rows;
+  if (ear.usable && (ear.from != gate.from || ear.to != gate.to)) {
+    move_to(gate, ear);
+  }
+  return ear;
+}
+
+// A trace goes back through the pool gate by gate, to rows that have long left the cache.
+void GatedReceptions::move_to(const SearchGate& gate, Ear& ear) const {
+  constexpr std::uint32_t kRowsInLine = 64 / sizeof(Pool::Entry);
+  constexpr std::uint32_t kLinesAhead = 6;
+
+  const bool back = gate.from < ear.from;
+  ear.first_row =
+      pool_.first_from(ear.station, gate.from, gate.from < ear.to ? ear.first_row : ear.end_row);
+  ear.end_row = pool_.first_from(ear.station, gate.to + kLongestFlight, ear.first_row);
+  ear.from = gate.from;
+  ear.to = gate.to;
+  if (back && ear.first_row >= kLinesAhead * kRowsInLine) {
+    for (std::uint32_t line = 1; line <= kLinesAhead; ++line) {
+      __builtin_prefetch(&pool_[{ear.station, ear.first_row - line * kRowsInLine}]);
+    }
+  }
 }
 
 // Of the stations that have heard something, those on the same time scale as the keenest.
 void GatedReceptions::list_views(const SearchGate& gate, const DetectionRates& rates) {
-  const ClockTable& clocks = context_.clocks();
   views_.clear();
-  unheard_ = 1;
+  double unheard = 1;
+  bool mixed = false;
   for (const DetectionRates::Rate& rate : rates.all()) {
-    const std::optional<StationIndex> station = context_.sites().index_of(rate.station);
-    if (!station || clocks.refuses(*station)) {
+    const Ear& ear = ear_for(rate.station, gate);
+    if (!ear.usable) {
       continue;
     }
-    const double share = std::clamp<double>(rate.share, kLeastShare, kMostShare);
-    unheard_ *= 1 - share;
-    if (const Rows& rows = rows_for(*station, gate); rows.first < rows.end) {
-      views_.push_back({*station, rows.first, rows.end, share});
+    const double share = std::min(std::max<double>(rate.share, kLeastShare), kMostShare);
+    unheard *= 1 - share;
+    if (ear.first_row < ear.end_row) {
+      View& view = views_.emplace_back();
+      view.station = ear.station;
+      view.island = ear.island;
+      view.first_row = ear.first_row;
+      view.end_row = ear.end_row;
+      view.share = share;
+      mixed |= ear.island != views_.front().island;
     }
   }
-  if (!views_.empty()) {
-    const IslandId island = clocks.island_of(std::ranges::max(views_, {}, &View::share).station);
-    views_.erase(
-        std::remove_if(views_.begin(), views_.end(),
-                       [&](const View& view) { return clocks.island_of(view.station) != island; }),
-        views_.end());
+  unheard_ = unheard;
+  if (mixed) {
+    const IslandId island = std::ranges::max(views_, {}, &View::share).island;
+    views_.erase(std::remove_if(views_.begin(), views_.end(),
+                                [&](const View& view) { return view.island != island; }),
+                 views_.end());
   }
 }
 
-void GatedReceptions::face(View& view, const SearchGate& gate, double height_m) const {
-  const Site& site = context_.sites()[view.station];
-  const Echo echo = context_.clocks().echo_towards(view.station, gate.position);
-  const Eigen::Vector3d offset_m = gate.position - site.position_ecef_m;
-  const double range_m = offset_m.norm();
-  const double per_m = 1 / (range_m + 1);
-  view.direction = axes_ * offset_m * per_m;
-  // The range is not linear in an error of the position that is a good part of it.
-  view.variance_m2 = square(kPathSigmaM) + square(echo.sigma_ns * kLightMetresPerNs) +
-                     0.5 * square(gate.covariance_m2.trace() * per_m);
-  view.path_m = radio_path_m(range_m, site.height_m, height_m, context_.air()) +
-                echo.late_ns * kLightMetresPerNs;
-  view.doppler = 1 - offset_m.dot(gate.velocity_m_per_s) * per_m * (1 / light_m(1s));
+// Two stations at a time.
+[[gnu::flatten]] void GatedReceptions::face(const SearchGate& gate) {
+  const Vertical vertical = vertical_at(gate.position);
+  axes_ = east_north_up(vertical);
+  const Air air = context_.air();
+  const double trace_m2 = gate.covariance_m2.trace();
+  for (std::size_t i = 0; i < views_.size(); i += 2) {
+    const std::array two{&views_[i], &views_[std::min(i + 1, views_.size() - 1)]};
+    const Site& one = context_.sites()[two[0]->station];
+    const Site& other = context_.sites()[two[1]->station];
+    const auto offset_m =
+        VectorPair::of(gate.position - one.position_ecef_m, gate.position - other.position_ecef_m);
+    const Pair range_m = offset_m.norm();
+    const Pair per_m = 1 / (range_m + 1);
+    const VectorPair direction{offset_m.dot(axes_.row(0)) * per_m,
+                               offset_m.dot(axes_.row(1)) * per_m,
+                               offset_m.dot(axes_.row(2)) * per_m};
+    // The range is not linear in an error of the position that is a good part of it.
+    const Pair bend_m = trace_m2 * per_m;
+    const Pair path_m =
+        radio_path_m(range_m, Pair{one.height_m, other.height_m}, vertical.height_m, air);
+    const Pair doppler = 1 - offset_m.dot(gate.velocity_m_per_s) * per_m * (1 / light_m(1s));
+    for (std::size_t half = 0; half < 2; ++half) {
+      View& view = *two[half];
+      view.direction = {direction.x[half], direction.y[half], direction.z[half]};
+      view.variance_m2 = 0.5 * square(bend_m[half]);
+      view.path_m = path_m[half];
+      view.doppler = doppler[half];
+    }
+  }
+  for (View& view : views_) {
+    const Echo echo = context_.clocks().echo_towards(view.station, gate.position);
+    view.variance_m2 += square(kPathSigmaM) + square(echo.sigma_ns * kLightMetresPerNs);
+    view.path_m += echo.late_ns * kLightMetresPerNs;
+  }
 }
 
 // Written without a branch on the code, which would be mispredicted every other time. The four
-// codes are tested side by side, in one word.
-void GatedReceptions::list_at(std::size_t number, const SearchGate& gate) {
+// codes are tested side by side, in one word. A bin is the top of a fixed-point product, whose
+// overflow is the counting round and round.
+void GatedReceptions::mark(const SearchGate& gate, std::size_t bin_count, std::uint8_t* bins) {
   constexpr std::uint64_t kEach = 0x0001'0001'0001'0001;
-  constexpr double kPositive = 1 << 30;
+  constexpr int kFractionBits = 48;
+  constexpr auto kOne = static_cast<double>(std::uint64_t{1} << kFractionBits);
+  constexpr int kCoarserBits = 20;  // So that the longest path fits.
 
-  std::uint64_t sent = 0;
-  if (gate.other_share == 0 && !gate.codes.empty()) {
-    for (std::size_t i = 0; i < ExpectedCodes::static_capacity; ++i) {
-      sent = sent << 16 | gate.codes[std::min(i, gate.codes.size() - 1)].code;
-    }
-  }
-  View& view = views_[number];
-  const std::span<const Pool::Entry> entries = pool_.at(view.station);
-  const NetworkTime middle = gate.middle();
-  const std::size_t end_row = view.end_row;
-  const std::size_t bin_mask = bin_mask_;
-  const double m_per_ns = kLightMetresPerNs * view.doppler;
-  const double path_m = view.path_m * view.doppler;
   const double bins_per_m = 2 / window_m_;
-  Gated* next = gated_.data() + count_;
-  std::size_t claimed = 0;
-  for (std::size_t row = view.first_row; row < end_row; ++row) {
-    const Pool::Entry& entry = entries[row];
-    const double sent_m = static_cast<double>((entry.time - middle).count()) * m_per_ns - path_m;
-    const auto bin =
-        static_cast<std::uint64_t>(static_cast<std::int64_t>(sent_m * bins_per_m + kPositive)) &
-        bin_mask;
-    *next = {sent_m, static_cast<std::uint16_t>(row), static_cast<std::uint16_t>(bin), entry.code(),
-             static_cast<std::uint16_t>(number)};
-    const std::uint64_t missing = sent & ~(entry.pulses * kEach);
-    next += static_cast<int>(((missing - kEach) & kEach << 15) != 0) &
-            static_cast<int>(!entry.claimed());
-    claimed += static_cast<std::size_t>(entry.claimed());
+  const auto mark_all = [&](auto may_be_sent) {
+    Mark* const marks = marks_.data();
+    Code* const codes = codes_.data();
+    const std::uint64_t bin_mask = bin_count - 1;
+    std::size_t count = 0;
+    std::size_t free_count = 0;
+    for (View& view : views_) {
+      const double scale = view.doppler * bins_per_m * kOne;
+      const auto per_ns =
+          static_cast<std::uint64_t>(static_cast<std::int64_t>(kLightMetresPerNs * scale));
+      const std::uint64_t start = static_cast<std::uint64_t>(middle_.ns) * per_ns +
+                                  (static_cast<std::uint64_t>(static_cast<std::int64_t>(
+                                       view.path_m * scale * (1.0 / (1 << kCoarserBits))))
+                                   << kCoarserBits);
+      const Pool::Entry* const entries = pool_.at(view.station).data();
+      for (std::size_t row = view.first_row, end = view.end_row; row < end; ++row) {
+        const Pool::Entry entry = entries[row];
+        const std::uint64_t bin =
+            (static_cast<std::uint64_t>(entry.time.ns) * per_ns - start) >> kFractionBits &
+            bin_mask;
+        const auto free = static_cast<std::size_t>(!entry.claimed());
+        const std::size_t gated = free & static_cast<std::size_t>(may_be_sent(entry.pulses));
+        marks[count].bin = static_cast<std::uint16_t>(bin);
+        marks[count].row = static_cast<std::uint16_t>(row);
+        codes[count] = entry.code();
+        bins[bin] += gated;
+        count += gated;
+        free_count += free;
+      }
+      view.end = count;
+    }
+    count_ = count;
+    free_count_ = free_count;
+  };
+  if (gate.other_share != 0 || gate.codes.empty()) {
+    mark_all([](std::uint16_t /*pulses*/) { return true; });
+    return;
   }
-  view.end = count_ = static_cast<std::size_t>(next - gated_.data());
-  free_count_ += end_row - view.first_row - claimed;
+  std::uint64_t sent = 0;
+  for (std::size_t i = 0; i < ExpectedCodes::static_capacity; ++i) {
+    sent = sent << 16 | gate.codes[std::min(i, gate.codes.size() - 1)].code;
+  }
+  mark_all([sent](std::uint16_t pulses) {
+    const std::uint64_t missing = sent & ~(pulses * kEach);
+    return ((missing - kEach) & kEach << 15) != 0;
+  });
 }
 
-// Most receptions imply a send time that no other does. Counting them in bins shows which, for much
-// less than sorting them all would cost. The sums of three bins are taken side by side, in one
-// word.
-std::span<const Gated> GatedReceptions::clustered() {
+// The sums of three bins are taken side by side, in one word.
+void GatedReceptions::list_clustered(const std::uint8_t* bins) {
   constexpr std::uint64_t kFourSetsTopBit = 0x7C7C7C;
   constexpr std::uint64_t kTopBits = 0x808080;
-  thread_local std::array<std::uint8_t, kMostBins + 8> counts{};  // All zero between calls.
+  thread_local std::vector<std::uint32_t> scratch;
 
-  std::uint8_t* const bins = counts.data() + 2;
-  for (const Gated& one : all()) {
-    ++bins[one.bin];
-  }
-  clustered_.resize(std::max(clustered_.size(), count_));
-  Gated* next = clustered_.data();
-  for (const Gated& one : all()) {
+  scratch.resize(std::max(scratch.size(), count_));
+  std::uint32_t* const kept = scratch.data();
+  std::size_t kept_count = 0;
+  for (std::size_t i = 0; i < count_; ++i) {
     std::uint64_t around = 0;
-    std::memcpy(&around, bins + one.bin - 2, sizeof around);
-    *next = one;
-    next += static_cast<int>(
+    std::memcpy(&around, bins + marks_[i].bin - 2, sizeof around);
+    kept[kept_count] = static_cast<std::uint32_t>(i);
+    kept_count += static_cast<std::size_t>(
         ((around + (around >> 8) + (around >> 16) + kFourSetsTopBit) & kTopBits) != 0);
   }
-  for (const Gated& one : all()) {
-    bins[one.bin] = 0;
+  clustered_.clear();
+  std::size_t view = 0;
+  for (const std::uint32_t i : std::span(kept, kept_count)) {
+    while (views_[view].end <= i) {
+      ++view;
+    }
+    clustered_.push_back(gated_at(view, marks_[i].row));
   }
-  std::sort(clustered_.data(), next);
-  return {clustered_.data(), next};
+  boost::sort::pdqsort_branchless(clustered_.begin(), clustered_.end(), std::less<Gated>{});
+}
+
+inline Gated GatedReceptions::gated_at(std::size_t view, std::uint16_t row) const {
+  const View& from = views_[view];
+  const Pool::Entry& entry = pool_[{from.station, row}];
+  return {static_cast<double>((entry.time - middle_).count()) * (kLightMetresPerNs * from.doppler) -
+              from.path_m * from.doppler,
+          row, entry.code(), static_cast<std::uint16_t>(view)};
 }
 
 boost::container::static_vector<Gated, 2 * kMostCues> GatedReceptions::near(double sent_m,
                                                                             double within_m) const {
   boost::container::static_vector<Gated, 2 * kMostCues> found;
   std::size_t first = 0;
-  for (const View& view : views_) {
-    const std::span<const Gated> own = all().subspan(first, view.end - first);
-    for (auto one = std::ranges::lower_bound(own, sent_m - within_m, {}, &Gated::sent_m);
-         one != own.end() && one->sent_m < sent_m + within_m && found.size() < 2 * kMostCues;
+  for (std::size_t view = 0; view < views_.size(); ++view) {
+    const std::span own = std::span(marks_).subspan(first, views_[view].end - first);
+    const auto sent_m_of = [&](Mark mark) { return gated_at(view, mark.row).sent_m; };
+    for (auto one = std::ranges::lower_bound(own, sent_m - within_m, {}, sent_m_of);
+         one != own.end() && sent_m_of(*one) < sent_m + within_m && found.size() < 2 * kMostCues;
          ++one) {
-      found.push_back(*one);
+      found.push_back(gated_at(view, one->row));
     }
-    first = view.end;
+    first = views_[view].end;
   }
   return found;
 }
 
-double GatedReceptions::window_for(const SearchGate& gate) const {
+[[gnu::flatten]] double GatedReceptions::window_for(const SearchGate& gate) const {
   Eigen::Vector3d mean = Eigen::Vector3d::Zero();
   double shares = 0;
   for (const View& view : views_) {
@@ -235,12 +361,7 @@ std::span<const Reading> GatedReceptions::readings(const SearchGate& gate) {
   if (readings_.empty()) {
     const double free = static_cast<double>(free_count_) + kPriorReceptions;
     for (const ExpectedCode& expected : gate.codes) {
-      int intact = 0;
-      int held = 0;
-      for (const Gated& one : all()) {
-        intact += static_cast<int>(one.code == expected.code);
-        held += static_cast<int>(holds(one.code, expected.code));
-      }
+      const auto [intact, held] = count_codes({codes_.data(), count_}, expected.code);
       readings_.push_back({expected, kModeShare, (intact + kPriorIntact) / free,
                            (held - intact + kPriorGarbled) / free});
     }
@@ -252,6 +373,9 @@ std::span<const Reading> GatedReceptions::readings(const SearchGate& gate) {
 }
 
 int GatedReceptions::overlaps(const Gated& one) const {
+  if (one.overlaps >= 0) {
+    return one.overlaps;
+  }
   const std::span<const Pool::Entry> entries = pool_.at(views_[one.view].station);
   const NetworkTime time = entries[one.row].time;
   int count = 0;
@@ -262,6 +386,7 @@ int GatedReceptions::overlaps(const Gated& one) const {
        row < entries.size() && entries[row].time - time < kReplyLasts; ++row) {
     count += static_cast<int>(!entries[row].claimed());
   }
+  one.overlaps = static_cast<std::int16_t>(count);
   return count;
 }
 

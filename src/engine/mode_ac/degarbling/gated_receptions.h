@@ -2,6 +2,7 @@
 // worth as a sign of a reply, given its code and the clutter at its station.
 #pragma once
 
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
@@ -20,9 +21,9 @@ static_assert(Pool::kMostKept <= UINT16_MAX);
 struct Gated {
   double sent_m;  // Light's way from the gate's middle to the send time that it implies.
   std::uint16_t row;
-  std::uint16_t bin;  // Of half a window, counted round and round.
   Code code;
   std::uint16_t view;
+  mutable std::int16_t overlaps = -1;  // Other free receptions. Counted when first asked for.
 
   bool operator<(const Gated& other) const {
     return sent_m != other.sent_m ? sent_m < other.sent_m : view < other.view;
@@ -47,9 +48,9 @@ class GatedReceptions {
   // Forgets the last gate. False if too few stations have heard anything.
   bool list(const SearchGate& gate, const DetectionRates& rates);
 
-  [[nodiscard]] std::span<const Gated> all() const { return {gated_.data(), count_}; }
-  // A sorted part of them that holds every four within a window. Valid until the next call.
-  [[nodiscard]] std::span<const Gated> clustered();
+  [[nodiscard]] std::size_t count() const { return count_; }
+  // A sorted part of them that holds every four within a window.
+  [[nodiscard]] std::span<const Gated> clustered() const { return clustered_; }
   [[nodiscard]] boost::container::static_vector<Gated, 2 * kMostCues> near(double sent_m,
                                                                            double within_m) const;
   // The implied send times of one reply seldom lie farther apart than this.
@@ -68,6 +69,7 @@ class GatedReceptions {
   // How one station sees the aircraft.
   struct View {
     StationIndex station = 0;
+    IslandId island = 0;
     std::uint32_t first_row = 0;
     std::uint32_t end_row = 0;
     double share = 0;  // Of the replies, those that it hears.
@@ -75,23 +77,36 @@ class GatedReceptions {
     double variance_m2 = 0;  // Besides that of a reception.
     double path_m = 0;
     double doppler = 1;
-    std::size_t end = 0;  // Of its receptions in `gated_`.
+    std::size_t end = 0;  // Of its receptions in `marks_`.
   };
 
-  // The rows of one station that the last gate there could use. Most gates of a tick are alike.
-  struct Rows {
+  // A station, and the rows that the last gate there could use. The next gate is mostly of the same
+  // span, or of the one before or after.
+  struct Ear {
+    StationId id = 0;
+    bool usable = false;
+    IslandId island = 0;
     StationIndex station = 0;
+    std::uint32_t first_row = 0;
+    std::uint32_t end_row = 0;
     NetworkTime from;
     NetworkTime to;
-    std::uint32_t first = 0;
-    std::uint32_t end = 0;
   };
 
-  [[nodiscard]] const Rows& rows_for(StationIndex station, const SearchGate& gate);
+  // All that is kept of most receptions, since nine in ten agree with no others.
+  struct Mark {
+    std::uint16_t bin;  // Of its send time: half a window wide, and counted round and round.
+    std::uint16_t row;
+  };
+
+  [[nodiscard]] const Ear& ear_for(StationId id, const SearchGate& gate);
+  void move_to(const SearchGate& gate, Ear& ear) const;
   void list_views(const SearchGate& gate, const DetectionRates& rates);
-  void face(View& view, const SearchGate& gate, double height_m) const;
+  void face(const SearchGate& gate);
   [[nodiscard]] double window_for(const SearchGate& gate) const;
-  void list_at(std::size_t number, const SearchGate& gate);
+  void mark(const SearchGate& gate, std::size_t bin_count, std::uint8_t* bins);
+  void list_clustered(const std::uint8_t* bins);
+  [[nodiscard]] Gated gated_at(std::size_t view, std::uint16_t row) const;
   [[nodiscard]] int overlaps(const Gated& one) const;
   [[nodiscard]] double worth(const Gated& one, const Reading& reading, int overlaps) const;
 
@@ -99,12 +114,14 @@ class GatedReceptions {
   const Context& context_;
   boost::container::static_vector<View, DetectionRates::kMost> views_;
   boost::container::static_vector<Reading, ExpectedCodes::static_capacity + 1> readings_;
-  std::array<Rows, 128> rows_;  // By the low bits of the station.
-  double unheard_ = 1;          // The chance that no station hears a reply.
+  std::array<Ear, 256> ears_;  // By the low bits of the id.
+  double unheard_ = 1;         // The chance that no station hears a reply.
   Eigen::Matrix3d axes_ = Eigen::Matrix3d::Identity();
   double window_m_ = 0;
-  std::size_t bin_mask_ = 0;
-  std::vector<Gated> gated_;  // By view and then by time. Neither ever shrinks.
+  NetworkTime middle_;
+  // The first `count_` of each are the gate's, by view and then by time. Neither ever shrinks.
+  std::vector<Mark> marks_;
+  std::vector<Code> codes_;
   std::vector<Gated> clustered_;
   std::size_t count_ = 0;
   std::size_t free_count_ = 0;  // With those whose codes rule them out.

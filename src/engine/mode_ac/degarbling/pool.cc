@@ -29,6 +29,16 @@ std::uint32_t count_before(std::span<const Pool::Entry> entries, NetworkTime tim
       first + static_cast<std::size_t>(length == 1 && entries[first].time < time));
 }
 
+// The same, but sooner if few entries come after `time`.
+std::uint32_t gallop_back(std::span<const Pool::Entry> entries, NetworkTime time) {
+  std::size_t back = 1;
+  while (back <= entries.size() && entries[entries.size() - back].time >= time) {
+    back *= 4;
+  }
+  const auto tail = entries.last(std::min(back - 1, entries.size()));
+  return static_cast<std::uint32_t>(entries.size() - tail.size()) + count_before(tail, time);
+}
+
 }  // namespace
 
 void Pool::begin_tick(std::span<const StationIndex> stations, bool long_memory,
@@ -152,19 +162,16 @@ Leftover Pool::leftover_at(Place place) const {
           (entry.pulses & Entry::kIdent) != 0};
 }
 
-// Most times that are asked for are recent, so the search gallops back from the end.
+// Most times that are asked for are recent.
 std::uint32_t Pool::first_from(StationIndex station, NetworkTime time) const {
-  const std::span<const Entry> entries = at(station);
-  std::size_t back = 1;
-  while (back <= entries.size() && entries[entries.size() - back].time >= time) {
-    back *= 4;
-  }
-  const auto tail = entries.last(std::min(back - 1, entries.size()));
-  return static_cast<std::uint32_t>(entries.size() - tail.size()) + count_before(tail, time);
+  return gallop_back(at(station), time);
 }
 
 std::uint32_t Pool::first_from(StationIndex station, NetworkTime time, std::uint32_t row) const {
   const std::span<const Entry> rest = at(station).subspan(row);
+  if (rest.empty() || rest.front().time >= time) {
+    return gallop_back(at(station).first(row), time);
+  }
   std::size_t ahead = 8;
   while (ahead < rest.size() && rest[ahead].time < time) {
     ahead *= 4;

@@ -71,7 +71,7 @@ class Pool {
   [[nodiscard]] Leftover leftover_at(Place place) const;
   // The row of the station's first entry that is not before `time`.
   [[nodiscard]] std::uint32_t first_from(StationIndex station, NetworkTime time) const;
-  // The same, where that is known to be `row` or a little after.
+  // The same, where that is likely to be near `row`.
   [[nodiscard]] std::uint32_t first_from(StationIndex station, NetworkTime time,
                                          std::uint32_t row) const;
 

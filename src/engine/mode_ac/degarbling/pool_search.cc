@@ -9,7 +9,7 @@ namespace {
 
 // For one track in one tick, in the degarbler's units: half a millisecond.
 constexpr std::int64_t kBudget = 100'000;
-constexpr std::size_t kTracksInJob = 16;
+constexpr std::size_t kTracksInJob = 32;
 
 // A track that lacks a plot looks back this often. The last look of a second ends with its slot.
 constexpr Duration kBetweenLooks = 250ms;

@@ -149,8 +149,8 @@ std::vector<Plot> search_blind(WallTime from, WallTime to, std::int64_t& budget,
   std::int64_t share = budget / 2;
   budget -= share;
   const std::vector<Seed> seeds =
-      find_seeds(scene.pool, scene.surroundings.stations, context.to_network(from),
-                 context.to_network(to), context, share);
+      find_seeds(scene.pool, scene.surroundings, context.to_network(from), context.to_network(to),
+                 context, share);
   budget += share;
   if (seeds.empty()) {
     return {};
