@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "net/durations.h"
+#include "geo/durations.h"
 
 namespace wam::cli {
 
@@ -16,9 +16,9 @@ inline void add_cluster_option(CLI::App& command, std::string& path) {
 inline void add_duration_option(CLI::App& command, const std::string& name,
                                 std::optional<Duration>& value, const std::string& help) {
   const auto parse = [name, &value](const std::string& text) {
-    value = net::parse_duration(text);
+    value = parse_duration(text);
     if (!value) {
-      throw CLI::ValidationError(name, std::string(net::kDurationRule));
+      throw CLI::ValidationError(name, std::string(kDurationRule));
     }
   };
   command.add_option_function<std::string>(name, parse, help)->type_name("DURATION");

@@ -109,8 +109,8 @@ void set(const SetOptions& options) {
   });
   const recording::Settings& settings = cluster.file().settings;
   fmt::print("retention {}, report retention {}, lane copies {}\n",
-             net::duration_text(settings.retention.receptions),
-             net::duration_text(settings.retention.reports), settings.lane_copies);
+             duration_text(settings.retention.receptions),
+             duration_text(settings.retention.reports), settings.lane_copies);
 }
 
 void add_init(CLI::App& app) {

@@ -9,7 +9,7 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "net/durations.h"
+#include "geo/durations.h"
 #include "net/members.h"
 #include "recording/whole_file.h"
 

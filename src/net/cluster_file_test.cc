@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "net/durations.h"
+#include "geo/durations.h"
 #include "net/test_cluster.h"
 
 namespace wam::net {

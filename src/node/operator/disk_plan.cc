@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "cluster/upkeep/retention.h"
-#include "net/durations.h"
+#include "geo/durations.h"
 #include "node/operator/health_output.h"
 
 namespace wam::node {
@@ -16,7 +16,7 @@ constexpr double kUsualReceptionsPerStationS = 150'000.0 / 220;
 constexpr Duration kShortestRetention = 15min;
 
 Duration longest_fit(const DiskPlan& plan) {
-  return net::round_duration(
+  return round_duration(
       cluster::retention_that_fits(plan.disk_bytes, plan.receptions_per_s, plan.nodes));
 }
 
@@ -39,7 +39,7 @@ recording::Retention fitting_retention(const DiskPlan& plan) {
       std::clamp(longest_fit(plan), kShortestRetention, recording::Retention{}.receptions);
   if (fit > longest_fit(plan)) {
     spdlog::warn("at {:.0f} receptions a second, the disk would fill within {}",
-                 plan.receptions_per_s, net::duration_text(fit));
+                 plan.receptions_per_s, duration_text(fit));
   }
   return {fit, fit};
 }
@@ -51,9 +51,9 @@ void require_fit(const DiskPlan& plan, const recording::Retention& retention) {
     throw Error(
         "keeping receptions for {0} and reports for {1} takes {2} on each node at {3:.0f} "
         "receptions a second, and there is {4}; {5} of each would fit",
-        net::duration_text(retention.receptions), net::duration_text(retention.reports),
-        bytes_text(needed), plan.receptions_per_s, bytes_text(static_cast<double>(plan.disk_bytes)),
-        net::duration_text(longest_fit(plan)));
+        duration_text(retention.receptions), duration_text(retention.reports), bytes_text(needed),
+        plan.receptions_per_s, bytes_text(static_cast<double>(plan.disk_bytes)),
+        duration_text(longest_fit(plan)));
   }
 }
 

@@ -7,7 +7,7 @@
 #include <tuple>
 
 #include "base/contains.h"
-#include "net/durations.h"
+#include "geo/durations.h"
 #include "net/keys.h"
 #include "net/loop.h"
 #include "net/members.h"
@@ -145,11 +145,11 @@ std::vector<std::string> expiry_warnings(const std::vector<Expiry>& expiries, Wa
                                      expiries.size() - kExpiriesNamed));
       break;
     }
-    const Duration left = net::round_duration(certificate.expires - now);
+    const Duration left = round_duration(certificate.expires - now);
     warnings.push_back(fmt::format(
         "the certificate of {0} {1} {2}; renew it with `wam issue {0} {1}`, and install that{3}",
         certificate.role, certificate.name,
-        left > 0s ? "expires in " + net::duration_text(left) : "has expired",
+        left > 0s ? "expires in " + duration_text(left) : "has expired",
         in_use
             ? ""
             : fmt::format(" (if it is out of use: `wam revoke --serial {}`)", certificate.serial)));

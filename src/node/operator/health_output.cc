@@ -8,7 +8,7 @@
 
 #include "base/table_text.h"
 #include "console/verdict_document.h"
-#include "net/durations.h"
+#include "geo/durations.h"
 #include "net/members.h"
 #include "recording/history/time_text.h"
 #include "recording/lineage.h"
@@ -61,7 +61,7 @@ std::string verdict_text(const Health& health) {
       return std::string();
     }
     const Duration lasted = std::max<Duration>(health.cluster->tick_time - time, 1s);
-    return fmt::format(" for {}", net::duration_text(net::round_duration(lasted)));
+    return fmt::format(" for {}", duration_text(round_duration(lasted)));
   };
   std::string text =
       fmt::format("  verdict: {}{}{}\n", name(verdict.fitness), since(verdict.since),
@@ -108,7 +108,7 @@ std::vector<std::string> row_of(const NodeHealth& node) {
     row.insert(row.end(),
                {std::to_string(own->lanes), bytes_text(static_cast<double>(own->disk.used_bytes)),
                 bytes_text(static_cast<double>(own->disk.free_bytes)),
-                own->disk_lasts ? net::duration_text(net::round_duration(*own->disk_lasts)) : "-",
+                own->disk_lasts ? duration_text(round_duration(*own->disk_lasts)) : "-",
                 fmt::format("{:+} ms", to_ms(own->clock_error)), duties(*own)});
   }
   return row;
@@ -173,8 +173,7 @@ std::string health_text(const Health& health, Scope scope) {
         "live copies of each lane: at least {} of {}; receptions are kept for {}, reports for {}\n",
         table_text(rows), newest_tick(*cluster), cluster->engine_version, cluster->network_revision,
         cluster->fewest_live_copies, cluster->lane_copies,
-        net::duration_text(cluster->retention.receptions),
-        net::duration_text(cluster->retention.reports));
+        duration_text(cluster->retention.receptions), duration_text(cluster->retention.reports));
     if (const auto origin = origin_of(health)) {
       text += recording::branch_text(*origin) + '\n';
     }

@@ -7,9 +7,9 @@
 
 #include "base/error.h"
 #include "console/access.h"
+#include "geo/durations.h"
 #include "geo/network_csv.h"
 #include "geo/network_review.h"
-#include "net/durations.h"
 #include "net/loop.h"
 #include "net/members.h"
 #include "net/operator_client.h"
@@ -185,8 +185,8 @@ void run_local_cluster(const LocalClusterOptions& options) {
   const std::string ready = fmt::format(
       "ready: --cluster {} (nodes: {}; receptions are kept for {}, reports for {})\n"
       "console: {}\n",
-      path.string(), file.settings.members.size(), net::duration_text(retention.receptions),
-      net::duration_text(retention.reports),
+      path.string(), file.settings.members.size(), duration_text(retention.receptions),
+      duration_text(retention.reports),
       console::Access()
           .origin_of(file.settings.members.front())
           .value_or("on each node's loopback"));
