@@ -32,9 +32,9 @@ KNOWN = [
     "corridor-all:1308,9001,61102",
     "bad-weather:702,711",
     "dense-radio:505,9001",
-    f"{Path(__file__).parent}/scenarios/dense-900.toml:512,705",
+    f"{Path(__file__).parent}/scenarios/dense-900.toml:512,705,71008",
     "transponder-faults:1,31004,31010,32004,32009",
-    "ordinary-day:1",
+    "ordinary-day:1,71001,71002,71006,71008,71009,71010",
 ]
 
 FALSEHOODS = {

@@ -12,12 +12,19 @@ namespace wam::engine {
 // Radars ask for the squawk and the altitude in turn.
 constexpr double kModeShare = 0.5;
 
+// Of a code that would be an altitude far from the aircraft's supposed height.
+enum class TimingSays : std::uint8_t {
+  kNothing,
+  kNoAltitude,
+  kMirror,  // It fits as well. Near the stations' plane, two heights often do.
+};
+
 struct CodeReading {
   Code code = 0;              // The pulses that the receptions have in common.
   std::uint8_t intact = 0;    // Receptions with no other pulse.
   std::uint8_t variants = 1;  // Different codes among them.
   bool ident = false;         // Most have the ident pulse.
-  bool no_altitude = false;   // The arrival times rule out the height that it would stand for.
+  TimingSays timing = TimingSays::kNothing;
   float garbling_chance = 0;  // That all of them gained the same pulses.
   // The codes of aircraft so near that their replies may have come on top of this one.
   boost::container::static_vector<Code, 12> neighbours;

@@ -45,6 +45,23 @@ bool same(const std::optional<CodeFilter::Heard>& a, const std::optional<CodeFil
   return a ? b && a->code == b->code : !b;
 }
 
+bool is_garbled_from(Code heard, const std::optional<CodeFilter::Heard>& own) {
+  return own && own->code != heard && own->code != 0 && holds(heard, own->code);
+}
+
+// Of aircraft without Mode S, those that send this code in Mode C. They seldom fly high.
+double altitude_share(Code code) {
+  constexpr std::int32_t kLowestUsualFt = -500;
+  constexpr double kUnusualShare = 0.02;
+
+  const std::optional<std::int32_t> feet = gillham_altitude_ft(code);
+  if (!feet) {
+    return code == 0 ? kNoAltitudeChance : 0;
+  }
+  return gillham::kStepFt * kMetresPerFoot / kAnyAltitudeM *
+         (*feet < kLowestUsualFt ? kUnusualShare : 0.1 + 2 / (1 + square(*feet / kLowFt)));
+}
+
 }  // namespace
 
 double level_change_chance(double from_ft, std::int32_t to_ft, double seconds) {
@@ -60,90 +77,98 @@ double level_change_chance(double from_ft, std::int32_t to_ft, double seconds) {
   return chance(kUsualFtPerS) + kSteepShare * chance(kSteepFtPerS) + kLeapChance;
 }
 
+// A code that it has not been heard to send is believed only if it is legible.
+template <class Offer>
+double CodeFilter::as_mode_a(const Hypothesis& from, const CodeReading& reading, const Heard& heard,
+                             Offer offer) const {
+  const bool is_altitude = same(from.altitude, heard);
+  if (same(from.squawk, heard)) {
+    offer(is_altitude ? 0.5 : 1, heard, from.altitude);
+    return 0;
+  }
+  double changed = 1;
+  double garbled = 0;
+  double as_new = reading.legible() ? squawk_share(heard.code) : 0;
+  const double as_unknown =
+      reading.chance_as_squawk() - as_new + reading.garbling_chance * (1.0 / kCodeCount);
+  if (from.squawk) {
+    changed = kSquawkChangesPerS * (1 + std::abs(to_seconds(heard.time - from.squawk->time)));
+    garbled = reading.chance_if(from.squawk->code);
+    as_new *= contains(kEmergencies, heard.code) ? kEmergencyFactor : 1;
+  }
+  offer(is_altitude ? 0 : changed * as_new, heard, from.altitude);
+  return changed * as_unknown + garbled;
+}
+
+template <class Offer>
+double CodeFilter::as_mode_c(const Hypothesis& from, const CodeReading& reading, const Heard& heard,
+                             Offer offer) const {
+  const bool is_squawk = same(from.squawk, heard);
+  const std::optional<std::int32_t> last_ft = feet_of(from.altitude);
+  if (!last_ft && same(from.altitude, heard)) {
+    offer(1, from.squawk, heard);
+    return 0;
+  }
+  if (!last_ft || !from.altitude) {
+    const double first = from.altitude ? kSquawkChangesPerS : 1;
+    const double share = altitude_share(heard.code);
+    offer(reading.legible() && !is_squawk ? first * share : 0, from.squawk, heard);
+    return first * (reading.legible() ? reading.garbling_chance : 1) * (share + 1.0 / kCodeCount);
+  }
+
+  const double seconds = std::abs(to_seconds(heard.time - from.altitude->time));
+  const double expected_ft = *last_ft + climb_ft_per_s_ * seconds;
+  double chance = heard.code == 0 && reading.legible() ? kLeapChance : 0;
+  if (const std::optional<std::int32_t> read_ft = gillham_altitude_ft(heard.code)) {
+    // Level flight is no evidence against an altitude, however long it lasts.
+    const bool level = read_ft == last_ft && std::abs(expected_ft - *last_ft) < gillham::kStepFt;
+    chance = level ? 1 : level_change_chance(expected_ft, *read_ft, seconds);
+  }
+  offer(is_squawk ? chance / 2 : chance, from.squawk, heard);
+  double garbled = 0;
+  for (const int step_ft : {-gillham::kStepFt, 0, gillham::kStepFt}) {
+    const std::optional<Code> sent = gillham_code(*last_ft + step_ft);
+    if (sent && *sent != heard.code && holds(heard.code, *sent)) {
+      garbled +=
+          reading.chance_if(*sent) * level_change_chance(expected_ft, *last_ft + step_ft, seconds);
+    }
+  }
+  return garbled;
+}
+
 // Calls `visit` with each hypothesis that `from` may become, weighted by the reading's chance.
 template <class Visit>
 void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, WallTime time,
                         Doubts doubts, Visit visit) const {
-  const Heard heard{reading.code, time, reading.no_altitude};
-  const auto seconds_since = [time](const Heard& last) {
-    return std::abs(to_seconds(time - last.time));
-  };
+  const Heard heard{reading.code, time, reading.timing};
   const auto offer = [&](double chance, const auto& squawk, const auto& altitude) {
     if (chance > 0) {
       visit(Hypothesis{from.weight * kModeShare * chance, squawk, altitude});
     }
   };
-  const auto may_be_garbled_from = [&](const std::optional<Heard>& own) {
-    return own && own->code != heard.code && own->code != 0 && holds(heard.code, own->code);
-  };
-  double unchanged = doubts.foreign;
-  if (may_be_garbled_from(from.squawk) || may_be_garbled_from(from.altitude) ||
-      ((!from.squawk || !from.altitude) && !same(from.squawk, heard) &&
-       !same(from.altitude, heard))) {
-    unchanged += doubts.garbled_again;
-  }
-
-  if (from.squawk && !holds(from.squawk->code, heard.code) && !same(from.altitude, heard)) {
+  const bool is_new = !same(from.squawk, heard) && !same(from.altitude, heard);
+  const bool garbled =
+      is_garbled_from(heard.code, from.squawk) || is_garbled_from(heard.code, from.altitude);
+  const bool complete = from.squawk && from.altitude;
+  double unchanged = doubts.foreign + (garbled || (is_new && !complete) ? doubts.garbled_again : 0);
+  if (is_new && from.squawk && !holds(from.squawk->code, heard.code)) {
     unchanged += doubts.second_squawk;
-    const bool garbled = may_be_garbled_from(from.squawk) || may_be_garbled_from(from.altitude);
-    if (!garbled && reading.legible() && from.altitude &&
-        (reading.no_altitude || !gillham_altitude_ft(heard.code))) {
+    const bool no_altitude =
+        reading.timing == TimingSays::kNoAltitude || !gillham_altitude_ft(heard.code);
+    if (complete && !garbled && reading.legible() && no_altitude) {
       offer(doubts.second_squawk / 2, heard, from.altitude);
     }
   }
-
-  // Mode A. A code that it has not been heard to send is believed only if it is legible.
-  const double changed = from.squawk ? kSquawkChangesPerS * (1 + seconds_since(*from.squawk)) : 1;
-  if (same(from.squawk, heard)) {
-    offer(same(from.altitude, heard) ? 0.5 : 1, heard, from.altitude);
-  } else {
-    const double as_read = reading.legible() ? squawk_share(heard.code) : 0;
-    const bool emergency = from.squawk && contains(kEmergencies, heard.code);
-    offer(same(from.altitude, heard) ? 0 : changed * as_read * (emergency ? kEmergencyFactor : 1),
-          heard, from.altitude);
-    unchanged += changed * (reading.chance_as_squawk() - as_read +
-                            reading.garbling_chance * (1.0 / kCodeCount));
-    unchanged += from.squawk ? reading.chance_if(from.squawk->code) : 0;
-  }
-
-  // Mode C.
-  const std::optional<std::int32_t> read_ft = gillham_altitude_ft(heard.code);
-  if (const std::optional<std::int32_t> last_ft = feet_of(from.altitude)) {
-    const double seconds = seconds_since(*from.altitude);
-    const double expected_ft = *last_ft + climb_ft_per_s_ * seconds;
-    double chance = heard.code == 0 && reading.legible() ? kLeapChance : 0;
-    if (read_ft) {
-      // Level flight is no evidence against an altitude, however long it lasts.
-      const bool level = read_ft == last_ft && std::abs(expected_ft - *last_ft) < gillham::kStepFt;
-      chance = level ? 1 : level_change_chance(expected_ft, *read_ft, seconds);
-    }
-    offer(same(from.squawk, heard) ? chance / 2 : chance, from.squawk, heard);
-    for (const int step_ft : {-gillham::kStepFt, 0, gillham::kStepFt}) {
-      const std::optional<Code> sent = gillham_code(*last_ft + step_ft);
-      if (sent && *sent != heard.code && holds(heard.code, *sent)) {
-        unchanged += reading.chance_if(*sent) *
-                     level_change_chance(expected_ft, *last_ft + step_ft, seconds);
-      }
-    }
-  } else if (same(from.altitude, heard)) {
-    offer(1, from.squawk, heard);
-  } else {
-    const double first = from.altitude ? kSquawkChangesPerS : 1;
-    const double level_share = gillham::kStepFt * kMetresPerFoot / kAnyAltitudeM;
-    // Aircraft without Mode S seldom fly high.
-    const double share = read_ft ? level_share * (0.1 + 2 / (1 + square(*read_ft / kLowFt)))
-                                 : (heard.code == 0 ? kNoAltitudeChance : 0);
-    offer(reading.legible() && !same(from.squawk, heard) ? first * share : 0, from.squawk, heard);
-    unchanged +=
-        first * (reading.legible() ? reading.garbling_chance : 1) * (share + 1.0 / kCodeCount);
-  }
+  unchanged += as_mode_a(from, reading, heard, offer);
+  unchanged += as_mode_c(from, reading, heard, offer);
   offer(unchanged, from.squawk, from.altitude);
 }
 
 double CodeFilter::true_altitude_factor(const Hypothesis& hypothesis) const {
   const std::optional<std::int32_t> feet = feet_of(hypothesis.altitude);
-  if (feet && hypothesis.altitude->no_altitude) {
-    return 0;
+  constexpr double kMirrorFactor = 10;
+  if (feet && hypothesis.altitude && hypothesis.altitude->timing != TimingSays::kNothing) {
+    return hypothesis.altitude->timing == TimingSays::kMirror ? kMirrorFactor : 0;
   }
   if (!feet || timed_sigma_m_ == 0) {
     return 1;
@@ -182,7 +207,7 @@ void CodeFilter::update(const CodeReading& reading, WallTime time, double foreig
   // says little.
   constexpr double kIllegibleChance = 0.3;
 
-  const auto last =
+  auto* const last =
       std::ranges::find(recent_.begin(), recent_.end() - 1, reading.code, &Heard::code);
   const Duration since = last->code == reading.code ? time - last->time : kNeighboursStay;
   if (since < kBeamPass) {
@@ -290,7 +315,9 @@ void CodeFilter::aim(SearchGate& gate, WallTime time) const {
     }
     const std::optional<Estimate> estimate = is_altitude ? altitude() : squawk();
     const bool unknown = !known || (estimate && estimate->probability < kLikely);
-    gate.other_share += unknown ? kModeShare : (time - known->time > kFreshCode) * kStaleCodeShare;
+    if (unknown || time - known->time > kFreshCode) {
+      gate.other_share += unknown ? kModeShare : kStaleCodeShare;
+    }
   }
   if (const std::optional<std::int32_t> feet = feet_of(best.altitude);
       feet && std::abs(climb_ft_per_s_) > 1) {

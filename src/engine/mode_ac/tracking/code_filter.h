@@ -20,8 +20,8 @@ class CodeFilter {
  public:
   struct Heard {
     Code code = 0;
-    WallTime time;             // When it last was.
-    bool no_altitude = false;  // As the arrival times then said.
+    WallTime time;  // When it last was.
+    TimingSays timing = TimingSays::kNothing;
   };
   // Of the likeliest hypothesis, with the share of all that agree with it.
   struct Estimate {
@@ -81,6 +81,14 @@ class CodeFilter {
   template <class Visit>
   void branch(const Hypothesis& from, const CodeReading& reading, WallTime time, Doubts doubts,
               Visit visit) const;
+  // These offer what `from` may become by a reply in that mode, and return the chance of the
+  // reading if it was garbled and changes nothing.
+  template <class Offer>
+  double as_mode_a(const Hypothesis& from, const CodeReading& reading, const Heard& heard,
+                   Offer offer) const;
+  template <class Offer>
+  double as_mode_c(const Hypothesis& from, const CodeReading& reading, const Heard& heard,
+                   Offer offer) const;
   // Of its altitude being true, and of that or false, as against any altitude.
   [[nodiscard]] double true_altitude_factor(const Hypothesis& hypothesis) const;
   [[nodiscard]] double timing_factor(const Hypothesis& hypothesis) const;

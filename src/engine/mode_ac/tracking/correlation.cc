@@ -69,13 +69,16 @@ Snapshot snapshot_of(const Track& track, WallTime time) {
 
 Snapshot snapshot_of(const ModeSNeighbour& neighbour, WallTime time) {
   const Sighting& last = neighbour.last;
-  return {neighbour.in_steady_flight(time),
-          last.velocity_ecef_m_per_s ? std::optional(square(kScatterMPerS + last.sigma_m / 4))
-                                     : std::nullopt,
-          last.squawk,
-          last.pressure_alt_ft,
-          last.time,
-          last.squawk_time};
+  return {
+      neighbour.in_steady_flight(time),
+      last.velocity_ecef_m_per_s
+          ? std::optional(square(kScatterMPerS + last.sigma_m / 4) +
+                          square(neighbour.acceleration_m_per_s2 * to_seconds(time - last.time)))
+          : std::nullopt,
+      last.squawk,
+      last.pressure_alt_ft,
+      last.time,
+      last.squawk_time};
 }
 
 bool may_garble_to(const Snapshot& sender, Code heard) {
@@ -264,9 +267,13 @@ Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& tab
     theirs.place.covariance_m2.diagonal().array() += square(
         kShiftForHeight *
         std::min(1000.0, std::abs(own.place.position.norm() - theirs.place.position.norm())));
+    // A sighting from garbled replies may be far off, and a discrete squawk then outweighs it.
+    constexpr double kWorstPlace = -3;
+    const bool same_squawk = own.squawk && own.squawk == theirs.squawk && is_discrete(*own.squawk);
+    const double placed = motion_evidence(own, theirs);
+    const double motion = same_squawk ? std::max(placed, kWorstPlace) : placed;
     return (known.cleared.ns == 0 ? 0 : kHeardPrior) + (vague ? hiding_evidence(track) : 0) +
-           code_evidence(own, theirs) + motion_evidence(own, theirs) +
-           companion_evidence(track, neighbour.target, time);
+           code_evidence(own, theirs) + motion + companion_evidence(track, neighbour.target, time);
   };
 
   // It stays with the aircraft that it follows until a sighting says otherwise, or none comes.
@@ -284,9 +291,6 @@ Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& tab
   double best = kPossible;
   table.mode_s_near(ground_below(own.place.position), [&](const ModeSNeighbour& neighbour,
                                                           std::uint32_t /*row*/) {
-    if (neighbour.last.time < known.cleared - kNewsDelay) {
-      return;
-    }
     if (const double log_odds = log_odds_of(neighbour); log_odds > best) {
       best = log_odds;
       known.mode_s = best > kSame ? std::optional(neighbour.target) : std::nullopt;
@@ -300,6 +304,7 @@ Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& tab
     return rumour.time >= known.cleared - kNewsDelay &&
            rumour_log_odds(track, own, rumour) > kPossible;
   });
+  known.cleared = best > 0 ? WallTime{} : known.cleared;
   return best > kPossible || rumoured ? Identity::kDoubtful : Identity::kOwn;
 }
 

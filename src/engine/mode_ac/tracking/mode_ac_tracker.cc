@@ -23,6 +23,9 @@ constexpr Duration kUsualWay = 500us;
 // Where so many aircraft are hidden from the lanes, new ones are worth tracing back.
 constexpr int kFewestHidden = 5;
 
+// After so long, a reply at its place may as well be a neighbour's.
+constexpr Duration kSightingVouches = 4s;
+
 // A reply that tells something of a Mode S aircraft or of a companion must be this sure.
 constexpr double kTellingGain = 3;
 
@@ -111,8 +114,8 @@ class ModeAcTracker::Step {
       const Proposal& proposal = *proposals_[order.top().second];
       order.pop();
       const auto& receptions = proposal.detection.receptions;
-      if (std::any_of(receptions.begin(), receptions.begin() + proposal.detection.grouped,
-                      [&](const auto& one) { return is_claimed(one); })) {
+      if (std::ranges::any_of(std::span(receptions.data(), proposal.detection.grouped),
+                              [&](const auto& one) { return is_claimed(one); })) {
         queue(search_again(proposal, scene_));
       } else if (const std::optional<Decision> decision = proposal.contest.decide()) {
         commit(*decision);
@@ -183,9 +186,19 @@ class ModeAcTracker::Step {
 
   void offer_to_gaps(const ModeSNeighbour& neighbour, const Assignment& reply) {
     const Plot* plot = reply.detection->plot;
-    if (plot != nullptr && plot->firm() && reply.gain > kTellingGain &&
+    if (plot != nullptr && plot->firm() && plot->time - neighbour.last.time < kSightingVouches &&
+        reply.gain > kTellingGain &&
         reply.members == (MemberMask{1} << plot->hearings.size()) - 1) {
       yield_.of_mode_s.emplace_back(*plot, neighbour.last);
+    }
+  }
+
+  void offer_to_gaps(const ModeSNeighbour& neighbour, Report report) {
+    const bool named =
+        report.squawk && report.squawk == neighbour.last.squawk && is_discrete(*report.squawk);
+    if (named || report.time - neighbour.last.time < kSightingVouches) {
+      report.target = neighbour.target;
+      yield_.of_followers.emplace_back(std::move(report), neighbour.last);
     }
   }
 
@@ -253,7 +266,7 @@ class ModeAcTracker::Step {
   }
 
   // A Mode S aircraft that garbling hides gets a track, which fills its empty slots.
-  void follow(const ModeSNeighbour& neighbour, Assignment reply) {
+  void follow(const ModeSNeighbour& neighbour, const Assignment& reply) {
     bool followed = false;
     table_.tracks_near(ground_below(reply.detection->position),
                        [&](const Track& track, std::uint32_t /*row*/) {
@@ -328,8 +341,7 @@ class ModeAcTracker::Step {
     if (!draft) {
       ++refusals_[Refusal::kUnconfirmed];
     } else if (correlation.mode_s && correlation.sure && !track.dropped()) {
-      draft->target = *correlation.mode_s;
-      yield_.of_followers.emplace_back(std::move(*draft), table_.find(*correlation.mode_s)->last);
+      offer_to_gaps(*table_.find(*correlation.mode_s), std::move(*draft));
     } else if (identity != Identity::kOwn) {
       ++refusals_[Refusal::kAmbiguous];
     } else if (track.due(draft->time, context_)) {

@@ -54,7 +54,8 @@ Forecast ModeSNeighbour::in_steady_flight(WallTime time) const {
   const Eigen::Vector3d velocity =
       vector_of(last.velocity_ecef_m_per_s.value_or(std::array<float, 3>{}));
   const double level_m2 =
-      square(kWidening * last.sigma_m) + square(0.5 * kSteadyMPerS2 * seconds * seconds) +
+      square(kWidening * last.sigma_m) +
+      square(0.5 * std::max<double>(kSteadyMPerS2, acceleration_m_per_s2) * seconds * seconds) +
       square((last.velocity_ecef_m_per_s ? kSpeedErrorMPerS : kAnySpeedMPerS) * seconds);
   const double up_m2 = square(last.pressure_alt_ft ? kHeightSigmaM : kLooseHeightSigmaM) +
                        square(kSpeedErrorMPerS * seconds);
@@ -75,6 +76,12 @@ bool ModeSNeighbour::is_faint(WallTime time) const {
 void ModeSNeighbour::on_sighting(const Sighting& sighting) {
   if (last.time.ns != 0 && sighting.time - last.time > kLateSighting) {
     overdue_at = sighting.time;
+  }
+  if (last.velocity_ecef_m_per_s && sighting.velocity_ecef_m_per_s && sighting.time > last.time) {
+    const Eigen::Vector3d change_m_per_s =
+        vector_of(*sighting.velocity_ecef_m_per_s) - vector_of(*last.velocity_ecef_m_per_s);
+    acceleration_m_per_s2 = static_cast<float>(
+        change_m_per_s.norm() / std::max(to_seconds(sighting.time - last.time), 1.0));
   }
   last = sighting;
 }

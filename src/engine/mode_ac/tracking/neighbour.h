@@ -35,7 +35,8 @@ struct ModeSNeighbour {
   Sighting last;
   Footprint footprint;
   Answers answers;
-  WallTime overdue_at;  // When it was last sighted late.
+  float acceleration_m_per_s2 = 0;  // Between its last two sightings.
+  WallTime overdue_at;              // When it was last sighted late.
 
   [[nodiscard]] TrackEstimate predict(WallTime time) const;  // With room for a turn.
   [[nodiscard]] Forecast in_steady_flight(WallTime time) const;

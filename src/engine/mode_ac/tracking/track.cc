@@ -47,17 +47,23 @@ Kinematics motion_of(const Forecast& expected) {
 
 // Range is so curved in height that a fix near the ground says little of small errors in it, and
 // yet rules out a great one. Only solving again at that height shows so.
-bool is_no_altitude(const CodeReading& reading, const Assignment& reply, const Fix& fix,
-                    const Context& context) {
-  constexpr double kFarM = 1000;
+TimingSays try_as_altitude(const Assignment& reply, const Fix& fix, const Context& context) {
+  constexpr double kFarM = 500;
+  constexpr double kLowM = 3500;
+
+  const CodeReading& reading = reply.reading;
   const std::optional<Height> coded =
       reading.legible() ? height_of(reading.code, fix.position_ecef_m, context) : std::nullopt;
   if (!coded || std::abs(coded->value_m - fix.height.value_m) < kFarM) {
-    return false;
+    return TimingSays::kNothing;
   }
   const auto there = reply.detection->solve(reply.members, fix.position_ecef_m, coded, context);
-  return !there || there->left_out > fix.left_out ||
-         there->chi_square > fix.chi_square + kDecisiveChiSquare;
+  if (!there || there->left_out > fix.left_out ||
+      there->chi_square > fix.chi_square + kDecisiveChiSquare) {
+    return TimingSays::kNoAltitude;
+  }
+  return std::max(coded->value_m, fix.height.value_m) < kLowM ? TimingSays::kMirror
+                                                              : TimingSays::kNothing;
 }
 
 }  // namespace
@@ -104,7 +110,7 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
       reply.members, position, Height{height_m, 2 * height_sigma_m + offset.sigma_m}, context);
   const Group group = detection.group(reply.members);
   CodeReading reading = reply.reading;
-  reading.no_altitude = fix && is_no_altitude(reading, reply, *fix, context);
+  reading.timing = fix ? try_as_altitude(reply, *fix, context) : TimingSays::kNothing;
   note_garbling(reading);
   learn_codes(reading, fix, reply, offset);
 
@@ -166,8 +172,9 @@ void Track::note_garbling(CodeReading& reading) {
   const auto is_held = [&](std::optional<Code> code) { return code && holds(reading.code, *code); };
   // A legal altitude may be the next step of a climb.
   const bool garbled =
-      reading.variants > 1 || (!contains(own, reading.code) && std::ranges::any_of(own, is_held) &&
-                               (reading.no_altitude || !gillham_altitude_ft(reading.code)));
+      reading.variants > 1 ||
+      (!contains(own, reading.code) && std::ranges::any_of(own, is_held) &&
+       (reading.timing == TimingSays::kNoAltitude || !gillham_altitude_ft(reading.code)));
   garbled_share_ += kGain * (static_cast<float>(garbled) - garbled_share_);
   if (reading.variants == 1) {
     reading.garbling_chance =
