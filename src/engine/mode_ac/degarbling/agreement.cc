@@ -25,6 +25,8 @@ class Search {
     for (std::size_t i = cues.size() - 1; i > 0; --i) {
       const double most = cues[i].worth_m * kPeakDensity / std::sqrt(cues[i].variance_m2);
       hope_[i] = hope_[i + 1] * std::max(most, 1.0);
+      rows_[i].head<3>() = cues[i].direction - cues[0].direction;
+      rows_[i].w() = -1;
     }
   }
 
@@ -64,8 +66,7 @@ class Search {
   void try_with(const Branch& branch, std::size_t i) {
     const Cue& cue = cues_[i];
     ++updates_;
-    Eigen::Vector4d row;
-    row << cue.direction - cues_[0].direction, -1;
+    const Eigen::Vector4d& row = rows_[i];
     const Eigen::Vector4d pull = branch.covariance * row;
     const double weight = 1 / (row.dot(pull) + cue.variance_m2);
     const double miss_m = cue.sent_m - cues_[0].sent_m - row.dot(branch.state);
@@ -76,8 +77,9 @@ class Search {
     const double odds = branch.odds * cue.worth_m * kPeakDensity * std::sqrt(weight) /
                         maths::square(maths::square(1 + miss2 * (1 / kFreedom)));
     if (odds * hope_[i + 1] > best_.odds) {
+      const Eigen::Vector4d gain = weight * pull;
       grow({branch.state + pull * (miss_m * weight),
-            branch.covariance - pull * (weight * pull.transpose()), odds,
+            branch.covariance - pull.lazyProduct(gain.transpose()), odds,
             branch.members | 1U << cue.source, branch.stations | cue.station_bit, branch.count + 1},
            i + 1);
     }
@@ -85,7 +87,8 @@ class Search {
 
   std::span<const Cue> cues_;
   std::size_t fewest_;
-  std::array<double, kMostCues + 1> hope_{};  // The most that those from here on could add.
+  std::array<double, kMostCues + 1> hope_{};     // The most that those from here on could add.
+  std::array<Eigen::Vector4d, kMostCues> rows_;  // How each cue depends on the state.
   Agreement best_;
   int updates_ = 0;
 };

@@ -300,6 +300,10 @@ void GatedReceptions::list_clustered(const std::uint8_t* bins) {
     kept_count += static_cast<std::size_t>(
         ((around + (around >> 8) + (around >> 16) + kFourSetsTopBit) & kTopBits) != 0);
   }
+  const auto is_before = [](const Gated& a, const Gated& b) {
+    return (static_cast<int>(a.sent_m < b.sent_m) |
+            (static_cast<int>(a.sent_m <= b.sent_m) & static_cast<int>(a.view < b.view))) != 0;
+  };
   clustered_.clear();
   std::size_t view = 0;
   for (const std::uint32_t i : std::span(kept, kept_count)) {
@@ -308,7 +312,7 @@ void GatedReceptions::list_clustered(const std::uint8_t* bins) {
     }
     clustered_.push_back(gated_at(view, marks_[i].row));
   }
-  boost::sort::pdqsort_branchless(clustered_.begin(), clustered_.end(), std::less<Gated>{});
+  boost::sort::pdqsort_branchless(clustered_.begin(), clustered_.end(), is_before);
 }
 
 inline Gated GatedReceptions::gated_at(std::size_t view, std::uint16_t row) const {

@@ -24,10 +24,6 @@ struct Gated {
   Code code;
   std::uint16_t view;
   mutable std::int16_t overlaps = -1;  // Other free receptions. Counted when first asked for.
-
-  bool operator<(const Gated& other) const {
-    return sent_m != other.sent_m ? sent_m < other.sent_m : view < other.view;
-  }
 };
 
 // A code that a reply may have, and the shares of the clutter that would pass for it.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "engine/mode_ac/initiation/seed_search.h"
+#include "engine/mode_ac/initiation/spend_in_turn.h"
 #include "engine/mode_ac/initiation/track_before_detect.h"
 #include "engine/mode_ac/tracking/contest.h"
 #include "geo/maths.h"
@@ -152,13 +153,13 @@ std::vector<Plot> search_blind(WallTime from, WallTime to, std::int64_t& budget,
       find_seeds(scene.pool, scene.surroundings, context.to_network(from), context.to_network(to),
                  context, share);
   budget += share;
-  if (seeds.empty()) {
-    return {};
-  }
-  Degarbler degarbler(scene.pool, context, budget);
+  const auto look = [&](std::size_t i, std::int64_t& left) {
+    Degarbler degarbler(scene.pool, context, left);
+    return assay(seeds[i], degarbler, scene);
+  };
   std::vector<std::pair<double, Plot>> found;
-  for (const Seed& seed : seeds) {
-    if (auto one = degarbler.spent() ? std::nullopt : assay(seed, degarbler, scene)) {
+  for (auto& one : spend_in_turn(seeds.size(), budget, scene.surroundings.for_each, look)) {
+    if (one) {
       found.push_back(std::move(*one));
     }
   }

@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 
 #include "engine/mode_ac/degarbling/pair.h"
+#include "engine/mode_ac/initiation/spend_in_turn.h"
+#include "engine/solving/quad.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -40,8 +43,6 @@ constexpr std::int64_t kPartnerCost = 5;
 constexpr std::int64_t kChoiceCost = 3;
 constexpr std::int64_t kTrialCost = 10;
 
-constexpr std::size_t kStationsAtOnce = 16;
-
 // Another station, seen from the one that hears a reply first.
 struct Partner {
   StationIndex station = 0;
@@ -58,6 +59,37 @@ struct Candidate {
   double votes = 0;
 };
 
+// Every way to take one offer from each of three partners.
+struct Choices {
+  static constexpr std::size_t kMost = kMostOffers * kMostOffers * kMostOffers;
+
+  void list(const Partner& a, const Partner& b, const Partner& c) {
+    std::array<float, kMostOffers> of_c{};
+    std::ranges::copy(c.offers_m, of_c.begin());
+    std::size_t next = 0;
+    for (std::size_t i = 0; i < a.offers_m.size(); ++i) {
+      for (std::size_t j = 0; j < b.offers_m.size(); ++j) {
+        // A whole row is written faster than a part. The next one covers what is too much.
+        const auto a_m = static_cast<float>(a.offers_m[i]);
+        const auto b_m = static_cast<float>(b.offers_m[j]);
+        const auto row = static_cast<std::uint16_t>((i * kMostOffers + j) * kMostOffers);
+        for (std::uint16_t k = 0; k < kMostOffers; ++k) {
+          farther_m[0][next + k] = a_m;
+          farther_m[1][next + k] = b_m;
+          farther_m[2][next + k] = of_c[k];
+          offers[next + k] = row + k;
+        }
+        next += c.offers_m.size();
+      }
+    }
+    count = next;
+  }
+
+  std::size_t count = 0;
+  std::array<std::uint16_t, kMost> offers{};  // The three places, as digits to base kMostOffers.
+  std::array<std::array<float, kMost>, 3> farther_m{};
+};
+
 // For a station at s that is d farther than the first, s.p + d r = (|s|^2 - d^2) / 2, with r = |p|.
 // Three of these give east, north and r as linear in up, and r = |p| then gives that.
 class Triple {
@@ -72,49 +104,72 @@ class Triple {
     baselines_m2_ = stations_m.rowwise().squaredNorm();
   }
 
-  // Calls `visit` with each place in the air that `a_m`, `b_m` and an offer of the third station
-  // give. Few choices give one, so two are tried at a time.
-  template <class Visit>
-  void for_each_place(double a_m, double b_m, std::span<const double> offers_m, Visit visit) const {
-    for (std::size_t i = 0; i < offers_m.size(); i += 2) {
-      const std::size_t last = std::min(i + 1, offers_m.size() - 1);
-      const VectorPair farther_m{Pair{a_m, a_m}, Pair{b_m, b_m}, Pair{offers_m[i], offers_m[last]}};
-      const VectorPair right_m2{0.5 * (baselines_m2_.x() - farther_m.x * farther_m.x),
-                                0.5 * (baselines_m2_.y() - farther_m.y * farther_m.y),
-                                0.5 * (baselines_m2_.z() - farther_m.z * farther_m.z)};
-      const Pair scale = 1 / farther_m.dot(across_);
-      const Pair range_m = right_m2.dot(across_) * scale;
-      const Pair range_slope = -across_.dot(ups_m_) * scale;
-      const VectorPair level_m2{right_m2.x - range_m * farther_m.x,
-                                right_m2.y - range_m * farther_m.y,
-                                right_m2.z - range_m * farther_m.z};
-      const VectorPair slope_m{-ups_m_.x() - range_slope * farther_m.x,
-                               -ups_m_.y() - range_slope * farther_m.y,
-                               -ups_m_.z() - range_slope * farther_m.z};
-      const Pair east_m = level_m2.dot(to_level_.row(0));
-      const Pair north_m = level_m2.dot(to_level_.row(1));
-      const Pair east_slope = slope_m.dot(to_level_.row(0));
-      const Pair north_slope = slope_m.dot(to_level_.row(1));
-      const Pair per_a = 1 / (1 + (east_slope * east_slope + north_slope * north_slope) -
-                              range_slope * range_slope);
-      const Pair vertex_m =
-          (range_m * range_slope - (east_m * east_slope + north_m * north_slope)) * per_a;
-      const Pair beyond_m2 =
-          vertex_m * vertex_m + (range_m * range_m - (east_m * east_m + north_m * north_m)) * per_a;
-      const Pair up_m = vertex_m + roots(beyond_m2 < 0 ? 0 : beyond_m2);
-      const auto in_air = (beyond_m2 >= kLeastHeightM2) & (beyond_m2 <= square(2 * kHighestM)) &
-                          (range_m + up_m * range_slope > 0) & (range_m < kFarthestPartnerM) &
-                          (up_m < kHighestM);
-      if ((in_air[0] | in_air[1]) == 0) {
-        continue;
+  [[nodiscard]] std::optional<Eigen::Vector3d> place(const Eigen::Vector3d& farther_m) const {
+    const Eigen::Vector3d right_m2 = 0.5 * (baselines_m2_ - farther_m.cwiseAbs2());
+    const double scale = 1 / across_.dot(farther_m);
+    const double range_m = across_.dot(right_m2) * scale;
+    const double range_slope = -across_.dot(ups_m_) * scale;
+    const Eigen::Vector2d level_m = to_level_ * (right_m2 - range_m * farther_m);
+    const Eigen::Vector2d slope = to_level_ * (-ups_m_ - range_slope * farther_m);
+    const double per_a = 1 / (1 + slope.squaredNorm() - square(range_slope));
+    const double vertex_m = (range_m * range_slope - level_m.dot(slope)) * per_a;
+    const double beyond_m2 = square(vertex_m) + (square(range_m) - level_m.squaredNorm()) * per_a;
+    if (std::isnan(beyond_m2) || beyond_m2 < kLeastHeightM2 || beyond_m2 > square(2 * kHighestM)) {
+      return std::nullopt;
+    }
+    const double up_m = vertex_m + std::sqrt(std::max(beyond_m2, 0.0));
+    const Eigen::Vector2d at_m = level_m + up_m * slope;
+    return range_m + up_m * range_slope > 0 && range_m < kFarthestPartnerM && up_m < kHighestM
+               ? std::optional(Eigen::Vector3d{at_m.x(), at_m.y(), up_m})
+               : std::nullopt;
+  }
+
+  // Keeps those of `choices` that may give a place, which are one in ten. This is place() with its
+  // divisions multiplied out, four at a time, and with wider limits for the rounding of floats.
+  void sift(Choices& choices) const {
+    constexpr double kPerM = 1e-4;  // So that tenth powers fit a float.
+    constexpr auto kLeast = static_cast<float>(1.5 * kLeastHeightM2 * square(kPerM));
+    constexpr auto kMost = static_cast<float>(1.5 * square(2 * kHighestM * kPerM));
+
+    const Eigen::Vector3d normal = across_.normalized();
+    const Eigen::Vector3f across = normal.cast<float>();
+    const Eigen::Vector3f baselines2 = (baselines_m2_ * square(kPerM)).cast<float>();
+    const Eigen::Matrix<float, 2, 3> to_level = (to_level_ * (1 / kPerM)).cast<float>();
+    const Eigen::Vector2f tilt = (to_level_ * -ups_m_).cast<float>();
+    const auto range_slope = static_cast<float>(-normal.dot(ups_m_) * kPerM);
+    const auto dot = [](const auto& row, const std::array<Quad, 3>& quads) {
+      return row[0] * quads[0] + row[1] * quads[1] + row[2] * quads[2];
+    };
+    std::size_t kept = 0;
+    for (std::size_t first = 0; first < choices.count; first += kQuadWidth) {
+      std::array<Quad, 3> farther;
+      std::array<Quad, 3> right;
+#pragma GCC unroll 3
+      for (Eigen::Index i = 0; i < 3; ++i) {
+        std::memcpy(&farther[i], &choices.farther_m[i][first], sizeof(Quad));
+        farther[i] *= static_cast<float>(kPerM);
+        right[i] = 0.5F * (baselines2[i] - farther[i] * farther[i]);
       }
-      for (std::size_t half = 0; half <= last - i; ++half) {
-        if (in_air[half] != 0) {
-          visit(Eigen::Vector3d{east_m[half] + up_m[half] * east_slope[half],
-                                north_m[half] + up_m[half] * north_slope[half], up_m[half]});
-        }
+      const Quad scale = dot(across, farther);
+      const Quad range = dot(across, right);
+      const Quad far_east = dot(to_level.row(0), farther);
+      const Quad far_north = dot(to_level.row(1), farther);
+      const Quad east = dot(to_level.row(0), right) * scale - range * far_east;
+      const Quad north = dot(to_level.row(1), right) * scale - range * far_north;
+      const Quad east_slope = tilt.x() * scale - range_slope * far_east;
+      const Quad north_slope = tilt.y() * scale - range_slope * far_north;
+      const Quad a = scale * scale + east_slope * east_slope + north_slope * north_slope -
+                     range_slope * range_slope;
+      const Quad vertex = range * range_slope - east * east_slope - north * north_slope;
+      const Quad beyond = vertex * vertex + (range * range - east * east - north * north) * a;
+      const auto may_fit = (beyond >= kLeast * a * a) & (beyond <= kMost * a * a);
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < kQuadWidth; ++i) {
+        choices.offers[kept] = choices.offers[first + i];
+        kept += static_cast<std::size_t>(may_fit[i] & static_cast<int>(first + i < choices.count));
       }
     }
+    choices.count = kept;
   }
 
  private:
@@ -178,6 +233,7 @@ class Voters {
 // reaches some way down the list, since the nearest stations alone give little more than a bearing.
 [[gnu::flatten]] Candidate best_place(const Partners& partners, std::int64_t& budget) {
   Candidate best;
+  thread_local Choices choices;
   const Voters voters(partners);
   const std::size_t count = partners.size();
   for (std::size_t i = 0; i < count; ++i) {
@@ -185,16 +241,16 @@ class Voters {
     const Partner& b = *partners[(i + 1 + count / 7) % count];
     const Partner& c = *partners[(i + 3 + count / 5) % count];
     const Triple triple(a, b, c);
-    for (const double a_m : a.offers_m) {
-      for (const double b_m : b.offers_m) {
-        budget -= kChoiceCost * std::ssize(c.offers_m);
-        triple.for_each_place(
-            a_m, b_m, {c.offers_m.data(), c.offers_m.size()}, [&](const Eigen::Vector3d& local_m) {
-              budget -= kTrialCost;
-              if (const double votes = voters.votes_for(local_m); votes > best.votes) {
-                best = {local_m, votes};
-              }
-            });
+    choices.list(a, b, c);
+    budget -= kChoiceCost * static_cast<std::int64_t>(choices.count);
+    triple.sift(choices);
+    for (const std::size_t offers : std::span(choices.offers).first(choices.count)) {
+      if (const auto local_m = triple.place({a.offers_m[offers / kMostOffers / kMostOffers],
+                                             b.offers_m[offers / kMostOffers % kMostOffers],
+                                             c.offers_m[offers % kMostOffers]})) {
+        budget -= kTrialCost;
+        const double votes = voters.votes_for(*local_m);
+        best = votes > best.votes ? Candidate{*local_m, votes} : best;
       }
     }
   }
@@ -260,13 +316,8 @@ struct Firsts {
   std::span<const Pool::Entry> entries;
 };
 
-struct Haul {
-  std::vector<Seed> seeds;
-  std::int64_t work = 0;
-};
-
-Haul search_from(const Firsts& firsts, std::span<const StationIndex> busy, const Pool& pool,
-                 const Context& context, std::int64_t granted) {
+std::vector<Seed> search_from(const Firsts& firsts, std::span<const StationIndex> busy,
+                              const Pool& pool, const Context& context, std::int64_t& budget) {
   const Ecef& origin = context.sites()[firsts.station].position_ecef_m;
   const Eigen::Matrix3d axes = east_north_up(origin);
   std::vector<Partner> partners = partners_of(firsts.station, busy, axes, context);
@@ -279,8 +330,7 @@ Haul search_from(const Firsts& firsts, std::span<const StationIndex> busy, const
   for (Partner& partner : partners) {
     partner.row = pool.first_from(partner.station, firsts.entries.front().time);
   }
-  Haul haul;
-  std::int64_t budget = granted;
+  std::vector<Seed> seeds;
   for (const Pool::Entry& seed : firsts.entries) {
     if (seed.claimed() || budget <= 0) {
       continue;
@@ -292,12 +342,10 @@ Haul search_from(const Firsts& firsts, std::span<const StationIndex> busy, const
     if (best.votes > kLeastVotes) {
       const Duration flight{
           static_cast<std::int64_t>(best.local_m.norm() * kSlowness / kLightMetresPerNs)};
-      haul.seeds.push_back(
-          {origin + axes.transpose() * best.local_m, seed.time - flight, best.votes});
+      seeds.push_back({origin + axes.transpose() * best.local_m, seed.time - flight, best.votes});
     }
   }
-  haul.work = granted - budget;
-  return haul;
+  return seeds;
 }
 
 }  // namespace
@@ -320,22 +368,12 @@ std::vector<Seed> find_seeds(const Pool& pool, const Surroundings& surroundings,
       }
     }
   }
-  // Each of a batch may spend all that is left. The one that the budget ends in is searched again
-  // with its true share, so the result is as if they had taken turns.
+  const auto search = [&](std::size_t i, std::int64_t& left) {
+    return search_from(bursts[i], busy, pool, context, left);
+  };
   std::vector<Seed> found;
-  for (std::size_t first = 0; first < bursts.size() && budget > 0; first += kStationsAtOnce) {
-    std::vector<Haul> hauls(std::min(bursts.size() - first, kStationsAtOnce));
-    const auto search = [&](std::size_t i) {
-      hauls[i] = search_from(bursts[first + i], busy, pool, context, budget);
-    };
-    surroundings.for_each(hauls.size(), search);
-    for (std::size_t i = 0; i < hauls.size() && budget > 0; ++i) {
-      if (i > 0 && hauls[i].work >= budget) {
-        search(i);
-      }
-      budget -= hauls[i].work;
-      std::ranges::copy(hauls[i].seeds, std::back_inserter(found));
-    }
+  for (const auto& seeds : spend_in_turn(bursts.size(), budget, surroundings.for_each, search)) {
+    std::ranges::copy(seeds, std::back_inserter(found));
   }
   std::ranges::stable_sort(found, std::greater{}, &Seed::votes);
   return found;
