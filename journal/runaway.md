@@ -34,3 +34,9 @@ So the overload was not the cause. It only made ticks uneven, so that the same t
 Limiting the replies for each table would also have stopped it, but at a threshold that depends on the gain. Both the fix
 and the tests are kept. The unit test of this gives a station a bias of 90 ns under 1,600 sampled replies a second, and with
 the dead time it is 1.9 µs off within 2 s.
+
+## Live runs
+
+Thirty runs of the overload after the fix had no report over 150 m off, and in the 22 whose biases were read none passed 54 ns.
+That is weak evidence: the machine was so busy that only four of the runs gave over 100,000 reports, although 26 gave the node two
+cores. Release 0.2.0 failed one of four runs beside the last of them. The recording and the unit test are the proof.
