@@ -58,12 +58,19 @@ std::span<const ReplyHypothesis> Degarbler::find(const SearchGate& gate,
   budget_ -= kGatedCost * static_cast<std::int64_t>(gated_.count()) +
              kClusteredCost * std::ssize(clustered);
   std::size_t end = 0;
-  for (std::size_t first = 0; first < clustered.size() && !spent(); ++first) {
-    while (end < clustered.size() && clustered[end].sent_m - clustered[first].sent_m < window_m) {
+  for (std::size_t first = 0; first + kFewestArrivals <= clustered.size() && !spent(); ++first) {
+    const auto is_within = [&](std::size_t i) {
+      return clustered[i].sent_m - clustered[first].sent_m < window_m;
+    };
+    if (!is_within(first + kFewestArrivals - 1)) {
+      continue;
+    }
+    end = std::max(end, first + kFewestArrivals);
+    while (end < clustered.size() && is_within(end)) {
       ++end;
     }
     const NetworkTime sent = sent_time(clustered[first], gate);
-    if (end - first < kFewestArrivals || sent < gate.from || sent >= gate.to) {
+    if (sent < gate.from || sent >= gate.to) {
       continue;
     }
     const auto cluster = clustered.subspan(first, std::min(end - first, kMostCues));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 #include <cstring>
 
@@ -146,9 +145,12 @@ void GatedReceptions::move_to(const SearchGate& gate, Ear& ear) const {
   constexpr std::uint32_t kLinesAhead = 6;
 
   const bool back = gate.from < ear.from;
+  const bool adjoins = gate.to == ear.from;
+  const std::uint32_t last_first = ear.first_row;
   ear.first_row =
       pool_.first_from(ear.station, gate.from, gate.from < ear.to ? ear.first_row : ear.end_row);
-  ear.end_row = pool_.first_from(ear.station, gate.to + kLongestFlight, ear.first_row);
+  ear.end_row =
+      pool_.first_from(ear.station, gate.to + kLongestFlight, adjoins ? last_first : ear.first_row);
   ear.from = gate.from;
   ear.to = gate.to;
   if (back && ear.first_row >= kLinesAhead * kRowsInLine) {
@@ -300,10 +302,6 @@ void GatedReceptions::list_clustered(const std::uint8_t* bins) {
     kept_count += static_cast<std::size_t>(
         ((around + (around >> 8) + (around >> 16) + kFourSetsTopBit) & kTopBits) != 0);
   }
-  const auto is_before = [](const Gated& a, const Gated& b) {
-    return (static_cast<int>(a.sent_m < b.sent_m) |
-            (static_cast<int>(a.sent_m <= b.sent_m) & static_cast<int>(a.view < b.view))) != 0;
-  };
   clustered_.clear();
   std::size_t view = 0;
   for (const std::uint32_t i : std::span(kept, kept_count)) {
@@ -312,7 +310,7 @@ void GatedReceptions::list_clustered(const std::uint8_t* bins) {
     }
     clustered_.push_back(gated_at(view, marks_[i].row));
   }
-  boost::sort::pdqsort_branchless(clustered_.begin(), clustered_.end(), is_before);
+  sort_by_send_time(clustered_);
 }
 
 inline Gated GatedReceptions::gated_at(std::size_t view, std::uint16_t row) const {

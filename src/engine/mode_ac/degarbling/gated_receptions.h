@@ -11,20 +11,13 @@
 
 #include "engine/mode_ac/degarbling/agreement.h"
 #include "engine/mode_ac/degarbling/detection_rates.h"
+#include "engine/mode_ac/degarbling/gated.h"
 #include "engine/mode_ac/degarbling/pool.h"
 #include "engine/mode_ac/degarbling/search_gate.h"
 
 namespace wam::engine {
 
 static_assert(Pool::kMostKept <= UINT16_MAX);
-
-struct Gated {
-  double sent_m;  // Light's way from the gate's middle to the send time that it implies.
-  std::uint16_t row;
-  Code code;
-  std::uint16_t view;
-  mutable std::int16_t overlaps = -1;  // Other free receptions. Counted when first asked for.
-};
 
 // A code that a reply may have, and the shares of the clutter that would pass for it.
 struct Reading {
