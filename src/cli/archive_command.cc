@@ -5,7 +5,6 @@
 
 #include "cli/history_options.h"
 #include "commands.h"
-#include "net/loop.h"
 #include "recording/history/archive.h"
 #include "recording/history/time_text.h"
 
@@ -26,7 +25,6 @@ std::string stretch_text(recording::History& history, recording::TickRange ticks
 }
 
 void archive(const ArchiveArguments& arguments) {
-  const WallTime started = net::wall_now();
   recording::History history = arguments.history.open();
   TickProgress progress;
   const recording::TickRange added =
@@ -44,7 +42,7 @@ void archive(const ArchiveArguments& arguments) {
   // A timer that reads the folder of a dead node must not go on succeeding.
   const std::optional<WallTime> to = arguments.history.times.to;
   const WallTime end = history.head().tick.time;
-  if (to && *to <= started && *to - end > kUsualLag) {
+  if (to && *to - end > kUsualLag) {
     spdlog::error("the archive lacks the end of the range, because these folders end at {}",
                   recording::time_text(end));
     throw CLI::RuntimeError(1);
