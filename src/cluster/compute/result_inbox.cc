@@ -88,7 +88,7 @@ void ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch) {
   for (const auto& [earlier, at] : asked_) {
     if (earlier.first <= fetch.first && fetch.first <= earlier.last &&
         (fetch.readers & ~earlier.readers).none() &&
-        earlier.also_as_they_come >= fetch.also_as_they_come) {
+        (earlier.also_as_they_come || !fetch.also_as_they_come)) {
       fetch.units &= ~earlier.units;
     }
   }
