@@ -8,8 +8,7 @@ namespace {
 
 using engine::Shedding;
 
-// Of the 1.5 s promised, a report may have used 450 ms before its tick, and a prediction needs a
-// margin.
+// Of the 1.5 s promised, a report may have used 750 ms before its tick.
 constexpr Duration kLongestWait = 650ms;
 // A healthy cluster lags by about 100 ms, and by twice that at a checkpoint.
 constexpr Duration kCalmLag = 250ms;

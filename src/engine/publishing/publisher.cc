@@ -12,8 +12,9 @@
 namespace wam::engine {
 namespace {
 
-// A tick that sheds may wait a second to be computed, and an older report would then be late.
-constexpr Duration kOldestWhileShedding = 450ms;
+// A tick that sheds may wait 650 ms to be computed, and an older report would then be late. A lower
+// limit drops nearly everything when it is the gateways that are behind.
+constexpr Duration kOldestWhileShedding = 750ms;
 
 }  // namespace
 

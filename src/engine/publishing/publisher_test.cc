@@ -22,9 +22,9 @@ bool publishes(Duration age, Shedding shedding) {
 }
 
 TEST(Publisher, DropsOldReportsOnlyWhileShedding) {
-  EXPECT_TRUE(publishes(600ms, Shedding{}));
-  EXPECT_TRUE(publishes(300ms, Shedding::kSurplus));
-  EXPECT_FALSE(publishes(600ms, Shedding::kSurplus));
+  EXPECT_TRUE(publishes(800ms, Shedding{}));
+  EXPECT_TRUE(publishes(700ms, Shedding::kSurplus));
+  EXPECT_FALSE(publishes(800ms, Shedding::kSurplus));
 }
 
 TEST(Publisher, ASlotThatAGapFillerHasServedNeedsNoModeSReport) {
