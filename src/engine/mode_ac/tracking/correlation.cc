@@ -255,25 +255,31 @@ Identity against_tracks(Track& track, const Snapshot& own, TrackTable& table) {
   return track.dropped() ? Identity::kOther : identity;
 }
 
+double mode_s_log_odds(const Track& track, const Snapshot& own, const ModeSNeighbour& neighbour) {
+  const WallTime time = track.time();
+  Snapshot theirs = snapshot_of(neighbour, time);
+  constexpr double kVagueM = 200;
+  const bool vague = theirs.place.level_m2() > square(kVagueM);
+  // Its lane may know an old squawk, and either altitude may be false, which moves the track.
+  constexpr double kShiftForHeight = 0.1;
+  theirs.place.covariance_m2.diagonal().array() +=
+      square(kShiftForHeight *
+             std::min(1000.0, std::abs(own.place.position.norm() - theirs.place.position.norm())));
+  // A sighting from garbled replies may be far off, and a discrete squawk then outweighs it.
+  constexpr double kWorstPlace = -3;
+  const bool same_squawk = own.squawk && own.squawk == theirs.squawk && is_discrete(*own.squawk);
+  const double placed = motion_evidence(own, theirs);
+  const double motion = same_squawk ? std::max(placed, kWorstPlace) : placed;
+  return (track.correlation().cleared.ns == 0 ? 0 : kHeardPrior) +
+         (vague ? hiding_evidence(track) : 0) + code_evidence(own, theirs) + motion +
+         companion_evidence(track, neighbour.target, time);
+}
+
 Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& table) {
   const WallTime time = track.time();
   Correlation& known = track.correlation();
   const auto log_odds_of = [&](const ModeSNeighbour& neighbour) {
-    Snapshot theirs = snapshot_of(neighbour, time);
-    constexpr double kVagueM = 200;
-    const bool vague = theirs.place.level_m2() > square(kVagueM);
-    // Its lane may know an old squawk, and either altitude may be false, which moves the track.
-    constexpr double kShiftForHeight = 0.1;
-    theirs.place.covariance_m2.diagonal().array() += square(
-        kShiftForHeight *
-        std::min(1000.0, std::abs(own.place.position.norm() - theirs.place.position.norm())));
-    // A sighting from garbled replies may be far off, and a discrete squawk then outweighs it.
-    constexpr double kWorstPlace = -3;
-    const bool same_squawk = own.squawk && own.squawk == theirs.squawk && is_discrete(*own.squawk);
-    const double placed = motion_evidence(own, theirs);
-    const double motion = same_squawk ? std::max(placed, kWorstPlace) : placed;
-    return (known.cleared.ns == 0 ? 0 : kHeardPrior) + (vague ? hiding_evidence(track) : 0) +
-           code_evidence(own, theirs) + motion + companion_evidence(track, neighbour.target, time);
+    return mode_s_log_odds(track, own, neighbour);
   };
 
   // It stays with the aircraft that it follows until a sighting says otherwise, or none comes.
