@@ -142,7 +142,7 @@ const GatedReceptions::Ear& GatedReceptions::ear_for(StationId id, const SearchG
 // A trace goes back through the pool gate by gate, to rows that have long left the cache.
 void GatedReceptions::move_to(const SearchGate& gate, Ear& ear) const {
   constexpr std::uint32_t kRowsInLine = 64 / sizeof(Pool::Entry);
-  constexpr std::uint32_t kLinesAhead = 6;
+  constexpr std::uint32_t kMostAhead = 96;
 
   const bool back = gate.from < ear.from;
   const bool adjoins = gate.to == ear.from;
@@ -153,9 +153,11 @@ void GatedReceptions::move_to(const SearchGate& gate, Ear& ear) const {
       pool_.first_from(ear.station, gate.to + kLongestFlight, adjoins ? last_first : ear.first_row);
   ear.from = gate.from;
   ear.to = gate.to;
-  if (back && ear.first_row >= kLinesAhead * kRowsInLine) {
-    for (std::uint32_t line = 1; line <= kLinesAhead; ++line) {
-      __builtin_prefetch(&pool_[{ear.station, ear.first_row - line * kRowsInLine}]);
+  if (back) {
+    const std::uint32_t ahead =
+        std::min({ear.end_row - ear.first_row + 5 * kRowsInLine, kMostAhead, ear.first_row});
+    for (std::uint32_t rows = kRowsInLine; rows <= ahead; rows += kRowsInLine) {
+      __builtin_prefetch(&pool_[{ear.station, ear.first_row - rows}]);
     }
   }
 }
