@@ -34,7 +34,7 @@ KNOWN = [
     "dense-radio:505,9001",
     f"{Path(__file__).parent}/scenarios/dense-900.toml:512,705,71008",
     "transponder-faults:1,31004,31010,32004,32009",
-    "ordinary-day:1,71001,71002,71006,71008,71009,71010",
+    "ordinary-day:1,71001,71002,71006,71008,71009,71010,72004,72005,72009,72010",
 ]
 
 FALSEHOODS = {

@@ -53,14 +53,20 @@ struct Snapshot {
 
 Snapshot snapshot_of(const Track& track, WallTime time) {
   constexpr double kLikely = 0.95;
+  // Two tracks may each take one mode's replies of an aircraft, and keep a wrong code for the
+  // other.
+  constexpr Duration kCodeLasts = 2s;
+  const auto is_current = [&](const std::optional<CodeFilter::Estimate>& code) {
+    return code && code->probability > kLikely && track.time() - code->heard.time < kCodeLasts;
+  };
   const Kinematics::Square& covariance = track.motion().overall().covariance;
   Snapshot snapshot{track.motion().predict(time), 0.5 * (covariance(3, 3) + covariance(4, 4))};
-  if (const auto squawk = track.codes().squawk(); squawk && squawk->probability > kLikely) {
+  if (const auto squawk = track.codes().squawk(); squawk && is_current(squawk)) {
     snapshot.squawk = squawk->heard.code;
     snapshot.squawk_heard = squawk->heard.time;
     snapshot.squawk_since = track.squawk_since();
   }
-  if (const auto altitude = track.codes().altitude(); altitude && altitude->probability > kLikely) {
+  if (const auto altitude = track.codes().altitude(); altitude && is_current(altitude)) {
     snapshot.altitude_ft = gillham_altitude_ft(altitude->heard.code);
     snapshot.altitude_time = altitude->heard.time;
   }
