@@ -166,6 +166,17 @@ TEST_P(Voters, ConsumersDoNotFollowOneThatKnowsOnlyRetiredNodes) {
   EXPECT_LT(take_silence_ms(), 1500);
 }
 
+TEST_P(Voters, ADiskThatIsLostBeforeTheFirstCutIsRefilledBeforeTheAllClear) {
+  scene.emplace(GetParam(), 3);
+  world().etcd.mishap_percent = 100;
+  run_for(1s);
+  scene->strike("kill", 2, 1s);
+  run_for(300ms);
+  scene->strike("empty-disk", 1, 100ms);
+  world().etcd.mishap_percent = 0;
+  ASSERT_TRUE(becomes_safe());  // The audit then requires two copies of every block.
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Voters, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace

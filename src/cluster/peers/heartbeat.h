@@ -111,6 +111,7 @@ struct Heartbeat {
   std::optional<WallTime> agents_time;  // A moment ago, if any agent talks to this node.
   std::vector<NodeId> hears;
   Position settings;
+  bool has_sealed = false;  // A block, since it started.
   VoterNews voter;
   EngineNews engine;
   StorageNews storage;

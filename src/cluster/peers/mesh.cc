@@ -219,7 +219,11 @@ void Mesh::send_settings_to_absent() {
     return;
   }
   for (Peer& other : peers_) {
-    if (!other.alive && now() - other.settings_sent >= kSettingsToAbsent) {
+    // At a cold start, founding may be waiting for it.
+    const bool yet_to_speak =
+        !other.introduced && now() - other.last_responsive > kResponsiveWithin;
+    const Duration gap = other.alive ? kSettingsResend : kSettingsToAbsent;
+    if ((!other.alive || yet_to_speak) && now() - other.settings_sent >= gap) {
       other.settings_sent = now();
       send(other.id(), settings_, Channel::kBulk);
     }

@@ -18,8 +18,10 @@ UpkeepInput upkeep_input(const Mesh& mesh, const recording::Cut* settled, bool c
   }
   input.busy =
       catching_up || (settled != nullptr && settled->tick.shedding != engine::Shedding::kNothing);
-  input.before_first_cut = std::ranges::all_of(mesh.peers(), [](const Mesh::Peer& peer) {
-    return !peer.member.voter || (peer.responsive && peer.news.settings == Position{});
+  // A block that waits for the first cut may have been confirmed by a disk that has since been
+  // lost.
+  input.nothing_saved_yet = std::ranges::all_of(mesh.peers(), [](const Mesh::Peer& peer) {
+    return peer.responsive && peer.news.settings == Position{} && !peer.news.has_sealed;
   });
   return input;
 }

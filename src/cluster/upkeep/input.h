@@ -15,7 +15,7 @@ struct UpkeepInput {
   std::vector<NodeId> live;                 // The nodes that this one hears. It may be among them.
   const recording::Cut* settled = nullptr;  // A recent one, if any is known.
   bool busy = false;                        // Catching up or overloaded: the past can wait.
-  bool before_first_cut = false;            // Every voter says so.
+  bool nothing_saved_yet = false;           // No node knows of a cut, or has sealed a block.
   engine::TickNumber published = 0;         // By every voter.
 
   [[nodiscard]] engine::TickNumber settled_tick() const {

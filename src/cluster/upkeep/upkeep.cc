@@ -92,7 +92,7 @@ struct Upkeep::Parts {
   void find_end_of_doubt(const UpkeepInput& input) {
     advances_seen +=
         std::exchange(last_settled, input.settled_tick()) < input.settled_tick() ? 1 : 0;
-    if (!in_doubt_through && (advances_seen >= kAdvancesToThePresent || input.before_first_cut)) {
+    if (!in_doubt_through && (advances_seen >= kAdvancesToThePresent || input.nothing_saved_yet)) {
       in_doubt_through = input.settled_tick();
     }
   }
