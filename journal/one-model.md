@@ -88,3 +88,35 @@ The first version took 21 s for 25 s of a tenth of the busy continent, with its 
 Mode A/C delivered fell from 99.1% to 96.4% there (0.2.0: 95.9%). Searching four times a second in place of every tick
 lost 5 points and cost more. Resting after a good pass saved nothing that I could measure. What is left is the listing of receptions for
 each hidden track at each tick, which learning the radars' turns would cut.
+
+## Results
+
+Old and new on the same recordings, on seeds 72001 to 72010, which nothing was tuned on: 60 s each, by `wam solve`. Old is
+0.2.0 and new is e9a0f22, so they differ in calibration and tiles too. Each cell is old, then new, on the worst seed, for
+Mode A/C. Dense radio is cut down to 700 aircraft and 30 s, so nearly all of its Mode A/C aircraft are in the corridor.
+
+| scenario | delivered % | wrong squawk % | wrong altitude % | id changes an hour | first report, p95, s | false reports, all seeds |
+|---|---|---|---|---|---|---|
+| `peak` | 99.54, 99.68 | 0, 0 | 0, 0 | 0, 0.24 | 21, 17 | 0, 0 |
+| `corridor-half` | 98.41, 98.92 | 0.040, 0.012 | 0.050, 0.028 | 0.16, 1.27 | 43, 17 | 0, 0 |
+| `corridor-all` | 95.3, 96.5 | 0.056, 0.021 | 0.057, 0.030 | 0.33, 1.00 | 17, 13 | 0, 0 |
+| its corridor | 89.1, 91.6 | | | | | |
+| dense radio | 62.2, 63.3 | 0.46, 0.16 | 0, 0 | 1.5, 0 | 19, 17 | 0, 0 |
+| `ordinary-day` | 85.7, 86.9 | 2.3, 0.45 | 0.057, 0.14 | 1.9, 2.6 | 8.8, 4.2 | 1,537, 41 |
+| `transponder-faults`, four seeds | 97.3, 99.4 | 3.4, 0 | 0, 0.034 | 0.24, 0.24 | 43, 17 | 1,581, 0 |
+| second world, four seeds: `corridor_half` | 93.9, 98.1 | 0.025, 0 | 0, 0 | 0.56, 0 | 9.6, 4.0 | 0, 0 |
+| `corridor_one_pulse` | 99.3, 99.9 | 0.031, 0 | 0.020, 0 | 1.05, 0 | 17, 5.0 | 1, 0 |
+| `corridor_narrow` | 95.4, 99.1 | 0.068, 0.016 | 0.016, 0 | 2.8, 1.06 | 12, 5.1 | 0, 0 |
+| `corridor_all` | 99.8, 99.9 | 0, 0 | 0.013, 0.013 | 0.91, 0 | 4.6, 4.3 | 0, 0 |
+
+In the corridor of `corridor-all` the worst p95 rose from 12.0 to 14.0 m, as more of the hard aircraft are reported. On seeds
+71001 to 71010, with an earlier build, its worst share was 75.6% for 77.3%, and the mean 96.0% for 94.3%. `wam solve` took
+1.1 to 1.35 times the CPU, and 1.8 and 2.6 times in two of the second world's corridors, on a busy machine.
+
+Most of the 41 were two aircraft that each had two tracks, one taking its squawks and the other its altitudes. Each track
+kept a wrong old code for the other mode, which seemed to prove them different. With only current codes counted (219ac1a),
+the same ten days had 2, and the corridors none again. Those seeds are then no longer new.
+
+**The aim of one false report in ten million is not shown.** Outside the ordinary day there were none in 2.4 million
+reports, which bounds the rate only to 13 in ten million. On the ordinary day it is about 35 in ten million, in formations.
+Two tiles that both track a formation can each swap its members.
