@@ -73,6 +73,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 
 - [Passes over the hot paths](speed.md)
 - [The cost of Mode A/C](mode-ac-cost.md)
+- [The cost of searching the pool](pool-search-cost.md)
 - [Running the engine on many threads in one process](one-process-pipeline.md)
 - [The allocator](allocator.md)
 - [The baseline, and the first release against it](baseline.md)

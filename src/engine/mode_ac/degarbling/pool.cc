@@ -61,9 +61,7 @@ void Pool::begin_tick(std::span<const StationIndex> stations, bool long_memory,
 std::size_t Pool::add(std::span<const Leftover> leftovers, std::span<const Plot* const> plots,
                       const Context& context) {
   std::size_t refused = 0;
-  for (std::size_t i = 0; i < leftovers.size(); ++i) {
-    prefetch(leftovers.subspan(i));
-    const Leftover& leftover = leftovers[i];
+  for (const Leftover& leftover : leftovers) {
     const Inserted inserted = insert(leftover, context.now());
     if (inserted != Inserted::kUnwanted) {
       stations_[leftover.station].inflow_per_s += kInflowOfOnePerS;
@@ -81,20 +79,6 @@ std::size_t Pool::add(std::span<const Leftover> leftovers, std::span<const Plot*
     }
   }
   return refused;
-}
-
-// A tile hears each station too seldom to keep it in the cache. The place of its newest entries is
-// known only once the station itself has been fetched.
-void Pool::prefetch(std::span<const Leftover> coming) const {
-  constexpr std::size_t kAhead = 8;
-  if (coming.size() > 2 * kAhead && coming[2 * kAhead].station < stations_.size()) {
-    __builtin_prefetch(&stations_[coming[2 * kAhead].station]);
-  }
-  if (coming.size() > kAhead && coming[kAhead].station < stations_.size()) {
-    if (const std::span<const Entry> entries = at(coming[kAhead].station); !entries.empty()) {
-      __builtin_prefetch(&entries.back());
-    }
-  }
 }
 
 Pool::Inserted Pool::insert(const Leftover& leftover, NetworkTime now) {

@@ -103,7 +103,6 @@ class Pool {
   };
 
   enum class Inserted : std::uint8_t { kYes, kUnwanted, kNoRoom };
-  void prefetch(std::span<const Leftover> coming) const;
   Inserted insert(const Leftover& leftover, NetworkTime now);
 
   std::vector<Station> stations_;  // By StationIndex.
