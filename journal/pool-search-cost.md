@@ -42,6 +42,9 @@ A method that shared work between tracks, such as asking only those in a radar's
 | 40c6f1f | 21.3, 21.7, 21.6 | 21.5 | 3% |
 | f71c71e and 10b35d5 | 20.5, 18.1, 18.8 | 19.1 | 11% |
 
+A later repeat of the first and last was noisier, and gave 22%: 22.4, 26.9 and 28.1 against 20.5, 15.8
+and 24.2.
+
 The parts of a commit were not timed apart. Their shares of the profile say this much:
 
 - **667cfb1.** A station's rows are sought from where the last gate left off, and not from the end of
@@ -80,12 +83,12 @@ The last four were not committed.
 
 The continent gained nothing: the search is a small part of it, and no function there takes 3%.
 
-**Eight threads** took 4.1 and 4.2 s of wall time, against 6.4 and 6.7 before. That is 4.6 times the rate
-of one, against 4.2, with some 40 runnable threads on 32 cores. Of the busiest tile's 6.8 s, 0.55 s is serial,
+**Eight threads** took 3.9 to 4.2 s of wall time in five runs, against 5.9 to 6.7 before. That is 4.8 times
+the mean rate of one thread, against 4.3, on the same busy machine. Of the busiest tile's 6.8 s, 0.55 s is serial,
 and the longest jobs of its parallel steps add up to 1.7 s. That bounds the gain at about 8.
 
 **Ten times the aircraft**, stations, area and corridors of `corridor-half` took 46.3 and 46.6 s against
-a mean of 3.8, which is 12.3 times, for 10.3 times the receptions. Under the profiler it was 14 times.
+a mean of 3.8, which is 12.3 times, for 10.3 times the receptions. A later repeat gave 13.1, and the profiler 14.
 The largest excess is in the blind search, which took 2.7 times as long for each corridor; the cause was
 not found. Most of the rest is spread over functions that wait for memory. `correlate` took 3 times as long for each
 corridor, and `Tiling::tiles_near` 7 times.
