@@ -44,15 +44,52 @@ export and both replays were whole with each folder left out.
 | `tangle`, abca | `69e5dd6`, 61027 | 55 | 71 | 353 ms | 137 ms | |
 | `fork`, abcd | `69e5dd6`, 61028 | 25 | 73 | 363 ms | 178 ms | |
 | `single` | `69e5dd6`, 61029 | 18 | 72 | 538 ms | 256 ms | |
+| `mixed` | `e739e8d`, 61031 | 36 | 40 | 497 ms | 244 ms | |
+| `multiple` | `fde76d6`, 61032 | 10 | 35 | 336 ms | 246 ms | |
+| `mixed` | `0ef455e`, 61033 | 36 | 35 | 536 ms | 283 ms | |
+| `tangle`, abcde | `0ef455e`, 61034 | 62 | 36 | 365 ms | 192 ms | |
+| `wipe-in-turn` | `0ef455e`, 61035 | 24 | 43 | 513 ms | 337 ms | |
+| `fork` | `0ef455e`, 61036 | 30 | 43 | 365 ms | 124 ms | |
 
 The verdict was unfit within 3.8 s of the last report in each. After `clocks-ahead` the first report took 2.8 s.
+When one of five nodes came back after 65 s (`e739e8d`, 61030), no node had over 4,223 of 15,561 ticks to audit, and the
+all-clear took 6.3 s. At 60 s into its absence the others had audited all history, to make new third copies.
 
 - **An all-clear beside a node that was catching up** (61011). It came 0.2 s after a partition of 2 s had healed.
+  It did not recur, and is not known to be mended.
 - **An old squawk after a stop** (61021, 61025). A Mode S aircraft that changed its squawk during a stop of 20 s was
   reported with the old one for up to 5 s. A squawk lasts 60 s, and the alert that would reveal a missed change only 18 s.
+  `7b5fab7` doubts a squawk after such a gap, and 61032 had 2 wrong ones.
 - **My mistake: a stale size.** `all_clear` first compared `disk_used_bytes` in the same answer, and accused 12 answers
   in 61011 and 61012. That figure is up to 3 s old: it stood still while `ticks_to_audit` fell to 0. A low figure now counts
   only up to its first appearance, which is weaker, so on three nodes the injector also measures the folder itself.
+
+### On separate machines
+
+Commit `0ef455e`, 480 s each, on virtual machines with a tunnelled network. A seed drew the faults' order and nodes. A disk was
+lost only on the all-clear; without one, the node was killed instead. All servers lost power about 35 s after the last
+acknowledgement, before their folders were read.
+
+| | `peak-corridor`, seed 62011 | `continent`, seed 62012 |
+|---|---|---|
+| servers | 3 of 2 cores | 6 of 4 cores, with a retention of 4 minutes |
+| stations' connections | their own | shared, from three players |
+| faults | 3 power losses, 3 kills, 2 pauses, 3 partitions, an old disk, an empty one, a replaced node, a slow disk, 5% loss, etcd killed | 2 power losses, 3 kills, a pause, 2 partitions, an empty disk, a slow one, 2 voters retired, 2 nodes added, an overload |
+| broken | none of 31 | **`on_time`, `no_gap` and `honest_status`, all in the overload** |
+| acknowledged; exported with each folder left out | 69,230,166; all | 726,265,074; the 450,462,043 not expired |
+| reports; replayed likewise | 710,485; all | 5,665,546; the 3,455,643 not expired |
+| worst 5 s, outside the overload | 99.857% | 99.933% |
+| greatest age, likewise | 1,094 ms | 650 ms |
+| second targets; reports over 1 km off | 0; 0 | 0; 1 |
+| horizontal/3-D p95 | 7/22 m | 7/21 m |
+
+- **A deep overload silences the feed.** For 20 s every node had one of its four cores, shared with a busy loop at nice 5.
+  There were silences of 2.7 s and 11.4 s, and 13,767 reports were over 1.5 s old, up to 2.9 s. The verdict was unfit,
+  and status rightly said that it was not serving. Reports were back within 1 s of the cores. The cause was not looked for.
+- **Three Mode A/C reports at peak were 1.03 to 1.09 s old,** against the goal of 750 ms. Each had four stations and
+  reached the consumer within 7 ms of its tick, so no fault caused it.
+- **Retiring a voter at continent scale** took 61 s, and 168 s with the overload and three more faults. The all-clear was absent when
+  an old disk and a replacement were due, so that run tried neither.
 
 ### The scorer's new matching
 
