@@ -61,6 +61,11 @@ std::optional<Refusal> Identities::identify(Report& report, TileId tile, const C
   }
   std::ranges::find(known->feeders, track, &Feeder::track)->time = report.time;
 
+  // Two tiles may take a formation's members for each other, so one tile reports them all.
+  if (const TileId owner = context.tiling().tile_at(known->last.ground());
+      owner != tile && known->is_followed_by(owner, report.time)) {
+    return Refusal::kOtherTile;
+  }
   const Airspace airspace = airspace_at(state.ground(), context.sites());
   Cadence cadence;
   cadence.reported(known->last.time);
@@ -75,25 +80,30 @@ std::optional<Refusal> Identities::identify(Report& report, TileId tile, const C
 }
 
 // Only a tile that tracks both can tell two aircraft from one. So a target that this tile follows
-// is another aircraft, and one nearby that it does not follow must be accounted for first.
+// is another aircraft, and a current one nearby that it does not follow must be accounted for
+// before any further target is shown, whether under a new id or a former one.
 std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState& state,
                                                                 TileId tile, const Context& context,
                                                                 std::uint32_t& next_id) {
-  Known* best = nullptr;
-  double best_log_odds = kJoiningLogOdds;
+  struct Best {
+    Known* known = nullptr;
+    double log_odds = kJoiningLogOdds;
+  };
+  Best current;
+  Best former;
   bool doubtful = false;
   for (Known& known : known_.rows()) {
     if (!is_within_flight(known.last, state) || known.is_followed_by(tile, state.time)) {
       continue;
     }
-    if (const double log_odds = match_log_odds(known.last, state); log_odds > best_log_odds) {
-      best = &known;
-      best_log_odds = log_odds;
+    Best& best = known.is_current(state.time) ? current : former;
+    if (const double log_odds = match_log_odds(known.last, state); log_odds > best.log_odds) {
+      best = {&known, log_odds};
     }
     doubtful |= known.is_current(state.time) && may_overlap(known.last, state);
   }
-  if (best != nullptr) {
-    return best;
+  if (current.known != nullptr) {
+    return current.known;
   }
   if (context.tiling().tile_at(state.ground()) != tile) {
     return Refusal::kOtherTile;
@@ -101,7 +111,10 @@ std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState
   if (doubtful) {
     return Refusal::kAmbiguous;
   }
-  return &known_.find_or_add({TargetKind::kModeAc, next_id++});
+  Known& known = former.known != nullptr ? *former.known
+                                         : known_.find_or_add({TargetKind::kModeAc, next_id++});
+  known.last.ground_ecef_m = state.ground_ecef_m;  // It is this tile's from now.
+  return &known;
 }
 
 Identities::Known* Identities::fed_by(const TileTrack& track) {

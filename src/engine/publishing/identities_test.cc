@@ -1,6 +1,8 @@
 #include "engine/publishing/identities.h"
 
 #include <gtest/gtest.h>
+#include <algorithm>
+#include <array>
 
 #include "engine/calibration/ideal_context.h"
 #include "engine/solving/test_sky.h"
@@ -54,10 +56,12 @@ class Border : public testing::Test {
 TEST_F(Border, AnAircraftKeepsItsIdAcrossItAndHasOneReportASecond) {
   ASSERT_NE(west, east);
   for (Duration time = 100ms; time < 20s; time += 1s) {
-    const bool west_first = time < 7s;
-    EXPECT_EQ(report({west_first ? west : east}, time), Outcome(1U));
-    EXPECT_EQ(report({west_first ? east : west}, time + 200ms), Outcome(Refusal::kDuplicate));
+    const bool west_first = time / 1s % 2 == 0;
+    const std::array outcomes{report({west_first ? west : east}, time),
+                              report({west_first ? east : west}, time + 200ms)};
+    EXPECT_EQ(std::ranges::count(outcomes, Outcome(1U)), 1) << to_seconds(time);
   }
+  EXPECT_EQ(next_id, 2U);
   EXPECT_FALSE(identities.end(west, 1));
   EXPECT_EQ(identities.end(east, 1).value().id, 1U);
 }
@@ -73,8 +77,19 @@ TEST_F(Border, AFormationStaysTwoTargets) {
   };
   EXPECT_EQ(report({west}, 100ms), Outcome(1U));
   EXPECT_EQ(report(wingman(west, 2), 100ms), Outcome(2U));
-  EXPECT_EQ(report(wingman(east, 1), 1100ms), Outcome(2U));
-  EXPECT_EQ(report({east, 2}, 1100ms), Outcome(1U));
+  EXPECT_EQ(report(wingman(east, 1), 1100ms), Outcome(Refusal::kOtherTile));
+  EXPECT_EQ(report({east, 2}, 1100ms), Outcome(Refusal::kOtherTile));
+  EXPECT_EQ(report(wingman(east, 1), 4100ms), Outcome(2U));
+  EXPECT_EQ(report({east, 2}, 4100ms), Outcome(1U));
+}
+
+TEST_F(Border, AFormerIdIsNotRevivedBesideACurrentOne) {
+  EXPECT_EQ(report({.tile = west, .start_east_km = -2, .squawk = 04321}, 100ms), Outcome(1U));
+  EXPECT_EQ(report({.tile = west, .track = 2, .start_east_km = -2}, 200ms), Outcome(2U));
+  EXPECT_TRUE(identities.end(west, 1));
+  EXPECT_EQ(report({.tile = west, .track = 2, .start_east_km = -2}, 19s), Outcome(2U));
+  EXPECT_EQ(report({.tile = east, .start_east_km = -1.7, .squawk = 04321}, 20s),
+            Outcome(Refusal::kAmbiguous));
 }
 
 TEST_F(Border, ATrackThatIsFarOffMakesNoSecondTargetBesideTheOtherTiles) {
@@ -83,13 +98,13 @@ TEST_F(Border, ATrackThatIsFarOffMakesNoSecondTargetBesideTheOtherTiles) {
   EXPECT_EQ(report(astray, 200ms), Outcome(Refusal::kAmbiguous));
 
   // Once its own tile follows both, they are two.
-  EXPECT_EQ(report({.tile = east, .start_east_km = -0.2}, 1100ms), Outcome(1U));
+  EXPECT_EQ(report({.tile = east, .start_east_km = -0.2}, 1100ms), Outcome(Refusal::kOtherTile));
   EXPECT_EQ(report(astray, 1200ms), Outcome(2U));
 }
 
 TEST_F(Border, ATrackThatLeavesItsTargetIsPartedFromIt) {
   EXPECT_EQ(report({west}, 100ms), Outcome(1U));
-  EXPECT_EQ(report({east}, 200ms), Outcome(Refusal::kDuplicate));
+  EXPECT_EQ(report({east}, 200ms), Outcome(Refusal::kOtherTile));
   EXPECT_EQ(report({.tile = east, .north_km = 0.5}, 1100ms), Outcome(Refusal::kOtherTile));
   EXPECT_EQ(report({west}, 1200ms), Outcome(1U));
 }
