@@ -41,7 +41,7 @@ enum class Shedding : std::uint8_t {
 
 struct Tick {
   TickNumber number = 0;
-  WallTime time;  // Rises strictly.
+  WallTime time;  // Rises strictly, but in a tick that sets it back and resets every stage.
   Shedding shedding = Shedding::kNothing;
   serial::Edition<2> edition_2;
   std::vector<ClusterFault> faults;  // They go into the verdict, and change no report.

@@ -56,7 +56,7 @@ struct Upgrade {
   bool operator==(const Upgrade&) const = default;
 };
 
-// The first ticks that retention has not given up. They only rise. Cuts are kept from the lower.
+// The first ticks that retention has not given up. Cuts are kept from the lower.
 struct Floors {
   engine::TickNumber receptions = 0;
   engine::TickNumber reports = 0;
