@@ -1,6 +1,7 @@
 // Every later version must read the folders in tests/recording, each seven seconds of the small
-// scenario on one node. format-2 is from 0.2.0, and its last blocks are in the intake, sorted. The
-// sums come from what the stations had acknowledged and what the feed delivered.
+// scenario on one node. format-2 is from 0.2.0, and its last blocks are in the intake, sorted.
+// format-3 is from 0.3.0. The sums come from what the stations had acknowledged and what the feed
+// delivered.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <numeric>
@@ -75,6 +76,35 @@ TEST(StoredRecording, Format2GivesItsReportsAsPublished) {
   History history = stored("format-2");
   EXPECT_THAT(sums_of_reports(history),
               ElementsAre(288U, 1651712053996181271U, 14822494916U, 28357U));
+}
+
+TEST(StoredRecording, Format3ExportsWhole) {
+  History history = stored("format-3");
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 6254418355843556719U,
+                                                   6254419470716569502U, 21204177U, 43554170U));
+}
+
+TEST(StoredRecording, Format3GivesItsReportsAsPublished) {
+  History history = stored("format-3");
+  EXPECT_THAT(sums_of_reports(history),
+              ElementsAre(259U, 4830979988136841705U, 3999409613U, 24648U));
+}
+
+// If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
+// folder.
+TEST(StoredRecording, TheNewestReplaysToItsStoredReports) {
+  History history = stored("format-3");
+  std::vector<engine::Report> stored_reports;
+  std::vector<engine::Report> replayed;
+  const auto into = [](std::vector<engine::Report>& all) {
+    return [&all](const auto&, const engine::Publication& publication) {
+      std::ranges::copy(publication.reports, std::back_inserter(all));
+    };
+  };
+  read_published(history, {}, into(stored_reports));
+  replay(history, {}, 1, into(replayed));
+  EXPECT_FALSE(replayed.empty());
+  EXPECT_EQ(replayed, stored_reports);
 }
 
 }  // namespace
