@@ -5,6 +5,7 @@
 #include "outsiders.h"
 #include "process.h"
 #include "run.h"
+#include "scene.h"
 #include "world.h"
 
 namespace wam::simulation {
@@ -59,6 +60,29 @@ TEST_P(AllClear, ZonesAreWipedInTurnAfterARestartOfAllAndNothingIsLost) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Nodes, AllClear, testing::Values(3, 4, 5, 6));
+
+void expect_no_all_clear_beside_a_node_that_is_not_live(World& world) {
+  for (const NodeId node : world.members()) {
+    const cluster::NodeStatus status = world.process(node)->node().status();
+    for (const cluster::MemberStatus& member : status.members) {
+      ASSERT_TRUE(!status.survives_one_failure || member.state == cluster::NodeState::kLive)
+          << world.timeline.story();
+    }
+  }
+}
+
+TEST(AllClearAfterAPartition, WaitsForEveryMemberToBeLive) {
+  Scene scene(1, 5);
+  for (const NodeId node : scene.world.members()) {
+    ASSERT_TRUE(wait_for_all_clear(scene.world));
+    scene.strike("cut-off", node, 2s);
+    scene.world.timeline.run_for(2s);
+    for (int look = 0; look < 400 && !HasFailure(); ++look) {
+      scene.world.timeline.run_for(5ms);
+      expect_no_all_clear_beside_a_node_that_is_not_live(scene.world);
+    }
+  }
+}
 
 TEST(AllClearByZone, IsWithheldWhileTwoVotersShareAZone) {
   World world(1, 3);

@@ -56,7 +56,12 @@ void kill_while_catching_up(const Strike& s) {
 void restart_all_in_turn(const Strike& s) {
   Duration at{};
   for (const NodeId id : s.world.members()) {
-    s.after(at, [s, id] { kill_for(s, *s.world.machines.at(id), 100ms); });
+    s.after(at, [s, id] {
+      // A node that is being added is a member before it has a machine.
+      if (s.world.machines.contains(id)) {
+        kill_for(s, *s.world.machines.at(id), 100ms);
+      }
+    });
     at += s.chance().between(500ms, 2s);
   }
 }

@@ -2,6 +2,7 @@
 
 #include "audit.h"
 #include "faults.h"
+#include "net/members.h"
 #include "process.h"
 #include "run.h"
 #include "scene.h"
@@ -64,6 +65,49 @@ TEST(MendedBug, ALaneThatCrashesInTheWarmUpDoesNotBlockAnUpgrade) {
 
 TEST(MendedBug, AColdStartFindsAnUpgradeThatHasNoCheckpointYet) {
   expect_seeds_to_pass(1, {"upgrade-all-at-once", "join-feed", "all-power-loss"});
+}
+
+TEST(MendedBug, ARestartOfAllPassesOverAMemberWithNoMachineYet) {
+  Scene scene(1, 3);
+  scene.world.timeline.run_for(5s);
+  const auto add = [](recording::Settings& settings) {
+    if (settings.member(4) == nullptr) {
+      net::add_member(settings, simulated_member(4, "z4"));
+    }
+  };
+  scene.outsiders.operators.emplace_back(scene.world, add, [] {});
+  ASSERT_TRUE(
+      scene.world.timeline.run_until([&] { return scene.world.members().size() == 4; }, 5s));
+  scene.strike("restart-all-in-turn", 1);
+  EXPECT_NO_THROW(scene.world.timeline.run_for(7s));
+}
+
+// No tick is settled while two voters are away, so the newest cut is old when they return. Their
+// clocks run on from it until they have heard the others'.
+void expect_no_old_tick_to_pass_for_the_present(std::uint64_t seed) {
+  Scene scene(seed, 3);
+  Timeline& timeline = scene.world.timeline;
+  timeline.run_for(timeline.chance.between(2s, 4s));
+  scene.strike("kill", 1, 3s);
+  scene.strike("kill", 2, 3s + timeline.chance.between(0ms, 500ms));
+  timeline.run_for(3s);
+  for (int look = 0; look < 500; ++look) {
+    timeline.run_for(2ms);
+    for (const NodeId id : {1, 2}) {
+      if (const Process* process = scene.world.process(id)) {
+        const cluster::NodeStatus status = process->node().status();
+        const Duration behind = Timeline::kStart + timeline.now() - status.tick_time;
+        ASSERT_FALSE(status.members.at(id - 1).publishing && behind > 1s) << timeline.story();
+      }
+    }
+  }
+}
+
+TEST(MendedBug, ARestartedNodeDoesNotTakeItsLastCutForThePresent) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_no_old_tick_to_pass_for_the_present(seed);
+  }
 }
 
 // Node 1 is retired and never exits, so it answers keep-alives and saves nothing. An agent that

@@ -38,7 +38,7 @@ void FeedServer::Subscriber::advance_past(const engine::Publication& publication
 }
 
 bool FeedServer::live() const {
-  return mesh_.mine().engine.published && !recent_.empty() &&
+  return mesh_.mine().engine.published && !recent_.empty() && clock_.is_witnessed() &&
          clock_.read(mesh_.now()) - recent_.back().publication->tick.time < kLiveWithin;
 }
 

@@ -24,6 +24,8 @@ class TickClock {
                      SteadyTime at, std::size_t needed);
 
   [[nodiscard]] WallTime read(SteadyTime at) const;
+  // If not, as just after a restart, `read` runs on from a cut that may be of any age.
+  [[nodiscard]] bool is_witnessed() const { return enough_witnesses_; }
 
   // Whether the stations and most nodes have for some seconds been too far behind for any report.
   [[nodiscard]] bool is_far_ahead(SteadyTime at) const;
