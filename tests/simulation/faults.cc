@@ -4,6 +4,7 @@
 #include <array>
 
 #include "engine/routing.h"
+#include "engine/tiles/tiling.h"
 #include "process.h"
 #include "recording/layout.h"
 #include "sky.h"
@@ -268,9 +269,16 @@ void crash_lane(const Strike& s) {
   s.world.engine_faults.push_back({coming_tick(s), some_busy_lane(s)});
 }
 
-template <bool kDropsReports>
+// A tile's results are the last that a publisher waits for, so only they show whether it waits.
+template <bool kChangesReports>
 void corrupt_copy(const Strike& s) {
-  s.world.engine_faults.push_back({coming_tick(s), some_busy_lane(s), s.victim.id, kDropsReports});
+  EngineFault fault{coming_tick(s), some_busy_lane(s), s.victim.id, kChangesReports};
+  if (kChangesReports && fault.tick % 2 == 0) {
+    const Network& network = tiny_network();
+    fault.unit = recording::stage_of_tile(
+        engine::Tiling(network).tile_at(to_ecef(network.stations.front().position)));
+  }
+  s.world.engine_faults.push_back(fault);
   s.after(2s, [] {});               // Time for a report to fall due.
   s.world.timeline.every(2s, [s] {  // An operator answers the alarm.
     const Process* process = s.victim.process();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/lane_output.h"
+#include "engine/tiles/tile.h"
 #include "world.h"
 
 namespace wam::simulation {
@@ -17,9 +18,16 @@ struct PlantedCrash : std::exception {};
 constexpr std::size_t kMostWaitingBytes = 256 << 10;
 
 // Two bad machines do not go wrong in the same way.
-bool spoil(Bytes& output, NodeId machine, bool drop_reports) {
-  if (!drop_reports) {
+bool spoil(Bytes& output, NodeId machine, const EngineFault& fault, WallTime now) {
+  if (!fault.changes_reports) {
     output.push_back(static_cast<std::uint8_t>(machine));
+    return true;
+  }
+  if (fault.unit >= engine::kLaneCount) {
+    auto tile = serial::decode<engine::TileOutput>(output).value();
+    tile.gap_fillers.push_back(
+        {.target = {.id = machine}, .time = now - 100ms, .stations = {1, 2, 3, 4}});
+    output = serial::encode(tile);
     return true;
   }
   auto decoded = serial::decode<engine::LaneOutput>(output).value();
@@ -58,19 +66,19 @@ cluster::NodeOptions Process::options() {
                 world_.witness.published(fmt::format("n{}", machine_.id), *published->publication);
               },
           .engine_version = machine_.engine_version,
-          .after_lane_step = [this](engine::LaneId lane, engine::TickNumber tick,
-                                    Bytes& output) { tamper(lane, tick, output); }};
+          .after_lane_step = [this](recording::StageId unit, engine::TickNumber tick,
+                                    Bytes& output) { tamper(unit, tick, output); }};
 }
 
-void Process::tamper(engine::LaneId lane, engine::TickNumber tick, Bytes& output) {
+void Process::tamper(recording::StageId unit, engine::TickNumber tick, Bytes& output) {
   for (EngineFault& fault : world_.engine_faults) {
-    if (fault.lane != lane || fault.tick == 0 || tick < fault.tick) {
+    if (fault.unit != unit || fault.tick == 0 || tick < fault.tick) {
       continue;
     }
     if (!fault.odd_copy && tick == fault.tick) {
       throw PlantedCrash();
     }
-    if (fault.odd_copy == machine_.id && spoil(output, machine_.id, fault.drops_reports)) {
+    if (fault.odd_copy == machine_.id && spoil(output, machine_.id, fault, timeline_.true_time())) {
       fault.tick = 0;  // Bad hardware does not repeat itself.
     }
   }

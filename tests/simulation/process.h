@@ -67,7 +67,7 @@ class Process final : private cluster::Shell {
   void poll_after(Duration delay);
   void start_job(cluster::Queue queue);
   void forget_client(cluster::ClientId client);
-  void tamper(engine::LaneId lane, engine::TickNumber tick, Bytes& output);
+  void tamper(recording::StageId unit, engine::TickNumber tick, Bytes& output);
 
   World& world_;
   Timeline& timeline_;

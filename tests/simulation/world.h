@@ -9,6 +9,7 @@
 
 #include "etcd_model.h"
 #include "machine.h"
+#include "recording/cut.h"
 #include "timeline.h"
 #include "wires.h"
 #include "witness.h"
@@ -18,9 +19,9 @@ namespace wam::simulation {
 // A fault in the engine, for one lane in one tick.
 struct EngineFault {
   engine::TickNumber tick = 0;
-  engine::LaneId lane = 0;
+  recording::StageId unit = 0;     // A lane or a tile.
   std::optional<NodeId> odd_copy;  // This copy gives other bytes. None: every copy crashes.
-  bool drops_reports = false;      // The odd copy waits for a report to drop. Else it only pads.
+  bool changes_reports = false;    // The odd copy drops or invents one. Else it only pads.
 };
 
 struct World {
