@@ -72,7 +72,9 @@ cluster::NodeOptions Process::options() {
 
 void Process::tamper(recording::StageId unit, engine::TickNumber tick, Bytes& output) {
   for (EngineFault& fault : world_.engine_faults) {
-    if (fault.unit != unit || fault.tick == 0 || tick < fault.tick) {
+    // A lane that is drawn may have no report for seconds, so any lane will do.
+    const bool any_lane = fault.changes_reports && std::max(fault.unit, unit) < engine::kLaneCount;
+    if ((fault.unit != unit && !any_lane) || fault.tick == 0 || tick < fault.tick) {
       continue;
     }
     if (!fault.odd_copy && tick == fault.tick) {
