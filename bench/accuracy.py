@@ -29,7 +29,7 @@ KNOWN = [
     "peak:104",
     "peak-corridor:104,604",
     "corridor-half:312,702,703,9010",
-    "corridor-all:1308,9001,61102",
+    "corridor-all:1308,9001,61102,91004,91005,91010",
     "bad-weather:702,711",
     "dense-radio:505,9001",
     f"{Path(__file__).parent}/scenarios/dense-900.toml:512,705,71008",

@@ -104,7 +104,9 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
 
   const Ecef position = motion_.position();
   const double height_m = vertical_at(position).height_m;
-  const Height offset = context.heights().at(position, height_m).of_one_aircraft();
+  // The map goes by pressure altitude, which in a deep low is hundreds of metres from the height.
+  const double altitude_m = height_m - context.heights().at(position, height_m).offset_m;
+  const Height offset = context.heights().at(position, altitude_m).of_one_aircraft();
   const double height_sigma_m = std::sqrt(motion_.overall().covariance(2, 2));
   const std::optional<Fix> fix = detection.solve(
       reply.members, position, Height{height_m, 2 * height_sigma_m + offset.sigma_m}, context);
