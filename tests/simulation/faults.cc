@@ -269,7 +269,7 @@ void crash_lane(const Strike& s) {
   s.world.engine_faults.push_back({coming_tick(s), some_busy_lane(s)});
 }
 
-// A tile's results are the last that a publisher waits for, so only they show whether it waits.
+// One that changes reports strikes a lane or a tile.
 template <bool kChangesReports>
 void corrupt_copy(const Strike& s) {
   EngineFault fault{coming_tick(s), some_busy_lane(s), s.victim.id, kChangesReports};

@@ -44,7 +44,8 @@ BUGS = {
   }""",
     ),
     "forget_the_promised_epoch": ("save_promise(epoch)", "save_promise(epoch * 0)"),
-    "publish_a_lane_without_comparing": ("now - box.opened >= kSecondCopyWait", "now.ns > 0"),
+    "publish_a_lane_without_comparing": (
+        "vote.digests == votes[0].digests", "vote.node != 0"),
 }
 
 
