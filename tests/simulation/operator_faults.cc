@@ -96,7 +96,8 @@ void upgrade_next(const Strike& s, Duration give_up_at) {
     const Process* process = s.world.process(member.id);
     switched |= process != nullptr && process->node().status().engine_version == kNextEngine;
   }
-  if (old[0].empty() && old[1].empty()) {
+  // While no node runs, the members are those of the first cluster file, and may not be all.
+  if (switched && old[0].empty() && old[1].empty()) {
     return;
   }
   if (s.world.timeline.now() > give_up_at) {

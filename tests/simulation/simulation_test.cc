@@ -82,6 +82,20 @@ TEST(MendedBug, ARestartOfAllPassesOverAMemberWithNoMachineYet) {
   EXPECT_NO_THROW(scene.world.timeline.run_for(7s));
 }
 
+TEST(MendedBug, AnUpgradeDuringALossOfPowerStillReachesAnAddedNode) {
+  Scene scene(1, 3);
+  scene.strike("add-node", 1);
+  scene.world.timeline.run_for(5s);
+  const Machine& added = scene.machine(4);
+  scene.strike("all-power-loss", 1, 1s);
+  for (const NodeId id : {1, 2, 3}) {
+    ++scene.machine(id).engine_version;
+  }
+  scene.strike("upgrade", 1);
+  EXPECT_TRUE(scene.world.timeline.run_until(
+      [&] { return added.engine_version != engine::kEngineVersion; }, 60s));
+}
+
 // No tick is settled while two voters are away, so the newest cut is old when they return. Their
 // clocks run on from it until they have heard the others'.
 void expect_no_old_tick_to_pass_for_the_present(std::uint64_t seed) {
