@@ -56,7 +56,8 @@ When one of five nodes came back after 65 s (`e739e8d`, 61030), no node had over
 all-clear took 6.3 s. At 60 s into its absence the others had audited all history, to make new third copies.
 
 - **An all-clear beside a node that was catching up** (61011). It came 0.2 s after a partition of 2 s had healed.
-  It did not recur, and is not known to be mended.
+  Since `e739e8d` the all-clear waits until every member of the running engine is live in that same answer.
+  `AllClearAfterAPartition.WaitsForEveryMemberToBeLive` fails without that rule.
 - **An old squawk after a stop** (61021, 61025). A Mode S aircraft that changed its squawk during a stop of 20 s was
   reported with the old one for up to 5 s. A squawk lasts 60 s, and the alert that would reveal a missed change only 18 s.
   `7b5fab7` doubts a squawk after such a gap, and 61032 had 2 wrong ones.

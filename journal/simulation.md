@@ -110,6 +110,14 @@ Answering a heartbeat from an unknown node was the other option, and was not bui
 the retired node, or that one tells the voter the settings and hides the fault.
 `Membership.AVoterWithAnEmptyFolderRejoinsWhenNoPeerOfItsFileIsLeft` does the same with real processes, and fails without it too.
 
+## The last failing seeds
+
+| seeds | cause | mended by |
+|---|---|---|
+| 307631 at f103fdd | A node restarted while no ticks were settled, and ran its clock on from its last cut, 5.3 s old. Before its first look at the other clocks, the ticks that it computed again seemed live, and a new consumer started on them. | A publisher is live only while it has enough witnesses of the time (9134291). |
+| 305996, 306877 at f103fdd | The simulation restarted a new member that had no machine yet. | It passes over that member (9134291). |
+| 400048 after those | The simulated operator ended an upgrade while all nodes were down, knowing only the first members. An added voter kept the old engine, so a retired one rightly stayed. | It goes on until the cluster has switched (3587145). |
+
 ## Open: what the long runs find now
 
 Asking gives each seed another course. Seeds 1 to 1,500 passed, and 297 of seeds 5001 to 5300 with 15 rounds.
