@@ -37,6 +37,16 @@ the dead time it is 1.9 µs off within 2 s.
 
 ## Live runs
 
-Thirty runs of the overload after the fix had no report over 150 m off, and in the 22 whose biases were read none passed 54 ns.
-That is weak evidence: the machine was so busy that only four of the runs gave over 100,000 reports, although 26 gave the node two
-cores. Release 0.2.0 failed one of four runs beside the last of them. The recording and the unit test are the proof.
+On a quiet machine of 32 cores, the overload was run 24 times with each program, alternately, eight runs side by side.
+
+| | 0.2.0 | f103fdd |
+|---|---|---|
+| runs with over 0.01% of their reports beyond 150 m | 4, with up to 27% | none; at most 2 reports in a run |
+| runs that recovered, giving 100,000 reports | 16 | 17 |
+| delivered, where both recovered | 43 to 75% | **11 to 58%** |
+
+So the runaway is gone, and the new program delivers less on one starved core. The cause of that was not traced. Calibration is
+about 1% of the CPU in both, and the engine as a whole has become dearer.
+
+Thirty earlier runs after the fix had no report over 150 m off, and in the 22 whose biases were read none passed 54 ns. They were
+weak evidence: the machine was so busy that only four gave over 100,000 reports, although 26 gave the node two cores.

@@ -53,6 +53,12 @@ A track first counted as followed for two intervals after its last report. A tra
 again 8 s later then got a new id. Counting from the start of the slot took the id changes from 4 to 2 on
 `ordinary-day` 41, and left them at 13 on 42, where they are within formations.
 
+**First come did not last.** Two tiles that both tracked a formation could take its members for each other, and
+whichever reported first in a slot then decided. Since a8a516f the tile of a target's last position reports it for as
+long as it follows it, and another tile only fills a slot that it lets pass. A former id is also no longer revived
+beside a current one. The gain was small. On `ordinary-day` 71001, 71002 and 71010, delivery moved by at most 0.01 point,
+the id changes went from 13, 5 and 9 to 11, 5 and 9, and the two second targets stayed.
+
 ## What stays serial
 
 The publisher took 24 ns a reception on the busy continent (`engine_bench`, seed 51, a busy machine), or 0.10 core.
