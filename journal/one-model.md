@@ -120,3 +120,26 @@ the same ten days had 2, and the corridors none again. Those seeds are then no l
 **The aim of one false report in ten million is not shown.** Outside the ordinary day there were none in 2.4 million
 reports, which bounds the rate only to 13 in ten million. On the ordinary day it is about 35 in ten million, in formations.
 Two tiles that both track a formation can each swap its members.
+
+## The release against 0.2.0
+
+Seeds 91001 to 91010, 60 s each, on the same recordings. Each cell is the mean of 0.2.0, then of f18ea06.
+
+| scenario | delivered % | of Mode A/C | horizontal p95, m | 3-D p95, m | id changes an hour | false reports, all seeds |
+|---|---|---|---|---|---|---|
+| `peak` | 99.98, 99.98 | 99.83, 99.84 | 6.9, 6.8 | 22.5, 22.6 | 0.07, 0.02 | 0, 0 |
+| `late-links` | 99.94, 99.94 | 99.66, 99.67 | 8.2, 8.1 | 23.4, 23.2 | 0.07, 0.05 | 0, 0 |
+| `clock-faults` | 99.97, 99.97 | 99.76, 99.84 | 7.6, 7.5 | 22.9, 22.6 | 0.07, 0 | 0, 0 |
+| `bad-weather` | 99.98, 99.98 | 99.81, 99.84 | 8.6, 8.4 | 33.2, 33.4 | 0.12, 0.05 | 0, 0 |
+| `corridor-half` | 99.90, 99.95 | 99.04, 99.52 | 7.2, 7.2 | 24.8, 25.1 | 0.14, 0.38 | 0, 0 |
+| `corridor-all` | 99.71, 99.83 | 97.89, 98.70 | 7.1, 7.3 | 26.1, 26.7 | 0.23, 0.78 | 0, **3** |
+| `ordinary-day` | 98.81, 98.90 | 92.48, 94.54 | 17.1, 16.2 | 31.5, 31.1 | 1.27, 1.26 | 1,581, **11** |
+
+So the corridors deliver more, and pay with id changes and a few second targets. The ordinary day's rate of false reports is
+five times what the tuned seeds above had suggested. The second world's `corridor_half`, seed 91001, made the same trade: 93.1% delivered
+and no false report became 96.5% and 10, by its own scorer.
+
+**This comparison found a bug that no promise showed.** On `bad-weather`, Mode A/C heights had a mean 3-D p95 of 77 m against 44 m, and only
+81% lay within their 95% bound. The track looked up the offset between height and pressure altitude at its height, and the map goes by
+pressure altitude. The two are far apart only in a deep low or high. Looking it up by the altitude (f18ea06) gave 46 m and 97%.
+My first guess, that fixes solved about the track's own height fed that height back, was wrong.
