@@ -132,3 +132,38 @@ clocks, or to fetch from the lane's other copy.
 
 The same campaign showed that six machines hold less than 0.1.0 did: 95% at 3.0M/s, where it gave over 99% on other seeds. They shed from
 there on, yet still give 92% at 7.5M/s, so the limit is not the lanes. I suspect the pool of garbled replies in the publisher; it was not profiled there.
+
+## Fewer ticks while shedding
+
+**Problem.** A continent on six machines, each confined to one core beside a busy loop, was silent for 2.7 and 11.4 s, and gave 13,767 reports
+over 1.5 s old. Its ticks took 100 to 500 ms. One starved node also delivered less than 0.2.0.
+
+It shows with `continent` cut to 40% (seed 41), on one node that has one core and needs nearly all of it, when two busy loops join it. With every tick
+forced to shed, that node still used half the core: 70% of that to take in and store, and 28% to compute. So under starvation shed ticks are
+published barely faster than they are cut. One checkpoint puts the lag over 650 ms, and it stays there, with everything shed.
+
+Each run counts the reports from the start of the starvation to 8 s after its end. The machine had more work than cores, so runs differ widely.
+
+| one node, starved for 6 s | runs | reports, thousands | runs with reports over 1.5 s | longest silence |
+|---|---|---|---|---|
+| 0.2.0 | 4 | 63 to 65 | 0 | 1.1 s |
+| before | 10 | 51 to 66 | 4 | 2.3 s |
+| glibc keeps its memory (`MALLOC_TOP_PAD_` and both thresholds) | 4 | 48 to 64 | 3 | 3.1 s |
+| compute threads not niced | 3 | 42 to 49 | 3 | 3.1 s |
+| a cut's level counts its own length | 7 | 49 to 65 | 4 | 2.9 s |
+| ticks of 100 ms while all is shed | 3 | 63 to 65 | 0 | 0.8 s |
+| and of 50 ms while the surplus is (kept) | 3 | 65 to 67 | 0 | 0.7 s |
+
+That flatters the last two, whose checkpoint can move past the 6 s. Longer runs, in pairs side by side, before and after:
+
+| | reports, thousands | over 1.5 s | longest silence, s |
+|---|---|---|---|
+| one node, 16 s | 75 to 112; 110 to 92 | 1,579 to 0; 0 to 0 | 3.0 to 0.3; 0.7 to 1.8 |
+| three nodes on three cores with nine busy loops, 12 s | 70 to 73; 74 to 84; 89 to 93 | 1,934 to 4,289; 442 to 717; 594 to 0 | 1.3 to 1.6; 0.9 to 1.7; 0.7 to 0.4 |
+
+So one node gains, and three deliver a little more but are no less late or silent. The six machines were not tried again. The price is that
+whatever is counted in ticks takes up to four times as long meanwhile: an elector whose disk takes no cuts is out of step after 4 s and not 1.
+A test showed that with no publisher at all, where cuts shed without any overload, so ticks are not stretched then.
+
+Still open: a checkpoint is saved whatever the lag, and nothing lightens storage. The likely remedy is for gateways to put off fresh
+receptions that would be shed anyway.
