@@ -28,13 +28,14 @@ SCENARIOS = (
 KNOWN = [
     "peak:104",
     "peak-corridor:104,604",
-    "corridor-half:312,702,703,9010",
+    "corridor-half:312,702,703,9010,21003",
     "corridor-all:1308,9001,61102,91004,91005,91010",
     "bad-weather:702,711",
     "dense-radio:505,9001",
     f"{Path(__file__).parent}/scenarios/dense-900.toml:512,705,71008",
-    "transponder-faults:1,31004,31010,32004,32009",
+    "transponder-faults:1,31004,31010,32004,32009,91004,91006",
     "ordinary-day:1,71001,71002,71006,71008,71009,71010,72004,72005,72009,72010",
+    "ordinary-day:91001,91005,91008,91009",
 ]
 
 FALSEHOODS = {
