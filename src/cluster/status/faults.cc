@@ -41,7 +41,7 @@ bool tick_time_is_wrong(const Mesh& mesh, WallTime now) {
 
 }  // namespace
 
-std::vector<engine::ClusterFault> cluster_faults(const Mesh& mesh, WallTime now) {
+std::vector<engine::ClusterFault> faults_of_cluster(const Mesh& mesh, WallTime now) {
   std::vector<engine::ClusterFault> faults;
   const auto note = [&](bool holds, Cause cause, NodeId node = 0) {
     if (holds) {

@@ -9,6 +9,6 @@
 namespace wam::cluster {
 
 // `now` is tick time. Empty while all is well.
-[[nodiscard]] std::vector<engine::ClusterFault> cluster_faults(const Mesh& mesh, WallTime now);
+[[nodiscard]] std::vector<engine::ClusterFault> faults_of_cluster(const Mesh& mesh, WallTime now);
 
 }  // namespace wam::cluster

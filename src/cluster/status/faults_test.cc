@@ -24,7 +24,7 @@ class Faults : public testing::Test {
 
   std::vector<ClusterFault> faults() {
     hear();
-    return cluster_faults(mesh, {});
+    return faults_of_cluster(mesh, {});
   }
 
   void hear() {

@@ -172,7 +172,7 @@ recording::Cut Proposer::next_cut() {
   cut.gateways = offers_.reaches(mesh_.settings().members, last.gateways, mesh_.now());
   std::ranges::copy(next_skips(cut.engine_version), std::back_inserter(cut.skips));
   clock_.stamp(cut, last, mesh_.now());
-  cut.tick.faults = cluster_faults(mesh_, cut.tick.time);
+  cut.tick.faults = faults_of_cluster(mesh_, cut.tick.time);
   cut.floors =
       mesh_.mine().storage.true_floors.value_or(last.floors).at_least(mesh_.mine().storage.floors);
   if (last.epoch != cut.epoch) {

@@ -25,7 +25,7 @@ constexpr std::size_t kFewestWitnesses = 3;
 // Of eight stations in earshot, that leaves fewer than the six that it takes to exclude a bad one.
 bool are_many(const Reason& lost) { return 4 * lost.count > lost.of; }
 
-void add_cluster_faults(const Tick& tick, std::vector<Reason>& seen) {
+void add_faults_of_nodes(const Tick& tick, std::vector<Reason>& seen) {
   for (const ClusterFault& fault : tick.faults) {
     auto reason = std::ranges::find(seen, fault.cause, &Reason::cause);
     if (reason == seen.end()) {
@@ -105,7 +105,7 @@ void Judge::tally_adsb(const Publication& publication) {
 
 std::vector<Reason> Judge::look(const Context& context) {
   std::vector<Reason> seen;
-  add_cluster_faults(context.tick(), seen);
+  add_faults_of_nodes(context.tick(), seen);
   if (std::exchange(has_shed_, false)) {
     seen.push_back({Cause::kOverloaded});
   }
