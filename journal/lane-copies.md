@@ -31,7 +31,7 @@ The starting design published whichever copy came first, and compared the second
 with bad memory would then put wrong reports on the feed, and the three publishers, each taking a
 different first copy, would disagree on `seq` for ever after. So a publisher waits for both copies,
 and for a third node if they differ. The simulation's planted bug `publish_a_lane_without_comparing`
-is the starting design, and its checker catches it.
+was the starting design at first. Now that a publisher needs every node's outputs anyway, it compares no digests.
 
 Waiting costs the slower copy's time. In the runs above, p50 age was 84.7, 83.9 and 88.8 ms with one
 copy and 86.1, 85.5 and 89.8 ms with two: about 1.5 ms. A dead node adds 60 ms to each tick for the

@@ -44,7 +44,7 @@ one core for 20 s, on a machine that was busy with other work. One run each:
 |---|---|---|---|---|
 | fixed limit | 58.7% | 1.6% | 8,350 | 4.7 s |
 | by pace | 81.9% | 42.2% | 1,900 | 2.4 s |
-| by pace, also measured over the last 250 ms (kept) | 76.9% | 35.9% | 3,350 | 2.6 s |
+| by pace, also measured over the last 250 ms | 76.9% | 35.9% | 3,350 | 2.6 s |
 
 The last two are within the noise of that machine. The short measure was kept because in a model of the queue
 (`shedder_test.cc`) it cuts the first wait of a sudden threefold overload from 1,175 ms to under 1,100.
@@ -161,9 +161,12 @@ That flatters the last two, whose checkpoint can move past the 6 s. Longer runs,
 | one node, 16 s | 75 to 112; 110 to 92 | 1,579 to 0; 0 to 0 | 3.0 to 0.3; 0.7 to 1.8 |
 | three nodes on three cores with nine busy loops, 12 s | 70 to 73; 74 to 84; 89 to 93 | 1,934 to 4,289; 442 to 717; 594 to 0 | 1.3 to 1.6; 0.9 to 1.7; 0.7 to 0.4 |
 
-So one node gains, and three deliver a little more but are no less late or silent. The six machines were not tried again. The price is that
+So one node gains, and three deliver a little more but are no less late or silent. The price is that
 whatever is counted in ticks takes up to four times as long meanwhile: an elector whose disk takes no cuts is out of step after 4 s and not 1.
 A test showed that with no publisher at all, where cuts shed without any overload, so ticks are not stretched then.
+
+**It was taken out again;** commit e6c957f has it. On the six machines, with other seeds, the silences were 1.9 and 17.1 s, though the late
+reports fell to 1,274. It also failed two tests of disputes, which require the usual pace of ticks once reports go on.
 
 Still open: a checkpoint is saved whatever the lag, and nothing lightens storage. The likely remedy is for gateways to put off fresh
 receptions that would be shed anyway.

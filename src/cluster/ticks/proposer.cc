@@ -85,13 +85,8 @@ SteadyTime Proposer::due() {
     ready_after_ = top;
     ready_at_ = now;
     if (const Chain::Link* link = log_.chain().top(); link != nullptr) {
-      const engine::Tick& last = link->cut->tick;
-      // With no publisher at all, cuts shed although nothing is overloaded.
-      const Duration stretch =
-          mesh_.best_published(link->cut->engine_version) ? stretch_after(last.shedding) : 0s;
-      const WallTime next = next_on_grid(last.time + kShortestTick + stretch, kCutPhase);
-      ready_at_ = now + std::clamp<Duration>(next - clock_.read(now), 0s,
-                                             2 * engine::kTickLength + stretch);
+      const WallTime next = next_on_grid(link->cut->tick.time + kShortestTick, kCutPhase);
+      ready_at_ = now + std::clamp<Duration>(next - clock_.read(now), 0s, 2 * engine::kTickLength);
     }
   }
   return std::max(ready_at_ + static_cast<int>(rank()) * kRankDelay, swapped_ + kRetryGap);

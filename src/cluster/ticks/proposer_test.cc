@@ -90,18 +90,6 @@ TEST_F(Proposing, AnElectorWhoseDiskTakesNoCutsDropsOut) {
   EXPECT_THAT(electors(), ElementsAre(2, 3));
 }
 
-TEST_F(Proposing, TicksAreFewerWhileThePublishersAreFarBehind) {
-  join();
-  others[2].engine.version = top().engine_version;
-  others[2].engine.published = 1;
-  run(2s);
-  ASSERT_EQ(top().tick.shedding, engine::Shedding::kReports);
-  const TickNumber before = top().tick.number;
-  run(2s);
-  EXPECT_GE(top().tick.number - before, 15U);
-  EXPECT_LE(top().tick.number - before, 21U);
-}
-
 TEST_F(Proposing, FourElectorsBecomeThree) {
   join();
   decide({{1, 2, 3, 4}});

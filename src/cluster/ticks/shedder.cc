@@ -26,13 +26,6 @@ Duration times(Duration length, engine::TickNumber ticks) {
 
 }  // namespace
 
-Duration stretch_after(Shedding level) {
-  if (level == Shedding::kReports) {
-    return 3 * engine::kTickLength;
-  }
-  return level == Shedding::kSurplus ? engine::kTickLength : 0s;
-}
-
 void Shedder::on_cut(const engine::Tick& tick, engine::TickNumber published) {
   if (!marks_.empty() && tick == marks_.back().tick) {
     return;

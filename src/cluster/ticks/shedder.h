@@ -8,10 +8,6 @@
 
 namespace wam::cluster {
 
-// How much longer than usual to make the tick after one of this level. Much of a tick's cost does
-// not depend on what is in it, so a starved cluster catches up only by making fewer.
-[[nodiscard]] Duration stretch_after(engine::Shedding level);
-
 class Shedder {
  public:
   // Call with each newest cut's tick, and the last tick that has been published by then.
