@@ -11,6 +11,7 @@ tracking. This is every target of those four that was missed or not shown. Figur
 | | The same, at the peak | Three of 710,485 reports were 1.03 to 1.09 s old. | The engine reported those Mode A/C replies a second after they were sent. No fault was in force. |
 | | The continent on 5 machines, with a connection for each station, holds through a fault | Worst 5 s: 93.5% with none, and 29% with a voter killed. Two of the four faults were not run. | Slow receipts make agents redial, and their handshakes sustain the overload. |
 | | An overloaded cluster is never silent, and no report is over 1.5 s old | A [deep overload](independent-check.md#on-separate-machines) gave silences of 2.7 and 11.4 s, and reports 2.9 s old. `headroom` on 8 machines had 0.2% late, up to 2.1 s. | Saving receptions goes first, and takes most of a starved core. [Longer ticks](overload.md) helped one starved node, gave 17 s of silence on six, and were taken out. |
+| | Recovery costs what was missed, under load too | On the loaded continent a retirement took 255 s, and there was no all-clear for 280 s. | Repair yields to reports, and the cluster was shedding on and off. |
 | | Nothing lost, and replay matches, in each large run | Held, but checked in only three. | The others were not exported. |
 | | 10,000 new seeds of the simulation pass | 9,997, at 5fa9aff and again at f103fdd. | Three were flaws of the simulation, two a false all-clear, and one an old tick given as the present. All are [mended](simulation.md#the-last-failing-seeds), and the last 1,000 seeds passed. |
 | | No unexplained failure in it | On earlier builds, one seed had an acknowledged reception on one disk, and two never recovered. | Not found. None recurred in those 20,000 seeds. |

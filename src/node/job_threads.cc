@@ -98,7 +98,7 @@ void JobThreads::for_each(std::size_t count, const std::function<void(std::size_
     engine::one_by_one(count, job);
     return;
   }
-  const auto batch = std::make_shared<Batch>(&job, count);
+  auto batch = std::make_shared<Batch>(&job, count);
   const std::size_t idle =
       std::max(computers_.unoccupied(), kSpareComputeThreads) - kSpareComputeThreads;
   for (std::size_t helpers = std::min(count - 1, idle); helpers > 0; --helpers) {
@@ -109,6 +109,7 @@ void JobThreads::for_each(std::size_t count, const std::function<void(std::size_
   batch->all_ended.wait(lock, [&] { return batch->ended == count; });
   lock.unlock();
   if (batch->failure && batch->failure->crashed) {
+    batch.reset();
     std::abort();  // To the caller's guard, which must not unwind through the broken objects.
   }
   if (batch->failure) {
