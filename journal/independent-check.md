@@ -92,6 +92,42 @@ acknowledgement, before their folders were read.
 - **Retiring a voter at continent scale** took 61 s, and 168 s with the overload and three more faults. The all-clear was absent when
   an old disk and a replacement were due, so that run tried neither.
 
+### Again, on the final code
+
+Commit `2899538`, with the machines, loads, kinds of fault and overload above, and new seeds. The seed of the faults, 64745, was
+picked beforehand so that the continent's old disk and replacement fell outside a retirement.
+
+| | `peak-corridor`, seed 63011 | `continent`, seed 63012 |
+|---|---|---|
+| faults | 3 power losses, 2 kills, 2 pauses, 3 partitions, 2 old disks, an empty one, a replaced node, a slow disk, 5% loss, etcd killed | 2 power losses, 2 kills, a pause, 2 partitions, an old disk, a replaced node, a slow disk, 2 nodes retired and 2 added, an overload |
+| broken | none of 31 | **`one_target`; and `on_time`, `no_gap` and `honest_status` in the overload** |
+| acknowledged; exported with each folder left out | 69,910,185; all | 717,509,687; all that had not expired |
+| reports; replayed likewise | 720,902; all | 5,633,605; all that had not expired |
+| worst 5 s, outside the overload | 99.877% | 99.087% |
+| greatest age, likewise | 682 ms | 1,073 ms |
+| second targets; reports over 1 km off | 0; 0 | **3**; 0 |
+| horizontal/3-D p95 | 6/18 m | 6/21 m |
+
+- **The deep overload still silences the feed,** for 1.9 s and then 17.1 s of its 20 s. 1,274 reports were over 1.5 s old, up to 3.5 s.
+  So the longer ticks of `e6c957f` did not mend it. One run on each side cannot show whether they made the silence longer. The verdict
+  was unfit within 2 s, and reports were back within 1 s of the cores.
+- **Three second targets** on the continent (seq 1422368, 4803618 and 4843052), none in the overload. They were not traced.
+- **Two faults there missed a goal,** both during a retirement. A voter's kill gave 99.087% and 1,073 ms, and that node's loss of power
+  783 ms. With no fault, the greatest age was 774 ms.
+- **The continent repairs slowly under load.** The first retirement took 75 s. The second began 23 s after that node's replacement, and
+  met three faults and the overload. It took 255 s, and ended 137 s after the last fault, 17 s after the load had stopped. There was no
+  all-clear for 280 s, and the cluster shed work on and off. That is over the 180 s that `recovers` allows a wait on one machine;
+  on separate machines nothing applies that limit. The cause was not looked for.
+- **Not tried on the continent:** retiring a voter, since the seed drew other nodes, and an empty disk, which fell within a retirement
+  and became a kill.
+
+On one machine, at a load average of 25 to 42, `fork` (seed 63021, 30 events), `retire-and-kill` (63022, 18) and `multiple` (63023, 10)
+kept all 31 checks. Outside multiple failures the greatest age was 375 ms, and the longest silence 247 ms.
+
+**A planted bug that changed.** `publish_a_lane_without_comparing` used to skip the wait for a second copy, and now skips the comparison.
+With `wrong-copy` from seed 70001, the new one was caught by 23 of 40 seeds. The old one was caught by 1 of 100 on three nodes, and by none
+of 40 on five or on twelve. So the simulation hardly guards that wait. Two unit tests of `Ballots` fail without it.
+
 ### The scorer's new matching
 
 `wam score` now moves one of two targets on an aircraft to an unreported neighbour, which could hide second targets.
