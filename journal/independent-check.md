@@ -92,10 +92,11 @@ acknowledgement, before their folders were read.
 - **Retiring a voter at continent scale** took 61 s, and 168 s with the overload and three more faults. The all-clear was absent when
   an old disk and a replacement were due, so that run tried neither.
 
-### Again, on the final code
+### Again, at `2899538`
 
 Commit `2899538`, with the machines, loads, kinds of fault and overload above, and new seeds. The seed of the faults, 64745, was
-picked beforehand so that the continent's old disk and replacement fell outside a retirement.
+picked beforehand so that the continent's old disk and replacement fell outside a retirement. The longer ticks
+of `e6c957f` were taken out afterwards, and the run was not repeated.
 
 | | `peak-corridor`, seed 63011 | `continent`, seed 63012 |
 |---|---|---|
