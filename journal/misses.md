@@ -13,8 +13,8 @@ tracking. This is every target of those four that was missed or not shown. Figur
 | | An overloaded cluster is never silent, and no report is over 1.5 s old | A [deep overload](independent-check.md#on-separate-machines) gave silences of 2.7 and 11.4 s, and reports 2.9 s old. `headroom` on 8 machines had 0.2% late, up to 2.1 s. | Saving receptions goes first, and takes most of a starved core. [Longer ticks](overload.md) helped one starved node, gave 17 s of silence on six, and were taken out. |
 | | Recovery costs what was missed, under load too | On the loaded continent a retirement took 255 s, and there was no all-clear for 280 s. | Repair yields to reports, and the cluster was shedding on and off. |
 | | Nothing lost, and replay matches, in each large run | Held, but checked in only three. | The others were not exported. |
-| | 10,000 new seeds of the simulation pass | 9,997, at 5fa9aff and again at f103fdd. | Three were flaws of the simulation, two a false all-clear, and one an old tick given as the present. All are [mended](simulation.md#the-last-failing-seeds), and the last 1,000 seeds passed. |
-| | No unexplained failure in it | On earlier builds, one seed had an acknowledged reception on one disk, and two never recovered. | Not found. None recurred in those 20,000 seeds. |
+| | 10,000 new seeds of the simulation pass | 9,997, at 5fa9aff and again at f103fdd; 9,999 at 7bd5330. | Three were flaws of the simulation, two a false all-clear, and one an old tick given as the present. All are [mended](simulation.md#the-last-failing-seeds), but seed 605400 at 7bd5330 never recovers, and was not traced. |
+| | No unexplained failure in it | On earlier builds, one seed had an acknowledged reception on one disk, and two never recovered. | Not found. The first did not recur in 30,000 seeds. Seed 605400 may be of the second kind. |
 | | Repair costs what was missed, with 30 days stored | Shown only by counts of audited ticks, on minutes of history. | Not run at that size. |
 | | The model checker covers the protocol | It does not show that the next electors' votes are needed. | That case is beyond [its bounds](../docs/consensus.md). |
 | Wrong answers | 40 runs of the overload pass | [24 on a quiet machine](runaway.md#live-runs), with at most 2 reports beyond 150 m in a run. They delivered 11 to 58%, where 0.2.0 gave 43 to 75%. | The loss was not traced. The engine costs more, and the node has one core. |
