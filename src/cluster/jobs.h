@@ -4,6 +4,7 @@
 #include <exception>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <type_traits>
 #include <utility>
@@ -19,14 +20,24 @@ class Jobs {
   Jobs(Shell& shell, recording::Recording& recording, std::function<void()> after_each)
       : shell_(shell), recording_(recording), after_each_(std::move(after_each)) {}
 
-  // `done` gets what `work(recording)` returned, or an empty value if it threw.
+  // `done` gets what `work(recording)` returned, or nothing if it threw. A read that fails says
+  // nothing about what the disk holds.
+  template <class Work, class Done>
+  void try_to_read(Queue queue, Work work, Done done) {
+    using Result = std::invoke_result_t<Work, recording::Recording&>;
+    auto result = std::make_shared<std::optional<Result>>();
+    write(
+        queue, [=](recording::Recording& recording) { result->emplace(work(recording)); },
+        [=](const std::string& /*error*/) { done(std::move(*result)); });
+  }
+
+  // For a caller that draws no conclusion from an empty value, which it also gets if `work` threw.
   template <class Work, class Done>
   void read(Queue queue, Work work, Done done) {
     using Result = std::invoke_result_t<Work, recording::Recording&>;
-    auto result = std::make_shared<Result>();
-    write(
-        queue, [=](recording::Recording& recording) { *result = work(recording); },
-        [=](const std::string& /*error*/) { done(std::move(*result)); });
+    try_to_read(queue, std::move(work), [done = std::move(done)](std::optional<Result> result) {
+      done(std::move(result).value_or(Result{}));
+    });
   }
 
   // `done` gets the cause of the failure, or an empty string.

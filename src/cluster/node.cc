@@ -74,8 +74,9 @@ struct Node::Parts {
   EpochKeeper epochs;
   Proposer proposer;
   BlockSupply supply{mesh, cache};
+  ReportQueue reports{mesh, jobs};
   Checkpoints checkpoints;
-  FeedServer feed{mesh, jobs, clock};
+  FeedServer feed{mesh, jobs, clock, reports};
   DiskHandover handover;
   Computation computation;
   SettingsDesk desk{mesh, jobs, log};
@@ -101,9 +102,9 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
       jobs(shell, recording, [this] { advance(); }),
       epochs(mesh, jobs, log, recording.promise()),
       proposer(mesh, log, epochs, clock, [this] { advance(); }),
-      checkpoints(mesh, jobs, recording.newest_checkpoint()),
+      checkpoints(mesh, jobs, log.chain(), reports, recording.newest_checkpoint()),
       handover(mesh, jobs, recording),
-      computation(mesh, jobs, log, supply, checkpoints, options.after_lane_step,
+      computation(mesh, jobs, log, supply, checkpoints, reports, options.after_lane_step,
                   [this](const SharedPublished& published) { on_published(published); }),
       upkeep(shell, recording, options.self) {
   timekeeper.poll(gateway.agents_time());
@@ -120,6 +121,7 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
                  [&](const StoreBlock& block) { store.on_block(from, block); },
                  [&](const BlocksStored& stored) { gateway.on_stored(from, stored); },
                  [&](const BlockPart& part) { supply.on_part(part); },
+                 [&](const BlockAbsent& absent) { supply.on_absent(from, absent); },
                  [&](const FetchPart& fetch) { store.on_fetch(from, fetch); },
                  [&](const Offer& offer) { proposer.on_offer(offer); },
                  [&](const RelayedOffer& relayed) { proposer.on_relayed(relayed); },
@@ -184,6 +186,7 @@ bool Node::Parts::take(ClientId client, const Identity& identity, ByteView messa
 
 void Node::Parts::on_published(const SharedPublished& published) {
   timekeeper.on_publication(*published->publication);
+  reports.add(published->publication);
   feed.on_publication(published->publication);
   service.on_publication(*published->publication);
   if (options.on_published && feed.live()) {
@@ -200,6 +203,7 @@ void Node::Parts::review() {
   store.poll();
   supply.poll();
   computation.review();
+  reports.poll(checkpoints.newest_known());
   feed.poll();
   handover.poll(log);
   desk.poll();
@@ -255,7 +259,7 @@ NodeStatus Node::Parts::status() const {
   store.add_problems(status.problems);
   checkpoints.add_problems(status.problems);
   computation.add_problems(status.problems);
-  feed.add_problems(status.problems);
+  reports.add_problems(status.problems);
   desk.add_problems(status.problems);
   UpkeepSummary summary = upkeep.summary();
   status.problems.insert(status.problems.end(), summary.problems.begin(), summary.problems.end());
@@ -323,7 +327,10 @@ void Node::on_client_closed(ClientId client) {
   parts_->feed.on_closed(client);
 }
 
-void Node::close() { parts_->feed.close(recording_); }
+void Node::close() {
+  parts_->reports.close(recording_);
+  parts_->feed.close(recording_);
+}
 
 NodeStatus Node::status() const { return parts_->status(); }
 

@@ -121,6 +121,29 @@ void require_copies(const World& world, const std::vector<StoredTick>& history, 
   }
 }
 
+// Those after the newest checkpoint are computed again at the next start, unless that is an
+// upgrade which makes `seq` leap past them.
+void check_stored_reports(World& world) {
+  engine::TickNumber checkpoint = 0;
+  std::set<engine::TickNumber> stored;
+  for (const NodeId node : world.machines_left()) {
+    const DiskCopy disk(*world.machines[node]);
+    if (const auto newest = disk.recording().newest_checkpoint()) {
+      checkpoint = std::max(checkpoint, newest->tick.number);
+    }
+    for (const engine::Publication& publication :
+         disk.recording().publications_between(1, world.witness.last_tick())) {
+      world.witness.published(fmt::format("the disk of n{}", node), publication);
+      stored.insert(publication.tick.number);
+    }
+  }
+  for (const auto& [tick, sighting] : world.witness.ticks()) {
+    if (tick <= checkpoint && !stored.contains(tick) && !world.witness.seq_may_leap) {
+      throw Violation("the reports of tick {} are on no disk", tick);
+    }
+  }
+}
+
 // One build can only pose as another version, and the reference has no second to pose as.
 bool is_upgraded(const Cut& cut) { return cut.engine_version != engine::kEngineVersion; }
 
@@ -225,6 +248,7 @@ void audit_durability(World& world) {
 void audit_history(World& world) {
   const std::vector<StoredTick> history = read_history(world);
   require_copies(world, history, world.bit_flipped ? 1 : 2);
+  check_stored_reports(world);
   compute_in_one_process(world, history);
 
   recording::MemoryFileSystem files;

@@ -10,7 +10,7 @@ namespace wam::simulation {
 void audit_durability(World& world);
 
 // With the nodes stopped: the same on two disks whatever was lost, the engine in one process gives
-// what was published, and so does replay with one disk left out.
+// what was published, and so do the stored reports, and replay with one disk left out.
 void audit_history(World& world);
 
 }  // namespace wam::simulation

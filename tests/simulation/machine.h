@@ -34,6 +34,8 @@ class Machine {
   recording::MemoryFileSystem::Snapshot old_copy;  // Of the disk, from early in the run.
   std::uint32_t engine_version;
   Duration extra_sync_time{};
+  Duration extra_read_time{};  // Of each block, run of cuts or run of reports that is asked for.
+  int report_writes_fail = 0;  // While above zero.
   Duration extra_compute_time{};
   // A slow processor does one job at a time, and is charged for each reception that any node seals.
   struct Processor {

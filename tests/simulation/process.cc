@@ -227,9 +227,13 @@ void Process::start_job(Queue queue) {
     return timeline_.chance.between(500us, 5ms) + machine_.extra_sync_time;
   };
   const bool syncs = queue == Queue::kBlockLog || queue == Queue::kCutLog;
-  life_->after(syncs ? sync_time() : timeline_.chance.between(50us, 1ms), [=, this] {
+  const Duration read_time = queue == Queue::kReads ? machine_.extra_read_time : 0s;
+  life_->after(syncs ? sync_time() : timeline_.chance.between(50us, 1ms) + read_time, [=, this] {
     const std::uint64_t before = machine_.disk.sync_count() + (syncs ? 1 : 0);
+    const bool fails = queue == Queue::kReports && machine_.report_writes_fail > 0;
+    machine_.disk.fail_after(fails ? 0 : -1);
     std::exchange(queues_[queue].front().work, nullptr)();
+    machine_.disk.fail_after(-1);
     const auto more = static_cast<int>(std::max(machine_.disk.sync_count(), before) - before);
     life_->after(more * sync_time(), [this, queue] {
       const Action done = std::move(queues_[queue].front().done);

@@ -15,6 +15,7 @@ constexpr Duration kFirstPatience = 60ms;
 constexpr Duration kLongestPatience = 1s;
 constexpr Duration kForgetAfter = 1s;
 constexpr Duration kNotFoundAfter = 10s;
+constexpr Duration kAbsenceHolds = 3 * kLongestPatience;
 
 }  // namespace
 
@@ -25,6 +26,12 @@ void BlockSupply::on_part(const BlockPart& part) {
     const SteadyTime asked = found.mapped().asked;
     answered_.erase(answered_.lower_bound(asked), answered_.end());
     answered_.emplace(asked, mesh_.now());
+  }
+}
+
+void BlockSupply::on_absent(NodeId node, const BlockAbsent& absent) {
+  if (const auto found = searches_.find(absent.block); found != searches_.end()) {
+    found->second.absent[node] = mesh_.now();
   }
 }
 
@@ -111,10 +118,28 @@ void BlockSupply::poll() {
   });
 }
 
-std::set<TickNumber> BlockSupply::ticks_not_found(SteadyTime since) const {
+bool BlockSupply::Search::is_long(SteadyTime since) const {
+  return last_wanted - std::max(began, since) > kNotFoundAfter;
+}
+
+std::set<TickNumber> BlockSupply::ticks_not_found() const {
   std::set<TickNumber> ticks;
   for (const auto& [id, search] : searches_) {
-    if (search.last_wanted - std::max(search.began, since) > kNotFoundAfter) {
+    if (search.is_long({})) {
+      ticks.insert(search.tick);
+    }
+  }
+  return ticks;
+}
+
+std::set<TickNumber> BlockSupply::ticks_on_no_disk(SteadyTime since) const {
+  std::set<TickNumber> ticks;
+  for (const auto& [id, search] : searches_) {
+    const auto lacks_it = [&, &absent = search.absent](const Mesh::Peer& peer) {
+      const auto said = absent.find(peer.id());
+      return said != absent.end() && mesh_.now() - said->second < kAbsenceHolds;
+    };
+    if (search.is_long(since) && std::ranges::all_of(mesh_.peers(), lacks_it)) {
       ticks.insert(search.tick);
     }
   }

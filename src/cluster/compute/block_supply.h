@@ -16,6 +16,7 @@ class BlockSupply {
   BlockSupply(Mesh& mesh, BlockCache& cache) : mesh_(mesh), cache_(cache) {}
 
   void on_part(const BlockPart& part);
+  void on_absent(NodeId node, const BlockAbsent& absent);
 
   struct Gathered {
     std::vector<SharedBytes> blocks;
@@ -33,8 +34,10 @@ class BlockSupply {
   [[nodiscard]] std::size_t searches() const { return searches_.size(); }
 
   void poll();
-  // The ticks whose traffic has been sought in vain for a long time, counted from `since` on.
-  [[nodiscard]] std::set<TickNumber> ticks_not_found(SteadyTime since = {}) const;
+  // The ticks whose traffic has been sought in vain for a long time.
+  [[nodiscard]] std::set<TickNumber> ticks_not_found() const;
+  // The same, counted from `since` on, if every member has also just said that it lacks a block.
+  [[nodiscard]] std::set<TickNumber> ticks_on_no_disk(SteadyTime since) const;
 
  private:
   struct Search {
@@ -43,7 +46,10 @@ class BlockSupply {
     SteadyTime asked;
     SteadyTime last_wanted;
     std::size_t tries = 0;
-    bool live = false;  // When it was last asked for.
+    bool live = false;                    // When it was last asked for.
+    std::map<NodeId, SteadyTime> absent;  // When each node last said so.
+
+    [[nodiscard]] bool is_long(SteadyTime since) const;
   };
 
   [[nodiscard]] SteadyTime next_try(const Search& search, bool live) const;

@@ -54,7 +54,8 @@ void CheckpointBuilder::on_states(NodeId node, const States& states) {
     for (const Ballots::Taken& result : building.results) {
       digests.push_back(result.state);
     }
-    checkpoints_.on_made(std::make_shared<recording::Checkpoint>(std::move(checkpoint)), digests);
+    checkpoints_.on_made(std::make_shared<recording::Checkpoint>(std::move(checkpoint)),
+                         std::move(digests));
     queue_.pop_front();
   }
   poll();

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/contains.h"
 #include "cluster/compute/calibration.h"
 
 namespace wam::cluster {
@@ -22,58 +23,110 @@ std::vector<Digest> digests_of_units(const recording::Checkpoint& checkpoint) {
   return digests;
 }
 
+CheckpointNews news_of(const recording::Checkpoint& checkpoint, Digest contents) {
+  return {checkpoint.tick.number, checkpoint.cut, checkpoint.settings.since.epoch,
+          checkpoint.engine_version, contents};
+}
+
 }  // namespace
 
-Checkpoints::Checkpoints(Mesh& mesh, Jobs& jobs, std::optional<recording::Checkpoint> from_disk)
-    : mesh_(mesh), jobs_(jobs), alarm_(mesh, "checkpoints") {
+Checkpoints::Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const ReportQueue& reports,
+                         std::optional<recording::Checkpoint> from_disk)
+    : mesh_(mesh), jobs_(jobs), chain_(chain), reports_(reports), alarm_(mesh, "checkpoints") {
   discard();
-  if (from_disk && from_disk->engine_version == mesh_.mine().engine.version &&
-      from_disk->lanes.size() == engine::kLaneCount &&
-      from_disk->tiles.size() == engine::kTileCount) {
+  if (!from_disk) {
+    return;
+  }
+  if (from_disk->engine_version != mesh_.mine().engine.version) {
+    // This engine cannot load it, but it shows that no earlier cut is needed.
+    mesh_.mine().engine.checkpoint = news_of(*from_disk, 0);
+  } else if (from_disk->lanes.size() == engine::kLaneCount &&
+             from_disk->tiles.size() == engine::kTileCount) {
     saved_tick_ = from_disk->tick.number;
     const auto checkpoint = std::make_shared<const recording::Checkpoint>(std::move(*from_disk));
     hold(checkpoint, digests_of_units(*checkpoint));
   }
 }
 
-void Checkpoints::discard() {
-  hold(std::make_shared<const recording::Checkpoint>());
+void Checkpoints::discard() { hold_empty_state(0); }
+
+void Checkpoints::hold_empty_state(TickNumber tick) {
+  hold(std::make_shared<const recording::Checkpoint>(
+      recording::Checkpoint{.tick = {tick}, .engine_version = mesh_.mine().engine.version}));
+  waiting_.clear();
   saved_tick_ = 0;
 }
 
 void Checkpoints::hold(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units) {
   own_ = checkpoint;
-  of_units.insert(of_units.end(), {own_->cut, digest(own_->calibrator), digest(own_->publisher)});
-  mesh_.mine().engine.checkpoint = {own_->tick.number, digest(serial::encode(of_units))};
+  of_units.insert(of_units.end(), {digest(own_->calibrator), digest(own_->publisher)});
+  mesh_.mine().engine.checkpoint = news_of(*own_, digest(serial::encode(of_units)));
 }
 
-void Checkpoints::review() { last_known_ = newest_known(); }
+void Checkpoints::review() {
+  if (is_in_history(mesh_.mine().engine.checkpoint) == false) {
+    mesh_.shell().log(Severity::kWarning, "this node's checkpoint is of another history");
+    discard();
+  }
+  adopt_what_is_covered();
+  last_known_ = newest_known();
+}
+
+std::optional<bool> Checkpoints::is_in_history(const CheckpointNews& news) const {
+  return news.cut == 0 ? true : chain_.descends_from({news.epoch, news.tick}, news.cut);
+}
+
+bool Checkpoints::counts(const CheckpointNews& news) const {
+  return news.tick <= chain_.top_position().tick && is_in_history(news) != false;
+}
 
 TickNumber Checkpoints::newest(bool of_this_engine) const {
   TickNumber newest = 0;
   std::size_t voters = 0;
   for (const Mesh::Peer& peer : mesh_.peers()) {
-    voters += peer.alive && peer.member.voter ? 1 : 0;
-    if (peer.alive && (!of_this_engine || mesh_.shares_engine(peer))) {
-      newest = std::max(newest, peer.news.engine.checkpoint.tick);
+    const CheckpointNews& news = peer.news.engine.checkpoint;
+    if (!peer.alive) {
+      continue;
     }
+    const bool fits = !of_this_engine || news.engine_version == mesh_.mine().engine.version;
+    if (fits && news.tick > newest && counts(news)) {
+      newest = news.tick;
+    }
+    // One whose cuts have not come yet may know of a newer checkpoint than any that counts.
+    voters += peer.member.voter && news.tick <= chain_.top_position().tick ? 1 : 0;
   }
-  return voters < mesh_.quorum() ? std::max(newest, last_known_) : newest;
+  return voters < mesh_.quorum() && last_known_ <= chain_.top_position().tick
+             ? std::max(newest, last_known_)
+             : newest;
+}
+
+// Otherwise the engine would start from tick 1, and ask for every cut of history.
+bool Checkpoints::there_is_none() const {
+  std::size_t voters = 0;
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    const CheckpointNews& news = peer.news.engine.checkpoint;
+    if (peer.alive && news.tick > 0 && is_in_history(news) != false) {
+      return false;
+    }
+    voters += peer.alive && peer.introduced && peer.member.voter ? 1 : 0;
+  }
+  return voters >= mesh_.quorum();
 }
 
 std::vector<NodeId> Checkpoints::holders_of_newest() const {
   const TickNumber newest = newest_known();
-  if (own_tick() >= newest) {
-    return {mesh_.self()};
+  if (newest == 0) {
+    return there_is_none() ? std::vector{mesh_.self()} : std::vector<NodeId>{};
   }
   std::vector<NodeId> holders;
   for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (peer.responsive && mesh_.shares_engine(peer) &&
-        peer.news.engine.checkpoint.tick == newest) {
+    const CheckpointNews& news = peer.news.engine.checkpoint;
+    if (peer.responsive && news.engine_version == mesh_.mine().engine.version &&
+        news.tick == newest && is_in_history(news) == true) {
       holders.push_back(peer.id());
     }
   }
-  return holders;
+  return contains(holders, mesh_.self()) ? std::vector{mesh_.self()} : holders;
 }
 
 std::optional<SavedState> Checkpoints::state_of(StageId stage) const {
@@ -96,16 +149,25 @@ bool Checkpoints::begin_at(TickNumber first) {
   if (own_tick() >= first || (own_tick() + 1 == first && own_->lanes.empty())) {
     return false;
   }
-  hold(std::make_shared<const recording::Checkpoint>(recording::Checkpoint{.tick = {first - 1}}));
-  saved_tick_ = 0;
+  hold_empty_state(first - 1);
   return true;
 }
 
-void Checkpoints::on_made(const SharedCheckpoint& checkpoint, const std::vector<Digest>& of_units) {
-  if (checkpoint->tick.number > own_tick()) {
-    hold(checkpoint, of_units);
-    if (saved_tick_ == 0 || own_tick() / kSaveEveryTicks > saved_tick_ / kSaveEveryTicks) {
-      save();
+void Checkpoints::on_made(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units) {
+  waiting_.resize(std::min<std::size_t>(waiting_.size(), 1));
+  waiting_.push_back({checkpoint, std::move(of_units)});
+  adopt_what_is_covered();
+}
+
+void Checkpoints::adopt_what_is_covered() {
+  while (!waiting_.empty() && !reports_.waits_by(waiting_.front().checkpoint->tick.number)) {
+    Made made = std::move(waiting_.front());
+    waiting_.erase(waiting_.begin());
+    if (made.checkpoint->tick.number > own_tick()) {
+      hold(made.checkpoint, std::move(made.of_units));
+      if (saved_tick_ == 0 || own_tick() / kSaveEveryTicks > saved_tick_ / kSaveEveryTicks) {
+        save();
+      }
     }
   }
 }
@@ -114,17 +176,13 @@ void Checkpoints::save() {
   if (std::exchange(saving_, true)) {
     return;
   }
-  // The reports before it must be stored first. Packing it takes a core for a second, which must
-  // not be one that ticks wait for.
-  mesh_.shell().run(
-      Queue::kReports, [] {}, [this, checkpoint = own_] { write(checkpoint); });
-}
-
-void Checkpoints::write(const SharedCheckpoint& checkpoint) {
+  // Packing it takes a core for a second, which must not be one that ticks wait for.
   jobs_.write(
       Queue::kUpkeep,
-      [checkpoint](recording::Recording& recording) { recording.save_checkpoint(*checkpoint); },
-      [this, tick = checkpoint->tick.number](const std::string& error) {
+      [checkpoint = own_](recording::Recording& recording) {
+        recording.save_checkpoint(*checkpoint);
+      },
+      [this, tick = own_tick()](const std::string& error) {
         saving_ = false;
         if (alarm_.note(error)) {
           saved_tick_ = tick;
@@ -137,8 +195,9 @@ bool Checkpoints::is_odd() const {
   std::map<Digest, int> others;
   for (const Mesh::Peer& peer : mesh_.peers()) {
     const CheckpointNews& theirs = peer.news.engine.checkpoint;
-    if (peer.responsive && peer.member.voter && mesh_.shares_engine(peer) &&
-        theirs.tick == own.tick && theirs != own && ++others[theirs.contents] == 2) {
+    if (peer.responsive && peer.member.voter && theirs.tick == own.tick && theirs.cut == own.cut &&
+        theirs.engine_version == own.engine_version && theirs != own &&
+        ++others[theirs.contents] == 2) {
       return true;
     }
   }

@@ -1,12 +1,17 @@
 // This node's newest checkpoint, and who has a newer one. Only publishers make them.
+//
+// A disk may hold a checkpoint of a history that a restore has replaced. So one counts only if the
+// chain of cuts does not contradict it, and is loaded only once the chain bears it out.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "cluster/consensus/chain.h"
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
+#include "cluster/publish/report_queue.h"
 #include "cluster/status/disk_alarm.h"
 
 namespace wam::cluster {
@@ -18,7 +23,8 @@ constexpr bool is_checkpoint_tick(TickNumber tick) { return tick % kCheckpointTi
 
 class Checkpoints {
  public:
-  Checkpoints(Mesh& mesh, Jobs& jobs, std::optional<recording::Checkpoint> from_disk);
+  Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const ReportQueue& reports,
+              std::optional<recording::Checkpoint> from_disk);
 
   void review();
 
@@ -26,8 +32,7 @@ class Checkpoints {
   // in reach to know better.
   [[nodiscard]] TickNumber newest_known() const { return newest(true); }
   [[nodiscard]] TickNumber newest_of_any_engine() const { return newest(false); }
-  [[nodiscard]] TickNumber own_tick() const { return mesh_.mine().engine.checkpoint.tick; }
-  // Those in reach, or only this node if it is one.
+  // Those in reach, or only this node if it is one. None while it is in doubt.
   [[nodiscard]] std::vector<NodeId> holders_of_newest() const;
 
   // From this node's own. Before this engine has made any, the states are empty, and of the tick
@@ -38,7 +43,8 @@ class Checkpoints {
   // Returns whether that changed anything.
   bool begin_at(TickNumber first);
 
-  void on_made(const SharedCheckpoint& checkpoint, const std::vector<Digest>& of_units);
+  // It is neither announced nor saved until the reports before it are on a disk.
+  void on_made(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units);
 
   // Whether two other nodes agree on this tick's checkpoint, and this node's differs.
   [[nodiscard]] bool is_odd() const;
@@ -47,15 +53,28 @@ class Checkpoints {
   void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
 
  private:
+  struct Made {
+    SharedCheckpoint checkpoint;
+    std::vector<Digest> of_units;
+  };
+
+  [[nodiscard]] TickNumber own_tick() const { return own_->tick.number; }
+  [[nodiscard]] std::optional<bool> is_in_history(const CheckpointNews& news) const;
+  [[nodiscard]] bool counts(const CheckpointNews& news) const;
+  [[nodiscard]] bool there_is_none() const;
   [[nodiscard]] TickNumber newest(bool of_this_engine) const;
+  void adopt_what_is_covered();
   void hold(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units = {});
+  void hold_empty_state(TickNumber tick);
   void save();
-  void write(const SharedCheckpoint& checkpoint);
 
   Mesh& mesh_;
   Jobs& jobs_;
+  const Chain& chain_;
+  const ReportQueue& reports_;
   DiskAlarm alarm_;
   SharedCheckpoint own_;
+  std::vector<Made> waiting_;  // For their reports: the oldest, and the newest.
   TickNumber saved_tick_ = 0;
   bool saving_ = false;
   TickNumber last_known_ = 0;

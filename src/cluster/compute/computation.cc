@@ -43,12 +43,14 @@ std::string stage_name(StageId stage) {
 }  // namespace
 
 Computation::Computation(Mesh& mesh, Jobs& jobs, const CutLog& log, BlockSupply& supply,
-                         Checkpoints& checkpoints, UnitHook after_unit_step, PublicationSink sink)
+                         Checkpoints& checkpoints, const ReportQueue& reports,
+                         UnitHook after_unit_step, PublicationSink sink)
     : mesh_(mesh),
       jobs_(jobs),
       log_(log),
       supply_(supply),
       checkpoints_(checkpoints),
+      reports_(reports),
       sink_(std::move(sink)),
       crew_(std::make_shared<Crew>(jobs, mesh.shell(), std::move(after_unit_step),
                                    [this](const Crew::Yield& yield) { on_yield(yield); })) {}
@@ -373,7 +375,10 @@ void Computation::tell() {
 }
 
 TickNumber Computation::needs_from() const {
-  return calibration_ ? calibration_->next_tick() : std::numeric_limits<TickNumber>::max();
+  const TickNumber checkpoint = has_work() ? checkpoints_.newest_known() : 0;
+  const TickNumber to_start =
+      checkpoint > 0 ? checkpoint + 1 : std::numeric_limits<TickNumber>::max();
+  return calibration_ ? std::min(calibration_->next_tick(), to_start) : to_start;
 }
 
 std::shared_ptr<const engine::Context> Computation::newest_calibration() const {

@@ -22,7 +22,8 @@ namespace wam::cluster {
 class Computation {
  public:
   Computation(Mesh& mesh, Jobs& jobs, const CutLog& log, BlockSupply& supply,
-              Checkpoints& checkpoints, UnitHook after_unit_step, PublicationSink sink);
+              Checkpoints& checkpoints, const ReportQueue& reports, UnitHook after_unit_step,
+              PublicationSink sink);
 
   void on_plan(const Plan& plan) { planner_.on_plan(plan); }
   void on_results(NodeId node, const Results& results) { inbox_.on_results(node, results); }
@@ -76,6 +77,7 @@ class Computation {
   const CutLog& log_;
   BlockSupply& supply_;
   Checkpoints& checkpoints_;
+  const ReportQueue& reports_;
   PublicationSink sink_;
   Planner planner_{mesh_};
   ResultInbox inbox_{mesh_};

@@ -37,7 +37,8 @@ void Computation::advance() {
   }
   if (publishing_) {
     const TickNumber tick = publishing_->next_tick();
-    if (const SharedBasis basis = calibration_->at(tick); basis && publishing_->is_idle()) {
+    if (const SharedBasis basis = calibration_->at(tick);
+        basis && publishing_->is_idle() && !reports_.is_full()) {
       publishing_->poll(log_, basis, inbox_,
                         contains(skipped_in(tick), recording::kPublisherStage));
     }

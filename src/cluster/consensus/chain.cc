@@ -69,6 +69,20 @@ bool Chain::holds(TickNumber tick, Digest hash) const {
   return link != nullptr && link->hash == hash;
 }
 
+std::optional<bool> Chain::descends_from(Position position, Digest hash) const {
+  if (position > top_position()) {
+    return std::nullopt;
+  }
+  if (const Link* child = at(position.tick + 1); child != nullptr) {
+    return child->cut->parent == hash;
+  }
+  if (const Link* link = at(position.tick); link != nullptr) {
+    return link->hash == hash;
+  }
+  // A later epoch has begun before that tick.
+  return position.tick > top_position().tick ? std::optional(false) : std::nullopt;
+}
+
 std::vector<Chain::Link> Chain::unsynced() const {
   std::vector<Link> links;
   for (auto tick = unsynced_.lower_bound(linked_from_); tick != unsynced_.end(); ++tick) {

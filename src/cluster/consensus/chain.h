@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -26,6 +27,8 @@ class Chain {
   [[nodiscard]] TickNumber linked_from() const { return linked_from_; }
   [[nodiscard]] const Link* at(TickNumber tick) const;  // Null unless linked.
   [[nodiscard]] bool holds(TickNumber tick, Digest hash) const;
+  // Whether the top is this cut or descends from it. Nothing if the linked cuts cannot tell.
+  [[nodiscard]] std::optional<bool> descends_from(Position position, Digest hash) const;
 
   // The linked cuts that are not yet synced, rising.
   [[nodiscard]] std::vector<Link> unsynced() const;

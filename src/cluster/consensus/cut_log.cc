@@ -74,13 +74,27 @@ void CutLog::on_fetch(NodeId asker, const FetchCuts& fetch) {
       [this, asker](const Cuts& found) { mesh_.send(asker, found, Channel::kBulk); });
 }
 
+// Earlier cuts were settled on other disks, and repair brings those that have not expired.
+TickNumber CutLog::votes_from(TickNumber newest_checkpoint) const {
+  const Chain::Link* top = chain_.top();
+  if (newest_checkpoint > 0 || top == nullptr) {
+    return newest_checkpoint + 1;
+  }
+  const TickNumber last = top->cut->tick.number;
+  const TickNumber wanted = is_seated(mesh_.self()) ? kCutsPerFetch : 1;
+  return std::max(last + 1 - std::min(last, wanted), top->cut->floors.cuts());
+}
+
 void CutLog::poll(TickNumber newest_checkpoint, TickNumber engine_needs_from) {
-  const TickNumber needed_from = std::min(newest_checkpoint + 1, engine_needs_from);
+  const TickNumber first_voted = votes_from(newest_checkpoint);
+  // An upgrade's handover looks at the checkpoint's own cut.
+  const TickNumber needed_from =
+      std::min(newest_checkpoint > 0 ? newest_checkpoint : first_voted, engine_needs_from);
   chain_.forget_before(needed_from - std::min(needed_from, kSpareCuts));
   fetch_down_to(needed_from);
   sync();
   settle();
-  speak(newest_checkpoint);
+  speak(first_voted);
 }
 
 void CutLog::sync() {
@@ -112,7 +126,7 @@ void CutLog::sync() {
       });
 }
 
-void CutLog::speak(TickNumber newest_checkpoint) {
+void CutLog::speak(TickNumber votes_from) {
   if (chain_.top() == nullptr) {
     return;
   }
@@ -120,7 +134,7 @@ void CutLog::speak(TickNumber newest_checkpoint) {
     tell_those_behind();
     return;
   }
-  const Chain::Link* synced = chain_.synced_since(newest_checkpoint + 1);
+  const Chain::Link* synced = chain_.synced_since(votes_from);
   const VoterNews& voter = mesh_.mine().voter;
   Head head{chain_.top()->cut, Head::Standing::kDecided, 0};
   if (synced != nullptr) {

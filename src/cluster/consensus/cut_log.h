@@ -28,7 +28,8 @@ class CutLog {
   void on_fetch(NodeId asker, const FetchCuts& fetch);
   void on_cuts(const Cuts& cuts);
 
-  // A voter needs every cut after the newest checkpoint before it votes. The engine may need more.
+  // A voter needs every cut after the newest checkpoint before it votes, or the latest few if it
+  // knows of none (0). The engine may need more.
   void poll(TickNumber newest_checkpoint, TickNumber engine_needs_from);
 
   [[nodiscard]] const Chain& chain() const { return chain_; }
@@ -58,8 +59,9 @@ class CutLog {
     Word voted;
   };
 
+  [[nodiscard]] TickNumber votes_from(TickNumber newest_checkpoint) const;
   void sync();
-  void speak(TickNumber newest_checkpoint);
+  void speak(TickNumber votes_from);
   void tell_those_behind();
   void settle();
   void fetch_down_to(TickNumber first);

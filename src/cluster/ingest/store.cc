@@ -81,29 +81,41 @@ void Store::confirm(const Waiting& written) {
   mesh_.count("block_syncs");
 }
 
-void Store::on_fetch(NodeId asker, const FetchPart& fetch) {
+LaneSet Store::lanes_for(NodeId asker, const FetchPart& fetch) const {
   const Mesh::Peer* peer = mesh_.peer(asker);
   const bool same_engine = peer != nullptr && asker != mesh_.self() && mesh_.shares_engine(*peer);
-  const LaneSet lanes = same_engine ? fetch.lanes : ~LaneSet{};
+  return same_engine ? fetch.lanes : ~LaneSet{};
+}
+
+void Store::on_fetch(NodeId asker, const FetchPart& fetch) {
   if (const SharedBytes cached = cache_.find(fetch.block, ~LaneSet{})) {
-    mesh_.send(asker, part_of({fetch.block, cached}, lanes), fetch.channel);
+    mesh_.send(asker, part_of({fetch.block, cached}, lanes_for(asker, fetch)), fetch.channel);
     return;
   }
-  if (fetches_ >= kMaxFetches) {
+  const bool is_being_read = fetches_.contains(fetch.block);
+  if (!is_being_read && fetches_.size() >= kMaxFetches) {
     mesh_.count("fetches_not_served");
     return;
   }
-  ++fetches_;
-  jobs_.read(
+  fetches_[fetch.block][asker] = fetch;
+  if (is_being_read) {
+    return;
+  }
+  jobs_.try_to_read(
       Queue::kReads,
-      [fetch, lanes](const recording::Recording& recording) {
-        const auto block = recording.read_block(fetch.block, fetch.tick);
-        return block ? std::optional(part_of(*block, lanes)) : std::nullopt;
+      [fetch](const recording::Recording& recording) {
+        return recording.read_block(fetch.block, fetch.tick);
       },
-      [this, asker, channel = fetch.channel](const std::optional<BlockPart>& part) {
-        --fetches_;
-        if (part) {
-          mesh_.send(asker, *part, channel);
+      [this, id = fetch.block](const std::optional<std::optional<recording::Block>>& read) {
+        const auto askers = fetches_.extract(id);
+        if (!read) {
+          mesh_.count("block_reads_failed");
+          return;
+        }
+        for (const auto& [node, asked] : askers.mapped()) {
+          mesh_.send(node,
+                     *read ? NodeMessage(part_of(**read, lanes_for(node, asked))) : BlockAbsent{id},
+                     asked.channel);
         }
       });
 }

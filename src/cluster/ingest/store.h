@@ -37,6 +37,7 @@ class Store {
   };
 
   [[nodiscard]] bool expects_more(Duration seal_every) const;
+  [[nodiscard]] LaneSet lanes_for(NodeId asker, const FetchPart& fetch) const;
   void write();
   void confirm(const Waiting& written);
 
@@ -47,7 +48,8 @@ class Store {
   Waiting waiting_;
   std::map<NodeId, SteadyTime> last_blocks_;  // By gateway.
   bool writing_ = false;
-  std::size_t fetches_ = 0;
+  // By the block that is being read, and then by who asks. Asking again adds no work.
+  std::map<BlockId, std::map<NodeId, FetchPart>> fetches_;
 };
 
 }  // namespace wam::cluster

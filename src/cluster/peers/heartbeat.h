@@ -60,6 +60,10 @@ struct VoterNews {
 
 struct CheckpointNews {
   TickNumber tick = 0;  // 0: it has none.
+  // Of that tick's cut, which tells whose history it is. 0 if it is an engine's empty start.
+  Digest cut = 0;
+  std::uint32_t epoch = 0;
+  std::uint32_t engine_version = 0;  // Just after an upgrade it is not the node's.
   Digest contents = 0;
 
   bool operator==(const CheckpointNews&) const = default;

@@ -42,6 +42,10 @@ struct FetchPart {
   LaneSet lanes;
   Channel channel = Channel::kLive;
 };
+// The store has looked, and has no sound copy. One that is busy or cannot read says nothing.
+struct BlockAbsent {
+  BlockId block;
+};
 
 // Gateway to voters: blocks `first` to `reach` are durable, and await a settled cut.
 struct Offer {
@@ -189,6 +193,6 @@ constexpr Duration kHandOverAgainAfter = 100ms;
 using NodeMessage =
     std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock, BlocksStored,
                  BlockPart, FetchPart, Offer, RelayedOffer, Head, FetchCuts, Cuts, Plan, Results,
-                 FetchResults, FetchStates, States, OddCopy, Handover, Proposal>;
+                 FetchResults, FetchStates, States, OddCopy, Handover, Proposal, BlockAbsent>;
 
 }  // namespace wam::cluster

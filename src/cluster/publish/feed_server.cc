@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/compute/checkpoints.h"
 #include "recording/lineage.h"
 
 namespace wam::cluster {
@@ -14,13 +13,8 @@ constexpr Duration kLiveWithin = 750ms;
 // By then a live publisher has all that any other had published when the consumer asked.
 constexpr Duration kCaughtUpAfter = 2s;
 constexpr std::size_t kRecentTicks = 400;
-constexpr TickNumber kStoreEveryTicks = 20;
-constexpr std::size_t kMostStoresUnderWay = 60;  // Past that the disk has stalled; repair fills in.
 constexpr std::size_t kTicksPerRead = 80;
 constexpr std::size_t kMostUnsentBytes = 1 << 20;  // A consumer this far behind waits on the disk.
-
-static_assert(kCheckpointTicks % kStoreEveryTicks == 0,
-              "the reports before a checkpoint must be stored before it is");
 
 std::uint64_t seq_after(const engine::Publication& publication) {
   return publication.first_seq + publication.reports.size();
@@ -37,25 +31,22 @@ void FeedServer::Subscriber::advance_past(const engine::Publication& publication
   next_tick = publication.tick.number + 1;
 }
 
+// One that catches up may pass through ticks from before tick time was set back.
 bool FeedServer::live() const {
   return mesh_.mine().engine.published && !recent_.empty() && clock_.is_witnessed() &&
-         clock_.read(mesh_.now()) - recent_.back().publication->tick.time < kLiveWithin;
+         std::chrono::abs(clock_.read(mesh_.now()) - recent_.back().publication->tick.time) <
+             kLiveWithin;
 }
 
 void FeedServer::on_publication(const SharedPublication& publication) {
   const TickNumber tick = publication->tick.number;
   if (!recent_.empty() && recent_.back().publication->tick.number + 1 != tick) {
-    store();
     recent_.clear();
   }
   recent_.push_back({publication});
   furthest_ = tick > furthest_.number ? publication->tick : furthest_;
   if (recent_.size() > kRecentTicks) {
     recent_.pop_front();
-  }
-  unstored_.push_back(publication);
-  if (tick % kStoreEveryTicks == 0) {
-    store();
   }
   mesh_.count("reports_published", publication->reports.size());
   for (auto& [client, subscriber] : subscribers_) {
@@ -67,48 +58,9 @@ void FeedServer::on_publication(const SharedPublication& publication) {
   serve_all();
 }
 
-void FeedServer::store() {
-  const auto batch = std::exchange(unstored_, {});
-  if (batch.empty() || stores_under_way_ >= kMostStoresUnderWay) {
-    return;
-  }
-  ++stores_under_way_;
-  jobs_.write(
-      Queue::kReports,
-      [batch](recording::Recording& recording) {
-        std::vector<engine::Publication> publications;
-        publications.reserve(batch.size());
-        for (const SharedPublication& publication : batch) {
-          publications.push_back(*publication);
-        }
-        recording.append_publications(publications);
-        // Any node may save this tick's checkpoint, and a cold start would go on from there.
-        if (is_checkpoint_tick(publications.back().tick.number)) {
-          recording.sync_publications();
-        }
-      },
-      [this](const std::string& error) {
-        --stores_under_way_;
-        alarm_.note(error);
-      });
-}
-
 void FeedServer::close(recording::Recording& recording) const {
-  if (recent_.empty()) {
-    return;
-  }
-  const std::vector<TickNumber> stored = recording.published_ticks(
-      recent_.front().publication->tick.number, recent_.back().publication->tick.number);
-  std::vector<engine::Publication> rest;
-  for (const Recent& recent : recent_) {
-    if (!std::ranges::binary_search(stored, recent.publication->tick.number)) {
-      rest.push_back(*recent.publication);
-    }
-  }
-  recording.append_publications(rest);
-  recording.sync_publications();
   // Otherwise it is still catching up, and may have sent more before it last started.
-  if (furthest_.time > clock_.read(mesh_.now()) - (mesh_.now() - started_)) {
+  if (!recent_.empty() && furthest_.time > clock_.read(mesh_.now()) - (mesh_.now() - started_)) {
     recording.save_last_reports({mesh_.mine().engine.version, furthest_.number});
   }
 }
@@ -146,9 +98,6 @@ void FeedServer::tell_everyone(const ClusterCondition& condition) {
 
 void FeedServer::poll() {
   mesh_.mine().engine.publishing_live = live();
-  if (!mesh_.mine().engine.published) {
-    store();
-  }
   while (!subscribers_.empty() && (!mesh_.is_voter() || mesh_.mine().engine.out_of_service)) {
     turn_away(subscribers_.begin()->first, {"this node does not publish"});
   }
@@ -224,7 +173,7 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
     Subscriber after;
   };
   subscriber.reading = true;
-  jobs_.read(
+  jobs_.try_to_read(
       Queue::kReads,
       [subscriber](const recording::Recording& recording) {
         Stored stored{.after = subscriber};
@@ -235,21 +184,24 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
         }
         return stored;
       },
-      [this, client](const Stored& stored) {
+      [this, client,
+       waited = queue_.may_hold(*subscriber.next_seq)](const std::optional<Stored>& stored) {
         const auto found = subscribers_.find(client);
         if (found == subscribers_.end()) {
           return;
         }
-        if (stored.messages.empty()) {
-          turn_away(
-              client,
-              {fmt::format("this node does not have report {}", *found->second.next_seq), true});
+        if (!stored || stored->messages.empty()) {
+          const bool absent = stored && !waited;
+          turn_away(client, {fmt::format("this node {} report {}",
+                                         absent ? "does not have" : "cannot yet read",
+                                         *found->second.next_seq),
+                             absent});
           return;
         }
-        found->second = stored.after;
+        found->second = stored->after;
         found->second.reading = false;
         welcome(client, found->second);
-        for (const SharedBytes& message : stored.messages) {
+        for (const SharedBytes& message : stored->messages) {
           mesh_.shell().send_to_client(client, message);
         }
         serve(client, found->second);

@@ -20,7 +20,6 @@ namespace wam::cluster {
 // No stage runs further ahead of the best publisher, which bounds what waits for it in memory.
 constexpr TickNumber kMostTicksAhead = 200;
 
-using SharedPublication = std::shared_ptr<const engine::Publication>;
 using PublicationSink = std::function<void(const SharedPublished&)>;
 
 class Publishing : public std::enable_shared_from_this<Publishing> {

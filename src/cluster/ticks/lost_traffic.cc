@@ -27,7 +27,7 @@ void LostTraffic::review() {
   std::erase_if(mine.failures, [&](const Skip& failure) {
     return failure.stage == kTrafficStage && someone_has_computed(mesh_, failure.tick);
   });
-  for (const TickNumber tick : supply_.ticks_not_found(incomplete_at_)) {
+  for (const TickNumber tick : supply_.ticks_on_no_disk(incomplete_at_)) {
     const Skip lost{tick, kTrafficStage, mine.version};
     if (!someone_has_computed(mesh_, tick) && !contains(mine.failures, lost) &&
         !contains(chain_.skips_up_to(chain_.top_position().tick), lost)) {

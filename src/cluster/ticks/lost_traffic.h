@@ -1,9 +1,9 @@
 // Gets the engine past a tick whose blocks no disk has, which takes the loss of two disks or more.
 //
-// A node that has sought them in vain, with every member in reach, names the tick among its
-// failures and no longer computes it. Once every node has, a cut records that the tick has no
-// traffic. So no node computes it in both ways. A member that is down may hold the blocks, even one
-// that is leaving, and is waited for until it has been replaced or removed.
+// A node that has been told by every member that it lacks them names the tick among its failures
+// and no longer computes it. Silence is no such answer. Once every node has, a cut records that the
+// tick has no traffic. So no node computes it in both ways. A member that is down may hold the
+// blocks, even one that is leaving, and is waited for until it has been replaced or removed.
 #pragma once
 
 #include "cluster/compute/block_supply.h"

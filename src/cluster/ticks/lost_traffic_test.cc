@@ -19,6 +19,7 @@ TEST(LostTraffic, WaitsForALeavingNodeThatIsOutOfReach) {
   LostTraffic lost_traffic(mesh, chain, supply);
   const recording::Cut cut{.tick = {7}, .gateways = {{4, 77, 1, 1, {3, 4}}}};
   const recording::Skip lost{7, recording::kTrafficStage};
+  std::vector<NodeId> lacking{1, 2, 3};
   const auto seek_for = [&](Duration time, std::initializer_list<NodeId> in_reach) {
     for (const SteadyTime end = shell.time + time; shell.time < end;) {
       shell.time = shell.time + 100ms;
@@ -28,6 +29,9 @@ TEST(LostTraffic, WaitsForALeavingNodeThatIsOutOfReach) {
             node, {.hears = {1}, .engine = {.version = lost.engine_version, .failures = {lost}}});
       }
       mesh.refresh();
+      for (const NodeId node : lacking) {
+        supply.on_absent(node, {{77, 1}});
+      }
       static_cast<void>(supply.gather(cut, ~LaneSet{}, false));
       lost_traffic.review();
     }
@@ -35,6 +39,7 @@ TEST(LostTraffic, WaitsForALeavingNodeThatIsOutOfReach) {
 
   seek_for(15s, {2, 3});
   EXPECT_TRUE(mesh.mine().engine.failures.empty());
+  lacking.push_back(4);
   seek_for(11s, {2, 3, 4});
   EXPECT_TRUE(all_have_given_up(mesh, lost));
   seek_for(1s, {2, 3});

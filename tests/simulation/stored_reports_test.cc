@@ -1,0 +1,76 @@
+// A report that was published can be read again, whatever the voters' disks did meanwhile.
+#include <gtest/gtest.h>
+
+#include "audit.h"
+#include "scene.h"
+
+namespace wam::simulation {
+namespace {
+
+void for_voters(World& world, const std::function<void(Machine&)>& act) {
+  for (const recording::Member& member : world.settings().members) {
+    if (member.voter) {
+      act(*world.machines.at(member.id));
+    }
+  }
+}
+
+void expect_all_can_be_read(Scene& scene) {
+  World& world = scene.world;
+  world.timeline.run_for(20s);
+  const std::uint64_t next_seq = world.witness.next_seq();
+  const Consumer& resumer = scene.outsiders.consumers.emplace_back(world, "resumer", 1);
+  EXPECT_TRUE(world.timeline.run_until([&] { return resumer.next_seq() > next_seq; }, 20s));
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+  }
+  audit_history(world);
+}
+
+TEST(StoredReports, FullVotersUseTheirReserveAndTheFeedGoesOn) {
+  Scene scene(1, 5);
+  World& world = scene.world;
+  world.timeline.run_for(5s);
+  constexpr std::uint64_t kOtherFiles = 16 << 20;
+  for_voters(world, [&](Machine& voter) {
+    voter.disk.create("/other")->append(Bytes(kOtherFiles));
+    voter.disk.set_capacity(voter.disk.used_bytes() + kOtherFiles / 8);
+  });
+  world.timeline.run_for(10s);
+  const std::uint64_t reports = world.witness.reports();
+  world.timeline.run_for(10s);
+  EXPECT_GT(world.witness.reports(), reports);
+  for_voters(world, [](Machine& voter) { voter.disk.set_capacity(std::uint64_t{1} << 40); });
+  expect_all_can_be_read(scene);
+}
+
+class FailedWrites : public testing::TestWithParam<int> {};
+
+TEST_P(FailedWrites, AreMadeAgain) {
+  Scene scene(1, GetParam());
+  scene.world.timeline.run_for(5s);
+  for_voters(scene.world, [](Machine& voter) { ++voter.report_writes_fail; });
+  scene.world.timeline.run_for(15s);
+  for_voters(scene.world, [](Machine& voter) { --voter.report_writes_fail; });
+  expect_all_can_be_read(scene);
+}
+
+// No checkpoint has passed them, so they are computed again.
+TEST_P(FailedWrites, CostNothingThoughEveryVoterRestartsInTurn) {
+  Scene scene(1, GetParam());
+  scene.world.timeline.run_for(5s);
+  for_voters(scene.world, [](Machine& voter) { ++voter.report_writes_fail; });
+  scene.world.timeline.run_for(15s);
+  for_voters(scene.world, [&](Machine& voter) {
+    voter.kill();
+    voter.start();
+    scene.world.timeline.run_for(3s);
+  });
+  for_voters(scene.world, [](Machine& voter) { --voter.report_writes_fail; });
+  expect_all_can_be_read(scene);
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, FailedWrites, testing::Values(1, 3));
+
+}  // namespace
+}  // namespace wam::simulation
