@@ -107,7 +107,7 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
       computation(mesh, jobs, log, supply, checkpoints, reports, options.after_lane_step,
                   [this](const SharedPublished& published) { on_published(published); }),
       upkeep(shell, recording, options.self) {
-  timekeeper.poll(gateway.agents_time());
+  timekeeper.poll(gateway.agent_clocks());
   if (auto head = recording.head()) {
     log.learn(std::make_shared<const recording::Cut>(std::move(*head)), mesh.now());
   }
@@ -197,7 +197,7 @@ void Node::Parts::on_published(const SharedPublished& published) {
 void Node::Parts::review() {
   const SteadyTime now = mesh.now();
   if (is_due(witnesses_at, now, kWitnessPeriod)) {
-    timekeeper.poll(gateway.agents_time());
+    timekeeper.poll(gateway.agent_clocks());
   }
   epochs.poll();
   store.poll();

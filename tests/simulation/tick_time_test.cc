@@ -5,6 +5,7 @@
 #include "outsiders.h"
 #include "process.h"
 #include "recording/history/history.h"
+#include "recording/layout.h"
 #include "world.h"
 
 namespace wam::simulation {
@@ -104,6 +105,47 @@ TEST(TickTime, NodesThatShareAWrongClockDoNotDrawItAwayFromTheStations) {
     EXPECT_LT(std::chrono::abs(tick_time_error(world)), 600ms);
     EXPECT_TRUE(reports_come_within(world, outsiders, 2s));
   }
+}
+
+TEST(TickTime, ComesBackToTheStationsAfterAnOutageWhileNodesAreSlow) {
+  for (const std::vector<NodeId>& slow : {std::vector<NodeId>{1, 2}, {1, 2, 3}}) {
+    World world(4, 3);
+    Outsiders outsiders{world};
+    world.timeline.run_for(5s);
+    set_clocks(world, slow, -30s);
+    for (const auto& [id, machine] : world.machines) {
+      machine->kill();
+    }
+    world.timeline.run_for(3s);
+    for (const auto& [id, machine] : world.machines) {
+      machine->start();
+    }
+    world.timeline.run_for(10s);
+    EXPECT_LT(std::chrono::abs(tick_time_error(world)), 250ms);
+    EXPECT_TRUE(reports_come_within(world, outsiders, 6s));
+  }
+}
+
+TEST(TickTime, IsSetBackThoughTheLastReportIsStoredNowhere) {
+  World world(5, 1);
+  Outsiders outsiders{world};
+  world.timeline.run_for(5s);
+  cut_off_stations(world, 1);
+  world.timeline.run_for(30s);
+  Machine& machine = *world.machines.at(1);
+  machine.kill();
+  auto files = machine.disk.snapshot();  // What the newest checkpoint covers is not computed again.
+  std::erase_if(files, [](const auto& file) {
+    return file.first.parent_path().filename() == recording::kReportsFolder;
+  });
+  machine.disk.restore(files);
+  machine.wall_clock_error = 1h;
+  machine.start();
+  world.timeline.run_for(5s);
+  ASSERT_GT(tick_time_error(world), 59min);
+  machine.wall_clock_error = 0s;
+  cut_off_stations(world, -1);
+  EXPECT_TRUE(reports_come_within(world, outsiders, 15s)) << world.timeline.story();
 }
 
 }  // namespace

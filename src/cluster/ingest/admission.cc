@@ -4,8 +4,6 @@
 #include <limits>
 #include <vector>
 
-#include "engine/calibration/order_statistics.h"
-
 namespace wam::cluster {
 namespace {
 
@@ -79,17 +77,14 @@ std::optional<Refusal> Admission::check(const Network& network, const Identity& 
   return std::nullopt;
 }
 
-std::optional<WallTime> Admission::agents_time(SteadyTime now) const {
+std::vector<WallTime> Admission::agent_clocks(SteadyTime now) const {
   std::vector<WallTime> readings;
   for (const auto& [id, station] : stations_) {
     if (station.heard && now - *station.heard < kAgentClockKept) {
       readings.push_back(station.sent + (now - *station.heard));
     }
   }
-  if (readings.empty()) {
-    return std::nullopt;
-  }
-  return engine::median(readings);
+  return readings;
 }
 
 }  // namespace wam::cluster

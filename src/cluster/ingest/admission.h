@@ -19,8 +19,8 @@ class Admission {
                                              const Upload& upload, const UploadedRun& run,
                                              SteadyTime now);
 
-  // The median of the wall clocks of the agents heard lately, which lags by their links' delay.
-  [[nodiscard]] std::optional<WallTime> agents_time(SteadyTime now) const;
+  // The wall clocks of the agents heard lately, which lag by their links' delay.
+  [[nodiscard]] std::vector<WallTime> agent_clocks(SteadyTime now) const;
 
  private:
   struct StationRecord {

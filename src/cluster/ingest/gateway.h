@@ -29,8 +29,8 @@ class Gateway {
                   std::shared_ptr<const engine::Context> calibration = nullptr);
   void seal();  // Call once a tick.
 
-  [[nodiscard]] std::optional<WallTime> agents_time() const {
-    return admission_.agents_time(mesh_.now());
+  [[nodiscard]] std::vector<WallTime> agent_clocks() const {
+    return admission_.agent_clocks(mesh_.now());
   }
 
  private:

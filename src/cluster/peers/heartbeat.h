@@ -124,10 +124,16 @@ struct BlockCounts {
   std::uint64_t waiting = 0;  // The latest of those, which are neither settled nor given up.
 };
 
+// What the clocks of the agents that talk to its gateway read a moment ago.
+struct AgentClocks {
+  std::uint32_t stations = 0;
+  std::vector<WallTime> quantiles;  // Each stands for an equal share of them.
+};
+
 struct Heartbeat {
   std::uint64_t life = 0;  // Drawn anew at each start of the node.
   WallTime wall_clock;
-  std::optional<WallTime> agents_time;  // A moment ago, if any agent talks to this node.
+  AgentClocks agents;
   std::vector<NodeId> hears;
   Position settings;
   BlockCounts blocks;

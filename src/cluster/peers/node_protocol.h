@@ -16,7 +16,7 @@
 
 namespace wam::cluster {
 
-constexpr Format kNodeFormat{{'W', 'N', 'D'}, 2};
+constexpr Format kNodeFormat{{'W', 'N', 'D'}, 3};
 constexpr Format kHeadFormat{{'W', 'H', 'D'}, 2};  // Of a Decision.
 
 using recording::BlockId;

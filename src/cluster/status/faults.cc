@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/ticks/agents_time.h"
+
 namespace wam::cluster {
 namespace {
 
@@ -15,28 +17,19 @@ constexpr Duration kCertificateAlarm = 7 * 24h;
 
 // By the agents' clocks, which decide whether receptions look fresh. With no agent, by the nodes'.
 bool tick_time_is_wrong(const Mesh& mesh, WallTime now) {
-  struct Witnesses {
-    int all = 0;
-    int against = 0;
-  };
-  Witnesses agents;
-  Witnesses nodes;
+  if (const std::optional<WallTime> agents = agents_time(mesh)) {
+    return std::chrono::abs(*agents - now) > kTickTimeAlarm;
+  }
+  int nodes = 0;
+  int against = 0;
   for (const Mesh::Peer& peer : mesh.peers()) {
-    if (!peer.responsive || !peer.introduced) {
-      continue;
-    }
-    const WallTime then = now - (mesh.now() - peer.news_heard);
-    const auto hear = [&](WallTime reading, Witnesses& witnesses) {
-      ++witnesses.all;
-      witnesses.against += std::chrono::abs(reading - then) > kTickTimeAlarm ? 1 : 0;
-    };
-    hear(peer.news.wall_clock, nodes);
-    if (peer.news.agents_time) {
-      hear(*peer.news.agents_time, agents);
+    if (peer.responsive && peer.introduced) {
+      const WallTime then = now - (mesh.now() - peer.news_heard);
+      ++nodes;
+      against += std::chrono::abs(peer.news.wall_clock - then) > kTickTimeAlarm ? 1 : 0;
     }
   }
-  const Witnesses& asked = agents.all > 0 ? agents : nodes;
-  return 2 * asked.against > asked.all;
+  return 2 * against > nodes;
 }
 
 }  // namespace

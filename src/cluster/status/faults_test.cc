@@ -5,6 +5,7 @@
 
 #include "cluster/peers/test_mesh.h"
 #include "cluster/status/service_watch.h"
+#include "cluster/ticks/agents_time.h"
 
 namespace wam::cluster {
 namespace {
@@ -74,9 +75,17 @@ TEST_F(Faults, TickTimeIsJudgedByTheAgentsWhereThereAreAny) {
   EXPECT_THAT(faults(), IsEmpty());
   news[3].wall_clock = WallTime{} + 1h;
   EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
-  news[2].agents_time = WallTime{};
+  news[2].agents = summary_of({WallTime{}});
   EXPECT_THAT(faults(), IsEmpty());
-  news[2].agents_time = WallTime{} - 5s;
+  news[2].agents = summary_of({WallTime{} - 5s});
+  EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
+}
+
+TEST_F(Faults, AMinorityOfAgentsIsOutvotedThoughMostGatewaysHearOnlyThem) {
+  mesh.mine().agents = summary_of(std::vector(120, WallTime{}));
+  news[2].agents = news[3].agents = summary_of(std::vector(50, WallTime{} + 30s));
+  EXPECT_THAT(faults(), IsEmpty());
+  news[2].agents = summary_of(std::vector(80, WallTime{} + 30s));
   EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
 }
 

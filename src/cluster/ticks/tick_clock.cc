@@ -39,15 +39,19 @@ void TickClock::anchor(WallTime time, SteadyTime at) {
   anchor_ = {own > time && own - time < kLongestDelivery ? own : time, at};
 }
 
-void TickClock::set_witnesses(std::vector<WallTime> readings, const std::vector<WallTime>& stations,
+void TickClock::set_witnesses(std::vector<WallTime> nodes, std::optional<WallTime> stations,
                               SteadyTime at, std::size_t needed) {
-  std::ranges::sort(readings);
-  most_ = {{readings[(readings.size() - 1) / 2], at}, {readings[readings.size() / 2], at}};
-  enough_witnesses_ = readings.size() >= needed;
+  std::ranges::sort(nodes);
+  most_nodes_ = {nodes[nodes.size() / 2], at};
+  latest_node_ = {nodes.back(), at};
+  std::vector<WallTime> all = std::move(nodes);
   stations_.reset();
-  if (!stations.empty()) {
-    stations_ = {{std::ranges::min(stations), at}, {std::ranges::max(stations), at}};
+  if (stations) {
+    stations_ = {*stations, at};
+    all.insert(std::ranges::upper_bound(all, *stations), *stations);
   }
+  most_ = {{all[(all.size() - 1) / 2], at}, {all[all.size() / 2], at}};
+  enough_witnesses_ = all.size() >= needed;
   ahead_since_ = far_behind(at) ? std::optional(ahead_since_.value_or(at)) : std::nullopt;
 }
 
@@ -64,9 +68,13 @@ WallTime TickClock::read(SteadyTime at) const {
   WallTime jump_to = low;
   if (stations_) {
     // Far from the stations' time there are no reports, even if all the nodes share a wrong clock.
-    jump_to = std::min(low, stations_->latest.carried_to(at));
-    low = std::min(low, stations_->latest.carried_to(at) + kSlewPastStations);
-    high = std::max(high, stations_->earliest.carried_to(at));
+    const WallTime stations = stations_->carried_to(at);
+    // Going forward cannot be undone once there are reports, so their word alone is not enough.
+    // It takes a node's clock too, unless the time so far shows that most of those are slow.
+    const bool nodes_are_slow = carried - most_nodes_.carried_to(at) > kJumpBeyond;
+    jump_to = nodes_are_slow ? stations : std::min(stations, latest_node_.carried_to(at));
+    low = std::max(jump_to, std::min(low, stations + kSlewPastStations));
+    high = std::max(high, stations);
   }
   if (jump_to - carried > kJumpBeyond) {
     return jump_to;
@@ -79,7 +87,7 @@ std::optional<WallTime> TickClock::far_behind(SteadyTime at) const {
   if (!anchor_ || !enough_witnesses_ || !stations_) {
     return std::nullopt;
   }
-  const WallTime time = std::max(most_.latest.carried_to(at), stations_->earliest.carried_to(at));
+  const WallTime time = std::max(most_.latest.carried_to(at), stations_->carried_to(at));
   return anchor_->carried_to(at) - time > kSetBackBeyond ? std::optional(time) : std::nullopt;
 }
 

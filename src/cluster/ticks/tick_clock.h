@@ -1,6 +1,6 @@
-// This node's estimate of tick time. It runs on from the newest cut by the monotonic clock, and is
-// drawn towards the wall clocks only where a majority of them lie on one side of it, and the
-// stations' clocks do not say otherwise.
+// This node's estimate of tick time. It runs on from the newest cut by the monotonic clock. It is
+// drawn towards the wall clocks where a majority of them lie on one side of it and the stations'
+// do not say otherwise, and towards the stations' where a second kind of witness bears them out.
 #pragma once
 
 #include <optional>
@@ -17,11 +17,10 @@ class TickClock {
   // the estimate does not hold it back.
   void anchor(WallTime time, SteadyTime at);
 
-  // What the wall clocks read at `at`: those of the witnesses, of which there is at least one, and
-  // the median of each gateway's agents. It takes `needed` witnesses, as well as a majority, to
-  // move the time.
-  void set_witnesses(std::vector<WallTime> readings, const std::vector<WallTime>& stations,
-                     SteadyTime at, std::size_t needed);
+  // What the wall clocks read at `at`: those of the nodes, of which there is at least one, and the
+  // median of the agents', which is one witness more. It takes `needed` witnesses to move the time.
+  void set_witnesses(std::vector<WallTime> nodes, std::optional<WallTime> stations, SteadyTime at,
+                     std::size_t needed);
 
   [[nodiscard]] WallTime read(SteadyTime at) const;
   // If not, as just after a restart, `read` runs on from a cut that may be of any age.
@@ -51,8 +50,10 @@ class TickClock {
   [[nodiscard]] std::optional<WallTime> far_behind(SteadyTime at) const;
 
   std::optional<Reading> anchor_;
-  Range most_;  // Most witnesses are past the one, and most are short of the other.
-  std::optional<Range> stations_;
+  Range most_;          // Most witnesses are past the one, and most are short of the other.
+  Reading most_nodes_;  // Most are short of it.
+  Reading latest_node_;
+  std::optional<Reading> stations_;
   bool enough_witnesses_ = false;
   std::optional<SteadyTime> ahead_since_;
   std::optional<WallTime> newest_report_;

@@ -1,6 +1,7 @@
 #include "cluster/ticks/tick_clock.h"
 
 #include <gtest/gtest.h>
+#include <algorithm>
 
 namespace wam::cluster {
 namespace {
@@ -38,6 +39,24 @@ TEST(TickClock, JumpsOnlyForward) {
   EXPECT_EQ(drift_with({-1h, -1h, -1h}), -50ms);
 }
 
+// The same with the stations' agents, which are `ahead` of tick time.
+Duration drift_with(const std::vector<Duration>& errors, Duration ahead) {
+  std::vector<WallTime> nodes(errors.size());
+  std::ranges::transform(errors, nodes.begin(), [](Duration error) { return kNoon + error; });
+  TickClock clock;
+  clock.anchor(kNoon, kBoot);
+  clock.set_witnesses(nodes, kNoon + ahead, kBoot, 2);
+  return clock.read(kBoot + 1s) - (kNoon + 1s);
+}
+
+TEST(TickClock, GoesForwardToTheStationsOnlyWithASecondWitness) {
+  EXPECT_EQ(drift_with({0s, 0s, 0s}, 1h), 0s);
+  EXPECT_EQ(drift_with({0s, 0s, 3s}, 3s), 3s);
+  EXPECT_EQ(drift_with({-8s, -8s, -8s}, 2s), 2s);
+  EXPECT_EQ(drift_with({-8s, -8s, -8s}, 20ms), 20ms);
+  EXPECT_EQ(drift_with({0s, 0s, 1h}, 0s), 0s);
+}
+
 // The cut after one at noon, once all clocks have been a minute behind it for `lasted`.
 recording::Cut cut_after(Duration lasted, std::optional<WallTime> newest_report,
                          bool with_stations = true) {
@@ -47,7 +66,8 @@ recording::Cut cut_after(Duration lasted, std::optional<WallTime> newest_report,
   for (const Duration since : {Duration{}, lasted}) {
     const WallTime time = kNoon - 1min + since;
     clock.anchor(kNoon + since, kBoot + since);
-    clock.set_witnesses({time, time}, std::vector(with_stations ? 1 : 0, time), kBoot + since, 2);
+    clock.set_witnesses({time, time}, with_stations ? std::optional(time) : std::nullopt,
+                        kBoot + since, 2);
   }
   recording::Cut cut{.tick = {8}};
   clock.stamp(cut, last, kBoot + lasted);

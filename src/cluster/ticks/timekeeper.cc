@@ -4,25 +4,38 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/ticks/agents_time.h"
 #include "recording/report_log.h"
 
 namespace wam::cluster {
 namespace {
 
-// Zero if there never was one, and none if the disk cannot show which it was.
-std::optional<WallTime> time_of_report_before(std::uint64_t seq,
+// Tick time never goes back to before a report, so every later tick's time is a bound for it.
+std::optional<WallTime> time_of_first_with(std::uint64_t seq, TickNumber from, TickNumber to,
+                                           const recording::Recording& recording) {
+  constexpr TickNumber kTicksPerRead = 1024;
+  for (; from <= to; from += kTicksPerRead) {
+    for (const auto& publication : recording.publications_between(from, from + kTicksPerRead - 1)) {
+      if (publication.first_seq >= seq) {
+        return publication.tick.time;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// Zero if there never was one. If it has expired or is missing here, the best bound on the disk.
+std::optional<WallTime> time_of_report_before(std::uint64_t seq, TickNumber published,
                                               const recording::Recording& recording) {
   while (seq > 1) {
     const std::optional<engine::Publication> last = recording.publication_before(seq);
-    if (!last) {
-      return std::nullopt;
-    }
-    const TickNumber tick = last->tick.number;
-    // Either `seq` leapt at an upgrade, or some reports are missing here.
-    if (last->first_seq + last->reports.size() != seq &&
-        std::ranges::none_of(recording.read_cuts(tick + 1, tick + recording::kMostUnstoredTicks),
-                             &recording::Cut::switches_engine)) {
-      return std::nullopt;
+    const TickNumber tick = last ? last->tick.number : recording.floors().reports;
+    // Unless `seq` leapt at an upgrade, a gap means that reports are missing.
+    if (!last ||
+        (last->first_seq + last->reports.size() != seq &&
+         std::ranges::none_of(recording.read_cuts(tick + 1, tick + recording::kMostUnstoredTicks),
+                              &recording::Cut::switches_engine))) {
+      return time_of_first_with(seq, tick, published, recording);
     }
     if (!last->reports.empty()) {
       return last->tick.time;
@@ -45,23 +58,16 @@ void Timekeeper::on_publication(const engine::Publication& publication) {
   next_seq_ = publication.first_seq + publication.reports.size();
 }
 
-void Timekeeper::poll(std::optional<WallTime> agents_time) {
+void Timekeeper::poll(std::vector<WallTime> agent_clocks) {
   const SteadyTime now = mesh_.now();
-  mesh_.mine().agents_time = agents_time;
-  std::vector<WallTime> readings{mesh_.shell().wall_clock()};
-  if (agents_time) {
-    readings.push_back(*agents_time);
-  }
-  std::vector<WallTime> stations;
+  mesh_.mine().agents = summary_of(std::move(agent_clocks));
+  std::vector<WallTime> nodes{mesh_.shell().wall_clock()};
   for (const Mesh::Peer& peer : mesh_.peers()) {
     if (peer.responsive && peer.id() != mesh_.self()) {
-      readings.push_back(peer.news.wall_clock + (now - peer.news_heard));
-    }
-    if (peer.responsive && peer.news.agents_time) {
-      stations.push_back(*peer.news.agents_time);
+      nodes.push_back(peer.news.wall_clock + (now - peer.news_heard));
     }
   }
-  clock_.set_witnesses(std::move(readings), stations, now, mesh_.quorum());
+  clock_.set_witnesses(std::move(nodes), agents_time(mesh_), now, mesh_.quorum());
 
   // A publisher that is behind does not know the newest report.
   const bool up_to_date = mesh_.mine().engine.publishing_live;
@@ -75,8 +81,9 @@ void Timekeeper::look_up_newest_report() {
   looking_ = true;
   jobs_.read(
       Queue::kReads,
-      [seq = next_seq_](const recording::Recording& recording) {
-        return time_of_report_before(seq, recording);
+      [seq = next_seq_, published = mesh_.mine().engine.published.value_or(0)](
+          const recording::Recording& recording) {
+        return time_of_report_before(seq, published, recording);
       },
       [this, next_seq = next_seq_](std::optional<WallTime> time) {
         looking_ = false;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
@@ -17,8 +18,8 @@ class Timekeeper {
   Timekeeper(Mesh& mesh, Jobs& jobs, TickClock& clock) : mesh_(mesh), jobs_(jobs), clock_(clock) {}
 
   void on_publication(const engine::Publication& publication);
-  // Call it several times a second. `agents_time` is of this node's gateway.
-  void poll(std::optional<WallTime> agents_time);
+  // Call it several times a second. `agent_clocks` are of this node's gateway.
+  void poll(std::vector<WallTime> agent_clocks);
 
  private:
   void look_up_newest_report();
@@ -27,7 +28,7 @@ class Timekeeper {
   Jobs& jobs_;
   TickClock& clock_;
   std::uint64_t next_seq_ = 0;             // 0 until this node has published.
-  std::optional<WallTime> newest_report_;  // Of the tick with the report before `next_seq_`.
+  std::optional<WallTime> newest_report_;  // No report before `next_seq_` is of a later tick time.
   bool looking_ = false;
 };
 
