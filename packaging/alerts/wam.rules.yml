@@ -60,7 +60,7 @@ groups:
             The certificate that {{ $labels.role }} {{ $labels.holder }} uses has
             {{ $value | humanizeDuration }} left.
 
-      # Each failover takes a few alone, and so does a cluster with one node or one copy, always.
+      # A rolling upgrade takes them alone for some seconds, and a cluster of one node always.
       - alert: WamResultsUnchecked
         expr: >-
           max(rate(wam_events_total{event="results_taken_alone"}[2m])

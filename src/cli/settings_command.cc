@@ -26,7 +26,8 @@ struct Choices {
     add_duration_option(command, "--retention", retention, "How long to keep receptions, as 30d");
     add_duration_option(command, "--report-retention", report_retention,
                         "How long to keep reports");
-    command.add_option("--lane-copies", lane_copies, "How many nodes run each lane");
+    command.add_option("--lane-copies", lane_copies,
+                       "How many nodes run each lane, if more than three");
     command
         .add_option("--receptions-per-second", receptions_per_s,
                     "The traffic to size the disks for (default: 680 for each station)")

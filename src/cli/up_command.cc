@@ -22,7 +22,7 @@ void add_up_command(CLI::App& app) {
   add_duration_option(*command, "--retention", options->retention,
                       "How long to keep the recording (default: 30d, or what fits)");
   command->add_option("--lane-copies", options->lane_copies,
-                      "Nodes that run each lane (default: 2)");
+                      "How many nodes run each lane, if more than three");
   command->callback([options] { node::run_local_cluster(*options); });
 }
 

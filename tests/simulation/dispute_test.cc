@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "audit.h"
+#include "engine/tiles/tiling.h"
 #include "outsiders.h"
 #include "process.h"
 #include "world.h"
@@ -34,6 +35,25 @@ TEST(Dispute, IsMendedWhileTheThirdNodeIsDown) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     World world(seed, 3);
     expect_reports_to_go_on(world, {1});
+  }
+}
+
+TEST(Dispute, AWrongCopyIsNotPublishedAsAnotherNodeFails) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    World world(seed, seed % 2 == 0 ? 3 : 5);
+    const Outsiders outsiders{world};
+    world.timeline.run_for(5s);
+    const auto tile = engine::Tiling(world.first_settings.network)
+                          .tile_at(to_ecef(world.first_settings.network.stations.front().position));
+    const engine::TickNumber tick = world.witness.last_tick() + 10;
+    world.machines.at(1 + seed % 3)->kill();
+    world.engine_faults.push_back({tick, recording::stage_of_tile(tile), 1 + (seed + 1) % 3, true});
+    EXPECT_TRUE(
+        world.timeline.run_until([&] { return world.witness.last_tick() > tick + 200; }, 15s));
+    for (const auto& [id, machine] : world.machines) {
+      machine->kill();
+    }
+    audit_history(world);
   }
 }
 

@@ -27,9 +27,9 @@ struct Moving {
 
   cluster::NodeStatus status(NodeId node = 2) { return world.process(node)->node().status(); }
 
-  bool regains_two_copies(Duration within, NodeId seen_by = 2) {
+  bool regains_all_copies(Duration within, NodeId seen_by = 2) {
     world.timeline.run_for(400ms);
-    return world.timeline.run_until([&] { return status(seen_by).fewest_live_copies == 2; },
+    return world.timeline.run_until([&] { return status(seen_by).fewest_live_copies == 3; },
                                     within);
   }
 
@@ -58,7 +58,7 @@ TEST(Moving, ALostVotersUnitsAreCopiedAsTheyAreAndItsVotePassesWithoutMore) {
   Moving run(1, 12);
   run.world.machines.at(1)->kill();
   const std::uint64_t from_checkpoints = run.counted("catch_ups_started");
-  ASSERT_TRUE(run.regains_two_copies(3s));
+  ASSERT_TRUE(run.regains_all_copies(3s));
   EXPECT_EQ(run.counted("catch_ups_started"), from_checkpoints);
   const std::uint64_t copied = run.counted("units_copied");
   EXPECT_GT(copied, 0U);
@@ -74,10 +74,10 @@ TEST(Moving, ALostVotersUnitsAreCopiedAsTheyAreAndItsVotePassesWithoutMore) {
 TEST(Moving, ANodeThatReturnsGetsItsShareWithNoUnitEverShortOfACopy) {
   Moving run(2, 5);
   run.world.machines.at(5)->kill();
-  ASSERT_TRUE(run.regains_two_copies(3s));
+  ASSERT_TRUE(run.regains_all_copies(3s));
   run.world.machines.at(5)->start();
   EXPECT_FALSE(
-      run.world.timeline.run_until([&] { return run.status().fewest_live_copies < 2; }, 3s));
+      run.world.timeline.run_until([&] { return run.status().fewest_live_copies < 3; }, 3s));
   EXPECT_GT(run.status(5).counters["units_copied"], cluster::kUnitCount / 4);
   run.expect_reports_and_a_sound_history(0);
 }
@@ -89,7 +89,7 @@ TEST(Moving, ANodeThatFallsBehindLetsGoAndReportsDoNotWait) {
       [&] { return run.status().shedding >= engine::Shedding::kSurplus; }, 5s));
   EXPECT_GT(run.counted("units_started_again"), 0U);
   run.world.machines.at(5)->extra_compute_time = 0s;
-  EXPECT_TRUE(run.regains_two_copies(4s));
+  EXPECT_TRUE(run.regains_all_copies(4s));
   run.expect_reports_and_a_sound_history(0);
 }
 
@@ -102,19 +102,14 @@ TEST(Moving, ANodeWhoseResultsAreAlwaysLateIsGivenLess) {
   }
   run.world.timeline.run_for(10s);
   EXPECT_LT(lanes(), before * 3 / 4);
-  EXPECT_EQ(run.status().fewest_live_copies, 2U);
+  EXPECT_EQ(run.status().fewest_live_copies, 3U);
 }
 
-TEST(Moving, ATileThatDiffersIsJudgedByAThirdNodeFromTheLanesPastResults) {
+TEST(Moving, ATileThatDiffersIsJudgedByAThirdNode) {
   Moving run(4, 3);
   const engine::TickNumber tick = run.world.witness.last_tick() + 10;
-  // Two of three run it, so at least one of these does.
-  for (const NodeId odd : {1, 2}) {
-    if (run.counted("lane_copies_disagreed") == 0) {
-      run.world.engine_faults = {{tick, run.used_tile(), odd}};
-      run.world.timeline.run_for(2s);
-    }
-  }
+  run.world.engine_faults = {{tick, run.used_tile(), 1}};
+  run.world.timeline.run_for(2s);
   EXPECT_EQ(std::ranges::count(run.status(3).members, cluster::NodeState::kOutOfService,
                                &cluster::MemberStatus::state),
             1);
@@ -130,13 +125,13 @@ TEST(Moving, ATileThatCrashesIsSkippedEvenWhenTheLanesHaveJustMoved) {
   for (const NodeId node : {4, 5}) {
     world.machines.at(node)->kill();
     world.machines.at(node)->start();
-    ASSERT_TRUE(run.regains_two_copies(2s));
+    ASSERT_TRUE(run.regains_all_copies(2s));
   }
   const engine::TickNumber tick = world.witness.last_tick() + 10;
   ASSERT_LT(tick, 480U);
   world.engine_faults.push_back({tick, run.used_tile()});
   ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > tick; }, 4s));
-  EXPECT_EQ(run.counted("engine_failures"), 2U);
+  EXPECT_EQ(run.counted("engine_failures"), 3U);
   EXPECT_GT(run.counted("units_started_again"), 0U);
   run.expect_reports_and_a_sound_history(tick + 200);
 }

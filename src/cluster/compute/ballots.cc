@@ -136,12 +136,12 @@ Ballots::Count Ballots::count(const Need& need, std::span<const Expected> expect
              (!other.silent || now - box.opened < kSilentCopyWait) &&
              !is_overdue_before(need.tick, unit, now, has_voted);
     };
-    const auto may_stand_alone = [&] {
-      return !suspect[unit] &&
+    const auto needs_no_other = [&] {
+      return !suspect[unit] && box.votes.size() >= need.witnesses &&
              (now - box.opened >= kSecondCopyWait || std::ranges::none_of(expected, is_awaited));
     };
     const Vote* vote = box.leading();
-    if (vote != nullptr && (box.majority || may_stand_alone())) {
+    if (vote != nullptr && (box.majority || needs_no_other())) {
       parcels[unit] = box.parcel_for(*vote, count.served);
     }
     if (parcels[unit] == nullptr) {
@@ -177,7 +177,8 @@ Ballots::Lack Ballots::lack(const Need& need, SteadyTime now) const {
     const Vote* vote = box.leading();
     const Parcel* parcel = vote != nullptr ? box.parcel_for(*vote, need.readers) : nullptr;
     const bool supplied = parcel != nullptr && (need.readers & ~parcel->readers).none();
-    lack.open[unit] = !supplied || (suspect[unit] && !box.majority);
+    lack.open[unit] =
+        !supplied || (!box.majority && (suspect[unit] || box.votes.size() < need.witnesses));
     if (vote != nullptr && !supplied &&
         (box.majority || now - box.opened >= kOutputOverdue ||
          is_overdue_before(need.tick, unit, now, is_seconded))) {

@@ -1,9 +1,12 @@
 // Compares the copies of each unit's result, and decides which a tile or a publisher may use.
 //
-// A result is taken once two nodes agree on it. A lone one is taken if no other copy is expected,
-// or the other is late, or is still that late with an earlier tick. Results that differ are
-// disputed until a third node sides with one, or a node computes its own again and then agrees. A
-// copy and the one that it was made from count as one node, since they would share a fault.
+// A result is taken once two nodes agree on it, and a lone one only where no second node can run
+// this engine. Results that differ are disputed until a third node sides with one, or a node
+// computes its own again and then agrees.
+//
+// A copy may have inherited a fault from the one that it was made from. So those two outvote
+// nobody, and are taken only if no other copy is expected, or the other is late, or is still that
+// late with an earlier tick.
 #pragma once
 
 #include <array>
@@ -19,8 +22,7 @@ namespace wam::cluster {
 
 // A copy that is later than this is not compared any more.
 constexpr TickNumber kTicksStillCompared = 40;
-// How long a lone result waits for a copy that is expected. It is the most that a slow node adds to
-// the age of reports at each stage.
+// How long a result and its own copy wait for another that is expected.
 constexpr Duration kSecondCopyWait = 60ms;
 
 class Ballots {
@@ -41,6 +43,7 @@ class Ballots {
   struct Need {
     TickNumber tick = 0;
     Readers readers;
+    std::size_t witnesses = 2;  // The fewest nodes that must agree.
 
     [[nodiscard]] std::size_t units() const {
       return readers[kPublisherReader] ? kUnitCount : engine::kLaneCount;
@@ -50,8 +53,8 @@ class Ballots {
   struct Taken {
     SharedBytes output;
     Digest state = 0;
-    boost::container::small_vector<NodeId, 2> witnesses;
-    boost::container::small_vector<std::uint32_t, 2> work_us;  // Of each witness.
+    boost::container::small_vector<NodeId, 3> witnesses;
+    boost::container::small_vector<std::uint32_t, 3> work_us;  // Of each witness.
   };
 
   struct Count {
@@ -60,7 +63,7 @@ class Ballots {
   };
 
   struct Lack {
-    UnitSet open;  // All that lack an output, or the votes to settle a dispute.
+    UnitSet open;                          // All that lack an output, or enough votes.
     std::map<NodeId, UnitSet> unsupplied;  // These nodes' digests came, and no output in time.
   };
 
@@ -87,7 +90,7 @@ class Ballots {
     SharedBytes sections;
   };
   struct Box {
-    boost::container::small_vector<Vote, 2> votes;
+    boost::container::small_vector<Vote, 3> votes;
     boost::container::small_vector<Parcel, 1> parcels;
     SteadyTime opened;
     std::optional<Vote> majority;

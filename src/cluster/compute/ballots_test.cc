@@ -8,6 +8,7 @@ namespace {
 constexpr TickNumber kTick = 9;
 constexpr SteadyTime kStart{1'000};
 constexpr Ballots::Need kOfTileZero{kTick, 1};
+constexpr Ballots::Need kOnALoneNode{kTick, 1, 1};
 
 // Of every lane. All but the first always say the same.
 Results lane_zero_says(std::uint8_t byte, NodeId copied_from = 0) {
@@ -45,9 +46,19 @@ TEST(Ballots, TakesAResultAsSoonAsTwoNodesAgree) {
   EXPECT_EQ(taken(ballots, kStart), 7);
 }
 
-TEST(Ballots, TakesALoneResultWhenTheOtherIsLateOrNotExpected) {
+TEST(Ballots, TakesALoneResultOnlyWhereNoOtherNodeCanCompute) {
   Ballots ballots;
   ballots.add(1, lane_zero_says(7), kStart);
+  EXPECT_EQ(taken(ballots, kStart + 1h), std::nullopt);
+  EXPECT_EQ(taken(ballots, kStart + 1h, 1), std::nullopt);
+  EXPECT_EQ(ballots.lack(kOfTileZero, kStart).open, all_lanes());
+  EXPECT_TRUE(ballots.count(kOnALoneNode, {}, kStart).served.any());
+}
+
+TEST(Ballots, TakesAResultAndItsCopyWhenTheOtherIsLateOrNotExpected) {
+  Ballots ballots;
+  ballots.add(1, lane_zero_says(7), kStart);
+  ballots.add(3, lane_zero_says(7, 1), kStart);
   EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait), 7);
   EXPECT_EQ(taken(ballots, kStart, 1), 7);
 }
@@ -60,6 +71,7 @@ TEST(Ballots, AwaitsNoCopyThatStillOwesAnEarlierTickAfterTheWholeWait) {
   Ballots ballots;
   ballots.add(1, of_earlier_tick(lane_zero_says(7)), kStart);
   ballots.add(1, lane_zero_says(7), kStart + 25ms);
+  ballots.add(3, lane_zero_says(7, 1), kStart + 25ms);
   EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait - 1ms), std::nullopt);
   EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait), 7);
 
@@ -75,12 +87,14 @@ TEST(Ballots, NamesTheNodeToAskWhenOnlyItsDigestsHaveCome) {
   EXPECT_EQ(taken(ballots, kStart + 1h), std::nullopt);
 
   ballots.add(2, lane_zero_says(7), kStart);
+  ballots.add(1, digests_only(lane_zero_says(7)), kStart);
   EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait), 7);
 }
 
 TEST(Ballots, ServesOnlyTheTilesWhoseSectionsAreThere) {
   Ballots ballots;
   ballots.add(1, lane_zero_says(7), kStart);
+  ballots.add(2, lane_zero_says(7), kStart);
   EXPECT_EQ(ballots.count({kTick, 0b11}, {}, kStart).served, kOfTileZero.readers);
   EXPECT_EQ(ballots.lack({kTick, 0b10}, kStart).open, all_lanes());
 }

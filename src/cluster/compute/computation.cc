@@ -236,7 +236,7 @@ void Computation::stop_units() {
       }
     }
   } else {
-    // Nobody looks at these results any more. A node that cannot keep up so sheds its second
+    // Nobody looks at these results any more. A node that cannot keep up so sheds its spare
     // copies.
     lost |= behind(front(), 2 * kTicksStillCompared) & duty_.covered & ~duty_.disputed;
     from_the_past_.reset();

@@ -88,11 +88,6 @@ UnitSet Planner::disputed() const {
       continue;
     }
     disputed |= peer.news.engine.disputed;
-    for (const recording::Skip& failure : peer.news.engine.failures) {
-      if (failure.stage < kUnitCount && mesh_.settings().lane_copies == 1) {
-        disputed.set(failure.stage);  // It takes a second node to confirm a failure.
-      }
-    }
   }
   return disputed;
 }
@@ -110,7 +105,7 @@ void Planner::revise() {
                      meter_.slowness_of(peer.id())});
   }
   const UnitSet in_dispute = disputed();
-  place_units(seats, meter_.costs(), mesh_.settings().lane_copies, in_dispute);
+  place_units(seats, meter_.costs(), copies_of_units(mesh_.settings()), in_dispute);
   if (mesh_.now() >= even_out_at_ && meter_.has_measured() && in_dispute.none()) {
     even_out_at_ = mesh_.now() + kBetweenEvenings;
     even_out(seats, meter_.costs());
@@ -150,6 +145,7 @@ Duty Planner::duty() const {
   Duty duty{.assigned = units_for(plan_, mesh_.self()), .disputed = disputed()};
   UnitSet placed;
   UnitSet awaited;
+  UnitSet live_elsewhere;
   for (const Mesh::Peer& peer : mesh_.peers()) {
     const EngineNews& news = peer.news.engine;
     const UnitSet assigned = units_for(plan_, peer.id());
@@ -158,7 +154,8 @@ Duty Planner::duty() const {
     placed |= assigned;
     // Under another plan it might be about to let go, in the belief that this node stays.
     awaited |= news.plan == mesh_.mine().engine.plan ? assigned & ~live : assigned;
-    duty.covered |= live;
+    duty.covered |= live_elsewhere & live;
+    live_elsewhere |= live;
     if ((live & ~assigned).any()) {
       duty.giving_up[peer.id()] = live & ~assigned;
     }

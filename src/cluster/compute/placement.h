@@ -1,6 +1,7 @@
 // Which nodes should run a unit or hold a block.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <span>
@@ -19,6 +20,11 @@ struct Candidate {
 [[nodiscard]] inline bool is_voter(const Candidate& candidate) { return candidate.member->voter; }
 
 [[nodiscard]] bool same_zone(const recording::Member& a, const recording::Member& b);
+
+// How many nodes should run each unit. Two must agree on every result, also after a failure.
+[[nodiscard]] inline std::size_t copies_of_units(const recording::Settings& settings) {
+  return std::min(std::max<std::size_t>(settings.lane_copies, 3), settings.members.size());
+}
 
 // What each unit costs in a tick, in microseconds.
 using Costs = std::array<double, kUnitCount>;

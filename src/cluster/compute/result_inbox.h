@@ -19,7 +19,7 @@ class ResultInbox {
 
   // Serves none of the readers while something is missing. The results of a `past` tick were sent
   // long ago, and are asked for at once.
-  [[nodiscard]] Ballots::Count gather(const Ballots::Need& need, bool past);
+  [[nodiscard]] Ballots::Count gather(Ballots::Need need, bool past);
 
   [[nodiscard]] UnitSet disputed() const { return ballots_.disputed(); }
   // Results outside these ticks are forgotten, and refused.

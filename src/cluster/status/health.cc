@@ -102,7 +102,7 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
                     .tick_time = now,
                     .since_last_tick = log.since_settled(),
                     .network_revision = mesh.settings().network.revision,
-                    .lane_copies = mesh.settings().lane_copies,
+                    .lane_copies = static_cast<std::uint8_t>(copies_of_units(mesh.settings())),
                     .retention = mesh.settings().retention,
                     .counters = {mesh.counters().begin(), mesh.counters().end()},
                     .lineage = mesh.settings().lineage};

@@ -40,9 +40,9 @@ TickNumber heard_by_all_consumers(const Mesh& mesh, std::uint32_t engine_version
   return reached.size() > 2 && reached[1] + kMostTicksBehind >= best ? reached[1] : best;
 }
 
-// One busy node holds nothing up, while its work has a second copy.
+// One busy node holds nothing up, while two others do its work too.
 Pressure pressure_in(const Mesh& mesh) {
-  const int enough = mesh.alone() || mesh.settings().lane_copies == 1 ? 1 : 2;
+  const int enough = std::ranges::count_if(mesh.peers(), &Mesh::Peer::alive) < 3 ? 1 : 2;
   for (const Pressure pressure : {Pressure::kStarved, Pressure::kBusy}) {
     if (std::ranges::count_if(mesh.peers(), [&](const Mesh::Peer& peer) {
           return peer.alive && peer.news.pressure >= pressure;
