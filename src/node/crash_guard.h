@@ -1,6 +1,7 @@
 // Runs a job so that its failure, even a fatal signal, does not end the process.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <optional>
 #include <string>
@@ -13,8 +14,17 @@ struct JobFailure {
   bool crashed = false;
 };
 
-// Contains exceptions, bad memory accesses, stack overflows, traps and aborts on this thread. Fatal
-// signals elsewhere, or sent by another process, end the process as usual.
-[[nodiscard]] std::optional<JobFailure> run_guarded(const std::function<void()>& job);
+// Hundreds of times what a tick of the largest load takes. A pause or a busy machine uses none of
+// it.
+constexpr std::chrono::seconds kMostProcessorTime{10};
+
+// Contains exceptions, bad memory accesses, stack overflows, traps, aborts and endless loops on
+// this thread. Fatal signals elsewhere, or sent by another process, end the process as usual. A job
+// inside another uses up that one's `limit`.
+[[nodiscard]] std::optional<JobFailure> run_guarded(
+    const std::function<void()>& job, std::chrono::seconds limit = kMostProcessorTime);
+
+// A job that failed may have left this thread's own buffers in any state.
+[[nodiscard]] bool a_job_failed_on_this_thread();
 
 }  // namespace wam::node

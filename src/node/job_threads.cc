@@ -81,7 +81,9 @@ void JobThreads::run(cluster::Queue queue, std::function<void()> work, std::func
 }
 
 void JobThreads::compute(std::function<void()> work, std::function<void(bool)> done) {
-  computers_.submit([this, work = std::move(work), done = std::move(done)]() mutable {
+  const std::uint64_t id = next_computation_++;
+  computations_[id] = {};
+  computers_.submit([this, id, work = std::move(work), done = std::move(done)]() mutable {
     const auto failure = run_guarded(work);
     if (failure) {
       spdlog::error("a computation failed: {}", failure->cause);
@@ -90,8 +92,15 @@ void JobThreads::compute(std::function<void()> work, std::function<void(bool)> d
       }
     }
     work = nullptr;
-    loop_.post([done = std::move(done), succeeded = !failure] { done(succeeded); });
+    loop_.post([this, id, done = std::move(done), succeeded = !failure] {
+      computations_.erase(id);
+      done(succeeded);
+    });
   });
+}
+
+bool JobThreads::is_stuck_for(Duration limit, Duration period) {
+  return !computations_.empty() && (computations_.begin()->second += period) > limit;
 }
 
 void JobThreads::for_each(std::size_t count, const std::function<void(std::size_t)>& job) {

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdint>
 #include <functional>
+#include <map>
 
 #include "cluster/shell.h"
 #include "net/loop.h"
@@ -26,6 +28,10 @@ class JobThreads {
   // caller's.
   void for_each(std::size_t count, const std::function<void(std::size_t)>& job);
 
+  // Whether one computation has been under way for `limit`, counted in calls `period` apart, so
+  // that a pause of the whole process does not count.
+  [[nodiscard]] bool is_stuck_for(Duration limit, Duration period);
+
   // Waits for the running jobs and drops the rest. The loop must not run again afterwards.
   void stop();
 
@@ -33,6 +39,8 @@ class JobThreads {
   net::Loop& loop_;
   std::array<Workers, 6> queues_;
   std::size_t compute_threads_;
+  std::uint64_t next_computation_ = 0;
+  std::map<std::uint64_t, Duration> computations_;  // Those under way, and for how long.
   Workers computers_;
 };
 

@@ -59,6 +59,43 @@ TEST_F(NodeJobs, ACrashedJobIsNeverDestroyedAndOthersAre) {
   EXPECT_EQ(held.use_count(), 2);
 }
 
+TEST(CrashGuard, EndsAJobThatNeverReturnsButNotOneThatWaits) {
+  std::thread([] {
+    EXPECT_FALSE(run_guarded([] { std::this_thread::sleep_for(1500ms); }, 1s));
+    const std::atomic<bool> never = false;
+    const auto failure = run_guarded(
+        [&] {
+          while (!never) {
+          }
+        },
+        1s);
+    EXPECT_TRUE(failure && failure->crashed);
+  }).join();
+}
+
+TEST_F(NodeJobs, NoJobMeetsWhatAFailedOneLeftOnItsThread) {
+  static thread_local bool half_done = false;
+  EXPECT_FALSE(computes([] {
+    half_done = true;
+    throw std::runtime_error("planted");
+  }));
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_TRUE(computes([] { EXPECT_FALSE(half_done); }));
+  }
+}
+
+TEST_F(NodeJobs, AJobThatWaitsForEverIsNoticed) {
+  std::latch lock(1);
+  bool ended = false;
+  jobs.compute([&] { lock.wait(); }, [&](bool) { ended = true; });
+  EXPECT_TRUE(computes([] {}));
+  EXPECT_FALSE(jobs.is_stuck_for(30s, 20s));
+  EXPECT_TRUE(jobs.is_stuck_for(30s, 20s));
+  lock.count_down();
+  ASSERT_TRUE(net::run_until(loop, [&] { return ended; }));
+  EXPECT_FALSE(jobs.is_stuck_for(30s, 20s));
+}
+
 TEST_F(NodeJobs, AQueueKeepsItsOrderAndWaitsForNoOther) {
   std::latch disk(1);
   jobs.run(

@@ -126,7 +126,10 @@ class RunningNode {
 
   void tell_console() {
     console_->on_status(node_->status());
-    watchdog_.reassure();
+    // A job that waits for ever, as on a lock that a crashed one held, takes a restart.
+    if (!shell_->jobs().is_stuck_for(30s, console::Console::kBetweenStatuses)) {
+      watchdog_.reassure();
+    }
     console_timer_.after(console::Console::kBetweenStatuses, [this] { tell_console(); });
   }
 

@@ -3,9 +3,14 @@
 #include <oneapi/tbb/info.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 #include <algorithm>
 #include <fstream>
+#include <system_error>
+#include <utility>
+
+#include "node/crash_guard.h"
 
 namespace wam::node {
 
@@ -38,8 +43,25 @@ void Workers::submit(std::function<void()> job) {
     worker.wake.notify_one();
   } else if (workers_.size() < limit_) {
     Worker& worker = workers_.emplace_back();
-    worker.thread = std::thread([this, &worker] { work(worker); });
+    try {
+      worker.thread = start(worker);
+    } catch (const std::system_error&) {
+      workers_.pop_back();  // One of the others will come to the job.
+      if (workers_.empty()) {
+        jobs_.pop_back();
+        throw;
+      }
+    }
   }
+}
+
+std::thread Workers::start(Worker& worker) {
+  return std::thread([this, &worker] {
+    ::pthread_setname_np(::pthread_self(), name_.c_str());
+    // On Linux this is the calling thread's alone. If it fails, the thread only runs sooner.
+    ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, ::getpid()) + niceness_);
+    work(worker);
+  });
 }
 
 std::size_t Workers::unoccupied() {
@@ -62,9 +84,6 @@ void Workers::stop() {
 }
 
 void Workers::work(Worker& self) {
-  ::pthread_setname_np(::pthread_self(), name_.c_str());
-  // On Linux this is the calling thread's alone. If it fails, the thread only runs sooner.
-  [[maybe_unused]] const int priority = ::nice(niceness_);
   std::unique_lock lock(mutex_);
   while (!stopped_) {
     if (jobs_.empty()) {
@@ -79,6 +98,10 @@ void Workers::work(Worker& self) {
     job();
     job = nullptr;
     lock.lock();
+    if (a_job_failed_on_this_thread() && !stopped_) {
+      std::exchange(self.thread, start(self)).detach();
+      return;
+    }
   }
 }
 

@@ -28,7 +28,8 @@ class Workers {
   Workers(const Workers&) = delete;
   Workers& operator=(const Workers&) = delete;
 
-  // `job` must not throw.
+  // `job` must not throw. A thread on which a guarded job has failed is replaced. Throws only if
+  // there is no thread and none can be started.
   void submit(std::function<void()> job);
 
   // Waits for the running jobs. The others, and any submitted later, never run.
@@ -43,6 +44,7 @@ class Workers {
     std::thread thread;
   };
 
+  [[nodiscard]] std::thread start(Worker& worker);
   void work(Worker& self);
 
   std::string name_;

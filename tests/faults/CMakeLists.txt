@@ -15,6 +15,7 @@ fault_test(kill 28100)
 fault_test(cut-off 28120)
 fault_test(all-power-loss-and-a-disk 28140)
 fault_test(crash-lane 28160)
+fault_test(hang-lane 28180)
 
 add_test(NAME Faults.wipe-in-turn
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/wipe-in-turn --wam $<TARGET_FILE:wam>

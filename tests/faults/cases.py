@@ -184,6 +184,17 @@ def crash_lane(rig: Rig, victim: Machine) -> None:
         raise Broken("no node counted the crash")
 
 
+def hang_lane(rig: Rig, victim: Machine) -> None:
+    tick = rig.status()["tick"] + 40
+    for machine in rig.machines:
+        machine.set("hang_tick", tick)
+
+    def was_ended() -> bool:
+        return any(node["counters"].get("engine_failures") for node in rig.status()["nodes"])
+
+    rig.wait_until("the end of the lane that hangs", was_ended)
+
+
 def wrong_copy(of_tile: bool, rig: Rig, victim: Machine) -> None:
     victim.set("wrong_from_tick", 2 if of_tile else 1)
     alarm = "out of service"
@@ -250,6 +261,7 @@ CASES = {
     "wrong-copy": Case(partial(wrong_copy, False), sabotaged_engine=True),
     "wrong-tile": Case(partial(wrong_copy, True), sabotaged_engine=True),
     "crash-lane": wider(crash_lane, each_node=False, sabotaged_engine=True),
+    "hang-lane": wider(hang_lane, each_node=False, sabotaged_engine=True),
     "reconnect-stations": wider(reconnect_stations, each_node=False),
     "kill-two": wider(kill_two),
     "old-disk-and-cut-off": wider(old_disk_while_another_is_cut_off, each_node=False),

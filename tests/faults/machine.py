@@ -20,6 +20,7 @@ SWITCHES = (
     "clock_error_s",
     "crash_tick",
     "wrong_from_tick",
+    "hang_tick",
 )
 SYNCED = "user.synced"  # Set by sabotage.cc.
 

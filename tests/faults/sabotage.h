@@ -18,6 +18,7 @@ struct Switches {
   std::atomic<std::int64_t> clock_error_s;
   std::atomic<std::int64_t> crash_tick;
   std::atomic<std::int64_t> wrong_from_tick;
+  std::atomic<std::int64_t> hang_tick;
 };
 
 inline Switches& switches() {

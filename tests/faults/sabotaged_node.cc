@@ -1,4 +1,4 @@
-// A node whose engine can be made to crash or to give a wrong result.
+// A node whose engine can be made to crash, to hang or to give a wrong result.
 // Usage: sabotaged_node CLUSTER_FILE NAME DATA
 #include <cstdio>
 
@@ -26,6 +26,8 @@ void spoil(recording::StageId unit, engine::TickNumber tick, Bytes& output) {
   const auto number = static_cast<std::int64_t>(tick);
   if (number == switches().crash_tick && unit == kCrashingLane) {
     std::abort();
+  }
+  while (number == switches().hang_tick && unit == kCrashingLane) {
   }
   const std::int64_t from = switches().wrong_from_tick;
   const bool is_lane = unit < engine::kLaneCount;
