@@ -17,6 +17,7 @@
 #include "cluster/ticks/proposer.h"
 #include "cluster/ticks/settings_desk.h"
 #include "cluster/ticks/timekeeper.h"
+#include "cluster/upkeep/margin_watch.h"
 #include "cluster/upkeep/upkeep.h"
 
 namespace wam::cluster {
@@ -81,6 +82,7 @@ struct Node::Parts {
   Computation computation;
   SettingsDesk desk{mesh, jobs, log};
   Upkeep upkeep;
+  MarginWatch margin{mesh};
 
   ServiceWatch::Clients clients;
   ServiceWatch service{mesh, clients, options.certificate};
@@ -219,6 +221,7 @@ void Node::Parts::keep_up() {
   upkeep.poll(upkeep_input(mesh, settled != nullptr ? settled->cut.get() : nullptr,
                            computation.is_catching_up()));
   upkeep.tell(mesh.mine().storage);
+  margin.poll(log.chain(), clock.read(mesh.now()));
 }
 
 void Node::Parts::tell_condition() {

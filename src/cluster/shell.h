@@ -57,6 +57,9 @@ class Register {
   // Keeps trying to remove the seat of a node that no longer votes. Only for a member that votes.
   virtual void dismiss(const recording::Member& former) = 0;
   [[nodiscard]] virtual bool is_dismissing() const = 0;
+  // Whether this machine has lately got through to both of that voter's etcd ports. It tries for
+  // as long as it is asked.
+  [[nodiscard]] virtual bool reaches(const recording::Member& voter) = 0;
   // Ends the member's connections, so that whoever holds one must show a certificate again. The
   // member keeps its vote. False if the system does not allow it.
   [[nodiscard]] virtual bool hang_up() = 0;

@@ -246,6 +246,11 @@ bool SimulatedRegister::serves() const {
   return state() == State::kMember && member_->voting && group_->port_is_open(*member_);
 }
 
+bool SimulatedRegister::reaches(const recording::Member& voter) {
+  return model_.wires.joins(node_, voter.id) &&
+         !(model_.walled_off.contains(node_) && model_.walled_off.contains(voter.id));
+}
+
 void SimulatedRegister::dismiss(const recording::Member& former) {
   ++member_->dismissals;
   keep_dismissing(former.id);

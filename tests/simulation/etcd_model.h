@@ -75,7 +75,8 @@ class EtcdModel {
   [[nodiscard]] std::optional<NodeId> leader() const;
 
   Wires& wires;
-  double mishap_percent = 0;  // Of swaps, for each of: lost, late, reply lost.
+  double mishap_percent = 0;    // Of swaps, for each of: lost, late, reply lost.
+  std::set<NodeId> walled_off;  // Followers that cannot connect to each other's ports.
 
  private:
   std::map<std::pair<std::uint64_t, std::vector<NodeId>>, EtcdGroup> groups_;
@@ -94,6 +95,7 @@ class SimulatedRegister final : public cluster::Register {
   [[nodiscard]] bool leads() const override { return leads_; }
   void dismiss(const recording::Member& former) override;
   [[nodiscard]] bool is_dismissing() const override { return member_ && member_->dismissals > 0; }
+  [[nodiscard]] bool reaches(const recording::Member& voter) override;
   [[nodiscard]] bool hang_up() override { return true; }
   // NOLINTNEXTLINE(bugprone-exception-escape): not the swap of the standard library.
   void swap(const Bytes& expected, const Bytes& desired,

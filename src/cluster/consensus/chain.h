@@ -32,6 +32,7 @@ class Chain {
 
   // The linked cuts that are not yet synced, rising.
   [[nodiscard]] std::vector<Link> unsynced() const;
+  [[nodiscard]] bool is_synced(TickNumber linked) const { return !unsynced_.contains(linked); }
   void mark_synced(const Link& link);
   // The highest cut that is synced along with every one since `first`.
   [[nodiscard]] const Link* synced_since(TickNumber first) const;

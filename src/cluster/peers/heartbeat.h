@@ -103,6 +103,13 @@ struct StorageNews {
   std::optional<recording::Floors> true_floors;  // If those of the cuts have gone wrong.
 };
 
+// For the all-clear. See upkeep/margin_watch.h.
+struct MarginNews {
+  WallTime synced;             // The time of the newest cut on its disk.
+  std::optional<NodeId> slow;  // A member whose disk, or link to this node, is too slow to rely on.
+  std::optional<NodeId> etcd_out_of_reach;  // A voter.
+};
+
 // For the verdict.
 struct ServiceNews {
   std::optional<WallTime> certificate_expires;
@@ -141,6 +148,7 @@ struct Heartbeat {
   VoterNews voter;
   EngineNews engine;
   StorageNews storage;
+  MarginNews margin;
   ServiceNews service;
 };
 

@@ -39,16 +39,22 @@ Weakness weakness_without(const recording::Member& lost, const Mesh& mesh,
   std::size_t voters = 0;
   std::size_t stores = 0;
   bool publisher = false;
-  UnitSet units;
+  std::size_t computers = 0;
+  bool other_engine = false;
+  UnitSet once;
+  UnitSet twice;
   for (const Mesh::Peer& peer : mesh.peers()) {
     if (same_zone(peer.member, lost)) {
       continue;
     }
     voters += peer.member.voter ? 1 : 0;
     stores += peer.news.storage.storing ? 1 : 0;
+    other_engine = other_engine || peer.news.engine.version != newest.engine_version;
     if (computes(peer, newest)) {
+      ++computers;
       publisher = publisher || (peer.member.voter && peer.news.engine.publishing_live);
-      units |= peer.news.engine.live;
+      twice |= once & peer.news.engine.live;
+      once |= peer.news.engine.live;
     }
   }
   if (voters < 2) {
@@ -60,7 +66,9 @@ Weakness weakness_without(const recording::Member& lost, const Mesh& mesh,
   if (!publisher) {
     return "no publisher";
   }
-  return units.all() ? Weakness{} : "lanes or tiles that no node computes";
+  // A result takes two nodes, but for the last of its engine in a rolling upgrade.
+  const UnitSet& computed = computers < 2 && other_engine ? once : twice;
+  return computed.all() ? Weakness{} : "lanes or tiles that too few nodes compute";
 }
 
 }  // namespace
@@ -91,6 +99,12 @@ Weakness weakness_of(const Mesh& mesh, const recording::Cut* newest) {
     }
     if (peer.news.storage.short_of_copies) {
       return "not every node has checked its share of history yet";
+    }
+    if (const auto slow = peer.news.margin.slow) {
+      return fmt::format("{} has a slow disk or link", mesh.name_of(*slow));
+    }
+    if (const auto voter = peer.news.margin.etcd_out_of_reach) {
+      return fmt::format("{} cannot reach the etcd ports of {}", member.name, mesh.name_of(*voter));
     }
   }
   return std::nullopt;

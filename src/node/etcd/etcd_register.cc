@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "node/etcd/member.h"
+#include "node/etcd/port_probe.h"
 
 namespace wam::node {
 
@@ -43,6 +44,7 @@ struct EtcdRegister::Parts {
   Clock::time_point next_start;
   Clock::time_point next_complaint;
   Duration recent_swap{};
+  etcd::PortProbe probe{executor};
 
   void stop() {
     if (member) {
@@ -104,6 +106,12 @@ void EtcdRegister::dismiss(const recording::Member& former) {
 
 bool EtcdRegister::is_dismissing() const {
   return parts_->member && parts_->member->is_dismissing();
+}
+
+bool EtcdRegister::reaches(const recording::Member& voter) {
+  const bool for_peers = parts_->probe.reaches(voter.host, etcd::peer_port(voter));
+  const bool for_clients = parts_->probe.reaches(voter.host, etcd::client_port(voter));
+  return for_peers && for_clients;
 }
 
 bool EtcdRegister::hang_up() { return parts_->member && parts_->member->hang_up(); }

@@ -47,6 +47,7 @@ class EtcdRegister final : public cluster::Register {
   [[nodiscard]] bool leads() const override;
   void dismiss(const recording::Member& former) override;
   [[nodiscard]] bool is_dismissing() const override;
+  [[nodiscard]] bool reaches(const recording::Member& voter) override;
   [[nodiscard]] bool hang_up() override;
   // NOLINTNEXTLINE(bugprone-exception-escape): not the swap of the standard library.
   void swap(const Bytes& expected, const Bytes& desired,
