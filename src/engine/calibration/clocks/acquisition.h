@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "engine/calibration/clocks/clock_filter.h"
+#include "engine/calibration/health/hand_overs.h"
 #include "radio/reception.h"
 
 namespace wam::engine {
@@ -19,10 +20,11 @@ namespace wam::engine {
 // One station's reception of a beacon.
 struct BeaconSighting {
   StationTime arrival;
-  WallTime delivered;
+  WallTime delivered;  // Less a backlog, where that is known.
   Frame frame;
   // Counts up over all sightings as they come. Unlike `arrival`, it survives a step of the clock.
   std::uint64_t order = 0;
+  HandOver hand_over;
 };
 
 // A transmission whose time is known, and the first sighting of it.

@@ -24,9 +24,6 @@ constexpr double kOutlierSigmas = 4.5;
 // Beyond this a vote counts less and less, as in Cauchy's weight.
 constexpr double kFullWeightSigmas2 = 2.45 * 2.45;
 constexpr Duration kLivePath = 2s;
-// A filter that has coasted for longer is not trusted to pick the right transmission. A hobby
-// receiver's clock is then some 4 us off.
-constexpr Duration kLockLifetime = 60s;
 // Time for another station to hear three transmissions at one a second, and lock on.
 constexpr Duration kFounderPatience = 2500ms;
 constexpr float kEnoughHearersToMissOne = 4;
@@ -93,9 +90,14 @@ void BeaconCell::hear(Path& path, const BeaconSighting& sighting, WallTime now,
     events.push_back(path.event_of(Kind::kRepeated, sighting));
     return;
   }
-  if (!path.locked) {
-    path.keep_unexplained(sighting);
-    events.push_back(path.event_of(Kind::kUnmatched, sighting));
+  // Receptions that waited through a pause are accepted late, so ticks cannot show that the filter
+  // has coasted. One stamp that says so may be a stray.
+  const bool coasted = path.has_coasted_to(sighting);
+  if (coasted && !path.unexplained.empty() && path.has_coasted_to(path.unexplained.back())) {
+    path.locked = false;
+  }
+  if (!path.locked || coasted) {
+    path.set_aside(sighting, events);
     return;
   }
 
@@ -109,6 +111,7 @@ void BeaconCell::hear(Path& path, const BeaconSighting& sighting, WallTime now,
                                        ? Kind::kMissed
                                        : Kind::kUnmatched,
                                    sighting));
+    events.back().went_back = would_be_known;
   } else if (transmission == nullptr) {
     open(path, sighting, now);
   } else if (behind ||
@@ -246,16 +249,20 @@ void BeaconCell::settle(WallTime now, ClockEvents& events) {
     live_paths_ += path.locked && now - path.heard_at < kLivePath ? 1 : 0;
   }
   search_patterns(news, now, events);
-  start_scale_if_lost(now);
+  start_scale_if_lost(now, events);
 }
 
 std::vector<Landmark> BeaconCell::landmarks_for(const Path& path) const {
+  // Many who have lost each other would pair off into camps. They wait for a new scale instead.
+  const bool follow_anyone = live_paths_ <= 2;
+  const bool follow_founder = agreed_at_ < started_at_;
   std::vector<Landmark> landmarks;
   for (const Transmission& transmission : transmissions_) {
     // While the cell is agreed, a lone station's word may be a wrong clock's.
-    const bool lone_word_will_do = transmission.first.station != path.station &&
-                                   transmission.judged &&
-                                   (!agreed_at_ || *agreed_at_ < transmission.opened);
+    const bool lone_word_will_do =
+        transmission.first.station != path.station &&
+        (follow_anyone || (follow_founder && transmission.first.station == founder_)) &&
+        transmission.judged && (!agreed_at_ || *agreed_at_ < transmission.opened);
     if (transmission.hearers > 0 || lone_word_will_do) {
       landmarks.push_back({transmission.sent, &transmission.first.sighting, transmission.hearers});
     }
@@ -287,15 +294,21 @@ void BeaconCell::search_patterns(bool news, WallTime now, ClockEvents& events) {
   }
 }
 
-void BeaconCell::start_scale_if_lost(WallTime now) {
+void BeaconCell::start_scale_if_lost(WallTime now, ClockEvents& events) {
   const std::optional<WallTime> alive_at = std::max(agreed_at_, started_at_);
   if (alive_at && now - *alive_at < kFounderPatience) {
     return;
   }
+  // A lone hearer keeps its filter for the others' return. Two that cannot agree have stepped.
+  const auto is_adrift = [&](const Path& path) {
+    return path.unexplained.size() >= kFewestToAcquire && now - path.heard_at < kLivePath;
+  };
+  const bool stepped = std::ranges::count_if(paths_, is_adrift) >= 2;
   // The best hearer founds the scale. If nobody could join the last founder, another has a turn.
   const auto merit = [&](const Path& path) {
-    return std::tuple(!path.locked && path.unexplained.size() >= kFewestOnUtc,
-                      path.station != founder_, path.unexplained.size());
+    return std::tuple(
+        path.locked ? stepped && is_adrift(path) : path.unexplained.size() >= kFewestOnUtc,
+        path.station != founder_, path.unexplained.size());
   };
   const auto founder = std::ranges::max_element(paths_, {}, merit);
   if (founder == paths_.end() || !std::get<0>(merit(*founder))) {
@@ -307,6 +320,10 @@ void BeaconCell::start_scale_if_lost(WallTime now) {
     path.vouched = 0;
   }
   transmissions_.clear();
+  if (founder->unexplained.back().arrival < founder->accepted_arrival) {
+    events.push_back(founder->event_of(Kind::kFound, founder->unexplained.back()));
+    events.back().late_ns = to_ns(events.back().arrival - founder->accepted_arrival);
+  }
   const TimePair start{founder->unexplained.back().arrival, CellTime{now.ns}};
   founder->filter.restart(std::array{start, TimePair{start.arrival - 1s, start.sent - 1s}});
   founder->locked = true;

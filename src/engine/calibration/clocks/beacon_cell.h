@@ -70,7 +70,7 @@ class BeaconCell {
   [[nodiscard]] std::vector<Landmark> landmarks_for(const Path& path) const;
   void search_patterns(bool news, WallTime now, ClockEvents& events);
   [[nodiscard]] bool is_minority(std::size_t hearers) const { return 2 * hearers <= live_paths_; }
-  void start_scale_if_lost(WallTime now);
+  void start_scale_if_lost(WallTime now, ClockEvents& events);
 
   std::vector<Path> paths_;                  // By rising station id.
   std::vector<Transmission> transmissions_;  // By rising time.

@@ -84,6 +84,8 @@ ClockEvent lock(Path& path, std::span<const BeaconSighting> sightings,
                 std::span<const TimePair> pairs, Kind kind, WallTime now) {
   const auto oldest = std::ranges::find(sightings, pairs.back().arrival, &BeaconSighting::arrival);
   ClockEvent event{kind, path.index, pairs.front().arrival, oldest->order, step_ns(path, pairs)};
+  event.hand_over =
+      std::ranges::find(sightings, event.arrival, &BeaconSighting::arrival)->hand_over;
   const double coasted_ns = std::sqrt(path.filter.variance_ns2(event.arrival));
   if (std::abs(event.late_ns) > kPlainJumpNs + kPlainJumpSigmas * coasted_ns) {
     event.kind = kind == Kind::kRefound && path.vouched == kVouchedToProve ? Kind::kJumped : kind;
@@ -105,9 +107,18 @@ ClockEvent lock(Path& path, std::span<const BeaconSighting> sightings,
 
 }  // namespace
 
+bool Path::has_coasted_to(const BeaconSighting& sighting) const {
+  return sighting.arrival - filter.map.from > kLockLifetime;
+}
+
 void Path::keep_unexplained(const BeaconSighting& sighting) {
   keep(unexplained, sighting);
   has_news = true;
+}
+
+void Path::set_aside(const BeaconSighting& sighting, ClockEvents& events) {
+  keep_unexplained(sighting);
+  events.push_back(event_of(Kind::kUnmatched, sighting));
 }
 
 void Path::note_repeat(const BeaconSighting& sighting, CellTime sent, ClockEvents& events) {

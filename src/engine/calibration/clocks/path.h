@@ -33,8 +33,10 @@ struct ClockEvent {
   StationIndex station = 0;
   StationTime arrival;
   std::uint64_t order = 0;
-  double late_ns = 0;     // How much later the stamp was than expected.
-  bool in_a_run = false;  // Of measurements that are off the same way, as after a small jump.
+  double late_ns = 0;      // How much later the stamp was than expected.
+  bool in_a_run = false;   // Of measurements that are off the same way, as after a small jump.
+  bool went_back = false;  // It is a little before the last one accepted, and yet no repeat.
+  HandOver hand_over;
 
   [[nodiscard]] bool is_finding() const { return kind >= Kind::kFound; }
 };
@@ -82,13 +84,18 @@ struct Path {
   bool beyond_horizon = false;
 
   [[nodiscard]] ClockEvent event_of(ClockEvent::Kind kind, const BeaconSighting& sighting) const {
-    return {kind, index, sighting.arrival, sighting.order};
+    return {kind, index, sighting.arrival, sighting.order, 0, false, false, sighting.hand_over};
   }
   [[nodiscard]] double variance_ns2(const BeaconSighting& sighting) const {
     return filter.variance_ns2(sighting.arrival) + filter.noise_ns2;
   }
 
+  // Whether the clock has run on too long since the last measurement for the filter to be trusted.
+  [[nodiscard]] bool has_coasted_to(const BeaconSighting& sighting) const;
+
   void keep_unexplained(const BeaconSighting& sighting);
+  // The same, for one that is not even compared with the other stations'.
+  void set_aside(const BeaconSighting& sighting, ClockEvents& events);
   // Of a transmission that this station has been heard on already.
   void note_repeat(const BeaconSighting& sighting, CellTime sent, ClockEvents& events);
   void measure(const BeaconSighting& sighting, const Measurement& measurement, WallTime now,
@@ -113,6 +120,10 @@ struct Path {
 
 // Sightings that it takes to prove a small step or a second clock. Echoes can mimic fewer.
 constexpr std::size_t kFewestToDoubt = 5;
+
+// A filter that has coasted for longer is not trusted to pick the right transmission. A hobby
+// receiver's clock is then some 4 us off.
+constexpr Duration kLockLifetime = 60s;
 
 // A Mode S reply lasts 64 us, so two from one beacon cannot be closer.
 constexpr Duration kSameTransmission = 30us;

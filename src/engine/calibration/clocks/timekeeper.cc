@@ -20,6 +20,11 @@ constexpr double kSameClockNs = 1e5;
 // An echo among the first measurements gives a wrong rate, and putting that right is no jump.
 constexpr std::uint64_t kFewestForAPast = 5;
 
+void note_measured(const ClockEvent& event, StationRecord& station) {
+  station.measured.note(event.arrival);
+  station.delivery.note(event.hand_over);
+}
+
 // One of the station's paths has found its clock anew. If no other path has vouched for the old
 // clock meanwhile, then it was the clock that changed, and they are all out of date.
 void on_found(const ClockEvent& event, Records& records, WallTime now) {
@@ -31,7 +36,7 @@ void on_found(const ClockEvent& event, Records& records, WallTime now) {
       continue;
     }
     if (path->accepted_order > event.order) {
-      station.measured.note(event.arrival);
+      note_measured(event, station);
       return;
     }
     outdated.push_back(path);
@@ -48,8 +53,8 @@ void on_found(const ClockEvent& event, Records& records, WallTime now) {
       path->locked = false;
       path->has_news = true;
     }
-  } else if (station.adjusted && (!far_off || !outdated.empty())) {
-    station.measured.note(event.arrival);
+  } else if (station.adjusted && !far_off && event.arrival >= station.measured.times[0]) {
+    note_measured(event, station);
     return;
   }
   station.watch.doubts = 0;
@@ -57,7 +62,7 @@ void on_found(const ClockEvent& event, Records& records, WallTime now) {
   station.delivery.forget_stamps();
   station.adjusted.reset();
   station.measured = {};
-  station.measured.note(event.arrival);
+  note_measured(event, station);
 }
 
 // Marks the stations that hear a working beacon and yet cannot be calibrated.
@@ -118,9 +123,8 @@ void write_clock(StationRecord& station, WallTime now) {
   if (clock.refusal == NoArrival::kDisabledStation) {
     return;
   }
-  // A clock that has just been found has no say in UTC yet. An island of such clocks keeps the time
-  // that its founder happened to start with, which is late by a link's delay and a wait.
-  if (!station.adjusted || !station.delivery.wall_lead) {
+  // A clock that has no say in UTC may have left it, with its whole island.
+  if (!station.adjusted || !station.delivery.hand_overs) {
     clock.refusal = clock.is_known() ? NoArrival::kStaleCalibration : NoArrival::kNotCalibrated;
     return;
   }
@@ -173,7 +177,15 @@ void Timekeeper::hear(const Hearing& hearing, Records& records, const Sites& sit
   const WallTime delivered =
       path->locked ? reception.delivered
                    : without_backlog(reception, records.stations[hearing.station].clock, tie_);
-  cell.hear(*path, {reception.arrival, delivered, reception.frame, ++sightings_}, now, events_);
+  const HandOver hand_over{reception.arrival, reception.delivered, now - reception.delivered};
+  const BeaconSighting sighting{reception.arrival, delivered, reception.frame, ++sightings_,
+                                hand_over};
+  if (auto& known = records.stations[hearing.station].delivery.hand_overs;
+      known && known->is_stray(hand_over)) {
+    path->set_aside(sighting, events_);
+  } else {
+    cell.hear(*path, sighting, now, events_);
+  }
   apply_events(records, now);
 }
 
@@ -200,7 +212,10 @@ void Timekeeper::apply_events(Records& records, WallTime now) {
     if (event.kind == Kind::kAccepted) {
       waiting_ += is_waiting(station, event.arrival, now) ? 1 : 0;
       station.watch.lost_since.reset();
-      station.measured.note(event.arrival);
+      note_measured(event, station);
+    } else if (event.went_back) {
+      // If all its neighbours have stepped back with it, nothing else will show the step.
+      station.delivery.hand_overs.reset();
     } else if (event.is_finding()) {
       ++waiting_;
       on_found(event, records, now);
@@ -226,9 +241,7 @@ void Timekeeper::update(Records& records, WallTime now) {
   in_parts_ = adjustment_.part_count() != 1;
   urgent_ = in_parts_ || adjustment_.is_learning() || most_clocks_wander(records);
   steer(records, islands, present);
-  if (tie_.is_due(now) || islands.size() > 1) {
-    tie_.update(records, islands, now);
-  }
+  tie_.update(records, islands, now);
   for (StationRecord& station : records.stations) {
     write_clock(station, now);
   }

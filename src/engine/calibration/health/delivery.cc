@@ -11,10 +11,6 @@ constexpr Duration kImpossiblyEarly = 100ms;
 constexpr Duration kImpossiblyLate = 60s;
 // Beyond this, a gap between batches means that the station heard nothing.
 constexpr Duration kLongestBatch = 50ms;
-// The least lead creeps up by one part in this many, to follow a clock that is 100 ppm slow.
-constexpr int kLeadCreep = 4000;
-// A link's least delay may yet fall by this much, with the wait for a tick.
-constexpr Duration kLinkSlack = 50ms;
 
 }  // namespace
 
@@ -33,20 +29,6 @@ void Delivery::note(const Batch& batch, const StationClock& clock, WallTime tick
   heard_at = tick_time;
   through = batch.last_arrival;
 
-  const Duration lead{batch.last_delivered.ns - batch.last_arrival.ns};
-  const Duration by_tick{tick_time.ns - batch.last_arrival.ns};
-  if (wall_lead && lead < *wall_lead + kImpossiblyLate) {
-    const Duration creep = advance / kLeadCreep;
-    tick_lead = std::min(by_tick, tick_lead + creep);
-    // A batch that was held up is late by the tick too. If not, the wall clock has been put
-    // forward.
-    const Duration held_up = by_tick - tick_lead + kLinkSlack;
-    wall_lead = std::clamp(*wall_lead + creep, lead - held_up, lead);
-  } else {
-    wall_lead = lead;
-    tick_lead = by_tick;
-  }
-
   // Just after a jump, the clock in force is still the old one.
   if (known && std::chrono::abs(*through - clock.station_at) < kImpossiblyLate) {
     const Duration delay =
@@ -54,6 +36,14 @@ void Delivery::note(const Batch& batch, const StationClock& clock, WallTime tick
         std::min(advance, kLongestBatch);
     const Duration excess = delay - usual_delay.value_or(delay);
     usual_delay = usual_delay.value_or(delay) + excess / (excess > 0ns ? 3 : 12);
+  }
+}
+
+void Delivery::note(const HandOver& hand_over) {
+  if (hand_overs) {
+    hand_overs->note(hand_over);
+  } else {
+    hand_overs = {hand_over, hand_over};
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 #include <vector>
 
 #include "engine/calibration/order_statistics.h"
@@ -9,96 +10,123 @@
 namespace wam::engine {
 namespace {
 
-// A stamp can be UTC if it is no later than the agents allow, and no earlier than a backlog
-// explains.
-constexpr double kMostAheadNs = to_ns(100ms);
-constexpr double kMostBehindNs = to_ns(5s);
-// Stamps are preferred while the standard error of their median is below what hand-overs add.
+constexpr std::size_t kFewestClocks = 3;
+// A remembered hand-over counts as recent while one that is recent comes this close to it.
+constexpr Duration kBorneOut = 20ms;
+
+// Stamps are of use while the standard error of their median is below what hand-overs add.
 constexpr double kWorstStampErrorNs = to_ns(8ms);
 constexpr double kMedianErrorPerDeviation = 1.86;  // For a normal spread, times 1 / sqrt(count).
-constexpr std::size_t kFewestClocks = 3;
+// Crystals, even of one make, differ in rate by more than this. They drift off UTC together, so
+// they may lie no further before the hand-overs than a prompt link explains.
+constexpr double kDisciplinedRate = 100e-9;
+constexpr double kCrystalsMostBehindNs = to_ns(60ms);
+// Disciplined clocks err by whole seconds or not at all. This much is 75 m for an airliner.
+constexpr double kDisciplinedMostBehindNs = to_ns(300ms);
+// A stamp after its hand-over blames the wall clocks only if it is GPS time. Counters that agents
+// have set are all late, but differ by more than this.
+constexpr double kGpsDeviationNs = to_ns(3ms);
+constexpr double kGpsMostAheadNs = to_ns(100ms);
 
 // Cells are still joining in the first seconds.
 constexpr Duration kSettlingTime = 3s;
-constexpr Duration kPeriod = 500ms;
 constexpr Duration kFarOff = 50ms;
+// No change of mind between stamps and agents is so large: it is the clocks that have stepped.
+constexpr Duration kStepped = 400ms;
 constexpr Duration kIslandFarOff = 10ms;
 constexpr int kSlewOneIn = 1000;
-
-// Links differ from the usual one by about this much.
-constexpr Duration kLinkSpread = 50ms;
 
 // From an agent to a tick, by their two clocks. The median of all agents.
 Duration usual_transit(const Records& records) {
   std::vector<Duration> transits;
   for (const StationRecord& station : records.stations) {
-    if (const Delivery& delivery = station.delivery; delivery.wall_lead) {
-      transits.push_back(delivery.tick_lead - *delivery.wall_lead);
+    if (station.adjusted && station.delivery.hand_overs) {
+      transits.push_back(station.delivery.hand_overs->recent.transit);
     }
   }
   return transits.empty() ? Duration{} : median(transits);
 }
 
-// The earliest agents decide, so one whose wall clock is slow must not count. Its batches seem to
-// take longer than the others', and then the ticks speak for it.
-Duration credible_lead(const Delivery& delivery, Duration transit) {
-  const Duration by_ticks = delivery.tick_lead - transit;
-  return *delivery.wall_lead + kLinkSpread < by_ticks ? by_ticks + kLinkSpread
-                                                      : *delivery.wall_lead;
-}
+// Each is one station's word on UTC less network time, or on the rate of its clock.
+struct Votes {
+  std::vector<double> stamps_ns;
+  std::vector<double> recent_ns;
+  std::vector<double> remembered_ns;
+  std::vector<double> rates;
+};
 
-// UTC less network time, by the island's clocks and agents.
-std::optional<Duration> estimate(const Records& records, const Island& island, Duration transit) {
-  std::vector<double> by_stamp;
-  std::vector<double> by_agent;
+Votes votes_of(const Records& records, const Island& island, Duration transit) {
+  Votes votes;
   for (const StationIndex index : island.stations) {
     const StationRecord& station = records.stations[index];
-    if (station.delivery.wall_lead) {
-      const auto& map = station.adjusted->map;
-      by_stamp.push_back(-map.ns_after(NetworkTime{map.from.ns}, map.from));
-      by_agent.push_back(-map.ns_after(
-          NetworkTime{map.from.ns} + credible_lead(station.delivery, transit), map.from));
+    if (!station.delivery.hand_overs) {
+      continue;
     }
+    const HandOver& recent = station.delivery.hand_overs->recent;
+    const HandOver& remembered = station.delivery.hand_overs->remembered;
+    const auto& map = station.adjusted->map;
+    // A slow wall clock must not count as a quick hand-over. Its receptions seem to take longer to
+    // reach a tick than most do, and then the ticks speak for it.
+    const Duration slow = std::max(recent.transit - transit - kLinkSpread, Duration{});
+    votes.stamps_ns.push_back(-map.ns_after(NetworkTime{map.from.ns}, map.from));
+    const HandOver& quickest = recent.lead() < remembered.lead() + kBorneOut ? remembered : recent;
+    votes.recent_ns.push_back(-map.ns_after(NetworkTime{quickest.at.ns} + slow, quickest.heard));
+    votes.remembered_ns.push_back(-map.ns_after(NetworkTime{remembered.at.ns}, remembered.heard));
+    votes.rates.push_back(map.rate);
   }
-  if (by_agent.size() < kFewestClocks) {
+  return votes;
+}
+
+// Most of `values` lie within this of their median.
+double median_deviation(std::vector<double> values) {
+  const double middle = median(values);
+  for (double& value : values) {
+    value = std::abs(value - middle);
+  }
+  return median(values);
+}
+
+// All of `ns` up to `limit_ns`, and none from twice that, so that a drift causes no leap.
+double believed_ns(double ns, double limit_ns) {
+  return std::max(0.0, std::min(ns, 2 * limit_ns - ns));
+}
+
+// UTC less network time.
+std::optional<Duration> estimate(Votes votes) {
+  const std::size_t count = votes.stamps_ns.size();
+  if (count < kFewestClocks) {
     return std::nullopt;
   }
-  const double latest_ns = ranked(by_agent, 1 + by_agent.size() / 32);
-  std::erase_if(by_stamp, [&](double ns) {
-    return ns > latest_ns + kMostAheadNs || ns < latest_ns - kMostBehindNs;
-  });
-  if (by_stamp.size() >= kFewestClocks) {
-    const double middle_ns = median(by_stamp);
-    for (double& ns : by_stamp) {
-      ns = std::abs(ns - middle_ns);
-    }
-    if (kMedianErrorPerDeviation * median(by_stamp) <
-        kWorstStampErrorNs * std::sqrt(static_cast<double>(by_stamp.size()))) {
-      return round_ns(middle_ns);
-    }
+  const double latest_ns =
+      std::min(ranked(votes.recent_ns, 1 + count / 32), median(votes.remembered_ns));
+  const double deviation_ns = median_deviation(votes.stamps_ns);
+  if (kMedianErrorPerDeviation * deviation_ns >=
+      kWorstStampErrorNs * std::sqrt(static_cast<double>(count))) {
+    return round_ns(latest_ns);
   }
-  return round_ns(latest_ns);
+  const bool disciplined = median_deviation(votes.rates) < kDisciplinedRate;
+  const double ahead_ns = median(votes.stamps_ns) - latest_ns;
+  const double most_ahead_ns = disciplined && deviation_ns < kGpsDeviationNs ? kGpsMostAheadNs : 0;
+  const double most_behind_ns = disciplined ? kDisciplinedMostBehindNs : kCrystalsMostBehindNs;
+  return round_ns(latest_ns + believed_ns(ahead_ns, most_ahead_ns) -
+                  believed_ns(-ahead_ns, most_behind_ns));
 }
 
 }  // namespace
 
-bool UtcTie::is_due(WallTime tick_time) const {
-  return !first_estimate_at || tick_time - *first_estimate_at < kSettlingTime ||
-         tick_time - estimated_at >= kPeriod;
-}
-
 void UtcTie::update(Records& records, std::span<const Island> islands, WallTime tick_time) {
   const Duration transit = usual_transit(records);
   for (const Island& island : islands) {
-    const std::optional<Duration> wanted = estimate(records, island, transit);
+    const std::optional<Duration> wanted = estimate(votes_of(records, island, transit));
     if (!wanted) {
       continue;
     }
-    const Duration error = *wanted - utc_less_network;
-    if (&island != &islands.front()) {
-      if (std::chrono::abs(error) > kIslandFarOff) {
-        shift(records, island, to_network(tick_time), to_ns(error), 0);
-      }
+    const bool largest = &island == &islands.front();
+    Duration error = *wanted - utc_less_network;
+    if (std::chrono::abs(error) > (largest ? kStepped : kIslandFarOff)) {
+      shift(records, island, to_network(tick_time), to_ns(std::exchange(error, {})), 0);
+    }
+    if (!largest) {
       continue;
     }
     if (!is_tied(tick_time)) {

@@ -1,8 +1,9 @@
 // Ties network time to UTC. Beacons give only relative time, so this rests on many clocks that are
-// each a little wrong, and no one of them can move it.
+// each a little wrong, and no minority of them can move it.
 //
-// Where the stations' own stamps agree with each other and with their agents, their median is UTC.
-// Otherwise the agents' wall times are used: each is late by its hand-over, so the earliest count.
+// The agents' wall clocks say how late UTC can be: no later than the quickest of the recent
+// hand-overs, nor than most stations remember from before a backlog. The stations' own stamps only
+// take the hand-over's delay out of that, where most of them agree and lie close to it.
 #pragma once
 
 #include <optional>
@@ -17,7 +18,7 @@ struct UtcTie {
   std::optional<WallTime> first_estimate_at;
   WallTime estimated_at;
 
-  // Follows the largest island, and moves any other that has strayed from it.
+  // Follows the largest island, and moves any that has stepped, or strayed from it.
   void update(Records& records, std::span<const Island> islands, WallTime tick_time);
 
   [[nodiscard]] NetworkTime to_network(WallTime time) const {
@@ -26,7 +27,6 @@ struct UtcTie {
   [[nodiscard]] WallTime to_utc(NetworkTime time) const {
     return WallTime{time.ns} + utc_less_network;
   }
-  [[nodiscard]] bool is_due(WallTime tick_time) const;
   [[nodiscard]] bool is_tied(WallTime tick_time) const {
     return first_estimate_at && tick_time - estimated_at < 5s;
   }

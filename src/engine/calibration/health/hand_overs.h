@@ -1,0 +1,34 @@
+// What one agent's wall clock says about its station's clock. A reception cannot be handed over
+// before it is heard, so the quickest hand-over puts an upper bound on UTC.
+//
+// Only beacon receptions that other stations have borne out are noted, so a stray stamp never is.
+#pragma once
+
+#include "geo/time.h"
+
+namespace wam::engine {
+
+struct HandOver {
+  StationTime heard;
+  WallTime at;  // By the agent's wall clock.
+  // From then until the tick: the link's delay, and however slow that wall clock is.
+  Duration transit{};
+
+  [[nodiscard]] Duration lead() const { return Duration{at.ns - heard.ns}; }
+};
+
+// Links differ from the usual one, and from their own best, by about this much.
+constexpr Duration kLinkSpread = 50ms;
+
+struct HandOvers {
+  HandOver recent;      // The quickest of the last 2 s.
+  HandOver remembered;  // The quickest of the last minute, which outlasts a backlog.
+  bool leapt = false;   // Whether the last beacon reception was stamped far ahead of these.
+
+  // For every beacon reception: whether its stamp is far ahead, and the last one's was not.
+  // Receivers of one make can misstamp the same reply alike, and would bear each other out.
+  [[nodiscard]] bool is_stray(const HandOver& newest);
+  void note(const HandOver& newest);
+};
+
+}  // namespace wam::engine

@@ -1,0 +1,189 @@
+// Report time follows UTC, whatever the stations' clocks and links do.
+#include <gtest/gtest.h>
+
+#include "engine/calibration/test_network.h"
+
+namespace wam::engine {
+namespace {
+
+// The links of a GridNetwork take 10 to 80 ms, which UTC may be late by where clocks run free.
+constexpr Duration kPromptLink = 60ms;
+
+const GridPlan kSmall{.columns = 4, .rows = 2};
+
+// The worst error meanwhile of any time scale on which a position could be solved.
+Duration run_watching_utc(GridNetwork& grid, Duration duration) {
+  Duration worst{};
+  for (Duration done{}; done < duration; done += kTickLength) {
+    grid.run(kTickLength);
+    std::map<IslandId, std::vector<Duration>> errors;
+    for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+      if (grid.usable(index)) {
+        errors[std::get<Arrival>(grid.probe(index)).island()].push_back(grid.utc_error(index));
+      }
+    }
+    for (auto& [island, all] : errors) {
+      std::ranges::sort(all, std::greater{});
+      worst = std::max(worst, all.size() >= kFewestArrivals ? all[kFewestArrivals - 1] : 0ns);
+    }
+  }
+  return worst;
+}
+
+::testing::AssertionResult all_keep_utc(GridNetwork& grid, Duration within) {
+  const Duration worst = run_watching_utc(grid, 2s);
+  return ::testing::AssertionResult(worst < within && grid.usable_count() == grid.stations.size())
+         << grid.usable_count() << " usable, " << to_seconds(worst) << " s off";
+}
+
+TEST(UtcTie, OneStrayStampAtEveryStationMovesNothing) {
+  for (const Duration ahead : {Duration{350ms}, Duration{1400ms}, Duration{45s}, Duration{100s}}) {
+    GridNetwork grid;
+    grid.run(5s);
+    for (GridStation& station : grid.stations) {
+      station.fault = [ahead, done = false](Reception& reception, auto& /*more*/) mutable {
+        reception.arrival = reception.arrival + (std::exchange(done, true) ? 0s : ahead);
+      };
+      ASSERT_LT(run_watching_utc(grid, 100ms), 2ms);
+    }
+    EXPECT_TRUE(all_keep_utc(grid, 2ms)) << to_seconds(ahead);
+  }
+}
+
+TEST(UtcTie, StampsThatAgreeAreNotBelievedAgainstTheAgents) {
+  for (const Duration off : {-700ms, -1000ms, -4000ms, 250ms, 18000ms}) {
+    GridNetwork grid;
+    for (GridStation& station : grid.stations) {
+      station.start += off;
+    }
+    EXPECT_LT(run_watching_utc(grid, 4s), 2 * kPromptLink) << to_seconds(off);
+    EXPECT_TRUE(all_keep_utc(grid, kPromptLink)) << to_seconds(off);
+  }
+}
+
+TEST(UtcTie, AMinorityOfClocksThatMeetIsNotBelieved) {
+  GridNetwork grid;
+  for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+    grid.stations[index].start =
+        index < 12 ? Duration{-200ms} : (2 * static_cast<int>(index) - 45) * 10s;
+  }
+  grid.run(4s);
+  EXPECT_TRUE(all_keep_utc(grid, kPromptLink));
+}
+
+TEST(UtcTie, SlowCrystalsOfOneMakeDoNotTakeUtcAlong) {
+  GridNetwork grid(kSmall);
+  for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+    grid.stations[index].rate = -95e-6 + 0.15e-6 * static_cast<double>(index);
+    grid.stations[index].start -= 150ms;
+  }
+  grid.run(4s);
+  EXPECT_LT(run_watching_utc(grid, 70s), kPromptLink);
+  EXPECT_EQ(grid.usable_count(), grid.stations.size());
+}
+
+TEST(UtcTie, CountersThatAgentsHaveJustSetAreNotTakenForUtc) {
+  GridNetwork grid({.columns = 16});
+  for (GridStation& station : grid.stations) {
+    station.start = station.link_delay;
+  }
+  grid.run(4s);
+  EXPECT_TRUE(all_keep_utc(grid, 20ms));
+}
+
+TEST(UtcTie, ClocksThatAllRestartAtOnceAreBackWithinSeconds) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    GridPlan plan = seed % 4 == 0 ? GridPlan{} : kSmall;
+    plan.seed = seed;
+    GridNetwork grid(plan);
+    std::mt19937_64 random(seed);
+    const double most_s = std::array{30.0, 2.0, 0.1}.at(seed % 3);
+    std::uniform_real_distribution gained_s(seed % 5 == 0 ? most_s / 3 : -most_s, most_s);
+    for (GridStation& station : grid.stations) {
+      station.start = round_ns(1e9 * gained_s(random));
+    }
+    grid.run(6s);
+    for (GridStation& station : grid.stations) {
+      station.on = false;
+    }
+    grid.run(seed % 2 == 0 ? 1s : 25s);
+    for (GridStation& station : grid.stations) {
+      station.on = true;
+      station.start = Duration{random() % 3'000'000};
+    }
+    grid.run(5s);
+    EXPECT_TRUE(all_keep_utc(grid, kPromptLink)) << seed;
+    EXPECT_LT(grid.worst_error_ns(), 150) << seed;
+  }
+}
+
+TEST(UtcTie, ClocksThatAllStepAlikeAreBackWithinSeconds) {
+  for (const Duration step : {1s, -1s, -2s, 18s, -18s, -100s, 3600s}) {
+    GridNetwork grid;
+    grid.run(6s);
+    for (GridStation& station : grid.stations) {
+      station.start += step;
+    }
+    grid.run(5s);
+    EXPECT_TRUE(all_keep_utc(grid, kPromptLink)) << to_seconds(step);
+    EXPECT_LT(grid.worst_error_ns(), 150) << to_seconds(step);
+  }
+}
+
+// As in a file, where `delivered` includes the link.
+TEST(UtcTie, ABacklogOnEveryLinkMovesNothing) {
+  for (const bool free_running : {false, true}) {
+    GridNetwork grid({.free_running = free_running});
+    grid.run(6s);
+    for (GridStation& station : grid.stations) {
+      station.link_delay += 800ms;
+    }
+    grid.run(30s);
+    const StationTime heard = grid.stamp(5, 1s);
+    const WallTime dated = grid.context->to_utc(*grid.context->clocks().rough_time(5, heard));
+    EXPECT_LT(std::chrono::abs(grid.context->tick().time - 1s - dated),
+              free_running ? kPromptLink : 2ms);
+  }
+}
+
+TEST(UtcTie, WallClocksThatWereAllSlowAreFollowedOnceTheyAreRight) {
+  GridNetwork grid({.free_running = true});
+  for (GridStation& station : grid.stations) {
+    station.fault = [&station](Reception& reception, auto& /*more*/) {
+      station.held_until = reception.delivered - GridNetwork::kEpoch;
+      reception.delivered = reception.delivered - 3s;
+    };
+  }
+  grid.run(6s);
+  for (GridStation& station : grid.stations) {
+    station.fault = nullptr;
+  }
+  grid.run(1s);
+  EXPECT_TRUE(all_keep_utc(grid, kPromptLink));
+}
+
+TEST(UtcTie, ReceptionsThatWaitedThroughAPauseFreshenNoClock) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    GridNetwork grid({.wander_ns2_per_s3 = 80, .free_running = true, .seed = seed});
+    grid.run(10s);
+    for (GridStation& station : grid.stations) {
+      station.held_until = 160s;
+      station.fault = [&station](Reception& reception, auto& /*more*/) {
+        reception.delivered =
+            std::max(reception.delivered, GridNetwork::kEpoch + station.held_until);
+      };
+    }
+    grid.run(2s);
+    grid.switch_beacons(false);
+    grid.run(148s + 500ms);
+    grid.switch_beacons(true);
+    for (int look = 0; look < 60; ++look) {
+      ASSERT_LT(run_watching_utc(grid, 100ms), 2 * kPromptLink) << seed;
+      ASSERT_LT(grid.worst_error_ns(), 400) << seed;
+    }
+    EXPECT_EQ(grid.usable_count(), grid.stations.size());
+  }
+}
+
+}  // namespace
+}  // namespace wam::engine
