@@ -103,7 +103,8 @@ void change_air(Records& records, const Sites& sites, Air air) {
       const bool small =
           std::max<double>(std::abs(path.bias.ns), std::abs(path.bias.rest_ns)) < kMostByAirNs;
       if (std::abs(path.flight_ns - old_ns) > kTellingNs && small) {
-        path.bias = {};
+        // With no misfit it would be no witness for its beacon, and leave the vote to bad paths.
+        path.bias = {.misfit_ns2 = path.bias.misfit_ns2};
       }
     }
   }

@@ -360,6 +360,16 @@ TEST(ClockFaults, ALateNeighbourhoodBlamesNobodyAndIsUsableTheMomentItCatchesUp)
   EXPECT_LT(grid.worst_error_ns(), 100);
 }
 
+TEST(ClockFaults, TwoMisplacedStationsDoNotOutvoteTheRestWheneverTheAirIsLearnedAnew) {
+  GridNetwork grid({.columns = 5, .beacon_range_km = 100, .replies_per_tick = 1});
+  std::swap(grid.described.stations[7].position, grid.described.stations[13].position);
+  grid.run(4s);
+  for (int look = 0; look < 40; ++look) {
+    grid.run(250ms);
+    ASSERT_GE(grid.usable_count(), grid.stations.size() - 3) << look;
+  }
+}
+
 TEST(ClockFaults, AnAircraftWithABeaconsAddressDoesNoHarm) {
   GridNetwork grid;
   grid.run(6s);
