@@ -28,8 +28,8 @@ std::set<BlockId> named_by(std::span<const Cut> cuts) {
 
 }  // namespace
 
-BlockStore::BlockStore(FileSystem& files, const Path& data_folder)
-    : intake_(files, data_folder), packs_(files, data_folder) {}
+BlockStore::BlockStore(FileSystem& files, const Path& data_folder, const OnReadError& on_error)
+    : intake_(files, data_folder, on_error), packs_(files, data_folder, on_error) {}
 
 SharedBytes BlockStore::read(BlockId id, TickNumber tick) const {
   if (SharedBytes block = intake_.read(id)) {

@@ -14,7 +14,7 @@ namespace wam::recording {
 
 class BlockStore {
  public:
-  BlockStore(FileSystem& files, const Path& data_folder);
+  BlockStore(FileSystem& files, const Path& data_folder, const OnReadError& on_error = {});
 
   [[nodiscard]] SharedBytes read(BlockId id, TickNumber tick) const;  // Null if it is not here.
 

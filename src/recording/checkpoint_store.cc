@@ -26,8 +26,8 @@ Bytes encode_in_one_buffer(const Checkpoint& checkpoint) {
 
 }  // namespace
 
-CheckpointStore::CheckpointStore(FileSystem& files, const Path& data_folder)
-    : files_(files), folder_(data_folder / kCheckpointsFolder) {
+CheckpointStore::CheckpointStore(FileSystem& files, const Path& data_folder, OnReadError on_error)
+    : files_(files), folder_(data_folder / kCheckpointsFolder), on_error_(std::move(on_error)) {
   for (const FolderEntry& entry : files_.list(folder_)) {
     if (const auto name = FileName::parse(entry.name)) {
       sizes_[name->tick] = entry.size;
@@ -72,10 +72,26 @@ std::vector<TickNumber> CheckpointStore::ticks(TickNumber first, TickNumber last
 }
 
 std::optional<Checkpoint> CheckpointStore::read(TickNumber tick) const {
-  const auto payload = read_file(files_, path(tick), kCheckpointFormat);
+  std::optional<Error> failure;
+  const auto payload = read_file(files_, path(tick), kCheckpointFormat,
+                                 [&](const Error& error) { failure.emplace(error); });
+  std::unique_lock held(mutex_);
+  unreadable_.erase(tick);
+  if (failure) {
+    unreadable_.insert(tick);
+    held.unlock();
+    pass_on(*failure, on_error_);
+    return std::nullopt;
+  }
+  held.unlock();
   const auto bytes = payload ? expand(payload->bytes, kMaxCheckpointBytes) : std::nullopt;
   auto checkpoint = bytes ? serial::decode<Checkpoint>(*bytes, payload->edition) : std::nullopt;
   return checkpoint && checkpoint->tick.number == tick ? std::move(checkpoint) : std::nullopt;
+}
+
+bool CheckpointStore::is_unreadable(TickNumber tick) const {
+  const std::scoped_lock held(mutex_);
+  return unreadable_.contains(tick);
 }
 
 std::uint64_t CheckpointStore::bytes() const {

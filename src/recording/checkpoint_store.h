@@ -5,18 +5,20 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "recording/checkpoint.h"
 #include "recording/file_system.h"
 #include "recording/layout.h"
+#include "recording/read_error.h"
 
 namespace wam::recording {
 
 class CheckpointStore {
  public:
   // Only lists the folder, which need not exist.
-  CheckpointStore(FileSystem& files, const Path& data_folder);
+  CheckpointStore(FileSystem& files, const Path& data_folder, OnReadError on_error = {});
 
   void save(const Checkpoint& checkpoint);  // Synced on return.
   void remove(TickNumber tick);
@@ -26,6 +28,8 @@ class CheckpointStore {
   [[nodiscard]] std::vector<TickNumber> ticks(TickNumber first = 0,
                                               TickNumber last = ~TickNumber{0}) const;
   [[nodiscard]] std::optional<Checkpoint> read(TickNumber tick) const;
+  // Its last read failed, so it may be sound or not.
+  [[nodiscard]] bool is_unreadable(TickNumber tick) const;
   [[nodiscard]] std::uint64_t bytes() const;
   [[nodiscard]] std::uint64_t bytes_of(TickNumber tick) const;
 
@@ -34,10 +38,12 @@ class CheckpointStore {
 
   FileSystem& files_;
   Path folder_;
+  OnReadError on_error_;
   std::vector<Path> unfinished_;
   std::mutex saving_;
   mutable std::mutex mutex_;  // Never held while waiting for the disk.
   std::map<TickNumber, std::uint64_t> sizes_;
+  mutable std::set<TickNumber> unreadable_;
   std::uint64_t bytes_ = 0;
 };
 

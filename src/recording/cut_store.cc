@@ -4,8 +4,8 @@
 
 namespace wam::recording {
 
-CutStore::CutStore(FileSystem& files, const Path& data_folder)
-    : files_(files, data_folder / kCutsFolder), index_(files_, kCutFormat) {}
+CutStore::CutStore(FileSystem& files, const Path& data_folder, const OnReadError& on_error)
+    : files_(files, data_folder / kCutsFolder, on_error), index_(files_, kCutFormat) {}
 
 // A cut in a file of another span or epoch could be found by some searches and not by others.
 template <class Visit>

@@ -12,7 +12,7 @@ namespace wam::recording {
 
 class CutStore {
  public:
-  CutStore(FileSystem& files, const Path& data_folder);
+  CutStore(FileSystem& files, const Path& data_folder, const OnReadError& on_error = {});
 
   void append(std::span<const Cut> cuts);  // Synced on return.
 

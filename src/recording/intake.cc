@@ -20,24 +20,44 @@ constexpr const char* kSpareSuffix = ".spare";
 
 }  // namespace
 
-Intake::Intake(FileSystem& files, const Path& data_folder)
-    : files_(files), folder_(data_folder / kIntakeFolder) {
+Intake::Intake(FileSystem& files, const Path& data_folder, OnReadError on_error)
+    : files_(files), folder_(data_folder / kIntakeFolder), on_error_(std::move(on_error)) {
   for (const FolderEntry& entry : files_.list(folder_)) {
-    const auto name = FileName::parse(entry.name);
-    const auto file = name ? files_.open(folder_ / entry.name) : nullptr;
-    if (!file) {
-      continue;
-    }
-    next_serial_ = std::max(next_serial_, name->serial + 1);
-    Segment& segment = segments_[*name];
-    segment.size = entry.size;
-    LabelReader labels(*file, folder_ / entry.name, kIntakeFormat, 0, entry.size);
-    while (const auto record = labels.next<BlockId>()) {
-      segment.unpacked.insert(record->key);
-      locations_.emplace(record->key, Location{*name, record->body});
+    if (const auto name = FileName::parse(entry.name)) {
+      next_serial_ = std::max(next_serial_, name->serial + 1);
+      index(*name, entry.size);
     }
   }
   first_own_serial_ = next_serial_;
+}
+
+void Intake::index(const FileName& name, std::uint64_t size) {
+  std::optional<Error> failure;
+  const OnReadError note = [&](const Error& error) { failure.emplace(error); };
+  const Path path = folder_ / name.text();
+  std::vector<Record<BlockId>> records;
+  if (const auto file = try_read(note, [&] { return files_.open(path); }).value_or(nullptr)) {
+    LabelReader labels(*file, path, kIntakeFormat, 0, size, note);
+    while (const auto record = labels.next<BlockId>()) {
+      records.push_back(*record);
+    }
+  }
+  const std::scoped_lock held(mutex_);
+  Segment& segment = segments_[name];
+  segment.size = size;
+  segment.unindexed = failure;
+  for (const Record<BlockId>& record : records) {
+    const auto [first, last] = locations_.equal_range(record.key);
+    if (std::none_of(first, last, [&](const auto& known) {
+          return known.second.name == name && known.second.body.offset == record.body.offset;
+        })) {
+      segment.unpacked.insert(record.key);
+      locations_.emplace(record.key, Location{name, record.body});
+    }
+  }
+  if (failure) {
+    unindexed_ = failure;
+  }
 }
 
 void Intake::open(const FileName& name) {
@@ -115,13 +135,24 @@ void Intake::take_over() {
 }
 
 SharedBytes Intake::read(BlockId id) const {
+  SharedBytes block = read_copies(id, on_error_);
+  std::unique_lock held(mutex_);
+  if (const std::optional<Error> failure = block ? std::nullopt : unindexed_) {
+    held.unlock();
+    pass_on(*failure, on_error_);
+  }
+  return block;
+}
+
+SharedBytes Intake::read_copies(BlockId id, const OnReadError& on_error) const {
   std::unique_lock held(mutex_);
   const auto [first, last] = locations_.equal_range(id);
   const std::vector<std::pair<BlockId, Location>> copies(first, last);
   held.unlock();
   for (const auto& [same_id, location] : copies) {
-    const auto file = files_.open(folder_ / location.name.text());
-    if (auto bytes = file ? read_body(*file, location.body) : std::nullopt) {
+    const Path path = folder_ / location.name.text();
+    const auto file = try_read(on_error, [&] { return files_.open(path); }).value_or(nullptr);
+    if (auto bytes = file ? read_body(*file, location.body, on_error) : std::nullopt) {
       return share(std::move(*bytes));
     }
   }
@@ -144,7 +175,27 @@ void Intake::mark_packed(BlockId id) {
   }
 }
 
+void Intake::index_again() {
+  std::unique_lock held(mutex_);
+  if (!unindexed_) {
+    return;
+  }
+  const auto segments = segments_;
+  held.unlock();
+  for (const auto& [name, segment] : segments) {
+    if (segment.unindexed) {
+      index(name, segment.size);
+    }
+  }
+  held.lock();
+  if (std::ranges::none_of(segments_,
+                           [](const auto& one) { return one.second.unindexed.has_value(); })) {
+    unindexed_.reset();
+  }
+}
+
 void Intake::tidy(TickNumber now) {
+  index_again();
   std::map<FileName, std::set<BlockId>> finished;
   std::vector<Path> unused;
   {
@@ -158,7 +209,7 @@ void Intake::tidy(TickNumber now) {
       }
       segment.closed_at = segment.closed_at.value_or(now);
       const bool overdue = name.tick == 0 && now >= *segment.closed_at + kPatienceTicks;
-      if (segment.unpacked.empty() || overdue) {
+      if (!segment.unindexed && (segment.unpacked.empty() || overdue)) {
         finished[name] = segment.unpacked;
       }
     }
@@ -167,8 +218,9 @@ void Intake::tidy(TickNumber now) {
     files_.remove(spare);
   }
   for (const auto& [name, unpacked] : finished) {
-    set_aside(unpacked, now);
-    keep_as_spare_or_remove(name);
+    if (set_aside(name, unpacked, now)) {
+      keep_as_spare_or_remove(name);
+    }
   }
 }
 
@@ -190,13 +242,17 @@ void Intake::keep_as_spare_or_remove(const FileName& name) {
   spares_.push_back(spare);
 }
 
-void Intake::set_aside(const std::set<BlockId>& ids, TickNumber now) {
+bool Intake::set_aside(const FileName& from, const std::set<BlockId>& ids, TickNumber now) {
+  bool all_read = true;
   for (auto id = ids.begin(); id != ids.end();) {
     std::vector<Block> blocks;
     for (std::size_t bytes = 0; id != ids.end() && bytes < kSetAsideBytes; ++id) {
-      if (auto traffic = read(*id)) {
+      bool failed = false;
+      if (auto traffic = read_copies(*id, [&](const Error&) { failed = true; })) {
         bytes += traffic->size();
         blocks.push_back({*id, std::move(traffic)});
+      } else if (failed) {
+        all_read = false;
       }
     }
     if (!blocks.empty()) {
@@ -205,16 +261,30 @@ void Intake::set_aside(const std::set<BlockId>& ids, TickNumber now) {
       held.unlock();
       Appender appender(files_, folder_ / name.text());
       write(appender, name, blocks);
+      held.lock();
+      for (const Block& block : blocks) {
+        segments_[from].unpacked.erase(block.id);
+      }
     }
   }
+  const std::scoped_lock held(mutex_);
+  segments_[from].kept_unread = !all_read;
+  return all_read;
 }
 
 void Intake::remove_set_aside_before(TickNumber tick) {
   std::unique_lock held(mutex_);
-  const std::map old(segments_.lower_bound({1}),
-                     segments_.lower_bound({std::max<TickNumber>(tick, 1)}));
+  std::vector<FileName> old;
+  for (const auto& [name, segment] : segments_) {
+    // One that cannot be read counts as set aside when it was due to be.
+    const bool is_stuck = segment.closed_at && (segment.unindexed || segment.kept_unread);
+    if (name.tick != 0 ? name.tick < tick
+                       : is_stuck && *segment.closed_at + kPatienceTicks < tick) {
+      old.push_back(name);
+    }
+  }
   held.unlock();
-  for (const auto& [name, segment] : old) {
+  for (const FileName& name : old) {
     remove(name);
   }
 }

@@ -38,6 +38,12 @@ class MemoryFileSystem::Handle final : public ReadableFile, public WritableFile 
 
   Bytes read(std::uint64_t offset, std::size_t size) const override {
     const std::scoped_lock held(disk_.mutex_);
+    auto& failing = disk_.failing_reads_;
+    if (failing.count > 0 && offset < failing.to && offset + size > failing.from &&
+        path_.native().find(failing.in_path) != std::string::npos) {
+      --failing.count;
+      throw Error("{}: cannot read: Input/output error", path_.string());
+    }
     return content_->read(content_->bytes.size(), offset, size);
   }
 
@@ -156,6 +162,12 @@ std::uint64_t MemoryFileSystem::used_bytes() const {
 void MemoryFileSystem::fail_syncs(int count) {
   const std::scoped_lock held(mutex_);
   failing_syncs_ = count;
+}
+
+void MemoryFileSystem::fail_reads(std::string in_path, std::uint64_t count, std::uint64_t from,
+                                  std::uint64_t to) {
+  const std::scoped_lock held(mutex_);
+  failing_reads_ = {std::move(in_path), count, from, to};
 }
 
 std::uint64_t MemoryFileSystem::sync_count() const {

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <random>
 #include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -38,6 +39,10 @@ class MemoryFileSystem final : public FileSystem {
   // The next `count` syncs of files fail. Their bytes stay readable until the power is lost.
   void fail_syncs(int count);
   [[nodiscard]] std::uint64_t sync_count() const;
+  // The next `count` reads that touch the bytes from `from` up to `to`, of a file with `in_path` in
+  // its path, fail. It replaces the last such order.
+  void fail_reads(std::string in_path, std::uint64_t count = ~std::uint64_t{0},
+                  std::uint64_t from = 0, std::uint64_t to = ~std::uint64_t{0});
   // After `count` more changes every change fails, as if the process had died, until this is called
   // with a negative count or the power is lost.
   void fail_after(int count);
@@ -91,6 +96,12 @@ class MemoryFileSystem final : public FileSystem {
   std::uint64_t capacity_ = std::uint64_t{1} << 40;
   std::uint64_t sync_count_ = 0;
   int failing_syncs_ = 0;
+  struct {
+    std::string in_path;
+    std::uint64_t count = 0;
+    std::uint64_t from = 0;
+    std::uint64_t to = 0;
+  } failing_reads_;
   int changes_left_ = -1;
 };
 

@@ -38,8 +38,8 @@ std::size_t PackReader::usual_bytes() const {
   return body_.size() / std::max<std::size_t>(ids_.size(), 1);
 }
 
-PackLog::PackLog(FileSystem& files, const Path& data_folder)
-    : files_(files, data_folder / kPacksFolder), index_(files_, kPackFormat) {}
+PackLog::PackLog(FileSystem& files, const Path& data_folder, const OnReadError& on_error)
+    : files_(files, data_folder / kPacksFolder, on_error), index_(files_, kPackFormat) {}
 
 void PackLog::append(Span span, PackWriter& pack) {
   record_.clear();

@@ -45,7 +45,7 @@ class PackReader {
 
 class PackLog {
  public:
-  PackLog(FileSystem& files, const Path& data_folder);
+  PackLog(FileSystem& files, const Path& data_folder, const OnReadError& on_error = {});
 
   void append(Span span, PackWriter& pack);  // Synced on return. One call at a time.
 

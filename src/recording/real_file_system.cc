@@ -181,6 +181,9 @@ class RealFileSystem final : public FileSystem {
       const std::uint64_t size = next->file_size(no_file);
       if (!no_file) {
         entries.push_back({next->path().filename().string(), size});
+      } else if (no_file != std::errc::no_such_file_or_directory &&
+                 no_file != std::errc::is_a_directory && no_file != std::errc::not_supported) {
+        fail("measure", next->path(), no_file);
       }
     }
     if (cause && cause != std::errc::no_such_file_or_directory) {

@@ -29,21 +29,23 @@ Extent add_record(Bytes& records, Format format, ByteView key, ByteView body) {
   return {records.size() - body.size(), body.size(), body_digest};
 }
 
-std::optional<Bytes> read_body(const ReadableFile& file, const Extent& body) {
-  try {
-    Bytes bytes = file.read(body.offset, body.size);
-    if (bytes.size() == body.size && (bytes.empty() || digest(bytes) == body.digest)) {
-      return bytes;
-    }
-  } catch (const Error&) {
-    // An unreadable sector is damage like any other.
+std::optional<Bytes> read_body(const ReadableFile& file, const Extent& body,
+                               const OnReadError& on_error) {
+  auto bytes = try_read(on_error, [&] { return file.read(body.offset, body.size); });
+  if (bytes && bytes->size() == body.size && (bytes->empty() || digest(*bytes) == body.digest)) {
+    return bytes;
   }
   return std::nullopt;
 }
 
 LabelReader::LabelReader(const ReadableFile& file, Path path, Format format, std::uint64_t from,
-                         std::uint64_t to)
-    : file_(file), path_(std::move(path)), format_(format), offset_(from), end_(to) {}
+                         std::uint64_t to, OnReadError on_error)
+    : file_(file),
+      path_(std::move(path)),
+      format_(format),
+      offset_(from),
+      end_(to),
+      on_error_(std::move(on_error)) {}
 
 std::optional<Record<ByteView>> LabelReader::next_label() {
   while (offset_ + kEnvelopeOverhead <= end_) {
@@ -89,11 +91,9 @@ ByteView LabelReader::look_ahead(std::size_t size) {
     const std::size_t wanted =
         std::min<std::uint64_t>(std::max(size, kWindowBytes), end_ - offset_);
     window_offset_ = offset_;
-    try {
-      window_ = file_.read(offset_, wanted);
-    } catch (const Error&) {
-      window_.clear();  // Reads as zeros, and so is skipped as damage.
-    }
+    auto bytes = try_read(on_error_, [&] { return file_.read(offset_, wanted); });
+    failed_ = failed_ || !bytes;
+    window_ = std::move(bytes).value_or(Bytes{});
     window_.resize(wanted);
   }
   return ByteView(window_).subspan(offset_ - window_offset_);
@@ -110,7 +110,9 @@ Appender::Appender(FileSystem& files, Path path, const Path& spare)
 
 void Appender::append(ByteView records, Sync when) {
   try {
-    file_->append(records);
+    if (!records.empty()) {
+      file_->append(records);
+    }
     if (when != Sync::kLater) {
       sync();
     }
@@ -130,6 +132,9 @@ void Appender::append(ByteView records, Sync when) {
 
 void Appender::sync() {
   file_->sync();
+  if (!files_.open(path_)) {
+    throw Error("{}: was deleted while it was being written", path_.string());
+  }
   if (!name_synced_) {
     files_.sync_folder(path_.parent_path());
     name_synced_ = true;

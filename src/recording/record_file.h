@@ -9,6 +9,7 @@
 
 #include "base/envelope.h"
 #include "recording/file_system.h"
+#include "recording/read_error.h"
 
 namespace wam::recording {
 
@@ -29,15 +30,16 @@ struct Record {
 // Returns where the body is in `records`.
 Extent add_record(Bytes& records, Format format, ByteView key, ByteView body);
 
-// Empty if it is damaged or cannot be read.
-[[nodiscard]] std::optional<Bytes> read_body(const ReadableFile& file, const Extent& body);
+// Empty if it is damaged.
+[[nodiscard]] std::optional<Bytes> read_body(const ReadableFile& file, const Extent& body,
+                                             const OnReadError& on_error = {});
 
-// Reads the sound labels between two offsets, in order. Safe on any bytes. Throws Error only on a
-// label of a later version of the format.
+// Reads the sound labels between two offsets, in order. Safe on any bytes. Throws Error on a label
+// of a later version of the format.
 class LabelReader {
  public:
   LabelReader(const ReadableFile& file, Path path, Format format, std::uint64_t from,
-              std::uint64_t to);
+              std::uint64_t to, OnReadError on_error = {});
 
   template <class Key>
   [[nodiscard]] std::optional<Record<Key>> next() {
@@ -49,6 +51,9 @@ class LabelReader {
     return std::nullopt;
   }
 
+  // It has passed over bytes that it could not read.
+  [[nodiscard]] bool failed() const { return failed_; }
+
  private:
   [[nodiscard]] std::optional<Record<ByteView>> next_label();
   [[nodiscard]] std::optional<Record<ByteView>> label_here();
@@ -59,6 +64,8 @@ class LabelReader {
   Format format_;
   std::uint64_t offset_;
   std::uint64_t end_;
+  OnReadError on_error_;
+  bool failed_ = false;
   Bytes window_;
   std::uint64_t window_offset_ = 0;
 };
@@ -78,7 +85,7 @@ class Appender {
 
   // If it throws, it tries to leave nothing of `records` behind.
   void append(ByteView records, Sync when);
-  void sync();
+  void sync();  // Fails if the file has been deleted, since nothing in it would last.
   [[nodiscard]] std::uint64_t size() const { return size_; }
 
  private:

@@ -42,16 +42,59 @@ Floors read_floors(FileSystem& files, const Path& folder) {
   return floors.value_or(Floors{});
 }
 
+// The reads that have failed, on any thread.
+class ReadErrors {
+ public:
+  OnReadError listener() {
+    return [this](const Error& error) {
+      const std::scoped_lock held(mutex_);
+      ++count_;
+      last_ = error.what();
+    };
+  }
+
+  // What `read` gives, if that `is_whole` or no read failed meanwhile. Another thread's failure may
+  // count, which errs on the safe side.
+  template <class Read, class IsWhole>
+  auto check(Read read, IsWhole is_whole, std::string* failure = nullptr) {
+    std::unique_lock held(mutex_);
+    const std::uint64_t before = count_;
+    held.unlock();
+    auto result = read();
+    held.lock();
+    if (count_ != before && !is_whole(result)) {
+      if (failure == nullptr) {
+        throw Error("{}", last_);
+      }
+      *failure = last_;
+    }
+    return result;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::uint64_t count_ = 0;
+  std::string last_;
+};
+
+constexpr auto kNever = [](const auto&) { return false; };
+constexpr auto kIfFound = [](const auto& found) { return static_cast<bool>(found); };
+
+auto if_one_for_each(TickNumber first, TickNumber last) {
+  return [=](const auto& found) { return found.size() > last - first; };
+}
+
 }  // namespace
 
 struct Recording::Parts {
   FileSystem& files;
   Path folder;
   std::unique_ptr<FileLock> lock = claim_folder(files, folder);
-  BlockStore blocks{files, folder};
-  CutStore cuts{files, folder};
-  ReportLog reports{files, folder};
-  CheckpointStore checkpoints{files, folder};
+  ReadErrors errors;
+  BlockStore blocks{files, folder, errors.listener()};
+  CutStore cuts{files, folder, errors.listener()};
+  ReportLog reports{files, folder, errors.listener()};
+  CheckpointStore checkpoints{files, folder, errors.listener()};
   std::mutex saving_settings;
   std::mutex floors_mutex;
   Floors floors = read_floors(files, folder);
@@ -89,10 +132,49 @@ struct Recording::Parts {
     const bool full = free_bytes() == 0;
     for (std::size_t i = 1; i + 2 < ticks.size(); ++i) {
       const bool just_superseded = i + 3 == ticks.size() && saved == ticks.back();
-      if (span_of(ticks[i]) == span_of(ticks[i - 1]) || (full && just_superseded)) {
+      const bool is_surplus =
+          span_of(ticks[i]) == span_of(ticks[i - 1]) && !checkpoints.is_unreadable(ticks[i - 1]);
+      if (is_surplus || (full && just_superseded)) {
         checkpoints.remove(ticks[i]);
       }
     }
+  }
+
+  std::optional<Checkpoint> newest_checkpoint() const {
+    const std::vector<TickNumber> ticks = checkpoints.ticks();
+    for (const TickNumber tick : std::views::reverse(ticks)) {
+      if (auto checkpoint = checkpoints.read(tick)) {
+        return checkpoint;
+      }
+    }
+    return std::nullopt;
+  }
+
+  // A node with no checkpoint is no voter, and is told the settings by those.
+  std::optional<Settings> settings_in_history() const {
+    const std::optional<Cut> head = cuts.head();
+    if (!head) {
+      return std::nullopt;
+    }
+    const TickNumber last = head->tick.number;
+    TickNumber first = last - std::min(last, kSpanTicks);
+    std::optional<Settings> newest;
+    if (auto checkpoint = newest_checkpoint()) {
+      first = std::min(first, checkpoint->tick.number);
+      newest = std::move(checkpoint->settings);
+    }
+    for (Cut& cut : cuts.read(first, last)) {
+      if (cut.settings && (!newest || cut.settings->since > newest->since)) {
+        newest = std::move(cut.settings);
+      }
+    }
+    return newest;
+  }
+
+  void save_floors(Floors next) {
+    replace_file(files, folder / kFloorsFile, kFloorsFormat, serial::encode(next));
+    const std::scoped_lock held(floors_mutex);
+    floors = next;
   }
 };
 
@@ -102,6 +184,7 @@ Recording::Recording(FileSystem& files, const std::filesystem::path& folder)
   parts_->blocks.packs().files().sync_inherited();
   parts_->cuts.files().sync_inherited();
   parts_->checkpoints.remove_unfinished();
+  static_cast<void>(head());  // History would fork before a head that is not seen.
 }
 
 Recording::~Recording() = default;
@@ -118,17 +201,23 @@ void Recording::append_blocks(std::span<const Block> blocks) {
   parts_->blocks.intake().append(blocks);
 }
 
-std::optional<Block> Recording::read_block(BlockId id, TickNumber tick) const {
-  auto traffic = parts_->blocks.read(id, tick);
+std::optional<Block> Recording::read_block(BlockId id, TickNumber tick,
+                                           std::string* failure) const {
+  auto traffic =
+      parts_->errors.check([&] { return parts_->blocks.read(id, tick); }, kIfFound, failure);
   return traffic ? std::optional(Block{id, std::move(traffic)}) : std::nullopt;
 }
 
 void Recording::append_cuts(std::span<const Cut> cuts) { parts_->cuts.append(cuts); }
 
-std::optional<Cut> Recording::head() const { return parts_->cuts.head(); }
+std::optional<Cut> Recording::head() const {
+  return parts_->errors.check([&] { return parts_->cuts.head(); }, kNever);
+}
 
-std::vector<Cut> Recording::read_cuts(TickNumber first, TickNumber last) const {
-  return parts_->cuts.read(first, last);
+std::vector<Cut> Recording::read_cuts(TickNumber first, TickNumber last,
+                                      std::string* failure) const {
+  return parts_->errors.check([&] { return parts_->cuts.read(first, last); },
+                              if_one_for_each(first, last), failure);
 }
 
 void Recording::sync_publications() { parts_->reports.files().sync(); }
@@ -141,27 +230,21 @@ void Recording::save_checkpoint(const Checkpoint& checkpoint) {
 }
 
 std::optional<Checkpoint> Recording::newest_checkpoint() const {
-  const std::vector<TickNumber> ticks = parts_->checkpoints.ticks();
-  for (const TickNumber tick : std::views::reverse(ticks)) {
-    if (auto checkpoint = parts_->checkpoints.read(tick)) {
-      return checkpoint;
-    }
-  }
-  return std::nullopt;
+  return parts_->errors.check([&] { return parts_->newest_checkpoint(); }, kIfFound);
 }
 
 void Recording::append_publications(std::span<const engine::Publication> publications) {
-  parts_->require_room(0);
   parts_->reports.append(publications, Sync::kLater);
 }
 
 std::vector<engine::Publication> Recording::read_publications(std::uint64_t seq,
                                                               std::size_t limit) const {
-  return parts_->reports.read_from_seq(seq, limit);
+  return parts_->errors.check([&] { return parts_->reports.read_from_seq(seq, limit); },
+                              [](const auto& found) { return !found.empty(); });
 }
 
 std::optional<engine::Publication> Recording::publication_before(std::uint64_t seq) const {
-  return parts_->reports.read_before_seq(seq);
+  return parts_->errors.check([&] { return parts_->reports.read_before_seq(seq); }, kNever);
 }
 
 void Recording::save_settings(const Settings& settings) {
@@ -171,7 +254,12 @@ void Recording::save_settings(const Settings& settings) {
 }
 
 std::optional<Settings> Recording::settings() const {
-  return read_value<Settings>(parts_->files, parts_->folder / kSettingsFile, kSettingsFormat);
+  Parts& parts = *parts_;
+  if (auto stored =
+          read_value<Settings>(parts.files, parts.folder / kSettingsFile, kSettingsFormat)) {
+    return stored;
+  }
+  return parts.errors.check([&] { return parts.settings_in_history(); }, kNever);
 }
 
 void Recording::save_promise(std::uint32_t epoch) {
@@ -207,25 +295,30 @@ DiskUse Recording::disk_use() const {
 }
 
 std::vector<BlockId> Recording::pack_blocks(std::span<const Cut> cuts,
-                                            std::span<const Block> fetched) {
+                                            std::span<const Block> fetched, std::string* failure) {
   if (!fetched.empty()) {
     parts_->require_room(0);  // Packing what is here may use the reserve, as it frees more.
   }
-  return parts_->blocks.pack(cuts, [&](BlockId id, TickNumber) {
+  const auto among_fetched = [&](BlockId id, TickNumber) {
     const auto block = std::ranges::find(fetched, id, &Block::id);
     return block == fetched.end() ? nullptr : block->traffic;
-  });
+  };
+  return parts_->errors.check([&] { return parts_->blocks.pack(cuts, among_fetched); },
+                              [](const auto& missing) { return missing.empty(); }, failure);
 }
 
 void Recording::tidy_intake(TickNumber now) { parts_->blocks.intake().tidy(now); }
 
-std::vector<engine::Publication> Recording::publications_between(TickNumber first,
-                                                                 TickNumber last) const {
-  return parts_->reports.read(first, last);
+std::vector<engine::Publication> Recording::publications_between(TickNumber first, TickNumber last,
+                                                                 std::string* failure) const {
+  return parts_->errors.check([&] { return parts_->reports.read(first, last); },
+                              if_one_for_each(first, last), failure);
 }
 
-std::vector<TickNumber> Recording::published_ticks(TickNumber first, TickNumber last) const {
-  return parts_->reports.sound_ticks(first, last);
+std::vector<TickNumber> Recording::published_ticks(TickNumber first, TickNumber last,
+                                                   std::string* failure) const {
+  return parts_->errors.check([&] { return parts_->reports.sound_ticks(first, last); },
+                              if_one_for_each(first, last), failure);
 }
 
 void Recording::restore_publications(std::span<const engine::Publication> publications) {
@@ -233,14 +326,27 @@ void Recording::restore_publications(std::span<const engine::Publication> public
   parts_->reports.append(publications, Sync::kNow);
 }
 
-std::optional<Checkpoint> Recording::checkpoint_between(TickNumber first, TickNumber last) const {
-  for (const TickNumber tick : parts_->checkpoints.ticks(first, last)) {
-    if (auto checkpoint = parts_->checkpoints.read(tick)) {
-      return checkpoint;
+std::optional<Checkpoint> Recording::checkpoint_between(TickNumber first, TickNumber last,
+                                                        std::string* failure) const {
+  CheckpointStore& checkpoints = parts_->checkpoints;
+  const auto first_sound = [&]() -> std::optional<Checkpoint> {
+    for (const TickNumber tick : checkpoints.ticks(first, last)) {
+      if (auto checkpoint = checkpoints.read(tick)) {
+        return checkpoint;
+      }
+      if (!checkpoints.is_unreadable(tick)) {
+        checkpoints.remove(tick);  // Or thinning would keep it in place of a sound one.
+      }
     }
-    parts_->checkpoints.remove(tick);  // Or thinning would keep it in place of a sound one.
-  }
-  return std::nullopt;
+    return std::nullopt;
+  };
+  return parts_->errors.check(first_sound, kIfFound, failure);
+}
+
+void Recording::uncache(TickNumber tick) const {
+  parts_->blocks.packs().files().uncache(span_of(tick));
+  parts_->cuts.files().uncache(span_of(tick));
+  parts_->reports.files().uncache(span_of(tick));
 }
 
 void Recording::drop_caches() const {
@@ -256,7 +362,11 @@ TickNumber Recording::replayable_span_start_by(TickNumber tick) const {
   return ticks.empty() ? 0 : first_tick_of(span_of(ticks.back()));
 }
 
-TickNumber Recording::first_tick() const { return parts_->cuts.first_tick(); }
+TickNumber Recording::first_tick() const {
+  const TickNumber floor = std::max<TickNumber>(floors().cuts(), 1);
+  return parts_->errors.check([&] { return parts_->cuts.first_tick(); },
+                              [&](TickNumber first) { return first != 0 && first <= floor; });
+}
 
 Floors Recording::floors() const {
   const std::scoped_lock held(parts_->floors_mutex);
@@ -267,11 +377,12 @@ void Recording::delete_below(Floors floors) {
   Parts& parts = *parts_;
   const Floors before = this->floors();
   floors = floors.at_least(before);
-  if (floors != before) {
-    // First, so that a reader never takes what is deleted here for a loss.
-    replace_file(parts.files, parts.folder / kFloorsFile, kFloorsFormat, serial::encode(floors));
-    const std::scoped_lock held(parts.floors_mutex);
-    parts.floors = floors;
+  try {
+    if (floors != before) {
+      parts.save_floors(floors);  // First, so that a reader never takes what is deleted for a loss.
+    }
+  } catch (const Error&) {
+    // A disk with no byte free has room for them only afterwards.
   }
   parts.blocks.packs().files().remove_before(span_of(floors.receptions));
   parts.blocks.intake().remove_set_aside_before(floors.receptions);
@@ -285,7 +396,12 @@ void Recording::delete_below(Floors floors) {
   if (floors != before) {
     drop_caches();  // An open file keeps its space.
   }
+  if (floors != this->floors()) {
+    parts.save_floors(floors);
+  }
 }
+
+void Recording::lower_floors(Floors floors) { parts_->save_floors(this->floors().at_most(floors)); }
 
 Footprint Recording::footprint_from(TickNumber span_start) const {
   Parts& parts = *parts_;
@@ -310,8 +426,12 @@ void Recording::save_audit_log(const Bytes& log, TickNumber last) {
 }
 
 Bytes Recording::audit_log() const {
-  auto stored =
-      read_value<StoredAuditLog>(parts_->files, parts_->folder / kAuditFile, kAuditFormat);
+  parts_->blocks.packs().files().notice_losses();
+  parts_->cuts.files().notice_losses();
+  parts_->reports.files().notice_losses();
+  // One that cannot be read costs only another audit.
+  auto stored = read_value<StoredAuditLog>(parts_->files, parts_->folder / kAuditFile, kAuditFormat,
+                                           parts_->errors.listener());
   const bool whole = stored && std::ranges::equal(parts_->bytes_under(*stored), stored->bytes,
                                                   std::greater_equal{});
   return whole ? std::move(stored->log) : Bytes{};

@@ -3,7 +3,9 @@
 // Every method blocks on the disk and may be called from any thread. Appending blocks, appending
 // cuts and everything else do not wait for each other's disk time. A write that fails throws Error;
 // nothing of it then counts as saved, and a later write may succeed. A read gives what is sound and
-// treats what is damaged as absent.
+// treats what is damaged as absent. If the disk fails it, and so something that was asked for may
+// be here unread, it throws Error. Given a `failure`, it puts the cause there instead, and returns
+// what it could read.
 #pragma once
 
 #include <cstddef>
@@ -12,6 +14,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "engine/report.h"
@@ -37,7 +40,7 @@ struct Footprint {
 class Recording {
  public:
   // Opens or makes the folder, whatever a crash left in it. Throws Error if another Recording has
-  // it open. `files` must outlive this.
+  // it open, or its newest cuts cannot be read. `files` must outlive this.
   Recording(FileSystem& files, const std::filesystem::path& folder);
   ~Recording();
   Recording(const Recording&) = delete;
@@ -46,22 +49,25 @@ class Recording {
   // Synced on return. Throws rather than use the reserve.
   void append_blocks(std::span<const Block> blocks);
   // `tick` is that of the cut which names the block.
-  [[nodiscard]] std::optional<Block> read_block(BlockId id, engine::TickNumber tick) const;
+  [[nodiscard]] std::optional<Block> read_block(BlockId id, engine::TickNumber tick,
+                                                std::string* failure = nullptr) const;
 
   // Synced on return. Cuts may come with gaps and more than once. Of two with one tick number the
   // higher epoch wins, then the later call; a cut also voids all later ticks of lower epochs.
   void append_cuts(std::span<const Cut> cuts);
   [[nodiscard]] std::optional<Cut> head() const;  // The cut with the highest position.
   // The cuts from `first` to `last` that are here, rising.
-  [[nodiscard]] std::vector<Cut> read_cuts(engine::TickNumber first, engine::TickNumber last) const;
+  [[nodiscard]] std::vector<Cut> read_cuts(engine::TickNumber first, engine::TickNumber last,
+                                           std::string* failure = nullptr) const;
 
   // Synced on return, after the publications appended before it. Keeps the newest two, and older
   // ones thinly, as starting points for replay.
   void save_checkpoint(const Checkpoint& checkpoint);
   [[nodiscard]] std::optional<Checkpoint> newest_checkpoint() const;
 
-  // Not synced, because reports can be computed again. Ticks may come with gaps and more than once.
+  // Not synced, and may use the reserve. Ticks may come with gaps and more than once.
   void append_publications(std::span<const engine::Publication> publications);
+  // Returns only once all that were appended with success are synced, whatever failed meanwhile.
   void sync_publications();
   // Up to `limit` publications of consecutive ticks, from the one that holds report `seq`.
   [[nodiscard]] std::vector<engine::Publication> read_publications(std::uint64_t seq,
@@ -70,6 +76,7 @@ class Recording {
   [[nodiscard]] std::optional<engine::Publication> publication_before(std::uint64_t seq) const;
 
   void save_settings(const Settings& settings);  // Synced on return.
+  // If their file is lost, the newest in the last checkpoint and the cuts since.
   [[nodiscard]] std::optional<Settings> settings() const;
 
   // The highest epoch that this node has agreed to found, or 0.
@@ -87,20 +94,23 @@ class Recording {
   // Moves the blocks of these settled cuts, which rise, from the intake into their lasting, smaller
   // form, together with any of `fetched`, and checks those that are there already. Returns the ones
   // of which there is no sound copy here. Blocks that are never packed are never deleted either.
-  std::vector<BlockId> pack_blocks(std::span<const Cut> cuts, std::span<const Block> fetched = {});
+  std::vector<BlockId> pack_blocks(std::span<const Cut> cuts, std::span<const Block> fetched = {},
+                                   std::string* failure = nullptr);
   // Frees the space of what has been packed. `now` is a recent tick.
   void tidy_intake(engine::TickNumber now);
 
   [[nodiscard]] std::vector<engine::Publication> publications_between(
-      engine::TickNumber first, engine::TickNumber last) const;
-  [[nodiscard]] std::vector<engine::TickNumber> published_ticks(engine::TickNumber first,
-                                                                engine::TickNumber last) const;
+      engine::TickNumber first, engine::TickNumber last, std::string* failure = nullptr) const;
+  [[nodiscard]] std::vector<engine::TickNumber> published_ticks(
+      engine::TickNumber first, engine::TickNumber last, std::string* failure = nullptr) const;
   void restore_publications(std::span<const engine::Publication> publications);
   // The first sound one in the range.
   [[nodiscard]] std::optional<Checkpoint> checkpoint_between(engine::TickNumber first,
-                                                             engine::TickNumber last) const;
+                                                             engine::TickNumber last,
+                                                             std::string* failure = nullptr) const;
   // Makes later reads go to the disk, so that they notice new damage.
   void drop_caches() const;
+  void uncache(engine::TickNumber tick) const;  // Drops the kernel's, of that tick's span.
 
   // The last tick here whose time is at most `time`, or 0.
   [[nodiscard]] engine::TickNumber last_tick_by(WallTime time) const;
@@ -109,11 +119,13 @@ class Recording {
   [[nodiscard]] engine::TickNumber first_tick() const;  // Of the oldest cut here, or 0.
   [[nodiscard]] Floors floors() const;                  // Does not wait for the disk.
   void delete_below(Floors floors);                     // The spans that lie wholly below them.
+  void lower_floors(Floors floors);                     // To at most these.
   [[nodiscard]] Footprint footprint_from(engine::TickNumber span_start) const;
 
   // What audits have found of the ticks up to `last`, in upkeep's own encoding.
   void save_audit_log(const Bytes& log, engine::TickNumber last);
-  // Empty if the folder has since lost files of those ticks, as a careless copy may have.
+  // Empty if the folder has since lost files of those ticks, as a careless copy may have. It lists
+  // every file.
   [[nodiscard]] Bytes audit_log() const;
 
  private:

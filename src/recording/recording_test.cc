@@ -354,8 +354,7 @@ TEST(Recording, RecordOfALaterFormatVersionIsAnErrorAndNotDamage) {
   Folder folder;
   folder.disk.create(Path("data") / kCutsFolder / FileName{0, 1, 1}.text())
       ->append(wrap(kCutFormat.at(kCutFormat.version + 1), {}));
-  folder.restart();
-  EXPECT_THROW(static_cast<void>(folder->head()), Error);
+  EXPECT_THROW(folder.restart(), Error);
 }
 
 }  // namespace

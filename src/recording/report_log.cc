@@ -5,8 +5,8 @@
 
 namespace wam::recording {
 
-ReportLog::ReportLog(FileSystem& files, const Path& data_folder)
-    : files_(files, data_folder / kReportsFolder), index_(files_, kReportsFormat) {}
+ReportLog::ReportLog(FileSystem& files, const Path& data_folder, const OnReadError& on_error)
+    : files_(files, data_folder / kReportsFolder, on_error), index_(files_, kReportsFormat) {}
 
 void ReportLog::append(std::span<const engine::Publication> publications, Sync when) {
   std::map<Span, Bytes> by_span;

@@ -17,7 +17,7 @@ constexpr TickNumber kMostUnstoredTicks = 20s / engine::kTickLength;
 
 class ReportLog {
  public:
-  ReportLog(FileSystem& files, const Path& data_folder);
+  ReportLog(FileSystem& files, const Path& data_folder, const OnReadError& on_error = {});
 
   void append(std::span<const engine::Publication> publications, Sync when);
 

@@ -13,7 +13,8 @@ constexpr std::size_t kOpenWriters = 4;
 
 }  // namespace
 
-SpanFiles::SpanFiles(FileSystem& files, Path folder) : files_(files), folder_(std::move(folder)) {
+SpanFiles::SpanFiles(FileSystem& files, Path folder, OnReadError on_read_error)
+    : files_(files), folder_(std::move(folder)), on_read_error_(std::move(on_read_error)) {
   for (const FolderEntry& entry : files_.list(folder_)) {
     const auto name = FileName::parse(entry.name);
     if (name && name->tick % kSpanTicks == 0) {
@@ -26,21 +27,34 @@ SpanFiles::SpanFiles(FileSystem& files, Path folder) : files_(files), folder_(st
 void SpanFiles::append(Span span, std::uint32_t epoch, ByteView records, Sync when) {
   const std::shared_ptr<Writer> writer = writer_for(span, epoch);
   const std::scoped_lock writing(writer->mutex);
-  if (!writer->appender) {
-    {
-      const std::scoped_lock held(mutex_);
-      writer->name.serial = next_serial_++;
-    }
-    writer->appender.emplace(files_, path(writer->name));
-  }
+  write(*writer, records, when);
+}
+
+void SpanFiles::write(Writer& writer, ByteView records, Sync when) {
   try {
-    writer->appender->append(records, when);
+    Bytes again;
+    if (!writer.appender) {
+      std::unique_lock held(mutex_);
+      writer.name.serial = next_serial_++;
+      held.unlock();
+      writer.appender.emplace(files_, path(writer.name));
+      if (!writer.unsynced.empty()) {
+        again = writer.unsynced;
+        again.insert(again.end(), records.begin(), records.end());
+      }
+    }
+    writer.appender->append(again.empty() ? records : ByteView(again), when);
   } catch (const Error&) {
-    writer->appender.reset();
+    writer.appender.reset();
     throw;
   }
+  if (when == Sync::kLater) {
+    writer.unsynced.insert(writer.unsynced.end(), records.begin(), records.end());
+  } else {
+    writer.unsynced = Bytes();
+  }
   const std::scoped_lock held(mutex_);
-  note(writer->name, writer->appender->size());
+  note(writer.name, writer.appender->size());
 }
 
 void SpanFiles::sync() {
@@ -49,13 +63,8 @@ void SpanFiles::sync() {
   held.unlock();
   for (const auto& writer : writers) {
     const std::scoped_lock writing(writer->mutex);
-    try {
-      if (writer->appender) {
-        writer->appender->sync();
-      }
-    } catch (const Error&) {
-      writer->appender.reset();
-      throw;
+    if (!writer->unsynced.empty()) {
+      write(*writer, {}, Sync::kNow);
     }
   }
 }
@@ -93,6 +102,43 @@ void SpanFiles::remove_before(Span span) {
   const std::scoped_lock held(mutex_);
   std::erase_if(writers_, [&](const auto& writer) { return span_of(writer->name.tick) < span; });
   std::erase_if(epochs_, [&](const auto& epoch) { return epoch.second.last < span; });
+}
+
+void SpanFiles::notice_losses() {
+  std::unique_lock held(mutex_);
+  const auto known = sizes_;  // Files only grow, so a later listing must show at least this.
+  const auto writers = writers_;
+  held.unlock();
+  std::map<std::string, std::uint64_t> listed;
+  for (FolderEntry& entry : files_.list(folder_)) {
+    listed.emplace(std::move(entry.name), entry.size);
+  }
+  for (const auto& [name, size] : known) {
+    const auto found = listed.find(name.text());
+    const std::uint64_t left = found == listed.end() ? 0 : found->second;
+    if (left >= size) {
+      continue;
+    }
+    for (const auto& writer : writers) {
+      const std::scoped_lock writing(writer->mutex);
+      if (writer->name == name) {
+        writer->appender.reset();
+      }
+    }
+    const std::scoped_lock noting(mutex_);
+    note(name, left);
+    if (left == 0) {
+      sizes_.erase(name);
+    }
+  }
+}
+
+void SpanFiles::uncache(Span span) const {
+  for (const auto& [name, size] : in(span)) {
+    if (const auto file = open(name)) {
+      file->uncache(0, size);
+    }
+  }
 }
 
 std::map<FileName, std::uint64_t> SpanFiles::in(Span span) const {
@@ -141,8 +187,12 @@ std::shared_ptr<SpanFiles::Writer> SpanFiles::writer_for(Span span, std::uint32_
     std::rotate(found, found + 1, writers_.end());
     return writers_.back();
   }
-  if (writers_.size() == kOpenWriters) {
-    writers_.erase(writers_.begin());
+  const auto is_idle = [](const std::shared_ptr<Writer>& writer) {
+    const std::unique_lock writing(writer->mutex, std::try_to_lock);
+    return writing && writer.use_count() == 1 && writer->unsynced.empty();
+  };
+  for (auto old = writers_.begin(); old != writers_.end() && writers_.size() >= kOpenWriters;) {
+    old = is_idle(*old) ? writers_.erase(old) : std::next(old);
   }
   writers_.push_back(std::make_shared<Writer>());
   writers_.back()->name = {first_tick_of(span), epoch};

@@ -17,13 +17,18 @@ namespace wam::recording {
 class SpanFiles {
  public:
   // Only lists the folder, which need not exist.
-  SpanFiles(FileSystem& files, Path folder);
+  SpanFiles(FileSystem& files, Path folder, OnReadError on_read_error);
 
   void append(Span span, std::uint32_t epoch, ByteView records, Sync when);
-  void sync();  // What was appended with Sync::kLater.
+  // What was appended with Sync::kLater. That is kept until it is synced, and after a failure it is
+  // written again, so no later sync succeeds without it.
+  void sync();
   // Syncs what a killed process may have left unsynced, before anyone takes it for saved.
   void sync_inherited();
   void remove_before(Span span);
+  // Lists the folder again, and forgets what someone else has deleted or cut off.
+  void notice_losses();
+  void uncache(Span span) const;  // So that the next reads go to the disk.
 
   // Names, oldest first, and the bytes of each that have been appended with success.
   [[nodiscard]] std::map<FileName, std::uint64_t> in(Span span) const;
@@ -39,21 +44,25 @@ class SpanFiles {
 
   [[nodiscard]] Path path(const FileName& name) const { return folder_ / name.text(); }
   [[nodiscard]] std::unique_ptr<ReadableFile> open(const FileName& name) const {
-    return files_.open(path(name));
+    return try_read(on_read_error_, [&] { return files_.open(path(name)); }).value_or(nullptr);
   }
+  [[nodiscard]] const OnReadError& on_read_error() const { return on_read_error_; }
 
  private:
   struct Writer {
     std::mutex mutex;
     FileName name;  // Only the serial number changes, and only under `mutex`.
     std::optional<Appender> appender;
+    Bytes unsynced;
   };
 
   [[nodiscard]] std::shared_ptr<Writer> writer_for(Span span, std::uint32_t epoch);
-  void note(const FileName& name, std::uint64_t size);  // With mutex_ held.
+  void write(Writer& writer, ByteView records, Sync when);  // With its mutex held.
+  void note(const FileName& name, std::uint64_t size);      // With mutex_ held.
 
   FileSystem& files_;
   Path folder_;
+  OnReadError on_read_error_;
   mutable std::mutex mutex_;  // Never held while waiting for the disk.
   std::map<FileName, std::uint64_t> sizes_;
   std::map<std::uint32_t, Reach> epochs_;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "recording/span_files.h"
@@ -18,9 +19,10 @@ namespace wam::recording {
 struct StoredBody {
   std::shared_ptr<const ReadableFile> file;
   FileName name;
+  const OnReadError* on_error = nullptr;
   Extent extent;
 
-  [[nodiscard]] std::optional<Bytes> read() const { return read_body(*file, extent); }
+  [[nodiscard]] std::optional<Bytes> read() const { return read_body(*file, extent, *on_error); }
 };
 
 template <class Key>
@@ -36,7 +38,7 @@ class SpanIndex {
       const std::shared_ptr<Indexed> indexed = remembered(name);
       const std::scoped_lock held(indexed->mutex);
       catch_up(*indexed, size);
-      StoredBody body{indexed->file, name};
+      StoredBody body{indexed->file, name, &files_.on_read_error()};
       for (const Record<Key>& record : indexed->records) {
         body.extent = record.body;
         visit(record.key, body);
@@ -103,11 +105,17 @@ class SpanIndex {
       indexed.file = files_.open(indexed.name);
     }
     if (indexed.file && indexed.read_to < size) {
-      LabelReader labels(*indexed.file, files_.path(indexed.name), format_, indexed.read_to, size);
+      // What a failed read hid is sought again each time.
+      const std::uint64_t from = std::exchange(indexed.read_to, 0);
+      if (from == 0) {
+        indexed.records.clear();
+      }
+      LabelReader labels(*indexed.file, files_.path(indexed.name), format_, from, size,
+                         files_.on_read_error());
       while (auto record = labels.next<Key>()) {
         indexed.records.push_back(std::move(*record));
       }
-      indexed.read_to = size;
+      indexed.read_to = labels.failed() ? 0 : size;
     }
   }
 
@@ -116,7 +124,7 @@ class SpanIndex {
     const auto names = files_.in(span);
     for (const auto& [name, size] : std::views::reverse(names)) {
       if (const auto file = files_.open(name)) {
-        LabelReader labels(*file, files_.path(name), format_, 0, size);
+        LabelReader labels(*file, files_.path(name), format_, 0, size, files_.on_read_error());
         if (auto record = labels.next<Key>()) {
           return std::move(record->key);
         }

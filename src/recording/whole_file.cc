@@ -32,16 +32,15 @@ void replace_file(const Path& path, std::string_view text, Readers readers) {
   replace_file(real_file_system(), whole, Bytes(text.begin(), text.end()), readers);
 }
 
-std::optional<Payload> read_file(FileSystem& files, const Path& path, Format format) {
-  const auto file = files.open(path);
-  if (!file) {
+std::optional<Payload> read_file(FileSystem& files, const Path& path, Format format,
+                                 const OnReadError& on_error) {
+  const auto read_all = [&] {
+    const auto file = files.open(path);
+    return file ? file->read(0, file->size()) : Bytes{};
+  };
+  const Bytes bytes = try_read(on_error, read_all).value_or(Bytes{});
+  if (bytes.empty()) {
     return std::nullopt;
-  }
-  Bytes bytes;
-  try {
-    bytes = file->read(0, file->size());
-  } catch (const Error&) {
-    return std::nullopt;  // An unreadable sector is damage like any other.
   }
   const auto unwrapped = unwrap(format, bytes);
   if (const auto* payload = std::get_if<ByteView>(&unwrapped)) {

@@ -6,6 +6,7 @@
 
 #include "base/envelope.h"
 #include "recording/file_system.h"
+#include "recording/read_error.h"
 
 namespace wam::recording {
 
@@ -25,11 +26,13 @@ struct Payload {
 };
 
 // Empty if the file is absent or damaged. Throws Error if it is of a later version of the format.
-[[nodiscard]] std::optional<Payload> read_file(FileSystem& files, const Path& path, Format format);
+[[nodiscard]] std::optional<Payload> read_file(FileSystem& files, const Path& path, Format format,
+                                               const OnReadError& on_error = {});
 
 template <class T>
-[[nodiscard]] std::optional<T> read_value(FileSystem& files, const Path& path, Format format) {
-  const auto payload = read_file(files, path, format);
+[[nodiscard]] std::optional<T> read_value(FileSystem& files, const Path& path, Format format,
+                                          const OnReadError& on_error = {}) {
+  const auto payload = read_file(files, path, format, on_error);
   return payload ? serial::decode<T>(payload->bytes, payload->edition) : std::nullopt;
 }
 

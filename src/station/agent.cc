@@ -43,7 +43,8 @@ LinkOptions link_options(const net::ClusterFile& cluster, const AgentOptions& op
   recording::FileSystem& disk = recording::real_file_system();
   const std::filesystem::path path = own_folder(options) / "nodes";
   const Digest given = serial::lasting_digest(cluster.settings);
-  const auto kept = recording::read_value<NodesFile>(disk, path, kNodesFileFormat);
+  const auto kept = recording::read_value<NodesFile>(
+      disk, path, kNodesFileFormat, [](const Error& error) { spdlog::warn("{}", error.what()); });
   const auto keep = [&disk, path, given](const cluster::NodeList& nodes) {
     try {
       recording::replace_file(disk, path, kNodesFileFormat,

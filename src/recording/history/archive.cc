@@ -41,10 +41,8 @@ class Archive {
     cuts_.files().sync_inherited();
   }
 
-  [[nodiscard]] std::optional<Cut> first_cut() const {
-    const std::vector<Cut> first = cuts_.read(label_.first, label_.first);
-    return first.empty() ? std::nullopt : std::optional(first.front());
-  }
+  [[nodiscard]] bool is_new() const { return !cuts_.head(); }
+  [[nodiscard]] TickNumber first_tick() const { return label_.first; }
 
   // The last tick that it shares with the history. Its own last cut may never have been settled.
   [[nodiscard]] TickNumber last_tick() const {
@@ -74,8 +72,7 @@ class Archive {
   TickNumber begin_with(TickRange range, bool open_start, const Progress& on_progress) {
     const StartingPoint start = starting_point(history_, range, open_start);
     range.first = start.checkpoint ? start.checkpoint->tick.number : start.first;
-    const bool is_new = !first_cut();
-    if (is_new) {
+    if (is_new()) {
       label_ = {range.first};
       save_label();
     }
@@ -241,7 +238,7 @@ WallTime start_time(History& history) {
 
 TickRange widen(Archive& out, History& history, const TimeRange& times, TickRange range,
                 const Progress& on_progress) {
-  const TickRange held{out.first_cut()->tick.number, out.last_tick()};
+  const TickRange held{out.first_tick(), out.last_tick()};
   TickRange added{held.last + 1, range.last};
   // Its first tick is only the checkpoint's, unless history began there.
   const bool earlier = times.from ? range.first <= held.first : range.last < held.first;
@@ -277,8 +274,8 @@ TickRange archive(History& history, const TimeRange& times, FileSystem& files, c
     throw Error("these folders hold nothing of that time range");
   }
   const TickRange added =
-      out.first_cut() ? widen(out, history, times, range, on_progress)
-                      : TickRange{out.begin_with(range, !times.from, on_progress), range.last};
+      !out.is_new() ? widen(out, history, times, range, on_progress)
+                    : TickRange{out.begin_with(range, !times.from, on_progress), range.last};
   out.tell_of_reports();
   return added;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/contains.h"
 #include "base/error.h"
@@ -79,14 +80,21 @@ History::History(FileSystem& files, std::span<const Path> folders, Notify notify
   for (const Path& path : folders) {
     Folder& folder = folders_.emplace_back();
     folder.path = (path / "").parent_path();
-    folder.reports.emplace(files, folder.path);
-    folder.checkpoints.emplace(files, folder.path);
+    folder.on_read_error = [this, &folder](const Error& error) { do_without(folder, error); };
+    // A node that is started on an archive writes its floors.
+    const std::vector<FolderEntry> entries = files.list(folder.path);
+    const auto has = [&](std::string_view name) {
+      return std::ranges::count(entries, name, &FolderEntry::name) != 0;
+    };
+    folder.is_archive = has(kArchiveFile) && !has(kFloorsFile);
+    folder.reports.emplace(files, folder.path, folder.on_read_error);
+    folder.checkpoints.emplace(files, folder.path, folder.on_read_error);
   }
   for (Folder& folder : folders_) {
-    folder.cuts.emplace(files, folder.path);
+    folder.cuts.emplace(files, folder.path, folder.on_read_error);
   }
   for (Folder& folder : folders_) {
-    folder.blocks.emplace(files, folder.path);
+    folder.blocks.emplace(files, folder.path, folder.on_read_error);
   }
   read_labels();
   find_ends();
@@ -94,11 +102,25 @@ History::History(FileSystem& files, std::span<const Path> folders, Notify notify
   require_one_history();
 }
 
+// Any one node's folder may be absent, so it may as well be unreadable. Only an archive itself can
+// say how far it goes.
+void History::do_without(const Folder& folder, const Error& error) {
+  const bool has_twin = std::ranges::any_of(folders_, [&](Folder& other) {
+    return other.path != folder.path && !other.is_archive && other.cuts->files().bytes() != 0;
+  });
+  if (folder.is_archive || !has_twin || (failing_ != nullptr && failing_ != &folder)) {
+    throw Error(error);
+  }
+  if (std::exchange(failing_, &folder) == nullptr) {
+    notify_(fmt::format("{}; the other folders stand in for this one", error.what()));
+  }
+}
+
 void History::read_labels() {
   const Folder* named = nullptr;
   for (Folder& folder : folders_) {
-    if (auto settings =
-            read_value<Settings>(files_, folder.path / kSettingsFile, kSettingsFormat)) {
+    if (auto settings = read_value<Settings>(files_, folder.path / kSettingsFile, kSettingsFormat,
+                                             folder.on_read_error)) {
       if (named != nullptr && settings->cluster != settings_.cluster) {
         throw Error("{} and {} belong to different clusters", named->path.string(),
                     folder.path.string());
@@ -108,13 +130,14 @@ void History::read_labels() {
       }
       named = &folder;
     }
-    const auto floors = read_value<Floors>(files_, folder.path / kFloorsFile, kFloorsFormat);
+    const auto floors =
+        read_value<Floors>(files_, folder.path / kFloorsFile, kFloorsFormat, folder.on_read_error);
     folder.floors = folder.floors.at_least(floors.value_or(Floors{}));
-    if (auto label = read_value<ArchiveLabel>(files_, folder.path / kArchiveFile, kArchiveFormat)) {
+    if (auto label = read_value<ArchiveLabel>(files_, folder.path / kArchiveFile, kArchiveFormat,
+                                              folder.on_read_error)) {
       // Its first tick is a checkpoint's, whose reports it could not compute.
       const bool reported = !folder.reports->sound_ticks(label->first, label->first).empty();
       folder.floors = folder.floors.at_least({label->first, label->first + (reported ? 0 : 1)});
-      folder.is_archive = !floors;  // Or a node has since been started on it.
       archived_skips_.insert(archived_skips_.end(), label->skips.begin(), label->skips.end());
     }
   }
@@ -334,7 +357,7 @@ void History::find_block(BlockId id, const Cut& cut, const Accept& accept) {
       return;
     }
     for (Folder& folder : folders_) {
-      folder.blocks.emplace(files_, folder.path);
+      folder.blocks.emplace(files_, folder.path, folder.on_read_error);
     }
   }
   fail_missing(fmt::format("block {:016x}/{} of tick {} ({})", id.source, id.number,

@@ -1,6 +1,7 @@
 // The cluster's history, pieced together from data folders or archives, which it only reads. A
 // folder may be absent, empty, old or damaged, and its node may be running. Whatever is in none of
-// them is an Error that names it. Not thread-safe.
+// them is an Error that names it. So is a read that fails, except in one node's folder among
+// several. Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -60,6 +61,8 @@ class History {
  public:
   // Throws Error if the folders hold no cut, or belong to different clusters or histories.
   History(FileSystem& files, std::span<const Path> folders, Notify notify);
+  History(const History&) = delete;
+  History& operator=(const History&) = delete;
 
   [[nodiscard]] const Cut& head() const { return head_; }
   [[nodiscard]] const Settings& newest_settings() const { return settings_; }
@@ -109,6 +112,7 @@ class History {
 
   struct Folder {
     Path path;
+    OnReadError on_read_error;
     std::optional<ReportLog> reports;
     std::optional<CheckpointStore> checkpoints;
     std::optional<CutStore> cuts;
@@ -127,6 +131,7 @@ class History {
     std::optional<Cut> start;  // The earliest that is here.
   };
 
+  void do_without(const Folder& folder, const Error& error);
   void read_labels();
   void find_ends();
   void require_one_history();
@@ -140,6 +145,7 @@ class History {
   FileSystem& files_;
   Notify notify_;
   std::deque<Folder> folders_;
+  const Folder* failing_ = nullptr;  // The one in which reads have failed.
   Cut head_;
   Settings settings_;
   Floors floors_{1, 1};
