@@ -66,15 +66,23 @@ bool is_drained(const Mesh& mesh, NodeId leaver) {
 
 }  // namespace
 
+// Every node takes a description in within one tick, and each epoch's first cut carries it.
 std::optional<std::string> objection_to_size(const Settings& settings) {
-  // One request to etcd may hold two cuts with settings, and is limited to 8 MiB.
-  constexpr std::size_t kMostBytes = 4'000'000;
-  const std::size_t bytes = serial::encode(settings).size();
-  if (bytes <= kMostBytes) {
-    return std::nullopt;
+  constexpr std::size_t kMostBytes = 1'000'000;
+  const Network& network = settings.network;
+  if (const std::size_t bytes = serial::encode(network).size(); bytes > kMostBytes) {
+    return fmt::format("the network description takes {} bytes, and the limit is {}", bytes,
+                       kMostBytes);
   }
-  return fmt::format("the network description takes {} bytes, and the limit is {}", bytes,
-                     kMostBytes);
+  for (const auto& [what, count, most] : {std::tuple("stations", network.stations.size(), 10'000U),
+                                          {"beacons", network.beacons.size(), 2'500U},
+                                          {"airports", network.airports.size(), 5'000U}}) {
+    if (count > most) {
+      return fmt::format("the network description has {} {}, and the limit is {}", count, what,
+                         most);
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> objection_to(const Settings& wanted, const Settings& current) {
@@ -87,8 +95,14 @@ std::optional<std::string> objection_to(const Settings& wanted, const Settings& 
   if (wanted.lineage != current.lineage) {
     return "the cluster keeps the record of its history itself";
   }
-  if (auto objection = objection_to_size(wanted)) {
+  // One that is in force already must not stand in the way of a revocation.
+  if (auto objection =
+          wanted.network != current.network ? objection_to_size(wanted) : std::nullopt) {
     return objection;
+  }
+  // One request to etcd may hold two cuts with settings, and is limited to 8 MiB.
+  if (serial::encode(wanted).size() > 4'150'000) {
+    return "the settings would be too large for a cut";
   }
   const auto keeps_all = [](const auto& after, const auto& before) {
     return std::ranges::all_of(before, [&](const auto& one) { return contains(after, one); });

@@ -54,5 +54,23 @@ TEST(Membership, SettingsThatEtcdCouldNotCarryAreRefused) {
   EXPECT_THAT(objection_to(wanted, three_nodes()), Optional(HasSubstr("the limit is")));
 }
 
+TEST(Membership, ADescriptionThatWouldHoldUpReportsIsRefused) {
+  Settings wanted = three_nodes();
+  wanted.network.revision += 1;
+  wanted.network.stations.resize(10'000);
+  EXPECT_EQ(objection_to(wanted, three_nodes()), std::nullopt);
+  wanted.network.stations.resize(10'001);
+  EXPECT_THAT(objection_to(wanted, three_nodes()), Optional(HasSubstr("10001 stations")));
+}
+
+TEST(Membership, AFullDescriptionBlocksNoRevocation) {
+  Settings current = three_nodes();
+  current.network.airports.resize(17'000, {.name = std::string(200, 'a')});
+  Settings wanted = current;
+  wanted.revoked.assign(500, std::string(40, '2'));
+  ASSERT_GT(serial::encode(wanted).size(), 4'000'000U);
+  EXPECT_EQ(objection_to(wanted, current), std::nullopt);
+}
+
 }  // namespace
 }  // namespace wam::cluster

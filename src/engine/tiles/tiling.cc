@@ -6,6 +6,7 @@
 #include "base/contains.h"
 #include "base/serial.h"
 #include "geo/maths.h"
+#include "geo/nearest.h"
 
 namespace wam::engine {
 namespace {
@@ -22,18 +23,11 @@ constexpr double kFarthestReachM = 300'000;
 // Stations that stand together, as at an airport, are no reason for a shorter reach.
 constexpr double kShortestReachM = 60'000;
 
-double reach_m(const Ecef& station, std::span<const Ecef> all) {
-  std::vector<double> distances_m2;
-  for (const Ecef& other : all) {
-    if (const double m2 = (other - station).squaredNorm(); m2 < maths::square(kFarthestReachM)) {
-      distances_m2.push_back(m2);
-    }
-  }
-  if (distances_m2.size() <= kNeighbourRank) {
-    return kFarthestReachM;
-  }
-  std::ranges::nth_element(distances_m2, distances_m2.begin() + kNeighbourRank);
-  return std::max(std::sqrt(distances_m2[kNeighbourRank]), kShortestReachM);
+double reach_m(const Ecef& station, std::span<const std::uint32_t> nearest,
+               std::span<const Ecef> all) {
+  return nearest.size() <= kNeighbourRank
+             ? kFarthestReachM
+             : std::clamp((all[nearest.back()] - station).norm(), kShortestReachM, kFarthestReachM);
 }
 
 // Of the cube, 131 km wide, that holds `position`.
@@ -69,8 +63,10 @@ Tiling::Tiling(const Network& network) {
   for (const Ecef& station : stations) {
     hint_around(station);
   }
+  const auto nearest = nearest_places(stations, kNeighbourRank + 1);
   for (StationIndex index = 0; index < stations.size(); ++index) {
-    tiles_by_station_.push_back(tiles_near(stations[index], reach_m(stations[index], stations)));
+    tiles_by_station_.push_back(
+        tiles_near(stations[index], reach_m(stations[index], nearest[index], stations)));
     for (const TileId tile : tiles_by_station_.back()) {
       stations_by_tile_[tile].push_back(index);
     }
@@ -94,18 +90,15 @@ void Tiling::offer_centre(const Geodetic& place, double spacing_m, Digest key) {
 }
 
 void Tiling::list_neighbours() {
-  constexpr std::ptrdiff_t kMost = 40;
-  std::vector<Neighbour> all;
-  for (Centre& centre : centres_) {
-    all.clear();
-    for (const Centre& other : centres_) {
-      all.push_back({static_cast<std::uint32_t>(all.size()),
-                     static_cast<float>((other.direction - centre.direction).norm())});
+  constexpr std::size_t kMost = 40;
+  std::vector<Ecef> directions(centres_.size());
+  std::ranges::transform(centres_, directions.begin(), &Centre::direction);
+  const auto nearest = nearest_places(directions, kMost);
+  for (std::size_t own = 0; own < centres_.size(); ++own) {
+    for (const std::uint32_t other : std::span(nearest[own]).subspan(1)) {
+      centres_[own].neighbours.push_back(
+          {other, static_cast<float>((directions[other] - directions[own]).norm())});
     }
-    const auto end = all.begin() + std::min(kMost, std::ssize(all));
-    std::ranges::partial_sort(all, end, {},
-                              [](Neighbour one) { return std::pair(one.apart, one.centre); });
-    centre.neighbours.assign(all.begin() + 1, end);
   }
 }
 

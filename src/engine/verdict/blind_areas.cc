@@ -11,6 +11,7 @@
 #include "base/contains.h"
 #include "engine/calibration/sites.h"
 #include "engine/solving/solver.h"
+#include "geo/nearest.h"
 
 namespace wam::engine {
 
@@ -21,16 +22,14 @@ Neighbourhoods::Neighbourhoods(const Network& network) : revision_(network.revis
       posts_.push_back({site.id, i, site.place, site.position_ecef_m});
     }
   }
-  std::vector<std::pair<double, std::size_t>> by_distance(posts_.size());
-  for (Post& post : posts_) {
-    for (std::size_t i = 0; i < posts_.size(); ++i) {
-      by_distance[i] = {(posts_[i].position - post.position).squaredNorm(), i};
-    }
-    // Enough for sites with main and standby receivers on two antennas.
-    const auto sorted = std::span(by_distance).first(std::min(posts_.size(), 4 * kHearing));
-    std::ranges::partial_sort(by_distance, by_distance.begin() + std::ssize(sorted));
+  std::vector<Ecef> positions(posts_.size());
+  std::ranges::transform(posts_, positions.begin(), &Post::position);
+  // Enough for sites with main and standby receivers on two antennas.
+  const auto nearest = nearest_places(positions, 4 * kHearing);
+  for (std::size_t own = 0; own < posts_.size(); ++own) {
+    Post& post = posts_[own];
     std::vector<std::size_t> near_sites;
-    for (const auto& [distance, other] : sorted) {
+    for (const std::size_t other : nearest[own]) {
       if (near_sites.size() < kHearing && !contains(near_sites, posts_[other].site)) {
         near_sites.push_back(posts_[other].site);
       }

@@ -25,6 +25,8 @@ namespace {
 constexpr Duration kRetryGap = 25ms;
 constexpr Duration kRequestLimit = 500ms;  // Longer than an election.
 constexpr Duration kSwapLimit = 1s;
+// A large cut that was sent again would only queue behind itself.
+constexpr Duration kSwapLimitPerByte = 3us;
 // etcd takes one learner at a time. A sound one is promoted in under a second.
 constexpr Duration kLearnerPatience = 5s;
 constexpr Duration kWatchGap = 1s;
@@ -138,8 +140,10 @@ Task<std::optional<Bytes>> Member::exchange(Bytes expected, Bytes desired) {
   const std::size_t turn = peer_turn_;
   Client& client = own_answers_ ? own_ : peer();
   ++peer_turn_;
+  const Duration limit =
+      kSwapLimit + kSwapLimitPerByte * (std::ssize(expected) + std::ssize(desired));
   const auto answer =
-      co_await client.call("/v3/kv/txn", swap_request(token_, expected, desired), kSwapLimit);
+      co_await client.call("/v3/kv/txn", swap_request(token_, expected, desired), limit);
   if (!answer || text_at(*answer, "/header/cluster_id") != cluster_id_) {
     co_return std::nullopt;
   }

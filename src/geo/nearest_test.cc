@@ -1,0 +1,32 @@
+#include "geo/nearest.h"
+
+#include <gtest/gtest.h>
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+namespace wam {
+namespace {
+
+TEST(NearestPlaces, AreThoseThatALookAtAllWouldFind) {
+  std::mt19937 random(1);
+  std::vector<Ecef> places;
+  for (int i = 0; i < 300; ++i) {  // On a coarse grid, so that many are equally far.
+    places.emplace_back(random() % 9, random() % 30, random() % 3);
+  }
+  for (const std::size_t count : {1, 13, 400}) {
+    const auto found = nearest_places(places, count);
+    for (std::size_t own = 0; own < places.size(); ++own) {
+      std::vector<std::uint32_t> all(places.size());
+      std::iota(all.begin(), all.end(), 0);
+      std::ranges::stable_sort(all, {}, [&](std::uint32_t other) {
+        return (places[other] - places[own]).squaredNorm();
+      });
+      all.resize(std::min(count, all.size()));
+      ASSERT_EQ(found[own], all);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace wam
