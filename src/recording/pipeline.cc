@@ -39,7 +39,7 @@ void on_free_threads(std::size_t count, const std::function<void(std::size_t)>& 
 
 // The publisher must then have finished the tick before.
 bool renews_publisher(const TickOrder& order) {
-  return order.ledger || contains(order.skipped, kPublisherStage);
+  return order.ledger || order.least_seq > 0 || contains(order.skipped, kPublisherStage);
 }
 
 template <class Unit>
@@ -332,6 +332,7 @@ void Pipeline::renew_publisher(const TickOrder& order) {
   if (contains(order.skipped, kPublisherStage)) {
     publisher_.reset();
   }
+  publisher_.raise_seq_to(order.least_seq);
 }
 
 void Pipeline::run(const Source& source, const Sink& sink, int threads) {

@@ -32,6 +32,7 @@ struct TickOrder {
   std::size_t receptions = 0;  // About how many. It only sizes the work.
   // Consecutive ticks of one strand are dealt one at a time, in order, so they may share a decoder.
   std::optional<std::size_t> strand;
+  std::uint64_t least_seq = 0;  // See seq_leap.h.
 };
 
 // Valid only during the call that it is passed to.

@@ -71,7 +71,7 @@ class Restore : public Workbench {
   }
 
   // `copy` is what it was restored from, and `node` the one data folder that is then read.
-  void expect_carried_on(const std::string& copy, const std::string& node) {
+  void expect_carried_on(const std::string& copy, const std::string& node, bool leaps = true) {
     ASSERT_TRUE(becomes_healthy());
     EXPECT_THAT(operate("status").text,
                 AllOf(HasSubstr("warning: history was restored"), HasSubstr("network revision 2"),
@@ -84,7 +84,14 @@ class Restore : public Workbench {
     ASSERT_FALSE(before.empty());
     ASSERT_GT(all.size(), before.size());
     EXPECT_EQ(all.front(), before.front());
-    EXPECT_EQ(all.back() - all.front() + 1, std::ssize(all));
+    // Once, past any number that the lost history can have given out.
+    const auto gap = std::ranges::adjacent_find(all, [](auto a, auto b) { return b != a + 1; });
+    ASSERT_EQ(gap != all.end(), leaps);
+    if (leaps) {
+      EXPECT_GE(*gap, before.back());
+      EXPECT_GT(gap[1], *gap + 1'000'000'000);
+      EXPECT_EQ(all.back() - gap[1] + 1, all.end() - gap - 1);
+    }
   }
 
   // It starts at a checkpoint after the first tick, and has reports after that.
@@ -139,7 +146,7 @@ TEST_F(Restore, AnArchivePutBackByHandMakesAWholeClusterAndStatusNamesTheBreak) 
   fs::remove_all(path("d/n2"));
   fs::remove_all(path("d/n3"));
   up();
-  expect_carried_on("archive", "d/n3");
+  expect_carried_on("archive", "d/n3", false);
 }
 
 TEST_F(Restore, AStopIsNoBreakAndEmptyDisksAre) {

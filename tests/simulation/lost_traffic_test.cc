@@ -52,6 +52,8 @@ TEST(LostTraffic, IsGivenUpOnlyOnceEveryNodeHasLookedAndReplayAgrees) {
   ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > 1000; }, 60s))
       << world.timeline.story();
 
+  EXPECT_GT(world.witness.next_seq(), 1'000'000'000U) << "the lost ticks may have been published";
+
   world.machines.at(1)->kill();
   recording::History history(world.machines.at(1)->disk, std::vector<recording::Path>{kDataFolder},
                              [](const std::string&) {});

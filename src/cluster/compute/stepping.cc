@@ -39,8 +39,7 @@ void Computation::advance() {
     const TickNumber tick = publishing_->next_tick();
     if (const SharedBasis basis = calibration_->at(tick);
         basis && publishing_->is_idle() && !reports_.is_full()) {
-      publishing_->poll(log_, basis, inbox_,
-                        contains(skipped_in(tick), recording::kPublisherStage));
+      publishing_->poll(log_, basis, inbox_, skipped_in(tick));
     }
     publishing_->hand_over(log_);
     if (std::exchange(mine().published, tick - 1) != tick - 1 &&

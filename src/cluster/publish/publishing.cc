@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "cluster/compute/sections.h"
 #include "cluster/ticks/upgrade.h"
 #include "engine/publishing/publisher.h"
+#include "recording/seq_leap.h"
 
 namespace wam::cluster {
 namespace {
@@ -45,6 +47,7 @@ struct Publishing::Step {
   SharedBasis basis;
   std::vector<Ballots::Taken> results;
   bool skips = false;
+  std::uint64_t least_seq = 0;
   SharedCut with_ledger;  // Set in the tick at which an upgrade switches to this engine.
   SharedPublished published;
   Bytes saved;
@@ -55,6 +58,7 @@ struct Publishing::Step {
     if (with_ledger) {
       ensure(publisher.take_over(*with_ledger->upgrade->ledger), "a ledger is readable");
     }
+    publisher.raise_seq_to(least_seq);
     std::vector<engine::LaneOutput> lanes;
     std::vector<engine::TileOutput> tiles;
     if (skips) {
@@ -86,7 +90,8 @@ Publishing::Publishing(Mesh& mesh, Jobs& jobs, Checkpoints& checkpoints, Planner
   stage_->start = start.saved;
 }
 
-void Publishing::poll(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox, bool skips) {
+void Publishing::poll(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox,
+                      std::span<const StageId> skipped) {
   const bool switches = basis->cut->switches_engine();
   const SharedCut with_ledger = switches ? find_ledger(log, next_tick_) : nullptr;
   if ((switches && !with_ledger) || (basis->calibrator && !*basis->calibrator)) {
@@ -99,8 +104,9 @@ void Publishing::poll(const CutLog& log, const SharedBasis& basis, ResultInbox& 
     return;
   }
   busy_ = true;
-  const auto step =
-      std::make_shared<Step>(Step{stage_, basis, std::move(count.taken), skips, with_ledger});
+  const auto step = std::make_shared<Step>(
+      Step{stage_, basis, std::move(count.taken), contains(skipped, recording::kPublisherStage),
+           recording::least_seq(*basis->cut, skipped), with_ledger});
   jobs_.compute(
       weak_from_this(), [step] { step->run(); },
       [this, step](bool succeeded) {

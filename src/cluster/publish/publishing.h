@@ -35,7 +35,8 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   void on_states(NodeId node, const States& states) { builder_.on_states(node, states); }
   void review() { builder_.poll(); }
   // While it is idle. `basis` is of next_tick().
-  void poll(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox, bool skips);
+  void poll(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox,
+            std::span<const StageId> skipped);
   // Sends the ledger to the voters, if an upgrade switches away from this engine at the next tick.
   void hand_over(const CutLog& log);
 

@@ -17,7 +17,7 @@ std::optional<WallTime> time_of_first_with(std::uint64_t seq, TickNumber from, T
   for (; from <= to; from += kTicksPerRead) {
     for (const auto& publication : recording.publications_between(from, from + kTicksPerRead - 1)) {
       if (publication.first_seq >= seq) {
-        return publication.tick.time;
+        return publication.tick.number > 1 ? publication.tick.time : WallTime{};
       }
     }
   }

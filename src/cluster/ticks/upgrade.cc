@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "engine/publishing/ledger.h"
+#include "recording/seq_leap.h"
 
 namespace wam::cluster {
 namespace {
@@ -91,13 +92,11 @@ bool none_sent_after(TickNumber seen, TickNumber switch_at, const Mesh& mesh, co
 
 // Past whatever the ticks after `seen` may have used.
 engine::Ledger leapt(engine::Ledger ledger, TickNumber seen, const engine::Tick& tick) {
-  // No tick yields this many reports.
-  constexpr std::uint64_t kSeqPerTick = 100'000;
   // Mode A/C ids: a whole sky at once, and then 40 a second.
   constexpr std::uint32_t kIdsAtOnce = 4096;
   ledger.next_mode_ac_id() +=
       kIdsAtOnce + static_cast<std::uint32_t>(tick.number - std::min(tick.number, seen));
-  ledger.leap(tick.number * kSeqPerTick, tick.time);
+  ledger.leap(recording::seq_at_break(tick.time), tick.time);
   return ledger;
 }
 

@@ -103,13 +103,17 @@ void Ledger::sweep(WallTime now, std::vector<TrackEnd>& ended) {
   }
 }
 
-void Ledger::leap(std::uint64_t first_seq, WallTime now) {
-  // In the half second for which reports wait to be stored, `peak` starts about three tracks.
-  constexpr int kNumbersPassedOver = 64;
-  next_seq_ = first_seq;
+void Ledger::rest_numbers_afresh(WallTime now) {
   for (RestingNumber& resting : resting_numbers_) {
     resting.since = now;
   }
+}
+
+void Ledger::leap(std::uint64_t first_seq, WallTime now) {
+  // In the half second for which reports wait to be stored, `peak` starts about three tracks.
+  constexpr int kNumbersPassedOver = 64;
+  raise_seq_to(first_seq);
+  rest_numbers_afresh(now);
   for (int i = 0; i < kNumbersPassedOver; ++i) {
     resting_numbers_.push_back({take_number(), now});
   }

@@ -3,6 +3,7 @@
 // upgrade of the engine, so its encoding is a stable format (docs/publishing.md).
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -58,9 +59,14 @@ class Ledger {
   // Ends silent tracks, and forgets what can no longer matter. Call it about once a second.
   void sweep(WallTime now, std::vector<TrackEnd>& ended);
 
-  // Goes on at `first_seq`, after reports that this has not seen. They may have taken track
-  // numbers, so those that were next in line rest.
+  // Goes on at `first_seq` or later, after reports that this has not seen. They may have taken
+  // track numbers, so those that were next in line rest.
   void leap(std::uint64_t first_seq, WallTime now);
+
+  void raise_seq_to(std::uint64_t least) { next_seq_ = std::max(next_seq_, least); }
+
+  // For when tick time has jumped, so that it does not tell how long they have rested.
+  void rest_numbers_afresh(WallTime now);
 
   [[nodiscard]] std::uint32_t& next_mode_ac_id() { return next_mode_ac_id_; }
   [[nodiscard]] std::uint64_t next_seq() const { return next_seq_; }

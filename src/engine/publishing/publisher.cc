@@ -119,11 +119,13 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
     state.end_mode_ac(static_cast<TileId>(tile), tiles[tile], publication);
   }
   if (const std::int64_t second = Duration{context.tick().time.ns} / 1s; second != state.second) {
-    state.second = second;
+    if (second > std::exchange(state.second, second) + 2) {
+      state.ledger.rest_numbers_afresh(context.tick().time);
+    }
     state.sweep(publication);
     publication.condition = context.condition();
   }
-  state.judge.step(context, publication);
+  state.judge.step(context, lanes, publication);
   return publication;
 }
 
@@ -142,6 +144,8 @@ bool Publisher::take_over(ByteView saved) {
   }
   return ledger.has_value();
 }
+
+void Publisher::raise_seq_to(std::uint64_t least) { state_->ledger.raise_seq_to(least); }
 
 Bytes Publisher::ledger() const { return pack(kLedgerFormat, state_->ledger); }
 

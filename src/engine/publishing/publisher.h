@@ -34,6 +34,8 @@ class Publisher {
   // ids and track numbers in use.
   void reset();
 
+  void raise_seq_to(std::uint64_t least);
+
   // The least that take_over() needs.
   [[nodiscard]] Bytes ledger() const;
 

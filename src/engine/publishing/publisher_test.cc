@@ -43,5 +43,27 @@ TEST(Publisher, ASlotThatAGapFillerHasServedNeedsNoModeSReport) {
   EXPECT_TRUE(publishes_at(2010ms, false));
 }
 
+TEST(Publisher, AJumpOfTickTimeIsNoRestForATrackNumber) {
+  const auto sites = std::make_shared<const Sites>(std::make_shared<const Network>());
+  Publisher publisher;
+  const auto step = [&](Duration time, const ModeSOutput& output) {
+    const LaneOutput lane{output};
+    const Context context(ideal_parts(sites, {.number = 1, .time = kNoon + time}));
+    return publisher.step(context, {&lane, 1}, {}).reports;
+  };
+  const auto track_of = [&](Address address, Duration time) {
+    const Report report{.target = {.id = address}, .time = kNoon + time, .stations = {1, 2, 3, 4}};
+    return step(time, {.reports = {report}}).at(0).track;
+  };
+  const std::uint32_t first = track_of(1, 0s);
+  step(1s, {.ended = {{.id = 1}}});
+  step(1h, {});
+  EXPECT_NE(track_of(2, 1h + 1s), first);
+  for (Duration time = 2s; time < 62s; time += 1s) {
+    step(1h + time, {});
+  }
+  EXPECT_EQ(track_of(3, 1h + 62s), first);
+}
+
 }  // namespace
 }  // namespace wam::engine

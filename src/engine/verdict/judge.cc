@@ -1,8 +1,10 @@
 #include "engine/verdict/judge.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
+#include "base/contains.h"
 #include "engine/calibration/context.h"
 #include "engine/verdict/blind_areas.h"
 
@@ -24,6 +26,16 @@ constexpr std::size_t kFewestWitnesses = 3;
 
 // Of eight stations in earshot, that leaves fewer than the six that it takes to exclude a bad one.
 bool are_many(const Reason& lost) { return 4 * lost.count > lost.of; }
+
+constexpr Duration kLongSilence = 6s;  // Every aircraft in view is due a report in it.
+
+// The network was not built to place an aircraft from there.
+bool is_out_of_view(Refusal reason) {
+  using enum Refusal;
+  return contains(
+      std::array{kNotHeard, kTooFewStations, kPoorGeometry, kAmbiguous, kUncertain, kUnconfirmed},
+      reason);
+}
 
 void add_faults_of_nodes(const Tick& tick, std::vector<Reason>& seen) {
   for (const ClusterFault& fault : tick.faults) {
@@ -66,7 +78,8 @@ void add_network_faults(const NetworkHealth& health, std::vector<Reason>& seen) 
 
 }  // namespace
 
-void Judge::step(const Context& context, Publication& publication) {
+void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
+                 Publication& publication) {
   const Tick& tick = context.tick();
   const WallTime last = std::exchange(last_tick_, tick.time);
   if (last == WallTime{}) {
@@ -77,9 +90,35 @@ void Judge::step(const Context& context, Publication& publication) {
   has_shed_ |= tick.shedding >= Shedding::kSurplus;
   has_heard_ |= publication.first_seq > 1;  // This outlives a reset or an upgrade of the engine.
   tally_adsb(publication);
+  tally_silence(lanes, publication);
   if (publication.condition) {
     decide(look(context), tick.time);
     publication.verdict = verdict_;
+  }
+}
+
+void Judge::tally_silence(std::span<const LaneOutput> lanes, const Publication& publication) {
+  const WallTime now = publication.tick.time;
+  if (!publication.reports.empty() || silence_.since == WallTime{}) {
+    silence_ = {now};
+    return;
+  }
+  std::erase_if(silence_.owed,
+                [now](const auto& owed) { return now - owed.second > kLongSilence; });
+  const auto owe = [&](const Target& target) {
+    if (silence_.owed.size() < kFewestWitnesses || silence_.owed.contains(target.id)) {
+      silence_.owed[target.id] = now;
+    }
+  };
+  for (const LaneOutput& lane : lanes) {
+    for (const Report& refused : lane.mode_s.reports) {
+      owe(refused.target);
+    }
+    for (const Withheld& withheld : lane.mode_s.withheld) {
+      if (!is_out_of_view(withheld.reason)) {
+        owe(withheld.target);
+      }
+    }
   }
 }
 
@@ -121,6 +160,13 @@ std::vector<Reason> Judge::look(const Context& context) {
     return seen;
   }
   watched_.erase(Cause::kNoStationYet);
+  const auto is_seen = [&](Cause cause) {
+    return std::ranges::count(seen, cause, &Reason::cause) > 0;
+  };
+  if (context.tick().time - silence_.since > kLongSilence && !is_seen(Cause::kNoReports) &&
+      (silence_.owed.size() >= kFewestWitnesses || is_seen(Cause::kTickTimeWrong))) {
+    seen.push_back({Cause::kNoReports});
+  }
 
   if (!neighbourhoods_ || neighbourhoods_->revision() != context.network().revision) {
     neighbourhoods_ = std::make_shared<const Neighbourhoods>(context.network());

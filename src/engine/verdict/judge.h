@@ -6,9 +6,11 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <tuple>
 #include <vector>
 
+#include "engine/lane_output.h"
 #include "engine/report.h"
 #include "engine/verdict/verdict.h"
 
@@ -20,12 +22,12 @@ class Neighbourhoods;
 class Judge {
  public:
   // Call it for every tick. It gives a verdict to each publication that has a condition.
-  void step(const Context& context, Publication& publication);
+  void step(const Context& context, std::span<const LaneOutput> lanes, Publication& publication);
 
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.verdict_, self.watched_, self.last_tick_, self.has_heard_, self.has_shed_,
-                    self.adsb_);
+                    self.adsb_, self.silence_);
   }
 
  private:
@@ -45,6 +47,14 @@ class Judge {
     std::optional<Verdict::Reason> finding;
   };
 
+  // The time since the last report.
+  struct Silence {
+    WallTime since;
+    std::map<Address, WallTime>
+        owed;  // A few aircraft that have lately gone without one, and when.
+  };
+
+  void tally_silence(std::span<const LaneOutput> lanes, const Publication& publication);
   void tally_adsb(const Publication& publication);
   [[nodiscard]] std::vector<Verdict::Reason> look(const Context& context);
   void decide(std::vector<Verdict::Reason> seen, WallTime now);
@@ -55,6 +65,7 @@ class Judge {
   bool has_heard_ = false;  // Any station, ever.
   bool has_shed_ = false;   // Since the last verdict.
   AdsbTally adsb_;
+  Silence silence_;
   std::shared_ptr<const Neighbourhoods> neighbourhoods_;  // Follows from the network.
 };
 

@@ -56,7 +56,7 @@ class Judging : public testing::Test {
     auto parts =
         ideal_parts(std::make_shared<Sites>(std::make_shared<const Network>(network)), tick);
     parts.health = std::make_shared<NetworkHealth>(health);
-    judge.step(Context(std::move(parts)), publication);
+    judge.step(Context(std::move(parts)), {&lane, 1}, publication);
     return publication;
   }
 
@@ -76,8 +76,26 @@ class Judging : public testing::Test {
   NetworkHealth health{.tied_to_utc = true};
   Tick tick{.time = WallTime{} + 480'000h};
   std::vector<Report> reports;
+  LaneOutput lane;
   Judge judge;
 };
+
+TEST_F(Judging, NoReportsWhileAircraftAreInViewIsUnfitWhateverTheCause) {
+  for (const Address address : {1, 2, 3}) {
+    lane.mode_s.withheld.push_back({{.id = address}, {}, Refusal::kPoorGeometry});
+  }
+  EXPECT_EQ(after(20).fitness, kFit);
+  for (const Address address : {4, 5, 6}) {
+    lane.mode_s.reports.push_back({.target = {.id = address}});  // The publisher refuses them.
+  }
+  EXPECT_THAT(causes_of(after(3)), ElementsAre(kNoReports));
+  lane = {};
+  EXPECT_EQ(after(10).fitness, kFit);
+  tick.faults = {{kTickTimeWrong}};
+  EXPECT_EQ(after(3).fitness, kUnfit);
+  add_aircraft(1, AdsbVerdict::kNotHeard);
+  EXPECT_EQ(after(5).fitness, kDegraded);
+}
 
 TEST_F(Judging, SilenceIsUnfitUntilTheStationsHaveBeenBackForThreeSeconds) {
   EXPECT_EQ(after(5).fitness, kFit);

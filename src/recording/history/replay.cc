@@ -10,6 +10,7 @@
 #include "recording/history/release.h"
 #include "recording/history/time_text.h"
 #include "recording/pipeline.h"
+#include "recording/seq_leap.h"
 #include "recording/sorted_block.h"
 
 namespace wam::recording {
@@ -117,6 +118,7 @@ class Orders {
     if (cut->engine_version == version_ && cut->switches_engine()) {
       order.ledger = ledger_for(history_, cut->tick.number);
     }
+    order.least_seq = least_seq(*cut, order.skipped);
     return order;
   }
 
