@@ -55,6 +55,15 @@ void CheckpointStore::remove(TickNumber tick) {
   sizes_.erase(tick);
 }
 
+void CheckpointStore::move(TickNumber tick, const Path& folder) {
+  if (files_.open(path(tick))) {
+    files_.make_folder(folder);
+    files_.rename(path(tick), folder / path(tick).filename());
+    files_.sync_folder(folder_);
+  }
+  remove(tick);
+}
+
 void CheckpointStore::remove_unfinished() {
   const std::scoped_lock saving(saving_);
   for (const Path& leftover : std::exchange(unfinished_, {})) {

@@ -22,6 +22,7 @@ class CheckpointStore {
 
   void save(const Checkpoint& checkpoint);  // Synced on return.
   void remove(TickNumber tick);
+  void move(TickNumber tick, const Path& folder);  // Out of the store. Synced on return.
   void remove_unfinished();
 
   // Rising. Some may be damaged.

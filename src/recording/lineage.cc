@@ -54,6 +54,8 @@ engine::TickNumber last_common_tick(const Lineage& one, const Lineage& other) {
   return std::min(tick_before(one, in_one), tick_before(other, in_other));
 }
 
+bool is_complete(const Lineage& lineage) { return lineage.size() < kMostBranches; }
+
 std::optional<Branch> find_break(const Lineage& before, engine::TickNumber seen,
                                  const Lineage& now) {
   const std::size_t first_new = after_common_branch(before, now).second;

@@ -19,6 +19,9 @@ void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
 // Ticks up to this one are the same in both histories. The highest number if the two are equal.
 [[nodiscard]] engine::TickNumber last_common_tick(const Lineage& one, const Lineage& other);
 
+// False if branches may have been left out of it, for want of room.
+[[nodiscard]] bool is_complete(const Lineage& lineage);
+
 // For someone who has seen history up to tick `seen` under the lineage `before`: the branch of
 // `now` that took the place of some of those ticks. None if `now` goes on from them, or is only an
 // earlier view of the same history.

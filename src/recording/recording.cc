@@ -10,6 +10,7 @@
 #include "recording/block_store.h"
 #include "recording/checkpoint_store.h"
 #include "recording/cut_store.h"
+#include "recording/lineage_mark.h"
 #include "recording/report_log.h"
 #include "recording/whole_file.h"
 
@@ -42,41 +43,6 @@ Floors read_floors(FileSystem& files, const Path& folder) {
   return floors.value_or(Floors{});
 }
 
-// The reads that have failed, on any thread.
-class ReadErrors {
- public:
-  OnReadError listener() {
-    return [this](const Error& error) {
-      const std::scoped_lock held(mutex_);
-      ++count_;
-      last_ = error.what();
-    };
-  }
-
-  // What `read` gives, if that `is_whole` or no read failed meanwhile. Another thread's failure may
-  // count, which errs on the safe side.
-  template <class Read, class IsWhole>
-  auto check(Read read, IsWhole is_whole, std::string* failure = nullptr) {
-    std::unique_lock held(mutex_);
-    const std::uint64_t before = count_;
-    held.unlock();
-    auto result = read();
-    held.lock();
-    if (count_ != before && !is_whole(result)) {
-      if (failure == nullptr) {
-        throw Error("{}", last_);
-      }
-      *failure = last_;
-    }
-    return result;
-  }
-
- private:
-  std::mutex mutex_;
-  std::uint64_t count_ = 0;
-  std::string last_;
-};
-
 constexpr auto kNever = [](const auto&) { return false; };
 constexpr auto kIfFound = [](const auto& found) { return static_cast<bool>(found); };
 
@@ -98,6 +64,24 @@ struct Recording::Parts {
   std::mutex saving_settings;
   std::mutex floors_mutex;
   Floors floors = read_floors(files, folder);
+  LineageMark lineage{files, folder, {cuts, reports, checkpoints, errors}, settings()};
+
+  // Reports and checkpoints are reached through these, so that none is of another history.
+  ReportLog& own_reports() {
+    lineage.apply();
+    return reports;
+  }
+  CheckpointStore& own_checkpoints() {
+    lineage.apply();
+    return checkpoints;
+  }
+
+  std::optional<Settings> settings() {
+    if (auto stored = read_value<Settings>(files, folder / kSettingsFile, kSettingsFormat)) {
+      return stored;
+    }
+    return errors.check([&] { return settings_in_history(); }, kNever);
+  }
 
   std::uint64_t free_bytes() const {
     const Space space = files.space(folder);
@@ -225,42 +209,39 @@ void Recording::sync_publications() { parts_->reports.files().sync(); }
 void Recording::save_checkpoint(const Checkpoint& checkpoint) {
   // A restart computes publications again only from the checkpoint on.
   sync_publications();
-  parts_->checkpoints.save(checkpoint);
+  parts_->own_checkpoints().save(checkpoint);
   parts_->thin_checkpoints(checkpoint.tick.number);
 }
 
 std::optional<Checkpoint> Recording::newest_checkpoint() const {
+  parts_->lineage.apply();
   return parts_->errors.check([&] { return parts_->newest_checkpoint(); }, kIfFound);
 }
 
 void Recording::append_publications(std::span<const engine::Publication> publications) {
-  parts_->reports.append(publications, Sync::kLater);
+  parts_->own_reports().append(publications, Sync::kLater);
 }
 
 std::vector<engine::Publication> Recording::read_publications(std::uint64_t seq,
                                                               std::size_t limit) const {
-  return parts_->errors.check([&] { return parts_->reports.read_from_seq(seq, limit); },
+  return parts_->errors.check([&] { return parts_->own_reports().read_from_seq(seq, limit); },
                               [](const auto& found) { return !found.empty(); });
 }
 
 std::optional<engine::Publication> Recording::publication_before(std::uint64_t seq) const {
-  return parts_->errors.check([&] { return parts_->reports.read_before_seq(seq); }, kNever);
+  return parts_->errors.check([&] { return parts_->own_reports().read_before_seq(seq); }, kNever);
 }
 
+void Recording::follow(const Settings& settings) { parts_->lineage.follow(settings); }
+
 void Recording::save_settings(const Settings& settings) {
+  follow(settings);
   const std::scoped_lock saving(parts_->saving_settings);
   replace_file(parts_->files, parts_->folder / kSettingsFile, kSettingsFormat,
                serial::encode(settings));
 }
 
-std::optional<Settings> Recording::settings() const {
-  Parts& parts = *parts_;
-  if (auto stored =
-          read_value<Settings>(parts.files, parts.folder / kSettingsFile, kSettingsFormat)) {
-    return stored;
-  }
-  return parts.errors.check([&] { return parts.settings_in_history(); }, kNever);
-}
+std::optional<Settings> Recording::settings() const { return parts_->settings(); }
 
 void Recording::save_promise(std::uint32_t epoch) {
   replace_file(parts_->files, parts_->folder / kPromiseFile, kPromiseFormat, serial::encode(epoch));
@@ -282,6 +263,7 @@ void Recording::remove_last_reports() {
 }
 
 std::optional<LastReports> Recording::last_reports() const {
+  parts_->lineage.apply();
   return read_value<LastReports>(parts_->files, parts_->folder / kLastReportsFile,
                                  kLastReportsFormat);
 }
@@ -311,24 +293,24 @@ void Recording::tidy_intake(TickNumber now) { parts_->blocks.intake().tidy(now);
 
 std::vector<engine::Publication> Recording::publications_between(TickNumber first, TickNumber last,
                                                                  std::string* failure) const {
-  return parts_->errors.check([&] { return parts_->reports.read(first, last); },
+  return parts_->errors.check([&] { return parts_->own_reports().read(first, last); },
                               if_one_for_each(first, last), failure);
 }
 
 std::vector<TickNumber> Recording::published_ticks(TickNumber first, TickNumber last,
                                                    std::string* failure) const {
-  return parts_->errors.check([&] { return parts_->reports.sound_ticks(first, last); },
+  return parts_->errors.check([&] { return parts_->own_reports().sound_ticks(first, last); },
                               if_one_for_each(first, last), failure);
 }
 
 void Recording::restore_publications(std::span<const engine::Publication> publications) {
   parts_->require_room(0);
-  parts_->reports.append(publications, Sync::kNow);
+  parts_->own_reports().append(publications, Sync::kNow);
 }
 
 std::optional<Checkpoint> Recording::checkpoint_between(TickNumber first, TickNumber last,
                                                         std::string* failure) const {
-  CheckpointStore& checkpoints = parts_->checkpoints;
+  CheckpointStore& checkpoints = parts_->own_checkpoints();
   const auto first_sound = [&]() -> std::optional<Checkpoint> {
     for (const TickNumber tick : checkpoints.ticks(first, last)) {
       if (auto checkpoint = checkpoints.read(tick)) {
@@ -387,6 +369,7 @@ void Recording::delete_below(Floors floors) {
   parts.blocks.packs().files().remove_before(span_of(floors.receptions));
   parts.blocks.intake().remove_set_aside_before(floors.receptions);
   parts.reports.files().remove_before(span_of(floors.reports));
+  parts.lineage.remove_set_aside_before(floors.cuts());
   parts.cuts.files().remove_before(span_of(floors.cuts()));
   if (floors.receptions > 0) {
     for (const TickNumber tick : parts.checkpoints.ticks(0, floors.receptions - 1)) {

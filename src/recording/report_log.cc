@@ -4,6 +4,14 @@
 #include <set>
 
 namespace wam::recording {
+namespace {
+
+std::optional<engine::Publication> decode(const StoredBody& body) {
+  const auto bytes = body.read();
+  return bytes ? serial::decode<engine::Publication>(*bytes, body.extent.edition) : std::nullopt;
+}
+
+}  // namespace
 
 ReportLog::ReportLog(FileSystem& files, const Path& data_folder, const OnReadError& on_error)
     : files_(files, data_folder / kReportsFolder, on_error), index_(files_, kReportsFormat) {}
@@ -47,9 +55,7 @@ std::vector<engine::Publication> ReportLog::read(TickNumber first, TickNumber la
   std::vector<engine::Publication> publications;
   for (const auto& [tick, bodies] : copies_between(first, last)) {
     for (const StoredBody& body : std::views::reverse(bodies)) {
-      const auto bytes = body.read();
-      if (auto sound = bytes ? serial::decode<engine::Publication>(*bytes, body.extent.edition)
-                             : std::nullopt) {
+      if (auto sound = decode(body)) {
         publications.push_back(std::move(*sound));
         break;
       }
@@ -92,6 +98,44 @@ std::optional<engine::Publication> ReportLog::read_before_seq(std::uint64_t seq)
   }
   std::vector<engine::Publication> found = read(last, last);
   return found.empty() ? std::nullopt : std::optional(std::move(found.front()));
+}
+
+bool ReportLog::set_aside(Span span, TickNumber common, std::span<const engine::Tick> ours,
+                          const Path& folder) {
+  if (ours.empty() && first_tick_of(span) > common) {
+    files_.replace(span, folder, [] {});
+    return true;
+  }
+  std::set<std::pair<TickNumber, WallTime>> times;
+  for (const engine::Tick& tick : ours) {
+    times.emplace(tick.number, tick.time);
+  }
+  const auto is_foreign = [&](const engine::Publication& publication) {
+    const engine::Tick& tick = publication.tick;
+    return tick.number > common && !times.contains({tick.number, tick.time});
+  };
+  const auto holds_foreign = [&](const StoredBody& body) {
+    const auto publication = decode(body);
+    return publication && is_foreign(*publication);
+  };
+  const Copies later =
+      copies_between(std::max(common + 1, first_tick_of(span)), last_tick_of(span));
+  if (std::ranges::none_of(later, [&](const auto& copies) {
+        return std::ranges::any_of(copies.second, holds_foreign);
+      })) {
+    return false;
+  }
+  const Copies all = copies_between(first_tick_of(span), last_tick_of(span));
+  files_.replace(span, folder, [&] {
+    for (const auto& [tick, bodies] : all) {
+      for (const StoredBody& body : bodies) {
+        if (const auto publication = decode(body); publication && !is_foreign(*publication)) {
+          append({&*publication, 1}, Sync::kLater);
+        }
+      }
+    }
+  });
+  return true;
 }
 
 std::optional<engine::Tick> ReportLog::last() const {

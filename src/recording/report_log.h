@@ -32,6 +32,11 @@ class ReportLog {
   [[nodiscard]] std::vector<TickNumber> sound_ticks(TickNumber first, TickNumber last) const;
   [[nodiscard]] std::optional<engine::Tick> last() const;
 
+  // Moves the span's files to `folder` if they hold a publication after `common` that is not of one
+  // of the ticks `ours`, and keeps the others. False if there was none.
+  bool set_aside(Span span, TickNumber common, std::span<const engine::Tick> ours,
+                 const Path& folder);
+
   [[nodiscard]] SpanFiles& files() { return files_; }
   void forget() const { index_.forget(); }
 

@@ -104,6 +104,26 @@ void SpanFiles::remove_before(Span span) {
   std::erase_if(epochs_, [&](const auto& epoch) { return epoch.second.last < span; });
 }
 
+void SpanFiles::replace(Span span, const Path& folder, const std::function<void()>& rewrite) {
+  sync();
+  std::unique_lock held(mutex_);
+  std::erase_if(writers_, [&](const auto& writer) { return span_of(writer->name.tick) == span; });
+  held.unlock();
+  const auto old = in(span);
+  rewrite();
+  sync();
+  files_.make_folder(folder);
+  for (const auto& [name, size] : old) {
+    if (files_.open(path(name))) {
+      files_.rename(path(name), folder / name.text());
+    }
+    const std::scoped_lock noting(mutex_);
+    note(name, 0);
+    sizes_.erase(name);
+  }
+  files_.sync_folder(folder_);
+}
+
 void SpanFiles::notice_losses() {
   std::unique_lock held(mutex_);
   const auto known = sizes_;  // Files only grow, so a later listing must show at least this.

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -26,6 +27,9 @@ class SpanFiles {
   // Syncs what a killed process may have left unsynced, before anyone takes it for saved.
   void sync_inherited();
   void remove_before(Span span);
+  // Calls `rewrite`, which may append to the span, and then moves the files that the span had
+  // before to `folder`. Synced on return. Nothing else may append to the span meanwhile.
+  void replace(Span span, const Path& folder, const std::function<void()>& rewrite);
   // Lists the folder again, and forgets what someone else has deleted or cut off.
   void notice_losses();
   void uncache(Span span) const;  // So that the next reads go to the disk.

@@ -26,10 +26,9 @@ constexpr const char* kRestoreFile = "restore";
 constexpr Duration kAnswerTime = 2s;
 
 // Two clusters would then share the stations, and give out the same `seq`.
-void require_stopped(const net::ClusterFile& file) {
-  for (const net::Answer& answer :
-       net::ask(file, file.settings.members, cluster::AskStatus{}, kAnswerTime)) {
-    if (answer.reply) {
+void require_stopped(const net::ClusterFile& file, const std::vector<Member>& members) {
+  for (const net::Answer& answer : net::ask(file, members, cluster::AskStatus{}, kAnswerTime)) {
+    if (answer.reply || answer.identity) {  // It may have refused our keys.
       throw Error(
           "{} still runs at {}; stop every node first, or use `wam replace-node` if the cluster "
           "is serving",
@@ -112,7 +111,10 @@ recording::Cut restore_cluster(net::ClusterFile& file, recording::History& histo
       revoke(settings, {holder.serial});
     }
   }
-  require_stopped(file);
+  // The copy may know of moves that the cluster file does not, and the other way round.
+  std::vector<Member> known = file.settings.members;
+  std::ranges::copy(before.members, std::back_inserter(known));
+  require_stopped(file, known);
 
   const WallTime now = net::wall_now();
   recording::log_change(before, settings, now, "wam restore");

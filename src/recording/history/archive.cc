@@ -44,6 +44,11 @@ class Archive {
   [[nodiscard]] bool is_new() const { return !cuts_.head(); }
   [[nodiscard]] TickNumber first_tick() const { return label_.first; }
 
+  // 0 if it begins later.
+  [[nodiscard]] TickNumber last_tick_before(WallTime time) const {
+    return cuts_.last_tick_by(time - 1ns);
+  }
+
   // The last tick that it shares with the history. Its own last cut may never have been settled.
   [[nodiscard]] TickNumber last_tick() const {
     const Cut head = cuts_.head().value();
@@ -92,8 +97,7 @@ class Archive {
     std::ranges::copy(history_.skips_in(range), std::inserter(skips, skips.end()));
     label_.skips.assign(skips.begin(), skips.end());
     save_label();
-    replace_file(files_, folder_ / kSettingsFile, kSettingsFormat,
-                 serial::encode(history_.newest_settings()));
+    save_settings();
     CutReader reader(history_, range);
     in_pieces(range, kSpanTicks, [&](TickRange span) {
       add_reports(span);
@@ -138,6 +142,14 @@ class Archive {
     if (label ? files.open(folder / kFloorsFile) != nullptr : !is_empty) {
       throw Error("{}: is neither empty nor an archive", folder.string());
     }
+    // The release that made its reports must still be able to read it, since no other replays them.
+    const auto settings = read_file(files, folder / kSettingsFile, kSettingsFormat);
+    if (settings && settings->edition != kSettingsFormat.edition()) {
+      throw Error(
+          "{}: was made by an earlier release, which could no longer replay it if this one added "
+          "to it; use a new folder",
+          folder.string());
+    }
     return label.value_or(ArchiveLabel{});
   }
 
@@ -150,13 +162,24 @@ class Archive {
     replace_file(files_, folder_ / kArchiveFile, kArchiveFormat, serial::encode(label_));
   }
 
+  // An old folder may lack revocations that the archive has.
+  void save_settings() {
+    const Path path = folder_ / kSettingsFile;
+    const auto held = is_new() ? std::nullopt : read_value<Settings>(files_, path, kSettingsFormat);
+    if (!held || held->since < history_.newest_settings().since) {
+      replace_file(files_, path, kSettingsFormat, serial::encode(history_.newest_settings()));
+    }
+  }
+
   void copy_step(const std::vector<Cut>& cuts) {
     const TickNumber first = cuts.front().tick.number;
     blocks_.pack(
         cuts, [&](BlockId id, TickNumber tick) { return history_.block(id, cuts[tick - first]); });
     const Span span = span_of(first);
     for (const TickNumber tick : history_.checkpoint_ticks(first, cuts.back().tick.number)) {
-      const bool wanted = checkpoints_.ticks(first_tick_of(span), last_tick_of(span)).empty();
+      // An interrupted run may have left later ones, of ticks that were then taken back.
+      const bool wanted = checkpoints_.ticks(first_tick_of(span), tick - 1).empty() &&
+                          (checkpoints_.ticks(tick, tick).empty() || tick > label_.first);
       if (const auto checkpoint = wanted ? history_.checkpoint(tick) : std::nullopt) {
         checkpoints_.save(*checkpoint);
       }
@@ -229,16 +252,13 @@ class Archive {
   std::uint64_t left_out_ = 0;
 };
 
-// Of the oldest tick that retention has left, if its cut is there.
-WallTime start_time(History& history) {
-  const TickNumber floor = history.floors().receptions;
-  const std::vector<Cut> oldest = history.available_cuts(floor, floor);
-  return oldest.empty() ? WallTime{} : oldest.front().tick.time;
-}
-
 TickRange widen(Archive& out, History& history, const TimeRange& times, TickRange range,
                 const Progress& on_progress) {
   const TickRange held{out.first_tick(), out.last_tick()};
+  if (times.from && range.first < history.floors().receptions) {
+    // Where that time has expired, only the archive can tell its tick.
+    range.first = std::max(range.first, out.last_tick_before(*times.from) + 1);
+  }
   TickRange added{held.last + 1, range.last};
   // Its first tick is only the checkpoint's, unless history began there.
   const bool earlier = times.from ? range.first <= held.first : range.last < held.first;
@@ -263,9 +283,12 @@ TickRange archive(History& history, const TimeRange& times, FileSystem& files, c
   const WallTime head_time = history.head().tick.time;
   const WallTime to = times.to.value_or(head_time - Duration(head_time.ns) % 1h);
   Archive out(history, files, (folder / "").parent_path());
-  if (!times.to && to <= times.from.value_or(start_time(history))) {
-    if (times.from) {
-      throw Error("no hour has ended since that time; give --to as well");
+  if (!times.to && times.from && to <= *times.from) {
+    throw Error("no hour has ended since that time; give --to as well");
+  }
+  if (!times.to && history.last_tick_before(to) < history.floors().receptions) {
+    if (!out.is_new() && out.last_tick() + 1 < history.floors().receptions) {
+      history.fail_missing("what follows the archive's end", out.last_tick() + 1);
     }
     return {};
   }

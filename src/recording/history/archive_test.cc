@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "recording/history/restore.h"
 #include "recording/history/test_folders.h"
+#include "recording/whole_file.h"
 
 namespace wam::recording {
 namespace {
@@ -139,6 +140,44 @@ TEST_F(Archives, SeveralAreReadAcrossTheirGapsAndEpochs) {
   EXPECT_EQ(exported(open({"second", "first"})), all);
   EXPECT_THAT(notes, HasSubstr("ticks 30 to 69 have expired"));
   EXPECT_EQ(replayed(open({"second", "first"})), (std::array<TickNumber, 3>{21, 79, 18}));
+}
+
+TEST_F(Archives, ATimerGoesOnAfterItsStartHasExpired) {
+  cuts = sample::chain(kSpanTicks + 50);
+  store_with_checkpoints({20});
+  add({at(30), at(kSpanTicks + 20)});
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  EXPECT_EQ(add({at(30), at(kSpanTicks + 40)}).first, kSpanTicks + 20);
+}
+
+TEST_F(Archives, AnHourIsCopiedThoughHistoryBeganWithClocksAhead) {
+  for (Cut& cut : cuts) {
+    const TickNumber tick = cut.tick.number;
+    cut.parent = tick > 1 ? cuts[tick - 2].hash() : 0;
+    cut.tick.time = at(tick) + (tick < 10 ? 24h : tick < 90 ? 0h : 1h);
+    cut.rising_since = tick < 10 ? 0 : 10;
+  }
+  store("n1", cuts, 0);
+  EXPECT_EQ(add({}).last, 89U);
+}
+
+TEST_F(Archives, OlderSettingsNeverReplaceItsOwn) {
+  store_with_checkpoints({20, 70});
+  Recording(disk, "n1").save_settings({.since = {1, 60}, .revoked = {"2A"}});
+  add({at(75), at(80)});
+  Recording(disk, "n1").save_settings({.since = {1, 1}});
+  add({at(25), at(80)});
+  History copy = open({"archive"});
+  EXPECT_THAT(settings_to_restore(copy).revoked, testing::ElementsAre("2A"));
+}
+
+TEST_F(Archives, OneInAnEarlierFormatIsLeftForTheReleaseThatReplaysIt) {
+  store_with_checkpoints({20});
+  add({at(25), at(50)});
+  replace_file(disk, Path("archive") / kSettingsFile, kSettingsFormat.at(1), {});
+  const auto before = disk.snapshot();
+  EXPECT_THAT([&] { add({at(25), at(80)}); }, ThrowsMessage<Error>(HasSubstr("use a new folder")));
+  EXPECT_TRUE(disk.snapshot() == before);
 }
 
 using Restore = Archives;

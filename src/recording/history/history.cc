@@ -8,6 +8,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "recording/history/time_text.h"
+#include "recording/lineage.h"
 #include "recording/whole_file.h"
 
 namespace wam::recording {
@@ -125,6 +126,8 @@ void History::read_labels() {
         throw Error("{} and {} belong to different clusters", named->path.string(),
                     folder.path.string());
       }
+      folder.settings_since = settings->since;
+      folder.lineage = settings->lineage;
       if (named == nullptr || settings->since > settings_.since) {
         settings_ = std::move(*settings);
       }
@@ -173,17 +176,33 @@ void History::find_ends() {
 }
 
 // What was published was settled, so it is in no dead fork. After a restore from an older copy, or
-// a start on empty disks, the same ticks are numbered again at other times.
+// a start on empty disks, the same ticks are numbered again at other times, perhaps in the same
+// epochs.
+bool History::is_replaced(const Folder& folder, const Folder& other) const {
+  const engine::Tick& last = folder.last_published;
+  const TickNumber tick = last.number - (folder.is_archive && last.number > 0 ? 1 : 0);
+  const auto knows_lineage = [](const Folder& one) {
+    return one.head && one.head->epoch <= one.settings_since.epoch;
+  };
+  if (knows_lineage(folder) && knows_lineage(other) && *other.head == head_ &&
+      is_complete(other.lineage) && tick > last_common_tick(folder.lineage, other.lineage)) {
+    return true;
+  }
+  if (tick > head_.tick.number) {
+    return last.time < head_.tick.time && folder.head && folder.head->epoch < head_.epoch;
+  }
+  const std::vector<engine::Publication> stored = folder.reports->read(tick, tick);
+  return !stored.empty() &&
+         std::ranges::any_of(other.cuts->read_all(tick, tick), [&](const Cut& cut) {
+           return cut.epoch == epoch_of(tick) && cut.tick.time != stored.front().tick.time;
+         });
+}
+
 void History::require_one_history() {
   for (const Folder& folder : folders_) {
     const engine::Tick& last = folder.last_published;
-    const TickNumber tick = last.number - (folder.is_archive && last.number > 0 ? 1 : 0);
-    const std::vector<engine::Publication> stored = folder.reports->read(tick, tick);
-    const std::vector<Cut> cuts = available_cuts(tick, tick);
-    const bool is_overruled = tick > head_.tick.number && last.time < head_.tick.time &&
-                              folder.head && folder.head->epoch < head_.epoch;
-    if (is_overruled ||
-        (!stored.empty() && !cuts.empty() && stored.front().tick.time != cuts.front().tick.time)) {
+    if (std::ranges::any_of(folders_,
+                            [&](const Folder& other) { return is_replaced(folder, other); })) {
       throw Error(
           "{} holds reports up to {} that the other folders' history has replaced, as after a "
           "restore; read it by itself",
@@ -310,7 +329,7 @@ std::optional<History::Era> History::era_before(const Cut& start) const {
 }
 
 // An epoch has one chain, so parent hashes need following only where epochs meet.
-std::optional<std::uint32_t> History::epoch_of(TickNumber tick) {
+std::optional<std::uint32_t> History::epoch_of(TickNumber tick) const {
   const auto holds_tick = [&](const Era& one) {
     return one.start && one.start->tick.number <= tick;
   };
@@ -325,7 +344,7 @@ std::optional<std::uint32_t> History::epoch_of(TickNumber tick) {
   return found == eras_.end() ? std::nullopt : std::optional(found->epoch);
 }
 
-std::vector<Cut> History::available_cuts(TickNumber first, TickNumber last) {
+std::vector<Cut> History::available_cuts(TickNumber first, TickNumber last) const {
   last = std::min(last, head_.tick.number);
   return merge<Cut>(folders_, first, last, [&](const Folder& folder) {
     std::vector<Cut> cuts = folder.cuts->read_all(first, last);
@@ -478,8 +497,18 @@ std::optional<Checkpoint> History::checkpoint(TickNumber tick) {
 
 std::vector<engine::Publication> History::available_publications(TickNumber first,
                                                                  TickNumber last) const {
+  std::map<TickNumber, WallTime> times;
+  for (const Cut& cut : available_cuts(first, last)) {
+    times.emplace(cut.tick.number, cut.tick.time);
+  }
   return merge<engine::Publication>(folders_, first, last, [&](const Folder& folder) {
-    return folder.reports->read(first, last);
+    const TickNumber end = folder.is_archive ? std::min(last, folder.last_published.number) : last;
+    std::vector<engine::Publication> stored = folder.reports->read(first, end);
+    std::erase_if(stored, [&](const engine::Publication& publication) {
+      const auto time = times.find(publication.tick.number);
+      return time != times.end() && time->second != publication.tick.time;
+    });
+    return stored;
   });
 }
 

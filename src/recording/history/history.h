@@ -72,6 +72,8 @@ class History {
   [[nodiscard]] Floors floors() const { return floors_; }  // Where the first of those starts.
   void notify(const std::string& sentence) const { notify_(sentence); }
 
+  // 0 if there is none. Where time was set back, the later ticks count.
+  [[nodiscard]] TickNumber last_tick_before(WallTime time);
   // An open start is `floor`, and an open end is the head.
   [[nodiscard]] TickRange ticks_of(const TimeRange& times, TickNumber floor);
   // The same, but with an open start it leaves out what lies between the stretches that are kept.
@@ -83,7 +85,7 @@ class History {
   void require_nothing_after_head() const;
 
   // Those that lead to the head, rising. There may be holes.
-  [[nodiscard]] std::vector<Cut> available_cuts(TickNumber first, TickNumber last);
+  [[nodiscard]] std::vector<Cut> available_cuts(TickNumber first, TickNumber last) const;
   [[nodiscard]] Cut cut(TickNumber tick);
   [[nodiscard]] SharedBytes block(BlockId id, const Cut& cut);  // A copy that decodes.
   [[nodiscard]] engine::Traffic traffic(BlockId id, const Cut& cut);
@@ -102,7 +104,7 @@ class History {
   // whose reports counted then.
   [[nodiscard]] std::optional<Checkpoint> checkpoint(TickNumber tick);
 
-  // Rising. There may be holes.
+  // Rising, and none that a cut shows to be of another history. There may be holes.
   [[nodiscard]] std::vector<engine::Publication> available_publications(TickNumber first,
                                                                         TickNumber last) const;
   [[nodiscard]] TickNumber last_published() const { return last_published_.number; }
@@ -121,6 +123,8 @@ class History {
     Floors floors{1, 1};
     bool is_archive = false;
     std::optional<Cut> head;
+    Position settings_since;
+    Lineage lineage;
     engine::Tick last_published;
 
     [[nodiscard]] bool read_on(BlockId id, const Accept& accept);
@@ -135,10 +139,10 @@ class History {
   void read_labels();
   void find_ends();
   void require_one_history();
+  [[nodiscard]] bool is_replaced(const Folder& folder, const Folder& other) const;
   [[nodiscard]] std::optional<Era> era_before(const Cut& start) const;
   [[nodiscard]] Era era(std::uint32_t epoch) const;
-  [[nodiscard]] std::optional<std::uint32_t> epoch_of(TickNumber tick);
-  [[nodiscard]] TickNumber last_tick_before(WallTime time);
+  [[nodiscard]] std::optional<std::uint32_t> epoch_of(TickNumber tick) const;
   void find_block(BlockId id, const Cut& cut, const Accept& accept);
   [[nodiscard]] bool search_folders(BlockId id, TickNumber tick, const Accept& accept);
 
@@ -151,8 +155,8 @@ class History {
   Floors floors_{1, 1};
   engine::Tick last_published_;
   std::vector<Skip> archived_skips_;
-  std::vector<Era> eras_;  // From the head's backwards, as far as has been needed.
-  bool eras_end_ = false;
+  mutable std::vector<Era> eras_;  // From the head's backwards, as far as has been needed.
+  mutable bool eras_end_ = false;
   std::size_t block_folder_ = 0;  // The one that had the last block.
 };
 

@@ -25,6 +25,9 @@ Settings settings_to_restore(History& history) {
   range.first = start.first;
 
   Settings settings = history.newest_settings();
+  if (start.checkpoint && start.checkpoint->settings.since > settings.since) {
+    settings = start.checkpoint->settings;
+  }
   const std::vector<Skip> skips = history.skips_in(range);
   CutReader cuts(history, range);
   while (const std::optional<Cut> cut = cuts.next()) {

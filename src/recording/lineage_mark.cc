@@ -1,0 +1,109 @@
+#include "recording/lineage_mark.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "recording/last_reports.h"
+#include "recording/lineage.h"
+#include "recording/whole_file.h"
+
+namespace wam::recording {
+
+LineageMark::LineageMark(FileSystem& files, Path data_folder, Stores stores,
+                         const std::optional<Settings>& settings)
+    : files_(files), folder_(std::move(data_folder)), stores_(stores) {
+  if (auto stored = read_value<Mark>(files_, folder_ / kLineageFile, kLineageFormat)) {
+    applied_ = std::move(*stored);
+  } else if (settings && settings->since != Position{}) {
+    applied_ = {settings->since, settings->lineage};
+    save();
+  }
+  followed_ = applied_;
+  if (settings) {
+    follow(*settings);
+  }
+}
+
+void LineageMark::follow(const Settings& settings) {
+  const std::scoped_lock held(mutex_);
+  if (settings.since > followed_.since) {
+    followed_ = {settings.since, settings.lineage};
+  }
+}
+
+void LineageMark::apply() {
+  const std::scoped_lock applying(applying_);
+  std::unique_lock held(mutex_);
+  if (followed_.since == applied_.since) {
+    return;
+  }
+  Mark next = followed_;
+  held.unlock();
+  const TickNumber common = last_common_tick(applied_.lineage, next.lineage);
+  if (applied_.since != Position{} && common != ~TickNumber{0}) {
+    // An ordinary stop takes nothing back, so a bad sector need not hold it up.
+    const bool resumed = std::ranges::all_of(next.lineage, [&](const Branch& branch) {
+      return branch.first_tick <= common || branch.cause == Branch::Cause::kResumed;
+    });
+    stores_.errors.check([&] { return set_aside_after(common); },
+                         [&](bool any) { return resumed && !any; });
+  }
+  applied_ = std::move(next);
+  save();
+}
+
+// After a crash the mark may be older than some reports and checkpoints. Those are told by their
+// cuts, which are of a later epoch than the mark.
+bool LineageMark::set_aside_after(TickNumber common) {
+  ReportLog& reports = stores_.reports;
+  CheckpointStore& checkpoints = stores_.checkpoints;
+  const auto later_cuts = [&](TickNumber first, TickNumber last) {
+    std::vector<Cut> found = stores_.cuts.read_all(first, last);
+    std::erase_if(found, [&](const Cut& cut) { return cut.epoch <= applied_.since.epoch; });
+    return found;
+  };
+
+  const Path aside = folder_ / kReplacedFolder;
+  bool any = false;
+  for (const Span span : reports.files().spans(span_of(common + 1))) {
+    std::vector<engine::Tick> ours;
+    for (const Cut& cut : later_cuts(first_tick_of(span), last_tick_of(span))) {
+      ours.push_back(cut.tick);
+    }
+    any |= reports.set_aside(span, common, ours, aside / kReportsFolder);
+  }
+  for (const TickNumber tick : checkpoints.ticks(common + 1)) {
+    const std::vector<Cut> ours = later_cuts(tick, tick);
+    const std::optional<Checkpoint> checkpoint =
+        ours.empty() ? std::nullopt : checkpoints.read(tick);
+    if (!checkpoint || std::ranges::count(ours, checkpoint->cut, &Cut::hash) == 0) {
+      checkpoints.move(tick, aside / kCheckpointsFolder);
+    }
+  }
+  if (any) {
+    files_.remove(folder_ / kLastReportsFile);
+  }
+  return any;
+}
+
+void LineageMark::save() {
+  try {
+    replace_file(files_, folder_ / kLineageFile, kLineageFormat, serial::encode(applied_));
+  } catch (const Error&) {
+    // A full disk can still be read. The next start does the same again.
+  }
+}
+
+void LineageMark::remove_set_aside_before(TickNumber tick) {
+  for (const char* part : {kReportsFolder, kCheckpointsFolder}) {
+    const Path folder = folder_ / kReplacedFolder / part;
+    for (const FolderEntry& entry : files_.list(folder)) {
+      if (const auto name = FileName::parse(entry.name);
+          name && span_of(name->tick) < span_of(tick)) {
+        files_.remove(folder / entry.name);
+      }
+    }
+  }
+}
+
+}  // namespace wam::recording

@@ -1,0 +1,53 @@
+// Says whose history a folder's reports and checkpoints are, and sets aside those of a history that
+// has been replaced, as by a restore. Cuts and blocks need no such care: a cut names its parent and
+// its blocks. Thread-safe.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "recording/checkpoint_store.h"
+#include "recording/cut_store.h"
+#include "recording/report_log.h"
+
+namespace wam::recording {
+
+class LineageMark {
+ public:
+  struct Stores {
+    const CutStore& cuts;
+    ReportLog& reports;
+    CheckpointStore& checkpoints;
+    ReadErrors& errors;  // Of those three.
+  };
+
+  // A folder with no mark is taken to be of the history of its `settings`.
+  LineageMark(FileSystem& files, Path data_folder, Stores stores,
+              const std::optional<Settings>& settings);
+
+  // Does not wait for the disk. Settings that are not the newest so far are ignored.
+  void follow(const Settings& settings);
+  // Sets aside what does not belong to the history that is followed. Throws Error if it cannot, and
+  // the folder's reports and checkpoints must then not be used.
+  void apply();
+  void remove_set_aside_before(TickNumber tick);
+
+ private:
+  struct Mark {
+    Position since;
+    Lineage lineage;
+  };
+
+  bool set_aside_after(TickNumber common);  // False if there were no such reports.
+  void save();
+
+  FileSystem& files_;
+  Path folder_;
+  Stores stores_;
+  std::mutex applying_;
+  Mark applied_;
+  std::mutex mutex_;  // Never held while waiting for the disk.
+  Mark followed_;
+};
+
+}  // namespace wam::recording
