@@ -68,7 +68,7 @@ struct Evidence {
   Period period;  // Around it, as far as the recording and its version of the engine go.
   Network network;
   engine::NetworkHealth health;  // At that moment.
-  std::vector<Period> stalls;    // With no tick.
+  std::vector<Period> stalls;    // With no tick, or no room to save anything.
   std::vector<Subject> subjects;
   std::vector<engine::Target> left_out;  // That also match, beyond the most that are explained.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "engine/cadence.h"
 #include "radio/mode_s.h"
@@ -19,15 +20,23 @@ using recording::time_text;
 
 constexpr Duration kLookBack = 60s;
 constexpr Duration kStall = 1s;
+// A running node has yet to store these, and they are not worth a replay.
+constexpr engine::TickNumber kUnstoredTicks = 2s / engine::kTickLength;
 constexpr std::size_t kMostSubjects = 5;
 // A bit error in an unguarded frame makes a new address, so one frame names nobody.
 constexpr int kFramesToName = 3;
 
-// Whatever of the period lies outside the recording is left out.
+// Whatever of the period lies outside the recording, or before time was last set back, is left out.
 TickRange ticks_in(History& history, const Period& period) {
-  const WallTime from = std::max(period.from, history.cut(history.floors().receptions).tick.time);
-  const WallTime to = std::min(period.to, history.head().tick.time);
-  return from < to ? history.ticks_of({from, to}, history.floors().receptions) : TickRange{};
+  const engine::TickNumber floor = history.floors().receptions;
+  const engine::TickNumber last =
+      history.last_tick_before(std::min(period.to, history.head().tick.time));
+  if (last < floor) {
+    return {};
+  }
+  return {
+      std::max({history.last_tick_before(period.from) + 1, floor, history.cut(last).rising_since}),
+      last};
 }
 
 std::vector<Cut> cuts_in(History& history, const Period& period) {
@@ -36,15 +45,32 @@ std::vector<Cut> cuts_in(History& history, const Period& period) {
 }
 
 // Once retention has cut in, that is from the oldest checkpoint on.
-Period replayable(History& history) {
+engine::TickNumber first_replayable(History& history) {
   TickRange all{history.floors().receptions, history.head().tick.number};
   static_cast<void>(recording::starting_point(history, all, true));
-  return {history.cut(std::min(all.first, all.last)).tick.time, history.head().tick.time};
+  return std::min(all.first, all.last);
+}
+
+// As far back from `at` as time rises. The oldest tick's time need not be the earliest.
+Period replayable(History& history, WallTime at) {
+  const engine::TickNumber first = first_replayable(history);
+  const engine::TickNumber tick = history.last_tick_before(at + 1ns);
+  const engine::TickNumber rising_since =
+      (tick < first ? history.head() : history.cut(tick)).rising_since;
+  const WallTime from = history.cut(std::max(first, rising_since)).tick.time;
+  // A range that starts at that very time would take in the ticks that were ahead.
+  return {rising_since >= first ? from + 1ns : from, history.head().tick.time};
+}
+
+// With full disks ticks go on, and bring no receptions.
+bool is_stall(const Cut& cut, const Cut& next) {
+  return next.tick.time - cut.tick.time > kStall ||
+         contains(cut.tick.faults, engine::ClusterFault{engine::Cause::kNotSaving});
 }
 
 void find_times(History& history, Duration around, Evidence& evidence) {
   const WallTime at = evidence.at;
-  const Period all = replayable(history);
+  const Period all = replayable(history, at);
   if (!all.contains(at)) {
     throw Error("{} is not in the recording, which runs from {} to {}", time_text(at),
                 time_text(all.from), time_text(all.to));
@@ -57,8 +83,11 @@ void find_times(History& history, Duration around, Evidence& evidence) {
   const std::vector<Cut> cuts = history.available_cuts(range.first, range.last);
   for (std::size_t i = 1; i < cuts.size(); ++i) {
     const Period step{cuts[i - 1].tick.time, cuts[i].tick.time};
-    if (step.to - step.from > kStall) {
-      evidence.stalls.push_back(step);
+    if (is_stall(cuts[i - 1], cuts[i])) {
+      if (evidence.stalls.empty() || evidence.stalls.back().to != step.from) {
+        evidence.stalls.push_back(step);
+      }
+      evidence.stalls.back().to = step.to;
     }
     if (step.contains(at) && cuts[i - 1].engine_version != engine::kEngineVersion) {
       throw Error("this program has engine version {}, and only what ran then can explain it: {}",
@@ -72,26 +101,48 @@ void find_times(History& history, Duration around, Evidence& evidence) {
   }
 }
 
-void each_stored_report(History& history, const Period& period,
-                        const std::function<void(const engine::Report&)>& visit) {
+// Those that have expired, or are lost, are computed.
+void each_report(History& history, const Period& period,
+                 const std::function<void(const engine::Report&)>& visit) {
   constexpr engine::TickNumber kBatchTicks = 256;
+  const auto visit_all = [&](const engine::Publication& publication) {
+    std::ranges::for_each(publication.reports, visit);
+  };
   const TickRange range = ticks_in(history, period);
+  const auto compute = [&](TickRange lacking) {
+    lacking.first = std::max(lacking.first, first_replayable(history));
+    for (const Cut& cut : history.available_cuts(lacking.first, lacking.last)) {
+      if (cut.engine_version != engine::kEngineVersion) {
+        lacking.first = cut.tick.number + 1;
+      }
+    }
+    if (!lacking.empty()) {
+      recording::replay_ticks(history, lacking, visit_all);
+    }
+  };
+  engine::TickNumber next = range.first;
   for (engine::TickNumber tick = range.first; tick <= range.last; tick += kBatchTicks) {
     for (const engine::Publication& publication :
          history.available_publications(tick, std::min(range.last, tick + kBatchTicks - 1))) {
-      std::ranges::for_each(publication.reports, visit);
+      if (publication.tick.number > next) {
+        compute({next, publication.tick.number - 1});
+      }
+      visit_all(publication);
+      next = publication.tick.number + 1;
     }
+  }
+  if (next <= range.last && next + kUnstoredTicks < history.head().tick.number) {
+    compute({next, range.last});
   }
 }
 
 std::set<engine::Target> find_targets(History& history, const Query& query, const Period& period) {
   std::set<engine::Target> targets;
-  each_stored_report(history, {period.from - kLookBack, period.to},
-                     [&](const engine::Report& report) {
-                       if (query.matches(report)) {
-                         targets.insert(without_twin(report.target));
-                       }
-                     });
+  each_report(history, {period.from - kLookBack, period.to}, [&](const engine::Report& report) {
+    if (query.matches(report)) {
+      targets.insert(without_twin(report.target));
+    }
+  });
   std::map<Address, int> namings;
   each_reception(history, period, [&](const Reception& heard, bool, WallTime) {
     const auto sender = heard.frame.is_mode_ac() ? std::nullopt : mode_s_sender(heard.frame);
@@ -106,16 +157,15 @@ std::set<engine::Target> find_targets(History& history, const Query& query, cons
   return targets;
 }
 
-void add_stored_reports(History& history, Evidence& evidence) {
+void add_reports(History& history, Evidence& evidence) {
   const Period& period = evidence.period;
-  each_stored_report(history, {period.from - kLookBack, period.to},
-                     [&](const engine::Report& report) {
-                       for (Subject& subject : evidence.subjects) {
-                         if (subject.target == without_twin(report.target)) {
-                           subject.reports.push_back(report);
-                         }
-                       }
-                     });
+  each_report(history, {period.from - kLookBack, period.to}, [&](const engine::Report& report) {
+    for (Subject& subject : evidence.subjects) {
+      if (subject.target == without_twin(report.target)) {
+        subject.reports.push_back(report);
+      }
+    }
+  });
   for (Subject& subject : evidence.subjects) {
     for (const engine::Report& report : subject.reports) {
       subject.callsign = report.callsign.empty() ? subject.callsign : report.callsign;
@@ -139,7 +189,7 @@ Evidence search(History& history, const Query& query, WallTime at, Duration arou
       evidence.left_out.push_back(target);
     }
   }
-  add_stored_reports(history, evidence);
+  add_reports(history, evidence);
   if (evidence.subjects.empty() && query.squawk) {
     evidence.subjects.push_back({.squawks = {*query.squawk}});
   }

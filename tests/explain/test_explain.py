@@ -6,6 +6,7 @@ import contextlib
 import csv
 import json
 import os
+import shutil
 import subprocess
 import tempfile
 import time
@@ -137,6 +138,15 @@ class Explain(unittest.TestCase):
         report = self.report(mode_ac=True)
         for name in (report["target"], report["squawk"]):
             self.assertIn(f"\nREPORTED: seq {report['seq']},", self.answer(name, report["time_ns"]))
+
+    def test_finds_a_mode_ac_report_by_squawk_when_no_reports_are_stored(self) -> None:
+        report = self.report(mode_ac=True)
+        copy = Path(self.enterContext(tempfile.TemporaryDirectory())) / "n1"
+        shutil.copytree(self.flight.folders[0], copy,
+                        ignore=shutil.ignore_patterns("reports", "etcd"))
+        command = [WAM, "explain", copy, "--target", report["squawk"], "--at", report["time_ns"]]
+        text = subprocess.check_output([str(word) for word in command], text=True)
+        self.assertIn(f"\nREPORTED: seq {report['seq']},", text)
 
     def test_an_aircraft_that_nobody_heard(self) -> None:
         text = self.answer(self.flight.unheard, self.flight.at(18.5))

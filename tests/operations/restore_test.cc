@@ -121,6 +121,15 @@ TEST_F(Restore, FromDataFoldersAtNewAddresses) {
   EXPECT_THAT(operate("changes").text, HasSubstr("move node n1"));
 }
 
+TEST_F(Restore, IsRefusedBesideNodesThatOnlyTheCopyKnowsOf) {
+  net::ClusterFile stale = file();
+  for (recording::Member& member : stale.settings.members) {
+    member.port = port_of(member.id + 3);
+  }
+  net::write_cluster_file(stale);
+  EXPECT_THAT(operate("restore d/n1 d/n2 d/n3").text, HasSubstr("still runs"));
+}
+
 TEST_F(Restore, FromAnArchiveOnOneNodeWithARevocationThatCameAfterIt) {
   archive_the_end();
   must("issue consumer late --out late");
