@@ -37,8 +37,9 @@ TickNumber Progress::ticks_done() const {
   return ticks;
 }
 
-void Agenda::restart(const Progress& progress) {
+void Agenda::restart(const Progress& progress, const std::optional<Stretch>& scrub) {
   *this = {};
+  scrub_ = scrub;
   followed_ = progress.through;
   for (const Stretch& stretch : progress.open) {
     items_.push_back({stretch});
@@ -139,11 +140,14 @@ void Agenda::keep(Stretch stretch, const Outcome& outcome) {
            (outcome.lost ? item.lost.has_value() : item.retry_at.has_value());
   });
   if (above == items_.end()) {
-    items_.push_back({stretch, outcome.retry_at, outcome.lost});
+    items_.push_back({stretch, outcome.retry_at, outcome.lost, outcome.hindrance});
     return;
   }
   above->stretch.first = stretch.first;
   above->retry_at = outcome.retry_at;  // So that it waits for the ticks below to have their turn.
+  if (!outcome.hindrance.empty()) {
+    above->hindrance = outcome.hindrance;
+  }
   if (outcome.lost) {
     above->lost = *above->lost + *outcome.lost;
   }
@@ -175,13 +179,19 @@ TickNumber Agenda::ticks_left() const {
 std::optional<Agenda::Loss> Agenda::loss() const {
   std::optional<Loss> loss;
   for (const Item& item : items_) {
-    if (item.lost) {
+    if (item.lost.value_or(0) != 0) {
       const Loss before = loss.value_or(Loss{item.stretch.first});
       loss = {std::min(before.first, item.stretch.first), std::max(before.last, item.stretch.last),
               before.parts + *item.lost};
     }
   }
   return loss;
+}
+
+std::string Agenda::hindrance() const {
+  const auto item =
+      std::ranges::find_if(items_, [](const Item& one) { return !one.hindrance.empty(); });
+  return item != items_.end() ? item->hindrance : std::string();
 }
 
 Progress Agenda::progress() const {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "cluster/upkeep/audit.h"
@@ -20,12 +21,13 @@ struct Progress {
   [[nodiscard]] TickNumber ticks_done() const;
 };
 
-// How the audit of a chunk ended. With neither of the last two, the chunk is whole.
+// How the audit of a chunk ended. With neither `retry_at` nor `lost`, the chunk is whole.
 struct Outcome {
   // For the ticks before. None if the chain of cuts could not be followed that far.
   std::optional<Anchor> below;
   std::optional<SteadyTime> retry_at;
   std::optional<std::uint64_t> lost;  // No node has this many of its parts.
+  std::string hindrance;              // A sentence, if a retry may need the operator's help.
 };
 
 class Agenda {
@@ -36,7 +38,7 @@ class Agenda {
     std::uint64_t parts = 0;
   };
 
-  void restart(const Progress& progress);
+  void restart(const Progress& progress, const std::optional<Stretch>& scrub);
   // Adds the whole chunks that lie well before `settled`, and drops the ticks below `floor`.
   void follow(const recording::Cut& settled, TickNumber floor);
   void seek_lost_again();
@@ -48,7 +50,7 @@ class Agenda {
   // Starts again from the present once it has reached the floor.
   [[nodiscard]] std::optional<Stretch> next_to_scrub();
   void finish_scrub(const Stretch& chunk, const Outcome& outcome);
-  [[nodiscard]] bool scrub_ended() const { return !scrub_; }
+  [[nodiscard]] const std::optional<Stretch>& left_to_scrub() const { return scrub_; }
 
   // Whether it is among the last few, which the node is only now storing.
   [[nodiscard]] bool is_recent(const Stretch& chunk) const;
@@ -56,13 +58,15 @@ class Agenda {
   [[nodiscard]] Holding holding() const;  // Of all that any node has.
   [[nodiscard]] TickNumber ticks_left() const;
   [[nodiscard]] std::optional<Loss> loss() const;
-  [[nodiscard]] Progress progress() const;  // What is lost is open.
+  [[nodiscard]] std::string hindrance() const;  // The oldest, or empty.
+  [[nodiscard]] Progress progress() const;      // What is lost is open.
 
  private:
   struct Item {
     Stretch stretch;
     std::optional<SteadyTime> retry_at;
     std::optional<std::uint64_t> lost;
+    std::string hindrance;
   };
 
   void drop_below(TickNumber floor);

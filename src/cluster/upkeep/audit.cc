@@ -4,6 +4,8 @@
 #include <map>
 #include <ranges>
 
+#include "recording/report_log.h"
+
 namespace wam::cluster::upkeep {
 namespace {
 
@@ -16,7 +18,8 @@ constexpr std::size_t kAnswerBytes = 4 << 20;
 // The settled cuts of the chunk, rising. Those that come from `supplied` are stored.
 std::vector<Cut> settled_cuts(Recording& recording, const Stretch& chunk,
                               const std::vector<Cut>& supplied, Findings& findings) {
-  const std::vector<Cut> local = recording.read_cuts(chunk.first, chunk.anchor.tick);
+  const std::vector<Cut> local =
+      recording.read_cuts(chunk.first, chunk.anchor.tick, &findings.read_failure);
   std::multimap<TickNumber, std::pair<const Cut*, bool>> candidates;
   for (const auto* cuts : {&local, &supplied}) {
     for (const Cut& cut : *cuts) {
@@ -59,7 +62,8 @@ std::vector<Cut> settled_cuts(Recording& recording, const Stretch& chunk,
 
 void audit_blocks(Recording& recording, const Duties& duties, std::span<const Cut> cuts,
                   const Supply& supply, Findings& findings) {
-  const std::vector<BlockId> absent = recording.pack_blocks(cuts, supply.blocks);
+  const std::vector<BlockId> absent =
+      recording.pack_blocks(cuts, supply.blocks, &findings.read_failure);
   std::set<BlockId> missing(absent.begin(), absent.end());
   for (const Cut& cut : cuts) {
     for (const recording::GatewayReach& gateway : cut.gateways) {
@@ -77,31 +81,60 @@ void audit_blocks(Recording& recording, const Duties& duties, std::span<const Cu
 }
 
 std::vector<TickNumber> missing_publications(Recording& recording, TickNumber first,
-                                             TickNumber last, const Supply& supply) {
+                                             TickNumber last, const Supply& supply,
+                                             std::string& failure) {
   if (!supply.publications.empty()) {
     recording.restore_publications(supply.publications);
   }
   std::vector<TickNumber> missing;
   std::ranges::set_difference(std::views::iota(first, last + 1),
-                              recording.published_ticks(first, last), std::back_inserter(missing));
+                              recording.published_ticks(first, last, &failure),
+                              std::back_inserter(missing));
   return missing;
 }
 
-std::optional<recording::Checkpoint> checkpoint_of_span(const Recording& recording,
-                                                        TickNumber tick) {
-  const recording::Span span = recording::span_of(tick);
-  return recording.checkpoint_between(recording::first_tick_of(span),
-                                      recording::last_tick_of(span));
+// How many of `missing` are in a gap that ends where an engine takes over. Where this node has yet
+// to fetch the cut that would tell, it leaves the naming of a loss to the other voters.
+std::size_t passed_over(const Recording& recording, const std::vector<TickNumber>& missing,
+                        std::string& failure) {
+  std::size_t count = 0;
+  for (auto gap = missing.begin(); gap != missing.end();) {
+    const auto last = std::adjacent_find(
+        gap, missing.end(), [](TickNumber tick, TickNumber next) { return next != tick + 1; });
+    const auto end = last == missing.end() ? last : last + 1;
+    const TickNumber limit = *gap + recording::kMostUnstoredTicks;
+    for (TickNumber from = *(end - 1) + 1; from <= limit; from += kChunkTicks) {
+      const std::vector<TickNumber> after =
+          recording.published_ticks(from, from + kChunkTicks - 1, &failure);
+      if (!after.empty()) {
+        const std::vector<Cut> cuts = recording.read_cuts(after.front(), after.front(), &failure);
+        count += cuts.empty() || cuts.front().switches_engine() ? end - gap : 0;
+        break;
+      }
+    }
+    gap = end;
+  }
+  return count;
 }
 
-// One in each span, and the one with which a history that was restored from an archive begins.
-bool lacks_checkpoint(const Recording& recording, TickNumber floor, const Stretch& chunk) {
-  const bool begins_here = floor > 1 && floor % recording::kSpanTicks != 0 &&
-                           chunk.first <= floor && floor <= chunk.last;
+std::optional<recording::Checkpoint> checkpoint_of_span(const Recording& recording, TickNumber tick,
+                                                        std::string& failure) {
+  const recording::Span span = recording::span_of(tick);
+  return recording.checkpoint_between(recording::first_tick_of(span), recording::last_tick_of(span),
+                                      &failure);
+}
+
+// One in each span, and the one with which a history that was restored from an archive begins. That
+// of the floor's span cannot wait for the span's end, since no earlier one is kept.
+bool lacks_checkpoint(const Recording& recording, TickNumber floor, const Stretch& chunk,
+                      std::string& failure) {
+  const bool begins_here = floor > 1 && chunk.first <= floor && floor <= chunk.last;
+  if (begins_here && floor % recording::kSpanTicks != 0) {
+    return !recording.checkpoint_between(floor, floor, &failure);
+  }
   const bool ends_span = chunk.last == recording::last_tick_of(recording::span_of(chunk.last));
-  return begins_here
-             ? !recording.checkpoint_between(floor, floor)
-             : ends_span && chunk.last >= floor && !checkpoint_of_span(recording, chunk.last);
+  return (begins_here || (ends_span && chunk.last >= floor)) &&
+         !checkpoint_of_span(recording, chunk.last, failure);
 }
 
 }  // namespace
@@ -113,6 +146,7 @@ Findings audit_receptions(Recording& recording, const Duties& duties, Floors flo
   std::erase_if(cuts, [&](const Cut& cut) { return cut.tick.number < floors.receptions; });
   audit_blocks(recording, duties, cuts, supply, findings);
   findings.restored.blocks = supply.blocks.size();
+  findings.rest_is_absent = supply.no_read_failed;
   findings.disk_full = recording.disk_use().free_bytes == 0;
   return findings;
 }
@@ -123,42 +157,48 @@ Findings audit_reports(Recording& recording, Floors floors, const Stretch& chunk
   if (supply.checkpoint) {
     recording.save_checkpoint(*supply.checkpoint);
   }
-  findings.wants.checkpoint = lacks_checkpoint(recording, floors.receptions, chunk);
+  findings.wants.checkpoint =
+      lacks_checkpoint(recording, floors.receptions, chunk, findings.read_failure);
   if (chunk.last >= floors.reports) {
     findings.wants.publications =
-        missing_publications(recording, std::max(chunk.first, floors.reports), chunk.last, supply);
+        missing_publications(recording, std::max(chunk.first, floors.reports), chunk.last, supply,
+                             findings.read_failure);
+    findings.passed_over =
+        passed_over(recording, findings.wants.publications, findings.read_failure);
   }
   findings.restored = {.publications = supply.publications.size(),
                        .checkpoints = supply.checkpoint ? 1U : 0U};
+  findings.rest_is_absent = supply.no_read_failed;
   findings.disk_full = recording.disk_use().free_bytes == 0;
   return findings;
 }
 
-Supply gather(const Recording& recording, const Wants& wants) {
+Supply gather(const Recording& recording, const Wants& wants, std::string& failure) {
   Supply supply;
   if (wants.last < wants.first || wants.last - wants.first > recording::kSpanTicks) {
     return supply;
   }
   if (wants.cuts != 0) {
-    supply.cuts = recording.read_cuts(wants.first, wants.last);
+    supply.cuts = recording.read_cuts(wants.first, wants.last, &failure);
   }
   std::size_t bytes = 0;
   for (auto next = wants.blocks.begin(); next != wants.blocks.end() && bytes < kAnswerBytes;
        ++next) {
-    if (auto block = recording.read_block(next->id, next->tick)) {
+    if (auto block = recording.read_block(next->id, next->tick, &failure)) {
       bytes += block->traffic->size();
       supply.blocks.push_back(std::move(*block));
     }
   }
   if (!wants.publications.empty()) {
-    supply.publications = recording.publications_between(wants.first, wants.last);
+    supply.publications = recording.publications_between(wants.first, wants.last, &failure);
     std::erase_if(supply.publications, [&](const engine::Publication& publication) {
       return !std::ranges::binary_search(wants.publications, publication.tick.number);
     });
   }
   if (wants.checkpoint) {
-    supply.checkpoint = checkpoint_of_span(recording, wants.first);
+    supply.checkpoint = checkpoint_of_span(recording, wants.first, failure);
   }
+  supply.no_read_failed = failure.empty();
   return supply;
 }
 

@@ -1,10 +1,11 @@
 // The disk work of repair and scrub: checking a few seconds of history against a node's duties, and
-// answering another node that has done so. It runs in jobs, and throws Error if the disk fails.
+// answering another node that has done so. It runs in jobs, and throws Error if a write fails.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "cluster/upkeep/duties.h"
@@ -36,11 +37,17 @@ struct Findings {
     std::uint64_t blocks = 0;
     std::uint64_t publications = 0;
     std::uint64_t checkpoints = 0;
+
+    bool operator==(const Restored&) const = default;
   };
 
   Wants wants;
   Anchor below;              // For the ticks before. Only a guess if cuts are wanted.
   std::set<NodeId> holders;  // Of the wanted blocks, as their cuts say.
+  // Of the wanted publications. A stop for an upgrade skips the last ticks of the old engine.
+  std::size_t passed_over = 0;
+  std::string read_failure;     // What is wanted may then be here after all.
+  bool rest_is_absent = false;  // From the node that gave the supply.
   bool disk_full = false;
   Restored restored;
 };
@@ -52,6 +59,8 @@ struct Findings {
 [[nodiscard]] Findings audit_reports(recording::Recording& recording, Floors floors,
                                      const Stretch& chunk, const Supply& supply);
 
-[[nodiscard]] Supply gather(const recording::Recording& recording, const Wants& wants);
+// `failure` gets the cause if a read fails.
+[[nodiscard]] Supply gather(const recording::Recording& recording, const Wants& wants,
+                            std::string& failure);
 
 }  // namespace wam::cluster::upkeep

@@ -12,6 +12,11 @@ constexpr std::size_t kMostEntries = 8;
 
 }  // namespace
 
+AuditLog AuditLog::decode(ByteView stored) {
+  const auto log = serial::decode<AuditLog>(stored);
+  return log ? *log : serial::decode<AuditLog>(stored, 1).value_or(AuditLog{});
+}
+
 void AuditLog::note(const Share& share, const Progress& progress) {
   std::erase_if(receptions, [&](const Entry& entry) { return entry.share == share; });
   if (receptions.size() >= kMostEntries) {
@@ -37,6 +42,11 @@ void AuditLog::keep_to(const recording::Lineage& present, TickNumber settled) {
   reports = reports.up_to(last);
   for (Entry& entry : receptions) {
     entry.progress = entry.progress.up_to(last);
+  }
+  for (std::optional<Stretch>* scrub : {&receptions_scrub, &reports_scrub}) {
+    if (*scrub && (*scrub)->anchor.tick > last) {
+      scrub->reset();
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 // since are audited.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "cluster/upkeep/agenda.h"
@@ -20,6 +21,14 @@ struct AuditLog {
   Floors floors;  // Nothing below them was looked at.
   std::vector<Entry> receptions;
   Progress reports;
+  serial::Edition<2> edition_2;
+  // The highest floors of the cuts that members have been seen to reach. It outlives the disks
+  // that reached them, and the retention under which they did.
+  Floors expired;
+  std::optional<Stretch> receptions_scrub;  // What is left of the present pass.
+  std::optional<Stretch> reports_scrub;
+
+  [[nodiscard]] static AuditLog decode(ByteView stored);  // Empty if it is malformed.
 
   void note(const Share& share, const Progress& progress);
   // The most that is known of this share.

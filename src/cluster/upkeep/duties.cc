@@ -41,7 +41,7 @@ Share Duties::share() const {
   Share share{std::ranges::count(keepers, self, &Member::id) != 0};
   if (keepers.size() > kCopies) {
     for (const Member& keeper : keepers) {
-      share.keepers.push_back(digest(serial::encode(std::tie(keeper.id, keeper.zone))));
+      share.keepers.push_back(digest(serial::encode(std::tie(self, keeper.id, keeper.zone))));
     }
   }
   std::ranges::sort(share.keepers);

@@ -15,8 +15,10 @@ constexpr std::size_t kCopies = 3;
 
 // Stands for the blocks that a node should hold.
 struct Share {
-  bool kept = false;            // False for a node that is leaving, which should hold none.
-  std::vector<Digest> keepers;  // Sorted. Empty if they are so few that each holds every block.
+  bool kept = false;  // False for a node that is leaving, which should hold none.
+  // Sorted. Each is of a keeper and of the node whose share this is, so that no node takes the
+  // audit in a copied folder for its own. Empty if they are so few that each holds every block.
+  std::vector<Digest> keepers;
 
   bool operator==(const Share&) const = default;
 

@@ -7,12 +7,16 @@
 namespace wam::cluster {
 
 UpkeepInput upkeep_input(const Mesh& mesh, const recording::Cut* settled, bool catching_up) {
-  UpkeepInput input{.settings = mesh.settings(), .settled = settled, .published = ~TickNumber{0}};
+  UpkeepInput input{.settings = mesh.settings(),
+                    .settled = settled,
+                    .published = ~TickNumber{0},
+                    .checkpointed = 0};
   for (const Mesh::Peer& peer : mesh.peers()) {
     if (peer.responsive) {
       input.live.push_back(peer.id());
     }
     input.gateways[peer.id()] = peer.responsive ? std::optional(peer.news.blocks) : std::nullopt;
+    input.checkpointed = std::max(input.checkpointed, peer.news.engine.checkpoint.tick);
     if (peer.member.voter) {
       input.published = std::min(input.published, peer.news.engine.published.value_or(0));
     }

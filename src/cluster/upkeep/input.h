@@ -20,6 +20,8 @@ struct UpkeepInput {
   bool busy = false;                        // Catching up or overloaded: the past can wait.
   bool nothing_saved_yet = false;           // No node knows of a cut, or has sealed a block.
   engine::TickNumber published = 0;         // By every voter.
+  // The newest checkpoint that any member names. Later reports may still be on their way to a disk.
+  engine::TickNumber checkpointed = ~engine::TickNumber{0};
   // Of every member. None if it is out of reach.
   std::map<NodeId, std::optional<BlockCounts>> gateways;
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -11,7 +12,7 @@
 
 namespace wam::cluster {
 
-constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 2};
+constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 3};
 
 }  // namespace wam::cluster
 
@@ -45,6 +46,10 @@ struct Wants {
 
   bool operator==(const Wants&) const = default;
 
+  // An answer that is of use lowers this, though cuts may name further blocks.
+  [[nodiscard]] std::pair<std::size_t, std::size_t> size() const {
+    return {cuts, blocks.size() + publications.size() + (checkpoint ? 1 : 0)};
+  }
   [[nodiscard]] bool any() const {
     return cuts != 0 || !blocks.empty() || !publications.empty() || checkpoint;
   }
@@ -56,6 +61,7 @@ struct Supply {
   std::vector<recording::Block> blocks;
   std::vector<engine::Publication> publications;
   std::optional<recording::Checkpoint> checkpoint;
+  bool no_read_failed = false;  // Only then does an empty answer mean "absent".
 };
 
 struct NextSlice {
@@ -101,6 +107,7 @@ struct Reach {
   Floors floors;
   TickNumber first_tick = 0;  // 0 if it has no cut.
   Proposal proposal;
+  Floors expired;  // See AuditLog.
 
   bool operator==(const Reach&) const = default;
 };
@@ -113,6 +120,8 @@ struct News {
   Holding receptions;
   Holding reports;  // Only voters hold them.
   std::optional<Reach> reach;
+  // The holdings go back to the floors of the cuts, those are right, and nothing hinders repair.
+  bool vouches = false;
 
   bool operator==(const News&) const = default;
 };

@@ -1,6 +1,6 @@
 #include "cluster/upkeep/repairer.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <algorithm>
 #include <utility>
 
@@ -8,6 +8,7 @@ namespace wam::cluster::upkeep {
 namespace {
 
 constexpr Duration kRetryGap = 5s;
+constexpr Duration kRestAfterFutileWrite = 15s;
 constexpr Duration kLongestWork = 4s;  // That earns a rest. Any more was a stall.
 // The scrub takes a hundredth of the time, but goes one to eight times as fast as history is
 // written.
@@ -15,9 +16,25 @@ constexpr int kScrubRestFactor = 100;
 constexpr Duration kShortestScrubGap = 400ms;
 constexpr Duration kLongestScrubGap = 3s;
 constexpr Duration kGapBetweenScrubs = 20s;
+constexpr Duration kFirstScrubAfter = 5s;
 constexpr TickNumber kStoringTicks = 80;  // 2 s, by when what is published is on disk.
 
+// Whether what was fetched between two audits has gone again, or cannot be read.
+bool was_futile(const Findings& before, const Findings& after) {
+  const bool unread = !after.read_failure.empty() && after.restored != Findings::Restored{};
+  return unread ? after.wants.size() >= before.wants.size()
+                : after.wants.size() > before.wants.size();
+}
+
 }  // namespace
+
+std::string loss_text(Matter matter, const Agenda::Loss& loss) {
+  return fmt::format("No node has a sound copy of {} between ticks {} and {}.",
+                     matter == Matter::kReceptions
+                         ? fmt::format("{} blocks or cuts", loss.parts)
+                         : fmt::format("the reports of {} ticks", loss.parts),
+                     loss.first, loss.last);
+}
 
 Repairer::Repairer(Matter matter, Shell& shell, Jobs& jobs, Roster& roster, Budget& budget)
     : matter_(matter),
@@ -25,17 +42,16 @@ Repairer::Repairer(Matter matter, Shell& shell, Jobs& jobs, Roster& roster, Budg
       jobs_(jobs),
       roster_(roster),
       fetcher_(matter, shell, budget),
-      scrub_at_(shell.now() + kGapBetweenScrubs) {}
+      scrub_at_(shell.now() + kFirstScrubAfter) {}
 
-void Repairer::restart(const Progress& progress) {
+void Repairer::restart(const Progress& progress, const std::optional<Stretch>& scrub) {
   fetcher_.cancel();
   task_.reset();
-  agenda_.restart(progress);
+  agenda_.restart(progress, scrub);
 }
 
 void Repairer::poll(const UpkeepInput& input, Floors floors, Effort effort) {
   effort_ = effort;
-  published_ = input.published;
   agenda_.follow(*input.settled, floors.cuts());
   fetcher_.poll();
   if (const auto peer = fetcher_.peer(); peer && (fetcher_.is_stuck() || !roster_.is_live(*peer))) {
@@ -49,6 +65,7 @@ void Repairer::poll(const UpkeepInput& input, Floors floors, Effort effort) {
   floors_ = floors;
   task_ = next_task();
   if (task_) {
+    task_->may_come = may_come(task_->chunk, input);
     run_audit({});
   }
 }
@@ -73,8 +90,12 @@ void Repairer::run_audit(Fetcher::Fetched fetched) {
   auditing_ = true;
   jobs_.write(
       Queue::kUpkeep,
-      [findings, from_disk, matter = matter_, duties = roster_.duties(), floors = floors_,
-       chunk = task_->chunk, fetched = std::move(fetched)](recording::Recording& recording) {
+      [findings, from_disk, scrub = task_->scrub, matter = matter_, duties = roster_.duties(),
+       floors = floors_, chunk = task_->chunk,
+       fetched = std::move(fetched)](recording::Recording& recording) {
+        if (scrub) {
+          recording.uncache(chunk.last);
+        }
         if (from_disk) {
           recording.drop_caches();
         }
@@ -84,7 +105,6 @@ void Repairer::run_audit(Fetcher::Fetched fetched) {
       },
       [this, findings, started = shell_.now()](const std::string& error) {
         auditing_ = false;
-        disk_error_ = error;
         if (!task_) {
           return;
         }
@@ -92,14 +112,12 @@ void Repairer::run_audit(Fetcher::Fetched fetched) {
         if (error.empty()) {
           on_audited(std::move(*findings));
         } else {
-          ++counters_["upkeep_disk_errors"];
-          finish(false);
+          blame_disk(error);
         }
       });
 }
 
-void Repairer::on_audited(Findings findings) {
-  const bool gained = task_->findings && task_->findings->wants != findings.wants;
+void Repairer::count(const Findings& findings) {
   if (task_->scrub && !task_->findings && findings.wants.any()) {
     ++counters_["scrub_faults_found"];
   }
@@ -107,16 +125,34 @@ void Repairer::on_audited(Findings findings) {
   counters_["blocks_repaired"] += findings.restored.blocks;
   counters_["publications_repaired"] += findings.restored.publications;
   counters_["checkpoints_repaired"] += findings.restored.checkpoints;
-  task_->findings = std::move(findings);
+}
 
-  const Wants& wants = task_->findings->wants;
-  if (!wants.any() || task_->findings->disk_full) {
-    finish(!wants.any());
-  } else if (gained && task_->peer) {
+void Repairer::on_audited(Findings findings) {
+  count(findings);
+  const std::optional<Findings> before = std::exchange(task_->findings, std::move(findings));
+  const Findings& found = *task_->findings;
+  task_->read_failed = task_->read_failed || !found.read_failure.empty();
+  if (before && was_futile(*before, found)) {
+    fetch_at_ = shell_.now() + kRestAfterFutileWrite;
+    why_not_fetch_ =
+        found.read_failure.empty() ? "what was written cannot be read back" : found.read_failure;
+  }
+
+  if (!found.wants.any() && task_->read_failed && task_->peer) {
+    task_->peer.reset();
+    run_audit({});
+  } else if (!found.wants.any()) {
+    finish({});
+  } else if (shell_.now() < fetch_at_) {
+    task_->findings.reset();  // So that the ticks below wait too.
+    blame_disk(why_not_fetch_);
+  } else if (found.disk_full) {
+    retry_later();
+  } else if (before && found.wants.size() < before->wants.size() && task_->peer) {
     // It may have more than one answer could hold, or the blocks of the cuts that it gave.
-    fetcher_.ask(*task_->peer, wants);
+    fetcher_.ask(*task_->peer, found.wants);
   } else {
-    if (task_->peer) {
+    if (task_->peer && found.rest_is_absent) {
       task_->answered.insert(*task_->peer);
     }
     ask_next_peer();
@@ -130,7 +166,7 @@ void Repairer::ask_next_peer() {
     task_->asked.insert(*task_->peer);
     fetcher_.ask(*task_->peer, task_->findings->wants);
   } else {
-    finish(false, lost_for_good());
+    give_up();
   }
 }
 
@@ -147,32 +183,53 @@ void Repairer::seek_lost_again() {
   }
 }
 
-std::optional<std::uint64_t> Repairer::lost_for_good() const {
-  const Wants& wants = task_->findings->wants;
-  const std::uint64_t parts = wants.cuts + wants.blocks.size() + wants.publications.size();
-  // A node that is behind may yet store, or compute, what none has now.
-  const bool all_past =
-      matter_ == Matter::kReports && task_->chunk.last + kStoringTicks < published_;
-  const bool may_come =
-      parts != 0 && !all_past && task_->chunk.last + recording::kSpanTicks > agenda_.followed();
-  return may_come || !roster_.is_everyone(task_->answered, matter_) ? std::nullopt
-                                                                    : std::optional(parts);
+// A node that is behind may yet store, or compute, what none has now.
+bool Repairer::may_come(const Stretch& chunk, const UpkeepInput& input) const {
+  const bool of_late = chunk.last + recording::kSpanTicks > agenda_.followed();
+  if (matter_ == Matter::kReceptions) {
+    return of_late;
+  }
+  return chunk.last > input.checkpointed ||
+         (of_late && chunk.last + kStoringTicks >= input.published);
 }
 
-void Repairer::finish(bool whole, std::optional<std::uint64_t> lost) {
+// No live node has more. That is a loss only if every member has said so.
+void Repairer::give_up() {
+  const Wants& wants = task_->findings->wants;
+  const std::uint64_t parts = wants.cuts + wants.blocks.size() + wants.publications.size();
+  const std::vector<std::string> awaited = roster_.names_of_all_but(task_->answered);
+  if (!task_->findings->read_failure.empty()) {
+    blame_disk(task_->findings->read_failure);
+  } else if (parts != 0 && task_->may_come) {
+    retry_later();
+  } else if (awaited.empty()) {
+    finish({.lost = parts - task_->findings->passed_over});
+  } else {
+    retry_later(fmt::format(
+        "Repair waits for an answer from {}, since no other node has some of the history. If a "
+        "disk is lost, start its node on an empty folder.",
+        fmt::join(awaited, " and ")));
+  }
+}
+
+void Repairer::blame_disk(const std::string& error) {
+  ++counters_["upkeep_disk_errors"];
+  retry_later(fmt::format("Repair cannot use the disk: {}.", error));
+}
+
+void Repairer::retry_later(std::string hindrance) {
+  finish({.retry_at = shell_.now() + kRetryGap, .hindrance = std::move(hindrance)});
+}
+
+void Repairer::finish(Outcome outcome) {
   const Task task = *std::exchange(task_, std::nullopt);
   const SteadyTime now = shell_.now();
-  Outcome outcome{.lost = lost};
-  if (task.findings && (task.findings->wants.cuts == 0 || lost)) {
+  if (task.findings && (task.findings->wants.cuts == 0 || outcome.lost)) {
     outcome.below = task.findings->below;
   }
-  if (!whole && !lost) {
-    outcome.retry_at = now + kRetryGap;
-  }
-  if (lost && matter_ == Matter::kReceptions && !agenda_.loss()) {
+  if (outcome.lost.value_or(0) != 0 && !agenda_.loss()) {
     shell_.log(Severity::kError,
-               fmt::format("No node has a sound copy of {} blocks or cuts of ticks {} to {}", *lost,
-                           task.chunk.first, task.chunk.last));
+               loss_text(matter_, {task.chunk.first, task.chunk.last, *outcome.lost}));
   }
 
   if (task.scrub || !agenda_.is_recent(task.chunk)) {
@@ -187,8 +244,9 @@ void Repairer::finish(bool whole, std::optional<std::uint64_t> lost) {
   agenda_.finish_scrub(task.chunk, outcome);
   const Duration rest =
       std::clamp(kScrubRestFactor * task.worked, kShortestScrubGap, kLongestScrubGap);
-  scrub_at_ = now + (agenda_.scrub_ended() ? kGapBetweenScrubs : rest);
-  counters_["scrubs_finished"] += agenda_.scrub_ended() && matter_ == Matter::kReceptions ? 1 : 0;
+  scrub_at_ = now + (agenda_.left_to_scrub() ? rest : kGapBetweenScrubs);
+  counters_["scrubs_finished"] +=
+      !agenda_.left_to_scrub() && matter_ == Matter::kReceptions ? 1 : 0;
 }
 
 }  // namespace wam::cluster::upkeep

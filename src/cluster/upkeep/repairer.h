@@ -21,36 +21,44 @@ enum class Effort : std::uint8_t {
   kOnlyThePresent,  // The backlog waits too.
 };
 
+[[nodiscard]] std::string loss_text(Matter matter, const Agenda::Loss& loss);
+
 class Repairer {
  public:
   Repairer(Matter matter, Shell& shell, Jobs& jobs, Roster& roster, Budget& budget);
 
-  void restart(const Progress& progress);  // For the roster's present duties.
+  // For the roster's present duties.
+  void restart(const Progress& progress, const std::optional<Stretch>& scrub);
   void poll(const UpkeepInput& input, Floors floors, Effort effort);
   void on_slice(NodeId from, Slice slice);
   void seek_lost_again();
 
   [[nodiscard]] const Agenda& agenda() const { return agenda_; }
-  [[nodiscard]] const std::string& disk_error() const { return disk_error_; }
   [[nodiscard]] const std::map<std::string, std::uint64_t>& counters() const { return counters_; }
 
  private:
   struct Task {
     Stretch chunk;
     bool scrub = false;
-    Duration worked{};  // By disks, this node's and others'.
+    bool may_come = false;     // As it began, a node might yet store what none had.
+    bool read_failed = false;  // So what is fetched has to be read back.
+    Duration worked{};         // By disks, this node's and others'.
     std::optional<Findings> findings;
     std::set<NodeId> asked;
-    std::set<NodeId> answered;
+    std::set<NodeId> answered;  // With "absent".
     std::optional<NodeId> peer;
   };
 
   [[nodiscard]] std::optional<Task> next_task();
   void run_audit(Fetcher::Fetched fetched);
   void on_audited(Findings findings);
+  void count(const Findings& findings);
   void ask_next_peer();
-  [[nodiscard]] std::optional<std::uint64_t> lost_for_good() const;
-  void finish(bool whole, std::optional<std::uint64_t> lost = {});
+  [[nodiscard]] bool may_come(const Stretch& chunk, const UpkeepInput& input) const;
+  void give_up();
+  void blame_disk(const std::string& error);
+  void retry_later(std::string hindrance = {});
+  void finish(Outcome outcome);
 
   Matter matter_;
   Shell& shell_;
@@ -59,14 +67,14 @@ class Repairer {
   Fetcher fetcher_;
   Agenda agenda_;
   Floors floors_;
-  TickNumber published_ = 0;
   Effort effort_ = Effort::kUsual;
   std::optional<Task> task_;
   bool auditing_ = false;  // A restart drops the task, and the job then ends in vain.
   SteadyTime backlog_at_;
   SteadyTime scrub_at_;
+  SteadyTime fetch_at_;  // A disk that gives nothing back is not filled with copies.
+  std::string why_not_fetch_;
 
-  std::string disk_error_;
   std::map<std::string, std::uint64_t> counters_;
 };
 

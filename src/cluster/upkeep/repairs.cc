@@ -1,7 +1,8 @@
 #include "cluster/upkeep/repairs.h"
 
-#include <fmt/core.h>
 #include <algorithm>
+#include <set>
+#include <string>
 #include <utility>
 
 namespace wam::cluster::upkeep {
@@ -35,16 +36,15 @@ Effort Repairs::next_effort(bool busy) {
 
 void Repairs::poll(const UpkeepInput& input, Floors floors) {
   if (floors.at_least(log_.floors) != floors) {  // They were wrong, and have been put right.
-    log_ = {};
-    duties_.reset();
+    start_afresh();
   }
   log_.floors = floors;
   if (roster_.duties() != duties_ || input.settings.lineage != log_.lineage) {
     log_ = log();
     log_.keep_to(input.settings.lineage, input.settled_tick());
     duties_ = roster_.duties();
-    receptions_.restart(log_.progress_of(duties_->share()));
-    reports_.restart(duties_->voter ? log_.reports : Progress{});
+    receptions_.restart(log_.progress_of(duties_->share()), log_.receptions_scrub);
+    reports_.restart(duties_->voter ? log_.reports : Progress{}, log_.reports_scrub);
   }
   const Effort effort = next_effort(input.busy);
   receptions_.poll(input, floors, effort);
@@ -63,11 +63,20 @@ void Repairs::seek_lost_again() {
   reports_.seek_lost_again();
 }
 
+void Repairs::start_afresh() {
+  log_ = {};
+  duties_.reset();
+  receptions_.restart({}, {});
+  reports_.restart({}, {});
+}
+
 AuditLog Repairs::log() const {
   AuditLog log = log_;
   if (duties_) {
     log.note(duties_->share(), receptions().progress());
     log.reports = duties_->voter ? reports().progress() : log.reports;
+    log.receptions_scrub = receptions().left_to_scrub();
+    log.reports_scrub = reports().left_to_scrub();
   }
   return log;
 }
@@ -81,16 +90,15 @@ void Repairs::add_to(UpkeepSummary& summary) const {
   summary.counters["ticks_to_audit"] = receptions().ticks_left();
   summary.counters["report_ticks_to_audit"] = reports().ticks_left();
   summary.counters["publications_lost"] = reports().loss().value_or(Agenda::Loss{}).parts;
-  const std::string& error =
-      receptions_.disk_error().empty() ? reports_.disk_error() : receptions_.disk_error();
-  if (!error.empty()) {
-    summary.problems.push_back(fmt::format("Repair cannot use the disk: {}.", error));
-  }
+  std::set<std::string> problems{receptions().hindrance(), reports().hindrance()};
+  problems.erase("");
   if (const auto loss = receptions().loss()) {
-    summary.problems.push_back(
-        fmt::format("No node has a sound copy of {} blocks or cuts between ticks {} and {}.",
-                    loss->parts, loss->first, loss->last));
+    problems.insert(loss_text(Matter::kReceptions, *loss));
   }
+  if (const auto loss = reports().loss()) {
+    problems.insert(loss_text(Matter::kReports, *loss));
+  }
+  summary.problems.insert(summary.problems.end(), problems.begin(), problems.end());
 }
 
 }  // namespace wam::cluster::upkeep

@@ -1,6 +1,7 @@
 #include "cluster/upkeep/roster.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
 
 #include "base/contains.h"
@@ -98,57 +99,91 @@ std::optional<NodeId> Roster::whom_to_ask(const std::set<NodeId>& likely,
   });
 }
 
-bool Roster::is_everyone(const std::set<NodeId>& answered, Matter matter) const {
-  return std::ranges::all_of(peers_, [&](const auto& entry) {
-    const auto& [id, peer] = entry;
-    // Reports can be computed again, so a node that is down and no voter is not awaited for them.
-    const bool written_off = (peer.member.leaving && is_long_down(peer)) ||
-                             (matter == Matter::kReports && !peer.live && !peer.member.voter);
-    return id == self_ || answered.contains(id) || written_off;
-  });
+std::vector<std::string> Roster::names_of_all_but(const std::set<NodeId>& these) const {
+  std::vector<std::string> names;
+  for (const auto& [id, peer] : peers_) {
+    if (id != self_ && !these.contains(id)) {
+      names.push_back(peer.member.name);
+    }
+  }
+  return names;
 }
 
 Floors Roster::agreed_floors(const recording::Retention& retention) const {
-  return {agreed_floor(retention, &Floors::receptions), agreed_floor(retention, &Floors::reports)};
+  const Floors proposed{proposed_floor(retention, &Floors::receptions),
+                        proposed_floor(retention, &Floors::reports)};
+  // As when one node starts on an archive, and the others on empty disks.
+  const std::optional<Floors> oldest = oldest_held();
+  const bool held_by_none = oldest && reaches().size() == peers_.size();
+  return held_by_none ? proposed.at_least(oldest->at_most(highest_reached())) : proposed;
 }
 
-TickNumber Roster::agreed_floor(const recording::Retention& retention,
-                                TickNumber Floors::*floor) const {
-  std::size_t voters = 0;
-  std::vector<TickNumber> proposed;
-  TickNumber reached = 0;
-  TickNumber oldest = ~TickNumber{0};
+// The highest that most voters allow. One that lacks old checkpoints holds up no other.
+TickNumber Roster::proposed_floor(const recording::Retention& retention,
+                                  TickNumber Floors::*floor) const {
+  std::vector<TickNumber> allowed;
   for (const auto& [id, peer] : peers_) {
-    voters += peer.member.voter ? 1 : 0;
-    const News* news = fresh_news(peer);
-    if (news == nullptr || !news->reach) {
-      oldest = 0;
-      continue;
-    }
-    const Reach& reach = *news->reach;
-    reached = std::max(reached, reach.floors.*floor);
-    oldest = reach.first_tick == 0 ? oldest : std::min(oldest, reach.first_tick);
-    // A voter that proposes 0 has no data that old, and so no opinion.
-    const TickNumber proposal = std::max(reach.proposal.floors.*floor, reach.floors.*floor);
-    if (peer.member.voter && reach.proposal.retention == retention && proposal != 0) {
-      proposed.push_back(proposal);
+    if (peer.member.voter) {
+      const News* news = fresh_news(peer);
+      const bool says =
+          news != nullptr && news->reach && news->reach->proposal.retention == retention;
+      allowed.push_back(says ? news->reach->proposal.floors.*floor : 0);
     }
   }
-  // As when one node starts on an archive, and the others on empty disks.
-  const TickNumber held_by_none = oldest == ~TickNumber{0} ? 0 : std::min(reached, oldest);
-  return std::max(held_by_none, proposed.size() * 2 > voters ? std::ranges::min(proposed) : 0);
+  std::ranges::sort(allowed, std::greater{});
+  return allowed.empty() ? 0 : allowed[allowed.size() / 2];
 }
 
 std::optional<Floors> Roster::highest_claimed() const {
+  const std::vector<Reach> said = reaches();
+  Floors highest = highest_reached();
+  for (const Reach& reach : said) {
+    highest = highest.at_least(reach.proposal.floors);
+  }
+  return said.size() == peers_.size() ? std::optional(highest) : std::nullopt;
+}
+
+Floors Roster::highest_reached() const {
   Floors highest;
-  for (const auto& [id, peer] : peers_) {
-    const News* news = fresh_news(peer);
-    if (news == nullptr || !news->reach) {
-      return std::nullopt;
-    }
-    highest = highest.at_least(news->reach->floors).at_least(news->reach->proposal.floors);
+  for (const Reach& reach : reaches()) {
+    highest = highest.at_least(reach.floors).at_least(reach.expired);
   }
   return highest;
+}
+
+Floors Roster::surely_reached() const {
+  Floors highest;
+  Floors second;
+  for (const Reach& reach : reaches()) {
+    const Floors reached = reach.floors.at_least(reach.expired);
+    second = second.at_least(highest.at_most(reached));
+    highest = highest.at_least(reached);
+  }
+  const auto own = peers_.find(self_);
+  const News* news = own != peers_.end() ? fresh_news(own->second) : nullptr;
+  const TickNumber first = news != nullptr && news->reach ? news->reach->first_tick : 0;
+  return second.at_least(highest.at_most({first, first}));
+}
+
+std::optional<Floors> Roster::oldest_held() const {
+  std::optional<Floors> oldest;
+  for (const Reach& reach : reaches()) {
+    if (reach.first_tick != 0) {
+      const Floors held = reach.floors.at_least({reach.first_tick, reach.first_tick});
+      oldest = oldest.value_or(held).at_most(held);
+    }
+  }
+  return oldest;
+}
+
+std::vector<Reach> Roster::reaches() const {
+  std::vector<Reach> said;
+  for (const auto& [id, peer] : peers_) {
+    if (const News* news = fresh_news(peer); news != nullptr && news->reach) {
+      said.push_back(*news->reach);
+    }
+  }
+  return said;
 }
 
 std::vector<NodeId> Roster::drained() const {
@@ -201,7 +236,7 @@ bool Roster::has_all_copies() const {
 
 const News* Roster::matching_news(const Peer& peer) const {
   const News* news = fresh_news(peer);
-  return news != nullptr && news->keepers == keepers_ ? news : nullptr;
+  return news != nullptr && news->vouches && news->keepers == keepers_ ? news : nullptr;
 }
 
 bool Roster::is_long_down(const Peer& peer) const { return now_ - peer.seen > kLongDown; }

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "cluster/upkeep/duties.h"
@@ -31,13 +32,17 @@ class Roster {
   [[nodiscard]] std::optional<NodeId> whom_to_ask(const std::set<NodeId>& likely,
                                                   const std::set<NodeId>& asked,
                                                   std::uint64_t turn) const;
-  // Whether no other member could have what these did not.
-  [[nodiscard]] bool is_everyone(const std::set<NodeId>& answered, Matter matter) const;
+  // The other members, however long they have been down.
+  [[nodiscard]] std::vector<std::string> names_of_all_but(const std::set<NodeId>& these) const;
 
   // For the next cut. No one node's word raises them past anything that is on a disk.
   [[nodiscard]] Floors agreed_floors(const recording::Retention& retention) const;
   // The highest that any member has reached or proposes. None unless all have said.
   [[nodiscard]] std::optional<Floors> highest_claimed() const;
+  // The highest that two members have reached, or one if this node holds nothing older.
+  [[nodiscard]] Floors surely_reached() const;
+  // Of those that have said, none holds anything older. None if none has a cut.
+  [[nodiscard]] std::optional<Floors> oldest_held() const;
   [[nodiscard]] std::vector<NodeId> drained() const;
   // Whether every node has shown that it holds its share, up to the latest start of any node.
   // Whatever was acknowledged since then is on two disks that have not been away.
@@ -54,9 +59,11 @@ class Roster {
     std::optional<SteadyTime> silent_at;
   };
 
-  [[nodiscard]] TickNumber agreed_floor(const recording::Retention& retention,
-                                        TickNumber Floors::*floor) const;
-  // Null unless it is fresh, and for the same keepers as this node sees.
+  [[nodiscard]] TickNumber proposed_floor(const recording::Retention& retention,
+                                          TickNumber Floors::*floor) const;
+  [[nodiscard]] Floors highest_reached() const;
+  [[nodiscard]] std::vector<Reach> reaches() const;  // Of those that have said.
+  // Null unless it is fresh, vouched for, and for the same keepers as this node sees.
   [[nodiscard]] const News* matching_news(const Peer& peer) const;
   [[nodiscard]] bool is_long_down(const Peer& peer) const;
   [[nodiscard]] const News* fresh_news(const Peer& peer) const;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/error.h"
 #include "cluster/upkeep/upkeep.h"
@@ -42,7 +43,8 @@ class World {
       recording.reset();
     }
 
-    SteadyTime now() const override { return world_.now_; }
+    // Like a real clock, it never reads the same twice.
+    SteadyTime now() const override { return world_.now_ + (world_.into_tick_ += 1ns); }
     WallTime wall_clock() const override { return {}; }
     std::uint64_t random() override { return world_.random_(); }
     void log(Severity /*severity*/, const std::string& /*message*/) override {}
@@ -71,7 +73,9 @@ class World {
     std::optional<recording::Recording> recording;
     std::optional<Upkeep> upkeep;
     std::deque<std::function<void()>> pending;
-    bool deaf = false;  // It takes no other node to be live.
+    bool deaf = false;         // It takes no other node to be live.
+    std::set<NodeId> unheard;  // Or only not these.
+    bool checkpoints = true;
 
    private:
     World& world_;
@@ -80,7 +84,10 @@ class World {
 
   explicit World(NodeId nodes) {
     for (NodeId id = 1; id <= nodes; ++id) {
-      settings.members.push_back({.id = id, .zone = std::to_string(id), .voter = id <= 3});
+      settings.members.push_back({.id = id,
+                                  .name = "n" + std::to_string(id),
+                                  .zone = std::to_string(id),
+                                  .voter = id <= 3});
       machines_.emplace_back(*this, id);
     }
   }
@@ -95,6 +102,7 @@ class World {
 
   void run(Duration duration) {
     for (const SteadyTime end = now_ + duration; now_ < end; now_ = now_ + engine::kTickLength) {
+      into_tick_ = {};
       std::vector<NodeId> live;
       for (const recording::Member& member : settings.members) {
         if ((*this)[member.id].upkeep) {
@@ -104,8 +112,10 @@ class World {
       store_tick(live);
       for (const NodeId id : live) {
         Machine& machine = (*this)[id];
-        machine.upkeep->poll(
-            {settings, machine.deaf ? std::vector<NodeId>{} : live, &cuts.back(), busy});
+        std::vector<NodeId> heard = live;
+        std::erase_if(
+            heard, [&](NodeId other) { return machine.deaf || machine.unheard.contains(other); });
+        machine.upkeep->poll({settings, heard, &cuts.back(), busy});
         for (const auto& job : std::exchange(machine.pending, {})) {
           job();
         }
@@ -167,6 +177,8 @@ class World {
   Duration clock_jump{};
   std::uint64_t loss_percent = 0;
   bool busy = false;
+  bool publishing = true;
+  std::optional<recording::Upgrade> next_upgrade;
   Floors next_floors;  // The next cut has at least these.
 
  private:
@@ -181,6 +193,7 @@ class World {
     const Floors floors = cuts.empty() ? Floors{} : cuts.back().floors;
     cut.floors = told.true_floors.value_or(floors).at_least(told.floors);
     cut.floors = cut.floors.at_least(std::exchange(next_floors, {}));
+    cut.upgrade = std::exchange(next_upgrade, {});
     std::vector<NodeId>& holders = cut.gateways.front().holders = live;
     std::erase_if(holders, [&](NodeId id) { return settings.member(id)->leaving; });
     holders.resize(std::min<std::size_t>(holders.size(), 3));
@@ -191,10 +204,10 @@ class World {
       if (std::ranges::count(holders, id) != 0) {
         recording.append_blocks(std::vector{sample::block({1, tick})});
       }
-      if (settings.member(id)->voter) {
+      if (settings.member(id)->voter && publishing) {
         recording.append_publications(std::vector{sample::publication(tick)});
       }
-      if (settings.member(id)->voter && tick % 640 == 0) {
+      if (settings.member(id)->voter && (*this)[id].checkpoints && tick % 640 == 0) {
         recording.save_checkpoint(sample::checkpoint(cut));
       }
     }
@@ -203,6 +216,7 @@ class World {
 
   std::deque<Machine> machines_;
   SteadyTime now_;
+  Duration into_tick_{};
   std::mt19937_64 random_{1};
 };
 

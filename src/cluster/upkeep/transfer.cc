@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kAnswerWait = 4s;  // Ten syncs of a slow disk.
 constexpr Duration kAskAgainAfter = 1s;
+constexpr Duration kErrorLasts = 10s;  // Until a fetcher that gave up has asked again.
 // The most by which a slice should hold up live traffic. Slices take at most half of a link's time.
 constexpr Duration kTargetDelay = 10ms;
 constexpr Duration kTimePerByte = 32ns;  // A quarter of a gigabit link, however fast it is.
@@ -18,6 +19,11 @@ constexpr double kSharpestCut = 0.25;    // Several slow round trips may still b
 constexpr std::size_t kSlicesJudged = 6;
 constexpr std::size_t kSmallestSlice = 16 << 10;
 constexpr std::size_t kLargestSlice = 512 << 10;
+
+struct Gathered {
+  Bytes supply = serial::encode(Supply{});
+  std::string failure;
+};
 
 void send_message(Shell& shell, NodeId peer, const Message& message) {
   shell.send_to_node(peer, Channel::kBulk, share(pack(kUpkeepFormat, message)));
@@ -122,18 +128,20 @@ void Supplier::on_request(NodeId peer, Request request) {
     return;
   }
   answer->second = {request.first.id};
-  jobs_.read(
+  const auto gathered = std::make_shared<Gathered>();
+  jobs_.write(
       Queue::kSupply,
-      [wants = std::move(request.wants)](const recording::Recording& recording) {
-        return share(serial::encode(gather(recording, wants)));
+      [gathered, wants = std::move(request.wants)](const recording::Recording& recording) {
+        gathered->supply = serial::encode(gather(recording, wants, gathered->failure));
       },
-      [this, asker, first = request.first, asked_at = shell_.now()](SharedBytes supply) {
-        if (supply) {
-          answers_.at(asker).supply = std::move(supply);
-          send(asker.first, first, shell_.now() - asked_at);
-        } else {
-          answers_.erase(asker);
+      [this, gathered, asker, first = request.first,
+       asked_at = shell_.now()](const std::string& error) {
+        if (!error.empty() || !gathered->failure.empty()) {
+          disk_error_ = error.empty() ? gathered->failure : error;
+          failed_at_ = shell_.now();
         }
+        answers_.at(asker).supply = share(std::move(gathered->supply));
+        send(asker.first, first, shell_.now() - asked_at);
       });
 }
 
@@ -153,6 +161,9 @@ void Supplier::send(NodeId peer, const NextSlice& next, Duration gathering) {
 }
 
 void Supplier::poll() {
+  if (shell_.now() - failed_at_ > kErrorLasts) {
+    disk_error_.clear();
+  }
   std::erase_if(answers_, [&](const auto& entry) {
     return entry.second.supply && shell_.now() - entry.second.used_at > 2 * kAnswerWait;
   });

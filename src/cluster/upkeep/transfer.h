@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -82,6 +83,9 @@ class Supplier {
   void on_next(NodeId peer, const NextSlice& next) { send(peer, next, {}); }
   void poll();
 
+  // Of a read that lately failed, or empty.
+  [[nodiscard]] const std::string& disk_error() const { return disk_error_; }
+
  private:
   struct Answer {
     std::uint64_t id = 0;
@@ -94,6 +98,8 @@ class Supplier {
   Shell& shell_;
   Jobs& jobs_;
   std::map<std::pair<NodeId, Matter>, Answer> answers_;
+  std::string disk_error_;
+  SteadyTime failed_at_;
 };
 
 }  // namespace wam::cluster::upkeep

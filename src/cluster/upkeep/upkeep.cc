@@ -1,6 +1,7 @@
 #include "cluster/upkeep/upkeep.h"
 
 #include <fmt/core.h>
+#include <algorithm>
 #include <utility>
 
 #include "base/overloaded.h"
@@ -17,8 +18,15 @@ using recording::Recording;
 constexpr Duration kNewsGap = 1s;
 constexpr Duration kChoresGap = 3s;        // About a chunk, so that the intake holds two at most.
 constexpr Duration kFloorsPatience = 10s;  // Longer than any news takes.
-constexpr Duration kLogGap = 30s;
+// The first soon, or a node that is often restarted would never get on.
+constexpr Duration kShortestLogGap = 5s;
+constexpr Duration kLongestLogGap = 30s;
 constexpr Duration kDiskWarning = 14 * 24h;  // Time to order a disk and fit it.
+
+// No tick is numbered 0.
+bool is_within(Floors floors, Floors limit) {
+  return floors.at_most(limit.at_least({1, 1})) == floors;
+}
 
 // The housekeeping that is done every few seconds, in one job.
 struct Chores {
@@ -27,8 +35,11 @@ struct Chores {
   TickNumber packed_through = 0;
   Floors floors;  // Of the cut.
   AuditLog log;
+  std::optional<Floors> oldest_held;  // By any member.
   bool log_is_due = false;
+  bool log_is_stored = false;  // And speaks for the files that were there. Kept up to date.
 
+  bool lost_files = false;
   recording::DiskUse disk;
   std::optional<Duration> lasts;
   std::optional<Reach> reach;
@@ -39,15 +50,32 @@ struct Chores {
       return;
     }
     const Floors before = recording.floors();
-    recording.delete_below(floors.at_most(highest_floors(retention, now.number)));
+    // A node that began on an archive takes its share of whatever older history the others have.
+    const Floors highest = floors.at_least(oldest_held.value_or(before));
+    const bool lowers = !is_within(before, highest);
+    const Floors allowed = floors.at_most(highest_floors(retention, now.number));
     // The log vouches for the files that are there, so it is void once some have gone.
-    if (log_is_due || recording.floors() != before) {
-      recording.save_audit_log(serial::encode(log), log.last_tick());
+    if (log_is_due || lowers || before.at_least(allowed) != before) {
+      lost_files = log_is_stored && recording.audit_log().empty();
+      log_is_stored = false;
     }
+    if (lost_files) {
+      log = {.expired = log.expired};
+      recording.drop_caches();
+    }
+    if (lowers) {
+      recording.lower_floors(highest);
+    }
+    recording.delete_below(allowed);
     recording.tidy_intake(now.number);
+    if (!log_is_stored) {
+      recording.save_audit_log(serial::encode(log), log.last_tick());
+      log_is_stored = true;
+    }
     reach = {recording.floors(),
              recording.first_tick(),
-             {retention, expired_floors(recording, retention, now)}};
+             {retention, expired_floors(recording, retention, now)},
+             log.expired};
     lasts = disk_lasts(recording, retention, packed_through);
   }
 };
@@ -68,36 +96,56 @@ struct Upkeep::Parts {
   NodeId self;
   Jobs jobs{shell, recording, [] {}};
   Roster roster{self};
-  Repairs repairs{shell, jobs, roster,
-                  serial::decode<AuditLog>(recording.audit_log()).value_or(AuditLog{})};
+  Repairs repairs{shell, jobs, roster, AuditLog::decode(recording.audit_log())};
   Supplier supplier{shell, jobs};
 
   Floors agreed_floors;
   // While the floors in the cuts are higher than any member accounts for.
   std::optional<SteadyTime> floors_wrong_since;
   Floors true_floors;
-  Chores chores;  // The last that were done.
+  Floors expired = repairs.log().expired;
+  bool sure_of_floors = false;
+  Chores chores{.log_is_stored = repairs.log().last_tick() != 0};  // The last that were done.
   std::string chores_error;
   bool doing_chores = false;
   SteadyTime chores_at = shell.now();
   SteadyTime news_at = shell.now();
-  SteadyTime log_at = shell.now() + kLogGap;
+  SteadyTime started = shell.now();
+  SteadyTime log_at = started + kShortestLogGap;
   News told;
   Doubt doubt;
   std::uint64_t malformed_messages = 0;
 
   // A floor that went wrong in one proposer's memory would otherwise end repair for good.
-  void check_floors(const recording::Cut& settled) {
+  void check_floors(const recording::Cut& settled, const recording::Retention& retention,
+                    Floors own) {
     const Floors claimed = roster.highest_claimed().value_or(settled.floors).at_least({1, 1});
     true_floors = settled.floors.at_most(claimed);
     floors_wrong_since = true_floors != settled.floors
                              ? std::optional(floors_wrong_since.value_or(shell.now()))
                              : std::nullopt;
+
+    // Floors that the retention accounts for, any node could propose again. Others must be on
+    // this disk before the last that has them may be wiped.
+    expired = expired.at_least(settled.floors.at_most(roster.surely_reached()));
+    const Floors stored = chores.reach ? chores.reach->expired : Floors{};
+    const bool is_stored =
+        is_within(expired, stored.at_least(highest_floors(retention, settled.tick.number)));
+    if (!is_stored && chores.reach) {
+      chores_at = {};
+    }
+    sure_of_floors = !floors_wrong_since && is_stored && is_within(own, settled.floors);
   }
 
   void tell_news() {
-    const News news{roster.keepers(), doubt.through(), repairs.receptions().holding(),
-                    repairs.reports().holding(), chores.reach};
+    const bool unhindered = repairs.receptions().hindrance().empty() &&
+                            repairs.reports().hindrance().empty() && supplier.disk_error().empty();
+    const News news{roster.keepers(),
+                    doubt.through(),
+                    repairs.receptions().holding(),
+                    repairs.reports().holding(),
+                    chores.reach,
+                    sure_of_floors && unhindered};
     roster.hear(self, news);
     if (std::exchange(told, news) == news && shell.now() < news_at) {
       return;
@@ -125,8 +173,12 @@ struct Upkeep::Parts {
     }
     next->packed_through = repairs.receptions().followed();
     next->log = repairs.log();
-    if (shell.now() >= log_at) {
-      log_at = shell.now() + kLogGap;
+    next->log.expired = expired;
+    next->oldest_held = roster.oldest_held();
+    next->log_is_stored = chores.log_is_stored;
+    if (shell.now() >= log_at || !chores.reach || chores.reach->expired != expired) {
+      log_at =
+          shell.now() + std::clamp((shell.now() - started) / 2, kShortestLogGap, kLongestLogGap);
       next->log_is_due = true;
     }
     doing_chores = true;
@@ -135,6 +187,11 @@ struct Upkeep::Parts {
         [this, next](const std::string& error) {
           chores = std::move(*next);
           chores_error = error;
+          if (chores.lost_files) {
+            shell.log(Severity::kWarning,
+                      "Files have gone from the data folder; checking all of it");
+            repairs.start_afresh();
+          }
           doing_chores = false;
           chores_at = shell.now() + (chores.now.number == 0 ? kNewsGap : kChoresGap);
         });
@@ -152,8 +209,9 @@ void Upkeep::poll(const UpkeepInput& input) {
   parts.roster.update(input, now);
   parts.doubt.poll(input);
   if (input.settled != nullptr) {
-    parts.check_floors(*input.settled);
-    parts.repairs.poll(input, input.settled->floors.at_least(parts.recording.floors()));
+    const Floors own = parts.recording.floors();
+    parts.check_floors(*input.settled, input.settings.retention, own);
+    parts.repairs.poll(input, input.settled->floors.at_least(own));
   }
   parts.supplier.poll();
   if (now >= parts.chores_at && !parts.doing_chores) {
@@ -183,7 +241,7 @@ void Upkeep::tell(StorageNews& news) const {
   news.disk = parts.chores.disk;
   news.disk_lasts = parts.chores.lasts;
   news.repairing = parts.repairs.receptions().holding().backlog;
-  news.short_of_copies = parts.floors_wrong_since || !parts.roster.has_all_copies();
+  news.short_of_copies = !parts.roster.has_all_copies();
   news.drained = parts.roster.drained();
   news.floors = parts.agreed_floors;
   const bool lasts =
@@ -196,8 +254,10 @@ UpkeepSummary Upkeep::summary() const {
   UpkeepSummary summary;
   summary.counters["upkeep_malformed_messages"] = parts.malformed_messages;
   parts.repairs.add_to(summary);
-  if (!parts.chores_error.empty()) {
-    summary.problems.push_back(fmt::format("Upkeep cannot use the disk: {}.", parts.chores_error));
+  const std::string& error =
+      parts.chores_error.empty() ? parts.supplier.disk_error() : parts.chores_error;
+  if (!error.empty()) {
+    summary.problems.push_back(fmt::format("Upkeep cannot use the disk: {}.", error));
   }
   if (parts.chores.lasts && *parts.chores.lasts < kDiskWarning) {
     summary.problems.push_back(fmt::format(
