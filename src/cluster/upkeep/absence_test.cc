@@ -103,13 +103,31 @@ TEST(Absence, ReportsThatNoNodeHasAreAProblem) {
 TEST(Absence, TicksThatAnUpgradeSkippedAreNoLoss) {
   World world(3);
   world.run(10s);
-  world.publishing = false;
+  for (const NodeId id : {1, 2, 3}) {
+    world[id].publishes = false;
+  }
   world.run(8s);
-  world.publishing = true;
-  world.next_upgrade = {.from_version = 3, .to_version = 4, .switch_at = world.cuts.size() + 1};
+  for (const NodeId id : {1, 2, 3}) {
+    world[id].publishes = true;
+  }
+  world.upgrade = {.from_version = 3, .to_version = 4, .switch_at = world.cuts.size() + 1};
   world.run(130s);
   EXPECT_TRUE(world.all_clear());
   EXPECT_THAT(world.summary(1).problems, IsEmpty());
+}
+
+TEST(Absence, AllClearAfterAnUpgradeWaitsForASecondCopyOfTheOldEnginesReports) {
+  World world(3);
+  ASSERT_TRUE(world.run_until_all_clear(20s));
+  const TickNumber switch_at = world.cuts.size() + 600;
+  world.upgrade = {.from_version = 3, .to_version = 4, .switch_at = switch_at};
+  world[1].publishes = world[2].publishes = false;
+  world.run(600 * engine::kTickLength);
+  world[1].publishes = world[2].publishes = true;
+  ASSERT_TRUE(world.run_until_all_clear(20s));
+  world[3].wipe();
+  ASSERT_TRUE(world.run_until_all_clear(130s));
+  EXPECT_EQ(world[3].recording->published_ticks(1, switch_at).size(), switch_at);
 }
 
 TEST(Absence, NodeOnACopyOfAnothersFolderFetchesItsOwnShare) {

@@ -211,8 +211,8 @@ std::vector<NodeId> Roster::drained() const {
   return drained;
 }
 
-bool Roster::has_all_copies() const {
-  TickNumber in_doubt_through = 0;
+bool Roster::has_all_copies(TickNumber through) const {
+  TickNumber in_doubt_through = through;
   for (const auto& [id, peer] : peers_) {
     const News* news = matching_news(peer);
     if (!peer.live || news == nullptr || !news->in_doubt_through || !news->reach) {
@@ -223,8 +223,8 @@ bool Roster::has_all_copies() const {
   const auto is_whole = [&](const Holding& holding) {
     return !holding.backlog && holding.through >= in_doubt_through;
   };
-  std::size_t with_reports =
-      0;  // A new voter may take hours to fetch them, and two copies will do.
+  // A new voter may take hours to fetch them, and two copies will do.
+  std::size_t with_reports = 0;
   for (const auto& [id, peer] : peers_) {
     if (!is_whole(peer.news->receptions)) {
       return false;

@@ -76,6 +76,7 @@ class World {
     bool deaf = false;         // It takes no other node to be live.
     std::set<NodeId> unheard;  // Or only not these.
     bool checkpoints = true;
+    bool publishes = true;
 
    private:
     World& world_;
@@ -177,9 +178,8 @@ class World {
   Duration clock_jump{};
   std::uint64_t loss_percent = 0;
   bool busy = false;
-  bool publishing = true;
-  std::optional<recording::Upgrade> next_upgrade;
-  Floors next_floors;  // The next cut has at least these.
+  std::optional<recording::Upgrade> upgrade;  // The cuts carry it until its switch.
+  Floors next_floors;                         // The next cut has at least these.
 
  private:
   void store_tick(const std::vector<NodeId>& live) {
@@ -193,7 +193,10 @@ class World {
     const Floors floors = cuts.empty() ? Floors{} : cuts.back().floors;
     cut.floors = told.true_floors.value_or(floors).at_least(told.floors);
     cut.floors = cut.floors.at_least(std::exchange(next_floors, {}));
-    cut.upgrade = std::exchange(next_upgrade, {});
+    cut.upgrade = upgrade;
+    if (cut.switches_engine()) {
+      upgrade.reset();
+    }
     std::vector<NodeId>& holders = cut.gateways.front().holders = live;
     std::erase_if(holders, [&](NodeId id) { return settings.member(id)->leaving; });
     holders.resize(std::min<std::size_t>(holders.size(), 3));
@@ -204,7 +207,7 @@ class World {
       if (std::ranges::count(holders, id) != 0) {
         recording.append_blocks(std::vector{sample::block({1, tick})});
       }
-      if (settings.member(id)->voter && publishing) {
+      if (settings.member(id)->voter && (*this)[id].publishes) {
         recording.append_publications(std::vector{sample::publication(tick)});
       }
       if (settings.member(id)->voter && (*this)[id].checkpoints && tick % 640 == 0) {
