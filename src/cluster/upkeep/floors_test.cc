@@ -80,10 +80,16 @@ TEST(Floors, RiseThoughOneVoterKeepsNoMoreCheckpoints) {
   World world(3);
   world.settings.retention = {60s, 60s};
   world.run(120s);
-  world[3].deaf = true;  // So that it fetches none either.
-  world[3].checkpoints = false;
-  world.run(400s);
-  EXPECT_EQ(world[1].recording->floors(), (Floors{4 * kSpanTicks, 4 * kSpanTicks}));
+  world[3].stop();
+  const Floors stuck{kSpanTicks, kSpanTicks};  // At its last checkpoint.
+  const News news{.reach = Reach{stuck, kSpanTicks, {world.settings.retention, stuck}}};
+  for (int second = 0; second < 180; ++second) {
+    for (const NodeId id : {1, 2}) {
+      world[id].upkeep->on_message(3, pack(kUpkeepFormat, Message{news}));
+    }
+    world.run(1s);
+  }
+  EXPECT_EQ(world[1].recording->floors(), (Floors{2 * kSpanTicks, 2 * kSpanTicks}));
 }
 
 }  // namespace

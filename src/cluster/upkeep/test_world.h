@@ -116,7 +116,11 @@ class World {
         std::vector<NodeId> heard = live;
         std::erase_if(
             heard, [&](NodeId other) { return machine.deaf || machine.unheard.contains(other); });
-        machine.upkeep->poll({settings, heard, &cuts.back(), busy});
+        machine.upkeep->poll({.settings = settings,
+                              .live = heard,
+                              .settled = &cuts.back(),
+                              .busy = busy,
+                              .published = cuts.size()});
         for (const auto& job : std::exchange(machine.pending, {})) {
           job();
         }
