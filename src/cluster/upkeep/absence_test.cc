@@ -88,6 +88,17 @@ TEST(Absence, FormerVotersThatPauseAreAwaitedForTheReports) {
   }
 }
 
+TEST(Absence, NodeThatFoundNobodyToAskAsksAsSoonAsItHearsOne) {
+  World world(3);
+  world.run(10s);
+  world[3].wipe();
+  world[3].deaf = true;
+  world.run(200ms);
+  world[3].deaf = false;
+  world.run(2s);
+  EXPECT_TRUE(world[3].recording->read_block({1, 1}, 1));
+}
+
 TEST(Absence, ReportsThatNoNodeHasAreAProblem) {
   World world(3);
   world.run(120s);

@@ -81,6 +81,14 @@ void Agenda::seek_lost_again() {
   }
 }
 
+void Agenda::retry_now() {
+  for (Item& item : items_) {
+    if (item.retry_at) {
+      item.retry_at = SteadyTime{};
+    }
+  }
+}
+
 std::optional<Stretch> Agenda::next(SteadyTime now) const {
   std::optional<Stretch> newest;
   for (const Item& item : items_) {

@@ -42,6 +42,7 @@ class Agenda {
   // Adds the whole chunks that lie well before `settled`, and drops the ticks below `floor`.
   void follow(const recording::Cut& settled, TickNumber floor);
   void seek_lost_again();
+  void retry_now();
 
   // The newest chunk that is due. It stays on the agenda until finish().
   [[nodiscard]] std::optional<Stretch> next(SteadyTime now) const;

@@ -179,6 +179,7 @@ void Repairer::on_slice(NodeId from, Slice slice) {
 void Repairer::seek_lost_again() {
   agenda_.seek_lost_again();
   if (task_) {
+    task_->asked.clear();
     task_->answered.clear();
   }
 }

@@ -32,6 +32,7 @@ class Repairer {
   void poll(const UpkeepInput& input, Floors floors, Effort effort);
   void on_slice(NodeId from, Slice slice);
   void seek_lost_again();
+  void retry_now() { agenda_.retry_now(); }
 
   [[nodiscard]] const Agenda& agenda() const { return agenda_; }
   [[nodiscard]] const std::map<std::string, std::uint64_t>& counters() const { return counters_; }

@@ -63,6 +63,11 @@ void Repairs::seek_lost_again() {
   reports_.seek_lost_again();
 }
 
+void Repairs::retry_now() {
+  receptions_.retry_now();
+  reports_.retry_now();
+}
+
 void Repairs::start_afresh() {
   log_ = {};
   duties_.reset();

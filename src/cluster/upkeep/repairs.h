@@ -18,6 +18,7 @@ class Repairs {
   void poll(const UpkeepInput& input, Floors floors);  // Only with a settled cut.
   void on_slice(NodeId from, Slice slice);
   void seek_lost_again();  // Some node is back, perhaps with another disk.
+  void retry_now();        // Some node can be asked again.
   void start_afresh();     // What has been found no longer holds.
 
   [[nodiscard]] const Agenda& receptions() const { return receptions_.agenda(); }

@@ -206,7 +206,11 @@ Upkeep::~Upkeep() = default;
 void Upkeep::poll(const UpkeepInput& input) {
   Parts& parts = *parts_;
   const SteadyTime now = parts.shell.now();
+  const std::vector<NodeId> were_live = parts.roster.live_peers();
   parts.roster.update(input, now);
+  if (!std::ranges::includes(were_live, parts.roster.live_peers())) {
+    parts.repairs.retry_now();
+  }
   parts.doubt.poll(input);
   if (input.settled != nullptr) {
     const Floors own = parts.recording.floors();
