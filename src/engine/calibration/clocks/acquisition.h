@@ -32,6 +32,7 @@ struct Landmark {
   CellTime sent;
   const BeaconSighting* first = nullptr;
   std::uint8_t hearers = 0;
+  bool heard_too = false;  // The station that seeks its clock is one of those.
 };
 
 constexpr std::size_t kFewestToAcquire = 3;

@@ -1,7 +1,6 @@
 #include "engine/calibration/clocks/beacon_cell.h"
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 #include <chrono>
 #include <cmath>
 #include <utility>
@@ -26,7 +25,12 @@ constexpr double kFullWeightSigmas2 = 2.45 * 2.45;
 constexpr Duration kLivePath = 2s;
 // Time for another station to hear three transmissions at one a second, and lock on.
 constexpr Duration kFounderPatience = 2500ms;
+// Between the hearers of one reply, if it is sent 150 km from the beacon.
+constexpr Duration kWidestSpread = 1ms;
+constexpr std::size_t kFewestForAMajority = 3;
 constexpr float kEnoughHearersToMissOne = 4;
+
+std::uint64_t bit_of(StationId station) { return std::uint64_t{1} << station % 64; }
 
 std::uint8_t counted(std::size_t hearers) {
   return static_cast<std::uint8_t>(std::min<std::size_t>(hearers, 255));
@@ -34,13 +38,10 @@ std::uint8_t counted(std::size_t hearers) {
 
 }  // namespace
 
-struct BeaconCell::Vote {
-  Path* path = nullptr;
-  const BeaconSighting* sighting = nullptr;
-  double sent_ns = 0;
-  double variance_ns2 = 0;
-  double weight = 0;  // 0 for an outlier.
-};
+double BeaconCell::Vote::sigmas2_from(const Vote& middle, std::size_t votes) const {
+  return maths::square(sent_ns - middle.sent_ns) /
+         (variance_ns2 + middle.variance_ns2 / static_cast<double>(votes - 1));
+}
 
 Path* BeaconCell::find_path(StationId station) {
   const auto at = std::ranges::lower_bound(paths_, station, {}, &Path::station);
@@ -131,6 +132,8 @@ void BeaconCell::hear_late(Path& path, const BeaconSighting& sighting, Transmiss
   const double expected_ns2 = path.variance_ns2(sighting) + transmission.variance_ns2;
   const bool fits = maths::square(innovation_ns) < maths::square(kOutlierSigmas) * expected_ns2;
   transmission.hearers = counted(transmission.hearers + (fits ? 1 : 0));
+  transmission.agreeing |= fits ? bit_of(path.station) : 0;
+  note_agreement(transmission);
   path.measure(sighting,
                {innovation_ns, transmission.variance_ns2, fits, true, transmission.hearers,
                 is_minority(transmission.hearers)},
@@ -153,18 +156,21 @@ void BeaconCell::dispute(Transmission& transmission, std::span<const Vote> votes
   transmission.first = {middle.path->station, *middle.sighting};
 }
 
-void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& events) {
-  boost::container::small_vector<Vote, 16> votes;
+void BeaconCell::add_votes(const Transmission& transmission, CellTime origin, Votes& votes) {
   for (const auto& [station, sighting] : transmission.waiting) {
     Path* path = find_path(station);
     if (path != nullptr && path->locked &&
         std::chrono::abs(path->filter.map(sighting.arrival) - transmission.sent) < 1ms) {
       path->log.prefetch_entries();
-      votes.push_back({path, &sighting,
-                       path->filter.map.ns_after(transmission.sent, sighting.arrival),
+      votes.push_back({path, &sighting, path->filter.map.ns_after(origin, sighting.arrival),
                        path->variance_ns2(sighting)});
     }
   }
+}
+
+void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& events) {
+  Votes votes;
+  add_votes(transmission, transmission.sent, votes);
   if (votes.size() < 2) {
     return;
   }
@@ -172,13 +178,11 @@ void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& ev
                     [](const Vote& vote) { return std::pair(vote.sent_ns, vote.path->station); });
 
   const Vote& middle = votes[votes.size() / 2];
-  const double middle_ns2 = middle.variance_ns2 / static_cast<double>(votes.size() - 1);
   double total = 0;
   double moment = 0;
   std::size_t agreeing = 0;
   for (Vote& vote : votes) {
-    const double sigmas2 =
-        maths::square(vote.sent_ns - middle.sent_ns) / (vote.variance_ns2 + middle_ns2);
+    const double sigmas2 = vote.sigmas2_from(middle, votes.size());
     if (sigmas2 < maths::square(kOutlierSigmas)) {
       vote.weight = 1 / (vote.variance_ns2 * std::max(1.0, sigmas2 / kFullWeightSigmas2));
       total += vote.weight;
@@ -193,6 +197,7 @@ void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& ev
 
   const bool majority = votes.size() > 2 && 2 * agreeing > votes.size();
   for (const Vote& vote : votes) {
+    transmission.agreeing |= vote.weight > 0 ? bit_of(vote.path->station) : 0;
     const double others = total - vote.weight;
     const double by_others_ns = (moment - vote.weight * vote.sent_ns) / others;
     vote.path->measure(*vote.sighting,
@@ -205,7 +210,35 @@ void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& ev
   transmission.hearers = counted(agreeing);
   transmission.waiting = {};
   agreed_at_ = now;
+  note_agreement(transmission);
   usual_hearers_ += (static_cast<float>(agreeing) - usual_hearers_) / 4;
+}
+
+// Whether no majority of the stations that heard the reply agrees on when it was sent.
+bool BeaconCell::is_split(const Transmission& transmission) {
+  Votes votes;
+  for (const Transmission& other : transmissions_) {
+    if (std::chrono::abs(other.sent - transmission.sent) < kWidestSpread &&
+        other.first.sighting.frame == transmission.first.sighting.frame) {
+      if (other.hearers > 0) {
+        return false;
+      }
+      add_votes(other, transmission.sent, votes);
+    }
+  }
+  const auto has_a_majority = [&](const Vote& middle) {
+    const auto agrees = [&](const Vote& vote) {
+      return vote.sigmas2_from(middle, votes.size()) < maths::square(kOutlierSigmas);
+    };
+    return 2 * std::ranges::count_if(votes, agrees) > std::ssize(votes);
+  };
+  return votes.size() > 1 && std::ranges::none_of(votes, has_a_majority);
+}
+
+void BeaconCell::note_agreement(const Transmission& transmission) {
+  if (transmission.hearers >= kFewestForAMajority && !is_minority(transmission.hearers)) {
+    second_sender_.note_majority(transmission.opened);
+  }
 }
 
 void BeaconCell::report_lonely(std::span<const Witness> lonely, WallTime now, ClockEvents& events) {
@@ -231,6 +264,13 @@ void BeaconCell::settle(WallTime now, ClockEvents& events) {
     }
     news = true;
     transmission.judged = true;
+    transmission.split = is_split(transmission);
+    if (transmission.split) {
+      second_sender_.note_split(transmission.opened);
+      if (second_sender_.is_present(now)) {
+        continue;
+      }
+    }
     if (transmission.waiting.size() > 1) {
       judge(transmission, now, events);
     } else if (Path* path = find_path(transmission.first.station)) {
@@ -264,7 +304,8 @@ std::vector<Landmark> BeaconCell::landmarks_for(const Path& path) const {
         (follow_anyone || (follow_founder && transmission.first.station == founder_)) &&
         transmission.judged && (!agreed_at_ || *agreed_at_ < transmission.opened);
     if (transmission.hearers > 0 || lone_word_will_do) {
-      landmarks.push_back({transmission.sent, &transmission.first.sighting, transmission.hearers});
+      landmarks.push_back({transmission.sent, &transmission.first.sighting, transmission.hearers,
+                           (transmission.agreeing & bit_of(path.station)) != 0});
     }
   }
   std::ranges::stable_sort(landmarks, {}, &Landmark::sent);
@@ -292,6 +333,36 @@ void BeaconCell::search_patterns(bool news, WallTime now, ClockEvents& events) {
       joined = path.join_majority(landmarks_for(path), now, events);
     }
   }
+}
+
+bool BeaconCell::follow_second_sender(WallTime now, ClockEvents& events) {
+  std::vector<Witness> heard;
+  for (const Transmission& transmission : transmissions_) {
+    if (transmission.split && transmission.hearers == 0) {
+      heard.insert(heard.end(), transmission.waiting.begin(), transmission.waiting.end());
+    }
+  }
+  const auto can_find_it = [&](const Path& path) {
+    return std::cmp_greater_equal(std::ranges::count(heard, path.station, &Witness::station),
+                                  kFewestToAcquire);
+  };
+  if (is_minority(static_cast<std::size_t>(std::ranges::count_if(paths_, can_find_it))) ||
+      !second_sender_.try_instead(now)) {
+    return false;
+  }
+  for (Path& path : paths_) {
+    path.locked = false;
+    path.unexplained.clear();
+  }
+  for (const auto& [station, sighting] : heard) {
+    if (Path* path = find_path(station)) {
+      path->keep_unexplained(sighting);
+    }
+  }
+  agreed_at_.reset();
+  started_at_.reset();
+  start_scale_if_lost(now, events);
+  return true;
 }
 
 void BeaconCell::start_scale_if_lost(WallTime now, ClockEvents& events) {

@@ -6,6 +6,7 @@
 // offset, and clock_adjustment.h takes it out again.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "engine/calibration/clocks/path.h"
+#include "engine/calibration/clocks/second_sender.h"
 
 namespace wam::engine {
 
@@ -32,6 +34,13 @@ class BeaconCell {
   // Judges the transmissions that have waited long enough for their hearers, and looks for clocks.
   void settle(WallTime now, ClockEvents& events);
 
+  [[nodiscard]] bool has_second_sender(WallTime now) const {
+    return second_sender_.is_present(now);
+  }
+  // For when other beacons contradict this one. Returns whether it has started a scale on the other
+  // sender's replies.
+  bool follow_second_sender(WallTime now, ClockEvents& events);
+
   // Rises whenever the time scale starts anew.
   [[nodiscard]] std::uint32_t generation() const { return generation_; }
   // When two stations last agreed on a transmission.
@@ -39,8 +48,9 @@ class BeaconCell {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.paths_, self.transmissions_, self.agreed_at_, self.started_at_,
-                    self.founder_, self.generation_, self.usual_hearers_, self.live_paths_);
+    return std::tie(self.paths_, self.transmissions_, self.agreed_at_, self.second_sender_,
+                    self.started_at_, self.founder_, self.generation_, self.usual_hearers_,
+                    self.live_paths_);
   }
 
  private:
@@ -56,13 +66,28 @@ class BeaconCell {
     std::vector<Witness> waiting;  // Not yet judged. Empty once it has `hearers`.
     std::uint8_t hearers = 0;      // How many stations agree on it: none, or two or more.
     bool judged = false;           // Since the last witness came.
+    bool split = false;            // See second_sender.h.
+    std::uint64_t agreeing = 0;    // A bit for each of `hearers`, by its id modulo 64.
   };
-  struct Vote;
+  struct Vote {
+    Path* path = nullptr;
+    const BeaconSighting* sighting = nullptr;
+    double sent_ns = 0;
+    double variance_ns2 = 0;
+    double weight = 0;  // 0 for an outlier.
+
+    // The square of its distance from the median of so many votes, in standard deviations.
+    [[nodiscard]] double sigmas2_from(const Vote& middle, std::size_t votes) const;
+  };
+  using Votes = boost::container::small_vector<Vote, 16>;
 
   [[nodiscard]] Transmission* find_transmission(CellTime sent, const Frame& frame);
   void open(const Path& path, const BeaconSighting& sighting, WallTime now);
   void hear_late(Path& path, const BeaconSighting& sighting, Transmission& transmission,
                  WallTime now, ClockEvents& events);
+  void add_votes(const Transmission& transmission, CellTime origin, Votes& votes);
+  [[nodiscard]] bool is_split(const Transmission& transmission);
+  void note_agreement(const Transmission& transmission);
   void judge(Transmission& transmission, WallTime now, ClockEvents& events);
   static void dispute(Transmission& transmission, std::span<const Vote> votes, WallTime now,
                       ClockEvents& events);
@@ -75,6 +100,7 @@ class BeaconCell {
   std::vector<Path> paths_;                  // By rising station id.
   std::vector<Transmission> transmissions_;  // By rising time.
   std::optional<WallTime> agreed_at_;
+  SecondSender second_sender_;
   std::optional<WallTime> started_at_;
   StationId founder_ = 0;
   std::uint32_t generation_ = 0;

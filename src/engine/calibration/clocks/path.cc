@@ -180,7 +180,10 @@ bool Path::find_clock(std::span<const Landmark> landmarks, bool contradicted, Wa
   return true;
 }
 
-void Path::find_second_clock(std::span<const Landmark> landmarks, ClockEvents& events) {
+void Path::find_second_clock(std::vector<Landmark> landmarks, ClockEvents& events) {
+  // Two receivers hear one reply twice. A reply that is heard once, off its time, is another
+  // sender's.
+  std::erase_if(landmarks, [](const Landmark& landmark) { return !landmark.heard_too; });
   const std::vector<TimePair> pairs = acquire(strays, landmarks);
   if (pairs.size() >= kFewestToDoubt - 1 && is_another_clock(*this, pairs)) {
     events.push_back(event_of(Kind::kSecondClock, strays.back()));

@@ -106,7 +106,7 @@ struct Path {
   // The first and last return whether they have set the filter anew.
   bool find_clock(std::span<const Landmark> landmarks, bool contradicted, WallTime now,
                   ClockEvents& events);
-  void find_second_clock(std::span<const Landmark> landmarks, ClockEvents& events);
+  void find_second_clock(std::vector<Landmark> landmarks, ClockEvents& events);
   bool join_majority(std::vector<Landmark> landmarks, WallTime now, ClockEvents& events);
 
   template <class Self>

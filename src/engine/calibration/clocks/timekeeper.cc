@@ -35,7 +35,8 @@ void on_found(const ClockEvent& event, Records& records, WallTime now) {
     if (path == nullptr || !path->locked || path->locked_at == now) {
       continue;
     }
-    if (path->accepted_order > event.order) {
+    // Stations that have jumped together go on bearing each other out.
+    if (path->accepted_order > event.order && path->in_minority.empty()) {
       note_measured(event, station);
       return;
     }
@@ -84,6 +85,37 @@ void note_lost(Records& records, WallTime now) {
       watch.lost_since.reset();
     } else if (!watch.lost_since) {
       watch.lost_since = now;
+    }
+  }
+}
+
+// A cell cannot tell which of two senders on one address is the beacon. If it has taken the wrong
+// one, most of its hearers find that their beacons disagree, and have learned only that error.
+void choose_senders(Records& records, WallTime now, ClockEvents& events) {
+  for (BeaconRecord& beacon : records.beacons) {
+    if (!beacon.cell.has_second_sender(now)) {
+      continue;
+    }
+    std::vector<Path*> hearers_paths;
+    int against_less_for = 0;
+    for (const Path& own : beacon.cell.paths()) {
+      int paths = 0;
+      bool disagree = false;
+      for (BeaconRecord& other : records.beacons) {
+        if (Path* path = other.cell.find_path(own.station); path != nullptr && path->locked) {
+          hearers_paths.push_back(path);
+          ++paths;
+          disagree = disagree || path->bias.is_gross(path->filter.noise_ns2);
+        }
+      }
+      if (own.locked && paths > 1) {
+        against_less_for += disagree ? 1 : -1;
+      }
+    }
+    if (against_less_for > 0 && beacon.cell.follow_second_sender(now, events)) {
+      for (Path* path : hearers_paths) {
+        path->bias = {};
+      }
     }
   }
 }
@@ -228,6 +260,7 @@ bool Timekeeper::listen(Records& records, WallTime now) {
   for (BeaconRecord& beacon : records.beacons) {
     beacon.cell.settle(now, events_);
   }
+  choose_senders(records, now, events_);
   apply_events(records, now);
   return urgent_ || waiting_ > records.stations.size() / kOneWaitingIn;
 }

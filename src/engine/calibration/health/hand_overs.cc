@@ -12,8 +12,6 @@ constexpr Duration kRecent = 2s;
 constexpr Duration kRemembered = 60s;
 // A link that is further behind than this is catching up, or falling back.
 constexpr Duration kLongestSteadyBacklog = 5s;
-// Further ahead than the jitter of a prompt link explains.
-constexpr Duration kLeap = 2 * kLinkSpread;
 // A bound loosens by one part in this many of its age, to follow a clock that is 100 ppm slow.
 constexpr int kLoosening = 4000;
 

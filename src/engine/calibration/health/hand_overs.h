@@ -19,6 +19,8 @@ struct HandOver {
 
 // Links differ from the usual one, and from their own best, by about this much.
 constexpr Duration kLinkSpread = 50ms;
+// Further ahead than the jitter of a prompt link explains.
+constexpr Duration kLeap = 2 * kLinkSpread;
 
 struct HandOvers {
   HandOver recent;      // The quickest of the last 2 s.

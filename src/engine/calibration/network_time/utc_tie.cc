@@ -77,6 +77,14 @@ Votes votes_of(const Records& records, const Island& island, Duration transit) {
   return votes;
 }
 
+// Clocks that have leapt ahead together seem the quickest until beacons have put them right.
+void drop_early_minority(std::vector<double>& votes_ns, Duration so_far) {
+  const auto is_early = [&](double ns) { return ns < to_ns(so_far - kLeap); };
+  if (2 * std::ranges::count_if(votes_ns, is_early) <= std::ssize(votes_ns)) {
+    std::erase_if(votes_ns, is_early);
+  }
+}
+
 // Most of `values` lie within this of their median.
 double median_deviation(std::vector<double> values) {
   const double middle = median(values);
@@ -116,8 +124,13 @@ std::optional<Duration> estimate(Votes votes) {
 
 void UtcTie::update(Records& records, std::span<const Island> islands, WallTime tick_time) {
   const Duration transit = usual_transit(records);
+  const bool settled = is_tied(tick_time) && tick_time - *first_estimate_at >= kSettlingTime;
   for (const Island& island : islands) {
-    const std::optional<Duration> wanted = estimate(votes_of(records, island, transit));
+    Votes votes = votes_of(records, island, transit);
+    if (settled) {
+      drop_early_minority(votes.recent_ns, utc_less_network);
+    }
+    const std::optional<Duration> wanted = estimate(std::move(votes));
     if (!wanted) {
       continue;
     }
@@ -133,8 +146,7 @@ void UtcTie::update(Records& records, std::span<const Island> islands, WallTime 
       first_estimate_at = tick_time;
     }
     const Duration most = (tick_time - estimated_at) / kSlewOneIn;
-    const bool at_once =
-        tick_time - *first_estimate_at < kSettlingTime || std::chrono::abs(error) > kFarOff;
+    const bool at_once = !settled || std::chrono::abs(error) > kFarOff;
     utc_less_network += at_once ? error : std::clamp(error, -most, most);
     estimated_at = tick_time;
   }

@@ -1,0 +1,106 @@
+// What shows at many of one beacon's hearers at once.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "engine/calibration/test_network.h"
+
+namespace wam::engine {
+namespace {
+
+using ::testing::IsEmpty;
+
+// Eight stations that all hear two beacons.
+GridPlan eight_stations(std::uint64_t seed, int replies_per_tick = 0) {
+  return {.columns = 4,
+          .rows = 2,
+          .beacon_range_km = 150,
+          .replies_per_tick = replies_per_tick,
+          .seed = seed};
+}
+
+// It has the first beacon's address, stands `columns_off` from it, and is switched off.
+void add_second_sender(GridNetwork& grid, double columns_off) {
+  grid.beacons.push_back({GridNetwork::place(0.5 + columns_off, 0.5, 400), 70ms, false});
+  for (GridStation& station : grid.stations) {
+    station.fault = [](Reception& reception, std::vector<Reception>& /*more*/) {
+      if (reception.frame == test_flights::all_call(GridNetwork::kFirstBeacon + 2)) {
+        reception.frame = test_flights::all_call(GridNetwork::kFirstBeacon);
+      }
+    };
+  }
+}
+
+void expect_sound(GridNetwork& grid, Duration duration) {
+  std::size_t usable = 0;
+  std::size_t due = 0;
+  for (Duration done{}; done < duration; done += 250ms) {
+    grid.run(250ms);
+    usable += grid.usable_count();
+    due += grid.stations.size();
+    ASSERT_LT(grid.worst_error_ns(), 150);
+    ASSERT_THAT(grid.named(), IsEmpty());
+  }
+  EXPECT_GE(usable, due * 97 / 100);
+}
+
+TEST(SecondSender, ThatAppearsIsNotHeldAgainstTheStations) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid(eight_stations(seed, 1));
+    add_second_sender(grid, seed % 2 == 0 ? 0.02 : 0.2);
+    grid.run(6s);
+    grid.switch_beacons(true);
+    expect_sound(grid, 15s);
+  }
+}
+
+TEST(SecondSender, ThatWasTakenForTheBeaconIsGivenUpForIt) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid(eight_stations(seed, 1));
+    add_second_sender(grid, seed % 2 == 0 ? 0.02 : 0.2);
+    grid.switch_beacons(true);
+    grid.beacons[0].on = false;
+    grid.run(2s);
+    grid.switch_beacons(true);
+    grid.run(12s);
+    expect_sound(grid, 8s);
+    EXPECT_EQ(grid.context->health().beacons[0].verdict, BeaconVerdict::kSound);
+  }
+}
+
+TEST(Camps, ThreeOfEightClocksThatStepAlikeRejoinAtAllTheirBeaconsAtOnce) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid(eight_stations(seed));
+    grid.run(6s);
+    for (const std::size_t index : {1, 4, 6}) {
+      grid.stations[index].start += 1s;
+    }
+    for (int look = 0; look < 50; ++look) {
+      grid.run(100ms);
+      ASSERT_TRUE(grid.usable(0));
+      ASSERT_LT(grid.utc_error(0), 5ms);
+    }
+    EXPECT_EQ(grid.usable_count(), grid.stations.size());
+    EXPECT_LT(grid.worst_error_ns(), 100);
+  }
+}
+
+// Only the links' delays can choose among the fits, and they differ by more than the period.
+TEST(KnownBug, FreeRunningClocksAreFoundByBeaconsWithAShortExactPeriod) {
+  GridNetwork grid({.columns = 4,
+                    .rows = 2,
+                    .beacon_range_km = 150,
+                    .beacon_period = 50ms,
+                    .beacon_jitter = 0,
+                    .free_running = true});
+  grid.run(10s);
+  ASSERT_EQ(grid.context->health().beacons[0].verdict, BeaconVerdict::kSound);
+  const bool calibrated =
+      grid.usable_count() == grid.stations.size() && grid.worst_error_ns() < 200;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(calibrated), "");
+}
+
+}  // namespace
+}  // namespace wam::engine
