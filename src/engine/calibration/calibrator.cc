@@ -7,6 +7,7 @@
 #include "base/envelope.h"
 #include "engine/calibration/clocks/timekeeper.h"
 #include "engine/calibration/context.h"
+#include "engine/calibration/errors/beacon_pairs.h"
 #include "engine/calibration/errors/surveys.h"
 #include "engine/calibration/errors/traffic_study.h"
 #include "engine/calibration/garbling_meter.h"
@@ -125,7 +126,7 @@ struct Calibrator::State {
   void update_clocks(WallTime now) {
     if (kFitRegions.falls_between(updated_at, now)) {
       traffic.fit_regions(records);
-      if (restart_unsound_areas(records, now)) {
+      if (settle_beacon_disputes(records, now) || restart_unsound_areas(records, now)) {
         traffic.restart(records);
         sites = corrected_sites(*surveyed, records);
       }

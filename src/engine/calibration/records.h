@@ -27,6 +27,8 @@ struct AdjustedClock {
   float noise_ns2 = 0;
   IslandId island = 0;
   PartId part = 0;
+  // The length of air that it rests on: its beacons' paths, and those that place their cells.
+  float air_path_m = 0;
 };
 
 // The stamps of the accepted beacon measurements since the clock last jumped, newest first.

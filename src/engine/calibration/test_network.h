@@ -57,6 +57,12 @@ struct GridBeacon {
   bool on = true;
 };
 
+// An aircraft that stays, so that its errors repeat.
+struct GridFlight {
+  Address address = 0;
+  std::function<Geodetic(double seconds)> position;
+};
+
 class GridNetwork {
  public:
   static constexpr WallTime kEpoch{1'800'000'000'000'000'000};
@@ -99,6 +105,7 @@ class GridNetwork {
     for (const Duration end = now_ + duration; now_ < end;) {
       send_beacons();
       send_replies();
+      send_flights();
       advance_clocks();
       CommonInput input = deliver();
       tick_ = {tick_.number + 1, kEpoch + now_};
@@ -173,6 +180,7 @@ class GridNetwork {
   Network described;  // Change it before the first run, or call edit().
   std::vector<GridStation> stations;
   std::vector<GridBeacon> beacons;
+  std::vector<GridFlight> flights;  // Each sends its height as its altitude, twice a second.
   Calibrator calibrator;
   std::shared_ptr<const Context> context;
   std::function<void(const Tick&, const std::shared_ptr<const Network>&, const CommonInput&)>
@@ -273,6 +281,14 @@ class GridNetwork {
         frame = test_flights::sealed({14, {20 << 3, 0, frame.bytes[2], frame.bytes[3]}}, address);
       }
       send(frame, at, sent, 80, false);
+    }
+  }
+
+  void send_flights() {
+    constexpr std::size_t kTicksApart = 20;
+    for (std::size_t i = tick_.number % kTicksApart; i < flights.size(); i += kTicksApart) {
+      const Geodetic at = flights[i].position(to_seconds(now_));
+      send(test_flights::altitude_reply(flights[i].address, at.height_m), at, now_, 80, false);
     }
   }
 

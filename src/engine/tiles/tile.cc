@@ -5,6 +5,7 @@
 #include "base/contains.h"
 #include "base/serial.h"
 #include "engine/calibration/context.h"
+#include "engine/calibration/integrity/mode_ac_stamps.h"
 #include "engine/mode_ac/tracking/mode_ac_tracker.h"
 #include "engine/report_place.h"
 #include "engine/tiles/gap_filler.h"
@@ -32,13 +33,14 @@ void append(const std::vector<Item>& part, std::vector<Item>& all) {
 struct Tile::State {
   ModeAcTracker tracker;
   GapFiller gap_filler;
+  ModeAcStamps stamps;
   std::uint32_t next_id = 1;
   std::int64_t second = 0;  // Of the last tick.
   TrackerInput joined;      // Only its memory lasts.
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.tracker, self.gap_filler, self.next_id, self.second);
+    return std::tie(self.tracker, self.gap_filler, self.stamps, self.next_id, self.second);
   }
 
   void join(std::span<const TileInput* const> inputs) {
@@ -112,6 +114,9 @@ TileOutput Tile::step(const Context& context, std::span<const TileInput* const> 
   }
   State& state = *state_;
   state.join(inputs);
+  if (const std::size_t doubtful = state.stamps.sift(state.joined.plots, context.sites())) {
+    output.refusals[Refusal::kPoorGeometry] += doubtful;
+  }
   const auto is_near = [&](const Ecef& position, double margin_m) {
     return contains(tiling.tiles_near(position, margin_m), id_);
   };

@@ -31,6 +31,10 @@ constexpr double kHeightSigmaM = 300;
 
 Eigen::Vector2d departure_of(const Air& air) { return {air.layered - 1, air.uniform / kUnit}; }
 
+Eigen::Matrix2d prior_information() {
+  return Eigen::Vector2d{1 / square(kLayeredSigma), 1 / square(kUniformSigma)}.asDiagonal();
+}
+
 // Neither part of the air can be negative. Where one would be, the other is fitted without it.
 Eigen::Vector2d best_fit(const Eigen::Matrix2d& information, const Eigen::Vector2d& moments) {
   const Eigen::Vector2d vacuum = departure_of({0, 0});
@@ -46,7 +50,8 @@ Eigen::Vector2d best_fit(const Eigen::Matrix2d& information, const Eigen::Vector
 
 }  // namespace
 
-std::optional<Eigen::Vector2d> AirStudy::add(std::span<const Timing> group, const Fix& fix) {
+std::optional<Eigen::Vector2d> AirStudy::add(std::span<const Timing> group,
+                                             std::span<const float> clock_paths_m, const Fix& fix) {
   if (fix.spare < kFewestSpare || fix.chi_square > kWorstMisfit * fix.spare) {
     return std::nullopt;
   }
@@ -65,9 +70,12 @@ std::optional<Eigen::Vector2d> AirStudy::add(std::span<const Timing> group, cons
     const double layered_m =
         distance_m *
         mean_refractivity(square(distance_m), timing.station_height_m, vertical.height_m);
+    const Eigen::Vector2d in_clock_m =
+        clock_paths_m[i] * Eigen::Vector2d{refractivity(timing.station_height_m), kUnit};
     Row row;
-    row << away / distance_m, 1, layered_m, distance_m * kUnit,
-        (timing.time_ns - fix.sent_ns) * kLightMetresPerNs - distance_m - layered_m;
+    row << away / distance_m, 1, Eigen::Vector2d{layered_m, distance_m * kUnit} - in_clock_m,
+        (timing.time_ns - fix.sent_ns) * kLightMetresPerNs - distance_m - layered_m -
+            in_clock_m.dot(departure());
     sums += row / (timing.variance_ns2 * square(kLightMetresPerNs)) * row.transpose();
   }
   const Eigen::Matrix4d covariance = sums.topLeftCorner<4, 4>().inverse();
@@ -88,13 +96,15 @@ std::optional<Eigen::Vector2d> AirStudy::add(std::span<const Timing> group, cons
 
 Eigen::Vector2d AirStudy::departure() const { return departure_of(air_); }
 
+double AirStudy::variance_of(const Eigen::Vector2d& slope) const {
+  return slope.dot((information_ + prior_information()).inverse() * slope);
+}
+
 void AirStudy::update(Duration elapsed) {
   if (information_(0, 0) <= 0) {
     return;
   }
-  const Eigen::Matrix2d prior =
-      Eigen::Vector2d{1 / square(kLayeredSigma), 1 / square(kUniformSigma)}.asDiagonal();
-  const Eigen::Vector2d departure = best_fit(information_ + prior, moments_);
+  const Eigen::Vector2d departure = best_fit(information_ + prior_information(), moments_);
   air_ = {static_cast<float>(1 + departure.x()), static_cast<float>(kUnit * departure.y())};
   studied_s_ += to_seconds(elapsed);
   const double memory_s = std::clamp(kMemoryShare * studied_s_, kShortestMemoryS, kLongestMemoryS);

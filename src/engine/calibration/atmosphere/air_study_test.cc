@@ -1,6 +1,7 @@
 #include "engine/calibration/atmosphere/air_study.h"
 
 #include <gtest/gtest.h>
+#include <cmath>
 #include <random>
 #include <vector>
 
@@ -28,7 +29,7 @@ Air learn(Flight true_ns) {
     }
     const auto solved = solve(group, {.height = Height{height_m, 200}, .worst_misfit = 100});
     if (const auto* fix = std::get_if<Fix>(&solved)) {
-      study.add(group, *fix);
+      study.add(group, std::vector<float>(group.size()), *fix);
     }
     if (reply % 200 == 0) {
       study.update(1s);
@@ -51,6 +52,37 @@ TEST(AirStudy, AnythingFromAVacuumToAirThatDoesNotThinIsLearned) {
     });
     EXPECT_NEAR(excess_m(air), 100'000 * refractivity, 1.5);
   }
+}
+
+// One beacon stands amid the stations, so what the air does to their clocks is much like what it
+// does to the replies. The air is as expected, but the fit starts from a first second of vacuum.
+TEST(AirStudy, DoesNotChaseItsOwnEffectOnTheClocks) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution<double> across(-20, 20);
+  const Ecef beacon = to_ecef(test_sky::place(0, 0, 100));
+  AirStudy study;
+  for (int reply = 1; reply <= 12'000; ++reply) {
+    const Air truth = reply <= 200 ? Air{0, 0} : Air{};
+    const double height_m = 3000 + reply % 9 * 1000;
+    const Ecef aircraft = to_ecef(test_sky::place(across(random), across(random), height_m));
+    std::vector<Timing> group;
+    std::vector<float> clock_paths_m;
+    for (int i = 0; i < 8; ++i) {
+      const Ecef station = to_ecef(test_sky::place(12.0 * (i + 1) * std::cos(2.4 * i),
+                                                   12.0 * (i + 1) * std::sin(2.4 * i), 100));
+      const double path_m = clock_paths_m.emplace_back((station - beacon).norm());
+      const double clock_ns =
+          flight_time_ns(path_m, 100, 100, study.air()) - flight_time_ns(path_m, 100, 100, truth);
+      const double flight_ns = flight_time_ns((station - aircraft).norm(), height_m, 100, truth);
+      group.push_back({station, 100, flight_ns + clock_ns, 400, std::nullopt, study.air()});
+    }
+    const auto solved = solve(group, {.height = Height{height_m, 200}, .worst_misfit = 100});
+    study.add(group, clock_paths_m, std::get<Fix>(solved));
+    if (reply % 200 == 0) {
+      study.update(1s);
+    }
+  }
+  EXPECT_NEAR(excess_m(study.air()), excess_m({}), 1);
 }
 
 }  // namespace

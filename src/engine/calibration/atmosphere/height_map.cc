@@ -20,8 +20,10 @@ constexpr double kHighestM = 16'000;  // The parabola is not trusted above the t
 // Nor does the traffic tell how warm the air above it is. 15 K is this share of its depth.
 constexpr double kUnknownAirShare = 0.07;
 
-// Pressure at a place changes by a few metres of height in this time, even in a storm.
-constexpr double kMemoryS = 120;
+// Early samples were solved with biases that were not yet learned, so memory grows with age. In the
+// longest, pressure at a place changes by 15 m of height in a storm.
+constexpr Duration kShortestMemory = 10s;
+constexpr Duration kLongestMemory = 10min;
 constexpr float kForgottenInformation = 1e-8F;
 
 // Standard deviations of the terms before any aircraft has been seen: at sea level, per grid step
@@ -102,8 +104,11 @@ void fade(HeightEvidence::Sums& sums, float kept) {
 
 }  // namespace
 
+Duration HeightEvidence::memory() const { return std::max(age, kShortestMemory); }
+
 void HeightEvidence::add(const std::vector<HeightSample>& samples, Duration elapsed) {
-  const auto kept = static_cast<float>(maths::exp(-to_seconds(elapsed) / kMemoryS));
+  const auto kept = static_cast<float>(maths::exp(-to_seconds(elapsed) / to_seconds(memory())));
+  age = std::min(age + elapsed, kLongestMemory);
   for (auto& [key, sums] : nodes) {
     fade(sums, kept);
   }

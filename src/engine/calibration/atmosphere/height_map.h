@@ -61,6 +61,10 @@ struct HeightEvidence {
   std::map<NodeKey, Sums> nodes;
   Eigen::Vector2d air = Eigen::Vector2d::Zero();  // AirStudy::departure().
   double roughness = 1;  // How far regions depart from the whole, as a share of a storm's.
+  Duration age{};
+
+  // For how long a sample counts.
+  [[nodiscard]] Duration memory() const;
 
   // `elapsed` is the time since the last call, over which the weather has moved on.
   void add(const std::vector<HeightSample>& samples, Duration elapsed);

@@ -20,6 +20,8 @@ struct PathBias {
   std::uint8_t conflict_rounds = 0;
   std::uint16_t rounds = 0;
 
+  // What is learned, and what is not yet.
+  [[nodiscard]] double total_ns() const { return ns + rest_ns; }
   // Whether it has stayed as far from the station's other paths as only a wrong place explains.
   [[nodiscard]] bool is_in_conflict() const;
   // Whether what is learned, or what is left, is gross, beyond what such noise explains.

@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <numeric>
+#include <ranges>
 
+#include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -21,6 +23,10 @@ constexpr int kLongestMemoryS = 30;
 constexpr int kAgePerMemory = 2;
 constexpr float kForgottenInformation = 1e-8F;
 
+// The share of the forgetting that goes into the biases' stated errors. A step carries on from the
+// last, so the fit remembers for longer than its equations do.
+constexpr double kDoubtShare = 0.25;
+
 // A reply's weight is that of Student's distribution with this many degrees of freedom.
 constexpr double kTailFreedom = 4;
 // A reply that fits worse has a faulty station, which is for regional_bias.h and station_errors.h.
@@ -29,6 +35,33 @@ constexpr double kLeastTrust = 0.1;
 // What the iteration leaves undone shows again in the next second's replies.
 constexpr int kMostIterations = 24;
 constexpr double kTolerance = 1e-3;
+
+// The gradient of the prior, for the stations and then the beacons. A path's error is what its
+// station's two biases leave of it, against the beacon's other paths. Most are small, and a wrong
+// survey makes a few of any size: Student's distribution again.
+Eigen::VectorXd pull_of_beacons(const Records& records) {
+  Eigen::VectorXd pull =
+      Eigen::VectorXd::Zero(std::ssize(records.stations) + std::ssize(records.beacons));
+  Eigen::Index row = std::ssize(records.stations);
+  std::vector<double> errors_ns;
+  for (const BeaconRecord& beacon : records.beacons) {
+    const auto error_ns = [&](const Path& path) {
+      return path.bias.total_ns() - records.stations[path.index].errors.bias_ns;
+    };
+    auto locked = beacon.cell.paths() | std::views::filter(&Path::locked);
+    errors_ns.clear();
+    std::ranges::transform(locked, std::back_inserter(errors_ns), error_ns);
+    const double common_ns = errors_ns.empty() ? 0 : median(errors_ns);
+    for (const Path& path : locked) {
+      const double ns = error_ns(path) - common_ns;
+      const double own = ns / (PathBias::kNewPathNs2 + square(ns) / kTailFreedom);
+      pull[path.index] += own;
+      pull[row] -= own;
+    }
+    ++row;
+  }
+  return pull;
+}
 
 }  // namespace
 
@@ -103,7 +136,7 @@ Eigen::SparseMatrix<double> BiasFit::information(const Records& records) const {
   return matrix;
 }
 
-void BiasFit::fade(int seconds) {
+double BiasFit::fade(int seconds) {
   age_s_ = std::min(age_s_ + seconds, kAgePerMemory * kLongestMemoryS);
   const auto kept =
       static_cast<float>(maths::exp(-std::min(1.0, 1.0 * seconds * kAgePerMemory / age_s_)));
@@ -115,6 +148,7 @@ void BiasFit::fade(int seconds) {
     std::erase_if(node.ties,
                   [](const Tie& tie) { return std::abs(tie.information) < kForgottenInformation; });
   }
+  return kept;
 }
 
 void BiasFit::apply(Records& records, int seconds) {
@@ -125,6 +159,13 @@ void BiasFit::apply(Records& records, int seconds) {
   const Eigen::SparseMatrix<double> matrix = information(records);
   Eigen::VectorXd gradient = Eigen::VectorXd::Zero(matrix.rows());
   std::ranges::transform(nodes_, gradient.begin(), &Node::gradient);
+  // The replies that are forgotten no longer hold the biases against the prior. Without this, what
+  // few replies hardly show would add up their noise for ever.
+  const double kept = fade(seconds);
+  gradient += (1 - kept) * pull_of_beacons(records);
+  for (StationRecord& station : records.stations) {
+    station.errors.fade_certainty(1 - kDoubtShare * (1 - kept));
+  }
   Eigen::ConjugateGradient<Eigen::SparseMatrix<double>> solver(matrix);
   const Eigen::VectorXd late_ns =
       solver.setMaxIterations(kMostIterations).setTolerance(kTolerance).solve(gradient);
@@ -135,7 +176,6 @@ void BiasFit::apply(Records& records, int seconds) {
       ++late;
     }
   }
-  fade(seconds);
 }
 
 void BiasFit::restart(const Records& records) {

@@ -53,7 +53,8 @@ class BiasFit {
 
   // The lower triangle, for the stations and then the beacons.
   [[nodiscard]] Eigen::SparseMatrix<double> information(const Records& records) const;
-  void fade(int seconds);
+  // Returns the share of the replies' information that is kept.
+  double fade(int seconds);
 
   std::vector<Node> nodes_;
   int age_s_ = 0;

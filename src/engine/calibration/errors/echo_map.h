@@ -10,6 +10,7 @@
 #include <cstdint>
 
 #include "base/serial.h"
+#include "engine/calibration/errors/source.h"
 
 namespace wam::engine {
 
@@ -36,7 +37,7 @@ class EchoMap {
  public:
   // `late_ns` has had no Echo taken off, and `variance_ns2` is what it would have in a clear
   // sector.
-  void learn(std::size_t sector, double late_ns, double variance_ns2);
+  void learn(std::size_t sector, double late_ns, double variance_ns2, SourceId source);
 
   [[nodiscard]] const Echoes& echoes() const { return echoes_; }
   // How many sectors more likely than not have a delay.
@@ -55,6 +56,7 @@ class EchoMap {
     std::int16_t late_ns = 0;
     std::uint16_t sigma_ns = kFirstSigmaNs;
     std::int16_t evidence = 0;  // The logarithm of the likelihood ratio, in eighths.
+    SourceId source = 0;        // Of the last sample.
   };
 
   void conclude(std::size_t sector);

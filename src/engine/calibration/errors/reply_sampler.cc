@@ -63,11 +63,13 @@ void ReplySampler::hear(const Reception& reception, const ClockTable& table, Net
   const auto station = table.sites().index_of(reception.station);
   const auto roughly = station ? table.rough_time(*station, reception.arrival) : std::nullopt;
   const auto altitude = mode_s_altitude(reception.frame);
-  if (roughly && altitude && *roughly > now - wait_ && *roughly < now + wait_ &&
+  const auto sender = mode_s_sender(reception.frame);
+  if (roughly && altitude && sender && *roughly > now - wait_ && *roughly < now + wait_ &&
       waiting_.size() < kMostWaitingPerStation * table.sites().size()) {
     waiting_.push_back({key_of(reception.frame), *roughly, reception.station, reception.arrival,
                         reception.signal_centi_dbfs, altitude->ft,
-                        reception.frame.size == 14 ? FrameKind::kLong : FrameKind::kShort});
+                        reception.frame.size == 14 ? FrameKind::kLong : FrameKind::kShort,
+                        static_cast<SourceId>(sender->address)});
   }
 }
 

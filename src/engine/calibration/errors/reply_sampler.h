@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/calibration/clock_table.h"
+#include "engine/calibration/errors/source.h"
 #include "engine/calibration/integrity/integrity.h"
 
 namespace wam::engine {
@@ -20,6 +21,7 @@ struct ReplySample {
   std::int16_t signal_centi_dbfs = 0;
   std::int32_t altitude_ft = 0;
   FrameKind kind = FrameKind::kShort;
+  SourceId source = 0;
 };
 
 // The arrivals of one reply lie within this on one time scale (450 km), and within that on any.

@@ -178,7 +178,7 @@ bool beats(const Story& story, const Story& as_surveyed, double evidence) {
 }
 
 Resurvey find(Finding finding, const Story& story) {
-  return {finding, story.shift_m, story.offset_m, story.misfit};
+  return {finding, story.shift_m, story.offset_m, story.misfit, story.loss};
 }
 
 }  // namespace
@@ -214,8 +214,9 @@ Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed)
   }
   const bool none_better =
       std::min(in_feet.loss, anywhere.loss) > as_surveyed.loss - kEvidenceForFeet;
-  return none_better && as_surveyed.misfit < kMostMisfit ? find(Finding::kAsSurveyed, as_surveyed)
-                                                         : Resurvey{};
+  return none_better && as_surveyed.misfit < kMostMisfit
+             ? find(Finding::kAsSurveyed, as_surveyed)
+             : Resurvey{.loss = std::min({as_surveyed.loss, in_feet.loss, anywhere.loss})};
 }
 
 }  // namespace wam::engine

@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 
+#include "engine/calibration/errors/source.h"
 #include "geo/network.h"
 
 namespace wam::engine {
@@ -17,6 +18,7 @@ struct PathLength {
   Eigen::Vector3f far_end_m;  // From where the antenna is said to be, along the ECEF axes.
   float excess_m = 0;         // The measured length less the one that the survey gives.
   float variance_m2 = 0;      // That a sound antenna's would have.
+  SourceId source = 0;        // For an aircraft.
 };
 
 struct Resurvey {
@@ -27,6 +29,8 @@ struct Resurvey {
   Eigen::Vector3d shift_m = Eigen::Vector3d::Zero();  // Along the ECEF axes.
   double offset_m = 0;
   double misfit = 0;  // The typical residual that is left, in standard deviations.
+  // The negative logarithm of the likelihood of the best story, whatever the finding.
+  double loss = 0;
 };
 
 [[nodiscard]] Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed);

@@ -89,7 +89,7 @@ std::size_t put_references_first(Members& members, const Records& records) {
 
 SampledReply::SampledReply(std::span<const ReplySample> samples, const Records& records,
                            const Sites& sites, const NoiseBySignal& noise, Air air)
-    : frame_key(samples.front().frame_key),
+    : source(samples.front().source),
       kind(samples.front().kind),
       pressure_alt_m(samples.front().altitude_ft * kMetresPerFoot) {
   Members members = members_of(samples, records, sites);
@@ -100,6 +100,7 @@ SampledReply::SampledReply(std::span<const ReplySample> samples, const Records& 
     const AdjustedClock& clock = *station.adjusted;
     const double coasting_ns2 = station.clock.coasting_ns2(sample->arrival);
     stations.push_back(index);
+    air_paths_m.push_back(clock.air_path_m);
     signals_centi_dbfs.push_back(sample->signal_centi_dbfs);
     timings.push_back(
         {sites[index].position_ecef_m, sites[index].height_m,

@@ -20,13 +20,14 @@ struct SampledReply {
   template <class Entry>
   using List = boost::container::static_vector<Entry, kMostArrivals>;
 
-  std::uint32_t frame_key = 0;
+  SourceId source = 0;
   FrameKind kind = FrameKind::kShort;
   double pressure_alt_m = 0;
   List<StationIndex> stations;
   List<std::int16_t> signals_centi_dbfs;
   List<Timing> timings;
   List<double> tolerances_ns2;  // The variance that still counts as agreeing.
+  List<float> air_paths_m;      // As in AdjustedClock.
   std::size_t reference_count = 0;
 
   // Set by locate(), if there is a fix.

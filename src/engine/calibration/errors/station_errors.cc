@@ -33,11 +33,20 @@ constexpr float kEnergyTooLow = 0.2F;
 constexpr double kSuspectNoiseRatio = 4;
 constexpr int kSuspectEchoCount = kSectorCount / 3;
 constexpr std::size_t kFewestLengths = 6;
+// Some place fits the lengths to any four aircraft.
+constexpr std::size_t kFewestSources = 5;
 constexpr std::size_t kMostLengths = 64;
 constexpr double kSameShiftM = 5;
 constexpr double kConfirmedWithin = 0.2;  // Two checks in a row must agree this well.
 // Aircraft are often weaker than beacons.
 constexpr double kAircraftNoiseRatio = 1.5;
+
+std::size_t count_sources(std::span<const PathLength> lengths) {
+  std::vector<SourceId> sources(lengths.size());
+  std::ranges::transform(lengths, sources.begin(), &PathLength::source);
+  std::ranges::sort(sources);
+  return sources.size() - std::ranges::unique(sources).size();
+}
 
 }  // namespace
 
@@ -61,7 +70,7 @@ void StationErrors::keep_length(const Residual& residual) {
     lengths.erase(lengths.begin());
   }
   lengths.push_back({residual.to_aircraft_m.cast<float>(), static_cast<float>(excess_m),
-                     static_cast<float>(variance_m2)});
+                     static_cast<float>(variance_m2), residual.source});
   new_lengths = std::min<std::uint16_t>(new_lengths + 1, kMostLengths);
 }
 
@@ -80,23 +89,26 @@ void StationErrors::learn(const Residual& residual) {
   if (!is_troubled(residual.beacon_noise_ns2) ||
       std::abs(residual.late_ns.excess) < kLongestEchoNs) {
     echo_map.learn(residual.sector, residual.late_ns.excess + residual.echo.late_ns,
-                   expected_ns2 - square(residual.echo.sigma_ns));
+                   expected_ns2 - square(residual.echo.sigma_ns), residual.source);
   }
 
   // The solver leaves out an arrival that is this late, so it is no part of the noise of fixes.
   // An echo comes out of the blue, and a run of late arrivals must still count as trouble.
   const bool echo = sigmas >= kMostResidualSigmas && trend < kTrendOfWrongBias / 3;
-  trend += kRecentGain * (static_cast<float>(sigmas) - trend);
+  // One aircraft's run of replies may share an echo, so it takes several aircraft to make a trend.
+  const bool another = std::exchange(last_source, residual.source) != residual.source;
+  trend += another ? kRecentGain * (static_cast<float>(sigmas) - trend) : 0;
   energy += kRecentGain * (static_cast<float>(square(sigmas)) - energy);
 
   // The doubt about the bias may have grown since the table gave the arrival its variance.
   const double gain = bias_ns2 / std::max(expected_ns2, bias_ns2 + residual.noise_ns2 +
                                                             residual.late_ns.others_variance);
-  if (bias_ns2 > kFirstBiasNs2) {  // A smaller error is for bias_fit.h, which sees all stations.
+  // A smaller error is for bias_fit.h, which sees all stations.
+  if (another && bias_ns2 > kFirstBiasNs2) {
     bias_ns += gain * sigmas * std::sqrt(expected_ns2);
   }
   double bias_variance = bias_ns2 * (1 - gain) + kBiasWanderNs2;
-  if (trend * sigmas > 0 && std::abs(trend) > kTrendOfWrongBias) {
+  if (another && trend * sigmas > 0 && std::abs(trend) > kTrendOfWrongBias) {
     bias_variance += square(residual.late_ns.excess) / 4;
     trend /= 2;
     energy = std::min(energy, kEnergyTooHigh / 2);
@@ -122,18 +134,25 @@ void StationErrors::move_bias(double ns) {
   }
 }
 
+void StationErrors::fade_certainty(double kept) {
+  if (bias_ns2 < kFirstBiasNs2) {
+    bias_ns2 = std::min(kFirstBiasNs2,
+                        static_cast<float>(1 / (kept / bias_ns2 + (1 - kept) / kFirstBiasNs2)));
+  }
+}
+
 bool StationErrors::is_troubled(double beacon_noise_ns2) const {
   return energy > kEnergyTooHigh || noise_ns2 > kSuspectNoiseRatio * beacon_noise_ns2;
 }
 
 bool StationErrors::survey_is_due() const {
   return lengths.size() >= kFewestLengths &&
-         new_lengths >= std::max<std::size_t>(2, lengths.size() / 4);
+         new_lengths >= std::max<std::size_t>(2, lengths.size() / 4) &&
+         count_sources(lengths) >= kFewestSources;
 }
 
-bool StationErrors::check_survey(const Geodetic& surveyed, double beacon_noise_ns2, bool faulty) {
+bool StationErrors::take_survey(const Resurvey& found, double beacon_noise_ns2, bool faulty) {
   new_lengths = 0;
-  const Resurvey found = resurvey(lengths, surveyed);
   const bool elsewhere = found.finding == Resurvey::Finding::kElsewhere;
   const auto proposed_m =
       std::exchange(proposed_shift_m, elsewhere ? std::optional(found.shift_m) : std::nullopt);

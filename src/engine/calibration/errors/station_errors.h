@@ -26,6 +26,7 @@ struct Residual {
   bool firm = false;  // Whether the fix is good enough to survey by.
   std::size_t sector = 0;
   Echo echo;  // Already taken off `late_ns`, and in `variance_ns2`.
+  SourceId source = 0;
 
   [[nodiscard]] double sigmas() const;
 };
@@ -39,6 +40,7 @@ struct StationErrors {
   std::optional<float> noise_ns2;  // Empty until aircraft have been heard.
   float trend = 0;                 // The recent mean of Residual::sigmas(), and of its square.
   float energy = 1;
+  SourceId last_source = 0;
   std::uint16_t samples = 0;
   WallTime sampled_at;
   EchoMap echo_map;
@@ -54,6 +56,8 @@ struct StationErrors {
   void keep_length(const Residual& residual);
 
   void move_bias(double ns);
+  // The fit of the biases has kept only this share of what replies had told it.
+  void fade_certainty(double kept);
   void forget_bias() {
     bias_ns = 0;
     bias_ns2 = kFirstBiasNs2;
@@ -62,8 +66,8 @@ struct StationErrors {
 
   [[nodiscard]] bool survey_is_due() const;
   // Returns whether `shift_m` has changed. A faulty station learns no other way, so it also
-  // gets its bias here.
-  bool check_survey(const Geodetic& surveyed, double beacon_noise_ns2, bool faulty);
+  // gets its bias here. `found` is by `lengths`.
+  bool take_survey(const Resurvey& found, double beacon_noise_ns2, bool faulty);
 
   // Whether aircraft fit it much worse than its beacons do.
   [[nodiscard]] bool is_troubled(double beacon_noise_ns2) const;
@@ -73,10 +77,13 @@ struct StationErrors {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.bias_ns, self.bias_ns2, self.noise_ns2, self.trend, self.energy,
-                    self.samples, self.sampled_at, self.echo_map, self.shift_m,
+                    self.last_source, self.samples, self.sampled_at, self.echo_map, self.shift_m,
                     self.proposed_shift_m, self.lengths, self.new_lengths);
   }
 };
+
+// A station is not used from farther off its survey: 95% ellipses then held as little as 82%.
+constexpr double kFarAwayM = 5000;
 
 // Residuals count for no more than this, because multipath gives them a heavy tail.
 constexpr double kMostResidualSigmas = 3;

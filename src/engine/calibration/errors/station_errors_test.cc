@@ -5,13 +5,16 @@
 namespace wam::engine {
 namespace {
 
+// Each from another aircraft.
 Residual late_by(double ns) {
+  static SourceId source = 0;
   return {.late_ns = {ns, 200},
           .variance_ns2 = 500,
           .noise_ns2 = 400,
           .beacon_noise_ns2 = 400,
           .to_aircraft_m = {30'000, 0, 5000},
-          .firm = true};
+          .firm = true,
+          .source = ++source};
 }
 
 StationErrors settled() {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -16,6 +17,12 @@ constexpr std::uint16_t kFewestSamples = 12;
 // While a neighbour's error is being learned, a sound beacon can look wrong for a moment.
 constexpr std::uint8_t kFindingsToName = 2;
 
+// How far a beacon's path may be from what a station's new place predicts. That place is rough.
+constexpr double kPathSlackM = 25;
+constexpr double kShareOfShift = 0.1;
+// Two wrong surveys side by side happen. With a third, look for what they share.
+constexpr std::size_t kFewestToShareAFault = 2;
+
 std::vector<PathLength> lengths_of(const BeaconRecord& beacon, const Records& records,
                                    const Sites& surveyed, WallTime now) {
   const Ecef position = to_ecef(beacon.position);
@@ -29,13 +36,50 @@ std::vector<PathLength> lengths_of(const BeaconRecord& beacon, const Records& re
     const Eigen::Vector3d said_m = surveyed[path.index].position_ecef_m - position;
     const Eigen::Vector3d real_m = said_m + errors.shift_m.value_or(Eigen::Vector3d::Zero());
     const double excess_m =
-        (path.bias.ns + path.bias.rest_ns - errors.bias_ns) * kLightMetresPerNs + said_m.norm() -
-        real_m.norm();
+        (path.bias.total_ns() - errors.bias_ns) * kLightMetresPerNs + said_m.norm() - real_m.norm();
     const double variance_ns2 = kSoundPathNs2 + errors.bias_ns2 + errors.noise_ns2.value_or(0) / 16;
     lengths.push_back({real_m.cast<float>(), static_cast<float>(excess_m),
                        static_cast<float>(variance_ns2 * maths::square(kLightMetresPerNs))});
   }
   return lengths;
+}
+
+// Whether the beacons that a station hears agree that it stands elsewhere. An echo, or fixes that
+// are themselves displaced, can pass for that among aircraft. But a station that has moved is
+// nearer to its beacons or farther too, and it is alone in that among their hearers.
+bool is_borne_out(const Resurvey& found, StationIndex index, const Records& records) {
+  const StationRecord& station = records.stations[index];
+  for (const BeaconRecord& beacon : records.beacons) {
+    const std::vector<Path>& paths = beacon.cell.paths();
+    const auto own = std::ranges::find(paths, index, &Path::index);
+    if (own == paths.end() || !own->locked || own->bias.is_in_conflict() ||
+        found.shift_m.norm() > kFarAwayM) {
+      continue;
+    }
+    std::vector<double> others_ns;
+    std::size_t moved = 0;
+    for (const Path& path : paths) {
+      const StationErrors& errors = records.stations[path.index].errors;
+      if (path.index != index && (errors.shift_m || errors.proposed_shift_m)) {
+        ++moved;
+      } else if (path.index != index && path.locked) {
+        others_ns.push_back(path.bias.total_ns() - errors.bias_ns);
+      }
+    }
+    if (moved >= kFewestToShareAFault && 3 * (moved + 1) > paths.size()) {
+      return false;
+    }
+    if (others_ns.empty()) {
+      continue;
+    }
+    const Eigen::Vector3d said_m = to_ecef(beacon.position) - to_ecef(station.position);
+    const double expected_m = (said_m - found.shift_m).norm() - said_m.norm() + found.offset_m;
+    const double measured_m = (own->bias.total_ns() - median(others_ns)) * kLightMetresPerNs;
+    if (std::abs(measured_m - expected_m) > kPathSlackM + kShareOfShift * found.shift_m.norm()) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -54,9 +98,14 @@ std::vector<StationIndex> check_station_surveys(Records& records) {
 
   std::vector<StationIndex> moved;
   for (StationRecord* station : due) {
-    if (station->errors.check_survey(station->position, station->adjusted->noise_ns2,
-                                     station->integrity.is_faulty())) {
-      moved.push_back(static_cast<StationIndex>(station - records.stations.data()));
+    const auto index = static_cast<StationIndex>(station - records.stations.data());
+    Resurvey found = resurvey(station->errors.lengths, station->position);
+    if (found.finding == Resurvey::Finding::kElsewhere && !is_borne_out(found, index, records)) {
+      found = {};
+    }
+    if (station->errors.take_survey(found, station->adjusted->noise_ns2,
+                                    station->integrity.is_faulty())) {
+      moved.push_back(index);
     }
   }
   return moved;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "engine/calibration/atmosphere/timed_height.h"
 #include "engine/calibration/errors/cross_check.h"
 #include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
@@ -34,7 +35,7 @@ constexpr double kOutlierSigmas = 3;
 // A prediction that is vaguer would not show such an error.
 constexpr double kWorstPredictionNs = 200;
 
-// Where timing tells less than this, it is also too far from linear in the height.
+// A timed height that is vaguer is not worth its work.
 constexpr double kWorstTimedHeightM = 200;
 // With a looser height, a low aircraft may be solved at its mirror image.
 constexpr double kFirmHeightM = 80;
@@ -52,6 +53,18 @@ int round_length_s(std::uint64_t seconds) {
 // By how much a fix's variances are too small, if that is more than chance explains.
 double misfit_of(const Fix& fix) {
   return std::max(1.0, fix.chi_square / std::max(fix.spare, 1) / 2);
+}
+
+bool tells_height(const SampledReply& reply) {
+  if (!reply.check.height || reply.pressure_alt_m > kHighestAltitudeM) {
+    return false;
+  }
+  const double sigma_m = std::sqrt(reply.check.height->others_variance);
+  const double level_m =
+      std::ranges::max(reply.timings, {}, &Timing::station_height_m).station_height_m;
+  return sigma_m < kWorstTimedHeightM &&
+         timing_tells_height(*reply.fix, sigma_m, level_m,
+                             reply.offset.height_at(reply.pressure_alt_m));
 }
 
 // Whether the measurements other than that timing test each other, and pass.
@@ -192,6 +205,7 @@ void TrafficStudy::study(std::span<const ReplySample> samples, Records& records,
       study_reply(reply, round);
     }
   });
+  sources_.forget_the_departed(tick_time);
 }
 
 void TrafficStudy::study_reply(std::span<const ReplySample> samples, Round& round) {
@@ -199,6 +213,10 @@ void TrafficStudy::study_reply(std::span<const ReplySample> samples, Round& roun
   SampledReply reply(samples, records, round.table.sites(), noise_by_signal_, air());
   const std::span<const StationIndex> stations(reply.stations.data(), reply.stations.size());
   if (stations.size() < kFewestStations || reply.reference_count < kFewestArrivals) {
+    return;
+  }
+  const Novelty novelty = sources_.note(reply, round.now);
+  if (novelty == Novelty::kRepeat) {
     return;
   }
   bias_fit_.prefetch_rows(stations);
@@ -212,34 +230,35 @@ void TrafficStudy::study_reply(std::span<const ReplySample> samples, Round& roun
   for (std::size_t i = 0; i < stations.size(); ++i) {
     StationRecord& station = records.stations[stations[i]];
     station.errors.sampled_at = round.now;
+    station.integrity.note_witness(reply.source, round.now);
     if (consistency == Consistency::kExplained) {
       station.integrity.note_explained();
-    } else if (i < reply.reference_count) {
-      station.integrity.note_unexplained(reply.frame_key, round.now);
+    } else if (i < reply.reference_count && novelty == Novelty::kNewPlace) {
+      station.integrity.note_unexplained(round.now);
     }
   }
   if (consistency == Consistency::kUnexplained) {
-    if (reply.fix) {
+    if (reply.fix && novelty == Novelty::kNewPlace) {
       keep_for_regions(regions_, reply, records, true);
     }
     return;
   }
 
   for (std::size_t i = 0; i < stations.size(); ++i) {
-    learn_station(reply, i, round);
+    learn_station(reply, i, novelty, round);
+  }
+  learn_atmosphere(reply, round.now);
+  if (novelty != Novelty::kNewPlace) {
+    return;
   }
   keep_for_regions(regions_, reply, records, false);
   if (is_within_one_part(reply, records) &&
       std::ranges::none_of(stations, [&](auto index) { return regions_.is_mending(index); })) {
     bias_fit_.add(stations, reply.check);
   }
-  const std::optional<Eigen::Vector2d> per_air_m = air_.add(reply.span(), *reply.fix);
-  if (reply.check.height && per_air_m) {
-    learn_height(reply, *reply.check.height, *per_air_m);
-  }
 }
 
-void TrafficStudy::learn_station(const SampledReply& reply, std::size_t timing,
+void TrafficStudy::learn_station(const SampledReply& reply, std::size_t timing, Novelty novelty,
                                  const Round& round) {
   const StationIndex index = reply.stations[timing];
   StationRecord& station = round.records.stations[index];
@@ -257,14 +276,19 @@ void TrafficStudy::learn_station(const SampledReply& reply, std::size_t timing,
                           from_site + station.errors.shift_m.value_or(Eigen::Vector3d::Zero()),
                           reply.offset.sigma_m < kFirmHeightM && others_agree(reply.check, timing),
                           round.table.sector_towards(index, position),
-                          reply.echoes[timing]};
+                          reply.echoes[timing],
+                          reply.source};
 
   const bool was_excluded = integrity.is_excluded();
   const bool outlier = is_outlier(residual, reply.uses(timing));
-  if (outlier) {
-    integrity.note_outlier(reply.kind, reply.frame_key, round.now);
-  } else if (residual.late_ns.others_variance < square(kWorstPredictionNs)) {
+  if (!outlier && residual.late_ns.others_variance < square(kWorstPredictionNs)) {
     integrity.note_fit(reply.kind, round.now);
+  }
+  if (novelty != Novelty::kNewPlace) {
+    return;
+  }
+  if (outlier) {
+    integrity.note_outlier(reply.kind, round.now);
   }
   if (outlier || was_excluded) {
     station.errors.keep_length(residual);
@@ -279,20 +303,26 @@ void TrafficStudy::learn_station(const SampledReply& reply, std::size_t timing,
   station.errors.learn(residual);
 }
 
-void TrafficStudy::learn_height(const SampledReply& reply, const Discrepancy& found,
-                                const Eigen::Vector2d& per_air_m) {
-  const double variance_m2 =
-      found.others_variance * misfit_of(*reply.fix) + square(kAltimeterSigmaM);
-  if (variance_m2 > square(kWorstTimedHeightM) || reply.pressure_alt_m > kHighestAltitudeM) {
+void TrafficStudy::learn_atmosphere(const SampledReply& reply, WallTime now) {
+  if (!tells_height(reply)) {
     return;
   }
+  const std::optional<Eigen::Vector2d> per_air_m =
+      air_.add(reply.span(), {reply.air_paths_m.data(), reply.air_paths_m.size()}, *reply.fix);
+  if (!per_air_m) {
+    return;
+  }
+  const Discrepancy& found = *reply.check.height;
+  const double variance_m2 = found.others_variance * misfit_of(*reply.fix) +
+                             square(kAltimeterSigmaM) + air_.variance_of(*per_air_m);
   const double surprise =
       square(found.excess / kHalfWeightSigmas) / (variance_m2 + square(reply.offset.sigma_m));
-  const double offset_m = reply.offset.offset_m - found.excess - per_air_m.dot(air_.departure());
+  const double offset_m = reply.offset.offset_m - found.excess - per_air_m->dot(air_.departure());
+  const double share = sources_.note_height(reply, now, evidence_.memory());
   height_samples_.push_back({reply.fix->position_ecef_m.cast<float>(),
                              static_cast<float>(reply.pressure_alt_m), static_cast<float>(offset_m),
-                             static_cast<float>(variance_m2 * (1 + surprise)),
-                             per_air_m.cast<float>()});
+                             static_cast<float>(variance_m2 * (1 + surprise) / share),
+                             per_air_m->cast<float>()});
 }
 
 void TrafficStudy::fit_regions(Records& records) {

@@ -19,6 +19,7 @@
 #include "engine/calibration/errors/regional_bias.h"
 #include "engine/calibration/errors/reply_sampler.h"
 #include "engine/calibration/errors/sampled_reply.h"
+#include "engine/calibration/errors/source_log.h"
 #include "engine/calibration/records.h"
 
 namespace wam::engine {
@@ -51,8 +52,8 @@ class TrafficStudy {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.regions_, self.bias_fit_, self.noise_by_signal_, self.height_samples_,
-                    self.evidence_, self.air_, self.seconds_, self.unmapped_);
+    return std::tie(self.sources_, self.regions_, self.bias_fit_, self.noise_by_signal_,
+                    self.height_samples_, self.evidence_, self.air_, self.seconds_, self.unmapped_);
   }
 
  private:
@@ -65,10 +66,11 @@ class TrafficStudy {
   };
 
   void study_reply(std::span<const ReplySample> samples, Round& round);
-  void learn_station(const SampledReply& reply, std::size_t timing, const Round& round);
-  void learn_height(const SampledReply& reply, const Discrepancy& found,
-                    const Eigen::Vector2d& per_air_m);
+  void learn_station(const SampledReply& reply, std::size_t timing, Novelty novelty,
+                     const Round& round);
+  void learn_atmosphere(const SampledReply& reply, WallTime now);
 
+  SourceLog sources_;
   RegionalBias regions_;
   BiasFit bias_fit_;
   NoiseBySignal noise_by_signal_;

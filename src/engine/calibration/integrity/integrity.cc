@@ -14,7 +14,8 @@ constexpr float kMostSum = 5;
 constexpr float kMostSumIfFaulty = 15;
 constexpr float kSumAfterCorrection = 3;
 
-constexpr Duration kBurst = 300ms;
+// An aircraft is sampled about once a minute.
+constexpr Duration kWitnessStays = 2min;
 
 constexpr Duration kFaultyAfter = 8s;
 constexpr std::uint16_t kRepliesToProveFault = 12;
@@ -51,13 +52,17 @@ void Cusum::count_for() {
   failed = failed && sum > 0;
 }
 
-bool Integrity::is_repeat(std::uint32_t frame_key, WallTime now) {
-  if (frame_key == adverse_frame_key && now - adverse_at < kBurst) {
-    return true;
-  }
-  adverse_frame_key = frame_key;
-  adverse_at = now;
-  return false;
+void Integrity::note_witness(SourceId source, WallTime now) {
+  auto& [last, last_at, other_at, repeating] = witnesses;
+  const bool same = std::exchange(last, source) == source;
+  other_at = same ? other_at : last_at;
+  last_at = now;
+  repeating = same && other_at && now - *other_at < kWitnessStays;
+}
+
+// The trouble may be the aircraft's own: reflections around it, or a place that is hard to solve.
+bool Integrity::needs_second_witness(const Cusum& test) const {
+  return witnesses.repeating && !test.failed && test.sum + 1 >= kFailingSum;
 }
 
 void Integrity::conclude(WallTime now) {
@@ -74,17 +79,23 @@ void Integrity::note_fit(FrameKind kind, WallTime now) {
   conclude(now);
 }
 
-void Integrity::note_outlier(FrameKind kind, std::uint32_t frame_key, WallTime now) {
-  if (!is_repeat(frame_key, now)) {
-    own[static_cast<std::size_t>(kind)].count_against(faulty ? kMostSumIfFaulty : kMostSum);
-    conclude(now);
-    count_reply(exclusion);
-    faulty =
-        faulty || (has_lasted(exclusion, kFaultyAfter, kRepliesToProveFault, now) && !area_failure);
+void Integrity::note_outlier(FrameKind kind, WallTime now) {
+  Cusum& test = own[static_cast<std::size_t>(kind)];
+  if (needs_second_witness(test)) {
+    return;
   }
+  test.count_against(faulty ? kMostSumIfFaulty : kMostSum);
+  conclude(now);
+  count_reply(exclusion);
+  faulty =
+      faulty || (has_lasted(exclusion, kFaultyAfter, kRepliesToProveFault, now) && !area_failure);
 }
 
 void Integrity::note_explained() {
+  // One aircraft may absorb all that a wrong beacon does to the clocks, by moving.
+  if (witnesses.repeating && disputed && area.failed && area.sum <= kFailingSum) {
+    return;
+  }
   area.count_for();
   if (!area.failed) {
     area_failure.reset();
@@ -92,12 +103,13 @@ void Integrity::note_explained() {
   }
 }
 
-void Integrity::note_unexplained(std::uint32_t frame_key, WallTime now) {
-  if (!is_repeat(frame_key, now)) {
-    area.count_against(kMostSum);
-    follow(area_failure, area.failed, now);
-    count_reply(area_failure);
+void Integrity::note_unexplained(WallTime now) {
+  if (needs_second_witness(area)) {
+    return;
   }
+  area.count_against(kMostSum);
+  follow(area_failure, area.failed, now);
+  count_reply(area_failure);
 }
 
 void Integrity::note_place(bool is_contradicted, bool is_far_away, WallTime now) {
@@ -122,6 +134,13 @@ void Integrity::note_correction() {
   }
   for (Cusum& test : own) {
     test.sum = std::min(test.sum, kSumAfterCorrection);
+  }
+}
+
+void Integrity::note_settled() {
+  // After a restart, this explanation may be the very one that aircraft have just refuted.
+  if (!restarted && !faulty) {
+    *this = {.contradicted = contradicted, .exclusion = contradicted ? exclusion : std::nullopt};
   }
 }
 

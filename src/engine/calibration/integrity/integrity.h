@@ -3,7 +3,7 @@
 // Two things are watched, each by a cumulative-sum test on the sampled replies. If the other
 // stations of a reply agree and this one is far off, it is the station. If they do not agree among
 // themselves, it is the area. Neither test uses the noise that has been learned, which would grow
-// to fit any error.
+// to fit any error. While several aircraft are heard, it takes two to fail either.
 #pragma once
 
 #include <array>
@@ -12,6 +12,7 @@
 #include <optional>
 #include <tuple>
 
+#include "engine/calibration/errors/source.h"
 #include "geo/time.h"
 
 namespace wam::engine {
@@ -48,17 +49,27 @@ struct Integrity {
   };
   std::optional<Spell> exclusion;
   std::optional<Spell> area_failure;
-  // The last adverse reply. One aircraft's burst of replies counts once.
-  std::uint32_t adverse_frame_key = 0;
-  WallTime adverse_at;
 
+  // The aircraft that were last heard.
+  struct Witnesses {
+    SourceId last = 0;
+    std::optional<WallTime> last_at;
+    std::optional<WallTime> other_at;  // When one that is not `last` was.
+    bool repeating = false;            // `last` had just had its say, and there is another to ask.
+  };
+  Witnesses witnesses;
+
+  // For each reply, before what it shows.
+  void note_witness(SourceId source, WallTime now);
   void note_fit(FrameKind kind, WallTime now);
-  void note_outlier(FrameKind kind, std::uint32_t frame_key, WallTime now);
+  void note_outlier(FrameKind kind, WallTime now);
   // For a reply whose other stations agree, or do not.
   void note_explained();
-  void note_unexplained(std::uint32_t frame_key, WallTime now);
+  void note_unexplained(WallTime now);
   // It has been given a new bias or place, so the replies so far prove no fault.
   void note_correction();
+  // The dispute of its beacons is explained, and its clock put right.
+  void note_settled();
   void note_restart(WallTime now);
   // At each update of the clocks.
   void note_place(bool is_contradicted, bool is_far_away, WallTime now);
@@ -82,11 +93,11 @@ struct Integrity {
   static auto fields(Self& self) {
     return std::tie(self.own, self.area, self.contradicted, self.disputed, self.far_away,
                     self.faulty, self.restarted, self.fits, self.exclusion, self.area_failure,
-                    self.adverse_frame_key, self.adverse_at);
+                    self.witnesses);
   }
 
  private:
-  [[nodiscard]] bool is_repeat(std::uint32_t frame_key, WallTime now);
+  [[nodiscard]] bool needs_second_witness(const Cusum& test) const;
   void conclude(WallTime now);
 };
 

@@ -10,8 +10,6 @@ namespace {
 
 // If the beacon's other paths are long too, it is the beacon that is misplaced, or well sited.
 constexpr double kTimesTheUsualPath = 3;
-// Used from farther off, such stations made 95% ellipses hold as little as 82%.
-constexpr double kFarAwayM = 5000;
 
 constexpr int kFewestToOutvote = 2;
 
@@ -75,7 +73,8 @@ std::vector<bool> hearers_of_disputed_beacons(const Records& records) {
         against += path.bias.is_gross(path.filter.noise_ns2) ? 1 : 0;
       }
     }
-    const bool in_dispute = against >= kFewestToOutvote && 3 * against > witnesses;
+    const bool in_dispute =
+        !beacon.shift_m && against >= kFewestToOutvote && 3 * against > witnesses;
     for (const Path& path : beacon.cell.paths()) {
       disputed[path.index] = disputed[path.index] || in_dispute;
     }
@@ -109,6 +108,8 @@ bool restart_unsound_areas(Records& records, WallTime now) {
     std::vector<Path>& paths = beacon.cell.paths();
     if (std::ranges::any_of(
             paths, [&](const Path& path) { return is_due(records.stations[path.index]); })) {
+      beacon.shift_m.reset();
+      beacon.findings = 0;
       for (Path& path : paths) {
         path.bias = {};
         restarted[path.index] = true;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "engine/calibration/order_statistics.h"
+#include "engine/solving/propagation.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -270,6 +271,15 @@ void ClockAdjustment::find_placing_errors(const Records& records) {
   }
 }
 
+// Slower air lengthens each flight in proportion, so the same fit of the flights shows how it would
+// move the cells.
+void ClockAdjustment::find_air_paths() {
+  for (std::size_t i = 0; i < bridges_.size(); ++i) {
+    differences_[i].value = bridges_[i].from->path->flight_ns - bridges_[i].to->path->flight_ns;
+  }
+  air_paths_ns_ = fit_.solve(differences_);
+}
+
 void ClockAdjustment::find_islands(std::size_t beacon_count) {
   std::vector<std::uint32_t> island_of_root(beacon_count, kNone);
   islands_.clear();
@@ -320,6 +330,7 @@ AdjustedClock ClockAdjustment::combine(const Hearer& hearer, NetworkTime now) co
   double independent_ns2 = 0;
   double common_ns = 0;
   double placing_ns2 = 0;
+  double air_path_ns = 0;
   for (const Reading& reading : hearer.readings) {
     const double off_ns = reading.ns - best.ns;
     const double own = cauchy_weight(off_ns / 2, variance_ns2(reading));
@@ -332,6 +343,7 @@ AdjustedClock ClockAdjustment::combine(const Hearer& hearer, NetworkTime now) co
     independent_ns2 += own * own * reading.filter_ns2;
     common_ns += own * std::sqrt(reading.filter_ns2);
     placing_ns2 += own * placing_ns2_[reading.beacon];
+    air_path_ns += own * (reading.path->flight_ns + air_paths_ns_[reading.beacon]);
     noise_ns2 += own * reading.path->filter.noise_ns2;
   }
   const double growth_ns2_per_s2 = 2 / rate_weight + best.path->filter.wander_ns2_per_s3 / 2;
@@ -348,7 +360,8 @@ AdjustedClock ClockAdjustment::combine(const Hearer& hearer, NetworkTime now) co
   return {.map = {hearer.at, now, ns, best.rate + rate_moment / rate_weight},
           .offset_ns2 = static_cast<float>(kOwnFactor * offset_ns2 + placing_ns2 / weight),
           .growth_ns2_per_s2 = static_cast<float>(growth_ns2_per_s2),
-          .noise_ns2 = static_cast<float>(noise_ns2 / weight)};
+          .noise_ns2 = static_cast<float>(noise_ns2 / weight),
+          .air_path_m = static_cast<float>(air_path_ns / weight * kLightMetresPerNs)};
 }
 
 // The cell of a misplaced beacon has no good place, and wanders among its bridges. Its paths'
@@ -389,6 +402,7 @@ const std::vector<Island>& ClockAdjustment::adjust(Records& records, WallTime ti
   }
   find_islands(records.beacons.size());
   find_placing_errors(records);
+  find_air_paths();
 
   previous_.clear();
   for (StationRecord& station : records.stations) {

@@ -1,0 +1,137 @@
+// One aircraft, or one beacon, must not teach calibration its own errors.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "engine/calibration/test_network.h"
+
+namespace wam::engine {
+namespace {
+
+using ::testing::Each;
+using ::testing::Field;
+using ::testing::IsEmpty;
+
+constexpr double kDegreesPerMetre = 1 / 110'574.0;  // At the equator.
+constexpr double kGroundM = 300;
+
+// Nine stations that all hear the first `beacons` beacons.
+GridNetwork nine_stations(std::size_t beacons, std::uint64_t seed = 1) {
+  GridNetwork grid(
+      {.columns = 3, .rows = 3, .beacon_every = 1, .beacon_range_km = 120, .seed = seed});
+  grid.beacons.resize(beacons);
+  grid.described.beacons.resize(beacons);
+  return grid;
+}
+
+GridFlight circling(Address address, double height_m) {
+  return {address, [=](double seconds) {
+            const double turn = address + seconds / 60;
+            const double radius = 0.15 + 0.05 * (address % 5);
+            return GridNetwork::place(1 + radius * std::cos(turn), 1 + radius * std::sin(turn),
+                                      height_m);
+          }};
+}
+
+GridFlight on_the_ground(Address address, double m_per_s) {
+  return {address, [=](double seconds) {
+            Geodetic at = GridNetwork::place(1.1, 0.9, kGroundM);
+            at.lat_deg += seconds * m_per_s * kDegreesPerMetre;
+            return at;
+          }};
+}
+
+void reflect_from_the_ground(GridStation& station, double late_ns) {
+  station.echo_ns = [=](const Geodetic& sender) {
+    return sender.height_m == kGroundM ? late_ns : 0;
+  };
+}
+
+TEST(IndependentSources, AParkedAircraftsReflectionsCostNoStationAndCorrectNone) {
+  for (const double late_ns : {250.0, 450.0, 2000.0}) {
+    SCOPED_TRACE(late_ns);
+    GridNetwork grid = nine_stations(2);
+    grid.flights = {on_the_ground(1, 0)};
+    reflect_from_the_ground(grid.stations[1], late_ns);
+    reflect_from_the_ground(grid.stations[5], 0.6 * late_ns);
+    grid.run(4s);
+    for (int look = 0; look < 60; ++look) {
+      grid.run(1s);
+      ASSERT_EQ(grid.usable_count(), grid.stations.size()) << look;
+      ASSERT_LT(grid.worst_error_ns(), 100) << look;
+    }
+    EXPECT_THAT(grid.named(), IsEmpty());
+    const Ecef above = to_ecef(GridNetwork::place(1.1, 0.9, 5000));
+    EXPECT_LT(grid.context->clocks().echo_towards(1, above).late_ns, 60);
+  }
+}
+
+TEST(IndependentSources, OneTaxiingAircraftDoesNotSilenceAnAreaThatOthersBearOut) {
+  GridNetwork grid = nine_stations(2);
+  grid.flights = {circling(1, 4000), circling(2, 8000)};
+  grid.run(10s);
+  grid.flights = {on_the_ground(3, 20)};
+  for (const std::size_t index : {1, 3, 5, 7}) {
+    reflect_from_the_ground(grid.stations[index], 1000.0 * static_cast<double>(index));
+  }
+  for (int look = 0; look < 60; ++look) {
+    grid.run(1s);
+    ASSERT_THAT(grid.context->health().stations,
+                Each(Field(&StationHealth::verdict, StationVerdict::kSound)))
+        << look;
+  }
+}
+
+TEST(IndependentSources, OneAircraftMovesNoStation) {
+  GridNetwork grid = nine_stations(1);
+  grid.flights = {circling(1, 6000)};
+  grid.described.stations[4].position.lat_deg += 300 * kDegreesPerMetre;
+  grid.run(200s);
+  for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+    EXPECT_FALSE(grid.health(index).survey_error) << index;
+  }
+}
+
+TEST(IndependentSources, OneAltimeterDoesNotMakeTheMapOfHeightsCertain) {
+  GridNetwork grid = nine_stations(2);
+  grid.flights = {circling(1, 6000)};
+  grid.run(120s);
+  const Ecef middle = to_ecef(GridNetwork::place(1, 1, 6000));
+  const HeightOffset found = grid.context->heights().at(middle, 6000);
+  EXPECT_LT(found.sigma_m, 100);
+  EXPECT_GT(found.sigma_m, 0.8 * kAltimeterSigmaM);
+}
+
+TEST(IndependentSources, ABiasThatNoTrafficUpholdsGoesBackToWhatTheBeaconsSay) {
+  GridNetwork grid = nine_stations(2);
+  grid.plan.replies_per_tick = 1;
+  grid.stations[4].echo_ns = [](const Geodetic& sender) { return sender.height_m == 400 ? 0 : 60; };
+  grid.run(15s);
+  ASSERT_GT(grid.health(4).bias_ns, 30);
+  grid.plan.replies_per_tick = 0;
+  grid.run(10min);
+  EXPECT_LT(grid.worst_error_ns(), 35);
+}
+
+TEST(IndependentSources, OfTwoBeaconsThatDisagreeTheMisplacedOneIsFoundWithNoAircraft) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid = nine_stations(2, seed);
+    const std::size_t wrong = seed % 2;
+    const double error_m = seed <= 4 ? 200 : 1500;
+    grid.described.beacons[wrong].position.lat_deg -= error_m * kDegreesPerMetre;
+    grid.run(6s);
+    const std::vector<BeaconHealth>& beacons = grid.context->health().beacons;
+    EXPECT_EQ(beacons[1 - wrong].verdict, BeaconVerdict::kSound);
+    ASSERT_EQ(beacons[wrong].verdict, BeaconVerdict::kMisplaced);
+    EXPECT_NEAR(beacons[wrong].survey_error->north_m, error_m, 20);
+    EXPECT_EQ(grid.usable_count(), grid.stations.size());
+    EXPECT_LT(grid.worst_error_ns(), 80);
+
+    grid.beacons[1 - wrong].on = false;
+    grid.run(5s);
+    EXPECT_LT(grid.worst_error_ns(), 80);
+  }
+}
+
+}  // namespace
+}  // namespace wam::engine

@@ -1,0 +1,87 @@
+// What calibration learns on skies that the stock scenarios lack, judged by the scorer.
+#include <gtest/gtest.h>
+
+#include "base/scratch_folder.h"
+#include "feed/report_json.h"
+#include "recording/file_ticks.h"
+#include "recording/pipeline.h"
+#include "sim/run_files.h"
+#include "sim/scoring/score.h"
+
+namespace wam::recording {
+namespace {
+
+constexpr std::string_view kSmallMap = R"(
+[network]
+area_km2 = 30000
+stations = 20
+airports = 2
+[faults_per_minute]
+link_stall = 10
+backhaul_stall = 0.5
+dropout = 0.4
+clock_step = 0
+reboot = 0
+)";
+
+sim::Tally fly(const std::string& scenario, std::uint64_t seed, double seconds) {
+  const ScratchFolder folder;
+  const sim::World world(sim::parse_scenario(scenario, "test"), seed, seconds);
+  const WallTime start{world.default_start_ns()};
+  {
+    sim::RunFiles files(folder.path(), world, start, sim::RunFiles::Contents::kEverything);
+    sim::Simulation simulation(world, start, seconds);
+    for (sim::Slice slice; simulation.next(slice);) {
+      files.append(slice);
+    }
+  }
+  const auto network = std::make_shared<const Network>(world.network());
+  FileTicks ticks(folder.path() / "receptions.csv");
+  sim::Feed feed(*network);
+  Pipeline().run(
+      [&] {
+        auto tick = ticks.next();
+        return tick ? std::optional(order_of(std::move(*tick), network)) : std::nullopt;
+      },
+      [&](const TickResult& result) {
+        for (const engine::Report& report : result.publication.reports) {
+          std::string line;
+          feed::append_json(report, line);
+          feed.add(line);
+        }
+      },
+      2);
+  return sim::score(sim::read_truth(folder.path(), *network), feed, {network->airports, {}})
+      .classes[sim::kOverall];
+}
+
+std::string small_map_with(int aircraft, std::string_view special) {
+  return fmt::format("{}[traffic]\naircraft = {}\nmode_ac_share = 0.15\n[special_traffic]\n{}\n",
+                     kSmallMap, aircraft, special);
+}
+
+TEST(Learning, AFewFlightsGiveHeightsThatKeepTheirBounds) {
+  const sim::Tally tally = fly(small_map_with(11, "standing = 4\ntaxiing = 2"), 3, 600);
+  EXPECT_GT(tally.with_height.value(), 0.2);
+  EXPECT_GT(tally.in_height_bound.value(), 0.95);
+}
+
+// Station 221 stamps Mode A/C 8.5 us late, and alone gives the range south of one airport.
+TEST(Learning, AStationThatMisstampsModeAcGivesNoFalseReport) {
+  const sim::Tally tally = fly(R"(
+[traffic]
+aircraft = 400
+mode_ac_share = 0.5
+[standing_faults]
+moved_station = 4
+swapped_stations = 1
+frame_stamp = 4
+level_stamp = 2
+)",
+                               11, 100);
+  EXPECT_GT(tally.five_stations.total().value(), 0.995);
+  EXPECT_EQ(tally.far_off.part + tally.of_no_aircraft.part, 0U);
+}
+
+}  // namespace
+}  // namespace wam::recording
