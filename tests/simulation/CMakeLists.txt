@@ -57,5 +57,9 @@ if(NOT WAM_SANITIZE)
               retire-and-lose-a-disk "differs|history went on|${lost}" 5)
   planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc power-loss-in-a-founding
               "differs|history went on|other results|no recovery|${lost}")
+  planted_bug(take_silence_for_absence cluster/compute/block_supply.cc stalled-reads-after-a-crash
+              "differs|no publisher has")
+  planted_bug(checkpoint_past_unstored_reports cluster/compute/checkpoints.cc
+              all-report-writes-fail "on no disk|no recovery")
   planted_bug(publish_a_lane_without_comparing cluster/compute/ballots.cc wrong-copy differs)
 endif()

@@ -414,6 +414,7 @@ std::span<const Fault> catalogue() {
     std::vector<Fault> faults(kCatalogue.begin(), kCatalogue.end());
     faults.insert(faults.end(), operator_faults().begin(), operator_faults().end());
     faults.insert(faults.end(), voter_faults().begin(), voter_faults().end());
+    faults.insert(faults.end(), disk_faults().begin(), disk_faults().end());
     return faults;
   }();
   return all;

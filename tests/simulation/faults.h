@@ -47,6 +47,7 @@ void retire(const Strike& s);  // The victim, with no node added in its place.
 
 [[nodiscard]] std::span<const Fault> operator_faults();
 [[nodiscard]] std::span<const Fault> voter_faults();
+[[nodiscard]] std::span<const Fault> disk_faults();
 [[nodiscard]] std::span<const Fault> catalogue();  // Those too.
 
 }  // namespace wam::simulation

@@ -45,8 +45,14 @@ BUGS = {
   }""",
     ),
     "forget_the_promised_epoch": ("save_promise(epoch)", "save_promise(epoch * 0)"),
+    "take_silence_for_absence": (
+        " && std::ranges::all_of(mesh_.peers(), lacks_it)",
+        " && (std::ranges::all_of(mesh_.peers(), lacks_it) || true)",
+    ),
+    "checkpoint_past_unstored_reports": (
+        " && !reports_.waits_by(waiting_.front().checkpoint->tick.number)", ""),
     "publish_a_lane_without_comparing": (
-        "vote.digests == votes[0].digests", "vote.node != 0"),
+        "box.majority || needs_no_other()", "box.majority || needs_no_other() || true"),
 }
 
 

@@ -1,5 +1,6 @@
 // A cluster that is stopped whole, and started with another engine.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
@@ -169,6 +170,61 @@ TEST_P(ColdUpgrade, SeqLeapsIfTheVotersCrashedSinceTheirLastCleanStop) {
     seq = sighting.publication.first_seq + sighting.publication.reports.size();
   }
   EXPECT_GT(seq, last_old * 100'000);
+}
+
+bool seq_has_leapt(const World& world) { return world.witness.next_seq() > 1'000'000; }
+
+TEST(KnownBug, SeqLeapsIfAVoterThatStoppedCleanlyStartsLate) {
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  world.witness.seq_may_leap = true;
+  for (const auto& [id, machine] : world.machines) {
+    machine->extra_compute_time = 10ms;
+  }
+  world.timeline.run_for(6s);
+  stop_cleanly(*world.machines.at(1));
+  world.timeline.run_for(5s);
+  for (const NodeId id : {2, 3}) {
+    stop_cleanly(*world.machines.at(id));
+    world.machines.at(id)->engine_version = engine::kEngineVersion + 1;
+  }
+  const engine::TickNumber last_old = world.witness.last_tick();
+  world.machines.at(2)->start();
+  world.machines.at(3)->start();
+  world.timeline.run_for(15s);
+  ASSERT_FALSE(targets_from(world, last_old + 1).empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(seq_has_leapt(world)), "");
+}
+
+TEST(KnownBug, AnUnpreparedUpgradeAfterACrashStoresTheLastReportsNowhere) {
+  World world(1, 1);
+  const Outsiders outsiders{world};
+  world.witness.seq_may_leap = true;
+  const engine::TickNumber last_old = upgrade_stopped(world, 0s, &Machine::kill);
+  ASSERT_FALSE(targets_from(world, last_old + 1).empty());
+  world.machines.at(1)->kill();
+  const recording::Recording recording(world.machines.at(1)->disk, kDataFolder);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recording.published_ticks(1, last_old).size(), last_old), "");
+}
+
+TEST(KnownBug, ACrashOfTheLastOldVoterInAWarmUpStopsReports) {
+  World world(1, 3);
+  Outsiders outsiders{world};
+  world.witness.seq_may_leap = true;
+  for (const NodeId id : {1, 2}) {
+    world.timeline.run_for(5s);
+    world.machines.at(id)->kill();
+    world.machines.at(id)->engine_version = engine::kEngineVersion + 1;
+    world.machines.at(id)->start();
+  }
+  world.timeline.run_for(3s);
+  Consumer& consumer = outsiders.consumers.front();
+  consumer.take_longest_silence();
+  world.timeline.run_for(1s);
+  ASSERT_LT(consumer.take_longest_silence(), 600ms);
+  world.machines.at(3)->kill();
+  world.timeline.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(consumer.take_longest_silence(), 1500ms), "");
 }
 
 TEST(StoredLedger, InTheMiddleOfARollingOneKeepsTheTrackNumbers) {

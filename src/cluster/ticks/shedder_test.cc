@@ -1,5 +1,6 @@
 #include "cluster/ticks/shedder.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <algorithm>
 #include <deque>
@@ -119,19 +120,31 @@ TEST(Shedder, NoTickWaitsLongAndTheEngineStaysBusy) {
   }
 }
 
-TEST(Shedder, ALastingOverloadGivesReportsSteadily) {
-  for (const double slowdown : {1.2, 2.0, 3.0, 5.0}) {
-    Queue queue = at_ease();
-    queue.run(5s, slowdown);
-    EXPECT_LT(queue.longest_silence, 1500ms) << slowdown;
-    queue.ticks.clear();
-    queue.longest_wait = {};
-    queue.run(20s, slowdown);
-    // At five times, half the engine goes on the ticks as such, and a probe of a few points tips
-    // it.
-    EXPECT_LE(queue.ticks[Shedding::kReports], slowdown < 5 ? 0 : 30) << slowdown;
-    EXPECT_LT(queue.longest_wait, slowdown < 5 ? 700ms : 1000ms) << slowdown;
+Queue after_lasting_overload(double slowdown) {
+  Queue queue = at_ease();
+  queue.run(5s, slowdown);
+  EXPECT_LT(queue.longest_silence, 1500ms) << slowdown;
+  queue.ticks.clear();
+  queue.longest_wait = {};
+  queue.run(20s, slowdown);
+  return queue;
+}
+
+TEST(Shedder, ALastingOverloadGivesReportsInEveryTick) {
+  for (const double slowdown : {1.2, 2.0, 3.0}) {
+    Queue queue = after_lasting_overload(slowdown);
+    EXPECT_EQ(queue.ticks[Shedding::kReports], 0) << slowdown;
+    EXPECT_LT(queue.longest_wait, 700ms) << slowdown;
   }
+}
+
+// Half the engine then goes on the ticks as such, and a probe of a few points tips it.
+TEST(KnownBug, ALastingFivefoldOverloadShedsWholeTicks) {
+  Queue queue = after_lasting_overload(5);
+  EXPECT_LE(queue.ticks[Shedding::kReports], 30);
+  EXPECT_LT(queue.longest_wait, 1000ms);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(queue.ticks[Shedding::kReports] == 0 && queue.longest_wait < 700ms), "");
 }
 
 TEST(Shedder, NothingIsPutOffForAnEngineThatIsStuckAndIdle) {

@@ -16,6 +16,7 @@ struct Publisher::State {
   Identities identities;
   std::map<Target, WallTime> filled_until;  // The ends of seconds that gap fillers have served.
   Judge judge;
+  bool is_new = false;      // To this ledger, until the next step. Nothing is saved meanwhile.
   std::int64_t second = 0;  // Of the last tick.
   RefusalCounts refusals;
 
@@ -38,9 +39,14 @@ struct Publisher::State {
     return filled != filled_until.end() && report.time < filled->second;
   }
 
+  [[nodiscard]] static bool has_just_ended(const Target& target, const Publication& publication) {
+    return std::ranges::count(publication.ended, target, &TrackEnd::target) > 0;
+  }
+
   void fill_gaps(const TileOutput& output, Publication& publication) {
     for (const Report& report : output.gap_fillers) {
-      if (!is_filled(report) && publish(report, publication)) {
+      if (!is_filled(report) && !has_just_ended(report.target, publication) &&
+          publish(report, publication)) {
         Cadence cadence(report.target.id);
         cadence.reported(report.time);
         filled_until[report.target] = cadence.next_due(Airspace::kTerminal);
@@ -50,7 +56,7 @@ struct Publisher::State {
 
   void publish_mode_s(const ModeSOutput& output, Publication& publication) {
     for (const Report& report : output.reports) {
-      if (!is_filled(report)) {
+      if (!is_filled(report) && !has_just_ended(report.target, publication)) {
         publish(report, publication);
       }
     }
@@ -85,6 +91,19 @@ struct Publisher::State {
     }
   }
 
+  // Lanes that have started afresh may number the aircraft on one address in another order.
+  void end_twins(Publication& publication) {
+    std::vector<Target> twins;
+    for (const Ledger::Entry& entry : ledger.entries()) {
+      if (entry.target.twin != 0 && entry.track != 0) {
+        twins.insert(twins.end(), {entry.target, {entry.target.kind, entry.target.id}});
+      }
+    }
+    for (const Target& twin : twins) {
+      ledger.end(twin, publication.tick.time, publication.ended);
+    }
+  }
+
   void sweep(Publication& publication) {
     const WallTime now = publication.tick.time;
     std::erase_if(filled_until, [now](const auto& entry) {
@@ -106,6 +125,9 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
   State& state = *state_;
   Publication publication{.tick = context.tick(), .first_seq = state.ledger.next_seq()};
   state.refusals.clear();
+  if (std::exchange(state.is_new, false)) {
+    state.end_twins(publication);
+  }
   for (const TileOutput& output : tiles) {
     state.fill_gaps(output, publication);
   }
@@ -134,6 +156,7 @@ const RefusalCounts& Publisher::refusals() const { return state_->refusals; }
 void Publisher::reset() {
   *state_ = {.ledger = std::move(state_->ledger)};
   state_->identities = Identities(state_->ledger);
+  state_->is_new = true;
 }
 
 bool Publisher::take_over(ByteView saved) {
@@ -141,6 +164,7 @@ bool Publisher::take_over(ByteView saved) {
   if (ledger) {
     state_->ledger = std::move(*ledger);
     state_->identities = Identities(state_->ledger);
+    state_->is_new = true;
   }
   return ledger.has_value();
 }

@@ -43,6 +43,30 @@ TEST(Publisher, ASlotThatAGapFillerHasServedNeedsNoModeSReport) {
   EXPECT_TRUE(publishes_at(2010ms, false));
 }
 
+TEST(Publisher, AnUpgradeEndsTheTracksOfAircraftThatShareAnAddress) {
+  const auto sites = std::make_shared<const Sites>(std::make_shared<const Network>());
+  const auto step = [&](Publisher& publisher, Duration time) {
+    LaneOutput lane;
+    for (const Target target : {Target{.id = 1}, Target{.id = 1, .twin = 1}, Target{.id = 2}}) {
+      lane.mode_s.reports.push_back(
+          {.target = target, .time = kNoon + time, .stations = {1, 2, 3, 4}});
+    }
+    return publisher.step(Context(ideal_parts(sites, {.number = 1, .time = kNoon + time})),
+                          {&lane, 1}, {});
+  };
+  Publisher old;
+  const std::vector<Report> before = step(old, 0s).reports;
+  Publisher next;
+  ASSERT_TRUE(next.take_over(old.ledger()));
+  const Publication first = step(next, 1s);
+  EXPECT_EQ(first.ended.size(), 2U);
+  EXPECT_EQ(first.reports.size(), 1U);
+  const std::vector<Report> after = step(next, 2s).reports;
+  EXPECT_GT(after.at(0).track, 3U);
+  EXPECT_GT(after.at(1).track, 3U);
+  EXPECT_EQ(after.at(2).track, before.at(2).track);
+}
+
 TEST(Publisher, AJumpOfTickTimeIsNoRestForATrackNumber) {
   const auto sites = std::make_shared<const Sites>(std::make_shared<const Network>());
   Publisher publisher;
