@@ -63,6 +63,7 @@ struct Node::Parts {
   [[nodiscard]] NodeStatus status() const;
 
   NodeOptions options;
+  recording::Recording& folder;
   Mesh mesh;
   Jobs jobs;
   LoadMeter load{jobs};
@@ -99,6 +100,7 @@ struct Node::Parts {
 
 Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions given)
     : options(std::move(given)),
+      folder(recording),
       mesh(shell, options.self, newest_settings(recording, options.settings),
            options.engine_version),
       jobs(shell, recording, [this] { advance(); }),
@@ -241,6 +243,7 @@ void Node::Parts::advance() {
     while (const auto message = mesh.take_own_message()) {
       handle(mesh.self(), *message);
     }
+    folder.follow(mesh.settings());
     write_at = store.write_when_due(seal_at, seal_every);
     propose_at = proposer.poll();
     log.poll(checkpoints.newest_of_any_engine(), computation.needs_from());
@@ -271,8 +274,7 @@ NodeStatus Node::Parts::status() const {
 }
 
 Node::Node(Shell& shell, recording::Recording& recording, NodeOptions options)
-    : recording_(recording),
-      parts_(std::make_unique<Parts>(shell, recording, std::move(options))) {}
+    : parts_(std::make_unique<Parts>(shell, recording, std::move(options))) {}
 
 Node::~Node() = default;
 
@@ -331,8 +333,8 @@ void Node::on_client_closed(ClientId client) {
 }
 
 void Node::close() {
-  parts_->reports.close(recording_);
-  parts_->feed.close(recording_);
+  parts_->reports.close(parts_->folder);
+  parts_->feed.close(parts_->folder);
 }
 
 NodeStatus Node::status() const { return parts_->status(); }

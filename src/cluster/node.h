@@ -63,7 +63,6 @@ class Node {
 
  private:
   struct Parts;
-  recording::Recording& recording_;
   std::unique_ptr<Parts> parts_;
 };
 
