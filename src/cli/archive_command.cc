@@ -5,6 +5,7 @@
 
 #include "cli/history_options.h"
 #include "commands.h"
+#include "net/loop.h"
 #include "recording/history/archive.h"
 #include "recording/history/time_text.h"
 
@@ -26,10 +27,17 @@ std::string stretch_text(recording::History& history, recording::TickRange ticks
 
 void archive(const ArchiveArguments& arguments) {
   recording::History history = arguments.history.open();
+  const WallTime end = history.head().tick.time;
+  recording::TimeRange times = arguments.history.times;
+  // An hour ends by the clock, whether or not these folders have seen it end.
+  const WallTime now = net::wall_now();
+  if (const WallTime hour = now - Duration(now.ns) % 1h; !times.to && hour - end > kUsualLag) {
+    times.to = hour;
+  }
   TickProgress progress;
   const recording::TickRange added =
-      recording::archive(history, arguments.history.times, recording::real_file_system(),
-                         arguments.out, [&](const engine::Tick& tick) { progress.reached(tick); });
+      recording::archive(history, times, recording::real_file_system(), arguments.out,
+                         [&](const engine::Tick& tick) { progress.reached(tick); });
   if (added.empty()) {
     fmt::print("nothing to add; an hour is copied once it has ended, or with --to\n");
   } else {
@@ -40,9 +48,7 @@ void archive(const ArchiveArguments& arguments) {
     fmt::print("it holds {}\n", stretch_text(made, made.kept().front()));
   }
   // A timer that reads the folder of a dead node must not go on succeeding.
-  const std::optional<WallTime> to = arguments.history.times.to;
-  const WallTime end = history.head().tick.time;
-  if (to && *to - end > kUsualLag) {
+  if (times.to && *times.to - end > kUsualLag) {
     spdlog::error("the archive lacks the end of the range, because these folders end at {}",
                   recording::time_text(end));
     throw CLI::RuntimeError(1);

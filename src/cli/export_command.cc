@@ -20,13 +20,22 @@ struct ExportArguments {
   bool unsorted = false;
 };
 
+// A client may have sent them. They mean nothing, and receptions.csv has no place for them.
+void clear_spare_bits(Frame& frame) {
+  if (frame.is_mode_ac()) {
+    frame.bytes[0] &= 0x77U;
+    frame.bytes[1] &= 0xF7U;
+  }
+}
+
 void export_receptions(const ExportArguments& arguments) {
   recording::History history = arguments.history.open();
   net::OutputFile out("-");
   std::string text(kReceptionsHeader);
   std::uint64_t rows = 0;
   const recording::ReceptionSink print = [&](std::span<const Reception> receptions) {
-    for (const Reception& reception : receptions) {
+    for (Reception reception : receptions) {
+      clear_spare_bits(reception.frame);
       append_csv(reception, text);
       if (text.size() >= kWriteBytes) {
         out.write(text);

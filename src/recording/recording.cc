@@ -5,10 +5,12 @@
 #include <mutex>
 #include <ranges>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "recording/archive_label.h"
 #include "recording/block_store.h"
 #include "recording/checkpoint_store.h"
+#include "recording/cut_salvage.h"
 #include "recording/cut_store.h"
 #include "recording/lineage_mark.h"
 #include "recording/report_log.h"
@@ -155,6 +157,19 @@ struct Recording::Parts {
     return newest;
   }
 
+  // Those since the newest checkpoint lie in the last two spans.
+  void mend_recent_cuts() {
+    const std::vector<Span> spans = cuts.files().spans();
+    for (const Span span :
+         spans | std::views::drop(std::max<std::ptrdiff_t>(std::ssize(spans) - 2, 0))) {
+      for (const Cut& cut : salvage_cuts(cuts.files(), span)) {
+        if (!contains(cuts.read_all(cut.tick.number, cut.tick.number), cut)) {
+          cuts.append({&cut, 1});
+        }
+      }
+    }
+  }
+
   void save_floors(Floors next) {
     replace_file(files, folder / kFloorsFile, kFloorsFormat, serial::encode(next));
     const std::scoped_lock held(floors_mutex);
@@ -168,6 +183,9 @@ Recording::Recording(FileSystem& files, const std::filesystem::path& folder)
   parts_->blocks.packs().files().sync_inherited();
   parts_->cuts.files().sync_inherited();
   parts_->checkpoints.remove_unfinished();
+  if (const auto stored = settings(); stored && stored->members.size() == 1) {
+    parts_->mend_recent_cuts();
+  }
   static_cast<void>(head());  // History would fork before a head that is not seen.
 }
 

@@ -224,6 +224,21 @@ TEST(Recording, AnyFlippedBitLosesOneRecordOnly) {
   }
 }
 
+TEST(Recording, ALoneNodeMendsAnyFlippedBitInItsRecentCuts) {
+  Folder sound;
+  sound->save_settings({.members = {{.id = 1}}});
+  sound->append_cuts(sample::chain(3));
+  const auto snapshot = sound.disk.snapshot();
+  const FolderEntry file = sound.disk.list("data/cuts").at(0);
+  for (std::uint64_t bit = 0; bit < file.size * 8; ++bit) {
+    Folder folder;
+    folder.disk.restore(snapshot);
+    folder.disk.flip_bit("data/cuts/" + file.name, bit);
+    folder.restart();
+    ASSERT_EQ(folder->read_cuts(1, 3), sample::chain(3)) << bit;
+  }
+}
+
 TEST(Recording, HigherEpochWinsAndVoidsLaterTicks) {
   Folder folder;
   const std::vector<Cut> old = sample::chain(kSpanTicks + 5);

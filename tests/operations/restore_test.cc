@@ -9,6 +9,7 @@
 #include "net/members.h"
 #include "net/operator_client.h"
 #include "recording/recording.h"
+#include "recording/sample_data.h"
 #include "workbench.h"
 
 namespace wam::operations {
@@ -196,6 +197,30 @@ TEST_F(Restore, ABackupOfFoldersThatHaveStoppedGrowingFails) {
   EXPECT_TRUE(eventually([&] { return backup().code == 1; }));
   EXPECT_THAT(backup().text, HasSubstr("lacks the end of the range"));
   EXPECT_FALSE(seqs("archive --published").empty());
+}
+
+// A node's folder with one tick, which is three hours old.
+class OldFolder : public Workbench {
+ protected:
+  void SetUp() override {
+    recording::Cut cut = recording::sample::cut_after(nullptr);
+    cut.tick.time = net::wall_now() - 3h;
+    engine::Traffic traffic = recording::sample::traffic({1, 1});
+    traffic.receptions.front().frame = {2, {0x9A, 0x3C}};
+    recording::Recording recording(recording::real_file_system(), path("old"));
+    recording.append_blocks(
+        std::array{recording::Block{{1, 1}, share(recording::encode_traffic(traffic))}});
+    recording.append_cuts({&cut, 1});
+  }
+};
+
+TEST_F(OldFolder, TheHourlyArchiveCopiesItsLastHourAndFails) {
+  EXPECT_EQ(wam("archive old --out archive").code, 1);
+  EXPECT_THAT(wam("export archive").text, HasSubstr("3 receptions"));
+}
+
+TEST_F(OldFolder, ExportLeavesOutTheSpareBitsOfAModeAcFrame) {
+  EXPECT_THAT(wam("export old").text, HasSubstr(",1234,"));
 }
 
 }  // namespace

@@ -171,15 +171,26 @@ class Archive {
     }
   }
 
+  // The first of each engine in a span. Later ones that are here do not count: an interrupted run
+  // may have left them, of ticks that were then taken back.
+  [[nodiscard]] bool wants_checkpoint(const Cut& cut) const {
+    const TickNumber tick = cut.tick.number;
+    if (tick <= label_.first && !checkpoints_.ticks(tick, tick).empty()) {
+      return false;
+    }
+    const std::vector<TickNumber> held = checkpoints_.ticks(first_tick_of(span_of(tick)), tick - 1);
+    return held.empty() ||
+           std::ranges::any_of(
+               history_.available_cuts(held.back(), held.back()),
+               [&](const Cut& earlier) { return earlier.engine_version != cut.engine_version; });
+  }
+
   void copy_step(const std::vector<Cut>& cuts) {
     const TickNumber first = cuts.front().tick.number;
     blocks_.pack(
         cuts, [&](BlockId id, TickNumber tick) { return history_.block(id, cuts[tick - first]); });
-    const Span span = span_of(first);
     for (const TickNumber tick : history_.checkpoint_ticks(first, cuts.back().tick.number)) {
-      // An interrupted run may have left later ones, of ticks that were then taken back.
-      const bool wanted = checkpoints_.ticks(first_tick_of(span), tick - 1).empty() &&
-                          (checkpoints_.ticks(tick, tick).empty() || tick > label_.first);
+      const bool wanted = wants_checkpoint(cuts[tick - first]);
       if (const auto checkpoint = wanted ? history_.checkpoint(tick) : std::nullopt) {
         checkpoints_.save(*checkpoint);
       }

@@ -219,6 +219,21 @@ TEST_F(Folders, AfterAnUpgradeReplayWarmsUpAndTakesOverTheLedger) {
       history, {at(52), at(54)}, 1,
       [&](const auto&, const auto& publication) { seqs.push_back(publication.first_seq); }, kNew);
   EXPECT_EQ(seqs, (std::vector<std::uint64_t>{1234, 1234}));
+
+  // An archive of those ticks begins with the warm-up, and has no checkpoint of the new engine.
+  disk.remove("n1/checkpoints/" + FileName{40}.text());
+  History folders = open();
+  ASSERT_EQ(archive(folders, {at(52), at(60)}, disk, "archive", [](const engine::Tick&) {}).first,
+            30U);
+  History copy = open({"archive"});
+  for (const auto& [times, ticks] :
+       {std::pair(TimeRange{at(52), at(54)}, 2U), std::pair(TimeRange{}, 10U)}) {
+    seqs.clear();
+    replay(
+        copy, times, 1,
+        [&](const auto&, const auto& publication) { seqs.push_back(publication.first_seq); }, kNew);
+    EXPECT_EQ(seqs, std::vector<std::uint64_t>(ticks, 1234));
+  }
 }
 
 TEST_F(Folders, ArchiveGrowsAcrossInterruptionsAndStandsAlone) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <ranges>
+#include <utility>
 
 #include "base/error.h"
 #include "recording/history/release.h"
@@ -58,8 +59,20 @@ std::optional<Checkpoint> checkpoint_before(History& history, TickNumber first) 
       return checkpoint;
     }
   }
-  if (first > 1 && history.floors().receptions > 1) {
-    history.fail_missing(fmt::format("a checkpoint before tick {}", first), 0);
+  return std::nullopt;
+}
+
+// Of an upgrade whose warm-up begins with the range, as an archive's may.
+std::optional<TickNumber> switch_after_warm_up(History& history, TickRange range) {
+  if (range.first <= 1 || history.available_cuts(range.first, range.first).empty()) {
+    return std::nullopt;
+  }
+  CutReader cuts(history, range);
+  for (auto cut = cuts.next(); cut && cut->upgrade && cut->upgrade->warm_up_from == range.first;
+       cut = cuts.next()) {
+    if (cut->switches_engine()) {
+      return cut->tick.number;
+    }
   }
   return std::nullopt;
 }
@@ -189,6 +202,9 @@ TickNumber pass_over_upgrade(History& history, TickNumber first) {
 StartingPoint starting_point(History& history, TickRange& range, bool open_start) {
   StartingPoint start;
   if (open_start && range.first > 1) {
+    if (const auto switch_at = switch_after_warm_up(history, range)) {
+      return {std::exchange(range.first, *switch_at)};
+    }
     for (const TickNumber tick : history.checkpoint_ticks(range.first, range.last)) {
       start.checkpoint = history.checkpoint(tick);
       if (start.checkpoint) {
@@ -205,6 +221,12 @@ StartingPoint starting_point(History& history, TickRange& range, bool open_start
     start.checkpoint = checkpoint_before(history, range.first);
   }
   start.first = start.checkpoint ? start.checkpoint->tick.number + 1 : 1;
+  if (!start.checkpoint && range.first > 1 && history.floors().receptions > 1) {
+    start.first = history.floors().receptions;
+    if (!switch_after_warm_up(history, {start.first, std::min(range.first, range.last)})) {
+      history.fail_missing(fmt::format("a checkpoint before tick {}", range.first), 0);
+    }
+  }
   const TickNumber earliest_switch = std::max<TickNumber>(start.first, 2);
   CutReader cuts(history, {earliest_switch, std::min(range.first, range.last)});
   while (const std::optional<Cut> cut = cuts.next()) {

@@ -23,6 +23,11 @@ Settings settings_to_restore(History& history) {
   TickRange range{last + 1, last};
   const StartingPoint start = starting_point(history, range, false);
   range.first = start.first;
+  if (history.floors().receptions > 1 && history.checkpoint_ticks(0, last).empty()) {
+    throw Error(
+        "the copy begins with an upgrade, and ends before the first checkpoint after it; "
+        "restore from a longer one");
+  }
 
   Settings settings = history.newest_settings();
   if (start.checkpoint && start.checkpoint->settings.since > settings.since) {
