@@ -62,10 +62,28 @@ Period replayable(History& history, WallTime at) {
   return {rising_since >= first ? from + 1ns : from, history.head().tick.time};
 }
 
-// With full disks ticks go on, and bring no receptions.
-bool is_stall(const Cut& cut, const Cut& next) {
-  return next.tick.time - cut.tick.time > kStall ||
-         contains(cut.tick.faults, engine::ClusterFault{engine::Cause::kNotSaving});
+// With full disks ticks go on, and bring no receptions. They name that fault only off and on, since
+// the nodes keep trying.
+std::vector<Period> stalls_in(std::span<const Cut> cuts) {
+  std::vector<Period> stalls;
+  std::optional<WallTime> empty_since;
+  bool saving = true;
+  for (std::size_t i = 1; i < cuts.size(); ++i) {
+    const Cut& cut = cuts[i - 1];
+    Period step{cut.tick.time, cuts[i].tick.time};
+    const bool is_empty = cut.blocks().empty();
+    empty_since = is_empty ? std::optional(empty_since.value_or(step.from)) : std::nullopt;
+    saving = (saving || !is_empty) &&
+             !contains(cut.tick.faults, engine::ClusterFault{engine::Cause::kNotSaving});
+    if (!saving || step.to - step.from > kStall) {
+      step.from = saving ? step.from : empty_since.value_or(step.from);
+      for (; !stalls.empty() && stalls.back().to >= step.from; stalls.pop_back()) {
+        step.from = std::min(step.from, stalls.back().from);
+      }
+      stalls.push_back(step);
+    }
+  }
+  return stalls;
 }
 
 void find_times(History& history, Duration around, Evidence& evidence) {
@@ -81,14 +99,9 @@ void find_times(History& history, Duration around, Evidence& evidence) {
   range = {std::max(range.first - 1, history.floors().receptions),
            std::min(range.last + 1, history.head().tick.number)};
   const std::vector<Cut> cuts = history.available_cuts(range.first, range.last);
+  evidence.stalls = stalls_in(cuts);
   for (std::size_t i = 1; i < cuts.size(); ++i) {
     const Period step{cuts[i - 1].tick.time, cuts[i].tick.time};
-    if (is_stall(cuts[i - 1], cuts[i])) {
-      if (evidence.stalls.empty() || evidence.stalls.back().to != step.from) {
-        evidence.stalls.push_back(step);
-      }
-      evidence.stalls.back().to = step.to;
-    }
     if (step.contains(at) && cuts[i - 1].engine_version != engine::kEngineVersion) {
       throw Error("this program has engine version {}, and only what ran then can explain it: {}",
                   engine::kEngineVersion, recording::release_of_engine(cuts[i - 1].engine_version));

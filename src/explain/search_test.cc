@@ -38,6 +38,9 @@ TEST_F(Search, HistoryMayHaveBegunWithClocksAhead) {
 TEST_F(Search, TicksInWhichNothingCouldBeSavedAreNoService) {
   const Evidence evidence = look(at(50), [](Cut& cut) {
     if (cut.tick.number >= 20 && cut.tick.number < 80) {
+      cut.gateways.clear();
+    }
+    if (cut.tick.number % 30 == 0 && cut.gateways.empty()) {
       cut.tick.faults = {{engine::Cause::kNotSaving}};
     }
   });

@@ -1,7 +1,7 @@
 #include "recording/cut_salvage.h"
 
-#include <algorithm>
 #include <optional>
+#include <span>
 
 namespace wam::recording {
 namespace {
@@ -18,7 +18,7 @@ std::optional<Cut> cut_at_start(ByteView bytes) {
              : std::nullopt;
 }
 
-std::optional<Cut> with_one_bit_flipped(Bytes bytes) {
+std::optional<Cut> with_one_bit_flipped(std::span<std::uint8_t> bytes) {
   for (std::uint8_t& byte : bytes) {
     for (unsigned bit = 1; bit <= 0x80; bit <<= 1U) {
       byte ^= bit;
@@ -47,7 +47,7 @@ std::vector<Cut> salvage_cuts(const SpanFiles& files, Span span) {
       const auto read = [&] {
         return file->read(start, end - start <= kMostBytes ? end - start : 0);
       };
-      const Bytes bytes = try_read(files.on_read_error(), read).value_or(Bytes{});
+      Bytes bytes = try_read(files.on_read_error(), read).value_or(Bytes{});
       if (auto cut = cut_at_start(bytes) ? std::nullopt : with_one_bit_flipped(bytes)) {
         cuts.push_back(std::move(*cut));
       }

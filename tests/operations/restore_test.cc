@@ -131,6 +131,15 @@ TEST_F(Restore, IsRefusedBesideNodesThatOnlyTheCopyKnowsOf) {
   EXPECT_THAT(operate("restore d/n1 d/n2 d/n3").text, HasSubstr("still runs"));
 }
 
+TEST_F(Restore, IsRefusedBesideNodesThatRefuseOurKeys) {
+  copy("d/keys/operator", "old-keys");
+  const std::string serial = net::read_holder(path("old-keys/certificate.crt")).serial;
+  must("issue operator first --out d");
+  must("revoke --serial " + serial);
+  copy("old-keys", "d/keys/operator");
+  EXPECT_THAT(operate("restore d/n1 d/n2 d/n3").text, HasSubstr("still runs"));
+}
+
 TEST_F(Restore, FromAnArchiveOnOneNodeWithARevocationThatCameAfterIt) {
   archive_the_end();
   must("issue consumer late --out late");

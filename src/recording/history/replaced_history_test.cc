@@ -1,5 +1,7 @@
 // After a restore, or a start on empty disks, tick numbers are used again. What is left of the lost
 // history must never pass for the present one's.
+#include <gtest/gtest-spi.h>
+
 #include "base/error.h"
 #include "recording/history/archive.h"
 #include "recording/history/restore.h"
@@ -160,6 +162,19 @@ TEST_F(TwoHistories, AReportThatDoesNotFitItsCutIsTakenFromAnotherFolder) {
   store_present("n2");
   Recording(disk, "n1").append_publications(std::array{sample::publication(60)});
   EXPECT_EQ(open().available_publications(60, 60), std::vector{present_publication(60)});
+}
+
+using KnownBug = TwoHistories;
+
+// Its lineage is the present one already, so nothing tells the node to look.
+TEST_F(KnownBug, ANodeServesTheLostReportsThatAnEarlierReleaseTookIn) {
+  branch_after(50, 100, 1001);
+  store_present("n1");
+  Recording node(disk, "n1");
+  node.append_publications(std::array{sample::publication(60)});
+  const std::vector<engine::Publication> served = node.publications_between(60, 60);
+  ASSERT_EQ(served.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served.front(), present_publication(60)), "");
 }
 
 }  // namespace

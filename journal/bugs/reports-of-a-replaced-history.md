@@ -1,0 +1,23 @@
+# A lost history's reports and checkpoints came back after a restore
+
+**Found by** an independent tester (a model): `operator/old_disk_after_restore`, `operator/restore_cut_short_archive`,
+`operator/restore_stray_checkpoint`.
+
+**How it showed.** A resumed feed and `replay --published` gave other reports under the same `seq` than the live feed,
+under the all-clear.
+
+**Cause.** Reports and checkpoints were keyed by tick number alone. An old disk had them past the restore, and so had an
+archive whose last run was cut short.
+
+**Fix.** The file `lineage` says whose they are. When the node's lineage leaves it, all past the last tick in common
+move to `replaced/` before any is read or written. The commands take a report only if it fits its cut.
+
+**Test.** `TwoHistories.*`.
+
+**Cost.** One small file is written at each change of settings.
+
+**Open.** A node that took in such reports under 0.3.0 still serves them to a resumed feed, though the commands pass
+over them. Wiping it mends that. `KnownBug.ANodeServesTheLostReportsThatAnEarlierReleaseTookIn`.
+
+**Rejected.** Checking each report against the node's own cut: an old disk's cuts are of the lost history too, until
+repair has reached them.
