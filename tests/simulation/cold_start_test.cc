@@ -1,4 +1,5 @@
 // Starts of the whole cluster, on disks that are slow, old or of an aged history.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "audit.h"
@@ -128,6 +129,19 @@ TEST(ColdStart, ACheckpointOfAnotherHistoryIsNotUsed) {
   world.timeline.run_for(30s);
   kill_all(world);
   audit_history(world);
+}
+
+// The third cannot tell the restarted one's disk from an old copy; see docs/consensus.md.
+TEST(KnownBug, ARestartJustAfterAnotherVotersDeathStopsReports) {
+  Scene scene(1, 3);
+  ASSERT_TRUE(reports_come_within(scene.world, 15s));
+  scene.machine(1).kill();
+  scene.world.timeline.run_for(1s);
+  scene.machine(2).kill();
+  scene.machine(2).start();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reports_come_within(scene.world, 10s)), "");
+  scene.machine(1).start();
+  EXPECT_TRUE(reports_come_within(scene.world, 15s));
 }
 
 }  // namespace

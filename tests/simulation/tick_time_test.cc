@@ -126,6 +126,27 @@ TEST(TickTime, ComesBackToTheStationsAfterAnOutageWhileNodesAreSlow) {
   }
 }
 
+TEST(TickTime, ACrashSoonAfterTimeWasSetBackEndsNoConsumer) {
+  World world(6, 3);
+  set_clocks(world, {1, 2, 3}, 1h);
+  world.timeline.run_for(6s);
+  set_clocks(world, {1, 2, 3}, 0s);
+  Outsiders outsiders{world};
+  ASSERT_TRUE(reports_come_within(world, outsiders, 8s));
+  world.timeline.run_for(1s);
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+    machine->start();
+    machine->extra_compute_time = 40ms;  // So that the ticks which were ahead take seconds.
+  }
+  outsiders.consumers.emplace_back(world, "newcomer", std::nullopt);
+  world.timeline.run_for(6s);
+  for (const auto& [id, machine] : world.machines) {
+    machine->extra_compute_time = 0s;
+  }
+  EXPECT_TRUE(reports_come_within(world, outsiders, 60s));
+}
+
 TEST(TickTime, IsSetBackThoughTheLastReportIsStoredNowhere) {
   World world(5, 1);
   Outsiders outsiders{world};

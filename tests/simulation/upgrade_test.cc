@@ -172,6 +172,27 @@ TEST_P(ColdUpgrade, SeqLeapsIfTheVotersCrashedSinceTheirLastCleanStop) {
   EXPECT_GT(seq, last_old * 100'000);
 }
 
+TEST(RollingUpgrade, TheAllClearComesAfterEachStepOfTheGuide) {
+  World world(1, 3);
+  Outsiders outsiders{world};
+  const auto all_clear = [&] {
+    world.timeline.run_for(2s);
+    return world.timeline.run_until(
+        [&] { return world.process(1)->node().status().survives_one_failure; }, 40s);
+  };
+  ASSERT_TRUE(all_clear());
+  outsiders.consumers.front().take_longest_silence();
+  for (const auto& [id, machine] : world.machines) {
+    stop_cleanly(*machine);
+    machine->engine_version = engine::kEngineVersion + 1;
+    world.timeline.run_for(1s);
+    machine->start();
+    ASSERT_TRUE(all_clear()) << id;
+  }
+  EXPECT_EQ(world.process(1)->node().status().engine_version, engine::kEngineVersion + 1);
+  EXPECT_LT(outsiders.consumers.front().take_longest_silence(), 600ms);
+}
+
 bool seq_has_leapt(const World& world) { return world.witness.next_seq() > 1'000'000; }
 
 TEST(KnownBug, SeqLeapsIfAVoterThatStoppedCleanlyStartsLate) {

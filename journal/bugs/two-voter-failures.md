@@ -1,0 +1,13 @@
+# Open: reports wait after two overlapping failures of voters (N21)
+
+**Found by.** A reading of the code.
+
+**How it showed.** N1 is dead, and n2 restarts within 4 s. Reports stop until n1 returns or an operator runs `wam go-on-without`,
+although two voters are up.
+
+**Cause.** N1 and n2 may have settled a cut that n3 never saw, and n3 cannot tell n2's disk from an old copy. Going on could lose
+acknowledged receptions.
+
+**State.** Left as it is: silence is the brief's answer. Dropping an elector sooner only changes which pair of failures waits.
+
+**Tests.** `KnownBug.ARestartJustAfterAnotherVotersDeathStopsReports`.
