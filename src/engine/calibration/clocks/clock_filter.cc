@@ -98,6 +98,10 @@ void ClockFilter::restart(std::span<const TimePair> pairs) {
   trend = 0;
 }
 
+void ClockFilter::allow_for_rounding(double step_ns) {
+  noise_ns2 = std::max(noise_ns2, static_cast<float>(square(step_ns) / 12));
+}
+
 double ClockFilter::variance_ns2(StationTime time) const {
   const double dt_s = to_seconds(time - map.from);
   return offset_ns2 +

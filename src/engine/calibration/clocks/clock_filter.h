@@ -40,6 +40,10 @@ struct ClockFilter {
   // Starts afresh from `pairs`, keeping what is known of noise and wander.
   void restart(std::span<const TimePair> pairs);
 
+  // For stamps in steps of this size. A filter that had to learn that would refuse sound
+  // measurements first, and take the rest for a wandering clock.
+  void allow_for_rounding(double step_ns);
+
   // Of the line at `time`, without the receiver's noise.
   [[nodiscard]] double variance_ns2(StationTime time) const;
   [[nodiscard]] double rate_variance_ns2_per_s2(StationTime time) const;

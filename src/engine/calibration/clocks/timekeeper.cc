@@ -206,6 +206,9 @@ void Timekeeper::hear(const Hearing& hearing, Records& records, const Sites& sit
     survey(*path, sites.network().beacons[hearing.beacon], hearing.station, sites, records.air);
   }
   path->heard_at = now;
+  StampStep& step = records.stations[hearing.station].watch.step;
+  step.note(reception.arrival);
+  path->filter.allow_for_rounding(step.ns());
   const WallTime delivered =
       path->locked ? reception.delivered
                    : without_backlog(reception, records.stations[hearing.station].clock, tie_);

@@ -230,6 +230,32 @@ TEST(ClockFaults, RoundingAPeriodicBeaconToTicksIsNoJump) {
   EXPECT_EQ(grid.usable_count(), grid.stations.size());
 }
 
+TEST(ClockFaults, StampsInWholeSamplesAreNoJumpsAndHaveHonestVariancesFromTheStart) {
+  double sum = 0;
+  int count = 0;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    GridNetwork grid({.seed = seed});
+    for (GridStation& station : grid.stations) {
+      station.fault = [](Reception& reception, std::vector<Reception>& /*more*/) {
+        reception.arrival.ns -= reception.arrival.ns * 3 % 1250 / 3;
+      };
+    }
+    grid.run(2s);
+    for (int look = 0; look < 20; ++look) {
+      grid.run(500ms);
+      ASSERT_THAT(grid.named(), IsEmpty()) << seed;
+      if (grid.usable(kVictim) && grid.usable(kVictim + 1)) {
+        sum += maths::square(grid.disagreement_ns(kVictim, kVictim + 1)) /
+               (std::get<Arrival>(grid.probe(kVictim)).lasting_ns2() +
+                std::get<Arrival>(grid.probe(kVictim + 1)).lasting_ns2());
+        ++count;
+      }
+    }
+  }
+  ASSERT_GT(count, 140);
+  EXPECT_LT(sum / count, 1.5);
+}
+
 TEST(ClockFaults, StationsThatStepTogetherDoNotVouchForEachOther) {
   GridNetwork grid;
   grid.run(8s);

@@ -6,11 +6,13 @@
 
 #include "engine/calibration/clocks/beacon_cell.h"
 #include "engine/calibration/health/health.h"
+#include "engine/calibration/health/stamp_step.h"
 
 namespace wam::engine {
 
 struct ClockWatch {
   BeaconCounts counts;
+  StampStep step;
   std::uint32_t jumps = 0;
   std::optional<WallTime> jumped_at;
   std::optional<WallTime> second_clock_at;  // When one was last found in its stream.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <span>
 #include <vector>
 
 #include "engine/calibration/order_statistics.h"
@@ -58,14 +57,9 @@ struct Suspect {
 // A steady clock that stamps in ticks of 83 ns rounds a periodic beacon the same way for seconds,
 // and then by a whole tick more. That is no jump.
 double rounding_ns2(const StationRecord& station) {
-  constexpr double kTickNs = 250.0 / 3;
   constexpr double kSteadyRate = 100e-9;
-  const auto is_whole_ticks = [&](StationTime stamp) {
-    return ((station.measured.times[0] - stamp).count() * 3 + 3) % 250 <= 6;
-  };
-  const bool coarse = std::ranges::all_of(
-      std::span(station.measured.times).first(station.measured.count), is_whole_ticks);
-  return coarse && std::abs(station.clock.rate) < kSteadyRate ? kTickNs * kTickNs / 2 : 0;
+  const double step_ns = station.watch.step.ns();
+  return std::abs(station.clock.rate) < kSteadyRate ? step_ns * step_ns / 2 : 0;
 }
 
 // That three quarters of the network's clocks keep within.
