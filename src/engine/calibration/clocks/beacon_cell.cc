@@ -148,8 +148,10 @@ void BeaconCell::dispute(Transmission& transmission, std::span<const Vote> votes
     const bool told = std::ranges::count(vote.path->unexplained, vote.sighting->order,
                                          &BeaconSighting::order) > 0;
     if (&vote != &middle && !told) {
-      vote.path->measure(*vote.sighting, {middle.sent_ns - vote.sent_ns, middle.variance_ns2}, now,
-                         events);
+      vote.path->measure(
+          *vote.sighting,
+          {middle.sent_ns - vote.sent_ns, middle.variance_ns2, false, votes.size() > 2}, now,
+          events);
     }
   }
   transmission.sent = transmission.sent + round_ns(middle.sent_ns);
@@ -195,13 +197,12 @@ void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& ev
     return;
   }
 
-  const bool majority = votes.size() > 2 && 2 * agreeing > votes.size();
   for (const Vote& vote : votes) {
     transmission.agreeing |= vote.weight > 0 ? bit_of(vote.path->station) : 0;
     const double others = total - vote.weight;
     const double by_others_ns = (moment - vote.weight * vote.sent_ns) / others;
     vote.path->measure(*vote.sighting,
-                       {by_others_ns - vote.sent_ns, 1 / others, vote.weight > 0, majority,
+                       {by_others_ns - vote.sent_ns, 1 / others, vote.weight > 0, votes.size() > 2,
                         counted(agreeing), is_minority(agreeing)},
                        now, events);
   }
@@ -214,25 +215,32 @@ void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& ev
   usual_hearers_ += (static_cast<float>(agreeing) - usual_hearers_) / 4;
 }
 
-// Whether no majority of the stations that heard the reply agrees on when it was sent.
-bool BeaconCell::is_split(const Transmission& transmission) {
+// Of all the stations that heard the reply, however far apart they put it.
+BeaconCell::Tally BeaconCell::tally(const Transmission& transmission) {
   Votes votes;
   for (const Transmission& other : transmissions_) {
     if (std::chrono::abs(other.sent - transmission.sent) < kWidestSpread &&
         other.first.sighting.frame == transmission.first.sighting.frame) {
       if (other.hearers > 0) {
-        return false;
+        return {};
       }
       add_votes(other, transmission.sent, votes);
     }
   }
-  const auto has_a_majority = [&](const Vote& middle) {
+  if (votes.size() < 2) {
+    return {};
+  }
+  std::ptrdiff_t agreeing = 0;
+  for (const Vote& middle : votes) {
     const auto agrees = [&](const Vote& vote) {
       return vote.sigmas2_from(middle, votes.size()) < maths::square(kOutlierSigmas);
     };
-    return 2 * std::ranges::count_if(votes, agrees) > std::ssize(votes);
-  };
-  return votes.size() > 1 && std::ranges::none_of(votes, has_a_majority);
+    agreeing = std::max(agreeing, std::ranges::count_if(votes, agrees));
+    if (agreeing == std::ssize(votes)) {
+      break;
+    }
+  }
+  return {agreeing, std::ssize(votes) - agreeing};
 }
 
 void BeaconCell::note_agreement(const Transmission& transmission) {
@@ -264,12 +272,15 @@ void BeaconCell::settle(WallTime now, ClockEvents& events) {
     }
     news = true;
     transmission.judged = true;
-    transmission.split = is_split(transmission);
-    if (transmission.split) {
+    const auto [agreeing, dissenting] = tally(transmission);
+    const bool split = dissenting > 0 && dissenting >= agreeing;
+    if (split) {
       second_sender_.note_split(transmission.opened);
-      if (second_sender_.is_present(now)) {
-        continue;
-      }
+    }
+    // Hearers that lie in one direction agree on another sender's replies too.
+    transmission.foreign = second_sender_.is_present(now) && (split || dissenting > 1);
+    if (transmission.foreign) {
+      continue;
     }
     if (transmission.waiting.size() > 1) {
       judge(transmission, now, events);
@@ -338,7 +349,7 @@ void BeaconCell::search_patterns(bool news, WallTime now, ClockEvents& events) {
 bool BeaconCell::follow_second_sender(WallTime now, ClockEvents& events) {
   std::vector<Witness> heard;
   for (const Transmission& transmission : transmissions_) {
-    if (transmission.split && transmission.hearers == 0) {
+    if (transmission.foreign) {
       heard.insert(heard.end(), transmission.waiting.begin(), transmission.waiting.end());
     }
   }
@@ -352,6 +363,7 @@ bool BeaconCell::follow_second_sender(WallTime now, ClockEvents& events) {
   }
   for (Path& path : paths_) {
     path.locked = false;
+    path.filter = {};
     path.unexplained.clear();
   }
   for (const auto& [station, sighting] : heard) {

@@ -66,7 +66,7 @@ class BeaconCell {
     std::vector<Witness> waiting;  // Not yet judged. Empty once it has `hearers`.
     std::uint8_t hearers = 0;      // How many stations agree on it: none, or two or more.
     bool judged = false;           // Since the last witness came.
-    bool split = false;            // See second_sender.h.
+    bool foreign = false;          // Set aside as a second sender's.
     std::uint64_t agreeing = 0;    // A bit for each of `hearers`, by its id modulo 64.
   };
   struct Vote {
@@ -79,6 +79,10 @@ class BeaconCell {
     // The square of its distance from the median of so many votes, in standard deviations.
     [[nodiscard]] double sigmas2_from(const Vote& middle, std::size_t votes) const;
   };
+  struct Tally {
+    std::ptrdiff_t agreeing = 0;
+    std::ptrdiff_t dissenting = 0;
+  };
   using Votes = boost::container::small_vector<Vote, 16>;
 
   [[nodiscard]] Transmission* find_transmission(CellTime sent, const Frame& frame);
@@ -86,7 +90,7 @@ class BeaconCell {
   void hear_late(Path& path, const BeaconSighting& sighting, Transmission& transmission,
                  WallTime now, ClockEvents& events);
   void add_votes(const Transmission& transmission, CellTime origin, Votes& votes);
-  [[nodiscard]] bool is_split(const Transmission& transmission);
+  [[nodiscard]] Tally tally(const Transmission& transmission);
   void note_agreement(const Transmission& transmission);
   void judge(Transmission& transmission, WallTime now, ClockEvents& events);
   static void dispute(Transmission& transmission, std::span<const Vote> votes, WallTime now,

@@ -87,6 +87,34 @@ TEST(Camps, ThreeOfEightClocksThatStepAlikeRejoinAtAllTheirBeaconsAtOnce) {
   }
 }
 
+TEST(Camps, ClocksOnWhichNoMajorityAgreesAreNotUsedMeanwhile) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    GridNetwork grid({.columns = 2, .rows = 2, .beacon_loss = 0, .seed = seed});
+    grid.run(8s);
+    grid.stations[0].rate += 3e-6;
+    grid.stations[3].rate -= 4e-6;
+    grid.run(1300ms);  // Two transmissions have shown it.
+    for (int look = 0; look < 40; ++look) {
+      grid.run(100ms);
+      ASSERT_TRUE(grid.usable_count() < kFewestArrivals || grid.worst_error_ns() < 300) << seed;
+    }
+    EXPECT_EQ(grid.usable_count(), grid.stations.size()) << seed;
+  }
+}
+
+// With no other beacon, only aircraft could say which of the two stands at the surveyed place.
+TEST(KnownBug, ASecondSenderThatIsHeardFirstIsToldFromTheOnlyBeacon) {
+  GridNetwork grid(eight_stations(1));
+  add_second_sender(grid, 0.2);
+  grid.switch_beacons(false);
+  grid.beacons[2].on = true;
+  grid.run(2s);
+  grid.beacons[0].on = true;
+  grid.run(10s);
+  ASSERT_EQ(grid.context->health().beacons[0].heard_by.size(), grid.stations.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(grid.worst_error_ns(), 150), "");
+}
+
 // Only the links' delays can choose among the fits, and they differ by more than the period.
 TEST(KnownBug, FreeRunningClocksAreFoundByBeaconsWithAShortExactPeriod) {
   GridNetwork grid({.columns = 4,

@@ -20,7 +20,7 @@ namespace wam::engine {
 struct ClockEvent {
   enum class Kind : std::uint8_t {
     kAccepted,
-    kOutlier,    // A majority of the other stations contradicts it.
+    kOutlier,    // It does not fit a reply that three or more stations heard.
     kMissed,     // Nobody else heard that reply, and this station missed one that they heard.
     kUnmatched,  // Nothing can be said of it.
     kRepeated,
@@ -47,7 +47,7 @@ struct Measurement {
   double innovation_ns = 0;
   double others_ns2 = 0;
   bool fits = false;
-  bool blames = false;       // Whether the others are enough to put a misfit on this station.
+  bool blames = false;       // Whether the others are enough to doubt this station for a misfit.
   std::uint8_t hearers = 0;  // That agree on the transmission.
   bool minority = false;     // Whether they are at most half of the cell.
 };
