@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <exception>
 
+#include "cli/plain_numbers.h"
 #include "commands.h"
 
 namespace {
@@ -17,6 +18,7 @@ int run(int argc, char** argv) {
   app.set_version_flag("--version", wam::cli::kProgramVersion);
   app.require_subcommand(1);
   wam::cli::add_commands(app);
+  wam::cli::read_numbers_plainly(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -8,7 +8,6 @@
 #include <cerrno>
 #include <cstring>
 #include <limits>
-#include <memory>
 #include <span>
 #include <system_error>
 
@@ -40,6 +39,29 @@ bool has_text(std::string_view field) { return !field.empty(); }
 inline std::string_view without_plus(std::string_view text) {
   return text.starts_with('+') && !text.starts_with("+-") ? text.substr(1) : text;
 }
+
+class LineParser {
+ public:
+  LineParser(char separator, unsigned char options) {
+    csv_init(&parser_, CSV_REPALL_NL | options);
+    csv_set_delim(&parser_, static_cast<unsigned char>(separator));
+    csv_set_space_func(&parser_, [](unsigned char c) { return c == ' ' || c == '\r' ? 1 : 0; });
+    csv_set_term_func(&parser_, [](unsigned char c) { return c == '\n' ? 1 : 0; });
+  }
+  ~LineParser() { csv_free(&parser_); }
+  LineParser(const LineParser&) = delete;
+  LineParser& operator=(const LineParser&) = delete;
+
+  // False if the line is malformed.
+  bool parse(std::string_view line, void (*on_field)(void*, std::size_t, void*),
+             void (*on_row)(int, void*), void* to) {
+    return csv_parse(&parser_, line.data(), line.size(), on_field, on_row, to) == line.size() &&
+           csv_parse(&parser_, "\n", 1, on_field, on_row, to) == 1;
+  }
+
+ private:
+  csv_parser parser_{};
+};
 
 }  // namespace
 
@@ -185,19 +207,23 @@ void CsvReader::split_quoted(std::string_view line, bool may_continue) {
   };
   const auto on_row = [](int, void* to) { static_cast<Row*>(to)->ended = true; };
 
-  csv_parser parser{};
-  csv_init(&parser, CSV_REPALL_NL);
-  const std::unique_ptr<csv_parser, decltype(&csv_free)> owner(&parser, csv_free);
-  csv_set_delim(&parser, static_cast<unsigned char>(separator_));
-  csv_set_space_func(&parser, [](unsigned char c) { return c == ' ' || c == '\r' ? 1 : 0; });
-  csv_set_term_func(&parser, [](unsigned char c) { return c == '\n' ? 1 : 0; });
+  // The second only judges. A field may take in further lines only if it is well formed, or a stray
+  // quote would swallow rows.
+  LineParser lenient(separator_, 0);
+  LineParser strict(separator_, CSV_STRICT);
   unquoted_.clear();
   const std::size_t first_line = line_;
   for (std::size_t size = line.size();; size += line.size() + 1) {
-    csv_parse(&parser, line.data(), line.size(), on_field, on_row, &row);
-    csv_parse(&parser, "\n", 1, on_field, on_row, &row);
-    if (row.ended || !may_continue) {
+    lenient.parse(line, on_field, on_row, &row);
+    const bool well_formed = strict.parse(line, nullptr, nullptr, nullptr);
+    if (!may_continue || (row.ended && (well_formed || line_ == first_line))) {
       break;
+    }
+    if (!well_formed) {
+      throw Error(
+          "{}:{}: a field starts with a quote and does not end with one; put the whole field in "
+          "quotes, and double those inside it",
+          path_, first_line);
     }
     if (size > kBufferBytes || !next_line(line)) {
       throw Error("{}:{}: a quote is opened and never closed", path_, first_line);

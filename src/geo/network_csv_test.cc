@@ -57,6 +57,8 @@ TEST(NetworkCsv, NamesTheLineAndCauseOfABadStation) {
            {"1,A,1.5,2.5,\"1,234\"", "no thousands separator"},
            {"1,Cape, North,1,2,3", ":2: 6 fields where the header has 5"},
            {"1,\"A,1,2,3\n2,B,1,2,3\n", ":2: a quote is opened and never closed"},
+           {"1,\"new\" A,1,2,3\n2,B,1,2,3\n3,\"C\",1,2,3\n", ":2: a field starts with a quote"},
+           {"1,\"A,1,2,3\n2,B,1,2,3\n3,\"C\",1,2,3\n", ":2: a field starts with a quote"},
            {"1,M\xE1laga,1,2,3", ":2: the name is not UTF-8"},
        }) {
     const std::string text = kStationsHeader + rows;

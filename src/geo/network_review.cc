@@ -5,6 +5,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "geo/geodesy.h"
 #include "geo/horizon.h"
@@ -13,7 +14,7 @@ namespace wam {
 namespace {
 
 constexpr std::size_t kStationsForAFix = 4;
-constexpr double kSameSiteM = 50;
+constexpr double kSameSiteM = 100;        // As the engine counts.
 constexpr double kFarFromAllM = 500'000;  // No aircraft is in sight of both.
 
 std::string label(const Station& station) {
@@ -49,6 +50,7 @@ std::vector<Antenna> enabled(const std::vector<Site>& sites) {
 }
 
 void check_spacing(const std::vector<Antenna>& stations, std::vector<std::string>& warnings) {
+  std::set<std::pair<const Antenna*, const Antenna*>> named;
   for (const Antenna& station : stations) {
     const Antenna* nearest = nullptr;
     double nearest_m = 0;
@@ -64,7 +66,9 @@ void check_spacing(const std::vector<Antenna>& stations, std::vector<std::string
           fmt::format("{} is {:.0f} km from any other; are lat and lon swapped, or "
                       "is a sign missing?",
                       station.label, nearest_m / 1000));
-    } else if (nearest != nullptr && nearest_m < kSameSiteM && &station < nearest) {
+    } else if (nearest != nullptr && nearest_m < kSameSiteM &&
+               !named.contains({nearest, &station})) {
+      named.emplace(&station, nearest);
       warnings.push_back(fmt::format("{} is {:.0f} m from {}, so they count as one site",
                                      station.label, nearest_m, nearest->label));
     }

@@ -32,6 +32,15 @@ TEST(NetworkReview, WarnsOfAStationBeyondEveryBeaconsHorizon) {
   EXPECT_THAT(network_warnings(network), IsEmpty());
 }
 
+TEST(NetworkReview, NamesEveryStationOfOneSite) {
+  Network network = sound();
+  for (const StationId id : {5, 6, 7}) {
+    network.stations.push_back({id, "copy", network.stations.front().position});
+  }
+  EXPECT_THAT(network_warnings(network),
+              ElementsAre(HasSubstr("station 5"), HasSubstr("station 6"), HasSubstr("station 7")));
+}
+
 TEST(NetworkReview, WarnsOfIslandsTwinsAndSwappedCoordinates) {
   Network network = sound();
   network.stations.push_back({5, "E", {39, -5, 50}});
