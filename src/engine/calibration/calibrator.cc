@@ -126,7 +126,8 @@ struct Calibrator::State {
   void update_clocks(WallTime now) {
     if (kFitRegions.falls_between(updated_at, now)) {
       traffic.fit_regions(records);
-      if (settle_beacon_disputes(records, now) || restart_unsound_areas(records, now)) {
+      if (settle_beacon_disputes(records, now) || traffic.check_beacons(records) ||
+          restart_unsound_areas(records, now)) {
         traffic.restart(records);
         sites = corrected_sites(*surveyed, records);
       }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/calibration/errors/resurvey.h"
+#include "engine/calibration/errors/surveys.h"
 #include "geo/geodesy.h"
 #include "geo/maths.h"
 
@@ -16,10 +17,8 @@ using maths::square;
 // The natural logarithm of the odds by which one beacon's shift must explain better than the
 // other's.
 constexpr double kEvidenceForOne = 3;
-
-bool is_fresh(const Path& path, WallTime now) {
-  return path.locked && path.accepted_at && now - *path.accepted_at < kMaxCalibrationAge;
-}
+// A few nearly level paths would take up their noise with a height hundreds of metres off.
+constexpr double kHeightSigmaM = 30;
 
 // The station's clock by this path and the surveys alone, but for a constant of the beacon's.
 double reading_ns(const BeaconRecord& beacon, const Path& path, StationTime at) {
@@ -58,38 +57,18 @@ std::optional<Eigen::Vector3d> find_shift(const BeaconRecord& beacon, const Reco
     if (other.shift_m) {
       continue;
     }
-    const Resurvey own = resurvey(lengths_by(other, beacon, records, now), beacon.position);
+    const Resurvey own =
+        resurvey(lengths_by(other, beacon, records, now), beacon.position, kHeightSigmaM);
     if (own.finding != Resurvey::Finding::kElsewhere) {
       continue;
     }
-    const Resurvey rival = resurvey(lengths_by(beacon, other, records, now), other.position);
+    const Resurvey rival =
+        resurvey(lengths_by(beacon, other, records, now), other.position, kHeightSigmaM);
     if (own.loss + kEvidenceForOne < rival.loss) {
       return own.shift_m;
     }
   }
   return std::nullopt;
-}
-
-void blame(BeaconRecord& beacon, const Eigen::Vector3d& shift_m, Records& records) {
-  std::vector<bool> hears(records.stations.size());
-  for (const Path& path : beacon.cell.paths()) {
-    hears[path.index] = true;
-    records.stations[path.index].errors = {};
-    records.stations[path.index].integrity.note_settled();
-  }
-  for (BeaconRecord& other : records.beacons) {
-    for (Path& path : other.cell.paths()) {
-      if (hears[path.index] && !other.shift_m) {
-        path.bias = {};
-      }
-    }
-  }
-  beacon.shift_m = shift_m;
-  for (Path& path : beacon.cell.paths()) {
-    const Eigen::Vector3d said_m =
-        to_ecef(records.stations[path.index].position) - to_ecef(beacon.position);
-    path.bias.ns = ((said_m - shift_m).norm() - said_m.norm()) / kLightMetresPerNs;
-  }
 }
 
 }  // namespace
@@ -98,7 +77,7 @@ bool settle_beacon_disputes(Records& records, WallTime now) {
   bool settled = false;
   for (BeaconRecord& beacon : records.beacons) {
     if (const auto shift_m = beacon.shift_m ? std::nullopt : find_shift(beacon, records, now)) {
-      blame(beacon, *shift_m, records);
+      blame_beacon(beacon, *shift_m, records);
       settled = true;
     }
   }

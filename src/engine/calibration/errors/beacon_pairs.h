@@ -9,8 +9,7 @@
 
 namespace wam::engine {
 
-// Names each beacon that is newly found misplaced, and puts the whole disagreement on its paths.
-// What its hearers had learned while they followed it is forgotten. Returns whether there was one.
+// Blames each beacon that is newly found misplaced, and returns whether there was one.
 [[nodiscard]] bool settle_beacon_disputes(Records& records, WallTime now);
 
 }  // namespace wam::engine

@@ -25,7 +25,7 @@ constexpr float kForgottenInformation = 1e-8F;
 
 // The share of the forgetting that goes into the biases' stated errors. A step carries on from the
 // last, so the fit remembers for longer than its equations do.
-constexpr double kDoubtShare = 0.25;
+constexpr double kDoubtShare = 0.15;
 
 // A reply's weight is that of Student's distribution with this many degrees of freedom.
 constexpr double kTailFreedom = 4;
@@ -161,10 +161,10 @@ void BiasFit::apply(Records& records, int seconds) {
   std::ranges::transform(nodes_, gradient.begin(), &Node::gradient);
   // The replies that are forgotten no longer hold the biases against the prior. Without this, what
   // few replies hardly show would add up their noise for ever.
-  const double kept = fade(seconds);
-  gradient += (1 - kept) * pull_of_beacons(records);
+  const double forgotten = 1 - fade(seconds);
+  gradient += forgotten * pull_of_beacons(records);
   for (StationRecord& station : records.stations) {
-    station.errors.fade_certainty(1 - kDoubtShare * (1 - kept));
+    station.errors.fade_certainty(1 - kDoubtShare * forgotten);
   }
   Eigen::ConjugateGradient<Eigen::SparseMatrix<double>> solver(matrix);
   const Eigen::VectorXd late_ns =

@@ -133,5 +133,34 @@ TEST(IndependentSources, OfTwoBeaconsThatDisagreeTheMisplacedOneIsFoundWithNoAir
   }
 }
 
+// The only beacon is 200 m off its survey, and no other can contradict it.
+GridNetwork with_a_lone_misplaced_beacon(std::uint64_t seed) {
+  GridNetwork grid = nine_stations(1, seed);
+  grid.described.beacons[0].position.lat_deg -= 200 * kDegreesPerMetre;
+  return grid;
+}
+
+TEST(IndependentSources, AFewAircraftFindALoneMisplacedBeaconAndBlameNoStation) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid = with_a_lone_misplaced_beacon(seed);
+    grid.flights = {circling(1, 3000), circling(2, 8000), circling(3, 5000), circling(4, 10'000)};
+    grid.run(90s);
+    const BeaconHealth& beacon = grid.context->health().beacons[0];
+    ASSERT_EQ(beacon.verdict, BeaconVerdict::kMisplaced);
+    EXPECT_NEAR(beacon.survey_error->north_m, 200, 40);
+    EXPECT_THAT(grid.named(), IsEmpty());
+    EXPECT_EQ(grid.usable_count(), grid.stations.size());
+    EXPECT_LT(grid.worst_error_ns(), 250);  // It starts at 700.
+  }
+}
+
+TEST(KnownBug, ALoneMisplacedBeaconIsFollowedUntilSeveralAircraftHaveBeenSampled) {
+  GridNetwork grid = with_a_lone_misplaced_beacon(1);
+  grid.run(5s);
+  ASSERT_EQ(grid.context->health().beacons[0].heard_by.size(), grid.stations.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(grid.worst_error_ns(), 250), "");
+}
+
 }  // namespace
 }  // namespace wam::engine

@@ -121,7 +121,8 @@ Story keep_level(std::span<const PathLength> lengths, const Story& story,
 }
 
 // Gauss-Newton, with weights that tighten as the misfit falls.
-Story fit_anywhere(std::span<const PathLength> lengths, Story story, const Geodetic& surveyed) {
+Story fit_anywhere(std::span<const PathLength> lengths, Story story, const Geodetic& surveyed,
+                   double height_sigma_m) {
   const Ecef origin = to_ecef(surveyed);
   const double level_sigma_m = kPriorSigmaM * std::max(1.0, story.misfit / kMisfitOfPriorSigma);
   for (int round = 0; round < (level_sigma_m > kPriorSigmaM ? kRoundsIfFar : kRounds); ++round) {
@@ -129,9 +130,9 @@ Story fit_anywhere(std::span<const PathLength> lengths, Story story, const Geode
     const Eigen::Matrix3d upright = vertical.up * vertical.up.transpose();
     const Eigen::Matrix3d level = (Eigen::Matrix3d::Identity() - upright) / square(level_sigma_m);
     Eigen::Matrix4d information = Eigen::Matrix4d::Zero();
-    information.topLeftCorner<3, 3>() = level + upright / square(kPriorSigmaM);
+    information.topLeftCorner<3, 3>() = level + upright / square(height_sigma_m);
     Eigen::Vector4d gradient;
-    gradient << vertical.up * (surveyed.height_m - vertical.height_m) / square(kPriorSigmaM) -
+    gradient << vertical.up * (surveyed.height_m - vertical.height_m) / square(height_sigma_m) -
                     level * story.shift_m,
         0;
     for (const PathLength& length : lengths) {
@@ -183,7 +184,8 @@ Resurvey find(Finding finding, const Story& story) {
 
 }  // namespace
 
-Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed) {
+Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed,
+                  double height_sigma_m) {
   if (lengths.size() < kUnknowns) {
     return {};
   }
@@ -194,8 +196,9 @@ Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed)
   }
   const Eigen::Vector3d up = vertical_at(to_ecef(surveyed)).up;
   const Story in_feet = tell(lengths, up * surveyed.height_m * (kMetresPerFoot - 1), 1);
-  const Story anywhere =
-      lengths.size() >= kUnknowns + 2 ? fit_anywhere(lengths, as_surveyed, surveyed) : as_surveyed;
+  const Story anywhere = lengths.size() >= kUnknowns + 2
+                             ? fit_anywhere(lengths, as_surveyed, surveyed, height_sigma_m)
+                             : as_surveyed;
 
   const double feet_effect_m = effect_m(lengths, in_feet.shift_m);
   const double allowance =

@@ -33,6 +33,8 @@ struct Resurvey {
   double loss = 0;
 };
 
-[[nodiscard]] Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed);
+// The free fit holds the height near the survey's by `height_sigma_m`.
+[[nodiscard]] Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed,
+                                double height_sigma_m = 1000);
 
 }  // namespace wam::engine

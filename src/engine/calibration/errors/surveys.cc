@@ -73,7 +73,8 @@ bool is_borne_out(const Resurvey& found, StationIndex index, const Records& reco
       continue;
     }
     const Eigen::Vector3d said_m = to_ecef(beacon.position) - to_ecef(station.position);
-    const double expected_m = (said_m - found.shift_m).norm() - said_m.norm() + found.offset_m;
+    const double expected_m =
+        lengthening_ns(said_m, found.shift_m) * kLightMetresPerNs + found.offset_m;
     const double measured_m = (own->bias.total_ns() - median(others_ns)) * kLightMetresPerNs;
     if (std::abs(measured_m - expected_m) > kPathSlackM + kShareOfShift * found.shift_m.norm()) {
       return false;
@@ -109,6 +110,36 @@ std::vector<StationIndex> check_station_surveys(Records& records) {
     }
   }
   return moved;
+}
+
+bool is_fresh(const Path& path, WallTime now) {
+  return path.locked && path.accepted_at && now - *path.accepted_at < kMaxCalibrationAge;
+}
+
+double lengthening_ns(const Eigen::Vector3d& said_m, const Eigen::Vector3d& shift_m) {
+  return ((said_m - shift_m).norm() - said_m.norm()) / kLightMetresPerNs;
+}
+
+void blame_beacon(BeaconRecord& beacon, const Eigen::Vector3d& shift_m, Records& records) {
+  std::vector<bool> hears(records.stations.size());
+  for (const Path& path : beacon.cell.paths()) {
+    hears[path.index] = true;
+    records.stations[path.index].errors = {};
+    records.stations[path.index].integrity.note_settled();
+  }
+  for (BeaconRecord& other : records.beacons) {
+    for (Path& path : other.cell.paths()) {
+      if (hears[path.index] && !other.shift_m) {
+        path.bias = {};
+      }
+    }
+  }
+  beacon.shift_m = shift_m;
+  for (Path& path : beacon.cell.paths()) {
+    const Eigen::Vector3d said_m =
+        to_ecef(records.stations[path.index].position) - to_ecef(beacon.position);
+    path.bias = {.ns = lengthening_ns(said_m, shift_m)};
+  }
 }
 
 void check_beacon_surveys(Records& records, const Sites& surveyed, WallTime now) {

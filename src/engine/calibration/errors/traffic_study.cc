@@ -8,6 +8,7 @@
 
 #include "engine/calibration/atmosphere/timed_height.h"
 #include "engine/calibration/errors/cross_check.h"
+#include "engine/calibration/errors/surveys.h"
 #include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
 
@@ -224,6 +225,9 @@ void TrafficStudy::study_reply(std::span<const ReplySample> samples, Round& roun
     round.table.prefetch_echoes(station);
   }
   const Consistency consistency = reply.locate(round.table, *heights(), round.searches_left);
+  if (novelty == Novelty::kNewPlace) {
+    beacons_.add(reply, records, round.now);
+  }
   if (consistency == Consistency::kUnclear) {
     return;
   }
@@ -323,6 +327,15 @@ void TrafficStudy::learn_atmosphere(const SampledReply& reply, WallTime now) {
                              static_cast<float>(reply.pressure_alt_m), static_cast<float>(offset_m),
                              static_cast<float>(variance_m2 * (1 + surprise) / share),
                              per_air_m->cast<float>()});
+}
+
+bool TrafficStudy::check_beacons(Records& records) {
+  const std::optional<BeaconStudy::Finding> found = beacons_.find(records);
+  if (found) {
+    blame_beacon(records.beacons[found->beacon], found->shift_m, records);
+    evidence_.age = {};  // The heights have taken up some of its error.
+  }
+  return found.has_value();
 }
 
 void TrafficStudy::fit_regions(Records& records) {

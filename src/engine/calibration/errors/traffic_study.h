@@ -15,6 +15,7 @@
 #include "engine/calibration/atmosphere/air_study.h"
 #include "engine/calibration/atmosphere/height_map.h"
 #include "engine/calibration/clock_table.h"
+#include "engine/calibration/errors/beacon_study.h"
 #include "engine/calibration/errors/bias_fit.h"
 #include "engine/calibration/errors/regional_bias.h"
 #include "engine/calibration/errors/reply_sampler.h"
@@ -30,11 +31,17 @@ class TrafficStudy {
   void study(std::span<const ReplySample> samples, Records& records, const ClockTable& table,
              WallTime tick_time);
 
+  // Blames a beacon, if the latest replies show one misplaced, and returns whether they do.
+  [[nodiscard]] bool check_beacons(Records& records);
+
   // Moves the biases of whole regions, if the latest replies show them far off.
   void fit_regions(Records& records);
 
   // The replies that it holds name stations by index, so an edit voids them.
-  void note_edit() { regions_ = {}; }
+  void note_edit() {
+    regions_ = {};
+    beacons_ = {};
+  }
   void note_moved(StationIndex station) { regions_.forget(station); }
 
   // Once a second. It changes nothing but `errors.bias_ns`.
@@ -52,8 +59,9 @@ class TrafficStudy {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.sources_, self.regions_, self.bias_fit_, self.noise_by_signal_,
-                    self.height_samples_, self.evidence_, self.air_, self.seconds_, self.unmapped_);
+    return std::tie(self.sources_, self.beacons_, self.regions_, self.bias_fit_,
+                    self.noise_by_signal_, self.height_samples_, self.evidence_, self.air_,
+                    self.seconds_, self.unmapped_);
   }
 
  private:
@@ -71,6 +79,7 @@ class TrafficStudy {
   void learn_atmosphere(const SampledReply& reply, WallTime now);
 
   SourceLog sources_;
+  BeaconStudy beacons_;
   RegionalBias regions_;
   BiasFit bias_fit_;
   NoiseBySignal noise_by_signal_;
