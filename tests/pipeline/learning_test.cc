@@ -60,6 +60,17 @@ std::string small_map_with(int aircraft, std::string_view special) {
                      kSmallMap, aircraft, special);
 }
 
+TEST(Learning, WithOnlyLowTrafficHeightsAreRightOrNull) {
+  for (const auto& [special, seed] : {std::pair{"standing = 4\ntaxiing = 2", 102},
+                                      {"hovering = 6", 103},
+                                      {"in_circuits = 6", 101}}) {
+    SCOPED_TRACE(special);
+    const sim::Tally tally = fly(small_map_with(6, special), seed, 400);
+    EXPECT_GT(tally.five_stations.total().value(), 0.85);
+    EXPECT_LT(tally.spatial_m.quantile(0.95).value_or(0), 150);
+  }
+}
+
 TEST(Learning, AFewFlightsGiveHeightsThatKeepTheirBounds) {
   const sim::Tally tally = fly(small_map_with(11, "standing = 4\ntaxiing = 2"), 3, 600);
   EXPECT_GT(tally.with_height.value(), 0.2);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/calibration/atmosphere/timed_height.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -114,7 +115,11 @@ void HeightFilter::on_fix(WallTime time, const Fix& fix, Height regional_offset,
   const double mixed = square(mixed_sigmas * regional_offset.sigma_m);
   const Estimate timed{fix.timed_height->value_m, own + mixed};
   if (altitude_.recent(time)) {
-    learn_offset(time, timed, kStandingShare * fix.lasting_share * own + mixed, regional_offset);
+    const Height by_altitude{altitude_.at(time).value_m + regional_offset.value_m,
+                             regional_offset.sigma_m};
+    if (timing_tells_height(fix, fix.timed_height->sigma_m, by_altitude)) {
+      learn_offset(time, timed, kStandingShare * fix.lasting_share * own + mixed, regional_offset);
+    }
   } else if (time >= timed_.time) {
     const double gain = timed_.update(time, timed);
     const double lasting = fix.lasting_share * timed.variance;

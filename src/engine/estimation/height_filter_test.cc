@@ -8,7 +8,9 @@ namespace {
 constexpr WallTime kStart{1'800'000'000'000'000'000};
 constexpr Height kUnknownOffset{0, 300};
 
-Fix timed(double height_m, double sigma_m) { return {.timed_height = Height{height_m, sigma_m}}; }
+Fix timed(double height_m, double sigma_m) {
+  return {.height = {height_m, sigma_m}, .timed_height = Height{height_m, sigma_m}};
+}
 
 TEST(HeightFilter, BringsAClimbForward) {
   HeightFilter filter;
@@ -25,6 +27,15 @@ TEST(HeightFilter, RefusesAnAltitudeThatNoAircraftCouldReach) {
   filter.on_altitude(kStart, 9000);
   EXPECT_FALSE(filter.on_altitude(kStart + 1s, 13'000));
   EXPECT_EQ(filter.pressure_alt_ft(kStart + 1s), 9000);
+}
+
+TEST(HeightFilter, FixesThatStrayUpwardsDoNotLiftAnAircraftThatMayBeOnTheGround) {
+  HeightFilter filter;
+  for (int s = 0; s < 60; ++s) {
+    filter.on_altitude(kStart + s * 1s, 300);
+    filter.on_fix(kStart + s * 1s, timed(400, 60), kUnknownOffset);
+  }
+  EXPECT_GT(filter.height(kStart + 59s, kUnknownOffset).value().sigma_m, 250);
 }
 
 TEST(HeightFilter, AnOffsetLearnedAloftIsTrustedLessAfterADescent) {

@@ -224,7 +224,8 @@ class Search {
                squares_.spare(),
                squares_.used(),
                squares_.lasting_share(),
-               static_cast<int>(group_.size()) - squares_.used_count()};
+               static_cast<int>(group_.size()) - squares_.used_count(),
+               std::ranges::max(group_, {}, &Timing::station_height_m).station_height_m};
   }
 
   std::span<const Timing> group_;

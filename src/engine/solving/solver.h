@@ -76,6 +76,7 @@ struct Fix {
   std::uint32_t used = 0;  // Bit i is set if arrival i was used. At least four are.
   double lasting_share = kUsualLastingShare;  // Of its variances: what averaging will not remove.
   int left_out = 0;                           // Stations that failed the residual test.
+  double level_m = 0;                         // The height of the highest station.
 };
 
 enum class NoFix : std::uint8_t {

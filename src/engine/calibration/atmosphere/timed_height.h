@@ -12,15 +12,14 @@
 
 namespace wam::engine {
 
-// `sigma_m` is the timing's at the height of `fix`, and `level_m` is the highest station's height.
+// `sigma_m` is the timing's at the height of `fix`.
 // `by_altitude` must owe nothing to this aircraft's own fixes.
-[[nodiscard]] inline bool timing_tells_height(const Fix& fix, double sigma_m, double level_m,
-                                              Height by_altitude) {
+[[nodiscard]] inline bool timing_tells_height(const Fix& fix, double sigma_m, Height by_altitude) {
   constexpr double kLowestSigmas = 2;
   constexpr double kLeastSigmasAbove = 4;
-  const double fixed_m = fix.height.value_m - level_m;
+  const double fixed_m = fix.height.value_m - fix.level_m;
   const double lowest_m =
-      std::min(fixed_m, by_altitude.value_m - kLowestSigmas * by_altitude.sigma_m - level_m);
+      std::min(fixed_m, by_altitude.value_m - kLowestSigmas * by_altitude.sigma_m - fix.level_m);
   // The standard deviation is inversely proportional to the height above that level.
   return lowest_m > 0 && lowest_m * lowest_m > kLeastSigmasAbove * sigma_m * fixed_m;
 }

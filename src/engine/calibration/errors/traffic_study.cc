@@ -61,11 +61,8 @@ bool tells_height(const SampledReply& reply) {
     return false;
   }
   const double sigma_m = std::sqrt(reply.check.height->others_variance);
-  const double level_m =
-      std::ranges::max(reply.timings, {}, &Timing::station_height_m).station_height_m;
   return sigma_m < kWorstTimedHeightM &&
-         timing_tells_height(*reply.fix, sigma_m, level_m,
-                             reply.offset.height_at(reply.pressure_alt_m));
+         timing_tells_height(*reply.fix, sigma_m, reply.offset.height_at(reply.pressure_alt_m));
 }
 
 // Whether the measurements other than that timing test each other, and pass.
