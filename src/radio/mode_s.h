@@ -51,6 +51,12 @@ namespace detail {
   return Sender{static_cast<Address>(packed) & 0xFFFFFFU, packed >> 24 != 0};
 }
 
+// A radar may ask that a DF20 or 21 add its register's number to the first byte of the address, and
+// the reply does not show it. So these alone never prove that an aircraft has an address.
+[[nodiscard]] constexpr bool may_have_data_parity(const Frame& frame) {
+  return downlink_format(frame) == 20 || downlink_format(frame) == 21;
+}
+
 struct PressureAltitude {
   std::int32_t ft = 0;
   std::int32_t step_ft = 0;  // 25 or 100.

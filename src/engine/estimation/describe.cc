@@ -9,10 +9,6 @@
 namespace wam::engine {
 namespace {
 
-// At these standard deviations, 95% of the worst reports allowed are within the promised 150 m.
-constexpr double kWorstHorizontalSigmaM = 65;
-constexpr double kWorstSpatialSigmaM = 72;
-
 template <class Whole>
 Whole rounded(double value) {
   return static_cast<Whole>(std::floor(value + 0.5));
@@ -59,9 +55,9 @@ std::vector<StationId> stations_used(const Plot& plot, const Fix& fix, const Sit
   return stations;
 }
 
-bool describe_motion(const TrackFilter& track, const HeightFilter& heights, Height regional_offset,
-                     Report& report) {
-  if (!describe_place(track.estimate(), heights.height(track.time(), regional_offset), report)) {
+bool describe_motion(const TrackFilter& track, const TrackEstimate& place,
+                     const HeightFilter& heights, Height regional_offset, Report& report) {
+  if (!describe_place(place, heights.height(track.time(), regional_offset), report)) {
     return false;
   }
   report.time = track.time();

@@ -8,6 +8,10 @@
 
 namespace wam::engine {
 
+// At these standard deviations, 95% of the worst reports allowed are within the promised 150 m.
+constexpr double kWorstHorizontalSigmaM = 65;
+constexpr double kWorstSpatialSigmaM = 72;
+
 // Sets the position, the height and the accuracy. The height is null unless it is known well enough
 // to keep the 3-D promise. False if the position is too uncertain to publish.
 [[nodiscard]] bool describe_place(const TrackEstimate& estimate, std::optional<Height> height,
@@ -19,7 +23,8 @@ namespace wam::engine {
 
 // describe_place() as of the track's last fix, with the time, the pressure altitude and the
 // velocity.
-[[nodiscard]] bool describe_motion(const TrackFilter& track, const HeightFilter& heights,
-                                   Height regional_offset, Report& report);
+[[nodiscard]] bool describe_motion(const TrackFilter& track, const TrackEstimate& place,
+                                   const HeightFilter& heights, Height regional_offset,
+                                   Report& report);
 
 }  // namespace wam::engine

@@ -190,16 +190,15 @@ WallTime ModeSHeights::last_altitude() const {
   return std::max({sources_[0].heard, sources_[1].heard, claimed_.last_altitude()});
 }
 
-bool ModeSHeights::describe(const TrackFilter& track, Height regional_offset,
-                            Report& report) const {
+bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place,
+                            Height regional_offset, Report& report) const {
   const WallTime time = track.time();
-  if (!describe_motion(track, believed(time), regional_offset, report)) {
+  if (!describe_motion(track, place, believed(time), regional_offset, report)) {
     return false;
   }
   const std::optional<Height> altitude = believed(time).altitude(time);
   if (!altitude) {
-    return timed_share_ >= kLeastTimedShare ||
-           describe_place(track.estimate(), std::nullopt, report);
+    return timed_share_ >= kLeastTimedShare || describe_place(place, std::nullopt, report);
   }
   if (report.pressure_alt_ft) {  // As sent, and the whole steps that it has climbed since.
     const double climbed_m =
@@ -212,7 +211,7 @@ bool ModeSHeights::describe(const TrackFilter& track, Height regional_offset,
   if (check_.timing_misfit(time, above_m) >
       kSuspicious) {  // The bound must hold whichever is right.
     height.sigma_m = maths::hypot(height.sigma_m, (check_.above_m() - above_m) / 2);
-    return describe_place(track.estimate(), height, report);
+    return describe_place(place, height, report);
   }
   return true;
 }

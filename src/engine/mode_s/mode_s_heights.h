@@ -38,8 +38,8 @@ class ModeSHeights {
   [[nodiscard]] WallTime last_altitude() const;  // Believed or not. Zero if there was none.
 
   // As describe_motion().
-  [[nodiscard]] bool describe(const TrackFilter& track, Height regional_offset,
-                              Report& report) const;
+  [[nodiscard]] bool describe(const TrackFilter& track, const TrackEstimate& place,
+                              Height regional_offset, Report& report) const;
 
   template <class Self>
   static auto fields(Self& self) {

@@ -37,7 +37,8 @@ bool is_guarded(const Frame& frame) { return mode_s_sender(frame).value_or(Sende
 
 void ModeSSender::sketch(const Context& context, const ModeSGroup& group) {
   const WallTime heard = context.to_utc(group.heard());
-  if (aircraft_.empty() || (aircraft_.size() == 1 && heard - wants_.any_from > kStarvedAfter)) {
+  if (aircraft_.empty() ? !may_have_data_parity(group.frame())
+                        : aircraft_.size() == 1 && heard - wants_.any_from > kStarvedAfter) {
     Witnesses witnesses(context);
     RefusalCounts counted_when_solved;
     static_cast<void>(group.call(witnesses, context.clocks(), counted_when_solved));
@@ -74,15 +75,16 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
     if (!aircraft.track.confirmed()) {
       continue;  // Each fix that confirms a track must stand on its own.
     }
-    const auto result =
+    auto result =
         solve_on_track(aircraft.track, group.frame(), context.to_utc(group.heard()), witnesses);
-    if (const auto* fix = std::get_if<Fix>(&result)) {
+    if (auto* fix = std::get_if<Fix>(&result)) {
       const SolvedReply reply{group.frame(), witnesses, *fix, witnesses.sent(*fix),
-                              timed_at_claim(aircraft.track, *fix, witnesses)};
+                              try_claim(aircraft.track, witnesses, *fix)};
       if (nearest(reply) == &aircraft) {
         follow(context, aircraft, reply, output);
         return std::nullopt;
       }
+      aircraft.track.note_stray(reply);
     } else if (aircraft_.size() == 1 && std::get<NoFix>(result) == NoFix::kPoorGeometry) {
       return Refusal::kPoorGeometry;
     }
@@ -102,6 +104,8 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       return Refusal::kImplausible;
     }
     follow(context, *aircraft, reply, output);
+  } else if (may_have_data_parity(group.frame())) {
+    return Refusal::kUnconfirmed;
   } else if (aircraft_.size() < kMostAircraft) {
     aircraft_.push_back({ModeSTrack(address_, context, reply), reply.sent});
     weigh(context, aircraft_.back(), reply, output);
@@ -139,7 +143,7 @@ void ModeSSender::follow(const Context& context, Aircraft& aircraft, const Solve
 int ModeSSender::evidence_of(const SolvedReply& reply) const {
   const bool tested = is_tested(reply.fix);
   // Beside a known aircraft, an untested fix is more likely a bad one of it than a second.
-  if (!tested && confirmed_count() > 0) {
+  if (may_have_data_parity(reply.frame) || (!tested && confirmed_count() > 0)) {
     return 0;
   }
   if (aircraft_.size() == 1 && sketch_ && sketch_->bears_out(reply.sent, reply.fix)) {
@@ -185,7 +189,7 @@ void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const Solved
     reason_ = Refusal::kNotHeard;
   }
   if (track.confirmed() || aircraft_.size() == 1) {
-    announce(track, confirmed_count() <= 1 && !in_dispute, output.mode_s);
+    announce(track, confirmed_count() <= 1 && !in_dispute && !track.is_ambiguous(), output.mode_s);
   }
   plan(context.tick().shedding);
 }
@@ -231,7 +235,9 @@ void ModeSSender::confirm_if_real(Aircraft& candidate) {
     return;
   }
   // A lone track that fell silent as the candidate appeared may be this aircraft, misplaced.
-  const bool lone_and_silent = std::popcount(taken) == 1 && any->track.last_fix() < candidate.born;
+  const bool lone_and_silent = std::popcount(taken) == 1 &&
+                               any->track.last_fix() < candidate.born &&
+                               !any->track.is_beyond_climb_of(candidate.track);
   Aircraft* former = lone_and_silent ? any : alike;
   if (former == nullptr) {
     candidate.track.confirm(static_cast<std::uint8_t>(std::countr_one(taken)));
@@ -252,7 +258,7 @@ void ModeSSender::refuse(Refusal reason, RefusalCounts& refusals) {
 void ModeSSender::give_up(const Context& context, const ModeSGroup& group, LaneOutput& output) {
   refuse(group.reason(), output.refusals);
   const WallTime heard = context.to_utc(group.heard());
-  if (heard > last_unsolved_ + kSameReply) {
+  if (heard > last_unsolved_ + kSameReply && !may_have_data_parity(group.frame())) {
     unsolved_ = std::min<std::uint8_t>(unsolved_ + 1, kVouchingReplies);
     last_unsolved_ = heard;
   }

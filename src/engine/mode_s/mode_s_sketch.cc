@@ -111,6 +111,7 @@ std::optional<Sighting> ModeSSketch::sight(const Context& context, Address addre
       .squawk = squawk(),
       .squawk_time = squawk_time_,
       .confirmed = glimpses_.size() >= kSureGlimpses || (track != nullptr && track->confirmed())};
+  last_->confirmed &= track == nullptr || !track->is_ambiguous();
   if (motion->velocity_sigma_m_per_s < kKnownVelocityMPerS) {
     last_->velocity_ecef_m_per_s =
         floats(motion->velocity_ecef_m_per_s +

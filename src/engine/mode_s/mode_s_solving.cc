@@ -38,8 +38,7 @@ std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& fr
   return result;
 }
 
-std::optional<Height> timed_at_claim(const ModeSTrack& track, const Fix& fix,
-                                     const Witnesses& witnesses) {
+std::optional<Height> try_claim(const ModeSTrack& track, const Witnesses& witnesses, Fix& fix) {
   const std::optional<Height> doubted = track.doubted_height(witnesses.sent(fix));
   if (!doubted) {
     return std::nullopt;
@@ -51,6 +50,12 @@ std::optional<Height> timed_at_claim(const ModeSTrack& track, const Fix& fix,
   const Fix* claimed = std::get_if<Fix>(&result);
   if (claimed == nullptr || (is_strained(*claimed) && fix.timed_height)) {
     return std::nullopt;
+  }
+  if (!fix.rival && claimed->left_out <= fix.left_out && !is_strained(*claimed) &&
+      claimed->chi_square < fix.chi_square + kDecisiveChiSquare) {
+    const Eigen::Vector3d offset_m =
+        rough_axes(fix.position_ecef_m) * (claimed->position_ecef_m - fix.position_ecef_m);
+    fix.rival = {offset_m.cast<float>(), true};
   }
   return claimed->timed_height;
 }

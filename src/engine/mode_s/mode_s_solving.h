@@ -15,9 +15,11 @@ namespace wam::engine {
 [[nodiscard]] std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& frame,
                                                       WallTime heard, Witnesses& witnesses);
 
-// For SolvedReply. A low aircraft's timing is fair to its altitude only when read at that height.
-[[nodiscard]] std::optional<Height> timed_at_claim(const ModeSTrack& track, const Fix& fix,
-                                                   const Witnesses& witnesses);
+// Solves again at an altitude that is in doubt, and returns SolvedReply's `timed_at_claim`: a low
+// aircraft's timing is fair to its altitude only when read at that height. If that place fits too,
+// it becomes the rival of `fix`.
+[[nodiscard]] std::optional<Height> try_claim(const ModeSTrack& track, const Witnesses& witnesses,
+                                              Fix& fix);
 
 // With no help from a track.
 [[nodiscard]] std::variant<Fix, NoFix> solve_alone(const Context& context,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/estimation/describe.h"
 #include "geo/maths.h"
 #include "radio/mode_s.h"
 
@@ -15,6 +16,11 @@ constexpr double kGateSigmas = 5;
 constexpr double kSuddenChangeMPerS = 300;
 constexpr double kFastestMPerS = 700;
 constexpr double kBarely = 0.99;
+// After a longer silence, another aircraft with this address may have come within that gate.
+constexpr Duration kUnbrokenHearing = 3s;
+// A turn at 45 degrees of bank, and 20,000 ft a minute.
+constexpr double kSteepTurnMPerS2 = 10;
+constexpr double kSteepestClimbMPerS = 100;
 // Twice what the deepest low or the hottest air puts between height and pressure altitude.
 constexpr double kWildHeightM = 2500;
 
@@ -60,13 +66,17 @@ ModeSTrack::ModeSTrack(Address address, const Context& context, const SolvedRepl
       cadence_(address),
       accounted_(first.sent),
       filter_(first.sent, first.fix) {
+  roots_.on_fix(first.fix, 0);
   take_in(context, first);
 }
 
 void ModeSTrack::prepare(const Frame& frame, WallTime heard, SolveOptions& options) const {
   ModeSHeights heights = heights_;
   heights.hear(frame, heard);
-  options.height = heights.believed(heard).guide(heard, regional_offset_);
+  // The height of one root would hide the other.
+  const HeightFilter& believed = heights.believed(heard);
+  options.height = roots_.in_doubt() ? believed.hint(heard, regional_offset_)
+                                     : believed.guide(heard, regional_offset_);
   options.prior = filter_.prior_at(heard);
 }
 
@@ -80,8 +90,10 @@ double ModeSTrack::miss(const SolvedReply& reply) const {
   const double from_prediction =
       across_m(filter_.position_at(reply.sent)) / (slack_m + kSuddenChangeMPerS * seconds);
   // The velocity may be unknown, or spoilt by bad fixes, and must not then lose the aircraft.
-  const bool reachable = from_prediction > kBarely &&
-                         across_m(last.position_ecef_m) < slack_m + kFastestMPerS * seconds;
+  const bool reachable =
+      from_prediction > kBarely &&
+      (reply.sent - last_fix() < kUnbrokenHearing || !filter_.velocity_m_per_s()) &&
+      across_m(last.position_ecef_m) < slack_m + kFastestMPerS * seconds;
   return reachable ? kBarely : from_prediction;
 }
 
@@ -104,7 +116,46 @@ bool ModeSTrack::resembles(const ModeSTrack& other) const {
   return level_m(filter_.position_at(time), other.filter_.position_at(time)) < kDoubleImageM;
 }
 
+bool ModeSTrack::is_beyond_climb_of(const ModeSTrack& other) const {
+  const auto own = heights_.believed(last_fix()).altitude(last_fix());
+  const auto others = other.heights_.believed(other.last_fix()).altitude(other.last_fix());
+  return own && others &&
+         std::abs(own->value_m - others->value_m) >
+             kOtherLevelFt * kMetresPerFoot +
+                 kSteepestClimbMPerS * std::abs(to_seconds(last_fix() - other.last_fix()));
+}
+
+// Whether it comes after a silence, and from where ordinary flight would not have led.
+bool ModeSTrack::may_be_another(const SolvedReply& reply) const {
+  const Duration silence = reply.sent - last_fix();
+  if (silence < kUnbrokenHearing) {
+    return false;
+  }
+  const double reach_m =
+      kGateFloorM + 0.5 * kSteepTurnMPerS2 * maths::square(to_seconds(silence)) +
+      kGateSigmas * std::sqrt((reply.fix.covariance_m2 + filter_.estimate().covariance_m2).trace());
+  return belies_height(reply) ||
+         (filter_.velocity_m_per_s() &&
+          level_m(reply.fix.position_ecef_m, filter_.position_at(reply.sent)) > reach_m);
+}
+
+void ModeSTrack::note_stray(const SolvedReply& reply) {
+  if (reply.fix.rival && reply.fix.rival->is_expected) {
+    roots_.on_fix(reply.fix, 0);
+  }
+}
+
+bool ModeSTrack::is_ambiguous() const {
+  return roots_.doubt_m2().trace() > maths::square(kWorstHorizontalSigmaM);
+}
+
 void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
+  if (may_be_another(reply)) {
+    heights_ = {};
+    claims_ = {};
+    adsb_ = {};
+  }
+  roots_.on_fix(reply.fix, reply.fix.rival ? filter_.prior_at(reply.sent).sigma_m : 0);
   filter_.update(reply.sent, reply.fix);
   take_in(context, reply);
 }
@@ -123,7 +174,12 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
     airspace_ = airspace_at(position, context.sites());
     surveyed_ = reply.sent;
   }
-  heights_.on_fix(reply.sent, reply.fix, reply.timed_at_claim, regional_offset_);
+  // The height of one root would guide the next solves, and so hide the other.
+  Fix fix = reply.fix;
+  if (is_ambiguous()) {
+    fix.timed_height.reset();
+  }
+  heights_.on_fix(reply.sent, fix, reply.timed_at_claim, regional_offset_);
   claims_.hear(reply.frame, reply.sent);
   if (context.tick().put_off_pct > 0) {
     claims_.note_partial_hearing(reply.sent);
@@ -145,8 +201,13 @@ std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedRe
   if (filter_.in_doubt()) {
     return Refusal::kOffTrack;
   }
+  if (is_ambiguous()) {
+    return Refusal::kAmbiguous;
+  }
+  TrackEstimate place = filter_.estimate();
+  place.covariance_m2 += roots_.doubt_m2();
   Report report{.target = target_, .published = context.tick().time, .shared_address = shared};
-  if (!heights_.describe(filter_, regional_offset_, report)) {
+  if (!heights_.describe(filter_, place, regional_offset_, report)) {
     return Refusal::kUncertain;
   }
   reply.witnesses.describe(reply.fix, report);

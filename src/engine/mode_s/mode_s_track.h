@@ -8,6 +8,7 @@
 
 #include "engine/cadence.h"
 #include "engine/calibration/context.h"
+#include "engine/estimation/root_watch.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/lane_output.h"
 #include "engine/mode_s/adsb_check.h"
@@ -61,6 +62,11 @@ class ModeSTrack {
   // nor the kinds of their addresses part them.
   [[nodiscard]] bool resembles(const ModeSTrack& other) const;
 
+  // Whether their altitudes are too far apart for one aircraft to have had both.
+  [[nodiscard]] bool is_beyond_climb_of(const ModeSTrack& other) const;
+
+  // `reply` was solved from this track's prediction, and is not where the aircraft could be.
+  void note_stray(const SolvedReply& reply);
   // `reply` must be later than the last.
   void follow(const Context& context, const SolvedReply& reply);
 
@@ -78,6 +84,8 @@ class ModeSTrack {
   [[nodiscard]] ModeSWants wants(Shedding shedding) const;
   [[nodiscard]] WallTime next_due() const { return cadence_.next_due(airspace_); }
   [[nodiscard]] WallTime last_fix() const { return filter_.time(); }
+  // Whether it may be on the wrong one of two places that are too far apart for a report.
+  [[nodiscard]] bool is_ambiguous() const;
   [[nodiscard]] const TrackFilter& filter() const { return filter_; }
   [[nodiscard]] const ModeSHeights& heights() const { return heights_; }
   [[nodiscard]] const ModeSClaims& claims() const { return claims_; }
@@ -95,11 +103,12 @@ class ModeSTrack {
   static auto fields(Self& self) {
     return std::tie(self.target_, self.confirmed_, self.airspace_, self.cadence_, self.announced_,
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
-                    self.filter_, self.heights_, self.claims_, self.adsb_);
+                    self.filter_, self.roots_, self.heights_, self.claims_, self.adsb_);
   }
 
  private:
   [[nodiscard]] WallTime wanted_from(WallTime due, Shedding shedding) const;
+  [[nodiscard]] bool may_be_another(const SolvedReply& reply) const;
   void take_in(const Context& context, const SolvedReply& reply);
 
   Target target_;
@@ -112,6 +121,7 @@ class ModeSTrack {
   WallTime altitude_tried_;  // The last reply of a kind that holds an altitude, usable or not.
   Height regional_offset_;
   TrackFilter filter_;
+  RootWatch roots_;
   ModeSHeights heights_;
   ModeSClaims claims_;
   AdsbCheck adsb_;

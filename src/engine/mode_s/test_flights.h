@@ -53,15 +53,19 @@ struct Flight {
   }
 };
 
-// Eight stations with ids 1 to 8, and an airport of radius 30 km among them.
+inline std::vector<Geodetic> eight_stations() {
+  using test_sky::place;
+  return {place(-40, -30, 20), place(35, -42, 310), place(48, 25, 90), place(-35, 41, 700),
+          place(4, -3, 150),   place(90, -8, 5),    place(70, 48, 40), place(-18, -55, 220)};
+}
+
+// Stations with ids from 1, and an airport of radius 30 km among them.
 class Sky {
  public:
-  Sky() {
+  explicit Sky(const std::vector<Geodetic>& stations = eight_stations()) {
     using test_sky::place;
     Network network{.airports = {{"Strait", place(0, 0, 10), 30}}};
-    for (const Geodetic& position :
-         {place(-40, -30, 20), place(35, -42, 310), place(48, 25, 90), place(-35, 41, 700),
-          place(4, -3, 150), place(90, -8, 5), place(70, 48, 40), place(-18, -55, 220)}) {
+    for (const Geodetic& position : stations) {
       network.stations.push_back(
           {static_cast<StationId>(network.stations.size() + 1), "", position});
     }

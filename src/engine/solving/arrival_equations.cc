@@ -94,6 +94,7 @@ inline Quad ArrivalEquations::measure(const Eigen::Matrix3f& axes, float height_
     const Quad air =
         block.uniform_air +
         block.layered_air * mean_refractivity(range_m2, block.station_height_m, height_m);
+    block.per_range = per_range;
     block.direction = {along(0), along(1), along(2)};
     block.residual_m = (block.time_m - range_m) - range_m * air;
     sums = {sums[0] + block.weight * block.direction[0],
@@ -142,6 +143,23 @@ const ArrivalEquations::Normal& ArrivalEquations::linearise(const Ecef& position
   position_ = position;
   sum_centred(measure(axes.cast<float>(), static_cast<float>(height_m)));
   return normal_;
+}
+
+ArrivalEquations::Curvature ArrivalEquations::curvature() const {
+  Quad sum{};
+  for (const Block& block : blocks()) {
+    sum += block.weight * block.per_range;
+  }
+  const float mean_per_m = total(sum) / static_cast<float>(normal_.weight);
+  std::array<Quad, 4> sums{};
+  for (const Block& block : blocks()) {
+    const Quad centred = block.per_range - mean_per_m;
+    const Quad weighted = block.weight * centred;
+    sums = {sums[0] + weighted * block.direction[0], sums[1] + weighted * block.direction[1],
+            sums[2] + weighted * block.direction[2], sums[3] + weighted * centred};
+  }
+  const Quad all = totals(sums[0], sums[1], sums[2], sums[3]);
+  return {{all[0], all[1], all[2]}, mean_per_m, all[3]};
 }
 
 std::optional<std::size_t> ArrivalEquations::wildest() const {

@@ -30,6 +30,13 @@ class ArrivalEquations {
     double nearest_m = 0;
   };
 
+  // The same system with the reciprocal of each range in place of its residual.
+  struct Curvature {
+    Eigen::Vector3d gradient;
+    double mean_per_m = 0;
+    double chi_square = 0;
+  };
+
   // At least one, and at most kMostArrivals.
   explicit ArrivalEquations(std::span<const Timing> group);
 
@@ -37,6 +44,7 @@ class ArrivalEquations {
   const Normal& linearise(const Ecef& position, const Eigen::Matrix3d& axes, double height_m);
   [[nodiscard]] const Normal& normal() const { return normal_; }
   [[nodiscard]] const Ecef& position() const { return position_; }
+  [[nodiscard]] Curvature curvature() const;  // As last linearised.
 
   // The arrival that fits worst after `step_m` to a solution with that covariance, by its squared
   // residual in its own standard deviations. Empty if that is below `least_score`.
@@ -61,6 +69,7 @@ class ArrivalEquations {
     Quad uniform_air;
     Quad weight;  // Zero for an arrival that is left out, and for padding.
     Quad lasting_share;
+    Quad per_range;
     // As last linearised, less their weighted means.
     std::array<Quad, 3> direction;
     Quad residual_m;

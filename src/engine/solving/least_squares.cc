@@ -155,6 +155,44 @@ bool LeastSquares::descend(const Ecef& seed, Minimum& minimum) {
   return false;
 }
 
+void LeastSquares::linearise_near(const Minimum& minimum) {
+  if ((minimum.position - arrivals_.position()).squaredNorm() >
+      kLinearStepM2PerM * arrivals_.normal().nearest_m) {
+    arrivals_.linearise(minimum.position, minimum.axes, minimum.height_m);
+  }
+}
+
+// Bancroft's method, about a root that is known. A station at range r, from which that root lies in
+// direction u, has the same arrival time from a place q away, sent b later, if
+//   u.q + b + c / r = 0, where c = (|q|^2 - b^2) / 2.
+// So a regression of 1 / r on u gives q / c and b / c, and with those c. It finds the mirror image
+// in a line or a plane of stations, and the second root of any four.
+std::optional<OtherRoot> LeastSquares::other_root(const Minimum& minimum) {
+  constexpr double kRounding = 1e-4;  // Of sums in floats, where the geometry is poor.
+  constexpr double kRangeSlackM = 1000;
+
+  linearise_near(minimum);
+  const ArrivalEquations::Normal& normal = arrivals_.normal();
+  const ArrivalEquations::Curvature curvature = arrivals_.curvature();
+  // To stay at its height it drops with the ground, by about c over the earth's radius.
+  const double height_weight = 1 / square(height_.value_or(kAnyHeight).sigma_m);
+  Eigen::Vector3d gradient = curvature.gradient;
+  gradient.z() += height_weight * (1 / kMeanEarthRadiusM);
+  const Eigen::Vector3d slope = Step(normal, 0, height_weight).covariance_m2 * gradient;
+  const double intercept = curvature.mean_per_m - slope.dot(normal.mean_direction);
+  const double c_m2 = 2 / (slope.squaredNorm() - square(intercept));
+  const double later_m = -c_m2 * intercept;
+  if (!std::isfinite(later_m) || later_m > normal.nearest_m + kRangeSlackM) {
+    return std::nullopt;
+  }
+  const double unexplained = (1 - kRounding) * curvature.chi_square +
+                             height_weight * square(1 / kMeanEarthRadiusM) - slope.dot(gradient);
+  // From farther off, the same error in the squares is a smaller one in the ranges.
+  const double farther = 1 + std::max(0.0, -0.5 * later_m) / normal.nearest_m;
+  return OtherRoot{arrivals_.position() - c_m2 * (minimum.axes.transpose() * slope),
+                   std::max(0.0, unexplained) * square(c_m2 / farther)};
+}
+
 std::optional<std::size_t> LeastSquares::wildest_at(const Ecef& position) {
   const LocalFrame frame(position);
   arrivals_.linearise(position, frame.axes, frame.height_m);
@@ -191,10 +229,7 @@ std::optional<std::size_t> LeastSquares::suspect_at(const Minimum& minimum,
     least_score =
         std::max(least_score, square(height_->value_m - minimum.height_m - pull_m.z()) / left_m2);
   }
-  if ((minimum.position - arrivals_.position()).squaredNorm() >
-      kLinearStepM2PerM * arrivals_.normal().nearest_m) {
-    arrivals_.linearise(minimum.position, minimum.axes, minimum.height_m);
-  }
+  linearise_near(minimum);
   return arrivals_.worst_after(minimum.axes * (minimum.position - arrivals_.position()) + pull_m,
                                covariance_m2, least_score);
 }

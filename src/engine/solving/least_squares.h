@@ -23,6 +23,12 @@ struct Minimum {
   std::optional<Height> timed_height;
 };
 
+// Roughly where the equations have their second root.
+struct OtherRoot {
+  Ecef position;
+  double misfit = 0;  // The chi-square there, if the arrivals fitted the first root exactly.
+};
+
 class LeastSquares {
  public:
   // At least one, and at most kMostArrivals.
@@ -31,6 +37,9 @@ class LeastSquares {
 
   // False if it finds none. The minimum is large, so it is written in place.
   [[nodiscard]] bool descend(const Ecef& seed, Minimum& minimum);
+
+  // In closed form. Empty if the reply would have arrived from there before it was sent.
+  [[nodiscard]] std::optional<OtherRoot> other_root(const Minimum& minimum);
 
   // The arrival that fits `minimum` and `prior` worst, by its squared residual in its own standard
   // deviations. Empty if that is below `least_score`, or if the height fits worse still.
@@ -48,6 +57,8 @@ class LeastSquares {
   [[nodiscard]] double lasting_share() const { return arrivals_.lasting_share(); }
 
  private:
+  void linearise_near(const Minimum& minimum);
+
   std::optional<Height> height_;
   ArrivalEquations arrivals_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "engine/solving/least_squares.h"
 #include "engine/solving/limits.h"
@@ -29,8 +30,12 @@ constexpr double kWellAboveM = 1000;
 // A height this uncertain does not tell a low aircraft from its mirror image.
 constexpr double kLooseHeightM = 200;
 
-// Two minima nearer than this are one, found twice.
+// Either of two minima that are nearer than this keeps the promise of accuracy.
 constexpr double kSamePlaceM = 150;
+// An image that is no farther aside is taken for the aircraft, whichever a track has followed.
+constexpr double kStraightAboveM = 30;
+// The closed form's misfit may be so many times that of the minimum beside it.
+constexpr double kClosedFormSlack = 50;
 
 // Residuals of some hundreds of metres: more than noise or multipath explain.
 constexpr double kGrossMisfit = 100;
@@ -96,9 +101,6 @@ class Search {
   std::variant<Fix, NoFix> run() {
     for (int excluded = 0;; ++excluded) {
       const std::optional<NoFix> failure = find_minimum();
-      if (!failure && (!options_.height || options_.height->sigma_m > kLooseHeightM)) {
-        resolve_mirror();
-      }
       const double off = failure ? kGrossMisfit : misfit();
       if (excluded < options_.most_exclusions && exclude(culprit(!failure, off))) {
         continue;
@@ -114,37 +116,67 @@ class Search {
   }
 
  private:
+  struct Second {
+    Ecef position;
+    bool is_expected = false;
+  };
+
   [[nodiscard]] double misfit() const {
     return best_.chi_square / kChiSquareLimits[squares_.spare()];
   }
 
-  // Sets `best_`, or says why not. A prior that leads to a grossly bad fit may itself be wrong, so
-  // the closed form is then tried too.
+  [[nodiscard]] bool is_height_loose() const {
+    return !options_.height || options_.height->sigma_m > kLooseHeightM;
+  }
+
+  [[nodiscard]] bool could_fly(const Minimum& minimum) const {
+    return plausible(minimum, group_, squares_.used(), ceiling_for(options_.height));
+  }
+
+  // Sets `best_` and `rival_`, or says why not. A prior that leads to a grossly bad fit may itself
+  // be wrong, so the closed form is then tried too.
   std::optional<NoFix> find_minimum() {
-    ambiguous_ = false;
+    rival_.reset();
     bool found = options_.prior && squares_.descend(options_.prior->position_ecef_m, best_);
-    if (found && misfit() < kGrossMisfit) {
-      return std::nullopt;
+    expected_ = found;
+    NoFix reason = NoFix::kInconsistent;
+    if (!found || misfit() >= kGrossMisfit) {
+      const double height_m = options_.height ? options_.height->value_m : kTypicalHeightM;
+      const Seeds seeds = closed_form_seeds(group_, squares_.used(), height_m);
+      reason = seeds.empty() ? reason : NoFix::kNotConverged;
+      for (const Ecef& seed : seeds) {
+        Minimum other;
+        if (!squares_.descend(seed, other)) {
+          continue;
+        }
+        if (!could_fly(other)) {
+          reason = NoFix::kImplausible;
+        } else if (std::exchange(found, true)) {
+          compare(other);
+        } else {
+          best_ = other;
+        }
+      }
     }
-    const double height_m = options_.height ? options_.height->value_m : kTypicalHeightM;
-    const Seeds seeds = closed_form_seeds(group_, squares_.used(), height_m);
-    NoFix reason = seeds.empty() ? NoFix::kInconsistent : NoFix::kNotConverged;
-    for (const Ecef& seed : seeds) {
-      Minimum other;
-      if (!squares_.descend(seed, other)) {
-        continue;
-      }
-      if (!plausible(other, group_, squares_.used(), ceiling_for(options_.height))) {
-        reason = NoFix::kImplausible;
-        continue;
-      }
-      ambiguous_ = found && rivals(best_, other);
-      if (!found || other.chi_square < best_.chi_square) {
-        best_ = other;
-      }
-      found = true;
+    if (!found) {
+      return reason;
     }
-    return found ? std::nullopt : std::optional(reason);
+    try_other_root();
+    if (is_height_loose()) {
+      resolve_mirror();
+    }
+    return std::nullopt;
+  }
+
+  // Nearly always the closed form shows that it cannot fit, and there is no search.
+  void try_other_root() {
+    const std::optional<OtherRoot> root = squares_.other_root(best_);
+    Minimum other;
+    if (root && root->misfit < kClosedFormSlack * (best_.chi_square + kDecisiveChiSquare) &&
+        (!is_height_loose() || vertical_at(root->position).height_m > kLowestM - kWellAboveM) &&
+        squares_.descend(root->position, other) && could_fly(other)) {
+      compare(other);
+    }
   }
 
   // Timing alone fits about as well at the mirror image in the plane of the stations. Aircraft are
@@ -154,9 +186,8 @@ class Search {
     if (best_.height_m < plane_m) {
       const double climb_m = 2 * (plane_m - best_.height_m) + kWellAboveM;
       Minimum above;
-      if (squares_.descend(best_.position + climb_m * best_.axes.row(2).transpose(), above) &&
-          above.chi_square < best_.chi_square + kDecisiveChiSquare) {
-        best_ = above;
+      if (squares_.descend(best_.position + climb_m * best_.axes.row(2).transpose(), above)) {
+        compare(above, !expected_ || aside_m2(above) < square(kStraightAboveM));
       }
     }
     // The plane may be tilted, so the image may be as high as the highest station makes it.
@@ -167,12 +198,57 @@ class Search {
     }
   }
 
-  [[nodiscard]] bool rivals(const Minimum& a, const Minimum& b) const {
-    const double apart_m2 =
-        (a.position - b.position).squaredNorm() - square(a.height_m - b.height_m);
-    const auto [better, worse] = std::minmax(a.chi_square, b.chi_square);
-    const double noise = std::max(1.0, better / std::max(squares_.spare(), 1));
-    return apart_m2 > square(kSamePlaceM) && worse - better < kDecisiveChiSquare * noise;
+  // Of two that both fit it keeps `other` if that is `favoured`, then the prior's, then the better.
+  void compare(const Minimum& other, bool favoured = false) {
+    const double noise =
+        std::max(1.0, std::min(best_.chi_square, other.chi_square) / std::max(squares_.spare(), 1));
+    const double lead = (best_.chi_square - other.chi_square) / noise;
+    const bool buried = is_buried(best_) && !is_buried(other);
+    if (lead <= -kDecisiveChiSquare || (is_buried(other) && !is_buried(best_))) {
+      return;
+    }
+    const bool decisive = lead >= kDecisiveChiSquare || buried;
+    const bool distinct = !is_within_error(other);
+    if (decisive || favoured || (!expected_ && lead > 0)) {
+      if (distinct && !buried && (expected_ || !decisive)) {
+        note_rival(other, {best_.position, expected_});
+      } else if (distinct) {
+        rival_.reset();
+      }
+      expected_ = expected_ && !distinct;
+      best_ = other;
+    } else if (distinct) {
+      note_rival(best_, {other.position, false});
+    }
+  }
+
+  [[nodiscard]] bool is_buried(const Minimum& minimum) const {
+    return is_height_loose() && minimum.height_m < kLowestM;
+  }
+
+  // Whether it is `best_`, found twice, or so near that the error of that covers it.
+  [[nodiscard]] bool is_within_error(const Minimum& other) const {
+    const Eigen::Vector3d apart_m = best_.axes * (other.position - best_.position);
+    const Eigen::Vector3d variance_m2 = best_.covariance_m2.diagonal();
+    return apart_m.head<2>().squaredNorm() <
+               std::min(variance_m2.head<2>().sum(), square(kSamePlaceM)) &&
+           square(apart_m.z()) < variance_m2.z();
+  }
+
+  [[nodiscard]] double aside_m2(const Minimum& other) const {
+    return (best_.axes.topRows<2>() * (other.position - best_.position)).squaredNorm();
+  }
+
+  // Of several, the one that is farthest aside counts.
+  void note_rival(const Minimum& from, const Second& second) {
+    const auto aside_m2 = [&](const Second& one) {
+      return (from.axes.topRows<2>() * (one.position - from.position)).squaredNorm();
+    };
+    const bool was_expected = second.is_expected || (rival_ && rival_->is_expected);
+    if (!rival_ || aside_m2(second) > aside_m2(*rival_)) {
+      rival_ = second;
+    }
+    rival_->is_expected = was_expected;
   }
 
   // One spare measurement shows that something is wrong. It takes two, or a prior, to show what.
@@ -206,10 +282,15 @@ class Search {
         major_sigma_m(covariance_m2) > options_.worst_sigma_m) {
       return inflation > 1 ? NoFix::kInconsistent : NoFix::kPoorGeometry;
     }
-    if (ambiguous_) {
-      return NoFix::kAmbiguous;
+    std::optional<Rival> rival;
+    if (rival_) {
+      rival = {(best_.axes * (rival_->position - best_.position)).cast<float>(),
+               rival_->is_expected};
+      if (!expected_ && !rival->is_expected && rival->offset_m.head<2>().norm() > kSamePlaceM) {
+        return NoFix::kAmbiguous;
+      }
     }
-    if (!plausible(best_, group_, squares_.used(), ceiling_for(options_.height))) {
+    if (!could_fly(best_)) {
       return NoFix::kImplausible;
     }
     if (best_.timed_height && inflation != 1) {
@@ -225,14 +306,16 @@ class Search {
                squares_.used(),
                squares_.lasting_share(),
                static_cast<int>(group_.size()) - squares_.used_count(),
-               std::ranges::max(group_, {}, &Timing::station_height_m).station_height_m};
+               std::ranges::max(group_, {}, &Timing::station_height_m).station_height_m,
+               rival};
   }
 
   std::span<const Timing> group_;
   const SolveOptions& options_;
   LeastSquares squares_;
   Minimum best_;
-  bool ambiguous_ = false;
+  bool expected_ = false;  // The prior led to `best_`.
+  std::optional<Second> rival_;
 };
 
 }  // namespace

@@ -1,9 +1,10 @@
 // Finds where and when one reply was sent, from its arrival times at four or more stations.
 //
 // Weighted least squares by Gauss-Newton, with the send time as a fourth unknown and a known height
-// as one more measurement. Without a prior it starts from both roots of a closed form. A chi-square
-// test on the residuals leaves out bad stations, and a gate on the predicted error refuses poor
-// geometry. It allocates nothing, and gives the same bits for the same arrivals in the same order.
+// as one more measurement. It starts from a prior or a closed form, and then tries the other root
+// of the equations. A chi-square test on the residuals leaves out bad stations, and a gate on the
+// predicted error refuses poor geometry. It allocates nothing, and gives the same bits for the same
+// arrivals in the same order.
 #pragma once
 
 #include <Eigen/Core>
@@ -45,8 +46,9 @@ struct Height {
   double sigma_m = 0;
 };
 
-// Where a track expects the aircraft. It seeds the solve, chooses among roots and helps to tell
-// which station is bad. It never pulls the fix, which must still be gated by the caller.
+// Where a track expects the aircraft. It seeds the solve, chooses between roots that both fit, and
+// helps to tell which station is bad. It never pulls the fix, which must still be gated by the
+// caller.
 struct Prior {
   Eigen::Vector3d position_ecef_m;
   double sigma_m = 1000;  // Along each level axis.
@@ -64,6 +66,12 @@ struct SolveOptions {
   double worst_misfit = 1;
 };
 
+// A second place that the arrival times do not rule out, or else the one that the prior led to.
+struct Rival {
+  Eigen::Vector3f offset_m;  // East, north and up from the fix.
+  bool is_expected = false;  // There was reason to expect the aircraft there.
+};
+
 struct Fix {
   Eigen::Vector3d position_ecef_m;
   Eigen::Matrix2d covariance_m2;  // East and north.
@@ -77,6 +85,7 @@ struct Fix {
   double lasting_share = kUsualLastingShare;  // Of its variances: what averaging will not remove.
   int left_out = 0;                           // Stations that failed the residual test.
   double level_m = 0;                         // The height of the highest station.
+  std::optional<Rival> rival;                 // Without a prior it is under 150 m aside.
 };
 
 enum class NoFix : std::uint8_t {

@@ -88,6 +88,13 @@ Isolation isolate_faults(std::span<const Timing> group, const Height& height) {
   if (whole.has_winner() || count <= kFewestArrivals) {
     return whole.result();
   }
+  // If two places fit them all, leaving a station out would only choose one.
+  const auto as_it_is =
+      solve(group.first(count), {.height = height, .worst_sigma_m = 1e7, .most_exclusions = 0});
+  if (const NoFix* reason = std::get_if<NoFix>(&as_it_is);
+      reason != nullptr && *reason == NoFix::kAmbiguous) {
+    return {};
+  }
   Contest singles;
   singles.enter(fit_chosen(group, all, std::nullopt), 0);
   for (std::size_t i = 0; i < count; ++i) {

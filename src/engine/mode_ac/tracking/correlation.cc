@@ -239,24 +239,44 @@ double rumour_log_odds(const Track& track, const Snapshot& own, const Rumour& ru
   return log_odds;
 }
 
-// A beacon may be a transponder that answers radars too. Its survey and the track may both be off.
-// An aircraft that flies over one is told by its speed, once its track has proved itself elsewhere.
-bool is_a_beacon(const Track& track, const Snapshot& own, const Network& network) {
-  constexpr double kSlowMPerS = 15;
-  constexpr double kNearDeg = 0.02;
-  constexpr double kSurveyM = 80;
-  constexpr double kGateVariances = 16;
+// From its survey to where calibration finds it.
+Eigen::Vector3d shift_of(const Beacon& beacon, const Ecef& surveyed, const NetworkHealth& health) {
+  const auto found = std::ranges::find(health.beacons, beacon.address, &BeaconHealth::address);
+  const SurveyError error =
+      found != health.beacons.end() ? found->survey_error.value_or(SurveyError{}) : SurveyError{};
+  return rough_axes(surveyed).transpose() * Eigen::Vector3d{error.east_m, error.north_m, 0};
+}
 
-  if (track.was_reported() &&
-      own.place.velocity_m_per_s.squaredNorm() >
-          square(kSlowMPerS) + 2 * kGateVariances * own.speed_variance.value_or(0)) {
+// A beacon may be a transponder that answers radars too. Its survey and the track may both be off,
+// and calibration may have found where it is instead. One that squawks the code of fixed test
+// transponders is known by that. An aircraft that flies over a beacon is told by its speed, once
+// its track has proved itself elsewhere.
+bool is_a_beacon(const Track& track, const Snapshot& own, const Context& context) {
+  constexpr double kSlowMPerS = 15;
+  constexpr double kNearDeg = 0.1;
+  constexpr double kSurveyM = 80;
+  constexpr double kBlunderM = 5000;
+  constexpr double kGateVariances = 16;
+  constexpr Code kTestTransponder = 07777;
+
+  const bool moves = own.place.velocity_m_per_s.squaredNorm() >
+                     square(kSlowMPerS) + 2 * kGateVariances * own.speed_variance.value_or(0);
+  if (track.was_reported() && moves) {
     return false;
   }
+  const bool by_code = !moves && track.codes().likeliest_squawk() == kTestTransponder;
+  const auto is_at = [&](const Ecef& place) {
+    return level_distance_m2(own.place.position, place) <
+           square(by_code ? kBlunderM : kSurveyM) + kGateVariances * own.place.level_m2();
+  };
   const double lat_deg = to_geodetic(own.place.position).lat_deg;
-  return std::ranges::any_of(network.beacons, [&](const Beacon& beacon) {
-    return std::abs(beacon.position.lat_deg - lat_deg) < kNearDeg &&
-           level_distance_m2(own.place.position, to_ecef(beacon.position)) <
-               square(kSurveyM) + kGateVariances * own.place.level_m2();
+  return std::ranges::any_of(context.network().beacons, [&](const Beacon& beacon) {
+    if (std::abs(beacon.position.lat_deg - lat_deg) > kNearDeg) {
+      return false;
+    }
+    const Ecef surveyed = to_ecef(beacon.position);
+    return is_at(surveyed) ||
+           (!moves && is_at(surveyed + shift_of(beacon, surveyed, context.health())));
   });
 }
 
@@ -413,7 +433,7 @@ Identity correlate(std::uint32_t row, bool sure, TrackTable& table, const Contex
   if (!track.dropped()) {
     identity = std::max(identity, against_mode_s(track, own, table));
   }
-  if (identity == Identity::kOwn && is_a_beacon(track, own, context.network())) {
+  if (identity == Identity::kOwn && is_a_beacon(track, own, context)) {
     return Identity::kOther;
   }
   if (identity == Identity::kOwn && confirmed) {

@@ -122,6 +122,8 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
     return;
   }
   const double seconds = std::max(0.0, to_seconds(sent - time()));
+  const double expected_sigma_m =
+      std::sqrt(0.5 * motion_.predict(sent).level_m2() + kTurn.spread_m2(seconds).x());
   motion_.update(std::max(sent, time()), detection.cues_at(reply.about, context), reply.other_odds);
   score_.on_reply(time(), reply.gain);
 
@@ -136,6 +138,7 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
   if (fix) {
     lasting_.on_fix(*fix);
   }
+  watch_roots(reply, fix, expected_sigma_m, context);
   const Group group = detection.group(reply.members);
   CodeReading reading = reply.reading;
   reading.timing = fix ? try_as_altitude(reply, *fix, context) : TimingSays::kNothing;
@@ -161,6 +164,24 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
       !slot_has_draft && (correlation_.mode_s || due(sent, context)) &&
       is_sure_of(reply, *fix, context)) {
     draft(reply, *fix, offset, context);
+  }
+}
+
+// `fix` has only the receptions that suit the track, and the track's own height. A wrong root would
+// be safe from the rest, and without an altitude that height proves nothing.
+void Track::watch_roots(const Assignment& reply, const std::optional<Fix>& fix,
+                        double expected_sigma_m, const Context& context) {
+  const Detection& detection = *reply.detection;
+  const Ecef& position = motion_.position();
+  const std::optional<Height> height = heights_.hint(
+      time(), context.heights().at(position, vertical_at(position).height_m).of_one_aircraft());
+  const MemberMask members =
+      reply.members | (detection.plot != nullptr ? detection.all_grouped() : 0);
+  const std::optional<Fix> unbiased = height && members == reply.members
+                                          ? fix
+                                          : detection.solve(members, position, height, context);
+  if (unbiased) {
+    roots_.on_fix(*unbiased, expected_sigma_m);
   }
 }
 
@@ -289,7 +310,8 @@ std::optional<Report> Track::describe(const Group& used, Height offset, const Si
   const auto altitude = codes_.altitude();
   const bool believed = altitude && altitude->probability > kBelieved;
   Report report{.target = target(), .time = time()};
-  const Eigen::Matrix2d covariance_m2 = lasting_.whole_m2(motion.covariance.topLeftCorner<2, 2>());
+  const Eigen::Matrix2d covariance_m2 =
+      lasting_.whole_m2(motion.covariance.topLeftCorner<2, 2>()) + roots_.doubt_m2();
   const HeightFilter& heights = believed ? heights_ : timed_heights_;
   if (!describe_place({motion_.position(), covariance_m2}, heights.height(time(), offset),
                       report)) {

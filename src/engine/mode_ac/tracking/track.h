@@ -8,6 +8,7 @@
 #include "engine/cadence.h"
 #include "engine/estimation/height_filter.h"
 #include "engine/estimation/lasting_error.h"
+#include "engine/estimation/root_watch.h"
 #include "engine/mode_ac/tracking/answers.h"
 #include "engine/mode_ac/tracking/code_filter.h"
 #include "engine/mode_ac/tracking/corroboration.h"
@@ -105,7 +106,7 @@ class Track {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.id_, self.began_, self.motion_, self.lasting_, self.codes_,
+    return std::tie(self.id_, self.began_, self.motion_, self.lasting_, self.roots_, self.codes_,
                     self.corroboration_, self.score_, self.heights_, self.timed_heights_,
                     self.altitude_code_, self.rates_, self.answers_, self.correlation_,
                     self.cadence_, self.footprint_, self.squawk_since_, self.ident_at_,
@@ -118,6 +119,8 @@ class Track {
   [[nodiscard]] bool is_sure_of(const Assignment& reply, const Fix& fix,
                                 const Context& context) const;
   void draft(const Assignment& reply, const Fix& fix, Height offset, const Context& context);
+  void watch_roots(const Assignment& reply, const std::optional<Fix>& fix, double expected_sigma_m,
+                   const Context& context);
   void note_garbling(CodeReading& reading);
   void learn_codes(const CodeReading& reading, const std::optional<Fix>& fix,
                    const Assignment& reply, Height offset);
@@ -130,6 +133,7 @@ class Track {
   WallTime began_;
   MotionMixture motion_;
   LastingError lasting_;
+  RootWatch roots_;
   CodeFilter codes_;
   Corroboration corroboration_;
   TrackScore score_;

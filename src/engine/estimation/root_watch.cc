@@ -1,0 +1,50 @@
+#include "engine/estimation/root_watch.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace wam::engine {
+namespace {
+
+constexpr float kKeptShare = 0.98F;  // At each fix.
+constexpr float kFarM = 1000;
+
+constexpr double kGateFloorM = 150;
+constexpr double kGateSigmas = 5;
+
+bool is_within_reach(const Fix& fix, double expected_sigma_m) {
+  const Eigen::Vector3f& offset_m = fix.rival->offset_m;
+  const double slack_m = kGateFloorM + kGateSigmas * expected_sigma_m;
+  return offset_m.head<2>().norm() < slack_m + kGateSigmas * std::sqrt(fix.covariance_m2.trace()) &&
+         std::abs(offset_m.z()) < slack_m + kGateSigmas * fix.height.sigma_m;
+}
+
+// Near the level of the stations, noise makes one root of the two, and that rules neither out.
+bool may_have_merged(const Fix& fix) {
+  constexpr double kSharpHeightM = 200;
+  return fix.height.sigma_m > std::max(kSharpHeightM, (fix.height.value_m - fix.level_m) / 3);
+}
+
+}  // namespace
+
+void RootWatch::on_fix(const Fix& fix, double expected_sigma_m) {
+  if (!fix.rival) {
+    proofs_wanted_ -= in_doubt() && !may_have_merged(fix) ? 1 : 0;
+    return;
+  }
+  // Noise hides the other place now and then, or brings it nearer.
+  const Eigen::Vector2f seen_m = fix.rival->offset_m.head<2>();
+  const Eigen::Vector2f kept_m = in_doubt() ? Eigen::Vector2f(kKeptShare * rival_m_) : seen_m;
+  rival_m_ = kept_m.norm() > seen_m.norm() && kept_m.norm() < kFarM ? kept_m : seen_m;
+  if (in_doubt() || fix.rival->is_expected || is_within_reach(fix, expected_sigma_m)) {
+    proofs_wanted_ = kProofs;
+  }
+}
+
+// The mean square of the error, if either place is as likely.
+Eigen::Matrix2d RootWatch::doubt_m2() const {
+  const Eigen::Vector2d sigma_m = (in_doubt() ? std::sqrt(0.5) : 0.0) * rival_m_.cast<double>();
+  return sigma_m * sigma_m.transpose();
+}
+
+}  // namespace wam::engine

@@ -1,0 +1,119 @@
+// One transmitter is one target, with its own data, at the one place that fits.
+#include <gtest/gtest.h>
+
+#include "engine/mode_s/test_flights.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+TEST(ModeSIdentity, RepliesWithDataParityMakeNoTarget) {
+  Sky sky;
+  const Flight flight;
+  sky.fly(flight, 0s, 30s);
+  for (WallTime time = kStart + 1ms; time < kStart + 30s; time = time + 730ms) {
+    const Frame altitude = altitude_reply(flight.address, flight.path(0).z());
+    const Frame comm_b{14,
+                       {20 << 3, altitude.bytes[1], altitude.bytes[2], altitude.bytes[3], 0x85}};
+    sky.send(sealed(comm_b, flight.address ^ 0x400000), flight.at(time), time);
+  }
+  const std::vector<Report> reports = sky.run(30s).mode_s.reports;
+  EXPECT_GE(reports.size(), 29U);
+  for (const Report& report : reports) {
+    ASSERT_EQ(report.target.id, flight.address);
+  }
+}
+
+TEST(ModeSIdentity, AnotherAircraftOnTheAddressInheritsNoSquawk) {
+  Sky sky;
+  const Flight first;
+  const Flight second{.path = [](double s) { return Eigen::Vector3d{-8 + 0.1 * s, 9, 5000}; }};
+  sky.fly(first, 0s, 10s);
+  for (WallTime time = kStart + 1ms; time < kStart + 10s; time = time + 330ms) {
+    sky.send(short_frame(5, 0x0AAA, first.address), first.at(time), time);
+  }
+  sky.fly(second, 30s, 45s);
+  int with_squawk = 0;
+  int of_second = 0;
+  for (const Report& report : sky.run(45s).mode_s.reports) {
+    with_squawk += report.squawk ? 1 : 0;
+    if (report.time > kStart + 20s) {
+      ++of_second;
+      EXPECT_FALSE(report.squawk);
+    }
+  }
+  EXPECT_GT(with_squawk, 5);
+  EXPECT_GT(of_second, 8);
+}
+
+TEST(ModeSIdentity, ATrackDoesNotFollowItsImageInALineOfStations) {
+  using test_sky::place;
+  int reported = 0;
+  for (const double off_km : {0.02, 0.05, 0.1, 0.2}) {
+    std::vector<Geodetic> stations{place(0, -40, 100)};
+    for (int i = 0; i < 7; ++i) {
+      stations.push_back(place(-54 + 18 * i, (i * i % 3 - 0.5) * off_km, 60 + 25 * (i * 5 % 7)));
+    }
+    for (const double north_km_per_s : {0.02, 0.035, 0.05}) {
+      Sky sky(stations);
+      sky.link = [](StationId id, WallTime time) {
+        return id > 1 || time < kStart + 10s ? std::optional<Duration>(30ms) : std::nullopt;
+      };
+      const Flight flight{.path = [=](double s) {
+        return Eigen::Vector3d{-9 + 0.1 * s, north_km_per_s * (s - 50), 1200};
+      }};
+      sky.fly(flight, 0s, 130s);
+      for (const Report& report : sky.run(130s).mode_s.reports) {
+        ++reported;
+        ASSERT_LT(error_m(report, flight), 500) << off_km << " " << north_km_per_s;
+      }
+    }
+  }
+  EXPECT_GT(reported, 12 * 20);
+}
+
+TEST(ModeSIdentity, AnAircraftWithNoAltitudeIsNotPutAtItsImageAboveTheHills) {
+  using test_sky::place;
+  Sky sky({place(14, 0, 3000), place(5, 13, 2270), place(-12, 10, 920), place(-13, -8, 860),
+           place(4, -16, 2250)});
+  const Flight flight{.path = [](double s) { return Eigen::Vector3d{-2 + 0.05 * s, 1, 450}; }};
+  for (WallTime time = kStart; time < kStart + 60s; time = time + 190ms) {
+    sky.send(all_call(flight.address), flight.at(time), time);
+  }
+  const ModeSOutput output = sky.run(60s).mode_s;
+  EXPECT_FALSE(output.sightings.empty() && output.rumours.empty());
+  for (const Report& report : output.reports) {
+    ASSERT_LT(error_m(report, flight), 150);
+  }
+}
+
+// Without an altitude, four stations leave nothing to test a root by.
+TEST(ModeSIdentity, FourStationsNeverKeepATrackOnTheWrongRoot) {
+  std::mt19937_64 random(3);
+  const auto between = [&](double low, double high) {
+    return low + (high - low) * std::ldexp(static_cast<double>(random()), -64);
+  };
+  std::size_t reported = 0;
+  for (int draw = 0; draw < 600; ++draw) {
+    std::vector<Geodetic> stations(4);
+    for (Geodetic& station : stations) {
+      station = test_sky::place(between(-30, 30), between(-30, 30), between(20, 600));
+    }
+    const Eigen::Vector3d start{between(-25, 25), between(-25, 25), 10'500};
+    const Flight flight{.path = [=](double s) {
+      return Eigen::Vector3d(start + Eigen::Vector3d{0.2 * s, 0, 0});
+    }};
+    Sky sky(stations);
+    for (WallTime time = kStart; time < kStart + 1s; time = time + 150ms) {
+      sky.send(all_call(flight.address), flight.at(time), time);
+    }
+    sky.fly(flight, 1s, 6s);
+    for (const Report& report : sky.run(6s).mode_s.reports) {
+      ++reported;
+      ASSERT_LT(error_m(report, flight), 1000) << draw;
+    }
+  }
+  EXPECT_GT(reported, 600U);
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights
