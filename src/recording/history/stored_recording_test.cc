@@ -1,7 +1,7 @@
 // Every later version must read the folders in tests/recording, each seven seconds of the small
 // scenario on one node. format-2 is from 0.2.0, and its last blocks are in the intake, sorted.
-// format-3 is from 0.3.0. The sums come from what the stations had acknowledged and what the feed
-// delivered.
+// format-3 is from 0.3.0, and format-4 from 0.4.0. The sums come from what the stations had
+// acknowledged and what the feed delivered.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <numeric>
@@ -122,10 +122,18 @@ TEST(StoredRecording, Format3GivesItsReportsAsPublished) {
               ElementsAre(259U, 4834150396100782823U, 3998235531U, 22261U));
 }
 
+TEST(StoredRecording, Format4ExportsWholeAndGivesItsReports) {
+  History history = stored("format-4");
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 7006280137081000948U,
+                                                   7006281251954013731U, 21204177U, 43554170U));
+  EXPECT_THAT(sums_of_reports(history),
+              ElementsAre(261U, 8437688282107432194U, 4030729573U, 22967U));
+}
+
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
 // folder.
 TEST(StoredRecording, TheNewestReplaysToItsStoredReports) {
-  History history = stored("format-3");
+  History history = stored("format-4");
   std::vector<engine::Report> stored_reports;
   std::vector<engine::Report> replayed;
   const auto into = [](std::vector<engine::Report>& all) {
