@@ -15,8 +15,8 @@ constexpr double kStepsPerNat = 8;
 constexpr double kMostEvidence = 8 * kStepsPerNat;  // So that a sector can change its story.
 // One sector in fifty has a reflector, but as often as not where the next sector has.
 constexpr int kPriorOdds = -4 * static_cast<int>(kStepsPerNat);
-// Its reflector may be beside the aircraft, so one alone raises a doubt and proves nothing.
-constexpr double kMostByOneAircraft = 3 * kStepsPerNat;
+// Its reflector may be beside the aircraft, so one alone gets no further than even odds.
+constexpr double kMostByOneAircraft = -kPriorOdds;
 constexpr double kLongestDelayNs = 1500;
 constexpr double kLeastSigmaNs = 6;
 
@@ -48,9 +48,9 @@ void EchoMap::learn(std::size_t sector, double late_ns, double variance_ns2, Sou
   const double if_delayed = tame + wild_density(off_ns, own_ns2 + variance_ns2);
   const double if_clear = density(late_ns, variance_ns2) + wild_density(late_ns, variance_ns2);
   const double evidence = own.evidence + kStepsPerNat * maths::log(if_delayed / if_clear);
-  const double most = std::exchange(own.source, source) == source
-                          ? std::max<double>(own.evidence, kMostByOneAircraft)
-                          : kMostEvidence;
+  const bool alone =
+      std::exchange(own.source, source) == source && own.evidence <= kMostByOneAircraft;
+  const double most = alone ? kMostByOneAircraft : kMostEvidence;
   own.evidence =
       static_cast<std::int16_t>(std::round(std::clamp(evidence, -kMostEvidence / 2, most)));
 

@@ -26,6 +26,7 @@ constexpr double kMostNoiseNs2 = 500 * 500;
 // Noise alone gives the trend a standard deviation of 0.26, and the energy one of 0.37 about 1.
 constexpr float kRecentGain = 1.0F / 8;
 constexpr float kTrendOfWrongBias = 1.1F;
+constexpr int kLongestRun = 3;  // So many samples stay just short of that trend.
 constexpr float kEnergyTooHigh = 3.5F;
 constexpr float kEnergyTooLow = 0.2F;
 
@@ -96,19 +97,21 @@ void StationErrors::learn(const Residual& residual) {
   // An echo comes out of the blue, and a run of late arrivals must still count as trouble.
   const bool echo = sigmas >= kMostResidualSigmas && trend < kTrendOfWrongBias / 3;
   // One aircraft's run of replies may share an echo, so it takes several aircraft to make a trend.
-  const bool another = std::exchange(last_source, residual.source) != residual.source;
-  trend += another ? kRecentGain * (static_cast<float>(sigmas) - trend) : 0;
+  const bool same = std::exchange(last_source, residual.source) == residual.source;
+  repeats = static_cast<std::uint8_t>(same ? std::min(repeats + 1, kLongestRun) : 0);
+  const bool counts = repeats < kLongestRun;
+  trend += counts ? kRecentGain * (static_cast<float>(sigmas) - trend) : 0;
   energy += kRecentGain * (static_cast<float>(square(sigmas)) - energy);
 
   // The doubt about the bias may have grown since the table gave the arrival its variance.
   const double gain = bias_ns2 / std::max(expected_ns2, bias_ns2 + residual.noise_ns2 +
                                                             residual.late_ns.others_variance);
   // A smaller error is for bias_fit.h, which sees all stations.
-  if (another && bias_ns2 > kFirstBiasNs2) {
+  if (counts && bias_ns2 > kFirstBiasNs2) {
     bias_ns += gain * sigmas * std::sqrt(expected_ns2);
   }
   double bias_variance = bias_ns2 * (1 - gain) + kBiasWanderNs2;
-  if (another && trend * sigmas > 0 && std::abs(trend) > kTrendOfWrongBias) {
+  if (counts && trend * sigmas > 0 && std::abs(trend) > kTrendOfWrongBias) {
     bias_variance += square(residual.late_ns.excess) / 4;
     trend /= 2;
     energy = std::min(energy, kEnergyTooHigh / 2);

@@ -41,6 +41,7 @@ struct StationErrors {
   float trend = 0;                 // The recent mean of Residual::sigmas(), and of its square.
   float energy = 1;
   SourceId last_source = 0;
+  std::uint8_t repeats = 0;  // Its samples in a row after the first, up to a limit.
   std::uint16_t samples = 0;
   WallTime sampled_at;
   EchoMap echo_map;
@@ -77,8 +78,8 @@ struct StationErrors {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.bias_ns, self.bias_ns2, self.noise_ns2, self.trend, self.energy,
-                    self.last_source, self.samples, self.sampled_at, self.echo_map, self.shift_m,
-                    self.proposed_shift_m, self.lengths, self.new_lengths);
+                    self.last_source, self.repeats, self.samples, self.sampled_at, self.echo_map,
+                    self.shift_m, self.proposed_shift_m, self.lengths, self.new_lengths);
   }
 };
 
