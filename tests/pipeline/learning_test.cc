@@ -1,7 +1,10 @@
 // What calibration learns on skies that the stock scenarios lack, judged by the scorer.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <set>
 
 #include "base/scratch_folder.h"
+#include "engine/calibration/context.h"
 #include "feed/report_json.h"
 #include "recording/file_ticks.h"
 #include "recording/pipeline.h"
@@ -24,7 +27,11 @@ clock_step = 0
 reboot = 0
 )";
 
-sim::Tally fly(const std::string& scenario, std::uint64_t seed, double seconds) {
+struct Flown : sim::Tally {
+  std::set<StationId> named;  // At any time, for their survey or their timing.
+};
+
+Flown fly(const std::string& scenario, std::uint64_t seed, double seconds) {
   const ScratchFolder folder;
   const sim::World world(sim::parse_scenario(scenario, "test"), seed, seconds);
   const WallTime start{world.default_start_ns()};
@@ -38,6 +45,7 @@ sim::Tally fly(const std::string& scenario, std::uint64_t seed, double seconds) 
   const auto network = std::make_shared<const Network>(world.network());
   FileTicks ticks(folder.path() / "receptions.csv");
   sim::Feed feed(*network);
+  std::set<StationId> named;
   Pipeline().run(
       [&] {
         auto tick = ticks.next();
@@ -49,10 +57,16 @@ sim::Tally fly(const std::string& scenario, std::uint64_t seed, double seconds) 
           feed::append_json(report, line);
           feed.add(line);
         }
+        for (const engine::StationHealth& station : result.context.health().stations) {
+          if (station.verdict >= engine::StationVerdict::kMisplaced) {
+            named.insert(station.id);
+          }
+        }
       },
       2);
-  return sim::score(sim::read_truth(folder.path(), *network), feed, {network->airports, {}})
-      .classes[sim::kOverall];
+  return {sim::score(sim::read_truth(folder.path(), *network), feed, {network->airports, {}})
+              .classes[sim::kOverall],
+          named};
 }
 
 std::string small_map_with(int aircraft, std::string_view special) {
@@ -65,21 +79,21 @@ TEST(Learning, WithOnlyLowTrafficHeightsAreRightOrNull) {
                                       {"hovering = 6", 103},
                                       {"in_circuits = 6", 101}}) {
     SCOPED_TRACE(special);
-    const sim::Tally tally = fly(small_map_with(6, special), seed, 400);
+    const Flown tally = fly(small_map_with(6, special), seed, 400);
     EXPECT_GT(tally.five_stations.total().value(), 0.85);
     EXPECT_LT(tally.spatial_m.quantile(0.95).value_or(0), 150);
   }
 }
 
 TEST(Learning, AFewFlightsGiveHeightsThatKeepTheirBounds) {
-  const sim::Tally tally = fly(small_map_with(11, "standing = 4\ntaxiing = 2"), 3, 600);
+  const Flown tally = fly(small_map_with(11, "standing = 4\ntaxiing = 2"), 3, 600);
   EXPECT_GT(tally.with_height.value(), 0.2);
   EXPECT_GT(tally.in_height_bound.value(), 0.95);
 }
 
 // Station 221 stamps Mode A/C 8.5 us late, and alone gives the range south of one airport.
 TEST(Learning, AStationThatMisstampsModeAcGivesNoFalseReport) {
-  const sim::Tally tally = fly(R"(
+  const Flown tally = fly(R"(
 [traffic]
 aircraft = 400
 mode_ac_share = 0.5
@@ -89,9 +103,45 @@ swapped_stations = 1
 frame_stamp = 4
 level_stamp = 2
 )",
-                               11, 100);
+                          11, 100);
   EXPECT_GT(tally.five_stations.total().value(), 0.995);
   EXPECT_EQ(tally.far_off.part + tally.of_no_aircraft.part, 0U);
+}
+
+// Nothing is faulty, but half of the stations have a reflector, which delays by up to 400 ns.
+const Flown& amid_reflectors() {
+  static const Flown kFlown = fly(R"(
+[network]
+area_km2 = 30000
+stations = 20
+airports = 2
+[traffic]
+aircraft = 60
+[weather]
+storm = 1
+multipath_share = 0.08
+multipath_mean_ns = 150
+standing_multipath_share = 0.5
+standing_multipath_ns = 400
+)",
+                                  6, 90);
+  return kFlown;
+}
+
+TEST(KnownBug, HeavyStandingMultipathPutsTooFewReportsInTheirEllipse) {
+  ASSERT_GT(amid_reflectors().five_stations.total().value(), 0.95);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(amid_reflectors().in_ellipse.value(), 0.93), "");
+}
+
+TEST(KnownBug, HeavyStandingMultipathGetsASoundStationNamed) {
+  ASSERT_GT(amid_reflectors().five_stations.total().value(), 0.95);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(amid_reflectors().named.empty()), "");
+}
+
+TEST(KnownBug, AStationThatMisstampsOnlyModeAcIsNotNamed) {
+  const Flown tally = fly(small_map_with(60, "[standing_faults]\nframe_stamp = 1"), 3, 40);
+  ASSERT_GT(tally.five_stations.total().value(), 0.95);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tally.named.size(), 1U), "");
 }
 
 }  // namespace
