@@ -18,6 +18,12 @@ constexpr double kUnit = refractivity(0.0);
 constexpr double kLayeredSigma = 0.5;
 constexpr double kUniformSigma = 0.5;
 constexpr double kMostDeparture = 1.5;
+// Of both together: 440 N-units, as in the dampest tropical air.
+constexpr double kMostAtGround = 0.4;
+// The prior's scale halves in this time, and ends at this. At 0.1 the ellipse of eight stations
+// held 84% after six hours.
+constexpr double kNarrowingS = 120;
+constexpr double kSettledSigma = 0.05;
 
 // Early replies were solved with biases that were not yet learned, so memory grows with age.
 constexpr double kMemoryShare = 0.3;
@@ -35,6 +41,14 @@ Eigen::Matrix2d prior_information() {
   return Eigen::Vector2d{1 / square(kLayeredSigma), 1 / square(kUniformSigma)}.asDiagonal();
 }
 
+// A small network can hardly tell the air from its own lasting errors, which push the fit the same
+// way for hours. So as time passes the prior narrows to what weather does. It has Cauchy's tails,
+// and so lets be an air that has proved quite unlike the reference.
+Eigen::Matrix2d settled_prior(const Eigen::Vector2d& departure, double studied_s) {
+  const double sigma = std::max(kSettledSigma, kLayeredSigma / (1 + studied_s / kNarrowingS));
+  return Eigen::Matrix2d::Identity() * 2 / (2 * square(sigma) + departure.squaredNorm());
+}
+
 // Neither part of the air can be negative. Where one would be, the other is fitted without it.
 Eigen::Vector2d best_fit(const Eigen::Matrix2d& information, const Eigen::Vector2d& moments) {
   const Eigen::Vector2d vacuum = departure_of({0, 0});
@@ -45,7 +59,8 @@ Eigen::Vector2d best_fit(const Eigen::Matrix2d& information, const Eigen::Vector
     fit[other] =
         (moments[other] - information(other, held) * fit[held]) / information(other, other);
   }
-  return fit.cwiseMax(vacuum).cwiseMin(kMostDeparture);
+  fit = fit.cwiseMax(vacuum).cwiseMin(kMostDeparture);
+  return fit.sum() > kMostAtGround ? Eigen::Vector2d(fit * (kMostAtGround / fit.sum())) : fit;
 }
 
 }  // namespace
@@ -104,7 +119,8 @@ void AirStudy::update(Duration elapsed) {
   if (information_(0, 0) <= 0) {
     return;
   }
-  const Eigen::Vector2d departure = best_fit(information_ + prior_information(), moments_);
+  const Eigen::Vector2d departure =
+      best_fit(information_ + settled_prior(departure_of(air_), studied_s_), moments_);
   air_ = {static_cast<float>(1 + departure.x()), static_cast<float>(kUnit * departure.y())};
   studied_s_ += to_seconds(elapsed);
   const double memory_s = std::clamp(kMemoryShare * studied_s_, kShortestMemoryS, kLongestMemoryS);

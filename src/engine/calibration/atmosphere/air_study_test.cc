@@ -85,5 +85,26 @@ TEST(AirStudy, DoesNotChaseItsOwnEffectOnTheClocks) {
   EXPECT_NEAR(excess_m(study.air()), excess_m({}), 1);
 }
 
+// One station is a few metres off its survey, and one aircraft is sampled every 4 s.
+TEST(AirStudy, LastingErrorsOfASmallNetworkDoNotPassForAir) {
+  AirStudy study;
+  const Ecef aircraft = to_ecef(test_sky::place(5, 5, 6000));
+  for (int reply = 0; reply < 900; ++reply) {
+    std::vector<Timing> group;
+    for (int i = 0; i < 7; ++i) {
+      const double range_km = 8.0 * (i + 1);
+      const Ecef station =
+          to_ecef(test_sky::place(range_km * std::cos(2.4 * i), range_km * std::sin(2.4 * i), 100));
+      const double flight_ns = flight_time_ns((station - aircraft).norm(), 6000, 100);
+      group.push_back(
+          {station, 100, flight_ns + (i == 6 ? 20 : 0), 400, std::nullopt, study.air()});
+    }
+    const auto solved = solve(group, {.height = Height{6000, 200}, .worst_misfit = 100});
+    study.add(group, std::vector<float>(group.size()), std::get<Fix>(solved));
+    study.update(4s);
+  }
+  EXPECT_NEAR(excess_m(study.air()), excess_m({}), 2);
+}
+
 }  // namespace
 }  // namespace wam::engine

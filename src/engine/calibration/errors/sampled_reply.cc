@@ -85,6 +85,13 @@ std::size_t put_references_first(Members& members, const Records& records) {
   return members.size() - others.size();
 }
 
+// An echo was learned against the other stations. Were it then trusted as a clear path is, they and
+// the air would be learned against it in turn, and all would drift together for hours.
+Echo doubted(Echo echo) {
+  echo.sigma_ns = static_cast<std::uint16_t>(maths::hypot(echo.sigma_ns, echo.late_ns));
+  return echo;
+}
+
 }  // namespace
 
 SampledReply::SampledReply(std::span<const ReplySample> samples, const Records& records,
@@ -125,7 +132,7 @@ void SampledReply::fit(std::uint32_t chosen, const Height& height, const ClockTa
   offset = heights.at(fix->position_ecef_m, pressure_alt_m);
   for (std::size_t i = 0; i < stations.size(); ++i) {
     const Echo old =
-        std::exchange(echoes[i], table.echo_towards(stations[i], fix->position_ecef_m));
+        std::exchange(echoes[i], doubted(table.echo_towards(stations[i], fix->position_ecef_m)));
     timings[i].time_ns -= echoes[i].late_ns - old.late_ns;
     timings[i].variance_ns2 += square(echoes[i].sigma_ns) - square(old.sigma_ns);
   }

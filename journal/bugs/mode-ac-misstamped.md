@@ -1,0 +1,15 @@
+# A station that misstamps Mode A/C gave tracks 2 km off
+
+**Found by** an independent tester (a model): `deployment/mode_ac_misstamped`.
+
+**How it showed.** 33 of 47,429 reports were over 1 km off, where that station alone gave the range.
+
+**Cause.** No Mode A/C reply is sampled, and an arrival that nothing tests leaves no residual.
+
+**Fix.** Each tile drops a plot that hangs on a station whose stamps it has not seen tested (`mode_ac_stamps.h`).
+
+**Test.** `Learning.AStationThatMisstampsModeAcGivesNoFalseReport`.
+
+**Cost.** Under 0.01 point of delivery at `peak` and in `corridor-all`.
+
+**What failed.** Withholding reports and not plots left 11 to 17 false: the track had been moved by earlier replies. Sampling Mode A/C was not tried, since stored blocks are sorted by the route.
