@@ -124,7 +124,7 @@ multipath_mean_ns = 150
 standing_multipath_share = 0.5
 standing_multipath_ns = 400
 )",
-                                  6, 90);
+                                  10, 90);
   return kFlown;
 }
 
