@@ -26,12 +26,12 @@ double reading_ns(const BeaconRecord& beacon, const Path& path, StationTime at) 
   return (1 + to_network.rate) * path.filter.map.ns_after(to_network.from, at) + path.flight_ns;
 }
 
-// Of `beacon`'s paths, by the clocks that `reference` gives.
-std::vector<PathLength> lengths_by(const BeaconRecord& reference, const BeaconRecord& beacon,
+// Of `suspect`'s paths, by the clocks that `reference` gives.
+std::vector<PathLength> lengths_by(const BeaconRecord& reference, const BeaconRecord& suspect,
                                    const Records& records, WallTime now) {
   std::vector<PathLength> lengths;
   std::optional<double> first_ns;
-  for (const Path& path : beacon.cell.paths()) {
+  for (const Path& path : suspect.cell.paths()) {
     const auto other = std::ranges::find(reference.cell.paths(), path.station, &Path::station);
     const StationRecord& station = records.stations[path.index];
     if (other == reference.cell.paths().end() || !is_fresh(path, now) || !is_fresh(*other, now) ||
@@ -39,11 +39,11 @@ std::vector<PathLength> lengths_by(const BeaconRecord& reference, const BeaconRe
       continue;
     }
     const StationTime at = std::max(path.accepted_arrival, other->accepted_arrival);
-    const double excess_ns = reading_ns(reference, *other, at) - reading_ns(beacon, path, at);
+    const double excess_ns = reading_ns(reference, *other, at) - reading_ns(suspect, path, at);
     first_ns = first_ns.value_or(excess_ns);
     const double variance_ns2 =
         PathBias::kNewPathNs2 + path.filter.variance_ns2(at) + other->filter.variance_ns2(at);
-    lengths.push_back({(to_ecef(station.position) - to_ecef(beacon.position)).cast<float>(),
+    lengths.push_back({(to_ecef(station.position) - to_ecef(suspect.position)).cast<float>(),
                        static_cast<float>((excess_ns - *first_ns) * kLightMetresPerNs),
                        static_cast<float>(variance_ns2 * square(kLightMetresPerNs))});
   }
