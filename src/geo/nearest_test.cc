@@ -11,6 +11,7 @@ namespace {
 TEST(NearestPlaces, AreThoseThatALookAtAllWouldFind) {
   std::mt19937 random(1);
   std::vector<Ecef> places;
+  places.reserve(300);
   for (int i = 0; i < 300; ++i) {  // On a coarse grid, so that many are equally far.
     places.emplace_back(random() % 9, random() % 30, random() % 3);
   }

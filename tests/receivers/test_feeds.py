@@ -133,7 +133,7 @@ class Feeds(OnCluster):
             self.await_lines(client, 30)
         self.await_log("f.bookmark")
 
-        beyond = wam("feed", *self.to_cluster, "--from-seq", 10**9)
+        beyond = wam("feed", *self.to_cluster, "--from-seq", 10**17)  # Past any leap.
         self.assertEqual(beyond.returncode, 2)
         self.assertIn("the next report will be", beyond.stderr)
 

@@ -89,6 +89,19 @@ void note_lost(Records& records, WallTime now) {
   }
 }
 
+// From every beacon to the station that `own` leads to.
+std::vector<Path*> locked_paths(Records& records, const Path& own) {
+  std::vector<Path*> paths;
+  for (BeaconRecord& beacon : records.beacons) {
+    if (Path* path = beacon.cell.find_path(own.station); path != nullptr && path->locked) {
+      paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
+bool disagrees(const Path* path) { return path->bias.is_gross(path->filter.noise_ns2); }
+
 // A cell cannot tell which of two senders on one address is the beacon. If it has taken the wrong
 // one, most of its hearers find that their beacons disagree, and have learned only that error.
 void choose_senders(Records& records, WallTime now, ClockEvents& events) {
@@ -99,17 +112,10 @@ void choose_senders(Records& records, WallTime now, ClockEvents& events) {
     std::vector<Path*> hearers_paths;
     int against_less_for = 0;
     for (const Path& own : beacon.cell.paths()) {
-      int paths = 0;
-      bool disagree = false;
-      for (BeaconRecord& other : records.beacons) {
-        if (Path* path = other.cell.find_path(own.station); path != nullptr && path->locked) {
-          hearers_paths.push_back(path);
-          ++paths;
-          disagree = disagree || path->bias.is_gross(path->filter.noise_ns2);
-        }
-      }
-      if (own.locked && paths > 1) {
-        against_less_for += disagree ? 1 : -1;
+      const std::vector<Path*> paths = locked_paths(records, own);
+      hearers_paths.insert(hearers_paths.end(), paths.begin(), paths.end());
+      if (own.locked && paths.size() > 1) {
+        against_less_for += std::ranges::any_of(paths, disagrees) ? 1 : -1;
       }
     }
     if (against_less_for > 0 && beacon.cell.follow_second_sender(now, events)) {
