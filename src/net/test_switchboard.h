@@ -27,9 +27,7 @@ class TestSwitchboard final : public Switchboard {
   }
 
   [[nodiscard]] SteadyTime now() const override { return now_; }
-  [[nodiscard]] WallTime wall_clock() const override {
-    return {1'800'000'000'000'000'000 + now_.ns};
-  }
+  [[nodiscard]] WallTime wall_clock() const override { return {wall_ahead_ns + now_.ns}; }
   void warn(const std::string& message) override { warnings.push_back(message); }
 
   void dial(const recording::Member& node, bool bulk) override {
@@ -104,6 +102,7 @@ class TestSwitchboard final : public Switchboard {
   std::set<Line> open;
   std::vector<std::string> warnings;
   int dials = 0;
+  std::int64_t wall_ahead_ns = 1'800'000'000'000'000'000;
 
  private:
   void later(Line line, Duration after, std::function<void()> event) {

@@ -61,8 +61,8 @@ class Agent {
  public:
   Agent(const net::ClusterFile& cluster, const AgentOptions& options)
       : input_(options.address
-                   ? beast::tcp_input(loop_, *options.address, options.receiver.mode_ac_on_request)
-                   : beast::file_input(options.file)),
+                   ? beast::tcp_input(loop_, *options.address, options.receiver.tcp_settings)
+                   : beast::file_input(options.file, options.receiver.serial_settings)),
         decoder_(options.station, options.receiver,
                  input_->is_live() ? beast::Pace::kLive : beast::Pace::kRecorded),
         plan_(cluster.settings.members, stations_in(cluster.network_folder)),

@@ -147,7 +147,10 @@ class Player {
   }
 
   void deal(Reception reception) {
-    reception.arrival.ns = shifted(reception.arrival.ns);
+    // A counter starts anywhere, and may have no room to go back. Its offset means nothing.
+    if (reception.arrival.ns + shift_.count() >= 0) {
+      reception.arrival.ns = shifted(reception.arrival.ns);
+    }
     reception.delivered.ns = shifted(reception.delivered.ns);
     if (reception.delivered >= batch_ends_ || dealt_ - passed_on_ == kBatchReceptions) {
       pass_on();

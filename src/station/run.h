@@ -1,6 +1,7 @@
 // Receptions get their numbers here, and travel and are spooled as runs.
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -15,6 +16,11 @@ using Run = cluster::UploadedRun;
 
 // Small enough that a rate limit refuses little at a time.
 constexpr std::size_t kLongestRun = 512;
+
+// A node refuses other times for good, and no wall clock is so wrong that its receptions should go.
+[[nodiscard]] inline WallTime nearest_sendable(WallTime wall) {
+  return {std::clamp<std::int64_t>(wall.ns, 0, kLatestTimeNs - 1)};
+}
 
 // Of the last reception.
 [[nodiscard]] WallTime last_delivered(const Run& run);

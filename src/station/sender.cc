@@ -79,9 +79,9 @@ Sender::Sender(net::Switchboard& switchboard, const SenderOptions& options,
 
 void Sender::add(std::vector<Run> runs) {
   const SteadyTime now = switchboard_.now();
-  const WallTime wall_clock = switchboard_.wall_clock();
+  const WallTime wall = wall_clock();
   for (Run& run : runs) {
-    const SteadyTime born = now - (wall_clock - last_delivered(run));
+    const SteadyTime born = now - (wall - last_delivered(run));
     outbox_.add(std::move(run), born, now);
   }
 }
@@ -92,6 +92,8 @@ void Sender::add_backlog(std::vector<Run> runs) {
     outbox_.add(std::move(run), now - Outbox::kFreshFor, now);
   }
 }
+
+WallTime Sender::wall_clock() const { return nearest_sendable(switchboard_.wall_clock()); }
 
 bool Sender::is_connected() const { return gateway() && shortlist_.is_sound(*gateway()); }
 
@@ -239,7 +241,7 @@ SteadyTime Sender::poll() {
   send_fresh(steering_.gateway());
   send_fresh(steering_.rival());
   while (const auto node = steering_.due_for_keep_alive()) {
-    const cluster::Upload keep_alive{.sent = switchboard_.wall_clock()};
+    const cluster::Upload keep_alive{.sent = wall_clock()};
     switchboard_.send({*node}, pack(cluster::kUploadFormat, keep_alive));
     steering_.sent(*node, 0);
   }
@@ -300,7 +302,7 @@ void Sender::send_backlog() {
 std::uint64_t Sender::upload(net::Line line, const Outbox::Taken& runs) {
   std::uint64_t total = 0;
   for (auto run = runs.begin(); run != runs.end();) {
-    BorrowedUpload message{.backlog = line.bulk, .sent = switchboard_.wall_clock()};
+    BorrowedUpload message{.backlog = line.bulk, .sent = wall_clock()};
     std::size_t count = 0;
     for (; run != runs.end() && count < kUploadReceptions; ++run) {
       count += (*run)->receptions.size();

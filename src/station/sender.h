@@ -63,6 +63,7 @@ class Sender final : public net::Caller {
     SteadyTime last_used;
   };
 
+  [[nodiscard]] WallTime wall_clock() const;
   void set_upload_clock(net::Line line);
   void forget(net::Line line);
   void ask_nodes(NodeId node);

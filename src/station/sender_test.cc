@@ -91,6 +91,7 @@ class Gateways : public ::testing::Test {
   void take(Line line, const Bytes& message) {
     const auto upload = unpack<cluster::Upload>(cluster::kUploadFormat, message).value();
     EXPECT_EQ(upload.backlog, line.bulk);
+    EXPECT_LT(upload.sent.ns, kLatestTimeNs);
     cluster::Receipt receipt;
     for (const station::Run& run : upload.runs) {
       ++received[line];
@@ -477,6 +478,13 @@ TEST_F(Gateways, WhatIsAbsurdIsGivenUp) {
   run(3s, false);
   EXPECT_EQ(outcomes.at(0), Outcome::kRejected);
   EXPECT_EQ(repeats(), 0);
+}
+
+TEST_F(Gateways, AWallClockPastAllRangeMakesNoUploadAbsurd) {
+  const WallTime before = wires.wall_clock();
+  wires.wall_ahead_ns = kLatestTimeNs;
+  hear(before);
+  expect_all_saved();
 }
 
 TEST_F(Gateways, ABacklogPastItsBoundIsGivenBack) {

@@ -172,6 +172,15 @@ class Edges(OnCluster):
         self.assertIn("station 9000 is not in the network", played.stderr.splitlines()[-1])
         self.assertEqual(self.lines(acked)[1:], [f"{self.station},15,7700,-9.0,15"])
 
+    def test_play_moves_a_run_back_further_than_a_counter_has_counted(self):
+        rows = [f"{self.station},{arrival},7700,-9.0,5000" for arrival in (7, 4999)]
+        receptions = self.flight / "receptions.csv"
+        receptions.write_text("\n".join([self.lines(receptions)[0], *rows]))
+        played = wam("play", self.flight, *self.to_cluster, "--shift-ns=-1000")
+        self.assertEqual(played.returncode, 0, played.stderr)
+        times = {(row["arrival_ns"], row["delivered_ns"]) for row in self.expect_exported(2)}
+        self.assertEqual(times, {("7", "4000"), ("3999", "4000")})
+
     def test_consumers_get_each_report_once_across_a_restart_of_the_feed(self):
         first, second, whole = (self.folder / name for name in ("first", "second", "whole"))
         pcap = self.folder / "feed.pcap"

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "station/run.h"
+
 namespace wam::station::beast {
 namespace {
 
@@ -22,12 +24,14 @@ std::int16_t centi_dbfs(std::uint8_t signal) {
 }  // namespace
 
 const std::map<std::string, Receiver>& known_receivers() {
+  // Decoders and beast-splitter pass Mode A/C only while a client asks. To a Radarcape, g means
+  // "no GPS time", for all its clients, so it is sent only to what is surely a Beast.
   static const std::map<std::string, Receiver> kReceivers{
-      {"beast", {StampKind::kCounter, kBeastPoints}},
-      {"readsb", {StampKind::kCounter, kBeastPoints}},
-      {"dump1090-fa", {StampKind::kCounter, kBeastPoints, true}},
+      {"beast", {StampKind::kCounter, kBeastPoints, "dJ"}},
+      {"readsb", {StampKind::kCounter, kBeastPoints, "J"}},
+      {"dump1090-fa", {StampKind::kCounter, kBeastPoints, "J"}},
       {"dump1090-mutability", {StampKind::kCounter, {}}},
-      {"radarcape", {StampKind::kGps, {64us, 120us, 20'300ns}}},
+      {"radarcape", {StampKind::kGps, {64us, 120us, 20'300ns}, "dJ", "CdEHJ"}},
   };
   return kReceivers;
 }
@@ -69,7 +73,8 @@ void Decoder::pass_on(WallTime wall, std::vector<Reception>& receptions) {
       frame.bytes[0] &= 0x77;
       frame.bytes[1] &= 0xF7;
     }
-    receptions.push_back({arrival, wall, station_, centi_dbfs(message.signal), frame});
+    receptions.push_back(
+        {arrival, nearest_sendable(wall), station_, centi_dbfs(message.signal), frame});
     ++counters_.receptions;
   }
   timed_.clear();

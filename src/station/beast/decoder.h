@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "station/beast/parser.h"
@@ -21,7 +22,9 @@ struct StampPoints {
 struct Receiver {
   StampKind stamps = StampKind::kCounter;
   StampPoints points;
-  bool mode_ac_on_request = false;  // It decodes Mode A/C only while a client on TCP asks for it.
+  // The Beast's settings, as input.h names them, to ask for by each way of connecting.
+  std::string_view tcp_settings;
+  std::string_view serial_settings = "CdEgHJ";
 };
 
 // By the names that users give.

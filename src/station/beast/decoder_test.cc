@@ -138,6 +138,28 @@ TEST(BeastDecoder, GpsTimeRunsOnThroughMidnightWhicheverSideTheWallClockIs) {
               IsEmpty());
 }
 
+TEST(BeastDecoder, NoWallClockIsSoWrongThatAFrameIsDropped) {
+  for (const char* kind : {"radarcape", "beast"}) {
+    for (const std::int64_t wall_ns : {std::int64_t{0}, 60'000'000'000, kLatestTimeNs + 1}) {
+      Receiving receiver(kind);
+      receiver.decoder.decode(encode({at(gps(54'000, 0)), at(gps(54'000, 12))}), {}, {wall_ns},
+                              receiver.receptions);
+      ASSERT_EQ(receiver.receptions.size(), 2U) << kind << wall_ns;
+      EXPECT_LT(receiver.receptions[0].delivered.ns, kLatestTimeNs);
+    }
+  }
+}
+
+TEST(BeastDecoder, GpsTimeTakesTheRightDayOnceTheWallClockIsSet) {
+  for (const WallTime wrong : {WallTime{60'000'000'000}, kMidnight - 72h, kMidnight + 48h}) {
+    Receiving receiver("radarcape");
+    receiver.decoder.decode(encode({at(gps(54'000, 0))}), SteadyTime{} + 15h, wrong,
+                            receiver.receptions);
+    receiver.read({at(gps(54'001, 64'000))}, 15h + 1s);
+    EXPECT_THAT(receiver.read({at(gps(54'002, 64'000))}, 15h + 2s), ElementsAre(15h + 2s));
+  }
+}
+
 TEST(BeastDecoder, ARadarcapesStatusSaysWhatItsStampsMean) {
   Receiving receiver("radarcape");
   EXPECT_THAT(receiver.read({status(true, false), at(gps(2, 64'000))}), ElementsAre(1s));

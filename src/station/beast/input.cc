@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
-#include <array>
 #include <cerrno>
 #include <optional>
 #include <system_error>
@@ -22,11 +21,13 @@ constexpr Duration kReconnectAfter = 500ms;
 constexpr Duration kConnectPatience = 5s;
 constexpr Duration kSilencePatience = 90s;  // Idle receivers send a keep-alive every 60 s.
 
-// Each command is 0x1A, '1' and a letter. C is the binary format, d passes all formats, E adds time
-// stamps, and J turns Mode A/C on.
-constexpr std::array<std::uint8_t, 3> kAskForModeAc{0x1A, '1', 'J'};
-constexpr std::array<std::uint8_t, 12> kAskForAll{0x1A, '1', 'C', 0x1A, '1', 'd',
-                                                  0x1A, '1', 'E', 0x1A, '1', 'J'};
+Bytes commands_for(std::string_view settings) {
+  Bytes commands;
+  for (const char letter : settings) {
+    commands.insert(commands.end(), {0x1A, '1', static_cast<std::uint8_t>(letter)});
+  }
+  return commands;
+}
 
 // Bytes that are there now. A failure is returned, and so is the end of the stream.
 net::Transfer read_some(int descriptor, std::span<std::uint8_t> into) {
@@ -42,8 +43,8 @@ net::Transfer read_some(int descriptor, std::span<std::uint8_t> into) {
 // loop, although nobody is going to read it yet.
 class TcpInput final : public Input {
  public:
-  TcpInput(net::Loop& loop, net::Endpoint receiver, bool ask_for_mode_ac)
-      : loop_(loop), receiver_(std::move(receiver)), ask_for_mode_ac_(ask_for_mode_ac) {}
+  TcpInput(net::Loop& loop, net::Endpoint receiver, std::string_view settings)
+      : loop_(loop), receiver_(std::move(receiver)), commands_(commands_for(settings)) {}
 
   Read read(std::span<std::uint8_t> into) override {
     const SteadyTime now = net::steady_now();
@@ -76,8 +77,8 @@ class TcpInput final : public Input {
         fail(*failure);
       } else {
         connected_ = true;
-        if (ask_for_mode_ac_) {
-          static_cast<void>(socket_->write(kAskForModeAc));  // A failure shows in the next read.
+        if (!commands_.empty()) {
+          static_cast<void>(socket_->write(commands_));  // A failure shows in the next read.
         }
         unwatched_ = socket_->release();
         socket_.reset();
@@ -103,7 +104,7 @@ class TcpInput final : public Input {
 
   net::Loop& loop_;
   net::Endpoint receiver_;
-  bool ask_for_mode_ac_;
+  Bytes commands_;
   std::optional<net::Socket> socket_;
   net::Descriptor unwatched_;
   bool connected_ = false;
@@ -122,7 +123,7 @@ int open_file(const std::filesystem::path& path) {
 
 class FileInput final : public Input {
  public:
-  explicit FileInput(const std::filesystem::path& path)
+  FileInput(const std::filesystem::path& path, std::string_view settings)
       : name_(path == "-" ? "standard input" : path.string()), descriptor_(open_file(path)) {
     struct stat status {};
     if (descriptor_.get() < 0 || ::fstat(descriptor_.get(), &status) != 0) {
@@ -132,7 +133,8 @@ class FileInput final : public Input {
     serial_ = ::isatty(descriptor_.get()) != 0;
     if (serial_) {
       set_up_serial_port(descriptor_.get(), name_);
-      if (::write(descriptor_.get(), kAskForAll.data(), kAskForAll.size()) < 0) {
+      const Bytes commands = commands_for(settings);
+      if (::write(descriptor_.get(), commands.data(), commands.size()) < 0) {
         spdlog::warn("{}: cannot ask the receiver for time stamps and Mode A/C: {}", name_,
                      std::generic_category().message(errno));
       }
@@ -170,12 +172,12 @@ class FileInput final : public Input {
 }  // namespace
 
 std::unique_ptr<Input> tcp_input(net::Loop& loop, const net::Endpoint& receiver,
-                                 bool ask_for_mode_ac) {
-  return std::make_unique<TcpInput>(loop, receiver, ask_for_mode_ac);
+                                 std::string_view settings) {
+  return std::make_unique<TcpInput>(loop, receiver, settings);
 }
 
-std::unique_ptr<Input> file_input(const std::filesystem::path& path) {
-  return std::make_unique<FileInput>(path);
+std::unique_ptr<Input> file_input(const std::filesystem::path& path, std::string_view settings) {
+  return std::make_unique<FileInput>(path, settings);
 }
 
 }  // namespace wam::station::beast

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 #include <span>
+#include <string_view>
 
 #include "net/endpoint.h"
 #include "net/loop.h"
@@ -28,11 +29,17 @@ class Input {
   [[nodiscard]] virtual bool is_live() const = 0;
 };
 
+// `settings` are the letters of the Beast's commands to send on connecting. C is the binary format,
+// d passes more than DF11 and DF17, E adds time stamps, g passes DF0, DF4 and DF5, H turns RTS/CTS
+// on, and J Mode A/C.
+
 // It reconnects for ever.
 [[nodiscard]] std::unique_ptr<Input> tcp_input(net::Loop& loop, const net::Endpoint& receiver,
-                                               bool ask_for_mode_ac);
+                                               std::string_view settings);
 
-// "-" is standard input. Anything but a regular file counts as live. Throws Error, as read() may.
-[[nodiscard]] std::unique_ptr<Input> file_input(const std::filesystem::path& path);
+// "-" is standard input. Anything but a regular file counts as live. Only a serial port is sent
+// `settings`. Throws Error, as read() may.
+[[nodiscard]] std::unique_ptr<Input> file_input(const std::filesystem::path& path,
+                                                std::string_view settings);
 
 }  // namespace wam::station::beast

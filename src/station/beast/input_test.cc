@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 #include <unistd.h>
 #include <array>
 #include <cstdlib>
@@ -9,6 +10,7 @@
 
 #include "base/error.h"
 #include "net/socket.h"
+#include "station/beast/decoder.h"
 
 namespace wam::station::beast {
 namespace {
@@ -19,7 +21,8 @@ TEST(BeastInput, ASerialPortPassesEveryByteAndFailsWhenUnplugged) {
   std::array<char, 64> port{};
   ASSERT_EQ(::unlockpt(receiver.get()), 0);
   ASSERT_EQ(::ptsname_r(receiver.get(), port.data(), port.size()), 0);
-  const std::unique_ptr<Input> input = file_input(port.data());
+  const std::unique_ptr<Input> input =
+      file_input(port.data(), known_receivers().at("beast").serial_settings);
 
   Bytes sent(256);
   std::iota(sent.begin(), sent.end(), 0);
@@ -34,10 +37,35 @@ TEST(BeastInput, ASerialPortPassesEveryByteAndFailsWhenUnplugged) {
 
   std::array<char, 64> commands{};
   ASSERT_GT(::read(receiver.get(), commands.data(), commands.size() - 1), 0);
-  EXPECT_THAT(commands.data(), ::testing::EndsWith("1J"));
+  for (const char* command : {"1C", "1d", "1E", "1g", "1H", "1J"}) {
+    EXPECT_THAT(commands.data(), ::testing::HasSubstr(command));
+  }
 
   receiver = net::Descriptor();
   EXPECT_THROW(static_cast<void>(input->read(got)), Error);
+}
+
+TEST(BeastInput, AsksForModeAcOverTcpAndLeavesGpsTimeAlone) {
+  for (const char* kind : {"beast", "readsb", "dump1090-fa", "radarcape"}) {
+    net::Loop loop;
+    net::Descriptor line;
+    const net::Acceptor receiver(
+        loop, "127.0.0.1", 0,
+        [&](net::Descriptor socket, const std::string& /*address*/) { line = std::move(socket); });
+    const auto input =
+        tcp_input(loop, {"127.0.0.1", receiver.port()}, known_receivers().at(kind).tcp_settings);
+    Bytes unused(16);
+    std::array<char, 64> commands{};
+    for (const SteadyTime end = net::steady_now() + 10s;
+         commands[0] == 0 && net::steady_now() < end;) {
+      EXPECT_EQ(input->read(unused).bytes, 0U);
+      loop.run_for(5ms);
+      ::recv(line.get(), commands.data(), commands.size() - 1, MSG_DONTWAIT);
+    }
+    EXPECT_THAT(commands.data(), ::testing::HasSubstr("\0321J")) << kind;
+    EXPECT_THAT(commands.data(), ::testing::Not(::testing::HasSubstr("g"))) << kind;
+  }
+  EXPECT_EQ(known_receivers().at("radarcape").serial_settings.find('g'), std::string_view::npos);
 }
 
 }  // namespace

@@ -1,7 +1,10 @@
 #include "station/beast/stamp_clock.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
+
+#include "radio/reception.h"
 
 namespace wam::station::beast {
 namespace {
@@ -17,6 +20,12 @@ constexpr Duration kLargestJump = 120s;
 constexpr Duration kLongestPause = 24h;
 // Seconds of a busy receiver's Mode A/C replies, which cannot show a restart by themselves.
 constexpr std::size_t kMostHeld = 1024;
+
+// However wrong the wall clock is, a scale starts where it has room to run within the times that a
+// node takes.
+std::int64_t with_room(WallTime wall) {
+  return std::clamp(wall.ns, 2 * kDayNs, kLatestTimeNs - 3650 * kDayNs);
+}
 
 // The value nearest to zero that equals `value` modulo `period`.
 std::int64_t nearest(std::int64_t value, std::int64_t period) {
@@ -67,6 +76,7 @@ void StampClock::read(const Message& message, SteadyTime now, WallTime wall,
   }
   if (const auto units = step(scale_->last, reading)) {
     take(newest, *units, timed);
+    follow_date(wall);
     held_.clear();
     return;
   }
@@ -118,8 +128,20 @@ void StampClock::finish(std::vector<TimedMessage>& timed) {
 
 void StampClock::start_scale(const Reading& reading, WallTime wall) {
   const std::int64_t off_ns =
-      kind_ == StampKind::kGps ? nearest(reading.units - wall.ns, kDayNs) : 0;
-  scale_ = {reading, {wall.ns + off_ns}};
+      kind_ == StampKind::kGps ? nearest(reading.units - with_room(wall), kDayNs) : 0;
+  scale_ = {reading, {with_room(wall) + off_ns}};
+}
+
+// The wall clock may have been set since it picked the day. The margin over half a day keeps one
+// that is just that far off from changing the day to and fro.
+void StampClock::follow_date(WallTime wall) {
+  if (kind_ != StampKind::kGps || pace_ != Pace::kLive) {
+    return;
+  }
+  const std::int64_t off_ns = with_room(wall) - scale_->origin.ns - scale_->units_since_origin;
+  if (std::abs(off_ns) > kDayNs * 3 / 4) {
+    scale_->origin.ns += off_ns - nearest(off_ns, kDayNs);
+  }
 }
 
 void StampClock::take(const Held& held, std::int64_t units, std::vector<TimedMessage>& timed) {

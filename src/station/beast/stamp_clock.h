@@ -1,7 +1,7 @@
 // Turns a receiver's 48-bit stamps into station time that runs on through midnight and through a
 // wrap of the counter.
 //
-// The agent's wall clock only picks the day, or where a counter starts. From then on the time is
+// The agent's wall clock only picks the day, or where a counter starts. The rest of the time is
 // the receiver's alone, for calibration needs a clock that nothing steers.
 //
 // A stamp far from those before may be garbage, a mark for "no time", a restart, or the end of a
@@ -66,6 +66,7 @@ class StampClock {
   [[nodiscard]] bool shows_a_jump(const Held& newest) const;
   void follow_jump(const Reading& newest, WallTime wall, std::vector<TimedMessage>& timed);
   void start_scale(const Reading& reading, WallTime wall);
+  void follow_date(WallTime wall);
   void take(const Held& held, std::int64_t units, std::vector<TimedMessage>& timed);
 
   StampKind kind_;
