@@ -118,7 +118,7 @@ interface BeaconHealth {
 }
 
 interface Health {
-  revision: number;
+  network_key: string;
   islands: number;
   tied_to_utc: boolean;
   stations: StationHealth[];
@@ -128,7 +128,7 @@ interface Health {
 interface Place { name: string; lat: number; lon: number; height_m: number }
 
 interface Network {
-  revision: number;
+  key: string;
   stations: (Place & { id: number })[];
   beacons: (Place & { address: string })[];
   airports: (Place & { radius_km: number })[];

@@ -112,6 +112,7 @@ bool matches(const Aircraft& aircraft, std::string_view query) {
   }
   return boost::istarts_with(feed::target_name(aircraft.target), query) ||
          boost::istarts_with(callsign_of(aircraft), query) ||
+         boost::istarts_with(aircraft.former_callsign, query) ||
          squawk_of(aircraft).starts_with(query) ||
          std::ranges::any_of(aircraft.former_squawks, [&](const Aircraft::FormerSquawk& former) {
            return code_text(former.code).starts_with(query);

@@ -82,13 +82,18 @@ void AircraftTable::on_report(const engine::Report& report) {
   if (aircraft == nullptr) {
     return;
   }
+  auto& former = aircraft->former_squawks;
+  const auto again =
+      std::ranges::find_if(former, [&](const auto& it) { return it.code == report.squawk; });
+  if (again != former.end()) {
+    former.erase(again);
+  }
   if (const auto& last = aircraft->last; last && last->squawk && last->squawk != report.squawk) {
-    auto& former = aircraft->former_squawks;
-    const auto again = std::ranges::find(former, *last->squawk, &Aircraft::FormerSquawk::code);
-    if (again != former.end()) {
-      former.erase(again);
-    }
     add_newest(former, Aircraft::FormerSquawk{*last->squawk, last->time});
+  }
+  if (const auto& last = aircraft->last;
+      last && !last->callsign.empty() && last->callsign != report.callsign) {
+    aircraft->former_callsign = last->callsign;
   }
   aircraft->last = report;
   aircraft->presence = Presence::kTracked;

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
@@ -48,6 +49,7 @@ struct Aircraft {
   // In both, the newest few, oldest first.
   boost::container::static_vector<Miss, 10> misses;
   boost::container::static_vector<FormerSquawk, 4> former_squawks;
+  std::string former_callsign;
   WallTime accounted;  // No update before this is still to be counted.
 
   [[nodiscard]] bool tracked() const { return presence == Presence::kTracked; }

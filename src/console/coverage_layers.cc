@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "console/documents.h"
 #include "engine/coverage/coverage.h"
 
 namespace wam::console {
@@ -41,7 +42,7 @@ bool CoverageLayers::offers(std::uint32_t height_m) {
 }
 
 std::string CoverageLayers::key_of(const engine::Context& context) {
-  return fmt::format("{}-{:x}", context.network().revision,
+  return fmt::format("{}-{:x}", console::key_of(context.network()),
                      digest(serial::encode(stations_down(context.health()))));
 }
 

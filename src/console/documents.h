@@ -6,13 +6,14 @@
 #include <boost/json/object.hpp>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "console/picture.h"
 
 namespace wam::console {
 
-constexpr int kDocumentsVersion = 2;
+constexpr int kDocumentsVersion = 3;
 
 // One short row for each aircraft that is tracked or lost.
 [[nodiscard]] boost::json::array plots_document(const AircraftTable& table, WallTime now);
@@ -22,6 +23,8 @@ constexpr int kDocumentsVersion = 2;
 [[nodiscard]] boost::json::object search_document(const AircraftTable& table,
                                                   std::string_view query);
 
+// Revisions repeat if a cluster is made anew, and this does not.
+[[nodiscard]] std::string key_of(const Network& network);
 [[nodiscard]] boost::json::object network_document(const Network& network);
 [[nodiscard]] boost::json::object health_document(const engine::Context& context,
                                                   std::span<const std::uint32_t> harm);

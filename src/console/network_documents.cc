@@ -1,3 +1,6 @@
+#include <fmt/core.h>
+
+#include "base/serial.h"
 #include "console/documents.h"
 #include "console/json_values.h"
 #include "feed/report_json.h"
@@ -72,6 +75,10 @@ json::object with(json::object object, std::string_view key, json::value value) 
 
 }  // namespace
 
+std::string key_of(const Network& network) {
+  return fmt::format("{:x}", digest(serial::encode(network)));
+}
+
 json::object network_document(const Network& network) {
   const auto station = [](const Station& it) { return with(place_of(it), "id", it.id); };
   const auto beacon = [](const Beacon& it) {
@@ -80,7 +87,7 @@ json::object network_document(const Network& network) {
   const auto airport = [](const Airport& it) {
     return with(place_of(it), "radius_km", it.enabled ? it.radius_km : 0);
   };
-  return {{"revision", network.revision},
+  return {{"key", key_of(network)},
           {"stations", list_of(network.stations, station)},
           {"beacons", list_of(network.beacons, beacon)},
           {"airports", list_of(network.airports, airport)}};
@@ -93,7 +100,7 @@ json::object health_document(const engine::Context& context, std::span<const std
   for (std::size_t i = 0; i < std::min(stations.size(), harm.size()); ++i) {
     stations[i].as_object()["harm"] = harm[i];
   }
-  return {{"revision", context.network().revision},
+  return {{"network_key", key_of(context.network())},
           {"islands", health.islands},
           {"tied_to_utc", health.tied_to_utc},
           {"stations", std::move(stations)},

@@ -163,6 +163,34 @@ TEST_F(ConsoleTest, ASquawkThatWasGivenUpIsStillFound) {
   EXPECT_EQ(found.at("former_squawks").at(0).at("squawk"), "7700");
 }
 
+TEST_F(ConsoleTest, ASquawkThatComesBackIsNoFormerOne) {
+  publish({report});
+  const auto squawk = std::exchange(report.squawk, std::nullopt);
+  publish({report});
+  report.squawk = squawk;
+  publish({report});
+  EXPECT_EQ(document("/api/aircraft/ABCDEF").at("former_squawks"), boost::json::array());
+}
+
+TEST_F(ConsoleTest, ACallsignThatWasWithdrawnIsStillFound) {
+  report.callsign = "SWR12";
+  publish({report});
+  report.callsign.clear();
+  publish({report});
+  publish({report});
+  EXPECT_EQ(document("/api/search/swr1").at("total"), 1);
+}
+
+TEST_F(ConsoleTest, AnotherNetworkOfTheSameRevisionHasAnotherKey) {
+  publish();
+  const auto key = document("/api/network").at("key");
+  EXPECT_EQ(document("/api/overview").at_pointer("/picture/health/network_key"), key);
+  sites = std::make_shared<engine::Sites>(
+      std::make_shared<Network>(Network{.stations = {{7, "a", {36, -5, 0}}}}));
+  publish();
+  EXPECT_NE(document("/api/overview").at_pointer("/picture/health/network_key"), key);
+}
+
 TEST_F(ConsoleTest, ASilentStationsLastReadingsAreNotGivenAsNew) {
   station = {
       .id = 7, .verdict = engine::StationVerdict::kSilent, .link_delay = 40ms, .residual_ns = 20};

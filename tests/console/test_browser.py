@@ -1,5 +1,8 @@
 """An operator's visit to the console, in headless Chromium, while nodes are killed."""
 
+import os
+import re
+import signal
 import time
 import unittest
 from collections import Counter
@@ -17,6 +20,32 @@ PAINT = """(canvas => {
   const {data} = canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height);
   return [data.filter(Boolean).length, data.reduce((sum, byte, i) => sum + byte * (i % 251), 0)];
 })(document.querySelector('canvas.sky'))"""
+
+STATE_CLEARS_SQUAWK = """(cells => {
+  const squawk = document.createRange();
+  squawk.selectNodeContents(cells[2]);
+  return squawk.getBoundingClientRect().right <=
+    cells[3].querySelector('span').getBoundingClientRect().left;
+})(document.querySelector('#panel tr:nth-child(2)').cells)"""
+
+# The list of stations, for one that is corrected and one that is left out, and a misplaced beacon.
+STATION_LIST = """import('./station_view.js').then(({stationList}) => {
+  const site = {name: '', verdict: 'misplaced', since_ms: 0, harm: 0};
+  const stations = new Map([1, 2].map((id) => [id, {...site, id, usable: id === 1}]));
+  return stationList({stations, beacons: [site], time_ms: 0}, '', (rows) => rows)
+    .map((part) => part.textContent).join();
+})"""
+
+# The legend and the reading of a cell, while a changed network's coverage is being predicted.
+WHILE_PREDICTING = """import('./coverage.js').then(async ({CoverageLayer}) => {
+  const answers = [{key: 'a', down: 0, cells: {type: 'FeatureCollection', features: []}}, null];
+  const map = {leaflet: L.map(document.createElement('div')), scene: {ground: {}}};
+  const layer = new CoverageLayer({get: async () => answers.shift()}, map);
+  await layer.show('500', 'a');
+  document.getElementById('coverage-cell').textContent = 'Here: within 12 m.';
+  await layer.show('500', 'b');
+  return document.getElementById('legend').textContent;
+})"""
 
 
 def plant_hostile_name(sky):
@@ -101,6 +130,7 @@ class Visit(unittest.TestCase):
         self.page.click("nav a[href='#aircraft']")
         self.page.await_text("#summary", "lost in an emergency", seconds=80)
         self.page.await_text("#panel tr:nth-child(2)", "EMERGENCY, LOST")
+        self.assertTrue(self.page.evaluate(STATE_CLEARS_SQUAWK))
         self.page.click("#panel a")
         self.page.await_text("#panel", "LAST REPORT")
         self.page.photograph("lost-emergency")
@@ -161,6 +191,24 @@ class Visit(unittest.TestCase):
         self.page.await_text("#panel", self.emergency)
         self.sky.cluster.kill("n1")
 
+    def see_the_true_age_while_two_nodes_hang(self):
+        self.page.await_text("#summary", "from n1")
+        for name in ("n2", "n3"):
+            os.killpg(self.sky.cluster.groups[name], signal.SIGSTOP)
+        paused = time.monotonic()
+        try:
+            self.page.await_text("#stale", "STALE")
+            while (age := time.monotonic() - paused) < 10:
+                stated = re.search(r"is (\d+).s old. No node in reach", self.page.text("#stale"))
+                self.assertIsNotNone(stated)
+                self.assertGreater(int(stated[1]), age - 1.5)
+                time.sleep(0.1)
+        finally:
+            for name in ("n2", "n3"):
+                os.killpg(self.sky.cluster.groups[name], signal.SIGCONT)
+        eventually(lambda: self.page.text("#stale") == "", "the picture is fresh again")
+        self.page.await_text("#summary", "would survive one more failure")
+
     def see_the_picture_go_stale(self):
         self.sky.cluster.kill("n2")
         self.page.await_text("#stale", "No node in reach is publishing", seconds=6)
@@ -183,6 +231,20 @@ class Visit(unittest.TestCase):
         self.ask_a_restarted_node_for_a_lost_aircraft()
         self.see_the_picture_go_stale()
         self.assertEqual(self.page.errors(), [])
+
+    def see_what_is_out_of_use_come_first(self):
+        self.assertRegex(self.page.evaluate(STATION_LIST), r"out of use: 0\..*Residual2 misplaced")
+
+    def see_the_key_stay_and_the_reading_go(self):
+        legend = self.page.evaluate(WHILE_PREDICTING)
+        self.assertIn("within 50 m", legend)
+        self.assertNotIn("Here:", legend)
+
+    def test_hung_nodes(self):
+        self.see_the_emergency()
+        self.see_what_is_out_of_use_come_first()
+        self.see_the_key_stay_and_the_reading_go()
+        self.see_the_true_age_while_two_nodes_hang()
 
 
 if __name__ == "__main__":

@@ -11,8 +11,9 @@ function stateOf({ condition, status, reason, reported_ms: reportedMs }, nowMs) 
   const { tone, text } = conditions[condition];
   const gone = reportedMs !== null && (isLost(condition) || condition === 'ended');
   return {
-    word: toned(tone, gone ? `${text} ${span(Math.max(0, nowMs - reportedMs))} ago` : text),
-    detail: [status, reason].filter(Boolean).join('; '),
+    word: toned(tone, text),
+    detail: [gone && `${span(Math.max(0, nowMs - reportedMs))} ago`, status, reason]
+      .filter(Boolean).join('; '),
   };
 }
 

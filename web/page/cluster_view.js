@@ -19,6 +19,7 @@ const figure = (value, caption, tone = 'plain', kind = 'of-picture') =>
 /** @param {Picture} picture */
 function pictureFigures({ plots, health, figures }) {
   const usable = health.stations.filter((station) => station.usable).length;
+  const enabled = health.stations.filter((station) => station.verdict !== 'disabled').length;
   const tracked = plots.filter((plot) => !isLost(plot[3])).length;
   /** @param {Condition} condition @param {string} caption @param {Tone} tone */
   const ifAny = (condition, caption, tone) => {
@@ -29,7 +30,7 @@ function pictureFigures({ plots, health, figures }) {
   return [
     figure(amount(tracked), 'aircraft'),
     ...ifAny('lost', 'lost', 'warn'),
-    figure(`${amount(usable)} of ${amount(health.stations.length)}`, 'stations usable'),
+    figure(`${amount(usable)} of ${amount(enabled)}`, 'stations usable'),
     figure(amount(due > 0 ? 100 * figures.made / due : null, '%', 1), 'of due updates made'),
     figure(amount(figures.age_p99_ms, 'ms'), 'age, p99'),
     figure(amount(figures.adsb_p95_m, 'm'), 'from sound ADS-B, p95'),
@@ -47,7 +48,7 @@ export function summary({ cluster, node }, picture, reached) {
   return [
     ...(reached
       ? [figure(word, caption, tone, ''),
-        figure(`${up} of ${cluster.nodes.length} nodes`, margin(cluster) + problems,
+        figure(`${up} of ${cluster.nodes.length} nodes live`, margin(cluster) + problems,
           sound ? 'plain' : 'warn', '')]
       : [figure('UNKNOWN', 'no node answers', 'bad', '')]),
     ...(picture ? pictureFigures(picture) : []),

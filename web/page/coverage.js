@@ -58,6 +58,8 @@ export class CoverageLayer {
   #asking = false;
   /** @type {L.GeoJSON | undefined} */
   #layer;
+  /** @type {() => Node[]} Of the layer that is shown. */
+  #legend = () => [];
 
   /** @param {import('./source.js').Source} source @param {import('./map.js').LiveMap} map */
   constructor(source, map) {
@@ -80,9 +82,9 @@ export class CoverageLayer {
     if (!heightM || key === this.#key || this.#asking) {
       return;
     }
-    legend.textContent = this.#key
-      ? 'The network has changed: predicting the coverage again…'
-      : 'Predicting the coverage…';
+    const predicting = this.#key ? 'The network has changed: predicting again…' : 'Predicting…';
+    refresh(legend, [...this.#key ? this.#legend() : [], toned('warn', predicting)]);
+    byId('coverage-cell').textContent = '';
     this.#asking = true;
     /** @type {Coverage | null} */
     const coverage =
@@ -92,16 +94,18 @@ export class CoverageLayer {
     }
     this.#key = coverage.key === key ? key : 'outdated';
     this.#layer?.remove();
+    byId('coverage-cell').textContent = '';
+    this.#legend = () => legendOf(coverage, this.#map.scene.ground);
     this.#layer = L.geoJSON(coverage.cells, {
       style: styleOf,
       coordsToLatLng: ([lon, lat]) => this.#map.latLng(lat, lon),
     }).addTo(this.#map.leaflet);
-    this.#layer.on('mouseover', (event) => {
+    this.#layer.on('mousemove', (event) => {
       const cell = event.propagatedFrom.feature.properties;
       byId('coverage-cell').textContent = describe(cell, this.#map.scene.ground);
     });
     this.#layer.on('mouseout', () => { byId('coverage-cell').textContent = ''; });
     const outdated = coverage.key === key ? [] : [toned('warn', 'The network has changed since.')];
-    refresh(legend, [...legendOf(coverage, this.#map.scene.ground), ...outdated]);
+    refresh(legend, [...this.#legend(), ...outdated]);
   }
 }

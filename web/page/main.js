@@ -27,25 +27,25 @@ let picture = null;
 let pictureAt = performance.now();
 let answeredAt = performance.now();
 
-/** @param {Network} places @param {Picture} fresh Of the same revision. @returns {Ground} */
+/** @param {Network} places @param {Picture} fresh Of that network. @returns {Ground} */
 const groundOf = (places, { health, time_ms }) => ({
   time_ms,
   stations: new Map(health.stations.map((it, i) => [it.id, { ...places.stations[i], ...it }])),
   beacons: health.beacons.map((it, i) => ({ ...places.beacons[i], ...it })),
 });
 
-/** @param {Picture} fresh */
-async function takePicture(fresh) {
-  if (network?.revision !== fresh.health.revision) {
+/** @param {Picture} fresh @param {number} takenAt */
+async function takePicture(fresh, takenAt) {
+  if (network?.key !== fresh.health.network_key) {
     network = await source.get('network');
-    if (network?.revision !== fresh.health.revision) {
+    if (network?.key !== fresh.health.network_key) {
       return;
     }
     map.showNetwork(network);
   }
   map.showPicture(fresh, groundOf(network, fresh));
   picture = fresh;
-  pictureAt = answeredAt - fresh.age_ms;
+  pictureAt = takenAt;
 }
 
 async function poll() {
@@ -53,13 +53,14 @@ async function poll() {
   if (!answer) {
     return;
   }
-  overview = answer;
+  overview = answer.overview;
   answeredAt = performance.now();
-  if (answer.picture && (!picture || answeredAt - answer.picture.age_ms > pictureAt)) {
-    await takePicture(answer.picture);
+  const { cluster, picture: offered } = overview;
+  if (offered && (!picture || answer.askedAt - offered.age_ms > pictureAt)) {
+    await takePicture(offered, answer.askedAt - offered.age_ms);
   }
-  map.scene.blindAreas = blindAreasOf(answer.cluster.verdict);
-  panel.show({ cluster: answer.cluster, picture });
+  map.scene.blindAreas = blindAreasOf(cluster.verdict);
+  panel.show({ cluster, picture });
   applyLayers();
   showFreshness();
 }

@@ -101,7 +101,7 @@ export class Panel {
     const view = picture && await (tab === 'stations'
       ? this.#stations(key, query)
       : this.#aircraft(key, query, picture, cluster.verdict));
-    return view ?? { content: [sentence('Nothing is known of this, or no node answers.')] };
+    return view ?? { content: [sentence('This node knows nothing of it, or did not answer.')] };
   }
 
   /** @param {string} key @param {string} query @returns {Promise<View | undefined>} */

@@ -1,12 +1,27 @@
 // Fetches from one node at a time, and moves to another when that one has no fresh picture, or
 // has been restarted and so remembers less.
 
-const DOCUMENTS_VERSION = 2;
+const DOCUMENTS_VERSION = 3;
 const PATIENCE_MS = 2000;
+const GRACE_MS = 500;
 const OLDEST_PICTURE_MS = 1500;
 const FULL_MEMORY_MS = 600_000;
 const LONGER_BY_MS = 10_000;
 const BETWEEN_SURVEYS_MS = 20_000;
+
+/**
+ * The picture's age counts from `askedAt`, since the answer may have been held up on its way.
+ * @typedef {{overview: Overview, origin: string, askedAt: number}} Answer
+ */
+
+/** @param {Picture | null} picture */
+const isFresh = (picture) => picture !== null && picture.age_ms < OLDEST_PICTURE_MS;
+
+/** @param {Promise<Answer | null>[]} answers @param {(answer: Answer) => boolean} suits */
+const firstOf = (answers, suits) => Promise.any(answers.map(async (pending) => {
+  const answer = await pending;
+  return answer && suits(answer) ? answer : Promise.reject(new Error('of no use'));
+})).catch(() => null);
 
 export class LoginNeeded extends Error {}
 
@@ -41,28 +56,38 @@ export class Source {
 
   /**
    * From a node with a fresh picture, or failing that from any that answers.
-   * @returns {Promise<Overview | null>}
+   * @returns {Promise<Answer | null>}
    */
   async overview() {
-    /** @type {Overview | null} */
-    let fallback = null;
     const asked = this.#origin;
-    for (const origin of new Set([this.#origin, ...this.#consoles])) {
-      /** @type {Overview | null} */
-      const overview = await this.get('overview', origin);
-      if (overview?.version !== DOCUMENTS_VERSION) {
-        continue;
-      }
-      this.#consoles = [...overview.consoles, location.origin];
-      if (overview.picture && overview.picture.age_ms < OLDEST_PICTURE_MS) {
-        // Unless the survey has just chosen another.
-        this.#origin = this.#origin === asked ? origin : this.#origin;
-        this.#seekLongerMemory(overview.picture.memory_ms);
-        return overview;
-      }
-      fallback ??= overview;
+    const first = await this.#ask(asked);
+    if (first && isFresh(first.overview.picture)) {
+      this.#seekLongerMemory(first.overview.picture?.memory_ms ?? 0);
+      return first;
     }
-    return fallback;
+    const others = [...new Set(this.#consoles)].filter((origin) => origin !== asked)
+      .map((origin) => this.#ask(origin).catch(() => null));
+    // A hung node must not hold back the answer of one that is in reach.
+    const fresh = firstOf(others, (it) => isFresh(it.overview.picture)).then((it) => {
+      this.#origin = it && this.#origin === asked ? it.origin : this.#origin;
+      return it;
+    });
+    const grace = new Promise((resolve) => { setTimeout(resolve, GRACE_MS, null); });
+    const answer = await Promise.race([fresh, grace]) ?? first ?? await firstOf(others, () => true);
+    this.#origin = answer && this.#origin === asked ? answer.origin : this.#origin;
+    return answer;
+  }
+
+  /** @param {string} origin @returns {Promise<Answer | null>} */
+  async #ask(origin) {
+    const askedAt = performance.now();
+    /** @type {Overview | null} */
+    const overview = await this.get('overview', origin);
+    if (overview?.version !== DOCUMENTS_VERSION) {
+      return null;
+    }
+    this.#consoles = [...overview.consoles, location.origin];
+    return { overview, origin, askedAt };
   }
 
   /** Nothing waits for this. @param {number} memoryMs */
@@ -75,8 +100,7 @@ export class Source {
     for (const origin of new Set(this.#consoles)) {
       this.get('overview', origin).then((/** @type {Overview | null} */ other) => {
         const picture = other?.version === DOCUMENTS_VERSION ? other.picture : null;
-        if (picture && picture.age_ms < OLDEST_PICTURE_MS &&
-            picture.memory_ms > longestMs + LONGER_BY_MS) {
+        if (picture && isFresh(picture) && picture.memory_ms > longestMs + LONGER_BY_MS) {
           [this.#origin, longestMs] = [origin, picture.memory_ms];
         }
       }, () => {});

@@ -17,8 +17,16 @@ const stateOf = (site, nowMs) => toned(verdictOf(site).tone, verdictOf(site).tex
 /** @param {Station | Beacon} site */
 const harmOf = (site) => ('harm' in site ? site.harm : 0);
 
+/** @param {Station | Beacon} site */
+const isUsed = (site) =>
+  ('usable' in site ? site.usable : site.verdict === 'sound' || site.verdict === 'misplaced');
+
+/** @param {Station | Beacon} site */
+const isMissed = (site) => Number(!isUsed(site) && site.verdict !== 'disabled');
+
 /** @template {Station | Beacon} T @param {T[]} sites */
 const worstFirst = (sites) => [...sites].sort((a, b) => harmOf(b) - harmOf(a) ||
+  isMissed(b) - isMissed(a) ||
   WORST_FIRST.indexOf(verdictOf(a).tone) - WORST_FIRST.indexOf(verdictOf(b).tone));
 
 /** What is no longer measured is left out. @param {Station[]} stations @param {number} nowMs */
@@ -45,10 +53,10 @@ const theRest = (count) =>
 /** @param {Ground} ground @param {string} query @param {(rows: Station[]) => Station[]} arrange */
 export function stationList({ stations, beacons, time_ms: nowMs }, query, arrange) {
   const found = [...stations.values()].filter((it) => matches(`${it.id} ${it.name}`, query));
-  const ailing = beacons.filter((it) => it.verdict !== 'sound').length;
+  const unused = beacons.filter((it) => !isUsed(it)).length;
   return [
     heading(`Stations: ${amount(found.length)}`),
-    sentence(`Those most missed come first. Beacons out of use: ${amount(ailing)}.`),
+    sentence(`Those most missed come first. Beacons out of use: ${amount(unused)}.`),
     stationTable(arrange(worstFirst(found).slice(0, MOST_LISTED)), nowMs),
     theRest(found.length),
   ];
@@ -96,6 +104,7 @@ export function stationView(station, history, ground) {
     element('h2', {}, `${station.id} · ${station.name}`),
     sentence(`${meaning} Since ${since(startOf(station), nowMs)}.`, tone),
     facts([
+      ['Used in reports', station.usable ? 'yes' : toned('warn', 'no')],
       ['Position', `${position(station)}, ${amount(station.height_m, 'm')}`],
       ['Survey error', toned(error ? 'bad' : 'plain', surveyError(error))],
       ['Link delay', dated(amount(station.link_delay_ms, 'ms'), linkAgeMs)],

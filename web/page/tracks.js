@@ -2,6 +2,7 @@
 
 const TRAIL_POINTS = 12;
 const TRAIL_SPACING_MS = 4000;
+const LONGEST_TRAIL_GAP_MS = 16_000;
 
 /**
  * @typedef {object} Track
@@ -23,6 +24,9 @@ export function advanceTracks(before, picture, project) {
     const time = picture.time_ms - ageMs;
     const point = project(latE6 / 1e6, lonE6 / 1e6);
     const track = before.get(name) ?? { plot, point, trail: [], trailTime: 0 };
+    if (time - track.trailTime > LONGEST_TRAIL_GAP_MS) {
+      track.trail = [];
+    }
     if (time - track.trailTime >= TRAIL_SPACING_MS) {
       track.trail = [...track.trail.slice(1 - TRAIL_POINTS), point];
       track.trailTime = time;

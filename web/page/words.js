@@ -58,7 +58,7 @@ export const isLost = (condition) => condition.startsWith('lost');
 
 /** @type {Record<string, [Tone, string]>} */
 const verdicts = {
-  sound: ['good', 'Calibrated, and in use.'],
+  sound: ['good', 'No fault is known.'],
   disabled: ['dim', 'Its receptions are saved, and not used.'],
   silent: ['bad', 'Nothing comes from it.'],
   late: ['warn', 'Its link is more than 1 s behind.'],

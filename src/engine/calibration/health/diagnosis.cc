@@ -76,6 +76,9 @@ StationHealth diagnose(const StationRecord& station, const UtcTie& tie, WallTime
   if (station.errors.shift_m) {
     health.survey_error = survey_error(station.position, *station.errors.shift_m);
   }
+  if (health.survey_error || station.integrity.is_faulty()) {
+    health.misfit_since = now;
+  }
   health.verdict = verdict_of(station, health, now);
   return health;
 }
@@ -94,9 +97,16 @@ BeaconHealth diagnose(const BeaconRecord& beacon, bool enabled, WallTime now) {
   }
   if (beacon.shift_m) {
     health.survey_error = survey_error(beacon.position, *beacon.shift_m);
+    health.misfit_since = now;
   }
   return health;
 }
+
+bool names_misfit(StationVerdict verdict) {
+  return verdict == StationVerdict::kMisplaced || verdict == StationVerdict::kTimingFault;
+}
+
+bool names_misfit(BeaconVerdict verdict) { return verdict == BeaconVerdict::kMisplaced; }
 
 // Both lists rise by `key`.
 template <class Health, class Key>
@@ -104,9 +114,14 @@ void date_verdicts(std::vector<Health>& all, const std::vector<Health>& before, 
                    WallTime now) {
   for (Health& health : all) {
     const auto old = std::ranges::lower_bound(before, health.*key, {}, key);
-    const bool same =
-        old != before.end() && (*old).*key == health.*key && old->verdict == health.verdict;
-    health.since = same ? old->since : now;
+    const bool known = old != before.end() && (*old).*key == health.*key;
+    if (known && old->misfit_since && health.misfit_since) {
+      health.misfit_since = old->misfit_since;
+    }
+    health.since = known && old->verdict == health.verdict ? old->since : now;
+    if (names_misfit(health.verdict)) {
+      health.since = health.misfit_since.value_or(now);
+    }
   }
 }
 

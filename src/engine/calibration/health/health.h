@@ -75,7 +75,8 @@ struct StationHealth {
   std::optional<SurveyError> survey_error;
   std::uint32_t clock_jumps = 0;
   BeaconCounts beacon_receptions;
-  WallTime since;  // It has had this verdict since then.
+  WallTime since;                        // It has had this verdict since then.
+  std::optional<WallTime> misfit_since;  // Its survey or timing. This outlasts a dropout.
   std::optional<WallTime> last_heard;
 
   bool operator==(const StationHealth&) const = default;
@@ -87,6 +88,7 @@ struct BeaconHealth {
   std::vector<StationId> heard_by;  // In the last 2 s, rising.
   std::optional<SurveyError> survey_error;
   WallTime since;
+  std::optional<WallTime> misfit_since;
 
   bool operator==(const BeaconHealth&) const = default;
 };

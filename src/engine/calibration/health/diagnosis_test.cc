@@ -1,0 +1,29 @@
+#include "engine/calibration/health/diagnosis.h"
+
+#include <gtest/gtest.h>
+
+namespace wam::engine {
+namespace {
+
+TEST(Diagnosis, AMisplacedStationKeepsItsDateThroughADropout) {
+  const Sites sites(std::make_shared<Network>(Network{.stations = {{7, "a", {50, 5, 0}}}}));
+  Records records;
+  reconcile(records, sites);
+  StationRecord& station = records.stations.at(0);
+  station.errors.shift_m = Eigen::Vector3d(300, 0, 0);
+  const WallTime found{1'800'000'000'000'000'000};
+  NetworkHealth health;
+  const auto look = [&](Duration after, bool heard) {
+    if (heard) {
+      station.delivery.heard_at = found + after;
+    }
+    health = diagnose(records, sites, UtcTie{}, health, found + after);
+    return std::pair(health.stations.at(0).verdict, health.stations.at(0).since - found);
+  };
+  EXPECT_EQ(look(0s, true), std::pair(StationVerdict::kMisplaced, Duration(0s)));
+  EXPECT_EQ(look(30s, false), std::pair(StationVerdict::kSilent, Duration(30s)));
+  EXPECT_EQ(look(60s, true), std::pair(StationVerdict::kMisplaced, Duration(0s)));
+}
+
+}  // namespace
+}  // namespace wam::engine
