@@ -44,6 +44,21 @@ TEST(StoredReports, FullVotersUseTheirReserveAndTheFeedGoesOn) {
   expect_all_can_be_read(scene);
 }
 
+TEST(StoredReports, AreKeptWhileOnlyOneOtherDiskHasThem) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  world.timeline.run_for(5s);
+  ++world.machines.at(1)->report_writes_fail;
+  ++world.machines.at(3)->report_writes_fail;
+  world.timeline.run_for(40s);
+  world.machines.at(2)->kill();
+  world.machines.at(2)->disk.restore({});
+  --world.machines.at(1)->report_writes_fail;
+  --world.machines.at(3)->report_writes_fail;
+  world.machines.at(2)->start();
+  expect_all_can_be_read(scene);
+}
+
 class FailedWrites : public testing::TestWithParam<int> {};
 
 TEST_P(FailedWrites, AreMadeAgain) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/error.h"
@@ -13,7 +14,7 @@ namespace {
 constexpr TickNumber kWriteEveryTicks = 20;
 constexpr std::size_t kMostTicksPerWrite = 400;
 constexpr Duration kRestAfterFailure = 500ms;
-// This far behind, a disk has stalled. What another voter has stored is then left to repair.
+// This far behind, a disk has stalled. What two other voters have stored is then left to repair.
 constexpr std::size_t kStalledTicks = 30s / engine::kTickLength;
 constexpr std::size_t kMostTicks = 10min / engine::kTickLength;
 constexpr std::size_t kMostReports = 1'000'000;  // About 300 MB.
@@ -31,7 +32,8 @@ void ReportQueue::add(const SharedPublication& publication) {
 
 void ReportQueue::poll(TickNumber newest_checkpoint) {
   if (alarm_.failed_within(2 * kRestAfterFailure) || unwritten_.size() > kStalledTicks) {
-    unwritten_.erase(unwritten_.begin(), unwritten_.upper_bound(newest_checkpoint));
+    const TickNumber safe = is_full() ? newest_checkpoint : passed_by_two(newest_checkpoint);
+    unwritten_.erase(unwritten_.begin(), unwritten_.upper_bound(safe));
   }
   reports_ = 0;
   for (const auto& [tick, publication] : unwritten_) {
@@ -39,6 +41,18 @@ void ReportQueue::poll(TickNumber newest_checkpoint) {
   }
   due_ = due_ || !mesh_.mine().engine.published;
   write();
+}
+
+// One other disk is not enough, since it may be the one that is lost next.
+TickNumber ReportQueue::passed_by_two(TickNumber newest_checkpoint) const {
+  std::vector<TickNumber> passed{0, 0};
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (peer.id() != mesh_.self() && peer.alive) {
+      passed.push_back(peer.news.engine.checkpoint.tick);
+    }
+  }
+  std::ranges::sort(passed, std::greater{});
+  return std::min(passed[1], newest_checkpoint);
 }
 
 // The reserve keeps a full node voting, so reports use it only if they have nowhere else to go.

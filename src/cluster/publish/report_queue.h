@@ -1,7 +1,7 @@
-// Holds what this node has published until it is synced, here or on another voter's disk.
+// Holds what this node has published until it is synced, here or on two other voters' disks.
 //
 // Nothing before a checkpoint is computed again, so no checkpoint may pass a report that is on no
-// disk. Another voter's checkpoint therefore shows that the reports before it are safe.
+// disk. Another voter's checkpoint therefore shows that the reports before it are on its disk.
 #pragma once
 
 #include <cstddef>
@@ -40,6 +40,7 @@ class ReportQueue {
  private:
   using Publications = std::map<TickNumber, SharedPublication>;
 
+  [[nodiscard]] TickNumber passed_by_two(TickNumber newest_checkpoint) const;
   [[nodiscard]] bool should_spare_the_reserve() const;
   void write();
 
