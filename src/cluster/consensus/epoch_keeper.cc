@@ -137,6 +137,11 @@ bool EpochKeeper::is_responsive(NodeId node) const {
   return peer != nullptr && peer->responsive;
 }
 
+bool EpochKeeper::is_sound(NodeId voter) const {
+  const Heartbeat& news = mesh_.peer(voter)->news;
+  return is_responsive(voter) && news.voter.dependable && news.settings == mesh_.settings().since;
+}
+
 bool EpochKeeper::is_settling() const {
   return log_.settled() > 0 && log_.since_settled() < kSettlingWithin;
 }
@@ -199,18 +204,20 @@ bool EpochKeeper::should_join(const Epoch& working) const {
 }
 
 // etcd checks for revocation only in a handshake, so a member that is older than a node's
-// revocation may still be serving its keys. They are renewed one by one, while all three are sound.
+// revocation may still be serving its keys. They are renewed one by one.
 bool EpochKeeper::should_renew() {
   const std::vector<NodeId> voters = mesh_.voters();
   const auto first_due = std::ranges::find_if(voters, [&](NodeId voter) {
-    return mesh_.peer(voter)->news.voter.revoked_nodes < revoked_nodes(mesh_.settings());
+    return is_sound(voter) &&
+           mesh_.peer(voter)->news.voter.revoked_nodes < revoked_nodes(mesh_.settings());
   });
-  const bool all_sound = std::ranges::all_of(voters, [&](NodeId voter) {
-    const Heartbeat& news = mesh_.peer(voter)->news;
-    return is_responsive(voter) && news.voter.dependable && news.settings == mesh_.settings().since;
+  // A voter that answers and is not sound is on its way in, which a hang-up would disturb.
+  const bool calm = std::ranges::all_of(voters, [&](NodeId voter) {
+    return is_sound(voter) || mesh_.peer(voter)->news.voter.phase == Phase::kOutside ||
+           !is_responsive(voter);
   });
-  if (voters.size() < recording::kVoters || !all_sound || first_due == voters.end() ||
-      *first_due != mesh_.self() || !mesh_.shell().etcd_knows_revocations()) {
+  if (!calm || first_due == voters.end() || *first_due != mesh_.self() ||
+      !mesh_.shell().etcd_knows_revocations()) {
     turn_to_renew_since_.reset();
     return false;
   }
@@ -218,12 +225,22 @@ bool EpochKeeper::should_renew() {
   return mesh_.now() - *turn_to_renew_since_ > kCalmBeforeRenewal;
 }
 
-// A restart leaves two voters for half a second, so it is the second choice.
 void EpochKeeper::renew() {
+  turn_to_renew_since_.reset();
+  const std::vector<NodeId> voters = mesh_.voters();
+  const auto sound = static_cast<std::size_t>(
+      std::ranges::count_if(voters, std::bind_front(&EpochKeeper::is_sound, this)));
+  // etcd never checks the keys of a member that it dials, so a silent voter, which may be the
+  // revoked one, loses its seat. Any other takes a new one when it returns.
+  for (const NodeId voter : voters) {
+    if (sound >= mesh_.quorum() && !mesh_.peer(voter)->alive) {
+      etcd().dismiss(mesh_.peer(voter)->member);
+    }
+  }
   if (etcd().hang_up()) {
     mine().revoked_nodes = revoked_nodes(mesh_.settings());
     mesh_.count("etcd_hang_ups");
-  } else {
+  } else if (sound >= recording::kVoters) {  // A restart leaves two voters for half a second.
     join(Epoch(mine().epoch));
   }
 }

@@ -36,6 +36,7 @@ class EpochKeeper {
   [[nodiscard]] VoterNews& mine() { return mesh_.mine().voter; }
   [[nodiscard]] Register& etcd() { return mesh_.shell().cut_register(); }
   [[nodiscard]] bool is_responsive(NodeId node) const;
+  [[nodiscard]] bool is_sound(NodeId voter) const;
   [[nodiscard]] bool is_settling() const;
   [[nodiscard]] std::vector<recording::Member> seated_members() const;
   [[nodiscard]] std::vector<NodeId> founders() const;
