@@ -20,7 +20,7 @@ void check(bool succeeded) {
 }
 
 template <class Write>
-std::string pem(Write write) {
+std::string written(Write write) {
   const Owned<BIO, BIO_free> memory(BIO_new(BIO_s_mem()));
   check(write(memory.get()) == 1);
   char* text = nullptr;
@@ -29,14 +29,15 @@ std::string pem(Write write) {
 }
 
 void save(const std::filesystem::path& path, const X509& certificate) {
-  recording::replace_file(path, pem([&](BIO* to) { return PEM_write_bio_X509(to, &certificate); }));
+  recording::replace_file(path,
+                          written([&](BIO* to) { return PEM_write_bio_X509(to, &certificate); }));
 }
 
 void save(const std::filesystem::path& path, const EVP_PKEY& key) {
   const auto write = [&](BIO* to) {
     return PEM_write_bio_PrivateKey(to, &key, nullptr, nullptr, 0, nullptr, nullptr);
   };
-  recording::replace_file(path, pem(write), recording::Readers::kOwner);
+  recording::replace_file(path, written(write), recording::Readers::kOwner);
 }
 
 PrivateKey new_key() {
@@ -173,8 +174,8 @@ void write_revocation_list(const std::filesystem::path& path, const KeyFiles& si
     }
   }
   check(X509_CRL_sign(list.get(), read_private_key(signer.key).get(), EVP_sha256()) > 0);
-  recording::replace_file(path,
-                          pem([&](BIO* to) { return PEM_write_bio_X509_CRL(to, list.get()); }));
+  // In DER, since etcd 3.6 reads nothing else.
+  recording::replace_file(path, written([&](BIO* to) { return i2d_X509_CRL_bio(to, list.get()); }));
 }
 
 }  // namespace wam::net

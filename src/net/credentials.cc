@@ -15,14 +15,6 @@ namespace {
 constexpr std::array<std::string_view, 5> kRoleNames{"node", "station", "concentrator", "consumer",
                                                      "operator"};
 
-void check_private(const std::filesystem::path& key) {
-  using std::filesystem::perms;
-  if ((std::filesystem::status(key).permissions() & (perms::group_all | perms::others_all)) !=
-      perms::none) {
-    throw Error("{0}: others can read this key; run: chmod 600 {0}", key.string());
-  }
-}
-
 }  // namespace
 
 std::string_view role_name(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
@@ -59,7 +51,6 @@ Credentials::Credentials(const KeyFiles& files)
   const Certificate authority = read_certificate(files.authority);
   const Certificate certificate = read_certificate(files.certificate);
   const PrivateKey key = read_private_key(files.key);
-  check_private(files.key);
   if (X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) != 1) {
     throw Error("{}: not signed by the authority in {}: {}", files.certificate.string(),
                 files.authority.string(), openssl_error());

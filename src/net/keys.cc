@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "net/members.h"
-#include "recording/file_system.h"
+#include "recording/whole_file.h"
 
 namespace wam::net {
 namespace {
@@ -70,9 +70,10 @@ Holder issue_keys(const ClusterFile& issuer, const ClusterFile& bundle, Role rol
   Holder holder = Authority(authority_folder(issuer)).issue(application, files);
   // A certificate that is missing from this list could not be revoked by its holder's name.
   const fs::path listed = issued_folder(issuer) / (holder.serial + ".crt");
-  fs::copy_file(files.certificate, listed);
-  recording::real_file_system().sync_file(listed);
-  recording::real_file_system().sync_folder(issued_folder(issuer));
+  recording::FileSystem& disk = recording::real_file_system();
+  recording::replace_file(disk, listed,
+                          disk.open(files.certificate)->read(0, fs::file_size(files.certificate)),
+                          recording::Readers::kAnyone);
   if (role == Role::kNode) {
     application.serial = holder.serial;  // So that one entry revokes both.
     application.hosts = {bundle.member_named(name).host, "127.0.0.1", "localhost"};
@@ -85,7 +86,9 @@ std::vector<Holder> issued_keys(const ClusterFile& issuer) {
   require_authority(issuer);
   std::vector<Holder> holders;
   for (const fs::directory_entry& entry : fs::directory_iterator(issued_folder(issuer))) {
-    holders.push_back(read_holder(entry.path()));
+    if (entry.path().extension() == ".crt" && entry.file_size() > 0) {  // Not of a failed write.
+      holders.push_back(read_holder(entry.path()));
+    }
   }
   std::ranges::sort(holders, {}, [](const Holder& holder) {
     return std::tie(holder.role, holder.number, holder.name, holder.expires.ns, holder.serial);

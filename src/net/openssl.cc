@@ -50,6 +50,11 @@ PrivateKey read_private_key(const std::filesystem::path& path) {
   if (!key) {
     throw Error("{}: not a PEM private key: {}", path.string(), openssl_error());
   }
+  using std::filesystem::perms;
+  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) !=
+      perms::none) {
+    throw Error("{0}: others can read this key; run: chmod 600 {0}", path.string());
+  }
   return key;
 }
 

@@ -15,6 +15,7 @@ using cluster::ClientId;
 using net::Role;
 
 constexpr Duration kClientSilence = 30s;
+constexpr Duration kBetweenExpiries = 5s;
 constexpr Duration kBetweenComplaints = 10s;
 
 struct Allowance {
@@ -77,9 +78,16 @@ Port::Port(net::Loop& loop, const net::Credentials& credentials, const PortOptio
 void Port::apply(const recording::Settings& settings) {
   is_barred_ = barred_by(settings);
   listener_.set_revoked(is_barred_);
+  drop_those_shut_out();
+}
+
+// TLS looks at a certificate's dates only in the handshake.
+void Port::drop_those_shut_out() {
+  expiry_timer_.after(kBetweenExpiries, [this] { drop_those_shut_out(); });
+  const WallTime now = net::wall_now();
   std::vector<ClientId> barred;
   for (const auto& [id, caller] : callers_) {
-    if (is_barred_(caller.holder)) {
+    if (caller.holder.expires < now || is_barred_(caller.holder)) {
       barred.push_back(id);
     }
   }

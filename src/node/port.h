@@ -80,6 +80,7 @@ class Port {
   void on_closed(cluster::ClientId id, std::string_view reason);
   [[nodiscard]] bool make_room(const net::Holder& holder);
   [[nodiscard]] const Caller* find(cluster::ClientId id) const;
+  void drop_those_shut_out();
   void drop(cluster::ClientId id);
   void forget(cluster::ClientId id);
   void complain(const net::Holder& holder, const std::string& what);
@@ -93,6 +94,7 @@ class Port {
   std::map<std::string, std::set<cluster::ClientId>> by_serial_;
   std::vector<cluster::ClientId> untold_;  // Dropped, and the logic has yet to hear of it.
   net::Timer teller_;
+  net::Timer expiry_timer_{loop_};
   std::list<StationThread> station_threads_;
   SteadyTime next_complaint_;
   net::Listener listener_;

@@ -97,7 +97,7 @@ TEST_F(Destruction, AnOldCopyOfTheAuthorityRevokesHoldersThatItNeverSaw) {
   up("--nodes 1");
   fs::copy(path("d/keys/authority"), path("copy"), fs::copy_options::recursive);
   must("issue station 2 --out lost");
-  must("issue consumer tower --out lost");
+  must("issue consumer tower --out tower");
   fs::remove_all(path("d/keys/authority"));
   fs::rename(path("copy"), path("d/keys/authority"));
   std::this_thread::sleep_for(1s);  // A certificate's time is in whole seconds.
@@ -107,7 +107,7 @@ TEST_F(Destruction, AnOldCopyOfTheAuthorityRevokesHoldersThatItNeverSaw) {
   must("revoke consumer tower --unlisted");
   must("issue station 2 --out new");
   EXPECT_TRUE(is_shut_out("lost/keys/station-2"));
-  EXPECT_TRUE(is_shut_out("lost/keys/consumer"));
+  EXPECT_TRUE(is_shut_out("tower/keys/consumer"));
   EXPECT_FALSE(is_shut_out("new/keys/station-2"));
 }
 

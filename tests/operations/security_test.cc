@@ -1,4 +1,5 @@
 // Who gets an answer on which port. The client here is plain OpenSSL, and checks nothing itself.
+#include <gtest/gtest-spi.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
@@ -177,6 +178,50 @@ TEST_F(Security, EtcdAnswersOnlyThisClustersNodesUntilTheyAreRevoked) {
   }
   EXPECT_TRUE(Caller(port_of(1), keys(Role::kNode, "n3")).hear().empty());
   EXPECT_TRUE(eventually([&] { return operate("status").text.starts_with("DEGRADED: serving"); }));
+}
+
+TEST_F(Security, ARevokedNodeLosesItsConnectionsAndItsSeatInEtcdBeforeItIsReplaced) {
+  up();
+  std::vector<Caller> open;
+  for (int node = 1; node <= 2; ++node) {
+    ASSERT_FALSE(
+        open.emplace_back(port_of(node) + 2, file().etcd_keys("n3")).say(kAskEtcd).empty());
+  }
+  const auto has_seat = [&](int node) {
+    constexpr std::string_view kGetMembers = "GET /members HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    const Bytes answer = Caller(port_of(1) + 1, file().etcd_keys("n1"))
+                             .say(Bytes(kGetMembers.begin(), kGetMembers.end()));
+    return std::string(answer.begin(), answer.end()).find(fmt::format(":{}", port_of(node) + 1)) !=
+           std::string::npos;
+  };
+  ASSERT_TRUE(has_seat(3));
+  must("revoke node n3");
+  for (Caller& caller : open) {
+    EXPECT_TRUE(eventually([&] { return caller.say(kAskEtcd).empty(); }));
+  }
+  EXPECT_TRUE(eventually([&] { return !has_seat(3) && has_seat(2); }));
+
+  must(fmt::format("replace-node n3=127.0.0.1:{} --out n3", port_of(4)));
+  start_from_bundle("n3", "n3");
+  EXPECT_TRUE(becomes_healthy());
+  EXPECT_THAT(read("up.log"), Not(testing::HasSubstr("starting epoch 2")));
+}
+
+using KnownBug = Security;
+
+// etcd's list can only name serial numbers.
+TEST_F(KnownBug, UnrecordedNodeKeysStillOpenEtcdsPorts) {
+  up();
+  must("issue node n3 --out renewed");
+  const net::Holder renewed = file("renewed").credentials(Role::kNode, "n3").holder();
+  ASSERT_TRUE(std::filesystem::remove(path("d/keys/authority/issued/" + renewed.serial + ".crt")));
+  ASSERT_TRUE(becomes_healthy());
+  ASSERT_TRUE(eventually([&] { return net::wall_now() > renewed.issued + 2s; }));
+  must("revoke node n3");
+  const int port = port_of(1) + 2;
+  ASSERT_TRUE(eventually([&] { return !answered(port, file().etcd_keys("n3"), kAskEtcd); }));
+  const bool lets_in = answered(port, file("renewed").etcd_keys("n3"), kAskEtcd);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lets_in), "lets_in");
 }
 
 TEST_F(Security, AReplacedNodesOpenConnectionsToEtcdAreEnded) {

@@ -127,6 +127,30 @@ std::optional<std::string> objection_to(const Settings& wanted, const Settings& 
   return objection_to_members(wanted, current);
 }
 
+std::optional<std::string> objection_to(const Settings& wanted, const Mesh& mesh) {
+  if (auto objection = objection_to(wanted, mesh.settings())) {
+    return objection;
+  }
+  const Member* lost = nullptr;
+  std::size_t kept = 0;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    const std::string& serial = peer.news.service.certificate_serial;
+    if (!peer.member.voter || !peer.responsive || contains(mesh.settings().revoked, serial)) {
+      continue;
+    }
+    if (contains(wanted.revoked, serial)) {
+      lost = &peer.member;
+    } else {
+      kept += peer.news.voter.dependable ? 1 : 0;
+    }
+  }
+  if (lost == nullptr || kept >= mesh.quorum()) {
+    return std::nullopt;
+  }
+  return fmt::format("shutting {} out would leave {} working voters, and stop the service",
+                     lost->name, kept);
+}
+
 std::optional<Settings> without_drained_leaver(const Mesh& mesh) {
   for (const Member& member : mesh.settings().members) {
     if (member.leaving && !member.voter && is_drained(mesh, member.id)) {

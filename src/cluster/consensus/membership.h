@@ -15,6 +15,10 @@ namespace wam::cluster {
 [[nodiscard]] std::optional<std::string> objection_to(const recording::Settings& wanted,
                                                       const recording::Settings& current);
 
+// The same for the present settings, and for the nodes as they are now.
+[[nodiscard]] std::optional<std::string> objection_to(const recording::Settings& wanted,
+                                                      const Mesh& mesh);
+
 // The settings without a leaving node that no longer votes and whose blocks are held elsewhere.
 [[nodiscard]] std::optional<recording::Settings> without_drained_leaver(const Mesh& mesh);
 

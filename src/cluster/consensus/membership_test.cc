@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/peers/test_mesh.h"
+
 namespace wam::cluster {
 namespace {
 
@@ -61,6 +63,32 @@ TEST(Membership, ADescriptionThatWouldHoldUpReportsIsRefused) {
   EXPECT_EQ(objection_to(wanted, three_nodes()), std::nullopt);
   wanted.network.stations.resize(10'001);
   EXPECT_THAT(objection_to(wanted, three_nodes()), Optional(HasSubstr("10001 stations")));
+}
+
+TEST(Membership, NoRevocationLeavesFewerThanTwoWorkingVoters) {
+  TestShell shell;
+  Settings current = three_nodes();
+  Mesh mesh(shell, 1, current, engine::kEngineVersion);
+  mesh.mine().voter.dependable = true;
+  const auto objection_to_losing_2 = [&](bool third_votes) {
+    for (const NodeId node : {2, 3}) {
+      mesh.on_heard(node);
+      mesh.on_heartbeat(node, {.hears = {1},
+                               .voter = {.dependable = node == 2 || third_votes},
+                               .service = {.certificate_serial = std::to_string(node)}});
+    }
+    mesh.refresh();
+    Settings wanted = mesh.settings();
+    wanted.revoked.emplace_back("2");
+    return objection_to(wanted, mesh);
+  };
+  EXPECT_EQ(objection_to_losing_2(true), std::nullopt);
+  EXPECT_THAT(objection_to_losing_2(false), Optional(HasSubstr("stop the service")));
+
+  current.revoked.emplace_back("3");  // By another command, so lately that the node still runs.
+  ++current.since.tick;
+  mesh.adopt(current);
+  EXPECT_THAT(objection_to_losing_2(true), Optional(HasSubstr("stop the service")));
 }
 
 TEST(Membership, AFullDescriptionBlocksNoRevocation) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -112,6 +113,7 @@ struct MarginNews {
 
 // For the verdict.
 struct ServiceNews {
+  std::string certificate_serial;
   std::optional<WallTime> certificate_expires;
   std::optional<WallTime> client_certificate_expires;  // The first of its stations' and feeds'.
   std::pair<TickNumber, Digest> published;             // Of a span of ticks that ends there.

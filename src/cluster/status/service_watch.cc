@@ -30,7 +30,9 @@ bool says_the_same(const engine::Verdict& a, const engine::Verdict& b) {
 }  // namespace
 
 ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own)
-    : mesh_(mesh), clients_(clients), own_(std::move(own)) {}
+    : mesh_(mesh), clients_(clients), own_(std::move(own)) {
+  mesh_.mine().service.certificate_serial = own_ ? own_->serial : "";
+}
 
 void ServiceWatch::on_publication(const engine::Publication& publication) {
   check_.on_publication(publication);

@@ -310,7 +310,7 @@ void Proposer::add_change(recording::Cut& cut) {
   if (auto electors = succession_.next_electors(cut.electorate.present)) {
     cut.electorate.next = std::move(*electors);
   } else if (auto change = std::exchange(change_, std::nullopt);
-             change && !objection_to(*change, current)) {
+             change && !objection_to(*change, mesh_)) {
     cut.settings = std::move(change);
   } else if (auto voters = succession_.next_voters(cut.electorate.present)) {
     cut.settings = std::move(voters);

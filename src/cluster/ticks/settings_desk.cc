@@ -23,7 +23,7 @@ void SettingsDesk::on_change(ClientId client, ChangeSettings change, const Ident
   change.settings.reference_point = recording::reference_point(mesh_.settings());
   recording::log_change(mesh_.settings(), change.settings, mesh_.shell().wall_clock(),
                         "operator " + author.certificate.value_or(Certificate{}).name);
-  if (const auto objection = objection_to(change.settings, mesh_.settings())) {
+  if (const auto objection = objection_to(change.settings, mesh_)) {
     reply(mesh_.shell(), client, Outcome{false, *objection});
   } else if (!requests_.emplace(client, Request{change, mesh_.now(), mesh_.now()}).second) {
     reply(mesh_.shell(), client, Outcome{false, "the last change is still under way"});

@@ -1,6 +1,7 @@
 #include "node/operator/administration.h"
 
 #include <spdlog/spdlog.h>
+#include <algorithm>
 #include <thread>
 
 #include "base/contains.h"
@@ -24,6 +25,19 @@ constexpr int kLooksBetweenNotes = 20;
 void check_revocation_live(const net::ClusterFile& file, const std::vector<std::string>& serials) {
   check_revocation(serials, file.credentials(net::Role::kOperator).holder(),
                    net::ask(file, file.settings.members, cluster::AskStatus{}, kAnswerTime));
+}
+
+// A revocation cannot be taken back, and one from a clock that is ahead would refuse later keys.
+WallTime earliest_now(const net::ClusterFile& file) {
+  std::vector<WallTime> readings;
+  for (const net::Answer& answer : net::ask(file, file.settings.members, cluster::AskStatus{},
+                                            kAnswerTime, net::Stragglers::kBriefly)) {
+    const auto* status = answer.reply ? std::get_if<cluster::NodeStatus>(&*answer.reply) : nullptr;
+    if (status != nullptr && status->serving) {
+      readings.push_back(status->tick_time);
+    }
+  }
+  return readings.empty() ? net::wall_now() : std::min(net::wall_now(), std::ranges::max(readings));
 }
 
 // A machine that is replaced takes its disk with it, and refilling the next can take days.
@@ -116,40 +130,40 @@ void Administration::revoke_holder(net::Role role, const std::string& name) {
     serials.push_back(self.serial);
   }
   check_revocation_live(file_, serials);
-  // A certificate's time is in whole seconds, and one that is issued next must be let in.
-  const WallTime now{std::chrono::floor<std::chrono::seconds>(Duration{net::wall_now().ns}) / 1ns};
+  const WallTime now = earliest_now(file_);
   change([&](Settings& settings) {
     revoke(settings, serials);
-    const recording::RevokedHolder holder{std::string(net::role_name(role)), name, now};
-    if (role != net::Role::kNode && !contains(settings.revoked_holders, holder)) {
-      settings.revoked_holders.push_back(holder);
-    }
+    revoke_all_of(settings, role, name, now);
   });
 }
 
 void Administration::add(const Member& member, const std::filesystem::path& folder) {
-  check_bundle_folder(file_, folder);
+  check_bundle_folder(file_, net::Role::kNode, member.name, folder);
   change([&](Settings& settings) { add_node(settings, member); });
   issue_bundle(file_, net::Role::kNode, member.name, folder, net::kCertificateLifetime);
 }
 
 void Administration::replace(const Member& successor, const std::filesystem::path& folder) {
-  check_bundle_folder(file_, folder);
+  check_bundle_folder(file_, net::Role::kNode, successor.name, folder);
   const auto serials = serials_of(net::Role::kNode, successor.name);
   check_revocation_live(file_, serials);
   require_copies_elsewhere(file_, successor.name);
+  const WallTime now = earliest_now(file_);
   change([&](Settings& settings) {
     move_node(settings, successor);
+    revoke_all_of(settings, net::Role::kNode, successor.name, now);
     revoke(settings, serials);
   });
   issue_bundle(file_, net::Role::kNode, successor.name, folder, net::kCertificateLifetime);
 }
 
 void Administration::retire(const std::string& name, bool wait) {
-  if (net::find_member(file_.settings, name) == nullptr) {
-    refresh();
-  }
-  const recording::NodeId id = file_.member_named(name).id;
+  // The name may have passed to another node since the file was written. If nobody has it, this
+  // repeats a retirement that is over but for the revocation.
+  const net::ClusterFile before = file_;
+  refresh();
+  const bool is_member = net::find_member(file_.settings, name) != nullptr;
+  const recording::NodeId id = (is_member ? file_ : before).member_named(name).id;
   change([&](Settings& settings) { retire_node(settings, id); });
   if (!wait) {
     return;

@@ -82,6 +82,13 @@ void revoke(Settings& settings, const std::vector<std::string>& serials) {
   }
 }
 
+void revoke_all_of(Settings& settings, net::Role role, const std::string& name, WallTime time) {
+  // A certificate's time is in whole seconds, and one that is issued next must be let in.
+  const WallTime before{std::chrono::floor<std::chrono::seconds>(Duration{time.ns}) / 1ns};
+  keep_revocations(settings,
+                   {.revoked_holders = {{std::string(net::role_name(role)), name, before}}});
+}
+
 void keep_revocations(Settings& settings, const Settings& known) {
   revoke(settings, known.revoked);
   for (const recording::RevokedHolder& holder : known.revoked_holders) {

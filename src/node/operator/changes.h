@@ -24,6 +24,10 @@ void set_lane_copies(recording::Settings& settings, int copies);
 void keep_revocations(recording::Settings& settings, const recording::Settings& known);
 
 void revoke(recording::Settings& settings, const std::vector<std::string>& serials);
+// Whatever was issued to this holder before `time`, whether or not the authority has a record of
+// it.
+void revoke_all_of(recording::Settings& settings, net::Role role, const std::string& name,
+                   WallTime time);
 
 // Throws if revoking `serials` would shut out the operator, or leave too few of the voters that
 // have given `answers`.

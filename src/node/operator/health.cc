@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/contains.h"
+#include "base/error.h"
 #include "geo/durations.h"
 #include "net/keys.h"
 #include "net/loop.h"
@@ -240,6 +241,11 @@ Health judge_health(const std::vector<Answer>& answers, const std::vector<net::H
 
 Health check_health(const net::ClusterFile& file, Duration timeout) {
   auto answers = net::ask(file, file.settings.members, cluster::AskStatus{}, timeout);
+  const auto refusal = std::ranges::find_if(
+      answers, [](const Answer& answer) { return answer.failure.starts_with("our certificate"); });
+  if (refusal != answers.end() && best_informed(answers) == nullptr) {
+    throw Error("cannot ask {}: {}", refusal->node.name, refusal->failure);
+  }
   std::vector<recording::Member> news;
   if (const NodeStatus* first = best_informed(answers)) {
     for (const cluster::MemberStatus& entry : first->members) {
@@ -249,7 +255,7 @@ Health check_health(const net::ClusterFile& file, Duration timeout) {
       }
     }
   }
-  for (Answer& answer : net::ask(file, news, cluster::AskStatus{}, timeout)) {
+  for (Answer& answer : net::ask(file, news, cluster::AskStatus{}, timeout * 2 / 3)) {
     std::erase_if(answers, [&](const Answer& old) { return old.node.id == answer.node.id; });
     answers.push_back(std::move(answer));
   }

@@ -43,6 +43,11 @@ void finish_bundle(const net::ClusterFile& file, const net::ClusterFile& bundle,
   net::write_cluster_file(bundle);
 }
 
+bool is_the_authoritys(const net::ClusterFile& bundle, const net::ClusterFile& file) {
+  std::error_code unused;
+  return fs::equivalent(bundle.path.parent_path(), file.path.parent_path(), unused);
+}
+
 }  // namespace
 
 net::ClusterFile create_cluster(const fs::path& folder, recording::Settings settings) {
@@ -70,17 +75,27 @@ net::ClusterFile create_cluster(const fs::path& folder, recording::Settings sett
   return file;
 }
 
-void check_bundle_folder(const net::ClusterFile& file, const fs::path& folder) {
+void check_bundle_folder(const net::ClusterFile& file, net::Role role, const std::string& name,
+                         const fs::path& folder) {
   net::require_authority(file);
-  const fs::path there = net::ClusterFile::in(folder, {}).path;
+  const net::ClusterFile bundle = net::ClusterFile::in(folder, {});
+  const fs::path& there = bundle.path;
   if (fs::exists(there) &&
       net::read_cluster_file(there).settings.cluster != file.settings.cluster) {
     throw Error("{} belongs to another cluster; use another folder", there.string());
   }
-  if (const fs::path network = net::ClusterFile::in(folder, {}).network_folder;
-      !fs::exists(there) && holds_network(network) &&
-      !revision_of(network, file.settings.cluster)) {
-    throw Error("{} holds a network description; use another folder", network.string());
+  // A bundle gets its keys first, so a description without any is somebody's own.
+  if (!fs::exists(bundle.keys_folder)) {
+    if (holds_network(bundle.network_folder)) {
+      throw Error("{} holds a network description; use another folder",
+                  bundle.network_folder.string());
+    }
+  } else if (!is_the_authoritys(bundle, file)) {
+    for (const fs::directory_entry& keys : fs::directory_iterator(bundle.keys_folder)) {
+      if (keys.path() != bundle.folder_of(role, name)) {
+        throw Error("{} holds another holder's keys; use another folder", keys.path().string());
+      }
+    }
   }
 }
 
@@ -99,10 +114,9 @@ void keep_network_in_force(const net::ClusterFile& file, const recording::Settin
 
 net::Holder issue_bundle(const net::ClusterFile& file, net::Role role, const std::string& name,
                          const fs::path& folder, Duration lifetime) {
-  check_bundle_folder(file, folder);
+  check_bundle_folder(file, role, name, folder);
   const net::ClusterFile bundle = bundle_in(folder, file, role);
-  if (std::error_code unused;
-      fs::equivalent(bundle.path.parent_path(), file.path.parent_path(), unused)) {
+  if (is_the_authoritys(bundle, file)) {
     return net::issue_keys(file, file, role, name, lifetime);
   }
   net::Holder holder = net::issue_keys(file, bundle, role, name, lifetime);

@@ -19,7 +19,8 @@ net::Holder issue_bundle(const net::ClusterFile& file, net::Role role, const std
                          const std::filesystem::path& folder, Duration lifetime);
 
 // Throws if issue_bundle() would, for want of the authority or because of what `folder` holds.
-void check_bundle_folder(const net::ClusterFile& file, const std::filesystem::path& folder);
+void check_bundle_folder(const net::ClusterFile& file, net::Role role, const std::string& name,
+                         const std::filesystem::path& folder);
 
 // The newest description that this folder knows of.
 [[nodiscard]] Network newest_network(const net::ClusterFile& file);

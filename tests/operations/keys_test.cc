@@ -1,0 +1,102 @@
+// Keys reach only their holder, and what ends them holds.
+#include <fmt/core.h>
+#include <fstream>
+
+#include "../faults/sabotage.h"
+#include "net/keys.h"
+#include "net/loop.h"
+#include "net/members.h"
+#include "net/operator_client.h"
+#include "workbench.h"
+
+namespace wam::operations {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+using Keys = Workbench;
+
+TEST_F(Keys, ABundleTakesOneHolderAndNobodysSurvey) {
+  up("--nodes 1");
+  must("issue operator chief --out outbox");
+  EXPECT_THAT(operate("issue consumer club --out outbox").text, HasSubstr("another holder's keys"));
+  must("issue operator chief --out outbox");
+  must("network save work/network");
+  EXPECT_THAT(operate("issue node n1 --out work").text, HasSubstr("holds a network description"));
+}
+
+TEST_F(Keys, AnAuthorityThatOthersCanReadIsRefused) {
+  up("--nodes 1");
+  fs::permissions(path("d/keys/authority/private.key"), fs::perms::others_read,
+                  fs::perm_options::add);
+  EXPECT_THAT(operate("issue consumer club --out club").text, HasSubstr("others can read"));
+}
+
+TEST_F(Keys, AFailedIssueStopsNoLaterCommand) {
+  up("--nodes 1");
+  const std::ofstream empty(path("d/keys/authority/issued/4000000000000001.crt"));
+  must("certificates");
+}
+
+TEST_F(Keys, EtcdGetsItsRevocationsInTheFormThatEveryReleaseReads) {
+  up("--nodes 1");
+  EXPECT_EQ(read("d/n1/revoked.crl").at(0), '\x30');  // A sequence, in DER.
+}
+
+TEST_F(Keys, ExpiryClosesAnOpenConnection) {
+  up("--nodes 1");
+  must("issue consumer visitor --out visitor --valid-for 4s");
+  start("feed --cluster visitor/cluster.toml", "feed.log");
+  EXPECT_TRUE(
+      eventually([&] { return read("feed.log").find("has expired") != std::string::npos; }));
+}
+
+TEST_F(Keys, StatusWithRevokedKeysSaysThatItCouldNotAsk) {
+  up("--nodes 1");
+  must("issue operator night --out night");
+  must("revoke operator night");
+  const Result status = wam("status --cluster night/cluster.toml");
+  EXPECT_EQ(status.code, 2);
+  EXPECT_THAT(status.text, HasSubstr("revoked"));
+}
+
+TEST_F(Keys, ARevokedNodeIsShutOutThoughItsKeysAreOnNoRecord) {
+  up();
+  must("issue node n3 --out renewed");
+  const net::Holder renewed = file("renewed").credentials(net::Role::kNode, "n3").holder();
+  ASSERT_TRUE(fs::remove(path("d/keys/authority/issued/" + renewed.serial + ".crt")));
+  ASSERT_TRUE(becomes_healthy());
+  ASSERT_TRUE(eventually([&] { return net::wall_now() > renewed.issued + 2s; }));
+  must("revoke node n3");
+  EXPECT_TRUE(net::is_shut_out(net::current_settings(file()), renewed));
+}
+
+TEST_F(Keys, ARevocationFromAFastClockLetsLaterKeysIn) {
+  up("--nodes 1");
+  must("issue consumer tower --out old");
+  std::ofstream(path("switches")) << std::string(sizeof(faults::Switches), '\0');
+  ::setenv("WAM_SABOTAGE", path("switches").c_str(), 1);
+  faults::switches().clock_error_s = 3600;
+  ::setenv("LD_PRELOAD", SABOTAGE_LIBRARY, 1);
+  must("revoke consumer tower");
+  ::unsetenv("LD_PRELOAD");
+  must("issue consumer tower --out new");
+  const recording::Settings settings = net::current_settings(file());
+  EXPECT_TRUE(net::is_shut_out(settings, file("old").credentials(net::Role::kConsumer).holder()));
+  EXPECT_FALSE(net::is_shut_out(settings, file("new").credentials(net::Role::kConsumer).holder()));
+}
+
+TEST_F(Keys, ARetirementGoesByTheNodeThatHasTheNameNow) {
+  up("--nodes 4");
+  must("issue operator night --out night");
+  must("retire-node n4");
+  must(fmt::format("add-node n4=127.0.0.1:{} --out second", port_of(5)));
+  ASSERT_EQ(wam("retire-node n4 --no-wait --cluster night/cluster.toml").code, 0);
+  const recording::Settings settings = net::current_settings(file());
+  const recording::Member* second = net::find_member(settings, "n4");
+  EXPECT_TRUE(second == nullptr || second->leaving);
+}
+
+}  // namespace
+}  // namespace wam::operations
