@@ -1,19 +1,21 @@
 // The wam program. A subcommand runs in its callback. It fails by throwing Error, or
 // CLI::RuntimeError for an exit code with no message.
 #include <fmt/core.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
-#include <cstdio>
 #include <exception>
+#include <iostream>
+#include <sstream>
 
 #include "cli/plain_numbers.h"
 #include "commands.h"
+#include "net/log.h"
+#include "net/output_file.h"
 
 namespace {
 
 int run(int argc, char** argv) {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("wam"));
+  spdlog::set_default_logger(spdlog::default_factory::create<wam::net::LogSink>("wam"));
   CLI::App app{"Aircraft positions from transponder replies timed at many ground stations", "wam"};
   app.set_version_flag("--version", wam::cli::kProgramVersion);
   app.require_subcommand(1);
@@ -22,7 +24,10 @@ int run(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    std::ostringstream complaint;
+    const int code = app.exit(error, std::cout, complaint);
+    wam::net::write_to_log(complaint.str());
+    return code;
   }
   return 0;
 }
@@ -31,9 +36,11 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    return run(argc, argv);
+    const int code = run(argc, argv);
+    wam::net::flush_standard_output();
+    return code;
   } catch (const std::exception& error) {
-    static_cast<void>(std::fprintf(stderr, "wam: %s\n", error.what()));
+    wam::net::write_to_log(fmt::format("wam: {}\n", error.what()));
     return 2;
   }
 }

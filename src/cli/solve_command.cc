@@ -11,6 +11,7 @@
 #include "commands.h"
 #include "feed/report_json.h"
 #include "geo/network_csv.h"
+#include "net/log.h"
 #include "net/output_file.h"
 #include "recording/file_ticks.h"
 #include "recording/pipeline.h"
@@ -80,8 +81,9 @@ void solve(const SolveArguments& arguments) {
 
   recording::Pipeline().run(source, sink, arguments.threads);
   const double seconds = to_seconds(Clock::now() - start);
-  fmt::print(stderr, "{} receptions in {:.2f} s: {:.0f} receptions/s\n{}", ticks.rows(), seconds,
-             static_cast<double>(ticks.rows()) / seconds, summary.text());
+  net::write_to_log(fmt::format("{} receptions in {:.2f} s: {:.0f} receptions/s\n{}", ticks.rows(),
+                                seconds, static_cast<double>(ticks.rows()) / seconds,
+                                summary.text()));
 }
 
 }  // namespace

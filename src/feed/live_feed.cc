@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "feed/outlet.h"
+#include "net/log.h"
 #include "net/watchdog.h"
 
 namespace wam::feed {
@@ -101,6 +102,7 @@ void stop_all(std::list<Minder>& minders) {
   for (const SteadyTime deadline = net::steady_now() + kTimeToStop; collect(minders);) {
     if (net::steady_now() > deadline) {  // A write to a pipe that nobody reads never returns.
       spdlog::error("stopping with reports unwritten, because nothing reads them");
+      net::wait_for_log();
       std::_Exit(EXIT_FAILURE);
     }
     std::this_thread::sleep_for(5ms);

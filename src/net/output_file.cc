@@ -1,9 +1,11 @@
 #include "net/output_file.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <cerrno>
+#include <cstdio>
 #include <system_error>
 
 #include "base/contains.h"
@@ -29,14 +31,7 @@ void OutputFile::require(bool succeeded, std::string_view action) const {
 }
 
 void OutputFile::write(std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = ::write(descriptor_.get(), bytes.data(), bytes.size());
-    if (written >= 0) {
-      bytes.remove_prefix(static_cast<std::size_t>(written));
-    } else {
-      require(errno == EINTR, "write");
-    }
-  }
+  require(write_all(descriptor_.get(), bytes), "write");
 }
 
 void OutputFile::sync() { require(::fdatasync(descriptor_.get()) == 0, "sync"); }
@@ -54,6 +49,30 @@ OutputFile::Status OutputFile::status() const {
 bool OutputFile::lock() {
   return !status().is_regular || ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 ||
          errno != EWOULDBLOCK;
+}
+
+bool write_all(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = ::write(descriptor, bytes.data(), bytes.size());
+    if (written >= 0) {
+      bytes.remove_prefix(static_cast<std::size_t>(written));
+    } else if (errno == EAGAIN) {  // Whoever shares it has made it non-blocking.
+      pollfd room{.fd = descriptor, .events = POLLOUT};
+      ::poll(&room, 1, -1);
+    } else if (errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void flush_standard_output() {
+  if (std::fflush(stdout) != 0) {
+    throw Error("standard output: cannot write: {}", std::generic_category().message(errno));
+  }
+  if (std::ferror(stdout) != 0) {
+    throw Error("standard output: some of it could not be written");
+  }
 }
 
 void detach_standard_output() {

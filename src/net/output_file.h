@@ -37,6 +37,12 @@ class OutputFile {
   Descriptor descriptor_;
 };
 
+// Waits for as long as it takes. If false, errno says why.
+[[nodiscard]] bool write_all(int descriptor, std::string_view bytes);
+
+// Throws Error unless all that was ever printed to `stdout` has been written.
+void flush_standard_output();
+
 // Leaves an OutputFile of "-" as the only way to standard output.
 void detach_standard_output();
 

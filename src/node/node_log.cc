@@ -1,19 +1,16 @@
 #include "node/node_log.h"
 
-#include <spdlog/async_logger.h>
-#include <spdlog/details/thread_pool.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <boost/json/serialize.hpp>
 #include <map>
 
+#include "net/log.h"
 #include "net/loop.h"
 
 namespace wam::node {
 namespace {
 
-constexpr std::size_t kWaitingLines = 1024;
 constexpr Duration kQuietPeriod = 60s;
 constexpr int kRepeatsShown = 5;
 
@@ -31,35 +28,31 @@ class QuotedMessage : public spdlog::custom_flag_formatter {
 };
 
 // Standard error, less the lines that it has already had in the present period.
-class SinkWithoutRepeats : public spdlog::sinks::stderr_sink_mt {
- public:
-  void log(const spdlog::details::log_msg& event) override {
+class SinkWithoutRepeats : public net::LogSink {
+ protected:
+  void sink_it_(const spdlog::details::log_msg& event) override {
     if (const SteadyTime now = net::steady_now(); now >= period_end_) {
       period_end_ = now + kQuietPeriod;
       seen_.clear();
     }
     const int count = ++seen_[std::string(event.payload.begin(), event.payload.end())];
     if (count < kRepeatsShown) {
-      stdout_sink_base::log(event);
+      LogSink::sink_it_(event);
     } else if (count == kRepeatsShown) {
       const std::string text = fmt::format("{} (repeats are left out for now)", event.payload);
-      stdout_sink_base::log({event.time, event.source, event.logger_name, event.level, text});
+      LogSink::sink_it_({event.time, event.source, event.logger_name, event.level, text});
     }
   }
 
  private:
-  std::map<std::string, int> seen_;  // Only the one writing thread comes here.
+  std::map<std::string, int> seen_;
   SteadyTime period_end_;
 };
 
 }  // namespace
 
-NodeLog::NodeLog(const std::string& node_name, bool verbose)
-    : earlier_(spdlog::default_logger()),
-      writer_(std::make_shared<spdlog::details::thread_pool>(kWaitingLines, 1)) {
-  auto logger = std::make_shared<spdlog::async_logger>(
-      node_name, std::make_shared<SinkWithoutRepeats>(), writer_,
-      spdlog::async_overflow_policy::overrun_oldest);
+NodeLog::NodeLog(const std::string& node_name, bool verbose) : earlier_(spdlog::default_logger()) {
+  auto logger = std::make_shared<spdlog::logger>(node_name, std::make_shared<SinkWithoutRepeats>());
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<QuotedMessage>('*').set_pattern(
       "time=%Y-%m-%dT%H:%M:%S.%eZ level=%l node=%n msg=%*");

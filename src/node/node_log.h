@@ -6,16 +6,12 @@
 
 namespace spdlog {
 class logger;
-namespace details {
-class thread_pool;
-}
 }  // namespace spdlog
 
 namespace wam::node {
 
-// Is spdlog's default logger for as long as it lives. It writes on a thread of its own and drops
-// the oldest lines rather than wait, so a slow disk or a full pipe never holds the node up. A
-// message that keeps recurring is shown only a few times a minute.
+// Is spdlog's default logger for as long as it lives. A message that keeps recurring is shown only
+// a few times a minute.
 class NodeLog {
  public:
   NodeLog(const std::string& node_name, bool verbose);
@@ -25,7 +21,6 @@ class NodeLog {
 
  private:
   std::shared_ptr<spdlog::logger> earlier_;
-  std::shared_ptr<spdlog::details::thread_pool> writer_;
 };
 
 }  // namespace wam::node

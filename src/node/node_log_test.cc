@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <algorithm>
 
+#include "net/log.h"
+
 namespace wam::node {
 namespace {
 
@@ -17,6 +19,7 @@ TEST(NodeLog, KeepsAnEventOnOneLineAndLeavesOutAFloodOfRepeats) {
     spdlog::debug("detail");
     spdlog::warn("a \"name\"\nlevel=info");
   }
+  net::wait_for_log();
   const std::string text = testing::internal::GetCapturedStderr();
   EXPECT_EQ(std::ranges::count(text, '\n'), 6);
   EXPECT_THAT(text, testing::HasSubstr("msg=\"again (repeats are left out for now)\""));

@@ -2,6 +2,7 @@
 
 import collections
 import json
+import os
 import shutil
 import signal
 import socket
@@ -176,6 +177,36 @@ class Feeds(OnCluster):
                 self.start("env", notify, WAM, *command, *self.to_cluster)
                 for _ in range(2):
                     self.assertEqual(supervisor.recv(100), b"READY=1\nWATCHDOG=1")
+
+    def test_no_program_waits_for_its_log(self):
+        reading, stalled = os.pipe()
+        self.addCleanup(os.close, reading)
+        self.addCleanup(os.close, stalled)
+        os.set_blocking(stalled, False)
+        os.write(stalled, bytes(1 << 22))
+        os.set_blocking(stalled, True)
+        self.cluster.kill("n1")
+        receiver = self.enterContext(socket.create_server(("127.0.0.1", BASE_PORT + 22)))
+        display = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        display.bind(("127.0.0.1", BASE_PORT + 21))
+        programs = []
+        for command in (
+                ("node", "--name", "n1", "--data", self.cluster.folders["n1"]),
+                ("station", "--id", self.station, "--receiver", "readsb",
+                 "--beast", f"127.0.0.1:{BASE_PORT + 22}", "--spool", self.folder / "spool"),
+                ("feed", *SOURCE, "--asterix-udp", f"127.0.0.1:{BASE_PORT + 21}")):
+            words = list(map(str, (WAM, *command, *self.to_cluster)))
+            programs.append(self.enterContext(subprocess.Popen(words, stderr=stalled)))
+            self.addCleanup(programs[-1].kill)
+        for each in (receiver, display):
+            each.settimeout(30)
+        for _ in range(3):
+            receiver.accept()[0].close()
+            display.recv(2000)
+        connect(BASE_PORT).close()
+        for program in programs:
+            program.terminate()
+        self.assertEqual([program.wait(30) for program in programs], [0, 0, 0])
 
 
 if __name__ == "__main__":
