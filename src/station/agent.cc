@@ -5,7 +5,6 @@
 
 #include "base/error.h"
 #include "net/watchdog.h"
-#include "recording/whole_file.h"
 #include "station/beast/input.h"
 #include "station/gateway_plan.h"
 #include "station/link.h"
@@ -23,38 +22,17 @@ constexpr std::size_t kLoadBelow = 12'000;
 static_assert(kLoadBelow + 2 * (Spool::kSegmentReceptions + kLongestRun) < kMostBacklog);
 
 constexpr Duration kLastReceipts = 300ms;
+constexpr Duration kFirstWarning = 500ms;  // Of a spool that cannot be used.
 constexpr Duration kWarnEvery = 10s;
 constexpr Duration kReportEvery = 60s;
 
-constexpr Format kNodesFileFormat{{'W', 'S', 'N'}, 1, Versions::kEditions};
-
-// The members as the cluster last named them. They outlast a restart of the agent, by which time
-// every node of its cluster file may have been replaced. A new cluster file starts afresh.
-struct NodesFile {
-  Digest cluster_file = 0;
-  cluster::NodeList nodes;
-};
-
-std::filesystem::path own_folder(const AgentOptions& options) {
-  return options.spool / fmt::format("station-{}", options.station);
-}
-
-LinkOptions link_options(const net::ClusterFile& cluster, const AgentOptions& options) {
-  recording::FileSystem& disk = recording::real_file_system();
-  const std::filesystem::path path = own_folder(options) / "nodes";
+LinkOptions link_options(const net::ClusterFile& cluster, StationId station, SpoolWorker& spool) {
   const Digest given = serial::lasting_digest(cluster.settings);
-  const auto kept = recording::read_value<NodesFile>(
-      disk, path, kNodesFileFormat, [](const Error& error) { spdlog::warn("{}", error.what()); });
-  const auto keep = [&disk, path, given](const cluster::NodeList& nodes) {
-    try {
-      recording::replace_file(disk, path, kNodesFileFormat,
-                              serial::encode(NodesFile{given, nodes}));
-    } catch (const Error& error) {
-      spdlog::warn("the list of nodes will not outlast a restart: {}", error.what());
-    }
-  };
-  return {options.station, kept && kept->cluster_file == given ? kept->nodes : nodes_in(cluster),
-          kMostBacklog, keep};
+  const auto kept = spool.kept_nodes();
+  return {station, kept && kept->cluster_file == given ? kept->nodes : nodes_in(cluster),
+          kMostBacklog, [&spool, given](const cluster::NodeList& nodes) {
+            spool.keep_nodes({given, nodes});
+          }};
 }
 
 class Agent {
@@ -66,15 +44,17 @@ class Agent {
         decoder_(options.station, options.receiver,
                  input_->is_live() ? beast::Pace::kLive : beast::Pace::kRecorded),
         plan_(cluster.settings.members, stations_in(cluster.network_folder)),
+        spool_(recording::real_file_system(),
+               options.spool / fmt::format("station-{}", options.station),
+               options.most_spool_bytes),
         link_(loop_, plan_, cluster.station_credentials(options.station),
-              link_options(cluster, options),
-              [this](const Run& run, Outcome outcome) { on_settled(run, outcome); }),
-        spool_(recording::real_file_system(), own_folder(options), options.most_spool_bytes) {
+              link_options(cluster, options.station, spool_),
+              [this](const Run& run, Outcome outcome) { on_settled(run, outcome); }) {
     loop_.on_stop_signal([this] { stopped_ = true; });
   }
 
   void run(net::Watchdog& watchdog) {
-    SteadyTime warn_at = net::steady_now() + kWarnEvery;
+    SteadyTime warn_at = net::steady_now() + kFirstWarning;
     SteadyTime report_at = net::steady_now() + kReportEvery;
     read_and_upload();
     while (!stopped_ && (!ended_ || held() > 0 || spool_news_.has_more)) {
@@ -99,8 +79,14 @@ class Agent {
          held() > 0 && net::steady_now() < end;) {
       loop_.run_for(engine::kTickLength);
     }
+    spool_.finish();
+    spool_news_ = spool_.exchange(false);
     warn_of_losses();
     report();
+    const std::uint64_t dropped = spool_news_.counters.lost + spool_news_.counters.overflowed;
+    if (!stopped_ && dropped > 0) {
+      throw Error("the input has ended, and about {} receptions in the spool were lost", dropped);
+    }
   }
 
  private:
@@ -165,6 +151,10 @@ class Agent {
       spdlog::error("the spool's disk is failing, and {} receptions are lost so far: {}",
                     spool.lost, spool.last_error);
     }
+    if (spool_news_.stalled > kWarnEvery / 2) {
+      spdlog::error("the spool's disk has not answered for {:.0f} s",
+                    to_seconds(spool_news_.stalled));
+    }
     warned_ = spool;
     const std::uint64_t at_odds = decoder_.counters().statuses_at_odds;
     if (at_odds > std::exchange(warned_at_odds_, at_odds) + 1) {
@@ -187,8 +177,8 @@ class Agent {
   beast::Decoder decoder_;
   RunMaker runs_{new_stream()};
   GatewayPlan plan_;
-  Link link_;
   SpoolWorker spool_;
+  Link link_;
 
   net::Timer read_timer_{loop_};
   Bytes buffer_ = Bytes(kReadBytes);

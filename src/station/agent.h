@@ -21,7 +21,7 @@ struct AgentOptions {
 };
 
 // Runs until SIGINT or SIGTERM, or until a file has ended and all of it is acknowledged. Throws
-// Error.
+// Error, also at that end if anything was lost.
 void run_agent(const net::ClusterFile& cluster, const AgentOptions& options);
 
 }  // namespace wam::station

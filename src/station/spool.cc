@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <charconv>
+#include <exception>
 #include <utility>
 
 #include "base/error.h"
@@ -11,6 +12,8 @@ namespace wam::station {
 namespace {
 
 constexpr std::string_view kSuffix = ".spool";
+constexpr std::uint64_t kSectorBytes = 512;
+constexpr std::uint64_t kUsualReceptionBytes = 20;
 
 std::optional<std::uint64_t> number_of(std::string_view name) {
   std::uint64_t number = 0;
@@ -20,25 +23,58 @@ std::optional<std::uint64_t> number_of(std::string_view name) {
   return is_segment ? std::optional(number) : std::nullopt;
 }
 
+std::uint64_t receptions_in(const std::vector<Run>& runs) {
+  std::uint64_t count = 0;
+  for (const Run& run : runs) {
+    count += run.receptions.size();
+  }
+  return count;
+}
+
 bool is_sendable(const Run& run) {
   return !run.receptions.empty() && run.receptions.size() <= kLongestRun;
 }
 
 }  // namespace
 
-std::vector<Run> read_segment(ByteView bytes) {
-  std::vector<Run> all;
+SegmentContents read_segment(ByteView bytes) {
+  SegmentContents contents;
   while (bytes.size() >= kEnvelopeOverhead) {
-    auto runs = read_envelope_header(bytes).format == kSpoolFormat
-                    ? unpack<std::vector<Run>>(kSpoolFormat, bytes)
-                    : std::nullopt;
+    const EnvelopeHeader header = read_envelope_header(bytes);
+    auto runs = header.format == kSpoolFormat ? unpack<std::vector<Run>>(kSpoolFormat, bytes)
+                                              : std::nullopt;
     if (runs && std::ranges::all_of(*runs, is_sendable)) {
-      std::ranges::move(*runs, std::back_inserter(all));
+      std::ranges::move(*runs, std::back_inserter(contents.runs));
+      contents.sound_bytes += header.total_size;
     }
     // Damage costs only the record that it touches.
-    bytes = bytes.subspan(runs ? read_envelope_header(bytes).total_size : 1);
+    bytes = bytes.subspan(runs ? header.total_size : 1);
   }
-  return all;
+  return contents;
+}
+
+void Unsynced::add(Unsynced more) {
+  files.merge(more.files);
+  has_new_file |= more.has_new_file;
+}
+
+void Unsynced::sync(recording::FileSystem& disk) const {
+  std::exception_ptr failure;
+  for (const recording::Path& file : files) {
+    try {
+      disk.sync_file(file);
+    } catch (const Error&) {
+      if (disk.open(file)) {  // Otherwise it has been acknowledged meanwhile.
+        failure = std::current_exception();
+      }
+    }
+  }
+  if (has_new_file && !files.empty()) {
+    disk.sync_folder(files.begin()->parent_path());
+  }
+  if (failure) {
+    std::rethrow_exception(failure);
+  }
 }
 
 void Spool::Segment::lend(const Run& run) {
@@ -52,18 +88,7 @@ void Spool::Segment::lend(const Run& run) {
 
 Spool::Spool(recording::FileSystem& disk, recording::Path folder, std::uint64_t most_bytes)
     : disk_(disk), folder_(std::move(folder)), most_bytes_(most_bytes) {
-  disk_.make_folder(folder_);
-  lock_ = disk_.lock(folder_ / "lock");
-  if (!lock_) {
-    throw Error("{}: another agent is using this spool", folder_.string());
-  }
-  for (const recording::FolderEntry& entry : disk_.list(folder_)) {
-    if (const auto number = number_of(entry.name)) {
-      segments_[*number] = {.bytes = entry.size, .incomplete = true};
-      counters_.bytes += entry.size;
-      next_segment_ = std::max(next_segment_, *number + 1);
-    }
-  }
+  take_folder();
 }
 
 template <class Action>
@@ -82,9 +107,59 @@ recording::Path Spool::path_of(std::uint64_t segment) const {
   return folder_ / fmt::format("{:012}{}", segment, kSuffix);
 }
 
-std::vector<Run> Spool::read(std::uint64_t segment) const {
-  const auto file = disk_.open(path_of(segment));
-  return file ? read_segment(file->read(0, file->size())) : std::vector<Run>{};
+void Spool::take_folder() {
+  std::unique_ptr<recording::FileLock> lock;
+  const bool asked = attempt([&] {
+    if (disk_.list(folder_).empty()) {
+      disk_.make_folder(folder_);
+    }
+    lock = disk_.lock(folder_ / "lock");
+  });
+  if (asked && !lock) {
+    throw Error("{}: another agent is using this spool", folder_.string());
+  }
+  // Also without the lock, since a disk that has gone read-only may hold a backlog.
+  attempt([&] {
+    for (const recording::FolderEntry& entry : disk_.list(folder_)) {
+      if (const auto number = number_of(entry.name); number && *number >= next_segment_) {
+        segments_[*number] = {.bytes = entry.size, .incomplete = true};
+        counters_.bytes += entry.size;
+        next_segment_ = *number + 1;
+      }
+    }
+    lock_ = std::move(lock);
+  });
+}
+
+// With zeros for what cannot be read.
+Bytes Spool::salvage(std::uint64_t segment, std::uint64_t bytes) {
+  Bytes all;
+  std::unique_ptr<recording::ReadableFile> file;
+  if (!attempt([&] { file = disk_.open(path_of(segment)); }) || !file ||
+      attempt([&] { all = file->read(0, bytes); })) {
+    return all;
+  }
+  all.resize(bytes);
+  for (std::uint64_t at = 0; at < bytes; at += kSectorBytes) {
+    attempt(
+        [&] { std::ranges::copy(file->read(at, std::min(kSectorBytes, bytes - at)), &all[at]); });
+  }
+  return all;
+}
+
+std::vector<Run> Spool::read(Segments::iterator segment) {
+  const std::uint64_t bytes = segment->second.bytes;
+  const std::uint64_t errors = counters_.disk_errors;
+  auto [runs, sound_bytes] = read_segment(salvage(segment->first, bytes));
+  const std::uint64_t each =
+      runs.empty() ? kUsualReceptionBytes : sound_bytes / receptions_in(runs);
+  const std::uint64_t lost = (bytes - sound_bytes + each - 1) / each;
+  counters_.lost -= std::exchange(segment->second.lost, lost);
+  counters_.lost += lost;
+  if (lost > 0 && counters_.disk_errors == errors) {
+    counters_.last_error = fmt::format("{} is damaged", path_of(segment->first).string());
+  }
+  return std::move(runs);
 }
 
 bool Spool::is_open(std::uint64_t segment) const { return open_ && segment + 1 == next_segment_; }
@@ -98,54 +173,61 @@ std::uint64_t Spool::receptions_in_open() const {
 }
 
 void Spool::append(const std::vector<Run>& runs, SteadyTime now) {
+  now_ = now;
+  if (!lock_ && now >= retry_folder_at_) {
+    retry_folder_at_ = now + kRetryFolderAfter;
+    take_folder();
+  }
   for (auto next = runs.begin(); next != runs.end();) {
     const auto first = next;
     std::uint64_t count = receptions_in_open();
     for (; next != runs.end() && count < kSegmentReceptions; ++next) {
       count += next->receptions.size();
     }
-    if (!attempt([&] { write({first, next}, now); }) || count >= kSegmentReceptions) {
+    if (!write({first, next}) || count >= kSegmentReceptions) {
       close_segment();
     }
   }
   if (open_ && now - opened_ >= kSegmentLength) {
     close_segment();
-  } else if (open_ && now - synced_ >= kSyncEvery) {
-    synced_ = now;
-    sync();
   }
   keep_bound();
 }
 
-void Spool::write(const std::vector<Run>& runs, SteadyTime now) {
-  if (!open_) {
-    open_ = disk_.create(path_of(next_segment_));
-    segments_[next_segment_++] = {};
-    opened_ = now;
-    disk_.sync_folder(folder_);
+bool Spool::write(const std::vector<Run>& runs) {
+  const Bytes record = pack(kSpoolFormat, runs);
+  const auto append = [&] {
+    if (!open_) {
+      open_ = disk_.create(path_of(next_segment_));
+      segments_[next_segment_++] = {};
+      opened_ = now_;
+      unsynced_.has_new_file = true;
+    }
+    unsynced_.files.insert(path_of(next_segment_ - 1));
+    open_->append(record);
+  };
+  if (!lock_ || !attempt(append)) {
+    unwritten_ += receptions_in(runs);
+    return false;
   }
   Segment& segment = segments_.at(next_segment_ - 1);
-  const Bytes record = pack(kSpoolFormat, runs);
-  unsynced_ = true;
-  open_->append(record);
   segment.bytes += record.size();
   counters_.bytes += record.size();
   std::ranges::for_each(runs, [&](const Run& run) { segment.lend(run); });
   lent_[next_segment_ - 1] = &segment;
-}
-
-void Spool::sync() {
-  if (std::exchange(unsynced_, false)) {
-    attempt([this] { open_->sync(); });
-  }
+  return true;
 }
 
 void Spool::close_segment() {
   if (open_) {
-    sync();
     open_.reset();
     remove_if_settled(segments_.find(next_segment_ - 1));
   }
+}
+
+void Spool::close() {
+  close_segment();
+  counters_.lost += std::exchange(unwritten_, 0);
 }
 
 void Spool::settle(const cluster::ReceptionRange& run, Outcome outcome) {
@@ -156,6 +238,7 @@ void Spool::settle(const cluster::ReceptionRange& run, Outcome outcome) {
   });
   if (lent == lent_.end()) {
     counters_.lost += outcome == Outcome::kReleased ? run.count : 0;
+    unwritten_ -= std::min<std::uint64_t>(run.count, unwritten_);
     return;
   }
   const auto [number, segment] = *lent;
@@ -167,26 +250,28 @@ void Spool::settle(const cluster::ReceptionRange& run, Outcome outcome) {
   }
 }
 
-Spool::Segments::iterator Spool::oldest_cold() {
-  return std::ranges::find_if(segments_, [this](const auto& entry) {
-    return entry.second.is_cold() && !is_open(entry.first);
+Spool::Segments::iterator Spool::oldest_cold(SteadyTime due_by) {
+  return std::ranges::find_if(segments_, [&](const auto& entry) {
+    return entry.second.is_cold() && !is_open(entry.first) &&
+           entry.second.set_aside_until <= due_by;
   });
 }
 
 bool Spool::has_cold() const {
-  return std::ranges::any_of(segments_, [](const auto& entry) { return entry.second.incomplete; });
+  return std::ranges::any_of(segments_, [this](const auto& entry) {
+    return entry.second.incomplete && entry.second.set_aside_until <= now_;
+  });
 }
 
 std::vector<Run> Spool::load() {
-  const auto segment = oldest_cold();
-  std::vector<Run> runs;
+  const auto segment = oldest_cold(now_);
   if (segment == segments_.end()) {
-    return runs;
+    return {};
   }
-  if (!attempt([&] { runs = read(segment->first); })) {
-    // The file stays for the next start, and must not hold up those after it.
-    counters_.bytes -= segment->second.bytes;
-    segments_.erase(segment);
+  const std::uint64_t errors = counters_.disk_errors;
+  std::vector<Run> runs = read(segment);
+  if (runs.empty() && counters_.disk_errors > errors) {  // The disk may come back.
+    segment->second.set_aside_until = now_ + kRetryFileAfter;
     return runs;
   }
   segment->second.incomplete = false;
@@ -205,22 +290,20 @@ void Spool::remove_if_settled(Segments::iterator segment) {
 }
 
 void Spool::remove(Segments::iterator segment) {
-  attempt([&] { disk_.remove(path_of(segment->first)); });
+  if (lock_) {
+    attempt([&] { disk_.remove(path_of(segment->first)); });
+  }
   counters_.bytes -= segment->second.bytes;
   segments_.erase(segment);
 }
 
 void Spool::keep_bound() {
   while (counters_.bytes > most_bytes_) {
-    const auto segment = oldest_cold();
+    const auto segment = oldest_cold(now_ + kRetryFileAfter);
     if (segment == segments_.end()) {
       return;
     }
-    attempt([&] {
-      for (const Run& run : read(segment->first)) {
-        counters_.overflowed += run.receptions.size();
-      }
-    });
+    counters_.overflowed += receptions_in(read(segment));
     remove(segment);
   }
 }

@@ -8,7 +8,9 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "recording/file_system.h"
@@ -18,37 +20,56 @@ namespace wam::station {
 
 constexpr Format kSpoolFormat{{'W', 'S', 'P'}, 1};
 
-// The runs of every sound record in a segment. Safe on any bytes.
-[[nodiscard]] std::vector<Run> read_segment(ByteView bytes);
+struct SegmentContents {
+  std::vector<Run> runs;  // Of every sound record.
+  std::uint64_t sound_bytes = 0;
+};
+[[nodiscard]] SegmentContents read_segment(ByteView bytes);  // Safe on any bytes.
 
-// A failing disk never throws past the constructor: it is counted, and sending goes on without it.
-// Not thread-safe.
+// What a spool has written, and a loss of power could take. A sync can last seconds, so it is left
+// to another thread.
+struct Unsynced {
+  std::set<recording::Path> files;
+  bool has_new_file = false;
+
+  void add(Unsynced more);
+  // Tries all of it, and then throws Error if any part failed.
+  void sync(recording::FileSystem& disk) const;
+};
+
+// A failing disk never throws: it is counted, and sending goes on without it. Not thread-safe.
 class Spool {
  public:
   // A segment closes at whichever it reaches first. The sender must have room for one whole.
   static constexpr std::uint64_t kSegmentReceptions = 8192;
   static constexpr Duration kSegmentLength = 10s;
-  static constexpr Duration kSyncEvery = 1s;
+  static constexpr Duration kRetryFolderAfter = 2s;
+  static constexpr Duration kRetryFileAfter = 60s;  // One of which nothing could be read.
 
   struct Counters {
     std::uint64_t bytes = 0;
     std::uint64_t overflowed = 0;  // Receptions dropped, oldest first, to stay within the bound.
-    std::uint64_t lost = 0;        // Receptions that neither disk nor memory could keep.
+    // Receptions that neither disk nor memory could keep. Those in a damaged part of a file are
+    // estimated from its size.
+    std::uint64_t lost = 0;
     std::uint64_t disk_errors = 0;
     std::string last_error;
   };
 
-  // Throws Error if the folder cannot be used, or another agent has it.
+  // Throws Error if another agent has the folder. So does append(), if that shows only later.
   Spool(recording::FileSystem& disk, recording::Path folder, std::uint64_t most_bytes);
 
   // For runs that the sender has just been given, in the order of their numbers. Call it often,
-  // with none too: it syncs and closes segments when they are due.
+  // with none too: it closes segments when they are due.
   void append(const std::vector<Run>& runs, SteadyTime now);
   void settle(const cluster::ReceptionRange& run, Outcome outcome);
   // The runs of the oldest cold segment, if there is one. The sender must be given them.
   [[nodiscard]] std::vector<Run> load();
-  // Syncs, and deletes what is settled.
+  // Deletes what is settled.
   void close_segment();
+  // At the end, when what only the sender has is lost.
+  void close();
+  [[nodiscard]] Unsynced take_unsynced() { return std::exchange(unsynced_, {}); }
 
   [[nodiscard]] bool has_cold() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }
@@ -62,6 +83,8 @@ class Spool {
     std::uint64_t end_number = 0;
     std::uint64_t with_sender = 0;  // Receptions.
     bool incomplete = false;        // The sender lacks a part that is not settled.
+    std::uint64_t lost = 0;         // Receptions, by its last reading.
+    SteadyTime set_aside_until;
 
     [[nodiscard]] bool is_cold() const { return incomplete && with_sender == 0; }
     void lend(const Run& run);
@@ -71,12 +94,13 @@ class Spool {
   template <class Action>
   bool attempt(Action action);
   [[nodiscard]] recording::Path path_of(std::uint64_t segment) const;
-  [[nodiscard]] std::vector<Run> read(std::uint64_t segment) const;
+  void take_folder();
+  [[nodiscard]] Bytes salvage(std::uint64_t segment, std::uint64_t bytes);
+  [[nodiscard]] std::vector<Run> read(Segments::iterator segment);
   [[nodiscard]] bool is_open(std::uint64_t segment) const;
-  [[nodiscard]] Segments::iterator oldest_cold();
+  [[nodiscard]] Segments::iterator oldest_cold(SteadyTime due_by);
   [[nodiscard]] std::uint64_t receptions_in_open() const;
-  void write(const std::vector<Run>& runs, SteadyTime now);
-  void sync();
+  [[nodiscard]] bool write(const std::vector<Run>& runs);
   void remove_if_settled(Segments::iterator segment);
   void remove(Segments::iterator segment);
   void keep_bound();
@@ -84,15 +108,17 @@ class Spool {
   recording::FileSystem& disk_;
   recording::Path folder_;
   std::uint64_t most_bytes_;
-  std::unique_ptr<recording::FileLock> lock_;
+  std::unique_ptr<recording::FileLock> lock_;  // Without it, files are only read.
+  SteadyTime now_;                             // Of the last append().
+  SteadyTime retry_folder_at_;
   Segments segments_;
   std::map<std::uint64_t, Segment*> lent_;  // Those of which the sender holds any part.
   std::uint64_t next_segment_ = 1;
 
   std::unique_ptr<recording::WritableFile> open_;  // Of the segment before next_segment_.
   SteadyTime opened_;
-  SteadyTime synced_;
-  bool unsynced_ = false;
+  Unsynced unsynced_;
+  std::uint64_t unwritten_ = 0;  // Receptions that only the sender has.
   Counters counters_;
 };
 

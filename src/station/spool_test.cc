@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "recording/memory_file_system.h"
+#include "station/spool_worker.h"
 
 namespace wam::station {
 namespace {
@@ -27,6 +28,10 @@ class Spooling : public ::testing::Test {
       }
       const auto runs = maker.take();
       spool->append(runs, now);
+      if (now >= sync_at) {
+        sync_at = now + SpoolWorker::kSyncEvery;
+        spool->take_unsynced().sync(disk);
+      }
       if (outcome) {
         spool->settle(range_of(runs[0]), *outcome);
       }
@@ -53,6 +58,7 @@ class Spooling : public ::testing::Test {
   std::uint64_t starts = 0;
   RunMaker maker{0};
   SteadyTime now{1'000'000'000'000};
+  SteadyTime sync_at;
   std::int64_t heard = 0;
 };
 
@@ -119,6 +125,36 @@ TEST_F(Spooling, AFlippedBitCostsOneRecord) {
   ASSERT_TRUE(disk.flip_bit(".spool"));
   restart();
   EXPECT_EQ(drain().size(), heard - 200);
+  EXPECT_NEAR(static_cast<double>(spool->counters().lost), 200, 15);
+}
+
+TEST_F(Spooling, ABadSectorCostsOnlyTheRecordsThatItTouchesAndIsCounted) {
+  hear(3s, std::nullopt);
+  restart();
+  disk.fail_reads(".spool", ~std::uint64_t{0}, 40'960, 41'472);
+  const std::size_t missing = heard - drain().size();
+  EXPECT_TRUE(missing == 200 || missing == 400) << missing;
+  EXPECT_NEAR(static_cast<double>(spool->counters().lost), static_cast<double>(missing), 30);
+  EXPECT_EQ(disk.used_bytes(), 0U);
+}
+
+TEST_F(Spooling, WhatCannotBeReadForAWhileIsSentAfterwards) {
+  hear(10s, Outcome::kReleased);
+  disk.fail_reads(".spool");
+  EXPECT_TRUE(drain().empty());
+  EXPECT_GT(spool->counters().lost, 0U);
+  disk.fail_reads(".spool", 0);
+  spool->append({}, now + Spool::kRetryFileAfter);
+  EXPECT_EQ(drain().size(), heard);
+  EXPECT_EQ(spool->counters().lost, 0U);
+}
+
+TEST_F(Spooling, WhatOnlyMemoryHeldAtTheEndIsCounted) {
+  disk.set_capacity(0);
+  hear(1s, Outcome::kSaved);
+  hear(1s, std::nullopt);
+  spool->close();
+  EXPECT_EQ(spool->counters().lost, 2000U);
 }
 
 TEST_F(Spooling, AFullDiskIsCountedAndSurvived) {

@@ -52,7 +52,7 @@ void try_receipt(ByteView input) {
 void try_segment(ByteView input) {
   for (const Bytes& segment :
        {Bytes(input.begin(), input.end()), wrap(station::kSpoolFormat, input)}) {
-    for (const station::Run& run : station::read_segment(segment)) {
+    for (const station::Run& run : station::read_segment(segment).runs) {
       ensure(!run.receptions.empty(), "a loaded run can be sent");
     }
   }

@@ -1,0 +1,159 @@
+#include "station/spool_worker.h"
+
+#include <gtest/gtest.h>
+#include <atomic>
+
+#include "base/error.h"
+#include "net/loop.h"
+#include "recording/memory_file_system.h"
+
+namespace wam::station {
+namespace {
+
+using recording::Path;
+
+class AilingDisk final : public recording::FileSystem {
+ public:
+  std::unique_ptr<recording::ReadableFile> open(const Path& path) override {
+    wait_while(hung);
+    return files.open(path);
+  }
+  std::unique_ptr<recording::WritableFile> create(const Path& path,
+                                                  recording::Readers readers) override {
+    return writable().create(path, readers);
+  }
+  std::unique_ptr<recording::WritableFile> overwrite(const Path& path) override {
+    return writable().overwrite(path);
+  }
+  void sync_file(const Path& path) override {
+    wait_while(syncs_hang);
+    files.sync_file(path);
+  }
+  void rename(const Path& from, const Path& to) override { writable().rename(from, to); }
+  void remove(const Path& path) override { writable().remove(path); }
+  void make_folder(const Path& folder) override { writable().make_folder(folder); }
+  std::vector<recording::FolderEntry> list(const Path& folder) override {
+    wait_while(hung);
+    return files.list(folder);
+  }
+  void sync_folder(const Path& folder) override {
+    wait_while(syncs_hang);
+    files.sync_folder(folder);
+  }
+  recording::Space space(const Path& folder) override { return files.space(folder); }
+  std::unique_ptr<recording::FileLock> lock(const Path& path) override {
+    return writable().lock(path);
+  }
+
+  recording::MemoryFileSystem files;
+  std::atomic<bool> read_only = false;
+  std::atomic<bool> hung = false;
+  std::atomic<bool> syncs_hang = false;
+  std::atomic<int> waits = 0;
+
+ private:
+  void wait_while(const std::atomic<bool>& fault) {
+    for (waits += fault ? 1 : 0; fault;) {
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+  recording::FileSystem& writable() {
+    if (read_only) {
+      throw Error("Read-only file system");
+    }
+    return files;
+  }
+};
+
+bool eventually(const std::function<bool()>& holds) {
+  const SteadyTime end = net::steady_now() + 20s;
+  while (!holds()) {
+    if (net::steady_now() > end) {
+      return false;
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
+}
+
+std::size_t runs_in(const recording::MemoryFileSystem::Snapshot& files) {
+  std::size_t count = 0;
+  for (const auto& [path, bytes] : files) {
+    count += read_segment(bytes).runs.size();
+  }
+  return count;
+}
+
+class OnAnAilingDisk : public ::testing::Test {
+ protected:
+  void TearDown() override { disk.hung = disk.syncs_hang = false; }
+
+  void restart() {
+    worker.reset();
+    worker = std::make_unique<SpoolWorker>(disk, "/spool", 1 << 30);
+  }
+  void hear() {
+    maker.add({.station = 7});
+    worker->append(maker.take());
+  }
+  [[nodiscard]] bool comes_to_hold(std::size_t runs) const {
+    return eventually([&] { return runs_in(disk.files.snapshot()) == runs; });
+  }
+
+  AilingDisk disk;
+  RunMaker maker{1};
+  std::unique_ptr<SpoolWorker> worker;
+};
+
+TEST_F(OnAnAilingDisk, ASyncThatHangsDelaysNeitherWritesNorTheCaller) {
+  restart();
+  disk.syncs_hang = true;
+  hear();
+  ASSERT_TRUE(eventually([&] { return disk.waits > 0; }));
+  worker->keep_nodes({.cluster_file = 5});
+  hear();
+  EXPECT_TRUE(comes_to_hold(2));
+  EXPECT_TRUE(eventually([&] { return worker->exchange(false).stalled > 0s; }));
+
+  disk.syncs_hang = false;
+  EXPECT_TRUE(eventually([&] { return runs_in(disk.files.synced_snapshot()) == 2; }));
+  restart();
+  EXPECT_EQ(worker->kept_nodes().value_or(NodesFile{}).cluster_file, 5U);
+}
+
+TEST_F(OnAnAilingDisk, AReadOnlySpoolGivesItsBacklogAndIsWrittenOnceItCanBe) {
+  restart();
+  hear();
+  worker.reset();
+  EXPECT_EQ(runs_in(disk.files.synced_snapshot()), 1U);
+  disk.read_only = true;
+  restart();
+  EXPECT_TRUE(eventually([&] { return worker->exchange(true).loaded.size() == 1; }));
+  EXPECT_GT(worker->exchange(false).counters.disk_errors, 0U);
+
+  disk.read_only = false;
+  EXPECT_TRUE(eventually([&] {
+    hear();
+    return runs_in(disk.files.snapshot()) > 1;
+  }));
+}
+
+TEST_F(OnAnAilingDisk, ItStartsWhileTheDiskHangs) {
+  disk.hung = true;
+  restart();
+  hear();
+  disk.hung = false;
+  EXPECT_TRUE(comes_to_hold(1));
+}
+
+TEST_F(OnAnAilingDisk, ASecondAgentIsRefusedAlsoIfThatShowsLate) {
+  restart();
+  EXPECT_THROW(SpoolWorker(disk, "/spool", 1 << 30).finish(), Error);
+  disk.read_only = true;
+  SpoolWorker second(disk, "/spool", 1 << 30);
+  disk.read_only = false;
+  EXPECT_THROW(eventually([&] { return !second.exchange(false).loaded.empty(); }), Error);
+}
+
+}  // namespace
+}  // namespace wam::station
