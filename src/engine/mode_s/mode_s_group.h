@@ -37,6 +37,9 @@ class ModeSGroup {
   [[nodiscard]] const Frame& frame() const { return frame_; }
   [[nodiscard]] NetworkTime heard() const { return heard_; }  // By the nearest station so far.
   [[nodiscard]] std::size_t size() const { return members_.size(); }
+  [[nodiscard]] bool is_only_from(StationId station) const {
+    return size() == 1 && members_.front().station == station;
+  }
 
   // It is worth solving again only once it has grown.
   [[nodiscard]] bool untried() const { return size() >= kFewestArrivals && size() > tried_; }

@@ -13,6 +13,9 @@ namespace {
 // Ten times a continent's share of aircraft. Noise may fill only half of it, since its addresses
 // are never guarded by parity.
 constexpr std::size_t kMostSenders = 8192;
+// One station's share of them, in addresses that it alone has heard. Over all lanes that is 6,144,
+// ten times the aircraft that a station can hear.
+constexpr std::size_t kMostFromOneStation = 64;
 
 constexpr Address kLastAddress = 0xFFFFFF;
 
@@ -95,10 +98,10 @@ void ModeSLane::hear(const Context& context, const Reception& reception, Door* d
   if (arrival == nullptr) {
     const Refusal reason = refusal_for(std::get<NoArrival>(calibrated));
     ++refusals[reason];
-    if (const Sender from = mode_s_sender(reception.frame).value();
-        reason == Refusal::kStaleCalibration && from.verified) {
-      door = door != nullptr ? door : open_door(context, from, refusals);
+    if (reason == Refusal::kStaleCalibration && mode_s_sender(reception.frame).value().verified) {
+      door = door != nullptr ? door : open_door(context, reception, refusals);
       if (door != nullptr) {
+        note_station(*door->entry, reception.station);
         door->entry->sender.note_uncalibrated(context.tick().time);
       }
     }
@@ -110,12 +113,13 @@ void ModeSLane::hear(const Context& context, const Reception& reception, Door* d
     return;
   }
   if (door == nullptr) {
-    door = open_door(context, mode_s_sender(reception.frame).value(), refusals);
+    door = open_door(context, reception, refusals);
     if (door == nullptr) {
       return;
     }
   }
   Entry& entry = *door->entry;
+  note_station(entry, reception.station);
   const WallTime heard = context.to_utc(arrival->time());
   if (door->wants.to_solve(reception.frame, heard)) {
     if (entry.queue.empty()) {
@@ -129,26 +133,42 @@ void ModeSLane::hear(const Context& context, const Reception& reception, Door* d
   }
 }
 
-ModeSLane::Door* ModeSLane::open_door(const Context& context, const Sender& from,
+ModeSLane::Door* ModeSLane::open_door(const Context& context, const Reception& reception,
                                       RefusalCounts& refusals) {
+  const Sender from = mode_s_sender(reception.frame).value();
   if (Door* known = doors_.find(from.address)) {
     return known;
   }
   if (context.sites().is_beacon(from.address)) {
     return nullptr;
   }
-  if (entries_.size() >= (from.verified ? kMostSenders : kMostSenders / 2)) {
+  std::size_t& alone = heard_alone_[reception.station];
+  if (alone >= kMostFromOneStation ||
+      entries_.size() >= (from.verified ? kMostSenders : kMostSenders / 2)) {
     ++refusals[Refusal::kOverflow];
     return nullptr;
   }
-  Entry& entry = entries_[from.address] = {.sender = ModeSSender(from.address)};
+  ++alone;
+  Entry& entry = entries_[from.address];
+  entry = {.sender = ModeSSender(from.address), .only_from = reception.station};
   return &doors_.add(from.address, {entry.sender.wants(), &entry});
+}
+
+void ModeSLane::note_station(Entry& entry, StationId station) {
+  if (entry.only_from && *entry.only_from != station) {
+    --heard_alone_[*entry.only_from];
+    entry.only_from.reset();
+  }
 }
 
 void ModeSLane::open_all_doors() {
   doors_.clear();
+  heard_alone_.clear();
   for (auto& [address, entry] : entries_) {
     doors_.add(address, {entry.sender.wants(), &entry});
+    if (entry.only_from) {
+      ++heard_alone_[*entry.only_from];
+    }
   }
 }
 

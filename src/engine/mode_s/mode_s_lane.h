@@ -2,7 +2,9 @@
 // ModeSSender for each. Most receptions serve no report, and cost one look-up.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -44,6 +46,7 @@ class ModeSLane {
   struct Entry {
     ModeSQueue queue;
     ModeSSender sender;
+    std::optional<StationId> only_from;  // Empty once a second station has heard the address.
   };
   // All that an unwanted reception touches. With its address it fills one cache line.
   struct Door {
@@ -55,13 +58,15 @@ class ModeSLane {
                                                   RefusalCounts& refusals);
   void hear(const Context& context, const Reception& reception, Door* door,
             RefusalCounts& refusals);
-  Door* open_door(const Context& context, const Sender& from, RefusalCounts& refusals);
+  Door* open_door(const Context& context, const Reception& reception, RefusalCounts& refusals);
+  void note_station(Entry& entry, StationId station);
   void open_all_doors();
   void advance(const Context& context, LaneOutput& output);
   void sweep(const Context& context, ModeSOutput& output);
 
-  // These two follow from `entries_`.
+  // These three follow from `entries_`.
   AddressTable<Door> doors_;
+  boost::container::flat_map<StationId, std::size_t> heard_alone_;  // How many by `only_from`.
   std::vector<Entry*> waiting_;  // Those whose queues are not empty, in any order.
   std::map<Address, Entry> entries_;
 };

@@ -8,6 +8,9 @@ namespace {
 
 // A bound on the work for one address, whatever is sent under it.
 constexpr std::size_t kMostGroups = 96;
+// One station's share of them, in replies that it alone heard: about all that a transponder sends
+// while one waits, at the 50 a second that ICAO Annex 10 asks of it.
+constexpr std::ptrdiff_t kMostFromOneStation = 64;
 
 // A due reply goes ahead of its slower stations once it has this many: with the height, the fewest
 // that can exclude a bad one. journal/waiting.md has the trade-off.
@@ -45,9 +48,20 @@ void ModeSQueue::hear(const Context& context, const Reception& reception, Networ
   }
 }
 
-// Null if no group grew.
+bool ModeSQueue::has_had_its_share(StationId station) const {
+  const auto is_its_own = [=](const ModeSGroup& group) { return group.is_only_from(station); };
+  return std::ssize(groups_) >= kMostFromOneStation &&
+         std::ranges::count_if(groups_, is_its_own) >= kMostFromOneStation;
+}
+
+// Null if no group grew. A station that has had its share joins no group either, since a stuck
+// receiver has a stamp near enough to any reply.
 ModeSGroup* ModeSQueue::join(const Reception& reception, NetworkTime heard, const Site& site,
                              RefusalCounts& refusals) {
+  if (has_had_its_share(reception.station)) {
+    ++refusals[Refusal::kOverflow];
+    return nullptr;
+  }
   for (ModeSGroup& group : boost::adaptors::reverse(groups_)) {
     const ModeSGroup::Offer answer = group.offer(reception, heard, site);
     if (answer == ModeSGroup::Offer::kTaken) {

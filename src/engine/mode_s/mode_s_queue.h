@@ -42,6 +42,7 @@ class ModeSQueue {
   // A longer one shows that network time has been set back.
   static constexpr Duration kLongestSleep = 2 * kOldestReport;
 
+  [[nodiscard]] bool has_had_its_share(StationId station) const;
   ModeSGroup* join(const Reception& reception, NetworkTime heard, const Site& site,
                    RefusalCounts& refusals);
   void solve_ready(const Context& context, ModeSSender& sender, LaneOutput& output);

@@ -38,6 +38,9 @@ constexpr double kOtherCodeCost = 14;
 // So near a place plots are counted, and an aircraft leaves about so many there.
 constexpr float kCountedWithinM = 2000;
 constexpr double kPlotsOfOneSender = 20;
+// Three times what the densest traffic leaves there. An interferer leaves thousands, and each plot
+// is compared with all the others.
+constexpr int kMostAtOnePlaceInSecond = 64;
 
 // Twice the logarithm of the odds against one aircraft's sending both codes.
 double code_cost(const Plot& plot, const Plot& other) {
@@ -119,7 +122,11 @@ double UnassociatedPlots::senders_per_m2(const Eigen::Vector3f& ground_m) const 
 }
 
 bool UnassociatedPlots::add(const Plot& plot) {
-  if (plots_.size() >= kMostKept) {
+  int recent = 0;
+  counting_grid_.near(ground_below(plot.position()), [&](std::uint32_t row) {
+    recent += static_cast<int>(std::chrono::abs(plots_[row].time - plot.time) < 1s);
+  });
+  if (recent >= kMostAtOnePlaceInSecond || plots_.size() >= kMostKept) {
     return false;
   }
   plots_.push_back(plot);

@@ -20,7 +20,7 @@ using Run = std::vector<const Plot*>;
 
 class UnassociatedPlots {
  public:
-  // False if there is no room.
+  // False if there is no room, in all or at its place.
   bool add(const Plot& plot);
 
   // How many unknown aircraft and ghosts the plots near there suggest.

@@ -1,5 +1,7 @@
 #include "engine/mode_ac/tracking/track_table.h"
 
+#include <algorithm>
+
 namespace wam::engine {
 namespace {
 
@@ -9,6 +11,12 @@ constexpr Duration kSightingLasts = 25s;
 constexpr Duration kRumourLasts = 12s;
 // Every track reads them all.
 constexpr std::size_t kMostRumours = 2000;
+// One station's share of them: more than all the aircraft of a corridor.
+constexpr std::ptrdiff_t kMostRumoursFromOneStation = 500;
+// An aircraft is unconfirmed for a second or two, so more than this at one place are the addresses
+// that one transmitter makes up. Every track near them would compare them in pairs.
+constexpr int kMostUnconfirmedAtOnePlace = 16;
+constexpr double kOnePlaceM = 1000;
 
 }  // namespace
 
@@ -30,7 +38,21 @@ void TrackTable::on_sightings(std::span<const Sighting> sightings) {
   }
 }
 
+bool TrackTable::has_room_for_unconfirmed(const Ecef& position) const {
+  int count = 0;
+  mode_s_near(ground_below(position), [&](const ModeSNeighbour& other, std::uint32_t /*row*/) {
+    count += static_cast<int>(!other.last.confirmed &&
+                              level_distance_m2(position, vector_of(other.last.position_ecef_m)) <
+                                  kOnePlaceM * kOnePlaceM);
+  });
+  return count < kMostUnconfirmedAtOnePlace;
+}
+
 void TrackTable::on_sighting(const Sighting& sighting) {
+  if (!sighting.confirmed && mode_s_.find(sighting.target) == nullptr &&
+      !has_room_for_unconfirmed(vector_of(sighting.position_ecef_m))) {
+    return;
+  }
   const auto count = static_cast<std::uint32_t>(mode_s_.rows().size());
   ModeSNeighbour& neighbour = mode_s_.find_or_add(sighting.target);
   neighbour.on_sighting(sighting);
@@ -41,7 +63,10 @@ void TrackTable::on_sighting(const Sighting& sighting) {
 }
 
 bool TrackTable::on_rumour(const Rumour& rumour) {
-  if (rumours_.rows().size() >= kMostRumours && rumours_.find(rumour.target) == nullptr) {
+  if (rumours_.find(rumour.target) == nullptr &&
+      (rumours().size() >= kMostRumours ||
+       std::ranges::count(rumours(), rumour.heard_at_ecef_m, &Rumour::heard_at_ecef_m) >=
+           kMostRumoursFromOneStation)) {
     return false;
   }
   rumours_.find_or_add(rumour.target) = rumour;

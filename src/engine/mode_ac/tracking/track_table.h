@@ -95,6 +95,7 @@ class TrackTable {
   void read(serial::Reader& reader);
 
  private:
+  [[nodiscard]] bool has_room_for_unconfirmed(const Ecef& position) const;
   void on_sighting(const Sighting& sighting);
   void count_codes();
   void index();
