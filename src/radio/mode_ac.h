@@ -31,6 +31,10 @@ constexpr std::size_t kCodeCount = 4096;
            static_cast<std::uint8_t>((code << 1 & 0x70) | (code & 7))}};
 }
 
+[[nodiscard]] constexpr bool is_emergency(Code code) {
+  return code == 07500 || code == 07600 || code == 07700;
+}
+
 // Whether `sent` may have been heard as `heard`. An overlapping reply can only add pulses.
 [[nodiscard]] constexpr bool holds(Code heard, Code sent) { return (heard & sent) == sent; }
 

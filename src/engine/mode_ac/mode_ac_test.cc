@@ -26,6 +26,11 @@ double worst_error_m(std::span<const Report> reports, const OldAircraft& aircraf
   return worst_m;
 }
 
+// Of a lone aircraft, whose first two reports state no squawk.
+std::vector<Report> after_probation(const Published& published) {
+  return {published.reports.begin() + 2, published.reports.end()};
+}
+
 // Each aircraft has one target, which follows it from early in the run to its end.
 void expect_one_target_each(const Published& published, std::span<const OldAircraft> aircraft,
                             std::size_t fewest_reports, double worst_m = 50) {
@@ -57,8 +62,9 @@ TEST_F(ModeAc, CodeAndAltitudeRepliesBecomeOneTargetReportedEachSecond) {
   expect_one_target_each(published, aircraft, 17);
   EXPECT_THAT(published.reports, SizeIs(Le(19)));
   EXPECT_EQ(published.reports[0].target.kind, TargetKind::kModeAc);
-  EXPECT_THAT(published.reports, Each(AllOf(Field(&Report::squawk, Optional(07000)),
-                                            Field(&Report::pressure_alt_ft, Optional(10000)))));
+  EXPECT_THAT(after_probation(published),
+              Each(AllOf(Field(&Report::squawk, Optional(07000)),
+                         Field(&Report::pressure_alt_ft, Optional(10000)))));
 }
 
 TEST_F(ModeAc, OneSlowRadarIsEnough) {
@@ -71,7 +77,7 @@ TEST_F(ModeAc, ASquawkThatReadsAsAnAltitudeIsStillTheSquawk) {
   const Published published = fly(20s);
   expect_one_target_each(published, aircraft, 17);
   EXPECT_EQ(published.reports.back().squawk, gillham_code(35000));
-  EXPECT_THAT(published.reports,
+  EXPECT_THAT(after_probation(published),
               Each(Field(&Report::pressure_alt_ft, Optional(AllOf(Ge(10000), Le(10600))))));
 }
 
@@ -185,7 +191,7 @@ TEST_F(ModeAc, IdentIsShownWhileTheSquawkCarriesIt) {
   }
   const Published published = publish(sky, 20s);
   expect_one_target_each(published, aircraft, 17);
-  for (const Report& report : published.reports) {
+  for (const Report& report : after_probation(published)) {
     const double seconds = to_seconds(report.time - kStart);
     if (std::abs(seconds - 8.5) > 0.5 && std::abs(seconds - 12.5) > 0.5) {
       EXPECT_EQ(report.ident, seconds > 8 && seconds < 12) << seconds;

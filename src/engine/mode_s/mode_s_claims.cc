@@ -22,8 +22,6 @@ constexpr Duration kCallsignRenewedEvery = 20s;
 constexpr int kHighestGroundDm = 46'000;
 constexpr double kFastestOnGroundCmPerS = 11'000;
 
-bool is_emergency(Code code) { return code == 07500 || code == 07600 || code == 07700; }
-
 // A source that cannot tell says no, so a yes counts for more.
 template <class Value, std::size_t kSources>
 Value flag(const FieldClaim<Value, kSources>& claim, WallTime now) {

@@ -7,6 +7,7 @@
 #include "engine/calibration/context.h"
 #include "engine/publishing/identities.h"
 #include "engine/publishing/ledger.h"
+#include "engine/publishing/probation.h"
 #include "engine/verdict/judge.h"
 
 namespace wam::engine {
@@ -14,11 +15,18 @@ namespace wam::engine {
 struct Publisher::State {
   Ledger ledger;
   Identities identities;
+  Probation probation;
   std::map<Target, WallTime> filled_until;  // The ends of seconds that gap fillers have served.
   Judge judge;
   bool is_new = false;      // To this ledger, until the next step. Nothing is saved meanwhile.
   std::int64_t second = 0;  // Of the last tick.
   RefusalCounts refusals;
+
+  void begin_from_ledger() {
+    identities = Identities(ledger);
+    probation = Probation(ledger);
+    is_new = true;
+  }
 
   bool publish(Report report, Publication& publication) {
     report.published = publication.tick.time;
@@ -28,6 +36,9 @@ struct Publisher::State {
     } else if (const auto refusal = ledger.admit(report)) {
       ++refusals[*refusal];
     } else {
+      if (report.target.kind != TargetKind::kModeAc) {
+        probation.on_mode_s(report);
+      }
       publication.reports.push_back(std::move(report));
       return true;
     }
@@ -74,6 +85,8 @@ struct Publisher::State {
       if (const auto refusal =
               identities.identify(report, tile, context, ledger.next_mode_ac_id())) {
         ++refusals[*refusal];
+      } else if (!probation.admit(report)) {
+        ++refusals[Refusal::kUnconfirmed];
       } else {
         publish(std::move(report), publication);
       }
@@ -110,6 +123,7 @@ struct Publisher::State {
       return std::chrono::abs(now - entry.second) > kOldestReport;
     });
     identities.sweep(now);
+    probation.sweep(now);
     ledger.sweep(now, publication.ended);
   }
 };
@@ -155,16 +169,14 @@ const RefusalCounts& Publisher::refusals() const { return state_->refusals; }
 
 void Publisher::reset() {
   *state_ = {.ledger = std::move(state_->ledger)};
-  state_->identities = Identities(state_->ledger);
-  state_->is_new = true;
+  state_->begin_from_ledger();
 }
 
 bool Publisher::take_over(ByteView saved) {
   auto ledger = unpack<Ledger>(kLedgerFormat, saved);
   if (ledger) {
     state_->ledger = std::move(*ledger);
-    state_->identities = Identities(state_->ledger);
-    state_->is_new = true;
+    state_->begin_from_ledger();
   }
   return ledger.has_value();
 }
@@ -180,6 +192,7 @@ Bytes Publisher::save() const {
   writer.raw(first.data(), first.size());
   writer.put(state_->second);
   writer.put(state_->identities);
+  writer.put(state_->probation);
   writer.put(state_->filled_until);
   writer.put(state_->judge);
   return writer.take();
@@ -193,6 +206,7 @@ std::optional<Publisher> Publisher::load(ByteView saved) {
   serial::Reader reader(saved.subspan(read_envelope_header(saved).total_size));
   reader.get(publisher.state_->second);
   reader.get(publisher.state_->identities);
+  reader.get(publisher.state_->probation);
   reader.get(publisher.state_->filled_until);
   reader.get(publisher.state_->judge);
   if (!reader.ok() || reader.left() != 0) {

@@ -88,6 +88,10 @@ TrackState state_of(const Report& report) {
   return state;
 }
 
+double distance_m(const TrackState& a, const TrackState& b) {
+  return std::sqrt(miss_of(a, b).squared_m2);
+}
+
 double match_log_odds(const TrackState& a, const TrackState& b) {
   const Miss miss = miss_of(a, b);
   return maths::log(kAreaOfOneM2 / (2 * std::numbers::pi * miss.variance_m2)) -

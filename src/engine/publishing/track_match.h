@@ -33,6 +33,9 @@ struct TrackState {
   return (a.ground_ecef_m - b.ground_ecef_m).squaredNorm() < farthest_m * farthest_m;
 }
 
+// How far apart they are at one moment, if each flies on as it states.
+[[nodiscard]] double distance_m(const TrackState& a, const TrackState& b);
+
 // The natural logarithm of the likelihood of one aircraft over that of two, in busy airspace.
 [[nodiscard]] double match_log_odds(const TrackState& a, const TrackState& b);
 

@@ -18,10 +18,6 @@ struct FlightStatus {
   bool on_ground = false;
 };
 
-[[nodiscard]] constexpr bool is_emergency(Code code) {
-  return code == 07500 || code == 07600 || code == 07700;
-}
-
 [[nodiscard]] Frame mode_a_reply(Code code, bool ident);
 // With no altitude, it is just the framing pulses.
 [[nodiscard]] Frame mode_c_reply(std::optional<std::int32_t> pressure_alt_ft);

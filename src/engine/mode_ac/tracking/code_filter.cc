@@ -4,7 +4,6 @@
 #include <cmath>
 #include <cstdlib>
 
-#include "base/contains.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -13,8 +12,8 @@ namespace {
 using maths::square;
 
 constexpr double kSquawkChangesPerS = 1.0 / 600;
-// A pilot who changes squawk sets each of these so much more often than any one discrete code.
-constexpr std::array<Code, 3> kEmergencies{07500, 07600, 07700};
+// A pilot who changes squawk sets each emergency code so much more often than any one discrete
+// code.
 constexpr double kEmergencyFactor = 30;
 // That a reply which was given to the track is another aircraft's.
 constexpr double kForeignChance = 2e-3;
@@ -129,7 +128,7 @@ double CodeFilter::as_mode_a(const Hypothesis& from, const CodeReading& reading,
     if (is_part && reading.legible() && !is_altitude && !may_be_altitude(heard)) {
       offer(kMistakenChance, heard, from.altitude);
     }
-    as_new *= contains(kEmergencies, heard.code) ? kEmergencyFactor : 1;
+    as_new *= is_emergency(heard.code) ? kEmergencyFactor : 1;
   }
   offer(is_altitude ? 0 : changed * as_new, heard, from.altitude);
   return changed * as_unknown + garbled;

@@ -1,0 +1,122 @@
+#include "engine/publishing/probation.h"
+
+#include <gtest/gtest.h>
+
+#include "engine/calibration/ideal_context.h"
+#include "engine/publishing/publisher.h"
+#include "engine/solving/test_sky.h"
+
+namespace wam::engine {
+namespace {
+
+constexpr WallTime kNoon{1'800'000'000'000'000'000};
+
+// Aircraft hover at an airport, and each has a report a second.
+class OnProbation : public testing::Test {
+ protected:
+  struct Seen {
+    Target target{TargetKind::kModeAc, 2};
+    double north_km = 0.2;
+    std::optional<std::uint16_t> squawk = 04321;
+    std::optional<std::int32_t> altitude_ft = 5000;
+  };
+
+  // What is published of `seen` in the next second.
+  std::optional<Report> next(const Seen& seen) {
+    time_ = time_ + 1s;
+    LaneOutput lane;
+    const Context context(ideal_parts(sites_, {.number = 1, .time = time_}));
+    std::vector<TileOutput> tiles(kTileCount);
+    TileOutput& tile = tiles.at(context.tiling().tile_at(to_ecef(test_sky::place(0, 0, 0))));
+    (leader.target.kind == TargetKind::kModeAc ? tile.reports : lane.mode_s.reports)
+        .push_back(report_of(leader));
+    tile.reports.push_back(report_of(seen));
+    publisher = Publisher::load(publisher.save()).value();
+    const std::vector<Report> reports = publisher.step(context, {&lane, 1}, tiles).reports;
+    return reports.size() == 2 ? std::optional(reports.back()) : std::nullopt;
+  }
+
+  void establish() {
+    next({});
+    next({});
+    ASSERT_EQ(next({}).value().squawk, 04321);
+  }
+
+  Seen leader{.target = {TargetKind::kModeAc, 1}, .north_km = 0, .squawk = 01234};
+  Publisher publisher;
+
+ private:
+  [[nodiscard]] Report report_of(const Seen& seen) const {
+    const Geodetic at = test_sky::place(0, seen.north_km, 0);
+    return {.target = seen.target,
+            .time = time_,
+            .lat_e6 = static_cast<std::int32_t>(at.lat_deg * 1e6),
+            .lon_e6 = static_cast<std::int32_t>(at.lon_deg * 1e6),
+            .pressure_alt_ft = seen.altitude_ft,
+            .squawk = seen.squawk,
+            .stations = {1, 2, 3, 4},
+            .velocity = Velocity{}};
+  }
+
+  std::shared_ptr<const Sites> sites_ = std::make_shared<const Sites>(
+      std::make_shared<const Network>(Network{.airports = {{"", test_sky::place(0, 0, 0), 50}}}));
+  WallTime time_ = kNoon;
+};
+
+TEST_F(OnProbation, ANewIdBesideAnotherTargetWaitsForItsThirdReport) {
+  EXPECT_FALSE(next({}));
+  EXPECT_FALSE(next({}));
+  EXPECT_TRUE(next({}));
+}
+
+TEST_F(OnProbation, SoDoesOneBesideAModeSAircraft) {
+  leader.target.kind = TargetKind::kModeS;
+  EXPECT_FALSE(next({}));
+  EXPECT_FALSE(next({}));
+  EXPECT_TRUE(next({}));
+}
+
+TEST_F(OnProbation, OneThatIsAloneIsShownAtOnceAndStaysShown) {
+  EXPECT_TRUE(next({.north_km = 2.05}));
+  EXPECT_TRUE(next({.north_km = 1.95}));
+}
+
+TEST_F(OnProbation, AnEmergencyNeverWaits) {
+  EXPECT_EQ(next({.squawk = 07700}).value().squawk, 07700);
+  EXPECT_EQ(next({.squawk = 07500}).value().squawk, 07500);
+}
+
+TEST_F(OnProbation, ANewSquawkIsStatedAtItsThirdReportRunning) {
+  establish();
+  for (const std::uint16_t squawk : {05335, 05335, 04321, 05335, 05335}) {
+    EXPECT_EQ(next({.squawk = squawk}).value().squawk, std::nullopt);
+  }
+  EXPECT_EQ(next({.squawk = 05335}).value().squawk, 05335);
+}
+
+TEST_F(OnProbation, OneReportWithoutASquawkCostsNoOther) {
+  establish();
+  next({.squawk = std::nullopt});
+  EXPECT_EQ(next({}).value().squawk, 04321);
+  next({.squawk = std::nullopt});
+  next({.squawk = std::nullopt});
+  EXPECT_EQ(next({}).value().squawk, std::nullopt);
+}
+
+TEST_F(OnProbation, AnAltitudeThatLeapsIsStatedOnceItIsRepeated) {
+  establish();
+  EXPECT_EQ(next({.altitude_ft = 5100}).value().pressure_alt_ft, 5100);
+  EXPECT_EQ(next({.altitude_ft = 5700}).value().pressure_alt_ft, std::nullopt);
+  EXPECT_EQ(next({.altitude_ft = 5700}).value().pressure_alt_ft, 5700);
+}
+
+TEST_F(OnProbation, AnUpgradePutsNoShownTargetOnIt) {
+  establish();
+  Publisher upgraded;
+  ASSERT_TRUE(upgraded.take_over(publisher.ledger()));
+  publisher = std::move(upgraded);
+  EXPECT_EQ(next({}).value().squawk, 04321);
+}
+
+}  // namespace
+}  // namespace wam::engine
