@@ -208,6 +208,15 @@ std::optional<int> adsb_emergency(const Frame& frame) {
   return frame_bits(frame, 41, 3);
 }
 
+std::optional<int> adsb_version(const Frame& frame) {
+  constexpr int kAirborneStatus = 31 << 3;
+  constexpr int kSurfaceStatus = 31 << 3 | 1;
+  if (!is_adsb_message(frame, kAirborneStatus) && !is_adsb_message(frame, kSurfaceStatus)) {
+    return std::nullopt;
+  }
+  return frame_bits(frame, 73, 3);
+}
+
 FlightStatus mode_s_status(const Frame& frame) {
   const std::uint32_t field = frame_bits(frame, 6, 3);
   switch (sound_format(frame)) {

@@ -97,6 +97,9 @@ struct FlightStatus {
 // The emergency state of an ADS-B status message: 0 for none, to 7.
 [[nodiscard]] std::optional<int> adsb_emergency(const Frame& frame);
 
+// Which edition of ADS-B the set follows, from its operational status: 2 is DO-260B.
+[[nodiscard]] std::optional<int> adsb_version(const Frame& frame);
+
 // Whether a DF18 says that its address is anonymous, or a vehicle's or an obstacle's.
 [[nodiscard]] constexpr bool has_non_icao_address(const Frame& frame) {
   return frame.bytes[0] == (18 << 3 | 1);

@@ -17,6 +17,8 @@ constexpr Duration kLevelLasts = 25s;
 constexpr double kWorstAltitudeSigmaM = 30;
 
 constexpr double kUsualClimbMPerS = 8;
+// A slope of 2% at 50 m/s.
+constexpr double kRunwayClimbMPerS = 1;
 // 20,000 ft a minute, and two steps of a coarse encoder.
 constexpr double kSteepestClimbMPerS = 100;
 constexpr double kAltitudeSlackM = 70;
@@ -75,6 +77,20 @@ double HeightFilter::Level::update(WallTime now, Estimate measured) {
            static_cast<float>(cross * (1 - own * weight)),
            static_cast<float>(rate - cross * cross * weight)};
   return own * weight;
+}
+
+void HeightFilter::Level::level_off(WallTime now) {
+  if (recent(now)) {
+    const Estimate reached = at(now);
+    *this = {time, static_cast<float>(reached.value_m),
+             0,    static_cast<float>(reached.variance),
+             0,    static_cast<float>(square(kRunwayClimbMPerS))};
+  }
+}
+
+void HeightFilter::level_off(WallTime time) {
+  altitude_.level_off(time);
+  timed_.level_off(time);
 }
 
 bool HeightFilter::on_altitude(WallTime time, std::int32_t pressure_alt_ft) {

@@ -25,6 +25,9 @@ class HeightFilter {
   // The fix may be off by `mixed_sigmas` of that offset's, beyond what it says.
   void on_fix(WallTime time, const Fix& fix, Height regional_offset, double mixed_sigmas = 0);
 
+  // The climb or descent has ended at `time`, as at a landing.
+  void level_off(WallTime time);
+
   // For when it was learned from altitudes that were wrong.
   void forget_offset() { offset_ = {}; }
 
@@ -70,6 +73,7 @@ class HeightFilter {
     [[nodiscard]] bool recent(WallTime now) const;
     [[nodiscard]] Estimate at(WallTime now) const;
     double update(WallTime now, Estimate measured);  // Returns its gain.
+    void level_off(WallTime now);                    // It grows no younger by that.
   };
 
   // A weighted mean of timed height less pressure altitude and the regional offset: this

@@ -47,12 +47,26 @@ class FieldClaim {
     return best == kSources ? nullptr : &statements_[best];
   }
 
+  // As best(), where the others may be misread: a change of theirs overrules `trusted` only once
+  // they have kept it up for a whole contest, in which `trusted` was silent.
+  [[nodiscard]] const Statement* best_trusting(std::size_t trusted, WallTime now,
+                                               Duration lasts) const {
+    const Statement& own = statements_[trusted];
+    const bool outlasted = std::ranges::any_of(statements_, [&](const Statement& other) {
+      return other.heard - std::max(other.since, own.heard) > kContestLasts;
+    });
+    return now - own.heard < lasts && !outlasted
+               ? &own
+               : best(now, lasts, [](const Value& /*value*/, std::size_t /*source*/) { return 0; });
+  }
+
   // Whether this source differs from another that has spoken lately, and so should be heard again.
-  [[nodiscard]] bool is_contested(std::size_t source, WallTime now) const {
+  [[nodiscard]] bool is_contested(std::size_t source, WallTime now,
+                                  Duration lately = kContestLasts) const {
     const Statement& own = statements_[source];
     return own.heard.ns != 0 && now - own.heard > kAskedAgainAfter &&
            std::ranges::any_of(statements_, [&](const Statement& other) {
-             return now - other.heard < kContestLasts && other.value != own.value;
+             return now - other.heard < lately && other.value != own.value;
            });
   }
 

@@ -1,5 +1,6 @@
 #include "engine/mode_s/mode_s_claims.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "geo/maths.h"
@@ -21,6 +22,8 @@ constexpr Duration kCallsignRenewedEvery = 20s;
 // The highest airport is at 4,411 m, and tyres are rated to 105 m/s.
 constexpr int kHighestGroundDm = 46'000;
 constexpr double kFastestOnGroundCmPerS = 11'000;
+
+constexpr std::uint8_t kLastOldVersion = 2;  // Of ADS-B.
 
 // A source that cannot tell says no, so a yes counts for more.
 template <class Value, std::size_t kSources>
@@ -49,10 +52,15 @@ AddressType address_type_of(const Frame& squitter) {
   return has_non_icao_address(squitter) ? AddressType::kNonIcao : AddressType::kIcaoNonTransponder;
 }
 
-// The state that is reserved is still an emergency.
-Emergency emergency_of(int state) {
-  return state <= static_cast<int>(Emergency::kDownedAircraft) ? static_cast<Emergency>(state)
-                                                               : Emergency::kGeneral;
+// Version 3 gave two states new meanings, a lost control link and distress, and version 0 reserved
+// the second. A state that has no name here, or whose name is not certain, is still an emergency.
+Emergency emergency_of(int state, std::optional<std::uint8_t> version) {
+  const auto named = static_cast<Emergency>(state);
+  const bool is_old = version && *version <= kLastOldVersion;
+  const bool unnamed = named > Emergency::kDownedAircraft ||
+                       (named == Emergency::kMedical && !is_old) ||
+                       (named == Emergency::kDownedAircraft && (!is_old || version == 0));
+  return unnamed ? Emergency::kGeneral : named;
 }
 
 }  // namespace
@@ -70,7 +78,10 @@ void ModeSClaims::hear(const Frame& frame, WallTime time) {
     hear_squawk(source, *code, time);
   }
   if (const std::optional<int> state = adsb_emergency(frame)) {
-    emergency_.hear(0, emergency_of(*state), time);
+    emergency_.hear(0, static_cast<std::uint8_t>(*state), time);
+  }
+  if (const std::optional<int> version = adsb_version(frame)) {
+    adsb_version_ = static_cast<std::uint8_t>(*version);
   }
   if (has_callsign_field(frame)) {
     callsign_.hear(source, mode_s_callsign(frame).value_or(""), time);
@@ -96,6 +107,9 @@ void ModeSClaims::hear_status(raw::Source source, const FlightStatus& status, Wa
     if (*status.alert && !flag(alert_, time) && time - squawk_changed_ > kAlertLasts) {
       change_missed_ = time;
     }
+    if (!*status.alert && alert_.of(source).value) {
+      alert_ended_ = time;
+    }
     alert_.hear(source, *status.alert, time);
   }
   if (status.ident) {
@@ -115,24 +129,34 @@ const ModeSClaims::Squawk::Statement* ModeSClaims::best_squawk(WallTime now) con
 
 std::optional<Code> ModeSClaims::squawk(WallTime now) const {
   const auto* best = best_squawk(now);
-  // An emergency code keeps up an alert of its own.
-  if (best == nullptr || (best->heard < change_missed_ && !is_emergency(best->value))) {
+  // An emergency code keeps up an alert of its own, so only the end of that outdates it.
+  if (best == nullptr ||
+      best->heard < (is_emergency(best->value) ? alert_ended_ : change_missed_)) {
     return std::nullopt;
   }
   return best->value;
 }
 
+bool ModeSClaims::on_ground(WallTime now) const { return flag(on_ground_, now); }
+
+bool ModeSClaims::wants_version(WallTime now) const {
+  const int state = flag(emergency_, now);
+  return !adsb_version_ &&
+         emergency_of(state, std::nullopt) != emergency_of(state, kLastOldVersion);
+}
+
 WallTime ModeSClaims::squawk_wanted_from() const {
   const WallTime heard = squawk_time();
-  return heard < change_missed_ ? change_missed_ : heard + kSquawkRenewedEvery;
+  const WallTime outdated = std::max(change_missed_, alert_ended_);
+  return heard < outdated ? outdated : heard + kSquawkRenewedEvery;
 }
 
 raw::Words ModeSClaims::known(WallTime now) const {
   const raw::Words unknown;
   raw::Words words = words_;
-  const bool callsign_ages = now - callsign_.last_heard() > kCallsignRenewedEvery;
   for (const raw::Source source : {raw::kReply, raw::kSquitter}) {
-    if (callsign_ages || callsign_.is_contested(source, now)) {
+    if (now - callsign_.of(source).heard > kCallsignRenewedEvery ||
+        callsign_.is_contested(source, now, kIdentityLasts)) {
       words.callsign[source] = unknown.callsign[source];
     }
     if (squawk_.is_contested(source, now) ||
@@ -158,16 +182,13 @@ void ModeSClaims::describe(Duration period, Report& report) const {
     report.former_squawk = best->value;
   }
   // A reply does not name its register, so there another may pass for a callsign.
-  const auto* callsign = callsign_.best(
-      now, kIdentityLasts,
-      [](const std::string& /*value*/, std::size_t source) { return source == raw::kSquitter; });
-  if (callsign != nullptr) {
+  if (const auto* callsign = callsign_.best_trusting(raw::kSquitter, now, kIdentityLasts)) {
     report.callsign = callsign->value;
   }
-  report.emergency = flag(emergency_, now);
+  report.emergency = emergency_of(flag(emergency_, now), adsb_version_);
   report.alert = flag(alert_, now);
   report.ident = flag(ident_, now);
-  report.on_ground = flag(on_ground_, now) && !must_be_flying(report);
+  report.on_ground = on_ground(now) && !must_be_flying(report);
   report.address_type = address_type_;
 }
 

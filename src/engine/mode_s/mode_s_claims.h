@@ -24,20 +24,24 @@ class ModeSClaims {
 
   // The words that need not be solved, for they were heard lately. As in ModeSWants.
   [[nodiscard]] raw::Words known(WallTime now) const;
+  // Whether its emergency cannot be named until its version of ADS-B has been heard.
+  [[nodiscard]] bool wants_version(WallTime now) const;
   // From when it is worth noting that the squawk stands.
   [[nodiscard]] WallTime squawk_wanted_from() const;
 
   // `report` holds its time, height and velocity. Reports are due every `period`.
   void describe(Duration period, Report& report) const;
   [[nodiscard]] std::optional<Code> squawk(WallTime now) const;
+  // By its own word, which may be wrong.
+  [[nodiscard]] bool on_ground(WallTime now) const;
   [[nodiscard]] WallTime squawk_time() const { return squawk_.last_heard(); }
   [[nodiscard]] bool has_icao_address() const { return address_type_ != AddressType::kNonIcao; }
 
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.words_, self.address_type_, self.squawk_changed_, self.change_missed_,
-                    self.heard_, self.squawk_, self.callsign_, self.emergency_, self.alert_,
-                    self.ident_, self.on_ground_);
+                    self.alert_ended_, self.adsb_version_, self.heard_, self.squawk_,
+                    self.callsign_, self.emergency_, self.alert_, self.ident_, self.on_ground_);
   }
 
  private:
@@ -52,10 +56,12 @@ class ModeSClaims {
   WallTime squawk_changed_;
   // The last sign that a change of squawk may have gone unheard: an alert, or a gap in hearing.
   WallTime change_missed_;
+  WallTime alert_ended_;
+  std::optional<std::uint8_t> adsb_version_;
   WallTime heard_;
   Squawk squawk_;
-  FieldClaim<std::string, 2> callsign_;  // Empty if it is blank or illegible.
-  FieldClaim<Emergency, 1> emergency_;
+  FieldClaim<std::string, 2> callsign_;    // Empty if it is blank or illegible.
+  FieldClaim<std::uint8_t, 1> emergency_;  // The state, as sent.
   FieldClaim<bool, 2> alert_;
   FieldClaim<bool, 2> ident_;
   FieldClaim<bool, raw::kSourceCount> on_ground_;

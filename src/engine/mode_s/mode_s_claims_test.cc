@@ -1,4 +1,5 @@
 // What transponders say, and when it is believed: flights through a whole lane.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_s/mode_s_claims.h"
@@ -45,6 +46,14 @@ Frame callsign_squitter(std::string_view callsign, int first_byte = kDf17) {
     message = message << 6 | (sign & 0x3F);
   }
   return squitter(message, first_byte);
+}
+
+Frame callsign_reply(std::string_view callsign) {
+  Frame frame = callsign_squitter(callsign);
+  std::ranges::copy_n(altitude_reply(kAddress, 3000).bytes.begin(), 4, frame.bytes.begin());
+  frame.bytes[0] = 20 << 3;
+  frame.bytes[4] = 0x20;
+  return sealed(frame, kAddress);
 }
 
 // With no position.
@@ -317,6 +326,139 @@ TEST(ModeSClaims, TheGroundBitIsBelievedUnlessTheAircraftMustBeFlying) {
   EXPECT_GE(on_ground(at_height(150, 0, 0.01)), 29);
   EXPECT_EQ(on_ground(at_height(150, 0, 0.2)), 0);
   EXPECT_EQ(on_ground(at_height(9000, 0, 0.05)), 0);
+}
+
+TEST(ModeSClaims, AnEmergencyCodeEndsWithItsAlert) {
+  const Flown flown(at_height(3000), [](double s, int number) {
+    return s < 8 && number % 3 == 0 ? identity_reply(kSquawk7700, 2) : status_reply(s < 26 ? 2 : 0);
+  });
+  for (const Report& report : flown.between(2s, 26s)) {
+    EXPECT_EQ(report.squawk, 07700);
+  }
+  for (const Report& report : flown.between(27s, 40s)) {
+    EXPECT_EQ(report.squawk, std::nullopt);
+  }
+}
+
+TEST(ModeSClaims, ARegisterReplacesTheBroadcastCallsignOnlyOnceThatHasStopped) {
+  const Flown flown(
+      at_height(3000),
+      [](double s, int number) {
+        if (number % 30 == 0 && s < 40) {
+          return callsign_squitter("WAM12   ");
+        }
+        if (number % 30 == 10 && (s > 40 || number % 60 == 10)) {
+          return callsign_reply(s > 40 ? "WAM34   " : s > 20 ? "XQ7 K2M9" : "@@@@@@@@");
+        }
+        return status_reply(0);
+      },
+      70s);
+  for (const Report& report : flown.between(2s, 40s)) {
+    EXPECT_EQ(report.callsign, "WAM12");
+  }
+  for (const Report& report : flown.between(60s, 70s)) {
+    EXPECT_EQ(report.callsign, "WAM34");
+  }
+}
+
+TEST(ModeSClaims, AnEmergencyIsNamedOnlyAsItsVersionOfAdsbMeansIt) {
+  using enum Emergency;
+  constexpr std::uint64_t kUnheard = 8;
+  for (const auto& [version, state, name] :
+       std::initializer_list<std::tuple<std::uint64_t, std::uint64_t, Emergency>>{
+           {2, 2, kMedical},
+           {2, 6, kDownedAircraft},
+           {0, 6, kGeneral},
+           {3, 2, kGeneral},
+           {3, 6, kGeneral},
+           {3, 3, kMinimumFuel},
+           {kUnheard, 2, kGeneral}}) {
+    const Flown flown(
+        at_height(3000),
+        [version = version, state = state](double s, int number) {
+          if (s > 5 && number % 15 == 1 && version != kUnheard) {
+            return squitter(31ULL << 51 | version << 13);
+          }
+          return number % 5 == 0 ? status_squitter(state, kSquawk1200) : status_reply(0);
+        },
+        15s);
+    for (const Report& report : flown.between(7s, 15s)) {
+      EXPECT_EQ(report.emergency, name) << version << " " << state;
+    }
+  }
+}
+
+TEST(ModeSClaims, ASecondEncoderThatReadsOtherwiseDoesNotTakeOver) {
+  for (const double error_m : {-100.0, 90.0, 180.0}) {
+    for (const int radar_every : {5, 28, 70}) {
+      SCOPED_TRACE(testing::Message() << error_m << " " << radar_every);
+      const Flown flown(
+          at_height(1500),
+          [&](double s, int number) {
+            if (s < 8 || number % radar_every == 0) {
+              return altitude_reply(kAddress, 1500);
+            }
+            return s > 20 && number % 3 == 0 ? altitude_squitter(1500 + error_m)
+                                             : all_call(kAddress);
+          },
+          60s);
+      for (const Report& report : flown.between(20s, 60s)) {
+        EXPECT_EQ(report.pressure_alt_ft, sent_ft(1500));
+      }
+    }
+  }
+}
+
+TEST(ModeSClaims, ADescentEndsAtTouchdown) {
+  const Flight flight{.path = [](double s) {
+    return Eigen::Vector3d{0.06 * s - 2, 2, 15 + 4 * std::max(20 - s, 0.0)};
+  }};
+  const Flown flown(
+      flight,
+      [&](double s, int /*number*/) {
+        return s < 20 ? altitude_reply(kAddress, flight.path(s).z()) : squitter(7ULL << 51);
+      },
+      60s);
+  for (const Report& report : flown.between(21s, 60s)) {
+    EXPECT_TRUE(report.on_ground);
+    EXPECT_EQ(report.velocity.value().up_cm_per_s.value_or(0), 0);
+    EXPECT_NEAR(report.pressure_alt_ft.value_or(50), 50, 25);
+  }
+}
+
+TEST(ModeSClaims, AnAircraftOnTheGroundIsNotPutAtTheFlightLevelThatItSends) {
+  const Flight flight = at_height(15, 0, 0.008);
+  const Flown flown(flight, [](double /*s*/, int /*number*/) { return altitude_squitter(10'668); });
+  for (const Report& report : flown.between(2s, 40s)) {
+    EXPECT_FALSE(report.pressure_alt_ft);
+    expect_true_height(report, flight);
+  }
+}
+
+TEST(ModeSClaims, AnAltitudeThatClimbsOnTheSpotGivesAHeightOnlyIfTheTimingBearsItOut) {
+  for (const bool climbs : {false, true}) {
+    const Flight flight = at_height(15, climbs ? 10 : 0, 0);
+    const Flown flown(
+        flight, [](double s, int /*number*/) { return altitude_reply(kAddress, 15 + 10 * s); },
+        150s);
+    for (const Report& report : flown.between(17s, 150s)) {
+      expect_true_height(report, flight);
+      EXPECT_TRUE(report.pressure_alt_ft || !climbs);
+      EXPECT_TRUE(report.height_dm || !climbs || report.time < kStart + 120s);
+    }
+  }
+}
+
+// The timing cannot tell so small an error at so low a height.
+TEST(KnownBug, AnAltitudeThatWasAlwaysALittleOffIsBelieved) {
+  const Flown flown(at_height(400),
+                    [](double /*s*/, int /*number*/) { return altitude_reply(kAddress, 550); });
+  const std::vector<Report> reports = flown.between(10s, 40s);
+  const auto outside = std::ranges::count_if(reports, [](const Report& report) {
+    return report.height_dm &&
+           std::abs(*report.height_dm / 10.0 - 400) > 1.96 * *report.accuracy.height_cm / 100;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outside, 2), "outside");
 }
 
 TEST(ModeSClaims, AnAnonymousAddressIsNotTheIcaoAircraftWithTheSameBits) {

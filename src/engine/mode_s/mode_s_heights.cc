@@ -24,8 +24,8 @@ constexpr double kSteepestClimbMPerS = 100;
 constexpr std::uint8_t kFewestToJump = 3;
 constexpr std::uint8_t kFullStanding = 5;
 constexpr double kNearlyAll = 0.75;  // Of the way back.
-// A turn of an approach radar.
-constexpr Duration kSourceLasts = 6s;
+// A turn of the slowest radar.
+constexpr Duration kSourceLasts = 13s;
 
 // In chi-square. journal/claims.md has the measurements.
 constexpr double kSuspicious = 2.5 * 2.5;
@@ -38,17 +38,34 @@ constexpr Duration kDoubtLasts = 5min;
 constexpr float kLeastTimedShare = 0.8F;
 constexpr float kTimedShareGain = 0.25F;
 
-// How far an aircraft can be from the altitude that `filter` expects.
-double reach_m(const HeightFilter& filter, WallTime time) {
-  const double seconds = std::abs(to_seconds(time - filter.last_altitude()));
+// An altimeter that is being tested climbs on the spot. Few aircraft do, by more than this.
+constexpr double kHighestHoverM = 150;
+
+// Near the level of the stations a fix has no height, yet it shows that the aircraft is not far
+// above them. Empty unless that contradicts `claimed_m`.
+std::optional<Height> ceiling_below(const Fix& fix, double claimed_m) {
+  const double upper_image_m = fix.level_m + std::abs(fix.height.value_m - fix.level_m);
+  const bool contradicts =
+      fix.spare > 0 && claimed_m > upper_image_m &&
+      maths::square((claimed_m - upper_image_m) / fix.height.sigma_m) > kContradicting;
+  return contradicts ? std::optional(Height{upper_image_m, fix.height.sigma_m}) : std::nullopt;
+}
+
+}  // namespace
+
+// How far from the expected altitude `source` may be. Only one that has agreed may show a manoeuvre
+// while the other is heard: from any other, it is likelier to be a second encoder's error.
+double ModeSHeights::reach_m(const Source& source, const Source& other, WallTime time) const {
+  if (!source.agrees && other.agrees && time - other.heard < kSourceLasts) {
+    return kSameLevelM;
+  }
+  const double seconds = std::abs(to_seconds(time - claimed_.last_altitude()));
   const double climb_m_per_s =
-      filter.climb_m_per_s()
+      claimed_.climb_m_per_s()
           ? std::clamp(kHardestPullMPerS2 * seconds / 2, kSuddenClimbMPerS, kSteepestClimbMPerS)
           : kSteepestClimbMPerS;
   return kSameLevelM + climb_m_per_s * seconds;
 }
-
-}  // namespace
 
 void ModeSHeights::hear(const Frame& frame, WallTime time) {
   if (!has_altitude_field(frame)) {
@@ -56,7 +73,7 @@ void ModeSHeights::hear(const Frame& frame, WallTime time) {
   }
   const std::size_t index = adsb_type_code(frame) ? 1 : 0;
   Source& source = sources_[index];
-  const Source& other = sources_[1 - index];
+  Source& other = sources_[1 - index];
   const std::optional<PressureAltitude> altitude = mode_s_altitude(frame);
   if (!altitude) {
     // A source that has never had an altitude withdraws nothing.
@@ -67,7 +84,8 @@ void ModeSHeights::hear(const Frame& frame, WallTime time) {
   const double since_s = std::abs(to_seconds(time - std::exchange(source.heard, time)));
   const std::optional<Height> expected = claimed_.altitude(time);
   const double jump_m = expected ? altitude->ft * kMetresPerFoot - expected->value_m : 0;
-  if (std::abs(jump_m) > reach_m(claimed_, time)) {
+  source.agrees = std::abs(jump_m) <= reach_m(source, other, time);
+  if (!source.agrees) {
     const bool again =
         std::abs(jump_m - source.jump_m) < kSameLevelM + kSteepestClimbMPerS * since_s;
     source.dissent = again ? std::min<std::uint8_t>(source.dissent + 1, kFewestToJump) : 1;
@@ -80,6 +98,8 @@ void ModeSHeights::hear(const Frame& frame, WallTime time) {
     standing_ = 0;
   } else if (std::abs(jump_m) > kUsualMissM) {
     check_.loosen(jump_m);
+    // If ADS-B has led the altitude away from what radars get, it must not do so again.
+    other.agrees = other.agrees && index == 1;
   }
   if (other.dissent == 0 || time - other.heard > kSourceLasts) {
     standing_ = std::min<std::uint8_t>(standing_ + 1, kFullStanding);
@@ -87,10 +107,30 @@ void ModeSHeights::hear(const Frame& frame, WallTime time) {
   accept(*altitude, time);
 }
 
+void ModeSHeights::moved_on(WallTime time) {
+  const std::optional<Height> altitude = believed(time).altitude(time);
+  stood_at_m_ = altitude ? std::optional(static_cast<float>(altitude->value_m)) : std::nullopt;
+}
+
+void ModeSHeights::touch_down(WallTime time) {
+  if (claimed_.altitude(time)) {
+    sent_.ft = stated_ft(time);
+  }
+  claimed_.level_off(time);
+  timed_.level_off(time);
+}
+
+std::int32_t ModeSHeights::stated_ft(WallTime time) const {
+  const double climbed_m =
+      claimed_.altitude(time)->value_m - claimed_.altitude(claimed_.last_altitude())->value_m;
+  return sent_.ft + sent_.step_ft * static_cast<int>(climbed_m / kMetresPerFoot / sent_.step_ft);
+}
+
 void ModeSHeights::accept(const PressureAltitude& altitude, WallTime time) {
   if (claimed_.on_altitude(time, altitude.ft)) {
     sent_ = altitude;
     withdrawn_ = wavers_ = false;
+    stood_at_m_ = stood_at_m_.value_or(static_cast<float>(altitude.ft * kMetresPerFoot));
   }
 }
 
@@ -114,9 +154,11 @@ void ModeSHeights::weigh_dissent(const Source& source, const Source& other,
   const bool is_back = doubt_m_ != 0 && jump_m / doubt_m_ > kNearlyAll;
   const double other_place_m = std::exchange(doubt_m_, 0) - jump_m;
   claimed_ = {};
+  stood_at_m_.reset();
   accept(altitude, time);
   for (Source& each : sources_) {
     each.dissent = 0;
+    each.agrees = &each == &source;
   }
   check_.shift(jump_m);
   if (is_back) {
@@ -150,7 +192,11 @@ void ModeSHeights::on_fix(WallTime time, const Fix& fix, std::optional<Height> a
   }
   // Many readings that lean would add up to a false acquittal, so each must be able to tell.
   const bool tells = at_claim && at_claim->sigma_m < std::abs(doubt_m_);
-  if (const std::optional<Height> timed = tells ? at_claim : fix.timed_height) {
+  std::optional<Height> timed = tells ? at_claim : fix.timed_height;
+  if (!timed) {
+    timed = ceiling_below(fix, altitude->value_m + regional_offset.value_m);
+  }
+  if (timed) {
     check_.measure(time,
                    {timed->value_m - altitude->value_m - regional_offset.value_m,
                     maths::hypot(timed->sigma_m, altitude->sigma_m)},
@@ -181,8 +227,7 @@ std::optional<Height> ModeSHeights::doubted(WallTime now, Height regional_offset
 bool ModeSHeights::is_unsettled() const {
   return check_.misfit(last_altitude(), 0) > kSuspicious ||
          std::ranges::any_of(sources_, [&](const Source& source) {
-           return source.dissent % kFewestToJump != 0 &&
-                  last_altitude() - source.heard < kSourceLasts;
+           return !source.agrees && last_altitude() - source.heard < kSourceLasts;
          });
 }
 
@@ -198,22 +243,29 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
   }
   const std::optional<Height> altitude = believed(time).altitude(time);
   if (!altitude) {
-    return timed_share_ >= kLeastTimedShare || describe_place(place, std::nullopt, report);
+    if (timed_share_ >= kLeastTimedShare) {
+      return true;
+    }
+    if (report.velocity) {
+      report.velocity->up_cm_per_s.reset();
+    }
+    return describe_place(place, std::nullopt, report);
   }
-  if (report.pressure_alt_ft) {  // As sent, and the whole steps that it has climbed since.
-    const double climbed_m =
-        altitude->value_m - claimed_.altitude(claimed_.last_altitude())->value_m;
-    report.pressure_alt_ft =
-        sent_.ft + sent_.step_ft * static_cast<int>(climbed_m / kMetresPerFoot / sent_.step_ft);
+  if (report.pressure_alt_ft) {
+    report.pressure_alt_ft = stated_ft(time);
   }
   Height height = *claimed_.height(time, regional_offset);
   const double above_m = height.value_m - altitude->value_m - regional_offset.value_m;
-  if (check_.timing_misfit(time, above_m) >
-      kSuspicious) {  // The bound must hold whichever is right.
-    height.sigma_m = maths::hypot(height.sigma_m, (check_.above_m() - above_m) / 2);
-    return describe_place(place, height, report);
+  // How far off another credible height is. The bound must hold whichever is right.
+  double other_m =
+      check_.timing_misfit(time, above_m) > kSuspicious ? std::abs(check_.above_m() - above_m) : 0;
+  // Timing that is read at the claim shows half of the way down to the ground.
+  const double risen_m = altitude->value_m - stood_at_m_.value_or(altitude->value_m);
+  if (risen_m > kHighestHoverM && !rules_out(time, -risen_m / 2, 0)) {
+    other_m = std::max(other_m, risen_m);
   }
-  return true;
+  height.sigma_m = maths::hypot(height.sigma_m, other_m / 2);
+  return other_m == 0 || describe_place(place, height, report);
 }
 
 }  // namespace wam::engine

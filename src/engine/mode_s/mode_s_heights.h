@@ -22,6 +22,8 @@ namespace wam::engine {
 class ModeSHeights {
  public:
   void hear(const Frame& frame, WallTime time);
+  void touch_down(WallTime time);
+  void moved_on(WallTime time);  // It has left the spot where it was.
   // `regional_offset` is height less pressure altitude, as known for this place and level.
   // `at_claim` is as in SolvedReply.
   void on_fix(WallTime time, const Fix& fix, std::optional<Height> at_claim,
@@ -44,8 +46,8 @@ class ModeSHeights {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.claimed_, self.timed_, self.check_, self.sources_, self.sent_,
-                    self.doubted_at_, self.doubt_m_, self.timed_share_, self.standing_,
-                    self.withdrawn_, self.wavers_);
+                    self.stood_at_m_, self.doubted_at_, self.doubt_m_, self.timed_share_,
+                    self.standing_, self.withdrawn_, self.wavers_);
   }
 
  private:
@@ -54,7 +56,12 @@ class ModeSHeights {
     WallTime heard;            // Its last altitude. Zero if there was none, or it was withdrawn.
     std::uint8_t dissent = 0;  // How many in a row have not fitted `claimed_`, and have each other.
     float jump_m = 0;          // How far above it the last of those was.
+    bool agrees = false;       // Its last altitude was taken, and has not been called in question.
   };
+
+  [[nodiscard]] double reach_m(const Source& source, const Source& other, WallTime time) const;
+  // As sent, and the whole steps that it has climbed since. There must be a recent altitude.
+  [[nodiscard]] std::int32_t stated_ft(WallTime time) const;
 
   void accept(const PressureAltitude& altitude, WallTime time);
   void weigh_dissent(const Source& source, const Source& other, const PressureAltitude& altitude);
@@ -65,7 +72,8 @@ class ModeSHeights {
   HeightFilter timed_;  // Is told no altitudes.
   AltitudeCheck check_;
   std::array<Source, 2> sources_;
-  PressureAltitude sent_;  // The last that `claimed_` took.
+  PressureAltitude sent_;            // The last that `claimed_` took.
+  std::optional<float> stood_at_m_;  // Its first altitude on this spot.
   WallTime doubted_at_;
   float doubt_m_ = 0;          // How far above the claim the other place is. Nought for none.
   float timed_share_ = 0;      // Of recent fixes: those whose timing gave a height.

@@ -43,6 +43,8 @@ constexpr std::uint32_t kYoungFixes = 6;
 
 constexpr Duration kAnnounceEvery = 850ms;
 constexpr Duration kSurveyEvery = 500ms;
+// A false altitude moves the fixes of an aircraft that stands still by less than this.
+constexpr double kSpotM = 50;
 
 double level_m(const Ecef& a, const Ecef& b) {
   const Eigen::Vector3d apart_m = a - b;
@@ -65,6 +67,7 @@ ModeSTrack::ModeSTrack(Address address, const Context& context, const SolvedRepl
     : target_{TargetKind::kModeS, address, 0},
       cadence_(address),
       accounted_(first.sent),
+      spot_ecef_m_(first.fix.position_ecef_m.cast<float>()),
       filter_(first.sent, first.fix) {
   roots_.on_fix(first.fix, 0);
   take_in(context, first);
@@ -173,6 +176,11 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
         context, position, altitude_ft ? *altitude_ft * kMetresPerFoot : reply.fix.height.value_m);
     airspace_ = airspace_at(position, context.sites());
     surveyed_ = reply.sent;
+    if (level_m(position, spot_ecef_m_.cast<double>()) >
+        kSpotM + kGateSigmas * std::sqrt(reply.fix.covariance_m2.trace())) {
+      spot_ecef_m_ = position.cast<float>();
+      heights_.moved_on(reply.sent);
+    }
   }
   // The height of one root would guide the next solves, and so hide the other.
   Fix fix = reply.fix;
@@ -180,7 +188,11 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
     fix.timed_height.reset();
   }
   heights_.on_fix(reply.sent, fix, reply.timed_at_claim, regional_offset_);
+  const bool was_on_ground = claims_.on_ground(reply.sent);
   claims_.hear(reply.frame, reply.sent);
+  if (!was_on_ground && claims_.on_ground(reply.sent)) {
+    heights_.touch_down(reply.sent);
+  }
   if (context.tick().put_off_pct > 0) {
     claims_.note_partial_hearing(reply.sent);
   }
@@ -266,7 +278,7 @@ ModeSWants ModeSTrack::wants(Shedding shedding) const {
 WallTime ModeSTrack::wanted_from(WallTime due, Shedding shedding) const {
   const WallTime last = filter_.time();
   WallTime wanted = last;
-  if (filter_.fixes() >= kYoungFixes) {
+  if (filter_.fixes() >= kYoungFixes && !claims_.wants_version(last)) {
     const double more_fixes = std::clamp(
         filter_.fix_variance_m2() / maths::square(kGoodEnoughM) - 1, 0.0, kMostCloseFixes);
     wanted = shedding >= Shedding::kSurplus

@@ -103,7 +103,8 @@ class ModeSTrack {
   static auto fields(Self& self) {
     return std::tie(self.target_, self.confirmed_, self.airspace_, self.cadence_, self.announced_,
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
-                    self.filter_, self.roots_, self.heights_, self.claims_, self.adsb_);
+                    self.spot_ecef_m_, self.filter_, self.roots_, self.heights_, self.claims_,
+                    self.adsb_);
   }
 
  private:
@@ -120,6 +121,7 @@ class ModeSTrack {
   WallTime surveyed_;        // When the airspace and the regional offset were last looked up.
   WallTime altitude_tried_;  // The last reply of a kind that holds an altitude, usable or not.
   Height regional_offset_;
+  Eigen::Vector3f spot_ecef_m_ = Eigen::Vector3f::Zero();  // It has not been seen to leave it.
   TrackFilter filter_;
   RootWatch roots_;
   ModeSHeights heights_;

@@ -37,6 +37,9 @@ constexpr double kMirrorFactor = 10;
 // An encoder that leaps, fails or comes back.
 constexpr double kLeapChance = 1e-6;
 
+// An encoder with a broken wire, at a level where that leaves no legal code.
+constexpr double kBrokenWireChance = 1e-3;
+
 // Hypotheses below the first are not worth asking, and below the second not worth keeping.
 constexpr double kNegligible = 1e-4;
 constexpr double kLeastWeight = 1e-12;
@@ -72,6 +75,23 @@ CodeFilter::Heard carried_on(const CodeFilter::Heard& last, CodeFilter::Heard he
 
 bool is_garbled_from(Code heard, const std::optional<CodeFilter::Heard>& own) {
   return own && own->code != heard && own->code != 0 && holds(heard, own->code);
+}
+
+// Whether it is no altitude, and would be with one more pulse: one that is near `altitude`, if that
+// is known.
+bool is_broken_altitude(Code code, const std::optional<CodeFilter::Heard>& altitude) {
+  constexpr std::int32_t kNearFt = 3 * gillham::kStepFt;
+  if (code == 0 || gillham_altitude_ft(code)) {
+    return false;
+  }
+  const std::optional<std::int32_t> last_ft = feet_of(altitude);
+  for (unsigned pulse = 1; pulse < kCodeCount; pulse <<= 1) {
+    const std::optional<std::int32_t> feet = gillham_altitude_ft(static_cast<Code>(code | pulse));
+    if (feet && (!last_ft || std::abs(*feet - *last_ft) <= kNearFt)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Of aircraft without Mode S, those that send this code in Mode C. They seldom fly high.
@@ -200,6 +220,12 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
     if (complete && !garbled && reading.legible() && !may_be_altitude(heard)) {
       offer(doubts.second_squawk / 2, heard, from.altitude);
     }
+  }
+  // A sound aircraft explains the two better if what is taken for the squawk may be its altitude.
+  if (is_new && from.squawk && holds(from.squawk->code, heard.code) &&
+      (from.altitude || !gillham_altitude_ft(from.squawk->code)) &&
+      is_broken_altitude(heard.code, from.altitude)) {
+    unchanged += doubts.repeated ? 1 : kBrokenWireChance;
   }
   unchanged += as_mode_a(from, reading, heard, offer);
   unchanged += as_mode_c(from, reading, heard, offer);

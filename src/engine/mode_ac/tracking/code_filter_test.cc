@@ -58,6 +58,20 @@ TEST_F(CodeFilterTest, TheTimingTellsWhichOfTwoSteadyCodesIsTheAltitude) {
   EXPECT_EQ(altitude(), at_ft(6000));
 }
 
+TEST_F(CodeFilterTest, AnAltitudeThatLacksAPulseIsNotTheSquawk) {
+  constexpr Code kC2 = 020;
+  for (const std::int32_t from_ft : {4800, 5000}) {
+    filter = {};
+    for (std::int32_t feet = from_ft; feet < 5700; feet += 100) {
+      for (int pass = 0; pass < 8; ++pass) {
+        passes(1, {04321, static_cast<Code>(at_ft(feet) & ~kC2)});
+        EXPECT_EQ(squawk().value_or(04321), 04321) << from_ft << " " << feet;
+      }
+    }
+    EXPECT_EQ(squawk(), 04321);
+  }
+}
+
 TEST_F(CodeFilterTest, ALoneAltitudeNeverBecomesTheSquawkAsWell) {
   timing_says(5000, 100);
   passes(200, {at_ft(5000)});
