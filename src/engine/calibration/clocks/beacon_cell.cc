@@ -112,7 +112,6 @@ void BeaconCell::hear(Path& path, const BeaconSighting& sighting, WallTime now,
                                        ? Kind::kMissed
                                        : Kind::kUnmatched,
                                    sighting));
-    events.back().went_back = would_be_known;
   } else if (transmission == nullptr) {
     open(path, sighting, now);
   } else if (behind ||

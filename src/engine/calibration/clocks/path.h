@@ -33,9 +33,8 @@ struct ClockEvent {
   StationIndex station = 0;
   StationTime arrival;
   std::uint64_t order = 0;
-  double late_ns = 0;      // How much later the stamp was than expected.
-  bool in_a_run = false;   // Of measurements that are off the same way, as after a small jump.
-  bool went_back = false;  // It is a little before the last one accepted, and yet no repeat.
+  double late_ns = 0;     // How much later the stamp was than expected.
+  bool in_a_run = false;  // Of measurements that are off the same way, as after a small jump.
   HandOver hand_over;
 
   [[nodiscard]] bool is_finding() const { return kind >= Kind::kFound; }
@@ -84,7 +83,7 @@ struct Path {
   bool beyond_horizon = false;
 
   [[nodiscard]] ClockEvent event_of(ClockEvent::Kind kind, const BeaconSighting& sighting) const {
-    return {kind, index, sighting.arrival, sighting.order, 0, false, false, sighting.hand_over};
+    return {kind, index, sighting.arrival, sighting.order, 0, false, sighting.hand_over};
   }
   [[nodiscard]] double variance_ns2(const BeaconSighting& sighting) const {
     return filter.variance_ns2(sighting.arrival) + filter.noise_ns2;

@@ -161,8 +161,7 @@ void write_clock(StationRecord& station, WallTime now) {
   if (clock.refusal == NoArrival::kDisabledStation) {
     return;
   }
-  // A clock that has no say in UTC may have left it, with its whole island.
-  if (!station.adjusted || !station.delivery.hand_overs) {
+  if (!station.adjusted) {
     clock.refusal = clock.is_known() ? NoArrival::kStaleCalibration : NoArrival::kNotCalibrated;
     return;
   }
@@ -254,9 +253,6 @@ void Timekeeper::apply_events(Records& records, WallTime now) {
       waiting_ += is_waiting(station, event.arrival, now) ? 1 : 0;
       station.watch.lost_since.reset();
       note_measured(event, station);
-    } else if (event.went_back) {
-      // If all its neighbours have stepped back with it, nothing else will show the step.
-      station.delivery.hand_overs.reset();
     } else if (event.is_finding()) {
       ++waiting_;
       on_found(event, records, now);

@@ -1,6 +1,7 @@
 #include "engine/calibration/health/delivery.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace wam::engine {
 namespace {
@@ -11,6 +12,7 @@ constexpr Duration kImpossiblyEarly = 100ms;
 constexpr Duration kImpossiblyLate = 60s;
 // Beyond this, a gap between batches means that the station heard nothing.
 constexpr Duration kLongestBatch = 50ms;
+constexpr std::uint8_t kBatchesToShowAStep = 3;
 
 }  // namespace
 
@@ -22,6 +24,9 @@ void Delivery::note(const Batch& batch, const StationClock& clock, WallTime tick
     if (*through - batch.last_arrival > kImpossiblyLate) {
       heard_at = tick_time;
     }
+    const Duration lead{batch.last_delivered.ns - batch.last_arrival.ns};
+    const bool steady = std::chrono::abs(lead - std::exchange(lead_behind, lead)) < kLinkSpread;
+    batches_behind = steady ? std::min<std::uint8_t>(batches_behind + 1, kBatchesToShowAStep) : 1;
     return;
   }
   const Duration advance = std::clamp(batch.last_arrival - through.value_or(batch.last_arrival),
@@ -39,8 +44,15 @@ void Delivery::note(const Batch& batch, const StationClock& clock, WallTime tick
   }
 }
 
+// A step back that all of a beacon's hearers take would pass for a backlog. But a backlog keeps its
+// order, a link that reorders has no steady delay, and after repeats the next measurement is
+// prompt.
 void Delivery::note(const HandOver& hand_over) {
-  if (hand_overs) {
+  const bool stepped_back =
+      std::exchange(batches_behind, 0) == kBatchesToShowAStep && hand_overs &&
+      std::min(hand_over.lead(), lead_behind) > hand_overs->remembered.lead() + kLeap &&
+      hand_over.lead() > lead_behind - kLeap;
+  if (hand_overs && !stepped_back) {
     hand_overs->note(hand_over);
   } else {
     hand_overs = {hand_over, hand_over};

@@ -2,6 +2,7 @@
 // agent's wall clock says about the station's clock.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "engine/calibration/clock_table.h"
@@ -18,8 +19,12 @@ struct Delivery {
   std::optional<StationTime> through;  // The newest stamp so far.
   std::optional<Duration> usual_delay;
   std::optional<HandOvers> hand_overs;  // Since the clock last jumped.
+  // Batches that were behind `through`, by the lead of the last: how many in a row had that lead
+  // since the last beacon measurement.
+  Duration lead_behind{};
+  std::uint8_t batches_behind = 0;
 
-  // A batch that brings nothing newer changes nothing. `clock` may be unknown.
+  // A batch that brings nothing newer only counts towards a step back. `clock` may be unknown.
   void note(const Batch& batch, const StationClock& clock, WallTime tick_time, NetworkTime now);
   void note(const HandOver& hand_over);
 

@@ -130,6 +130,22 @@ TEST(UtcTie, ClocksThatAllStepAlikeAreBackWithinSeconds) {
   }
 }
 
+TEST(UtcTie, ALeapSecondBetweenTwoTransmissionsOfSlowBeaconsIsNoBacklog) {
+  GridNetwork grid({.columns = 4,
+                    .rows = 2,
+                    .beacon_range_km = 150,
+                    .beacon_period = 1500ms,
+                    .beacon_jitter = 0.05,
+                    .beacon_loss = 0,
+                    .replies_per_tick = 1});
+  grid.run(10s);
+  for (GridStation& station : grid.stations) {
+    station.start -= 1s;
+  }
+  grid.run(3s);
+  EXPECT_TRUE(all_keep_utc(grid, kPromptLink));
+}
+
 // As in a file, where `delivered` includes the link.
 TEST(UtcTie, ABacklogOnEveryLinkMovesNothing) {
   for (const bool free_running : {false, true}) {
