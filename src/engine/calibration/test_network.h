@@ -44,6 +44,7 @@ struct GridStation {
   double rate = 0;
   double noise_ns = 0;
   Duration link_delay{};
+  Duration wall_error{};  // Of its agent.
   Duration held_until{};  // Its agent sends nothing before this, and then all at once.
   bool on = true;
   // Changes the reception, or adds more to the vector.
@@ -304,7 +305,8 @@ class GridNetwork {
     CommonInput input;
     const auto due = in_transit_.upper_bound(kEpoch + now_);
     for (auto at = in_transit_.begin(); at != due; ++at) {
-      const Reception& reception = input.receptions.emplace_back(at->second);
+      Reception& reception = input.receptions.emplace_back(at->second);
+      reception.delivered = reception.delivered + stations[reception.station / 3].wall_error;
       input.batches.push_back({.station = reception.station,
                                .count = 1,
                                .last_arrival = reception.arrival,

@@ -27,6 +27,8 @@ constexpr double kDisciplinedMostBehindNs = to_ns(300ms);
 // have set are all late, but differ by more than this.
 constexpr double kGpsDeviationNs = to_ns(3ms);
 constexpr double kGpsMostAheadNs = to_ns(100ms);
+// Five times the backlog that links are expected to have.
+constexpr double kLongestLagNs = to_ns(10s);
 
 // Cells are still joining in the first seconds.
 constexpr Duration kSettlingTime = 3s;
@@ -52,6 +54,7 @@ struct Votes {
   std::vector<double> stamps_ns;
   std::vector<double> recent_ns;
   std::vector<double> remembered_ns;
+  std::vector<double> ticks_ns;  // The tick that holds a reception comes after it too.
   std::vector<double> rates;
 };
 
@@ -68,9 +71,14 @@ Votes votes_of(const Records& records, const Island& island, Duration transit) {
     // A slow wall clock must not count as a quick hand-over. Its receptions seem to take longer to
     // reach a tick than most do, and then the ticks speak for it.
     const Duration slow = std::max(recent.transit - transit - kLinkSpread, Duration{});
+    // One that is fast hands receptions over after the tick that holds them.
+    const Duration to_tick = recent.transit - std::min(transit, Duration{}) + kLinkSpread;
+    const Duration fast = std::max(-to_tick, Duration{});
+    votes.ticks_ns.push_back(-map.ns_after(NetworkTime{recent.at.ns} + to_tick, recent.heard));
     votes.stamps_ns.push_back(-map.ns_after(NetworkTime{map.from.ns}, map.from));
     const HandOver& quickest = recent.lead() < remembered.lead() + kBorneOut ? remembered : recent;
-    votes.recent_ns.push_back(-map.ns_after(NetworkTime{quickest.at.ns} + slow, quickest.heard));
+    votes.recent_ns.push_back(
+        -map.ns_after(NetworkTime{quickest.at.ns} + (slow - fast), quickest.heard));
     votes.remembered_ns.push_back(-map.ns_after(NetworkTime{remembered.at.ns}, remembered.heard));
     votes.rates.push_back(map.rate);
   }
@@ -99,25 +107,60 @@ double believed_ns(double ns, double limit_ns) {
   return std::max(0.0, std::min(ns, 2 * limit_ns - ns));
 }
 
-// UTC less network time.
-std::optional<Duration> estimate(Votes votes) {
-  const std::size_t count = votes.stamps_ns.size();
-  if (count < kFewestClocks) {
-    return std::nullopt;
+// What one island's stations say of UTC less network time.
+struct Opinion {
+  std::size_t count = 0;
+  double own_ns = 0;                // By them alone.
+  std::optional<double> stamps_ns;  // If they agree, and only links or wall clocks say otherwise.
+  bool disciplined = false;
+
+  [[nodiscard]] bool bears_out_stamps() const {
+    return stamps_ns && std::abs(*stamps_ns - own_ns) < to_ns(1ms);
+  }
+};
+
+Opinion opinion_of(Votes votes) {
+  Opinion opinion{votes.stamps_ns.size()};
+  if (opinion.count < kFewestClocks) {
+    return opinion;
   }
   const double latest_ns =
-      std::min(ranked(votes.recent_ns, 1 + count / 32), median(votes.remembered_ns));
+      std::min(ranked(votes.recent_ns, 1 + opinion.count / 32), median(votes.remembered_ns));
+  opinion.own_ns = latest_ns;
   const double deviation_ns = median_deviation(votes.stamps_ns);
   if (kMedianErrorPerDeviation * deviation_ns >=
-      kWorstStampErrorNs * std::sqrt(static_cast<double>(count))) {
-    return round_ns(latest_ns);
+      kWorstStampErrorNs * std::sqrt(static_cast<double>(opinion.count))) {
+    return opinion;
   }
-  const bool disciplined = median_deviation(votes.rates) < kDisciplinedRate;
-  const double ahead_ns = median(votes.stamps_ns) - latest_ns;
-  const double most_ahead_ns = disciplined && deviation_ns < kGpsDeviationNs ? kGpsMostAheadNs : 0;
-  const double most_behind_ns = disciplined ? kDisciplinedMostBehindNs : kCrystalsMostBehindNs;
-  return round_ns(latest_ns + believed_ns(ahead_ns, most_ahead_ns) -
-                  believed_ns(-ahead_ns, most_behind_ns));
+  opinion.disciplined = median_deviation(votes.rates) < kDisciplinedRate;
+  const bool is_gps = opinion.disciplined && deviation_ns < kGpsDeviationNs;
+  const double stamps_ns = median(votes.stamps_ns);
+  const double ahead_ns = stamps_ns - latest_ns;
+  opinion.own_ns += believed_ns(ahead_ns, is_gps ? kGpsMostAheadNs : 0) -
+                    believed_ns(-ahead_ns, opinion.disciplined ? kDisciplinedMostBehindNs
+                                                               : kCrystalsMostBehindNs);
+  // Receivers that apply a leap second early are commoner than a link that takes just that long.
+  const bool has_leapt =
+      is_gps && std::abs(ahead_ns + to_ns(1s + kLinkSpread / 2)) < to_ns(kLinkSpread);
+  if (!has_leapt && ahead_ns > -kLongestLagNs &&
+      stamps_ns <= (is_gps ? median(votes.ticks_ns) : latest_ns)) {
+    opinion.stamps_ns = stamps_ns;
+  }
+  return opinion;
+}
+
+// An island's stations may share one late link, or one wrong time server. So its stamps stand
+// against its agents if most of the network bears out stamps that are no better than these.
+Duration estimate(const Opinion& own, std::span<const Opinion> all) {
+  std::size_t count = 0;
+  std::size_t vouching = 0;
+  for (const Opinion& other : all) {
+    count += other.count;
+    if (other.bears_out_stamps() && (own.disciplined || !other.disciplined)) {
+      vouching += other.count;
+    }
+  }
+  return round_ns(own.stamps_ns && 2 * vouching > count ? *own.stamps_ns : own.own_ns);
 }
 
 }  // namespace
@@ -125,17 +168,21 @@ std::optional<Duration> estimate(Votes votes) {
 void UtcTie::update(Records& records, std::span<const Island> islands, WallTime tick_time) {
   const Duration transit = usual_transit(records);
   const bool settled = is_tied(tick_time) && tick_time - *first_estimate_at >= kSettlingTime;
+  std::vector<Opinion> opinions;
   for (const Island& island : islands) {
     Votes votes = votes_of(records, island, transit);
     if (settled) {
       drop_early_minority(votes.recent_ns, utc_less_network);
     }
-    const std::optional<Duration> wanted = estimate(std::move(votes));
-    if (!wanted) {
+    opinions.push_back(opinion_of(std::move(votes)));
+  }
+  for (std::size_t index = 0; index < islands.size(); ++index) {
+    if (opinions[index].count < kFewestClocks) {
       continue;
     }
-    const bool largest = &island == &islands.front();
-    Duration error = *wanted - utc_less_network;
+    const Island& island = islands[index];
+    const bool largest = index == 0;
+    Duration error = estimate(opinions[index], opinions) - utc_less_network;
     if (std::chrono::abs(error) > (largest ? kStepped : kIslandFarOff)) {
       shift(records, island, to_network(tick_time), to_ns(std::exchange(error, {})), 0);
     }

@@ -3,7 +3,8 @@
 //
 // The agents' wall clocks say how late UTC can be: no later than the quickest of the recent
 // hand-overs, nor than most stations remember from before a backlog. The stations' own stamps only
-// take the hand-over's delay out of that, where most of them agree and lie close to it.
+// take the hand-over's delay out of that, where most of them agree and lie close to it. In an
+// island they need not lie close, if those of most of the network do.
 #pragma once
 
 #include <optional>

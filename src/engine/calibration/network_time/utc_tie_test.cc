@@ -1,4 +1,5 @@
 // Report time follows UTC, whatever the stations' clocks and links do.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/calibration/test_network.h"
@@ -160,6 +161,66 @@ TEST(UtcTie, ABacklogOnEveryLinkMovesNothing) {
     EXPECT_LT(std::chrono::abs(grid.context->tick().time - 1s - dated),
               free_running ? kPromptLink : 2ms);
   }
+}
+
+// The eight stations in the east share no beacon with the sixteen in the west.
+GridNetwork two_regions(GridPlan plan, const std::function<void(GridStation&)>& in_the_east) {
+  GridNetwork grid(std::move(plan));
+  for (std::size_t index = 0; index < grid.beacons.size(); ++index) {
+    grid.beacons[index].on = index % 5 < 2 || index % 5 == 4;
+  }
+  for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+    grid.stations[index].on = index % 10 < 4 || index % 10 >= 8;
+    if (index % 10 >= 8) {
+      in_the_east(grid.stations[index]);
+    }
+  }
+  return grid;
+}
+
+// How far off the east dates what it heard 3 s ago.
+Duration eastern_error(const GridNetwork& grid) {
+  const NetworkTime heard = grid.context->clocks().rough_time(9, grid.stamp(9, 3s)).value();
+  return std::chrono::abs(grid.context->tick().time - 3s - grid.context->to_utc(heard));
+}
+
+TEST(UtcTie, AnIslandBehindOneLateLinkKeepsItsStamps) {
+  for (const Duration late : {700ms, 2000ms}) {
+    GridNetwork grid =
+        two_regions({.columns = 10}, [late](GridStation& station) { station.link_delay += late; });
+    grid.run(70s);
+    EXPECT_LT(eastern_error(grid), 3ms) << to_seconds(late);
+  }
+}
+
+TEST(UtcTie, AnIslandIsNotMovedByItsAgentsWallClocks) {
+  for (const auto& [free_running, off] : {std::pair{false, 2s}, {false, -2s}, {true, 2s}}) {
+    GridNetwork grid = two_regions({.columns = 10, .free_running = free_running},
+                                   [off = off](GridStation& station) { station.wall_error = off; });
+    grid.run(10s);
+    EXPECT_LT(eastern_error(grid), free_running ? 2 * kPromptLink : 3ms) << to_seconds(off);
+  }
+}
+
+TEST(UtcTie, AnIslandsStampsAreNotBelievedWhereNoLinkExplainsThem) {
+  for (const Duration off : {1s, -1s, 18s, -3600s}) {
+    GridNetwork grid =
+        two_regions({.columns = 10}, [off](GridStation& station) { station.start += off; });
+    grid.run(10s);
+    EXPECT_LT(eastern_error(grid), kPromptLink) << to_seconds(off);
+  }
+}
+
+// It looks just like StampsThatAgreeAreNotBelievedAgainstTheAgents.
+TEST(KnownBug, ALastingDelayBeforeEveryAgentDatesReportsLate) {
+  GridNetwork grid(kSmall);
+  for (GridStation& station : grid.stations) {
+    station.link_delay += 700ms;
+  }
+  grid.run(10s);
+  const NetworkTime heard = grid.context->clocks().rough_time(5, grid.stamp(5, 1s)).value();
+  const Duration late = grid.context->to_utc(heard) - (grid.context->tick().time - 1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, kPromptLink), "late");
 }
 
 TEST(UtcTie, WallClocksThatWereAllSlowAreFollowedOnceTheyAreRight) {
