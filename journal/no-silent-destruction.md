@@ -17,8 +17,8 @@ revocations over the operator's only record of them.
 | Remembering the rows that edits replaced | any folder | Putting a station back after maintenance is also bringing back a row. |
 | A revision column in the files | | It would be on every row, and spreadsheets would have to keep it. |
 
-The first two are used together: the note where there is one, and the rows where there is not. An old folder with
-no note, whose stale row has itself been edited, still gets through.
+The first two are used together: the note where there is one, and the rows where there is not. A stale row that has
+itself been edited [got through](bugs/older-survey-undoes-edits.md), so a folder with no note may now change no row.
 
 ## Knowing the simulator's own output
 

@@ -16,6 +16,9 @@ namespace wam {
 [[nodiscard]] std::vector<std::string> network_changes(const Network& before, const Network& after);
 
 // Of one of those changes.
+[[nodiscard]] inline bool is_addition(const std::string& change) {
+  return change.starts_with("add ");
+}
 [[nodiscard]] inline bool is_removal(const std::string& change) {
   return change.starts_with("remove ");
 }

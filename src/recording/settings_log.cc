@@ -142,6 +142,11 @@ std::vector<std::string> reversals(const Settings& settings, const Network& want
   });
   std::vector<std::string> changes = network_changes(settings.network, brought_back);
   std::erase_if(changes, is_removal);
+  // An outdated row may have been edited too, and then looks like a new edit.
+  if (settings.network.revision > 1) {
+    std::ranges::copy_if(network_changes(settings.network, wanted), std::back_inserter(changes),
+                         [](const auto& it) { return !is_removal(it) && !is_addition(it); });
+  }
   return changes;
 }
 

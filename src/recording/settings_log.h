@@ -15,7 +15,7 @@ namespace wam::recording {
 // way.
 void log_change(const Settings& before, Settings& after, WallTime time, const std::string& author);
 
-// The changes that would bring back a row of the network description as it was before some edit.
+// The changes that may undo an edit, if nothing shows which revision `wanted` was made from.
 [[nodiscard]] std::vector<std::string> reversals(const Settings& settings, const Network& wanted);
 
 }  // namespace wam::recording

@@ -65,6 +65,10 @@ TEST_F(Destruction, AnOlderCopyOfTheNetworkUndoesNoEdit) {
   take_out_first_station();
   EXPECT_THAT(operate("network apply older").text, HasSubstr("an edit of revision 1"));
   EXPECT_THAT(operate("network apply net").text, HasSubstr("would enable station"));
+  Network survey = read_network(path("net"));
+  survey.stations.front().name = "Harbour";
+  write_network(path("renamed"), survey);
+  EXPECT_THAT(operate("network apply renamed").text, HasSubstr("would enable station"));
 
   ::kill(pid, SIGINT);
   ASSERT_EQ(ending_of_one(), "up exited with code 0");

@@ -24,7 +24,7 @@ void refuse_removals(const std::vector<std::string>& changes) {
   }
 }
 
-// A folder that does not know its revision is judged by what it would bring back.
+// A folder that does not know its revision may only add what is new.
 void refuse_undoing(const recording::Settings& settings, const Network& wanted,
                     std::optional<std::uint32_t> edited_from) {
   constexpr const char* kRemedy =
@@ -35,8 +35,8 @@ void refuse_undoing(const recording::Settings& settings, const Network& wanted,
                 settings.network.revision, kRemedy);
   }
   if (const auto undone = recording::reversals(settings, wanted); !edited_from && !undone.empty()) {
-    throw Error("this would {}, which undoes an edit of an older revision; {}", undone.front(),
-                kRemedy);
+    throw Error("this would {}, which may undo an edit that this folder has not seen; {}",
+                undone.front(), kRemedy);
   }
 }
 
