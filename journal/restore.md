@@ -14,7 +14,7 @@ through a cut. Folders put back to an older copy did run, but used tick numbers 
 | **Put one cut in the new bundles.** | The last checkpoint's ticks are read. | Yes. |
 
 Only the last was built. The cut follows the copy's last, and each node adds it to whatever its folder holds. From there it is an ordinary
-cold start, and ordinary repair fills the empty folders. Its epoch is 1,000 higher, so that no disk or client of the lost history
+cold start, and ordinary repair fills the empty folders. Its epoch is [far higher](bugs/second-restore-reuses-epochs.md), so that no disk or client of the lost history
 outranks it. A node refuses a folder that goes on past the copy, because the cut would void the rest.
 
 `seq` goes on from the copy's end, and so repeats what was published after it. A leap would avoid that, but would break a move from

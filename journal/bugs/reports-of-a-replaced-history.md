@@ -21,3 +21,6 @@ over them. Wiping it mends that. `KnownBug.ANodeServesTheLostReportsThatAnEarlie
 
 **Rejected.** Checking each report against the node's own cut: an old disk's cuts are of the lost history too, until
 repair has reached them.
+
+**The script.** `operator/restore_cut_short_archive` still fails one check, that `seq` has no leap in the stored reports. That check is
+older than the rule that [`seq` leaps at a restore](seq-used-again.md). Its other checks pass.

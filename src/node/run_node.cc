@@ -74,7 +74,7 @@ void prepare_recording(recording::Recording& recording, const net::ClusterFile& 
 class RunningNode {
  public:
   RunningNode(const NodeCommand& command, const net::ClusterFile& file, net::Watchdog& watchdog)
-      : watchdog_(watchdog) {
+      : watchdog_(watchdog), file_to_note_(file) {
     loop_.on_stop_signal([this] { loop_.stop(); });
     // The recording locks the folder, so a second node on it fails before it can touch anything.
     patiently([&] { recording_.emplace(recording::real_file_system(), command.data); });
@@ -125,12 +125,28 @@ class RunningNode {
   }
 
   void tell_console() {
-    console_->on_status(node_->status());
+    const cluster::NodeStatus status = node_->status();
+    console_->on_status(status);
+    note_that_history_began(status);
     // A job that waits for ever, as on a lock that a crashed one held, takes a restart.
     if (!shell_->jobs().is_stuck_for(30s, console::Console::kBetweenStatuses)) {
       watchdog_.reassure();
     }
     console_timer_.after(console::Console::kBetweenStatuses, [this] { tell_console(); });
+  }
+
+  // A later founding from this bundle must not use `seq` again, and empty disks cannot say so.
+  void note_that_history_began(const cluster::NodeStatus& status) {
+    if (status.serving && file_to_note_) {
+      shell_->run(
+          cluster::Queue::kUpkeep,
+          [file = *std::exchange(file_to_note_, std::nullopt), seen = status]() mutable {
+            if (!has_seen_history(file)) {
+              mark_break(file, seen);
+            }
+          },
+          [] {});
+    }
   }
 
   void leave() {
@@ -139,6 +155,7 @@ class RunningNode {
   }
 
   net::Watchdog& watchdog_;
+  std::optional<net::ClusterFile> file_to_note_;
   net::Loop loop_;
   net::Timer poll_timer_{loop_};
   net::Timer farewell_timer_{loop_};

@@ -1,5 +1,6 @@
 // Backup and restore, as docs/backup.md describes them.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <boost/json/parse.hpp>
 #include <csignal>
 #include <sstream>
@@ -166,6 +167,44 @@ TEST_F(Restore, AnArchivePutBackByHandMakesAWholeClusterAndStatusNamesTheBreak) 
   fs::remove_all(path("d/n3"));
   up();
   expect_carried_on("archive", "d/n3", false);
+}
+
+class Refounding : public Workbench {
+ protected:
+  // Whether a node on an empty folder knows that it began a history before.
+  bool is_known_to_the_node(bool bundle_is_writable) {
+    EXPECT_EQ(
+        wam(fmt::format("init d --network net --disk-gb 6000 --node n1=127.0.0.1:{}", port_of(1)))
+            .code,
+        0);
+    must("issue node n1 --out n1");
+    if (!bundle_is_writable) {
+      fs::create_directories(path("n1/history-seen"));
+    }
+    must("issue operator other --out other");
+    const pid_t node = start_from_bundle("n1", "n1");
+    const auto tick = [&] {
+      const Result status = operate("status --json --nodes");
+      return status.code == 0 ? boost::json::parse(status.text).at("tick").as_int64() : 0;
+    };
+    EXPECT_TRUE(eventually([&] { return tick() > 120; }));
+    ::kill(node, SIGTERM);
+    EXPECT_EQ(ending_of_one(), "node exited with code 0");
+    fs::remove_all(path("n1/data"));
+    start_from_bundle("n1", "n1");
+    EXPECT_TRUE(eventually([&] { return tick() > 0; }));
+    return wam("status --json --cluster other/cluster.toml").text.find("founded_again") !=
+           std::string::npos;
+  }
+};
+
+TEST_F(Refounding, FromTheFirstBundleIsKnownAsABreak) { EXPECT_TRUE(is_known_to_the_node(true)); }
+
+using KnownBugOfRefounding = Refounding;
+
+TEST_F(KnownBugOfRefounding, AReadOnlyFirstBundleCountsSeqFromOneAgain) {
+  const bool known = is_known_to_the_node(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(known), "known");
 }
 
 TEST_F(Restore, AStopIsNoBreakAndEmptyDisksAre) {

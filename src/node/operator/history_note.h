@@ -1,5 +1,5 @@
 // Nodes whose disks have all been put back, or emptied, cannot know it. So `wam status` notes,
-// beside the cluster file, how far it has seen history go.
+// beside the cluster file, how far it has seen history go. A node notes once that there is one.
 #pragma once
 
 #include "cluster/status/operator_protocol.h"

@@ -202,6 +202,25 @@ TEST_F(Restore, ItsCutFollowsTheCopyAndNeverVoidsLaterHistory) {
   EXPECT_THROW(add_restoring_cut(node, restoring_cut(copy, {}, 8, at(6000))), Error);
 }
 
+TEST_F(Restore, ASecondFromTheSameCopyOutranksAllThatFollowedTheFirst) {
+  store_with_checkpoints({20});
+  add({at(25), at(60)});
+  History copy = open({"archive"});
+  const Settings settings = settings_to_restore(copy);
+  const Cut first = restoring_cut(copy, settings, 7, at(5000));
+  const std::uint32_t restarts = 20;
+  EXPECT_GT(restoring_cut(copy, settings, 8, at(5000) + 1min).epoch, first.epoch + restarts);
+  EXPECT_GT(restoring_cut(copy, settings, 9, WallTime{}).epoch, copy.head().epoch + restarts);
+}
+
+TEST_F(Restore, WhatANodeFetchesFromBeforeItsArchiveIsRead) {
+  store_with_checkpoints({20});
+  add({at(25), at(60)});
+  Recording(disk, "archive").lower_floors({1, 1});
+  EXPECT_EQ(published({"n1", "archive"}).front(), 1U);
+  EXPECT_EQ(replayed(open({"n1", "n2", "n3", "archive"})).front(), 1U);
+}
+
 TEST_F(Restore, RefusesACopyThatCannotBeComputedToItsEnd) {
   store("n1", std::span(cuts).first(60));
   Recording(disk, "n1").append_cuts(std::span(cuts).subspan(60));

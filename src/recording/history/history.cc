@@ -138,9 +138,14 @@ void History::read_labels() {
     folder.floors = folder.floors.at_least(floors.value_or(Floors{}));
     if (auto label = read_value<ArchiveLabel>(files_, folder.path / kArchiveFile, kArchiveFormat,
                                               folder.on_read_error)) {
+      if (folder.is_archive) {  // A node that began on it has floors of its own.
+        folder.floors = {label->first, label->first};
+      }
       // Its first tick is a checkpoint's, whose reports it could not compute.
-      const bool reported = !folder.reports->sound_ticks(label->first, label->first).empty();
-      folder.floors = folder.floors.at_least({label->first, label->first + (reported ? 0 : 1)});
+      if (folder.floors.reports == label->first &&
+          folder.reports->sound_ticks(label->first, label->first).empty()) {
+        ++folder.floors.reports;
+      }
       archived_skips_.insert(archived_skips_.end(), label->skips.begin(), label->skips.end());
     }
   }

@@ -1,6 +1,8 @@
 #include "recording/history/restore.h"
 
 #include <algorithm>
+#include <chrono>
+#include <limits>
 
 #include "base/contains.h"
 #include "base/error.h"
@@ -11,9 +13,17 @@
 namespace wam::recording {
 namespace {
 
-// Past any epoch that the cluster can have reached between the copy and its loss, so that neither
-// a client nor an old disk takes that lost history for the newer.
-constexpr std::uint32_t kEpochsPassedOver = 1000;
+// Past any epoch that a lost history can have reached, so that neither a client nor an old disk
+// takes that for the newer. It may itself have begun with a restore, of which the copy knows
+// nothing. No cluster begins an epoch each second, so the seconds since a fixed day are past all.
+std::uint32_t epoch_after(std::uint32_t last_in_copy, WallTime now) {
+  constexpr std::chrono::sys_days kFixedDay = std::chrono::January / 1 / 2025;
+  constexpr std::uint32_t kMarginWithASlowClock = 1000;
+  const std::int64_t seconds = std::min<std::int64_t>(
+      (Duration{now.ns} - kFixedDay.time_since_epoch()) / 1s, std::numeric_limits<int>::max());
+  return seconds > last_in_copy ? static_cast<std::uint32_t>(seconds)
+                                : last_in_copy + kMarginWithASlowClock;
+}
 
 }  // namespace
 
@@ -49,7 +59,7 @@ Settings settings_to_restore(History& history) {
 Cut restoring_cut(const History& history, Settings settings, std::uint64_t branch, WallTime now) {
   const Cut& last = history.head();
   Cut cut{.tick = {last.tick.number + 1, last.tick.time + 1ms},
-          .epoch = std::max(last.epoch, settings.since.epoch) + kEpochsPassedOver,
+          .epoch = epoch_after(std::max(last.epoch, settings.since.epoch), now),
           .parent = last.hash(),
           .engine_version = last.engine_version,
           .upgrade = last.upgrade && !last.upgrade->ledger ? last.upgrade : std::nullopt,
