@@ -8,6 +8,7 @@
 #include "outsiders.h"
 #include "process.h"
 #include "recording/history/replay.h"
+#include "scene.h"
 #include "world.h"
 
 namespace wam::simulation {
@@ -215,6 +216,15 @@ TEST(KnownBug, SeqLeapsIfAVoterThatStoppedCleanlyStartsLate) {
   world.timeline.run_for(15s);
   ASSERT_FALSE(targets_from(world, last_old + 1).empty());
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(seq_has_leapt(world)), "");
+}
+
+TEST(UnpreparedUpgrade, LeavesNoGapForWhichADeadVoterIsAwaited) {
+  Scene scene(1, 4);
+  scene.world.witness.seq_may_leap = true;
+  upgrade_stopped(scene.world, 0s, &Machine::kill);
+  scene.world.timeline.run_for(20s);
+  ASSERT_TRUE(seq_has_leapt(scene.world));
+  EXPECT_TRUE(scene.remove("lose-machine", 1));
 }
 
 TEST(KnownBug, AnUnpreparedUpgradeAfterACrashStoresTheLastReportsNowhere) {

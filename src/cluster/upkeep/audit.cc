@@ -93,11 +93,10 @@ std::vector<TickNumber> missing_publications(Recording& recording, TickNumber fi
   return missing;
 }
 
-// How many of `missing` are in a gap that ends where an engine takes over. Where this node has yet
-// to fetch the cut that would tell, it leaves the naming of a loss to the other voters.
-std::size_t passed_over(const Recording& recording, const std::vector<TickNumber>& missing,
-                        std::string& failure) {
-  std::size_t count = 0;
+// Counts the wanted publications that are in a gap which ends where an engine takes over.
+void count_passed_over(const Recording& recording, Findings& findings) {
+  const std::vector<TickNumber>& missing = findings.wants.publications;
+  std::string& failure = findings.read_failure;
   for (auto gap = missing.begin(); gap != missing.end();) {
     const auto last = std::adjacent_find(
         gap, missing.end(), [](TickNumber tick, TickNumber next) { return next != tick + 1; });
@@ -108,13 +107,16 @@ std::size_t passed_over(const Recording& recording, const std::vector<TickNumber
           recording.published_ticks(from, from + kChunkTicks - 1, &failure);
       if (!after.empty()) {
         const std::vector<Cut> cuts = recording.read_cuts(after.front(), after.front(), &failure);
-        count += cuts.empty() || cuts.front().switches_engine() ? end - gap : 0;
+        if (cuts.empty()) {
+          findings.perhaps_passed_over += end - gap;
+        } else if (cuts.front().switches_engine()) {
+          findings.passed_over += end - gap;
+        }
         break;
       }
     }
     gap = end;
   }
-  return count;
 }
 
 std::optional<recording::Checkpoint> checkpoint_of_span(const Recording& recording, TickNumber tick,
@@ -163,8 +165,7 @@ Findings audit_reports(Recording& recording, Floors floors, const Stretch& chunk
     findings.wants.publications =
         missing_publications(recording, std::max(chunk.first, floors.reports), chunk.last, supply,
                              findings.read_failure);
-    findings.passed_over =
-        passed_over(recording, findings.wants.publications, findings.read_failure);
+    count_passed_over(recording, findings);
   }
   findings.restored = {.publications = supply.publications.size(),
                        .checkpoints = supply.checkpoint ? 1U : 0U};

@@ -46,6 +46,8 @@ struct Findings {
   std::set<NodeId> holders;  // Of the wanted blocks, as their cuts say.
   // Of the wanted publications. A stop for an upgrade skips the last ticks of the old engine.
   std::size_t passed_over = 0;
+  // This node lacks the cut that would tell, and leaves the naming of a loss to the other voters.
+  std::size_t perhaps_passed_over = 0;
   std::string read_failure;     // What is wanted may then be here after all.
   bool rest_is_absent = false;  // From the node that gave the supply.
   bool disk_full = false;

@@ -203,8 +203,8 @@ void Repairer::give_up() {
     blame_disk(task_->findings->read_failure);
   } else if (parts != 0 && task_->may_come) {
     retry_later();
-  } else if (awaited.empty()) {
-    finish({.lost = parts - task_->findings->passed_over});
+  } else if (awaited.empty() || (parts != 0 && parts == task_->findings->passed_over)) {
+    finish({.lost = parts - task_->findings->passed_over - task_->findings->perhaps_passed_over});
   } else {
     retry_later(fmt::format(
         "Repair waits for an answer from {}, since no other node has some of the history. If a "
