@@ -4,6 +4,7 @@ project(wam VERSION 0.4.0 LANGUAGES CXX
 
 option(WAM_TESTS "Build the tests" ON)
 option(WAM_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
+option(WAM_SANITIZE_THREADS "Build with the thread sanitizer" OFF)
 
 include(cmake/Compiler.cmake)
 include(cmake/Dependencies.cmake)

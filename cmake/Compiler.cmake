@@ -31,3 +31,10 @@ if(WAM_SANITIZE)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=address,undefined)
 endif()
+
+if(WAM_SANITIZE_THREADS)
+  add_compile_options(-O1 -fsanitize=thread)
+  # Asio has fences that it cannot follow, and the other three are as above.
+  add_compile_options(-Wno-tsan -Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow)
+  add_link_options(-fsanitize=thread)
+endif()
