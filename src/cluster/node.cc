@@ -138,6 +138,7 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
                  [&](const FetchResults& fetch) { computation.on_fetch(from, fetch); },
                  [&](const FetchStates& fetch) { computation.on_fetch(from, fetch); },
                  [&](const States& states) { computation.on_states(from, states); },
+                 [&](const PublishedDigests& made) { computation.on_digests(from, made); },
                  [&](const OddCopy& odd) { computation.on_odd_copy(odd); },
                  [&](const Handover& ledger) { proposer.on_handover(from, ledger); },
              },
@@ -211,7 +212,6 @@ void Node::Parts::review() {
   feed.poll();
   handover.poll(log);
   desk.poll();
-  service.poll();
   keep_up();
   if (is_due(condition_at, now, kConditionPeriod)) {
     tell_condition();

@@ -31,7 +31,8 @@ void spoil(recording::StageId unit, engine::TickNumber tick, Bytes& output) {
   }
   const std::int64_t from = switches().wrong_from_tick;
   const bool is_lane = unit < engine::kLaneCount;
-  if (from == 0 || number < from || is_lane != (from % 2 == 1)) {
+  if (from == 0 || number < from || unit == recording::kPublisherStage ||
+      is_lane != (from % 2 == 1)) {
     return;
   }
   if (is_lane) {

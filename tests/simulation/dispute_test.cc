@@ -57,6 +57,32 @@ TEST(Dispute, AWrongCopyIsNotPublishedAsAnotherNodeFails) {
   }
 }
 
+// With the third voter up, and with it down.
+TEST(Dispute, WhatOnePublisherGetsWrongIsNeitherSentNorStored) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    World world(seed, seed % 4 < 2 ? 3 : 5);
+    const Outsiders outsiders{world};
+    world.timeline.run_for(5s);
+    const engine::TickNumber tick = world.witness.last_tick() + 10;
+    const auto odd = static_cast<NodeId>(1 + seed % 3);
+    if (seed % 2 == 0) {
+      world.machines.at(1 + odd % 3)->kill();
+    }
+    world.engine_faults.push_back({tick, recording::kPublisherStage, odd, true});
+    const auto is_named = [&] {
+      return world.process(odd)->node().status().counters["published_seconds_differed"] > 0;
+    };
+    EXPECT_TRUE(world.timeline.run_until(is_named, 10s));
+    const engine::TickNumber named_at = world.witness.last_tick();
+    EXPECT_TRUE(
+        world.timeline.run_until([&] { return world.witness.last_tick() > named_at + 200; }, 15s));
+    for (const auto& [id, machine] : world.machines) {
+      machine->kill();
+    }
+    audit_history(world);
+  }
+}
+
 TEST(Dispute, IsMendedWhenAllThreeDiffer) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     World world(seed, 3);

@@ -24,6 +24,14 @@ constexpr Duration kTimeSlice = 20ms;
 
 // Two bad machines do not go wrong in the same way.
 bool spoil(Bytes& output, NodeId machine, const EngineFault& fault, WallTime now) {
+  if (fault.unit == recording::kPublisherStage) {
+    auto publication = serial::decode<engine::Publication>(output).value();
+    for (engine::Report& report : publication.reports) {
+      report.lat_e6 += 1000 * machine;
+    }
+    output = serial::encode(publication);
+    return !publication.reports.empty();
+  }
   if (!fault.changes_reports) {
     output.push_back(static_cast<std::uint8_t>(machine));
     return true;

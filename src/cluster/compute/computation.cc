@@ -25,6 +25,8 @@ constexpr Duration kInputComesAfter = 100ms;
 constexpr Duration kStuckAfter = 1s;
 constexpr Duration kThirdOpinionTakes = 3s;  // At most, on a busy machine.
 constexpr Duration kRestAfterSameFailure = 1s;
+// A publisher that differed once may never do so again, and an alert must still see it.
+constexpr Duration kDisputeShownFor = 10s;
 constexpr TickNumber kMostTicksKept = 4 * kCheckpointTicks;
 
 TickNumber back_from(TickNumber tick, TickNumber ticks) { return tick - std::min(tick, ticks); }
@@ -52,7 +54,8 @@ Computation::Computation(Mesh& mesh, Jobs& jobs, const CutLog& log, BlockSupply&
       checkpoints_(checkpoints),
       reports_(reports),
       sink_(std::move(sink)),
-      crew_(std::make_shared<Crew>(jobs, mesh.shell(), std::move(after_unit_step),
+      after_step_(std::move(after_unit_step)),
+      crew_(std::make_shared<Crew>(jobs, mesh.shell(), after_step_,
                                    [this](const Crew::Yield& yield) { on_yield(yield); })) {}
 
 void Computation::on_fetch(NodeId node, const FetchResults& fetch) {
@@ -70,6 +73,12 @@ void Computation::on_states(NodeId node, const States& states) {
     start_what_is_missing();
   } else if (publishing_) {
     publishing_->on_states(node, states);
+  }
+}
+
+void Computation::on_digests(NodeId node, const PublishedDigests& theirs) {
+  if (publishing_) {
+    publishing_->on_digests(node, theirs);
   }
 }
 
@@ -212,7 +221,15 @@ void Computation::stop_what_is_lost() {
     stop_all();
   }
   if (publishing_ && publishing_->failed()) {
-    note_failure(publishing_->next_tick(), kPublisherStage);
+    note_failure(publishing_->next_step(), kPublisherStage);
+  }
+  if (publishing_ && publishing_->is_disputed()) {
+    mesh_.shell().log(Severity::kError,
+                      fmt::format("no other publisher agrees on tick {}; computing it again",
+                                  publishing_->next_tick()));
+    mesh_.count("published_seconds_differed");
+    publisher_disputed_at_ = mesh_.now();
+    publishing_.reset();
   }
   if (publishing_ && (publishing_->failed() || !mesh_.is_voter() ||
                       is_left_behind(publishing_->next_tick(), publishing_->last_progress()))) {
@@ -291,8 +308,8 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
     } else if (state.tick + 1 < calibration_->first_kept()) {
       continue;
     } else if (state.stage == kPublisherStage) {
-      publishing_ =
-          std::make_shared<Publishing>(mesh_, jobs_, checkpoints_, planner_, state, sink_);
+      publishing_ = std::make_shared<Publishing>(mesh_, jobs_, checkpoints_, planner_, state, sink_,
+                                                 after_step_);
     } else {
       crew_->start(state);
       newcomers_.set(state.stage);
@@ -369,6 +386,8 @@ void Computation::tell() {
   newcomers_ &= ~news.live;
   news.computed = calibration_ ? calibration_->next_tick() - 1 : 0;
   news.published = publishing_ ? std::optional(publishing_->next_tick() - 1) : std::nullopt;
+  mesh_.mine().service.disagrees =
+      publisher_disputed_at_ && mesh_.now() - *publisher_disputed_at_ < kDisputeShownFor;
   if (before != std::tuple(news.wanted, news.live, news.disputed)) {
     mesh_.announce();
   }

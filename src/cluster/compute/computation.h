@@ -30,6 +30,7 @@ class Computation {
   void on_fetch(NodeId node, const FetchResults& fetch);
   void on_fetch(NodeId node, const FetchStates& fetch) { state_server_.on_fetch(node, fetch); }
   void on_states(NodeId node, const States& states);
+  void on_digests(NodeId node, const PublishedDigests& theirs);
   void on_odd_copy(const OddCopy& odd);
 
   void review();   // Decides what to start and stop. Call it every few milliseconds.
@@ -79,6 +80,7 @@ class Computation {
   Checkpoints& checkpoints_;
   const ReportQueue& reports_;
   PublicationSink sink_;
+  UnitHook after_step_;
   Planner planner_{mesh_};
   ResultInbox inbox_{mesh_};
   ResultOutbox outbox_{mesh_};
@@ -101,6 +103,7 @@ class Computation {
   SteadyTime rest_until_;
   SteadyTime prefetch_at_;
   std::optional<SteadyTime> disputed_since_;
+  std::optional<SteadyTime> publisher_disputed_at_;
   int recomputations_ = 0;  // In this dispute.
 };
 

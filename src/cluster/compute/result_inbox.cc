@@ -12,18 +12,6 @@ constexpr Duration kBetweenLooks = 5ms;
 // of 80 ms it still runs at five times the pace of the ticks.
 constexpr TickNumber kTicksPerFetch = 16;
 
-// In a cluster of one node, or as the last of its engine in a rolling upgrade.
-bool is_only_computer(const Mesh& mesh) {
-  std::size_t same = 0;
-  std::size_t other = 0;
-  for (const Mesh::Peer& peer : mesh.peers()) {
-    if (peer.responsive) {
-      ++(mesh.shares_engine(peer) ? same : other);
-    }
-  }
-  return mesh.alone() || (same < 2 && other > 0);
-}
-
 }  // namespace
 
 void ResultInbox::on_results(NodeId node, const Results& results) {
@@ -54,7 +42,7 @@ void ResultInbox::on_results(NodeId node, const Results& results) {
 }
 
 Ballots::Count ResultInbox::gather(Ballots::Need need, bool past) {
-  need.witnesses = is_only_computer(mesh_) ? 1 : 2;
+  need.witnesses = mesh_.is_last_of_its_engine(Mesh::Among::kMembers) ? 1 : 2;
   boost::container::small_vector<Ballots::Expected, 24> expected;
   for (const Mesh::Peer& peer : mesh_.peers()) {
     if (peer.responsive && mesh_.shares_engine(peer)) {

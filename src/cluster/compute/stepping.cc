@@ -37,9 +37,9 @@ void Computation::advance() {
   }
   if (publishing_) {
     const TickNumber tick = publishing_->next_tick();
-    if (const SharedBasis basis = calibration_->at(tick);
+    if (const SharedBasis basis = calibration_->at(publishing_->next_step());
         basis && publishing_->is_idle() && !reports_.is_full()) {
-      publishing_->poll(log_, basis, inbox_, skipped_in(tick));
+      publishing_->poll(log_, basis, inbox_, skipped_in(basis->tick()));
     }
     publishing_->hand_over(log_);
     if (std::exchange(mine().published, tick - 1) != tick - 1 &&

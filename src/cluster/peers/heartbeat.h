@@ -116,7 +116,6 @@ struct ServiceNews {
   std::string certificate_serial;
   std::optional<WallTime> certificate_expires;
   std::optional<WallTime> client_certificate_expires;  // The first of its stations' and feeds'.
-  std::pair<TickNumber, Digest> published;             // Of a span of ticks that ends there.
   bool disagrees = false;                              // With every other publisher, of late.
 };
 

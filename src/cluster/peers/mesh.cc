@@ -109,6 +109,17 @@ bool Mesh::is_silent(const Peer& other) const {
   return other.id() != self_ && now() - other.heard > kHeartbeatPeriod * 3 / 2;
 }
 
+bool Mesh::is_last_of_its_engine(Among among) const {
+  std::size_t same = 0;
+  std::size_t other = 0;
+  for (const Peer& peer : peers_) {
+    if (peer.responsive && (among == Among::kMembers || peer.member.voter)) {
+      ++(shares_engine(peer) ? same : other);
+    }
+  }
+  return alone() || (same < 2 && other > 0);
+}
+
 std::optional<TickNumber> Mesh::best_published(std::uint32_t engine_version) const {
   std::optional<TickNumber> best;
   for (const Peer& candidate : peers_) {

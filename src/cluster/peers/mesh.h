@@ -57,6 +57,9 @@ class Mesh {
   [[nodiscard]] const Peer* peer(NodeId id) const;
   [[nodiscard]] std::vector<NodeId> voters() const;
   [[nodiscard]] std::vector<NodeId> others() const;
+  enum class Among : std::uint8_t { kMembers, kVoters };
+  // In a cluster of one node, or in a rolling upgrade. No other can then second its results.
+  [[nodiscard]] bool is_last_of_its_engine(Among among) const;
   [[nodiscard]] bool shares_engine(const Peer& other) const {
     return other.news.engine.version == mine().engine.version;
   }

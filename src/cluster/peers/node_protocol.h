@@ -190,9 +190,17 @@ struct Handover {
 
 constexpr Duration kHandOverAgainAfter = 100ms;
 
-using NodeMessage =
-    std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock, BlocksStored,
-                 BlockPart, FetchPart, Offer, RelayedOffer, Head, FetchCuts, Cuts, Plan, Results,
-                 FetchResults, FetchStates, States, OddCopy, Handover, Proposal, BlockAbsent>;
+// What a publisher made of consecutive ticks.
+struct PublishedDigests {
+  std::uint32_t engine_version = 0;
+  TickNumber first = 0;
+  std::vector<Digest> digests;
+  bool wants_answer = false;  // With the receiver's own, from the same tick on.
+};
+
+using NodeMessage = std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock,
+                                 BlocksStored, BlockPart, FetchPart, Offer, RelayedOffer, Head,
+                                 FetchCuts, Cuts, Plan, Results, FetchResults, FetchStates, States,
+                                 OddCopy, Handover, Proposal, BlockAbsent, PublishedDigests>;
 
 }  // namespace wam::cluster

@@ -13,6 +13,9 @@
 namespace wam::cluster {
 namespace {
 
+constexpr std::size_t kMostTicksHeld = 40;
+constexpr Duration kThirdOpinionWait = 1s;
+
 template <class Output>
 std::vector<Output> decoded(std::span<const Ballots::Taken> results) {
   std::vector<Output> outputs(results.size());
@@ -49,7 +52,9 @@ struct Publishing::Step {
   bool skips = false;
   std::uint64_t least_seq = 0;
   SharedCut with_ledger;  // Set in the tick at which an upgrade switches to this engine.
+  UnitHook after_step;
   SharedPublished published;
+  Digest contents = 0;
   Bytes saved;
 
   void run() {
@@ -69,6 +74,12 @@ struct Publishing::Step {
     }
     auto publication =
         std::make_shared<engine::Publication>(publisher.step(*basis->context, lanes, tiles));
+    Bytes encoded = serial::encode(*publication);
+    if (after_step && !skips) {
+      after_step(recording::kPublisherStage, basis->tick(), encoded);
+      *publication = serial::decode<engine::Publication>(encoded).value();
+    }
+    contents = digest(encoded);
     published = std::make_shared<Published>(
         Published{basis->context, std::move(publication), std::move(lanes), publisher.refusals()});
     if (is_checkpoint_tick(basis->tick())) {
@@ -78,11 +89,12 @@ struct Publishing::Step {
 };
 
 Publishing::Publishing(Mesh& mesh, Jobs& jobs, Checkpoints& checkpoints, Planner& planner,
-                       const SavedState& start, PublicationSink sink)
+                       const SavedState& start, PublicationSink sink, UnitHook after_step)
     : mesh_(mesh),
       jobs_(jobs),
       planner_(planner),
       sink_(std::move(sink)),
+      after_step_(std::move(after_step)),
       stage_(std::make_shared<Stage>()),
       next_tick_(start.tick + 1),
       builder_(mesh, checkpoints),
@@ -90,30 +102,51 @@ Publishing::Publishing(Mesh& mesh, Jobs& jobs, Checkpoints& checkpoints, Planner
   stage_->start = start.saved;
 }
 
+bool Publishing::is_idle() const { return !busy_ && !failed_ && held_.size() < kMostTicksHeld; }
+
+bool Publishing::is_disputed() const {
+  return contradicted_since_ && mesh_.now() - *contradicted_since_ > kThirdOpinionWait;
+}
+
+void Publishing::on_digests(NodeId node, const PublishedDigests& theirs) {
+  check_.on_digests(node, theirs);
+  release();
+}
+
+void Publishing::review() {
+  release();
+  if (!held_.empty() && mesh_.now() - progressed_ > engine::kTickLength) {
+    check_.ask_from(next_tick_);
+  }
+  builder_.poll();
+}
+
 void Publishing::poll(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox,
                       std::span<const StageId> skipped) {
   const bool switches = basis->cut->switches_engine();
-  const SharedCut with_ledger = switches ? find_ledger(log, next_tick_) : nullptr;
+  const SharedCut with_ledger = switches ? find_ledger(log, next_step()) : nullptr;
   if ((switches && !with_ledger) || (basis->calibrator && !*basis->calibrator)) {
     return;
   }
   const TickNumber best = mesh_.best_published(mesh_.mine().engine.version).value_or(0);
-  Ballots::Count count = inbox.gather({next_tick_, Readers{}.set(kPublisherReader)},
-                                      next_tick_ + kLiveWithinTicks <= best);
+  Ballots::Count count = inbox.gather({next_step(), Readers{}.set(kPublisherReader)},
+                                      next_step() + kLiveWithinTicks <= best);
   if (count.served.none()) {
     return;
   }
   busy_ = true;
   const auto step = std::make_shared<Step>(
       Step{stage_, basis, std::move(count.taken), contains(skipped, recording::kPublisherStage),
-           recording::least_seq(*basis->cut, skipped), with_ledger});
+           recording::least_seq(*basis->cut, skipped), with_ledger, after_step_});
   jobs_.compute(
       weak_from_this(), [step] { step->run(); },
       [this, step](bool succeeded) {
         busy_ = false;
         failed_ = !succeeded;
         if (succeeded) {
-          finish(*step);
+          held_.push_back(step);
+          check_.add(step->contents);
+          release();
         }
       });
 }
@@ -121,7 +154,8 @@ void Publishing::poll(const CutLog& log, const SharedBasis& basis, ResultInbox& 
 void Publishing::hand_over(const CutLog& log) {
   const Chain::Link* next = next_tick_ <= log.settled() ? log.chain().at(next_tick_) : nullptr;
   if (next == nullptr || next->cut->is_computed_by(mesh_.mine().engine.version) ||
-      !next->cut->switches_engine() || !is_idle() || mesh_.now() < hand_over_at_) {
+      !next->cut->switches_engine() || !is_idle() || !held_.empty() ||
+      mesh_.now() < hand_over_at_) {
     return;
   }
   if (stage_->load()) {
@@ -138,6 +172,26 @@ void Publishing::note_results(const Step& step) {
       step.results, [](const Ballots::Taken& taken) { return taken.witnesses.size() < 2; });
   mesh_.count("results_taken", kUnitCount);
   mesh_.count("results_taken_alone", static_cast<std::uint64_t>(alone));
+}
+
+void Publishing::release() {
+  while (!held_.empty()) {
+    const bool is_warm_up =
+        held_.front()->basis->cut->engine_version != mesh_.mine().engine.version;
+    if (check_.is_seconded(next_tick_)) {
+      mesh_.count("published_seconds_compared",
+                  next_tick_ % (1s / engine::kTickLength) == 0 ? 1 : 0);
+    } else if (!is_warm_up && !mesh_.is_last_of_its_engine(Mesh::Among::kVoters)) {
+      contradicted_since_ = check_.is_contradicted(next_tick_)
+                                ? std::optional(contradicted_since_.value_or(mesh_.now()))
+                                : std::nullopt;
+      return;
+    }
+    contradicted_since_.reset();
+    const std::shared_ptr<Step> step = std::move(held_.front());
+    held_.pop_front();
+    finish(*step);
+  }
 }
 
 void Publishing::finish(Step& step) {

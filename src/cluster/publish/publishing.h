@@ -1,7 +1,9 @@
 // A voter's copy of the last stage: takes every unit's result for each tick, steps the engine's
-// publisher, and makes the checkpoints. It starts from a checkpoint.
+// publisher, and makes the checkpoints. It starts from a checkpoint. What it makes of a tick is
+// held back until another voter has made the same.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -9,10 +11,12 @@
 #include "cluster/compute/checkpoint_builder.h"
 #include "cluster/compute/duty.h"
 #include "cluster/compute/result_inbox.h"
+#include "cluster/compute/unit_step.h"
 #include "cluster/consensus/cut_log.h"
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
 #include "cluster/publish/published.h"
+#include "cluster/publish/publisher_check.h"
 #include "engine/report.h"
 
 namespace wam::cluster {
@@ -25,16 +29,20 @@ using PublicationSink = std::function<void(const SharedPublished&)>;
 class Publishing : public std::enable_shared_from_this<Publishing> {
  public:
   Publishing(Mesh& mesh, Jobs& jobs, Checkpoints& checkpoints, Planner& planner,
-             const SavedState& start, PublicationSink sink);
+             const SavedState& start, PublicationSink sink, UnitHook after_step);
 
-  [[nodiscard]] TickNumber next_tick() const { return next_tick_; }
+  [[nodiscard]] TickNumber next_tick() const { return next_tick_; }  // To be published.
+  [[nodiscard]] TickNumber next_step() const { return next_tick_ + held_.size(); }
   [[nodiscard]] SteadyTime last_progress() const { return progressed_; }
-  [[nodiscard]] bool failed() const { return failed_; }  // At next_tick(). It is then of no use.
-  [[nodiscard]] bool is_idle() const { return !busy_ && !failed_; }
+  [[nodiscard]] bool failed() const { return failed_; }  // At next_step(). It is then of no use.
+  [[nodiscard]] bool is_idle() const;
+  // Another publisher has made something else of next_tick(), and none the same, for a second.
+  [[nodiscard]] bool is_disputed() const;
 
   void on_states(NodeId node, const States& states) { builder_.on_states(node, states); }
-  void review() { builder_.poll(); }
-  // While it is idle. `basis` is of next_tick().
+  void on_digests(NodeId node, const PublishedDigests& theirs);
+  void review();
+  // While it is idle. `basis` is of next_step().
   void poll(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox,
             std::span<const StageId> skipped);
   // Sends the ledger to the voters, if an upgrade switches away from this engine at the next tick.
@@ -45,14 +53,19 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   struct Step;
 
   void note_results(const Step& step);
+  void release();
   void finish(Step& step);
 
   Mesh& mesh_;
   Jobs& jobs_;
   Planner& planner_;
   PublicationSink sink_;
+  UnitHook after_step_;
   std::shared_ptr<Stage> stage_;
   TickNumber next_tick_;
+  PublisherCheck check_{mesh_, next_tick_};
+  std::deque<std::shared_ptr<Step>> held_;  // From next_tick_ on.
+  std::optional<SteadyTime> contradicted_since_;
   bool busy_ = false;
   bool failed_ = false;
   CheckpointBuilder builder_;

@@ -37,27 +37,9 @@ class Faults : public testing::Test {
     mesh.beat();
   }
 
-  // Each publisher's reports of one span have the target that is given for it.
-  void publish_span(std::array<Address, 3> targets) {
-    for (const NodeId node : {3, 2, 1}) {
-      PublisherCheck other(mesh);
-      for (TickNumber step = 1; step <= PublisherCheck::kSpanTicks; ++step) {
-        (node == 1 ? check : other)
-            .on_publication(
-                {.tick = {tick + step}, .reports = {{.target = {.id = targets.at(node - 1)}}}});
-      }
-      news[node].service.published = mesh.mine().service.published;
-    }
-    tick += PublisherCheck::kSpanTicks;
-    hear();
-    check.poll();
-  }
-
   TestMesh cluster{3, 1};
   Mesh& mesh = cluster.mesh;
   std::vector<Heartbeat> news;
-  PublisherCheck check{mesh};
-  TickNumber tick = 0;
 };
 
 TEST_F(Faults, TwoFullDisksStopTheSaving) {
@@ -105,19 +87,9 @@ TEST_F(Faults, CertificatesInUseCountAndAnExpiredOneEndsTheMargin) {
   EXPECT_FALSE(status.survives_one_failure);
 }
 
-TEST_F(Faults, OnlyThePublisherThatNoOtherAgreesWithIsNamed) {
-  for (int span = 0; span < 4; ++span) {
-    publish_span({7, 7, 8});
-  }
-  EXPECT_THAT(faults(), IsEmpty());
-  publish_span({8, 7, 7});
-  publish_span({7, 7, 7});
-  publish_span({7, 7, 7});
-  EXPECT_THAT(faults(), ElementsAre(ClusterFault{kPublishersDisagree, 1}));
-  EXPECT_EQ(mesh.counters().at("published_seconds_differed"), 1U);
-  cluster.pass(PublisherCheck::kShownFor);
-  publish_span({7, 7, 7});
-  EXPECT_THAT(faults(), IsEmpty());
+TEST_F(Faults, APublisherThatNoOtherAgreesWithIsNamed) {
+  news[3].service.disagrees = true;
+  EXPECT_THAT(faults(), ElementsAre(ClusterFault{kPublishersDisagree, 3}));
 }
 
 }  // namespace

@@ -35,7 +35,6 @@ ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Cer
 }
 
 void ServiceWatch::on_publication(const engine::Publication& publication) {
-  check_.on_publication(publication);
   if (publication.verdict) {
     published_ = publication.verdict;
     published_at_ = publication.tick.time;

@@ -7,8 +7,9 @@
 #include <vector>
 
 #include "cluster/identity.h"
+#include "cluster/peers/mesh.h"
 #include "cluster/status/operator_protocol.h"
-#include "cluster/status/publisher_check.h"
+#include "engine/report.h"
 
 namespace wam::cluster {
 
@@ -20,7 +21,6 @@ class ServiceWatch {
   ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own);
 
   void on_publication(const engine::Publication& publication);
-  void poll() { check_.poll(); }
   // Once a second, with what assess() gives.
   void review(const NodeStatus& status);
 
@@ -35,7 +35,6 @@ class ServiceWatch {
   const Clients& clients_;
   std::optional<Certificate> own_;
   std::optional<Certificate> soonest_of_clients_;
-  PublisherCheck check_{mesh_};
   std::optional<engine::Verdict> published_;
   WallTime published_at_;
   std::optional<WallTime> relied_on_until_;  // Or when this node first looked.

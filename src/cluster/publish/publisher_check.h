@@ -1,0 +1,35 @@
+// Compares what the publishers made of each tick, so that none sends what no other has made too.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+class PublisherCheck {
+ public:
+  PublisherCheck(Mesh& mesh, TickNumber first_tick) : mesh_(mesh), first_(first_tick) {}
+
+  void add(Digest publication);  // Of this publisher's next tick.
+  void on_digests(NodeId node, const PublishedDigests& theirs);
+
+  // These are for ticks that have been added. Forgets what the others said of earlier ones.
+  [[nodiscard]] bool is_seconded(TickNumber tick);
+  [[nodiscard]] bool is_contradicted(TickNumber tick) const;
+  // For digests that were lost, or were sent before this publisher started.
+  void ask_from(TickNumber tick);
+
+ private:
+  [[nodiscard]] PublishedDigests own_from(TickNumber tick) const;
+  void tell_the_others(const PublishedDigests& own);
+
+  Mesh& mesh_;
+  TickNumber first_;  // Of `own_`.
+  std::deque<Digest> own_;
+  std::map<TickNumber, std::map<NodeId, Digest>> others_;
+  SteadyTime ask_at_;
+};
+
+}  // namespace wam::cluster
