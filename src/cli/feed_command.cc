@@ -41,7 +41,8 @@ void add_feed_command(CLI::App& app) {
   command->add_option("--cluster", arguments->cluster, "The cluster file")->required();
   command
       ->add_option("--from-seq", options.from_seq,
-                   "Start standard output and the file at this report (default: the present)")
+                   "Start standard output, and a file with no bookmark, at this report (default: "
+                   "the present)")
       ->check(CLI::Range(std::int64_t{1}, kLatestTimeNs).description(""));
   add_writer_options(*command, options.writer);
   command

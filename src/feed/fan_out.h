@@ -23,6 +23,8 @@ class FanOut final : public Consumer {
 
   void add(std::unique_ptr<Consumer> output);
 
+  [[nodiscard]] Wants wants() const { return wants_; }
+
   // Call it several times a second. `wall_clock` serves until the cluster's time is known.
   void watch_for_silence(WallTime wall_clock);
   // Since the last publication that was passed on, or the start.

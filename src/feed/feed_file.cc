@@ -1,10 +1,12 @@
 #include "feed/feed_file.h"
 
+#include <algorithm>
+#include <fstream>
 #include <utility>
+#include <vector>
 
 #include "base/envelope.h"
 #include "base/error.h"
-#include "recording/file_system.h"
 
 namespace wam::feed {
 namespace {
@@ -12,74 +14,127 @@ namespace {
 namespace fs = std::filesystem;
 using recording::real_file_system;
 
-constexpr Format kBookmarkFormat{{'W', 'B', 'M'}, 2, Versions::kEditions};
+constexpr Format kBookmarkFormat{{'W', 'B', 'M'}, 3, Versions::kEditions};
+constexpr std::size_t kEndingBytes = 128;  // Enough to hold a time.
+
+// Up to the first that is torn.
+std::vector<FileMark> marks_in(ByteView bytes) {
+  std::vector<FileMark> marks;
+  while (auto mark = unpack<FileMark>(kBookmarkFormat, bytes)) {
+    marks.push_back(std::move(*mark));
+    bytes = bytes.subspan(read_envelope_header(bytes).total_size);
+  }
+  return marks;
+}
 
 }  // namespace
 
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
 fs::path FeedFile::bookmark_path(const fs::path& path) { return path.string() + ".bookmark"; }
 
-FeedFile::FeedFile(const fs::path& path, bool resume)
-    : path_(path), file_(path, net::OutputFile::Mode::kAppend) {
+FeedFile::FeedFile(const fs::path& path, std::string boot)
+    : path_(path), boot_(std::move(boot)), file_(path, net::OutputFile::Mode::kAppend) {
   if (!file_.lock()) {
     throw Error("{}: another feed is writing to it", path.string());
   }
-  const auto stored = resume ? real_file_system().open(bookmark_path(path)) : nullptr;
+  const net::OutputFile::Status status = file_.status();
+  const auto stored = status.is_regular ? real_file_system().open(bookmark_path(path)) : nullptr;
   if (!stored) {
     return;
   }
-  written_ = unpack<FileMark>(kBookmarkFormat, stored->read(0, stored->size()));
-  if (!written_) {
+  const std::vector<FileMark> marks = marks_in(stored->read(0, stored->size()));
+  if (marks.empty()) {
     throw Error("{}: is damaged; delete it to go on from the present",
                 bookmark_path(path).string());
   }
+  const FileMark& last =
+      !boot_.empty() && marks.back().boot == boot_ ? marks.back() : marks.front();
+  if (is_file_of(marks.front()) && is_file_of(last)) {
+    written_ = marks.front();
+    has_tail_ = status.size > written_->size;
+  } else {
+    written_ = {last.feed, status.inode, status.size};
+  }
+}
+
+bool FeedFile::is_file_of(const FileMark& mark) const {
   const net::OutputFile::Status status = file_.status();
-  has_tail_ = status.inode == written_->inode && status.size > written_->size;
+  if (status.size < mark.size || mark.size < mark.ending.size()) {
+    return false;
+  }
+  const auto file = mark.ending.empty() ? nullptr : real_file_system().open(path_);
+  if (!file) {
+    return status.inode == mark.inode;
+  }
+  const Bytes ending = file->read(mark.size - mark.ending.size(), mark.ending.size());
+  return std::string(ending.begin(), ending.end()) == mark.ending;
 }
 
 std::optional<Bookmark> FeedFile::bookmark() const {
   return written_ ? std::optional(written_->feed) : std::nullopt;
 }
 
+void FeedFile::begin(const Bookmark& origin) {
+  if (const net::OutputFile::Status status = file_.status(); !written_ && status.is_regular) {
+    written_ = {origin, status.inode, status.size};
+  }
+}
+
 void FeedFile::write(const std::optional<Bookmark>& reached) {
   const std::string bytes = std::exchange(unwritten_, {});
-  if (has_tail_) {
-    // The tail may be the only copy, so it stays until the cluster shows that it has another.
-    if (!reached || reached->last_tick == written_->feed.last_tick) {
-      return;
-    }
+  // The tail may be the only copy, so it stays until the cluster shows that it has another.
+  if (has_tail_ && (!reached || reached->last_tick == written_->feed.last_tick)) {
+    return;
+  }
+  if (written_ && !marks_) {
+    replace_marks();
+  }
+  if (std::exchange(has_tail_, false)) {
     file_.truncate(written_->size);
-    has_tail_ = false;
   }
   const net::OutputFile::Status before = file_.status();
   try {
     file_.write(bytes);
+    if (written_ && reached) {
+      std::string ending = (before.size == written_->size ? written_->ending : "") + bytes;
+      ending.erase(0, ending.size() - std::min(ending.size(), kEndingBytes));
+      const FileMark mark{*reached, before.inode, before.size + bytes.size(), {}, ending, boot_};
+      if (!bytes.empty()) {
+        marks_->append(pack(kBookmarkFormat, mark));
+      }
+      written_ = mark;
+      saved_ = false;
+    }
   } catch (const Error&) {
     if (before.is_regular) {
       file_.truncate(before.size);  // A reader could not find the block after a torn one.
     }
     throw;
   }
-  if (reached && before.is_regular) {
-    const bool is_first = !written_ || written_->inode != before.inode;
-    written_ = {*reached, before.inode, before.size + bytes.size()};
-    saved_ = false;
-    if (is_first) {
-      save();
-    }
+}
+
+void FeedFile::save() {
+  if (!std::exchange(saved_, true)) {
+    replace_marks();
   }
 }
 
-// If a loss of power undoes the rename, the bookmark before is as good.
-void FeedFile::save() {
-  if (std::exchange(saved_, true)) {
-    return;
-  }
+// If a loss of power undoes the rename, the bookmark before is as good. The first has none before.
+void FeedFile::replace_marks() {
   file_.sync();
   const fs::path draft = bookmark_path(path_).string() + ".new";
-  const auto stored = real_file_system().create(draft);
-  stored->append(pack(kBookmarkFormat, *written_));
-  stored->sync();
+  auto marks = real_file_system().create(draft);
+  marks->append(pack(kBookmarkFormat, *written_));
+  marks->sync();
   real_file_system().rename(draft, bookmark_path(path_));
+  if (!std::exchange(marks_, std::move(marks))) {
+    real_file_system().sync_folder(fs::absolute(path_).parent_path());
+  }
 }
 
 }  // namespace wam::feed

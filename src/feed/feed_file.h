@@ -1,35 +1,44 @@
 // A file of a feed that has no gap and no repeat, however the program before ended. Beside it is
-// FILE.bookmark, which says how many of its bytes are whole and which report comes next. Bytes past
-// those are fetched again.
+// FILE.bookmark, a list of marks. The first is synced, and says how many of the file's bytes are
+// whole and which report comes next. Bytes past those are fetched again. One more is appended with
+// each write, so that if the file is taken away, the next can start where it really ends.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "feed/merger.h"
 #include "net/output_file.h"
+#include "recording/file_system.h"
 
 namespace wam::feed {
 
-// What FILE.bookmark holds.
 struct FileMark {
   Bookmark feed;
-  std::uint64_t inode = 0;  // Another file may have been put in its place.
+  std::uint64_t inode = 0;
   std::uint64_t size = 0;
+  serial::Edition<3> edition_3;
+  std::string ending;  // The last bytes before `size`. Another file may have been put in its place.
+  std::string boot;    // What was not synced can be trusted only until the machine starts again.
 };
+
+// Differs after each start of the machine. Empty if it is not known.
+[[nodiscard]] std::string boot_id();
 
 // All throw Error. After that, only a new one can go on.
 class FeedFile {
  public:
-  // Without `resume`, any bookmark is ignored and all that the file holds is kept.
-  FeedFile(const std::filesystem::path& path, bool resume);
+  explicit FeedFile(const std::filesystem::path& path, std::string boot = boot_id());
 
   [[nodiscard]] static std::filesystem::path bookmark_path(const std::filesystem::path& path);
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
 
+  // Gives a regular file that has no bookmark this one. Call it before the first report is written.
+  void begin(const Bookmark& origin);
   void add(std::string_view bytes) { unwritten_ += bytes; }
   // Writes what has been added, which is all that comes before `reached`.
   void write(const std::optional<Bookmark>& reached);
@@ -37,8 +46,13 @@ class FeedFile {
   void save();
 
  private:
+  [[nodiscard]] bool is_file_of(const FileMark& mark) const;
+  void replace_marks();
+
   std::filesystem::path path_;
+  std::string boot_;
   net::OutputFile file_;
+  std::unique_ptr<recording::WritableFile> marks_;  // Null until they have been replaced.
   std::string unwritten_;
   std::optional<FileMark> written_;
   bool saved_ = true;

@@ -1,6 +1,7 @@
 #include "feed/feed_file.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <fstream>
 
 #include "base/scratch_folder.h"
@@ -12,7 +13,7 @@ namespace {
 class KilledFeed : public ::testing::Test {
  protected:
   KilledFeed() {
-    FeedFile file(path, true);
+    FeedFile file(path);
     write(file, "a", 1);
     write(file, "b", 2);
     file.save();
@@ -20,6 +21,7 @@ class KilledFeed : public ::testing::Test {
   }
 
   static void write(FeedFile& file, std::string_view bytes, engine::TickNumber tick) {
+    file.begin({tick, tick - 1});
     file.add(bytes);
     file.write(Bookmark{tick + 1, tick});
   }
@@ -35,7 +37,7 @@ class KilledFeed : public ::testing::Test {
 };
 
 TEST_F(KilledFeed, TheTailIsReplacedOnlyOnceItHasComeAgain) {
-  FeedFile file(path, true);
+  FeedFile file(path);
   ASSERT_EQ(file.bookmark()->next_seq, 3U);
   write(file, "-", 2);
   file.save();
@@ -44,28 +46,86 @@ TEST_F(KilledFeed, TheTailIsReplacedOnlyOnceItHasComeAgain) {
   EXPECT_EQ(held(), "abC");
 }
 
-TEST_F(KilledFeed, AnotherFileInItsPlaceLosesNothingAndGoesOnFromIt) {
+TEST_F(KilledFeed, AnotherFileInItsPlaceLosesNothingAndGoesOnFromItsEnd) {
   std::filesystem::rename(folder.write("other", "wxyz"), path);
-  FeedFile file(path, true);
-  ASSERT_EQ(file.bookmark()->next_seq, 3U);
-  write(file, "C", 3);
-  EXPECT_EQ(held(), "wxyzC");
+  FeedFile file(path);
+  ASSERT_EQ(file.bookmark()->next_seq, 4U);
+  write(file, "d", 4);
+  EXPECT_EQ(held(), "wxyzd");
 }
 
-TEST_F(KilledFeed, AStartThatIsGivenCutsNothingOff) {
-  FeedFile file(path, false);
-  EXPECT_FALSE(file.bookmark());
-  write(file, "z", 26);
-  EXPECT_EQ(held(), "abcz");
+TEST_F(KilledFeed, ACopyInItsPlaceIsTheSameFile) {
+  std::filesystem::rename(folder.write("copy", "abctorn"), path);
+  FeedFile file(path, "another machine");
+  write(file, "C", 3);
+  EXPECT_EQ(held(), "abC");
+}
+
+TEST_F(KilledFeed, ANewFileHasABookmarkBeforeItsFirstReport) {
+  for (const bool keeps_bookmark : {true, false}) {
+    std::filesystem::resize_file(path, 0);
+    if (!keeps_bookmark) {
+      std::filesystem::remove(FeedFile::bookmark_path(path));
+    }
+    {
+      FeedFile file(path);
+      write(file, "d", 4);
+    }
+    FeedFile file(path, "after a loss of power");
+    ASSERT_EQ(file.bookmark()->next_seq, 4U);
+    write(file, "D", 4);
+    EXPECT_EQ(held(), "D");
+  }
+}
+
+TEST_F(KilledFeed, WhatALossOfPowerTookFromAFileThatWasMovedIsInTheNext) {
+  std::filesystem::remove(path);
+  EXPECT_EQ(FeedFile(path, "after a loss of power").bookmark()->next_seq, 3U);
+}
+
+TEST_F(KilledFeed, ATornMarkIsIgnoredAndOneOfVersion2IsRead) {
+  const std::filesystem::path marks = FeedFile::bookmark_path(path);
+  std::filesystem::resize_file(marks, std::filesystem::file_size(marks) - 1);
+  EXPECT_EQ(FeedFile(path).bookmark()->next_seq, 3U);
+
+  const std::uint64_t inode = net::OutputFile(path, net::OutputFile::Mode::kAppend).status().inode;
+  recording::real_file_system().create(marks)->append(pack(
+      Format{{'W', 'B', 'M'}, 2}, std::pair(Bookmark{2, 1}, std::pair(inode, std::uint64_t{1}))));
+  FeedFile file(path);
+  write(file, "B", 2);
+  EXPECT_EQ(held(), "aB");
+}
+
+TEST(FeedFile, HasNoBookmarkUntilThePublishersHaveAnswered) {
+  const ScratchFolder folder;
+  FeedFile file(folder.path() / "feed.ast");
+  file.add("status");
+  file.write(Bookmark{1'000'000});
+  file.save();
+  EXPECT_FALSE(std::filesystem::exists(folder.path() / "feed.ast.bookmark"));
+}
+
+TEST(KnownBug, AFileThatIsMovedAfterALossOfPowerIsRepeatedInTheNext) {
+  const ScratchFolder folder;
+  const std::filesystem::path path = folder.path() / "feed.ast";
+  {
+    FeedFile file(path, "before");
+    file.begin({1, 0});
+    file.add("a");
+    file.write(Bookmark{2, 1});
+  }
+  std::filesystem::rename(path, folder.path() / "old.ast");
+  const std::uint64_t next_seq = FeedFile(path, "after").bookmark()->next_seq;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next_seq, 2U), "next_seq");
 }
 
 TEST_F(KilledFeed, ASecondWriterAndADamagedBookmarkAreRefused) {
   {
-    const FeedFile first(path, true);
-    EXPECT_THROW(FeedFile(path, true), Error);
+    const FeedFile first(path);
+    EXPECT_THROW(FeedFile{path}, Error);
   }
   std::filesystem::resize_file(FeedFile::bookmark_path(path), 20);
-  EXPECT_THROW(FeedFile(path, true), Error);
+  EXPECT_THROW(FeedFile{path}, Error);
 }
 
 }  // namespace

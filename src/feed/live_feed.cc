@@ -38,7 +38,9 @@ class Minder {
     if (running() && run_.wait_for(0s) == std::future_status::ready) {
       try {
         run_.get();
-        failure_.clear();
+        if (signals_.works) {
+          failure_.clear();
+        }
       } catch (const Error& error) {
         const std::string_view cause = error.what();
         failure_ = cause.starts_with(outlet_->name()) ? std::string(cause)
@@ -57,7 +59,8 @@ class Minder {
       }
     } else if (stuck()) {
       complain(outlet_->name() + ": takes nothing. The other outputs go on.");
-    } else if (!failure_.empty() && net::steady_now() > retry_at_ + kMendedAfter) {
+    } else if (!failure_.empty() && signals_.works &&
+               net::steady_now() > retry_at_ + kMendedAfter) {
       spdlog::info("{}: works again", outlet_->name());
       failure_.clear();
       said_.clear();
@@ -71,6 +74,7 @@ class Minder {
  private:
   void start() {
     signals_.idle_rounds = 0;
+    signals_.works = false;
     run_ = std::async(std::launch::async, [this] { outlet_->run(signals_); });
   }
 
@@ -122,15 +126,16 @@ void run_live_feed(const net::ClusterFile& cluster, const LiveFeedOptions& optio
   if (has_displays || !options.asterix_file.empty()) {
     static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // They go on if a reader leaves.
   }
+  KnownMembers members(cluster.settings.members);
   std::list<Minder> minders;
   if (has_displays) {
-    minders.emplace_back(make_displays({cluster, options, true}));
+    minders.emplace_back(make_displays({cluster, members, options, true}));
   }
   if (!options.asterix_file.empty()) {
-    minders.emplace_back(make_file({cluster, options, minders.empty()}));
+    minders.emplace_back(make_file({cluster, members, options, minders.empty()}));
   }
   if (options.writer.format != OutputFormat::kNone || minders.empty()) {
-    minders.emplace_back(make_standard_output({cluster, options, minders.empty()}));
+    minders.emplace_back(make_standard_output({cluster, members, options, minders.empty()}));
   }
 
   while (!stopped && collect(minders)) {

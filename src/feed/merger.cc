@@ -19,11 +19,17 @@ constexpr Duration kAllStalledAfter = 400ms;  // Longer than most elections.
 constexpr Duration kSilentAfter = 4s;         // A publisher sends its condition every second.
 // A second publisher is awaited this long at the start, in case the first is behind.
 constexpr Duration kWaitForSecond = 300ms;
+// Longer than the time between two conditions, and than a live publisher can be behind another.
+constexpr Duration kLongestWait = 1500ms;
 constexpr std::size_t kTicksCompared = 2400;  // A minute.
 constexpr Duration kPollEvery = 100ms;
 
 std::size_t count_voters(const std::vector<recording::Member>& members) {
   return static_cast<std::size_t>(std::ranges::count(members, true, &recording::Member::voter));
+}
+
+std::uint64_t seq_after(const engine::Publication& publication) {
+  return publication.first_seq + publication.reports.size();
 }
 
 bool is_time(WallTime time) { return time.ns >= 0 && time.ns < kLatestTimeNs; }
@@ -62,6 +68,7 @@ Merger::Merger(net::Switchboard& switchboard, const MergerOptions& options, Cons
     : switchboard_(switchboard),
       consumer_(consumer),
       seed_(options.seed),
+      waits_(options.waits),
       members_(options.members),
       shortlist_(switchboard, by_preference(options.members), options.seed),
       publishers_(count_voters(options.members)),
@@ -124,7 +131,11 @@ std::vector<recording::Member> Merger::by_preference(std::vector<recording::Memb
 void Merger::on_open(net::Line line) {
   shortlist_.opened(line.node);
   sources_[line.node] = {switchboard_.now(), switchboard_.now(), 0, next_seq_, switchboard_.now()};
-  switchboard_.send(line, pack(cluster::kSubscribeFormat, cluster::Subscribe{next_seq_}));
+  cluster::Subscribe subscribe{next_seq_};
+  if (next_seq_ && last_tick_ > 0) {
+    subscribe.from_tick = last_tick_ + 1;
+  }
+  switchboard_.send(line, pack(cluster::kSubscribeFormat, subscribe));
 }
 
 void Merger::on_closed(net::Line line, const std::string& reason) {
@@ -182,31 +193,57 @@ void Merger::on_publication(NodeId node, engine::Publication& publication, Diges
   sources_.at(node).published = now;
   sources_.at(node).tick = tick;
   shortlist_.answered(node);
-  const std::uint64_t end_seq = publication.first_seq + publication.reports.size();
   if (tick <= last_tick_) {
     compare(node, tick, copy);
   } else if (!next_seq_) {
-    present_ = {present_ ? present_->since : now, end_seq};
+    present_ = {present_ ? present_->since : now, seq_after(publication)};
     last_tick_ = tick;
     lineage_ = sources_.at(node).lineage;
   } else if (publication.first_seq > *next_seq_) {
     on_closed({node},
               fmt::format("it skipped from report {} to {}", *next_seq_, publication.first_seq));
+  } else if (last_tick_ > 0 && tick > last_tick_ + 1 && !gives_up_on_gap(node)) {
+    on_closed({node}, fmt::format("it skipped from tick {} to {}", last_tick_, tick));
   } else {
-    std::erase_if(publication.reports, [&](const auto& report) { return report.seq < *next_seq_; });
-    publication.first_seq = *next_seq_;
-    next_seq_ = std::max(*next_seq_, end_seq);
-    last_tick_ = tick;
-    lineage_ = sources_.at(node).lineage;
-    advanced_ = now;
-    lacking_.clear();
-    first_copies_.emplace(tick, copy);
-    if (first_copies_.size() > kTicksCompared) {
-      first_copies_.erase(first_copies_.begin());
-    }
-    consumer_.on_publication(publication);
+    pass_on(node, publication, copy);
   }
   start_at_present_if_known();
+}
+
+// Such ticks may end tracks, so the other publishers are tried. They are not worth a longer wait.
+bool Merger::gives_up_on_gap(NodeId node) {
+  const SteadyTime now = switchboard_.now();
+  if (!gap_) {
+    gap_ = {now};
+  }
+  gap_->left_by.insert(node);
+  if (now >= gaps_pass_until_ && gap_->left_by.size() < publishers_ &&
+      now - gap_->since < kStalledAfter) {
+    return false;
+  }
+  gaps_pass_until_ = now + kStalledAfter;
+  return true;
+}
+
+void Merger::pass_on(NodeId node, engine::Publication& publication, Digest copy) {
+  const std::uint64_t end_seq = seq_after(publication);
+  std::erase_if(publication.reports, [&](const auto& report) { return report.seq < *next_seq_; });
+  publication.first_seq = *next_seq_;
+  next_seq_ = std::max(*next_seq_, end_seq);
+  last_tick_ = publication.tick.number;
+  lineage_ = sources_.at(node).lineage;
+  if (!origin_) {
+    origin_ = {publication.first_seq, last_tick_ - 1, lineage_};
+  }
+  advanced_ = switchboard_.now();
+  lacking_.clear();
+  wait_.reset();
+  gap_.reset();
+  first_copies_.emplace(last_tick_, copy);
+  if (first_copies_.size() > kTicksCompared) {
+    first_copies_.erase(first_copies_.begin());
+  }
+  consumer_.on_publication(publication);
 }
 
 // Starting after the newest tick of two publishers is what keeps a restarted consumer from
@@ -220,6 +257,7 @@ void Merger::start_at_present_if_known() {
   if (heard >= std::min<std::size_t>(2, publishers_) ||
       switchboard_.now() - present_->since >= kWaitForSecond) {
     next_seq_ = present_->next_seq;
+    wait_.reset();
   }
 }
 
@@ -245,8 +283,16 @@ void Merger::on_condition(NodeId node, const cluster::ClusterCondition& conditio
     throw BrokenFeed("{}, so what it publishes does not go on from report {}", branch_text(*branch),
                      (next_seq_ ? *next_seq_ : present_->next_seq) - 1);
   }
-  consumer_.on_time(condition.now, switchboard_.now() - source.opened);
+  const SteadyTime now = switchboard_.now();
+  wait_ = {wait_ && now - wait_->to < kLongestWait ? wait_->from : now, now};
+  if (!waits_ && next_seq_ && has_waited()) {
+    throw BrokenFeed("the cluster publishes, but does not send report {}: {}", *next_seq_,
+                     lacking_.empty() ? why_silent() : lacking_.begin()->second);
+  }
+  consumer_.on_time(condition.now, now - source.opened);
 }
+
+bool Merger::has_waited() const { return wait_ && wait_->to - wait_->from >= kLongestWait; }
 
 void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable) {
   const Source& source = sources_.at(node);
@@ -256,9 +302,9 @@ void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable
     return;
   }
   if (unavailable.past_reports_missing && next_seq_ && !break_at(node)) {
-    lacking_.insert(node);
+    lacking_[node] = unavailable.reason;
     refused_from_[node] = source.asked_from;
-    if (lacking_.size() >= publishers_) {
+    if (lacking_.size() >= publishers_ || (unavailable.no_such_report && has_waited())) {
       throw BrokenFeed(
           "no publisher has report {}: {}. It has expired, is of another history, or was skipped "
           "in an upgrade",

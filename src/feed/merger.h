@@ -36,6 +36,8 @@ struct MergerOptions {
   std::optional<std::uint64_t> from_seq;   // None: start at the present.
   std::uint64_t seed = 1;                  // Spreads consumers over the publishers.
   std::optional<Bookmark> bookmark;        // In place of `from_seq`.
+  // Whether to wait for a publisher that is down or slow, if no other has what comes next.
+  bool waits = true;
 };
 
 // on_message() throws BrokenFeed, after which this is of no more use.
@@ -51,6 +53,8 @@ class Merger final : public net::Caller {
 
   [[nodiscard]] std::optional<std::uint64_t> next_seq() const { return next_seq_; }
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
+  // From just before the first publication that was passed on.
+  [[nodiscard]] const std::optional<Bookmark>& origin() const { return origin_; }
   [[nodiscard]] const std::vector<recording::Member>& members() const { return members_; }
   // For a log, while no publication comes.
   [[nodiscard]] std::string why_silent() const;
@@ -76,11 +80,26 @@ class Merger final : public net::Caller {
     std::uint64_t next_seq = 0;
   };
 
+  // A time in which publishers have kept saying that they are live, and nothing new has come.
+  struct Wait {
+    SteadyTime from;
+    SteadyTime to;
+  };
+
+  // Ticks with no reports, which some publishers have left out.
+  struct Gap {
+    SteadyTime since;
+    std::set<NodeId> left_by;
+  };
+
   [[nodiscard]] std::vector<recording::Member> by_preference(
       std::vector<recording::Member> members) const;
   [[nodiscard]] std::optional<recording::Branch> break_at(NodeId node) const;
   void on_welcome(NodeId node, const cluster::Welcome& welcome);
   void on_publication(NodeId node, engine::Publication& publication, Digest copy);
+  [[nodiscard]] bool gives_up_on_gap(NodeId node);
+  void pass_on(NodeId node, engine::Publication& publication, Digest copy);
+  [[nodiscard]] bool has_waited() const;
   void on_condition(NodeId node, const cluster::ClusterCondition& condition);
   void on_unavailable(NodeId node, const cluster::Unavailable& unavailable);
   void ask_again(NodeId node);
@@ -91,11 +110,12 @@ class Merger final : public net::Caller {
   net::Switchboard& switchboard_;
   Consumer& consumer_;
   std::uint64_t seed_;
+  bool waits_;
   std::vector<recording::Member> members_;
   recording::Position members_since_;
   net::Shortlist shortlist_;
   std::map<NodeId, Source> sources_;
-  std::set<NodeId> lacking_;  // Those that no longer have next_seq_.
+  std::map<NodeId, std::string> lacking_;  // Why each does not have next_seq_.
   std::map<NodeId, std::optional<std::uint64_t>> refused_from_;
   std::size_t publishers_ = 0;
   std::optional<std::uint32_t> network_revision_;
@@ -104,7 +124,11 @@ class Merger final : public net::Caller {
   std::optional<std::uint64_t> next_seq_;
   engine::TickNumber last_tick_ = 0;
   recording::Lineage lineage_;  // Of that tick.
+  std::optional<Bookmark> origin_;
   SteadyTime advanced_;
+  std::optional<Wait> wait_;
+  std::optional<Gap> gap_;
+  SteadyTime gaps_pass_until_;  // They come in runs, and each search takes time.
   SteadyTime polled_;
   std::map<engine::TickNumber, Digest> first_copies_;
   std::uint64_t disagreements_ = 0;

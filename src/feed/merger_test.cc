@@ -19,7 +19,8 @@ class Publishers : public ::testing::Test, public Consumer {
  protected:
   Publishers() {
     wires.on_sent = [this](Line line, const Bytes& message) {
-      const auto from = unpack<cluster::Subscribe>(cluster::kSubscribeFormat, message)->from_seq;
+      const auto asked = unpack<cluster::Subscribe>(cluster::kSubscribeFormat, message).value();
+      const auto from = asked.from_seq;
       const auto odd = odd_welcomes.find(line.node);
       say(line, odd != odd_welcomes.end()
                     ? odd->second
@@ -30,7 +31,8 @@ class Publishers : public ::testing::Test, public Consumer {
         return;
       }
       const auto holder = std::ranges::find_if(ticks, [&](const auto& tick) {
-        return from && tick.first_seq + tick.reports.size() > *from;
+        return asked.from_tick ? tick.tick.number == asked.from_tick
+                               : from && tick.first_seq + tick.reports.size() > *from;
       });
       subscribers_[line] = {wires.call_on(line),
                             std::min<std::size_t>(holder - ticks.begin(), shown_by(line.node))};
@@ -79,6 +81,7 @@ class Publishers : public ::testing::Test, public Consumer {
       EXPECT_EQ(report.lat_e6, 0);
       seen.push_back(report.seq);
     }
+    ++ticks_seen;
     longest = std::max(longest, wires.wall_clock() - publication.tick.time);
   }
 
@@ -93,6 +96,8 @@ class Publishers : public ::testing::Test, public Consumer {
   std::map<NodeId, std::size_t> behind;  // In ticks.
   std::map<NodeId, std::uint64_t> oldest_kept;
   std::optional<NodeId> faulty;
+  std::set<NodeId> lack_empty_ticks;
+  std::size_t ticks_seen = 0;
   std::vector<std::uint64_t> seen;
   Duration longest{};
 
@@ -109,6 +114,9 @@ class Publishers : public ::testing::Test, public Consumer {
       while (call == wires.call_on(line) && !wires.frozen.contains(line.node) &&
              next < shown_by(line.node)) {
         engine::Publication copy = ticks[next++];
+        if (copy.reports.empty() && lack_empty_ticks.contains(line.node)) {
+          continue;
+        }
         if (line.node == faulty && !copy.reports.empty()) {
           copy.reports[0].lat_e6 = 1;
         }
@@ -197,6 +205,44 @@ TEST_F(Publishers, ReportsThatNobodyHasAreAnErrorAndNotAGap) {
   oldest_kept = {{1, 10}, {2, 10}, {3, 10}};
   EXPECT_THAT([&] { start(1); }, ThrowsMessage<Error>(HasSubstr("no publisher has report 1")));
   EXPECT_TRUE(seen.empty());
+}
+
+TEST_F(Publishers, TicksWithNoReportsAreTakenFromOneThatHasThem) {
+  start(1);
+  const std::size_t earlier = ticks.size() - ticks_seen;
+  for (const Line line : wires.open) {
+    lack_empty_ticks.insert(line.node);
+  }
+  run(3s);
+  EXPECT_EQ(ticks.size() - ticks_seen, earlier);
+}
+
+TEST_F(Publishers, TicksWithNoReportsThatNobodyHasDoNotStopTheFeed) {
+  start(1);
+  wires.kill(3);
+  lack_empty_ticks = {1, 2};
+  run(10s);
+  EXPECT_GE(seen.size() + 3, next_seq);
+  EXPECT_LT(longest, 2s);
+}
+
+TEST_F(Publishers, WaitsForAVoterThatIsDownAndMayHaveTheReports) {
+  oldest_kept = {{1, 10}, {2, 10}};
+  wires.kill(3);
+  start(1);
+  run(10s);
+  wires.restart(3);
+  run(3s);
+  EXPECT_EQ(seen.size(), next_seq - 1);
+}
+
+TEST_F(Publishers, OneThatMayNotWaitGivesUpOnAVoterThatIsDown) {
+  oldest_kept = {{1, 10}, {2, 10}};
+  wires.kill(3);
+  wires.caller = &merger.emplace(
+      wires, MergerOptions{.members = members, .from_seq = 1, .waits = false}, *this);
+  run(1s);
+  EXPECT_THROW(run(2s), BrokenFeed);
 }
 
 TEST_F(Publishers, ARestartThatLosesNothingIsNoBreak) {

@@ -6,7 +6,6 @@
 
 #include "feed/feed_file.h"
 #include "feed/line_server.h"
-#include "feed/subscription.h"
 #include "feed/verdict_log.h"
 
 namespace wam::feed {
@@ -38,7 +37,7 @@ bool goes_on(Outlet::Signals& signals) {
 class Displays final : public Outlet {
  public:
   explicit Displays(const OutletOptions& options)
-      : cluster_(options.cluster), outputs_(fan_out_for(options, FanOut::Wants::kOnlyCurrent)) {
+      : options_(options), outputs_(fan_out_for(options, FanOut::Wants::kOnlyCurrent)) {
     for (const net::Endpoint& to : options.feed.asterix_udp) {
       udp_.emplace_back(loop_, to, options.feed.multicast);
     }
@@ -64,7 +63,7 @@ class Displays final : public Outlet {
   [[nodiscard]] std::string name() const override { return "displays"; }
 
   void run(Signals& signals) override {
-    Subscription subscription(loop_, cluster_, name(), outputs_);
+    Subscription subscription(loop_, options_.cluster, options_.members, name(), outputs_);
     subscription.start(std::nullopt);
     const auto skip_to_present = [&](std::string_view why) {
       spdlog::warn("{}. Displays go on from the present.", why);
@@ -90,7 +89,7 @@ class Displays final : public Outlet {
     return !outputs_.deadline() || net::steady_now() < *outputs_.deadline();
   }
 
-  const net::ClusterFile& cluster_;
+  OutletOptions options_;
   net::Loop loop_;
   std::list<UdpSender> udp_;
   std::optional<LineServer> sbs_;
@@ -100,7 +99,7 @@ class Displays final : public Outlet {
 class File final : public Outlet {
  public:
   explicit File(const OutletOptions& options)
-      : options_(options), path_(options.feed.asterix_file), from_seq_(options.feed.from_seq) {}
+      : options_(options), path_(options.feed.asterix_file) {}
 
   [[nodiscard]] std::string name() const override { return path_.string(); }
   [[nodiscard]] bool can_resume() const override { return true; }
@@ -109,34 +108,47 @@ class File final : public Outlet {
     try {
       record(signals);
     } catch (const BrokenFeed& broken) {
-      throw Error("{}. To go on from the present, move the file away and delete {}.", broken.what(),
-                  FeedFile::bookmark_path(path_).string());
+      throw Error("{}. To go on from the present, move the file away and delete {}{}.",
+                  broken.what(), FeedFile::bookmark_path(path_).string(),
+                  options_.feed.from_seq ? ", and start again without --from-seq" : "");
     }
   }
 
  private:
   void record(Signals& signals) {
-    FeedFile file(path_, !from_seq_);
+    FeedFile file(path_);
     FanOut outputs = fan_out_for(options_, FanOut::Wants::kEverything);
     outputs.add(live_writer(options_, OutputFormat::kAsterix,
                             [&](std::string_view block) { file.add(block); }));
     net::Loop loop;
-    Subscription subscription(loop, options_.cluster, name(), outputs);
+    Subscription subscription(loop, options_.cluster, options_.members, name(), outputs);
     if (const auto bookmark = file.bookmark()) {
+      spdlog::info("{} goes on from its bookmark, at report {}", name(), bookmark->next_seq);
       subscription.resume(*bookmark);
     } else {
-      subscription.start(from_seq_);
+      subscription.start(options_.feed.from_seq);
     }
-    for (SteadyTime saved = net::steady_now(); goes_on(signals);) {
-      subscription.step();
+    const auto write = [&] {
+      // So a number that no publisher has never becomes a bookmark.
+      if (const auto origin = subscription.origin()) {
+        file.begin(*origin);
+      }
       file.write(subscription.bookmark());
-      if (file.bookmark()) {
-        from_seq_.reset();
+      signals.works = subscription.origin().has_value();
+    };
+    try {
+      for (SteadyTime saved = net::steady_now(); goes_on(signals);) {
+        subscription.step();
+        write();
+        if (net::steady_now() - saved >= kSaveEvery) {
+          file.save();
+          saved = net::steady_now();
+        }
       }
-      if (net::steady_now() - saved >= kSaveEvery) {
-        file.save();
-        saved = net::steady_now();
-      }
+    } catch (const BrokenFeed&) {
+      write();
+      file.save();
+      throw;
     }
     subscription.finish();
     file.save();
@@ -147,7 +159,6 @@ class File final : public Outlet {
 
   OutletOptions options_;
   std::filesystem::path path_;
-  std::optional<std::uint64_t> from_seq_;  // Until the file has a bookmark of this run.
 };
 
 class StandardOutput final : public Outlet {
@@ -163,7 +174,7 @@ class StandardOutput final : public Outlet {
     outputs.add(live_writer(options_, options_.feed.writer.format,
                             [&](std::string_view text) { file.write(text); }));
     net::Loop loop;
-    Subscription subscription(loop, options_.cluster, name(), outputs);
+    Subscription subscription(loop, options_.cluster, options_.members, name(), outputs);
     subscription.start(options_.feed.from_seq);
     try {
       while (goes_on(signals)) {

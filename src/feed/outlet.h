@@ -7,6 +7,7 @@
 #include <string>
 
 #include "feed/live_feed.h"
+#include "feed/subscription.h"
 
 namespace wam::feed {
 
@@ -16,6 +17,7 @@ class Outlet {
   struct Signals {
     std::atomic<bool> stop = false;
     std::atomic<int> idle_rounds = 0;  // The outlet sets it back at each step.
+    std::atomic<bool> works = false;   // One that can resume sets it once it has got further.
   };
 
   virtual ~Outlet() = default;
@@ -30,6 +32,7 @@ class Outlet {
 // What they share must outlive them. Only one should log the verdict.
 struct OutletOptions {
   const net::ClusterFile& cluster;
+  KnownMembers& members;
   const LiveFeedOptions& feed;
   bool logs_verdict = false;
 };

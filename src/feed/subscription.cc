@@ -14,16 +14,27 @@ constexpr Duration kExplainEvery = 10s;
 
 }  // namespace
 
-Subscription::Subscription(net::Loop& loop, const net::ClusterFile& cluster, std::string name,
-                           FanOut& outputs)
-    : loop_(loop), cluster_(cluster), name_(std::move(name)), outputs_(outputs) {}
+std::vector<recording::Member> KnownMembers::get() const {
+  const std::scoped_lock held(mutex_);
+  return members_;
+}
+
+void KnownMembers::set(const std::vector<recording::Member>& members) {
+  const std::scoped_lock held(mutex_);
+  members_ = members;
+}
+
+Subscription::Subscription(net::Loop& loop, const net::ClusterFile& cluster, KnownMembers& known,
+                           std::string name, FanOut& outputs)
+    : loop_(loop), cluster_(cluster), known_(known), name_(std::move(name)), outputs_(outputs) {}
 
 void Subscription::start(std::optional<std::uint64_t> from_seq) { connect({.from_seq = from_seq}); }
 
 void Subscription::resume(const Bookmark& bookmark) { connect({.bookmark = bookmark}); }
 
 void Subscription::connect(MergerOptions options) {
-  options.members = merger_ ? merger_->members() : cluster_.settings.members;
+  options.members = members_ = known_.get();
+  options.waits = outputs_.wants() == FanOut::Wants::kEverything;
   options.seed = std::random_device{}();
   switchboard_.emplace(loop_, cluster_.credentials(net::Role::kConsumer),
                        net::DiallerOptions{.revoked = cluster_.settings.revoked});
@@ -32,6 +43,10 @@ void Subscription::connect(MergerOptions options) {
 
 void Subscription::step() {
   loop_.run_for(kStep);
+  if (merger_->members() != members_) {
+    members_ = merger_->members();
+    known_.set(members_);
+  }
   outputs_.watch_for_silence(net::wall_now());
   if (outputs_.doubts_the_time() && net::steady_now() - asked_the_time_ > kAskTheTimeEvery) {
     asked_the_time_ = net::steady_now();

@@ -2,8 +2,11 @@
 // nothing comes. Not thread-safe.
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "feed/fan_out.h"
 #include "feed/merger.h"
@@ -12,10 +15,24 @@
 
 namespace wam::feed {
 
+// The members as a subscription of this process last heard of them. Thread-safe.
+class KnownMembers {
+ public:
+  explicit KnownMembers(std::vector<recording::Member> members) : members_(std::move(members)) {}
+
+  [[nodiscard]] std::vector<recording::Member> get() const;
+  void set(const std::vector<recording::Member>& members);
+
+ private:
+  mutable std::mutex mutex_;
+  std::vector<recording::Member> members_;
+};
+
 class Subscription {
  public:
   // All but `name`, which is for the log, must outlive this.
-  Subscription(net::Loop& loop, const net::ClusterFile& cluster, std::string name, FanOut& outputs);
+  Subscription(net::Loop& loop, const net::ClusterFile& cluster, KnownMembers& known,
+               std::string name, FanOut& outputs);
 
   // Call one of them first, and again after an exception.
   void start(std::optional<std::uint64_t> from_seq);
@@ -25,6 +42,7 @@ class Subscription {
   void step();
 
   [[nodiscard]] std::optional<Bookmark> bookmark() const { return merger_->bookmark(); }
+  [[nodiscard]] std::optional<Bookmark> origin() const { return merger_->origin(); }
   // Call it last.
   void finish();
 
@@ -34,6 +52,8 @@ class Subscription {
 
   net::Loop& loop_;
   const net::ClusterFile& cluster_;
+  KnownMembers& known_;
+  std::vector<recording::Member> members_;  // The merger's, after the last step.
   std::string name_;
   FanOut& outputs_;
   std::optional<net::TlsSwitchboard> switchboard_;

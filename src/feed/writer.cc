@@ -59,7 +59,7 @@ std::unique_ptr<Consumer> make_writer(const WriterOptions& options, Sink sink) {
       return std::make_unique<asterix::Encoder>(
           options.sources.empty() ? std::vector{asterix::Source{options.source, options.area}}
                                   : options.sources,
-          sink);
+          sink, options.clock != nullptr);
     case OutputFormat::kNone:
       break;
   }

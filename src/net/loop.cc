@@ -13,19 +13,24 @@ namespace wam::net {
 
 namespace asio = boost::asio;
 
-SteadyTime steady_now() {
-  return {Duration(std::chrono::steady_clock::now().time_since_epoch()).count()};
+namespace {
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
+
+}  // namespace
+
+// std::chrono::steady_clock stops while the machine is suspended, so what is old would seem new.
+SteadyTime steady_now() { return {read_clock(CLOCK_BOOTTIME).count()}; }
 
 WallTime wall_now() {
   return {Duration(std::chrono::system_clock::now().time_since_epoch()).count()};
 }
 
-Duration thread_cpu_time() {
-  timespec used{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
-}
+Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 struct Loop::Parts {
   asio::io_context context{1};
@@ -88,7 +93,7 @@ Timer::Timer(Loop& loop) : state_(std::make_shared<State>(loop.context())) {}
 Timer::~Timer() = default;
 
 void Timer::at(SteadyTime due, std::function<void()> handler) {
-  state_->timer.expires_at(std::chrono::steady_clock::time_point(Duration(due.ns)));
+  state_->timer.expires_after(due - steady_now());
   state_->timer.async_wait([weak = std::weak_ptr(state_), generation = ++state_->generation,
                             handler = std::move(handler)](const boost::system::error_code&) {
     if (const auto state = weak.lock(); state && state->generation == generation) {

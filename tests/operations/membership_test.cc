@@ -77,6 +77,8 @@ TEST_F(Membership, RetentionAndLaneCopiesChangeLiveWithANodePaused) {
 
 TEST_F(Membership, AStationFindsTheClusterWhenNoNodeOfItsFileIsLeft) {
   up();
+  must("issue consumer tower --out tower");
+  start("feed --cluster tower/cluster.toml --asterix-file later/file", "feed.log");
   must("issue station 1 --out station");
   folder.write("reply.beast", std::string("\x1a\x31\1\2\3\4\5\6\x40\x12\x34"));
   const std::string agent =
@@ -93,6 +95,10 @@ TEST_F(Membership, AStationFindsTheClusterWhenNoNodeOfItsFileIsLeft) {
   move_to("n2", 1);
   move_to("n3", 2);
   EXPECT_THAT(wam(agent).text, HasSubstr("acknowledged=1 "));
+
+  // So does an output of a feed that has failed all this time.
+  std::filesystem::create_directory(path("later"));
+  EXPECT_TRUE(eventually([&] { return std::filesystem::exists(path("later/file.bookmark")); }));
 }
 
 TEST_F(Membership, AVoterWithAnEmptyFolderRejoinsWhenNoPeerOfItsFileIsLeft) {

@@ -17,3 +17,6 @@ add_test(NAME Receivers.FeedsThroughStallsAndRestores
                  python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_feeds.py)
 set_tests_properties(Receivers.BeastToAsterixWhileANodeIsKilled Receivers.AgentsAndConsumers
                      Receivers.FeedsThroughStallsAndRestores PROPERTIES LABELS processes TIMEOUT 300)
+
+wam_tests(suspension_test SOURCES suspension_test.cc USES wam_feed)
+target_link_options(suspension_test PRIVATE -Wl,--wrap=clock_gettime)

@@ -76,7 +76,7 @@ class Feeds(OnCluster):
             time.sleep(8)
             feed.send_signal(signal.SIGCONT)
             resumed_ns = time.time_ns()
-            recorder = self.feed("--format", "none", "--asterix-file", file)
+            recorder = self.feed("--format", "none", "--asterix-file", file, "--from-seq", 1)
             seq, report = 0, {"time_ns": 0}
             while report["time_ns"] < resumed_ns + 2 * SECOND_NS:
                 seq, report = seq + 1, json.loads(feed.stdout.readline())
@@ -177,6 +177,16 @@ class Feeds(OnCluster):
                 self.start("env", notify, WAM, *command, *self.to_cluster)
                 for _ in range(2):
                     self.assertEqual(supervisor.recv(100), b"READY=1\nWATCHDOG=1")
+
+    def test_a_file_that_failed_is_mended_only_by_reports(self):
+        room = self.folder / "room"
+        feed = self.feed("--asterix-file", room / "file")
+        self.await_log("file: cannot open")
+        self.cluster.stop()
+        room.mkdir()
+        eventually((room / "file").exists)
+        stop(feed)
+        self.assertEqual(feed.returncode, 2)
 
     def test_no_program_waits_for_its_log(self):
         reading, stalled = os.pipe()

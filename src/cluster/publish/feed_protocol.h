@@ -15,8 +15,8 @@
 namespace wam::cluster {
 
 // A consumer is answered in the version that it subscribes in.
-constexpr Format kSubscribeFormat{{'W', 'S', 'B'}, 2, Versions::kEditions};
-constexpr Format kFeedFormat{{'W', 'F', 'D'}, 2, Versions::kEditions};
+constexpr Format kSubscribeFormat{{'W', 'S', 'B'}, 3, Versions::kEditions};
+constexpr Format kFeedFormat{{'W', 'F', 'D'}, 3, Versions::kEditions};
 
 // A consumer leaves a publisher that is further behind another than this.
 constexpr engine::TickNumber kMostTicksBehind = 1s / engine::kTickLength;
@@ -24,6 +24,9 @@ constexpr engine::TickNumber kMostTicksBehind = 1s / engine::kTickLength;
 // From the consumer, once.
 struct Subscribe {
   std::optional<std::uint64_t> from_seq;  // None: start at the present.
+  serial::Edition<3> edition_3;
+  // With `from_seq`, the tick after the consumer's last. Those before that report then come too.
+  std::optional<engine::TickNumber> from_tick;
 };
 
 // Sent first, and again whenever it changes.
@@ -56,10 +59,12 @@ struct ClusterCondition {
 struct Unavailable {
   std::string reason;
   bool past_reports_missing = false;  // As opposed to not being a publisher, or not yet.
+  serial::Edition<3> edition_3;
+  bool no_such_report = false;  // It lies in the future or in a leap, so no other has it either.
 };
 
-// Publications come for consecutive ticks, from the one that holds `from_seq`. Ticks with no
-// reports come too.
+// Publications come for consecutive ticks, from `from_tick` or else the one that holds `from_seq`.
+// Ticks with no reports come too, unless the publisher lacks them.
 using FeedMessage = std::variant<engine::Publication, Welcome, ClusterCondition, Unavailable>;
 
 }  // namespace wam::cluster

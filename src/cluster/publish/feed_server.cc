@@ -24,6 +24,31 @@ SharedBytes message_of(const FeedMessage& message, std::uint8_t version) {
   return share(pack(kFeedFormat.at(version), message));
 }
 
+Unavailable no_such_report(std::string reason) {
+  return {.reason = std::move(reason), .past_reports_missing = true, .no_such_report = true};
+}
+
+std::vector<engine::Publication> read_from_tick(const recording::Recording& recording,
+                                                TickNumber first) {
+  std::string failure;  // What could be read will do.
+  auto found = recording.publications_between(first, first + kTicksPerRead - 1, &failure);
+  const auto gap = std::ranges::find_if(
+      found, [&](const engine::Publication& each) { return each.tick.number != first++; });
+  found.erase(gap, found.end());
+  return found;
+}
+
+// From the tick that holds the report, or that leaps over it.
+std::vector<engine::Publication> read_from_seq(const recording::Recording& recording,
+                                               std::uint64_t seq) {
+  auto found = recording.read_publications(seq, kTicksPerRead);
+  if (const auto before = found.empty() ? recording.publication_before(seq) : std::nullopt) {
+    found = read_from_tick(recording, before->tick.number + 1);
+    found.resize(!found.empty() && found.front().first_seq > seq ? 1 : 0);
+  }
+  return found;
+}
+
 }  // namespace
 
 void FeedServer::Subscriber::advance_past(const engine::Publication& publication) {
@@ -77,6 +102,7 @@ void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe, std::
   Subscriber subscriber{.version = version, .subscribed = mesh_.now()};
   if (subscribe.from_seq) {
     subscriber.next_seq = std::max<std::uint64_t>(*subscribe.from_seq, 1);
+    subscriber.next_tick = subscribe.from_tick;
   }
   if (const auto [added, is_new] = subscribers_.emplace(client, subscriber); is_new) {
     welcome(client, added->second);
@@ -115,15 +141,16 @@ void FeedServer::turn_away_those_ahead() {
     const auto& [client, subscriber] = *next++;
     if (subscriber.next_seq > next_seq && mesh_.now() - subscriber.subscribed > kCaughtUpAfter) {
       const recording::Lineage& lineage = mesh_.settings().lineage;
-      turn_away(client, {fmt::format("the next report will be {}{}", next_seq,
-                                     lineage.empty() ? "" : ", and " + branch_text(lineage.back())),
-                         true});
+      turn_away(client, no_such_report(fmt::format(
+                            "the next report will be {}{}", next_seq,
+                            lineage.empty() ? "" : ", and " + branch_text(lineage.back()))));
     }
   }
 }
 
 void FeedServer::serve_all() {
-  for (auto& [client, subscriber] : subscribers_) {
+  for (auto next = subscribers_.begin(); next != subscribers_.end();) {
+    auto& [client, subscriber] = *next++;
     serve(client, subscriber);
   }
 }
@@ -131,10 +158,10 @@ void FeedServer::serve_all() {
 // Where the subscriber goes on in memory, which may be the end. Empty if that is further back.
 std::optional<std::size_t> FeedServer::next_recent(const Subscriber& subscriber) const {
   const engine::Publication& oldest = *recent_.front().publication;
-  if (subscriber.next_tick && *subscriber.next_tick >= oldest.tick.number) {
+  if (subscriber.next_tick >= oldest.tick.number) {
     return *subscriber.next_tick - oldest.tick.number;
   }
-  if (*subscriber.next_seq < oldest.first_seq) {
+  if (subscriber.next_tick || *subscriber.next_seq < oldest.first_seq) {
     return std::nullopt;
   }
   const auto holder = std::ranges::partition_point(recent_, [&](const Recent& recent) {
@@ -157,6 +184,10 @@ void FeedServer::serve(ClientId client, Subscriber& subscriber) {
       return;
     }
     Recent& recent = recent_[*index];
+    if (recent.publication->first_seq > *subscriber.next_seq) {
+      turn_away_at_leap(client, *recent.publication);
+      return;
+    }
     SharedBytes& message = recent.messages.at(subscriber.version - 1);
     if (!message) {
       message = message_of(*recent.publication, subscriber.version);
@@ -167,45 +198,72 @@ void FeedServer::serve(ClientId client, Subscriber& subscriber) {
   }
 }
 
+// Where this node lacks ticks but no report, it goes on past them, and the consumer may look
+// elsewhere.
 void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
-  struct Stored {
-    std::vector<SharedBytes> messages;
-    Subscriber after;
-  };
   subscriber.reading = true;
+  const bool seq_is_recent = *subscriber.next_seq >= recent_.front().publication->first_seq;
   jobs_.try_to_read(
       Queue::kReads,
-      [subscriber](const recording::Recording& recording) {
+      [subscriber, seq_is_recent](const recording::Recording& recording) {
+        std::vector<engine::Publication> found;
+        if (subscriber.next_tick) {
+          found = read_from_tick(recording, *subscriber.next_tick);
+        }
+        if (found.empty() && !seq_is_recent) {
+          found = read_from_seq(recording, *subscriber.next_seq);
+        }
         Stored stored{.after = subscriber};
-        for (engine::Publication& publication :
-             recording.read_publications(*subscriber.next_seq, kTicksPerRead)) {
+        for (engine::Publication& publication : found) {
+          if (publication.first_seq > *stored.after.next_seq) {
+            stored.leap = std::move(publication);
+            break;
+          }
           stored.after.advance_past(publication);
           stored.messages.push_back(message_of(std::move(publication), subscriber.version));
         }
         return stored;
       },
-      [this, client,
-       waited = queue_.may_hold(*subscriber.next_seq)](const std::optional<Stored>& stored) {
-        const auto found = subscribers_.find(client);
-        if (found == subscribers_.end()) {
-          return;
-        }
-        if (!stored || stored->messages.empty()) {
-          const bool absent = stored && !waited;
-          turn_away(client, {fmt::format("this node {} report {}",
-                                         absent ? "does not have" : "cannot yet read",
-                                         *found->second.next_seq),
-                             absent});
-          return;
-        }
-        found->second = stored->after;
-        found->second.reading = false;
-        welcome(client, found->second);
-        for (const SharedBytes& message : stored->messages) {
-          mesh_.shell().send_to_client(client, message);
-        }
-        serve(client, found->second);
-      });
+      [this, client, waited = seq_is_recent || queue_.may_hold(*subscriber.next_seq)](
+          const std::optional<Stored>& stored) { on_stored(client, stored, waited); });
+}
+
+void FeedServer::on_stored(ClientId client, const std::optional<Stored>& stored, bool waited) {
+  const auto found = subscribers_.find(client);
+  if (found == subscribers_.end()) {
+    return;
+  }
+  Subscriber& subscriber = found->second;
+  const engine::Publication& oldest = *recent_.front().publication;
+  if (stored && !stored->messages.empty()) {
+    subscriber = stored->after;
+    welcome(client, subscriber);
+    for (const SharedBytes& message : stored->messages) {
+      mesh_.shell().send_to_client(client, message);
+    }
+  } else if (stored && stored->leap) {
+    turn_away_at_leap(client, *stored->leap);
+    return;
+  } else if (*subscriber.next_seq >= oldest.first_seq) {
+    subscriber.next_tick = oldest.tick.number;
+  } else {
+    const bool absent = stored && !waited;
+    turn_away(client,
+              {fmt::format("this node {} report {}", absent ? "does not have" : "cannot yet read",
+                           *subscriber.next_seq),
+               absent});
+    return;
+  }
+  subscriber.reading = false;
+  serve(client, subscriber);
+}
+
+void FeedServer::turn_away_at_leap(ClientId client, const engine::Publication& leap) {
+  const recording::Lineage& lineage = mesh_.settings().lineage;
+  const auto branch = std::ranges::find(lineage, leap.tick.number, &recording::Branch::first_tick);
+  turn_away(client, no_such_report(fmt::format(
+                        "seq leaps over it to {}, where {}", leap.first_seq,
+                        branch == lineage.end() ? "history breaks" : branch_text(*branch))));
 }
 
 void FeedServer::turn_away(ClientId client, const Unavailable& why) {

@@ -39,12 +39,18 @@ class FeedServer {
   struct Subscriber {
     std::uint8_t version = kFeedFormat.version;
     std::optional<std::uint64_t> next_seq;  // None until one who starts at the present has started.
-    std::optional<TickNumber> next_tick;    // None until it has had a publication.
+    std::optional<TickNumber> next_tick;    // None until it has named one or had one.
     bool reading = false;
     SteadyTime subscribed;
     std::optional<Position> welcomed_with;
 
     void advance_past(const engine::Publication& publication);
+  };
+
+  struct Stored {
+    std::vector<SharedBytes> messages;
+    Subscriber after;
+    std::optional<engine::Publication> leap;  // Comes next, if there are no messages.
   };
 
   void serve_all();
@@ -53,6 +59,8 @@ class FeedServer {
   void serve(ClientId client, Subscriber& subscriber);
   [[nodiscard]] std::optional<std::size_t> next_recent(const Subscriber& subscriber) const;
   void read_stored(ClientId client, Subscriber& subscriber);
+  void on_stored(ClientId client, const std::optional<Stored>& stored, bool waited);
+  void turn_away_at_leap(ClientId client, const engine::Publication& leap);
   void turn_away(ClientId client, const Unavailable& why);
 
   Mesh& mesh_;

@@ -16,6 +16,7 @@ constexpr double kBorderKm = 2;
 constexpr Step kOldestReport = 1500ms / kStep;
 // The engine ends a track long before. This is for an end that was missed.
 constexpr Step kAbandonedAfter = 5min / kStep;
+constexpr Step kHandoverFor = 90s / kStep;  // The engine ends a track that has no report for 60 s.
 constexpr Step kOverflowShownFor = 6s / kStep;  // Longer than the time between two reports.
 
 // As the one source of a feed with no file of areas does.
@@ -40,8 +41,11 @@ void require_fit(const Site& site, const Network& network) {
 
 }  // namespace
 
-Encoder::Encoder(const std::vector<Source>& sources, const Sink& sink)
+Encoder::Encoder(const std::vector<Source>& sources, const Sink& sink, bool takes_over)
     : reports_(20, sink), statuses_(19, sink) {
+  if (takes_over) {
+    handover_.emplace();
+  }
   for (const Source& source : sources) {
     const bool is_last = std::ranges::none_of(sources, [&](const Source& other) {
       return other.area == source.area && other.first_track > source.first_track;
@@ -84,6 +88,7 @@ void Encoder::on_publication(const engine::Publication& publication) {
     }
     reports_.flush();
   }
+  note_handover(publication, now);
   shedding_ |= publication.tick.shedding >= engine::Shedding::kSurplus;
   if (publication.condition) {
     state_.publishing = true;
@@ -131,6 +136,11 @@ void Encoder::send_report(Part& part, const engine::Report& report, Step now) {
       part.overflowed = now;
     }
   }
+  // This process will not carry it, and the one before may have. It was last sent some way back.
+  if (track == nullptr && outside_km > 0 && outside_km <= 2 * kBorderKm &&
+      may_inherit(report.target)) {
+    end_inherited(part, report.target, report.track, now);
+  }
   if (track == nullptr || step_of(report.time) <= track->last) {
     return;
   }
@@ -146,14 +156,39 @@ void Encoder::send_report(Part& part, const engine::Report& report, Step now) {
 }
 
 void Encoder::send_end(Part& part, const engine::TrackEnd& ended, Step now) {
-  TrackTable::Track* track = part.tracks.live(ended.target);
-  // A feed process before this one may have reported it. Only here is its number certain.
-  const Source& source = part.site.source();
-  if (track == nullptr && source.area == Area{} &&
-      ended.track / kTrackNumbers == source.first_track.value_or(0) / kTrackNumbers) {
-    track = part.tracks.start(ended.target, ended.track, now);
+  if (TrackTable::Track* track = part.tracks.live(ended.target)) {
+    if (track->engine_track == ended.track) {
+      end_track(part, *track, now);
+    }
+  } else if (part.site.source().area == Area{} || may_inherit(ended.target)) {
+    end_inherited(part, ended.target, ended.track, now);
   }
-  if (track != nullptr && track->engine_track == ended.track) {
+}
+
+void Encoder::note_handover(const engine::Publication& publication, Step now) {
+  if (!handover_) {
+    return;
+  }
+  for (const engine::Report& report : publication.reports) {
+    handover_->seen.insert(report.target);
+  }
+  handover_->began = handover_->began.value_or(now);
+  if (now - *handover_->began > kHandoverFor) {
+    handover_.reset();
+  }
+}
+
+bool Encoder::may_inherit(const engine::Target& target) const {
+  return handover_ && !handover_->seen.contains(target);
+}
+
+// An end too many does no harm, as long as the number is certain.
+void Encoder::end_inherited(Part& part, const engine::Target& target, std::uint32_t engine_track,
+                            Step now) {
+  if (engine_track / kTrackNumbers != part.site.source().first_track.value_or(0) / kTrackNumbers) {
+    return;
+  }
+  if (TrackTable::Track* track = part.tracks.start(target, engine_track, now)) {
     end_track(part, *track, now);
   }
 }

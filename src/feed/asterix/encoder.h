@@ -2,6 +2,8 @@
 // docs/asterix.md says what each item holds.
 #pragma once
 
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "feed/asterix/cat019.h"
@@ -12,8 +14,8 @@ namespace wam::feed::asterix {
 
 class Encoder final : public Consumer {
  public:
-  // `sink` gets one block at a time.
-  Encoder(const std::vector<Source>& sources, const Sink& sink);
+  // `sink` gets one block at a time. If it `takes_over`, another process may have left tracks open.
+  Encoder(const std::vector<Source>& sources, const Sink& sink, bool takes_over = false);
 
   // Throws Error if an area has too many stations from the start. One that grows is flagged.
   void on_welcome(const cluster::Welcome& welcome) override;
@@ -31,10 +33,21 @@ class Encoder final : public Consumer {
 
   void send_report(Part& part, const engine::Report& report, Step now);
   void send_end(Part& part, const engine::TrackEnd& ended, Step now);
+  void note_handover(const engine::Publication& publication, Step now);
+  [[nodiscard]] bool may_inherit(const engine::Target& target) const;
+  void end_inherited(Part& part, const engine::Target& target, std::uint32_t engine_track,
+                     Step now);
   void end_track(Part& part, TrackTable::Track& track, Step now);
   void send_status(Step now);
 
+  // The first minutes, in which a track may be one that another process has sent.
+  struct Handover {
+    std::optional<Step> began;
+    std::set<engine::Target> seen;
+  };
+
   std::vector<Part> parts_;
+  std::optional<Handover> handover_;
   Blocks reports_;
   Blocks statuses_;
   SystemState state_;

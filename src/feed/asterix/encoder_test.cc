@@ -45,8 +45,10 @@ class Asterix : public ::testing::Test {
     start({{{1, 2}}});
   }
 
-  void start(const std::vector<Source>& sources, StationId stations = 220) {
-    encoder.emplace(sources, [this](std::string_view block) { blocks.emplace_back(block); });
+  void start(const std::vector<Source>& sources, StationId stations = 220,
+             bool takes_over = false) {
+    encoder.emplace(
+        sources, [this](std::string_view block) { blocks.emplace_back(block); }, takes_over);
     encoder->on_welcome(cluster::welcome_for(
         {.members = net::TestSwitchboard::members(3), .network = grid(stations)}));
   }
@@ -328,6 +330,28 @@ TEST_F(Asterix, ATrackPassesFromOneAreaToTheNext) {
   Fields fields = decode({"020_010_SIC", "020_170_TRE"});
   EXPECT_THAT(fields["020_010_SIC"], ElementsAre(1, 1, 2, 1, 2, 2));
   EXPECT_THAT(fields["020_170_TRE"], ElementsAre(0, 0, 0, 1, 0, 0));
+}
+
+TEST_F(Asterix, AnAreaEndsTheTracksThatTheProcessBeforeMayHaveSent) {
+  start({{{1, 1}, {.north_deg = -33}}}, 220, true);
+  // 1 is far outside, 2 is at the border, and 3 has fallen silent.
+  publish({aircraft(1, 0s, -32), aircraft(2, 0s, -32.99)});
+  publish({aircraft(2, 5s, -32.99)});
+  publish({aircraft(4, 30s, -32)}, {{aircraft(1).target, 1}, {aircraft(3).target, 3}});
+  Fields fields = decode({"020_161_TRN", "020_170_TRE"});
+  EXPECT_THAT(fields["020_161_TRN"], ElementsAre(2, 3));
+  EXPECT_THAT(fields["020_170_TRE"], Each(1));
+}
+
+TEST(Site, AStationThatIsAddedHasItsIdAsItsNumber) {
+  Site site({});
+  Network network{.stations = {{255 + 7, "", {-33, -70}}}};
+  site.describe(network);
+  ASSERT_EQ(site.numbers().at(255 + 7), 7);
+  network.stations.push_back({7, "", {-33, -70.1}});
+  site.describe(network);
+  EXPECT_EQ(site.numbers().at(7), 7);
+  EXPECT_EQ(site.numbers().at(255 + 7), 8);
 }
 
 TEST_F(Asterix, StatusNamesWhatHasFailedAndGoesOnThroughSilence) {

@@ -195,7 +195,10 @@ void Site::refer_to(const Geodetic& point_of_cluster) {
 
 void Site::number(const std::vector<StationId>& stations) {
   const std::set<StationId> wanted(stations.begin(), stations.end());
-  std::erase_if(numbers_, [&](const auto& entry) { return !wanted.contains(entry.first); });
+  std::erase_if(numbers_, [&](const auto& entry) {
+    const auto [station, number] = entry;
+    return !wanted.contains(station) || (station != number && wanted.contains(number));
+  });
   std::bitset<kMostStations> taken;
   for (const auto& [station, number] : numbers_) {
     taken.set(number - 1U);

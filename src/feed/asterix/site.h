@@ -49,7 +49,7 @@ class Site {
  public:
   explicit Site(const Source& source) : source_(source) {}
 
-  // Stations that stay keep their numbers.
+  // Stations that stay keep their numbers, unless one comes whose id that is.
   void describe(const Network& network);
   void refer_to(const Geodetic& point_of_cluster);
 

@@ -1,0 +1,19 @@
+# A file that was moved after a crash or a full disk was repeated in the next
+
+**Found by** an independent tester (a model): `clients/file_repeats_after_move`, with and without `--kill`. Testers' readings added a file that is copied, a new file with the
+old inode, and a crash before the first bookmark.
+
+**How it showed.** Up to a second of reports was in both files.
+
+**Cause.** The bookmark was saved once a second, and what followed it could be cut off only in a file of the same inode.
+
+**Fix.** Each write appends a mark to the bookmark, unsynced. A new file goes on from the last mark, if the machine has not restarted since. A file
+is recognised by its last bytes, and has a bookmark before its first report.
+
+**Test.** The tests of `KilledFeed`.
+
+**Cost.** One more small write for each write of the file. A feed of 0.3.0 cannot read the new bookmark.
+
+**Still open.** If the machine restarts after a crash and the file is moved before the feed has seen it again, up to 1 s is repeated: an unsynced mark
+may be ahead of what the file kept, and a repeat is better than a gap. `KnownBug.AFileThatIsMovedAfterALossOfPowerIsRepeatedInTheNext` shows it. A kill in
+the microseconds between a write and its mark, followed by a move, repeats that write. Two files cannot change at once, so syncing each write would only narrow this.

@@ -1,0 +1,98 @@
+// A consumer goes on exactly where it was, or is told why it cannot.
+#include <gmock/gmock.h>
+
+#include "scene.h"
+
+namespace wam::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+// Keeps the number of each tick that it gets, and stops at the first error.
+class Listener final : private feed::Consumer, private net::Caller {
+ public:
+  Listener(World& world, feed::MergerOptions options)
+      : client(world, "listener", cluster::Identity::Role::kConsumer) {
+    options.members = world.settings().members;
+    merger.emplace(client, options, static_cast<feed::Consumer&>(*this));
+    client.serve(*this);
+  }
+
+  Client client;
+  std::optional<feed::Merger> merger;
+  std::vector<engine::TickNumber> ticks;
+  std::string error;
+
+ private:
+  void on_open(net::Line line) override { merger->on_open(line); }
+  void on_message(net::Line line, ByteView message) override {
+    try {
+      merger->on_message(line, message);
+    } catch (const feed::BrokenFeed& broken) {
+      error = broken.what();
+      client.hang_up_all();
+    }
+  }
+  void on_closed(net::Line line, const std::string& reason) override {
+    merger->on_closed(line, reason);
+  }
+  SteadyTime poll() override { return error.empty() ? merger->poll() : client.now() + 1h; }
+  void on_publication(const engine::Publication& publication) override {
+    ticks.push_back(publication.tick.number);
+  }
+};
+
+TEST(Feed, BringsEveryTickFromDiskAndAcrossBrokenLines) {
+  Scene scene(1, 3);
+  scene.world.timeline.run_for(30s);
+  Listener listener(scene.world, {.from_seq = 1});
+  for (int round = 0; round < 20; ++round) {
+    scene.world.timeline.run_for(1500ms);
+    listener.client.break_lines();
+  }
+  ASSERT_GT(listener.ticks.size(), 50s / engine::kTickLength);
+  EXPECT_EQ(listener.ticks.back() - listener.ticks.front() + 1, listener.ticks.size());
+}
+
+TEST(Feed, ASeqInTheFutureIsAnErrorThoughAVoterIsDown) {
+  Scene scene(1, 3);
+  scene.world.timeline.run_for(5s);
+  scene.machine(3).kill();
+  const Listener listener(scene.world, {.from_seq = 1'000'000});
+  scene.world.timeline.run_for(6s);
+  EXPECT_THAT(listener.error, HasSubstr("the next report will be"));
+}
+
+TEST(Feed, ALeapIsToldAtOnceThoughAVoterIsDown) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  world.witness.seq_may_leap = true;
+  const Listener before(world, {});
+  world.timeline.run_for(10s);
+  const feed::Bookmark bookmark = before.merger->bookmark().value();
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+    machine->engine_version = engine::kEngineVersion + 1;
+    machine->start();
+  }
+  ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.next_seq() > 1'000'000; }, 30s));
+  const Listener bare(world, {.from_seq = bookmark.next_seq + 1});
+  world.timeline.run_for(2s);
+  EXPECT_THAT(before.error, HasSubstr("seq leaps over it"));
+  EXPECT_THAT(bare.error, HasSubstr("no publisher has report"));
+  EXPECT_TRUE(bare.ticks.empty());
+  scene.machine(3).kill();
+
+  for (const char* leap_is : {"in memory", "on disk"}) {
+    const Listener file(world, {.bookmark = bookmark});
+    const Listener display(world, {.bookmark = bookmark, .waits = false});
+    world.timeline.run_for(4s);
+    for (const Listener* listener : {&file, &display}) {
+      EXPECT_THAT(listener->error, HasSubstr("seq leaps over it")) << leap_is;
+    }
+    world.timeline.run_for(10s);
+  }
+}
+
+}  // namespace
+}  // namespace wam::simulation
