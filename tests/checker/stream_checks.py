@@ -14,6 +14,8 @@ from feed import Feed
 from status_checks import Answer
 from verdict import Verdict, examples
 
+RAGGED_BUCKETS = 10
+
 
 def compare(promise: str, expected: Digest, paths: list[Path], describe: Callable[[int], str],
             kept_from: int = 0) -> Verdict:
@@ -23,7 +25,7 @@ def compare(promise: str, expected: Digest, paths: list[Path], describe: Callabl
         found = Digest.load(path)
         # Retention goes by the tick that saved a reception, so what came late outlasts its second.
         whole = [key for key in found.buckets if found.count(key) >= expected.count(key)]
-        whole_from = min([kept_from, *whole])
+        whole_from = min([kept_from, min(found.buckets, default=0) + RAGGED_BUCKETS, *whole])
         differences = [f"{describe(key)}: {found.count(key)} lines for {expected.count(key)}"
                        for key in found.differences(expected)
                        if key >= whole_from or found.count(key) >= expected.count(key)]

@@ -224,6 +224,22 @@ TEST_F(KnownBug, UnrecordedNodeKeysStillOpenEtcdsPorts) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lets_in), "lets_in");
 }
 
+TEST_F(KnownBug, ANodeThatHasHeardFromNoOtherAcceptsKeysThatWereRevokedInItsAbsence) {
+  up();
+  must("issue node n3 --out n3");
+  must("issue station 2 --out d");
+  ::kill(-group_of("n3"), SIGKILL);
+  must("revoke station 2");
+  ASSERT_TRUE(
+      eventually([&] { return !answered(port_of(1), keys(Role::kStation, "2"), kKeepAlive); }));
+  ::kill(-group_of("n1"), SIGKILL);
+  ::kill(-group_of("n2"), SIGKILL);
+  start("node --cluster n3/cluster.toml --name n3 --data d/n3", "n3.log");
+  ASSERT_TRUE(eventually([&] { return read("n3.log").find("started at") != std::string::npos; }));
+  const bool lets_in = answered(port_of(3), keys(Role::kStation, "2"), kKeepAlive);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lets_in), "lets_in");
+}
+
 TEST_F(Security, AReplacedNodesOpenConnectionsToEtcdAreEnded) {
   up();
   std::vector<Caller> open;

@@ -1,7 +1,9 @@
 // The promises end at one lost disk. Beyond it the cluster must still find a way to go on.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "outsiders.h"
+#include "process.h"
 #include "recording/history/replay.h"
 #include "recording/layout.h"
 #include "world.h"
@@ -63,6 +65,31 @@ TEST(LostTraffic, IsGivenUpOnlyOnceEveryNodeHasLookedAndReplayAgrees) {
     ++replayed;
   });
   EXPECT_GT(replayed, 1000U);
+}
+
+// It has published those ticks, so they cannot be given up, and no other node can compute them.
+TEST(KnownBug, ANodeThatOutlivesEveryCopyOfItsBlocksStopsReportsUntilItIsRestarted) {
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(7500ms);
+  for (const NodeId id : {2, 3}) {
+    world.machines.at(id)->kill();
+    world.machines.at(id)->disk.restore({});
+  }
+  world.timeline.run_for(20s);
+  recording::MemoryFileSystem& disk = world.machines.at(1)->disk;
+  for (const auto& [path, file] : disk.snapshot()) {
+    if (const recording::Path folder = path.parent_path().filename();
+        folder == recording::kIntakeFolder || folder == recording::kPacksFolder) {
+      disk.remove(path);
+    }
+  }
+  const engine::TickNumber stuck_at = world.witness.last_tick();
+  world.machines.at(2)->start();
+  world.machines.at(3)->start();
+  world.timeline.run_for(40s);
+  ASSERT_GT(world.process(2)->node().status().settled.tick, stuck_at + 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(world.witness.last_tick(), stuck_at + 200), "stuck_at");
 }
 
 }  // namespace

@@ -269,6 +269,10 @@ TickRange widen(Archive& out, History& history, const TimeRange& times, TickRang
   if (times.from && range.first < history.floors().receptions) {
     // Where that time has expired, only the archive can tell its tick.
     range.first = std::max(range.first, out.last_tick_before(*times.from) + 1);
+    if (range.first <= held.first && held.first > 1 && held.first <= history.floors().receptions) {
+      history.notify("what lies before the archive's start has expired, and is not added");
+      range.first = held.first + 1;
+    }
   }
   TickRange added{held.last + 1, range.last};
   // Its first tick is only the checkpoint's, unless history began there.

@@ -150,6 +150,16 @@ TEST_F(Archives, ATimerGoesOnAfterItsStartHasExpired) {
   EXPECT_EQ(add({at(30), at(kSpanTicks + 40)}).first, kSpanTicks + 20);
 }
 
+// As when the timer's start lies in the stop for an upgrade.
+TEST_F(Archives, ATimerGoesOnThoughItsExpiredStartIsBeforeTheArchive) {
+  cuts = sample::chain(kSpanTicks + 50);
+  store_with_checkpoints({20});
+  add({at(30), at(kSpanTicks + 20)});
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  EXPECT_EQ(add({at(19), at(kSpanTicks + 40)}).first, kSpanTicks + 20);
+  EXPECT_THAT(notes, HasSubstr("before the archive's start has expired"));
+}
+
 TEST_F(Archives, AnHourIsCopiedThoughHistoryBeganWithClocksAhead) {
   for (Cut& cut : cuts) {
     const TickNumber tick = cut.tick.number;
