@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, what failed, and the
 choice. Figures here are as they were measured at the time; the current ones are in `docs/`.
 
-[Missed targets](misses.md) lists what 0.3.0 set out to reach and did not.
+[`bugs/`](bugs) has one file for each bug that was found in 0.3.0 or since. [Missed targets](misses.md) lists what 0.3.0 set out to reach and did not.
 
 ## The engine
 
