@@ -114,7 +114,8 @@ TileOutput Tile::step(const Context& context, std::span<const TileInput* const> 
   }
   State& state = *state_;
   state.join(inputs);
-  if (const std::size_t doubtful = state.stamps.sift(state.joined.plots, context.sites())) {
+  if (const std::size_t doubtful =
+          state.stamps.sift(state.joined.plots, state.joined.leftovers, context)) {
     output.refusals[Refusal::kPoorGeometry] += doubtful;
   }
   const auto is_near = [&](const Ecef& position, double margin_m) {

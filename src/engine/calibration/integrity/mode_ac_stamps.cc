@@ -5,6 +5,8 @@
 #include <boost/container/static_vector.hpp>
 #include <cmath>
 
+#include "engine/calibration/time_map.h"
+#include "engine/solving/propagation.h"
 #include "geo/geodesy.h"
 #include "geo/maths.h"
 
@@ -15,6 +17,14 @@ namespace {
 constexpr std::uint8_t kPlotsToProve = 3;
 constexpr Duration kProofLasts = 10min;
 constexpr Duration kRenewedAfter = 1min;
+// Two turns of a radar, in which other traffic would expose it.
+constexpr Duration kProbation = 10s;
+// A miss counts against a plot that is this sharp, if it is nearly a microsecond and no longer than
+// a frame.
+constexpr double kSharpPlotM = 60;
+constexpr double kLeastMissM = 250;
+constexpr double kMostMissM = 40'000;
+constexpr double kSameMissM = 150;
 
 constexpr double kRangeSigmaM = 8;
 constexpr double kNoticedSigmas = 4;
@@ -65,6 +75,17 @@ bool ModeAcStamps::is_proven(StationId station, WallTime now, Duration within) c
          now - proof->second.last < within;
 }
 
+bool ModeAcStamps::is_trusted(StationId station, WallTime now) const {
+  const auto proof = proofs_.find(station);
+  return is_proven(station, now, kProofLasts) ||
+         (proof != proofs_.end() && proof->second.misses < kPlotsToProve &&
+          now - proof->second.first_heard > kProbation);
+}
+
+ModeAcStamps::Proof& ModeAcStamps::proof_of(StationId station, WallTime now) {
+  return proofs_.try_emplace(station, Proof{now}).first->second;
+}
+
 bool ModeAcStamps::are_proven(const Plot& plot, const Sites& sites, Duration within) const {
   return std::ranges::all_of(plot.hearings, [&](const Hearing& hearing) {
     return is_proven(sites[hearing.station].id, plot.time, within);
@@ -78,11 +99,44 @@ void ModeAcStamps::note(const Plot& plot, const Sites& sites) {
   const List<Reliability> all =
       reliabilities(plot, plot.may_be_altitude ? kKnownHeightM : kAnyHeightM, sites);
   for (std::size_t i = 0; i < all.size(); ++i) {
+    Proof& proof = proof_of(sites[plot.hearings[i].station].id, plot.time);
     if (all[i].unnoticed_m < kLargestUnnoticedM) {
-      Proof& proof = proofs_[sites[plot.hearings[i].station].id];
       const int earlier = plot.time - proof.last < kProofLasts ? proof.plots : 0;
-      proof = {plot.time, static_cast<std::uint8_t>(std::min<int>(earlier + 1, kPlotsToProve))};
+      proof.last = plot.time;
+      proof.plots = static_cast<std::uint8_t>(std::min<int>(earlier + 1, kPlotsToProve));
+      proof.misses = proof.plots == kPlotsToProve ? 0 : proof.misses;
     }
+  }
+}
+
+// A misstamped reception is left over from its reply's plot, and always by the same time.
+void ModeAcStamps::note(const Leftover& leftover, std::span<const Plot> plots,
+                        const Context& context) {
+  const Site& site = context.sites()[leftover.station];
+  const WallTime heard = context.to_utc(leftover.time);
+  Proof& proof = proof_of(site.id, heard);
+  if (proof.misses == kPlotsToProve || is_proven(site.id, heard, kRenewedAfter)) {
+    return;
+  }
+  for (const Plot& plot : plots) {
+    if (plot.code != leftover.code || plot.trust == Trust::kDoubtful ||
+        plot.covariance_m2().trace() > maths::square(kSharpPlotM) ||
+        std::ranges::count(plot.hearings, leftover.station, &Hearing::station) > 0) {
+      continue;
+    }
+    const double flight_ns = flight_time_ns((plot.position() - site.position_ecef_m).norm(),
+                                            vertical_at(plot.position()).height_m, site.height_m);
+    const double miss_m = (to_ns(heard - plot.time) - flight_ns) * kLightMetresPerNs;
+    if (std::abs(miss_m) < kLeastMissM || std::abs(miss_m) > kMostMissM) {
+      continue;
+    }
+    if (proof.misses > 0 && std::abs(miss_m - proof.miss_m) > kSameMissM) {
+      --proof.misses;
+    } else {
+      ++proof.misses;
+      proof.miss_m = static_cast<float>(miss_m);
+    }
+    return;
   }
 }
 
@@ -93,20 +147,26 @@ bool ModeAcStamps::is_in_doubt(const Plot& plot, const Sites& sites) const {
   // The track that it would join knows the height.
   const List<Reliability> all = reliabilities(plot, kKnownHeightM, sites);
   for (std::size_t i = 0; i < all.size(); ++i) {
-    if (all[i].shift_m > kFarOffM &&
-        !is_proven(sites[plot.hearings[i].station].id, plot.time, kProofLasts)) {
+    if (all[i].shift_m > kFarOffM && !is_trusted(sites[plot.hearings[i].station].id, plot.time)) {
       return true;
     }
   }
   return false;
 }
 
-std::size_t ModeAcStamps::sift(std::vector<Plot>& plots, const Sites& sites) {
+std::size_t ModeAcStamps::sift(std::vector<Plot>& plots, std::span<const Leftover> leftovers,
+                               const Context& context) {
+  const Sites& sites = context.sites();
   const auto is_known = [&](const Hearing& hearing) { return hearing.station < sites.size(); };
   std::erase_if(plots,
                 [&](const Plot& plot) { return !std::ranges::all_of(plot.hearings, is_known); });
   for (const Plot& plot : plots) {
     note(plot, sites);
+  }
+  for (const Leftover& leftover : leftovers) {
+    if (leftover.station < sites.size()) {
+      note(leftover, plots, context);
+    }
   }
   return std::erase_if(plots, [&](const Plot& plot) { return is_in_doubt(plot, sites); });
 }

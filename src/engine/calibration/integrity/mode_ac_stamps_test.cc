@@ -1,0 +1,74 @@
+#include "engine/calibration/integrity/mode_ac_stamps.h"
+
+#include <gtest/gtest.h>
+
+#include "engine/calibration/ideal_context.h"
+#include "engine/solving/test_sky.h"
+
+namespace wam::engine {
+namespace {
+
+using test_sky::place;
+
+constexpr WallTime kStart{1'800'000'000'000'000'000};
+constexpr StationIndex kHill = 5;
+
+// Five stations on an airport, and one on a hill, which alone gives the range to the west.
+Context airport_and_hill() {
+  Network network;
+  for (const Geodetic& position : {place(0, 0, 60), place(2.2, 0.3, 60), place(-0.3, 2.4, 80),
+                                   place(-2, 0.2, 50), place(0.1, -2.3, 70), place(-25, 0, 300)}) {
+    network.stations.push_back({static_cast<StationId>(network.stations.size() + 1), "", position});
+  }
+  return Context(ideal_parts(
+      std::make_shared<const Sites>(std::make_shared<const Network>(network)), {1, kStart}));
+}
+
+Plot plot_at(const Geodetic& position, WallTime time, StationIndex hearers) {
+  Plot plot{.time = time,
+            .position_ecef_m = to_ecef(position).cast<float>(),
+            .spread_m2 = {100, 0, 100},
+            .code = 04321,
+            .trust = Trust::kCertain};
+  for (StationIndex station = 0; station < hearers; ++station) {
+    plot.hearings.push_back({station});
+  }
+  return plot;
+}
+
+// How many of a minute's plots of the aircraft in the west are dropped. The hill may also hear one
+// over the airport, so late that it joins no plot.
+std::size_t dropped(const std::optional<Duration>& hill_late) {
+  const Context context = airport_and_hill();
+  const Geodetic overhead = place(0.5, 0.5, 700);
+  const double flight_ns =
+      test_sky::true_flight_ns(to_ecef(overhead), context.sites()[kHill].position_ecef_m);
+  ModeAcStamps stamps;
+  std::size_t count = 0;
+  for (WallTime time = kStart; time < kStart + 60s; time = time + 1s) {
+    std::vector plots{plot_at(place(-14, 0, 1200), time + 5ms, kHill + 1),
+                      plot_at(overhead, time, kHill)};
+    std::vector<Leftover> leftovers;
+    if (hill_late) {
+      leftovers.push_back({.time = NetworkTime{time.ns + std::lround(flight_ns)} + *hill_late,
+                           .station = kHill,
+                           .code = 04321});
+    }
+    count += stamps.sift(plots, leftovers, context);
+  }
+  return count;
+}
+
+TEST(ModeAcStamps, AStationThatNothingCanTestIsTrustedAfterAWhile) {
+  EXPECT_EQ(dropped(std::nullopt), 11U);
+  EXPECT_EQ(dropped(100ns), 11U);
+}
+
+TEST(ModeAcStamps, AStationThatMissesOtherPlotsAlikeIsNot) {
+  for (const Duration late : {1450ns, -20'300ns, 120'000ns}) {
+    EXPECT_EQ(dropped(late), 60U) << late.count();
+  }
+}
+
+}  // namespace
+}  // namespace wam::engine
