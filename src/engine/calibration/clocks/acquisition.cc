@@ -83,10 +83,17 @@ bool could_be_utc(const BeaconSighting& sighting) {
   return delay > -kStampsAgree && delay < kLongestPattern;
 }
 
-// How far apart wall clocks put two sightings. Agreeing stamps outrank any deliveries.
+// Of its stamp, after the tick that holds it.
+Duration ahead_of_tick(const BeaconSighting& sighting) {
+  return -(sighting.hand_over.lead() + sighting.hand_over.transit);
+}
+
+// How far apart wall clocks put two sightings. Agreeing stamps outrank any deliveries, unless just
+// one of them is in the future.
 Duration wall_distance(const BeaconSighting& one, const BeaconSighting& other, bool doubt_stamps) {
   const Duration by_stamp = std::chrono::abs(one.arrival - other.arrival);
-  if (by_stamp < kStampsAgree) {
+  const bool one_is_wrong = ahead_of_tick(one) > 2 * kLeap && ahead_of_tick(other) < 0s;
+  if (by_stamp < kStampsAgree && !one_is_wrong) {
     return by_stamp - kStampsAgree;
   }
   const bool stamps_forbid = !doubt_stamps && could_be_utc(one) && could_be_utc(other);

@@ -5,6 +5,7 @@
 
 #include "engine/calibration/health/jump_search.h"
 #include "engine/calibration/network_time/traffic_ties.h"
+#include "engine/solving/solver.h"
 
 namespace wam::engine {
 namespace {
@@ -23,6 +24,13 @@ constexpr std::uint64_t kFewestForAPast = 5;
 void note_measured(const ClockEvent& event, StationRecord& station) {
   station.measured.note(event.arrival);
   station.delivery.note(event.hand_over);
+}
+
+void forget_clock(StationRecord& station) {
+  station.watch.doubts = 0;
+  station.delivery.forget_stamps();
+  station.adjusted.reset();
+  station.measured = {};
 }
 
 // One of the station's paths has found its clock anew. If no other path has vouched for the old
@@ -58,12 +66,37 @@ void on_found(const ClockEvent& event, Records& records, WallTime now) {
     note_measured(event, station);
     return;
   }
-  station.watch.doubts = 0;
-
-  station.delivery.forget_stamps();
-  station.adjusted.reset();
-  station.measured = {};
+  forget_clock(station);
   note_measured(event, station);
+}
+
+// A beacon with an exact period fits a clock that is whole periods ahead. Such a clock has heard it
+// before it was sent, by the station's agent and by the ticks alike, and must be found anew.
+void drop_clocks_ahead(Records& records, const Island& island, const UtcTie& tie, WallTime now) {
+  std::vector<StationIndex> ahead;
+  for (const StationIndex index : island.stations) {
+    const StationRecord& station = records.stations[index];
+    if (const auto& hand_overs = station.delivery.hand_overs) {
+      const HandOver& recent = hand_overs->recent;
+      const WallTime latest = recent.at + std::max(recent.transit, Duration{});
+      if (tie.to_utc(station.adjusted->map(recent.heard)) - latest > 2 * kLeap) {
+        ahead.push_back(index);
+      }
+    }
+  }
+  if (2 * ahead.size() > island.stations.size() || island.stations.size() < kFewestArrivals) {
+    return;  // It is the island that has yet to be put on UTC.
+  }
+  for (const StationIndex index : ahead) {
+    StationRecord& station = records.stations[index];
+    for (BeaconRecord& beacon : records.beacons) {
+      if (Path* path = beacon.cell.find_path(station.id)) {
+        path->locked = false;
+      }
+    }
+    name_jump(records, index, now);
+    forget_clock(station);
+  }
 }
 
 // Marks the stations that hear a working beacon and yet cannot be calibrated.
@@ -280,6 +313,11 @@ void Timekeeper::update(Records& records, WallTime now) {
   urgent_ = in_parts_ || adjustment_.is_learning() || most_clocks_wander(records);
   steer(records, islands, present);
   tie_.update(records, islands, now);
+  if (tie_.is_settled(now)) {
+    for (const Island& island : islands) {
+      drop_clocks_ahead(records, island, tie_, now);
+    }
+  }
   for (StationRecord& station : records.stations) {
     write_clock(station, now);
   }

@@ -165,9 +165,13 @@ Duration estimate(const Opinion& own, std::span<const Opinion> all) {
 
 }  // namespace
 
+bool UtcTie::is_settled(WallTime tick_time) const {
+  return is_tied(tick_time) && tick_time - *first_estimate_at >= kSettlingTime;
+}
+
 void UtcTie::update(Records& records, std::span<const Island> islands, WallTime tick_time) {
   const Duration transit = usual_transit(records);
-  const bool settled = is_tied(tick_time) && tick_time - *first_estimate_at >= kSettlingTime;
+  const bool settled = is_settled(tick_time);
   std::vector<Opinion> opinions;
   for (const Island& island : islands) {
     Votes votes = votes_of(records, island, transit);

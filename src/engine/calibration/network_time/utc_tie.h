@@ -28,6 +28,7 @@ struct UtcTie {
   [[nodiscard]] WallTime to_utc(NetworkTime time) const {
     return WallTime{time.ns} + utc_less_network;
   }
+  [[nodiscard]] bool is_settled(WallTime tick_time) const;
   [[nodiscard]] bool is_tied(WallTime tick_time) const {
     return first_estimate_at && tick_time - estimated_at < 5s;
   }

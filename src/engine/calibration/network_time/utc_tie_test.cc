@@ -147,6 +147,38 @@ TEST(UtcTie, ALeapSecondBetweenTwoTransmissionsOfSlowBeaconsIsNoBacklog) {
   EXPECT_TRUE(all_keep_utc(grid, kPromptLink));
 }
 
+// Of twelve clocks under beacons with an exact period, four step by whole periods.
+GridNetwork with_four_stepped(Duration period, Duration step, std::uint64_t seed) {
+  GridNetwork grid({.columns = 4,
+                    .rows = 3,
+                    .beacon_range_km = 150,
+                    .beacon_period = period,
+                    .beacon_jitter = 0,
+                    .seed = seed});
+  grid.run(10s);
+  for (const std::size_t index : {0, 3, 5, 10}) {
+    grid.stations[index].start += step;
+  }
+  return grid;
+}
+
+TEST(UtcTie, ClocksThatStepAheadByWholePeriodsOfTheBeaconsAreFoundAnew) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    GridNetwork grid =
+        with_four_stepped(seed % 2 == 0 ? 500ms : 1000ms, seed % 3 == 0 ? 18s : 1s, seed);
+    grid.run(12s);
+    EXPECT_TRUE(all_keep_utc(grid, kPromptLink)) << seed;
+    EXPECT_LT(grid.worst_error_ns(), 150) << seed;
+  }
+}
+
+// Afterwards they look like sound clocks behind a late link.
+TEST(KnownBug, ClocksThatStepBackByWholePeriodsOfTheBeaconsStayInUse) {
+  GridNetwork grid = with_four_stepped(500ms, -1s, 1);
+  grid.run(12s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(run_watching_utc(grid, 2s), kPromptLink), "run_watching_utc");
+}
+
 // As in a file, where `delivered` includes the link.
 TEST(UtcTie, ABacklogOnEveryLinkMovesNothing) {
   for (const bool free_running : {false, true}) {
