@@ -83,6 +83,12 @@ struct ThreadTime {
   Duration used{};  // The processor time of the calling thread.
 };
 
+// What has been sent to a client, and its machine has not yet acknowledged.
+struct Transit {
+  std::size_t bytes = 0;
+  Duration least_round_trip{};
+};
+
 class Shell {
  public:
   virtual ~Shell() = default;
@@ -103,6 +109,7 @@ class Shell {
   // Arrives in order, unless the connection closes. An unknown client is ignored.
   virtual void send_to_client(ClientId client, SharedBytes message) = 0;
   [[nodiscard]] virtual std::size_t unsent_bytes(ClientId client) const = 0;
+  [[nodiscard]] virtual Transit transit(ClientId client) const = 0;
   // Stops or resumes reading, which slows the sender. A few more messages may still arrive.
   virtual void pause_client(ClientId client, bool paused) = 0;
   virtual void close_client(ClientId client) = 0;  // After a short try at sending what is queued.

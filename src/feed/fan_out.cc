@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kSilenceAfter = 1s;
 constexpr Duration kDoubtAfter = 1s;
 constexpr Duration kFarBehindAfter = 30s;  // A display has dropped its tracks by then.
+constexpr Duration kLongestCatchUp =
+    2s;  // It is dark meanwhile, and fetches reports only to drop them.
 
 }  // namespace
 
@@ -61,12 +63,15 @@ void FanOut::pass_on(const engine::Publication& publication) {
 void FanOut::pass_on_current(engine::Publication publication) {
   const WallTime cutoff = *tick_time() - (kStaleAfter - kAllowedForLinks);
   std::erase_if(publication.reports, [&](const auto& report) { return report.time < cutoff; });
-  is_far_behind_ = *tick_time() - publication.tick.time > kFarBehindAfter;
   if (publication.tick.time < cutoff) {
     publication = {.tick = publication.tick, .ended = publication.ended};
+    stale_since_ = stale_since_.value_or(clock_());
   } else {
     passed_on_ = clock_();
+    stale_since_.reset();
   }
+  is_far_behind_ = *tick_time() - publication.tick.time > kFarBehindAfter ||
+                   (stale_since_ && clock_() - *stale_since_ > kLongestCatchUp);
   if (!publication.reports.empty()) {
     const WallTime oldest =
         std::ranges::min_element(publication.reports, {}, &engine::Report::time)->time;
@@ -86,6 +91,7 @@ void FanOut::on_time(WallTime time, Duration within) {
 
 void FanOut::on_break() {
   is_far_behind_ = false;
+  stale_since_.reset();
   for (const auto& output : outputs_) {
     output->on_break();
   }

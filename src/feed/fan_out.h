@@ -57,6 +57,7 @@ class FanOut final : public Consumer {
   std::optional<std::int64_t> offset_ns_;
   bool doubts_the_time_ = false;
   bool is_far_behind_ = false;
+  std::optional<SteadyTime> stale_since_;  // Every publication since then has been.
   std::optional<SteadyTime> deadline_;
   SteadyTime passed_on_;
   SteadyTime silence_due_;

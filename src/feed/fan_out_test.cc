@@ -79,6 +79,18 @@ TEST(FanOut, ADisplayDoesNotWaitOutALongBacklog) {
   EXPECT_FALSE(display.fan_out.is_far_behind());
 }
 
+TEST(FanOut, ADisplayDoesNotWaitOutABacklogThatComesSlowly) {
+  Rig display(kOnlyCurrent);
+  display.now = display.now + 1h;
+  for (const Duration waited : {20s, 19s, 18s}) {
+    display.receive(waited);
+    EXPECT_FALSE(display.fan_out.is_far_behind());
+    display.now = display.now + 1s;
+  }
+  display.receive(17s);
+  EXPECT_TRUE(display.fan_out.is_far_behind());
+}
+
 TEST(FanOut, AFileGetsEverything) {
   Rig file(kEverything);
   file.be_absent_for_8_s();

@@ -1,8 +1,6 @@
 #include "feed/line_server.h"
 
-#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
-#include <sys/ioctl.h>
 #include <algorithm>
 #include <utility>
 
@@ -39,9 +37,7 @@ void LineServer::send(std::string_view lines, SteadyTime deadline) {
 
 // What the kernel holds has not been delivered either.
 bool LineServer::is_overdue(Client& client) {
-  int unacknowledged = 0;
-  ::ioctl(client.descriptor, SIOCOUTQ, &unacknowledged);
-  const std::uint64_t delivered = client.written - static_cast<std::uint64_t>(unacknowledged);
+  const std::uint64_t delivered = client.written - net::unacknowledged_bytes(client.descriptor);
   while (!client.due.empty() && client.due.front().bytes <= delivered) {
     client.due.pop_front();
   }

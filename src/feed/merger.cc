@@ -231,6 +231,7 @@ void Merger::pass_on(NodeId node, engine::Publication& publication, Digest copy)
   publication.first_seq = *next_seq_;
   next_seq_ = std::max(*next_seq_, end_seq);
   last_tick_ = publication.tick.number;
+  last_time_ = publication.tick.time;
   lineage_ = sources_.at(node).lineage;
   if (!origin_) {
     origin_ = {publication.first_seq, last_tick_ - 1, lineage_};
@@ -358,6 +359,8 @@ void Merger::check_sources(SteadyTime now) {
   }
   for (auto next = sources_.begin(); next != sources_.end();) {
     const auto [node, source] = *next++;
+    // Publishers send the past each at its own pace, and a third would only add to the traffic.
+    const bool catches_up = source.condition && source.condition->now - last_time_ > kStalledAfter;
     if (now - source.heard > kSilentAfter) {
       on_closed({node}, "it has gone silent");
     } else if (source.tick == 0 && advanced_ - source.published > kSilentAfter) {
@@ -365,7 +368,8 @@ void Merger::check_sources(SteadyTime now) {
     } else if (source.tick > 0 && advanced_ - source.published > kStalledAfter) {
       on_closed({node}, "it has stopped publishing");
     } else if (now - source.published > (all_stalled ? kAllStalledAfter : kStalledAfter) ||
-               (source.tick > 0 && last_tick_ - source.tick > cluster::kMostTicksBehind)) {
+               (source.tick > 0 && !catches_up &&
+                last_tick_ - source.tick > cluster::kMostTicksBehind)) {
       shortlist_.shun(node);
     }
   }

@@ -123,6 +123,7 @@ class Merger final : public net::Caller {
   std::optional<Present> present_;
   std::optional<std::uint64_t> next_seq_;
   engine::TickNumber last_tick_ = 0;
+  WallTime last_time_;          // Of that tick.
   recording::Lineage lineage_;  // Of that tick.
   std::optional<Bookmark> origin_;
   SteadyTime advanced_;

@@ -53,6 +53,10 @@ class Connection::State : public std::enable_shared_from_this<State> {
     return send_queue_.bytes() + tls_->outgoing().size();
   }
 
+  [[nodiscard]] std::size_t undelivered_bytes() const {
+    return unsent_bytes() + (phase_ == Phase::kOpen ? socket_->unacknowledged_bytes() : 0);
+  }
+
   void pause(bool paused) {
     if (std::exchange(paused_, paused) && !paused) {
       last_heard_ = steady_now();
@@ -271,6 +275,7 @@ Connection::~Connection() { state_->abandon(); }
 
 bool Connection::send(SharedBytes message) { return state_->send(std::move(message)); }
 std::size_t Connection::unsent_bytes() const { return state_->unsent_bytes(); }
+std::size_t Connection::undelivered_bytes() const { return state_->undelivered_bytes(); }
 void Connection::pause(bool paused) { state_->pause(paused); }
 void Connection::close() { state_->close(); }
 const Holder& Connection::peer() const { return state_->peer(); }

@@ -57,6 +57,8 @@ class Connection {
   // queued, because the connection is closed or too much is waiting.
   bool send(SharedBytes message);
   [[nodiscard]] std::size_t unsent_bytes() const;
+  // Those, and what TCP has taken but the peer has not acknowledged.
+  [[nodiscard]] std::size_t undelivered_bytes() const;
 
   // Stops or resumes reading, which slows the sender. Messages already read still arrive.
   void pause(bool paused);

@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
@@ -181,6 +183,16 @@ Transfer Socket::write(ByteView bytes) { return write_to(state_->descriptor(), b
 bool Socket::has_input() { return shows(state_->descriptor(), POLLIN); }
 
 Duration Socket::least_round_trip() const { return net::least_round_trip(state_->descriptor()); }
+
+std::size_t unacknowledged_bytes(int socket) {
+  int bytes = 0;
+  ::ioctl(socket, SIOCOUTQ, &bytes);
+  return static_cast<std::size_t>(bytes);
+}
+
+std::size_t Socket::unacknowledged_bytes() const {
+  return net::unacknowledged_bytes(state_->descriptor());
+}
 
 void Socket::finish_sending() { ::shutdown(state_->descriptor(), SHUT_WR); }
 

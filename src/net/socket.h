@@ -29,6 +29,7 @@ struct Transfer {
 [[nodiscard]] Transfer read_from(int socket, std::span<std::uint8_t> into);
 [[nodiscard]] Transfer write_to(int socket, ByteView bytes);
 void reset_on_close(int socket, bool reset);
+[[nodiscard]] std::size_t unacknowledged_bytes(int socket);
 
 class Socket {
  public:
@@ -48,6 +49,7 @@ class Socket {
   [[nodiscard]] Transfer write(ByteView bytes);
   [[nodiscard]] bool has_input();
   [[nodiscard]] Duration least_round_trip() const;  // In the last five minutes, as TCP saw it.
+  [[nodiscard]] std::size_t unacknowledged_bytes() const;
 
   void finish_sending();
   // Makes closing discard what is unsent, so that nothing stale arrives once a network heals.

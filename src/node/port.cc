@@ -146,6 +146,14 @@ std::size_t Port::unsent_bytes(ClientId client) const {
   return caller != nullptr && caller->connection ? caller->connection->unsent_bytes() : 0;
 }
 
+cluster::Transit Port::transit(ClientId client) const {
+  const Caller* caller = find(client);
+  if (caller == nullptr || !caller->connection) {
+    return {};
+  }
+  return {caller->connection->undelivered_bytes(), caller->connection->least_round_trip()};
+}
+
 void Port::pause(ClientId client, bool paused) {
   if (const Caller* caller = find(client)) {
     caller->connection ? caller->connection->pause(paused)

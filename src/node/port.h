@@ -54,6 +54,7 @@ class Port {
   // As the methods of cluster::Shell.
   void send(cluster::ClientId client, SharedBytes message);
   [[nodiscard]] std::size_t unsent_bytes(cluster::ClientId client) const;
+  [[nodiscard]] cluster::Transit transit(cluster::ClientId client) const;
   void pause(cluster::ClientId client, bool paused);
   void close(cluster::ClientId client);
 

@@ -55,6 +55,9 @@ class RealShell final : public cluster::Shell {
   [[nodiscard]] std::size_t unsent_bytes(cluster::ClientId client) const override {
     return port_.unsent_bytes(client);
   }
+  [[nodiscard]] cluster::Transit transit(cluster::ClientId client) const override {
+    return port_.transit(client);
+  }
   void pause_client(cluster::ClientId client, bool paused) override { port_.pause(client, paused); }
   void close_client(cluster::ClientId client) override { port_.close(client); }
 

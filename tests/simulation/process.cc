@@ -211,6 +211,11 @@ std::size_t Process::unsent_bytes(ClientId client) const {
   return (waiting - std::min(waiting, kInFlight)) * kScale;
 }
 
+cluster::Transit Process::transit(ClientId client) const {
+  const auto found = clients_.find(client);
+  return {found != clients_.end() ? found->second.back->waiting_bytes() : 0};
+}
+
 void Process::pause_client(ClientId client, bool paused) {
   if (const auto found = clients_.find(client); found != clients_.end()) {
     found->second.paused = paused;

@@ -56,6 +56,7 @@ class Process final : private cluster::Shell {
   void send_to_node(NodeId node, cluster::Channel channel, SharedBytes message) override;
   void send_to_client(cluster::ClientId client, SharedBytes message) override;
   [[nodiscard]] std::size_t unsent_bytes(cluster::ClientId client) const override;
+  [[nodiscard]] cluster::Transit transit(cluster::ClientId client) const override;
   void pause_client(cluster::ClientId client, bool paused) override;
   void close_client(cluster::ClientId client) override;
   void run(cluster::Queue queue, Action work, Action done) override;

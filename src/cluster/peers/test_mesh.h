@@ -28,6 +28,7 @@ class TestShell : public Shell {
   }
   void send_to_client(ClientId /*client*/, SharedBytes /*message*/) override {}
   [[nodiscard]] std::size_t unsent_bytes(ClientId /*client*/) const override { return 0; }
+  [[nodiscard]] Transit transit(ClientId /*client*/) const override { return {}; }
   void pause_client(ClientId client, bool pause) override { paused[client] = pause; }
   void close_client(ClientId /*client*/) override {}
   void run(Queue /*queue*/, std::function<void()> /*work*/,

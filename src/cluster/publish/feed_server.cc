@@ -51,7 +51,7 @@ std::vector<engine::Publication> read_from_seq(const recording::Recording& recor
 
 }  // namespace
 
-void FeedServer::Subscriber::advance_past(const engine::Publication& publication) {
+void FeedServer::Place::advance_past(const engine::Publication& publication) {
   next_seq = seq_after(publication);
   next_tick = publication.tick.number + 1;
 }
@@ -174,8 +174,22 @@ std::optional<std::size_t> FeedServer::next_recent(const Subscriber& subscriber)
 }
 
 void FeedServer::serve(ClientId client, Subscriber& subscriber) {
+  auto admits = [&, observed = false](const SharedBytes& message) mutable {
+    if (!std::exchange(observed, true)) {
+      subscriber.pace.observe(mesh_.now(), mesh_.shell().transit(client));
+    }
+    return subscriber.pace.admits(message->size());
+  };
   while (subscriber.next_seq && !subscriber.reading && !recent_.empty() &&
          mesh_.shell().unsent_bytes(client) < kMostUnsentBytes) {
+    if (!subscriber.stored.empty()) {
+      if (!admits(subscriber.stored.front())) {
+        return;
+      }
+      send(client, subscriber, subscriber.stored.front());
+      subscriber.stored.pop_front();
+      continue;
+    }
     const auto index = next_recent(subscriber);
     if (!index) {
       read_stored(client, subscriber);
@@ -192,10 +206,17 @@ void FeedServer::serve(ClientId client, Subscriber& subscriber) {
     if (!message) {
       message = message_of(*recent.publication, subscriber.version);
     }
-    welcome(client, subscriber);
-    mesh_.shell().send_to_client(client, message);
+    if (recent_.size() - *index > kMostTicksBehind && !admits(message)) {
+      return;
+    }
+    send(client, subscriber, message);
     subscriber.advance_past(*recent.publication);
   }
+}
+
+void FeedServer::send(ClientId client, Subscriber& subscriber, const SharedBytes& message) {
+  welcome(client, subscriber);
+  mesh_.shell().send_to_client(client, message);
 }
 
 // Where this node lacks ticks but no report, it goes on past them, and the consumer may look
@@ -205,22 +226,23 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
   const bool seq_is_recent = *subscriber.next_seq >= recent_.front().publication->first_seq;
   jobs_.try_to_read(
       Queue::kReads,
-      [subscriber, seq_is_recent](const recording::Recording& recording) {
+      [from = Place(subscriber), version = subscriber.version,
+       seq_is_recent](const recording::Recording& recording) {
         std::vector<engine::Publication> found;
-        if (subscriber.next_tick) {
-          found = read_from_tick(recording, *subscriber.next_tick);
+        if (from.next_tick) {
+          found = read_from_tick(recording, *from.next_tick);
         }
         if (found.empty() && !seq_is_recent) {
-          found = read_from_seq(recording, *subscriber.next_seq);
+          found = read_from_seq(recording, *from.next_seq);
         }
-        Stored stored{.after = subscriber};
+        Stored stored{.after = from};
         for (engine::Publication& publication : found) {
           if (publication.first_seq > *stored.after.next_seq) {
             stored.leap = std::move(publication);
             break;
           }
           stored.after.advance_past(publication);
-          stored.messages.push_back(message_of(std::move(publication), subscriber.version));
+          stored.messages.push_back(message_of(std::move(publication), version));
         }
         return stored;
       },
@@ -236,11 +258,8 @@ void FeedServer::on_stored(ClientId client, const std::optional<Stored>& stored,
   Subscriber& subscriber = found->second;
   const engine::Publication& oldest = *recent_.front().publication;
   if (stored && !stored->messages.empty()) {
-    subscriber = stored->after;
-    welcome(client, subscriber);
-    for (const SharedBytes& message : stored->messages) {
-      mesh_.shell().send_to_client(client, message);
-    }
+    static_cast<Place&>(subscriber) = stored->after;
+    subscriber.stored = stored->messages;
   } else if (stored && stored->leap) {
     turn_away_at_leap(client, *stored->leap);
     return;

@@ -9,6 +9,7 @@
 
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
+#include "cluster/publish/catch_up_pace.h"
 #include "cluster/publish/feed_protocol.h"
 #include "cluster/publish/report_queue.h"
 #include "cluster/ticks/tick_clock.h"
@@ -36,20 +37,24 @@ class FeedServer {
     SharedPublication publication;
     std::array<SharedBytes, kFeedFormat.version> messages;  // By version, made when first sent.
   };
-  struct Subscriber {
-    std::uint8_t version = kFeedFormat.version;
+  struct Place {
     std::optional<std::uint64_t> next_seq;  // None until one who starts at the present has started.
     std::optional<TickNumber> next_tick;    // None until it has named one or had one.
-    bool reading = false;
-    SteadyTime subscribed;
-    std::optional<Position> welcomed_with;
 
     void advance_past(const engine::Publication& publication);
   };
-
+  struct Subscriber : Place {
+    std::uint8_t version = kFeedFormat.version;
+    bool reading = false;
+    std::deque<SharedBytes>
+        stored;  // Read from the disk and not yet sent. Its place is after them.
+    CatchUpPace pace;
+    SteadyTime subscribed;
+    std::optional<Position> welcomed_with;
+  };
   struct Stored {
-    std::vector<SharedBytes> messages;
-    Subscriber after;
+    std::deque<SharedBytes> messages;
+    Place after;
     std::optional<engine::Publication> leap;  // Comes next, if there are no messages.
   };
 
@@ -57,6 +62,7 @@ class FeedServer {
   void welcome(ClientId client, Subscriber& subscriber);
   void turn_away_those_ahead();
   void serve(ClientId client, Subscriber& subscriber);
+  void send(ClientId client, Subscriber& subscriber, const SharedBytes& message);
   [[nodiscard]] std::optional<std::size_t> next_recent(const Subscriber& subscriber) const;
   void read_stored(ClientId client, Subscriber& subscriber);
   void on_stored(ClientId client, const std::optional<Stored>& stored, bool waited);

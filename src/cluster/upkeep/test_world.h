@@ -59,6 +59,7 @@ class World {
     }
     void send_to_client(ClientId /*client*/, SharedBytes /*message*/) override {}
     std::size_t unsent_bytes(ClientId /*client*/) const override { return 0; }
+    [[nodiscard]] Transit transit(ClientId /*client*/) const override { return {}; }
     void pause_client(ClientId /*client*/, bool /*paused*/) override {}
     void close_client(ClientId /*client*/) override {}
     void run(Queue /*queue*/, std::function<void()> work, std::function<void()> done) override {
