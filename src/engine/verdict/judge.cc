@@ -23,6 +23,17 @@ constexpr Duration kStop = 1s;
 constexpr Duration kAdsbPeriod = 5s;  // Every aircraft is reported in it.
 // One or two aircraft with a wrong position, alone in the sky at night, say nothing about ours.
 constexpr std::size_t kFewestWitnesses = 3;
+// Among hundreds of squares, three such aircraft would meet in one by chance.
+constexpr std::size_t kFewestWitnessesInASquare = 5;
+
+// Half a degree each way: about the area that one beacon serves.
+std::int32_t square_of(const Report& report) {
+  constexpr std::int32_t kSideE6 = 500'000;
+  constexpr std::int32_t kHalfTurnE6 = 180'000'000;
+  constexpr std::int32_t kColumns = 2 * kHalfTurnE6 / kSideE6 + 1;
+  return (report.lat_e6 + kHalfTurnE6) / kSideE6 * kColumns +
+         (report.lon_e6 + kHalfTurnE6) / kSideE6;
+}
 
 // Of eight stations in earshot, that leaves fewer than the six that it takes to exclude a bad one.
 bool are_many(const Reason& lost) { return 4 * lost.count > lost.of; }
@@ -122,22 +133,38 @@ void Judge::tally_silence(std::span<const LaneOutput> lanes, const Publication& 
   }
 }
 
+void Judge::Comparisons::add(const Report& report) {
+  ++compared;
+  if (report.adsb == AdsbVerdict::kFalse) {
+    ++disagreed;
+    if (witnesses.size() < kFewestWitnessesInASquare) {
+      witnesses.insert(report.target.id);
+    }
+  }
+}
+
+std::optional<Reason> Judge::Comparisons::finding(std::size_t fewest_witnesses) const {
+  if (2 * disagreed <= compared || witnesses.size() < fewest_witnesses) {
+    return std::nullopt;
+  }
+  return Reason{.cause = Cause::kAdsbDisagrees, .count = disagreed, .of = compared};
+}
+
 void Judge::tally_adsb(const Publication& publication) {
   if (publication.tick.time - adsb_.from >= kAdsbPeriod) {
-    const bool most =
-        2 * adsb_.disagreed > adsb_.compared && adsb_.witnesses.size() >= kFewestWitnesses;
-    const Reason finding{
-        .cause = Cause::kAdsbDisagrees, .count = adsb_.disagreed, .of = adsb_.compared};
-    adsb_ = {.from = publication.tick.time,
-             .finding = most ? std::optional(finding) : std::nullopt};
+    std::optional<Reason> finding = adsb_.everywhere.finding(kFewestWitnesses);
+    for (const auto& [square, there] : adsb_.by_square) {
+      finding = finding ? finding : there.finding(kFewestWitnessesInASquare);
+    }
+    adsb_.from = publication.tick.time;
+    adsb_.everywhere = Comparisons();
+    adsb_.by_square.clear();
+    adsb_.finding = finding;
   }
   for (const Report& report : publication.reports) {
-    adsb_.compared += report.adsb == AdsbVerdict::kNotHeard ? 0 : 1;
-    if (report.adsb == AdsbVerdict::kFalse) {
-      ++adsb_.disagreed;
-      if (adsb_.witnesses.size() < kFewestWitnesses) {
-        adsb_.witnesses.insert(report.target.id);
-      }
+    if (report.adsb != AdsbVerdict::kNotHeard) {
+      adsb_.everywhere.add(report);
+      adsb_.by_square[square_of(report)].add(report);
     }
   }
 }

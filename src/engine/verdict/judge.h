@@ -38,12 +38,21 @@ class Judge {
     bool counts = false;
   };
 
-  // How aircraft's own positions compare with ours, in one period and in the one before.
-  struct AdsbTally {
-    WallTime from;
+  // How aircraft's own positions compare with ours.
+  struct Comparisons {
     std::uint32_t compared = 0;
     std::uint32_t disagreed = 0;
     std::set<Address> witnesses;  // The first few that disagreed.
+
+    void add(const Report& report);
+    [[nodiscard]] std::optional<Verdict::Reason> finding(std::size_t fewest_witnesses) const;
+  };
+
+  // Of one period, with the finding of the one before.
+  struct AdsbTally {
+    WallTime from;
+    Comparisons everywhere;
+    std::map<std::int32_t, Comparisons> by_square;
     std::optional<Verdict::Reason> finding;
   };
 

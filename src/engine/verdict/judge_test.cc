@@ -1,6 +1,7 @@
 #include "engine/verdict/judge.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "engine/calibration/ideal_context.h"
 #include "engine/verdict/blind_areas.h"
@@ -186,6 +187,34 @@ TEST_F(Judging, MostAircraftDisagreeingDegradesItAndAFewDoNot) {
   EXPECT_THAT(causes_of(after(12)), ElementsAre(kAdsbDisagrees));
   add_aircraft(5, AdsbVerdict::kSound);
   EXPECT_EQ(after(14).fitness, kFit);
+}
+
+TEST_F(Judging, MostAircraftOfOneAreaDisagreeingDegradesIt) {
+  add_aircraft(100, AdsbVerdict::kSound);
+  for (const Address address : {201, 202, 203, 204, 205}) {
+    EXPECT_EQ(after(15).fitness, kFit);
+    reports.push_back(
+        {.target = {.id = address}, .lat_e6 = 1'200'000, .adsb = AdsbVerdict::kFalse});
+  }
+  EXPECT_THAT(causes_of(after(12)), ElementsAre(kAdsbDisagrees));
+}
+
+// All tests of a suite must share a fixture, and KnownBug has none.
+class AFifthWithheld : Judging {
+ public:
+  Fitness fitness() {
+    add_aircraft(80, AdsbVerdict::kNotHeard);
+    for (Address address = 100; address < 120; ++address) {
+      lane.mode_s.withheld.push_back({{.id = address}, {}, Refusal::kInconsistent});
+    }
+    return after(30).fitness;
+  }
+  void TestBody() override {}
+};
+
+TEST(KnownBug, TheVerdictIsFitWhileSomeAircraftGoWithoutReports) {
+  const Fitness fitness = AFifthWithheld().fitness();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fitness, kFit), "kFit");
 }
 
 TEST_F(Judging, TheClustersFaultsCountAndNameTheirNodes) {
