@@ -1,0 +1,17 @@
+# One late link or one wrong time server misdated a region
+
+**Found by** an independent tester (a model): `t2/late_backhaul_misdates` and `t2/wall_clocks_misdate_island`.
+
+**How it showed.** Five of fifteen GPS stations formed an island. With their link 2 s late for over a minute, reports there had a p95 of 267 m. With
+their wall clocks 2 s off, there were none. The verdict was fit.
+
+**Cause.** The mend of [stamps behind UTC](stamps-behind-utc.md) judged each island by its own agents, so a minority of the network was a majority
+there.
+
+**Fix.** An island's agreeing stamps stand if most of the network bears out its own. The ticks now correct fast wall clocks as well as slow ones.
+
+**Test.** `UtcTie.AnIslandBehindOneLateLinkKeepsItsStamps`, `AnIslandIsNotMovedByItsAgentsWallClocks` and
+`AnIslandsStampsAreNotBelievedWhereNoLinkExplainsThem`.
+
+**Cost.** An island whose stamps really are up to 10 s slow, all alike, is misdated or silent, as in 0.3.0. GPS time that is just one second slow is
+still caught.
