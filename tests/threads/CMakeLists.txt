@@ -1,0 +1,21 @@
+# What runs under the thread sanitizer. It cannot follow oneTBB, which the offline commands use, or
+# the jump out of a crashed job.
+if(WAM_SANITIZE_THREADS)
+  function(threads_test name)
+    add_test(NAME Threads.${name} COMMAND ${ARGN})
+    set_tests_properties(Threads.${name} PROPERTIES LABELS threads TIMEOUT 400
+      ENVIRONMENT TSAN_OPTIONS=suppressions=${CMAKE_CURRENT_SOURCE_DIR}/suppressions.txt)
+  endfunction()
+
+  set(layers net station feed console)
+  foreach(layer IN LISTS layers)
+    threads_test(${layer} ${layer}_test)
+  endforeach()
+  threads_test(recording recording_test --gtest_filter=*OtherThreads*)
+  threads_test(node node_test --gtest_filter=NodePort.*:NodeLog.*:*AQueueKeeps*:*EveryComputeThread*)
+  threads_test(cluster ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
+               WAM=$<TARGET_FILE:wam> python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_cluster.py)
+
+  list(TRANSFORM layers APPEND _test)
+  add_custom_target(threaded DEPENDS wam recording_test node_test ${layers})
+endif()
