@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: The cluster would not survive one more failure.
 
+      - alert: WamProblem
+        expr: max(wam_problems) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Status names a problem that has lasted, such as lost history or a failing disk.
+
       - alert: WamCertificateExpiring
         expr: min by (role, holder) (wam_certificate_lasts_seconds) < 60 * 86400
         labels: {severity: warning}

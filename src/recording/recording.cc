@@ -237,6 +237,12 @@ std::optional<Checkpoint> Recording::newest_checkpoint() const {
 }
 
 void Recording::append_publications(std::span<const engine::Publication> publications) {
+  // Without room for cuts the cluster could not even be told to keep less.
+  if (const Space space = parts_->files.space(parts_->folder);
+      !publications.empty() && space.free_bytes < reserve_bytes(space) / 2) {
+    throw Error("{}: the disk is full, but for the reserve for cuts and checkpoints",
+                parts_->folder.string());
+  }
   parts_->own_reports().append(publications, Sync::kLater);
 }
 

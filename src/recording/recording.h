@@ -65,7 +65,7 @@ class Recording {
   void save_checkpoint(const Checkpoint& checkpoint);
   [[nodiscard]] std::optional<Checkpoint> newest_checkpoint() const;
 
-  // Not synced, and may use the reserve. Ticks may come with gaps and more than once.
+  // Not synced, and may use half of the reserve. Ticks may come with gaps and more than once.
   void append_publications(std::span<const engine::Publication> publications);
   // Returns only once all that were appended with success are synced, whatever failed meanwhile.
   void sync_publications();

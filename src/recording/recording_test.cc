@@ -336,6 +336,19 @@ TEST(Recording, FullDiskRefusesBlocksAndStillTakesCutsAndCheckpoints) {
   EXPECT_NO_THROW(folder->append_blocks(blocks(1, 1, 2)));
 }
 
+TEST(Recording, ReportsLeaveHalfOfTheReserveToCuts) {
+  Folder folder;
+  folder.disk.set_capacity(800'000);
+  const auto fill = [&] {
+    for (TickNumber tick = 1;; ++tick) {
+      folder->append_publications(std::vector{engine::Publication{.tick = sample::tick(tick)}});
+    }
+  };
+  EXPECT_THROW(fill(), Error);
+  EXPECT_EQ(folder->disk_use().free_bytes, 0U);
+  EXPECT_NO_THROW(folder->append_cuts(sample::chain(20)));
+}
+
 TEST(Recording, KeepsTheNewestTwoCheckpointsAndTheFirstOfEachSpan) {
   Folder folder;
   Cut cut = sample::cut_after(nullptr);

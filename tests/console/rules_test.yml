@@ -128,6 +128,18 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="WamNoMargin",alertstate="firing",severity="warning"}'
             value: 1
+  - name: WamProblem
+    interval: 1m
+    input_series:
+      - series: 'wam_problems{instance="a"}'
+        values: 1 1 0 1x10
+    promql_expr_test:
+      - {eval_time: 6m, expr: 'ALERTS{alertname="WamProblem",alertstate="firing"}'}
+      - eval_time: 9m
+        expr: 'ALERTS{alertname="WamProblem",alertstate="firing"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamProblem",alertstate="firing",severity="warning"}'
+            value: 1
   - name: WamOverloaded
     interval: 1m
     input_series:

@@ -114,6 +114,8 @@ TEST(KnownBug, AFivefoldOverloadGivesSilenceOrLateReportsAsItBegins) {
   overload(world, 5);
   EXPECT_LE(to_ms(service_between(world, 18s, 45s).oldest), 1500);
   const Service service = service_between(world, 10s, 45s);
+  EXPECT_LE(to_ms(service.longest_silence), 2500);  // It must at least get no worse.
+  EXPECT_LE(to_ms(service.oldest), 2200);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(std::max(service.longest_silence, service.oldest)), 1500),
                           "");
 }

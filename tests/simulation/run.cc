@@ -203,8 +203,8 @@ class Run {
     if (status.serving && all_live && (alone || status.survives_one_failure)) {
       return std::nullopt;
     }
-    return fmt::format("says serving={} all live={} survives={} at tick {}: {}", status.serving,
-                       all_live, status.survives_one_failure, status.settled.tick,
+    return fmt::format("says serving={} all live={} survives={} at tick {}: {}; {}", status.serving,
+                       all_live, status.survives_one_failure, status.settled.tick, status.weakness,
                        fmt::join(status.problems, " "));
   }
 

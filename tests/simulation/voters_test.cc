@@ -177,6 +177,23 @@ TEST_P(Voters, ADiskThatIsLostBeforeTheFirstCutIsRefilledBeforeTheAllClear) {
   ASSERT_TRUE(becomes_safe());  // The audit then requires two copies of every block.
 }
 
+// Its zone has no other node, so until then two voters share one.
+TEST(Succession, AVoterThatCouldNotJoinIsSoonTriedAgain) {
+  std::optional<World> world;
+  for (std::uint64_t seed = 1; !world || world->first_settings.member(4)->zone != "z1"; ++seed) {
+    world.emplace(seed, 5);
+  }
+  const Outsiders outsiders{*world};
+  world->timeline.run_for(5s);
+  for (int kills = 0; kills < 280; ++kills) {
+    world->process(3)->kill_etcd();
+    world->timeline.run_for(50ms);
+  }
+  ASSERT_FALSE(world->settings().member(3)->voter);
+  EXPECT_TRUE(world->timeline.run_until(
+      [&] { return world->process(1)->node().status().survives_one_failure; }, 30s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Voters, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace

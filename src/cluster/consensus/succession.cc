@@ -17,6 +17,7 @@ using recording::kVoters;
 constexpr Duration kDropOutAfter = 3s;
 constexpr Duration kLostAfter = 10s;
 // A node whose etcd would not work is not tried again sooner for the sake of its zone alone.
+constexpr Duration kFirstRetryAfter = 15s;
 constexpr Duration kRetryAfter = 60s;
 constexpr Duration kPollPeriod = 50ms;
 
@@ -134,7 +135,7 @@ const Mesh::Peer* Succession::successor(const std::vector<Seat>& seats) const {
       continue;
     }
     const auto failure = failed_.find(peer.id());
-    const bool failed = failure != failed_.end() && mesh_.now() - failure->second < kRetryAfter;
+    const bool failed = failure != failed_.end() && mesh_.now() < failure->second;
     const bool zone_taken = std::ranges::any_of(seats, [&](const Seat& seat) {
       return (short_of_voters || &seat != &going) && same_zone(seat.peer->member, peer.member);
     });
@@ -167,7 +168,8 @@ std::optional<recording::Settings> Succession::next_voters(const std::vector<Nod
     return std::nullopt;
   }
   if (spare.lost && spare.peer->responsive) {
-    failed_[spare.peer->id()] = mesh_.now();
+    const Duration rest = failed_.contains(spare.peer->id()) ? kRetryAfter : kFirstRetryAfter;
+    failed_[spare.peer->id()] = mesh_.now() + rest;
   }
   return with_vote(mesh_.settings(), spare.peer->id(), false);
 }

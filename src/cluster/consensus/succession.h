@@ -50,7 +50,7 @@ class Succession {
   const CutLog& log_;
   SteadyTime polled_;
   std::map<NodeId, Duration> absent_for_;
-  std::map<NodeId, SteadyTime> failed_;  // When it lost a vote that it could not use.
+  std::map<NodeId, SteadyTime> failed_;  // It could not use a vote, and rests until then.
 };
 
 }  // namespace wam::cluster
