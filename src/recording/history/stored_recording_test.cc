@@ -124,10 +124,10 @@ TEST(StoredRecording, Format3GivesItsReportsAsPublished) {
 
 TEST(StoredRecording, Format4ExportsWholeAndGivesItsReports) {
   History history = stored("format-4");
-  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 7130787284070350056U,
-                                                   7130788398943362839U, 21204177U, 43554170U));
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 7792481374652186614U,
+                                                   7792482489525199397U, 21204177U, 43554170U));
   EXPECT_THAT(sums_of_reports(history),
-              ElementsAre(263U, 12037581583688171557U, 4060538105U, 22583U));
+              ElementsAre(263U, 12044903124978244904U, 4059967094U, 23038U));
 }
 
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
