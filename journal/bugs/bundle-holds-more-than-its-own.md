@@ -6,7 +6,7 @@
 
 **Cause.** The folder was only checked to be of this cluster, and a description with a revision note was taken for a bundle's, though `apply` and `save` write that note too.
 
-**Fix.** A folder that has any other holder's keys is refused. So is one that has a description and no keys, since a bundle gets its keys first.
+**Fix.** A folder that has any other holder's keys is refused. So is one that has a description and no keys, since a bundle gets its keys first. The first fix went by the names of folders, which two consumers share; `bundle_replaces_other_holder` showed that, and the certificate's name now counts too.
 
 **Test.** `Keys.ABundleTakesOneHolderAndNobodysSurvey`.
 

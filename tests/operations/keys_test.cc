@@ -21,6 +21,8 @@ TEST_F(Keys, ABundleTakesOneHolderAndNobodysSurvey) {
   up("--nodes 1");
   must("issue operator chief --out outbox");
   EXPECT_THAT(operate("issue consumer club --out outbox").text, HasSubstr("another holder's keys"));
+  EXPECT_THAT(operate("issue operator night --out outbox").text,
+              HasSubstr("another holder's keys"));
   must("issue operator chief --out outbox");
   must("network save work/network");
   EXPECT_THAT(operate("issue node n1 --out work").text, HasSubstr("holds a network description"));

@@ -92,7 +92,9 @@ void check_bundle_folder(const net::ClusterFile& file, net::Role role, const std
     }
   } else if (!is_the_authoritys(bundle, file)) {
     for (const fs::directory_entry& keys : fs::directory_iterator(bundle.keys_folder)) {
-      if (keys.path() != bundle.folder_of(role, name)) {
+      const fs::path certificate = net::KeyFiles::in(keys.path()).certificate;
+      if (keys.path() != bundle.folder_of(role, name) ||
+          (fs::exists(certificate) && net::read_holder(certificate).name != name)) {
         throw Error("{} holds another holder's keys; use another folder", keys.path().string());
       }
     }
