@@ -11,3 +11,5 @@
 **Test.** `Dispute.WhatOnePublisherGetsWrongIsNeitherSentNorStored`.
 
 **Cost.** One more hop between voters before a report is sent. Reports now need two working publishers, so in a cluster of more than three nodes a dead voter and a second whose publisher is behind delay them. Comparing in the feed was considered, and would have covered neither stored reports nor other clients.
+
+**Also.** This comparison hid the planted bug `publish_a_lane_without_comparing`, which then showed only as a delay, in one seed of 150. That build now lacks both comparisons, and must show the same symptom as before.

@@ -26,13 +26,18 @@ if(NOT WAM_SANITIZE)
   add_test(NAME Simulation.ThirdOpinions COMMAND simulate --nodes 12 --fault odd-copy --seeds 100)
 endif()
 
-# planted_bug(BUG SOURCE FAULT SYMPTOM [NODES]) builds the simulation with a broken copy of SOURCE,
-# which the linker takes in place of the library's, and requires that fault to bring out the symptom.
-function(planted_bug bug source fault symptom)
+# Makes BUG.cc, a broken copy of SOURCE.
+function(broken_copy bug source)
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/plant_bug.py)
   add_custom_command(OUTPUT ${bug}.cc
                      COMMAND python3 ${script} ${bug} ${PROJECT_SOURCE_DIR}/src/${source} ${bug}.cc
                      DEPENDS ${script} ${PROJECT_SOURCE_DIR}/src/${source})
+endfunction()
+
+# planted_bug(BUG SOURCE FAULT SYMPTOM [NODES]) builds the simulation with a broken copy of SOURCE,
+# which the linker takes in place of the library's, and requires that fault to bring out the symptom.
+function(planted_bug bug source fault symptom)
+  broken_copy(${bug} ${source})
   add_executable(${bug} ${bug}.cc)
   target_link_libraries(${bug} PRIVATE simulation_main)
   add_test(NAME PlantedBug.${bug}
@@ -62,4 +67,7 @@ if(NOT WAM_SANITIZE)
   planted_bug(checkpoint_past_unstored_reports cluster/compute/checkpoints.cc
               all-report-writes-fail "on no disk|no recovery")
   planted_bug(publish_a_lane_without_comparing cluster/compute/ballots.cc wrong-copy differs)
+  # The publishers' own comparison would mostly hide it.
+  broken_copy(second_no_publisher cluster/publish/publisher_check.cc)
+  target_sources(publish_a_lane_without_comparing PRIVATE second_no_publisher.cc)
 endif()

@@ -53,6 +53,8 @@ BUGS = {
         " && !reports_.waits_by(waiting_.front().checkpoint->tick.number)", ""),
     "publish_a_lane_without_comparing": (
         "box.majority || needs_no_other()", "box.majority || needs_no_other() || true"),
+    "second_no_publisher": (
+        "return std::ranges::any_of(\n", "return true || std::ranges::any_of(\n"),
 }
 
 
