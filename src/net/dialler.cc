@@ -1,6 +1,7 @@
 #include "net/dialler.h"
 
 #include <algorithm>
+#include <list>
 #include <optional>
 #include <random>
 
@@ -12,6 +13,7 @@ namespace {
 
 // A connection that ends sooner was probably refused, so the wait goes on growing.
 constexpr Duration kProvenAfter = 1s;
+constexpr Duration kAnotherAttemptAfter = 2s;
 
 }  // namespace
 
@@ -27,21 +29,24 @@ class Dialler::State : public std::enable_shared_from_this<State> {
         timer_(loop),
         wait_(options_.first_retry) {}
 
-  void dial() {
-    timer_.after(options_.connect_timeout, [this] { fail("no answer"); });
-    socket_.emplace(loop_);
-    socket_->connect(node_.host, node_.port, [this](const Failure& failure) {
+  void dial(Duration waited = {}) {
+    const Duration wait = std::min(kAnotherAttemptAfter, options_.connect_timeout - waited);
+    timer_.after(wait, [this, waited = waited + wait] {
+      waited < options_.connect_timeout ? dial(waited) : fail("no answer");
+    });
+    Socket& socket = attempts_.emplace_back(loop_);
+    socket.connect(node_.host, node_.port, [this, &socket](const Failure& failure) {
       if (failure) {
         fail(*failure);
       } else {
-        shake_hands();
+        shake_hands(socket.release());
       }
     });
   }
 
   void hang_up() {
     timer_.cancel();
-    socket_.reset();
+    attempts_.clear();
     handshake_.reset();
     connection_.reset();
   }
@@ -68,11 +73,12 @@ class Dialler::State : public std::enable_shared_from_this<State> {
   [[nodiscard]] const recording::Member& node() const { return node_; }
 
  private:
-  void shake_hands() {
+  void shake_hands(Descriptor connected) {
     timer_.cancel();
+    attempts_.clear();
     auto tls = std::make_unique<TlsSession>(credentials_, TlsSession::Side::kClient,
                                             [this](const Holder& peer) { return admit(peer); });
-    handshake_.emplace(loop_, socket_->release(), std::move(tls), options_.handshake_timeout,
+    handshake_.emplace(loop_, std::move(connected), std::move(tls), options_.handshake_timeout,
                        [this](std::unique_ptr<SecureSocket> socket, const std::string& failure) {
                          if (socket) {
                            open(std::move(socket));
@@ -122,7 +128,7 @@ class Dialler::State : public std::enable_shared_from_this<State> {
   Timer timer_;
   Duration wait_;
   SteadyTime opened_;
-  std::optional<Socket> socket_;
+  std::list<Socket> attempts_;
   std::optional<Handshake> handshake_;
   std::unique_ptr<Connection> connection_;
 };

@@ -17,6 +17,8 @@ namespace wam::net {
 
 struct DiallerOptions {
   ConnectionOptions connection;
+  // TCP repeats its first packet ever more rarely, so within a longer one another attempt joins
+  // every 2 s, and the first to connect is used.
   Duration connect_timeout = 2s;
   Duration handshake_timeout = 5s;
   // The wait between attempts doubles from the first to the longest, and varies at random so that

@@ -183,10 +183,10 @@ bool Shortlist::is_sound(NodeId node) const {
 
 bool Shortlist::prefers(NodeId node, NodeId other) const { return rank(node) < rank(other); }
 
-std::optional<NodeId> Shortlist::best_besides(std::optional<NodeId> node) const {
+std::optional<NodeId> Shortlist::best_where(const std::function<bool(NodeId)>& eligible) const {
   std::optional<NodeId> merely_open;
   for (const Entry& entry : entries_) {
-    if (entry.member.id == node || entry.state < State::kOpen) {
+    if (entry.state < State::kOpen || !eligible(entry.member.id)) {
       continue;
     }
     if (is_sound(entry.member.id)) {

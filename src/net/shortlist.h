@@ -41,8 +41,11 @@ class Shortlist {
   [[nodiscard]] bool is_open(NodeId node) const;
   [[nodiscard]] bool is_sound(NodeId node) const;  // Open, has answered, and is not shunned.
   [[nodiscard]] bool prefers(NodeId node, NodeId other) const;
-  // The most preferred other node that is sound, or else that is open.
-  [[nodiscard]] std::optional<NodeId> best_besides(std::optional<NodeId> node) const;
+  // The most preferred such node that is sound, or else that is open.
+  [[nodiscard]] std::optional<NodeId> best_where(const std::function<bool(NodeId)>& eligible) const;
+  [[nodiscard]] std::optional<NodeId> best_besides(std::optional<NodeId> node) const {
+    return best_where([node](NodeId other) { return other != node; });
+  }
 
   [[nodiscard]] const recording::Member& member(NodeId node) const;
   [[nodiscard]] const std::string& last_failure() const { return last_failure_; }

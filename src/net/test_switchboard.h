@@ -1,6 +1,7 @@
 // For tests: a switchboard on a clock of its own, whose nodes the test plays.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <set>
@@ -30,6 +31,8 @@ class TestSwitchboard final : public Switchboard {
   [[nodiscard]] WallTime wall_clock() const override { return {wall_ahead_ns + now_.ns}; }
   void warn(const std::string& message) override { warnings.push_back(message); }
 
+  [[nodiscard]] Duration least_round_trip(Line /*line*/) const override { return 2 * delay; }
+
   void dial(const recording::Member& node, bool bulk) override {
     const Line line{node.id, bulk};
     ensure(calls_.emplace(line, ++dials).second, "a line is dialled once");
@@ -41,7 +44,7 @@ class TestSwitchboard final : public Switchboard {
         caller->on_open(line);
       }
     });
-    later(line, 2s, [this, line] {
+    later(line, dial_patience, [this, line] {
       if (!open.contains(line)) {
         close(line);
       }
@@ -55,7 +58,8 @@ class TestSwitchboard final : public Switchboard {
 
   void send(Line line, Bytes message) override {
     ensure(open.contains(line), "only an open line is sent on");
-    later(line, delay, [this, line, message = std::move(message)] {
+    uplink_free_ = std::max(uplink_free_, now_) + byte_takes * static_cast<int>(message.size());
+    later(line, uplink_free_ - now_ + delay, [this, line, message = std::move(message)] {
       if (!frozen.contains(line.node)) {
         on_sent(line, message);
       }
@@ -97,7 +101,9 @@ class TestSwitchboard final : public Switchboard {
 
   Caller* caller = nullptr;
   std::function<void(Line, const Bytes&)> on_sent;
-  Duration delay = 1ms;                // Each way.
+  Duration delay = 1ms;   // Each way.
+  Duration byte_takes{};  // On the way to the nodes, where all lines share one queue.
+  Duration dial_patience = 2s;
   std::set<recording::NodeId> frozen;  // They hear and say nothing, and close nothing.
   std::set<Line> open;
   std::vector<std::string> warnings;
@@ -121,6 +127,7 @@ class TestSwitchboard final : public Switchboard {
 
   SteadyTime now_{Duration{1h}.count()};
   SteadyTime poll_at_;
+  SteadyTime uplink_free_;
   std::map<Line, int> calls_;
   std::set<recording::NodeId> dead_;
   std::multimap<SteadyTime, std::function<void()>> events_;

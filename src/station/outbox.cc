@@ -63,15 +63,15 @@ void Outbox::add(Run run, SteadyTime born, SteadyTime now) {
   }
 }
 
-Outbox::Taken Outbox::take_fresh(net::Line line, SteadyTime now, bool repeat) {
+Outbox::Taken Outbox::take_fresh(net::Line line, SteadyTime now, Duration repeat_within) {
   Taken taken;
   Cursor& cursor = next_fresh_[line];
-  std::uint64_t& next = repeat ? cursor.repeating : cursor.first_time;
+  std::uint64_t& next = repeat_within >= kFreshFor ? cursor.repeating : cursor.first_time;
   for (next = std::max(next, fresh_popped_); next - fresh_popped_ < fresh_.size(); ++next) {
     const Timed& entry = fresh_[next - fresh_popped_];
     Held* held = now - entry.time < kFreshFor ? find(entry.key) : nullptr;
-    if (held != nullptr && held->fresh && (repeat || held->tried.empty()) &&
-        !contains(held->tried, line) &&
+    if (held != nullptr && held->fresh &&
+        (now - entry.time < repeat_within || held->tried.empty()) && !contains(held->tried, line) &&
         held->tried.size() < decltype(held->tried)::static_capacity) {
       held->tried.push_back(line);
       held->awaited.push_back(line);

@@ -39,9 +39,9 @@ class Outbox {
   // Valid until the next call that adds or settles anything.
   using Taken = std::vector<const Run*>;
 
-  // The fresh runs that have not been sent on `line`, which now count as sent on it. Unless it may
-  // `repeat`, it passes over those that another line has had, until it may.
-  [[nodiscard]] Taken take_fresh(net::Line line, SteadyTime now, bool repeat);
+  // The fresh runs that have not been sent on `line`, which now count as sent on it. Of those that
+  // another line has had, it passes over any older than `repeat_within`, until that is kFreshFor.
+  [[nodiscard]] Taken take_fresh(net::Line line, SteadyTime now, Duration repeat_within);
   // The same for old runs that are on no line, oldest first, until there are `receptions`.
   [[nodiscard]] Taken take_backlog(net::Line line, std::size_t receptions);
 

@@ -154,6 +154,7 @@ void Sender::on_message(net::Line line, ByteView message) {
   }
   if (line.bulk) {
     backlog_pause_ = saved > 0 ? Duration{} : backlog_pause_;
+    backlog_->window.on_answered(saved + refused, backlog_->gauge.unanswered());
     backlog_->gauge.answered(saved + refused, switchboard_.now());
     backlog_->last_used = switchboard_.now();
   } else {
@@ -230,6 +231,7 @@ SteadyTime Sender::poll() {
     on_closed({*node}, "it does not answer");
   }
   if (steering_.is_stuck()) {
+    steering_.make_way();
     shortlist_.hurry();
   }
   for (const NodeId spare :
@@ -257,7 +259,7 @@ void Sender::send_fresh(std::optional<NodeId> node) {
     return;
   }
   const std::uint64_t count =
-      upload({*node}, outbox_.take_fresh({*node}, switchboard_.now(), steering_.may_repeat()));
+      upload({*node}, outbox_.take_fresh({*node}, switchboard_.now(), steering_.repeat_within()));
   if (count > 0) {
     steering_.sent(*node, count);
   }
@@ -266,6 +268,9 @@ void Sender::send_fresh(std::optional<NodeId> node) {
 void Sender::send_backlog() {
   const SteadyTime now = switchboard_.now();
   if (backlog_) {
+    if (steering_.is_queueing()) {
+      backlog_->window.on_queueing(backlog_->gauge.unanswered());
+    }
     const bool waiting = backlog_->gauge.unanswered() > 0 || !backlog_->open;
     const Duration linger = outbox_.has_backlog() ? kBacklogLingerWhilePaused : kBacklogLinger;
     Duration limit = waiting ? kBacklogPatience : linger;
@@ -281,12 +286,13 @@ void Sender::send_backlog() {
     return;
   }
   if (!backlog_) {
-    backlog_ = {.line = {*gateway(), true}, .last_used = now};
+    const std::size_t widest =
+        std::clamp<std::size_t>(kCrowdsBacklogWindow / (options_.crowd + 1), 1, kBacklogWindow);
+    backlog_ = {.line = {*gateway(), true}, .last_used = now, .window = BacklogWindow(widest)};
     switchboard_.dial(shortlist_.member(*gateway()), true);
   }
   // The window opens only as far as fresh receptions keep up beside it.
-  const std::size_t widest = std::min(kBacklogWindow, kCrowdsBacklogWindow / (options_.crowd + 1));
-  const std::size_t window = steering_.is_prompt() ? widest : 1;
+  const std::size_t window = steering_.is_prompt() ? backlog_->window.size() : 1;
   while (backlog_->open && outbox_.has_backlog() && backlog_->gauge.unanswered() < window) {
     const std::uint64_t count =
         upload(backlog_->line,

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "net/shortlist.h"
+#include "station/backlog_window.h"
 #include "station/outbox.h"
 #include "station/steering.h"
 #include "station/upload_clock.h"
@@ -61,6 +62,7 @@ class Sender final : public net::Caller {
     bool open = false;
     Gauge gauge;
     SteadyTime last_used;
+    BacklogWindow window;
   };
 
   [[nodiscard]] WallTime wall_clock() const;

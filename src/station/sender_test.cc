@@ -30,6 +30,9 @@ class Gateways : public ::testing::Test {
       EXPECT_TRUE(outcomes.emplace(run.first_number, outcome).second);
       EXPECT_TRUE(outcome != Outcome::kSaved || durable.contains(run.first_number));
       longest = std::max(longest, wires.wall_clock() - last_delivered(run));
+      if (run.first_number >= watched_from) {
+        longest_watched = std::max(longest_watched, wires.wall_clock() - last_delivered(run));
+      }
     });
     wires.caller = &*sender;
     run(200ms, false);
@@ -54,6 +57,18 @@ class Gateways : public ::testing::Test {
     ++heard;
   }
 
+  void load_backlog(int receptions) {
+    for (int i = 0; i < receptions; ++i, ++heard) {
+      maker.add({.station = 7});
+      sender->add_backlog(maker.take());
+    }
+  }
+
+  void watch_from_now() {
+    watched_from = heard;
+    longest_watched = {};
+  }
+
   void expect_all_saved() {
     run(12s, false);
     EXPECT_EQ(std::ranges::count(outcomes, Outcome::kSaved,
@@ -72,6 +87,8 @@ class Gateways : public ::testing::Test {
   int heard = 0;
   std::map<std::uint64_t, Outcome> outcomes;
   Duration longest{};  // From hearing to receipt.
+  std::uint64_t watched_from = 0;
+  Duration longest_watched{};
 
   bool stalled = false;
   Duration saving_takes = 25ms;
@@ -323,7 +340,7 @@ TEST_F(Gateways, ASlowClusterIsHardlyDialled) {
       saving_takes = 25ms;
       run(3s);
     }
-    EXPECT_LE(wires.dials - before, slow < 1s ? 0 : 6) << to_ms(slow);
+    EXPECT_LE(wires.dials - before, slow < 1s ? 0 : 5) << to_ms(slow);
     expect_all_saved();
   }
 }
@@ -407,6 +424,76 @@ TEST_F(Gateways, ALongLinkIsLearnedAndNotTakenForAFailure) {
   run(10s);
   EXPECT_EQ(sender->receptions_sent() - heard, repeated);
   EXPECT_EQ(sender->gateway(), 1);
+}
+
+TEST_F(Gateways, ALinkThatIsSecondsLateKeepsOneGatewayAndDrainsItsBacklog) {
+  wires.dial_patience = 14s;
+  for (const Duration each_way : {350ms, 1025ms, 2050ms}) {
+    wires.delay = each_way;
+    start({});
+    run(40s);
+    load_backlog(20'000);
+    const int dials = wires.dials;
+    run(25 * 2 * each_way + 5s);
+    EXPECT_LE(wires.dials - dials, 2) << to_ms(each_way);
+    ASSERT_LE(sender->outbox().receptions(), 2 * each_way / 5ms + 20) << to_ms(each_way);
+    expect_all_saved();
+  }
+}
+
+TEST_F(Gateways, OnANarrowLinkABacklogLeavesRoomForFreshReceptions) {
+  for (const int kbit_per_s : {128, 256, 1024}) {
+    wires.byte_takes = Duration{8ms} / kbit_per_s;
+    start({});
+    run(2s);
+    load_backlog(100 * kbit_per_s);
+    watch_from_now();
+    run(60s);
+    EXPECT_LE(to_ms(longest_watched), 700) << kbit_per_s;
+    EXPECT_LE(sender->outbox().old_receptions(), 0U) << kbit_per_s;
+    expect_all_saved();
+  }
+}
+
+TEST_F(Gateways, AGatewayMayFailWhileTheSecondCannotSave) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 288; ++round) {
+    const auto fail = [&](NodeId node, int how) {
+      const std::array<std::function<void()>, 4> ways{
+          [&] { cut_off.insert(node); }, [&] { refusing[{node}] = Refusal::kBusy; },
+          [&] { wires.frozen.insert(node); }, [&] { wires.kill(node); }};
+      ways[how % ways.size()]();
+    };
+    start({.seed = random(), .crowd = round / 16 % 2 == 0 ? 0U : 440U}, 5);
+    run(1s);
+    fail(2, round / 4);
+    run(1ms * (random() % 3000));
+    watch_from_now();
+    fail(1, round);
+    stalled = true;  // For an election, if there is one.
+    run(round / 32 % 3 * 150ms);
+    stalled = false;
+    run(3s);
+    wires.kill(1);
+    wires.kill(2);
+    run(2s, false);
+    EXPECT_LE(to_ms(longest_watched), 1200)
+        << round % 4 << " " << round / 4 % 4 << " " << round / 32 % 3;
+    wires.frozen = cut_off = {};
+    refusing.clear();
+    wires.restart(1);
+    wires.restart(2);
+    run(3s, false);
+  }
+}
+
+TEST_F(Gateways, AQuietStationsOnlyReceptionIsSentAgainInTime) {
+  run(1s);
+  run(5s, false);
+  cut_off = {1};
+  hear(wires.wall_clock() - 20ms);
+  expect_all_saved();
+  EXPECT_LE(longest, 200ms);
 }
 
 TEST_F(Gateways, ABusyGatewayIsLeftAtOnce) {

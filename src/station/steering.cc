@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace wam::station {
 namespace {
@@ -9,6 +10,10 @@ namespace {
 // A receipt takes up to a tick to be sealed, a tick to be cut, and two syncs: 40 to 70 ms.
 constexpr Duration kSoonestOverdue = 110ms;
 constexpr Duration kLatestOverdue = 600ms;
+// Past the length of the link, which no other gateway would shorten.
+constexpr Duration kLongLinkSlack = 400ms;
+// Past the quickest receipt. Ticks and syncs make up to half of it.
+constexpr Duration kMostQueueing = 200ms;
 // Where receipts are uneven, each alarm makes the next wait longer. This fades at 3 ms a second, so
 // that alarms settle at one in 10 s.
 constexpr Duration kMarginPerAlarm = 30ms;
@@ -23,10 +28,14 @@ constexpr Duration kFullBudget = 1500ms;
 constexpr int kBudgetRefillDivisor = 10;
 constexpr Duration kMoveBlindlyEvery = 2s;  // Unless the last move has proved good.
 constexpr Duration kStuckAfter = 400ms;     // Longer than an election.
+// With nothing saved anywhere. Sooner, it may be the onset of an overload, which handshakes make
+// worse. Later, a third node would get the receptions too late for a report.
+constexpr Duration kSpentAfter = 750ms;
 constexpr Duration kTroubleIsNewFor = 2 * kLatestOverdue;
 
 constexpr Duration kKeepAliveEvery = 500ms;
-// Past these a connection is given up. Both outlast a link that is 2 s behind.
+// Past these a connection is given up. Both outlast a link that falls 2 s behind, and are
+// counted from the end of its least round trip.
 constexpr Duration kKeepAlivePatience = 3s;
 constexpr Duration kReceiptPatience = 5500ms;  // A gateway refuses what it has held for 5 s.
 
@@ -45,14 +54,57 @@ std::optional<NodeId> Steering::rival() const {
 
 bool Steering::is_prompt() const { return gateway_ && !is_failing(*gateway_, switchboard_.now()); }
 
+bool Steering::is_queueing() const {
+  if (!gateway_) {
+    return false;
+  }
+  const SteadyTime now = switchboard_.now();
+  const Health& health = open_.at(*gateway_);
+  const Duration waited =
+      std::max(health.gauge.lag(now), now - health.keep_alive_sent.value_or(now));
+  return waited > std::max(quickest_receipt_.get(), link_length_.get()) + kMostQueueing;
+}
+
 bool Steering::is_stuck() const {
   const SteadyTime now = switchboard_.now();
   return gateway_ && ((!contest_ && is_silent(*gateway_, now)) ||
                       (is_failing(*gateway_, now) && now - last_saved_ >= kStuckAfter));
 }
 
-bool Steering::may_repeat() const {
-  return contest_ || switchboard_.now() - last_prompt_receipt_ < kTroubleIsNewFor;
+// One stand-in is enough. If that is spent too, the whole cluster has probably stalled.
+void Steering::make_way() {
+  std::vector<NodeId> spent;
+  for (const auto& [node, health] : open_) {
+    if (node != gateway_ && is_spent(node, switchboard_.now())) {
+      spent.push_back(node);
+    }
+  }
+  if (spent.size() == 1) {
+    shortlist_.shun(spent.front());
+  }
+}
+
+// Nothing is being saved, and this line has had its chance.
+bool Steering::is_spent(NodeId node, SteadyTime now) const {
+  const Health& health = open_.at(node);
+  const Duration drought = now - std::max(last_saved_, last_idle_);
+  if (health.busy || is_silent(node, now)) {
+    return drought >= kStuckAfter;
+  }
+  return drought >= kSpentAfter && is_failing(node, now) && health.gauge.lag(now) >= kLatestOverdue;
+}
+
+std::optional<NodeId> Steering::unspent_other(SteadyTime now) const {
+  return shortlist_.best_where(
+      [&](NodeId node) { return node != gateway_ && !is_spent(node, now); });
+}
+
+Duration Steering::repeat_within() const {
+  const SteadyTime now = switchboard_.now();
+  if (now - std::max(last_prompt_receipt_, last_idle_) < kTroubleIsNewFor) {
+    return Duration::max();
+  }
+  return contest_ ? now - contest_->began + overdue_after() : Duration{};
 }
 
 bool Steering::needs(NodeId node) const {
@@ -61,7 +113,10 @@ bool Steering::needs(NodeId node) const {
          (found != open_.end() && found->second.gauge.unanswered() > 0);
 }
 
-void Steering::opened(NodeId node) { open_[node] = {}; }
+void Steering::opened(NodeId node) {
+  open_[node] = {.round_trip = std::min(switchboard_.least_round_trip({node}), kReceiptPatience),
+                 .opened = switchboard_.now()};
+}
 
 void Steering::closed(NodeId node) {
   open_.erase(node);
@@ -77,6 +132,12 @@ void Steering::sent(NodeId node, std::uint64_t receptions) {
   Health& health = open_.at(node);
   health.last_sent = switchboard_.now();
   if (receptions > 0) {
+    health.used = true;
+    if (std::ranges::none_of(open_, [](const auto& line) {
+          return line.second.busy || line.second.gauge.unanswered() > 0;
+        })) {
+      last_idle_ = *health.last_sent;
+    }
     health.gauge.sent(receptions, *health.last_sent);
   } else {
     health.keep_alive_sent = health.last_sent;
@@ -88,6 +149,12 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
   Health& health = open_.at(node);
   if (saved + refused == 0 && !health.keep_alive_sent) {
     health.excused = now;
+  }
+  // On a line that has been used, an answer cannot be matched with its keep-alive.
+  if (!health.last_heard) {
+    link_length_.note(now - health.opened, now);
+  } else if (health.keep_alive_sent && !health.used) {
+    link_length_.note(now - *health.keep_alive_sent, now);
   }
   health.keep_alive_sent.reset();
   health.last_heard = now;
@@ -103,6 +170,9 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
     health.last_saved = last_saved_ = now;
     shortlist_.vouch(node);
   }
+  if (took && saved > 0) {
+    quickest_receipt_.note(*took, now);
+  }
   if (took && saved > 0 && node == gateway_) {
     if (*took < overdue_after()) {
       last_prompt_receipt_ = now;
@@ -113,8 +183,10 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
 }
 
 Duration Steering::overdue_after() const {
-  return std::clamp<Duration>(usual_receipt_ * 5 / 4 + 40ms + margin_, kSoonestOverdue,
-                              kLatestOverdue);
+  return std::clamp<Duration>(
+      usual_receipt_ * 5 / 4 + 40ms + margin_, kSoonestOverdue,
+      std::max(kLatestOverdue,
+               std::min(link_length_.get(), quickest_receipt_.get()) + kLongLinkSlack));
 }
 
 bool Steering::is_failing(NodeId node, SteadyTime now) const {
@@ -151,7 +223,10 @@ SteadyTime Steering::decide() {
 }
 
 void Steering::consider_contest(SteadyTime now) {
-  const std::optional<NodeId> other = shortlist_.best_besides(gateway_);
+  std::optional<NodeId> other = unspent_other(now);
+  if (!other) {
+    other = shortlist_.best_besides(gateway_);
+  }
   if (!other) {
     return;
   }
@@ -178,8 +253,9 @@ void Steering::consider_contest(SteadyTime now) {
 // overloaded.
 void Steering::consider_moving(NodeId other, SteadyTime now) {
   const bool saves_nothing = open_.at(*gateway_).last_saved < now - 2 * overdue_after();
-  const bool may_guess =
-      now - last_moved_ > kMoveBlindlyEvery || last_prompt_receipt_ > last_moved_;
+  const bool may_guess = now - last_moved_ > kMoveBlindlyEvery ||
+                         last_prompt_receipt_ > last_moved_ ||
+                         (is_spent(*gateway_, now) && !open_.at(other).used);
   if (!is_silent(other, now) && (is_silent(*gateway_, now) || (saves_nothing && may_guess))) {
     shortlist_.shun(*gateway_);
     gateway_ = other;
@@ -210,7 +286,8 @@ void Steering::judge_contest(SteadyTime now) {
     shortlist_.shun(first);
   } else {
     // With no winner in sight, a rival that refuses or is never heard makes way for the next.
-    const bool hopeless = open_.at(contest_->rival).busy || budget_ == Duration{};
+    const bool hopeless = open_.at(contest_->rival).busy || budget_ == Duration{} ||
+                          (is_spent(contest_->rival, now) && unspent_other(now));
     if (hopeless) {
       shortlist_.shun(contest_->rival);
       budget_ -= std::min(budget_, kGrace);
@@ -236,8 +313,9 @@ std::optional<NodeId> Steering::due_for_keep_alive() const {
 std::optional<NodeId> Steering::unresponsive() const {
   const SteadyTime now = switchboard_.now();
   for (const auto& [node, health] : open_) {
-    if (std::min(health.gauge.lag(now), now - health.last_progress) > kReceiptPatience ||
-        now - health.keep_alive_sent.value_or(now) > kKeepAlivePatience) {
+    if (std::min(health.gauge.lag(now), now - health.last_progress) >
+            kReceiptPatience + health.round_trip ||
+        now - health.keep_alive_sent.value_or(now) > kKeepAlivePatience + health.round_trip) {
       return node;
     }
   }

@@ -12,6 +12,7 @@
 
 #include "net/shortlist.h"
 #include "station/gauge.h"
+#include "station/recent_least.h"
 
 namespace wam::station {
 
@@ -27,10 +28,13 @@ class Steering {
 
   // Whether the gateway in use is keeping up.
   [[nodiscard]] bool is_prompt() const;
+  // Whether it answers well after it did at best, as when the link holds a queue.
+  [[nodiscard]] bool is_queueing() const;
   [[nodiscard]] bool is_stuck() const;  // The open lines do not help, so another might.
-  // Whether a run that one gateway has had may go to another. Not in a lasting overload, where each
-  // move would otherwise send the last 1.5 s again.
-  [[nodiscard]] bool may_repeat() const;
+  void make_way();                      // For that other, when stuck.
+  // How young a run that one gateway has had must be to go to another. In a lasting overload each
+  // move or contest would otherwise send the last 1.5 s again.
+  [[nodiscard]] Duration repeat_within() const;
   // Whether `node` is in use, or still owes a receipt.
   [[nodiscard]] bool needs(NodeId node) const;
 
@@ -47,7 +51,10 @@ class Steering {
 
  private:
   struct Health {
+    Duration round_trip{};  // The least, when it opened.
+    SteadyTime opened;
     Gauge gauge;
+    bool used = false;  // For receptions.
     std::optional<SteadyTime> last_sent;
     std::optional<SteadyTime> keep_alive_sent;  // And not yet answered.
     std::optional<SteadyTime> last_heard;
@@ -64,6 +71,8 @@ class Steering {
   };
 
   [[nodiscard]] Duration overdue_after() const;
+  [[nodiscard]] bool is_spent(NodeId node, SteadyTime now) const;
+  [[nodiscard]] std::optional<NodeId> unspent_other(SteadyTime now) const;
   [[nodiscard]] bool is_failing(NodeId node, SteadyTime now) const;
   [[nodiscard]] bool is_silent(NodeId node, SteadyTime now) const;
   [[nodiscard]] bool has_proved(NodeId node, SteadyTime now) const;
@@ -78,10 +87,13 @@ class Steering {
   std::optional<NodeId> gateway_;
   std::optional<Contest> contest_;
   Duration usual_receipt_;
+  RecentLeast quickest_receipt_;
+  RecentLeast link_length_;  // By keep-alives, which wait for no disk.
   Duration margin_{};
   Duration budget_;
   SteadyTime last_decided_;
   SteadyTime last_saved_;  // On any line, even one that has closed since.
+  SteadyTime last_idle_;   // Nothing was owed.
   SteadyTime last_moved_;
   SteadyTime last_prompt_receipt_;
 };
