@@ -89,7 +89,7 @@ is prompt, so the model's still runs for ever. To compare, a node was retired, a
 `MendedBug.AgentsLetGoOfARetiredNodeBeforeItStopsSaving` keeps the case. It also fails if the product asks only every 30 s.
 
 The old model tested by accident what takes two faults in the product: a gateway fails while the second line
-cannot save. The traces show three weaknesses there, which remain. No third node is dialled while a contest between
+cannot save. The traces show three weaknesses there, since [mended](bugs/gateway-failed-while-second-could-not-save.md). No third node is dialled while a contest between
 two useless lines spends its 1.5 s. A rival that refuses is tried again every 20 to 50 ms, which empties the budget. And a
 blind move can land on a busy node and stay for 2 s, although a sound line has opened.
 

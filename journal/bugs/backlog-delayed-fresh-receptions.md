@@ -6,9 +6,11 @@
 
 **Cause.** The window was all or one: 250 kB, which is 8 s of that link, whenever the last receipt was prompt.
 
-**Fix.** The window starts at 128 receptions, grows by a quarter in each round trip, and halves when a fresh receipt takes 200 ms more than the quickest of late.
+**Fix.** The window starts at 128 receptions, doubles in each round trip, and halves when a fresh receipt takes 200 ms more than the quickest of late. After that it grows by a quarter.
 The script now gives 99% within 1 s, and 13% within 0.3 s.
 
 **Test.** `Gateways.OnANarrowLinkABacklogLeavesRoomForFreshReceptions`.
 
-**Cost.** A drain takes 20 round trips to reach its full speed, and is slower while the cluster answers unevenly.
+**Tried.** Growing by a quarter from the start drained too slowly after an overload, as `Overload/SlowProcessors` showed.
+
+**Cost.** A drain takes 7 round trips to reach its full speed, and is slower while the cluster answers unevenly.

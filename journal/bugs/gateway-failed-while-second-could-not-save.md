@@ -11,6 +11,8 @@ In lasting trouble a contest repeats only what it has paid for, which halves the
 
 **Test.** `Gateways.AGatewayMayFailWhileTheSecondCannotSave`: 288 runs of 16 pairs of faults, each within 1.2 s, where the worst took 4.9 s. `Gateways.AQuietStationsOnlyReceptionIsSentAgainInTime`.
 
+`Gateways.ASlowClusterIsHardlyDialled` has its limit of 5 dials back (N33).
+
 **Tried.** Moving to the third node with no contest, and charging contests more, each sent more twice or dialled more in an overload.
 
 **Cost.** A stall of the whole cluster has stations dial a third node after 750 ms, not 1.6 s.

@@ -23,6 +23,7 @@ class BacklogWindow {
     if (unanswered > 0 && sent_too_freely_ == 0) {
       size_ = std::min(size_, std::max(kNarrowest, size_ / 2));
       sent_too_freely_ = unanswered;
+      growth_divisor_ = 4;
     }
   }
 
@@ -31,13 +32,15 @@ class BacklogWindow {
     if (sent_too_freely_ > 0) {
       sent_too_freely_ -= std::min(sent_too_freely_, receptions);
     } else if (2 * unanswered >= size_) {
-      size_ = std::min(widest_, size_ + (std::min(receptions, size_) + 3) / 4);
+      size_ = std::min(
+          widest_, size_ + (std::min(receptions, size_) + growth_divisor_ - 1) / growth_divisor_);
     }
   }
 
  private:
   std::uint64_t widest_;
   std::uint64_t size_;
+  std::uint64_t growth_divisor_ = 1;   // It doubles until the first queue.
   std::uint64_t sent_too_freely_ = 0;  // Still unanswered from before the last halving.
 };
 
