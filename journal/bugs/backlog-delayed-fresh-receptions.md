@@ -7,7 +7,7 @@
 **Cause.** The window was all or one: 250 kB, which is 8 s of that link, whenever the last receipt was prompt.
 
 **Fix.** The window starts at 128 receptions, doubles in each round trip, and halves when a fresh receipt takes 200 ms more than the quickest of late. After that it grows by a quarter.
-The script now gives 99% within 1 s, and 13% within 0.3 s.
+The script now gives 97% within 1 s, and 9% within 0.3 s.
 
 **Test.** `Gateways.OnANarrowLinkABacklogLeavesRoomForFreshReceptions`.
 
