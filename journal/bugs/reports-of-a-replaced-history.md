@@ -23,4 +23,5 @@ over them. Wiping it mends that. `KnownBug.ANodeServesTheLostReportsThatAnEarlie
 repair has reached them.
 
 **The script.** `operator/restore_cut_short_archive` still fails one check, that `seq` has no leap in the stored reports. That check is
-older than the rule that [`seq` leaps at a restore](seq-used-again.md). Its other checks pass.
+older than the rule that [`seq` leaps at a restore](seq-used-again.md). Its other checks pass. An independent tester (a model) agreed, and a copy that requires
+exactly one leap, at the restore, passed. `Restore.FromDataFoldersAtNewAddresses` requires the same.

@@ -57,6 +57,18 @@ TEST(Dispute, AWrongCopyIsNotPublishedAsAnotherNodeFails) {
   }
 }
 
+// The publishers that the verdict names.
+std::vector<std::uint32_t> disagreeing(World& world, NodeId asked) {
+  const auto service =
+      world.process(asked)->node().status().service.value_or(cluster::ServiceStatus{});
+  for (const auto& reason : service.verdict.reasons) {
+    if (reason.cause == engine::Cause::kPublishersDisagree) {
+      return reason.ids;
+    }
+  }
+  return {};
+}
+
 // With the third voter up, and with it down.
 TEST(Dispute, WhatOnePublisherGetsWrongIsNeitherSentNorStored) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
@@ -69,13 +81,15 @@ TEST(Dispute, WhatOnePublisherGetsWrongIsNeitherSentNorStored) {
       world.machines.at(1 + odd % 3)->kill();
     }
     world.engine_faults.push_back({tick, recording::kPublisherStage, odd, true});
-    const auto is_named = [&] {
-      return world.process(odd)->node().status().counters["published_seconds_differed"] > 0;
-    };
-    EXPECT_TRUE(world.timeline.run_until(is_named, 10s));
+    EXPECT_TRUE(world.timeline.run_until([&] { return !disagreeing(world, odd).empty(); }, 10s));
+    if (seed % 2 != 0) {  // Of two, neither can be told to be the wrong one.
+      EXPECT_EQ(disagreeing(world, odd), std::vector<std::uint32_t>{odd});
+    }
     const engine::TickNumber named_at = world.witness.last_tick();
-    EXPECT_TRUE(
-        world.timeline.run_until([&] { return world.witness.last_tick() > named_at + 200; }, 15s));
+    world.timeline.run_for(13s);
+    EXPECT_GT(world.witness.last_tick(), named_at + 400);
+    EXPECT_TRUE(disagreeing(world, odd).empty());
+    EXPECT_EQ(world.process(odd)->node().status().counters["published_seconds_differed"], 1U);
     for (const auto& [id, machine] : world.machines) {
       machine->kill();
     }
