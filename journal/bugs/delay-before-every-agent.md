@@ -1,13 +1,16 @@
-# A lasting delay before every agent dates reports late
+# Partly open: a lasting delay before every agent dates reports late
 
 **Found by** an independent tester (a model): a variant of `t2/late_backhaul_misdates`.
 
 **How it showed.** With a steady 0.7 s between every receiver and its hand-over, airliners are 170 m off. It takes a file whose links are all that
 slow, or agents that read distant receivers.
 
-**Cause.** Stamps that are over 300 ms behind all hand-overs are taken to be slow.
+**Cause.** Stamps that were over 300 ms behind all hand-overs were taken to be slow.
 
-**Still open.** The input is the same as that of [slow stamps](stamps-behind-utc.md), so no rule can get both right. An agent beside its receiver does
+**Fix.** Disciplined stamps are believed up to 750 ms behind. Links that slow exist, and disciplined clocks that all err by such a part of a second hardly do.
+If they did, reports would be dated early by as much; the test of slow stamps now has 900 ms, as its find does, where it had 700.
+
+**Still open** beyond 750 ms. The input is the same as that of [slow stamps](stamps-behind-utc.md), so no rule can get both right. An agent beside its receiver does
 not have the delay, which is why the agents are believed.
 
-**Test.** `KnownBug.ALastingDelayBeforeEveryAgentDatesReportsLate`.
+**Tests.** `UtcTie.DisciplinedStampsAreBelievedOverLinksThatAreAllLate`; `KnownBug.ALastingDelayBeforeEveryAgentDatesReportsLate`.

@@ -8,7 +8,7 @@ beyond 1.5 s nothing was reported.
 
 **Cause.** Any three stamps that agreed outranked all the agents, and the stations that disagreed were left out of the test.
 
-**Fix.** Most of an island's stamps must agree, and lie within 300 ms of the hand-overs, or 60 ms for crystals.
+**Fix.** Most of an island's stamps must agree, and lie within 750 ms of the hand-overs, or 60 ms for crystals.
 
 **Test.** `UtcTie.StampsThatAgreeAreNotBelievedAgainstTheAgents`, `AMinorityOfClocksThatMeetIsNotBelieved` and
 `SlowCrystalsOfOneMakeDoNotTakeUtcAlong`.

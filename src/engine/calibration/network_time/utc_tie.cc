@@ -21,8 +21,9 @@ constexpr double kMedianErrorPerDeviation = 1.86;  // For a normal spread, times
 // they may lie no further before the hand-overs than a prompt link explains.
 constexpr double kDisciplinedRate = 100e-9;
 constexpr double kCrystalsMostBehindNs = to_ns(60ms);
-// Disciplined clocks err by whole seconds or not at all. This much is 75 m for an airliner.
-constexpr double kDisciplinedMostBehindNs = to_ns(300ms);
+// Disciplined clocks err by about whole seconds or not at all, and a link by satellite takes 0.6 s.
+constexpr double kDisciplinedMostBehindNs = to_ns(750ms);
+constexpr double kLongestFadeNs = to_ns(125ms);
 // A stamp after its hand-over blames the wall clocks only if it is GPS time. Counters that agents
 // have set are all late, but differ by more than this.
 constexpr double kGpsDeviationNs = to_ns(3ms);
@@ -102,9 +103,13 @@ double median_deviation(std::vector<double> values) {
   return median(values);
 }
 
-// All of `ns` up to `limit_ns`, and none from twice that, so that a drift causes no leap.
+// All of `ns` up to `limit_ns`, and then ever less, so that a drift causes no leap.
 double believed_ns(double ns, double limit_ns) {
-  return std::max(0.0, std::min(ns, 2 * limit_ns - ns));
+  if (ns <= limit_ns) {
+    return std::max(0.0, ns);
+  }
+  const double fade_ns = std::min(limit_ns, kLongestFadeNs);
+  return ns < limit_ns + fade_ns ? limit_ns * (1 - (ns - limit_ns) / fade_ns) : 0;
 }
 
 // What one island's stations say of UTC less network time.

@@ -52,7 +52,7 @@ TEST(UtcTie, OneStrayStampAtEveryStationMovesNothing) {
 }
 
 TEST(UtcTie, StampsThatAgreeAreNotBelievedAgainstTheAgents) {
-  for (const Duration off : {-700ms, -1000ms, -4000ms, 250ms, 18000ms}) {
+  for (const Duration off : {-900ms, -1000ms, -4000ms, 250ms, 18000ms}) {
     GridNetwork grid;
     for (GridStation& station : grid.stations) {
       station.start += off;
@@ -243,15 +243,25 @@ TEST(UtcTie, AnIslandsStampsAreNotBelievedWhereNoLinkExplainsThem) {
   }
 }
 
-// It looks just like StampsThatAgreeAreNotBelievedAgainstTheAgents.
-TEST(KnownBug, ALastingDelayBeforeEveryAgentDatesReportsLate) {
+Duration misdating_if_every_link_is_late(Duration by) {
   GridNetwork grid(kSmall);
   for (GridStation& station : grid.stations) {
-    station.link_delay += 700ms;
+    station.link_delay += by;
   }
   grid.run(10s);
-  const NetworkTime heard = grid.context->clocks().rough_time(5, grid.stamp(5, 1s)).value();
-  const Duration late = grid.context->to_utc(heard) - (grid.context->tick().time - 1s);
+  const NetworkTime heard = grid.context->clocks().rough_time(5, grid.stamp(5, 1500ms)).value();
+  return std::chrono::abs(grid.context->to_utc(heard) - (grid.context->tick().time - 1500ms));
+}
+
+TEST(UtcTie, DisciplinedStampsAreBelievedOverLinksThatAreAllLate) {
+  for (const Duration by : {350ms, 500ms, 700ms}) {
+    EXPECT_LT(misdating_if_every_link_is_late(by), kPromptLink) << to_ms(by);
+  }
+}
+
+// It looks just like StampsThatAgreeAreNotBelievedAgainstTheAgents.
+TEST(KnownBug, ALastingDelayBeforeEveryAgentDatesReportsLate) {
+  const Duration late = misdating_if_every_link_is_late(900ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, kPromptLink), "late");
 }
 
