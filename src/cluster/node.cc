@@ -163,19 +163,10 @@ void Node::Parts::answer(ClientId client, const Identity& identity,
              request);
 }
 
-// False if the message is not one that this role may send.
+// False if the client may not send this message, or so many.
 bool Node::Parts::take(ClientId client, const Identity& identity, ByteView message) {
   if (identity.role == Identity::Role::kStation) {
-    if (gateway.on_upload(client, identity, message)) {
-      return true;
-    }
-    const bool asks = unpack<AskNodes>(kAskNodesFormat, message).has_value();
-    if (asks) {
-      const recording::Settings& settings = mesh.settings();
-      const NodeList nodes{settings.since, settings.members, settings.revoked};
-      mesh.shell().send_to_client(client, share(pack(kNodeListFormat, nodes)));
-    }
-    return asks;
+    return gateway.on_message(client, identity, message);
   }
   if (const auto subscribe = unpack<Subscribe>(kSubscribeFormat, message)) {
     feed.on_subscribe(client, *subscribe, edition_in(kSubscribeFormat, message));
@@ -329,6 +320,7 @@ void Node::on_client_message(ClientId client, ByteView message) {
 
 void Node::on_client_closed(ClientId client) {
   parts_->clients.erase(client);
+  parts_->gateway.on_closed(client);
   parts_->feed.on_closed(client);
 }
 

@@ -11,6 +11,7 @@
 #include <type_traits>
 
 #include "base/error.h"
+#include "net/socket.h"
 
 namespace wam::console {
 namespace {
@@ -22,8 +23,6 @@ using boost::asio::ip::tcp;
 using boost::system::error_code;
 using TlsStream = beast::ssl_stream<beast::tcp_stream>;
 
-// A browser opens up to six, and the node needs its descriptors for stations.
-constexpr long kMostConnections = 256;
 constexpr std::uint32_t kMostHeaderBytes = 16 * 1024;
 constexpr Duration kPatience = 10s;  // For each handshake, request and response.
 constexpr Duration kTryAgainAfter = 1s;
@@ -138,6 +137,7 @@ class HttpServer::Door {
        Handler handler)
       : host_(std::move(host)),
         port_(port),
+        max_connections_(options.max_connections),
         handler_(std::make_shared<const Handler>(std::move(handler))),
         acceptor_(loop.context()),
         timer_(loop) {
@@ -150,14 +150,13 @@ class HttpServer::Door {
  private:
   void listen() {
     try {
-      tcp::resolver resolver(acceptor_.get_executor());
-      const tcp::endpoint endpoint = *resolver.resolve(host_, std::to_string(port_)).begin();
-      acceptor_ = tcp::acceptor(acceptor_.get_executor(), endpoint);
+      const auto address = boost::asio::ip::make_address(net::resolve(host_));  // As the node's.
+      acceptor_ = tcp::acceptor(acceptor_.get_executor(), {address, port_});
       accept();
-    } catch (const boost::system::system_error& error) {
+    } catch (const std::exception& error) {
       if (!std::exchange(complained_, true)) {
         spdlog::warn("no console or metrics until {} port {} can be used: {}", host_, port_,
-                     error.code().message());
+                     error.what());
       }
       timer_.after(kTryAgainAfter, [this] { listen(); });
     }
@@ -169,7 +168,7 @@ class HttpServer::Door {
         timer_.after(kTryAgainAfter, [this] { accept(); });
         return;
       }
-      if (handler_.use_count() <= kMostConnections) {  // Each session holds one.
+      if (std::cmp_less_equal(handler_.use_count(), max_connections_)) {  // Each session holds one.
         serve(std::move(socket));
       }
       accept();
@@ -189,6 +188,7 @@ class HttpServer::Door {
 
   std::string host_;
   std::uint16_t port_;
+  std::size_t max_connections_;
   SharedHandler handler_;
   std::optional<ssl::context> tls_;
   tcp::acceptor acceptor_;

@@ -1,11 +1,13 @@
 #include "console/logins.h"
 
 #include <crypt.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <algorithm>
@@ -13,6 +15,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "net/socket.h"
 #include "recording/whole_file.h"
 
 namespace wam::console {
@@ -22,6 +25,7 @@ namespace {
 constexpr int kGuessesAtOnce = 5;
 constexpr Duration kBetweenGuesses = 5s;
 constexpr std::size_t kMostGuessers = 4096;
+constexpr std::size_t kMostAccepted = 256;
 // A hash takes about 20 ms, so all addresses together get a tenth of the console's thread.
 constexpr int kHashesAtOnce = 25;
 constexpr Duration kBetweenHashes = 200ms;
@@ -120,6 +124,14 @@ std::string make_login(const std::filesystem::path& file, const std::string& use
   if (user.empty() || user.starts_with('#') || user.find_first_of(":\r\n") != std::string::npos) {
     throw Error("a user's name cannot be empty, start with #, or have a colon or a line break");
   }
+  // Another run may be between its own reading and writing.
+  const std::filesystem::path folder =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(file)).parent_path();
+  std::filesystem::create_directories(folder);
+  const net::Descriptor lock(::open(folder.c_str(), O_RDONLY | O_CLOEXEC));
+  if (::flock(lock.get(), LOCK_EX) != 0) {
+    throw Error("{}: cannot be locked", folder.string());
+  }
   std::vector<Line> lines = std::filesystem::exists(file) ? read_lines(file) : std::vector<Line>{};
   std::string password = new_password();
   std::erase_if(lines, [&](const Line& line) { return line.user == user; });
@@ -160,8 +172,10 @@ Logins::Verdict Logins::check(std::string_view authorization, std::string_view p
       return Verdict::kTooManyGuesses;
     }
   }
-  if (std::ranges::any_of(accepted_, [&](const Fingerprint& known) {
-        return CRYPTO_memcmp(known.data(), given.data(), given.size()) == 0;
+  // Only from the same address, or each new one would have its guesses answered for nothing.
+  if (std::ranges::any_of(accepted_, [&](const auto& known) {
+        return known.first == peer &&
+               CRYPTO_memcmp(known.second.data(), given.data(), given.size()) == 0;
       })) {
     return Verdict::kAccepted;
   }
@@ -174,11 +188,10 @@ Logins::Verdict Logins::check(std::string_view authorization, std::string_view p
     note_guess(peer, given, now);
     return Verdict::kRefused;
   }
-  // Other spellings of one login pass too, so the list needs a bound.
-  if (accepted_.size() >= 2 * hashes_.size()) {
+  if (accepted_.size() >= kMostAccepted) {
     accepted_.erase(accepted_.begin());
   }
-  accepted_.push_back(given);
+  accepted_.emplace_back(peer, given);
   return Verdict::kAccepted;
 }
 

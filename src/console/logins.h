@@ -42,7 +42,8 @@ class Logins {
   void note_guess(std::string_view peer, const Fingerprint& guess, SteadyTime now);
 
   std::multimap<std::string, std::string, std::less<>> hashes_;  // By user.
-  std::vector<Fingerprint> accepted_;  // Of headers, so that a slow hash is computed only once.
+  // Addresses and their headers, so that a slow hash is computed only once for each.
+  std::vector<std::pair<std::string, Fingerprint>> accepted_;
   std::map<std::string, Guesser, std::less<>> guessers_;  // By address.
   SteadyTime hashing_paid_;
 };

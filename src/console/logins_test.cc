@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 #include <fstream>
+#include <future>
 #include <sstream>
 
 #include "base/error.h"
@@ -87,6 +88,19 @@ TEST_F(LoginFile, PlainPasswordsAndHashesThatCannotBeTrustedAreRefused) {
   }
 }
 
+TEST_F(LoginFile, RunsAtOnceEachKeepTheirUser) {
+  std::vector<std::future<std::string>> runs(8);
+  for (std::size_t user = 0; user < runs.size(); ++user) {
+    runs[user] = std::async(std::launch::async, make_login, file, fmt::format("user{}", user));
+  }
+  for (std::size_t user = 0; user < runs.size(); ++user) {
+    EXPECT_NO_THROW(runs[user].get());
+  }
+  for (std::size_t user = 0; user < runs.size(); ++user) {
+    EXPECT_THAT(text(), HasSubstr(fmt::format("user{}:", user)));
+  }
+}
+
 TEST_F(LoginFile, AnAddressThatGuessesMustWaitAndOthersNeedNot) {
   Logins logins(file);
   for (int guess = 0; guess < 5; ++guess) {
@@ -113,6 +127,7 @@ TEST_F(LoginFile, ManyAddressesShareOneBudgetAndThoseLoggedInStay) {
     tried += logins.check("Basic", std::to_string(address), kStart) == kRefused ? 1 : 0;
   }
   EXPECT_EQ(tried, 24);
+  EXPECT_EQ(logins.check(kRight, "new", kStart), kTooManyGuesses);
   EXPECT_EQ(logins.check(kRight, "x", kStart), kAccepted);
 }
 

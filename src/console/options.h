@@ -1,15 +1,19 @@
 // Who can reach a node's console and metrics.
 #pragma once
 
+#include <cstddef>
 #include <filesystem>
 
 namespace wam::console {
 
-// With none of these, only the node's own machine can. With all three, whoever has a login can.
+// With none of these, only the node's own machine can. With all three files, whoever has a login
+// can.
 struct Options {
   std::filesystem::path certificate;  // PEM: the chain that browsers are shown.
   std::filesystem::path key;
   std::filesystem::path logins;  // One USER:HASH a line.
+
+  std::size_t max_connections = 256;  // A browser opens up to six.
 };
 
 }  // namespace wam::console

@@ -126,6 +126,13 @@ std::vector<Member> read_members(const fs::path& path, const Fields& top) {
   if (const auto fault = fault_of_cluster(members)) {
     top.fail(top.need("node"), *fault);
   }
+  std::set<std::string> zones;
+  for (const Member& member : members) {
+    zones.insert(member.zone);
+  }
+  if (members.size() > 1 && zones.size() < recording::kVoters) {
+    top.fail(top.need("node"), "the nodes must lie in three zones or more");
+  }
   std::ranges::sort(members, {}, &Member::id);
   return members;
 }
@@ -137,8 +144,11 @@ recording::Settings read_settings(const fs::path& path, const Fields& top) {
   const std::int64_t unused_id = settings.members.back().id + 1;
   settings.next_node_id =
       top.number<recording::NodeId>("next_node_id", unused_id, kHighestId, unused_id);
+  // Nodes may have been retired since it was set.
+  const auto most_copies =
+      std::clamp<std::int64_t>(settings.next_node_id - 1, recording::kVoters, kMaxNodes);
   settings.lane_copies =
-      top.number<std::uint8_t>("lane_copies", 1, kMaxNodes, settings.lane_copies);
+      top.number<std::uint8_t>("lane_copies", 1, most_copies, settings.lane_copies);
   if (const toml::node* table = top.find("retention")) {
     const Fields retention(path, *table, {"receptions", "reports"});
     settings.retention = {retention.duration("receptions", settings.retention.receptions),
@@ -152,6 +162,9 @@ recording::Settings read_settings(const fs::path& path, const Fields& top) {
   if (top.find("revoked_holder") != nullptr) {
     for (const toml::node& table : top.list("revoked_holder")) {
       const Fields holder(path, table, {"role", "name", "before_ns"});
+      if (!role_named(holder.text("role"))) {
+        holder.fail(holder.need("role"), fmt::format("'{}' is not a role", holder.text("role")));
+      }
       settings.revoked_holders.push_back(
           {holder.text("role"),
            holder.text("name"),

@@ -47,6 +47,12 @@ TEST(ClusterFile, AMistakeIsNamedWithItsLine) {
       {kHead + kNode + "[[node]]\nid = 2\nname = \"b\"\nhost = \"i\"\n", "three or more, not 2"},
       {kHead + kNode + "[retention]\nreports = \"1 week\"\n",
        "c.toml:9: 'reports' is not a duration"},
+      {kHead + "lane_copies = 64\n" + kNode, "c.toml:3: 'lane_copies' must be from 1 to 3"},
+      {kHead + "[[node]]\nid = 1\nname = \"a\"\nhost = \"h:7400\"\n", "c.toml:3: 'h:7400' is not"},
+      {kHead + kNode + "[[revoked_holder]]\nrole = \"Station\"\n", "c.toml:9: 'Station' is not a"},
+      {kHead + kNode + "[[node]]\nid = 2\nname = \"b\"\nhost = \"i\"\nvoter = true\n" +
+           "[[node]]\nid = 3\nname = \"c\"\nhost = \"j\"\nvoter = true\nzone = \"b\"\n",
+       "c.toml:3: the nodes must lie in three zones"},
       {kHead + "node = []\n", "c.toml:3: a cluster has one node"},
       {kHead + "node = [1]\n", "c.toml:3: a table was expected"},
       {kHead + "[[node\n", "c.toml:3: "},

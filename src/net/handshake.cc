@@ -11,14 +11,14 @@ constexpr std::size_t kMaxHandshakeBytes = 32 << 10;
 }  // namespace
 
 Handshake::Handshake(Loop& loop, Descriptor connected, std::unique_ptr<TlsSession> tls,
-                     Duration timeout, Done done, std::function<void()> on_held)
+                     Duration timeout, Done done, OnHeld on_held)
     : socket_(loop, std::move(connected)),
       deadline_(loop),
       tls_(std::move(tls)),
       done_(std::move(done)),
       on_held_(std::move(on_held)) {
   if (on_held_) {
-    tls_->hold_unless_urgent();
+    tls_->hold();
   }
   deadline_.after(timeout, [this] {
     socket_.reset_on_close();
@@ -52,7 +52,7 @@ void Handshake::advance() {
   } else if (received_bytes_ > kMaxHandshakeBytes) {
     finish("the TLS handshake is too long");
   } else if (tls_->is_held()) {
-    on_held_();
+    on_held_(tls_->claims_urgency());
   } else {
     socket_.when_readable([this] { advance(); });
   }

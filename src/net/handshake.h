@@ -15,9 +15,11 @@ class Handshake {
   // Gets the socket, or null and the reason. It may destroy the handshake.
   using Done = std::function<void(std::unique_ptr<SecureSocket>, const std::string& failure)>;
 
-  // With `on_held`, a server calls that and waits, unless its caller is urgent (see TlsSession).
+  using OnHeld = std::function<void(bool urgent)>;
+
+  // With `on_held`, a server calls that and waits before its first costly step (see TlsSession).
   Handshake(Loop& loop, Descriptor connected, std::unique_ptr<TlsSession> tls, Duration timeout,
-            Done done, std::function<void()> on_held = {});
+            Done done, OnHeld on_held = {});
 
   void let_in();  // After `on_held`. It may call `done`.
 
@@ -31,7 +33,7 @@ class Handshake {
   Bytes plaintext_;
   std::size_t received_bytes_ = 0;
   Done done_;
-  std::function<void()> on_held_;
+  OnHeld on_held_;
 };
 
 }  // namespace wam::net

@@ -9,6 +9,8 @@
 #include <map>
 #include <optional>
 #include <thread>
+#include <tuple>
+#include <utility>
 
 #include "net/handshake.h"
 
@@ -18,6 +20,10 @@ namespace {
 constexpr Duration kBetweenComplaints = 10s;
 // On a full machine handshakes get about a tenth of a core, and so cannot keep it full.
 constexpr int kNiceness = 10;
+// For a turn. A caller may allow a handshake as little as 5 s.
+constexpr Duration kLongestWait = 3300ms;
+// More unfinished handshakes than one node or station has.
+constexpr std::size_t kCrowd = 16;
 
 }  // namespace
 
@@ -57,13 +63,29 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
 
  private:
+  using Turn = std::pair<bool, std::uint64_t>;  // Whether it is a station's, and a rising number.
+
   struct Caller {
-    std::uint64_t number = 0;
+    Turn turn;
     SteadyTime came;
     std::optional<Handshake> handshake;
   };
-  using Waiting = std::list<Caller>;
-  using Place = std::pair<std::string, Waiting::iterator>;  // With the address.
+  using Callers = std::list<Caller>;
+
+  // The unfinished handshakes from one address.
+  struct Origin {
+    Callers callers;  // Oldest first.
+    std::map<Turn, Callers::iterator> held;
+    std::uint64_t last_served = 1;
+
+    [[nodiscard]] bool is_crowd() const { return callers.size() > kCrowd; }
+    // Who is served first. Urgency is only a claim, so it takes nobody past another address's turn.
+    [[nodiscard]] auto rank() const {
+      return std::tuple(held.empty(), is_crowd() ? last_served : 0,
+                        held.empty() ? Turn{} : held.begin()->first);
+    }
+  };
+  using Origins = std::map<std::string, Origin>;
 
   void greet(Descriptor socket, const std::string& address) {
     if (waiting_count_ >= options_.max_handshakes) {
@@ -74,64 +96,82 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
           return options_.is_revoked && options_.is_revoked(peer) ? TlsSession::Verdict::kRevoked
                                                                   : TlsSession::Verdict::kWelcome;
         });
-    Waiting& from_there = waiting_[address];
-    const auto place = from_there.emplace(from_there.end());
-    place->number = ++callers_;
-    place->came = steady_now();
+    const auto origin = origins_.try_emplace(address).first;
+    const auto caller = origin->second.callers.emplace(origin->second.callers.end());
+    caller->turn = {true, ++callers_};
+    caller->came = steady_now();
     ++waiting_count_;
-    place->handshake.emplace(
+    caller->handshake.emplace(
         loop_, std::move(socket), std::move(tls), options_.handshake_timeout,
-        [this, address, place](std::unique_ptr<SecureSocket> secured, const std::string& failure) {
-          forget(address, place);
+        [this, origin, caller](std::unique_ptr<SecureSocket> secured, const std::string& failure) {
           if (secured) {
+            forget(origin, caller);
             hand_over(std::move(secured));
           } else {
-            complain(address, failure);
+            turn_away(origin, caller, failure);
           }
         },
-        [this, address, place] {
-          held_[place->number] = {address, place};
-          turn_.at({}, [this] { let_one_in(); });
+        [this, origin, caller](bool urgent) {
+          caller->turn.first = !urgent;
+          origin->second.held[caller->turn] = caller;
+          plan_a_turn();
         });
+  }
+
+  void plan_a_turn() {
+    if (!std::exchange(turn_planned_, true)) {
+      turn_.at({}, [this] { let_one_in(); });
+    }
   }
 
   // One in each turn of the loop, so that an urgent caller waits for no more than that. They go in
   // order, because a station that waits dials other nodes too, and hangs up on those for nothing
   // once it is in. But whoever would give up before it was done is passed over.
   void let_one_in() {
-    const SteadyTime too_early = steady_now() - options_.handshake_timeout * 2 / 3;
-    while (!held_.empty()) {
-      const auto [address, place] = held_.extract(held_.begin()).mapped();
-      if (place->came > too_early) {
-        turn_.at({}, [this] { let_one_in(); });
-        place->handshake->let_in();
-        return;
-      }
-      forget(address, place);
-      complain(address, "too many stations are connecting at once");
+    turn_planned_ = false;
+    const auto origin =
+        std::ranges::min_element(origins_, {}, [](const auto& one) { return one.second.rank(); });
+    if (origin == origins_.end() || origin->second.held.empty()) {
+      return;
+    }
+    plan_a_turn();
+    const auto caller = origin->second.held.extract(origin->second.held.begin()).mapped();
+    if (steady_now() - caller->came > kLongestWait) {
+      turn_away(origin, caller, "too many are connecting at once");
+    } else {
+      origin->second.last_served = ++turns_;
+      caller->handshake->let_in();
     }
   }
 
-  // Nothing has been spent yet on one that is held.
+  // The address with most callers loses one. If no address has a crowd, a station that is held
+  // does. Nothing has been spent yet on such a one.
   void make_room() {
-    const auto oldest_of_most = [this] {
-      const auto most = std::ranges::max_element(
-          waiting_, {}, [](const auto& from_one) { return from_one.second.size(); });
-      return Place(most->first, most->second.begin());
-    };
-    const auto [address, place] =
-        2 * held_.size() > waiting_count_ ? held_.begin()->second : oldest_of_most();
-    forget(address, place);
-    complain(address, "too many unfinished handshakes");
+    const auto origin = std::ranges::max_element(origins_, {}, [](const auto& one) {
+      const Origin& each = one.second;
+      const bool holds_station = !each.held.empty() && each.held.rbegin()->first.first;
+      return std::tuple(each.is_crowd() ? each.callers.size() : 0, holds_station,
+                        each.callers.size(), ~each.callers.front().turn.second);
+    });
+    Origin& most = origin->second;
+    const auto station = most.held.lower_bound({true, 0});
+    const bool most_are_held = 2 * most.held.size() > most.callers.size();
+    turn_away(origin,
+              most_are_held && station != most.held.end() ? station->second : most.callers.begin(),
+              "too many unfinished handshakes");
   }
 
-  void forget(const std::string& address, Waiting::iterator handshake) {
-    Waiting& from_there = waiting_.at(address);
-    held_.erase(handshake->number);
-    from_there.erase(handshake);
+  void turn_away(Origins::iterator origin, Callers::iterator caller, const std::string& reason) {
+    complain(origin->first, reason);
+    forget(origin, caller);
+  }
+
+  void forget(Origins::iterator origin, Callers::iterator caller) {
+    origin->second.held.erase(caller->turn);
+    origin->second.callers.erase(caller);
     --waiting_count_;
-    if (from_there.empty()) {
-      waiting_.erase(address);
+    if (origin->second.callers.empty()) {
+      origins_.erase(origin);
     }
   }
 
@@ -161,10 +201,11 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
   Loop loop_;
   Acceptor acceptor_;
   std::uint16_t port_;
-  std::map<std::string, Waiting> waiting_;  // By address, oldest first.
+  Origins origins_;  // By address.
   std::size_t waiting_count_ = 0;
   std::uint64_t callers_ = 0;
-  std::map<std::uint64_t, Place> held_;  // By the caller's number.
+  std::uint64_t turns_ = 1;
+  bool turn_planned_ = false;
   Timer turn_{loop_};
   std::atomic<std::uint64_t> failures_ = 0;
   SteadyTime next_complaint_;

@@ -1,6 +1,6 @@
 // A node's port. It accepts connections and shakes hands on a thread of its own, so that a crowd of
-// newcomers costs the node's thread nothing. That thread yields to the making of reports, and
-// serves everyone else before stations.
+// newcomers costs the node's thread nothing. That thread yields to the making of reports. It
+// serves everyone else before stations, and addresses with a crowd of callers last, in turn.
 #pragma once
 
 #include <cstddef>
@@ -20,7 +20,8 @@ using IsRevoked = std::function<bool(const Holder&)>;
 struct ListenerOptions {
   std::string host = "127.0.0.1";
   std::uint16_t port = 0;  // Zero: any free port.
-  Duration handshake_timeout = 5s;
+  // A link that is 2 s late each way takes 4 s, and twice that if it loses a packet.
+  Duration handshake_timeout = 15s;
   // Of unfinished handshakes. One more ends the oldest from the address that has the most.
   std::size_t max_handshakes = 1024;
   IsRevoked is_revoked;

@@ -47,7 +47,8 @@ std::optional<std::string> fault_of_member(const Member& member, std::span<const
   if (!is_plain_name(member.zone)) {
     return fmt::format("'{}' will not do as a zone's name: {}", member.zone, kPlainNameRule);
   }
-  if (!made_of(member.host, "-_.:") || member.host == "0.0.0.0" || member.host == "::") {
+  if (!made_of(member.host, "-_.:") || member.host == "0.0.0.0" || member.host == "::" ||
+      std::ranges::count(member.host, ':') == 1) {
     return fmt::format("'{}' is not a name or address at which others can reach {}", member.host,
                        member.name);
   }

@@ -21,6 +21,8 @@ using boost::system::error_code;
 // What the kernel holds cannot be dropped when it grows stale, nor counted, so it gets little.
 constexpr int kKernelUnsentBytes = 256 << 10;
 constexpr Duration kAcceptRetry = 50ms;
+// In one turn of the loop. The kernel's queue is in order, so a flood must not be left in it.
+constexpr int kAcceptedAtOnce = 32;
 
 void keep_from_children(int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); }
 
@@ -214,9 +216,16 @@ struct Acceptor::State : std::enable_shared_from_this<State> {
         retry.after(kAcceptRetry, [this] { accept(); });
         return;
       }
-      // Peers that gave up while this process was paused are not worth a handshake.
-      if (!shows(socket.native_handle(), POLLRDHUP)) {
-        on_accepted(Descriptor(socket.release()), peer.address().to_string());
+      error_code none_left;
+      for (int count = 1; !none_left; ++count) {
+        // Peers that gave up while this process was paused are not worth a handshake.
+        if (!shows(socket.native_handle(), POLLRDHUP)) {
+          on_accepted(Descriptor(socket.release()), peer.address().to_string());
+        }
+        if (count == kAcceptedAtOnce) {
+          break;
+        }
+        socket = acceptor.accept(peer, none_left);
       }
       accept();
     };
@@ -237,6 +246,7 @@ Acceptor::Acceptor(Loop& loop, const std::string& host, std::uint16_t port, OnAc
     throw Error("cannot listen on {} port {}: {}", host, port, error.code().message());
   }
   keep_from_children(state_->acceptor.native_handle());
+  state_->acceptor.non_blocking(true);
   state_->accept();
 }
 

@@ -62,10 +62,9 @@ struct TlsSession::Callbacks {
     std::size_t size = 0;
     SSL_client_hello_get0_ext(ssl, TLSEXT_TYPE_application_layer_protocol_negotiation, &offer,
                               &size);
-    const bool urgent = !std::ranges::search(ByteView(offer, size), kUrgent).empty();
-    return static_cast<TlsSession*>(SSL_get_app_data(ssl))->holds_ && !urgent
-               ? SSL_CLIENT_HELLO_RETRY
-               : SSL_CLIENT_HELLO_SUCCESS;
+    auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+    session.urgent_ = !std::ranges::search(ByteView(offer, size), kUrgent).empty();
+    return session.holds_ ? SSL_CLIENT_HELLO_RETRY : SSL_CLIENT_HELLO_SUCCESS;
   }
 
   static int verify(int signed_by_authority, X509_STORE_CTX* store) {

@@ -40,10 +40,11 @@ class TlsSession {
   // Ciphertext for the peer. The caller removes what it has sent.
   [[nodiscard]] Bytes& outgoing() { return outgoing_; }
 
-  // After this, a server stops at the first message of a caller that does not claim to be urgent,
-  // before any costly step. All but stations claim so, and nothing has proved it yet.
-  void hold_unless_urgent() { holds_ = true; }
+  // After this, a server stops at the caller's first message, before any costly step.
+  void hold() { holds_ = true; }
   [[nodiscard]] bool is_held() const;
+  // Once it is held. All but stations claim so, and nothing has proved it yet.
+  [[nodiscard]] bool claims_urgency() const { return urgent_; }
   void let_in() { holds_ = false; }  // The next receive() goes on.
 
   [[nodiscard]] bool established() const;
@@ -64,6 +65,7 @@ class TlsSession {
   Bytes outgoing_;
   std::size_t records_on_key_ = 0;
   bool holds_ = false;
+  bool urgent_ = false;
 };
 
 }  // namespace wam::net

@@ -49,16 +49,17 @@ TEST_F(Sessions, ALongSessionChangesItsKeyAndLosesNothing) {
   EXPECT_EQ(writes_by_size.rbegin()->second, 1U);  // The one that has a KeyUpdate before it.
 }
 
-TEST_F(Sessions, OnlyAStationsHandshakeIsHeld) {
+TEST_F(Sessions, AHeldHandshakeHasCostNothingAndShowsWhetherItIsAStations) {
   const Credentials node = cluster.file.credentials(Role::kNode, "n1");
   for (const Credentials& keys : {cluster.station(3), node}) {
     TlsSession caller(keys, TlsSession::Side::kClient, welcome);
     TlsSession door(node, TlsSession::Side::kServer, welcome);
-    door.hold_unless_urgent();
+    door.hold();
     ASSERT_FALSE(caller.receive({}, heard));
     ASSERT_FALSE(pass(caller, door));
-    EXPECT_EQ(door.is_held(), keys.holder().role == Role::kStation);
-    EXPECT_EQ(door.outgoing().empty(), door.is_held());
+    EXPECT_TRUE(door.is_held());
+    EXPECT_EQ(door.claims_urgency(), keys.holder().role != Role::kStation);
+    EXPECT_TRUE(door.outgoing().empty());
     door.let_in();
     ASSERT_FALSE(door.receive({}, heard));
     ASSERT_FALSE(pass(door, caller));

@@ -6,6 +6,8 @@
 #include "net/dialler.h"
 #include "net/test_cluster.h"
 #include "node/peer_links.h"
+#include "node/process.h"
+#include "node/station_lines.h"
 
 namespace wam::node {
 namespace {
@@ -147,6 +149,29 @@ TEST_F(NodePort, AStationThatLeavesOrSendsTooLongAMessageIsForgotten) {
   ASSERT_TRUE(callers.back().send(message_of(1 << 20)));
   EXPECT_TRUE(serve_until([&] { return closed.size() == 2; }));
   EXPECT_EQ(uploads, 0);
+}
+
+TEST_F(NodePort, UnfinishedUploadsAreBoundedTogether) {
+  constexpr std::size_t kBytes = 1'000'000;
+  constexpr std::size_t kMostKept = 3 * (StationLines::kMostBytesHeld / (kBytes - 20'000));
+  listen(2 * kMostKept);
+  Bytes unfinished = *message_of(kBytes);
+  unfinished.pop_back();
+  const SharedBytes shared = share(std::move(unfinished));
+  const net::Credentials keys = cluster.file.credentials(Role::kConcentrator);
+  for (std::size_t line = 0; line < kMostKept + 20; ++line) {
+    ASSERT_TRUE(call(keys));
+  }
+  std::ranges::for_each(callers, [&](net::Dialler& caller) { caller.send(shared); });
+  EXPECT_TRUE(serve_until([&] { return closed.size() >= 20; }));
+  EXPECT_LT(closed.size(), opened.size());
+}
+
+TEST(CallerLimits, LeaveAQuarterOfTheDescriptorsToTheNode) {
+  for (const std::size_t descriptors : {256, 1024, 4096, 65'536}) {
+    const CallerLimits limits = caller_limits(descriptors);
+    EXPECT_LE(limits.clients + limits.handshakes + limits.console_connections, descriptors * 3 / 4);
+  }
 }
 
 TEST_F(NodePort, EachOfACrowdIsHeardAndAnswered) {

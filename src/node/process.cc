@@ -2,9 +2,12 @@
 
 #include <sys/resource.h>
 #include <unistd.h>
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.h"
+#include "console/options.h"
+#include "node/port.h"
 #include "recording/whole_file.h"
 
 namespace wam::node {
@@ -26,6 +29,12 @@ std::size_t raise_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit raised{limit.rlim_max, limit.rlim_max};
   return ::setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+}
+
+CallerLimits caller_limits(std::size_t descriptors) {
+  return {.clients = std::min(PortOptions{}.max_clients, descriptors / 2),
+          .handshakes = std::min(net::ListenerOptions{}.max_handshakes, descriptors / 8),
+          .console_connections = std::min(console::Options{}.max_connections, descriptors / 16)};
 }
 
 }  // namespace wam::node

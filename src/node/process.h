@@ -22,4 +22,14 @@ class ProcessGroup {
 // Raises the limit on open files as far as it will go, and returns it.
 std::size_t raise_descriptor_limit();
 
+struct CallerLimits {
+  std::size_t clients = 0;
+  std::size_t handshakes = 0;
+  std::size_t console_connections = 0;
+};
+
+// Callers of all kinds together may not take the descriptors that other nodes and the recording
+// need.
+[[nodiscard]] CallerLimits caller_limits(std::size_t descriptors);
+
 }  // namespace wam::node

@@ -48,6 +48,7 @@ RealShell::RealShell(net::Loop& loop, ShellOptions options, PortHandlers handler
       port_(loop, credentials_,
             {.listener = {.host = listen_address_,
                           .port = self_.port,
+                          .max_handshakes = options_.max_handshakes,
                           .is_revoked = barred_by(options_.file.settings)},
              .max_clients = options_.max_clients,
              .most_station_threads = usable_processors()},

@@ -22,6 +22,7 @@ struct ShellOptions {
   std::filesystem::path data;
   std::string listen;  // Empty: the member's own host.
   std::size_t max_clients = PortOptions{}.max_clients;
+  std::size_t max_handshakes = net::ListenerOptions{}.max_handshakes;
   // Called once, on learning that this node has been retired or its certificate revoked.
   std::function<void()> on_dismissed;
 };

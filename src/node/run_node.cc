@@ -47,12 +47,6 @@ void patiently(Attempt attempt) {
   }
 }
 
-// Clients may not take the descriptors that handshakes, other nodes and the recording need.
-std::size_t client_limit() {
-  const std::size_t descriptors = raise_descriptor_limit();
-  return std::min(PortOptions{}.max_clients, descriptors / 2);
-}
-
 void prepare_recording(recording::Recording& recording, const net::ClusterFile& file,
                        const recording::Member& self) {
   if (const auto cut = restoring_cut_of(file)) {
@@ -80,12 +74,16 @@ class RunningNode {
     patiently([&] { recording_.emplace(recording::real_file_system(), command.data); });
     prepare_recording(*recording_, file, file.member_named(command.name));
     group_.emplace(command.data / "pid");
-    console_.emplace(file.member_named(command.name), command.listen, command.console);
+    const CallerLimits limits = caller_limits(raise_descriptor_limit());
+    console::Options console = command.console;
+    console.max_connections = limits.console_connections;
+    console_.emplace(file.member_named(command.name), command.listen, console);
     const ShellOptions options{.file = file,
                                .name = command.name,
                                .data = std::filesystem::absolute(command.data),
                                .listen = command.listen,
-                               .max_clients = client_limit(),
+                               .max_clients = limits.clients,
+                               .max_handshakes = limits.handshakes,
                                .on_dismissed = [this] { leave(); }};
     patiently([&] { shell_.emplace(loop_, options, handlers()); });
   }

@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <limits>
 #include <system_error>
+#include <tuple>
 
 #include "base/contains.h"
 #include "base/error.h"
@@ -17,6 +18,8 @@ namespace wam::node {
 namespace {
 
 constexpr std::size_t kMostUnsentBytes = 1 << 20;
+constexpr std::size_t kMuchHeld = 16 << 10;  // As much as TLS may hold of any line.
+constexpr Duration kStalledAfter = 1s;
 constexpr Duration kLongestSilence = 30s;
 constexpr Duration kBetweenLooksForSilence = 1s;
 constexpr std::size_t kLargestRead = 128 << 10;
@@ -97,6 +100,7 @@ class StationLines::Server {
       } else if (is_due(sweep_at_) || is_due(stream_at_)) {
         lock.unlock();
         is_due(sweep_at_) ? sweep() : read(std::exchange(streaming_, {}));
+        bound_memory();
         lock.lock();
       } else {
         const bool in_time = !is_due(round_at);
@@ -116,6 +120,8 @@ class StationLines::Server {
     SteadyTime heard;
     SteadyTime told;
     bool paused = false;
+
+    [[nodiscard]] std::size_t bytes_held() const { return partial.size() + tls->outgoing().size(); }
   };
 
   [[nodiscard]] bool is_due(SteadyTime time) const { return now_ + kSpareTime / 2 >= time; }
@@ -148,6 +154,7 @@ class StationLines::Server {
     std::erase_if(to_tell_, std::bind_front(&Server::tell, this));
     streaming_.clear();
     read(ready());
+    bound_memory();
     if (now_ >= look_for_silence_at_) {
       look_for_silence_at_ = now_ + kBetweenLooksForSilence;
       close_silent();
@@ -234,6 +241,7 @@ class StationLines::Server {
       fail(client, failure.value_or("it does not read"));
     } else if (!ciphertext.empty() && !contains(blocked_, client)) {
       blocked_.push_back(client);
+      may_hold_much_ = true;
     }
   }
 
@@ -288,16 +296,38 @@ class StationLines::Server {
           return true;
         });
     lock.unlock();
-    if (&text == &line.partial) {
-      net::remove_front(text, framed.bytes);
-    } else {
-      line.partial.assign(text.begin() + static_cast<std::ptrdiff_t>(framed.bytes), text.end());
-      text.clear();
+    if (&text != &line.partial || framed.bytes > 0) {  // Anew, or it would keep a long one's room.
+      line.partial = Bytes(text.begin() + static_cast<std::ptrdiff_t>(framed.bytes), text.end());
+      plaintext_.clear();
     }
+    may_hold_much_ |= line.partial.size() > kMuchHeld;
     if (const net::Failure& reason = framed.failure ? framed.failure : failure) {
       fail(client, *reason);
     } else if (!line.tls->outgoing().empty()) {
       write(client, line);  // TLS answers some records by itself.
+    }
+  }
+
+  // Those that have stalled go first, and then those that hold least, so that some always finish.
+  void bound_memory() {
+    if (!std::exchange(may_hold_much_, false)) {
+      return;
+    }
+    std::vector<std::tuple<bool, std::size_t, ClientId>> holders;
+    std::size_t held = 0;
+    for (const auto& [client, line] : lines_) {
+      if (line.bytes_held() > kMuchHeld) {
+        holders.emplace_back(now_ - line.heard < kStalledAfter, line.bytes_held(), client);
+        held += line.bytes_held();
+      }
+    }
+    std::ranges::sort(holders);
+    for (const auto& [sending, bytes, client] : holders) {
+      if (held <= kMostBytesHeld) {
+        break;
+      }
+      held -= bytes;
+      fail(client, "too many long messages are unfinished at once");
     }
   }
 
@@ -336,6 +366,7 @@ class StationLines::Server {
   Lead round_lead_;
   Lead sweep_lead_;
   std::size_t room_ = 0;  // Of kMostBytesRead.
+  bool may_hold_much_ = false;
 
   // Kept between rounds for their memory.
   std::vector<epoll_event> events_;

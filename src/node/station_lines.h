@@ -29,6 +29,9 @@ class StationLines {
   // Read and not yet collected. TCP holds back the rest. It is 8M receptions/s, and a few
   // milliseconds of decoding.
   static constexpr std::size_t kMostBytesRead = 4 << 20;
+  // Unfinished uploads and unread receipts, on the lines that hold much of either. Beyond this,
+  // such lines are closed.
+  static constexpr std::size_t kMostBytesHeld = 64 << 20;
 
   struct Handlers {
     std::function<void(ClientId, ByteView)> on_message;  // The view ends with the call.

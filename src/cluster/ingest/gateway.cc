@@ -38,20 +38,31 @@ bool Gateway::is_busy(bool backlog) const {
          mesh_.peer(mesh_.self()) == nullptr;
 }
 
-// An upload's runs are read one by one into the same memory.
-bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView message) {
-  const auto payload = unwrap(kUploadFormat, message);
-  if (!std::holds_alternative<ByteView>(payload)) {
+bool Gateway::on_message(ClientId client, const Identity& identity, ByteView message) {
+  if (const auto payload = unwrap(kUploadFormat, message);
+      std::holds_alternative<ByteView>(payload)) {
+    return on_upload(client, identity, std::get<ByteView>(payload));
+  }
+  if (!unpack<AskNodes>(kAskNodesFormat, message)) {
     return false;
   }
-  serial::Reader reader(std::get<ByteView>(payload));
+  const recording::Settings& settings = mesh_.settings();
+  const NodeList nodes{settings.since, settings.members, settings.revoked};
+  mesh_.shell().send_to_client(client, share(pack(kNodeListFormat, nodes)));
+  return chatter_.charge(client, Chatter::kAnswer, mesh_.now());
+}
+
+// An upload's runs are read one by one into the same memory.
+bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView payload) {
+  serial::Reader reader(payload);
   const Upload upload{.backlog = reader.next<bool>(), .sent = reader.next<WallTime>()};
   const std::uint64_t runs = reader.varint();
   const SteadyTime now = mesh_.now();
   const bool busy = is_busy(upload.backlog);
   Receipt receipt;
   std::size_t put_off = 0;
-  for (std::uint64_t i = 0; i < runs; ++i) {
+  bool allowed = true;
+  for (std::uint64_t i = 0; i < runs && allowed; ++i) {
     read_run(reader, reading_);
     if (!reader.ok()) {
       break;
@@ -63,6 +74,9 @@ bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView mess
       receipt.refused.push_back({range_of(reading_), *refusal});
       mesh_.count(kRefusalCounters.at(static_cast<std::size_t>(*refusal)),
                   reading_.receptions.size());
+      // That the gateway is busy is not the sender's doing.
+      allowed = (busy && !reading_.receptions.empty()) ||
+                chatter_.charge(client, Chatter::kRefusedRun, now);
     } else if (upload.backlog) {
       hold_backlog(client, reading_);
     } else if (ration_.takes_whole(reading_, now, pieces_)) {
@@ -85,8 +99,9 @@ bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView mess
   const bool sound = reader.ok() && reader.left() == 0;
   if ((sound && runs == 0) || !receipt.refused.empty()) {
     send(client, receipt);
+    allowed = allowed && chatter_.charge(client, Chatter::kAnswer, now);
   }
-  return sound;
+  return sound && allowed;
 }
 
 void Gateway::hold_backlog(ClientId client, const UploadedRun& run) {

@@ -10,6 +10,7 @@
 #include "cluster/ingest/admission.h"
 #include "cluster/ingest/backlog_pace.h"
 #include "cluster/ingest/block_sender.h"
+#include "cluster/ingest/chatter.h"
 #include "cluster/ingest/open_block.h"
 #include "cluster/ingest/ration.h"
 #include "cluster/peers/mesh.h"
@@ -20,8 +21,10 @@ class Gateway {
  public:
   explicit Gateway(Mesh& mesh) : mesh_(mesh), sender_(mesh) {}
 
-  // False if the message is no sound upload. The runs before a fault in it are still answered.
-  [[nodiscard]] bool on_upload(ClientId client, const Identity& identity, ByteView message);
+  // False if the connection must end: a station may not send this message, or so many that bring
+  // nothing. An upload's runs before that point are still answered.
+  [[nodiscard]] bool on_message(ClientId client, const Identity& identity, ByteView message);
+  void on_closed(ClientId client) { chatter_.forget(client); }
   void on_stored(NodeId store, const BlocksStored& stored) { sender_.on_stored(store, stored); }
   // Acknowledges what the cut, or any before it, has saved.
   // `calibration` is this node's newest, if it has any.
@@ -44,6 +47,7 @@ class Gateway {
     std::vector<TakenRange> owed;
   };
 
+  [[nodiscard]] bool on_upload(ClientId client, const Identity& identity, ByteView payload);
   [[nodiscard]] bool is_busy(bool backlog) const;
   void hold_backlog(ClientId client, const UploadedRun& run);
   void take(ClientId client, bool backlog, const UploadedRun& run);
@@ -60,6 +64,7 @@ class Gateway {
 
   Mesh& mesh_;
   Admission admission_;
+  Chatter chatter_;
   Ration ration_;
   std::vector<UploadedRun> pieces_;  // Of the last run that was put off.
   BlockSender sender_;

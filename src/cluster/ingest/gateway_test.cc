@@ -17,10 +17,22 @@ struct Rig : TestMesh {
     const UploadedRun run{station, 1, first, std::vector<UploadedReception>(count, {1, 1})};
     return pack(kUploadFormat, Upload{.runs = {run}});
   }
-  bool take(ByteView message) { return gateway.on_upload(1, {Identity::Role::kStation}, message); }
+  bool take(ByteView message) { return gateway.on_message(1, {Identity::Role::kStation}, message); }
 
   Gateway gateway{mesh};
 };
+
+TEST(Gateway, AConnectionThatBringsNothingInAFloodOfMessagesIsEnded) {
+  for (const Bytes& idle : {pack(kUploadFormat, Upload{}), pack(kAskNodesFormat, AskNodes{})}) {
+    Rig rig(3, 1);
+    int taken = 0;
+    while (taken < 10'000 && rig.take(idle)) {
+      ++taken;
+    }
+    EXPECT_GT(taken, 100);
+    EXPECT_LT(taken, 10'000);
+  }
+}
 
 TEST(Gateway, JoinsAStationsRunsAndOrdersThemByStation) {
   Rig rig(3, 1);
@@ -57,7 +69,7 @@ TEST(Gateway, AClientWhoseBacklogFindsNoRoomIsNotReadUntilThereIsSome) {
   const auto offer = [&](ClientId client) {
     const UploadedRun run{1, client, 0, std::vector<UploadedReception>(kMaxRunReceptions, {1, 1})};
     const Bytes upload = pack(kUploadFormat, Upload{.backlog = true, .runs = {run}});
-    ASSERT_TRUE(rig.gateway.on_upload(client, {Identity::Role::kStation}, upload));
+    ASSERT_TRUE(rig.gateway.on_message(client, {Identity::Role::kStation}, upload));
   };
   ClientId last = 0;
   while (!rig.mesh.counters().contains("receptions_refused_busy")) {
