@@ -11,19 +11,6 @@ using testing::SizeIs;
 
 constexpr Duration kLength = 14s;
 
-// Receptions of no aircraft, with random codes: 500 a second at each station.
-void add_clutter(Sky& sky, Duration length) {
-  std::mt19937_64 random(5);
-  for (int i = 0; i < 4000 * to_seconds(length); ++i) {
-    const WallTime heard = kStart + Duration{random() % length.count()};
-    sky.receptions.push_back({{heard.ns},
-                              heard + 30ms,
-                              static_cast<StationId>(random() % 8 + 1),
-                              -2000,
-                              mode_ac_frame(static_cast<Code>(random() % kCodeCount))});
-  }
-}
-
 // No lane can group these aircraft: only three stations read their codes as they were sent.
 class GarbledCrowd : public testing::Test {
  protected:

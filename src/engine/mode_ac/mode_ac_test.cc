@@ -72,6 +72,23 @@ TEST_F(ModeAc, OneSlowRadarIsEnough) {
   expect_one_target_each(fly(50s, 5s), aircraft, 8);
 }
 
+TEST_F(ModeAc, SoIsOneThatTurnsInFifteenSeconds) {
+  aircraft = {straight({30, 0, 9000}, {0.25, 0, 0})};
+  expect_one_target_each(fly(110s, 15s), aircraft, 4, 100);
+}
+
+TEST_F(ModeAc, ASupersonicAircraftIsReported) {
+  aircraft = {straight({-15, 5, 11'000}, {0.6, 0, 0})};
+  expect_one_target_each(fly(50s, 5s), aircraft, 6, 100);
+}
+
+TEST_F(ModeAc, AWingmanDoesNotStandInForAModeSAircraftThatHasFallenSilent) {
+  sky.fly(straight({-10, 4.02, 3048}, {0.12, 0, 0}).flight, 0s, 8s);
+  const std::vector<Report> reports = fly(14s).by_target().begin()->second;
+  EXPECT_EQ(reports.back().target.kind, TargetKind::kModeS);
+  EXPECT_LT(reports.back().time, kStart + 9s);
+}
+
 TEST_F(ModeAc, ASquawkThatReadsAsAnAltitudeIsStillTheSquawk) {
   aircraft = {straight({-10, 4, 3048}, {0.12, 0, 8}, gillham_code(35000).value())};
   const Published published = fly(20s);

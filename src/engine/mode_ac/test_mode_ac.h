@@ -44,6 +44,19 @@ inline void interrogate(Sky& sky, std::span<const OldAircraft> aircraft, Duratio
   }
 }
 
+// Receptions of no aircraft, with random codes: 500 a second at each station.
+inline void add_clutter(Sky& sky, Duration length) {
+  std::mt19937_64 random(5);
+  for (int i = 0; i < 4000 * to_seconds(length); ++i) {
+    const WallTime heard = kStart + Duration{random() % length.count()};
+    sky.receptions.push_back({{heard.ns},
+                              heard + 30ms,
+                              static_cast<StationId>(random() % 8 + 1),
+                              -2000,
+                              mode_ac_frame(static_cast<Code>(random() % kCodeCount))});
+  }
+}
+
 struct Published {
   std::vector<Report> reports;
   std::vector<TrackEnd> ended;

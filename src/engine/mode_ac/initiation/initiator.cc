@@ -166,10 +166,15 @@ std::optional<Track> follow_run(Run& run, Height height, const Scene& scene) {
   if (!fix) {
     return std::nullopt;
   }
+  // The run's own speed must be within three of them.
+  const double seconds = std::max(1.0, to_seconds(run.back()->time - run.front()->time));
+  const double flown_m2 = level_distance_m2(run.front()->position(), run.back()->position());
+  const double speed_m_per_s =
+      std::max(kSpeedMPerS, std::sqrt(std::max(flown_m2, 0.0)) / seconds / 3);
   Kinematics motion;
   motion.covariance.diagonal() =
-      Kinematics::Vector{kPlaceM,     kPlaceM,     height.sigma_m,      kSpeedMPerS,
-                         kSpeedMPerS, kClimbMPerS, kAccelerationMPerS2, kAccelerationMPerS2}
+      Kinematics::Vector{kPlaceM,       kPlaceM,     height.sigma_m,      speed_m_per_s,
+                         speed_m_per_s, kClimbMPerS, kAccelerationMPerS2, kAccelerationMPerS2}
           .cwiseAbs2();
   Track track({run.front()->time, fix->position_ecef_m, motion}, {}, kFirstScore);
   std::erase_if(run, [&](const Plot* plot) {

@@ -16,10 +16,18 @@ using maths::square;
 
 // Any shorter, and a line has no direction.
 constexpr Duration kShortestRun = 1s;
-// Four turns of an approach radar, or two of a slow one.
-constexpr Duration kLongestRun = 24s;
 
-constexpr double kFastestMPerS = 450;
+// How far back a run may begin. It needs three passes.
+struct Reach {
+  Duration longest;
+  double fastest_m_per_s = 0;
+  float farthest_m = 0;
+};
+// Four turns of an approach radar, at the speed of any but a fighter.
+constexpr Reach kUsualReach{24s, 450, GroundGrid::kLargestRadiusM};
+// Two turns of an en-route radar that makes four a minute, at the speed that Mode S tracks allow.
+constexpr Reach kLongReach{32s, 700, 24'000};
+constexpr float kShrinking = GroundGrid::kLargestRadiusM / kLongReach.farthest_m;
 
 constexpr double kBendMPerS2 = 1.5;
 constexpr double kScatterM = 12;
@@ -104,44 +112,19 @@ class Line {
   const Eigen::Matrix<double, 2, 3>& level_;  // From ECEF to east and north.
 };
 
-bool within_reach(const Plot& earlier, const Plot& later) {
+bool is_within(const Reach& reach, const Plot& earlier, const Plot& later) {
   const Duration before = later.time - earlier.time;
-  return before >= 0s && before < kLongestRun &&
+  const double error_m =
+      std::sqrt((earlier.covariance_m2() + later.covariance_m2()).trace()) + kScatterM;
+  return before >= 0s && before < reach.longest &&
          level_distance_m2(earlier.position(), later.position()) <
-             square(kFastestMPerS * to_seconds(before) +
-                    3 * (std::sqrt((earlier.covariance_m2() + later.covariance_m2()).trace()) +
-                         kScatterM));
+             square(std::min<double>(reach.fastest_m_per_s * to_seconds(before) + 3 * error_m,
+                                     reach.farthest_m));
 }
 
-}  // namespace
+bool is_certain(const Plot& plot) { return plot.trust == Trust::kCertain; }
 
-double UnassociatedPlots::senders_per_m2(const Eigen::Vector3f& ground_m) const {
-  int count = 0;
-  counting_grid_.near(ground_m, [&](std::uint32_t /*row*/) { ++count; });
-  return count / (kPlotsOfOneSender * std::numbers::pi * square(kCountedWithinM));
-}
-
-bool UnassociatedPlots::add(const Plot& plot) {
-  int recent = 0;
-  counting_grid_.near(ground_below(plot.position()), [&](std::uint32_t row) {
-    recent += static_cast<int>(std::chrono::abs(plots_[row].time - plot.time) < 1s);
-  });
-  if (recent >= kMostAtOnePlaceInSecond || plots_.size() >= kMostKept) {
-    return false;
-  }
-  plots_.push_back(plot);
-  index(static_cast<std::uint32_t>(plots_.size() - 1));
-  return true;
-}
-
-Run UnassociatedPlots::find_run() const {
-  const Plot& last = plots_.back();
-  std::vector<const Plot*> near;
-  grid_.near(ground_below(last.position()), [&](std::uint32_t row) {
-    if (within_reach(plots_[row], last) && code_cost(plots_[row], last) < kOtherCodeCost) {
-      near.push_back(&plots_[row]);
-    }
-  });
+Run best_run(std::vector<const Plot*> near, const Plot& last) {
   std::ranges::stable_sort(near, {}, &Plot::time);
   near.erase(near.begin(),
              near.end() - static_cast<std::ptrdiff_t>(std::min(near.size(), kMostCompared)));
@@ -175,6 +158,54 @@ Run UnassociatedPlots::find_run() const {
   return run;
 }
 
+}  // namespace
+
+double UnassociatedPlots::senders_per_m2(const Eigen::Vector3f& ground_m) const {
+  int count = 0;
+  counting_grid_.near(ground_m, [&](std::uint32_t /*row*/) { ++count; });
+  return count / (kPlotsOfOneSender * std::numbers::pi * square(kCountedWithinM));
+}
+
+bool UnassociatedPlots::add(const Plot& plot) {
+  int recent = 0;
+  counting_grid_.near(ground_below(plot.position()), [&](std::uint32_t row) {
+    recent += static_cast<int>(std::chrono::abs(plots_[row].time - plot.time) < 1s);
+  });
+  if (recent >= kMostAtOnePlaceInSecond || plots_.size() >= kMostKept) {
+    return false;
+  }
+  plots_.push_back(plot);
+  index(static_cast<std::uint32_t>(plots_.size() - 1));
+  return true;
+}
+
+Run UnassociatedPlots::find_run() const {
+  const Plot& last = plots_.back();
+  std::vector<const Plot*> near;
+  grid_.near(ground_below(last.position()), [&](std::uint32_t row) {
+    if (is_within(kUsualReach, plots_[row], last) &&
+        code_cost(plots_[row], last) < kOtherCodeCost) {
+      near.push_back(&plots_[row]);
+    }
+  });
+  return best_run(std::move(near), last);
+}
+
+Run UnassociatedPlots::find_long_run() const {
+  const Plot& last = plots_.back();
+  if (!is_certain(last)) {
+    return {};
+  }
+  std::vector<const Plot*> near;
+  wide_grid_.near(kShrinking * ground_below(last.position()), [&](std::uint32_t row) {
+    if (is_within(kLongReach, plots_[row], last) && code_cost(plots_[row], last) < kOtherCodeCost) {
+      near.push_back(&plots_[row]);
+    }
+  });
+  Run run = best_run(std::move(near), last);
+  return run.empty() || is_within(kUsualReach, *run.front(), last) ? Run{} : run;
+}
+
 void UnassociatedPlots::remove(const Run& run) {
   for (const Plot* plot : run) {
     plots_[plot - plots_.data()].time = {};
@@ -182,8 +213,10 @@ void UnassociatedPlots::remove(const Run& run) {
 }
 
 void UnassociatedPlots::sweep(WallTime now) {
-  std::erase_if(
-      plots_, [now](const Plot& plot) { return std::chrono::abs(now - plot.time) > kLongestRun; });
+  std::erase_if(plots_, [now](const Plot& plot) {
+    return std::chrono::abs(now - plot.time) >
+           (is_certain(plot) ? kLongReach : kUsualReach).longest;
+  });
   index_all();
 }
 
@@ -191,6 +224,7 @@ void UnassociatedPlots::clear() {
   plots_.clear();
   grid_.clear();
   counting_grid_.clear();
+  wide_grid_.clear();
 }
 
 void UnassociatedPlots::read(serial::Reader& reader) {
@@ -201,11 +235,16 @@ void UnassociatedPlots::read(serial::Reader& reader) {
 void UnassociatedPlots::index(std::uint32_t row) {
   grid_.add({ground_below(plots_[row].position()), GroundGrid::kLargestRadiusM}, row);
   counting_grid_.add({ground_below(plots_[row].position()), kCountedWithinM}, row);
+  if (is_certain(plots_[row])) {
+    wide_grid_.add({kShrinking * ground_below(plots_[row].position()), GroundGrid::kLargestRadiusM},
+                   row);
+  }
 }
 
 void UnassociatedPlots::index_all() {
   grid_.clear();
   counting_grid_.clear();
+  wide_grid_.clear();
   for (std::uint32_t row = 0; row < plots_.size(); ++row) {
     index(row);
   }

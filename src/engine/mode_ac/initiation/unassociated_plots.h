@@ -31,6 +31,9 @@ class UnassociatedPlots {
 
   // The best run that ends in the plot last added. It may be empty, and proves nothing.
   [[nodiscard]] Run find_run() const;
+  // The same for the fastest aircraft under the slowest radar. So wide a search would find any
+  // line among doubtful plots, and takes only certain ones. Empty if find_run() could reach it.
+  [[nodiscard]] Run find_long_run() const;
   void remove(const Run& run);
 
   void sweep(WallTime now);
@@ -46,6 +49,7 @@ class UnassociatedPlots {
   std::vector<Plot> plots_;  // One that is removed has the time 0 until the next sweep.
   GroundGrid grid_;
   GroundGrid counting_grid_;
+  GroundGrid wide_grid_;  // Of the certain plots, on a shrunken earth.
 };
 
 }  // namespace wam::engine

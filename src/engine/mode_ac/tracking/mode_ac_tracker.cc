@@ -194,15 +194,16 @@ class ModeAcTracker::Step {
 
   void offer_to_gaps(const ModeSNeighbour& neighbour, const Assignment& reply) {
     const Plot* plot = reply.detection->plot;
-    if (plot != nullptr && plot->firm() && neighbour.is_shown_by(plot->code, plot->time) &&
+    if (plot != nullptr && plot->firm() &&
+        neighbour.is_shown_by(plot->code, plot->time, reply.detection->clutter.per_s) &&
         reply.gain > kTellingGain &&
         reply.members == (MemberMask{1} << plot->hearings.size()) - 1) {
       yield_.of_mode_s.emplace_back(plot, &neighbour.last);
     }
   }
 
-  void offer_to_gaps(const ModeSNeighbour& neighbour, Report report) {
-    if (neighbour.is_shown_by(report.squawk, report.time)) {
+  void offer_to_gaps(const ModeSNeighbour& neighbour, Report report, double clutter_per_s) {
+    if (neighbour.is_shown_by(report.squawk, report.time, clutter_per_s)) {
       report.target = neighbour.target;
       yield_.of_followers.emplace_back(std::move(report), neighbour.last);
     }
@@ -323,6 +324,10 @@ class ModeAcTracker::Step {
     Run run = tracker_.unassociated_.find_run();
     std::optional<Track> track = track_from(run, scene_);
     if (!track) {
+      run = tracker_.unassociated_.find_long_run();
+      track = track_from(run, scene_);
+    }
+    if (!track) {
       ++refusals_[Refusal::kUnconfirmed];
       return false;
     }
@@ -352,7 +357,7 @@ class ModeAcTracker::Step {
     if (!draft) {
       ++refusals_[Refusal::kUnconfirmed];
     } else if (correlation.mode_s && correlation.sure && !track.dropped()) {
-      offer_to_gaps(*table_.find(*correlation.mode_s), std::move(*draft));
+      offer_to_gaps(*table_.find(*correlation.mode_s), std::move(*draft), track.clutter_per_s());
     } else if (identity != Identity::kOwn) {
       ++refusals_[Refusal::kAmbiguous];
     } else if (track.due(draft->time, context_)) {
@@ -406,7 +411,7 @@ std::vector<const Plot*> ModeAcTracker::plots_in_doubt(std::span<const Plot> plo
         prefetch_value(context.sites()[hearing.station]);
         context.clocks().prefetch_echoes(hearing.station);
       }
-    } else if (plot->firm() && sender->is_shown_by(plot->code, plot->time)) {
+    } else if (plot->firm() && sender->is_shown_by(plot->code, plot->time, 0)) {
       yield.of_mode_s.emplace_back(plot, &sender->last);
     }
   }

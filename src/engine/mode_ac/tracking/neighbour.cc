@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "engine/estimation/height_filter.h"
+#include "engine/mode_ac/degarbling/pool.h"
 #include "engine/mode_ac/tracking/code_filter.h"
 #include "engine/mode_ac/tracking/motion_mixture.h"
 #include "geo/maths.h"
@@ -100,13 +101,22 @@ void ModeSNeighbour::on_reply(const CodeReading& reading, WallTime time) {
   }
 }
 
-// A stranger's reply tells of a wingman with no track of its own, whose altitudes would pass for
-// this aircraft's after it had gone.
-bool ModeSNeighbour::is_shown_by(std::optional<Code> code, WallTime time) const {
+// A wingman's replies would pass for this aircraft's after it had gone, on a discrete squawk too.
+// So a transponder that is not heard in Mode S is taken as gone, unless garbling explains that.
+// Even then a stranger's reply tells of a wingman with no track of its own.
+bool ModeSNeighbour::is_shown_by(std::optional<Code> code, WallTime time,
+                                 double clutter_per_s) const {
+  constexpr Duration kSquitterEvery = 1s;
   // After so long, a reply at its place may as well be any neighbour's.
   constexpr Duration kSightingVouches = 4s;
   constexpr Duration kWingmanLasts = 20s;
 
+  if (time - last.time < kSquitterEvery) {
+    return true;
+  }
+  if (clutter_per_s < Clutter::kThickPerS) {
+    return false;
+  }
   return (code && code == last.squawk && is_discrete(*code)) ||
          (time - last.time < kSightingVouches && time - stranger_at > kWingmanLasts);
 }

@@ -48,8 +48,10 @@ struct ModeSNeighbour {
   void on_sighting(const Sighting& sighting);
   // For each reply that is put down to it, or to a track that follows it.
   void on_reply(const CodeReading& reading, WallTime time);
-  // Whether a reply with `code` at its place shows that it is still there.
-  [[nodiscard]] bool is_shown_by(std::optional<Code> code, WallTime time) const;
+  // Whether a reply with `code` at its place shows that it is still there. `clutter_per_s` is as
+  // in Clutter, and 0 if it is not known.
+  [[nodiscard]] bool is_shown_by(std::optional<Code> code, WallTime time,
+                                 double clutter_per_s) const;
   // The chance that its reply at `time` would read so.
   [[nodiscard]] double chance_of(const CodeReading& reading, WallTime time) const;
 };

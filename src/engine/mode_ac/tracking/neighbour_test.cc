@@ -6,6 +6,7 @@ namespace wam::engine {
 namespace {
 
 constexpr WallTime kSighted{1'800'000'000'000'000'000};
+constexpr double kThickPerS = 500;
 constexpr Code kSquawk = 02645;
 constexpr Code kWingmansSquawk = 02646;
 
@@ -20,15 +21,15 @@ class SightedAircraft : public testing::Test {
 TEST_F(SightedAircraft, ItsAltitudeShowsThatItIsThereOnlyForSomeSeconds) {
   hear(level_);
   hear(kSquawk | kWingmansSquawk);
-  EXPECT_TRUE(aircraft_.is_shown_by(level_, kSighted + 3s));
-  EXPECT_FALSE(aircraft_.is_shown_by(level_, kSighted + 5s));
+  EXPECT_TRUE(aircraft_.is_shown_by(level_, kSighted + 3s, kThickPerS));
+  EXPECT_FALSE(aircraft_.is_shown_by(level_, kSighted + 5s, kThickPerS));
 }
 
 TEST_F(SightedAircraft, WithAWingmanOnlyItsOwnSquawkDoes) {
   hear(kWingmansSquawk);
-  EXPECT_FALSE(aircraft_.is_shown_by(level_, kSighted + 1s));
-  EXPECT_FALSE(aircraft_.is_shown_by(std::nullopt, kSighted + 1s));
-  EXPECT_TRUE(aircraft_.is_shown_by(kSquawk, kSighted + 1s));
+  EXPECT_FALSE(aircraft_.is_shown_by(level_, kSighted + 2s, kThickPerS));
+  EXPECT_FALSE(aircraft_.is_shown_by(std::nullopt, kSighted + 2s, kThickPerS));
+  EXPECT_TRUE(aircraft_.is_shown_by(kSquawk, kSighted + 2s, kThickPerS));
 }
 
 }  // namespace

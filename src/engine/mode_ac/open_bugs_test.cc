@@ -1,0 +1,79 @@
+// What replies with no sender still get wrong. Each test has its file in journal/bugs/.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "base/contains.h"
+#include "engine/mode_ac/test_mode_ac.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+constexpr Duration kLength = 16s;
+
+OldAircraft abreast(double north_m, Code squawk = 07000) {
+  return straight({-10, 4 + north_m / 1000, 3048}, {0.12, 0, 0}, squawk);
+}
+
+void ask(Sky& sky, const std::vector<OldAircraft>& aircraft) {
+  interrogate(sky, aircraft, 100ms, kLength);
+}
+
+TEST(KnownBug, AmidGarblingAWingmanStandsInForAModeSAircraftThatHasFallenSilent) {
+  Sky sky;
+  sky.fly(abreast(20).flight, 0s, 8s);
+  ask(sky, {abreast(0)});
+  add_clutter(sky, kLength);
+  const std::vector<Report> reports = publish(sky, kLength).by_target().begin()->second;
+  ASSERT_EQ(reports.back().target.kind, TargetKind::kModeS);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(reports.back().time, kStart + 9s), "kStart");
+}
+
+TEST(KnownBug, AModeSAircraftWhoseAddressIsGarbledIsAModeAcTargetAtFirst) {
+  Sky sky;
+  sky.fly(abreast(0).flight, 8s, kLength);
+  ask(sky, {abreast(0)});
+  const std::size_t targets = publish(sky, kLength).by_target().size();
+  ASSERT_GT(targets, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(targets, 1U), "targets");
+}
+
+// Their replies merge at every station, which reads the pulses of both.
+TEST(KnownBug, TwoAircraftSideBySideAreOneTargetWithTheSumOfTheirSquawks) {
+  constexpr Code kLeader = 02451;
+  constexpr Code kWingman = 02452;
+  Sky sky;
+  ask(sky, {abreast(0, kLeader | kWingman)});
+  const Code stated = publish(sky, kLength).reports.at(10).squawk.value_or(kLeader);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stated == kLeader || stated == kWingman), "stated");
+}
+
+TEST(KnownBug, AStationThatHeardOnlyAWingmanIsListed) {
+  constexpr StationId kScreened = 8;
+  Sky sky;
+  for (const bool wingman : {false, true}) {
+    sky.link = [=](StationId station, WallTime) {
+      return (station == kScreened) == wingman ? std::optional<Duration>(30ms) : std::nullopt;
+    };
+    ask(sky, {abreast(wingman ? 10 : 0)});
+  }
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  ASSERT_FALSE(reports.empty());
+  const auto listing = std::ranges::count_if(
+      reports, [&](const Report& report) { return contains(report.stations, kScreened); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listing, 0), "listing");
+}
+
+TEST(KnownBug, AnAircraftBesideAnotherMissesDueReports) {
+  const auto reports_of = [](const std::vector<OldAircraft>& aircraft) {
+    Sky sky;
+    ask(sky, aircraft);
+    return publish(sky, kLength).reports.size();
+  };
+  const std::size_t alone = reports_of({abreast(0)});
+  const std::size_t together = reports_of({abreast(0), abreast(150)});
+  ASSERT_GT(together, alone);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(together, 2 * alone), "together");
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights
