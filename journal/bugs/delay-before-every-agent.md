@@ -14,3 +14,7 @@ If they did, reports would be dated early by as much; the test of slow stamps no
 not have the delay, which is why the agents are believed.
 
 **Tests.** `UtcTie.DisciplinedStampsAreBelievedOverLinksThatAreAllLate`; `KnownBug.ALastingDelayBeforeEveryAgentDatesReportsLate`.
+
+**Also open.** If the links are all that late from the start and up to half then catch up, those stations are taken for clocks that leapt, and reports stay late
+(an independent tester, a model: `links_that_caught_up_are_ignored`; `KnownBug.AMinorityOfLinksThatCatchUpIsTakenForClocksThatLeapt`). 0.3.0 got this right. The cause is the rule that
+drops an early minority, which mended a commoner case. A fix to try: a clock that leapt has a stamp that jumped, and these have none.

@@ -10,3 +10,6 @@ None of these has a test yet.
 | With a short retention, replacing all voters lost the oldest span's first checkpoint. | an independent tester (a model) | Seen twice. |
 | After an abandoned `wam restore`, the admin folder refuses the running nodes. | the same | Seen once. |
 | A reader that begins at the oldest span may see it expire before it has listed the skips. | the same | From reading. One expiry under a reader did no harm. |
+| On a link that is 0.8 s late each way, a feed drops a sound node every 9 s, and displays have gaps of 3 s. 0.3.0 does too. | the same: `late_link_feed_cycles` | The merger's fixed waits are shorter than a round trip. |
+| With BBR, on a link that is 1 s late each way, a backlog drains at 64 receptions a second. | the same: `late_link_backlog_crawls` | Probably the fixed 200 ms by which the agent judges a queue. |
+| A standing echo of 200 to 600 ns on beacon paths gave a p95 of up to 600 m. | the same | No script. |

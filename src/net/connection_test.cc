@@ -1,6 +1,10 @@
 #include "net/connection.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <sys/epoll.h>
+#include <atomic>
+#include <future>
 #include <list>
 #include <numeric>
 
@@ -191,6 +195,56 @@ TEST_F(Link, SilentStrangersDoNotKeepAStationOut) {
   dial(cluster.station(5));
   EXPECT_TRUE(run_until(loop, [this] { return !accepted.empty(); }));
   EXPECT_EQ(client_closed, "");
+}
+
+// It says `hello` and no more, from the loopback's address that ends in `host`.
+Descriptor call_from(std::uint32_t host, std::uint16_t port, ByteView hello) {
+  Descriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+  const sockaddr_in from{AF_INET, 0, {htonl(INADDR_LOOPBACK - 1 + host)}};
+  const sockaddr_in to{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  EXPECT_EQ(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&from), sizeof from), 0);
+  EXPECT_EQ(::connect(socket.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+  EXPECT_EQ(write_to(socket.get(), hello).bytes, hello.size());
+  return socket;
+}
+
+Bytes hello_of(const Credentials& credentials) {
+  TlsSession tls(credentials, TlsSession::Side::kClient, {});
+  Bytes nothing;
+  EXPECT_FALSE(tls.receive({}, nothing));
+  return tls.outgoing();
+}
+
+TEST_F(Link, AStationDoesNotWaitBehindAnotherAddressesFloodOfHandshakes) {
+  constexpr std::size_t kFlood = 400;
+  // The door is kept in one handshake until the flood, and then the station, have queued up.
+  std::atomic<bool> kept = false;
+  std::promise<void> all_have_called;
+  listen({.is_revoked = [&kept, go_on = all_have_called.get_future().share()](const Holder&) {
+    kept = true;
+    go_on.wait_for(20s);
+    return false;
+  }});
+  dial(cluster.station(6), {.first_retry = 1h, .longest_retry = 1h});
+  ASSERT_TRUE(run_until(loop, [&] { return kept.load(); }));
+
+  const Bytes urgent = hello_of(cluster.file.credentials(Role::kOperator));
+  const Descriptor answers(::epoll_create1(0));  // It lists them in the order in which they came.
+  std::vector<Descriptor> callers(kFlood + 1);
+  for (std::size_t i = 0; i <= kFlood; ++i) {
+    callers[i] = i < kFlood ? call_from(2, node.port, urgent)
+                            : call_from(3, node.port, hello_of(cluster.station(5)));
+    epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = i}};
+    ASSERT_EQ(::epoll_ctl(answers.get(), EPOLL_CTL_ADD, callers[i].get(), &event), 0);
+  }
+  all_have_called.set_value();
+  std::size_t answered = 0;
+  for (epoll_event event{}; event.data.u64 != kFlood; ++answered) {
+    ASSERT_EQ(::epoll_wait(answers.get(), &event, 1, 20'000), 1);
+  }
+  EXPECT_LT(answered, kFlood / 4);
+  Bytes answer(1);
+  EXPECT_EQ(read_from(callers.back().get(), answer).bytes, 1U);
 }
 
 }  // namespace

@@ -207,6 +207,11 @@ bool Spool::write(const std::vector<Run>& runs) {
     open_->append(record);
   };
   if (!lock_ || !attempt(append)) {
+    attempt([&] {
+      if (lock_ && disk_.list(folder_).empty()) {  // It has been removed, and the lock with it.
+        lock_.reset();
+      }
+    });
     unwritten_ += receptions_in(runs);
     return false;
   }

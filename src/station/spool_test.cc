@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/scratch_folder.h"
 #include "recording/memory_file_system.h"
 #include "station/spool_worker.h"
 
@@ -164,6 +165,15 @@ TEST_F(Spooling, AFullDiskIsCountedAndSurvived) {
   disk.set_capacity(1 << 30);
   hear(10s, Outcome::kReleased);
   EXPECT_EQ(drain().size() + spool->counters().lost, heard);
+}
+
+TEST_F(Spooling, AFolderThatIsRemovedIsMadeAgain) {
+  const ScratchFolder scratch;
+  spool.emplace(recording::real_file_system(), scratch.path() / "spool", 1 << 30);
+  std::filesystem::remove_all(scratch.path() / "spool");
+  sync_at = now + 1h;
+  hear(10s, Outcome::kReleased);
+  EXPECT_GT(drain().size(), heard / 2);
 }
 
 TEST_F(Spooling, TwoAgentsCannotShareOne) { EXPECT_THROW(Spool(disk, "/spool", 1 << 30), Error); }

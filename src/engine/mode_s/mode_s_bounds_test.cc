@@ -1,5 +1,6 @@
 // One faulty receiver uses up only its own share of a lane.
 #include <gtest/gtest.h>
+#include <set>
 
 #include "engine/mode_s/test_flights.h"
 
@@ -40,6 +41,23 @@ TEST(ModeSBounds, ANoisyReceiverKeepsNoAircraftOutAndTakesLittleMemory) {
   EXPECT_NEAR(output.mode_s.reports.size(), 6, 1);
   ASSERT_LT(largest, 30'000U);
   EXPECT_EQ(output, sky.run(10s, [](Lane& lane) { lane = Lane::load(lane.save()).value(); }));
+}
+
+TEST(ModeSBounds, GarbledAddressesAtEveryStationKeepNoAircraftOut) {
+  Sky sky;
+  sky.fly({}, 4s, 10s);
+  std::set<StationId> stations;
+  for (const Reception& reception : sky.receptions) {
+    stations.insert(reception.station);
+  }
+  Address address = 0;
+  for (const StationId station : stations) {
+    for (WallTime time = kStart; time < kStart + 10s; time = time + 20ms) {
+      sky.receptions.push_back(
+          {{time.ns}, time + 30ms, station, -2000, altitude_reply(++address, 3000)});
+    }
+  }
+  EXPECT_NEAR(sky.run(10s).mode_s.reports.size(), 6, 1);
 }
 
 TEST(ModeSBounds, AircraftThatOthersHearTooDoNotCountAgainstAStation) {

@@ -129,12 +129,15 @@ const ModeSClaims::Squawk::Statement* ModeSClaims::best_squawk(WallTime now) con
 
 std::optional<Code> ModeSClaims::squawk(WallTime now) const {
   const auto* best = best_squawk(now);
-  // An emergency code keeps up an alert of its own, so only the end of that outdates it.
-  if (best == nullptr ||
-      best->heard < (is_emergency(best->value) ? alert_ended_ : change_missed_)) {
+  if (best == nullptr) {
     return std::nullopt;
   }
-  return best->value;
+  // An emergency code keeps up an alert of its own, so only the end of that outdates it.
+  const WallTime outdated = is_emergency(best->value) ? alert_ended_ : change_missed_;
+  const auto& broadcast = squawk_.of(raw::kSquitter);
+  const bool repeated =
+      is_emergency(best->value) && broadcast.value == best->value && broadcast.heard >= outdated;
+  return best->heard >= outdated || repeated ? std::optional(best->value) : std::nullopt;
 }
 
 bool ModeSClaims::on_ground(WallTime now) const { return flag(on_ground_, now); }

@@ -340,6 +340,18 @@ TEST(ModeSClaims, AnEmergencyCodeEndsWithItsAlert) {
   }
 }
 
+TEST(ModeSClaims, AnEmergencyCodeThatIsStillBroadcastOutlastsAGapInItsAlert) {
+  const Flown flown(at_height(3000), [](double s, int number) {
+    if (number % 5 == 1) {
+      return status_squitter(1, kSquawk7700);
+    }
+    return s < 8 && number % 3 == 0 ? identity_reply(kSquawk7700, 2) : status_reply(s < 10 ? 2 : 0);
+  });
+  for (const Report& report : flown.between(12s, 30s)) {
+    EXPECT_EQ(report.squawk, 07700);
+  }
+}
+
 TEST(ModeSClaims, ARegisterReplacesTheBroadcastCallsignOnlyOnceThatHasStopped) {
   const Flown flown(
       at_height(3000),

@@ -143,8 +143,9 @@ ModeSLane::Door* ModeSLane::open_door(const Context& context, const Reception& r
     return nullptr;
   }
   std::size_t& alone = heard_alone_[reception.station];
-  if (alone >= kMostFromOneStation ||
-      entries_.size() >= (from.verified ? kMostSenders : kMostSenders / 2)) {
+  // Half of either room is kept for addresses that parity bears out.
+  const std::size_t halves = from.verified ? 2 : 1;
+  if (alone >= halves * kMostFromOneStation / 2 || entries_.size() >= halves * kMostSenders / 2) {
     ++refusals[Refusal::kOverflow];
     return nullptr;
   }

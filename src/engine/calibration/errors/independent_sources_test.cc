@@ -155,6 +155,25 @@ TEST(IndependentSources, AFewAircraftFindALoneMisplacedBeaconAndBlameNoStation) 
   }
 }
 
+// With so few, a height or the other clocks can take up most of the error.
+TEST(KnownBug, AMisplacedStationAmongFiveCanStayInUseAndUnnamed) {
+  int missed = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    GridNetwork grid = nine_stations(1, seed);
+    for (const std::size_t corner : {0, 2, 6, 8}) {
+      grid.stations[corner].on = false;
+    }
+    const std::size_t wrong = std::array{1, 3, 4, 5, 7}[seed % 5];
+    Geodetic& survey = grid.described.stations[wrong].position;
+    (seed <= 5 ? survey.lat_deg : survey.lon_deg) += 400 * kDegreesPerMetre;
+    grid.flights = {circling(1, 3000), circling(2, 8000), circling(3, 5000), circling(4, 10'000)};
+    grid.run(120s);
+    ASSERT_EQ(grid.context->health().beacons[0].heard_by.size(), 5U);
+    missed += grid.health(wrong).usable && !grid.health(wrong).survey_error ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed, 0), "missed");
+}
+
 TEST(KnownBug, ALoneMisplacedBeaconIsFollowedUntilSeveralAircraftHaveBeenSampled) {
   GridNetwork grid = with_a_lone_misplaced_beacon(1);
   grid.run(5s);

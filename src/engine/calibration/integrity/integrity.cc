@@ -24,6 +24,9 @@ constexpr std::uint16_t kRepliesToRestart = 20;
 // Time to find a bad bridge among cells that stand alone. A cell may be too small to clear itself.
 constexpr Duration kBridgesCutFor = 4s;
 constexpr std::uint8_t kFitsToOverruleBeacons = 20;
+// As many as fail an area by themselves, and two transmissions of the slowest beacon.
+constexpr std::uint16_t kRepliesToConfirmDispute = 3;
+constexpr Duration kAgreementEndsDispute = 2s;
 
 void count_reply(std::optional<Integrity::Spell>& spell) {
   if (spell && spell->replies < 1000) {
@@ -121,10 +124,24 @@ void Integrity::note_place(bool is_contradicted, bool is_far_away, WallTime now)
            (contradicted && fits == 0 && has_lasted(exclusion, kFaultyAfter, 0, now));
 }
 
-void Integrity::note_beacons(bool is_disputed, WallTime now) {
+void Integrity::note_beacons(Beacons beacons, WallTime now) {
+  const bool is_disputed = beacons == Beacons::kDisagree;
   if (!std::exchange(disputed, is_disputed) && is_disputed) {
+    presumed_unsound_at = area_failure ? presumed_unsound_at : now;
     area = {kMostSum, true};
     follow(area_failure, true, now);
+  }
+  if (!presumed_unsound_at) {
+    return;
+  }
+  if (!area_failure || area_failure->replies >= kRepliesToConfirmDispute) {
+    presumed_unsound_at.reset();
+  } else if (beacons != Beacons::kAgree) {
+    presumed_unsound_at = now;
+  } else if (now - *presumed_unsound_at >= kAgreementEndsDispute) {
+    area = {};
+    area_failure.reset();
+    presumed_unsound_at.reset();
   }
 }
 

@@ -31,12 +31,17 @@ struct Cusum {
 enum class FrameKind : std::uint8_t { kShort, kLong };
 constexpr std::size_t kFrameKindCount = 2;
 
+// What the beacons that a station hears say of each other. One that has fallen silent says nothing.
+enum class Beacons : std::uint8_t { kUnknown, kAgree, kDisagree };
+
 struct Integrity {
   std::array<Cusum, kFrameKindCount> own;
   Cusum area;
   // Its beacons contradict its survey. Aircraft that bear it out overrule them.
   bool contradicted = false;
   bool disputed = false;  // A beacon that it hears disagrees with the beacons around.
+  // While its area has failed for that alone: when the beacons last did not agree.
+  std::optional<WallTime> presumed_unsound_at;
   bool far_away = false;  // It has been found kilometres from its survey.
   bool faulty = false;
   bool restarted = false;  // Its area has just been, and is not yet sound again.
@@ -74,8 +79,9 @@ struct Integrity {
   // At each update of the clocks.
   void note_place(bool is_contradicted, bool is_far_away, WallTime now);
   // Likewise. A new dispute fails the area's test: its clocks may be microseconds off with nothing
-  // else to show it, so reports wait until aircraft have borne them out.
-  void note_beacons(bool is_disputed, WallTime now);
+  // else to show it, so reports wait until aircraft have borne them out, or the beacons agree
+  // again.
+  void note_beacons(Beacons beacons, WallTime now);
 
   // It takes no part in reports, in tying beacons together, or in what is learned of others.
   [[nodiscard]] bool is_excluded() const { return exclusion.has_value(); }
@@ -91,9 +97,9 @@ struct Integrity {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.own, self.area, self.contradicted, self.disputed, self.far_away,
-                    self.faulty, self.restarted, self.fits, self.exclusion, self.area_failure,
-                    self.witnesses);
+    return std::tie(self.own, self.area, self.contradicted, self.disputed, self.presumed_unsound_at,
+                    self.far_away, self.faulty, self.restarted, self.fits, self.exclusion,
+                    self.area_failure, self.witnesses);
   }
 
  private:

@@ -60,10 +60,11 @@ std::vector<bool> outvoted_stations(const Records& records) {
   return outvoted;
 }
 
-// The hearers of each beacon that over a third of its witnesses, the stations which also hear
-// another, find far off. It is no majority, because the fit places the cell to suit some of them.
-std::vector<bool> hearers_of_disputed_beacons(const Records& records) {
-  std::vector<bool> disputed(records.stations.size());
+// For each station. A beacon is disputed if over a third of its witnesses, the stations which also
+// hear another, find it far off. It is no majority, because the fit places the cell to suit some of
+// them.
+std::vector<Beacons> accord_of_beacons(const Records& records, WallTime now) {
+  std::vector<Beacons> accord(records.stations.size(), Beacons::kAgree);
   for (const BeaconRecord& beacon : records.beacons) {
     int witnesses = 0;
     int against = 0;
@@ -75,11 +76,18 @@ std::vector<bool> hearers_of_disputed_beacons(const Records& records) {
     }
     const bool in_dispute =
         !beacon.shift_m && against >= kFewestToOutvote && 3 * against > witnesses;
+    const std::optional<WallTime> agreed_at = beacon.cell.agreed_at();
+    const bool upheld = against < kFewestToOutvote && witnesses >= kFewestToOutvote && agreed_at &&
+                        now - *agreed_at < kMaxCalibrationAge;
     for (const Path& path : beacon.cell.paths()) {
-      disputed[path.index] = disputed[path.index] || in_dispute;
+      if (in_dispute) {
+        accord[path.index] = Beacons::kDisagree;
+      } else if (!upheld && path.bias.misfit_ns2 > 0 && accord[path.index] == Beacons::kAgree) {
+        accord[path.index] = Beacons::kUnknown;
+      }
     }
   }
-  return disputed;
+  return accord;
 }
 
 }  // namespace
@@ -87,11 +95,11 @@ std::vector<bool> hearers_of_disputed_beacons(const Records& records) {
 void check_places(Records& records, WallTime now) {
   std::vector<bool> contradicted = outvoted_stations(records);
   mark_out_of_range(records, contradicted);
-  const std::vector<bool> disputed = hearers_of_disputed_beacons(records);
+  const std::vector<Beacons> accord = accord_of_beacons(records, now);
   for (std::size_t index = 0; index < records.stations.size(); ++index) {
     StationRecord& station = records.stations[index];
     const auto& shift_m = station.errors.shift_m;
-    station.integrity.note_beacons(disputed[index], now);
+    station.integrity.note_beacons(accord[index], now);
     station.integrity.note_place(contradicted[index], shift_m && shift_m->norm() > kFarAwayM, now);
   }
 }

@@ -265,6 +265,52 @@ TEST(KnownBug, ALastingDelayBeforeEveryAgentDatesReportsLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, kPromptLink), "late");
 }
 
+TEST(KnownBug, AMinorityOfLinksThatCatchUpIsTakenForClocksThatLeapt) {
+  GridNetwork grid(kSmall);
+  for (GridStation& station : grid.stations) {
+    station.link_delay += 2s;
+  }
+  grid.run(20s);
+  for (std::size_t index = 0; index < grid.stations.size() / 2; ++index) {
+    grid.stations[index].link_delay -= 2s;
+  }
+  grid.run(90s);
+  const auto last = static_cast<StationIndex>(grid.stations.size() - 1);
+  const NetworkTime heard =
+      grid.context->clocks().rough_time(last, grid.stamp(last, 2500ms)).value();
+  const Duration late = grid.context->to_utc(heard) - (grid.context->tick().time - 2500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, kPromptLink), "late");
+}
+
+TEST(UtcTie, BeaconsThatDisagreeWhileClocksRestartNeedNoAircraftToClearThem) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    GridNetwork grid({.columns = 4,
+                      .rows = 2,
+                      .beacon_every = 1,
+                      .beacon_range_km = 150,
+                      .beacon_period = 200ms,
+                      .beacon_jitter = 0.5,
+                      .seed = seed});
+    std::mt19937_64 random(seed);
+    std::vector<Duration> stops;
+    for (GridStation& station : grid.stations) {
+      station.start = Duration{random() % 4'000'000'000} - 2s;
+      stops.push_back(kTickLength * (random() % (2s / kTickLength)));
+    }
+    grid.run(6s);
+    for (Duration time{}; time < 4s; time += kTickLength) {
+      for (std::size_t index = 0; index < stops.size(); ++index) {
+        GridStation& station = grid.stations[index];
+        station.on = time < stops[index] || time > stops[index] + 1s;
+        station.start = time == stops[index] ? Duration{random() % 3'000'000} : station.start;
+      }
+      grid.run(kTickLength);
+    }
+    grid.run(20s);
+    EXPECT_EQ(grid.usable_count(), grid.stations.size()) << seed;
+  }
+}
+
 TEST(UtcTie, WallClocksThatWereAllSlowAreFollowedOnceTheyAreRight) {
   GridNetwork grid({.free_running = true});
   for (GridStation& station : grid.stations) {

@@ -39,6 +39,7 @@ constexpr double kLeapChance = 1e-6;
 
 // An encoder with a broken wire, at a level where that leaves no legal code.
 constexpr double kBrokenWireChance = 1e-3;
+constexpr Duration kSlowestTurn = 13s;  // Of a usual radar.
 
 // Hypotheses below the first are not worth asking, and below the second not worth keeping.
 constexpr double kNegligible = 1e-4;
@@ -222,7 +223,9 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
     }
   }
   // A sound aircraft explains the two better if what is taken for the squawk may be its altitude.
+  // So does a change of squawk, once the old one has missed a pass.
   if (is_new && from.squawk && holds(from.squawk->code, heard.code) &&
+      time - from.squawk->time < kSlowestTurn && !is_emergency(heard.code) &&
       (from.altitude || !gillham_altitude_ft(from.squawk->code)) &&
       is_broken_altitude(heard.code, from.altitude)) {
     unchanged += doubts.repeated ? 1 : kBrokenWireChance;

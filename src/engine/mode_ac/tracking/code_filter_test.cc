@@ -72,6 +72,19 @@ TEST_F(CodeFilterTest, AnAltitudeThatLacksAPulseIsNotTheSquawk) {
   }
 }
 
+TEST_F(CodeFilterTest, ANewSquawkThatThePulsesOfTheOldOneHoldIsShown) {
+  for (const auto& [from, to, within] : {std::tuple<Code, Code, int>{07700, 07600, 6},
+                                         {07701, 07700, 6},
+                                         {07013, 07000, 30},
+                                         {01235, 01200, 30}}) {
+    filter = {};
+    passes(20, {from});
+    ASSERT_EQ(squawk(), from);
+    passes(within, {to});
+    EXPECT_EQ(squawk(), to);
+  }
+}
+
 TEST_F(CodeFilterTest, ALoneAltitudeNeverBecomesTheSquawkAsWell) {
   timing_says(5000, 100);
   passes(200, {at_ft(5000)});
