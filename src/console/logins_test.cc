@@ -93,8 +93,8 @@ TEST_F(LoginFile, RunsAtOnceEachKeepTheirUser) {
   for (std::size_t user = 0; user < runs.size(); ++user) {
     runs[user] = std::async(std::launch::async, make_login, file, fmt::format("user{}", user));
   }
-  for (std::size_t user = 0; user < runs.size(); ++user) {
-    EXPECT_NO_THROW(runs[user].get());
+  for (auto& run : runs) {
+    EXPECT_NO_THROW(run.get());
   }
   for (std::size_t user = 0; user < runs.size(); ++user) {
     EXPECT_THAT(text(), HasSubstr(fmt::format("user{}:", user)));

@@ -295,7 +295,7 @@ TEST(UtcTie, BeaconsThatDisagreeWhileClocksRestartNeedNoAircraftToClearThem) {
     std::vector<Duration> stops;
     for (GridStation& station : grid.stations) {
       station.start = Duration{random() % 4'000'000'000} - 2s;
-      stops.push_back(kTickLength * (random() % (2s / kTickLength)));
+      stops.emplace_back(kTickLength * (random() % (2s / kTickLength)));
     }
     grid.run(6s);
     for (Duration time{}; time < 4s; time += kTickLength) {
