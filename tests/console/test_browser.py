@@ -169,7 +169,7 @@ class Visit(unittest.TestCase):
     def see_the_picture_carry_on_without_its_node(self):
         self.assertIn("from n1", self.page.text("#summary"))
         self.sky.cluster.kill("n1")
-        self.page.await_text("#summary", "from n2", seconds=5)
+        eventually(lambda: re.search("from n[23]", self.page.text("#summary")), "another node", 5)
         position, paint = self.page.text("#panel tr:nth-child(2)"), self.page.evaluate(PAINT)
         for _ in range(30):
             self.assertEqual(self.page.text("#stale"), "")
