@@ -11,5 +11,7 @@
 **Test.** `Learning.WithOnlyLowTrafficHeightsAreRightOrNull`, `Learning.AFewFlightsGiveHeightsThatKeepTheirBounds`, `IndependentSources.OneAltimeter...`, `HeightFilter.FixesThatStrayUpwards...`.
 
 **Cost.** With only low traffic no report has a height, and with five flights and six on the ground 20 to 57% have, not 98%. The vaguer height mostly loses 0 to 2 points of delivery there, and 5 on one map of eight; `ordinary-day` loses 0.3 in its first 40 s. In the first minute the 3-D p95 is up by 0.4 m at `peak` and 4 m in `bad-weather`.
+Outside an array of 5 km, the doubt about the height widens the ellipse past its limit sooner. The first airliners get 5 to 25% fewer reports than in 0.3.0, and after 10 minutes 0 to 8% fewer.
+In 0.3.0 their p95 was up to 179 m, and it is now 61 m at most.
 
 **What failed.** Mending the map alone left each aircraft to climb by itself, to 218 m. Judging by the nearest station and not the highest gave no more heights.

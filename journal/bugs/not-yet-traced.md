@@ -14,4 +14,3 @@ None of these has a test yet.
 | With BBR, on a link that is 1 s late each way, a backlog drains at 64 receptions a second. | the same: `late_link_backlog_crawls` | Probably the fixed 200 ms by which the agent judges a queue. |
 | A standing echo of 200 to 600 ns on beacon paths gave a p95 of up to 600 m. | the same | No script. |
 | Forty Mode S aircraft within 1 km, heard every 3 s, gave up to 9 reports of second targets. 0.3.0 gave none. | the same | No script. Probably the limit of 16 unconfirmed addresses at one place. |
-| An airliner over a small array gets 10 to 30% fewer reports than in 0.3.0. | the same | No script. |

@@ -81,6 +81,8 @@ std::string reason_text(const Reason& reason, const recording::Settings& setting
     case Cause::kPublishersDisagree:
       return of_nodes(reason, settings, "published other reports than the other publishers",
                       "published different reports");
+    case Cause::kAircraftUnreported:
+      return share + " Mode S aircraft in view go without reports";
   }
   return "a reason that this program does not know";
 }

@@ -39,6 +39,8 @@ std::int32_t square_of(const Report& report) {
 bool are_many(const Reason& lost) { return 4 * lost.count > lost.of; }
 
 constexpr Duration kLongSilence = 6s;  // Every aircraft in view is due a report in it.
+// Sound networks stay below this once they are calibrated.
+constexpr std::uint32_t kOneUnreportedIn = 20;
 
 // The network was not built to place an aircraft from there.
 bool is_out_of_view(Refusal reason) {
@@ -101,36 +103,49 @@ void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
   has_shed_ |= tick.shedding >= Shedding::kSurplus;
   has_heard_ |= publication.first_seq > 1;  // This outlives a reset or an upgrade of the engine.
   tally_adsb(publication);
-  tally_silence(lanes, publication);
+  tally_updates(lanes, publication);
   if (publication.condition) {
     decide(look(context), tick.time);
     publication.verdict = verdict_;
   }
 }
 
-void Judge::tally_silence(std::span<const LaneOutput> lanes, const Publication& publication) {
+void Judge::tally_updates(std::span<const LaneOutput> lanes, const Publication& publication) {
   const WallTime now = publication.tick.time;
-  if (!publication.reports.empty() || silence_.since == WallTime{}) {
-    silence_ = {now};
-    return;
+  if (!publication.reports.empty() || last_report_ == WallTime{}) {
+    last_report_ = now;
   }
-  std::erase_if(silence_.owed,
-                [now](const auto& owed) { return now - owed.second > kLongSilence; });
-  const auto owe = [&](const Target& target) {
-    if (silence_.owed.size() < kFewestWitnesses || silence_.owed.contains(target.id)) {
-      silence_.owed[target.id] = now;
-    }
+  const auto note = [&](const Target& target, bool is_owed) {
+    in_view_.find_or_add(target) = {target, now, is_owed};
   };
   for (const LaneOutput& lane : lanes) {
-    for (const Report& refused : lane.mode_s.reports) {
-      owe(refused.target);
+    if (now - last_report_ > kStop) {
+      for (const Report& refused : lane.mode_s.reports) {
+        note(refused.target, true);
+      }
     }
     for (const Withheld& withheld : lane.mode_s.withheld) {
       if (!is_out_of_view(withheld.reason)) {
-        owe(withheld.target);
+        note(withheld.target, true);
+      } else if (InView* gone = in_view_.find(withheld.target)) {
+        gone->is_owed = false;
       }
     }
   }
+  for (const Report& report : publication.reports) {
+    if (report.target.kind != TargetKind::kModeAc) {
+      note(report.target, false);
+    }
+  }
+}
+
+Reason Judge::count_unreported(WallTime now) {
+  in_view_.erase_if(
+      [now](const InView& each) { return std::chrono::abs(now - each.time) > kLongSilence; });
+  const auto owed = std::ranges::count_if(in_view_.rows(), &InView::is_owed);
+  return {.cause = Cause::kAircraftUnreported,
+          .count = static_cast<std::uint32_t>(owed),
+          .of = static_cast<std::uint32_t>(in_view_.rows().size())};
 }
 
 void Judge::Comparisons::add(const Report& report) {
@@ -175,6 +190,7 @@ std::vector<Reason> Judge::look(const Context& context) {
   if (std::exchange(has_shed_, false)) {
     seen.push_back({Cause::kOverloaded});
   }
+  const Reason unreported = count_unreported(context.tick().time);
   const NetworkHealth& health = context.health();
   has_heard_ |= std::ranges::any_of(health.stations, [](const StationHealth& station) {
     return station.verdict != StationVerdict::kSilent &&
@@ -190,9 +206,13 @@ std::vector<Reason> Judge::look(const Context& context) {
   const auto is_seen = [&](Cause cause) {
     return std::ranges::count(seen, cause, &Reason::cause) > 0;
   };
-  if (context.tick().time - silence_.since > kLongSilence && !is_seen(Cause::kNoReports) &&
-      (silence_.owed.size() >= kFewestWitnesses || is_seen(Cause::kTickTimeWrong))) {
-    seen.push_back({Cause::kNoReports});
+  const bool are_owed = unreported.count >= kFewestWitnesses;
+  if (context.tick().time - last_report_ > kLongSilence) {
+    if (!is_seen(Cause::kNoReports) && (are_owed || is_seen(Cause::kTickTimeWrong))) {
+      seen.push_back({Cause::kNoReports});
+    }
+  } else if (are_owed && kOneUnreportedIn * unreported.count > unreported.of) {
+    seen.push_back(unreported);
   }
 
   if (!neighbourhoods_ || neighbourhoods_->revision() != context.network().revision) {

@@ -12,6 +12,7 @@
 
 #include "engine/lane_output.h"
 #include "engine/report.h"
+#include "engine/target_table.h"
 #include "engine/verdict/verdict.h"
 
 namespace wam::engine {
@@ -27,7 +28,7 @@ class Judge {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.verdict_, self.watched_, self.last_tick_, self.has_heard_, self.has_shed_,
-                    self.adsb_, self.silence_);
+                    self.adsb_, self.last_report_, self.in_view_);
   }
 
  private:
@@ -56,14 +57,15 @@ class Judge {
     std::optional<Verdict::Reason> finding;
   };
 
-  // The time since the last report.
-  struct Silence {
-    WallTime since;
-    std::map<Address, WallTime>
-        owed;  // A few aircraft that have lately gone without one, and when.
+  // What last became of a slot of an aircraft that the network was built to see.
+  struct InView {
+    Target target;
+    WallTime time;
+    bool is_owed = false;
   };
 
-  void tally_silence(std::span<const LaneOutput> lanes, const Publication& publication);
+  void tally_updates(std::span<const LaneOutput> lanes, const Publication& publication);
+  [[nodiscard]] Verdict::Reason count_unreported(WallTime now);
   void tally_adsb(const Publication& publication);
   [[nodiscard]] std::vector<Verdict::Reason> look(const Context& context);
   void decide(std::vector<Verdict::Reason> seen, WallTime now);
@@ -74,7 +76,8 @@ class Judge {
   bool has_heard_ = false;  // Any station, ever.
   bool has_shed_ = false;   // Since the last verdict.
   AdsbTally adsb_;
-  Silence silence_;
+  WallTime last_report_;
+  TargetTable<InView> in_view_;
   std::shared_ptr<const Neighbourhoods> neighbourhoods_;  // Follows from the network.
 };
 

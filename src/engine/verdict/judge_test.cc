@@ -1,7 +1,6 @@
 #include "engine/verdict/judge.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "engine/calibration/ideal_context.h"
 #include "engine/verdict/blind_areas.h"
@@ -199,22 +198,27 @@ TEST_F(Judging, MostAircraftOfOneAreaDisagreeingDegradesIt) {
   EXPECT_THAT(causes_of(after(12)), ElementsAre(kAdsbDisagrees));
 }
 
-// All tests of a suite must share a fixture, and KnownBug has none.
-class AFifthWithheld : Judging {
- public:
-  Fitness fitness() {
-    add_aircraft(80, AdsbVerdict::kNotHeard);
-    for (Address address = 100; address < 120; ++address) {
-      lane.mode_s.withheld.push_back({{.id = address}, {}, Refusal::kInconsistent});
+TEST_F(Judging, AircraftInViewThatGoWithoutReportsDegradeIt) {
+  add_aircraft(80, AdsbVerdict::kNotHeard);
+  const auto withhold = [&](Address count, Refusal reason) {
+    lane = {};
+    for (Address address = 80; address < 80 + count; ++address) {
+      lane.mode_s.withheld.push_back({{.id = address}, {}, reason});
     }
-    return after(30).fitness;
-  }
-  void TestBody() override {}
-};
-
-TEST(KnownBug, TheVerdictIsFitWhileSomeAircraftGoWithoutReports) {
-  const Fitness fitness = AFifthWithheld().fitness();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fitness, kFit), "kFit");
+  };
+  withhold(20, Refusal::kPoorGeometry);
+  EXPECT_EQ(after(10).fitness, kFit);
+  withhold(4, Refusal::kInconsistent);
+  EXPECT_EQ(after(10).fitness, kFit);
+  withhold(20, Refusal::kInconsistent);
+  const Verdict verdict = after(2);
+  EXPECT_EQ(verdict.fitness, kDegraded);
+  ASSERT_THAT(causes_of(verdict), ElementsAre(kAircraftUnreported));
+  EXPECT_EQ(verdict.reasons[0].count, 20);
+  EXPECT_EQ(verdict.reasons[0].of, 100);
+  lane = {};
+  add_aircraft(20, AdsbVerdict::kNotHeard);
+  EXPECT_EQ(after(3).fitness, kFit);
 }
 
 TEST_F(Judging, TheClustersFaultsCountAndNameTheirNodes) {

@@ -32,6 +32,7 @@ enum class Cause : std::uint8_t {
   kDiskNearlyFull,
   kCertificateExpiring,
   kPublishersDisagree,
+  kAircraftUnreported,
 };
 
 [[nodiscard]] std::string_view name(Fitness fitness);
@@ -60,7 +61,7 @@ struct Verdict {
   struct Reason {
     Cause cause = Cause::kNoReports;
     WallTime since;
-    // So many of so many stations, beacons or reports, where the cause counts any.
+    // So many of so many stations, beacons, reports or aircraft, where the cause counts any.
     std::uint32_t count = 0;
     std::uint32_t of = 0;
     std::vector<std::uint32_t> ids;  // Rising: the nodes at fault, or the blind areas' stations.
