@@ -14,6 +14,11 @@ is recognised by its last bytes, and has a bookmark before its first report.
 
 **Cost.** One more small write for each write of the file. A feed of 0.3.0 cannot read the new bookmark.
 
-**Still open.** If the machine restarts after a crash and the file is moved before the feed has seen it again, up to 1 s is repeated: an unsynced mark
-may be ahead of what the file kept, and a repeat is better than a gap. `KnownBug.AFileThatIsMovedAfterALossOfPowerIsRepeatedInTheNext` shows it. A kill in
-the microseconds between a write and its mark, followed by a move, repeats that write. Two files cannot change at once, so syncing each write would only narrow this.
+**After a restart of the machine** an unsynced mark may be ahead of what the file kept, so the feed goes on from the synced one. It now looks for the old file in
+the same folder, by inode and last bytes, and leaves out the blocks that this holds: `KilledFeed.WhatAFileThatWasRenamedAfterALossOfPowerHasKeptIsNotInTheNext`.
+
+**Rejected.** A hard link would find the file anywhere, but would keep the room of a deleted file. Cutting the old file back would change a file that is no longer the feed's.
+
+**Still open.** If that file was compressed or has left the folder, nothing says what it kept, and up to 1 s is repeated: a repeat is better than a gap
+(`KnownBug.AFileThatLeavesItsFolderAfterALossOfPowerIsRepeatedInTheNext`). A kill in the microseconds between a write and its mark, followed by such a move, repeats that write.
+Two files cannot change at once, so syncing each write would only narrow this.

@@ -1,13 +1,11 @@
 #include "console/logins.h"
 
 #include <crypt.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <algorithm>
@@ -15,7 +13,7 @@
 #include <memory>
 
 #include "base/error.h"
-#include "net/socket.h"
+#include "base/folder_lock.h"
 #include "recording/whole_file.h"
 
 namespace wam::console {
@@ -128,10 +126,7 @@ std::string make_login(const std::filesystem::path& file, const std::string& use
   const std::filesystem::path folder =
       std::filesystem::weakly_canonical(std::filesystem::absolute(file)).parent_path();
   std::filesystem::create_directories(folder);
-  const net::Descriptor lock(::open(folder.c_str(), O_RDONLY | O_CLOEXEC));
-  if (::flock(lock.get(), LOCK_EX) != 0) {
-    throw Error("{}: cannot be locked", folder.string());
-  }
+  const FolderLock lock(folder);
   std::vector<Line> lines = std::filesystem::exists(file) ? read_lines(file) : std::vector<Line>{};
   std::string password = new_password();
   std::erase_if(lines, [&](const Line& line) { return line.user == user; });

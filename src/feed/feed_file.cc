@@ -1,5 +1,6 @@
 #include "feed/feed_file.h"
 
+#include <sys/stat.h>
 #include <algorithm>
 #include <fstream>
 #include <utility>
@@ -15,7 +16,8 @@ namespace fs = std::filesystem;
 using recording::real_file_system;
 
 constexpr Format kBookmarkFormat{{'W', 'B', 'M'}, 3, Versions::kEditions};
-constexpr std::size_t kEndingBytes = 128;  // Enough to hold a time.
+constexpr std::size_t kEndingBytes = 128;       // Enough to hold a time.
+constexpr std::size_t kLongestTail = 16 << 20;  // More than is written between two saves.
 
 // Up to the first that is torn.
 std::vector<FileMark> marks_in(ByteView bytes) {
@@ -25,6 +27,37 @@ std::vector<FileMark> marks_in(ByteView bytes) {
     bytes = bytes.subspan(read_envelope_header(bytes).total_size);
   }
   return marks;
+}
+
+bool has_inode(const fs::path& path, std::uint64_t inode) {
+  struct stat found {};
+  return ::stat(path.c_str(), &found) == 0 && S_ISREG(found.st_mode) && found.st_ino == inode;
+}
+
+bool is_file_of(const fs::path& path, const FileMark& mark) {
+  const auto file = real_file_system().open(path);
+  if (!file || file->size() < mark.size || mark.size < mark.ending.size()) {
+    return false;
+  }
+  const Bytes ending = file->read(mark.size - mark.ending.size(), mark.ending.size());
+  return ending.empty() ? has_inode(path, mark.inode)
+                        : std::string(ending.begin(), ending.end()) == mark.ending;
+}
+
+// What follows `mark` in its file, if that is in `folder` under any name and can be read.
+std::string tail_of_moved_file(const fs::path& folder, const FileMark& mark) {
+  try {
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+      if (has_inode(entry, mark.inode) && is_file_of(entry, mark)) {
+        const auto file = real_file_system().open(entry);
+        const Bytes tail = file ? file->read(mark.size, kLongestTail) : Bytes{};
+        return {tail.begin(), tail.end()};
+      }
+    }
+  } catch (const std::runtime_error&) {
+    return {};  // A repeat is better than a gap.
+  }
+  return {};
 }
 
 }  // namespace
@@ -54,25 +87,18 @@ FeedFile::FeedFile(const fs::path& path, std::string boot)
   }
   const FileMark& last =
       !boot_.empty() && marks.back().boot == boot_ ? marks.back() : marks.front();
-  if (is_file_of(marks.front()) && is_file_of(last)) {
+  if (is_file_of(path, marks.front()) && is_file_of(path, last)) {
     written_ = marks.front();
     has_tail_ = status.size > written_->size;
   } else {
     written_ = {last.feed, status.inode, status.size};
+    in_moved_file_ = tail_of_moved_file(fs::absolute(path).parent_path(), last);
   }
 }
 
-bool FeedFile::is_file_of(const FileMark& mark) const {
+bool FeedFile::is_taken() const {
   const net::OutputFile::Status status = file_.status();
-  if (status.size < mark.size || mark.size < mark.ending.size()) {
-    return false;
-  }
-  const auto file = mark.ending.empty() ? nullptr : real_file_system().open(path_);
-  if (!file) {
-    return status.inode == mark.inode;
-  }
-  const Bytes ending = file->read(mark.size - mark.ending.size(), mark.ending.size());
-  return std::string(ending.begin(), ending.end()) == mark.ending;
+  return status.is_regular && (!file_.is_at(path_) || (written_ && status.size < written_->size));
 }
 
 std::optional<Bookmark> FeedFile::bookmark() const {
@@ -82,6 +108,14 @@ std::optional<Bookmark> FeedFile::bookmark() const {
 void FeedFile::begin(const Bookmark& origin) {
   if (const net::OutputFile::Status status = file_.status(); !written_ && status.is_regular) {
     written_ = {origin, status.inode, status.size};
+  }
+}
+
+void FeedFile::add(std::string_view block) {
+  if (const std::size_t at = in_moved_file_.find(block); at != std::string::npos) {
+    in_moved_file_.erase(at, block.size());
+  } else {
+    unwritten_ += block;
   }
 }
 

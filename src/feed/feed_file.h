@@ -37,16 +37,18 @@ class FeedFile {
   [[nodiscard]] static std::filesystem::path bookmark_path(const std::filesystem::path& path);
   [[nodiscard]] std::optional<Bookmark> bookmark() const;
 
+  // Whether it has been moved, deleted or cut short. Only a new one should then write.
+  [[nodiscard]] bool is_taken() const;
+
   // Gives a regular file that has no bookmark this one. Call it before the first report is written.
   void begin(const Bookmark& origin);
-  void add(std::string_view bytes) { unwritten_ += bytes; }
+  void add(std::string_view block);
   // Writes what has been added, which is all that comes before `reached`.
   void write(const std::optional<Bookmark>& reached);
   // Makes that last through a loss of power, and moves the bookmark there.
   void save();
 
  private:
-  [[nodiscard]] bool is_file_of(const FileMark& mark) const;
   void replace_marks();
 
   std::filesystem::path path_;
@@ -54,6 +56,7 @@ class FeedFile {
   net::OutputFile file_;
   std::unique_ptr<recording::WritableFile> marks_;  // Null until they have been replaced.
   std::string unwritten_;
+  std::string in_moved_file_;  // Past the bookmark, and not yet fetched again.
   std::optional<FileMark> written_;
   bool saved_ = true;
   bool has_tail_ = false;  // Past the bookmark that it was opened with.

@@ -105,18 +105,53 @@ TEST(FeedFile, HasNoBookmarkUntilThePublishersHaveAnswered) {
   EXPECT_FALSE(std::filesystem::exists(folder.path() / "feed.ast.bookmark"));
 }
 
-TEST(KnownBug, AFileThatIsMovedAfterALossOfPowerIsRepeatedInTheNext) {
-  const ScratchFolder folder;
-  const std::filesystem::path path = folder.path() / "feed.ast";
-  {
-    FeedFile file(path, "before");
-    file.begin({1, 0});
-    file.add("a");
-    file.write(Bookmark{2, 1});
+TEST_F(KilledFeed, WhatAFileThatWasRenamedAfterALossOfPowerHasKeptIsNotInTheNext) {
+  std::ofstream(path, std::ios::app) << "d"
+                                     << "e";  // Their marks are lost, and "ee" is torn.
+  std::filesystem::rename(path, folder.path() / "feed.ast.1");
+  FeedFile file(path, "after a loss of power");
+  ASSERT_EQ(file.bookmark()->next_seq, 3U);
+  write(file, "c", 3);
+  write(file, "d", 4);
+  write(file, "ee", 5);
+  EXPECT_EQ(held(), "ee");
+}
+
+TEST_F(KilledFeed, AFileThatIsMovedDeletedReplacedOrCutShortIsNoticed) {
+  namespace fs = std::filesystem;
+  const std::vector<std::function<void()>> ways{
+      [&] { fs::rename(path, folder.path() / "feed.ast.1"); }, [&] { fs::remove(path); },
+      [&] { fs::rename(folder.write("other", ""), path); }, [&] { fs::resize_file(path, 0); }};
+  engine::TickNumber tick = 3;
+  for (const auto& take : ways) {
+    {
+      FeedFile file(path);
+      write(file, "x", tick++);
+      EXPECT_FALSE(file.is_taken());
+      take();
+      EXPECT_TRUE(file.is_taken());
+    }
+    EXPECT_EQ(FeedFile(path).bookmark()->next_seq, tick);
   }
-  std::filesystem::rename(path, folder.path() / "old.ast");
-  const std::uint64_t next_seq = FeedFile(path, "after").bookmark()->next_seq;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(next_seq, 2U), "next_seq");
+}
+
+TEST(KnownBug, AFileThatLeavesItsFolderAfterALossOfPowerIsRepeatedInTheNext) {
+  const ScratchFolder folder;
+  const ScratchFolder elsewhere;
+  const std::filesystem::path path = folder.path() / "feed.ast";
+  const auto write_first_tick = [&](const std::string& boot) {
+    FeedFile file(path, boot);
+    file.begin({1, 0});
+    if (file.bookmark()->next_seq == 1) {
+      file.add("a");
+      file.write(Bookmark{2, 1});
+    }
+  };
+  write_first_tick("before");
+  std::filesystem::rename(path, elsewhere.path() / "old.ast");
+  write_first_tick("after");
+  const std::uintmax_t repeated = std::filesystem::file_size(path);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeated, 0U), "repeated");
 }
 
 TEST_F(KilledFeed, ASecondWriterAndADamagedBookmarkAreRefused) {

@@ -106,8 +106,11 @@ class File final : public Outlet {
 
   void run(Signals& signals) override {
     try {
-      record(signals);
+      while (goes_on(signals)) {
+        record(signals);
+      }
     } catch (const BrokenFeed& broken) {
+      reached_.reset();
       throw Error("{}. To go on from the present, move the file away and delete {}{}.",
                   broken.what(), FeedFile::bookmark_path(path_).string(),
                   options_.feed.from_seq ? ", and start again without --from-seq" : "");
@@ -115,8 +118,12 @@ class File final : public Outlet {
   }
 
  private:
+  // Until told to stop, or until the file is taken away.
   void record(Signals& signals) {
     FeedFile file(path_);
+    if (reached_) {
+      file.begin(*reached_);
+    }
     FanOut outputs = fan_out_for(options_, FanOut::Wants::kEverything);
     outputs.add(live_writer(options_, OutputFormat::kAsterix,
                             [&](std::string_view block) { file.add(block); }));
@@ -134,11 +141,20 @@ class File final : public Outlet {
         file.begin(*origin);
       }
       file.write(subscription.bookmark());
+      reached_ = file.bookmark();
       signals.works = subscription.origin().has_value();
     };
     try {
       for (SteadyTime saved = net::steady_now(); goes_on(signals);) {
         subscription.step();
+        if (file.is_taken()) {
+          spdlog::warn(
+              "{} was moved, deleted or cut short, so a new one begins. If it was copied first, "
+              "the copy may lack its last reports.",
+              name());
+          file.save();
+          return;
+        }
         write();
         if (net::steady_now() - saved >= kSaveEvery) {
           file.save();
@@ -146,7 +162,9 @@ class File final : public Outlet {
         }
       }
     } catch (const BrokenFeed&) {
-      write();
+      if (!file.is_taken()) {
+        write();
+      }
       file.save();
       throw;
     }
@@ -159,6 +177,7 @@ class File final : public Outlet {
 
   OutletOptions options_;
   std::filesystem::path path_;
+  std::optional<Bookmark> reached_;  // In case the bookmark goes with the file.
 };
 
 class StandardOutput final : public Outlet {

@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/toml_depth.h"
 #include "geo/durations.h"
 #include "net/members.h"
 #include "recording/whole_file.h"
@@ -178,8 +179,12 @@ toml::table parse(const fs::path& path) {
   if (std::error_code failure; !fs::is_regular_file(path, failure)) {
     throw Error("{}: {}", path.string(), failure ? failure.message() : "not a cluster file");
   }
+  const auto file = recording::real_file_system().open(path);
+  const Bytes bytes = file ? file->read(0, file->size()) : Bytes{};
+  const std::string text(bytes.begin(), bytes.end());
+  refuse_deep_toml(text, path.string());
   try {
-    return toml::parse_file(path.string());
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
     throw Error("{}:{}: {}", path.string(), error.source().begin.line, error.description());
   }

@@ -1,6 +1,7 @@
 #include "net/cluster_file.h"
 
 #include <gmock/gmock.h>
+#include <future>
 
 #include "geo/durations.h"
 #include "net/test_cluster.h"
@@ -34,7 +35,26 @@ TEST(ClusterFile, ReadsWhatItWroteAfterTheFolderMoves) {
   EXPECT_EQ(file.network_folder, written.network_folder);
 }
 
+TEST(ClusterFile, WritersAtOnceAllSucceedAndLeaveItWhole) {
+  const ScratchFolder scratch;
+  const auto write_and_read = [&](int nodes) {
+    const ClusterFile file =
+        ClusterFile::in(scratch.path(), new_cluster(loopback_members(nodes, 9000)));
+    for (int round = 0; round < 20; ++round) {
+      write_cluster_file(file);
+      EXPECT_THAT(read_cluster_file(file.path).settings.members.size(), testing::AnyOf(3U, 5U));
+    }
+  };
+  auto other = std::async(std::launch::async, write_and_read, 3);
+  EXPECT_NO_THROW(write_and_read(5));
+  EXPECT_NO_THROW(other.get());
+}
+
 TEST(ClusterFile, AMistakeIsNamedWithItsLine) {
+  std::string deep_key = "a";
+  while (deep_key.size() < 400'000) {
+    deep_key += ".a";
+  }
   const std::vector<std::pair<std::string, std::string>> cases{
       {kHead + "lane_copys = 2\n" + kNode, "c.toml:3: 'lane_copys' is not one of"},
       {kHead + "lane_copies = 0\n" + kNode, "c.toml:3: 'lane_copies' must be from 1"},
@@ -56,6 +76,8 @@ TEST(ClusterFile, AMistakeIsNamedWithItsLine) {
       {kHead + "node = []\n", "c.toml:3: a cluster has one node"},
       {kHead + "node = [1]\n", "c.toml:3: a table was expected"},
       {kHead + "[[node\n", "c.toml:3: "},
+      {kHead + deep_key + " = 1\n", "c.toml:3: the keys have too many dots"},
+      {kHead + "[" + deep_key + "]\n", "c.toml:3: the keys have too many dots"},
       {kHead, "'node' is missing"},
       {"version = 2\n", "c.toml:1: this program reads only version 1"}};
   ScratchFolder scratch;

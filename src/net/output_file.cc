@@ -46,6 +46,14 @@ OutputFile::Status OutputFile::status() const {
   return {S_ISREG(found.st_mode), found.st_ino, static_cast<std::uint64_t>(found.st_size)};
 }
 
+bool OutputFile::is_at(const std::filesystem::path& path) const {
+  struct stat own {};
+  struct stat named {};
+  require(::fstat(descriptor_.get(), &own) == 0, "examine");
+  return path == "-" || (::stat(path.c_str(), &named) == 0 && named.st_dev == own.st_dev &&
+                         named.st_ino == own.st_ino);
+}
+
 bool OutputFile::lock() {
   return !status().is_regular || ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 ||
          errno != EWOULDBLOCK;

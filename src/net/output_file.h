@@ -27,6 +27,7 @@ class OutputFile {
   void sync();
   void truncate(std::uint64_t size);
   [[nodiscard]] Status status() const;
+  [[nodiscard]] bool is_at(const std::filesystem::path& path) const;
   // Until this is gone. False if it is a regular file that another has locked.
   [[nodiscard]] bool lock();
 

@@ -1,6 +1,7 @@
 #include "recording/whole_file.h"
 
 #include "base/error.h"
+#include "base/folder_lock.h"
 #include "recording/record_file.h"
 
 namespace wam::recording {
@@ -29,6 +30,7 @@ void replace_file(FileSystem& files, const Path& path, Format format, ByteView p
 void replace_file(const Path& path, std::string_view text, Readers readers) {
   const Path whole = std::filesystem::absolute(path);
   real_file_system().make_folder(whole.parent_path());
+  const FolderLock lock(whole.parent_path());
   replace_file(real_file_system(), whole, Bytes(text.begin(), text.end()), readers);
 }
 

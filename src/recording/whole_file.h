@@ -17,7 +17,7 @@ constexpr std::string_view kUnfinishedSuffix = ".new";
 // permissions than are asked for. Throws Error.
 void replace_file(FileSystem& files, const Path& path, ByteView contents, Readers readers);
 void replace_file(FileSystem& files, const Path& path, Format format, ByteView payload);
-// On the machine's own disk. It makes the folder if need be.
+// On the machine's own disk. It makes the folder if need be, and waits for other writers there.
 void replace_file(const Path& path, std::string_view text, Readers readers = Readers::kAnyone);
 
 struct Payload {

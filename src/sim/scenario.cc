@@ -10,6 +10,7 @@
 #include <variant>
 
 #include "base/error.h"
+#include "base/toml_depth.h"
 
 namespace wam::sim {
 namespace {
@@ -126,6 +127,7 @@ void check_together(const Scenario& s) {
 
 Scenario parse_scenario(std::string_view text, const std::string& name) {
   Scenario scenario{.name = name};
+  refuse_deep_toml(text, name);
   toml::table file;
   try {
     file = toml::parse(text);

@@ -7,6 +7,7 @@
 #include "net/loop.h"
 #include "net/members.h"
 #include "net/operator_client.h"
+#include "node/operator/administration.h"
 #include "workbench.h"
 
 namespace wam::operations {
@@ -33,6 +34,14 @@ TEST_F(Keys, AnAuthorityThatOthersCanReadIsRefused) {
   fs::permissions(path("d/keys/authority/private.key"), fs::perms::others_read,
                   fs::perm_options::add);
   EXPECT_THAT(operate("issue consumer club --out club").text, HasSubstr("others can read"));
+}
+
+TEST_F(Keys, ASlowCommandLeavesALaterRevocationInTheClusterFile) {
+  up("--nodes 1");
+  node::Administration slow(path("d/cluster.toml"));
+  must("revoke consumer first");
+  slow.change([&](recording::Settings& /*settings*/) { must("revoke concentrator first"); });
+  EXPECT_EQ(file().settings.revoked_holders.size(), 2U);
 }
 
 TEST_F(Keys, AFailedIssueStopsNoLaterCommand) {

@@ -188,6 +188,36 @@ class Feeds(OnCluster):
         stop(feed)
         self.assertEqual(feed.returncode, 2)
 
+    def test_a_file_that_is_taken_away_goes_on_in_a_new_one(self):
+        room = self.folder / "room"
+        room.mkdir()
+        file = room / "feed.ast"
+        feed = self.feed("--format", "none", "--asterix-file", file, "--from-seq", 1)
+        self.fly()
+
+        def await_reports():
+            eventually(lambda: file.exists() and any(blocks_in(file.read_bytes(), 20)))
+
+        def replace_folder():
+            room.rename(self.folder / "old-room")
+            room.mkdir()
+
+        parts = []
+        for take in (lambda: file.rename(room / "feed.ast.1"), file.unlink, replace_folder):
+            await_reports()
+            parts.append(self.enterContext(file.open("rb")))
+            take()
+        await_reports()
+        stop(feed)
+        whole = b"".join(part.read() for part in parts) + file.read_bytes()
+        recorded = list(blocks_in(whole, 20))
+
+        def published():
+            return list(blocks_in(self.replay("--format", "asterix", *SOURCE), 20))
+
+        eventually(lambda: len(published()) >= len(recorded))
+        self.assertEqual(recorded, published()[:len(recorded)])
+
     def test_no_program_waits_for_its_log(self):
         reading, stalled = os.pipe()
         self.addCleanup(os.close, reading)

@@ -6,6 +6,7 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "base/folder_lock.h"
 #include "net/keys.h"
 #include "net/loop.h"
 #include "net/members.h"
@@ -86,6 +87,14 @@ void Administration::change(const std::function<void(Settings&)>& edit) {
 }
 
 void Administration::record(Settings settings) {
+  const FolderLock lock(file_.path.parent_path());
+  // Another command has written it meanwhile, perhaps with later settings than these.
+  if (auto stored = net::read_cluster_file(file_.path); stored.settings != file_.settings) {
+    file_ = std::move(stored);
+    if (Settings current = net::current_settings(file_); current.since > settings.since) {
+      settings = std::move(current);
+    }
+  }
   keep_network_in_force(file_, settings);
   keep_revocations(settings, file_.settings);
   settings.since = {};

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/error.h"
+#include "base/folder_lock.h"
 #include "recording/lineage.h"
 #include "recording/whole_file.h"
 
@@ -38,6 +39,7 @@ Note read_note(const net::ClusterFile& file) {
 
 void write_note(const net::ClusterFile& file, const Note& note) {
   try {
+    const FolderLock lock(file.path.parent_path(), 1s);
     recording::replace_file(recording::real_file_system(), path_of(file), kNoteFormat,
                             serial::encode(note));
   } catch (const Error&) {

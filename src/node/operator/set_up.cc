@@ -1,6 +1,7 @@
 #include "node/operator/set_up.h"
 
 #include "base/error.h"
+#include "base/folder_lock.h"
 #include "cluster/consensus/membership.h"
 #include "geo/network_csv.h"
 #include "net/files.h"
@@ -52,11 +53,13 @@ bool is_the_authoritys(const net::ClusterFile& bundle, const net::ClusterFile& f
 
 net::ClusterFile create_cluster(const fs::path& folder, recording::Settings settings) {
   net::ClusterFile file = net::ClusterFile::in(folder, std::move(settings));
-  if (fs::exists(file.path)) {
-    throw Error("{} exists already; use another folder for a new cluster", file.path.string());
-  }
   if (const auto objection = cluster::objection_to_size(file.settings)) {
     throw Error("{}", *objection);
+  }
+  recording::real_file_system().make_folder(folder);
+  const FolderLock lock(folder);
+  if (fs::exists(file.path)) {
+    throw Error("{} exists already; use another folder for a new cluster", file.path.string());
   }
   if (net::has_authority(file) &&
       std::ranges::count(net::issued_keys(file), net::Role::kStation, &net::Holder::role) > 0) {
@@ -116,6 +119,9 @@ void keep_network_in_force(const net::ClusterFile& file, const recording::Settin
 
 net::Holder issue_bundle(const net::ClusterFile& file, net::Role role, const std::string& name,
                          const fs::path& folder, Duration lifetime) {
+  net::require_authority(file);
+  recording::real_file_system().make_folder(folder);
+  const FolderLock lock(folder);
   check_bundle_folder(file, role, name, folder);
   const net::ClusterFile bundle = bundle_in(folder, file, role);
   if (is_the_authoritys(bundle, file)) {
