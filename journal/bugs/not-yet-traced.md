@@ -7,9 +7,7 @@ None of these has a test yet.
 | On links of 40 Mbit/s at the peak, a kill gave 4.7 to 14 s of silence in three of four runs. 0.3.0 fails too. | an independent tester (a model): `sized_links_collapse` | The machine was busy. Resends and fetches probably add traffic once anything is late. 50 Mbit/s passes. |
 | A voter's kill during a retirement was visible on a loaded continent (N23), and a cold start there puts traffic off (N28). | the independent check of 0.3.0 | Not run again. |
 | An acknowledged reception was on one disk only (N2), and two seeds were never explained (N27). | the simulation, before 0.3.0 | N2 has no seed, and is probably 26019, which was mended. About 3,000 new seeds showed neither. |
-| With a short retention, replacing all voters lost the oldest span's first checkpoint. | an independent tester (a model) | Seen twice. |
 | After an abandoned `wam restore`, the admin folder refuses the running nodes. | the same | Seen once. |
-| A reader that begins at the oldest span may see it expire before it has listed the skips. | the same | From reading. One expiry under a reader did no harm. |
 | On a link that is 0.8 s late each way, a feed drops a sound node every 9 s, and displays have gaps of 3 s. 0.3.0 does too. | the same: `late_link_feed_cycles` | The merger's fixed waits are shorter than a round trip. |
 | With BBR, on a link that is 1 s late each way, a backlog drains at 64 receptions a second. | the same: `late_link_backlog_crawls` | Probably the fixed 200 ms by which the agent judges a queue. |
 | A standing echo of 200 to 600 ns on beacon paths gave a p95 of up to 600 m. | the same | No script. |

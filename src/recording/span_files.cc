@@ -161,6 +161,23 @@ void SpanFiles::uncache(Span span) const {
   }
 }
 
+void SpanFiles::hold_oldest(std::size_t count) {
+  for (auto next = sizes_.begin(); next != sizes_.end() && held_.size() < count; ++next) {
+    // A failure counts only if the file is needed, and then comes again.
+    auto file = try_read([](const Error&) {}, [&] { return files_.open(path(next->first)); });
+    if (file && *file) {
+      held_.emplace(next->first, std::move(*file));
+    }
+  }
+}
+
+std::shared_ptr<const ReadableFile> SpanFiles::open(const FileName& name) const {
+  if (const auto held = held_.find(name); held != held_.end()) {
+    return held->second;
+  }
+  return try_read(on_read_error_, [&] { return files_.open(path(name)); }).value_or(nullptr);
+}
+
 std::map<FileName, std::uint64_t> SpanFiles::in(Span span) const {
   const std::scoped_lock held(mutex_);
   return {sizes_.lower_bound({first_tick_of(span)}), sizes_.lower_bound({last_tick_of(span)})};

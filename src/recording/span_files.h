@@ -33,6 +33,8 @@ class SpanFiles {
   // Lists the folder again, and forgets what someone else has deleted or cut off.
   void notice_losses();
   void uncache(Span span) const;  // So that the next reads go to the disk.
+  // For a reader, before any other call: these stay readable though a node deletes them.
+  void hold_oldest(std::size_t count);
 
   // Names, oldest first, and the bytes of each that have been appended with success.
   [[nodiscard]] std::map<FileName, std::uint64_t> in(Span span) const;
@@ -47,9 +49,7 @@ class SpanFiles {
   [[nodiscard]] std::map<std::uint32_t, Reach> epochs() const;
 
   [[nodiscard]] Path path(const FileName& name) const { return folder_ / name.text(); }
-  [[nodiscard]] std::unique_ptr<ReadableFile> open(const FileName& name) const {
-    return try_read(on_read_error_, [&] { return files_.open(path(name)); }).value_or(nullptr);
-  }
+  [[nodiscard]] std::shared_ptr<const ReadableFile> open(const FileName& name) const;
   [[nodiscard]] const OnReadError& on_read_error() const { return on_read_error_; }
 
  private:
@@ -67,6 +67,7 @@ class SpanFiles {
   FileSystem& files_;
   Path folder_;
   OnReadError on_read_error_;
+  std::map<FileName, std::shared_ptr<const ReadableFile>> held_;
   mutable std::mutex mutex_;  // Never held while waiting for the disk.
   std::map<FileName, std::uint64_t> sizes_;
   std::map<std::uint32_t, Reach> epochs_;

@@ -14,6 +14,8 @@ using recording::Recording;
 
 // An answer may pass this by one block.
 constexpr std::size_t kAnswerBytes = 4 << 20;
+// Of a span's start. A voter saves one each 640 ticks.
+constexpr TickNumber kFirstCheckpointWithin = 6 * kChunkTicks;
 
 // The settled cuts of the chunk, rising. Those that come from `supplied` are stored.
 std::vector<Cut> settled_cuts(Recording& recording, const Stretch& chunk,
@@ -119,24 +121,32 @@ void count_passed_over(const Recording& recording, Findings& findings) {
   }
 }
 
-std::optional<recording::Checkpoint> checkpoint_of_span(const Recording& recording, TickNumber tick,
-                                                        std::string& failure) {
-  const recording::Span span = recording::span_of(tick);
-  return recording.checkpoint_between(recording::first_tick_of(span), recording::last_tick_of(span),
+std::optional<recording::Checkpoint> checkpoint_by(const Recording& recording, TickNumber last,
+                                                   std::string& failure) {
+  return recording.checkpoint_between(recording::first_tick_of(recording::span_of(last)), last,
                                       &failure);
 }
 
-// One in each span, and the one with which a history that was restored from an archive begins. That
-// of the floor's span cannot wait for the span's end, since no earlier one is kept.
-bool lacks_checkpoint(const Recording& recording, TickNumber floor, const Stretch& chunk,
-                      std::string& failure) {
-  const bool begins_here = floor > 1 && chunk.first <= floor && floor <= chunk.last;
-  if (begins_here && floor % recording::kSpanTicks != 0) {
-    return !recording.checkpoint_between(floor, floor, &failure);
+// The first of each span, since retention may come to rest on it, and failing that any. That of the
+// floor's span cannot wait for the span's end, since no earlier one is kept. A history that was
+// restored from an archive begins with one.
+std::optional<TickNumber> wanted_checkpoint(const Recording& recording, TickNumber floor,
+                                            const Stretch& chunk, std::string& failure) {
+  const auto in_chunk = [&](TickNumber tick) { return chunk.first <= tick && tick <= chunk.last; };
+  const recording::Span span = recording::span_of(chunk.last);
+  const TickNumber start = recording::first_tick_of(span);
+  const TickNumber end = recording::last_tick_of(span);
+  const bool begins_here = floor > 1 && in_chunk(floor);
+  if (begins_here && floor != start) {
+    return recording.checkpoint_between(floor, floor, &failure) ? std::nullopt : std::optional(end);
   }
-  const bool ends_span = chunk.last == recording::last_tick_of(recording::span_of(chunk.last));
-  return (begins_here || (ends_span && chunk.last >= floor)) &&
-         !checkpoint_of_span(recording, chunk.last, failure);
+  const bool any_is_due = begins_here || (in_chunk(end) && end >= floor);
+  const bool first_is_due = in_chunk(start + kFirstCheckpointWithin + kChunkTicks) &&
+                            floor <= std::max<TickNumber>(start, 1);
+  const TickNumber last = any_is_due ? end : start + kFirstCheckpointWithin;
+  return (any_is_due || first_is_due) && !checkpoint_by(recording, last, failure)
+             ? std::optional(last)
+             : std::nullopt;
 }
 
 }  // namespace
@@ -160,7 +170,7 @@ Findings audit_reports(Recording& recording, Floors floors, const Stretch& chunk
     recording.save_checkpoint(*supply.checkpoint);
   }
   findings.wants.checkpoint =
-      lacks_checkpoint(recording, floors.receptions, chunk, findings.read_failure);
+      wanted_checkpoint(recording, floors.receptions, chunk, findings.read_failure);
   if (chunk.last >= floors.reports) {
     findings.wants.publications =
         missing_publications(recording, std::max(chunk.first, floors.reports), chunk.last, supply,
@@ -197,7 +207,7 @@ Supply gather(const Recording& recording, const Wants& wants, std::string& failu
     });
   }
   if (wants.checkpoint) {
-    supply.checkpoint = checkpoint_of_span(recording, wants.first, failure);
+    supply.checkpoint = checkpoint_by(recording, *wants.checkpoint, failure);
   }
   supply.no_read_failed = failure.empty();
   return supply;

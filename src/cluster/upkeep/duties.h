@@ -1,5 +1,6 @@
 // What one node ought to hold: every cut; its share of the blocks; and, if it is a voter, every
-// publication and a checkpoint in each span. Nodes that see the same keepers agree on the shares.
+// publication and each span's first checkpoint. Nodes that see the same keepers agree on the
+// shares.
 #pragma once
 
 #include <cstddef>

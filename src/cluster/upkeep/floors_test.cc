@@ -50,6 +50,36 @@ TEST(Floors, KeepTheirCheckpointThroughWipesBeforeItsSpanHasEnded) {
   EXPECT_TRUE(world[1].recording->checkpoint_between(kSpanTicks, kSpanTicks + 640));
 }
 
+TEST(Floors, KeepTheirCheckpointThoughEveryVoterIsReplaced) {
+  World world(6);
+  world.settings.retention = {5s, 5s};
+  world.run(135s);
+  ASSERT_EQ(world.cuts.back().floors.receptions, kSpanTicks);
+  for (recording::Member& member : world.settings.members) {
+    member.leaving = std::exchange(member.voter, !member.voter);
+    world[member.id].recording->save_checkpoint(sample::checkpoint(world.cuts.back()));
+  }
+  world.run(20s);
+  ASSERT_EQ(world.news(4).drained, (std::vector<NodeId>{1, 2, 3}));
+  for (const NodeId id : {4, 5, 6}) {
+    EXPECT_TRUE(world[id].recording->checkpoint_between(kSpanTicks, kSpanTicks + 640));
+  }
+}
+
+TEST(Floors, AFirstCheckpointThatWasNeverMadeIsNotAwaitedFromADeadNode) {
+  World world(4);
+  for (const bool checkpoints : {false, true}) {
+    for (const NodeId id : {1, 2, 3}) {
+      world[id].checkpoints = checkpoints;
+    }
+    world.run(30s);
+  }
+  world[4].stop();
+  world[1].wipe();
+  world.run(30s);
+  EXPECT_THAT(world.summary(1).problems, IsEmpty());
+}
+
 TEST(Floors, OfAnArchiveOutliveTheOneNodeThatWasGivenIt) {
   World world(3);
   world.run(140s);

@@ -42,7 +42,7 @@ struct Wants {
   std::uint32_t cuts = 0;  // How many. The answer has all of the range.
   std::vector<WantedBlock> blocks;
   std::vector<TickNumber> publications;
-  bool checkpoint = false;  // The earliest of `first`'s span.
+  std::optional<TickNumber> checkpoint;  // The earliest of `first`'s span, up to this tick.
 
   bool operator==(const Wants&) const = default;
 
@@ -52,6 +52,11 @@ struct Wants {
   }
   [[nodiscard]] bool any() const {
     return cuts != 0 || !blocks.empty() || !publications.empty() || checkpoint;
+  }
+  // The span's first checkpoint, which may never have been made.
+  [[nodiscard]] bool only_an_early_checkpoint() const {
+    return publications.empty() && checkpoint &&
+           *checkpoint != recording::last_tick_of(recording::span_of(*checkpoint));
   }
 };
 

@@ -203,7 +203,8 @@ void Repairer::give_up() {
     blame_disk(task_->findings->read_failure);
   } else if (parts != 0 && task_->may_come) {
     retry_later();
-  } else if (awaited.empty() || (parts != 0 && parts == task_->findings->passed_over)) {
+  } else if (awaited.empty() || wants.only_an_early_checkpoint() ||
+             (parts != 0 && parts == task_->findings->passed_over)) {
     finish({.lost = parts - task_->findings->passed_over - task_->findings->perhaps_passed_over});
   } else {
     retry_later(fmt::format(

@@ -20,6 +20,9 @@ constexpr TickNumber kSkipHorizon = 1h / engine::kTickLength;
 constexpr int kBlockSearches = 3;
 // A repaired block lies in another pack than its neighbours.
 constexpr std::size_t kMostReaders = 3;
+// Retention would take the oldest spans from under a reader that begins there. This many files give
+// it a lead of about half an hour, and take at most 192 descriptors for all kinds and folders.
+constexpr std::size_t kMostHeldOfAKind = 16;
 
 // Adds what `read` gives for each folder, until no tick of the range is lacking.
 template <class Item, class Folders, class Read>
@@ -96,6 +99,10 @@ History::History(FileSystem& files, std::span<const Path> folders, Notify notify
   }
   for (Folder& folder : folders_) {
     folder.blocks.emplace(files, folder.path, folder.on_read_error);
+    for (SpanFiles* kind :
+         {&folder.reports->files(), &folder.cuts->files(), &folder.blocks->packs().files()}) {
+      kind->hold_oldest(std::min(kMostHeldOfAKind, kMostHeldOfAKind * 4 / folders_.size()));
+    }
   }
   read_labels();
   find_ends();
@@ -526,6 +533,13 @@ void History::fail_missing(const std::string& what, TickNumber tick,
     }
     if (tick <= stretch.last) {
       break;
+    }
+  }
+  for (const Folder& folder : folders_) {
+    const auto now =
+        read_value<Floors>(files_, folder.path / kFloorsFile, kFloorsFormat, [](const Error&) {});
+    if (now && tick < (*now).*floor && tick >= folder.floors.*floor) {
+      throw Error("no folder has {}: it has expired since this command began", what);
     }
   }
   throw Error("missing or damaged in every folder: {}", what);

@@ -154,6 +154,19 @@ TEST_F(Folders, ExportHasWhatAnOldFolderKeptOfExpiredTicks) {
   EXPECT_THAT(notes, HasSubstr("still had 100 blocks"));
 }
 
+TEST_F(Folders, TheOldestSpanIsReadThoughItExpiresMeanwhile) {
+  cuts = sample::chain(kSpanTicks + 50);
+  store("n1", cuts);
+  History history = open({"n1"});
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  std::vector<Reception> all;
+  read_receptions(history, {}, appending_to(all), [](const engine::Tick&) {});
+  EXPECT_EQ(all, receptions_of(1, cuts.size()));
+  EXPECT_EQ(history.available_publications(1, cuts.size()).size(), cuts.size());
+  EXPECT_THAT([&] { history.fail_missing("it", 5); },
+              ThrowsMessage<Error>(HasSubstr("expired since")));
+}
+
 TEST_F(Folders, OfAHistoryThatWasReplacedAreRefused) {
   std::vector<Cut> restored(cuts.begin(), cuts.begin() + 50);
   while (restored.size() < 120) {
