@@ -22,6 +22,11 @@ void add_prepare_upgrade_command(CLI::App& app) {
       ->check(CLI::ExistingFile);
   command->callback([arguments] {
     const auto done = node::prepare_upgrade(arguments->old_program, arguments->folders);
+    if (done.after_the_start) {
+      fmt::print("stored {} reports of ticks {} to {}; start the node again\n", done.reports,
+                 done.ticks.first, done.ticks.last);
+      return;
+    }
     fmt::print("kept {} reports that were not stored; tick {} is followed by seq {}\n",
                done.reports, done.ticks.last, done.next_seq);
   });

@@ -227,15 +227,36 @@ TEST(UnpreparedUpgrade, LeavesNoGapForWhichADeadVoterIsAwaited) {
   EXPECT_TRUE(scene.remove("lose-machine", 1));
 }
 
-TEST(KnownBug, AnUnpreparedUpgradeAfterACrashStoresTheLastReportsNowhere) {
-  World world(1, 1);
+// The voter is given them as by `wam prepare-upgrade`.
+TEST(UnpreparedUpgrade, IsAProblemUntilAVoterIsGivenTheLastReports) {
+  World world(1, 3);
   const Outsiders outsiders{world};
   world.witness.seq_may_leap = true;
   const engine::TickNumber last_old = upgrade_stopped(world, 0s, &Machine::kill);
-  ASSERT_FALSE(targets_from(world, last_old + 1).empty());
-  world.machines.at(1)->kill();
-  const recording::Recording recording(world.machines.at(1)->disk, kDataFolder);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recording.published_ticks(1, last_old).size(), last_old), "");
+  const auto problems = [&] { return world.process(3)->node().status().problems; };
+  world.timeline.run_for(10s);
+  ASSERT_THAT(problems(), testing::Contains(HasSubstr("run `wam prepare-upgrade`")));
+
+  Machine& voter = *world.machines.at(1);
+  voter.kill();
+  const std::vector<Path> folders{kDataFolder};
+  recording::History history(voter.disk, folders, [](const auto&) {});
+  recording::TickRange gap{history.available_publications(1, last_old).size() + 1, last_old};
+  while (!history.cut(gap.last + 1).switches_engine()) {
+    ++gap.last;
+  }
+  recording::ReportLog reports(voter.disk, kDataFolder);
+  recording::replay_ticks(history, gap, [&](const engine::Publication& publication) {
+    reports.append({&publication, 1}, recording::Sync::kNow);
+  });
+  voter.start();
+  world.timeline.run_for(10s);
+  EXPECT_THAT(problems(), testing::IsEmpty());
+  world.machines.at(3)->kill();
+  const auto stored = recording::Recording(world.machines.at(3)->disk, kDataFolder)
+                          .publications_between(1, last_old);
+  ASSERT_EQ(stored.size(), last_old);
+  EXPECT_EQ(stored.back(), world.witness.ticks().at(last_old).publication);
 }
 
 TEST(KnownBug, ACrashOfTheLastOldVoterInAWarmUpStopsReports) {

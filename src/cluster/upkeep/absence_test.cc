@@ -111,7 +111,7 @@ TEST(Absence, ReportsThatNoNodeHasAreAProblem) {
   EXPECT_THAT(world.summary(1).problems, Contains(HasSubstr("the reports of 4800 ticks")));
 }
 
-TEST(Absence, TicksThatAnUpgradeSkippedAreNoLoss) {
+TEST(Absence, TicksThatAnEarlierUpgradeSkippedAreNoLoss) {
   World world(3);
   world.run(10s);
   for (const NodeId id : {1, 2, 3}) {
@@ -121,7 +121,7 @@ TEST(Absence, TicksThatAnUpgradeSkippedAreNoLoss) {
   for (const NodeId id : {1, 2, 3}) {
     world[id].publishes = true;
   }
-  world.upgrade = {.from_version = 3, .to_version = 4, .switch_at = world.cuts.size() + 1};
+  world.upgrade = {.from_version = 2, .to_version = 3, .switch_at = world.cuts.size() + 1};
   world.run(130s);
   EXPECT_TRUE(world.all_clear());
   EXPECT_THAT(world.summary(1).problems, IsEmpty());

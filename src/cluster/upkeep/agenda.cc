@@ -148,7 +148,8 @@ void Agenda::keep(Stretch stretch, const Outcome& outcome) {
            (outcome.lost ? item.lost.has_value() : item.retry_at.has_value());
   });
   if (above == items_.end()) {
-    items_.push_back({stretch, outcome.retry_at, outcome.lost, outcome.hindrance});
+    items_.push_back(
+        {stretch, outcome.retry_at, outcome.lost, outcome.hindrance, outcome.to_prepare});
     return;
   }
   above->stretch.first = stretch.first;
@@ -158,6 +159,7 @@ void Agenda::keep(Stretch stretch, const Outcome& outcome) {
   }
   if (outcome.lost) {
     above->lost = *above->lost + *outcome.lost;
+    above->to_prepare |= outcome.to_prepare;
   }
 }
 
@@ -190,7 +192,7 @@ std::optional<Agenda::Loss> Agenda::loss() const {
     if (item.lost.value_or(0) != 0) {
       const Loss before = loss.value_or(Loss{item.stretch.first});
       loss = {std::min(before.first, item.stretch.first), std::max(before.last, item.stretch.last),
-              before.parts + *item.lost};
+              before.parts + *item.lost, before.to_prepare || item.to_prepare};
     }
   }
   return loss;

@@ -28,6 +28,7 @@ struct Outcome {
   std::optional<SteadyTime> retry_at;
   std::optional<std::uint64_t> lost;  // No node has this many of its parts.
   std::string hindrance;              // A sentence, if a retry may need the operator's help.
+  bool to_prepare = false;            // What is lost is the last reports of the engine before.
 };
 
 class Agenda {
@@ -36,6 +37,7 @@ class Agenda {
     TickNumber first = 0;
     TickNumber last = 0;
     std::uint64_t parts = 0;
+    bool to_prepare = false;
   };
 
   void restart(const Progress& progress, const std::optional<Stretch>& scrub);
@@ -68,6 +70,7 @@ class Agenda {
     std::optional<SteadyTime> retry_at;
     std::optional<std::uint64_t> lost;
     std::string hindrance;
+    bool to_prepare = false;
   };
 
   void drop_below(TickNumber floor);

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "recording/report_log.h"
+#include "recording/seq_leap.h"
 
 namespace wam::cluster::upkeep {
 namespace {
@@ -95,6 +96,14 @@ std::vector<TickNumber> missing_publications(Recording& recording, TickNumber fi
   return missing;
 }
 
+// Not if the gap is of an earlier upgrade, or is only the tick of a restore.
+bool can_be_prepared(const Recording& recording, TickNumber gap, const Cut& at_switch,
+                     std::string& failure) {
+  const std::vector<Cut> first = recording.read_cuts(gap, gap, &failure);
+  return at_switch.upgrade->to_version >= engine::kEngineVersion && !first.empty() &&
+         recording::least_seq(first.front(), {}) == 0;
+}
+
 // Counts the wanted publications that are in a gap which ends where an engine takes over.
 void count_passed_over(const Recording& recording, Findings& findings) {
   const std::vector<TickNumber>& missing = findings.wants.publications;
@@ -113,6 +122,8 @@ void count_passed_over(const Recording& recording, Findings& findings) {
           findings.perhaps_passed_over += end - gap;
         } else if (cuts.front().switches_engine()) {
           findings.passed_over += end - gap;
+          findings.to_prepare +=
+              can_be_prepared(recording, *gap, cuts.front(), failure) ? end - gap : 0;
         }
         break;
       }

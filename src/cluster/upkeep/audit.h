@@ -46,6 +46,7 @@ struct Findings {
   std::set<NodeId> holders;  // Of the wanted blocks, as their cuts say.
   // Of the wanted publications. A stop for an upgrade skips the last ticks of the old engine.
   std::size_t passed_over = 0;
+  std::size_t to_prepare = 0;  // Those of them that `wam prepare-upgrade` can still store.
   // This node lacks the cut that would tell, and leaves the naming of a loss to the other voters.
   std::size_t perhaps_passed_over = 0;
   std::string read_failure;     // What is wanted may then be here after all.

@@ -29,11 +29,14 @@ bool was_futile(const Findings& before, const Findings& after) {
 }  // namespace
 
 std::string loss_text(Matter matter, const Agenda::Loss& loss) {
-  return fmt::format("No node has a sound copy of {} between ticks {} and {}.",
-                     matter == Matter::kReceptions
-                         ? fmt::format("{} blocks or cuts", loss.parts)
-                         : fmt::format("the reports of {} ticks", loss.parts),
-                     loss.first, loss.last);
+  return fmt::format(
+      "No node has a sound copy of {} between ticks {} and {}.{}",
+      matter == Matter::kReceptions ? fmt::format("{} blocks or cuts", loss.parts)
+                                    : fmt::format("the reports of {} ticks", loss.parts),
+      loss.first, loss.last,
+      loss.to_prepare ? " The release before the upgrade can still compute them: stop a voter, "
+                        "run `wam prepare-upgrade` on its folder, and start it again."
+                      : "");
 }
 
 Repairer::Repairer(Matter matter, Shell& shell, Jobs& jobs, Roster& roster, Budget& budget)
@@ -205,7 +208,9 @@ void Repairer::give_up() {
     retry_later();
   } else if (awaited.empty() || wants.only_an_early_checkpoint() ||
              (parts != 0 && parts == task_->findings->passed_over)) {
-    finish({.lost = parts - task_->findings->passed_over - task_->findings->perhaps_passed_over});
+    const Findings& found = *task_->findings;
+    finish({.lost = parts - found.passed_over - found.perhaps_passed_over + found.to_prepare,
+            .to_prepare = found.to_prepare != 0});
   } else {
     retry_later(fmt::format(
         "Repair waits for an answer from {}, since no other node has some of the history. If a "
@@ -230,8 +235,8 @@ void Repairer::finish(Outcome outcome) {
     outcome.below = task.findings->below;
   }
   if (outcome.lost.value_or(0) != 0 && !agenda_.loss()) {
-    shell_.log(Severity::kError,
-               loss_text(matter_, {task.chunk.first, task.chunk.last, *outcome.lost}));
+    shell_.log(Severity::kError, loss_text(matter_, {task.chunk.first, task.chunk.last,
+                                                     *outcome.lost, outcome.to_prepare}));
   }
 
   if (task.scrub || !agenda_.is_recent(task.chunk)) {

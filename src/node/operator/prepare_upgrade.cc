@@ -1,8 +1,11 @@
 #include "node/operator/prepare_upgrade.h"
 
+#include <sys/stat.h>
 #include <sys/wait.h>
+#include <unistd.h>
 #include <array>
 #include <cerrno>
+#include <ranges>
 #include <sstream>
 
 #include "base/error.h"
@@ -11,6 +14,7 @@
 #include "node/etcd/child_process.h"
 #include "recording/history/release.h"
 #include "recording/last_reports.h"
+#include "recording/seq_leap.h"
 #include "recording/whole_file.h"
 
 namespace wam::node {
@@ -63,9 +67,9 @@ std::vector<engine::Report> replay_with(const Path& program, std::span<const Pat
 
 // The program is asked for the last second that was stored too, which shows that it is the right
 // one.
-std::vector<engine::Publication> last_stored_in(const recording::History& history) {
+std::vector<engine::Publication> stored_up_to(const recording::History& history,
+                                              engine::TickNumber last) {
   constexpr engine::TickNumber kTicks = 1s / engine::kTickLength;
-  const engine::TickNumber last = history.last_published();
   auto stored = history.available_publications(last - std::min(last, kTicks), last);
   while (!stored.empty() && stored.front().tick.number + stored.size() != last + 1) {
     stored.erase(stored.begin());
@@ -100,44 +104,56 @@ std::vector<engine::Publication> by_tick(const std::vector<engine::Report>& repo
   return publications;
 }
 
-}  // namespace
-
-PreparedUpgrade prepare_upgrade(const Path& old_program, std::span<const Path> folders) {
-  recording::FileSystem& files = recording::real_file_system();
-  std::vector<std::unique_ptr<recording::FileLock>> locks;
-  for (const Path& folder : folders) {
-    if (files.list(folder / recording::kCutsFolder).empty()) {
-      throw Error("{}: is not a node's data folder", folder.string());
-    }
-    locks.push_back(recording::claim_folder(files, folder));
-  }
-  recording::History history(files, folders, [](const std::string&) {});
-  const recording::Cut& head = history.head();
-  if (head.engine_version == engine::kEngineVersion) {
-    throw Error("these folders are already of this program's engine, so there is nothing to do");
-  }
-  const engine::TickNumber last_stored = history.last_published();
-  if (head.tick.number > last_stored + kMostTicks) {
-    throw Error("these folders have no recent reports; name a voter's folder too");
-  }
-  const auto stored = last_stored_in(history);
-  PreparedUpgrade done{{last_stored + 1, head.tick.number}};
+// Of `done.ticks`, which follow the last that were stored. Fills in the rest of `done`.
+std::vector<engine::Publication> compute(const Path& old_program, std::span<const Path> folders,
+                                         recording::History& history, PreparedUpgrade& done) {
+  const auto stored = stored_up_to(history, done.ticks.first - 1);
   std::vector<engine::Publication> computed = stored;
-  if (!done.ticks.empty()) {
-    std::vector<recording::Cut> cuts;
-    recording::CutReader reader(history, {done.ticks.first - stored.size(), done.ticks.last});
-    while (auto cut = reader.next()) {
-      cuts.push_back(std::move(*cut));
-    }
-    computed = by_tick(replay_with(old_program, folders, cuts), cuts,
+  std::vector<recording::Cut> cuts;
+  recording::CutReader reader(history, {done.ticks.first - stored.size(), done.ticks.last});
+  while (auto cut = done.ticks.empty() ? std::nullopt : reader.next()) {
+    cuts.push_back(std::move(*cut));
+  }
+  const auto unstored = cuts.begin() + std::min(std::ssize(stored), std::ssize(cuts));
+  // An earlier release does not leap at a restore, and would use the lost history's numbers.
+  const auto restore = std::find_if(unstored, cuts.end(), [](const recording::Cut& cut) {
+    return recording::least_seq(cut, {}) != 0;
+  });
+  if (restore != unstored) {
+    const std::vector before(cuts.begin(), restore);
+    computed = by_tick(replay_with(old_program, folders, before), before,
                        stored.empty() ? 1 : stored.front().first_seq);
   }
-  done.next_seq = computed.back().first_seq + computed.back().reports.size();
+  done.next_seq = computed.empty() ? 1 : computed.back().first_seq + computed.back().reports.size();
+  std::for_each(restore, cuts.end(), [&](const recording::Cut& cut) {
+    computed.push_back({.tick = cut.tick, .first_seq = done.next_seq});
+  });
   for (const engine::Publication& publication : stored) {
     require_same(publication, computed.front());
     computed.erase(computed.begin());
   }
   done.reports = computed.empty() ? 0 : done.next_seq - computed.front().first_seq;
+  return computed;
+}
+
+std::unique_ptr<recording::FileLock> claim(const Path& folder) {
+  if (recording::real_file_system().list(folder / recording::kCutsFolder).empty()) {
+    throw Error("{}: is not a node's data folder", folder.string());
+  }
+  return recording::claim_folder(recording::real_file_system(), folder);
+}
+
+PreparedUpgrade before_the_start(const Path& old_program, std::span<const Path> folders,
+                                 recording::History& history) {
+  recording::FileSystem& files = recording::real_file_system();
+  std::vector<std::unique_ptr<recording::FileLock>> locks;
+  std::ranges::transform(folders.subspan(1), std::back_inserter(locks), claim);
+  const recording::Cut& head = history.head();
+  if (head.tick.number > history.last_published() + kMostTicks) {
+    throw Error("these folders have no recent reports; name a voter's folder too");
+  }
+  PreparedUpgrade done{{history.last_published() + 1, head.tick.number}};
+  const std::vector<engine::Publication> computed = compute(old_program, folders, history, done);
   for (const Path& folder : folders) {
     const Path file = folder / recording::kLastReportsFile;
     auto last =
@@ -151,6 +167,71 @@ PreparedUpgrade prepare_upgrade(const Path& old_program, std::span<const Path> f
                  recording::Readers::kAnyone);
   }
   return done;
+}
+
+// The ticks with no stored reports, just before this engine took over.
+recording::TickRange gap_before_the_switch(recording::History& history) {
+  const auto kept = std::views::iota(history.kept().back().first, history.head().tick.number + 1);
+  const engine::TickNumber switch_at = *std::ranges::partition_point(
+      kept, [&](auto tick) { return history.cut(tick).engine_version != engine::kEngineVersion; });
+  if (!history.cut(switch_at).switches_engine() || switch_at <= history.floors().reports) {
+    return {};
+  }
+  // Until then the nodes may yet skip those ticks, and give their numbers to other reports.
+  if (history.available_publications(switch_at, switch_at).empty()) {
+    throw Error("these folders have no reports of the new engine; name first a voter that has run");
+  }
+  const auto before =
+      history.available_publications(switch_at - std::min(switch_at, kMostTicks), switch_at - 1);
+  if (before.empty() && switch_at > kMostTicks) {
+    throw Error("these folders have no reports from just before the upgrade");
+  }
+  return {before.empty() ? 1 : before.back().tick.number + 1, switch_at - 1};
+}
+
+// The node's user may not be the one who runs this.
+void give_files_to_owner_of(const Path& folder) {
+  struct stat owner {};
+  if (::geteuid() != 0 || ::stat(folder.c_str(), &owner) != 0) {
+    return;
+  }
+  for (const recording::FolderEntry& entry : recording::real_file_system().list(folder)) {
+    if (::lchown((folder / entry.name).c_str(), owner.st_uid, owner.st_gid) != 0) {
+      throw Error("{}: cannot give it to the folder's owner", (folder / entry.name).string());
+    }
+  }
+}
+
+PreparedUpgrade after_the_start(const Path& old_program, std::span<const Path> folders,
+                                recording::History& history) {
+  recording::FileSystem& files = recording::real_file_system();
+  PreparedUpgrade done{gap_before_the_switch(history)};
+  if (done.ticks.empty()) {
+    throw Error(
+        "these folders are of this program's engine, and lack no reports of the one before");
+  }
+  // 0.2.0 reads only copies from before the upgrade.
+  std::vector<Path> copies;
+  std::ranges::copy_if(folders, std::back_inserter(copies), [&](const Path& folder) {
+    const auto head = recording::CutStore(files, folder).head();
+    return head && head->engine_version != engine::kEngineVersion;
+  });
+  recording::ReportLog(files, folders.front())
+      .append(compute(old_program, copies.empty() ? folders : copies, history, done),
+              recording::Sync::kNow);
+  give_files_to_owner_of(folders.front() / recording::kReportsFolder);
+  done.after_the_start = true;
+  return done;
+}
+
+}  // namespace
+
+PreparedUpgrade prepare_upgrade(const Path& old_program, std::span<const Path> folders) {
+  const auto lock = claim(folders.front());
+  recording::History history(recording::real_file_system(), folders, [](const std::string&) {});
+  return history.head().engine_version == engine::kEngineVersion
+             ? after_the_start(old_program, folders, history)
+             : before_the_start(old_program, folders, history);
 }
 
 }  // namespace wam::node

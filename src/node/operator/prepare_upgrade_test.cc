@@ -45,6 +45,23 @@ class PrepareUpgrade : public testing::Test {
     return prepare_upgrade(program, folders);
   }
 
+  // As a start of this release with no preparation leaves the folder.
+  void switch_engine(bool publish) {
+    recording::Recording recording(recording::real_file_system(), folders[0]);
+    const recording::Cut last = recording.head().value();
+    const engine::Tick tick{head.number + 1, head.time + 5s};
+    const recording::Cut cut{.tick = tick,
+                             .epoch = last.epoch + 1,
+                             .parent = last.hash(),
+                             .engine_version = engine::kEngineVersion,
+                             .upgrade = {{2, engine::kEngineVersion, tick.number, tick.number}}};
+    recording.append_cuts({&cut, 1});
+    if (publish) {
+      recording.append_publications(
+          std::array{engine::Publication{.tick = tick, .first_seq = 1'000'000}});
+    }
+  }
+
   void expect_refusal(const char* cause, int exit_code = 0) {
     EXPECT_THAT([&] { prepare(exit_code); }, ThrowsMessage<Error>(HasSubstr(cause)));
     EXPECT_FALSE(exists(folders[0] / recording::kLastReportsFile));
@@ -66,6 +83,20 @@ TEST_F(PrepareUpgrade, KeepsEveryTickFromTheLastStoredToTheHead) {
   EXPECT_EQ(last.computed.back().tick, head);
   ASSERT_EQ(last.computed.back().reports.size(), 1U);
   EXPECT_EQ(last.computed.back().reports[0].seq, 290U);
+}
+
+TEST_F(PrepareUpgrade, StoresThemAfterAStartThatWasNotPrepared) {
+  switch_engine(true);
+  EXPECT_EQ(prepare().reports, 1U);
+  expect_refusal("lack no reports");
+  const recording::Recording recording(recording::real_file_system(), folders[0]);
+  EXPECT_EQ(recording.published_ticks(1, head.number).size(), head.number);
+  EXPECT_EQ(recording.read_publications(290, 1).at(0).tick, head);
+}
+
+TEST_F(PrepareUpgrade, RefusesWhileTheNewEngineMayStillSkipThem) {
+  switch_engine(false);
+  expect_refusal("no reports of the new engine");
 }
 
 TEST_F(PrepareUpgrade, RefusesAProgramThatGivesOtherReports) {
