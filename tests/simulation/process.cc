@@ -93,6 +93,10 @@ void Process::tamper(recording::StageId unit, engine::TickNumber tick, Bytes& ou
     if (!fault.odd_copy && tick == fault.tick) {
       throw PlantedCrash();
     }
+    if (fault.odd_copy == machine_.id && fault.crashes > 0) {
+      fault.tick = --fault.crashes > 0 ? fault.tick : 0;
+      throw PlantedCrash();
+    }
     if (fault.odd_copy == machine_.id && spoil(output, machine_.id, fault, timeline_.true_time())) {
       fault.tick = 0;  // Bad hardware does not repeat itself.
     }

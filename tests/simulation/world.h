@@ -22,6 +22,7 @@ struct EngineFault {
   recording::StageId unit = 0;     // A lane, a tile or the publisher.
   std::optional<NodeId> odd_copy;  // This copy gives other bytes. None: every copy crashes.
   bool changes_reports = false;    // The odd copy drops or invents one. Else it only pads.
+  int crashes = 0;                 // So many times, the odd copy crashes instead.
 };
 
 struct World {

@@ -27,6 +27,9 @@ constexpr Duration kThirdOpinionTakes = 3s;  // At most, on a busy machine.
 constexpr Duration kRestAfterSameFailure = 1s;
 // A publisher that differed once may never do so again, and an alert must still see it.
 constexpr Duration kDisputeShownFor = 10s;
+// A failure stands for longer after each retry, so that two nodes' come to stand together even if
+// the stage takes seconds to fail.
+constexpr TickNumber kMostRetriesCounted = 7;
 constexpr TickNumber kMostTicksKept = 4 * kCheckpointTicks;
 
 TickNumber back_from(TickNumber tick, TickNumber ticks) { return tick - std::min(tick, ticks); }
@@ -141,12 +144,7 @@ void Computation::review() {
     planner_.review();
     duty_ = planner_.duty();
     lost_traffic_.review();
-    // A stage that failed is tried again once a cut lets it skip that tick, or a checkpoint is
-    // past.
-    std::erase_if(mine().failures, [&](const Skip& failure) {
-      return failure.tick <= checkpoints_.newest_known() ||
-             contains(log_.chain().skips_up_to(log_.settled()), failure);
-    });
+    withdraw_failures();
     watch_progress();
     stop_what_is_lost();
     stop_units();
@@ -160,6 +158,23 @@ void Computation::review() {
   tell();
   start_what_is_missing();
   forget_the_past();
+}
+
+// A stage that failed is tried again once a cut lets it skip that tick, or a checkpoint is past, or
+// no cut can skip it any more.
+void Computation::withdraw_failures() {
+  std::erase_if(mine().failures, [&](const Skip& failure) {
+    return failure.tick <= checkpoints_.newest_known() ||
+           contains(log_.chain().skips_up_to(log_.settled()), failure);
+  });
+  if (log_.settled() >= mine().failures_stand_until &&
+      std::erase_if(mine().failures, [](const Skip& failure) {
+        return failure.stage != recording::kTrafficStage;
+      }) > 0) {
+    retries_ = std::min(retries_ + 1, kMostRetriesCounted);
+  } else if (last_failure_.tick <= checkpoints_.newest_known()) {
+    retries_ = 0;
+  }
 }
 
 void Computation::watch_progress() {
@@ -362,6 +377,8 @@ void Computation::forget_the_past() {
 void Computation::note_failure(TickNumber tick, StageId stage) {
   const Skip failure{tick, stage, mine().version};
   mine().failures.push_back(failure);
+  mine().failures_stand_until =
+      std::max(mine().failures_stand_until, log_.settled() + kCheckpointTicks * (1 + retries_));
   if (std::exchange(last_failure_, failure) == failure) {
     rest_until_ = mesh_.now() + kRestAfterSameFailure;
   }

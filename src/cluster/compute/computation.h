@@ -53,6 +53,7 @@ class Computation {
   [[nodiscard]] bool publishers_are_stuck_for(Duration time) const;
   [[nodiscard]] bool dispute_is_stuck();
 
+  void withdraw_failures();
   void watch_progress();
   void stop_computing();
   void stop_all();
@@ -100,6 +101,7 @@ class Computation {
   std::pair<TickNumber, SteadyTime> calibrated_;  // The next tick, and since when it has been.
   std::pair<TickNumber, SteadyTime> published_;   // The last tick, and since when more is owed.
   recording::Skip last_failure_;
+  TickNumber retries_ = 0;  // Since a checkpoint last passed it.
   SteadyTime rest_until_;
   SteadyTime prefetch_at_;
   std::optional<SteadyTime> disputed_since_;

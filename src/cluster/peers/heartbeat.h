@@ -91,6 +91,8 @@ struct EngineNews {
   bool publishing_live = false;
   CheckpointNews checkpoint;
   std::vector<recording::Skip> failures;
+  // No later cut may skip a stage for these failures, since the node then tries it again.
+  TickNumber failures_stand_until = 0;
 };
 
 struct StorageNews {

@@ -272,7 +272,7 @@ recording::Cut Proposer::next_cut() {
   cut.proposer = mesh_.self();
   carry_upgrade_on(mesh_, log_.chain(), handovers_, last, cut);
   cut.gateways = offers_.reaches(mesh_.settings().members, last.gateways, mesh_.now());
-  std::ranges::copy(next_skips(cut.engine_version), std::back_inserter(cut.skips));
+  std::ranges::copy(next_skips(cut), std::back_inserter(cut.skips));
   clock_.stamp(cut, last, mesh_.now());
   shedder_.decide(cut.tick, heard_by_all_consumers(mesh_, last.engine_version), pressure_in(mesh_));
   cut.tick.faults = faults_of_cluster(mesh_, cut.tick.time);
@@ -320,12 +320,13 @@ void Proposer::add_change(recording::Cut& cut) {
 }
 
 // A stage skips a tick once it has failed there on two nodes, and no publisher has got past it.
-std::vector<recording::Skip> Proposer::next_skips(std::uint32_t engine_version) const {
+std::vector<recording::Skip> Proposer::next_skips(const recording::Cut& cut) const {
+  const std::uint32_t engine_version = cut.engine_version;
   std::map<recording::Skip, std::size_t> failures;
   for (const Mesh::Peer& peer : mesh_.peers()) {
     if (peer.responsive && peer.news.engine.version == engine_version) {
       for (const recording::Skip& failure : peer.news.engine.failures) {
-        ++failures[failure];
+        failures[failure] += cut.tick.number <= peer.news.engine.failures_stand_until ? 1 : 0;
       }
     }
   }

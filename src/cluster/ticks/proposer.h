@@ -41,7 +41,7 @@ class Proposer {
   [[nodiscard]] SteadyTime due();
   [[nodiscard]] recording::Cut next_cut();
   void add_change(recording::Cut& cut);
-  [[nodiscard]] std::vector<recording::Skip> next_skips(std::uint32_t engine_version) const;
+  [[nodiscard]] std::vector<recording::Skip> next_skips(const recording::Cut& cut) const;
   void propose();
   void swap(const Decision& desired);
   void probe();

@@ -90,6 +90,23 @@ TEST_F(Proposing, AnElectorWhoseDiskTakesNoCutsDropsOut) {
   EXPECT_THAT(electors(), ElementsAre(2, 3));
 }
 
+// Its node may have computed that tick by now, although its last news still names the failure.
+TEST_F(Proposing, AFailureThatNoLongerStandsGivesNoSkip) {
+  join();
+  run(1s);
+  const recording::Skip failure{1, 0, top().engine_version};
+  for (const NodeId node : {2, 3}) {
+    others[node].engine.version = failure.engine_version;
+    others[node].engine.failures = {failure};
+    others[node].engine.failures_stand_until = node == 2 ? top().tick.number : 1000;
+  }
+  run(1s);
+  EXPECT_THAT(log.chain().skips_up_to(log.settled()), IsEmpty());
+  others[2].engine.failures_stand_until = 1000;
+  run(1s);
+  EXPECT_THAT(log.chain().skips_up_to(log.settled()), ElementsAre(failure));
+}
+
 TEST_F(Proposing, FourElectorsBecomeThree) {
   join();
   decide({{1, 2, 3, 4}});

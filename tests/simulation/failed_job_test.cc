@@ -1,0 +1,58 @@
+// Jobs that fail on single nodes, as when memory runs short for a moment.
+#include <gtest/gtest.h>
+#include <algorithm>
+#include <array>
+
+#include "audit.h"
+#include "engine/tiles/tiling.h"
+#include "process.h"
+#include "scene.h"
+
+namespace wam::simulation {
+namespace {
+
+recording::StageId some_stage(const World& world, std::uint64_t seed) {
+  const Network& network = world.first_settings.network;
+  const auto tile = engine::Tiling(network).tile_at(to_ecef(network.stations.front().position));
+  return std::array<recording::StageId, 3>{0, recording::stage_of_tile(tile),
+                                           recording::kPublisherStage}[seed % 3];
+}
+
+void expect_reports_past(World& world, engine::TickNumber tick, Duration within) {
+  EXPECT_TRUE(
+      world.timeline.run_until([&] { return world.witness.last_tick() > tick + 40; }, within));
+  EXPECT_TRUE(std::ranges::none_of(world.engine_faults, &EngineFault::crashes));
+  world.timeline.run_for(5s);
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+  }
+  audit_history(world);
+}
+
+TEST(FailedJob, OnTwoNodesInDifferentTicksIsTriedAgain) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Scene scene(seed, 3);
+    World& world = scene.world;
+    world.timeline.run_for(5s);
+    const engine::TickNumber tick = world.witness.last_tick() + 10;
+    world.engine_faults.push_back({tick, some_stage(world, seed), 1, false, 1});
+    world.engine_faults.push_back({tick + 20, some_stage(world, seed), 2, false, 1});
+    expect_reports_past(world, tick, 8s);
+  }
+}
+
+TEST(FailedJob, IsTriedAgainAndAgainWhileTheThirdNodeIsDown) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Scene scene(seed, 3);
+    World& world = scene.world;
+    world.timeline.run_for(5s);
+    scene.machine(3).kill();
+    world.timeline.run_for(5s);
+    const engine::TickNumber tick = world.witness.last_tick() + 10;
+    world.engine_faults.push_back({tick, some_stage(world, seed), 1, false, 2});
+    expect_reports_past(world, tick, 16s);
+  }
+}
+
+}  // namespace
+}  // namespace wam::simulation
