@@ -117,6 +117,35 @@ TEST(Moving, ATileThatDiffersIsJudgedByAThirdNode) {
   run.expect_reports_and_a_sound_history(tick + 200);
 }
 
+// Two of its three copies are odd, so a node that did not run it must judge, from the lanes' past
+// results. Only one of them is a voter, or nobody would second the last publisher.
+TEST(Moving, ATileThatDiffersTwiceIsJudgedByANodeThatDidNotRunIt) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Moving run(seed, 5);
+    std::vector<EngineFault>& faults = run.world.engine_faults;
+    const engine::TickNumber tick = run.world.witness.last_tick() + 10;
+    for (const NodeId node : {1, 4, 5}) {
+      faults.push_back({tick, run.used_tile(), node});
+    }
+    while (run.world.witness.last_tick() + 1 < tick) {
+      run.world.timeline.run_for(1ms);
+    }
+    run.world.timeline.run_for(2 * engine::kTickLength);
+    if (std::ranges::count(std::exchange(faults, {}), 0U, &EngineFault::tick) != 2) {
+      continue;
+    }
+    EXPECT_LT(run.world.witness.last_tick(), tick);
+    run.world.timeline.run_for(2s);
+    EXPECT_EQ(std::ranges::count(run.status(3).members, cluster::NodeState::kOutOfService,
+                                 &cluster::MemberStatus::state),
+              2);
+    EXPECT_EQ(run.counted("disputes_recomputed"), 0U);
+    run.expect_reports_and_a_sound_history(tick + 200);
+    return;
+  }
+  FAIL() << "no plan put the tile on just two of these nodes";
+}
+
 // The tile starts again from the checkpoint, and needs results that went with the restarts.
 TEST(Moving, ATileThatCrashesIsSkippedEvenWhenTheLanesHaveJustMoved) {
   Moving run(5, 5);
