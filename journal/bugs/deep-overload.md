@@ -1,12 +1,25 @@
-# Open: a fivefold overload gives late reports and silence (N19, N33)
+# A fivefold overload gave late reports and silence (N19, N33)
 
 **Found by.** The test `Overload/SlowProcessors`.
 
-**How it showed.** In the simulation, 1.9 s of silence and a report 1.7 s old as the overload begins.
+**How it showed.** In the simulation, 1.9 s of silence and a report 1.7 s old as the overload began. While it lasted, whole ticks were shed every few seconds.
 
-**Cause.** Ticks that were cut before an overload shows must still be computed whole.
+**Cause.** It took 250 ms to see starvation and to put traffic off, and all that came meanwhile had to be computed at a fifth of the pace.
+Later the share kept rising while the lag grew, and fell too little, since the ticks as such were half the work.
 
-**State.** Open; the onset has not been worked on again. The looser twin of the test is gone, and the shedder's model has its
-limit of 700 ms and no shed tick again.
+**Fix.** A gateway puts traffic off by itself while ticks pile up and its thread has been kept waiting for the last 100 ms. That has no memory, so a false alarm is cheap.
+The share rises only while the lag does not grow, and a fall counts the ticks' own work.
 
-**Tests.** `KnownBug.AFivefoldOverloadGivesSilenceOrLateReportsAsItBegins`, `KnownBug.ALastingFivefoldOverloadShedsWholeTicks`.
+| 20 seeds at five times | oldest report | runs with a late one | reports |
+|---|---|---|---|
+| before | 2.1 s | 18 | 34 to 39 |
+| after | 1.2 s | 0 | 35 to 39 |
+
+Ticks that are not shed now come at most 1.15 s apart. The tiny world has under two reports a second then, so in 9 of the runs two were still over 1.5 s apart.
+
+**Tests.** `Overload/SlowProcessors` and `Shedder.ALastingOverloadGivesReportsInEveryTick`, both at five times with their first limits, and `Overload.OfFiveTimesGivesNoLateReportWheneverItBegins`.
+
+**Still open.** A gateway that takes backlog does not act early, because backlog makes the same short lags: when it did, fresh traffic was put off and the backlog drained too slowly.
+Stopping the backlog at those signs was too slow as well. `KnownBug.AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports`.
+
+Some depth is always late, since a settled tick's reports are fixed and `seq` has no gaps. To void a late tick, two publishers would have to promise durably never to second it. That was not built.

@@ -276,7 +276,7 @@ SteadyTime Node::poll() {
   node.load.on_woken(now, node.wake_at);
   node.mesh.mine().pressure = node.load.pressure();
   if (now >= node.seal_at) {
-    node.gateway.seal();
+    node.gateway.seal(node.load.may_be_starved());
     const WallTime time = node.clock.read(now);
     node.seal_at = now + (next_on_grid(time + kShortestBlock, 0ms, node.seal_every) - time);
   }

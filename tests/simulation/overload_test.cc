@@ -74,15 +74,27 @@ Service service_between(const World& world, Duration from, Duration to) {
 constexpr int kReceptionsPerSecond = 180;
 constexpr int kJobsPerSecond = 160;
 
-// From 15 s to 35 s the load is that many times what the processors can do. A fifth of it is for
-// the ticks as such.
-void overload(World& world, int times) {
+// The load is that many times what the processors can do. A fifth of it is for the ticks as such.
+void slow_down(World& world, int times) {
   const Duration needed = times * 1s;
-  const Outsiders outsiders{world};
-  world.timeline.run_for(15s);
   for (const auto& [id, machine] : world.machines) {
     machine->slow_processor = {needed / 5 / kJobsPerSecond, needed * 4 / 5 / kReceptionsPerSecond};
   }
+}
+
+void add_backlog(Outsiders& outsiders) {
+  for (Agent& agent : outsiders.agents) {
+    for (int piece = 0; piece < 300; ++piece) {
+      agent.add_backlog(10min, 200ms);
+    }
+  }
+}
+
+// From 15 s to 35 s.
+void overload(World& world, int times) {
+  const Outsiders outsiders{world};
+  world.timeline.run_for(15s);
+  slow_down(world, times);
   world.timeline.run_for(20s);
   for (const auto& [id, machine] : world.machines) {
     machine->slow_processor.reset();
@@ -105,19 +117,43 @@ TEST_P(SlowProcessors, GiveFewerReportsButNoSilenceAndNoneLate) {
   EXPECT_LE(to_ms(service.oldest), 1500);
 }
 
-INSTANTIATE_TEST_SUITE_P(Overload, SlowProcessors, testing::Values(2, 3));
+INSTANTIATE_TEST_SUITE_P(Overload, SlowProcessors, testing::Values(2, 3, 5));
 
-// The quarter second that has been taken in before an overload shows must still be computed, and
-// that alone takes longer than a report may.
-TEST(KnownBug, AFivefoldOverloadGivesSilenceOrLateReportsAsItBegins) {
-  World world(5, 3);
-  overload(world, 5);
-  EXPECT_LE(to_ms(service_between(world, 18s, 45s).oldest), 1500);
-  const Service service = service_between(world, 10s, 45s);
-  EXPECT_LE(to_ms(service.longest_silence), 2500);  // It must at least get no worse.
-  EXPECT_LE(to_ms(service.oldest), 2200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(std::max(service.longest_silence, service.oldest)), 1500),
-                          "");
+// The tiny world has two reports a second at best, so whether ticks pass is the surer sign.
+TEST(Overload, OfFiveTimesGivesNoLateReportWheneverItBegins) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    World world(seed, 3);
+    const Outsiders outsiders{world};
+    const Duration onset = 5s + seed * 137ms;
+    world.timeline.run_for(onset);
+    slow_down(world, 5);
+    world.timeline.run_for(4s);
+    EXPECT_LE(to_ms(service_between(world, onset, onset + 4s).oldest), 1500) << seed;
+    Duration last = onset;
+    for (const auto& [number, sighting] : world.witness.ticks()) {
+      if (sighting.at > onset && sighting.publication.tick.shedding != Shedding::kReports) {
+        EXPECT_LE(to_ms(sighting.at - std::exchange(last, sighting.at)), 1500) << seed;
+      }
+    }
+    EXPECT_GT(last, onset + 3s) << seed;
+  }
+}
+
+// A gateway cannot tell the first moments of an overload from the lag that backlog makes.
+TEST(KnownBug, AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports) {
+  Duration oldest{};
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    World world(seed, 3);
+    Outsiders outsiders{world};
+    world.timeline.run_for(5s + seed * 137ms);
+    add_backlog(outsiders);
+    world.timeline.run_for(1s);
+    slow_down(world, 5);
+    world.timeline.run_for(4s);
+    oldest = std::max(oldest, service_between(world, 5s, 11s).oldest);
+  }
+  EXPECT_LE(to_ms(oldest), 2500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(oldest), 1500), "oldest");
 }
 
 // Fresh traffic takes 60% of the processors, and the backlog needs 8 s of them: 20 s of the rest.
@@ -131,11 +167,7 @@ TEST(Overload, BacklogUsesOnlyWhatFreshTrafficLeaves) {
                                Duration(100ms) / kReceptionsPerSecond};
   }
   world.timeline.run_for(10s);
-  for (Agent& agent : outsiders.agents) {
-    for (int piece = 0; piece < 300; ++piece) {
-      agent.add_backlog(10min, 200ms);
-    }
-  }
+  add_backlog(outsiders);
   const auto drained = [&] {
     return std::ranges::all_of(outsiders.agents,
                                [](const Agent& agent) { return agent.is_saved_through(14s); });

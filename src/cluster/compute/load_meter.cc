@@ -7,6 +7,7 @@ namespace {
 
 // Shorter than it takes the publishers to fall behind by the lag that counts as overload.
 constexpr Duration kLastMoments = 300ms;
+constexpr Duration kFirstMoments = 100ms;
 // An overloaded node is idle at times too, while it waits for the others.
 constexpr int kBusyPct = 50;
 constexpr int kStarvedPct = 45;
@@ -29,6 +30,17 @@ void LoadMeter::on_woken(SteadyTime now, SteadyTime due) {
   while (readings_.size() > 1 && now - readings_[1].at >= kLastMoments) {
     readings_.pop_front();
   }
+}
+
+bool LoadMeter::may_be_starved() const {
+  Duration waited{};
+  for (std::size_t i = 1; i < readings_.size(); ++i) {
+    if (readings_.back().at - readings_[i].at < kFirstMoments) {
+      waited +=
+          std::min(readings_[i].kept_waiting - readings_[i - 1].kept_waiting, kFirstMoments / 3);
+    }
+  }
+  return 100 * waited / kFirstMoments >= kStarvedPct;
 }
 
 Pressure LoadMeter::pressure() const {

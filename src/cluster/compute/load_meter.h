@@ -15,6 +15,8 @@ class LoadMeter {
   // The node's own thread had asked to be woken at `due`.
   void on_woken(SteadyTime now, SteadyTime due);
   [[nodiscard]] Pressure pressure() const;
+  // The first sign of starvation. It comes in a third of the time, and is more often wrong.
+  [[nodiscard]] bool may_be_starved() const;
 
  private:
   // Running totals.

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kMaxWaitingBacklog = 500'000;
 // Backlog waits while more blocks than this are unsettled: something else is slow already.
 constexpr std::size_t kCalmSealedBlocks = 6;
+constexpr Duration kBacklogFeltFor = 500ms;
 constexpr std::size_t kMaxUnacknowledged = 2'000'000;
 // A block is sealed early at this size, about 1.5 MB, which bounds every buffer that it passes.
 constexpr std::size_t kMaxBlockReceptions = 1 << 17;
@@ -139,6 +140,7 @@ void Gateway::take_backlog() {
     }
   }
   backlog_receptions_ -= taken;
+  backlog_felt_until_ = taken > 0 ? mesh_.now() + kBacklogFeltFor : backlog_felt_until_;
   mesh_.count("receptions_taken_as_backlog", taken);
 }
 
@@ -181,7 +183,7 @@ void Gateway::ask_for_patience() {
   mesh_.count("stalls_told_to_stations");
 }
 
-void Gateway::seal() {
+void Gateway::seal(bool may_be_starved) {
   if (!sealed_.empty() && mesh_.now() - sealed_.front().at > kGiveUpAfter) {
     give_up_on_sealed();
   }
@@ -189,6 +191,8 @@ void Gateway::seal() {
     ask_for_patience();
   }
   ration_.review(mesh_.now(), mesh_.mine().pressure == Pressure::kStarved);
+  // Backlog fills the processors on purpose, and must be the first to go.
+  ration_.limit_waiting(unpublished_ticks_, may_be_starved && mesh_.now() >= backlog_felt_until_);
   sender_.retry();
   take_backlog();
   if (open_.receptions() > 0) {

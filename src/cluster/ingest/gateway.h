@@ -30,7 +30,7 @@ class Gateway {
   // `calibration` is this node's newest, if it has any.
   void on_settled(const recording::Cut& cut,
                   std::shared_ptr<const engine::Context> calibration = nullptr);
-  void seal();  // Call once a tick.
+  void seal(bool may_be_starved = false);  // Call once a tick.
 
   [[nodiscard]] std::vector<WallTime> agent_clocks() const {
     return admission_.agent_clocks(mesh_.now());
@@ -76,6 +76,7 @@ class Gateway {
   std::map<ClientId, std::size_t> backlog_runs_;  // Of clients that are paused meanwhile.
   std::size_t backlog_receptions_ = 0;
   BacklogPace backlog_pace_;
+  SteadyTime backlog_felt_until_;
   std::size_t unpublished_ticks_ = 0;
   bool shedding_ = false;
   SteadyTime settled_at_;

@@ -17,6 +17,8 @@ constexpr int kShortPeriodFromPct = 60;
 // An election takes as long, but starves nobody.
 constexpr Duration kCutOverdue = 150ms;
 constexpr int kPutOffUnaskedPct = 96;
+// A false alarm costs little, since it ends with its cause and a slot has several replies.
+constexpr std::size_t kMostTicksWaiting = 3;
 
 }  // namespace
 
@@ -39,6 +41,17 @@ void Ration::review(SteadyTime now, bool starved) {
   }
 }
 
+void Ration::limit_waiting(std::size_t ticks, bool may_be_starved) {
+  const bool piles_up = waiting_.size() == kMostTicksWaiting + 1 &&
+                        ticks >= std::ranges::min(waiting_) + kMostTicksWaiting;
+  too_many_wait_ =
+      (too_many_wait_ || piles_up) && may_be_starved && sieve_ && ticks > kMostTicksWaiting;
+  waiting_.push_back(ticks);
+  if (waiting_.size() > kMostTicksWaiting + 1) {
+    waiting_.pop_front();
+  }
+}
+
 // The agent's wall clock is off by its own error and by the link's delay, so it only stands in.
 Duration Ration::utc_less_station(const UploadedRun& run) const {
   const UploadedReception& first = run.receptions.front();
@@ -51,11 +64,12 @@ Duration Ration::utc_less_station(const UploadedRun& run) const {
 
 bool Ration::takes_whole(const UploadedRun& run, SteadyTime now,
                          std::vector<UploadedRun>& pieces) const {
-  if (put_off_pct_ == 0) {
+  const int put_off_pct = std::max(put_off_pct_, too_many_wait_ ? kPutOffUnaskedPct : 0);
+  if (put_off_pct == 0) {
     return true;
   }
-  const Duration period = put_off_pct_ < kShortPeriodFromPct ? kWindowPeriod : kWindowPeriod / 2;
-  const Duration window = period * (100 - put_off_pct_) / 100;
+  const Duration period = put_off_pct < kShortPeriodFromPct ? kWindowPeriod : kWindowPeriod / 2;
+  const Duration window = period * (100 - put_off_pct) / 100;
   const Duration to_utc = utc_less_station(run);
   // Older ones could be in no report, and leaving them is how a gateway that is behind catches up.
   const Duration oldest = Duration{now.ns} + tick_less_steady_ - engine::kOldestWhileShedding;

@@ -29,6 +29,8 @@ constexpr Duration kStuckAfter = 1s;
 constexpr double kMildestFall = 0.7;
 constexpr double kSteepestFall = 0.2;
 constexpr Duration kSteepestAfter = 250ms;
+// It is the work that must fall, and ticks with no traffic are as much work as this share.
+constexpr int kWorkOfTicksPct = 10;
 // A fall is from the share that caused the lag: that of the ticks which wait, and of those that
 // were published just before them.
 constexpr Duration kCauseLasts = 300ms;
@@ -40,6 +42,9 @@ constexpr double kSlowRise = 0.15;
 constexpr double kQuickRise = 1.5;
 constexpr Duration kQuickAfter = 10s;
 constexpr int kLeastRisingPct = 25;
+// The lag shows an excess only after as long as itself, so the rise ends as soon as it grows.
+constexpr Duration kGrowthThatEndsARise = 100ms;
+constexpr Duration kGrowthOver = 3s;
 
 // The long tick after an election is no sign of overload, if the publishers used it to catch up.
 constexpr Duration kLongestStretch = 2 * kTickLength;
@@ -105,7 +110,8 @@ void Shedder::decide(engine::Tick& tick, engine::TickNumber published, Pressure 
   } else if (pressure != Pressure::kIdle && excess > 0s) {
     const double fall = std::lerp(kMildestFall, kSteepestFall,
                                   swamped || starving ? 1 : part_of(excess, kSteepestAfter));
-    share_pct = std::min(share_pct, static_cast<int>(fall * cause_pct));
+    share_pct = std::min(share_pct,
+                         static_cast<int>(fall * (cause_pct + kWorkOfTicksPct)) - kWorkOfTicksPct);
     if (too_late) {  // What is taken in now would be thrown away.
       resume_pct_ = std::max(resume_pct_, share_pct);
       share_pct = 0;
@@ -168,11 +174,22 @@ int Shedder::rise_pct(const Mark& now, Duration queue, Pressure pressure) const 
   const double rise = pressure == Pressure::kIdle
                           ? kQuickRise
                           : std::lerp(kSlowRise, kQuickRise, unhindered * unhindered) *
-                                (1 - part_of(queue, kLagOfAStall));
+                                (1 - part_of(queue, kLagOfAStall)) *
+                                (1 - part_of(growth_of_lag(now), kGrowthThatEndsARise));
   const double pct_per_s = rise * std::max(share_pct_of(last.tick), kLeastRisingPct);
   // Whole points, of which a short tick may get none.
   return static_cast<int>(std::floor(pct_per_s * to_seconds(now.end)) -
                           std::floor(pct_per_s * to_seconds(last.end)));
+}
+
+Duration Shedder::growth_of_lag(const Mark& now) const {
+  Duration least = now.end - now.published;
+  for (const Mark& mark : marks_) {
+    if (now.end - mark.end < kGrowthOver) {
+      least = std::min(least, mark.end - mark.published);
+    }
+  }
+  return now.end - now.published - least;
 }
 
 bool Shedder::follows(const engine::Tick& tick) const {

@@ -40,6 +40,7 @@ class Shedder {
   [[nodiscard]] Mark mark_of(const engine::Tick& tick, engine::TickNumber published) const;
   [[nodiscard]] Duration end_of(engine::TickNumber tick) const;
   [[nodiscard]] double pace_until(const Mark& now) const;
+  [[nodiscard]] Duration growth_of_lag(const Mark& now) const;
   [[nodiscard]] int largest_share_pct_since(Duration time) const;
   [[nodiscard]] bool was_a_stall(const Mark& now, int share_pct, Pressure pressure);
   [[nodiscard]] bool could_be_overload(const Mark& now, Pressure pressure) const;

@@ -1,6 +1,5 @@
 #include "cluster/ticks/shedder.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <algorithm>
 #include <deque>
@@ -131,20 +130,11 @@ Queue after_lasting_overload(double slowdown) {
 }
 
 TEST(Shedder, ALastingOverloadGivesReportsInEveryTick) {
-  for (const double slowdown : {1.2, 2.0, 3.0}) {
+  for (const double slowdown : {1.2, 2.0, 3.0, 4.0, 5.0}) {
     Queue queue = after_lasting_overload(slowdown);
     EXPECT_EQ(queue.ticks[Shedding::kReports], 0) << slowdown;
     EXPECT_LT(queue.longest_wait, 700ms) << slowdown;
   }
-}
-
-// Half the engine then goes on the ticks as such, and a probe of a few points tips it.
-TEST(KnownBug, ALastingFivefoldOverloadShedsWholeTicks) {
-  Queue queue = after_lasting_overload(5);
-  EXPECT_LE(queue.ticks[Shedding::kReports], 30);
-  EXPECT_LT(queue.longest_wait, 1000ms);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(queue.ticks[Shedding::kReports] == 0 && queue.longest_wait < 700ms), "");
 }
 
 TEST(Shedder, NothingIsPutOffForAnEngineThatIsStuckAndIdle) {
