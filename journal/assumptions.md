@@ -49,9 +49,7 @@ once was ruled out: founding an epoch needs every voter, and the revoked one is 
 **Giving a tick up is automatic, and unanimous.** After 10 s its reports are too old for anyone, so a
 command would only add an operator's delay. The two failures that suffice for a crashed lane do not
 here: a third node that has the blocks would compute the tick both ways. About 40 ticks go in each
-round of 10 s. Two cases remain. A node that still has the blocks' parts in memory must be restarted
-before the others can give up. And if the lost ticks had been published before a cold start, `seq` is
-counted again without their reports. `wam export` goes on naming the blocks as missing.
+round. A node that had computed them [lets go by itself](bugs/outliving-every-copy.md). `wam export` goes on naming the blocks as missing.
 
 ## Checked, and sound
 

@@ -4,7 +4,6 @@ None of these has a test yet.
 
 | what | found by | state |
 |---|---|---|
-| On links of 40 Mbit/s at the peak, a kill gave 4.7 to 14 s of silence in three of four runs. 0.3.0 fails too. | an independent tester (a model): `sized_links_collapse` | The machine was busy. Resends and fetches probably add traffic once anything is late. 50 Mbit/s passes. |
 | A voter's kill during a retirement was visible on a loaded continent (N23), and a cold start there puts traffic off (N28). | the independent check of 0.3.0 | Not run again. |
 | An acknowledged reception was on one disk only (N2), and two seeds were never explained (N27). | the simulation, before 0.3.0 | N2 has no seed, and is probably 26019, which was mended. About 3,000 new seeds showed neither. |
 | After an abandoned `wam restore`, the admin folder refuses the running nodes. | the same | Seen once. |

@@ -122,9 +122,15 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
                  [&](const Heartbeat& news) { mesh.on_heartbeat(from, news); },
                  [&](const recording::Settings& settings) { mesh.adopt(settings); },
                  [&](const ChangeSettings& change) { proposer.on_change(change); },
-                 [&](const StoreBlock& block) { store.on_block(from, block); },
+                 [&](const StoreBlock& block) {
+                   supply.on_arrival(from, block.block.id);
+                   store.on_block(from, block);
+                 },
                  [&](const BlocksStored& stored) { gateway.on_stored(from, stored); },
-                 [&](const BlockPart& part) { supply.on_part(part); },
+                 [&](const BlockPart& part) {
+                   supply.on_arrival(from, part.block.id);
+                   supply.on_part(part);
+                 },
                  [&](const BlockAbsent& absent) { supply.on_absent(from, absent); },
                  [&](const FetchPart& fetch) { store.on_fetch(from, fetch); },
                  [&](const Offer& offer) { proposer.on_offer(offer); },

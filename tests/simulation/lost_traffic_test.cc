@@ -1,5 +1,4 @@
 // The promises end at one lost disk. Beyond it the cluster must still find a way to go on.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "outsiders.h"
@@ -67,8 +66,8 @@ TEST(LostTraffic, IsGivenUpOnlyOnceEveryNodeHasLookedAndReplayAgrees) {
   EXPECT_GT(replayed, 1000U);
 }
 
-// It has published those ticks, so they cannot be given up, and no other node can compute them.
-TEST(KnownBug, ANodeThatOutlivesEveryCopyOfItsBlocksStopsReportsUntilItIsRestarted) {
+// It has published those ticks, and no other node can compute them.
+TEST(LostTraffic, ANodeThatOutlivesEveryCopyOfItsBlocksLetsGoOfThem) {
   World world(1, 3);
   const Outsiders outsiders{world};
   world.timeline.run_for(7500ms);
@@ -85,11 +84,16 @@ TEST(KnownBug, ANodeThatOutlivesEveryCopyOfItsBlocksStopsReportsUntilItIsRestart
     }
   }
   const engine::TickNumber stuck_at = world.witness.last_tick();
+  world.witness.forget_ticks();
+  world.witness.seq_may_leap = true;
   world.machines.at(2)->start();
   world.machines.at(3)->start();
   world.timeline.run_for(40s);
   ASSERT_GT(world.process(2)->node().status().settled.tick, stuck_at + 1000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(world.witness.last_tick(), stuck_at + 200), "stuck_at");
+  EXPECT_GT(world.witness.last_tick(), stuck_at + 200) << world.timeline.story();
+  for (const Consumer& consumer : outsiders.consumers) {
+    EXPECT_GT(consumer.next_seq(), 1'000'000'000U) << "the lost ticks have been published";
+  }
 }
 
 }  // namespace

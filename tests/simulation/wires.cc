@@ -1,9 +1,12 @@
 #include "wires.h"
 
+#include <algorithm>
+
 namespace wam::simulation {
 namespace {
 
 constexpr Duration kConnectionTimeout = 2s;
+constexpr std::size_t kPieceBytes = 8000;
 
 std::size_t size_of(const SharedBytes& message) { return message ? message->size() : 0; }
 
@@ -24,8 +27,19 @@ Duration Wires::draw_delay(NodeId from, NodeId to) {
 void Stream::send(SharedBytes message) {
   const Duration delay = wires_.draw_delay(from_, to_);
   waiting_bytes_ += size_of(message);
-  waiting_.push_back({wires_.timeline().now() + delay, std::move(message)});
+  const auto inlet = wires_.inlets.find(to_);
+  const std::size_t bytes =
+      message && inlet != wires_.inlets.end() ? inlet->second.weigh(*message) : 0;
+  waiting_.push_back({wires_.timeline().now() + delay, std::move(message), bytes});
   pump_after(delay);
+}
+
+void Stream::carry_a_piece(Waiting& first) {
+  Wires::Inlet& inlet = wires_.inlets.at(to_);
+  const std::size_t bytes = std::min(first.bytes_to_carry, kPieceBytes);
+  first.bytes_to_carry -= bytes;
+  first.due = inlet.free_at = std::max(inlet.free_at, wires_.timeline().now()) +
+                              std::chrono::duration_cast<Duration>(8s * bytes / inlet.bits_per_s);
 }
 
 void Stream::drop_all() {
@@ -47,6 +61,10 @@ void Stream::pump() {
   const Duration now = wires_.timeline().now();
   const bool passes = wires_.passes(from_, to_);
   while (passes && !waiting_.empty() && waiting_.front().due <= now && is_read()) {
+    if (waiting_.front().bytes_to_carry > 0) {
+      carry_a_piece(waiting_.front());
+      continue;
+    }
     const SharedBytes message = std::move(waiting_.front().message);
     waiting_.pop_front();
     waiting_bytes_ -= size_of(message);

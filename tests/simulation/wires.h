@@ -26,6 +26,13 @@ class Wires {
     Duration extra_delay{};
   };
 
+  // Of all that comes to one machine. Streams take turns on it.
+  struct Inlet {
+    double bits_per_s = 0;
+    std::function<std::size_t(ByteView)> weigh;  // How many bytes a message counts as.
+    Duration free_at{};
+  };
+
   explicit Wires(Timeline& timeline) : timeline_(timeline) {}
 
   [[nodiscard]] Timeline& timeline() { return timeline_; }
@@ -34,6 +41,8 @@ class Wires {
   [[nodiscard]] bool joins(NodeId a, NodeId b) { return passes(a, b) && passes(b, a); }
   // A lost packet costs a retransmission.
   [[nodiscard]] Duration draw_delay(NodeId from, NodeId to);
+
+  std::map<NodeId, Inlet> inlets;  // Others have no limit.
 
  private:
   Timeline& timeline_;
@@ -60,8 +69,10 @@ class Stream : public std::enable_shared_from_this<Stream> {
   struct Waiting {
     Duration due;
     SharedBytes message;
+    std::size_t bytes_to_carry = 0;  // Through the inlet.
   };
 
+  void carry_a_piece(Waiting& first);
   void drop_all();
   [[nodiscard]] bool is_read() const;
   void pump_after(Duration delay);

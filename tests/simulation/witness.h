@@ -34,6 +34,9 @@ class Witness {
   // All who see a tick must see the same.
   void published(const std::string& by, const engine::Publication& publication);
 
+  // For a fault beyond the promises, which may take back what has been published.
+  void forget_ticks() { ticks_.clear(); }
+
   [[nodiscard]] const std::map<ReceptionKey, Duration>& acknowledgements() const { return saved_; }
   [[nodiscard]] const std::map<engine::TickNumber, Sighting>& ticks() const { return ticks_; }
   [[nodiscard]] engine::TickNumber last_tick() const;

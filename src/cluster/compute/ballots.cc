@@ -177,6 +177,7 @@ Ballots::Lack Ballots::lack(const Need& need, SteadyTime now) const {
     const Vote* vote = box.leading();
     const Parcel* parcel = vote != nullptr ? box.parcel_for(*vote, need.readers) : nullptr;
     const bool supplied = parcel != nullptr && (need.readers & ~parcel->readers).none();
+    lack.supplied[unit] = supplied;
     lack.open[unit] =
         !supplied || (!box.majority && (suspect[unit] || box.votes.size() < need.witnesses));
     if (vote != nullptr && !supplied &&

@@ -65,6 +65,7 @@ class Ballots {
   struct Lack {
     UnitSet open;                          // All that lack an output, or enough votes.
     std::map<NodeId, UnitSet> unsupplied;  // These nodes' digests came, and no output in time.
+    UnitSet supplied;                      // Their output is here.
   };
 
   // Returns the nodes that these results have shown to be outvoted.

@@ -13,8 +13,8 @@ constexpr Duration kOverdue = 20ms;
 // It grows with each try, so a busy holder is not buried.
 constexpr Duration kFirstPatience = 60ms;
 constexpr Duration kLongestPatience = 1s;
+constexpr Duration kLongestGapInAFlow = 100ms;
 constexpr Duration kForgetAfter = 1s;
-constexpr Duration kNotFoundAfter = 10s;
 constexpr Duration kAbsenceHolds = 3 * kLongestPatience;
 
 }  // namespace
@@ -29,9 +29,25 @@ void BlockSupply::on_part(const BlockPart& part) {
   }
 }
 
+void BlockSupply::on_arrival(NodeId from, BlockId id) {
+  if (Arrival& newest = arrivals_[{from, id.source}]; id.number > newest.number) {
+    newest = {id.number, mesh_.now()};
+  }
+}
+
+// Links keep order. If it is this node's own that is full, a second copy would keep it so.
+bool BlockSupply::is_on_its_way(NodeId gateway, BlockId id) const {
+  const auto newest = arrivals_.find({gateway, id.source});
+  return newest != arrivals_.end() && newest->second.number < id.number &&
+         mesh_.now() - newest->second.at < kLongestGapInAFlow;
+}
+
 void BlockSupply::on_absent(NodeId node, const BlockAbsent& absent) {
   if (const auto found = searches_.find(absent.block); found != searches_.end()) {
-    found->second.absent[node] = mesh_.now();
+    Search& search = found->second;
+    search.unanswered.erase(node);
+    const bool is_news = search.absent.insert_or_assign(node, mesh_.now()).second;
+    search.turned_away = is_news && search.unanswered.empty();
   }
 }
 
@@ -43,7 +59,8 @@ std::optional<BlockSupply::Gathered> BlockSupply::gather(const recording::Cut& c
     for (std::uint32_t back = gateway.count; back > 0; --back) {
       const BlockId id{gateway.source, gateway.reach - back + 1};
       const BlockCache::Part* part = cache_.fullest(id, lanes);
-      if (part == nullptr || (lanes & ~part->lanes).any()) {
+      if ((part == nullptr || (lanes & ~part->lanes).any()) &&
+          !is_on_its_way(gateway.gateway, id)) {
         seek({id, cut.tick.number, lanes, live ? Channel::kLive : Channel::kBulk}, gateway.holders);
       }
       complete = complete && part != nullptr;
@@ -63,6 +80,9 @@ SteadyTime BlockSupply::next_try(const Search& search, bool live) const {
   if (search.tries == 0) {
     return live ? search.began + kOverdue : search.began;
   }
+  if (search.turned_away) {
+    return search.asked;
+  }
   SteadyTime since = search.asked;
   if (const auto later = answered_.upper_bound(search.asked); !live && later != answered_.begin()) {
     since = std::max(since, std::prev(later)->second);
@@ -78,10 +98,15 @@ void BlockSupply::seek(const FetchPart& fetch, const std::vector<NodeId>& holder
   if (now < next_try(search, live)) {
     return;
   }
-  mesh_.send(whom_to_ask(fetch.block, holders, live, search.tries++), fetch);
-  mesh_.count("parts_fetched");
+  std::erase_if(search.unanswered,
+                [now](const auto& asked) { return now - asked.second >= kLongestPatience; });
+  std::vector<NodeId> nodes = whom_to_ask(fetch.block, holders, live, search.tries++);
+  std::erase_if(nodes, [&](NodeId node) { return !search.unanswered.emplace(node, now).second; });
+  mesh_.send(nodes, fetch);
+  mesh_.count("parts_fetched", nodes.empty() ? 0 : 1);
   search.asked = now;
   search.live = live;
+  search.turned_away = false;
 }
 
 std::vector<NodeId> BlockSupply::whom_to_ask(BlockId id, const std::vector<NodeId>& holders,
@@ -113,33 +138,36 @@ void BlockSupply::poll() {
   std::erase_if(searches_, [now = mesh_.now()](const auto& entry) {
     return now - entry.second.last_wanted > kForgetAfter;
   });
+  std::erase_if(arrivals_, [now = mesh_.now()](const auto& entry) {
+    return now - entry.second.at > kForgetAfter;
+  });
   std::erase_if(answered_, [now = mesh_.now()](const auto& entry) {
     return now - entry.second > kLongestPatience;
   });
 }
 
-bool BlockSupply::Search::is_long(SteadyTime since) const {
-  return last_wanted - std::max(began, since) > kNotFoundAfter;
+bool BlockSupply::Search::is_long(SteadyTime since, Duration patience) const {
+  return last_wanted - std::max(began, since) > patience;
 }
 
 std::set<TickNumber> BlockSupply::ticks_not_found() const {
   std::set<TickNumber> ticks;
   for (const auto& [id, search] : searches_) {
-    if (search.is_long({})) {
+    if (search.is_long({}, kNotFoundAfter)) {
       ticks.insert(search.tick);
     }
   }
   return ticks;
 }
 
-std::set<TickNumber> BlockSupply::ticks_on_no_disk(SteadyTime since) const {
+std::set<TickNumber> BlockSupply::ticks_on_no_disk(SteadyTime since, Duration patience) const {
   std::set<TickNumber> ticks;
   for (const auto& [id, search] : searches_) {
     const auto lacks_it = [&, &absent = search.absent](const Mesh::Peer& peer) {
       const auto said = absent.find(peer.id());
       return said != absent.end() && mesh_.now() - said->second < kAbsenceHolds;
     };
-    if (search.is_long(since) && std::ranges::all_of(mesh_.peers(), lacks_it)) {
+    if (search.is_long(since, patience) && std::ranges::all_of(mesh_.peers(), lacks_it)) {
       ticks.insert(search.tick);
     }
   }

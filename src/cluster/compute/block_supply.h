@@ -11,11 +11,15 @@
 
 namespace wam::cluster {
 
+constexpr Duration kNotFoundAfter = 10s;
+
 class BlockSupply {
  public:
   BlockSupply(Mesh& mesh, BlockCache& cache) : mesh_(mesh), cache_(cache) {}
 
   void on_part(const BlockPart& part);
+  // Call for each block or part that arrives.
+  void on_arrival(NodeId from, BlockId id);
   void on_absent(NodeId node, const BlockAbsent& absent);
 
   struct Gathered {
@@ -28,6 +32,8 @@ class BlockSupply {
   // For a `live` tick a part has a moment to come by itself, and is then asked of all its holders
   // at once, unless so many are missing that this node's own links must be full. For a past tick
   // one holder is asked at a time, and none again while answers to earlier requests flow.
+  // Nothing is fetched while its gateway's earlier blocks are still arriving, and no node is
+  // asked twice while its answer may be in a queue.
   [[nodiscard]] std::optional<Gathered> gather(const recording::Cut& cut, const LaneSet& lanes,
                                                bool live);
 
@@ -36,8 +42,9 @@ class BlockSupply {
   void poll();
   // The ticks whose traffic has been sought in vain for a long time.
   [[nodiscard]] std::set<TickNumber> ticks_not_found() const;
-  // The same, counted from `since` on, if every member has also just said that it lacks a block.
-  [[nodiscard]] std::set<TickNumber> ticks_on_no_disk(SteadyTime since) const;
+  // Those sought for `patience` from `since` on, of which every member has just said that it lacks
+  // a block.
+  [[nodiscard]] std::set<TickNumber> ticks_on_no_disk(SteadyTime since, Duration patience) const;
 
  private:
   struct Search {
@@ -46,12 +53,21 @@ class BlockSupply {
     SteadyTime asked;
     SteadyTime last_wanted;
     std::size_t tries = 0;
-    bool live = false;                    // When it was last asked for.
-    std::map<NodeId, SteadyTime> absent;  // When each node last said so.
+    bool live = false;         // When it was last asked for.
+    bool turned_away = false;  // No answer is awaited, so the next node is asked at once.
+    std::map<NodeId, SteadyTime> absent;      // When each node last said so.
+    std::map<NodeId, SteadyTime> unanswered;  // When each was asked.
 
-    [[nodiscard]] bool is_long(SteadyTime since) const;
+    [[nodiscard]] bool is_long(SteadyTime since, Duration patience) const;
   };
 
+  // The newest block of a source that has come from a node.
+  struct Arrival {
+    std::uint64_t number = 0;
+    SteadyTime at;
+  };
+
+  [[nodiscard]] bool is_on_its_way(NodeId gateway, BlockId id) const;
   [[nodiscard]] SteadyTime next_try(const Search& search, bool live) const;
   void seek(const FetchPart& fetch, const std::vector<NodeId>& holders);
   [[nodiscard]] std::vector<NodeId> whom_to_ask(BlockId id, const std::vector<NodeId>& holders,
@@ -60,6 +76,7 @@ class BlockSupply {
   Mesh& mesh_;
   BlockCache& cache_;
   std::map<BlockId, Search> searches_;
+  std::map<std::pair<NodeId, std::uint64_t>, Arrival> arrivals_;
   // For past ticks: when the last answer came to any request that was made up to each time.
   std::map<SteadyTime, SteadyTime> answered_;
 };

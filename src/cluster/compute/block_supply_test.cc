@@ -31,6 +31,19 @@ TEST(BlockSupply, ACatchUpAsksForItsOwnLanesAndNotAgainWhileAnswersFlow) {
   EXPECT_TRUE(supply.gather(cut, lanes, false));
 }
 
+TEST(BlockSupply, TheNextHolderIsAskedAsSoonAsOneSaysThatItHasNoCopy) {
+  TestMesh node(5, 5);
+  BlockCache cache;
+  BlockSupply supply(node.mesh, cache);
+  const recording::Cut cut{.gateways = {{1, 77, 3, 1, {1, 2, 3}}}};
+  EXPECT_FALSE(supply.gather(cut, {}, false));
+  for (const NodeId holder : {1, 2, 1, 2}) {
+    supply.on_absent(holder, {{77, 3}});
+    EXPECT_FALSE(supply.gather(cut, {}, false));
+  }
+  EXPECT_EQ(node.wires.fetches.size(), 3U);
+}
+
 // A node that waits for one block fetches the others again and again, as they leave its cache.
 TEST(BlockSupply, AnswersToLaterRequestsDoNotPutOffAskingAnotherHolder) {
   TestMesh node(5, 5);

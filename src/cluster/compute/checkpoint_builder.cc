@@ -11,6 +11,8 @@ namespace wam::cluster {
 namespace {
 
 constexpr std::size_t kMostMisses = 4;
+// Two other copies were quicker, which is no reason to load a link with what is being made here.
+constexpr Duration kOwnCopyAwaited = 200ms;
 // A continent's states, some 60 MB, then take half the time to the next checkpoint. At the links'
 // own speed they would fill a voter's thread, and cuts and results would wait behind them.
 constexpr std::int64_t kBytesPerTick = 750'000;
@@ -23,7 +25,15 @@ void CheckpointBuilder::begin(recording::Checkpoint without_units,
   without_units.tiles.resize(engine::kTileCount);
   // The one under way is finished first, or a slow link would never finish any.
   queue_.resize(std::min<std::size_t>(queue_.size(), 1));
-  queue_.push_back({std::move(without_units), std::move(results)});
+  UnitSet own;
+  for (std::size_t id = 0; id < kUnitCount; ++id) {
+    own[id] = contains(results[id].witnesses, mesh_.self());
+  }
+  const UnitSet& live = mesh_.mine().engine.live;
+  if ((live & ~own).any()) {
+    ask_at_ = std::max(ask_at_, mesh_.now() + kOwnCopyAwaited);
+  }
+  queue_.push_back({std::move(without_units), std::move(results), own | live});
   poll();
 }
 
@@ -75,27 +85,26 @@ void CheckpointBuilder::poll() {
 }
 
 // This node's own states cost nothing, and so come first.
-bool CheckpointBuilder::ask_for_more(const Building& building) {
-  const auto missing = ids_of(building.missing);
-  const auto is_own = [&](UnitId id) {
-    return contains(building.results[id].witnesses, mesh_.self());
-  };
-  NodeId holder = mesh_.self();
-  if (building.misses > 0 || std::ranges::none_of(missing, is_own)) {
-    // Each publisher starts at another place, so that they do not all ask one node at once.
-    auto holders = building.results[missing[missing.size() * (mesh_.self() % 3) / 3]].witnesses;
-    holders.erase(std::remove_if(holders.begin(), holders.end(),
-                                 [&](NodeId node) {
-                                   const Mesh::Peer* peer = mesh_.peer(node);
-                                   return peer == nullptr || !peer->responsive;
-                                 }),
-                  holders.end());
-    if (holders.empty()) {
-      return false;
-    }
-    holder = holders[(mesh_.self() + building.misses) % holders.size()];
-  }
+bool CheckpointBuilder::ask_for_more(Building& building) {
   FetchStates fetch{FetchStates::Source::kTick, building.checkpoint.tick.number};
+  if (const auto own = ids_of(std::exchange(building.own, {})); !own.empty()) {
+    fetch.stages.assign(own.begin(), own.end());
+    transfer_.ask(mesh_.self(), fetch);
+    return true;
+  }
+  const auto missing = ids_of(building.missing);
+  // Each publisher starts at another place, so that they do not all ask one node at once.
+  auto holders = building.results[missing[missing.size() * (mesh_.self() % 3) / 3]].witnesses;
+  holders.erase(std::remove_if(holders.begin(), holders.end(),
+                               [&](NodeId node) {
+                                 const Mesh::Peer* peer = mesh_.peer(node);
+                                 return peer == nullptr || !peer->responsive;
+                               }),
+                holders.end());
+  if (holders.empty()) {
+    return false;
+  }
+  const NodeId holder = holders[(mesh_.self() + building.misses) % holders.size()];
   std::ranges::copy_if(missing, std::back_inserter(fetch.stages),
                        [&](UnitId id) { return contains(building.results[id].witnesses, holder); });
   transfer_.ask(holder, fetch);

@@ -26,11 +26,12 @@ class CheckpointBuilder {
   struct Building {
     recording::Checkpoint checkpoint;
     std::vector<Ballots::Taken> results;
+    UnitSet own;  // Until this node has been asked for them.
     UnitSet missing = ~UnitSet{};
     std::size_t misses = 0;
   };
 
-  [[nodiscard]] bool ask_for_more(const Building& building);
+  [[nodiscard]] bool ask_for_more(Building& building);
 
   Mesh& mesh_;
   Checkpoints& checkpoints_;

@@ -110,6 +110,10 @@ UnitSet Computation::behind(TickNumber tick, TickNumber by) const {
       [=](const Crew::Member& member) { return member.next_tick + by <= tick; });
 }
 
+UnitSet Computation::about_to_compute(TickNumber tick) const {
+  return crew_->running_where([=](const Crew::Member& member) { return member.next_tick == tick; });
+}
+
 bool Computation::has_work() const {
   const Chain::Link* top = log_.chain().top();
   const EngineNews& news = mesh_.mine().engine;
@@ -224,6 +228,14 @@ void Computation::stop_what_is_lost() {
                       "this node's state differs from two others; loading theirs");
     mesh_.count("own_state_differed");
     checkpoints_.discard();
+    stop_all();
+  }
+  // While two nodes that are past a lost tick can go on, the next checkpoint takes the rest past
+  // it.
+  if (calibration_ && publishers_are_stuck_for(kNotFoundAfter) &&
+      lost_traffic_.is_past_a_lost_tick()) {
+    mesh_.shell().log(Severity::kError,
+                      "no disk has all that this node has computed; going back to the checkpoint");
     stop_all();
   }
   if (calibration_ && calibration_->failed()) {

@@ -47,6 +47,7 @@ class Computation {
   [[nodiscard]] std::optional<TickNumber> best_published() const;
   [[nodiscard]] TickNumber front() const;
   [[nodiscard]] UnitSet behind(TickNumber tick, TickNumber by) const;
+  [[nodiscard]] UnitSet about_to_compute(TickNumber tick) const;
   [[nodiscard]] bool has_work() const;
   [[nodiscard]] bool has_failed(StageId stage) const;
   [[nodiscard]] bool is_left_behind(TickNumber next_tick, SteadyTime progressed) const;
@@ -83,7 +84,7 @@ class Computation {
   PublicationSink sink_;
   UnitHook after_step_;
   Planner planner_{mesh_};
-  ResultInbox inbox_{mesh_};
+  ResultInbox inbox_{mesh_, [this](TickNumber tick) { return about_to_compute(tick); }};
   ResultOutbox outbox_{mesh_};
   std::shared_ptr<Calibration> calibration_;
   std::shared_ptr<Crew> crew_;

@@ -68,7 +68,10 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
   const Ballots::Lack lack = ballots_.lack(need, now);
   FetchResults fetch{need.tick, need.tick + kTicksPerFetch - 1, lack.open, need.readers,
                      past ? Channel::kBulk : Channel::kLive};
+  // A node that is behind because its link is full must not ask for what it is about to make.
+  const UnitSet made_here = made_here_(need.tick);
   if (past || now - wait.since > kPatience) {
+    fetch.digests_only = made_here | lack.supplied;
     // Any node may have them, since a unit leaves its results behind when it moves.
     std::vector<NodeId> nodes;
     for (const Mesh::Peer& peer : mesh_.peers()) {
@@ -82,8 +85,9 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
     return;
   }
   fetch.also_as_they_come = true;
+  fetch.digests_only.reset();
   for (const auto& [node, units] : lack.unsupplied) {
-    fetch.units = units;
+    fetch.units = now - wait.since < kSecondCopyWait ? units & ~made_here : units;
     ask({&node, 1}, fetch);
   }
 }
@@ -94,7 +98,7 @@ void ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch) {
     if (earlier.first <= fetch.first && fetch.first <= earlier.last &&
         (fetch.readers & ~earlier.readers).none() &&
         (earlier.also_as_they_come || !fetch.also_as_they_come)) {
-      fetch.units &= ~earlier.units;
+      fetch.units &= ~earlier.units | (earlier.digests_only & ~fetch.digests_only);
     }
   }
   if (fetch.units.any()) {

@@ -2,6 +2,7 @@
 // come by themselves.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <utility>
 #include <vector>
@@ -13,7 +14,10 @@ namespace wam::cluster {
 
 class ResultInbox {
  public:
-  explicit ResultInbox(Mesh& mesh) : mesh_(mesh) {}
+  // The units whose copy on this node computes that tick next.
+  using MadeHere = std::function<UnitSet(TickNumber)>;
+
+  ResultInbox(Mesh& mesh, MadeHere made_here) : mesh_(mesh), made_here_(std::move(made_here)) {}
 
   void on_results(NodeId node, const Results& results);
 
@@ -41,6 +45,7 @@ class ResultInbox {
   void ask(std::span<const NodeId> nodes, FetchResults fetch);
 
   Mesh& mesh_;
+  MadeHere made_here_;
   Ballots ballots_;
   TickNumber first_ = 0;
   TickNumber last_ = 0;

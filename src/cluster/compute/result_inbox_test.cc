@@ -23,7 +23,7 @@ class CatchingUp : public testing::Test {
   }
 
   TestMesh node{3, 1};
-  ResultInbox inbox{node.mesh};
+  ResultInbox inbox{node.mesh, [](TickNumber) { return UnitSet{}; }};
 };
 
 TEST_F(CatchingUp, DoesNotAskAgainWhileAnAnswerGetsFurther) {

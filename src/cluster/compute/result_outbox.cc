@@ -41,6 +41,9 @@ UnitSet ResultOutbox::owed_to(const Mesh::Peer& reader, TickNumber tick,
       heard.push_back(&peer);
     }
   }
+  // One whose calibration is behind could not use an output any sooner than it can make it.
+  const EngineNews& news = reader.news.engine;
+  const UnitSet own = news.computed + kLiveWithinTicks <= tick ? news.wanted : news.live;
   for (const UnitResult& result : results) {
     boost::container::small_vector<NodeId, 4> copies;
     for (const Mesh::Peer* peer : heard) {
@@ -48,7 +51,7 @@ UnitSet ResultOutbox::owed_to(const Mesh::Peer& reader, TickNumber tick,
         copies.push_back(peer->id());
       }
     }
-    if (!reader.news.engine.live[result.unit] &&
+    if (!own[result.unit] &&
         (copies.empty() || copies[(result.unit + reader.id()) % copies.size()] == mesh_.self())) {
       owed.set(result.unit);
     }
@@ -111,7 +114,7 @@ void ResultOutbox::on_fetch(NodeId asker, const FetchResults& fetch) {
     std::ranges::copy_if(kept->second, std::back_inserter(answer.results),
                          [&](const UnitResult& result) { return fetch.units[result.unit]; });
     if (!answer.results.empty()) {
-      send_to(asker, std::move(answer), fetch.units, fetch.channel);
+      send_to(asker, std::move(answer), fetch.units & ~fetch.digests_only, fetch.channel);
     }
   }
 }

@@ -11,6 +11,7 @@ namespace wam::cluster {
 namespace {
 
 constexpr Duration kFirstPatience = 100ms;
+constexpr Duration kLongestInQueue = 1s;
 // A voter's work grows with all the traffic and the others' with their share, so in a cluster of
 // this size or more the voters are the limit.
 constexpr std::size_t kSpareVotersFrom = 9;
@@ -64,7 +65,8 @@ void BlockSender::send(Bytes sorted) {
   stores.resize(std::min(stores.size(), kStoresPerBlock));
   const recording::Block block{next_, share(std::move(sorted))};
   ++next_.number;
-  pending_.push_back({block, mesh_.now(), kFirstPatience, stores, {}});
+  pending_.push_back(
+      {block, mesh_.now(), kFirstPatience, stores, {}, mesh_.now(), block.id.number});
   mesh_.mine().blocks = {mesh_.mine().blocks.sealed + 1, pending_.size()};
   mesh_.send(stores, StoreBlock{block});
   mesh_.count("block_bytes_sealed", block.traffic->size());
@@ -143,10 +145,20 @@ std::vector<NodeId> BlockSender::likely_holders(const Pending& pending) const {
   return stores;
 }
 
+// Links keep order, so a loss shows when a later block is confirmed. Until then the link may only
+// be full, and another copy would keep it so. No later block can show the loss of the newest.
+bool BlockSender::is_queued_for(const Pending& pending, NodeId store) const {
+  const auto found = progress_.find(store);
+  const Progress progress = found != progress_.end() ? found->second : Progress{};
+  return contains(pending.sent_to, store) && progress.number <= pending.sent_after &&
+         &pending != &pending_.back() &&
+         mesh_.now() - std::max(pending.sent, progress.at) < kLongestInQueue;
+}
+
 void BlockSender::retry() {
   offer(mesh_.voters());
   for (Pending& pending : pending_) {
-    if (mesh_.now() - pending.sent < pending.patience) {
+    if (mesh_.now() - pending.reviewed < pending.patience) {
       continue;
     }
     const std::vector<NodeId> holders = likely_holders(pending);
@@ -155,12 +167,16 @@ void BlockSender::retry() {
     }
     std::vector<NodeId> stores = ranked_stores();
     stores.resize(std::min(stores.size(), std::max(kStoresPerBlock, pending.sent_to.size() + 1)));
-    std::erase_if(stores, [&](NodeId store) { return contains(holders, store); });
+    std::erase_if(stores, [&](NodeId store) {
+      return contains(holders, store) || is_queued_for(pending, store);
+    });
     for (const NodeId store : stores) {
       add(pending.sent_to, store);
     }
-    pending.sent = mesh_.now();
+    pending.reviewed = mesh_.now();
     if (!stores.empty()) {
+      pending.sent = mesh_.now();
+      pending.sent_after = next_.number - 1;
       pending.patience *= 2;
       mesh_.send(stores, StoreBlock{pending.block});
       mesh_.count("blocks_sent_again");

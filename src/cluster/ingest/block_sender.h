@@ -37,6 +37,8 @@ class BlockSender {
     Duration patience{};
     std::vector<NodeId> sent_to;
     std::vector<NodeId> synced_by;
+    SteadyTime reviewed;
+    std::uint64_t sent_after = 0;  // The newest block's number, when this one was last sent.
   };
   // The newest block that a store has confirmed.
   struct Progress {
@@ -47,6 +49,7 @@ class BlockSender {
   [[nodiscard]] std::vector<NodeId> ranked_stores() const;
   [[nodiscard]] bool is_durable(const std::vector<NodeId>& stores) const;
   [[nodiscard]] std::vector<NodeId> likely_holders(const Pending& pending) const;
+  [[nodiscard]] bool is_queued_for(const Pending& pending, NodeId store) const;
   void send_parts(const Pending& pending);
   void offer(std::span<const NodeId> voters);
 

@@ -136,15 +136,17 @@ TEST(Gateway, SendsABlockAgainOnlyToAStoreThatHasStoppedOrPassedItOver) {
   while (sealed < kLag) {
     tick({});
   }
-  const std::size_t while_stopped = repeats();
-  EXPECT_GT(while_stopped, 0U);
   while (sealed < 3 * kLag) {
     tick({2, 3});
   }
-  EXPECT_EQ(repeats(), while_stopped);
+  EXPECT_EQ(repeats(), 0U);
   tick({3});
   tick({2, 3});
-  EXPECT_EQ(repeats(), while_stopped + 1);
+  EXPECT_EQ(repeats(), 1U);
+  for (const SteadyTime end = rig.wires.time + 1100ms; rig.wires.time < end;) {
+    tick({});
+  }
+  EXPECT_GT(repeats(), kLag);
 }
 
 TEST(Gateway, InALargeClusterOthersShareOutWhatVotersWouldStore) {

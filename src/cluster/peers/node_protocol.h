@@ -142,6 +142,7 @@ struct FetchResults {
   Readers readers;
   Channel channel = Channel::kLive;
   bool also_as_they_come = false;  // Send the outputs of those ticks that are still to be computed.
+  UnitSet digests_only;            // Of `units`.
 };
 
 // A stage's state after a tick.

@@ -11,6 +11,20 @@ namespace {
 using recording::kTrafficStage;
 using recording::Skip;
 
+// A search covers a second of ticks at a time, and a loss may span many.
+constexpr Duration kPatienceAfterALoss = 3s;
+
+std::optional<TickNumber> first_lost_tick(const Mesh& mesh) {
+  std::optional<TickNumber> first;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (const auto& lost = peer.news.engine.on_no_disk;
+        lost && peer.responsive && mesh.shares_engine(peer)) {
+      first = std::min(*lost, first.value_or(*lost));
+    }
+  }
+  return first;
+}
+
 bool someone_has_computed(const Mesh& mesh, TickNumber tick) {
   return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
     return peer.responsive && mesh.shares_engine(peer) && peer.news.engine.computed >= tick;
@@ -27,7 +41,13 @@ void LostTraffic::review() {
   std::erase_if(mine.failures, [&](const Skip& failure) {
     return failure.stage == kTrafficStage && someone_has_computed(mesh_, failure.tick);
   });
-  for (const TickNumber tick : supply_.ticks_on_no_disk(incomplete_at_)) {
+  if (first_lost_tick(mesh_)) {
+    loss_shown_until_ = mesh_.now() + kNotFoundAfter;
+  }
+  const std::set<TickNumber> ticks = supply_.ticks_on_no_disk(
+      incomplete_at_, mesh_.now() < loss_shown_until_ ? kPatienceAfterALoss : kNotFoundAfter);
+  mine.on_no_disk = ticks.empty() ? std::nullopt : std::optional(*ticks.begin());
+  for (const TickNumber tick : ticks) {
     const Skip lost{tick, kTrafficStage, mine.version};
     if (!someone_has_computed(mesh_, tick) && !contains(mine.failures, lost) &&
         !contains(chain_.skips_up_to(chain_.top_position().tick), lost)) {
@@ -37,6 +57,11 @@ void LostTraffic::review() {
                         fmt::format("no node has the receptions of tick {}", tick));
     }
   }
+}
+
+bool LostTraffic::is_past_a_lost_tick() const {
+  const std::optional<TickNumber> lost = first_lost_tick(mesh_);
+  return lost && *lost <= mesh_.mine().engine.computed;
 }
 
 bool all_have_given_up(const Mesh& mesh, const Skip& lost) {

@@ -4,6 +4,9 @@
 // and no longer computes it. Silence is no such answer. Once every node has, a cut records that the
 // tick has no traffic. So no node computes it in both ways. A member that is down may hold the
 // blocks, even one that is leaving, and is waited for until it has been replaced or removed.
+//
+// A node may have computed the tick before its blocks were lost. Alone, it can publish nothing, so
+// if reports stand still it must let go of its state before the tick can be given up.
 #pragma once
 
 #include "cluster/compute/block_supply.h"
@@ -18,12 +21,15 @@ class LostTraffic {
       : mesh_(mesh), chain_(chain), supply_(supply), incomplete_at_(mesh.now()) {}
 
   void review();
+  // Whether this node's state rests on a tick that no other can compute any more.
+  [[nodiscard]] bool is_past_a_lost_tick() const;
 
  private:
   Mesh& mesh_;
   const Chain& chain_;
   const BlockSupply& supply_;
   SteadyTime incomplete_at_;  // When a member was last out of reach.
+  SteadyTime loss_shown_until_;
 };
 
 [[nodiscard]] bool all_have_given_up(const Mesh& mesh, const recording::Skip& lost);

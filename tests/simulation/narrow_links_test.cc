@@ -1,0 +1,75 @@
+// Links of the size that docs/performance.md gives for the peak, which fills half of each.
+#include <gtest/gtest.h>
+
+#include "base/overloaded.h"
+#include "cluster/ingest/station_protocol.h"
+#include "cluster/peers/node_protocol.h"
+#include "process.h"
+#include "run.h"
+#include "scene.h"
+
+namespace wam::simulation {
+namespace {
+
+// What real nodes were seen to send at the peak, for each of the tiny world's.
+constexpr std::size_t kUploadedReceptionBytes = 12'500;
+constexpr std::size_t kStoredReceptionBytes = 7'300;
+constexpr std::size_t kOutputBytes = 250;
+constexpr std::size_t kStateBytes = 18'000;
+
+std::size_t at_the_peak(const recording::Block& block) {
+  const auto whole = recording::decode_traffic(*block.traffic);
+  return kStoredReceptionBytes * (whole ? whole->receptions.size() : 3);  // Or a part of it.
+}
+
+std::size_t at_the_peak(const cluster::NodeMessage& message) {
+  const auto has_output = [](const cluster::UnitResult& each) { return each.output.has_value(); };
+  return std::visit(
+      Overloaded{[](const cluster::StoreBlock& store) { return at_the_peak(store.block); },
+                 [](const cluster::BlockPart& part) { return at_the_peak(part.block); },
+                 [&](const cluster::Results& all) -> std::size_t {
+                   return kOutputBytes * std::ranges::count_if(all.results, has_output);
+                 },
+                 [](const cluster::States& all) { return kStateBytes * all.states.size(); },
+                 [](const auto& /*other*/) { return std::size_t{0}; }},
+      message);
+}
+
+std::size_t weigh(ByteView message) {
+  std::size_t bytes = message.size();
+  if (const auto of_node = unpack<cluster::NodeMessage>(cluster::kNodeFormat, message)) {
+    bytes += at_the_peak(*of_node);
+  } else if (const auto upload = unpack<cluster::Upload>(cluster::kUploadFormat, message)) {
+    for (const cluster::UploadedRun& run : upload->runs) {
+      bytes += kUploadedReceptionBytes * run.receptions.size();
+    }
+  }
+  return bytes;
+}
+
+class NarrowLinks : public testing::TestWithParam<int> {};
+
+TEST_P(NarrowLinks, ANodeThatHasBeenBehindIsSoonFitToStandInForAnother) {
+  Scene scene(GetParam(), 3);
+  Timeline& timeline = scene.world.timeline;
+  timeline.run_for(5s);
+  for (const NodeId node : {1, 2, 3}) {
+    scene.world.wires.inlets[node] = {40e6, weigh};
+  }
+  Consumer& consumer = scene.outsiders.consumers.front();
+  consumer.take_longest_silence();
+  const auto node = static_cast<NodeId>(1 + GetParam() % 3);
+  const NodeId other = 1 + node % 3;
+  scene.world.wires.inlets[node].free_at = timeline.now() + 400ms;
+  timeline.run_for(4s);
+  scene.machine(other).kill();
+  timeline.run_for(6s);
+  EXPECT_LE(to_ms(consumer.take_longest_silence()), to_ms(kLongestDelay));
+  const Witness::Sighting& newest = scene.world.witness.ticks().rbegin()->second;
+  EXPECT_LE(to_ms(timeline.true_time() - newest.publication.tick.time), to_ms(kLongestDelay));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NarrowLinks, testing::Range(1, 4));
+
+}  // namespace
+}  // namespace wam::simulation
