@@ -9,7 +9,6 @@
 **Fix.** A cell sets aside replies on which no majority agrees, while the beacon's go on agreeing. It changes senders if the other beacons contradict
 it.
 
-**Test.** `SecondSender.ThatAppearsIsNotHeldAgainstTheStations` and `ThatWasTakenForTheBeaconIsGivenUpForIt`. With no other beacon, the sender that is
-heard first is still followed: `KnownBug.ASecondSenderThatIsHeardFirstIsToldFromTheOnlyBeacon`.
+**Test.** `SecondSender.ThatAppearsIsNotHeldAgainstTheStations` and `ThatWasTakenForTheBeaconIsGivenUpForIt`. For a lone beacon, see [the second sender that was heard first](second-sender-heard-first.md).
 
 **Cost.** None that was measured.

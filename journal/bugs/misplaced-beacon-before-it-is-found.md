@@ -1,13 +1,16 @@
-# A misplaced beacon is followed until it is found (open)
+# Partly open: a misplaced beacon is followed until it is found
 
 **Found by** campaigns with `misplaced_beacon`, and with a lone beacon on eight stations.
 
-**How it shows.** On `small`, 10 of 5,175 reports in the first 10 s were over 150 m off, seven of them in the first 2 s. Release 0.3.0 had 6 of 4,310. With a lone
-beacon 200 m off and 20 aircraft, 115 to 640 reports were, before it was found. With under three aircraft it is never found. The verdict is fit meanwhile.
+**How it showed.** With a lone beacon 200 m off and 20 aircraft, 115 to 640 reports were over 150 m off before it was found. With under three aircraft it was never found. The verdict was fit.
 
-**Cause.** Nothing contradicts the beacon yet, and the verdict knows only what calibration has found.
+**Cause.** Nothing was withheld until the beacon's place was known, and the solver widened or left out whatever did not fit.
 
-**Tried.** [Finding it sooner](misplaced-beacon-moves-the-network.md) ended the lasting error, but not this. Withholding until aircraft have borne out
-every lone beacon would silence sound networks at night.
+**Fix.** [The study of a cell](misplaced-station-of-five.md) stops reports on one or two sampled replies, and corrects on three. Until then a Mode S fix must fit well. In 30 new networks, wrong
+reports fell from 11 to 1.2% of those due in four minutes, and right ones rose from 83 to 86%.
 
-**Test.** `KnownBug.ALoneMisplacedBeaconIsFollowedUntilSeveralAircraftHaveBeenSampled`.
+**Tests.** `IndependentSources.OneAircraftIsEnoughToStop...` and `UntilAnAircraftIsSampledAFixThatFitsBadlyIsRefused`.
+
+**Still open** until a reply is sampled, for the three fixes in ten that fit. A lone beacon's receptions are the same wherever it stands, since each clock has an unknown offset. So are those of an aircraft near it, if
+the aircraft is moved with it. Only aircraft elsewhere differ, and calibration sees one in 16 of their frames, by a route that stored blocks depend on. A sound survey is far
+likelier, and waiting for samples would silence every sound lone cell for its first minutes at night. `KnownBug.ALoneMisplacedBeaconIsFollowedUntilAnAircraftHasBeenSampled`.

@@ -6,7 +6,7 @@
 
 **Cause.** Clocks followed whichever beacon was quieter. Its error is smooth across the map, so fixes absorbed it, and stations were then resurveyed against those fixes.
 
-**Fix.** Two beacons are told apart by the pattern of their disagreement (`beacon_pairs.h`), and a lone one by the replies that one shift mends (`beacon_study.h`). A station moves only if its beacons agree, and not as one of many.
+**Fix.** Two beacons are told apart by the pattern of their disagreement (`beacon_pairs.h`), and a lone one by the replies that one shift mends (`cell_study.h`). A station moves only if its beacons agree, and not as one of many.
 
 **Test.** `IndependentSources.OfTwoBeacons...`, `IndependentSources.AFewAircraftFindALone...`.
 

@@ -9,5 +9,4 @@ None of these has a test yet.
 | After an abandoned `wam restore`, the admin folder refuses the running nodes. | the same | Seen once. |
 | On a link that is 0.8 s late each way, a feed drops a sound node every 9 s, and displays have gaps of 3 s. 0.3.0 does too. | the same: `late_link_feed_cycles` | The merger's fixed waits are shorter than a round trip. |
 | With BBR, on a link that is 1 s late each way, a backlog drains at 64 receptions a second. | the same: `late_link_backlog_crawls` | Probably the fixed 200 ms by which the agent judges a queue. |
-| A standing echo of 200 to 600 ns on beacon paths gave a p95 of up to 600 m. | the same | No script. |
 | Forty Mode S aircraft within 1 km, heard every 3 s, gave up to 9 reports of second targets. 0.3.0 gave none. | the same | No script. Probably the limit of 16 unconfirmed addresses at one place. |

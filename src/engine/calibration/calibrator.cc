@@ -126,7 +126,7 @@ struct Calibrator::State {
   void update_clocks(WallTime now) {
     if (kFitRegions.falls_between(updated_at, now)) {
       traffic.fit_regions(records);
-      if (settle_beacon_disputes(records, now) || traffic.check_beacons(records) ||
+      if (settle_beacon_disputes(records, now) || traffic.judge_cells(records, now) ||
           restart_unsound_areas(records, now)) {
         traffic.restart(records);
         sites = corrected_sites(*surveyed, records);
@@ -175,6 +175,8 @@ struct Calibrator::State {
       if (!clock.refusal && station.integrity.bars_reports()) {
         clock.refusal = NoArrival::kFaultyStation;
       }
+      clock.untested =
+          station.integrity.standing != Standing::kBorneOut && !station.errors.is_seasoned();
       echoes.push_back(station.errors.echo_map.echoes());
     }
     table = std::make_shared<const ClockTable>(sites, std::move(clocks), traffic.noise_by_signal(),

@@ -73,11 +73,12 @@ struct BeaconRecord {
   std::optional<Eigen::Vector3d> shift_m;  // Where it seems to be instead, along the ECEF axes.
   std::vector<std::uint32_t> neighbours;   // The nearest other beacons. Not saved.
   std::uint8_t findings = 0;               // How many checks in a row have found it there.
+  bool sender_is_refuted = false;          // By aircraft, and its cell has another to follow.
 
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.address, self.position, self.cell, self.to_network, self.generation,
-                    self.shift_m, self.findings);
+                    self.shift_m, self.findings, self.sender_is_refuted);
   }
 };
 

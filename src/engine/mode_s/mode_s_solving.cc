@@ -18,11 +18,23 @@ constexpr std::size_t kFewestForABalloon = 7;
 // A sound fix is so about once in 1,000.
 bool is_strained(const Fix& fix) { return fix.chi_square > 12 + 2 * fix.spare; }
 
+// Until aircraft have borne the surveys out, a poor fit may be all that shows of a wrong one, which
+// moves the fix by several times the residuals. Among few stations, some always fit without one.
+void be_wary(const Witnesses& witnesses, SolveOptions& options) {
+  constexpr std::size_t kFewestToLeaveOneOut = 7;
+  constexpr double kWorstUntestedMisfit = 0.6;  // One sound fix in a hundred is worse.
+  if (witnesses.are_mostly_untested()) {
+    options.worst_misfit = kWorstUntestedMisfit;
+    options.most_exclusions = witnesses.timings().size() >= kFewestToLeaveOneOut ? 1 : 0;
+  }
+}
+
 }  // namespace
 
 std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& frame, WallTime heard,
                                         Witnesses& witnesses) {
   SolveOptions options{.worst_sigma_m = kWorstFixSigmaM, .worst_misfit = kWorstMisfit};
+  be_wary(witnesses, options);
   track.prepare(frame, heard, options);
   witnesses.face(options.prior->position_ecef_m);
   auto result = solve(witnesses.timings(), options);
@@ -65,6 +77,7 @@ std::variant<Fix, NoFix> solve_alone(const Context& context,
                                      const Witnesses& witnesses) {
   const std::span<const Timing> timings = witnesses.timings();
   SolveOptions options{.worst_sigma_m = kWorstFirstSigmaM, .worst_misfit = 2};
+  be_wary(witnesses, options);
   if (altitude) {
     const double altitude_m = altitude->ft * kMetresPerFoot;
     const Timing& nearest = *std::ranges::min_element(timings, {}, &Timing::time_ns);

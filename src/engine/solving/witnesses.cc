@@ -42,6 +42,14 @@ void Witnesses::face(const Ecef& aircraft) {
   }
 }
 
+bool Witnesses::are_mostly_untested() const {
+  return 2 * std::ranges::count_if(arrivals_,
+                                   [&](const Arrival& arrival) {
+                                     return context_.clocks().is_untested(arrival.station());
+                                   }) >
+         std::ssize(arrivals_);
+}
+
 WallTime Witnesses::sent(const Fix& fix) const {
   return context_.to_utc(epoch_ + Duration{static_cast<std::int64_t>(fix.sent_ns)});
 }

@@ -28,6 +28,9 @@ class Witnesses {
     return {timings_.data(), timings_.size()};
   }
 
+  // Whether aircraft have yet to bear out the surveys of most of them.
+  [[nodiscard]] bool are_mostly_untested() const;
+
   // `fix` must have been solved from timings().
   [[nodiscard]] WallTime sent(const Fix& fix) const;
   // Sets the stations and the calibration age.

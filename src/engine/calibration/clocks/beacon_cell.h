@@ -37,8 +37,9 @@ class BeaconCell {
   [[nodiscard]] bool has_second_sender(WallTime now) const {
     return second_sender_.is_present(now);
   }
-  // For when other beacons contradict this one. Returns whether it has started a scale on the other
-  // sender's replies.
+  [[nodiscard]] bool may_change_sender(WallTime now) const { return second_sender_.may_try(now); }
+  // For when aircraft or other beacons contradict this one. Returns whether it has started a scale
+  // on the other sender's replies.
   bool follow_second_sender(WallTime now, ClockEvents& events);
 
   // Rises whenever the time scale starts anew.

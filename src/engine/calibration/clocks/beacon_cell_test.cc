@@ -102,17 +102,23 @@ TEST(Camps, ClocksOnWhichNoMajorityAgreesAreNotUsedMeanwhile) {
   }
 }
 
-// With no other beacon, only aircraft could say which of the two stands at the surveyed place.
-TEST(KnownBug, ASecondSenderThatIsHeardFirstIsToldFromTheOnlyBeacon) {
-  GridNetwork grid(eight_stations(1));
-  add_second_sender(grid, 0.2);
-  grid.switch_beacons(false);
-  grid.beacons[2].on = true;
-  grid.run(2s);
-  grid.beacons[0].on = true;
-  grid.run(10s);
-  ASSERT_EQ(grid.context->health().beacons[0].heard_by.size(), grid.stations.size());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(grid.worst_error_ns(), 150), "");
+// With no other beacon, only aircraft can say which of the two stands at the surveyed place.
+TEST(SecondSender, ThatIsHeardFirstIsToldFromTheOnlyBeaconByAircraft) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid(eight_stations(seed));
+    add_second_sender(grid, seed % 2 == 0 ? 0.02 : 0.2);
+    grid.switch_beacons(false);
+    grid.beacons[2].on = true;
+    grid.run(2s);
+    grid.beacons[0].on = true;
+    grid.run(10s);
+    EXPECT_EQ(grid.usable_count(), 0U);
+    grid.plan.replies_per_tick = 1;
+    grid.run(15s);
+    expect_sound(grid, 5s);
+    EXPECT_EQ(grid.context->health().beacons[0].verdict, BeaconVerdict::kSound);
+  }
 }
 
 // Only the links' delays can choose among the fits, and they differ by more than the period.

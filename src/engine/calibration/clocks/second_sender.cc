@@ -32,8 +32,10 @@ bool SecondSender::is_present(WallTime now) const {
   return shown_at && now - *shown_at < kShownFor && now - *majority_at < kLongestGap;
 }
 
+bool SecondSender::may_try(WallTime now) const { return is_present(now) && tries < kMostTries; }
+
 bool SecondSender::try_instead(WallTime now) {
-  if (!is_present(now) || tries == kMostTries) {
+  if (!may_try(now)) {
     return false;
   }
   ++tries;

@@ -23,6 +23,7 @@ struct SecondSender {
 
   [[nodiscard]] bool is_present(WallTime now) const;
   // Whether the cell may change senders. If neither suits the other beacons, it stops trying.
+  [[nodiscard]] bool may_try(WallTime now) const;
   [[nodiscard]] bool try_instead(WallTime now);
 };
 

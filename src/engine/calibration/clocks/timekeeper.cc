@@ -140,6 +140,7 @@ bool disagrees(const Path* path) { return path->bias.is_gross(path->filter.noise
 void choose_senders(Records& records, WallTime now, ClockEvents& events) {
   for (BeaconRecord& beacon : records.beacons) {
     if (!beacon.cell.has_second_sender(now)) {
+      beacon.sender_is_refuted = false;
       continue;
     }
     std::vector<Path*> hearers_paths;
@@ -151,10 +152,18 @@ void choose_senders(Records& records, WallTime now, ClockEvents& events) {
         against_less_for += std::ranges::any_of(paths, disagrees) ? 1 : -1;
       }
     }
-    if (against_less_for > 0 && beacon.cell.follow_second_sender(now, events)) {
+    if ((against_less_for > 0 || beacon.sender_is_refuted) &&
+        beacon.cell.follow_second_sender(now, events)) {
       for (Path* path : hearers_paths) {
         path->bias = {};
+        if (beacon.sender_is_refuted) {
+          records.stations[path->index].errors = {};
+          records.stations[path->index].integrity = {.standing = Standing::kContradicted};
+        }
       }
+      beacon.sender_is_refuted = false;
+      beacon.shift_m.reset();
+      beacon.findings = 0;
     }
   }
 }

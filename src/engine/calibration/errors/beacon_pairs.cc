@@ -20,12 +20,6 @@ constexpr double kEvidenceForOne = 3;
 // A few nearly level paths would take up their noise with a height hundreds of metres off.
 constexpr double kHeightSigmaM = 30;
 
-// The station's clock by this path and the surveys alone, but for a constant of the beacon's.
-double reading_ns(const BeaconRecord& beacon, const Path& path, StationTime at) {
-  const auto& to_network = beacon.to_network;
-  return (1 + to_network.rate) * path.filter.map.ns_after(to_network.from, at) + path.flight_ns;
-}
-
 // Of `suspect`'s paths, by the clocks that `reference` gives.
 std::vector<PathLength> lengths_by(const BeaconRecord& reference, const BeaconRecord& suspect,
                                    const Records& records, WallTime now) {

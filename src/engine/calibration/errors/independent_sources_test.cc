@@ -3,6 +3,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "engine/calibration/test_network.h"
+#include "engine/mode_s/mode_s_solving.h"
+#include "engine/solving/witnesses.h"
 
 namespace wam::engine {
 namespace {
@@ -155,26 +157,121 @@ TEST(IndependentSources, AFewAircraftFindALoneMisplacedBeaconAndBlameNoStation) 
   }
 }
 
-// With so few, a height or the other clocks can take up most of the error.
-TEST(KnownBug, AMisplacedStationAmongFiveCanStayInUseAndUnnamed) {
-  int missed = 0;
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    GridNetwork grid = nine_stations(1, seed);
-    for (const std::size_t corner : {0, 2, 6, 8}) {
-      grid.stations[corner].on = false;
-    }
-    const std::size_t wrong = std::array{1, 3, 4, 5, 7}[seed % 5];
-    Geodetic& survey = grid.described.stations[wrong].position;
-    (seed <= 5 ? survey.lat_deg : survey.lon_deg) += 400 * kDegreesPerMetre;
-    grid.flights = {circling(1, 3000), circling(2, 8000), circling(3, 5000), circling(4, 10'000)};
-    grid.run(120s);
-    ASSERT_EQ(grid.context->health().beacons[0].heard_by.size(), 5U);
-    missed += grid.health(wrong).usable && !grid.health(wrong).survey_error ? 1 : 0;
+// Five stations in a cross, under four aircraft.
+GridNetwork five_stations(std::uint64_t seed) {
+  GridNetwork grid = nine_stations(1, seed);
+  for (const std::size_t corner : {0, 2, 6, 8}) {
+    grid.stations[corner].on = false;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed, 0), "missed");
+  grid.flights = {circling(1, 3000), circling(2, 8000), circling(3, 5000), circling(4, 10'000)};
+  return grid;
 }
 
-TEST(KnownBug, ALoneMisplacedBeaconIsFollowedUntilSeveralAircraftHaveBeenSampled) {
+constexpr std::array<std::size_t, 5> kCross{1, 3, 4, 5, 7};
+
+struct Fixes {
+  double good_share = 0;   // Of the aircraft's replies.
+  double wrong_share = 0;  // Of the fixes.
+};
+
+// Solves each aircraft's replies meanwhile, with its true height and all stations that are in use.
+Fixes run_solving(GridNetwork& grid, Duration duration) {
+  double replies = 0;
+  std::vector<double> misses_m;
+  grid.on_reply = [&](const Geodetic& sender, std::span<const Reception> heard) {
+    if (heard.size() < kCross.size() || heard.front().from_beacon) {
+      return;
+    }
+    ++replies;
+    Witnesses witnesses(*grid.context);
+    for (const Reception& reception : heard) {
+      if (const auto arrival = grid.context->clocks().calibrate(reception); arrival.index() == 0) {
+        witnesses.add(std::get<Arrival>(arrival));
+      }
+    }
+    const auto fix = solve(witnesses.timings(), {.height = Height{sender.height_m, 30},
+                                                 .prior = Prior{to_ecef(sender)},
+                                                 .worst_misfit = 20});
+    if (const Fix* own = std::get_if<Fix>(&fix)) {
+      misses_m.push_back((own->position_ecef_m - to_ecef(sender)).norm());
+    }
+  };
+  grid.run(duration);
+  grid.on_reply = nullptr;
+  const auto good = std::ranges::count_if(misses_m, [](double miss_m) { return miss_m < 150; });
+  return {static_cast<double>(good) / replies,
+          1 - static_cast<double>(good) / static_cast<double>(misses_m.size())};
+}
+
+// With so few, a height or the other clocks can take up most of the error.
+TEST(IndependentSources, AMisplacedStationAmongFiveMovesNoAircraftAndNoOtherIsBlamed) {
+  std::size_t named = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid = five_stations(seed);
+    const std::size_t wrong = kCross.at(seed % 5);
+    Geodetic& survey = grid.described.stations[wrong].position;
+    (seed <= 5 ? survey.lat_deg : survey.lon_deg) += 400 * kDegreesPerMetre;
+    grid.run(40s);
+    const Fixes fixes = run_solving(grid, 80s);
+    EXPECT_LT(fixes.wrong_share, 0.05);
+    EXPECT_GT(fixes.good_share, 0.8);
+    EXPECT_THAT(grid.named(), Each(wrong));
+    named += grid.named().size();
+  }
+  EXPECT_GE(named, 5U);  // Where all aircraft lie in one direction, a bias does as well.
+}
+
+TEST(IndependentSources, EchoesOnTheOnlyBeaconsPathsToFiveStationsMoveNoAircraft) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid = five_stations(seed);
+    for (const std::uint64_t nth : {0, 1}) {
+      const double late_ns = nth == 0 ? 600 : 300;
+      grid.stations[kCross.at((seed + 2 * nth) % 5)].echo_ns = [=](const Geodetic& sender) {
+        return sender.height_m == 400 ? late_ns : 0;
+      };
+    }
+    grid.run(40s);
+    const Fixes fixes = run_solving(grid, 80s);
+    EXPECT_LT(fixes.wrong_share, 0.05);
+    EXPECT_GT(fixes.good_share, 0.8);
+    EXPECT_THAT(grid.named(), IsEmpty());
+  }
+}
+
+TEST(IndependentSources, OneAircraftIsEnoughToStopALoneMisplacedBeaconFromBeingFollowed) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    GridNetwork grid = with_a_lone_misplaced_beacon(seed);
+    grid.flights = {circling(4, 6000)};
+    grid.run(20s);
+    EXPECT_EQ(grid.usable_count(), 0U) << seed;
+    EXPECT_EQ(grid.health(4).verdict, StationVerdict::kRecalibrating) << seed;
+  }
+}
+
+TEST(IndependentSources, UntilAnAircraftIsSampledAFixThatFitsBadlyIsRefused) {
+  GridNetwork grid = with_a_lone_misplaced_beacon(1);
+  grid.run(5s);
+  int wrong = 0;
+  for (int place = 0; place < 100; ++place) {
+    const Geodetic at = GridNetwork::place(0.2 * (place % 10), 0.02 * place, 6096);
+    Witnesses witnesses(*grid.context);
+    for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+      const Geodetic& site = grid.stations[index].position;
+      const double flight_ns =
+          flight_time_ns((to_ecef(at) - to_ecef(site)).norm(), at.height_m, site.height_m);
+      witnesses.add(std::get<Arrival>(grid.probe(index, 100ms - round_ns(flight_ns))));
+    }
+    const auto fix = solve_alone(*grid.context, PressureAltitude{20'000}, witnesses);
+    const Fix* own = std::get_if<Fix>(&fix);
+    wrong += own != nullptr && (own->position_ecef_m - to_ecef(at)).norm() > 150 ? 1 : 0;
+  }
+  EXPECT_LT(wrong, 40);  // Nearly all are far off, and these fit as a sound fix would.
+}
+
+// The receptions are those of a sound survey and of clocks that are a little different.
+TEST(KnownBug, ALoneMisplacedBeaconIsFollowedUntilAnAircraftHasBeenSampled) {
   GridNetwork grid = with_a_lone_misplaced_beacon(1);
   grid.run(5s);
   ASSERT_EQ(grid.context->health().beacons[0].heard_by.size(), grid.stations.size());

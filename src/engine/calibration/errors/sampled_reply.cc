@@ -107,6 +107,7 @@ SampledReply::SampledReply(std::span<const ReplySample> samples, const Records& 
     const AdjustedClock& clock = *station.adjusted;
     const double coasting_ns2 = station.clock.coasting_ns2(sample->arrival);
     stations.push_back(index);
+    stamps.push_back(sample->arrival);
     air_paths_m.push_back(clock.air_path_m);
     signals_centi_dbfs.push_back(sample->signal_centi_dbfs);
     timings.push_back(

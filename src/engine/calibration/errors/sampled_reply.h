@@ -24,6 +24,7 @@ struct SampledReply {
   FrameKind kind = FrameKind::kShort;
   double pressure_alt_m = 0;
   List<StationIndex> stations;
+  List<StationTime> stamps;
   List<std::int16_t> signals_centi_dbfs;
   List<Timing> timings;
   List<double> tolerances_ns2;  // The variance that still counts as agreeing.

@@ -191,6 +191,8 @@ bool StationErrors::take_survey(const Resurvey& found, double beacon_noise_ns2, 
   return moves_back;
 }
 
+bool StationErrors::is_seasoned() const { return samples == kMemory; }
+
 bool StationErrors::is_unsettled() const {
   return samples < kMostLengths || bias_ns2 > kFirstBiasNs2 || energy > kEnergyTooHigh ||
          (new_lengths > 0 && lengths.size() < kMostLengths);

@@ -72,6 +72,8 @@ struct StationErrors {
 
   // Whether aircraft fit it much worse than its beacons do.
   [[nodiscard]] bool is_troubled(double beacon_noise_ns2) const;
+  // Whether it has had as many samples as it remembers.
+  [[nodiscard]] bool is_seasoned() const;
   // Whether it has much to learn still.
   [[nodiscard]] bool is_unsettled() const;
 

@@ -116,6 +116,11 @@ bool is_fresh(const Path& path, WallTime now) {
   return path.locked && path.accepted_at && now - *path.accepted_at < kMaxCalibrationAge;
 }
 
+double reading_ns(const BeaconRecord& beacon, const Path& path, StationTime at) {
+  const auto& to_network = beacon.to_network;
+  return (1 + to_network.rate) * path.filter.map.ns_after(to_network.from, at) + path.flight_ns;
+}
+
 double lengthening_ns(const Eigen::Vector3d& said_m, const Eigen::Vector3d& shift_m) {
   return ((said_m - shift_m).norm() - said_m.norm()) / kLightMetresPerNs;
 }

@@ -14,6 +14,9 @@ namespace wam::engine {
 // Whether the path has had a measurement within the age that a calibration may have.
 [[nodiscard]] bool is_fresh(const Path& path, WallTime now);
 
+// The station's clock by this path and the surveys alone, but for a constant of the beacon's.
+[[nodiscard]] double reading_ns(const BeaconRecord& beacon, const Path& path, StationTime at);
+
 // How much longer a flight takes when its sender is shifted. `said_m` leads from the sender's
 // survey to the far end.
 [[nodiscard]] double lengthening_ns(const Eigen::Vector3d& said_m, const Eigen::Vector3d& shift_m);

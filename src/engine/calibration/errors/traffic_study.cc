@@ -223,7 +223,7 @@ void TrafficStudy::study_reply(std::span<const ReplySample> samples, Round& roun
   }
   const Consistency consistency = reply.locate(round.table, *heights(), round.searches_left);
   if (novelty == Novelty::kNewPlace) {
-    beacons_.add(reply, records, round.now);
+    cells_.add(reply, records, round.now);
   }
   if (consistency == Consistency::kUnclear) {
     return;
@@ -326,13 +326,15 @@ void TrafficStudy::learn_atmosphere(const SampledReply& reply, WallTime now) {
                              per_air_m->cast<float>()});
 }
 
-bool TrafficStudy::check_beacons(Records& records) {
-  const std::optional<BeaconStudy::Finding> found = beacons_.find(records);
-  if (found) {
-    blame_beacon(records.beacons[found->beacon], found->shift_m, records);
-    evidence_.age = {};  // The heights have taken up some of its error.
+bool TrafficStudy::judge_cells(Records& records, WallTime now) {
+  const bool corrected = cells_.judge(records, now);
+  if (corrected) {
+    // The heights have taken up some of the error, and would teach it to the biases again.
+    evidence_ = {.air = evidence_.air};
+    height_samples_.clear();
+    heights_.reset();
   }
-  return found.has_value();
+  return corrected;
 }
 
 void TrafficStudy::fit_regions(Records& records) {

@@ -15,8 +15,8 @@
 #include "engine/calibration/atmosphere/air_study.h"
 #include "engine/calibration/atmosphere/height_map.h"
 #include "engine/calibration/clock_table.h"
-#include "engine/calibration/errors/beacon_study.h"
 #include "engine/calibration/errors/bias_fit.h"
+#include "engine/calibration/errors/cell_study.h"
 #include "engine/calibration/errors/regional_bias.h"
 #include "engine/calibration/errors/reply_sampler.h"
 #include "engine/calibration/errors/sampled_reply.h"
@@ -31,8 +31,8 @@ class TrafficStudy {
   void study(std::span<const ReplySample> samples, Records& records, const ClockTable& table,
              WallTime tick_time);
 
-  // Blames a beacon, if the latest replies show one misplaced, and returns whether they do.
-  [[nodiscard]] bool check_beacons(Records& records);
+  // As CellStudy::judge.
+  [[nodiscard]] bool judge_cells(Records& records, WallTime now);
 
   // Moves the biases of whole regions, if the latest replies show them far off.
   void fit_regions(Records& records);
@@ -40,7 +40,7 @@ class TrafficStudy {
   // The replies that it holds name stations by index, so an edit voids them.
   void note_edit() {
     regions_ = {};
-    beacons_ = {};
+    cells_ = {};
   }
   void note_moved(StationIndex station) { regions_.forget(station); }
 
@@ -59,7 +59,7 @@ class TrafficStudy {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.sources_, self.beacons_, self.regions_, self.bias_fit_,
+    return std::tie(self.sources_, self.cells_, self.regions_, self.bias_fit_,
                     self.noise_by_signal_, self.height_samples_, self.evidence_, self.air_,
                     self.seconds_, self.unmapped_);
   }
@@ -79,7 +79,7 @@ class TrafficStudy {
   void learn_atmosphere(const SampledReply& reply, WallTime now);
 
   SourceLog sources_;
-  BeaconStudy beacons_;
+  CellStudy cells_;
   RegionalBias regions_;
   BiasFit bias_fit_;
   NoiseBySignal noise_by_signal_;

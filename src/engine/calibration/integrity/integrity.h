@@ -34,9 +34,14 @@ constexpr std::size_t kFrameKindCount = 2;
 // What the beacons that a station hears say of each other. One that has fallen silent says nothing.
 enum class Beacons : std::uint8_t { kUnknown, kAgree, kDisagree };
 
+// What aircraft in several places say of a beacon's hearers together, as cell_study.h finds it. Of
+// a station's beacons, the last in this order counts.
+enum class Standing : std::uint8_t { kUntested, kContradicted, kBorneOut };
+
 struct Integrity {
   std::array<Cusum, kFrameKindCount> own;
   Cusum area;
+  Standing standing = Standing::kUntested;
   // Its beacons contradict its survey. Aircraft that bear it out overrule them.
   bool contradicted = false;
   bool disputed = false;  // A beacon that it hears disagrees with the beacons around.
@@ -87,7 +92,9 @@ struct Integrity {
   [[nodiscard]] bool is_excluded() const { return exclusion.has_value(); }
   // In an area that has restarted, the bridges between beacons may be what is wrong.
   [[nodiscard]] bool may_bridge() const { return !exclusion && !restarted; }
-  [[nodiscard]] bool bars_reports() const { return exclusion || area_failure; }
+  [[nodiscard]] bool bars_reports() const {
+    return exclusion || area_failure || standing == Standing::kContradicted;
+  }
   // Whether a recent reply has told against it or its area.
   [[nodiscard]] bool is_suspect() const;
   // It has stayed excluded for longer than finding a new bias takes.
@@ -97,9 +104,9 @@ struct Integrity {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.own, self.area, self.contradicted, self.disputed, self.presumed_unsound_at,
-                    self.far_away, self.faulty, self.restarted, self.fits, self.exclusion,
-                    self.area_failure, self.witnesses);
+    return std::tie(self.own, self.area, self.standing, self.contradicted, self.disputed,
+                    self.presumed_unsound_at, self.far_away, self.faulty, self.restarted, self.fits,
+                    self.exclusion, self.area_failure, self.witnesses);
   }
 
  private:
