@@ -227,9 +227,12 @@ std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Report& 
   return report;
 }
 
+// A plot that waits is made into a report from the last one.
 void GapFiller::sweep(WallTime now) {
-  last_.erase_if(
-      [now](const Last& last) { return std::chrono::abs(now - last.report.time) > kReportLasts; });
+  last_.erase_if([&](const Last& last) {
+    return std::chrono::abs(now - last.report.time) > kReportLasts &&
+           !waiting_.contains(last.target);
+  });
 }
 
 }  // namespace wam::engine

@@ -40,7 +40,7 @@ class Hover : public testing::Test {
                                  at(time + 50ms));
   }
 
-  void mode_a_reply(Duration time, double east_km = 10) {
+  void mode_a_reply(Duration time, double east_km = 10, Duration sighted = 100ms) {
     const Ecef from = to_ecef(place(east_km, 5, 900));
     Plot plot{.time = kStart + time,
               .position_ecef_m = from.cast<float>(),
@@ -50,7 +50,7 @@ class Hover : public testing::Test {
       const double ns = test_sky::true_flight_ns(from, (*sites_)[station].position_ecef_m);
       plot.hearings.push_back({station, static_cast<std::int32_t>(ns), 400});
     }
-    gap_filler_.on_plot(plot, sighting(100ms), at(time + 50ms));
+    gap_filler_.on_plot(plot, sighting(sighted), at(time + 50ms));
   }
 
   static Sighting sighting(Duration time) {
@@ -67,12 +67,20 @@ class Hover : public testing::Test {
                             sighting(time - 1s), at(time + 50ms));
   }
 
+  void sweep(Duration time) { gap_filler_.sweep(kStart + time); }
+
   std::vector<Report> overdue(Duration time) { return gap_filler_.overdue(at(time)); }
 
  private:
   std::shared_ptr<const Sites> sites_;
   GapFiller gap_filler_;
 };
+
+TEST_F(Hover, AReplyThatWaitsAsTheLastReportExpiresKeepsItsAddress) {
+  mode_a_reply(11'080ms, 10, 10s);
+  sweep(11'150ms);
+  EXPECT_EQ(overdue(11'400ms).at(0).target, kTarget);
+}
 
 TEST_F(Hover, AModeAReplyFillsASlotOnceItsModeSRepliesAreOverdue) {
   mode_a_reply(1200ms);
