@@ -6,7 +6,8 @@
 namespace wam::engine {
 namespace {
 
-constexpr float kKeptShare = 0.98F;  // At each fix.
+constexpr float kKeptShare = 0.98F;         // At each fix that has a nearer rival.
+constexpr float kKeptShareUnseen = 0.995F;  // At each that has none.
 constexpr float kFarM = 1000;
 
 constexpr double kGateFloorM = 150;
@@ -19,23 +20,28 @@ bool is_within_reach(const Fix& fix, double expected_sigma_m) {
          std::abs(offset_m.z()) < slack_m + kGateSigmas * fix.height.sigma_m;
 }
 
-// Near the level of the stations, noise makes one root of the two, and that rules neither out.
-bool may_have_merged(const Fix& fix) {
+// Near the level of the stations, noise makes one root of a place and its image in their plane, and
+// that rules neither out. It does not hide a rival that lay to one side.
+bool may_have_merged(const Fix& fix, const Eigen::Vector3f& rival_m) {
+  constexpr float kSteepestPlane = 2;
   constexpr double kSharpHeightM = 200;
-  return fix.height.sigma_m > std::max(kSharpHeightM, (fix.height.value_m - fix.level_m) / 3);
+  return rival_m.head<2>().norm() <= kSteepestPlane * std::abs(rival_m.z()) &&
+         fix.height.sigma_m > std::max(kSharpHeightM, (fix.height.value_m - fix.level_m) / 3);
 }
 
 }  // namespace
 
 void RootWatch::on_fix(const Fix& fix, double expected_sigma_m) {
   if (!fix.rival) {
-    proofs_wanted_ -= in_doubt() && !may_have_merged(fix) ? 1 : 0;
+    proofs_wanted_ -= in_doubt() && !may_have_merged(fix, rival_m_) ? 1 : 0;
+    rival_m_ *= kKeptShareUnseen;
     return;
   }
   // Noise hides the other place now and then, or brings it nearer.
-  const Eigen::Vector2f seen_m = fix.rival->offset_m.head<2>();
-  const Eigen::Vector2f kept_m = in_doubt() ? Eigen::Vector2f(kKeptShare * rival_m_) : seen_m;
-  rival_m_ = kept_m.norm() > seen_m.norm() && kept_m.norm() < kFarM ? kept_m : seen_m;
+  const Eigen::Vector3f& seen_m = fix.rival->offset_m;
+  const Eigen::Vector3f kept_m = in_doubt() ? Eigen::Vector3f(kKeptShare * rival_m_) : seen_m;
+  const float kept_aside_m = kept_m.head<2>().norm();
+  rival_m_ = kept_aside_m > seen_m.head<2>().norm() && kept_aside_m < kFarM ? kept_m : seen_m;
   if (in_doubt() || fix.rival->is_expected || is_within_reach(fix, expected_sigma_m)) {
     proofs_wanted_ = kProofs;
   }
@@ -43,7 +49,8 @@ void RootWatch::on_fix(const Fix& fix, double expected_sigma_m) {
 
 // The mean square of the error, if either place is as likely.
 Eigen::Matrix2d RootWatch::doubt_m2() const {
-  const Eigen::Vector2d sigma_m = (in_doubt() ? std::sqrt(0.5) : 0.0) * rival_m_.cast<double>();
+  const Eigen::Vector2d sigma_m =
+      (in_doubt() ? std::sqrt(0.5) : 0.0) * rival_m_.head<2>().cast<double>();
   return sigma_m * sigma_m.transpose();
 }
 

@@ -30,7 +30,7 @@ class RootWatch {
   // One fix may owe its verdict to an echo.
   static constexpr std::uint8_t kProofs = 3;
 
-  Eigen::Vector2f rival_m_ = Eigen::Vector2f::Zero();  // East and north, as lately seen.
+  Eigen::Vector3f rival_m_ = Eigen::Vector3f::Zero();  // East, north and up, as lately seen.
   std::uint8_t proofs_wanted_ = kProofs;               // Fixes in a row that have no rival.
 };
 

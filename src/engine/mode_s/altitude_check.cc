@@ -1,5 +1,6 @@
 #include "engine/mode_s/altitude_check.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -25,8 +26,10 @@ void AltitudeCheck::measure(WallTime time, Height above, double lasting_share,
   const double variance = square(above.sigma_m);
   const double miss_m = above.value_m - above_m_;
   double own = noise_variance(time);
-  // One fix far off is an echo. A second on the same side is a step.
-  const bool far_off = square(miss_m) > kOutlierSigmas2 * (own + variance);
+  // One fix far off is an echo. A second on the same side is a step. However little the timing has
+  // said, the claim is expected to hold.
+  const double expected = std::min(own, square(regional_sigma_m));
+  const bool far_off = square(miss_m) > kOutlierSigmas2 * (expected + variance);
   const std::int8_t side = miss_m > 0 ? 1 : -1;
   const bool repeated = std::exchange(outlier_side_, far_off ? side : 0) == side;
   if (far_off && !repeated) {

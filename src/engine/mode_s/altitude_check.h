@@ -15,12 +15,17 @@ class AltitudeCheck {
   // `above` is by one fix, and the next fixes repeat `lasting_share` of its variance.
   // `regional_sigma_m` is the error that a sound altitude would have here.
   void measure(WallTime time, Height above, double lasting_share, double regional_sigma_m);
+  // A fix gave no height, so the outliers before and after it are not in a row.
+  void note_no_outlier() { outlier_side_ = 0; }
   // The claim is now higher by this.
   void shift(double up_m) { above_m_ -= static_cast<float>(up_m); }
 
   // The claim has moved by this, and the aircraft may not have.
   void loosen(double by_m) { noise_variance_ += static_cast<float>(by_m * by_m); }
 
+  // All that the timing has said is against the claim, and the next fix will tell if that was an
+  // echo.
+  [[nodiscard]] bool has_only_an_outlier() const { return time_.ns == 0 && outlier_side_ != 0; }
   [[nodiscard]] double above_m() const { return above_m_; }
   // The chi-square of the aircraft's being so far above its claim. Nought if nothing is known.
   [[nodiscard]] double misfit(WallTime now, double above_m) const;

@@ -51,6 +51,13 @@ std::optional<Height> ceiling_below(const Fix& fix, double claimed_m) {
   return contradicts ? std::optional(Height{upper_image_m, fix.height.sigma_m}) : std::nullopt;
 }
 
+// Whether the fix, or its image, may be at the height that the altitude gives.
+bool allows(const Fix& fix, Height claimed) {
+  return (fix.rival && fix.rival->is_expected) ||
+         maths::square(fix.height.value_m - claimed.value_m) <
+             kSuspicious * (maths::square(fix.height.sigma_m) + maths::square(claimed.sigma_m));
+}
+
 }  // namespace
 
 // How far from the expected altitude `source` may be. Only one that has agreed may show a manoeuvre
@@ -201,6 +208,14 @@ void ModeSHeights::on_fix(WallTime time, const Fix& fix, std::optional<Height> a
                    {timed->value_m - altitude->value_m - regional_offset.value_m,
                     maths::hypot(timed->sigma_m, altitude->sigma_m)},
                    fix.lasting_share, regional_offset.sigma_m);
+  } else if (const Height claimed{altitude->value_m + regional_offset.value_m,
+                                  regional_offset.sigma_m};
+             fix.spare > 0 && allows(fix, claimed)) {
+    check_.note_no_outlier();
+    if (doubt_m_ != 0 && ceiling_below(fix, claimed.value_m + doubt_m_)) {
+      check_ = {};
+      doubt_m_ = 0;
+    }
   }
   // The timing has standing errors of its own, so an altitude that is nearly right is let be.
   if (check_.misfit(time, std::clamp(check_.above_m(), -kSameLevelM, kSameLevelM)) >
@@ -253,6 +268,9 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
   }
   if (report.pressure_alt_ft) {
     report.pressure_alt_ft = stated_ft(time);
+  }
+  if (check_.has_only_an_outlier()) {
+    return describe_place(place, std::nullopt, report);
   }
   Height height = *claimed_.height(time, regional_offset);
   const double above_m = height.value_m - altitude->value_m - regional_offset.value_m;

@@ -86,6 +86,54 @@ TEST(ModeSIdentity, AnAircraftWithNoAltitudeIsNotPutAtItsImageAboveTheHills) {
   }
 }
 
+TEST(ModeSIdentity, ALowAircraftIsReportedAgainOnceItIsClearOfALineOfStations) {
+  std::vector<Geodetic> stations(9);
+  for (int i = 0; i < 9; ++i) {
+    stations[i] = test_sky::place(-48 + 12 * i, (i * i % 5 - 2) * 0.4, 30 + 20 * (i * 5 % 9));
+  }
+  for (int east_km = -20; east_km <= 20; east_km += 5) {
+    Sky sky(stations);
+    const Flight flight{.path = [=](double s) {
+      return Eigen::Vector3d{1.0 * east_km, 0.1 * (s - 20), 250};
+    }};
+    sky.fly(flight, 0s, 100s);
+    const std::vector<Report> reports = sky.run(100s).mode_s.reports;
+    const auto is_offshore = [&](const Report& report) {
+      return report.time > kStart + 80s && error_m(report, flight) < 150;
+    };
+    EXPECT_GE(std::ranges::count_if(reports, is_offshore), 18) << east_km;
+  }
+}
+
+// One echo, and then a spell of them, for each station in turn.
+TEST(ModeSIdentity, AnEchoCostsAnAircraftBelowTheHillsNeitherItsAltitudeNorItsReports) {
+  std::vector<Geodetic> stations(8);
+  for (int i = 0; i < 8; ++i) {
+    const double north_km = i % 2 == 0 ? 11 + 2 * (i * 3 % 7) : 0.3 * i;
+    stations[i] = test_sky::place(-35 + 10 * i, north_km, 40 + 12 * (i * 5 % 8) + 60 * north_km);
+  }
+  const Flight flight{.path = [](double s) { return Eigen::Vector3d{-6 + 0.04 * s, 8, 150}; }};
+  for (const Duration spell : {0ms, 3000ms}) {
+    for (int draw = 0; draw < 32; ++draw) {
+      Sky sky(stations);
+      sky.fly(flight, 0s, 30s);
+      const std::int64_t from_ns = (kStart + 10s + draw * 250ms).ns;
+      for (Reception& reception : sky.receptions) {
+        const Duration since{reception.arrival.ns - from_ns};
+        if (since > 0s && since < spell + 200ms &&
+            static_cast<int>(reception.station) % 4 == draw % 4) {
+          reception.arrival.ns += 100 + 25 * (draw / 4) + 60 * reception.station;
+        }
+      }
+      const std::vector<Report> reports = sky.run(30s).mode_s.reports;
+      const auto is_whole = [&](const Report& report) {
+        return report.time > kStart + (spell > 0s ? 25s : 10s) && report.pressure_alt_ft;
+      };
+      EXPECT_GE(std::ranges::count_if(reports, is_whole), spell > 0s ? 4 : 18) << draw;
+    }
+  }
+}
+
 // Without an altitude, four stations leave nothing to test a root by.
 TEST(ModeSIdentity, FourStationsNeverKeepATrackOnTheWrongRoot) {
   std::mt19937_64 random(3);
