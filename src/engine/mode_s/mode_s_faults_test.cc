@@ -11,15 +11,6 @@ namespace {
 using testing::Contains;
 using testing::Not;
 
-void set_clocks(Sky& sky, const std::function<void(std::vector<StationClock>&)>& change) {
-  sky.adjust = [change](Context::Parts& parts) {
-    const auto sites = std::make_shared<const Sites>(parts.clocks->sites());
-    std::vector<StationClock> clocks = ideal_clocks(*sites, parts.tick.time, 20);
-    change(clocks);
-    parts.clocks = std::make_shared<const ClockTable>(sites, clocks);
-  };
-}
-
 TEST(ModeSFaults, RepeatedAndShuffledReceptionsGiveTheSameReports) {
   Sky sky;
   sky.fly({}, 0s, 15s);

@@ -17,8 +17,12 @@ constexpr Duration kSlack = 5us;
 // A transponder cannot begin a second reply before the first has ended.
 constexpr Duration kShortestReply = 64us;
 
-std::uint64_t sieve_bit(StationId station) {
-  return std::uint64_t{1} << (station * 0x9E3779B1U >> 26);
+std::uint32_t hash_of(StationId station) { return station * 0x9E3779B1U; }
+
+std::uint64_t sieve_bit(StationId station) { return std::uint64_t{1} << (hash_of(station) >> 26); }
+
+std::int16_t in_us(Duration time) {
+  return static_cast<std::int16_t>(std::clamp(time, -kWidestSpread, kWidestSpread) / 1us);
 }
 
 }  // namespace
@@ -37,7 +41,8 @@ ModeSGroup::Offer ModeSGroup::offer(const Reception& reception, NetworkTime hear
   if (apart > kWidestSpread || std::memcmp(&reception.frame, &frame_, sizeof frame_) != 0) {
     return Offer::kOtherReply;
   }
-  const Member offered{reception.arrival, reception.station, reception.signal_centi_dbfs};
+  const Member offered{reception.arrival, reception.station, reception.signal_centi_dbfs,
+                       in_us(heard - heard_)};
   const auto place = (sieve_ & sieve_bit(offered.station)) != 0
                          ? std::ranges::find(members_, offered.station, &Member::station)
                          : members_.end();
@@ -58,13 +63,37 @@ ModeSGroup::Offer ModeSGroup::offer(const Reception& reception, NetworkTime hear
   }
   if (members_.size() < kMostMembers) {
     members_.push_back(offered);
-    sieve_ |= sieve_bit(offered.station);
-    if (heard < heard_) {
-      heard_ = heard;
-      first_ecef_m_ = site.position_ecef_m.cast<float>();
+  } else {
+    make_room_for(offered);
+  }
+  sieve_ |= sieve_bit(offered.station);
+  if (heard < heard_) {
+    for (Member& member : members_) {
+      member.later_us = in_us((member.later_us - offered.later_us) * 1us);
     }
+    heard_ = heard;
+    first_ecef_m_ = site.position_ecef_m.cast<float>();
   }
   return Offer::kTaken;
+}
+
+// Unless it is itself the one to go.
+void ModeSGroup::make_room_for(const Member& offered) {
+  std::array<Member, kMostMembers + 1> all{offered};
+  std::ranges::copy(members_, all.begin() + 1);
+  auto* const farther = all.begin() + kNearestKept;
+  std::ranges::nth_element(all, farther, {}, [](const Member& member) {
+    return std::pair(member.later_us, member.station);
+  });
+  const StationId gone =
+      std::ranges::max(std::span(farther, all.end()), {}, [](const Member& member) {
+        return hash_of(member.station);
+      }).station;
+  if (const auto place = std::ranges::find(members_, gone, &Member::station);
+      place != members_.end()) {
+    *place = offered;
+    tried_ = 0;
+  }
 }
 
 std::optional<Refusal> ModeSGroup::call(Witnesses& witnesses, const ClockTable& clocks,

@@ -21,6 +21,9 @@ class ModeSGroup {
  public:
   // More stations cost time, and add little: what is left of the error by then does not average.
   static constexpr std::size_t kMostMembers = 20;
+  // Of more, it keeps so many of the nearest and a sample of the rest. The first to deliver may all
+  // be far to one side, and the nearest may all be at one airport.
+  static constexpr std::ptrdiff_t kNearestKept = 10;
 
   enum class Offer : std::uint8_t { kOtherReply, kTaken, kRepeat };
 
@@ -41,7 +44,7 @@ class ModeSGroup {
     return size() == 1 && members_.front().station == station;
   }
 
-  // It is worth solving again only once it has grown.
+  // It is worth solving again only once it has a new member.
   [[nodiscard]] bool untried() const { return size() >= kFewestArrivals && size() > tried_; }
   // `failure` is empty if it was solved.
   void tried(std::optional<Refusal> failure) {
@@ -71,7 +74,10 @@ class ModeSGroup {
     StationTime arrival;
     StationId station = 0;
     std::int16_t signal_centi_dbfs = 0;
+    std::int16_t later_us = 0;  // Than `heard_`.
   };
+
+  void make_room_for(const Member& offered);
 
   Frame frame_;
   std::uint8_t tried_ = 0;
@@ -79,8 +85,8 @@ class ModeSGroup {
   std::optional<Refusal> failure_ = Refusal::kTooFewStations;
   NetworkTime heard_;
   Eigen::Vector3f first_ecef_m_ = Eigen::Vector3f::Zero();
-  std::uint64_t sieve_ = 0;  // A bit for each member, by a hash of its station.
-  boost::container::static_vector<Member, kMostMembers> members_;  // As they came.
+  std::uint64_t sieve_ = 0;  // A bit for each that has been a member, by a hash of its station.
+  boost::container::static_vector<Member, kMostMembers> members_;
 };
 
 [[nodiscard]] Refusal refusal_for(NoArrival reason);

@@ -19,7 +19,7 @@ constexpr std::size_t kAmpleStations = 5;
 // Waiting for the prompt links costs nothing unless a report hangs on the reply. Late links are
 // never waited for as such: a group that fails stays, and is tried again whenever it grows.
 NetworkTime ready_at(const Context& context, const ModeSGroup& group, bool due) {
-  const bool ample = group.size() >= (due ? kAmpleStations : ModeSGroup::kMostMembers);
+  const bool ample = due && group.size() >= kAmpleStations;
   return group.heard() + (ample ? 0s : context.prompt_delay());
 }
 

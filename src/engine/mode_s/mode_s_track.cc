@@ -268,9 +268,11 @@ ModeSWants ModeSTrack::wants(Shedding shedding) const {
       heights_.is_unsettled()
           ? altitude_tried_ + kCloseSpacing
           : std::max(heights_.last_altitude() + kAltitudeSpacing, altitude_tried_ + kAltitudeRetry);
+  // If a fix has not sufficed for the report, the next had better wait for all its stations.
+  const bool is_in_haste = confirmed_ && last_fix() < due;
   return {.any_from = wanted_from(due, shedding),
           .altitude_from = std::max(altitude_from, last_fix() + kSameReply),
-          .due_from = confirmed_ ? due : WallTime{kLatestTimeNs},
+          .due_from = is_in_haste ? due : WallTime{kLatestTimeNs},
           .squawk_from = claims_.squawk_wanted_from(),
           .known = claims_.known(last_fix())};
 }

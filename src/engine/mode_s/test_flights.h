@@ -149,6 +149,15 @@ class Sky {
   std::mt19937_64 random_{7};
 };
 
+inline void set_clocks(Sky& sky, const std::function<void(std::vector<StationClock>&)>& change) {
+  sky.adjust = [change](Context::Parts& parts) {
+    const auto sites = std::make_shared<const Sites>(parts.clocks->sites());
+    std::vector<StationClock> clocks = ideal_clocks(*sites, parts.tick.time, 20);
+    change(clocks);
+    parts.clocks = std::make_shared<const ClockTable>(sites, clocks);
+  };
+}
+
 inline double error_m(const Report& report, const Flight& flight) {
   return test_sky::horizontal_m(to_ecef({report.lat_e6 * 1e-6, report.lon_e6 * 1e-6, 3000}),
                                 to_ecef([&] {

@@ -2,33 +2,54 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+#include <optional>
+#include <tuple>
 
 namespace wam::engine {
 
+Witnesses Witnesses::on(IslandId island) const {
+  Witnesses part(context_);
+  for (const Arrival& arrival : arrivals_) {
+    if (arrival.island() == island) {
+      part.add(arrival);
+    }
+  }
+  return part;
+}
+
+// Roughly, since the height is not known here.
+double Witnesses::sigma_m() const {
+  constexpr double kNoFixM = 1e4;
+  const auto result = solve(
+      timings(), {.height = Height{kTypicalHeightM, kTypicalHeightM}, .worst_sigma_m = kNoFixM});
+  const Fix* fix = std::get_if<Fix>(&result);
+  return fix != nullptr ? major_sigma_m(fix->covariance_m2) : kNoFixM;
+}
+
 std::size_t Witnesses::keep_one_island() {
-  IslandId largest = 0;
-  std::size_t most = 0;
-  for (std::size_t i = 0; i < arrivals_.size() && 2 * most <= arrivals_.size(); ++i) {
-    const IslandId island = arrivals_[i].island();
-    const auto count =
-        static_cast<std::size_t>(std::ranges::count(arrivals_, island, &Arrival::island));
-    if (count > most) {
-      largest = island;
-      most = count;
-    }
+  boost::container::small_flat_map<IslandId, std::size_t, 4> sizes;
+  for (const Arrival& arrival : arrivals_) {
+    ++sizes[arrival.island()];
   }
-  const std::size_t others = arrivals_.size() - most;
-  if (others > 0) {
-    const auto all = arrivals_;
-    arrivals_.clear();
-    timings_.clear();
-    for (const Arrival& arrival : all) {
-      if (arrival.island() == largest) {
-        add(arrival);
-      }
-    }
+  if (sizes.size() <= 1) {
+    return 0;
   }
-  return others;
+  const bool several_may_serve = std::ranges::count_if(sizes, [](const auto& island) {
+                                   return island.second >= kFewestArrivals;
+                                 }) > 1;
+  std::optional<std::tuple<double, std::size_t, IslandId>> best;
+  for (const auto& [island, size] : sizes) {
+    const std::tuple rank{several_may_serve ? on(island).sigma_m() : 0, arrivals_.size() - size,
+                          island};
+    best = std::min(best.value_or(rank), rank);
+  }
+  const Witnesses kept = on(std::get<2>(*best));
+  epoch_ = kept.epoch_;
+  arrivals_ = kept.arrivals_;
+  timings_ = kept.timings_;
+  return std::get<1>(*best);
 }
 
 void Witnesses::face(const Ecef& aircraft) {

@@ -18,7 +18,8 @@ class Witnesses {
   // In the order of rising station id, each station once. Ignored beyond kMostArrivals.
   void add(const Arrival& arrival);
 
-  // Call before solving. Keeps only the island with the most stations, and says how many went.
+  // Call before solving. Keeps only the island that places the sender best, or else the one with
+  // the most stations, and says how many went.
   std::size_t keep_one_island();
 
   // Takes out the standing multipath that each station has in the direction of `aircraft`.
@@ -37,6 +38,9 @@ class Witnesses {
   void describe(const Fix& fix, Report& report) const;
 
  private:
+  [[nodiscard]] Witnesses on(IslandId island) const;
+  [[nodiscard]] double sigma_m() const;
+
   const Context& context_;
   NetworkTime epoch_;
   boost::container::static_vector<Arrival, kMostArrivals> arrivals_;

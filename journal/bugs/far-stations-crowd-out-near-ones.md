@@ -1,0 +1,22 @@
+# Far stations kept the near ones out of a Mode S group
+
+**Found by** an independent tester (a model): `quick_far_stations_crowd_out_near_ones`, `island_outvoted_by_mainland`. 0.3.0 has both.
+
+**How it showed.** On a coast of 140 stations, 10 of 12 airliners had almost no reports, under a fit verdict. An aircraft over an island had 0 to 40% of its reports
+if a larger mainland heard it too.
+
+**Cause.** A group kept the first 20 stations to deliver, and was solved as soon as it was full. Neighbours share a backhaul, so those were a clump far to one side.
+Of several islands of time the largest was taken, whatever its geometry. And while a report was due, every reply went ahead with its first five stations.
+
+**Fix.** A full group keeps the ten nearest and a sample of the rest by a hash of the station, which does not depend on the order of delivery. Only a due reply goes ahead of the prompt links,
+and only until one fix has fallen short of a report. Each island with four stations is solved, and the sharpest is kept.
+
+**Tests.** `ModeSGroup.*`.
+
+**Cost.** On one new seed each of `peak`, `dense-radio`, `late-links`, `transponder-faults` and `ordinary-day`, Mode S delivery and error were as good. The median age rose by 1 ms at most.
+The processor time of `wam solve` went by -3 to +16%, in single runs on a busy machine.
+
+**Not taken.** The 20 nearest alone may all be at one airport.
+
+**Still open.** If the near stations' links are late, a coarse fix from far ones is taken first, and the late receptions are then of a reply that is done with
+(`KnownBug.FarStationsWithPromptLinksKeepOutNearOnesWithLateLinks`). With links of 200 ms all reports came, and with 500 ms 0 to 56%. A track would have to learn that waiting pays. That was not tried.

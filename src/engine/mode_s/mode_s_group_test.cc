@@ -1,0 +1,76 @@
+// Which stations a reply is solved from, when more hear it than can be used together.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "engine/mode_s/test_flights.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+using test_sky::place;
+
+// Of the 15 that are due for an aircraft over the airport.
+std::ptrdiff_t good_reports(Sky& sky, double height_m) {
+  const Flight flight{.path = [=](double s) { return Eigen::Vector3d{0.1 * s, 2, height_m}; }};
+  sky.fly(flight, 0s, 20s);
+  return std::ranges::count_if(sky.run(20s).mode_s.reports, [&](const Report& report) {
+    return report.time > kStart + 5s && error_m(report, flight) < 150;
+  });
+}
+
+TEST(ModeSGroup, FarStationsThatDeliverFirstDoNotKeepOutTheNearOnes) {
+  std::vector<Geodetic> stations(64);
+  for (int i = 0; i < 64; ++i) {
+    stations[i] = place(-280 + 5 * i, 5 * (i * 7 % 11 - 5), 30 + 20 * (i % 9));
+  }
+  Sky sky(stations);
+  sky.link = [](StationId id, WallTime) { return 5ms + id * 500us; };
+  EXPECT_GE(good_reports(sky, 11'000), 14);
+}
+
+TEST(ModeSGroup, AnAirportsManyStationsDoNotKeepOutTheRest) {
+  std::vector<Geodetic> stations(30);
+  for (int i = 0; i < 30; ++i) {
+    stations[i] = place(-18 + 0.2 * (i % 6), 2 + 0.07 * i, 20 + i % 7);
+  }
+  for (const Geodetic& far : eight_stations()) {
+    stations.push_back(far);
+  }
+  Sky sky(stations);
+  EXPECT_GE(good_reports(sky, 3000), 14);
+}
+
+// Six stations around the aircraft, and twelve with a time scale of their own on a coast 150 km
+// off.
+Sky island_off_a_coast(Duration islands_delay) {
+  std::vector<Geodetic> stations{place(0, 0, 50),   place(12, 1, 120),  place(4, 11, 280),
+                                 place(-10, 7, 90), place(-9, -8, 200), place(3, -12, 40)};
+  for (int i = 0; i < 12; ++i) {
+    stations.push_back(place(-150 - 4 * (i * 3 % 5), 6 * (i - 5.5), 40 + 20 * i));
+  }
+  Sky sky(stations);
+  sky.link = [=](StationId id, WallTime) { return id <= 6 ? islands_delay : 5ms; };
+  set_clocks(sky, [](std::vector<StationClock>& clocks) {
+    for (StationClock& clock : std::span(clocks).subspan(6)) {
+      clock.island = 1;
+    }
+  });
+  return sky;
+}
+
+TEST(ModeSGroup, AnIslandPlacesItsAircraftAlthoughTheMainlandHasMoreStations) {
+  for (const Duration delay : {5ms, 45ms}) {
+    Sky sky = island_off_a_coast(delay);
+    EXPECT_GE(good_reports(sky, 3000), 14) << to_ms(delay);
+  }
+}
+
+// Their fix is good enough for the track, and too coarse for a report.
+TEST(KnownBug, FarStationsWithPromptLinksKeepOutNearOnesWithLateLinks) {
+  Sky sky = island_off_a_coast(500ms);
+  const std::ptrdiff_t reports = good_reports(sky, 3000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reports, 13), "reports");
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights
