@@ -9,5 +9,6 @@ although two voters are up.
 acknowledged receptions.
 
 **State.** Left as it is: silence is the brief's answer. Dropping an elector sooner only changes which pair of failures waits.
+The one case that was a single failure, a restart of an etcd member after a revocation, is now only the fallback where its connections cannot be closed.
 
 **Tests.** `KnownBug.ARestartJustAfterAnotherVotersDeathStopsReports`.

@@ -110,6 +110,54 @@ TEST_P(Voters, OneThatDroppedOutStepsInOnAnOrderWhenAnotherIsLost) {
   EXPECT_TRUE(becomes_safe());
 }
 
+TEST_P(Voters, ASuccessorStepsInOnAnOrderThoughTheDeadOneIsStillAVoter) {
+  start(5);
+  scene->machine(1).kill();
+  const auto voters_known_to_3 = [&] {
+    return std::ranges::count(world().process(3)->node().settings().members, true,
+                              &recording::Member::voter);
+  };
+  for (int waits = 0; waits < 15'000 && voters_known_to_3() < 4; ++waits) {
+    run_for(1ms);
+  }
+  ASSERT_EQ(voters_known_to_3(), 4);
+  scene->machine(2).kill();
+  run_for(5s);
+  const engine::TickNumber last = world().witness.last_tick();
+  for (const NodeId node : {3, 4, 5}) {
+    scene->outsiders.orders.emplace_back(world(), node, cluster::GoOnWithout{2});
+  }
+  run_for(8s);
+  EXPECT_GT(world().witness.last_tick(), last + 40);
+  scene->machine(1).start();
+  scene->machine(2).start();
+  EXPECT_TRUE(becomes_safe());
+}
+
+// A tick needs two publishers, and such a node runs none.
+TEST_P(Voters, OnesThatAreOutOfServicePassTheirVotesOn) {
+  start(5);
+  const auto outvote = [&](NodeId node) {
+    for (recording::StageId lane = 0; lane < engine::kLaneCount; ++lane) {
+      world().engine_faults.push_back({world().witness.last_tick() + 10, lane, node});
+    }
+    run_for(1s);
+    world().engine_faults.clear();
+  };
+  outvote(1);
+  const bool two = GetParam() % 2 == 0;
+  if (two) {
+    outvote(2);
+  }
+  ASSERT_TRUE(world().timeline.run_until(
+      [&] { return voters().size() == 3 && voters().front() == (two ? 3 : 2); }, 30s));
+  run_for(2s);
+  take_silence_ms();
+  scene->machine(3).kill();
+  run_for(5s);
+  EXPECT_LT(take_silence_ms(), 600);
+}
+
 TEST_P(Voters, OneMayDieAtAnyStepOfAnothersRetirement) {
   start(5);
   retire(1);

@@ -157,6 +157,13 @@ std::vector<NodeId> EpochKeeper::founders() const {
   if (without_ && std::erase(founders, *without_) > 0 && founders.size() < mesh_.quorum()) {
     founders = mesh_.voters();  // A cut needs two disks, so a voter that had dropped out steps in.
     std::erase(founders, *without_);
+    // While a vote passes there are two such, and one will do.
+    const auto absent = std::ranges::find_if(founders, [&](NodeId voter) {
+      return !mesh_.peer(voter)->alive && !contains(all_electors(log_.electorate()), voter);
+    });
+    if (founders.size() > mesh_.quorum() && absent != founders.end()) {
+      founders.erase(absent);
+    }
   }
   return founders;
 }

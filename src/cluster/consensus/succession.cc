@@ -68,7 +68,7 @@ std::vector<Succession::Seat> Succession::ranked(const std::vector<NodeId>& elec
          .absent_for = absent_for,
          .lost = absent_for > kLostAfter,
          .ready = peer.responsive && peer.news.voter.working && log_.votes_in_step(peer.id()),
-         .leaving = peer.member.leaving || !peer.member.voter,
+         .leaving = peer.member.leaving || !peer.member.voter || peer.news.engine.out_of_service,
          .elector = elector});
   }
   for (Seat& seat : seats) {
@@ -162,7 +162,8 @@ std::optional<recording::Settings> Succession::next_voters(const std::vector<Nod
       (spare.ready || spare.leaving) &&
       std::ranges::all_of(seats | std::views::take(kVoters), [](const Seat& seat) {
         const Heartbeat& news = seat.peer->news;
-        return seat.ready && news.voter.dependable && news.engine.publishing_live;
+        return seat.ready && news.voter.dependable &&
+               (news.engine.publishing_live || news.engine.out_of_service);
       });
   if (spare.elector || !(spare.lost || replaced)) {
     return std::nullopt;

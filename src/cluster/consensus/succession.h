@@ -35,9 +35,9 @@ class Succession {
   struct Seat {
     const Mesh::Peer* peer = nullptr;
     Duration absent_for{};
-    bool lost = false;   // Absent for so long that its vote should go to another node.
-    bool ready = false;  // Its votes could settle cuts now.
-    bool leaving = false;
+    bool lost = false;     // Absent for so long that its vote should go to another node.
+    bool ready = false;    // Its votes could settle cuts now.
+    bool leaving = false;  // Or out of service, and so no publisher.
     bool shares_zone = false;
     bool elector = false;
   };
