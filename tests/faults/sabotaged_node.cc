@@ -31,7 +31,7 @@ void spoil(recording::StageId unit, engine::TickNumber tick, Bytes& output) {
   }
   const std::int64_t from = switches().wrong_from_tick;
   const bool is_lane = unit < engine::kLaneCount;
-  if (from == 0 || number < from || unit == recording::kPublisherStage ||
+  if (from == 0 || number < from || unit >= recording::kCalibratorStage ||
       is_lane != (from % 2 == 1)) {
     return;
   }

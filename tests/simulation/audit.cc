@@ -1,7 +1,9 @@
 #include "audit.h"
 
 #include <algorithm>
+#include <map>
 
+#include "cluster/compute/checkpoints.h"
 #include "recording/history/export.h"
 #include "recording/history/replay.h"
 #include "recording/pipeline.h"
@@ -126,8 +128,14 @@ void require_copies(const World& world, const std::vector<StoredTick>& history, 
 void check_stored_reports(World& world) {
   engine::TickNumber checkpoint = 0;
   std::set<engine::TickNumber> stored;
+  std::map<std::pair<Digest, std::uint32_t>, Bytes> calibrators;  // By cut and engine.
   for (const NodeId node : world.machines_left()) {
     const DiskCopy disk(*world.machines[node]);
+    if (const auto first = disk.recording().checkpoint_between(1, cluster::kCheckpointTicks);
+        first && calibrators.try_emplace({first->cut, first->engine_version}, first->calibrator)
+                         .first->second != first->calibrator) {
+      throw Violation("two disks' checkpoints of tick {} differ", first->tick.number);
+    }
     if (const auto newest = disk.recording().newest_checkpoint()) {
       checkpoint = std::max(checkpoint, newest->tick.number);
     }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "audit.h"
+#include "cluster/compute/checkpoints.h"
 #include "engine/tiles/tiling.h"
 #include "outsiders.h"
 #include "process.h"
@@ -107,6 +108,26 @@ TEST(Dispute, WhatOnePublisherGetsWrongIsNeitherSentNorStored) {
     EXPECT_GT(world.witness.last_tick(), named_at + 400);
     EXPECT_TRUE(disagreeing(world, odd).empty());
     EXPECT_EQ(world.process(odd)->node().status().counters["published_seconds_differed"], 1U);
+    for (const auto& [id, machine] : world.machines) {
+      machine->kill();
+    }
+    audit_history(world);
+  }
+}
+
+// With the third voter up, and with it down. The first checkpoint goes to disk.
+TEST(Dispute, ACalibratorThatDiffersGetsIntoNoCheckpoint) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    World world(seed, seed <= 2 ? 3 : 5);
+    const Outsiders outsiders{world};
+    world.timeline.run_for(3s);
+    ASSERT_LT(world.witness.last_tick(), cluster::kCheckpointTicks);
+    if (seed % 2 == 0) {
+      world.machines.at(3)->kill();
+    }
+    world.engine_faults.push_back({1, recording::kCalibratorStage, 1});
+    EXPECT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > 400; }, 15s));
+    EXPECT_EQ(world.engine_faults.front().tick, 0U);
     for (const auto& [id, machine] : world.machines) {
       machine->kill();
     }

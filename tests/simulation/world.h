@@ -19,7 +19,7 @@ namespace wam::simulation {
 // A fault in the engine, for one lane in one tick.
 struct EngineFault {
   engine::TickNumber tick = 0;
-  recording::StageId unit = 0;     // A lane, a tile or the publisher.
+  recording::StageId unit = 0;     // A lane, a tile, the publisher or the calibrator's state.
   std::optional<NodeId> odd_copy;  // This copy gives other bytes. None: every copy crashes.
   bool changes_reports = false;    // The odd copy drops or invents one. Else it only pads.
   int crashes = 0;                 // So many times, the odd copy crashes instead.

@@ -70,8 +70,11 @@ struct Calibration::Stage {
   }
 };
 
-Calibration::Calibration(Jobs& jobs, const SavedState& start)
-    : jobs_(jobs), stage_(std::make_shared<Stage>()), next_tick_(start.tick + 1) {
+Calibration::Calibration(Jobs& jobs, const SavedState& start, UnitHook after_save)
+    : jobs_(jobs),
+      after_save_(std::move(after_save)),
+      stage_(std::make_shared<Stage>()),
+      next_tick_(start.tick + 1) {
   stage_->start = start.saved;
 }
 
@@ -99,7 +102,14 @@ void Calibration::save(TickNumber tick) {
   busy_ = true;
   const auto saved = std::make_shared<SharedBytes>();
   jobs_.compute(
-      weak_from_this(), [stage = stage_, saved] { *saved = share(stage->calibrator.save()); },
+      weak_from_this(),
+      [stage = stage_, saved, tick, after_save = after_save_] {
+        Bytes state = stage->calibrator.save();
+        if (after_save) {
+          after_save(recording::kCalibratorStage, tick, state);
+        }
+        *saved = share(std::move(state));
+      },
       [this, tick, saved](bool succeeded) {
         busy_ = false;
         failed_ = !succeeded;

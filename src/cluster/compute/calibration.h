@@ -21,6 +21,9 @@ class BlockDealer;
 
 namespace wam::cluster {
 
+// For tests, which may spoil what a stage has made.
+using UnitHook = std::function<void(UnitId, TickNumber, Bytes&)>;
+
 // What every later stage needs of a tick.
 struct Basis {
   SharedCut cut;
@@ -50,7 +53,7 @@ class Calibration : public std::enable_shared_from_this<Calibration> {
     bool saves = false;
   };
 
-  Calibration(Jobs& jobs, const SavedState& start);
+  Calibration(Jobs& jobs, const SavedState& start, UnitHook after_save);
 
   [[nodiscard]] TickNumber next_tick() const { return next_tick_; }
   [[nodiscard]] bool busy() const { return busy_; }
@@ -68,6 +71,7 @@ class Calibration : public std::enable_shared_from_this<Calibration> {
   void save(TickNumber tick);
 
   Jobs& jobs_;
+  UnitHook after_save_;
   std::shared_ptr<Stage> stage_;
   TickNumber next_tick_;
   bool busy_ = false;

@@ -256,7 +256,7 @@ void Computation::stop_what_is_lost() {
                                   publishing_->next_tick()));
     mesh_.count("published_seconds_differed");
     publisher_disputed_at_ = mesh_.now();
-    publishing_.reset();
+    stop_all();  // It may be the calibrator that is wrong.
   }
   if (publishing_ && (publishing_->failed() || !mesh_.is_voter() ||
                       is_left_behind(publishing_->next_tick(), publishing_->last_progress()))) {
@@ -330,7 +330,7 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
   const std::vector<SavedState> states = state_supply_.from_checkpoint(stages);
   for (const SavedState& state : states) {
     if (state.stage == kCalibratorStage) {
-      calibration_ = std::make_shared<Calibration>(jobs_, state);
+      calibration_ = std::make_shared<Calibration>(jobs_, state, after_step_);
       calibrated_ = {state.tick + 1, mesh_.now()};
     } else if (state.tick + 1 < calibration_->first_kept()) {
       continue;

@@ -111,7 +111,7 @@ void Computation::step_calibration() {
   if (auto traffic = traffic_of(tick, lanes_in(to_follow))) {
     calibration_->step({link.cut, link.hash, std::move(traffic->blocks),
                         contains(skipped_in(tick), recording::kCalibratorStage),
-                        is_checkpoint_tick(tick) && mesh_.is_voter()});
+                        is_checkpoint_tick(tick)});
   }
 }
 

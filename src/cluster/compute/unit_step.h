@@ -11,8 +11,6 @@
 
 namespace wam::cluster {
 
-using UnitHook = std::function<void(UnitId, TickNumber, Bytes&)>;
-
 // The engine's state of one unit. It is loaded by its first step.
 class Unit;
 [[nodiscard]] std::shared_ptr<Unit> make_unit(const SavedState& start);

@@ -1,6 +1,7 @@
 #include "cluster/publish/publishing.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/contains.h"
@@ -84,6 +85,9 @@ struct Publishing::Step {
         Published{basis->context, std::move(publication), std::move(lanes), publisher.refusals()});
     if (is_checkpoint_tick(basis->tick())) {
       saved = publisher.save();
+      // So no checkpoint is made of states that only this node has.
+      contents = digest(
+          serial::encode(std::array{contents, digest(saved), digest(*basis->calibrator.value())}));
     }
   }
 };
