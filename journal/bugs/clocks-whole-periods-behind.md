@@ -1,13 +1,15 @@
-# Clocks that step back by whole periods of the beacons stay in use
+# Clocks that stepped back by whole periods of the beacons stayed in use
 
 **Found by** an independent tester (a model): a variant of `t2/minority_a_second_ahead`.
 
-**How it showed.** Under beacons with an exact period, clocks that step back by a second date what they solve a second early. It shows where four of
-them hear an aircraft and four others do not. 0.3.0 does the same.
+**How it showed.** Under beacons with an exact period, clocks that stepped back by a second dated what they solved a second early. It showed where four of
+them heard an aircraft and four others did not.
 
 **Cause.** Each filter goes on fitting, and afterwards such a clock looks like a sound one behind a late link.
 
-**Still open.** Finding the clock anew would not help, since its stamps would choose the same wrong transmission. The moment of the step would have to
-be remembered; that was not built. A beacon with irregular gaps does not have the fault.
+**Fix.** The step is remembered. It shows as stamps that run back with a steady lead, or as a transmission that is heard again, later, with nearly its old stamp. A minority
+that has stepped is found anew, by its deliveries and not its stamps.
 
-**Test.** `KnownBug.ClocksThatStepBackByWholePeriodsOfTheBeaconsStayInUse`.
+**Test.** `UtcTie.ClocksThatStepBackByWholePeriodsOfTheBeaconsAreFoundAnew`.
+
+**Cost.** None that was measured. A step during a silence that is longer than it cannot be seen.

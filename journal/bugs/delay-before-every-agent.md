@@ -7,14 +7,12 @@ slow, or agents that read distant receivers.
 
 **Cause.** Stamps that were over 300 ms behind all hand-overs were taken to be slow.
 
-**Fix.** Disciplined stamps are believed up to 750 ms behind. Links that slow exist, and disciplined clocks that all err by such a part of a second hardly do.
-If they did, reports would be dated early by as much; the test of slow stamps now has 900 ms, as its find does, where it had 700.
+**Fix.** Disciplined stamps are believed up to 750 ms behind. They are believed further by as much as the links were seen to fall behind: a step back of the stamps would have shown, unless they had a gap.
 
-**Still open** beyond 750 ms. The input is the same as that of [slow stamps](stamps-behind-utc.md), so no rule can get both right. An agent beside its receiver does
-not have the delay, which is why the agents are believed.
+**Tests.** `UtcTie.DisciplinedStampsAreBelievedOverLinksThatAreAllLate` and `OverLinksThatAllFallBehindForGood`.
 
-**Tests.** `UtcTie.DisciplinedStampsAreBelievedOverLinksThatAreAllLate`; `KnownBug.ALastingDelayBeforeEveryAgentDatesReportsLate`.
+**Still open** from a cold start, and no rule can mend it. Take a world whose stamps are right and whose links all take d longer. Let everything in it happen d later, with prompt links
+and stamps that are d slow. Every stamp, hand-over and tick is the same in both, since nobody knows when a beacon or an aircraft sends. That the clocks agree with each other holds in both too.
 
-**Also open.** If the links are all that late from the start and up to half then catch up, those stations are taken for clocks that leapt, and reports stay late
-(an independent tester, a model: `links_that_caught_up_are_ignored`; `KnownBug.AMinorityOfLinksThatCatchUpIsTakenForClocksThatLeapt`). 0.3.0 got this right. The cause is the rule that
-drops an early minority, which mended a commoner case. A fix to try: a clock that leapt has a stamp that jumped, and these have none.
+So the likelier is chosen. Below 750 ms it is the links: such links exist, and disciplined clocks hardly all err by a part of a second. Above, it is the stamps: GPS time can be whole seconds off,
+and an agent beside its receiver has no such delay. The other world of each pair is `KnownBug.DisciplinedStampsThatAreAllALittleSlowAreBelieved` and `ALastingDelayBeforeEveryAgentFromTheStartDatesReportsLate`.

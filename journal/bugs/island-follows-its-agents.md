@@ -13,5 +13,8 @@ there.
 **Test.** `UtcTie.AnIslandBehindOneLateLinkKeepsItsStamps`, `AnIslandIsNotMovedByItsAgentsWallClocks` and
 `AnIslandsStampsAreNotBelievedWhereNoLinkExplainsThem`.
 
-**Cost.** An island whose stamps really are up to 10 s slow, all alike, is misdated or silent, as in 0.3.0. GPS time that is just one second slow is
-still caught.
+**Cost.** An island whose stamps really are up to 10 s slow from the start, all alike, is misdated or silent, as in 0.3.0 (`KnownBug.AnIslandWhoseStampsAreSecondsSlowFromTheStartIsMisdated`).
+Its beacon receptions are [the same as behind a late link](delay-before-every-agent.md), which is likelier. GPS time that is just one second slow is still caught.
+
+So are stamps that are seen to step back (`UtcTie.AnIslandWhoseClocksStepBackBySecondsFollowsItsAgents`). That test also showed that a cell whose scale had stepped back by 2 s seemed too old ever to be
+joined again. A measurement's age is now also judged by the station's other stamps.

@@ -80,7 +80,7 @@ bool share_a_period(Duration one, Duration other) {
 
 bool could_be_utc(const BeaconSighting& sighting) {
   const Duration delay{sighting.delivered.ns - sighting.arrival.ns};
-  return delay > -kStampsAgree && delay < kLongestPattern;
+  return !sighting.stamp_is_behind && delay > -kStampsAgree && delay < kLongestPattern;
 }
 
 // Of its stamp, after the tick that holds it.
@@ -93,7 +93,7 @@ Duration ahead_of_tick(const BeaconSighting& sighting) {
 Duration wall_distance(const BeaconSighting& one, const BeaconSighting& other, bool doubt_stamps) {
   const Duration by_stamp = std::chrono::abs(one.arrival - other.arrival);
   const bool one_is_wrong = ahead_of_tick(one) > 2 * kLeap && ahead_of_tick(other) < 0s;
-  if (by_stamp < kStampsAgree && !one_is_wrong) {
+  if (by_stamp < kStampsAgree && !one_is_wrong && one.stamp_is_behind == other.stamp_is_behind) {
     return by_stamp - kStampsAgree;
   }
   const bool stamps_forbid = !doubt_stamps && could_be_utc(one) && could_be_utc(other);
@@ -148,7 +148,8 @@ std::vector<TimePair> acquire_on_utc(std::span<const BeaconSighting> sightings,
   }
   const Duration gap = sightings.back().arrival - sightings.front().arrival;
   for (const Landmark& last : landmarks) {
-    if (gap > kShortestGap && last.first->frame == sightings.back().frame &&
+    if (gap > kShortestGap && !last.first->stamp_is_behind &&
+        last.first->frame == sightings.back().frame &&
         std::chrono::abs(last.first->arrival - sightings.back().arrival) < kStampsAgree) {
       if (const Landmark* first =
               find_near(landmarks, sightings.front().frame, last.sent - gap, kMostGain)) {

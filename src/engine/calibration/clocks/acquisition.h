@@ -25,6 +25,7 @@ struct BeaconSighting {
   // Counts up over all sightings as they come. Unlike `arrival`, it survives a step of the clock.
   std::uint64_t order = 0;
   HandOver hand_over;
+  bool stamp_is_behind = false;  // Its clock has stepped back from UTC.
 };
 
 // A transmission whose time is known, and the first sighting of it.

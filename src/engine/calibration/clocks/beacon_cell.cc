@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "geo/maths.h"
@@ -131,6 +132,7 @@ void BeaconCell::hear_late(Path& path, const BeaconSighting& sighting, Transmiss
   const double expected_ns2 = path.variance_ns2(sighting) + transmission.variance_ns2;
   const bool fits = maths::square(innovation_ns) < maths::square(kOutlierSigmas) * expected_ns2;
   transmission.hearers = counted(transmission.hearers + (fits ? 1 : 0));
+  transmission.last_agreed = fits ? now : transmission.last_agreed;
   transmission.agreeing |= fits ? bit_of(path.station) : 0;
   note_agreement(transmission);
   path.measure(sighting,
@@ -300,6 +302,30 @@ void BeaconCell::settle(WallTime now, ClockEvents& events) {
   }
   search_patterns(news, now, events);
   start_scale_if_lost(now, events);
+}
+
+bool BeaconCell::keeps_a_period() const {
+  std::vector<TimePair> times;
+  const Frame* frame = nullptr;
+  for (const Transmission& transmission : std::views::reverse(transmissions_)) {
+    if (transmission.hearers > 0 &&
+        (frame == nullptr || transmission.first.sighting.frame == *frame)) {
+      frame = &transmission.first.sighting.frame;
+      times.push_back({{}, transmission.sent});
+    }
+  }
+  // Frames that change from one transmission to the next fit no other.
+  return frame != nullptr && times.size() > 1 && is_periodic(times);
+}
+
+bool BeaconCell::confirms_early(StationId station,
+                                const std::function<WallTime(CellTime)>& due) const {
+  return !keeps_a_period() &&
+         std::ranges::any_of(transmissions_, [&](const Transmission& transmission) {
+           return (transmission.agreeing & bit_of(station)) != 0 &&
+                  transmission.opened < due(transmission.sent) &&
+                  transmission.last_agreed >= due(transmission.sent);
+         });
 }
 
 std::vector<Landmark> BeaconCell::landmarks_for(const Path& path) const {

@@ -9,6 +9,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -42,6 +43,13 @@ class BeaconCell {
   // on the other sender's replies.
   bool follow_second_sender(WallTime now, ClockEvents& events);
 
+  // Whether its recent transmissions would also fit a clock that is whole periods off.
+  [[nodiscard]] bool keeps_a_period() const;
+  // Whether the station has heard a transmission before `due` of it, which another has confirmed
+  // since. Then it is `due` that is late, and not the station's clock that has leapt.
+  [[nodiscard]] bool confirms_early(StationId station,
+                                    const std::function<WallTime(CellTime)>& due) const;
+
   // Rises whenever the time scale starts anew.
   [[nodiscard]] std::uint32_t generation() const { return generation_; }
   // When two stations last agreed on a transmission.
@@ -63,6 +71,7 @@ class BeaconCell {
     CellTime sent;
     float variance_ns2 = 0;
     WallTime opened;
+    WallTime last_agreed;
     Witness first;
     std::vector<Witness> waiting;  // Not yet judged. Empty once it has `hearers`.
     std::uint8_t hearers = 0;      // How many stations agree on it: none, or two or more.

@@ -69,6 +69,31 @@ TEST(SecondSender, ThatWasTakenForTheBeaconIsGivenUpForIt) {
   }
 }
 
+// With no Mode S aircraft to clear it.
+TEST(Dispute, EndsWithTheEchoThatBeganIt) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    GridPlan plan = eight_stations(seed);
+    const bool one_of_three_is_dead = seed % 2 == 0;
+    plan.beacon_every = seed % 3 == 0 && !one_of_three_is_dead ? 2 : 1;
+    GridNetwork grid(plan);
+    grid.run(10s);
+    grid.beacons.back().on = !one_of_three_is_dead;
+    grid.run(5s);
+    for (std::size_t index = 0; index < (one_of_three_is_dead ? 3 : 4); ++index) {
+      grid.stations[index].echo_ns = [&](const Geodetic& sender) {
+        return sender == grid.beacons[0].position ? 500 : 0;
+      };
+    }
+    grid.run(20s);
+    for (GridStation& station : grid.stations) {
+      station.echo_ns = nullptr;
+    }
+    grid.run(25s);
+    EXPECT_EQ(grid.usable_count(), grid.stations.size()) << seed;
+    EXPECT_LT(grid.worst_error_ns(), 150) << seed;
+  }
+}
+
 TEST(Camps, ThreeOfEightClocksThatStepAlikeRejoinAtAllTheirBeaconsAtOnce) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);

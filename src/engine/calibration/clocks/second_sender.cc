@@ -6,7 +6,7 @@ namespace wam::engine {
 namespace {
 
 // The longest gap of a beacon that keeps its hearers calibrated.
-constexpr Duration kLongestGap = 2s;
+constexpr Duration kLongestSilence = 2s;
 // A transponder on the ground squitters every 5 s.
 constexpr Duration kShownFor = 6s;
 constexpr Duration kGoneAfter = 60s;
@@ -19,7 +19,7 @@ void SecondSender::note_split(WallTime at) { split_at = std::max(split_at.value_
 
 void SecondSender::note_majority(WallTime at) {
   if (split_at && *split_at <= at) {
-    if (majority_at && at - *majority_at < kLongestGap) {
+    if (majority_at && at - *majority_at < kLongestSilence) {
       tries = shown_at && at - *shown_at < kGoneAfter ? tries : 0;
       shown_at = at;
     }
@@ -29,7 +29,7 @@ void SecondSender::note_majority(WallTime at) {
 }
 
 bool SecondSender::is_present(WallTime now) const {
-  return shown_at && now - *shown_at < kShownFor && now - *majority_at < kLongestGap;
+  return shown_at && now - *shown_at < kShownFor && now - *majority_at < kLongestSilence;
 }
 
 bool SecondSender::may_try(WallTime now) const { return is_present(now) && tries < kMostTries; }

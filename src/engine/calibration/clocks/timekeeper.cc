@@ -16,6 +16,9 @@ using Kind = ClockEvent::Kind;
 constexpr std::size_t kOneWaitingIn = 200;
 constexpr Duration kNearlyStale = 1400ms;
 
+// If all clocks step together, UTC has followed them by then.
+constexpr Duration kOthersHaveStepped = 1s;
+
 // A clock that is found this far from where it was coasting has jumped meanwhile.
 constexpr double kSameClockNs = 1e5;
 // An echo among the first measurements gives a wrong rate, and putting that right is no jump.
@@ -70,32 +73,56 @@ void on_found(const ClockEvent& event, Records& records, WallTime now) {
   note_measured(event, station);
 }
 
-// A beacon with an exact period fits a clock that is whole periods ahead. Such a clock has heard it
-// before it was sent, by the station's agent and by the ticks alike, and must be found anew.
-void drop_clocks_ahead(Records& records, const Island& island, const UtcTie& tie, WallTime now) {
+// For a clock that is whole periods of its beacons off, which they fit as well as ever.
+void seek_anew(Records& records, StationIndex index, WallTime now) {
+  StationRecord& station = records.stations[index];
+  const auto path_of = [&](BeaconRecord& beacon) { return beacon.cell.find_path(station.id); };
+  if (std::ranges::none_of(records.beacons, [&](BeaconRecord& beacon) {
+        return path_of(beacon) != nullptr && beacon.cell.keeps_a_period();
+      })) {
+    return;
+  }
+  for (BeaconRecord& beacon : records.beacons) {
+    if (Path* path = path_of(beacon)) {
+      path->locked = false;
+      path->unexplained.clear();
+    }
+  }
+  name_jump(records, index, now);
+  forget_clock(station);
+}
+
+// One that is ahead has heard a beacon before it was sent, by its agent and by the ticks alike. One
+// that is behind looks like a late link, but for the moment of its step.
+void drop_slipped_clocks(Records& records, const Island& island, const UtcTie& tie, WallTime now) {
   std::vector<StationIndex> ahead;
+  std::vector<StationIndex> behind;
   for (const StationIndex index : island.stations) {
-    const StationRecord& station = records.stations[index];
-    if (const auto& hand_overs = station.delivery.hand_overs) {
-      const HandOver& recent = hand_overs->recent;
-      const WallTime latest = recent.at + std::max(recent.transit, Duration{});
-      if (tie.to_utc(station.adjusted->map(recent.heard)) - latest > 2 * kLeap) {
-        ahead.push_back(index);
-      }
-    }
-  }
-  if (2 * ahead.size() > island.stations.size() || island.stations.size() < kFewestArrivals) {
-    return;  // It is the island that has yet to be put on UTC.
-  }
-  for (const StationIndex index : ahead) {
     StationRecord& station = records.stations[index];
-    for (BeaconRecord& beacon : records.beacons) {
-      if (Path* path = beacon.cell.find_path(station.id)) {
-        path->locked = false;
+    Delivery& delivery = station.delivery;
+    if (!delivery.hand_overs) {
+      continue;
+    }
+    const HandOver& recent = delivery.hand_overs->recent;
+    const WallTime heard = tie.to_utc(station.adjusted->map(recent.heard));
+    if (heard - (recent.at + std::max(recent.transit, Duration{})) > 2 * kLeap) {
+      ahead.push_back(index);
+    }
+    if (delivery.stepped_at && now - *delivery.stepped_at > kOthersHaveStepped) {
+      delivery.stepped_at.reset();
+      if (recent.at - heard > 2 * kLeap) {
+        behind.push_back(index);
       }
     }
-    name_jump(records, index, now);
-    forget_clock(station);
+  }
+  for (const std::vector<StationIndex>* slipped : {&ahead, &behind}) {
+    // Else it is the island that has yet to be put on UTC.
+    if (2 * slipped->size() <= island.stations.size() &&
+        island.stations.size() >= kFewestArrivals) {
+      for (const StationIndex index : *slipped) {
+        seek_anew(records, index, now);
+      }
+    }
   }
 }
 
@@ -260,10 +287,18 @@ void Timekeeper::hear(const Hearing& hearing, Records& records, const Sites& sit
       path->locked ? reception.delivered
                    : without_backlog(reception, records.stations[hearing.station].clock, tie_);
   const HandOver hand_over{reception.arrival, reception.delivered, now - reception.delivered};
-  const BeaconSighting sighting{reception.arrival, delivered, reception.frame, ++sightings_,
-                                hand_over};
-  if (auto& known = records.stations[hearing.station].delivery.hand_overs;
-      known && known->is_stray(hand_over)) {
+  Delivery& delivery = records.stations[hearing.station].delivery;
+  const BeaconSighting sighting{reception.arrival, delivered, reception.frame,
+                                ++sightings_,      hand_over, delivery.stamp_is_behind(hand_over)};
+  const auto is_nearly = [&](StationTime earlier) {
+    return reception.arrival != earlier &&
+           std::chrono::abs(reception.arrival - earlier) < kSameTransmission;
+  };
+  if (is_nearly(path->accepted_arrival) ||
+      std::ranges::any_of(records.stations[hearing.station].measured.times, is_nearly)) {
+    delivery.note_heard_again(hand_over);
+  }
+  if (auto& known = delivery.hand_overs; known && known->is_stray(hand_over)) {
     path->set_aside(sighting, events_);
   } else {
     cell.hear(*path, sighting, now, events_);
@@ -324,7 +359,7 @@ void Timekeeper::update(Records& records, WallTime now) {
   tie_.update(records, islands, now);
   if (tie_.is_settled(now)) {
     for (const Island& island : islands) {
-      drop_clocks_ahead(records, island, tie_, now);
+      drop_slipped_clocks(records, island, tie_, now);
     }
   }
   for (StationRecord& station : records.stations) {

@@ -33,6 +33,7 @@ void Delivery::note(const Batch& batch, const StationClock& clock, WallTime tick
                                       Duration{0}, kImpossiblyLate);
   heard_at = tick_time;
   through = batch.last_arrival;
+  gap_at = advance > kLongestGap ? *through : gap_at;
 
   // Just after a jump, the clock in force is still the old one.
   if (known && std::chrono::abs(*through - clock.station_at) < kImpossiblyLate) {
@@ -44,16 +45,32 @@ void Delivery::note(const Batch& batch, const StationClock& clock, WallTime tick
   }
 }
 
+void Delivery::note_heard_again(const HandOver& hand_over) {
+  if (hand_overs && hand_over.lead() > hand_overs->recent.lead() + 2 * kLeap) {
+    lead_behind = hand_over.lead();
+    batches_behind = kBatchesToShowAStep;
+  }
+}
+
 // A step back that all of a beacon's hearers take would pass for a backlog. But a backlog keeps its
 // order, a link that reorders has no steady delay, and after repeats the next measurement is
 // prompt.
 void Delivery::note(const HandOver& hand_over) {
-  const bool stepped_back =
-      std::exchange(batches_behind, 0) == kBatchesToShowAStep && hand_overs &&
-      std::min(hand_over.lead(), lead_behind) > hand_overs->remembered.lead() + kLeap &&
-      hand_over.lead() > lead_behind - kLeap;
+  const std::optional<Duration> lead_before =
+      hand_overs ? hand_overs->remembered.lead() : forgotten_lead;
+  const bool stepped_back = std::exchange(batches_behind, 0) == kBatchesToShowAStep &&
+                            lead_before &&
+                            std::min(hand_over.lead(), lead_behind) > *lead_before + kLeap &&
+                            hand_over.lead() > lead_behind - kLeap;
+  if (stepped_back) {
+    stepped_lead = std::min(hand_over.lead(), lead_behind);
+    stepped_at = hand_over.at + hand_over.transit;
+  } else if (!stamp_is_behind(hand_over)) {
+    stepped_lead.reset();
+    stepped_at.reset();
+  }
   if (hand_overs && !stepped_back) {
-    hand_overs->note(hand_over);
+    hand_overs->note(hand_over, gap_at);
   } else {
     hand_overs = {hand_over, hand_over};
   }

@@ -23,14 +23,29 @@ struct Delivery {
   // since the last beacon measurement.
   Duration lead_behind{};
   std::uint8_t batches_behind = 0;
+  std::optional<Duration> forgotten_lead;  // That `hand_overs` last remembered.
+  StationTime gap_at;                      // When the stamps last went on after kLongestGap.
+  // The lead that a prompt reception has had since the clock stepped back, if it has.
+  std::optional<Duration> stepped_lead;
+  // When that was, until it is known whether the other clocks stepped too.
+  std::optional<WallTime> stepped_at;
+
+  // Whether a stamp would choose too early a transmission of a beacon that keeps a period.
+  [[nodiscard]] bool stamp_is_behind(const HandOver& hand_over) const {
+    return stepped_lead && *stepped_lead > 2 * kLeap &&
+           hand_over.lead() > *stepped_lead - 2 * kLeap;
+  }
 
   // A batch that brings nothing newer only counts towards a step back. `clock` may be unknown.
   void note(const Batch& batch, const StationClock& clock, WallTime tick_time, NetworkTime now);
   void note(const HandOver& hand_over);
+  // For a beacon reception whose stamp is nearly that of an earlier one. An echo comes at once.
+  void note_heard_again(const HandOver& hand_over);
 
   // For when the stamps have jumped.
   void forget_stamps() {
     through.reset();
+    forgotten_lead = hand_overs ? hand_overs->remembered.lead() : forgotten_lead;
     hand_overs.reset();
     usual_delay.reset();
   }

@@ -31,16 +31,24 @@ bool HandOvers::is_stray(const HandOver& newest) {
   return leapt && !again;
 }
 
-void HandOvers::note(const HandOver& newest) {
+void HandOvers::note(const HandOver& newest, StationTime gap_at) {
   const bool lapsed = std::chrono::abs(newest.at - recent.at) > kRecent;
   const bool no_backlog = lapsed && newest.lead() > remembered.lead() + kLongestSteadyBacklog &&
                           std::chrono::abs(newest.lead() - recent.lead()) < kLinkSpread;
   if (lapsed || is_quicker(newest, recent) || wall_was_put_forward(newest, recent)) {
     recent = newest;
   }
-  if (no_backlog || newest.heard - remembered.heard > kRemembered ||
-      is_quicker(newest, remembered) || wall_was_put_forward(newest, remembered)) {
+  const bool forgotten = newest.heard - remembered.heard > kRemembered;
+  if (forgotten && !lead_if_prompt && gap_at < remembered.heard &&
+      recent.lead() > remembered.lead() + kLongestGap * 2) {
+    lead_if_prompt = remembered.lead();
+  }
+  if (no_backlog || forgotten || is_quicker(newest, remembered) ||
+      wall_was_put_forward(newest, remembered)) {
     remembered = recent;
+  }
+  if (held_up() < kLeap) {
+    lead_if_prompt.reset();
   }
 }
 

@@ -4,6 +4,8 @@
 // Only beacon receptions that other stations have borne out are noted, so a stray stamp never is.
 #pragma once
 
+#include <optional>
+
 #include "geo/time.h"
 
 namespace wam::engine {
@@ -22,15 +24,25 @@ constexpr Duration kLinkSpread = 50ms;
 // Further ahead than the jitter of a prompt link explains.
 constexpr Duration kLeap = 2 * kLinkSpread;
 
+// Stamps that come closer than this leave no room for a step of twice as much.
+constexpr Duration kLongestGap = 250ms;
+
 struct HandOvers {
   HandOver recent;      // The quickest of the last 2 s.
   HandOver remembered;  // The quickest of the last minute, which outlasts a backlog.
   bool leapt = false;   // Whether the last beacon reception was stamped far ahead of these.
+  // The lead before the link fell behind for longer than is remembered.
+  std::optional<Duration> lead_if_prompt;
+
+  [[nodiscard]] Duration held_up() const {
+    return remembered.lead() - lead_if_prompt.value_or(remembered.lead());
+  }
 
   // For every beacon reception: whether its stamp is far ahead, and the last one's was not.
   // Receivers of one make can misstamp the same reply alike, and would bear each other out.
   [[nodiscard]] bool is_stray(const HandOver& newest);
-  void note(const HandOver& newest);
+  // A step back may hide in a gap of the stamps, so `gap_at` is the end of the last one.
+  void note(const HandOver& newest, StationTime gap_at);
 };
 
 }  // namespace wam::engine

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "engine/calibration/errors/surveys.h"
 #include "engine/calibration/order_statistics.h"
 
 namespace wam::engine {
@@ -62,9 +63,10 @@ std::vector<bool> outvoted_stations(const Records& records) {
 
 // For each station. A beacon is disputed if over a third of its witnesses, the stations which also
 // hear another, find it far off. It is no majority, because the fit places the cell to suit some of
-// them.
+// them. Two beacons that are upheld vouch for a station, whatever a third says or has said.
 std::vector<Beacons> accord_of_beacons(const Records& records, WallTime now) {
   std::vector<Beacons> accord(records.stations.size(), Beacons::kAgree);
+  std::vector<int> vouchers(records.stations.size());
   for (const BeaconRecord& beacon : records.beacons) {
     int witnesses = 0;
     int against = 0;
@@ -84,8 +86,13 @@ std::vector<Beacons> accord_of_beacons(const Records& records, WallTime now) {
         accord[path.index] = Beacons::kDisagree;
       } else if (!upheld && path.bias.misfit_ns2 > 0 && accord[path.index] == Beacons::kAgree) {
         accord[path.index] = Beacons::kUnknown;
+      } else if (upheld && is_fresh(path, now) && !path.bias.is_gross(path.filter.noise_ns2)) {
+        ++vouchers[path.index];
       }
     }
+  }
+  for (std::size_t index = 0; index < accord.size(); ++index) {
+    accord[index] = vouchers[index] >= kFewestToOutvote ? Beacons::kAgree : accord[index];
   }
   return accord;
 }

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 #include <random>
+#include <ranges>
 #include <utility>
 
 #include "engine/calibration/order_statistics.h"
@@ -65,6 +66,31 @@ double robust_weight(bool seconded, double difference, double variance) {
   return seconded ? huber_weight(difference, variance) : cauchy_weight(difference, variance);
 }
 
+// An error that all of a beacon's paths share is only its cell's place. That is left over when an
+// echo has come and gone on half of them, and the other half have learned its end.
+void centre_path_biases(BeaconRecord& beacon) {
+  const auto is_witness = [](const Path& path) { return path.locked && path.bias.misfit_ns2 > 0; };
+  auto witnesses = beacon.cell.paths() | std::views::filter(is_witness);
+  if (beacon.shift_m || std::ranges::distance(witnesses) < 2) {
+    return;
+  }
+  std::vector<double> biases_ns;
+  for (const Path& path : witnesses) {
+    biases_ns.push_back(path.bias.ns);
+  }
+  const double common_ns = median(biases_ns);
+  const auto shares_it = [&](double ns) {
+    return std::abs(ns - common_ns) < PathBias::kGrossNs / 2;
+  };
+  if (shares_it(0) || 3 * std::ranges::count_if(biases_ns, shares_it) < 2 * std::ssize(biases_ns)) {
+    return;
+  }
+  for (Path& path : witnesses) {
+    path.bias.ns -= common_ns;
+  }
+  beacon.to_network.fraction_ns += common_ns;
+}
+
 }  // namespace
 
 void ClockAdjustment::collect_readings(Records& records, WallTime tick_time, NetworkTime now) {
@@ -108,6 +134,14 @@ void ClockAdjustment::collect_hearers(const Records& records, WallTime tick_time
       continue;
     }
     const Reading newest = *std::ranges::min_element(all, {}, &Reading::age_ns);
+    // A cell whose scale has stepped back would otherwise seem too old ever to be placed again.
+    for (Reading& reading : all) {
+      const Duration apart =
+          std::chrono::abs(newest.path->accepted_arrival - reading.path->accepted_arrival);
+      const double by_stamps_ns =
+          std::max(newest.age_ns + to_ns(apart), to_ns(tick_time - *reading.path->accepted_at));
+      reading.age_ns = reading.age_ns < kOldestTieNs ? reading.age_ns : by_stamps_ns;
+    }
     const StationRecord& record = records.stations[station];
     const bool mixed = record.watch.is_mixed(tick_time);
     const auto stale = std::ranges::remove_if(all, [&](const Reading& reading) {
@@ -416,6 +450,9 @@ const std::vector<Island>& ClockAdjustment::adjust(Records& records, WallTime ti
                    })->beacon;
   }
   learn_path_biases(records.beacons.size());
+  for (BeaconRecord& beacon : records.beacons) {
+    centre_path_biases(beacon);
+  }
   find_parts(records);
   number_islands(islands_, records);
   for (const Island& island : islands_) {

@@ -52,11 +52,14 @@ Duration usual_transit(const Records& records) {
 
 // Each is one station's word on UTC less network time, or on the rate of its clock.
 struct Votes {
+  std::vector<StationIndex> stations;
   std::vector<double> stamps_ns;
   std::vector<double> recent_ns;
   std::vector<double> remembered_ns;
   std::vector<double> ticks_ns;  // The tick that holds a reception comes after it too.
   std::vector<double> rates;
+  std::vector<double> held_up_ns;  // By which a link is known to have fallen behind.
+  std::size_t stepped_back = 0;
 };
 
 Votes votes_of(const Records& records, const Island& island, Duration transit) {
@@ -82,16 +85,35 @@ Votes votes_of(const Records& records, const Island& island, Duration transit) {
         -map.ns_after(NetworkTime{quickest.at.ns} + (slow - fast), quickest.heard));
     votes.remembered_ns.push_back(-map.ns_after(NetworkTime{remembered.at.ns}, remembered.heard));
     votes.rates.push_back(map.rate);
+    votes.stations.push_back(index);
+    votes.held_up_ns.push_back(to_ns(station.delivery.hand_overs->held_up()));
+    votes.stepped_back += station.delivery.stamp_is_behind(recent) ? 1 : 0;
   }
   return votes;
 }
 
-// Clocks that have leapt ahead together seem the quickest until beacons have put them right.
-void drop_early_minority(std::vector<double>& votes_ns, Duration so_far) {
-  const auto is_early = [&](double ns) { return ns < to_ns(so_far - kLeap); };
-  if (2 * std::ranges::count_if(votes_ns, is_early) <= std::ssize(votes_ns)) {
-    std::erase_if(votes_ns, is_early);
+// Clocks that have leapt ahead together seem the quickest until beacons have put them right. But
+// they hear no transmission that the others go on to hear, as links that have caught up do.
+void drop_early_minority(Votes& votes, const Records& records, const UtcTie& tie) {
+  const auto is_early = [&](double ns) { return ns < to_ns(tie.utc_less_network - kLeap); };
+  if (2 * std::ranges::count_if(votes.recent_ns, is_early) > std::ssize(votes.recent_ns)) {
+    return;
   }
+  const auto has_caught_up = [&](StationIndex index) {
+    return std::ranges::any_of(records.beacons, [&](const BeaconRecord& beacon) {
+      return std::ranges::count(beacon.cell.paths(), index, &Path::index) > 0 &&
+             beacon.cell.confirms_early(records.stations[index].id, [&](CellTime sent) {
+               return tie.to_utc(beacon.to_network(sent)) - kLeap;
+             });
+    });
+  };
+  std::vector<double> kept_ns;
+  for (std::size_t i = 0; i < votes.stations.size(); ++i) {
+    if (!is_early(votes.recent_ns[i]) || has_caught_up(votes.stations[i])) {
+      kept_ns.push_back(votes.recent_ns[i]);
+    }
+  }
+  votes.recent_ns = std::move(kept_ns);
 }
 
 // Most of `values` lie within this of their median.
@@ -141,13 +163,17 @@ Opinion opinion_of(Votes votes) {
   const bool is_gps = opinion.disciplined && deviation_ns < kGpsDeviationNs;
   const double stamps_ns = median(votes.stamps_ns);
   const double ahead_ns = stamps_ns - latest_ns;
-  opinion.own_ns += believed_ns(ahead_ns, is_gps ? kGpsMostAheadNs : 0) -
-                    believed_ns(-ahead_ns, opinion.disciplined ? kDisciplinedMostBehindNs
-                                                               : kCrystalsMostBehindNs);
+  // Disciplined clocks do not drift, so they are as right as they were before their links fell
+  // back.
+  const double most_behind_ns = opinion.disciplined
+                                    ? kDisciplinedMostBehindNs + median(votes.held_up_ns)
+                                    : kCrystalsMostBehindNs;
+  opinion.own_ns +=
+      believed_ns(ahead_ns, is_gps ? kGpsMostAheadNs : 0) - believed_ns(-ahead_ns, most_behind_ns);
   // Receivers that apply a leap second early are commoner than a link that takes just that long.
   const bool has_leapt =
       is_gps && std::abs(ahead_ns + to_ns(1s + kLinkSpread / 2)) < to_ns(kLinkSpread);
-  if (!has_leapt && ahead_ns > -kLongestLagNs &&
+  if (!has_leapt && 2 * votes.stepped_back <= opinion.count && ahead_ns > -kLongestLagNs &&
       stamps_ns <= (is_gps ? median(votes.ticks_ns) : latest_ns)) {
     opinion.stamps_ns = stamps_ns;
   }
@@ -181,7 +207,7 @@ void UtcTie::update(Records& records, std::span<const Island> islands, WallTime 
   for (const Island& island : islands) {
     Votes votes = votes_of(records, island, transit);
     if (settled) {
-      drop_early_minority(votes.recent_ns, utc_less_network);
+      drop_early_minority(votes, records, *this);
     }
     opinions.push_back(opinion_of(std::move(votes)));
   }

@@ -173,10 +173,15 @@ TEST(UtcTie, ClocksThatStepAheadByWholePeriodsOfTheBeaconsAreFoundAnew) {
 }
 
 // Afterwards they look like sound clocks behind a late link.
-TEST(KnownBug, ClocksThatStepBackByWholePeriodsOfTheBeaconsStayInUse) {
-  GridNetwork grid = with_four_stepped(500ms, -1s, 1);
-  grid.run(12s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(run_watching_utc(grid, 2s), kPromptLink), "run_watching_utc");
+TEST(UtcTie, ClocksThatStepBackByWholePeriodsOfTheBeaconsAreFoundAnew) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    GridNetwork grid =
+        with_four_stepped(seed % 2 == 0 ? 500ms : 1000ms, seed % 3 == 0 ? -18s : -1s, seed);
+    grid.plan.replies_per_tick = seed % 4 == 0 ? 0 : 1;
+    grid.run(12s);
+    EXPECT_TRUE(all_keep_utc(grid, kPromptLink)) << seed;
+    EXPECT_LT(grid.worst_error_ns(), 150) << seed;
+  }
 }
 
 // As in a file, where `delivered` includes the link.
@@ -259,27 +264,81 @@ TEST(UtcTie, DisciplinedStampsAreBelievedOverLinksThatAreAllLate) {
   }
 }
 
-// It looks just like StampsThatAgreeAreNotBelievedAgainstTheAgents.
-TEST(KnownBug, ALastingDelayBeforeEveryAgentDatesReportsLate) {
+// How far off the last station dates what it heard 2.5 s ago.
+Duration misdating(const GridNetwork& grid) {
+  const auto last = static_cast<StationIndex>(grid.stations.size() - 1);
+  const NetworkTime heard =
+      grid.context->clocks().rough_time(last, grid.stamp(last, 2500ms)).value();
+  return std::chrono::abs(grid.context->to_utc(heard) - (grid.context->tick().time - 2500ms));
+}
+
+// In each of these three, the receptions are the same as in a test above that wants another time.
+TEST(KnownBug, ALastingDelayBeforeEveryAgentFromTheStartDatesReportsLate) {
   const Duration late = misdating_if_every_link_is_late(900ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, kPromptLink), "late");
 }
 
-TEST(KnownBug, AMinorityOfLinksThatCatchUpIsTakenForClocksThatLeapt) {
+TEST(KnownBug, DisciplinedStampsThatAreAllALittleSlowAreBelieved) {
   GridNetwork grid(kSmall);
   for (GridStation& station : grid.stations) {
-    station.link_delay += 2s;
+    station.start -= 700ms;
   }
-  grid.run(20s);
-  for (std::size_t index = 0; index < grid.stations.size() / 2; ++index) {
-    grid.stations[index].link_delay -= 2s;
+  grid.run(10s);
+  const Duration early = misdating(grid);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(early, kPromptLink), "early");
+}
+
+TEST(KnownBug, AnIslandWhoseStampsAreSecondsSlowFromTheStartIsMisdated) {
+  GridNetwork grid =
+      two_regions({.columns = 10}, [](GridStation& station) { station.start -= 2s; });
+  grid.run(10s);
+  const Duration early = eastern_error(grid);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(early, kPromptLink), "early");
+}
+
+TEST(UtcTie, AnIslandWhoseClocksStepBackBySecondsFollowsItsAgents) {
+  for (const Duration step : {2s, 5s}) {
+    GridNetwork grid = two_regions({.columns = 10}, [](GridStation& /*station*/) {});
+    grid.run(10s);
+    for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+      grid.stations[index].start -= index % 10 >= 8 ? step : 0s;
+    }
+    grid.run(15s);
+    EXPECT_LT(eastern_error(grid), kPromptLink) << to_seconds(step);
   }
-  grid.run(90s);
-  const auto last = static_cast<StationIndex>(grid.stations.size() - 1);
-  const NetworkTime heard =
-      grid.context->clocks().rough_time(last, grid.stamp(last, 2500ms)).value();
-  const Duration late = grid.context->to_utc(heard) - (grid.context->tick().time - 2500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, kPromptLink), "late");
+}
+
+TEST(UtcTie, DisciplinedStampsAreBelievedOverLinksThatAllFallBehindForGood) {
+  for (const Duration by : {900ms, 2000ms}) {
+    GridPlan plan = kSmall;
+    plan.replies_per_tick = 2;
+    GridNetwork grid(plan);
+    grid.run(6s);
+    for (GridStation& station : grid.stations) {
+      station.link_delay += by;
+    }
+    grid.run(130s);
+    EXPECT_LT(misdating(grid), 3ms) << to_ms(by);
+  }
+}
+
+TEST(UtcTie, AMinorityOfLinksThatCatchUpPutsReportTimeRight) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    GridPlan plan = kSmall;
+    plan.seed = seed;
+    plan.free_running = seed % 2 == 0;
+    GridNetwork grid(plan);
+    for (GridStation& station : grid.stations) {
+      station.link_delay += 2s;
+    }
+    grid.run(20s);
+    for (std::size_t index = 0; index < 2 + seed % 3; ++index) {
+      grid.stations[index].link_delay -= 2s;
+    }
+    grid.run(10s);
+    EXPECT_LT(misdating(grid), 2 * kPromptLink) << seed;
+    EXPECT_TRUE(grid.usable(0)) << seed;
+  }
 }
 
 TEST(UtcTie, BeaconsThatDisagreeWhileClocksRestartNeedNoAircraftToClearThem) {
