@@ -8,6 +8,6 @@
 
 **Fix.** Handshakes and the console's connections get shares of the limit too. Every handshake waits for a turn, and an address with a crowd of them comes last. A handshake may take 15 s, for links that are late both ways.
 
-**Test.** `CallerLimits.LeaveAQuarterOfTheDescriptorsToTheNode`, `Link.AStationDoesNotWaitBehindAnotherAddressesFloodOfHandshakes`. A flood from many addresses still delays new connections.
+**Test.** `CallerLimits.LeaveAQuarterOfTheDescriptorsToTheNode`, `Flood.AStationDoesNotWaitBehindAnotherAddressesHandshakes`.
 
 **Cost.** One more turn of the handshakes' loop for nodes and consumers.

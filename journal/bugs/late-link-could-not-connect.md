@@ -9,7 +9,7 @@
 **Fix.** A station waits 6 s to connect, with another attempt every 2 s, and 9 s for the handshake. Its patience on a line is counted from the line's round trip. The bound on overdue
 follows the link's length, as measured by keep-alives.
 
-**Test.** `Gateways.ALinkThatIsSecondsLateKeepsOneGatewayAndDrainsItsBacklog`, up to 2.05 s each way. The longer wait to connect was checked only by the script, which needs delayed packets.
+**Test.** `Gateways.ALinkThatIsSecondsLateKeepsOneGatewayAndDrainsItsBacklog`, up to 2.05 s each way. `Link.ADiallerOutwaitsALinkThatIs2SLateEachWay` has the longer wait to connect.
 
 **Tried.** Measuring the link by receipts took a slow cluster for a long link, and sent too much twice.
 

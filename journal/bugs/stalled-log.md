@@ -12,4 +12,4 @@ that may be in a write.
 
 **Test.** `test_no_program_waits_for_its_log` in `tests/receivers/test_feeds.py`.
 
-**Cost.** Levels have no colour on a terminal. A crash may lose the last line, and a stalled reader loses those that it has not taken at the exit.
+**Cost.** Levels have no colour on a terminal. A stalled reader loses the lines that it has not taken at the exit.

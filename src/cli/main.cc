@@ -15,6 +15,7 @@
 namespace {
 
 int run(int argc, char** argv) {
+  wam::net::wait_for_log_at_fatal_signals();
   spdlog::set_default_logger(spdlog::default_factory::create<wam::net::LogSink>("wam"));
   CLI::App app{"Aircraft positions from transponder replies timed at many ground stations", "wam"};
   app.set_version_flag("--version", wam::cli::kProgramVersion);

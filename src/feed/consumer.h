@@ -18,8 +18,9 @@ class Consumer {
   // Before any publication, and again after a change. It may repeat.
   virtual void on_welcome(const cluster::Welcome& /*welcome*/) {}
   virtual void on_publication(const engine::Publication& publication) = 0;
-  // Tick time was `time` at some instant in the last `within`.
-  virtual void on_time(WallTime /*time*/, Duration /*within*/) {}
+  // Tick time was `time` at some instant in the last `within`. A new line would bound it no
+  // better than to a `round_trip`.
+  virtual void on_time(WallTime /*time*/, Duration /*within*/, Duration /*round_trip*/) {}
   // What follows does not go on from what came before. Track numbers may be other aircraft's.
   virtual void on_break() {}
   // Once a second while a live feed brings nothing current.

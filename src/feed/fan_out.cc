@@ -82,11 +82,11 @@ void FanOut::pass_on_current(engine::Publication publication) {
 }
 
 // A message may have waited, so it sets the clock back only as far as it cannot have.
-void FanOut::on_time(WallTime time, Duration within) {
+void FanOut::on_time(WallTime time, Duration within, Duration round_trip) {
   const WallTime latest = time + within;
   const WallTime now = std::clamp(tick_time().value_or(latest), time, latest);
   set_tick_time(now);
-  doubts_the_time_ = wants_ == Wants::kOnlyCurrent && now - time > kDoubtAfter;
+  doubts_the_time_ = wants_ == Wants::kOnlyCurrent && now - time > kDoubtAfter + round_trip;
 }
 
 void FanOut::on_break() {

@@ -40,7 +40,7 @@ class FanOut final : public Consumer {
 
   void on_welcome(const cluster::Welcome& welcome) override;
   void on_publication(const engine::Publication& publication) override;
-  void on_time(WallTime time, Duration within) override;
+  void on_time(WallTime time, Duration within, Duration round_trip) override;
   void on_break() override;
   void finish() override;
 

@@ -1,6 +1,7 @@
 #include "feed/fan_out.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "feed/test_reports.h"
 
@@ -25,9 +26,10 @@ struct Rig {
     Rig& rig;
   };
 
-  explicit Rig(FanOut::Wants wants) : fan_out([this] { return now; }, wants) {
+  explicit Rig(FanOut::Wants wants, Duration each_way = {})
+      : fan_out([this] { return now; }, wants) {
     fan_out.add(std::make_unique<Output>(*this));
-    fan_out.on_time(tick_time(), 0s);
+    fan_out.on_time(tick_time() - each_way, 2 * each_way, 2 * each_way);
   }
 
   [[nodiscard]] WallTime tick_time() const { return test_report().time + elapsed() - set_back; }
@@ -37,7 +39,7 @@ struct Rig {
   void receive(Duration waited, Duration age_of_report = 0s) {
     engine::Report report = test_report();
     report.time = tick_time() - waited - age_of_report;
-    fan_out.on_time(tick_time() - waited, elapsed());
+    fan_out.on_time(tick_time() - waited, elapsed(), 0s);
     fan_out.on_publication({.tick = {1, tick_time() - waited}, .reports = {report}, .ended = {{}}});
   }
 
@@ -105,6 +107,20 @@ TEST(FanOut, AReportIsJudgedByItsOwnTime) {
   EXPECT_THAT(display.ages, ElementsAre(4100ms));
 }
 
+TEST(FanOut, TheLengthOfALinkIsNoReasonToDoubtTheTime) {
+  FanOut display([] { return SteadyTime{}; }, kOnlyCurrent);
+  display.on_time(test_report().time, 2s, 2s);
+  EXPECT_FALSE(display.doubts_the_time());
+}
+
+// Nothing shows which way a link is late, so all of a round trip is added to a report's age.
+TEST(KnownBug, ADisplayOnALinkThatIs2SLateEachWayMissesCurrentReports) {
+  Rig display(kOnlyCurrent, 2s);
+  display.now = display.now + 1min;
+  display.receive(2s, 600ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(display.ages, ElementsAre(2600ms)), "display.ages");
+}
+
 TEST(FanOut, FollowsTickTimeBackOnlyOnAPromptAnswer) {
   Rig display(kOnlyCurrent);
   display.now = display.now + 2h;
@@ -112,7 +128,7 @@ TEST(FanOut, FollowsTickTimeBackOnlyOnAPromptAnswer) {
   display.receive(0s);
   EXPECT_TRUE(display.ages.empty());
   EXPECT_TRUE(display.fan_out.doubts_the_time());
-  display.fan_out.on_time(display.tick_time(), 10ms);
+  display.fan_out.on_time(display.tick_time(), 10ms, 10ms);
   display.receive(0s);
   EXPECT_THAT(display.ages, ElementsAre(0s));
   EXPECT_FALSE(display.fan_out.doubts_the_time());

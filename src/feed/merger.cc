@@ -22,6 +22,8 @@ constexpr Duration kWaitForSecond = 300ms;
 // Longer than the time between two conditions, and than a live publisher can be behind another.
 constexpr Duration kLongestWait = 1500ms;
 constexpr std::size_t kTicksCompared = 2400;  // A minute.
+// For TCP, TLS and a subscription.
+constexpr Duration kLongestDial = 3 * LineLength::kLongestRoundTrip;
 constexpr Duration kPollEvery = 100ms;
 
 std::size_t count_voters(const std::vector<recording::Member>& members) {
@@ -110,7 +112,8 @@ void Merger::ask_the_time() {
     const Source& source = entry.second;
     return std::pair(!source.condition || !source.condition->live, source.opened);
   });
-  if (oldest != sources_.end()) {
+  if (oldest != sources_.end() && switchboard_.now() >= awaits_time_until_) {
+    awaits_time_until_ = switchboard_.now() + kLongestDial;
     ask_again(oldest->first);
   }
 }
@@ -130,7 +133,9 @@ std::vector<recording::Member> Merger::by_preference(std::vector<recording::Memb
 
 void Merger::on_open(net::Line line) {
   shortlist_.opened(line.node);
-  sources_[line.node] = {switchboard_.now(), switchboard_.now(), 0, next_seq_, switchboard_.now()};
+  const SteadyTime now = switchboard_.now();
+  sources_[line.node] = {now,       now, 0,
+                         next_seq_, now, LineLength(switchboard_.least_round_trip(line))};
   cluster::Subscribe subscribe{next_seq_};
   if (next_seq_ && last_tick_ > 0) {
     subscribe.from_tick = last_tick_ + 1;
@@ -236,7 +241,10 @@ void Merger::pass_on(NodeId node, engine::Publication& publication, Digest copy)
   if (!origin_) {
     origin_ = {publication.first_seq, last_tick_ - 1, lineage_};
   }
-  advanced_ = switchboard_.now();
+  const SteadyTime now = switchboard_.now();
+  if (now - std::exchange(advanced_, now) > kAllStalledAfter) {
+    resumed_ = now;
+  }
   lacking_.clear();
   wait_.reset();
   gap_.reset();
@@ -276,7 +284,11 @@ void Merger::compare(NodeId node, engine::TickNumber tick, Digest copy) {
 // Only a live publisher is believed. One that is cut off may hold a branch that was never settled.
 void Merger::on_condition(NodeId node, const cluster::ClusterCondition& condition) {
   Source& source = sources_.at(node);
-  source.condition = condition;
+  const SteadyTime now = switchboard_.now();
+  if (!std::exchange(source.condition, condition)) {
+    awaits_time_until_ = now;
+  }
+  source.length.on_condition(condition.now, now - source.opened);
   if (!condition.live) {
     return;
   }
@@ -284,13 +296,12 @@ void Merger::on_condition(NodeId node, const cluster::ClusterCondition& conditio
     throw BrokenFeed("{}, so what it publishes does not go on from report {}", branch_text(*branch),
                      (next_seq_ ? *next_seq_ : present_->next_seq) - 1);
   }
-  const SteadyTime now = switchboard_.now();
   wait_ = {wait_ && now - wait_->to < kLongestWait ? wait_->from : now, now};
   if (!waits_ && next_seq_ && has_waited()) {
     throw BrokenFeed("the cluster publishes, but does not send report {}: {}", *next_seq_,
                      lacking_.empty() ? why_silent() : lacking_.begin()->second);
   }
-  consumer_.on_time(condition.now, now - source.opened);
+  consumer_.on_time(condition.now, now - source.opened, source.length.round_trip());
 }
 
 bool Merger::has_waited() const { return wait_ && wait_->to - wait_->from >= kLongestWait; }
@@ -361,13 +372,16 @@ void Merger::check_sources(SteadyTime now) {
     const auto [node, source] = *next++;
     // Publishers send the past each at its own pace, and a third would only add to the traffic.
     const bool catches_up = source.condition && source.condition->now - last_time_ > kStalledAfter;
-    if (now - source.heard > kSilentAfter) {
+    const LineLength& length = source.length;
+    if (now - source.heard > length.stretch(kSilentAfter)) {
       on_closed({node}, "it has gone silent");
-    } else if (source.tick == 0 && advanced_ - source.published > kSilentAfter) {
+    } else if (source.tick == 0 && advanced_ - source.published > length.stretch(kSilentAfter)) {
       ask_again(node);
-    } else if (source.tick > 0 && advanced_ - source.published > kStalledAfter) {
+    } else if (source.tick > 0 &&
+               advanced_ - std::max(source.published, resumed_) > length.stretch(kStalledAfter)) {
       on_closed({node}, "it has stopped publishing");
-    } else if (now - source.published > (all_stalled ? kAllStalledAfter : kStalledAfter) ||
+    } else if (now - source.published >
+                   length.stretch(all_stalled ? kAllStalledAfter : kStalledAfter) ||
                (source.tick > 0 && !catches_up &&
                 last_tick_ - source.tick > cluster::kMostTicksBehind)) {
       shortlist_.shun(node);

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "feed/consumer.h"
+#include "feed/line_length.h"
 #include "net/shortlist.h"
 
 namespace wam::feed {
@@ -59,6 +60,7 @@ class Merger final : public net::Caller {
   // For a log, while no publication comes.
   [[nodiscard]] std::string why_silent() const;
   // Connects afresh to a live publisher, whose first answer gives the time to within a round trip.
+  // It does nothing while the last such answer is awaited.
   void ask_the_time();
   // Ticks whose second copy differed from the first.
   [[nodiscard]] std::uint64_t disagreements() const { return disagreements_; }
@@ -70,6 +72,7 @@ class Merger final : public net::Caller {
     engine::TickNumber tick = 0;
     std::optional<std::uint64_t> asked_from;
     SteadyTime opened;
+    LineLength length;
     recording::Lineage lineage;
     std::optional<cluster::ClusterCondition> condition;
   };
@@ -127,10 +130,12 @@ class Merger final : public net::Caller {
   recording::Lineage lineage_;  // Of that tick.
   std::optional<Bookmark> origin_;
   SteadyTime advanced_;
+  SteadyTime resumed_;  // After all had stalled, as when their link did.
   std::optional<Wait> wait_;
   std::optional<Gap> gap_;
   SteadyTime gaps_pass_until_;  // They come in runs, and each search takes time.
   SteadyTime polled_;
+  SteadyTime awaits_time_until_;
   std::map<engine::TickNumber, Digest> first_copies_;
   std::uint64_t disagreements_ = 0;
 };

@@ -85,7 +85,12 @@ class Publishers : public ::testing::Test, public Consumer {
     longest = std::max(longest, wires.wall_clock() - publication.tick.time);
   }
 
+  void on_time(WallTime /*time*/, Duration /*within*/, Duration its_round_trip) override {
+    round_trip = its_round_trip;
+  }
+
   net::TestSwitchboard wires;
+  Duration round_trip{};
   std::vector<recording::Member> members = net::TestSwitchboard::members(3);
   std::vector<recording::Member> cluster_file = members;
   std::map<NodeId, cluster::Welcome> odd_welcomes;
@@ -96,6 +101,7 @@ class Publishers : public ::testing::Test, public Consumer {
   std::map<NodeId, std::size_t> behind;  // In ticks.
   std::map<NodeId, std::uint64_t> oldest_kept;
   std::optional<NodeId> faulty;
+  std::set<NodeId> held_up;  // What they send waits, as when TCP repeats a packet.
   std::set<NodeId> lack_empty_ticks;
   std::size_t ticks_seen = 0;
   std::vector<std::uint64_t> seen;
@@ -112,7 +118,7 @@ class Publishers : public ::testing::Test, public Consumer {
     for (auto& [line, subscriber] : subscribers_) {
       auto& [call, next] = subscriber;
       while (call == wires.call_on(line) && !wires.frozen.contains(line.node) &&
-             next < shown_by(line.node)) {
+             !held_up.contains(line.node) && next < shown_by(line.node)) {
         engine::Publication copy = ticks[next++];
         if (copy.reports.empty() && lack_empty_ticks.contains(line.node)) {
           continue;
@@ -184,6 +190,58 @@ TEST_F(Publishers, OneThatStaysBehindIsBackedByTheThird) {
   run(1s);
   EXPECT_EQ(seen.back(), next_seq - 1);
   EXPECT_LE(longest, 2ms);
+}
+
+TEST_F(Publishers, OnALateLinkOneThatIsHeldUpForARoundTripIsKept) {
+  wires.dial_patience = 15s;
+  for (const Duration each_way : {800ms, 2050ms}) {
+    std::ranges::for_each(std::set(wires.open), [&](Line line) { wires.hang_up(line); });
+    seen.clear();
+    wires.delay = each_way;
+    start(std::nullopt);
+    run(20s);
+    ASSERT_FALSE(seen.empty()) << to_ms(each_way);
+    EXPECT_EQ(round_trip, 2 * each_way);
+    held_up = {first_in_use()};
+    run(2 * each_way);
+    held_up.clear();
+    run(5s);
+    EXPECT_THAT(wires.warnings, testing::IsEmpty());
+  }
+}
+
+TEST_F(Publishers, WhenBothWereHeldUpTheLaterIsKept) {
+  start(std::nullopt);
+  const NodeId later = first_in_use();
+  held_up = {1, 2, 3};
+  run(2s);
+  held_up = {later};
+  run(200ms);
+  EXPECT_THAT(wires.warnings, testing::IsEmpty());
+}
+
+TEST_F(Publishers, AskingTheTimeTwiceLeavesOneLineServing) {
+  wires.dial_patience = 15s;
+  wires.delay = 1s;
+  start(std::nullopt);
+  run(20s);
+  longest = {};
+  for (int asked = 0; asked < 4; ++asked) {
+    merger->ask_the_time();
+    run(3s);
+  }
+  run(10s);
+  EXPECT_LE(longest, 1s + engine::kTickLength);
+}
+
+TEST(LineLength, ShrinksWhenALaterConditionComesSoonerAndNeverGrows) {
+  LineLength length(1ms);
+  length.on_condition(WallTime{}, 2s);
+  EXPECT_EQ(length.stretch(1s), 4s);
+  length.on_condition(WallTime{} + 10s, 15s);
+  EXPECT_EQ(length.round_trip(), 2s);
+  length.on_condition(WallTime{} + 20s, 21s);
+  EXPECT_EQ(length.stretch(1s), 1s);
 }
 
 TEST_F(Publishers, ACopyThatDiffersIsReported) {

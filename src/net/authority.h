@@ -37,7 +37,8 @@ class Authority {
 };
 
 // A certificate revocation list for etcd, which reads the serial numbers and ignores the signer.
-void write_revocation_list(const std::filesystem::path& path, const KeyFiles& signer,
-                           const std::vector<std::string>& serials);
+// It is written unless the file is sound, and lists just these.
+void keep_revocation_list(const std::filesystem::path& path, const KeyFiles& signer,
+                          const std::vector<std::string>& serials);
 
 }  // namespace wam::net

@@ -1,11 +1,14 @@
 #include "net/connection.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <atomic>
 #include <future>
 #include <list>
+#include <map>
 #include <numeric>
 
 #include "base/envelope.h"
@@ -215,36 +218,88 @@ Bytes hello_of(const Credentials& credentials) {
   return tls.outgoing();
 }
 
-TEST_F(Link, AStationDoesNotWaitBehindAnotherAddressesFloodOfHandshakes) {
-  constexpr std::size_t kFlood = 400;
-  // The door is kept in one handshake until the flood, and then the station, have queued up.
-  std::atomic<bool> kept = false;
-  std::promise<void> all_have_called;
-  listen({.is_revoked = [&kept, go_on = all_have_called.get_future().share()](const Holder&) {
-    kept = true;
-    go_on.wait_for(20s);
-    return false;
-  }});
-  dial(cluster.station(6), {.first_retry = 1h, .longest_retry = 1h});
-  ASSERT_TRUE(run_until(loop, [&] { return kept.load(); }));
+class Flood : public Link {
+ protected:
+  static constexpr std::size_t kFlood = 400;
 
-  const Bytes urgent = hello_of(cluster.file.credentials(Role::kOperator));
-  const Descriptor answers(::epoll_create1(0));  // It lists them in the order in which they came.
-  std::vector<Descriptor> callers(kFlood + 1);
-  for (std::size_t i = 0; i <= kFlood; ++i) {
-    callers[i] = i < kFlood ? call_from(2, node.port, urgent)
-                            : call_from(3, node.port, hello_of(cluster.station(5)));
-    epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = i}};
-    ASSERT_EQ(::epoll_ctl(answers.get(), EPOLL_CTL_ADD, callers[i].get(), &event), 0);
+  // How many of a flood from so many `addresses` are answered before a later caller from another.
+  std::size_t answered_before(const Credentials& caller, std::uint32_t addresses) {
+    // The door is kept in one handshake until the flood, and then the caller, have queued up.
+    std::promise<void> all_have_called;
+    listen({.is_revoked = [this, go_on = all_have_called.get_future().share()](const Holder&) {
+      kept = true;
+      go_on.wait_for(20s);
+      return false;
+    }});
+    listener->set_members(members);
+    dial(cluster.station(6), {.first_retry = 1h, .longest_retry = 1h});
+    EXPECT_TRUE(run_until(loop, [&] { return kept.load(); }));
+
+    const Bytes urgent = hello_of(cluster.file.credentials(Role::kOperator));
+    const Descriptor answers(::epoll_create1(0));  // It lists them in the order in which they came.
+    std::vector<Descriptor> callers(kFlood + 1);
+    for (std::uint32_t i = 0; i <= kFlood; ++i) {
+      callers[i] = i < kFlood ? call_from(3 + i % addresses, node.port, urgent)
+                              : call_from(2, node.port, hello_of(caller));
+      epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = i}};
+      EXPECT_EQ(::epoll_ctl(answers.get(), EPOLL_CTL_ADD, callers[i].get(), &event), 0);
+    }
+    all_have_called.set_value();
+    std::size_t answered = 0;
+    for (epoll_event event{}; event.data.u64 != kFlood; ++answered) {
+      ensure(::epoll_wait(answers.get(), &event, 1, 20'000) == 1, "every caller is answered");
+    }
+    Bytes answer(1);
+    EXPECT_EQ(read_from(callers.back().get(), answer).bytes, 1U);
+    listener.reset();
+    return answered;
   }
-  all_have_called.set_value();
-  std::size_t answered = 0;
-  for (epoll_event event{}; event.data.u64 != kFlood; ++answered) {
-    ASSERT_EQ(::epoll_wait(answers.get(), &event, 1, 20'000), 1);
-  }
-  EXPECT_LT(answered, kFlood / 4);
-  Bytes answer(1);
-  EXPECT_EQ(read_from(callers.back().get(), answer).bytes, 1U);
+
+  std::vector<recording::Member> members;
+  std::atomic<bool> kept = false;
+};
+
+TEST_F(Flood, AStationDoesNotWaitBehindAnotherAddressesHandshakes) {
+  EXPECT_LT(answered_before(cluster.station(5), 1), kFlood / 4);
+}
+
+TEST_F(Flood, ANodeDoesNotWaitBehindThoseOfManyAddresses) {
+  members = {{.id = 2, .host = "127.0.0.2"}};
+  EXPECT_LT(answered_before(cluster.file.credentials(Role::kNode, "n2"), 200), kFlood / 4);
+}
+
+using KnownBug = Flood;
+
+TEST_F(KnownBug, AStationWaitsBehindTheHandshakesOfManyAddresses) {
+  const std::size_t ahead = answered_before(cluster.station(5), 200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ahead, kFlood / 4), "ahead");
+}
+
+// Only the times are checked at which it gives up, and a busy machine can only make those later.
+TEST_F(Link, ADiallerOutwaitsALinkThatIs2SLateEachWay) {
+  constexpr Duration kRoundTrip = 4100ms;
+  const Descriptor deaf(::socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  ASSERT_EQ(::bind(deaf.get(), reinterpret_cast<const sockaddr*>(&address), size), 0);
+  ASSERT_EQ(::listen(deaf.get(), 0), 0);  // The first caller connects, and the second cannot.
+  ASSERT_EQ(::getsockname(deaf.get(), reinterpret_cast<sockaddr*>(&address), &size), 0);
+  node.port = ntohs(address.sin_port);
+
+  const SteadyTime began = steady_now();
+  std::map<bool, Duration> gave_up;  // By whether it had connected.
+  const auto on_closed = [&](const std::string& why) {
+    gave_up.emplace(why != "no answer", steady_now() - began);
+  };
+  const DiallerOptions once{.first_retry = 1h, .longest_retry = 1h};
+  const Dialler first(loop, cluster.station(1), node, once, {.on_closed = on_closed});
+  pollfd queue{.fd = deaf.get(), .events = POLLIN};
+  ASSERT_TRUE(run_until(loop, [&] { return ::poll(&queue, 1, 0) == 1; }));
+  const Dialler second(loop, cluster.station(2), node, once, {.on_closed = on_closed});
+  ASSERT_TRUE(run_until(
+      loop, [&] { return gave_up.size() == 2; }, 60s));
+  EXPECT_GT(gave_up[false], kRoundTrip);
+  EXPECT_GT(gave_up[true], kRoundTrip + 3300ms);  // So long may a node keep it waiting.
 }
 
 }  // namespace

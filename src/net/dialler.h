@@ -17,10 +17,11 @@ namespace wam::net {
 
 struct DiallerOptions {
   ConnectionOptions connection;
+  // A link may be 2 s late each way, and a node may keep a caller waiting for its turn.
   // TCP repeats its first packet ever more rarely, so within a longer one another attempt joins
   // every 2 s, and the first to connect is used.
-  Duration connect_timeout = 2s;
-  Duration handshake_timeout = 5s;
+  Duration connect_timeout = 6s;
+  Duration handshake_timeout = 9s;
   // The wait between attempts doubles from the first to the longest, and varies at random so that
   // many clients do not return together.
   Duration first_retry = 50ms;

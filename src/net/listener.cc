@@ -59,6 +59,9 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
   void set_revoked(IsRevoked is_revoked) {
     loop_.post([this, is_revoked = std::move(is_revoked)] { options_.is_revoked = is_revoked; });
   }
+  void set_members(std::vector<recording::Member> members) {
+    loop_.post([this, members = std::move(members)] { members_ = members; });
+  }
   [[nodiscard]] std::uint16_t port() const { return port_; }
   [[nodiscard]] std::uint64_t failures() const { return failures_; }
 
@@ -77,15 +80,24 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
     Callers callers;  // Oldest first.
     std::map<Turn, Callers::iterator> held;
     std::uint64_t last_served = 1;
+    bool is_a_nodes = false;
 
     [[nodiscard]] bool is_crowd() const { return callers.size() > kCrowd; }
+    [[nodiscard]] bool is_favoured() const { return is_a_nodes && !is_crowd(); }
     // Who is served first. Urgency is only a claim, so it takes nobody past another address's turn.
     [[nodiscard]] auto rank() const {
-      return std::tuple(held.empty(), is_crowd() ? last_served : 0,
+      return std::tuple(held.empty(), !is_favoured(), is_crowd() ? last_served : 0,
                         held.empty() ? Turn{} : held.begin()->first);
     }
   };
   using Origins = std::map<std::string, Origin>;
+
+  [[nodiscard]] bool is_a_nodes(const std::string& address) const {
+    return std::ranges::any_of(members_, [&](const recording::Member& member) {
+      const auto last = last_addresses_.find(member.id);
+      return member.host == address || (last != last_addresses_.end() && last->second == address);
+    });
+  }
 
   void greet(Descriptor socket, const std::string& address) {
     if (waiting_count_ >= options_.max_handshakes) {
@@ -97,6 +109,7 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
                                                                   : TlsSession::Verdict::kWelcome;
         });
     const auto origin = origins_.try_emplace(address).first;
+    origin->second.is_a_nodes = is_a_nodes(address);
     const auto caller = origin->second.callers.emplace(origin->second.callers.end());
     caller->turn = {true, ++callers_};
     caller->came = steady_now();
@@ -105,6 +118,9 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
         loop_, std::move(socket), std::move(tls), options_.handshake_timeout,
         [this, origin, caller](std::unique_ptr<SecureSocket> secured, const std::string& failure) {
           if (secured) {
+            if (const Holder& peer = secured->tls->peer(); peer.role == Role::kNode) {
+              last_addresses_[peer.number] = origin->first;
+            }
             forget(origin, caller);
             hand_over(std::move(secured));
           } else {
@@ -150,8 +166,8 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
     const auto origin = std::ranges::max_element(origins_, {}, [](const auto& one) {
       const Origin& each = one.second;
       const bool holds_station = !each.held.empty() && each.held.rbegin()->first.first;
-      return std::tuple(each.is_crowd() ? each.callers.size() : 0, holds_station,
-                        each.callers.size(), ~each.callers.front().turn.second);
+      return std::tuple(!each.is_favoured(), each.is_crowd() ? each.callers.size() : 0,
+                        holds_station, each.callers.size(), ~each.callers.front().turn.second);
     });
     Origin& most = origin->second;
     const auto station = most.held.lower_bound({true, 0});
@@ -202,6 +218,8 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
   Acceptor acceptor_;
   std::uint16_t port_;
   Origins origins_;  // By address.
+  std::vector<recording::Member> members_;
+  std::map<std::uint32_t, std::string> last_addresses_;  // By node.
   std::size_t waiting_count_ = 0;
   std::uint64_t callers_ = 0;
   std::uint64_t turns_ = 1;
@@ -223,6 +241,10 @@ Listener::~Listener() { door_->stop(); }
 std::uint16_t Listener::port() const { return door_->port(); }
 
 void Listener::set_revoked(IsRevoked is_revoked) { door_->set_revoked(std::move(is_revoked)); }
+
+void Listener::set_members(std::vector<recording::Member> members) {
+  door_->set_members(std::move(members));
+}
 
 std::uint64_t Listener::failed_handshakes() const { return door_->failures(); }
 

@@ -1,6 +1,7 @@
 // A node's port. It accepts connections and shakes hands on a thread of its own, so that a crowd of
 // newcomers costs the node's thread nothing. That thread yields to the making of reports. It
-// serves everyone else before stations, and addresses with a crowd of callers last, in turn.
+// serves the addresses of nodes first, everyone else before stations, and addresses with a crowd of
+// callers last, in turn.
 #pragma once
 
 #include <cstddef>
@@ -8,9 +9,11 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "net/connection.h"
 #include "net/secure_socket.h"
+#include "recording/settings.h"
 
 namespace wam::net {
 
@@ -42,6 +45,8 @@ class Listener {
   [[nodiscard]] std::uint16_t port() const;
 
   void set_revoked(IsRevoked is_revoked);
+  // A node is expected from its `host`, and from where it last shook hands.
+  void set_members(std::vector<recording::Member> members);
 
   [[nodiscard]] std::uint64_t failed_handshakes() const;
 

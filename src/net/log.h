@@ -13,6 +13,8 @@ void write_to_log(std::string lines);
 
 // Until all is written, or for a second. The program does so when it exits.
 void wait_for_log();
+// Makes it do so at a crash or an abort too. Call it once, before any other handler is installed.
+void wait_for_log_at_fatal_signals();
 
 class LogSink : public spdlog::sinks::base_sink<std::mutex> {
  protected:

@@ -68,6 +68,21 @@ TEST_F(Sessions, AHeldHandshakeHasCostNothingAndShowsWhetherItIsAStations) {
   }
 }
 
+TEST_F(Sessions, ACallerWhoseClockIsIn1970TakesItsNodeAndNoOther) {
+  const Credentials station = cluster.station(3);
+  X509_VERIFY_PARAM_set_time(SSL_CTX_get0_param(station.context()), 1);
+  const auto refusal_of = [&](const TestCluster& owner, TlsSession::Verdict verdict) {
+    TlsSession caller(station, TlsSession::Side::kClient, [&](const Holder&) { return verdict; });
+    TlsSession door(owner.file.credentials(Role::kNode, "n1"), TlsSession::Side::kServer, welcome);
+    EXPECT_FALSE(caller.receive({}, heard));
+    EXPECT_FALSE(pass(caller, door));
+    return pass(door, caller);
+  };
+  EXPECT_EQ(refusal_of(cluster, TlsSession::Verdict::kWelcome), std::nullopt);
+  EXPECT_NE(refusal_of(cluster, TlsSession::Verdict::kRevoked), std::nullopt);
+  EXPECT_NE(refusal_of(TestCluster(), TlsSession::Verdict::kWelcome), std::nullopt);
+}
+
 TEST_F(Sessions, AnErrorLeftByOtherCodeOnTheThreadIsNotKept) {
   ERR_raise(ERR_LIB_SSL, SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED);
   EXPECT_FALSE(client.receive({}, heard));

@@ -78,16 +78,19 @@ Port::Port(net::Loop& loop, const net::Credentials& credentials, const PortOptio
 void Port::apply(const recording::Settings& settings) {
   is_barred_ = barred_by(settings);
   listener_.set_revoked(is_barred_);
+  listener_.set_members(settings.members);
   drop_those_shut_out();
 }
 
-// TLS looks at a certificate's dates only in the handshake.
+// TLS looks at a certificate's dates only in the handshake. The wall clock may have stepped since,
+// so the time that was then left must have passed too.
 void Port::drop_those_shut_out() {
   expiry_timer_.after(kBetweenExpiries, [this] { drop_those_shut_out(); });
-  const WallTime now = net::wall_now();
+  const WallTime now = options_.wall_clock();
   std::vector<ClientId> barred;
   for (const auto& [id, caller] : callers_) {
-    if (caller.holder.expires < now || is_barred_(caller.holder)) {
+    if ((caller.holder.expires < now && caller.valid_until < net::steady_now()) ||
+        is_barred_(caller.holder)) {
       barred.push_back(id);
     }
   }
@@ -180,7 +183,8 @@ void Port::accept(std::unique_ptr<net::SecureSocket> socket, const net::Holder& 
     return;
   }
   const ClientId id = next_id_++;
-  Caller& caller = callers_[id] = {holder};
+  Caller& caller =
+      callers_[id] = {holder, net::steady_now() + (holder.expires - options_.wall_clock())};
   if (const auto options = allowance_of(holder.role).connection) {
     caller.connection = std::make_unique<net::Connection>(loop_, std::move(socket), *options,
                                                           handlers_for(id, holder));

@@ -32,6 +32,7 @@ struct PortOptions {
   // Stations get a further thread whenever each has this many of their connections.
   std::size_t lines_for_a_thread = 512;
   std::size_t most_station_threads = 1;
+  std::function<WallTime()> wall_clock = net::wall_now;
 };
 
 // Revoked certificates and retired nodes.
@@ -70,6 +71,7 @@ class Port {
 
   struct Caller {
     net::Holder holder;
+    SteadyTime valid_until;                       // By the wall clock that let it in.
     std::unique_ptr<net::Connection> connection;  // None for a station.
     StationThread* thread = nullptr;              // Only for a station.
   };

@@ -26,7 +26,8 @@ class NodePort : public testing::Test {
                  PortOptions{.listener = {.port = port_number},
                              .max_clients = max_clients,
                              .lines_for_a_thread = 1,
-                             .most_station_threads = 3},
+                             .most_station_threads = 3,
+                             .wall_clock = [this] { return net::wall_now() + clock_ahead; }},
                  PortHandlers{[this](cluster::NodeId from, ByteView) { senders.push_back(from); },
                               [this](ClientId id, const auto&) { opened.push_back(id); },
                               [this](ClientId, ByteView) { ++uploads; },
@@ -82,6 +83,7 @@ class NodePort : public testing::Test {
   std::vector<ClientId> closed;
   int uploads = 0;
   int receipts = 0;
+  Duration clock_ahead{};
 };
 
 TEST_F(NodePort, AStationsNinthConnectionEndsItsOldest) {
@@ -93,6 +95,16 @@ TEST_F(NodePort, AStationsNinthConnectionEndsItsOldest) {
   }
   ASSERT_TRUE(net::run_until(loop, [this] { return !closed.empty(); }));
   EXPECT_THAT(closed, ElementsAre(opened[1]));
+}
+
+TEST_F(NodePort, AClockThatStepsPastEveryExpiryEndsNoConnection) {
+  listen();
+  ASSERT_TRUE(call(cluster.file.credentials(Role::kConsumer)));
+  clock_ahead = 1024 * 7 * 24h;
+  port->apply(settings);
+  port->send(opened.front(), message_of(1));
+  ASSERT_TRUE(net::run_until(loop, [this] { return receipts > 0 || !closed.empty(); }));
+  EXPECT_THAT(closed, ElementsAre());
 }
 
 TEST_F(NodePort, AStationIsReadOnlyInARoundAndThenForAsLongAsItSendsMuch) {

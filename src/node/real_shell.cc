@@ -56,7 +56,8 @@ RealShell::RealShell(net::Loop& loop, ShellOptions options, PortHandlers handler
       links_(loop, credentials_, [this] { dismiss(); }),
       jobs_(loop) {
   const net::KeyFiles keys = options_.file.etcd_keys(self_.name);
-  net::write_revocation_list(revocation_list(), keys, revoked_);
+  net::keep_revocation_list(revocation_list(), keys, revoked_);
+  list_again_.after(1s, [this] { list_revoked(); });
   register_ = std::make_unique<EtcdRegister>(
       loop.context().get_executor(), EtcdOptions{.self = self_.id,
                                                  .listen_address = listen_address_,
@@ -91,6 +92,7 @@ void RealShell::apply(const recording::Settings& settings) {
   }
 }
 
+// etcd reads the list for each connection, and accepts none while that is missing or damaged.
 void RealShell::list_revoked() {
   const auto written = std::make_shared<bool>();
   jobs_.run(
@@ -98,18 +100,17 @@ void RealShell::list_revoked() {
       [path = revocation_list(), keys = options_.file.etcd_keys(self_.name), serials = revoked_,
        written] {
         try {
-          net::write_revocation_list(path, keys, serials);
+          net::keep_revocation_list(path, keys, serials);
           *written = true;
         } catch (const Error& error) {
-          spdlog::error("etcd has not yet been told of a revocation: {}", error.what());
+          spdlog::error("etcd's list of revocations cannot be kept up: {}", error.what());
         }
       },
       [this, serials = revoked_, written] {
         if (*written) {
           listed_ = serials;
-        } else {
-          list_again_.after(1s, [this] { list_revoked(); });
         }
+        list_again_.after(listed_ == revoked_ ? 3s : 1s, [this] { list_revoked(); });
       });
 }
 

@@ -1,9 +1,11 @@
 #include "station/agent.h"
 
 #include <spdlog/spdlog.h>
+#include <cstdlib>
 #include <utility>
 
 #include "base/error.h"
+#include "net/log.h"
 #include "net/watchdog.h"
 #include "station/beast/input.h"
 #include "station/gateway_plan.h"
@@ -22,6 +24,7 @@ constexpr std::size_t kLoadBelow = 12'000;
 static_assert(kLoadBelow + 2 * (Spool::kSegmentReceptions + kLongestRun) < kMostBacklog);
 
 constexpr Duration kLastReceipts = 300ms;
+constexpr Duration kLastWrites = 30s;      // Well within the 90 s that systemd allows.
 constexpr Duration kFirstWarning = 500ms;  // Of a spool that cannot be used.
 constexpr Duration kWarnEvery = 10s;
 constexpr Duration kReportEvery = 60s;
@@ -79,7 +82,13 @@ class Agent {
          held() > 0 && net::steady_now() < end;) {
       loop_.run_for(engine::kTickLength);
     }
-    spool_.finish();
+    if (!spool_.finish_within(kLastWrites)) {
+      report();
+      spdlog::error(
+          "stopping while the spool's disk does not answer; what was waiting may be lost");
+      net::wait_for_log();
+      std::_Exit(2);
+    }
     spool_news_ = spool_.exchange(false);
     warn_of_losses();
     report();

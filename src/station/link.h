@@ -26,11 +26,6 @@ struct LinkOptions {
   return {file.settings.since, file.settings.members, file.settings.revoked};
 }
 
-// A station's link may be 2 s late each way, and a node may keep it waiting for its turn.
-[[nodiscard]] inline net::DiallerOptions over_a_late_link(std::vector<std::string> revoked) {
-  return {.connect_timeout = 6s, .handshake_timeout = 9s, .revoked = std::move(revoked)};
-}
-
 class Link {
  public:
   // `plan` must outlive this.
@@ -38,7 +33,7 @@ class Link {
        Outbox::OnSettled on_settled)
       : plan_(plan),
         options_(std::move(options)),
-        switchboard_(loop, std::move(credentials), over_a_late_link(options_.nodes.revoked)),
+        switchboard_(loop, std::move(credentials), {.revoked = options_.nodes.revoked}),
         sender_(switchboard_,
                 {plan.preferences_among(options_.nodes.members, options_.station), new_stream(),
                  options_.most_backlog, options_.shared ? 0 : plan.crowd(),

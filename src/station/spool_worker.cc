@@ -36,6 +36,11 @@ void SpoolWorker::finish() {
   syncer_ = {};
 }
 
+bool SpoolWorker::finish_within(Duration patience) {
+  finished_ = std::async(std::launch::async, [this] { finish(); });
+  return finished_.wait_for(patience) == std::future_status::ready;
+}
+
 std::optional<NodesFile> SpoolWorker::kept_nodes() {
   const std::scoped_lock lock(mutex_);
   return kept_nodes_;

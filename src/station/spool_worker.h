@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <exception>
+#include <future>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -38,7 +39,7 @@ class SpoolWorker {
   // Waits for the disk up to kStartPatience. Throws Error if another agent has the folder. So does
   // exchange(), if that shows only later.
   SpoolWorker(recording::FileSystem& disk, recording::Path folder, std::uint64_t most_bytes);
-  ~SpoolWorker() { finish(); }
+  ~SpoolWorker() { finished_.valid() ? finished_.wait() : finish(); }
   SpoolWorker(const SpoolWorker&) = delete;
   SpoolWorker& operator=(const SpoolWorker&) = delete;
 
@@ -49,6 +50,9 @@ class SpoolWorker {
   // Writes and syncs all that it has been given, however long that takes. Then the counts are
   // final.
   void finish();
+  // Once, in its place. False if the disk takes longer than `patience`. Destroying this would then
+  // wait.
+  [[nodiscard]] bool finish_within(Duration patience);
 
   [[nodiscard]] std::optional<NodesFile> kept_nodes();  // By an earlier agent.
   void keep_nodes(NodesFile nodes);
@@ -72,6 +76,7 @@ class SpoolWorker {
   std::condition_variable_any stopping_;
   std::condition_variable started_;
   int starting_ = 2;  // Threads.
+  std::future<void> finished_;
   std::exception_ptr failure_;
   Work work_;
   News news_;

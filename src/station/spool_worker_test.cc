@@ -146,6 +146,17 @@ TEST_F(OnAnAilingDisk, ItStartsWhileTheDiskHangs) {
   EXPECT_TRUE(comes_to_hold(1));
 }
 
+TEST_F(OnAnAilingDisk, FinishingGivesUpOnADiskThatHangsAndOnNoOther) {
+  restart();
+  hear();
+  EXPECT_TRUE(worker->finish_within(1h));
+  EXPECT_EQ(runs_in(disk.files.synced_snapshot()), 1U);
+  restart();
+  disk.syncs_hang = true;
+  hear();
+  EXPECT_FALSE(worker->finish_within(50ms));
+}
+
 TEST_F(OnAnAilingDisk, ASecondAgentIsRefusedAlsoIfThatShowsLate) {
   restart();
   EXPECT_THROW(SpoolWorker(disk, "/spool", 1 << 30).finish(), Error);

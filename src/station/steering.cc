@@ -14,6 +14,9 @@ constexpr Duration kLatestOverdue = 600ms;
 constexpr Duration kLongLinkSlack = 400ms;
 // Past the quickest receipt. Ticks and syncs make up to half of it.
 constexpr Duration kMostQueueing = 200ms;
+// A round trip. On a longer one, receptions come too late for most reports in any case. And TCP's
+// pacing alone often holds them up for as long again, so only a wait that lasts shows a queue.
+constexpr Duration kLateLink = 1500ms;
 // Where receipts are uneven, each alarm makes the next wait longer. This fades at 3 ms a second, so
 // that alarms settle at one in 10 s.
 constexpr Duration kMarginPerAlarm = 30ms;
@@ -52,9 +55,19 @@ std::optional<NodeId> Steering::rival() const {
   return contest_ ? std::optional(contest_->rival) : std::nullopt;
 }
 
-bool Steering::is_prompt() const { return gateway_ && !is_failing(*gateway_, switchboard_.now()); }
+bool Steering::is_prompt() const {
+  return gateway_ && (is_late_link() ? !open_.at(*gateway_).busy && !is_queueing()
+                                     : !is_failing(*gateway_, switchboard_.now()));
+}
 
 bool Steering::is_queueing() const {
+  return is_held_up() &&
+         (!is_late_link() || switchboard_.now() - last_flowing_ > 2 * link_length_.get());
+}
+
+bool Steering::is_late_link() const { return link_length_.get() > kLateLink; }
+
+bool Steering::is_held_up() const {
   if (!gateway_) {
     return false;
   }
@@ -212,6 +225,9 @@ SteadyTime Steering::decide() {
   margin_ -= std::min(margin_, elapsed / kMarginFadeDivisor);
   if (!gateway_) {
     gateway_ = shortlist_.best_besides(std::nullopt);
+  }
+  if (!is_held_up()) {
+    last_flowing_ = now;
   }
   if (contest_) {
     judge_contest(now);

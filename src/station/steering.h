@@ -70,6 +70,8 @@ class Steering {
     std::optional<SteadyTime> second_choice_proved;
   };
 
+  [[nodiscard]] bool is_late_link() const;
+  [[nodiscard]] bool is_held_up() const;
   [[nodiscard]] Duration overdue_after() const;
   [[nodiscard]] bool is_spent(NodeId node, SteadyTime now) const;
   [[nodiscard]] std::optional<NodeId> unspent_other(SteadyTime now) const;
@@ -95,6 +97,7 @@ class Steering {
   SteadyTime last_saved_;  // On any line, even one that has closed since.
   SteadyTime last_idle_;   // Nothing was owed.
   SteadyTime last_moved_;
+  SteadyTime last_flowing_;  // Not held up.
   SteadyTime last_prompt_receipt_;
 };
 

@@ -240,6 +240,16 @@ TEST_F(KnownBug, ANodeThatHasHeardFromNoOtherAcceptsKeysThatWereRevokedInItsAbse
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(lets_in), "lets_in");
 }
 
+TEST_F(Security, EtcdsListOfRevocationsIsWrittenAgainIfItIsDeletedOrDamaged) {
+  up();
+  ASSERT_TRUE(becomes_healthy());
+  const auto lets_in = [&] { return answered(port_of(1) + 2, file().etcd_keys("n2"), kAskEtcd); };
+  ASSERT_TRUE(std::filesystem::remove(path("d/n1/revoked.crl")));
+  EXPECT_TRUE(eventually(lets_in));
+  folder.write("d/n1/revoked.crl", "damaged");
+  EXPECT_TRUE(eventually(lets_in));
+}
+
 TEST_F(Security, AReplacedNodesOpenConnectionsToEtcdAreEnded) {
   up();
   std::vector<Caller> open;
