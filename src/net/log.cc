@@ -57,7 +57,7 @@ class Log {
 
   void wait() {
     std::unique_lock held(mutex_);
-    changed_.wait_for(held, kLongestWait, [this] { return !has_unwritten; });
+    changed_.wait_for(held, kLongestWait, [] { return !has_unwritten; });
   }
 
  private:
