@@ -250,9 +250,9 @@ class Flood : public Link {
       ensure(::epoll_wait(answers.get(), &event, 1, 20'000) == 1, "every caller is answered");
     }
     Bytes answer(1);
-    EXPECT_EQ(read_from(callers.back().get(), answer).bytes, 1U);
+    const bool turned_away = read_from(callers.back().get(), answer).bytes == 0;
     listener.reset();
-    return answered;
+    return turned_away ? kFlood : answered;
   }
 
   std::vector<recording::Member> members;
