@@ -11,7 +11,8 @@
 namespace wam::simulation {
 namespace {
 
-// What real nodes were seen to send at the peak, for each of the tiny world's.
+// What real nodes were seen to send at the peak, for each of the tiny world's. Outputs were 150
+// bytes.
 constexpr std::size_t kUploadedReceptionBytes = 12'500;
 constexpr std::size_t kStoredReceptionBytes = 7'300;
 constexpr std::size_t kOutputBytes = 250;

@@ -3,10 +3,13 @@
 #include <fmt/core.h>
 #include <boost/container/small_vector.hpp>
 
+#include "base/contains.h"
+
 namespace wam::cluster {
 namespace {
 
 constexpr Duration kPatience = 120ms;
+constexpr Duration kLongestInQueue = 1s;
 constexpr Duration kBetweenLooks = 5ms;
 // A catch-up has one such stretch under way, which bounds its share of the links. Over a round trip
 // of 80 ms it still runs at five times the pace of the ticks.
@@ -17,6 +20,14 @@ constexpr TickNumber kTicksPerFetch = 16;
 void ResultInbox::on_results(NodeId node, const Results& results) {
   if (results.engine_version != mesh_.mine().engine.version || results.tick < first_ ||
       results.tick > last_) {
+    return;
+  }
+  if (results.ends_an_answer) {
+    for (Asked& asked : asked_) {
+      if (asked.fetch.last == results.tick && asked.fetch.readers == results.readers) {
+        std::erase(asked.awaited, node);
+      }
+    }
     return;
   }
   // Each node answers tick by tick. Results that get no further show no answer on its way, and
@@ -64,7 +75,13 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
     return;
   }
   wait.look_at = now + kBetweenLooks;
-  std::erase_if(asked_, [&](const Asked& asked) { return now - asked.at > kPatience; });
+  std::erase_if(asked_, [&](const Asked& asked) {
+    const bool may_be_queued = std::ranges::any_of(asked.awaited, [&](NodeId node) {
+      const Mesh::Peer* peer = mesh_.peer(node);
+      return peer != nullptr && peer->responsive;
+    });
+    return now - asked.at > (may_be_queued ? kLongestInQueue : kPatience);
+  });
   const Ballots::Lack lack = ballots_.lack(need, now);
   FetchResults fetch{need.tick, need.tick + kTicksPerFetch - 1, lack.open, need.readers,
                      past ? Channel::kBulk : Channel::kLive};
@@ -79,7 +96,7 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
         nodes.push_back(peer.id());
       }
     }
-    ask(nodes, fetch);
+    ask(nodes, fetch, now - wait.since < kPatience);
   }
   if (past) {
     return;
@@ -88,11 +105,27 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
   fetch.digests_only.reset();
   for (const auto& [node, units] : lack.unsupplied) {
     fetch.units = now - wait.since < kSecondCopyWait ? units & ~made_here : units;
-    ask({&node, 1}, fetch);
+    ask({&node, 1}, fetch, false);
   }
 }
 
-void ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch) {
+// One output is enough, so the other nodes that run a unit take turns to supply it.
+UnitSet ResultInbox::supplied_by_others_than(NodeId node) const {
+  UnitSet units;
+  for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
+    boost::container::small_vector<NodeId, 4> copies;
+    for (const Mesh::Peer& peer : mesh_.peers()) {
+      if (peer.id() != mesh_.self() && peer.responsive && mesh_.shares_engine(peer) &&
+          peer.news.engine.live[unit]) {
+        copies.push_back(peer.id());
+      }
+    }
+    units[unit] = contains(copies, node) && copies[unit % copies.size()] != node;
+  }
+  return units;
+}
+
+void ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch, bool shares_out) {
   for (const Asked& asked : asked_) {
     const FetchResults& earlier = asked.fetch;
     if (earlier.first <= fetch.first && fetch.first <= earlier.last &&
@@ -102,8 +135,12 @@ void ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch) {
     }
   }
   if (fetch.units.any()) {
-    asked_.push_back({fetch, mesh_.now()});
-    mesh_.send(nodes, fetch);
+    asked_.push_back({fetch, mesh_.now(), {nodes.begin(), nodes.end()}});
+    for (const NodeId node : nodes) {
+      FetchResults of_node = fetch;
+      of_node.digests_only |= shares_out ? supplied_by_others_than(node) : UnitSet{};
+      mesh_.send(node, of_node);
+    }
     mesh_.count(fetch.also_as_they_come ? "outputs_asked_of_second_copy" : "results_fetched");
   }
 }

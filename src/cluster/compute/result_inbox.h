@@ -38,11 +38,13 @@ class ResultInbox {
   struct Asked {
     FetchResults fetch;
     SteadyTime at;                         // Or when its answers last came.
+    std::vector<NodeId> awaited;           // Their answers have not ended.
     std::map<NodeId, TickNumber> reached;  // By each node's answer.
   };
 
   void seek(const Ballots::Need& need, bool past);
-  void ask(std::span<const NodeId> nodes, FetchResults fetch);
+  [[nodiscard]] UnitSet supplied_by_others_than(NodeId node) const;
+  void ask(std::span<const NodeId> nodes, FetchResults fetch, bool shares_out);
 
   Mesh& mesh_;
   MadeHere made_here_;

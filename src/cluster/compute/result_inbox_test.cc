@@ -18,6 +18,13 @@ class CatchingUp : public testing::Test {
     inbox.on_results(2, {engine::kEngineVersion, tick});
   }
 
+  void end_answers() {
+    for (const NodeId other : {1, 2, 3}) {
+      inbox.on_results(other,
+                       {engine::kEngineVersion, 16, Readers{}.set(kPublisherReader), {}, true});
+    }
+  }
+
   [[nodiscard]] std::uint64_t times_asked() const {
     return node.mesh.counters().at("results_fetched");
   }
@@ -29,6 +36,7 @@ class CatchingUp : public testing::Test {
 TEST_F(CatchingUp, DoesNotAskAgainWhileAnAnswerGetsFurther) {
   for (TickNumber tick = 1; tick <= 12; ++tick) {
     wait_while_node_2_sends(tick);
+    end_answers();
   }
   EXPECT_EQ(times_asked(), 1U);
 }
@@ -37,8 +45,18 @@ TEST_F(CatchingUp, DoesNotAskAgainWhileAnAnswerGetsFurther) {
 TEST_F(CatchingUp, AsksAgainThoughResultsOfTheSameTickKeepComing) {
   for (int times = 0; times < 12; ++times) {
     wait_while_node_2_sends(2);
+    end_answers();
   }
   EXPECT_GE(times_asked(), 3U);
+}
+
+TEST_F(CatchingUp, WaitsASecondForAnAnswerThatMayBeInAQueue) {
+  for (const std::uint64_t requests : {1U, 2U}) {
+    for (int times = 0; times < 18; ++times) {
+      wait_while_node_2_sends(2);
+    }
+    EXPECT_EQ(times_asked(), requests);
+  }
 }
 
 }  // namespace

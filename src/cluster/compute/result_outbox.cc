@@ -117,6 +117,8 @@ void ResultOutbox::on_fetch(NodeId asker, const FetchResults& fetch) {
       send_to(asker, std::move(answer), fetch.units & ~fetch.digests_only, fetch.channel);
     }
   }
+  mesh_.send(asker, Results{mesh_.mine().engine.version, fetch.last, fetch.readers, {}, true},
+             fetch.channel);
 }
 
 }  // namespace wam::cluster

@@ -134,6 +134,7 @@ struct Results {
   TickNumber tick = 0;
   Readers readers;  // Whose sections the outputs hold.
   std::vector<UnitResult> results;
+  bool ends_an_answer = false;  // It has only the request's last tick and readers.
 };
 struct FetchResults {
   TickNumber first = 0;
