@@ -8,7 +8,7 @@ tracking and to near its roofline. This is every target of those that was missed
 |---|---|---|---|
 | Changing shape | `headroom` on 12 machines: no report over 750 ms old, and nothing shed with no fault | 860 ms with no fault and 799 ms with a voter killed; met in two other faults. Traffic was put off for 3 s. | [Calibration's long ticks](calibration-cost.md#the-longest-ticks) stall every node at once, most in the first 35 s. |
 | | Nothing is shed with no fault, from the start | A cold start under a continent's load puts traffic off for its first seconds, with reports up to 1.1 s old. | Every aircraft and clock is new at once. |
-| | An overloaded cluster is never silent, and no report is over 1.5 s old | Met up to three times its capacity, and five in the simulation. Beyond: 2.9 s of silence, and reports 2.1 s old. | What is taken in [before an overload shows](bugs/deep-overload.md) must still be computed. |
+| | An overloaded cluster is never silent, and no report is over 1.5 s old | Met up to three times its capacity. At five, the simulation has no late report. Beyond: 2.9 s of silence, and reports 2.1 s old. | What is taken in [before an overload shows](bugs/deep-overload.md) must still be computed. |
 | | The independent check keeps every promise | On the continent, two reports were 1,509 ms old as an overload began. Status took 3 s once, and once said that the cluster was not serving, 2.6 s after a voter's death during a retirement. That death gave 97.3% and 1,309 ms. | [Not traced](independent-check.md). |
 | | Recovery costs what was missed, under load too | On the loaded continent, retirements took 99 and 199 s. | [Repair yields to reports](repair.md). |
 | | The rule holds with the agents of 0.2.0 | With a voter killed on the continent, the worst 5 s were 98.4%, and the oldest report 958 ms. | They [dial all at once](redial-storms.md). |

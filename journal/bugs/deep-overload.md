@@ -15,11 +15,12 @@ The share rises only while the lag does not grow, and a fall counts the ticks' o
 | before | 2.1 s | 18 | 34 to 39 |
 | after | 1.2 s | 0 | 35 to 39 |
 
-Ticks that are not shed now come at most 1.15 s apart. The tiny world has under two reports a second then, so in 9 of the runs two were still over 1.5 s apart.
+**Tests.** `Shedder.ALastingOverloadGivesReportsInEveryTick`, at five times with its first limits, and `Overload.OfFiveTimesGivesNoLateReportWheneverItBegins`.
 
-**Tests.** `Overload/SlowProcessors` and `Shedder.ALastingOverloadGivesReportsInEveryTick`, both at five times with their first limits, and `Overload.OfFiveTimesGivesNoLateReportWheneverItBegins`.
+**Still open.** Ticks that are not shed now come at most 1.15 s apart. But the tiny world then has under two reports a second, and in 9 of the 20 runs (19 before) two were 1.5 to 1.9 s apart.
+Acting a tick sooner did not close that. `KnownBug.AFivefoldOverloadLeavesGapsInTheReportsOfAFewAircraft`.
 
-**Still open.** A gateway that takes backlog does not act early, because backlog makes the same short lags: when it did, fresh traffic was put off and the backlog drained too slowly.
+A gateway that takes backlog does not act early, because backlog makes the same short lags: when it did, fresh traffic was put off and the backlog drained too slowly.
 Stopping the backlog at those signs was too slow as well. `KnownBug.AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports`.
 
 Some depth is always late, since a settled tick's reports are fixed and `seq` has no gaps. To void a late tick, two publishers would have to promise durably never to second it. That was not built.
