@@ -57,9 +57,12 @@ KNOWN = [
     "corridor-all:300094@120",
     "ordinary-day:300006,300202,410008,410022,420004@120",
     "ordinary-day:410015,420025,420053,420060@120",
+    f"{OWN_SCENARIOS}/formations.toml:2400017,2400027,2400049,2400071,2400074@120",
+    f"{OWN_SCENARIOS}/formations.toml:2500012,2500016,2500021,2500023,2500034@120",
+    f"{OWN_SCENARIOS}/formations.toml:2500134,2500137,2500141@120",
     "second-world/corridor_half:2,3,4,91001@40",
     "second-world/corridor_half:860001@40",
-    "second-world/dense_radio:860001@40",
+    "second-world/dense_radio:860001,1700001@40",
     "second-world/corridor_one_pulse:91001@40",
 ]
 

@@ -9,4 +9,7 @@
 **Tried.** Five used receptions were required amid thick clutter, beside a neighbour, or both. That left 1.44, 1.36 and 1.40%, and as many reports
 over 150 m off. It cost up to 0.6 point of Mode A/C delivery, so it was dropped. Whether it leaves fewer reports with under four true receptions was not measured.
 
+**Why it stays.** A wingman 10 m away moves a reception by at most 33 ns, against 20 ns of noise, and may send the same code. That reception is one that the aircraft's own reply could have made, so no
+rule can leave it out and keep the true ones. Withholding one of two targets within 100 m does not help: the share is 1.4 to 1.5% with it and without.
+
 **Test.** `KnownBug.AStationThatHeardOnlyAWingmanIsListed`.

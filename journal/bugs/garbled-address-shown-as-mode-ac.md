@@ -1,12 +1,21 @@
-# A Mode S aircraft whose address is garbled is a Mode A/C target at first (open)
+# A Mode S aircraft whose address is garbled is a Mode A/C target at first (reduced, still open)
 
-**Found by** `bench/accuracy.py`, on the second generator (N10).
+**Found by** `bench/accuracy.py`, on the second generator (N10). An independent tester (a model) saw it with forty aircraft that sent a Mode S reply only every 3 s.
 
-**How it showed.** An aircraft has an id with `~` until a Mode S reply is placed. Three runs of the second generator's `dense_radio`, from seed 1700001,
-have 7 second targets. The one that was traced is of this kind.
+**How it showed.** An aircraft has an id with `~` until a Mode S reply is placed. Sometimes it kept that id for seconds afterwards, beside its address.
 
-**Cause.** Until a Mode S reply is heard, nothing tells it from an aircraft without Mode S.
+**Cause.** Until a Mode S reply is heard, nothing tells it from an aircraft without Mode S. Afterwards, a sighting from one reply has no velocity. It was brought forward to the
+track's next reply, and by then was too vague to match. And a target whose track had come to follow an address was not ended, so displays coasted it.
 
-**Tried.** [Probation](false-mode-ac-targets.md) left all 7.
+**Fix.** The track is also taken back to the time of such a sighting. Its target ends once it surely follows an address. A Mode S report
+[holds its place](../../docs/publishing.md#one-target-at-one-place) against Mode A/C reports.
 
-**Test.** `KnownBug.AModeSAircraftWhoseAddressIsGarbledIsAModeAcTargetAtFirst`.
+**Test.** `ModeAc.OneModeSReplyIsEnoughToStopItsModeAcTarget`, `ModeAc.ATargetEndsOnceItsAircraftIsHeardInModeS`.
+
+**Result.** By the second generator's scorer, three runs of its `dense_radio` (1700001, 1700002 and 860001) have 5 such reports for 10, and three of `corridor_half` (3, 91001 and 1700001)
+have 2 as before. All seven come before the aircraft's first Mode S report, within 16 s of the start. So `bench/accuracy.py --known` fails on those three runs.
+
+**Tried.** [Probation](false-mode-ac-targets.md) removes none.
+
+**Open.** While no Mode S reply is heard, no fix is possible: the receptions are the same as those of an aircraft without Mode S, which must be reported.
+`KnownBug.AModeSAircraftWhoseAddressIsGarbledIsAModeAcTargetAtFirst` is that case. In six of the seven above, stations had heard an all-call reply or two, but one station at a time, which places nothing.

@@ -6,8 +6,8 @@
 
 **Cause.** The new code was explained as an altitude that lacks a pulse, though the old squawk was no longer heard.
 
-**Fix.** That explanation needs the old squawk to have been heard within 13 s, and never applies to an emergency code.
+**Fix.** That explanation needs the old squawk to have been heard at one of the aircraft's last two passes or at this one, and never applies to an emergency code.
 
 **Test.** `CodeFilterTest.ANewSquawkThatThePulsesOfTheOldOneHoldIsShown`.
 
-**Cost.** Such a change to an ordinary code shows after about 20 s, where 0.3.0 took up to 6 s.
+**Cost.** Such a change to an ordinary code is believed within six passes. A first fix waited 13 s, the slowest radar's turn, and showed it after 20 s where 0.3.0 took up to 6 s.

@@ -89,6 +89,52 @@ TEST_F(ModeAc, AWingmanDoesNotStandInForAModeSAircraftThatHasFallenSilent) {
   EXPECT_LT(reports.back().time, kStart + 9s);
 }
 
+TEST_F(ModeAc, NorAmidGarblingThatHadNotHiddenIt) {
+  sky.fly(straight({-10, 4.02, 3048}, {0.12, 0, 0}).flight, 0s, 8s);
+  add_clutter(sky, 14s);
+  const std::vector<Report> reports = fly(14s).by_target().begin()->second;
+  EXPECT_EQ(reports.back().target.kind, TargetKind::kModeS);
+  EXPECT_LT(reports.back().time, kStart + 9s);
+}
+
+TEST_F(ModeAc, ATargetEndsOnceItsAircraftIsHeardInModeS) {
+  sky.fly(aircraft[0].flight, 8s, 16s);
+  const Published published = fly(16s);
+  const auto targets = published.by_target();
+  ASSERT_THAT(targets, SizeIs(2));
+  EXPECT_LT(targets.rbegin()->second.back().time, targets.begin()->second.front().time);
+  ASSERT_THAT(published.ended, SizeIs(1));
+  EXPECT_EQ(published.ended[0].target, targets.rbegin()->first);
+}
+
+TEST_F(ModeAc, OneModeSReplyIsEnoughToStopItsModeAcTarget) {
+  sky.send(all_call(aircraft[0].flight.address), aircraft[0].flight.at(kStart + 11s), kStart + 11s);
+  const std::vector<Report> reports = fly(20s, 2500ms).reports;
+  ASSERT_FALSE(reports.empty());
+  EXPECT_LT(reports.back().time, kStart + 11s);
+}
+
+TEST_F(ModeAc, TheSumOfTwoSquawksIsNotStatedOnceEitherIsHeardAlone) {
+  aircraft[0].squawk = [](double s) {
+    return static_cast<int>(s / 0.7) % 12 == 5 ? Code{02451} : Code{02451 | 02452};
+  };
+  const std::vector<Report> reports = fly(20s).reports;
+  ASSERT_THAT(reports, SizeIs(Ge(16)));
+  EXPECT_THAT(std::vector(reports.begin() + 3, reports.end()),
+              Each(Field(&Report::squawk, std::nullopt)));
+}
+
+TEST_F(ModeAc, EnRouteANewTargetAndItsSquawkWaitSecondsAndNotSlots) {
+  aircraft = {straight({50, 0, 9000}, {0.2, 0, 0}), straight({50, 0.5, 9000}, {0.2, 0, 0}, 02451)};
+  const auto targets = fly(20s).by_target();
+  ASSERT_THAT(targets, SizeIs(2));
+  for (const auto& [target, reports] : targets) {
+    EXPECT_LT(reports.front().time, kStart + 5s);
+    ASSERT_THAT(reports, SizeIs(4));
+    EXPECT_TRUE(reports[1].squawk);
+  }
+}
+
 TEST_F(ModeAc, ASquawkThatReadsAsAnAltitudeIsStillTheSquawk) {
   aircraft = {straight({-10, 4, 3048}, {0.12, 0, 8}, gillham_code(35000).value())};
   const Published published = fly(20s);
@@ -96,6 +142,21 @@ TEST_F(ModeAc, ASquawkThatReadsAsAnAltitudeIsStillTheSquawk) {
   EXPECT_EQ(published.reports.back().squawk, gillham_code(35000));
   EXPECT_THAT(after_probation(published),
               Each(Field(&Report::pressure_alt_ft, Optional(AllOf(Ge(10000), Le(10600))))));
+}
+
+TEST_F(ModeAc, OneWithNoAltitudeUnderAHillDoesNotGetTheHeightOfItsMirrorImage) {
+  using test_sky::place;
+  sky = Sky({place(0, 0, 350), place(15, 20, 90), place(-6, 24, 380), place(-23, 11, 200),
+             place(-22, -11, 60), place(-5, -24, 300), place(16, -19, 150), place(25, 0, 250)});
+  aircraft = {straight({-0.4, 0.7, 20}, {0.03, 0, 0}, 04511)};
+  interrogate(sky, aircraft, 100ms, 20s);
+  std::erase_if(sky.receptions,
+                [](const Reception& one) { return mode_ac_code(one.frame) != 04511; });
+  const std::vector<Report> reports = publish(sky, 20s).reports;
+  ASSERT_THAT(reports, SizeIs(Ge(12)));
+  for (const Report& report : reports) {
+    EXPECT_LT(report.height_dm.value_or(200), 1700);
+  }
 }
 
 TEST_F(ModeAc, KeepsItsIdThroughASquawkChange) {
@@ -119,6 +180,16 @@ TEST_F(ModeAc, AnEmergencyIsShownSoonThoughItOnlyAddsPulses) {
       EXPECT_EQ(report.squawk, 07700);
     }
   }
+}
+
+TEST_F(ModeAc, UnderASlowRadarAnEmergencyIsShownByItsThirdPassAndCostsNoReport) {
+  aircraft = {straight({-10, 4, 3048}, {0.06, 0, 0})};
+  aircraft[0].squawk = [](double s) { return s < 70 ? Code{07000} : Code{07700}; };
+  const std::vector<Report> reports = fly(100s, 12s).reports;
+  ASSERT_THAT(reports, SizeIs(Ge(4)));
+  EXPECT_LT(reports.back().time - reports.end()[-4].time, 37s);
+  EXPECT_GT(reports.back().time, kStart + 96s);
+  EXPECT_EQ(reports.back().squawk, 07700);
 }
 
 TEST_F(ModeAc, TheSquawkIsWithdrawnWhenOnlyAltitudesCome) {

@@ -18,9 +18,12 @@ void ask(Sky& sky, const std::vector<OldAircraft>& aircraft) {
   interrogate(sky, aircraft, 100ms, kLength);
 }
 
-TEST(KnownBug, AmidGarblingAWingmanStandsInForAModeSAircraftThatHasFallenSilent) {
+// Silence is usual for this aircraft, so it says little.
+TEST(KnownBug, AmidGarblingAWingmanStandsInForAModeSAircraftThatWasSeldomHeard) {
   Sky sky;
-  sky.fly(abreast(20).flight, 0s, 8s);
+  for (const Duration from : {0s, 4s, 7s}) {
+    sky.fly(abreast(20).flight, from, from + 1s);
+  }
   ask(sky, {abreast(0)});
   add_clutter(sky, kLength);
   const std::vector<Report> reports = publish(sky, kLength).by_target().begin()->second;

@@ -67,15 +67,14 @@ std::optional<Refusal> Identities::identify(Report& report, TileId tile, const C
       owner != tile && known->is_followed_by(owner, report.time)) {
     return Refusal::kOtherTile;
   }
-  const Airspace airspace = airspace_at(state.ground(), context.sites());
   Cadence cadence;
   cadence.reported(known->last.time);
-  if (known->last_from != track && !cadence.due(report.time, airspace)) {
+  if (known->last_from != track && !cadence.due(report.time, Airspace::kTerminal)) {
     return Refusal::kDuplicate;
   }
   known->last = state;
   known->last_from = track;
-  known->interval = slot_length(airspace);
+  known->interval = slot_length(airspace_at(state.ground(), context.sites()));
   report.target = known->target;
   return std::nullopt;
 }

@@ -1,11 +1,8 @@
 #include "engine/publishing/probation.h"
 
 #include <algorithm>
-#include <cmath>
-#include <cstdlib>
 #include <utility>
 
-#include "engine/cadence.h"
 #include "radio/mode_ac.h"
 
 namespace wam::engine {
@@ -15,26 +12,19 @@ namespace {
 // three wrong squawks in four among a squawk's.
 constexpr std::uint8_t kNeededReports = 3;
 
-// Receptions of two aircraft that are mixed, or a squawk that is taken for an altitude, can put a
-// track this far from its aircraft.
-constexpr double kBesideM = 2000;
-// A neighbour en route may have let a slot pass.
-constexpr Duration kNeighbourLasts = 2 * slot_length(Airspace::kEnRoute) + kOldestReport;
-// Of latitude: kBesideM, and the fastest flight in that time.
-constexpr std::int32_t kFarthestE6 = 100'000;
-
 constexpr double kSameLevelFt = 200;  // Two steps of Mode C.
 
-bool count_up(std::uint8_t& reports) {
-  reports += reports < kNeededReports ? 1 : 0;
-  return reports == kNeededReports;
+// A phantom of mixed receptions lasts while its aircraft keep their places, on an apron or in a
+// formation. But it has no altitude, a vague place, and a report only now and then.
+constexpr std::uint32_t kVagueCm = 700;
+constexpr std::uint8_t kNeededWithNoAltitude = 9;
+
+bool count_up(std::uint8_t& reports, std::uint8_t needed = kNeededReports) {
+  reports += reports < needed ? 1 : 0;
+  return reports == needed;
 }
 
 }  // namespace
-
-TrackState Probation::Place::state() const {
-  return state_of({.time = time, .lat_e6 = lat_e6, .lon_e6 = lon_e6, .velocity = velocity});
-}
 
 // A report with no squawk is a sign of doubt. It takes one off the count and no more, since a
 // slow radar leaves some reports so.
@@ -71,10 +61,16 @@ bool Probation::History::repeats_altitude(const Report& report) {
 Probation::Probation(const Ledger& ledger) {
   for (const Ledger::Entry& entry : ledger.entries()) {
     if (const auto& seen = entry.last_seen; seen && entry.track != 0) {
-      places_.find_or_add(entry.target) = {entry.target, entry.last_time, seen->lat_e6,
-                                           seen->lon_e6};
+      places_.add({.target = entry.target,
+                   .time = entry.last_time,
+                   .lat_e6 = seen->lat_e6,
+                   .lon_e6 = seen->lon_e6,
+                   .pressure_alt_ft = seen->pressure_alt_ft,
+                   .squawk = seen->squawk});
       History& history = histories_.find_or_add(entry.target);
-      history.reports = kNeededReports;
+      history.time = entry.last_time;
+      history.published.reported(entry.last_time);
+      history.passed = true;
       history.squawk = seen->squawk.value_or(0);
       history.squawk_reports = seen->squawk ? kNeededReports : 0;
       if (seen->pressure_alt_ft) {
@@ -84,45 +80,58 @@ Probation::Probation(const Ledger& ledger) {
   }
 }
 
-void Probation::on_mode_s(const Report& report) { note_place(report); }
+bool Probation::passes(const Report& report, History& history) const {
+  if (history.reports == 0) {
+    history.began = report.time;
+  } else if (report.time - history.time > ShownPlaces::kShownFor) {
+    history.reports = std::min(history.reports, kNeededReports);
+  }
+  const bool steady = count_up(history.reports, kNeededWithNoAltitude);
+  if (history.reports < kNeededReports) {
+    return !places_.has_neighbour(report);
+  }
+  const bool definite = report.pressure_alt_ft || report.accuracy.major_cm < kVagueCm;
+  return (steady || definite || !places_.has_close_neighbour(report)) &&
+         !places_.has_lost_neighbour(report, history.began);
+}
 
-bool Probation::admit(Report& report) {
-  const Place& place = note_place(report);
+std::optional<Refusal> Probation::admit(Report& report) {
   History& history = histories_.find_or_add(report.target);
-  const bool emergency = is_emergency(report.squawk.value_or(0));
+  history.passed =
+      history.passed || is_emergency(report.squawk.value_or(0)) || passes(report, history);
+  history.time = report.time;
+  history.squawk_is_fresh |= report.squawk && !report.squawk_stale;
   if (!history.repeats_squawk(report)) {
     report.squawk.reset();
-    report.squawk_stale = false;
   }
+  report.squawk_stale = report.squawk && !history.squawk_is_fresh;
   if (!history.repeats_altitude(report)) {
     report.pressure_alt_ft.reset();
   }
-  if (!count_up(history.reports) && !emergency && has_neighbour(place)) {
-    return false;
+  if (!history.passed) {
+    return Refusal::kUnconfirmed;
   }
-  history.reports = kNeededReports;  // It is not taken back when a neighbour comes.
-  return true;
+  return places_.is_taken(report) ? std::optional(Refusal::kAmbiguous) : std::nullopt;
 }
 
-const Probation::Place& Probation::note_place(const Report& report) {
-  return places_.find_or_add(report.target) = {report.target, report.time, report.lat_e6,
-                                               report.lon_e6, report.velocity};
+bool Probation::is_due(const Report& report, Airspace airspace) const {
+  return histories_.find(report.target)->published.due(report.time, airspace);
 }
 
-// This reads every target, at most twice in the life of a new one.
-bool Probation::has_neighbour(const Place& own) const {
-  const TrackState state = own.state();
-  return std::ranges::any_of(places_.rows(), [&](const Place& other) {
-    return std::abs(own.lat_e6 - other.lat_e6) < kFarthestE6 && own.target != other.target &&
-           own.time - other.time < kNeighbourLasts && distance_m(other.state(), state) < kBesideM;
-  });
+void Probation::on_published(const Report& report) {
+  places_.add(report);
+  if (report.target.kind == TargetKind::kModeAc) {
+    History& history = histories_.find_or_add(report.target);
+    history.published.reported(report.time);
+    history.squawk_is_fresh = false;
+  }
 }
 
 void Probation::sweep(WallTime now) {
-  places_.erase_if([now](const Place& place) {
-    return std::chrono::abs(now - place.time) > Ledger::kLongestSilence;
+  places_.sweep(now);
+  histories_.erase_if([now](const History& history) {
+    return std::chrono::abs(now - history.time) > Ledger::kLongestSilence;
   });
-  histories_.erase_if([&](const History& one) { return places_.find(one.target) == nullptr; });
 }
 
 }  // namespace wam::engine

@@ -1,15 +1,17 @@
-// Holds back a new Mode A/C target or code until it has been repeated. A Mode A/C reply has no
-// sender, so a tracker may make an aircraft, or a code, out of its neighbours' replies, and its own
-// odds cannot show that. But such a mistake seldom lasts for three reports. This looks at nothing
-// but the reports (journal/bugs/false-mode-ac-targets.md). A plain value that serial.h can encode.
+// Says which of the tiles' Mode A/C reports are published. A Mode A/C reply has no sender, so a
+// tracker may make an aircraft, or a code, out of its neighbours' replies, and its own odds cannot
+// show that. But such a mistake seldom lasts for three reports, and a second target lies where the
+// first is shown. This looks at nothing but the reports (journal/bugs/false-mode-ac-targets.md). A
+// plain value that serial.h can encode.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <tuple>
 
+#include "engine/cadence.h"
 #include "engine/publishing/ledger.h"
-#include "engine/publishing/track_match.h"
+#include "engine/publishing/shown_places.h"
 #include "engine/target_table.h"
 
 namespace wam::engine {
@@ -20,11 +22,13 @@ class Probation {
   // The ledger's targets have been shown, with their codes.
   explicit Probation(const Ledger& ledger);
 
-  void on_mode_s(const Report& report);
-
-  // `report` is of a Mode A/C target, under its lasting id. False if it must not be published yet.
-  // Takes out the codes that must not. An emergency code never waits, nor does its report.
-  [[nodiscard]] bool admit(Report& report);
+  // `report` is of a Mode A/C target, under its lasting id. Gives the reason if it must not be
+  // published, and takes out the codes that must not. An emergency code never waits, nor does its
+  // report.
+  [[nodiscard]] std::optional<Refusal> admit(Report& report);
+  // For a report that was admitted: whether it is the first of its slot.
+  [[nodiscard]] bool is_due(const Report& report, Airspace airspace) const;
+  void on_published(const Report& report);  // Of any target.
 
   void sweep(WallTime now);  // Call it about once a second.
 
@@ -34,16 +38,6 @@ class Probation {
   }
 
  private:
-  // Of a target's last report, published or not.
-  struct Place {
-    Target target;
-    WallTime time;
-    std::int32_t lat_e6 = 0;
-    std::int32_t lon_e6 = 0;
-    std::optional<Velocity> velocity;
-
-    [[nodiscard]] TrackState state() const;
-  };
   struct Level {
     WallTime time;
     std::int32_t altitude_ft = 0;
@@ -52,6 +46,11 @@ class Probation {
   // What the trackers have said of a Mode A/C target. The counts stop at what is needed.
   struct History {
     Target target;
+    WallTime began;
+    WallTime time;
+    Cadence published;
+    bool squawk_is_fresh = false;  // A reply has carried it since the last report was published.
+    bool passed = false;           // That is not taken back when a neighbour comes.
     std::uint8_t reports = 0;
     std::uint16_t squawk = 0;
     std::uint8_t squawk_reports = 0;
@@ -62,10 +61,9 @@ class Probation {
     bool repeats_altitude(const Report& report);
   };
 
-  const Place& note_place(const Report& report);
-  [[nodiscard]] bool has_neighbour(const Place& own) const;
+  [[nodiscard]] bool passes(const Report& report, History& history) const;
 
-  TargetTable<Place> places_;
+  ShownPlaces places_;
   TargetTable<History> histories_;
 };
 

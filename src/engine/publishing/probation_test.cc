@@ -55,7 +55,8 @@ class OnProbation : public testing::Test {
             .pressure_alt_ft = seen.altitude_ft,
             .squawk = seen.squawk,
             .stations = {1, 2, 3, 4},
-            .velocity = Velocity{}};
+            .velocity = Velocity{},
+            .accuracy = {.major_cm = 1200}};
   }
 
   std::shared_ptr<const Sites> sites_ = std::make_shared<const Sites>(
@@ -69,7 +70,23 @@ TEST_F(OnProbation, ANewIdBesideAnotherTargetWaitsForItsThirdReport) {
   EXPECT_TRUE(next({}));
 }
 
-TEST_F(OnProbation, SoDoesOneBesideAModeSAircraft) {
+TEST_F(OnProbation, OrForItsNinthIfItIsVagueAndHasNoAltitude) {
+  for (int report = 1; report < 9; ++report) {
+    EXPECT_FALSE(next({.altitude_ft = std::nullopt})) << report;
+  }
+  EXPECT_TRUE(next({.altitude_ft = std::nullopt}));
+}
+
+TEST_F(OnProbation, OrForANeighbourThatFellSilentBeforeItCame) {
+  establish();
+  const Seen newcomer{.target = {TargetKind::kModeAc, 3}, .north_km = 0.6};
+  for (int second = 1; second <= 11; ++second) {
+    EXPECT_FALSE(next(newcomer)) << second;
+  }
+  EXPECT_TRUE(next(newcomer));
+}
+
+TEST_F(OnProbation, OneBesideAModeSAircraftWaitsToo) {
   leader.target.kind = TargetKind::kModeS;
   EXPECT_FALSE(next({}));
   EXPECT_FALSE(next({}));
@@ -77,13 +94,39 @@ TEST_F(OnProbation, SoDoesOneBesideAModeSAircraft) {
 }
 
 TEST_F(OnProbation, OneThatIsAloneIsShownAtOnceAndStaysShown) {
-  EXPECT_TRUE(next({.north_km = 2.05}));
+  EXPECT_TRUE(next({.north_km = 2.05, .squawk = std::nullopt}));
+  EXPECT_TRUE(next({.north_km = 1.95, .squawk = std::nullopt}));
+}
+
+TEST_F(OnProbation, ItWaitsWithinTwoKilometresOnlyWhileItLacksACode) {
+  EXPECT_FALSE(next({.north_km = 1.95, .altitude_ft = std::nullopt}));
   EXPECT_TRUE(next({.north_km = 1.95}));
+}
+
+TEST_F(OnProbation, ATargetThatComesToAnothersPlaceNeedsACodeThatTellsThemApart) {
+  establish();
+  EXPECT_TRUE(next({.north_km = 0.05}));
+  EXPECT_FALSE(next({.north_km = 0.05, .squawk = std::nullopt}));
+}
+
+TEST_F(OnProbation, APlaceIsHeldForAsLongAsADisplayShowsItsTarget) {
+  Seen other{.target = {TargetKind::kModeAc, 3}, .north_km = 3, .squawk = std::nullopt};
+  ASSERT_TRUE(next(other));
+  establish();
+  other.north_km = 0.28;
+  for (int second = 1; second <= 11; ++second) {
+    EXPECT_FALSE(next(other)) << second;
+  }
+  EXPECT_TRUE(next(other));
 }
 
 TEST_F(OnProbation, AnEmergencyNeverWaits) {
   EXPECT_EQ(next({.squawk = 07700}).value().squawk, 07700);
   EXPECT_EQ(next({.squawk = 07500}).value().squawk, 07500);
+}
+
+TEST_F(OnProbation, NotEvenInAnotherTargetsPlace) {
+  EXPECT_EQ(next({.north_km = 0.05, .squawk = 07700}).value().squawk, 07700);
 }
 
 TEST_F(OnProbation, ANewSquawkIsStatedAtItsThirdReportRunning) {

@@ -8,6 +8,7 @@
 #include "engine/publishing/identities.h"
 #include "engine/publishing/ledger.h"
 #include "engine/publishing/probation.h"
+#include "engine/report_place.h"
 #include "engine/verdict/judge.h"
 
 namespace wam::engine {
@@ -36,9 +37,7 @@ struct Publisher::State {
     } else if (const auto refusal = ledger.admit(report)) {
       ++refusals[*refusal];
     } else {
-      if (report.target.kind != TargetKind::kModeAc) {
-        probation.on_mode_s(report);
-      }
+      probation.on_published(report);
       publication.reports.push_back(std::move(report));
       return true;
     }
@@ -82,12 +81,12 @@ struct Publisher::State {
       identities.forget(tile);
     }
     for (Report report : output.reports) {
-      if (const auto refusal =
-              identities.identify(report, tile, context, ledger.next_mode_ac_id())) {
+      std::optional<Refusal> refusal =
+          identities.identify(report, tile, context, ledger.next_mode_ac_id());
+      refusal = refusal ? refusal : probation.admit(report);
+      if (refusal) {
         ++refusals[*refusal];
-      } else if (!probation.admit(report)) {
-        ++refusals[Refusal::kUnconfirmed];
-      } else {
+      } else if (probation.is_due(report, airspace_at(ground_of(report), context.sites()))) {
         publish(std::move(report), publication);
       }
     }

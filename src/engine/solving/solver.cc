@@ -24,8 +24,6 @@ constexpr double kLowestM = -600;
 constexpr double kHighestAircraftM = 25'000;
 constexpr double kHighestBalloonM = 40'000;
 
-// The geoid lies up to 106 m below the ellipsoid.
-constexpr double kLowestSeaM = -110;
 constexpr double kWellAboveM = 1000;
 // A height this uncertain does not tell a low aircraft from its mirror image.
 constexpr double kLooseHeightM = 200;
@@ -190,10 +188,9 @@ class Search {
         compare(above, !expected_ || aside_m2(above) < square(kStraightAboveM));
       }
     }
-    // The plane may be tilted, so the image may be as high as the highest station makes it.
     const double highest_m =
         std::ranges::max_element(group_, {}, &Timing::station_height_m)->station_height_m;
-    if (2 * highest_m - best_.height_m > kLowestSeaM) {
+    if (may_be_mirror_image(best_.height_m, highest_m)) {
       best_.timed_height.reset();
     }
   }
@@ -319,6 +316,10 @@ class Search {
 };
 
 }  // namespace
+
+bool may_be_mirror_image(double height_m, double level_m) {
+  return 2 * level_m - height_m > kLowestSeaM;
+}
 
 std::variant<Fix, NoFix> solve(std::span<const Timing> group, const SolveOptions& options) {
   group = group.first(std::min(group.size(), kMostArrivals));

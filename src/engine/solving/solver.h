@@ -24,6 +24,9 @@ constexpr double kDecisiveChiSquare = 16;
 constexpr std::size_t kFewestArrivals = 4;
 constexpr std::size_t kMostArrivals = 32;  // Any further ones are ignored.
 
+// The geoid lies up to 106 m below the ellipsoid.
+constexpr double kLowestSeaM = -110;
+
 // Where the search starts when no height is given.
 constexpr double kTypicalHeightM = 5000;
 
@@ -99,6 +102,10 @@ enum class NoFix : std::uint8_t {
 
 [[nodiscard]] std::variant<Fix, NoFix> solve(std::span<const Timing> group,
                                              const SolveOptions& options);
+
+// Whether a height that timing alone gave may be the mirror image of a lower aircraft's. `level_m`
+// is that of the highest station, since the stations' plane may be tilted.
+[[nodiscard]] bool may_be_mirror_image(double height_m, double level_m);
 
 // The longer half-axis of an error ellipse, at one standard deviation.
 [[nodiscard]] double major_sigma_m(const Eigen::Matrix2d& covariance_m2);

@@ -34,12 +34,12 @@ constexpr int kRefutation = 3;
 constexpr double kFitFactor = 20;
 // An altitude that fits is placed to about a tenth of the layer that it might be in.
 constexpr double kMirrorFactor = 10;
+constexpr std::int8_t kSteadyTrend = 2;
 // An encoder that leaps, fails or comes back.
 constexpr double kLeapChance = 1e-6;
 
 // An encoder with a broken wire, at a level where that leaves no legal code.
 constexpr double kBrokenWireChance = 1e-3;
-constexpr Duration kSlowestTurn = 13s;  // Of a usual radar.
 
 // Hypotheses below the first are not worth asking, and below the second not worth keeping.
 constexpr double kNegligible = 1e-4;
@@ -63,11 +63,20 @@ bool may_be_altitude(const CodeFilter::Heard& heard) {
   return heard.timing != TimingSays::kNoAltitude && gillham_altitude_ft(heard.code);
 }
 
-// The altitude `heard`, with what the timing has said of those before it.
+std::int8_t trend_after(const CodeFilter::Heard& last, Code heard) {
+  if (last.trend == kSteadyTrend || heard == last.code) {
+    return last.trend;
+  }
+  const std::int8_t way = gillham_altitude_ft(heard) > gillham_altitude_ft(last.code) ? 1 : -1;
+  return way == last.trend ? kSteadyTrend : way;
+}
+
+// The altitude `heard`, with what is known of those before it.
 CodeFilter::Heard carried_on(const CodeFilter::Heard& last, CodeFilter::Heard heard,
                              const CodeReading& reading) {
+  heard.trend = trend_after(last, heard.code);
   if (!reading.legible()) {  // It was not put to the timing.
-    return {heard.code, heard.time, last.timing, last.refuted};
+    return {heard.code, heard.time, last.timing, last.refuted, heard.trend};
   }
   const int refuted = last.refuted + (heard.refuted > 0 ? heard.refuted : -1);
   heard.refuted = static_cast<std::uint8_t>(std::clamp(refuted, 0, 2 * kRefutation));
@@ -223,9 +232,9 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
     }
   }
   // A sound aircraft explains the two better if what is taken for the squawk may be its altitude.
-  // So does a change of squawk, once the old one has missed a pass.
+  // So does a change of squawk, once the old one has missed two passes.
   if (is_new && from.squawk && holds(from.squawk->code, heard.code) &&
-      time - from.squawk->time < kSlowestTurn && !is_emergency(heard.code) &&
+      from.squawk->time >= passes_.front() && !is_emergency(heard.code) &&
       (from.altitude || !gillham_altitude_ft(from.squawk->code)) &&
       is_broken_altitude(heard.code, from.altitude)) {
     unchanged += doubts.repeated ? 1 : kBrokenWireChance;
@@ -294,6 +303,9 @@ void CodeFilter::update(const CodeReading& reading, WallTime time, double foreig
   const Duration since = last->code == reading.code ? time - last->time : kNeighboursStay;
   if (since < kBeamPass) {
     return;
+  }
+  if (time - passes_.back() > kBeamPass) {
+    passes_ = {passes_[1], passes_[2], time};
   }
   const double again = since < kNeighboursStay ? kAgainChance : 0;
   Doubts doubts{(kForeignChance + foreign_chance) * (reading.chance() + again),
@@ -414,9 +426,17 @@ std::optional<CodeFilter::Estimate> CodeFilter::altitude() const {
 }
 
 bool CodeFilter::may_be_swapped() const {
+  constexpr double kTellingOdds = 100;
+
   const Hypothesis& best = hypotheses_.front();
-  return true_altitude_factor(best) < kFalseAltitudeChance &&
-         true_altitude_factor({.squawk = best.altitude, .altitude = best.squawk}) > 1;
+  if (!best.altitude || !feet_of(best.squawk)) {
+    return false;
+  }
+  const double own = true_altitude_factor(best);
+  const double swapped = true_altitude_factor({.squawk = best.altitude, .altitude = best.squawk});
+  return own < kFalseAltitudeChance
+             ? swapped > 1
+             : best.altitude->trend != kSteadyTrend && own < kTellingOdds * swapped;
 }
 
 void CodeFilter::aim(SearchGate& gate, WallTime time) const {

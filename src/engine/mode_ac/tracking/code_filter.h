@@ -24,6 +24,9 @@ class CodeFilter {
     TimingSays timing = TimingSays::kNothing;
     // Rises when the timing rules it out as an altitude, and falls by one when it does not.
     std::uint8_t refuted = 0;
+    // Of an altitude: 1 or -1 if it last went up or down, and 2 for good once it has gone the same
+    // way twice running.
+    std::int8_t trend = 0;
   };
   // Of the likeliest hypothesis, with the share of all that agree with it.
   struct Estimate {
@@ -48,7 +51,8 @@ class CodeFilter {
   [[nodiscard]] std::optional<Estimate> squawk() const;
   // Hypotheses within one step agree. An altitude that the timing rules out has no probability.
   [[nodiscard]] std::optional<Estimate> altitude() const;
-  // Whether the timing rules out the likeliest altitude, and fits the squawk as one instead.
+  // Whether the likeliest squawk may be the altitude instead. Only the timing, or a climb or a
+  // descent, tells the two apart. The hypotheses' weights also take sides on garbled replies.
   [[nodiscard]] bool may_be_swapped() const;
 
   [[nodiscard]] std::optional<Code> likeliest_squawk() const {
@@ -64,7 +68,7 @@ class CodeFilter {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.hypotheses_, self.timed_altitude_m_, self.timed_sigma_m_,
-                    self.climb_ft_per_s_, self.recent_);
+                    self.climb_ft_per_s_, self.recent_, self.passes_);
   }
 
  private:
@@ -116,7 +120,8 @@ class CodeFilter {
   float timed_altitude_m_ = 0;
   float timed_sigma_m_ = 0;  // 0 if the timing says nothing.
   float climb_ft_per_s_ = 0;
-  std::array<Heard, 5> recent_{};  // The last different codes, newest first.
+  std::array<Heard, 5> recent_{};     // The last different codes, newest first.
+  std::array<WallTime, 3> passes_{};  // When the last ones began, oldest first.
 };
 
 }  // namespace wam::engine

@@ -75,8 +75,8 @@ TEST_F(CodeFilterTest, AnAltitudeThatLacksAPulseIsNotTheSquawk) {
 TEST_F(CodeFilterTest, ANewSquawkThatThePulsesOfTheOldOneHoldIsShown) {
   for (const auto& [from, to, within] : {std::tuple<Code, Code, int>{07700, 07600, 6},
                                          {07701, 07700, 6},
-                                         {07013, 07000, 30},
-                                         {01235, 01200, 30}}) {
+                                         {07013, 07000, 6},
+                                         {01235, 01200, 6}}) {
     filter = {};
     passes(20, {from});
     ASSERT_EQ(squawk(), from);
@@ -107,6 +107,21 @@ TEST_F(CodeFilterTest, ASquawkMayBeTheAltitudeIfOnlyItFitsTheTiming) {
   timing_says(8000, 100);
   ASSERT_EQ(filter.likeliest_squawk(), at_ft(8000));
   EXPECT_TRUE(filter.may_be_swapped());
+}
+
+// 4,900 ft is 5,000 ft with one more pulse, so it is easier to explain if that is the squawk.
+TEST_F(CodeFilterTest, GarbledRepliesDoNotTellWhichOfTwoCodesIsTheAltitude) {
+  timing_says(5200, 400);
+  for (int round = 0; round < 4; ++round) {
+    passes(3, {at_ft(5500), at_ft(5000)}, 0.1F);
+    passes(1, {at_ft(5500), at_ft(4900)}, 0.1F);
+    EXPECT_TRUE(filter.may_be_swapped());
+  }
+  for (std::int32_t feet = 5600; feet <= 5800; feet += 100) {
+    passes(3, {at_ft(feet), at_ft(5000)});
+  }
+  EXPECT_FALSE(filter.may_be_swapped());
+  EXPECT_EQ(squawk(), at_ft(5000));
 }
 
 TEST_F(CodeFilterTest, BareFramingPulsesAreNoSquawk) {

@@ -349,9 +349,11 @@ Identity against_tracks(Track& track, const Snapshot& own, TrackTable& table) {
   return track.dropped() ? Identity::kOther : identity;
 }
 
-double mode_s_log_odds(const Track& track, const Snapshot& own, const ModeSNeighbour& neighbour) {
+// The two are compared as of `compared`, which is the track's time or the sighting's.
+double mode_s_log_odds(const Track& track, const Snapshot& own, const ModeSNeighbour& neighbour,
+                       WallTime compared) {
   const WallTime time = track.time();
-  Snapshot theirs = snapshot_of(neighbour, time);
+  Snapshot theirs = snapshot_of(neighbour, compared);
   constexpr double kVagueM = 200;
   const bool vague = theirs.place.level_m2() > square(kVagueM);
   // Its lane may know an old squawk, and either altitude may be false, which moves the track.
@@ -362,7 +364,8 @@ double mode_s_log_odds(const Track& track, const Snapshot& own, const ModeSNeigh
   // A sighting from garbled replies may be far off, and a discrete squawk then outweighs it.
   constexpr double kWorstPlace = -3;
   const bool same_squawk = own.squawk && own.squawk == theirs.squawk && is_discrete(*own.squawk);
-  const double placed = motion_evidence(own, theirs);
+  const double placed = compared == time ? motion_evidence(own, theirs)
+                                         : motion_evidence(theirs, snapshot_of(track, compared));
   const bool garbled = neighbour.is_faint(time) || !neighbour.last.velocity_ecef_m_per_s;
   const double motion = same_squawk && garbled ? std::max(placed, kWorstPlace) : placed;
   return (track.correlation().cleared.ns == 0 ? 0 : kHeardPrior) +
@@ -374,7 +377,12 @@ Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& tab
   const WallTime time = track.time();
   Correlation& known = track.correlation();
   const auto log_odds_of = [&](const ModeSNeighbour& neighbour) {
-    return mode_s_log_odds(track, own, neighbour);
+    // A sighting with no velocity soon says little of the present, but the track can go back to it.
+    const Sighting& last = neighbour.last;
+    const double now = mode_s_log_odds(track, own, neighbour, time);
+    return last.velocity_ecef_m_per_s || last.time < track.began()
+               ? now
+               : std::max(now, mode_s_log_odds(track, own, neighbour, last.time));
   };
 
   // It stays with the aircraft that it follows until a sighting says otherwise, or none comes.

@@ -18,6 +18,8 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
                          std::optional<Code> kept) {
   // Approach radars, the quickest, turn in 4 to 5 s. Two passes closer than this are of two radars.
   constexpr Duration kQuickestTurn = 3500ms;
+  // Two aircraft whose replies merge answer alone only now and then.
+  constexpr Duration kPartLasts = 15s;
 
   if (reading.intact == 0) {
     return;
@@ -33,14 +35,18 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
   read->two_radars = read->two_radars || (gap > kBeamPass && gap < kQuickestTurn);
   read->time = time;
   for (Read& other : read_) {
-    other.disputed = other.disputed || may_be_garbled_from(other.code, read->code);
+    if (may_be_garbled_from(other.code, read->code)) {
+      other.disputed = true;
+      other.doubted_until = time + kPartLasts;
+    }
     read->disputed = read->disputed || may_be_garbled_from(read->code, other.code);
   }
 }
 
 bool Corroboration::bears_out(Code code) const {
   const auto* const read = std::ranges::find(read_, code, &Read::code);
-  return read != read_.end() && (read->stood_alone || (read->two_radars && !read->disputed));
+  return read != read_.end() && (read->time > read->doubted_until || is_emergency(code)) &&
+         (read->stood_alone || (read->two_radars && !read->disputed));
 }
 
 }  // namespace wam::engine

@@ -27,7 +27,8 @@ class Corroboration {
  private:
   struct Read {
     Code code = 0;
-    WallTime time;  // When a station last read it with no other pulse.
+    WallTime time;           // When a station last read it with no other pulse.
+    WallTime doubted_until;  // Since a part of it came after the whole, as no new squawk does.
     bool stood_alone = false;
     bool two_radars = false;
     bool disputed = false;  // Some of its pulses have been read without the rest.

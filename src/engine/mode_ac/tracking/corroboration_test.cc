@@ -23,7 +23,7 @@ TEST(CorroborationTest, OneRadarsPassesDoNotBearACodeOutButASecondRadarDoes) {
   EXPECT_TRUE(codes.bears_out(kSquawk));
 }
 
-TEST(CorroborationTest, ACodeThatWasReadWithAPulseLessNeedsACleanReply) {
+TEST(CorroborationTest, ACodeThatWasReadWithAPulseLessNeedsACleanReplyAndTime) {
   Corroboration codes;
   codes.note({.code = kSquawk, .intact = 2}, kStart, false, kSquawk);
   codes.note({.code = kSquawk, .intact = 2}, kStart + 1s, false, kSquawk);
@@ -31,14 +31,16 @@ TEST(CorroborationTest, ACodeThatWasReadWithAPulseLessNeedsACleanReply) {
   codes.note({.code = 03074, .intact = 1}, kStart + 2s, false, kSquawk);
   EXPECT_FALSE(codes.bears_out(kSquawk));
   codes.note({.code = kSquawk, .intact = 6}, kStart + 3s, true, kSquawk);
+  EXPECT_FALSE(codes.bears_out(kSquawk));
+  codes.note({.code = kSquawk, .intact = 2}, kStart + 18s, false, kSquawk);
   EXPECT_TRUE(codes.bears_out(kSquawk));
 }
 
 TEST(CorroborationTest, TheSquawkOutlastsAnyNumberOfOtherCodes) {
   Corroboration codes;
   codes.note({.code = kSquawk, .intact = 6}, kStart, true, std::nullopt);
-  for (Code other = 1; other < 20; ++other) {
-    codes.note({.code = other, .intact = 1}, kStart + other * 1s, false, kSquawk);
+  for (Code other = 04001; other < 04024; ++other) {
+    codes.note({.code = other, .intact = 1}, kStart + (other - 04000) * 1s, false, kSquawk);
     EXPECT_FALSE(codes.bears_out(other));
   }
   EXPECT_TRUE(codes.bears_out(kSquawk));

@@ -354,13 +354,17 @@ class ModeAcTracker::Step {
     }
     const Identity identity = correlate(row, draft.has_value(), table_, context_);
     const Correlation& correlation = track.correlation();
+    if (correlation.mode_s && correlation.sure && track.was_reported()) {
+      yield_.ended.push_back(track.target());  // Or displays would coast it beside the address.
+      track.on_ended();
+    }
     if (!draft) {
       ++refusals_[Refusal::kUnconfirmed];
     } else if (correlation.mode_s && correlation.sure && !track.dropped()) {
       offer_to_gaps(*table_.find(*correlation.mode_s), std::move(*draft), track.clutter_per_s());
     } else if (identity != Identity::kOwn) {
       ++refusals_[Refusal::kAmbiguous];
-    } else if (track.due(draft->time, context_)) {
+    } else if (track.due(draft->time)) {
       if (!track.was_reported() && track.is_hidden()) {
         tracker_.initiator_.on_new_aircraft();
       }

@@ -36,6 +36,7 @@ struct ModeSNeighbour {
   float acceleration_m_per_s2 = 0;  // Between its last two sightings.
   WallTime overdue_at;              // When it was last sighted late.
   WallTime stranger_at;             // When it was last given a reply that it cannot have sent.
+  WallTime hides_until;             // Until then garbling may explain its silence.
   Footprint footprint;
   Answers answers;
 

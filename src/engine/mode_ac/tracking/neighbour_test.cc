@@ -14,7 +14,11 @@ class SightedAircraft : public testing::Test {
  protected:
   void hear(Code code) { aircraft_.on_reply({.code = code, .intact = 6}, kSighted); }
 
-  ModeSNeighbour aircraft_{.last = {.time = kSighted, .pressure_alt_ft = 6425, .squawk = kSquawk}};
+  SightedAircraft() {
+    aircraft_.on_sighting({.time = kSighted, .pressure_alt_ft = 6425, .squawk = kSquawk});
+  }
+
+  ModeSNeighbour aircraft_;
   const Code level_ = gillham_code(6400).value();
 };
 

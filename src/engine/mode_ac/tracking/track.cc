@@ -161,8 +161,7 @@ void Track::update(const Assignment& reply, std::span<const StationIndex> statio
   const bool slot_has_draft =
       draft_ && was_reported() && Duration{draft_->time.ns} / 1s != Duration{sent.ns} / 1s;
   if (fix && score_.at(sent) >= TrackScore::kConfirming && sent - began_ >= kLeastAge && timely &&
-      !slot_has_draft && (correlation_.mode_s || due(sent, context)) &&
-      is_sure_of(reply, *fix, context)) {
+      !slot_has_draft && (correlation_.mode_s || due(sent)) && is_sure_of(reply, *fix, context)) {
     draft(reply, *fix, offset, context);
   }
 }
@@ -243,9 +242,10 @@ bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& c
 void Track::note_garbling(CodeReading& reading) {
   const std::array own{codes_.likeliest_squawk(), codes_.likeliest_altitude()};
   const auto is_held = [&](std::optional<Code> code) { return code && holds(reading.code, *code); };
-  // A legal altitude may be the next step of a climb.
+  // A legal altitude may be the next step of a climb. Few wingmen's pulses would make an emergency
+  // code, so that is no sign of one.
   const bool unexpected =
-      !contains(own, reading.code) &&
+      !contains(own, reading.code) && !is_emergency(reading.code) &&
       (reading.timing == TimingSays::kNoAltitude || !gillham_altitude_ft(reading.code));
   const bool held = std::ranges::any_of(own, is_held);
   count_in(garbled_share_, reading.variants > 1 || (unexpected && held));
@@ -265,6 +265,8 @@ void Track::learn_codes(const CodeReading& reading, const std::optional<Fix>& fi
   const double mixing = std::min<double>(reply.detection->clutter.per_s / Clutter::kThickPerS, 1.5);
   if (fix) {
     timed_heights_.on_fix(time(), *fix, offset, mixing);
+    count_in(level_m_, fix->level_m);
+    level_m_ = std::max(level_m_, static_cast<float>(fix->level_m));
   }
   if (const std::optional<Height> timed = timed_heights_.height(time(), offset)) {
     codes_.set_timed_altitude(
@@ -313,20 +315,30 @@ std::optional<Report> Track::describe(const Group& used, Height offset, const Si
   const Eigen::Matrix2d covariance_m2 =
       lasting_.whole_m2(motion.covariance.topLeftCorner<2, 2>()) + roots_.doubt_m2();
   const HeightFilter& heights = believed ? heights_ : timed_heights_;
-  if (!describe_place({motion_.position(), covariance_m2}, heights.height(time(), offset),
-                      report)) {
+  std::optional<Height> height = heights.height(time(), offset);
+  // Each fix is solved at the track's own height, and so stays on the side where the track began.
+  if (!believed && height && may_be_mirror_image(height->value_m - 2 * height->sigma_m, level_m_)) {
+    height.reset();
+  }
+  if (!describe_place({motion_.position(), covariance_m2}, height, report)) {
     return std::nullopt;
   }
   if (motion.covariance(3, 3) + motion.covariance(4, 4) < 2 * square(kKnownVelocityMPerS)) {
     report.velocity = {centimetres(motion.mean[3]), centimetres(motion.mean[4]), std::nullopt};
-    if (const std::optional<double> climb = heights.climb_m_per_s()) {
+    if (const std::optional<double> climb = heights.climb_m_per_s(); climb && height) {
       report.velocity->up_cm_per_s = centimetres(*climb);
     }
   }
   const std::optional<Height> expected = heights_.altitude(time());
-  if (altitude && altitude->probability > kStated && expected &&
+  if (altitude && altitude->probability > kStated && !codes_.may_be_swapped() && expected &&
       expected->sigma_m < kStatedAltitudeSigmaM) {
     report.pressure_alt_ft = heights_.pressure_alt_ft(time());
+  }
+  // With no altitude to say so, a track under the sea is a mirror image, and may lie far aside.
+  if (!report.pressure_alt_ft &&
+      vertical_at(motion_.position()).height_m + 2 * std::sqrt(motion.covariance(2, 2)) <
+          kLowestSeaM) {
+    return std::nullopt;
   }
   // Thick garbling fills every place of a reply, time after time.
   const bool filled = codes_.likeliest_squawk() == kCodeCount - 1 && clutter_.per_s > kFillingPerS;
@@ -344,12 +356,6 @@ std::optional<Report> Track::describe(const Group& used, Height offset, const Si
   }
   std::ranges::sort(report.stations);
   return report;
-}
-
-bool Track::due(WallTime sent, const Context& context) const {
-  return cadence_.due(sent, Airspace::kEnRoute) ||
-         (cadence_.due(sent, Airspace::kTerminal) &&
-          context.sites().near_airport(motion_.position(), kTerminalMarginM));
 }
 
 void Track::on_reported(WallTime sent, const Context& context) {

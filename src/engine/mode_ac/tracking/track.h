@@ -64,8 +64,10 @@ class Track {
   // them. Take it in the same tick.
   [[nodiscard]] std::optional<Report> take_draft() { return std::exchange(draft_, std::nullopt); }
   void on_reported(WallTime sent, const Context& context);
+  void on_ended() { cadence_ = {}; }  // Its target has, and the track goes on.
   [[nodiscard]] bool was_reported() const { return cadence_.last_report().ns != 0; }
-  [[nodiscard]] bool due(WallTime sent, const Context& context) const;
+  // Each second, en route too. The publisher weighs them all, and publishes one in a slot.
+  [[nodiscard]] bool due(WallTime sent) const { return cadence_.due(sent, Airspace::kTerminal); }
 
   [[nodiscard]] Target target() const { return {TargetKind::kModeAc, id_}; }
   void set_id(std::uint32_t id) { id_ = id; }
@@ -108,11 +110,11 @@ class Track {
   static auto fields(Self& self) {
     return std::tie(self.id_, self.began_, self.motion_, self.lasting_, self.roots_, self.codes_,
                     self.corroboration_, self.score_, self.heights_, self.timed_heights_,
-                    self.altitude_code_, self.rates_, self.answers_, self.correlation_,
-                    self.cadence_, self.footprint_, self.squawk_since_, self.ident_at_,
-                    self.clean_at_, self.clean_gap_s_, self.clean_share_, self.lag_s_,
-                    self.clutter_, self.garbled_share_, self.strange_share_, self.replies_,
-                    self.en_route_, self.dropped_);
+                    self.level_m_, self.altitude_code_, self.rates_, self.answers_,
+                    self.correlation_, self.cadence_, self.footprint_, self.squawk_since_,
+                    self.ident_at_, self.clean_at_, self.clean_gap_s_, self.clean_share_,
+                    self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
+                    self.replies_, self.en_route_, self.dropped_);
   }
 
  private:
@@ -139,6 +141,7 @@ class Track {
   TrackScore score_;
   HeightFilter heights_;        // Given the altitudes that are believed.
   HeightFilter timed_heights_;  // Given none, so that it can test them.
+  float level_m_ = 0;           // Of the highest station that has lately heard it.
   Code altitude_code_ = 0;      // The last that was believed.
   DetectionRates rates_;
   Answers answers_;

@@ -1,0 +1,117 @@
+#include "engine/publishing/shown_places.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdlib>
+
+#include "radio/mode_ac.h"
+
+namespace wam::engine {
+namespace {
+
+// Receptions of two aircraft that are mixed put a track up to the first from them. One that has not
+// told its squawk from its altitude may be solved at a wrong height, and lie the second to one
+// side.
+constexpr double kMixedM = 600;
+constexpr double kAsideM = 2000;
+// Of latitude: kAsideM, and the fastest flight while a target is shown.
+constexpr std::int32_t kBandE6 = 100'000;
+
+// The replies of two aircraft so close merge at most stations, and tracks pass from one to the
+// other. The place grows with the time since it was shown.
+constexpr double kOnePlaceM = 100;
+constexpr double kDriftMPerS = 10;
+constexpr double kUnknownDriftMPerS = 200;  // If neither has a velocity, as in a hard turn.
+constexpr double kOneLevelFt = 300;
+constexpr double kSteepFtPerS = 100;
+
+std::int32_t band_of(const Report& report) { return (report.lat_e6 + 90'000'000) / kBandE6; }
+
+bool are_told_apart(const TrackState& shown, const TrackState& own) {
+  if (own.squawk && own.squawk != shown.squawk && (shown.squawk || is_emergency(*own.squawk))) {
+    return true;
+  }
+  return own.pressure_alt_ft && shown.pressure_alt_ft &&
+         std::abs(*own.pressure_alt_ft - *shown.pressure_alt_ft) >
+             kOneLevelFt + kSteepFtPerS * std::abs(to_seconds(own.time - shown.time));
+}
+
+}  // namespace
+
+TrackState ShownPlaces::Place::state() const {
+  return state_of({.time = time,
+                   .lat_e6 = lat_e6,
+                   .lon_e6 = lon_e6,
+                   .pressure_alt_ft = pressure_alt_ft,
+                   .squawk = squawk,
+                   .velocity = velocity});
+}
+
+void ShownPlaces::add(const Report& report) {
+  const std::int32_t band = band_of(report);
+  TargetTable<Place>& places = bands_[band];
+  if (places.find(report.target) == nullptr) {
+    for (const std::int32_t next : {band - 1, band + 1}) {
+      if (const auto left = bands_.find(next);
+          left != bands_.end() && left->second.find(report.target) != nullptr) {
+        left->second.erase_if([&](const Place& place) { return place.target == report.target; });
+      }
+    }
+  }
+  places.find_or_add(report.target) = {report.target,         report.time,     report.lat_e6,
+                                       report.lon_e6,         report.velocity, report.squawk,
+                                       report.pressure_alt_ft};
+}
+
+template <class Test>
+bool ShownPlaces::any_around(const Report& report, Test test) const {
+  constexpr std::int32_t kCircleE6 = 360'000'000;
+  const TrackState own = state_of(report);
+  const double widest_e6 = kBandE6 * own.ground().norm() / (1 + own.ground().head<2>().norm());
+  const auto passes = [&](const Place& other) {
+    const std::int32_t east_e6 = std::abs(report.lon_e6 - other.lon_e6);
+    return std::min(east_e6, kCircleE6 - east_e6) < widest_e6 && other.target != report.target &&
+           report.time - other.time < kShownFor && test(other.state(), own);
+  };
+  return std::any_of(
+      bands_.lower_bound(band_of(report) - 1), bands_.upper_bound(band_of(report) + 1),
+      [&](const auto& band) { return std::ranges::any_of(band.second.rows(), passes); });
+}
+
+bool ShownPlaces::has_neighbour(const Report& report) const {
+  return any_around(report, [](const TrackState& other, const TrackState& own) {
+    return distance_m(other, own) < (own.squawk && own.pressure_alt_ft ? kMixedM : kAsideM);
+  });
+}
+
+bool ShownPlaces::has_close_neighbour(const Report& report) const {
+  return any_around(report, [](const TrackState& other, const TrackState& own) {
+    return distance_m(other, own) < kMixedM;
+  });
+}
+
+bool ShownPlaces::has_lost_neighbour(const Report& report, WallTime since) const {
+  return any_around(report, [since](const TrackState& other, const TrackState& own) {
+    return other.time < since && !are_told_apart(other, own) && distance_m(other, own) < kMixedM;
+  });
+}
+
+bool ShownPlaces::is_taken(const Report& report) const {
+  return any_around(report, [](const TrackState& other, const TrackState& own) {
+    const double drift = own.has_velocity || other.has_velocity ? kDriftMPerS : kUnknownDriftMPerS;
+    return !are_told_apart(other, own) &&
+           distance_m(other, own) <
+               kOnePlaceM + drift * std::abs(to_seconds(own.time - other.time));
+  });
+}
+
+void ShownPlaces::sweep(WallTime now) {
+  for (auto& [band, places] : bands_) {
+    places.erase_if([now](const Place& place) {
+      return std::chrono::abs(now - place.time) > kShownFor + kOldestReport;
+    });
+  }
+  std::erase_if(bands_, [](const auto& band) { return band.second.rows().empty(); });
+}
+
+}  // namespace wam::engine

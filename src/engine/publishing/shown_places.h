@@ -1,0 +1,59 @@
+// Where each target was last shown, found by place. A plain value that serial.h can encode.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "engine/cadence.h"
+#include "engine/publishing/track_match.h"
+#include "engine/target_table.h"
+
+namespace wam::engine {
+
+class ShownPlaces {
+ public:
+  // A target en route may have let a slot pass.
+  static constexpr Duration kShownFor = 2 * slot_length(Airspace::kEnRoute) + kOldestReport;
+
+  void add(const Report& report);
+
+  // These ask of the other targets that a display still shows at the time of `report`.
+  // Whether one is so near that `report` may have been made from its replies.
+  [[nodiscard]] bool has_neighbour(const Report& report) const;
+  // Whether one is so near that its replies mix with another's there.
+  [[nodiscard]] bool has_close_neighbour(const Report& report) const;
+  // Whether one as near has had no report from `since` on, and may be this aircraft.
+  [[nodiscard]] bool has_lost_neighbour(const Report& report, WallTime since) const;
+  // Whether one is where `report` is, and states nothing that tells the two apart. An emergency
+  // gives way only to the same one.
+  [[nodiscard]] bool is_taken(const Report& report) const;
+
+  void sweep(WallTime now);  // Call it about once a second.
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.bands_);
+  }
+
+ private:
+  struct Place {
+    Target target;
+    WallTime time;
+    std::int32_t lat_e6 = 0;
+    std::int32_t lon_e6 = 0;
+    std::optional<Velocity> velocity;
+    std::optional<std::uint16_t> squawk;
+    std::optional<std::int32_t> pressure_alt_ft;
+
+    [[nodiscard]] TrackState state() const;
+  };
+
+  template <class Test>
+  [[nodiscard]] bool any_around(const Report& report, Test test) const;
+
+  std::map<std::int32_t, TargetTable<Place>> bands_;  // By latitude.
+};
+
+}  // namespace wam::engine
