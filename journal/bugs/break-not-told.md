@@ -12,4 +12,4 @@
 
 **Cost.** That of the leap.
 
-**Still open.** Where all folders are put back by hand there is no leap, as that page says.
+**Still open.** Where [snapshots of all disks](put-back-by-hand.md) are put back there is no leap.

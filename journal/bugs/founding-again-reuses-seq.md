@@ -6,8 +6,11 @@
 
 **Cause.** The leap needs the note `history-seen` in the bundle, which only later bundles got.
 
-**Fix.** A node writes that note once it serves. **Still open** where it cannot write to its bundle, as with the packages: empty disks and an unchanged bundle look just like the first start. Leaping at every founding would close it, and would end the promise that a new cluster counts from 1.
+**Fix.** A node writes that note once it serves, and its systemd unit lets it. `wam status` writes it into the bundles that `wam init` made.
+
+**Not mendable** where neither could: empty disks and an unchanged bundle are, byte for byte, the first start, and the time since `wam init` says nothing.
+Leaping at every founding would close it, and no cluster would count from 1.
 
 **Test.** `Refounding.FromTheFirstBundleIsKnownAsABreak`; `KnownBugOfRefounding.AReadOnlyFirstBundleCountsSeqFromOneAgain`.
 
-**Cost.** None.
+**Cost.** Under systemd a node may write to its own bundle.

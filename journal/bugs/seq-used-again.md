@@ -14,5 +14,4 @@ seen named other reports.
 
 **Cost.** `seq` then has 16 digits, and a consumer that was promised every report must be restarted past the break.
 
-**Still open.** If all folders are put back by hand, no node can tell it from a stop. Only a running consumer or a bookmark can.
-`Restore.AnArchivePutBackByHandMakesAWholeClusterAndStatusNamesTheBreak` shows that `seq` goes on there.
+[Folders that are put back by hand](put-back-by-hand.md) have a page of their own.

@@ -38,6 +38,8 @@ void restore(const RestoreOptions& options) {
   if (!options.nodes.empty()) {
     fmt::print("Stations, consumers and operators need new bundles too, for the new addresses.\n");
   }
+  fmt::print("To stay with the old nodes instead, copy {} over the cluster file.\n",
+             node::file_before_restore(cut));
 }
 
 }  // namespace

@@ -85,6 +85,8 @@ class FileSystem {
   // The files in it, by name. None if there is no such folder.
   [[nodiscard]] virtual std::vector<FolderEntry> list(const Path& folder) = 0;
   virtual void sync_folder(const Path& folder) = 0;
+  // When it was made, or 0 if that is not known.
+  [[nodiscard]] virtual std::int64_t birth_ns(const Path& /*folder*/) { return 0; }
 
   [[nodiscard]] virtual Space space(const Path& folder) = 0;
   // Null if the lock is held already, by this process or another.

@@ -29,6 +29,7 @@ constexpr const char* kReportsFolder = "reports";
 constexpr const char* kCheckpointsFolder = "checkpoints";
 constexpr const char* kReplacedFolder = "replaced";
 constexpr const char* kLineageFile = "lineage";
+constexpr const char* kOriginFile = "origin";
 constexpr const char* kSettingsFile = "settings";
 constexpr const char* kPromiseFile = "promise";
 constexpr const char* kFloorsFile = "floors";
@@ -46,6 +47,7 @@ constexpr Format kPromiseFormat{{'W', 'D', 'E'}, 1};
 constexpr Format kFloorsFormat{{'W', 'D', 'F'}, 1};
 constexpr Format kAuditFormat{{'W', 'D', 'M'}, 1};
 constexpr Format kLineageFormat{{'W', 'D', 'G'}, 1};
+constexpr Format kOriginFormat{{'W', 'D', 'O'}, 1};
 constexpr Format kArchiveFormat{{'W', 'D', 'A'}, 1};
 
 // Files in the five folders are named by three numbers: a tick, an epoch and a serial number.

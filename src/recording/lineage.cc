@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <chrono>
+#include <limits>
 
 #include "recording/history/time_text.h"
 
@@ -63,6 +65,12 @@ std::optional<Branch> find_break(const Lineage& before, engine::TickNumber seen,
     return std::nullopt;
   }
   return now[first_new];
+}
+
+std::uint32_t epoch_by_clock(WallTime now) {
+  constexpr std::chrono::sys_days kFixedDay = std::chrono::January / 1 / 2025;
+  return static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+      (Duration{now.ns} - kFixedDay.time_since_epoch()) / 1s, 0, std::numeric_limits<int>::max()));
 }
 
 std::string branch_text(const Branch& branch) {

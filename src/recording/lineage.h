@@ -28,6 +28,11 @@ void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
 [[nodiscard]] std::optional<Branch> find_break(const Lineage& before, engine::TickNumber seen,
                                                const Lineage& now);
 
+// Disks that were emptied or put back know nothing of the epochs that came after them, and a disk
+// that returns from those must not pass for the newer. No cluster begins an epoch each second, so
+// the seconds since a fixed day are past them all.
+[[nodiscard]] std::uint32_t epoch_by_clock(WallTime now);
+
 // As "history began again at 2027-01-15T08:00:00.008Z".
 [[nodiscard]] std::string branch_text(const Branch& branch);
 

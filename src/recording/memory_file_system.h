@@ -53,6 +53,11 @@ class MemoryFileSystem final : public FileSystem {
   [[nodiscard]] Snapshot synced_snapshot() const;
   // Replaces everything, synced. An empty snapshot gives a new disk.
   void restore(const Snapshot& snapshot);
+  // The same, as by copying files and not blocks, so that the folders are newly made.
+  void copy_back(const Snapshot& snapshot) {
+    restore(snapshot);
+    ++birth_ns_;
+  }
 
   std::unique_ptr<ReadableFile> open(const Path& path) override;
   using FileSystem::create;
@@ -64,6 +69,7 @@ class MemoryFileSystem final : public FileSystem {
   void make_folder(const Path& folder) override;
   std::vector<FolderEntry> list(const Path& folder) override;
   void sync_folder(const Path& folder) override;
+  std::int64_t birth_ns(const Path& /*folder*/) override { return birth_ns_; }
   Space space(const Path& folder) override;
   std::unique_ptr<FileLock> lock(const Path& path) override;
 
@@ -94,6 +100,7 @@ class MemoryFileSystem final : public FileSystem {
   Names synced_names_;
   std::set<Path> locked_;
   std::uint64_t capacity_ = std::uint64_t{1} << 40;
+  std::int64_t birth_ns_ = 1;
   std::uint64_t sync_count_ = 0;
   int failing_syncs_ = 0;
   struct {

@@ -197,6 +197,13 @@ class RealFileSystem final : public FileSystem {
     OpenFile::open(folder, O_RDONLY | O_DIRECTORY)->sync_names();
   }
 
+  std::int64_t birth_ns(const Path& folder) override {
+    struct statx status {};
+    const bool known = ::statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME, &status) == 0 &&
+                       (status.stx_mask & STATX_BTIME) != 0;
+    return known ? status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec : 0;
+  }
+
   Space space(const Path& folder) override {
     std::error_code cause;
     const std::filesystem::space_info info = std::filesystem::space(folder, cause);

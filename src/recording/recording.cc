@@ -58,6 +58,7 @@ struct Recording::Parts {
   FileSystem& files;
   Path folder;
   std::unique_ptr<FileLock> lock = claim_folder(files, folder);
+  Origin origin = find_origin(files, folder);  // Before an archive is given floors.
   ReadErrors errors;
   BlockStore blocks{files, folder, errors.listener()};
   CutStore cuts{files, folder, errors.listener()};
@@ -275,6 +276,10 @@ std::uint32_t Recording::promise() const {
   return read_value<std::uint32_t>(parts_->files, parts_->folder / kPromiseFile, kPromiseFormat)
       .value_or(0);
 }
+
+Origin Recording::origin() const { return parts_->origin; }
+
+void Recording::make_own() { recording::make_own(parts_->files, parts_->folder); }
 
 void Recording::save_last_reports(const LastReports& last) {
   replace_file(parts_->files, parts_->folder / kLastReportsFile, kLastReportsFormat,

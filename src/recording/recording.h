@@ -23,6 +23,7 @@
 #include "recording/cut.h"
 #include "recording/file_system.h"
 #include "recording/last_reports.h"
+#include "recording/origin.h"
 
 namespace wam::recording {
 
@@ -85,6 +86,9 @@ class Recording {
   // The highest epoch that this node has agreed to found, or 0.
   void save_promise(std::uint32_t epoch);  // Synced on return. One call at a time.
   [[nodiscard]] std::uint32_t promise() const;
+
+  [[nodiscard]] Origin origin() const;  // When it was opened.
+  void make_own();                      // Synced on return.
 
   void save_last_reports(const LastReports& last);  // Synced on return, as is their removal.
   void remove_last_reports();

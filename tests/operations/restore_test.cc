@@ -73,7 +73,7 @@ class Restore : public Workbench {
   }
 
   // `copy` is what it was restored from, and `node` the one data folder that is then read.
-  void expect_carried_on(const std::string& copy, const std::string& node, bool leaps = true) {
+  void expect_carried_on(const std::string& copy, const std::string& node) {
     ASSERT_TRUE(becomes_healthy());
     EXPECT_THAT(operate("status").text,
                 AllOf(HasSubstr("warning: history was restored"), HasSubstr("network revision 2"),
@@ -88,12 +88,10 @@ class Restore : public Workbench {
     EXPECT_EQ(all.front(), before.front());
     // Once, past any number that the lost history can have given out.
     const auto gap = std::ranges::adjacent_find(all, [](auto a, auto b) { return b != a + 1; });
-    ASSERT_EQ(gap != all.end(), leaps);
-    if (leaps) {
-      EXPECT_GE(*gap, before.back());
-      EXPECT_GT(gap[1], *gap + 1'000'000'000);
-      EXPECT_EQ(all.back() - gap[1] + 1, all.end() - gap - 1);
-    }
+    ASSERT_NE(gap, all.end());
+    EXPECT_GE(*gap, before.back());
+    EXPECT_GT(gap[1], *gap + 1'000'000'000);
+    EXPECT_EQ(all.back() - gap[1] + 1, all.end() - gap - 1);
   }
 
   // It starts at a checkpoint after the first tick, and has reports after that.
@@ -141,6 +139,21 @@ TEST_F(Restore, IsRefusedBesideNodesThatRefuseOurKeys) {
   EXPECT_THAT(operate("restore d/n1 d/n2 d/n3").text, HasSubstr("still runs"));
 }
 
+TEST_F(Restore, ThatIsAbandonedLeavesAWayBackAndIsNotRepeatedBesideTheOldNodes) {
+  stop_all();
+  copy("d/keys", "old-keys");
+  const std::string said = operate("restore d/n1 d/n2 d/n3").text;
+  copy("old-keys", "d/keys");  // As the nodes' machines still have them.
+  copy("d/cluster.toml", "restored.toml");
+  copy("d/" + said.substr(said.find("cluster-before-"),
+                          said.find(".toml over") + 5 - said.find("cluster-before-")),
+       "d/cluster.toml");
+  up();
+  EXPECT_THAT(operate("status").text, Not(HasSubstr("restored")));
+  copy("restored.toml", "d/cluster.toml");
+  EXPECT_THAT(operate("restore d/n1 d/n2 d/n3").text, HasSubstr("still runs"));
+}
+
 TEST_F(Restore, FromAnArchiveOnOneNodeWithARevocationThatCameAfterIt) {
   archive_the_end();
   must("issue consumer late --out late");
@@ -166,7 +179,7 @@ TEST_F(Restore, AnArchivePutBackByHandMakesAWholeClusterAndStatusNamesTheBreak) 
   fs::remove_all(path("d/n2"));
   fs::remove_all(path("d/n3"));
   up();
-  expect_carried_on("archive", "d/n3", false);
+  expect_carried_on("archive", "d/n3");
 }
 
 class Refounding : public Workbench {
@@ -198,7 +211,10 @@ class Refounding : public Workbench {
   }
 };
 
-TEST_F(Refounding, FromTheFirstBundleIsKnownAsABreak) { EXPECT_TRUE(is_known_to_the_node(true)); }
+TEST_F(Refounding, FromTheFirstBundleIsKnownAsABreak) {
+  EXPECT_TRUE(is_known_to_the_node(true));
+  EXPECT_TRUE(fs::exists(path("d/bundles/n1/history-seen")));
+}
 
 using KnownBugOfRefounding = Refounding;
 

@@ -204,7 +204,8 @@ TEST_F(Security, ARevokedNodeLosesItsConnectionsAndItsSeatInEtcdBeforeItIsReplac
   must(fmt::format("replace-node n3=127.0.0.1:{} --out n3", port_of(4)));
   start_from_bundle("n3", "n3");
   EXPECT_TRUE(becomes_healthy());
-  EXPECT_THAT(read("up.log"), Not(testing::HasSubstr("starting epoch 2")));
+  EXPECT_THAT(read("up.log"),
+              Not(testing::ContainsRegex("starting epoch [0-9]+ after tick [1-9]")));
 }
 
 using KnownBug = Security;
@@ -263,7 +264,8 @@ TEST_F(Security, AReplacedNodesOpenConnectionsToEtcdAreEnded) {
     EXPECT_TRUE(eventually([&] { return caller.say(kAskEtcd).empty(); }));
   }
   EXPECT_TRUE(becomes_healthy());
-  EXPECT_THAT(read("up.log"), Not(testing::HasSubstr("starting epoch 2")));
+  EXPECT_THAT(read("up.log"),
+              Not(testing::ContainsRegex("starting epoch [0-9]+ after tick [1-9]")));
   EXPECT_THAT(read("up.log"), Not(testing::HasSubstr("joining epoch")));  // No vote was given up.
 }
 

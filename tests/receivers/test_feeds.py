@@ -119,7 +119,7 @@ class Feeds(OnCluster):
         restart_with(lambda: shutil.copytree(data, backup))
         self.feed("--format", "none", "--sbs", BASE_PORT + 20, "--asterix-file", self.folder / "f")
         player = self.fly()
-        for change, news in ((restore, "from disks that ended at"), (wipe, "history began")):
+        for change, news in ((restore, "from a copy that ends at"), (wipe, "history began")):
             out = self.folder / change.__name__
             exact = self.feed(out=out)
             with connect(BASE_PORT + 20) as client:

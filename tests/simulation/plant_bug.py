@@ -6,8 +6,8 @@ Usage: plant_bug.py BUG SOURCE COPY
 import sys
 from pathlib import Path
 
-# Each bug replaces the first text by the second.
-BUGS = {
+# Each bug replaces the first text by the second, and any third by the fourth.
+BUGS: dict[str, tuple[str, ...]] = {
     "acknowledge_after_one_disk": (
         "if (holders.size() < mesh_.quorum()) {\n    return false;",
         "if (holders.size() < mesh_.quorum()) {\n    return !holders.empty();",
@@ -44,7 +44,10 @@ BUGS = {
     std::erase_if(founders, [&](NodeId node) { return mesh_.peer(node)->member.leaving; });
   }""",
     ),
-    "forget_the_promised_epoch": ("save_promise(epoch)", "save_promise(epoch * 0)"),
+    # With clocks that stand still, since safety must not rest on them.
+    "forget_the_promised_epoch": (
+        "save_promise(epoch)", "save_promise(epoch * 0)",
+        "recording::epoch_by_clock(", "0 * recording::epoch_by_clock("),
     "take_silence_for_absence": (
         " && std::ranges::all_of(mesh_.peers(), lacks_it)",
         " && (std::ranges::all_of(mesh_.peers(), lacks_it) || true)",
@@ -60,12 +63,13 @@ BUGS = {
 
 def main() -> None:
     bug, source, copy = sys.argv[1:]
-    sound, broken = BUGS[bug]
     text = Path(source).read_text()
-    if sound not in text:
-        # The build goes on, and this bug's test fails.
-        print(f"{source} has changed: update '{bug}' in {__file__}", file=sys.stderr)
-    Path(copy).write_text(text.replace(sound, broken, 1))
+    for sound, broken in zip(BUGS[bug][::2], BUGS[bug][1::2]):
+        if sound not in text:
+            # The build goes on, and this bug's test fails.
+            print(f"{source} has changed: update '{bug}' in {__file__}", file=sys.stderr)
+        text = text.replace(sound, broken, 1)
+    Path(copy).write_text(text)
 
 
 if __name__ == "__main__":

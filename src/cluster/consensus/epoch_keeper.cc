@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/contains.h"
+#include "recording/lineage.h"
 
 namespace wam::cluster {
 namespace {
@@ -33,23 +34,41 @@ bool has_same_seats(const std::vector<recording::Member>& a,
   return std::ranges::equal(a, b, {}, &recording::Member::id, &recording::Member::id);
 }
 
+// No one clock that is ahead can raise it.
+std::uint32_t number_after(std::vector<Pledge> pledges) {
+  std::ranges::sort(pledges, {}, &Pledge::time);
+  return std::max(std::ranges::max(pledges, {}, &Pledge::last_epoch).last_epoch + 1,
+                  recording::epoch_by_clock(pledges[(pledges.size() - 1) / 2].time));
+}
+
+bool are_on_copies(const std::vector<Pledge>& pledges) {
+  return std::ranges::count(pledges, recording::Origin::kCopy, &Pledge::origin) > 0 &&
+         std::ranges::count(pledges, recording::Origin::kOwn, &Pledge::origin) == 0;
+}
+
 }  // namespace
 
-EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised)
+EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised,
+                         recording::Origin origin)
     : mesh_(mesh),
       jobs_(jobs),
       log_(log),
       alarm_(mesh, "the number of a new epoch"),
-      synced_promise_(promised) {
+      synced_promise_(promised),
+      origin_(origin),
+      stored_origin_(origin) {
   mine().promised = promised;
 }
 
 void EpochKeeper::poll() {
   const Position top = mine().top = log_.chain().top_position();
   mine().promised = std::max(mine().promised, top.epoch);
+  make_folder_own();
   if (mesh_.alone()) {
     if (mine().phase != Phase::kMember) {
-      enter(Phase::kMember, {top.epoch + 1, 0});
+      const std::vector<Pledge> own{
+          {.last_epoch = top.epoch, .time = mesh_.shell().wall_clock(), .origin = origin_}};
+      enter(Phase::kMember, {.number = number_after(own), .on_copies = are_on_copies(own)});
       mine().working = mine().dependable = true;
     }
     return;
@@ -70,6 +89,23 @@ void EpochKeeper::poll() {
   } else if (should_pledge()) {
     pledge();
   }
+}
+
+// Once it has followed the cluster, wherever it came from.
+void EpochKeeper::make_folder_own() {
+  origin_ = log_.settled() > 0 ? recording::Origin::kOwn : origin_;
+  if (origin_ == stored_origin_ || mesh_.now() < store_origin_at_) {
+    return;
+  }
+  stored_origin_ = origin_;
+  jobs_.write(
+      Queue::kUpkeep, [](recording::Recording& recording) { recording.make_own(); },
+      [this](const std::string& error) {
+        if (!error.empty()) {
+          stored_origin_.reset();
+          store_origin_at_ = mesh_.now() + kRestAfterFailure;
+        }
+      });
 }
 
 void EpochKeeper::stand_down() {
@@ -290,7 +326,9 @@ void EpochKeeper::pledge() {
                    std::max({mine().promised, mine().epoch.number, settings.epoch}),
                    settings,
                    founders(),
-                   without_.has_value()};
+                   without_.has_value(),
+                   mesh_.shell().wall_clock(),
+                   origin_};
 }
 
 // Otherwise two foundings could take one number, or a later one a lower.
@@ -327,8 +365,8 @@ bool EpochKeeper::try_to_found() {
     members.push_back(mesh_.peer(founder)->member);
   }
   const Digest seen = digest(serial::encode(pledges));
-  const Epoch epoch{std::ranges::max(pledges, {}, &Pledge::last_epoch).last_epoch + 1, seen,
-                    own.head, own.ordered ? own.founders : std::vector<NodeId>{}};
+  const Epoch epoch{number_after(pledges), seen, own.head,
+                    own.ordered ? own.founders : std::vector<NodeId>{}, are_on_copies(pledges)};
   if (epoch.number < mine().promised) {  // The pledge that it rested on has been withdrawn.
     pledge();
     return false;

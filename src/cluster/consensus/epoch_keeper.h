@@ -22,7 +22,8 @@ namespace wam::cluster {
 class EpochKeeper {
  public:
   // `promised` is the number that this node's disk holds.
-  EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised);
+  EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised,
+              recording::Origin origin = recording::Origin::kOwn);
 
   void poll();
   void on_etcd_answered() { answered_ = mesh_.now(); }
@@ -46,6 +47,7 @@ class EpochKeeper {
   [[nodiscard]] bool should_join(const Epoch& working) const;
   [[nodiscard]] bool should_pledge();
   [[nodiscard]] bool should_renew();
+  void make_folder_own();
   void stand_down();
   void follow_member();
   void dismiss_former_voters();
@@ -61,6 +63,9 @@ class EpochKeeper {
   const CutLog& log_;
   DiskAlarm alarm_;
   std::uint32_t synced_promise_;
+  recording::Origin origin_;
+  std::optional<recording::Origin> stored_origin_;
+  SteadyTime store_origin_at_;
   bool syncing_ = false;
   SteadyTime entered_;
   std::optional<SteadyTime> answered_;

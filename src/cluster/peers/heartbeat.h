@@ -27,6 +27,7 @@ struct Epoch {
   std::uint64_t token = 0;
   Position head;                // The pledged cut. The epoch's first follows this or a higher one.
   std::vector<NodeId> imposed;  // Its first electors, if an operator's order has left one out.
+  bool on_copies = false;       // So later ticks may have been published, and lost.
 
   bool operator==(const Epoch&) const = default;
 };
@@ -39,6 +40,8 @@ struct Pledge {
   Position settings;
   std::vector<NodeId> founders;
   bool ordered = false;  // The operator has left an elector out of them.
+  WallTime time;
+  recording::Origin origin = recording::Origin::kOwn;  // Of its data folder.
 };
 
 struct VoterNews {

@@ -283,7 +283,9 @@ recording::Cut Proposer::next_cut() {
     const std::vector<NodeId>& imposed = mesh_.mine().voter.epoch.imposed;
     cut.electorate = imposed.empty() ? log_.electorate() : Electorate{imposed};
     cut.settings = mesh_.settings();
-    recording::add_branch(cut.settings->lineage, mesh_.shell().random(), last.tick, cut.tick);
+    recording::add_branch(cut.settings->lineage, mesh_.shell().random(), last.tick, cut.tick,
+                          mesh_.mine().voter.epoch.on_copies ? recording::Branch::Cause::kRestored
+                                                             : recording::Branch::Cause::kResumed);
   } else {
     cut.electorate.present = electors_after(last.electorate);
     add_change(cut);

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "net/keys.h"
 #include "net/loop.h"
@@ -12,6 +13,7 @@
 #include "node/operator/changes.h"
 #include "node/operator/set_up.h"
 #include "recording/history/restore.h"
+#include "recording/history/time_text.h"
 #include "recording/settings_log.h"
 #include "recording/whole_file.h"
 
@@ -26,7 +28,8 @@ constexpr const char* kRestoreFile = "restore";
 constexpr Duration kAnswerTime = 2s;
 
 // Two clusters would then share the stations, and give out the same `seq`.
-void require_stopped(const net::ClusterFile& file, const std::vector<Member>& members) {
+void require_stopped(net::ClusterFile file, const std::vector<Member>& members) {
+  file.settings.revoked.clear();  // An earlier restore has revoked just those nodes.
   for (const net::Answer& answer : net::ask(file, members, cluster::AskStatus{}, kAnswerTime)) {
     if (answer.reply || answer.identity) {  // It may have refused our keys.
       throw Error(
@@ -122,9 +125,13 @@ recording::Cut restore_cluster(net::ClusterFile& file, recording::History& histo
   recording::Cut cut = recording::restoring_cut(
       history, settings, std::uniform_int_distribution<std::uint64_t>()(random), now);
 
+  const fs::path folder = file.path.parent_path();
+  net::ClusterFile way_back = file;
+  way_back.path = folder / file_before_restore(cut);
+  net::write_cluster_file(way_back);
+
   file.settings = std::move(settings);
   keep_network_in_force(file, file.settings);
-  const fs::path folder = file.path.parent_path();
   for (const Member& member : file.settings.members) {
     net::issue_keys(file, file, net::Role::kNode, member.name);
     copy_node_bundle(file, member.name, folder / "bundles" / member.name);
@@ -133,6 +140,11 @@ recording::Cut restore_cluster(net::ClusterFile& file, recording::History& histo
   save_cut(folder, cut);
   net::write_cluster_file(file);
   return cut;
+}
+
+std::string file_before_restore(const recording::Cut& cut) {
+  return fmt::format("cluster-before-{}.toml",
+                     recording::time_text(cut.settings.value().lineage.back().began));
 }
 
 std::optional<recording::Cut> restoring_cut_of(const net::ClusterFile& file) {
@@ -146,7 +158,11 @@ std::optional<recording::Cut> restoring_cut_of(const net::ClusterFile& file) {
       cut->settings->cluster != file.settings.cluster) {
     throw Error("{}: is damaged, or another cluster's; copy the bundle again", path.string());
   }
-  return cut;
+  // The cluster file from before the restore has been put back, so the restore is off.
+  const bool is_off = !std::ranges::all_of(cut->settings->revoked, [&](const std::string& serial) {
+    return contains(file.settings.revoked, serial);
+  });
+  return is_off ? std::nullopt : cut;
 }
 
 }  // namespace wam::node

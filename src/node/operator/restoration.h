@@ -19,4 +19,7 @@ recording::Cut restore_cluster(net::ClusterFile& file, recording::History& histo
 // The cut that a restore left beside this cluster file, if one did.
 [[nodiscard]] std::optional<recording::Cut> restoring_cut_of(const net::ClusterFile& file);
 
+// Beside the cluster file, which it replaces if the restore is abandoned.
+[[nodiscard]] std::string file_before_restore(const recording::Cut& cut);
+
 }  // namespace wam::node

@@ -1,8 +1,6 @@
 #include "recording/history/restore.h"
 
 #include <algorithm>
-#include <chrono>
-#include <limits>
 
 #include "base/contains.h"
 #include "base/error.h"
@@ -13,16 +11,10 @@
 namespace wam::recording {
 namespace {
 
-// Past any epoch that a lost history can have reached, so that neither a client nor an old disk
-// takes that for the newer. It may itself have begun with a restore, of which the copy knows
-// nothing. No cluster begins an epoch each second, so the seconds since a fixed day are past all.
 std::uint32_t epoch_after(std::uint32_t last_in_copy, WallTime now) {
-  constexpr std::chrono::sys_days kFixedDay = std::chrono::January / 1 / 2025;
   constexpr std::uint32_t kMarginWithASlowClock = 1000;
-  const std::int64_t seconds = std::min<std::int64_t>(
-      (Duration{now.ns} - kFixedDay.time_since_epoch()) / 1s, std::numeric_limits<int>::max());
-  return seconds > last_in_copy ? static_cast<std::uint32_t>(seconds)
-                                : last_in_copy + kMarginWithASlowClock;
+  const std::uint32_t by_clock = epoch_by_clock(now);
+  return by_clock > last_in_copy ? by_clock : last_in_copy + kMarginWithASlowClock;
 }
 
 }  // namespace

@@ -1,0 +1,44 @@
+#include "recording/origin.h"
+
+#include "base/error.h"
+#include "recording/layout.h"
+#include "recording/whole_file.h"
+
+namespace wam::recording {
+namespace {
+
+struct StoredOrigin {
+  Origin origin = Origin::kOwn;
+  std::int64_t birth = 0;  // Of the folder of cuts.
+};
+
+void save(FileSystem& files, const Path& folder, Origin origin) {
+  replace_file(files, folder / kOriginFile, kOriginFormat,
+               serial::encode(StoredOrigin{origin, files.birth_ns(folder / kCutsFolder)}));
+}
+
+}  // namespace
+
+Origin find_origin(FileSystem& files, const Path& folder) {
+  if (const auto stored = read_value<StoredOrigin>(files, folder / kOriginFile, kOriginFormat,
+                                                   [](const Error&) {})) {
+    const std::int64_t birth = files.birth_ns(folder / kCutsFolder);
+    return birth != 0 && stored->birth != 0 && birth != stored->birth ? Origin::kCopy
+                                                                      : stored->origin;
+  }
+  if (files.open(folder / kArchiveFile) && !files.open(folder / kFloorsFile)) {
+    save(files, folder, Origin::kCopy);
+    return Origin::kCopy;
+  }
+  const Origin origin = files.list(folder / kCutsFolder).empty() ? Origin::kEmpty : Origin::kOwn;
+  try {
+    save(files, folder, origin);
+  } catch (const Error&) {
+    // A node must start on a full disk too.
+  }
+  return origin;
+}
+
+void make_own(FileSystem& files, const Path& folder) { save(files, folder, Origin::kOwn); }
+
+}  // namespace wam::recording

@@ -1,0 +1,21 @@
+// Tells a data folder on which a node has stopped from a copy that was put in its place. The bytes
+// may be the same, but the file system knows when it made each folder, and copying cannot set that.
+#pragma once
+
+#include <cstdint>
+
+#include "recording/file_system.h"
+
+namespace wam::recording {
+
+enum class Origin : std::uint8_t {
+  kOwn,    // As its node left it, as far as can be told.
+  kEmpty,  // It has only what the node has fetched.
+  kCopy,   // Of a data folder, or an archive. History may have gone on after it.
+};
+
+// For whoever has just claimed the folder. It stays the same until make_own().
+[[nodiscard]] Origin find_origin(FileSystem& files, const Path& folder);
+void make_own(FileSystem& files, const Path& folder);  // Synced on return.
+
+}  // namespace wam::recording

@@ -1,0 +1,138 @@
+// Every node starts on an older disk, or an empty one, with no `wam restore`.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "outsiders.h"
+#include "process.h"
+#include "world.h"
+
+namespace wam::simulation {
+namespace {
+
+using Disks = std::map<NodeId, recording::MemoryFileSystem::Snapshot>;
+
+Disks stop_all(World& world) {
+  Disks disks;
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+    disks[id] = machine->disk.snapshot();
+  }
+  return disks;
+}
+
+void run_all(World& world) {
+  for (const auto& [id, machine] : world.machines) {
+    machine->start();
+  }
+  world.timeline.run_for(8s);
+}
+
+// The copies, and the disks of a history that went on from them through two more epochs.
+struct Past {
+  explicit Past(int nodes) {
+    World world(1, nodes);
+    const Outsiders outsiders{world};
+    world.timeline.run_for(6s);
+    copies = stop_all(world);
+    for (int starts = 0; starts < 2; ++starts) {
+      run_all(world);
+      newest = stop_all(world);
+    }
+    next_seq = world.witness.next_seq();
+    end = world.timeline.now();
+  }
+
+  Disks copies;
+  Disks newest;
+  std::uint64_t next_seq = 0;
+  Duration end;
+};
+
+enum class Way : std::uint8_t { kCopied, kSnapshot, kEmptied };
+
+// A witness of its own, which has not seen the ticks that are numbered again.
+struct Present {
+  Present(const Past& past, int nodes, Way way) : world(1, nodes) {
+    stop_all(world);
+    world.witness.seq_may_leap = true;
+    world.timeline.run_for(past.end + 1s);
+    for (const auto& [id, machine] : world.machines) {
+      machine->disk.restore(way == Way::kEmptied ? Disks::mapped_type{} : past.copies.at(id));
+      if (way == Way::kCopied) {
+        machine->disk.copy_back(past.copies.at(id));
+      }
+    }
+    outsiders.emplace(world);
+    run_all(world);
+  }
+
+  World world;
+  std::optional<Outsiders> outsiders;
+};
+
+std::uint64_t first_seq_after(const World& world, Duration time) {
+  for (const auto& [tick, sighting] : world.witness.ticks()) {
+    const engine::Publication& publication = sighting.publication;
+    if (sighting.at > time && !publication.reports.empty() &&
+        publication.tick.time + 10s >
+            world.witness.ticks().rbegin()->second.publication.tick.time) {
+      return publication.first_seq;
+    }
+  }
+  return 0;
+}
+
+TEST(PutBack, CopiesMakeSeqLeapOnce) {
+  for (const int nodes : {1, 3}) {
+    const Past past(nodes);
+    Present present(past, nodes, Way::kCopied);
+    EXPECT_GE(first_seq_after(present.world, past.end), past.next_seq);
+    const std::uint64_t next_seq = present.world.witness.next_seq();
+    stop_all(present.world);
+    run_all(present.world);
+    EXPECT_GT(present.world.witness.next_seq(), next_seq);
+    EXPECT_LT(present.world.witness.next_seq(), next_seq + 1000);
+  }
+}
+
+TEST(PutBack, CopiesBesideOneOwnFolderAreNoBreak) {
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(6s);
+  const Disks disks = stop_all(world);
+  const std::uint64_t next_seq = world.witness.next_seq();
+  for (const NodeId id : {1, 2}) {
+    world.machines.at(id)->disk.copy_back(disks.at(id));
+  }
+  run_all(world);
+  EXPECT_GT(world.witness.next_seq(), next_seq);
+  EXPECT_LT(world.witness.next_seq(), next_seq + 1000);
+}
+
+TEST(PutBack, ADiskOfTheLostHistoryReplacesNothingWhenItReturns) {
+  const Past past(3);
+  for (const Way way : {Way::kSnapshot, Way::kEmptied}) {
+    Present present(past, 3, way);
+    World& world = present.world;
+    const recording::Lineage lineage = world.settings().lineage;
+    Machine& machine = *world.machines.at(2);
+    machine.kill();
+    machine.disk.restore(past.newest.at(2));
+    machine.start();
+    world.timeline.run_for(3s);
+    ASSERT_TRUE(world.timeline.run_until(
+        [&] { return world.process(2)->node().status().survives_one_failure; }, 30s));
+    EXPECT_EQ(world.settings().lineage, lineage);
+  }
+}
+
+TEST(KnownBug, SnapshotsOfEveryDiskThatArePutBackUseSeqAgain) {
+  const Past past(1);
+  const Present present(past, 1, Way::kSnapshot);
+  const std::uint64_t seq = first_seq_after(present.world, past.end);
+  ASSERT_GT(seq, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(seq, past.next_seq), "");
+}
+
+}  // namespace
+}  // namespace wam::simulation
