@@ -12,6 +12,3 @@ exit 0.
 **Test.** `TwoHistories.WithTheSameEpochsAreRefusedInEitherOrder`, `TwoHistories.WithNoTickInCommonAreRefusedToo`.
 
 **Cost.** None. After 100 stops the lineage has gaps, and only ticks that both folders hold are compared.
-
-**The script.** `operator/mixed_histories` reads its second history with `--from-seq 1`, and cannot run now that `seq` [leaps at a new founding](founding-again-reuses-seq.md).
-A copy that reads from the present instead, with the same checks, passes.

@@ -16,8 +16,8 @@ move to `replaced/` before any is read or written. The commands take a report on
 
 **Cost.** One small file is written at each change of settings.
 
-**Open.** A node that took in such reports under 0.3.0 still serves them to a resumed feed, though the commands pass
-over them. Wiping it mends that. `KnownBug.ANodeServesTheLostReportsThatAnEarlierReleaseTookIn`.
+**Folders of 0.3.0** may have taken such reports in already, under the present settings. At their first start the reports after each branch are held
+against the cuts, as far as a span that has no foreign one. That reads one span for each stop in the lineage, once. `TwoHistories.LostReportsThatAnEarlierReleaseTookInAreSetAside`.
 
 **Rejected.** Checking each report against the node's own cut: an old disk's cuts are of the lost history too, until
 repair has reached them.

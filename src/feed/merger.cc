@@ -9,6 +9,7 @@
 #include "base/overloaded.h"
 #include "feed/area.h"
 #include "recording/lineage.h"
+#include "recording/seq_leap.h"
 
 namespace wam::feed {
 namespace {
@@ -308,6 +309,17 @@ bool Merger::has_waited() const { return wait_ && wait_->to - wait_->from >= kLo
 
 void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable) {
   const Source& source = sources_.at(node);
+  // One who has had nothing yet, and asks for all, has no break to be told of.
+  if (const std::uint64_t first = recording::first_seq_of(source.lineage);
+      unavailable.no_such_report && next_seq_ == 1 && last_tick_ == 0 && first > 1) {
+    next_seq_ = first;
+    lacking_.clear();
+    wait_.reset();
+    while (!sources_.empty()) {
+      ask_again(sources_.begin()->first);
+    }
+    return;
+  }
   const bool kept_us_waiting = switchboard_.now() - source.published > kStalledAfter / 4;
   if (unavailable.past_reports_missing && kept_us_waiting && source.asked_from < next_seq_) {
     ask_again(node);

@@ -27,7 +27,7 @@ class Publishers : public ::testing::Test, public Consumer {
                     : cluster::Welcome{.members = members, .since = {1, 50}, .lineage = lineage});
       say(line, cluster::ClusterCondition{wires.wall_clock(), odd == odd_welcomes.end()});
       if (from && *from < oldest_kept[line.node]) {
-        say(line, cluster::Unavailable{"too old", true});
+        say(line, cluster::Unavailable{"too old", true, {}, *from < ticks[0].first_seq});
         return;
       }
       const auto holder = std::ranges::find_if(ticks, [&](const auto& tick) {
@@ -263,6 +263,20 @@ TEST_F(Publishers, ReportsThatNobodyHasAreAnErrorAndNotAGap) {
   oldest_kept = {{1, 10}, {2, 10}, {3, 10}};
   EXPECT_THAT([&] { start(1); }, ThrowsMessage<Error>(HasSubstr("no publisher has report 1")));
   EXPECT_TRUE(seen.empty());
+}
+
+TEST_F(Publishers, OnlyReportOneStandsForTheFirstOfAHistoryThatBeganAgain) {
+  lineage = {{2, recording::Branch::Cause::kFoundedAgain, 1, wires.wall_clock()}};
+  const std::uint64_t first = next_seq = wires.wall_clock().ns / 1000;
+  oldest_kept = {{1, first}, {2, first}, {3, first}};
+  ticks.clear();
+  run(1s);
+  start(1);
+  ASSERT_FALSE(seen.empty());
+  EXPECT_EQ(seen.front(), first);
+  EXPECT_EQ(seen.back(), next_seq - 1);
+  std::ranges::for_each(std::set(wires.open), [&](Line line) { wires.hang_up(line); });
+  EXPECT_THAT([&] { start(2); }, ThrowsMessage<Error>(HasSubstr("no publisher has report 2")));
 }
 
 TEST_F(Publishers, TicksWithNoReportsAreTakenFromOneThatHasThem) {

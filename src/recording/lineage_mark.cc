@@ -1,6 +1,7 @@
 #include "recording/lineage_mark.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "recording/last_reports.h"
@@ -16,7 +17,13 @@ LineageMark::LineageMark(FileSystem& files, Path data_folder, Stores stores,
     applied_ = std::move(*stored);
   } else if (settings && settings->since != Position{}) {
     applied_ = {settings->since, settings->lineage};
-    save();
+    try {
+      stores_.errors.check([&] { return set_aside_what_cuts_disown(); },
+                           [](bool) { return false; });
+      save();
+    } catch (const Error&) {
+      // A failing or full disk must not keep the node from starting. Its next start looks again.
+    }
   }
   followed_ = applied_;
   if (settings) {
@@ -82,6 +89,33 @@ bool LineageMark::set_aside_after(TickNumber common) {
   }
   if (any) {
     files_.remove(folder_ / kLastReportsFile);
+  }
+  return any;
+}
+
+// Releases before 0.4.0 kept a lost history's reports beside the present one's. Those go on from
+// where it was left, so the search from each branch ends at the first span that has none.
+bool LineageMark::set_aside_what_cuts_disown() {
+  const engine::Tick head = stores_.cuts.head().value_or(Cut{}).tick;
+  const std::vector<Span> spans = stores_.reports.files().spans();
+  auto span = spans.begin();
+  bool any = false;
+  for (const Branch& branch : applied_.lineage) {
+    span = std::lower_bound(span, spans.end(), span_of(branch.first_tick));
+    for (bool found = branch.cause != Branch::Cause::kFounded; found && span != spans.end();
+         ++span) {
+      std::map<TickNumber, WallTime> times;
+      for (const Cut& cut : stores_.cuts.read(first_tick_of(*span), last_tick_of(*span))) {
+        times.emplace(cut.tick.number, cut.tick.time);
+      }
+      found = stores_.reports.set_aside(
+          *span, 1, folder_ / kReplacedFolder / kReportsFolder, [&](const engine::Tick& tick) {
+            const auto time = times.find(tick.number);
+            return time != times.end() ? time->second != tick.time
+                                       : tick.number > head.number && tick.time < head.time;
+          });
+      any |= found;
+    }
   }
   return any;
 }

@@ -21,7 +21,8 @@ class LineageMark {
     ReadErrors& errors;  // Of those three.
   };
 
-  // A folder with no mark is taken to be of the history of its `settings`.
+  // A folder with no mark is taken to be of the history of its `settings`, less the reports that
+  // its cuts contradict.
   LineageMark(FileSystem& files, Path data_folder, Stores stores,
               const std::optional<Settings>& settings);
 
@@ -39,6 +40,7 @@ class LineageMark {
   };
 
   bool set_aside_after(TickNumber common);  // False if there were no such reports.
+  bool set_aside_what_cuts_disown();        // The same.
   void save();
 
   FileSystem& files_;

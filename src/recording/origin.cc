@@ -12,11 +12,6 @@ struct StoredOrigin {
   std::int64_t birth = 0;  // Of the folder of cuts.
 };
 
-void save(FileSystem& files, const Path& folder, Origin origin) {
-  replace_file(files, folder / kOriginFile, kOriginFormat,
-               serial::encode(StoredOrigin{origin, files.birth_ns(folder / kCutsFolder)}));
-}
-
 }  // namespace
 
 Origin find_origin(FileSystem& files, const Path& folder) {
@@ -27,18 +22,15 @@ Origin find_origin(FileSystem& files, const Path& folder) {
                                                                       : stored->origin;
   }
   if (files.open(folder / kArchiveFile) && !files.open(folder / kFloorsFile)) {
-    save(files, folder, Origin::kCopy);
+    save_origin(files, folder, Origin::kCopy);
     return Origin::kCopy;
   }
-  const Origin origin = files.list(folder / kCutsFolder).empty() ? Origin::kEmpty : Origin::kOwn;
-  try {
-    save(files, folder, origin);
-  } catch (const Error&) {
-    // A node must start on a full disk too.
-  }
-  return origin;
+  return files.list(folder / kCutsFolder).empty() ? Origin::kEmpty : Origin::kOwn;
 }
 
-void make_own(FileSystem& files, const Path& folder) { save(files, folder, Origin::kOwn); }
+void save_origin(FileSystem& files, const Path& folder, Origin origin) {
+  replace_file(files, folder / kOriginFile, kOriginFormat,
+               serial::encode(StoredOrigin{origin, files.birth_ns(folder / kCutsFolder)}));
+}
 
 }  // namespace wam::recording

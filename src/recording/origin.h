@@ -14,8 +14,8 @@ enum class Origin : std::uint8_t {
   kCopy,   // Of a data folder, or an archive. History may have gone on after it.
 };
 
-// For whoever has just claimed the folder. It stays the same until make_own().
+// For whoever has just claimed the folder. An archive is noted as a copy at once.
 [[nodiscard]] Origin find_origin(FileSystem& files, const Path& folder);
-void make_own(FileSystem& files, const Path& folder);  // Synced on return.
+void save_origin(FileSystem& files, const Path& folder, Origin origin);  // Synced on return.
 
 }  // namespace wam::recording

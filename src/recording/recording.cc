@@ -279,7 +279,9 @@ std::uint32_t Recording::promise() const {
 
 Origin Recording::origin() const { return parts_->origin; }
 
-void Recording::make_own() { recording::make_own(parts_->files, parts_->folder); }
+void Recording::save_origin(Origin origin) {
+  recording::save_origin(parts_->files, parts_->folder, origin);
+}
 
 void Recording::save_last_reports(const LastReports& last) {
   replace_file(parts_->files, parts_->folder / kLastReportsFile, kLastReportsFormat,

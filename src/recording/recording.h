@@ -88,7 +88,7 @@ class Recording {
   [[nodiscard]] std::uint32_t promise() const;
 
   [[nodiscard]] Origin origin() const;  // When it was opened.
-  void make_own();                      // Synced on return.
+  void save_origin(Origin origin);      // Synced on return.
 
   void save_last_reports(const LastReports& last);  // Synced on return, as is their removal.
   void remove_last_reports();

@@ -110,16 +110,18 @@ bool ReportLog::set_aside(Span span, TickNumber common, std::span<const engine::
   for (const engine::Tick& tick : ours) {
     times.emplace(tick.number, tick.time);
   }
-  const auto is_foreign = [&](const engine::Publication& publication) {
-    const engine::Tick& tick = publication.tick;
+  return set_aside(span, common + 1, folder, [&](const engine::Tick& tick) {
     return tick.number > common && !times.contains({tick.number, tick.time});
-  };
+  });
+}
+
+bool ReportLog::set_aside(Span span, TickNumber first, const Path& folder,
+                          const std::function<bool(const engine::Tick&)>& is_foreign) {
   const auto holds_foreign = [&](const StoredBody& body) {
     const auto publication = decode(body);
-    return publication && is_foreign(*publication);
+    return publication && is_foreign(publication->tick);
   };
-  const Copies later =
-      copies_between(std::max(common + 1, first_tick_of(span)), last_tick_of(span));
+  const Copies later = copies_between(std::max(first, first_tick_of(span)), last_tick_of(span));
   if (std::ranges::none_of(later, [&](const auto& copies) {
         return std::ranges::any_of(copies.second, holds_foreign);
       })) {
@@ -129,7 +131,7 @@ bool ReportLog::set_aside(Span span, TickNumber common, std::span<const engine::
   files_.replace(span, folder, [&] {
     for (const auto& [tick, bodies] : all) {
       for (const StoredBody& body : bodies) {
-        if (const auto publication = decode(body); publication && !is_foreign(*publication)) {
+        if (const auto publication = decode(body); publication && !is_foreign(publication->tick)) {
           append({&*publication, 1}, Sync::kLater);
         }
       }

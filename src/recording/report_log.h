@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <span>
 #include <vector>
@@ -36,6 +37,9 @@ class ReportLog {
   // of the ticks `ours`, and keeps the others. False if there was none.
   bool set_aside(Span span, TickNumber common, std::span<const engine::Tick> ours,
                  const Path& folder);
+  // The same, if they hold a foreign one from tick `first` on.
+  bool set_aside(Span span, TickNumber first, const Path& folder,
+                 const std::function<bool(const engine::Tick&)>& is_foreign);
 
   [[nodiscard]] SpanFiles& files() { return files_; }
   void forget() const { index_.forget(); }

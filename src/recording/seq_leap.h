@@ -16,6 +16,12 @@ namespace wam::recording {
   return static_cast<std::uint64_t>(Duration{time.ns} / 1us);
 }
 
+[[nodiscard]] inline std::uint64_t first_seq_of(const Lineage& lineage) {
+  return !lineage.empty() && lineage.front().cause == Branch::Cause::kFoundedAgain
+             ? seq_at_break(lineage.front().began)
+             : 1;
+}
+
 // The least `seq` of this tick, or 0 if history does not break there. `skipped` are its stages.
 [[nodiscard]] inline std::uint64_t least_seq(const Cut& cut, std::span<const StageId> skipped) {
   if (cut.settings && !cut.settings->lineage.empty()) {

@@ -173,6 +173,45 @@ TEST_P(ColdUpgrade, SeqLeapsIfTheVotersCrashedSinceTheirLastCleanStop) {
   EXPECT_GT(seq, last_old * 100'000);
 }
 
+TEST(AgedUpgrade, GoesOnUnbrokenAndWhatHasExpiredStaysExpired) {
+  World world(1, 3);
+  Outsiders outsiders{world};
+  outsiders.operators.emplace_back(
+      world,
+      [](recording::Settings& settings) {
+        settings.retention = {20s, 20s};
+      },
+      [] {});
+  const auto has_expired = [](const auto& entry) {
+    return entry.second->disk.list(kDataFolder / "cuts").front().name.starts_with("000000004096");
+  };
+  world.timeline.run_for(120s);
+  ASSERT_TRUE(world.timeline.run_until(
+      [&] { return std::ranges::all_of(world.machines, has_expired); }, 40s));
+  const engine::TickNumber last_old = upgrade_stopped(world, 0s, stop_cleanly);
+  EXPECT_EQ(targets_from(world, last_old + 1).size(), 4U);
+
+  Machine& wiped = *world.machines.at(1);
+  wiped.kill();
+  wiped.disk.restore({});
+  wiped.start();
+  world.timeline.run_for(2s);
+  ASSERT_TRUE(world.timeline.run_until(
+      [&] { return world.process(1)->node().status().survives_one_failure; }, 30s));
+  world.timeline.run_for(5s);
+  EXPECT_THAT(world.process(1)->node().status().problems, testing::IsEmpty());
+  EXPECT_TRUE(std::ranges::all_of(world.machines, has_expired));
+  wiped.kill();
+  const recording::Recording recording(wiped.disk, kDataFolder);
+  const auto stored = recording.publications_between(1, last_old + 200);
+  ASSERT_EQ(stored.size(), last_old + 201 - recording::kSpanTicks);
+  FeedRules rules("stored", stored.front().first_seq);
+  for (const engine::Publication& publication : stored) {
+    rules.check(publication);
+    world.witness.published("the disk", publication);
+  }
+}
+
 TEST(RollingUpgrade, TheAllClearComesAfterEachStepOfTheGuide) {
   World world(1, 3);
   Outsiders outsiders{world};

@@ -55,15 +55,14 @@ EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_
       log_(log),
       alarm_(mesh, "the number of a new epoch"),
       synced_promise_(promised),
-      origin_(origin),
-      stored_origin_(origin) {
+      origin_(origin) {
   mine().promised = promised;
 }
 
 void EpochKeeper::poll() {
   const Position top = mine().top = log_.chain().top_position();
   mine().promised = std::max(mine().promised, top.epoch);
-  make_folder_own();
+  keep_origin();
   if (mesh_.alone()) {
     if (mine().phase != Phase::kMember) {
       const std::vector<Pledge> own{
@@ -91,15 +90,16 @@ void EpochKeeper::poll() {
   }
 }
 
-// Once it has followed the cluster, wherever it came from.
-void EpochKeeper::make_folder_own() {
+// A folder becomes the node's own once it has followed the cluster, wherever it came from.
+void EpochKeeper::keep_origin() {
   origin_ = log_.settled() > 0 ? recording::Origin::kOwn : origin_;
   if (origin_ == stored_origin_ || mesh_.now() < store_origin_at_) {
     return;
   }
   stored_origin_ = origin_;
   jobs_.write(
-      Queue::kUpkeep, [](recording::Recording& recording) { recording.make_own(); },
+      Queue::kUpkeep,
+      [origin = origin_](recording::Recording& recording) { recording.save_origin(origin); },
       [this](const std::string& error) {
         if (!error.empty()) {
           stored_origin_.reset();

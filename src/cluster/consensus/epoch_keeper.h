@@ -47,7 +47,7 @@ class EpochKeeper {
   [[nodiscard]] bool should_join(const Epoch& working) const;
   [[nodiscard]] bool should_pledge();
   [[nodiscard]] bool should_renew();
-  void make_folder_own();
+  void keep_origin();
   void stand_down();
   void follow_member();
   void dismiss_former_voters();

@@ -1,7 +1,5 @@
 // After a restore, or a start on empty disks, tick numbers are used again. What is left of the lost
 // history must never pass for the present one's.
-#include <gtest/gtest-spi.h>
-
 #include "base/error.h"
 #include "recording/history/archive.h"
 #include "recording/history/restore.h"
@@ -164,17 +162,18 @@ TEST_F(TwoHistories, AReportThatDoesNotFitItsCutIsTakenFromAnotherFolder) {
   EXPECT_EQ(open().available_publications(60, 60), std::vector{present_publication(60)});
 }
 
-using KnownBug = TwoHistories;
-
-// Its lineage is the present one already, so nothing tells the node to look.
-TEST_F(KnownBug, ANodeServesTheLostReportsThatAnEarlierReleaseTookIn) {
+// Its settings are the present history's already, and it has no mark.
+TEST_F(TwoHistories, LostReportsThatAnEarlierReleaseTookInAreSetAside) {
+  cuts = sample::chain(kSpanTicks + 9);
   branch_after(50, 100, 1001);
   store_present("n1");
-  Recording node(disk, "n1");
-  node.append_publications(std::array{sample::publication(60)});
-  const std::vector<engine::Publication> served = node.publications_between(60, 60);
-  ASSERT_EQ(served.size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served.front(), present_publication(60)), "");
+  Recording(disk, "n1")
+      .append_publications(
+          std::array{sample::publication(60), sample::publication(kSpanTicks + 5)});
+  disk.remove(Path("n1") / kLineageFile);
+  const Recording node(disk, "n1");
+  EXPECT_EQ(node.publications_between(60, 60), std::vector{present_publication(60)});
+  EXPECT_EQ(node.published_ticks(1, 2 * kSpanTicks).size(), 100U);
 }
 
 }  // namespace
