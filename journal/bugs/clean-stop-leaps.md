@@ -8,6 +8,7 @@ stops.
 **Cause.** Ticks that were cut and not sent can be skipped only on the word of all voters, which is awaited for 4 s.
 
 **State.** Open. The leap is safe, and `wam prepare-upgrade` prevents it. Not asking a voter that the cuts call down was
-considered: that is only the proposer's view, so such a voter may have sent more, and `seq` would then repeat silently.
+considered: that is only the proposer's view, so such a voter may have sent more, and `seq` would then repeat silently. Two voters' word on
+what they have seconded does not bound the third either, since the last voter of an engine publishes alone. Waiting for it would darken the displays.
 
 **Tests.** `KnownBug.SeqLeapsIfAVoterThatStoppedCleanlyStartsLate`.

@@ -11,6 +11,9 @@ or 4 s after a loss of power, were on no disk. Status said `healthy`, and `wam p
 stopped voter's folder, and repair spreads them. Until then status has a problem that names the step, and exits with 1.
 With real nodes of 0.3.0 that were all killed, 3 of 824 reports were missing before the step, and none on any voter after it.
 
+An independent tester (a model) found that the first version stored ticks as empty if it was given a copy that ended early. The old program now gets
+only folders that together reach the switch (`PrepareUpgrade.DoesNotRelyOnACopyThatEndsBeforeTheSwitch`).
+
 **Cost.** One voter's restart. `seq` has leapt by then.
 
 **Rejected.** Refusing to start until the folder is prepared. It takes the same step by the operator, and darkens the displays until then. It would also shut out an old

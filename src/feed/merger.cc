@@ -167,12 +167,14 @@ void Merger::on_message(net::Line line, ByteView message) {
 
 void Merger::on_welcome(NodeId node, const cluster::Welcome& welcome) {
   sources_.at(node).lineage = welcome.lineage;
-  // From a node that is cut off, on an old disk, or of another history.
-  if (welcome.since < members_since_ || break_at(node)) {
+  // From a node that is cut off, or on an old disk.
+  if (welcome.since < members_since_) {
     return;
   }
+  // Of another history it takes only the way to the publishers, who can say whether that is real.
+  const bool is_ours = !break_at(node);
   if (count_voters(welcome.members) > 0) {
-    members_since_ = welcome.since;
+    members_since_ = is_ours ? welcome.since : members_since_;
     publishers_ = count_voters(welcome.members);
     // The cluster file may be newer than this welcome. Ids rise, so it would then name higher ones.
     std::erase_if(members_,
@@ -184,7 +186,7 @@ void Merger::on_welcome(NodeId node, const cluster::Welcome& welcome) {
     });
     std::erase_if(sources_, [&](const auto& source) { return !shortlist_.is_open(source.first); });
   }
-  if (welcome.network.revision >= network_revision_) {
+  if (is_ours && welcome.network.revision >= network_revision_) {
     network_revision_ = welcome.network.revision;
     consumer_.on_welcome(welcome);
   }

@@ -351,6 +351,23 @@ TEST_F(Publishers, ANodeThatIsCutOffWithAnUnsettledBranchBreaksNothing) {
   EXPECT_EQ(seen.size(), next_seq - 1);
 }
 
+TEST_F(Publishers, LearnsOfARestoreThoughOnlyANodeThatDoesNotPublishIsWhereItWas) {
+  members = net::TestSwitchboard::members(4);
+  members.back().voter = false;
+  cluster_file = members;
+  start(1);
+  for (const NodeId node : {1, 2, 3, 4}) {
+    wires.kill(node);
+  }
+  members = net::TestSwitchboard::members(7);
+  members.erase(members.begin(), members.begin() + 3);
+  members.front().voter = false;
+  recording::add_branch(lineage, 9, {8}, {9}, recording::Branch::Cause::kRestored);
+  odd_welcomes[4] = {.members = members, .since = {2, 9}, .lineage = lineage};
+  wires.restart(4);
+  EXPECT_THAT([&] { run(10s); }, ThrowsMessage<BrokenFeed>(HasSubstr("history was restored")));
+}
+
 TEST_F(Publishers, FollowsTheVotersToNodesThatTheFileDoesNotName) {
   members = net::TestSwitchboard::members(6);
   members.erase(members.begin(), members.begin() + 3);

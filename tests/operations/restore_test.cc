@@ -190,7 +190,9 @@ class Refounding : public Workbench {
         wam(fmt::format("init d --network net --disk-gb 6000 --node n1=127.0.0.1:{}", port_of(1)))
             .code,
         0);
-    must("issue node n1 --out n1");
+    fs::copy(path("d/bundles/n1"), path("n1"), fs::copy_options::recursive);
+    must("issue node n1 --out issued");
+    EXPECT_TRUE(fs::exists(path("issued/history-seen")));
     if (!bundle_is_writable) {
       fs::create_directories(path("n1/history-seen"));
     }

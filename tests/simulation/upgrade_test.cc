@@ -182,12 +182,16 @@ TEST(AgedUpgrade, GoesOnUnbrokenAndWhatHasExpiredStaysExpired) {
         settings.retention = {20s, 20s};
       },
       [] {});
-  const auto has_expired = [](const auto& entry) {
-    return entry.second->disk.list(kDataFolder / "cuts").front().name.starts_with("000000004096");
+  const auto has_expired = [&] {
+    return std::ranges::all_of(world.members(), [&](NodeId id) {
+      return world.machines.at(id)
+          ->disk.list(Path(kDataFolder) / "cuts")
+          .front()
+          .name.starts_with("000000004096");
+    });
   };
   world.timeline.run_for(120s);
-  ASSERT_TRUE(world.timeline.run_until(
-      [&] { return std::ranges::all_of(world.machines, has_expired); }, 40s));
+  ASSERT_TRUE(world.timeline.run_until(has_expired, 40s));
   const engine::TickNumber last_old = upgrade_stopped(world, 0s, stop_cleanly);
   EXPECT_EQ(targets_from(world, last_old + 1).size(), 4U);
 
@@ -200,7 +204,7 @@ TEST(AgedUpgrade, GoesOnUnbrokenAndWhatHasExpiredStaysExpired) {
       [&] { return world.process(1)->node().status().survives_one_failure; }, 30s));
   world.timeline.run_for(5s);
   EXPECT_THAT(world.process(1)->node().status().problems, testing::IsEmpty());
-  EXPECT_TRUE(std::ranges::all_of(world.machines, has_expired));
+  EXPECT_TRUE(has_expired());
   wiped.kill();
   const recording::Recording recording(wiped.disk, kDataFolder);
   const auto stored = recording.publications_between(1, last_old + 200);

@@ -91,4 +91,10 @@ void copy_history_note(const net::ClusterFile& from, const net::ClusterFile& to)
   }
 }
 
+void assume_history(const net::ClusterFile& file) {
+  if (!has_seen_history(file)) {
+    write_note(file, {.cluster = file.settings.cluster, .seen = 1});
+  }
+}
+
 }  // namespace wam::node

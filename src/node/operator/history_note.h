@@ -13,5 +13,7 @@ void mark_break(const net::ClusterFile& file, cluster::NodeStatus& status);
 
 [[nodiscard]] bool has_seen_history(const net::ClusterFile& file);
 void copy_history_note(const net::ClusterFile& from, const net::ClusterFile& to);
+// For a bundle that is not one of the first: the admin folder may be a backup, which saw none.
+void assume_history(const net::ClusterFile& file);
 
 }  // namespace wam::node

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "feed/report_parser.h"
 #include "net/descriptor.h"
@@ -210,14 +211,19 @@ PreparedUpgrade after_the_start(const Path& old_program, std::span<const Path> f
     throw Error(
         "these folders are of this program's engine, and lack no reports of the one before");
   }
-  // 0.2.0 reads only copies from before the upgrade.
+  // 0.2.0 reads only copies from before the upgrade. Past their end it would print nothing.
   std::vector<Path> copies;
-  std::ranges::copy_if(folders, std::back_inserter(copies), [&](const Path& folder) {
-    const auto head = recording::CutStore(files, folder).head();
-    return head && head->engine_version != engine::kEngineVersion;
-  });
+  bool reach_the_switch = false;
+  const recording::Cut last = history.cut(done.ticks.last);
+  for (const Path& folder : folders) {
+    const recording::CutStore cuts(files, folder);
+    if (const auto head = cuts.head(); head && head->engine_version != engine::kEngineVersion) {
+      copies.push_back(folder);
+      reach_the_switch |= contains(cuts.read(done.ticks.last, done.ticks.last), last);
+    }
+  }
   recording::ReportLog(files, folders.front())
-      .append(compute(old_program, copies.empty() ? folders : copies, history, done),
+      .append(compute(old_program, reach_the_switch ? copies : folders, history, done),
               recording::Sync::kNow);
   give_files_to_owner_of(folders.front() / recording::kReportsFolder);
   done.after_the_start = true;

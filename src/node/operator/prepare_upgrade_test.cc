@@ -40,7 +40,8 @@ class PrepareUpgrade : public testing::Test {
       feed::append_json(report, lines);
     }
     const Path program = scratch.path() / "old-wam";
-    std::ofstream(program) << "#!/bin/sh\n/bin/cat <<'END'\n" << lines << "END\nexit " << exit_code;
+    std::ofstream(program) << "#!/bin/sh\necho \"$@\" > \"$0.arguments\"\n/bin/cat <<'END'\n"
+                           << lines << "END\nexit " << exit_code;
     std::filesystem::permissions(program, std::filesystem::perms::owner_all);
     return prepare_upgrade(program, folders);
   }
@@ -92,6 +93,18 @@ TEST_F(PrepareUpgrade, StoresThemAfterAStartThatWasNotPrepared) {
   const recording::Recording recording(recording::real_file_system(), folders[0]);
   EXPECT_EQ(recording.published_ticks(1, head.number).size(), head.number);
   EXPECT_EQ(recording.read_publications(290, 1).at(0).tick, head);
+}
+
+TEST_F(PrepareUpgrade, DoesNotRelyOnACopyThatEndsBeforeTheSwitch) {
+  folders.push_back(scratch.path() / "copy");
+  recording::Recording(recording::real_file_system(), folders[1])
+      .append_cuts(recording::Recording(recording::real_file_system(), folders[0])
+                       .read_cuts(1, head.number - 1));
+  switch_engine(true);
+  prepare();
+  std::string arguments;
+  std::getline(std::ifstream(scratch.path() / "old-wam.arguments"), arguments);
+  EXPECT_THAT(arguments, HasSubstr(folders[0].string()));
 }
 
 TEST_F(PrepareUpgrade, RefusesWhileTheNewEngineMayStillSkipThem) {
