@@ -6,7 +6,7 @@
 
 **Cause.** Every number in a leap was refused, so that a consumer which resumes there learns of the break. One that asks for 1 has had no report.
 
-**Fix.** Refused for that reason, and with no bookmark, the feed asks for the history's first number. Any other number, and any later leap, is refused as before.
+**Fix.** Refused by such a history, and with no bookmark, the feed asks for the history's first number. Any other number, and any later leap, is refused as before.
 
 **Test.** `Publishers.OnlyReportOneStandsForTheFirstOfAHistoryThatBeganAgain`.
 

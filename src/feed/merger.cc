@@ -313,7 +313,7 @@ void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable
   const Source& source = sources_.at(node);
   // One who has had nothing yet, and asks for all, has no break to be told of.
   if (const std::uint64_t first = recording::first_seq_of(source.lineage);
-      unavailable.no_such_report && next_seq_ == 1 && last_tick_ == 0 && first > 1) {
+      unavailable.past_reports_missing && next_seq_ == 1 && last_tick_ == 0 && first > 1) {
     next_seq_ = first;
     lacking_.clear();
     wait_.reset();

@@ -27,7 +27,7 @@ class Publishers : public ::testing::Test, public Consumer {
                     : cluster::Welcome{.members = members, .since = {1, 50}, .lineage = lineage});
       say(line, cluster::ClusterCondition{wires.wall_clock(), odd == odd_welcomes.end()});
       if (from && *from < oldest_kept[line.node]) {
-        say(line, cluster::Unavailable{"too old", true, {}, *from < ticks[0].first_seq});
+        say(line, cluster::Unavailable{"too old", true});
         return;
       }
       const auto holder = std::ranges::find_if(ticks, [&](const auto& tick) {
