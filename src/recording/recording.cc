@@ -277,10 +277,22 @@ std::uint32_t Recording::promise() const {
       .value_or(0);
 }
 
-Origin Recording::origin() const { return parts_->origin; }
+Origin Recording::note_origin() {
+  try {
+    if (!parts_->files.open(parts_->folder / kOriginFile)) {
+      save_origin(parts_->files, parts_->folder, parts_->origin);
+    }
+  } catch (const Error&) {
+    // A node must start on a full disk too.
+  }
+  return parts_->origin;
+}
 
-void Recording::save_origin(Origin origin) {
-  recording::save_origin(parts_->files, parts_->folder, origin);
+void Recording::make_own() {
+  if (parts_->origin != Origin::kOwn) {
+    save_origin(parts_->files, parts_->folder, Origin::kOwn);
+    parts_->origin = Origin::kOwn;
+  }
 }
 
 void Recording::save_last_reports(const LastReports& last) {

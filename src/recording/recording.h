@@ -87,8 +87,10 @@ class Recording {
   void save_promise(std::uint32_t epoch);  // Synced on return. One call at a time.
   [[nodiscard]] std::uint32_t promise() const;
 
-  [[nodiscard]] Origin origin() const;  // When it was opened.
-  void save_origin(Origin origin);      // Synced on return.
+  // For a node, at its start: what the folder was when it was opened, which it stays until
+  // make_own(). That is for when the node has followed the cluster, and is synced on return.
+  [[nodiscard]] Origin note_origin();
+  void make_own();
 
   void save_last_reports(const LastReports& last);  // Synced on return, as is their removal.
   void remove_last_reports();

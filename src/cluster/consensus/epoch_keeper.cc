@@ -62,7 +62,7 @@ EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_
 void EpochKeeper::poll() {
   const Position top = mine().top = log_.chain().top_position();
   mine().promised = std::max(mine().promised, top.epoch);
-  keep_origin();
+  origin_ = log_.settled() > 0 ? recording::Origin::kOwn : origin_;
   if (mesh_.alone()) {
     if (mine().phase != Phase::kMember) {
       const std::vector<Pledge> own{
@@ -88,24 +88,6 @@ void EpochKeeper::poll() {
   } else if (should_pledge()) {
     pledge();
   }
-}
-
-// A folder becomes the node's own once it has followed the cluster, wherever it came from.
-void EpochKeeper::keep_origin() {
-  origin_ = log_.settled() > 0 ? recording::Origin::kOwn : origin_;
-  if (origin_ == stored_origin_ || mesh_.now() < store_origin_at_) {
-    return;
-  }
-  stored_origin_ = origin_;
-  jobs_.write(
-      Queue::kUpkeep,
-      [origin = origin_](recording::Recording& recording) { recording.save_origin(origin); },
-      [this](const std::string& error) {
-        if (!error.empty()) {
-          stored_origin_.reset();
-          store_origin_at_ = mesh_.now() + kRestAfterFailure;
-        }
-      });
 }
 
 void EpochKeeper::stand_down() {

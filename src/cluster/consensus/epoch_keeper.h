@@ -47,7 +47,6 @@ class EpochKeeper {
   [[nodiscard]] bool should_join(const Epoch& working) const;
   [[nodiscard]] bool should_pledge();
   [[nodiscard]] bool should_renew();
-  void keep_origin();
   void stand_down();
   void follow_member();
   void dismiss_former_voters();
@@ -64,8 +63,6 @@ class EpochKeeper {
   DiskAlarm alarm_;
   std::uint32_t synced_promise_;
   recording::Origin origin_;
-  std::optional<recording::Origin> stored_origin_;
-  SteadyTime store_origin_at_;
   bool syncing_ = false;
   SteadyTime entered_;
   std::optional<SteadyTime> answered_;
