@@ -69,6 +69,11 @@ TEST(Feed, ALeapIsToldAtOnceThoughAVoterIsDown) {
   world.witness.seq_may_leap = true;
   const Listener before(world, {});
   world.timeline.run_for(10s);
+  // Of a tick that was cut and not sent, the voter that is down might have had reports.
+  for (const engine::TickNumber next = world.witness.last_tick() + 1;
+       before.merger->bookmark().value().last_tick < next;) {
+    world.timeline.run_for(1ms);
+  }
   const feed::Bookmark bookmark = before.merger->bookmark().value();
   for (const auto& [id, machine] : world.machines) {
     machine->kill();
