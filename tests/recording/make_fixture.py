@@ -43,7 +43,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         work = Path(scratch)
         record(options.wam, work, options.port)
-        shutil.copytree(work / "d/n1", options.out, ignore=shutil.ignore_patterns("lock", "pid"))
+        # These are true only of the folder where they were written.
+        left_out = shutil.ignore_patterns("lock", "pid", "origin")
+        shutil.copytree(work / "d/n1", options.out, ignore=left_out)
         with open(work / "acked.csv") as acked:
             print_sums("export:", [
                 (1, int(row["station"]), int(row["arrival_ns"]), int(row["delivered_ns"]),
