@@ -1,13 +1,18 @@
-# Heavy standing multipath, and stations named wrongly or not at all (open)
+# Partly open: heavy standing multipath gave small ellipses, and named sound stations
 
-**Found by** campaigns with reflectors of up to 400 ns at half of the stations, and with `frame_stamp`.
+**Found by** campaigns with reflectors of up to 400 ns at half of the stations.
 
-**How it shows.** In the first 90 s on 20 stations, the 95% ellipse holds as little as 86%. Sound stations are named `misplaced`: on four maps
-of 220 stations, 13 times where release 0.3.0 did 29 times. A station that misstamps only Mode A/C is [made harmless](mode-ac-misstamped.md), but not named.
+**How it showed.** In the first 90 s on 20 stations, the 95% ellipse held as little as 86%, and with eight aircraft 63%. Sound stations were named `misplaced`.
 
-**Cause.** An echo that is not yet learned is in no stated error, and a wide one fits a wrong survey. Calibration samples no Mode A/C reply.
+**Cause.** An echo that was not yet learned was in no stated error, and a wide one fits a wrong survey.
 
-**Tried.** A station is now moved only if its beacons' paths agree, which halved the namings. Asking for two aircraft made echoes slower to learn: the
-ellipse's mean over twelve maps fell from 95 to 93%.
+**Fix.** A direction with few samples takes the mean square of the delays that the network has shown. A station is not moved if one reflector explains its paths as well.
 
-**Tests.** `KnownBug.HeavyStandingMultipath...` (two), `KnownBug.AStationThatMisstampsOnlyModeAcIsNotNamed`.
+**Test.** `Learning.AmidHeavyStandingMultipathEllipsesHoldAndNoStationIsNamed`.
+
+**Cost.** On twelve new maps with 60 aircraft, the worst ellipse holds 94% (was 92%) and the mean 98%, and the p95 is 12.9 m (was 11.2). With eight aircraft the mean is 95% (was 89.5%), and one sound station was named (were five).
+`peak` is unchanged, and `bad-weather` holds 98.0% (was 97.4%).
+
+**What failed.** Giving that doubt to the learning too slowed it, and one map's p95 went from 17 to 41 m. A least shift in proportion to the echoes stopped few namings.
+
+**Still open** with little traffic, where the worst map holds 75%. Few directions are sampled, so the biases take up the echoes first. `KnownBug.HeavyStandingMultipathAtNight...`.

@@ -13,3 +13,6 @@
 **Cost.** Under 0.01 point of delivery at `peak` and in `corridor-all`.
 
 **What failed.** Withholding reports and not plots left 11 to 17 false: the track had been moved by earlier replies. Sampling Mode A/C was not tried, since stored blocks are sorted by the route.
+
+**Still open.** The station is not named (`KnownBug.AStationThatMisstampsOnlyModeAcIsNotNamed`). Only the tiles know, and the stations' health is made before them; no way back was built.
+Where it alone gives a lone aircraft's range, the receptions are those of a sound station and an aircraft elsewhere. A sound station is likelier, so it is trusted after 10 s.

@@ -109,14 +109,14 @@ level_stamp = 2
 }
 
 // Nothing is faulty, but half of the stations have a reflector, which delays by up to 400 ns.
-const Flown& amid_reflectors() {
-  static const Flown kFlown = fly(R"(
+Flown amid_reflectors(int aircraft, std::uint64_t seed, double seconds) {
+  return fly(fmt::format(R"(
 [network]
 area_km2 = 30000
 stations = 20
 airports = 2
 [traffic]
-aircraft = 60
+aircraft = {}
 [weather]
 storm = 1
 multipath_share = 0.08
@@ -124,18 +124,22 @@ multipath_mean_ns = 150
 standing_multipath_share = 0.5
 standing_multipath_ns = 400
 )",
-                                  10, 90);
-  return kFlown;
+                         aircraft),
+             seed, seconds);
 }
 
-TEST(KnownBug, HeavyStandingMultipathPutsTooFewReportsInTheirEllipse) {
-  ASSERT_GT(amid_reflectors().five_stations.total().value(), 0.95);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(amid_reflectors().in_ellipse.value(), 0.93), "");
+TEST(Learning, AmidHeavyStandingMultipathEllipsesHoldAndNoStationIsNamed) {
+  const Flown tally = amid_reflectors(60, 10, 90);
+  EXPECT_GT(tally.five_stations.total().value(), 0.995);
+  EXPECT_GT(tally.in_ellipse.value(), 0.93);
+  EXPECT_TRUE(tally.named.empty());
 }
 
-TEST(KnownBug, HeavyStandingMultipathGetsASoundStationNamed) {
-  ASSERT_GT(amid_reflectors().five_stations.total().value(), 0.95);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(amid_reflectors().named.empty()), "");
+// Few directions are sampled, so the network's reflectors are slow to show.
+TEST(KnownBug, HeavyStandingMultipathAtNightPutsTooFewReportsInTheirEllipse) {
+  const Flown tally = amid_reflectors(8, 4, 400);
+  ASSERT_GT(tally.five_stations.total().value(), 0.95);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(tally.in_ellipse.value(), 0.93), "");
 }
 
 TEST(KnownBug, AStationThatMisstampsOnlyModeAcIsNotNamed) {

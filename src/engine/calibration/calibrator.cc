@@ -68,6 +68,7 @@ struct Calibrator::State {
   WallTime last_time;
   WallTime updated_at;
   Duration prompt_delay = kFirstPromptDelay;
+  float roughness_ns2 = 0;  // The mean square of the standing echoes that have been found.
   Records records;
   Timekeeper timekeeper;
   ReplySampler sampler;
@@ -84,9 +85,9 @@ struct Calibrator::State {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.revision, self.last_time, self.updated_at, self.prompt_delay, self.records,
-                    self.timekeeper, self.sampler, self.traffic, self.garbling, self.studied_at,
-                    self.health);
+    return std::tie(self.revision, self.last_time, self.updated_at, self.prompt_delay,
+                    self.roughness_ns2, self.records, self.timekeeper, self.sampler, self.traffic,
+                    self.garbling, self.studied_at, self.health);
   }
 
   void adopt(const std::shared_ptr<const Network>& network) {
@@ -120,6 +121,11 @@ struct Calibrator::State {
       find_crossings(samples, records, *table, *traffic.heights(), timekeeper.crossings());
     }
     traffic.study(samples, records, *table, now);
+    EchoMap::Roughness roughness;
+    for (const StationRecord& station : records.stations) {
+      station.errors.echo_map.add_to(roughness);
+    }
+    roughness_ns2 = static_cast<float>(roughness.mean_ns2());
     make_table();
   }
 
@@ -150,6 +156,8 @@ struct Calibrator::State {
     }
     if (edited || urgent || !moved.empty() || now - updated_at >= kCalmUpdate) {
       update_clocks(now);
+    } else {
+      make_table();  // A change of sender or a survey may have made a station forget its echoes.
     }
   }
 
@@ -177,7 +185,7 @@ struct Calibrator::State {
       }
       clock.untested =
           station.integrity.standing != Standing::kBorneOut && !station.errors.is_seasoned();
-      echoes.push_back(station.errors.echo_map.echoes());
+      echoes.push_back(station.errors.echo_map.echoes_amid(roughness_ns2));
     }
     table = std::make_shared<const ClockTable>(sites, std::move(clocks), traffic.noise_by_signal(),
                                                std::move(echoes));

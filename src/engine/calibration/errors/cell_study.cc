@@ -15,6 +15,7 @@ namespace {
 using Fault = CellStory::Fault;
 
 constexpr std::size_t kMostReplies = 24;
+constexpr Duration kOldestReply = 1h;  // The stories have one weather.
 constexpr Duration kLeastGap = 250ms;
 // An aircraft repeats its echoes within these.
 constexpr Duration kSameAircraftGap = 5s;
@@ -351,10 +352,12 @@ void CellStudy::add_to(std::uint32_t beacon, const SampledReply& reply, const Re
       })) {
     return;
   }
+  std::erase_if(cell.replies, [&](const CellReply& old) { return now - old.time > kOldestReply; });
   if (cell.replies.size() == kMostReplies) {
     cell.replies.erase(cell.replies.begin());
   }
   cell.replies.push_back(std::move(kept));
+  cell.since_corrected = std::min<std::uint8_t>(cell.since_corrected + 1, kMostReplies);
   cell.news = std::min<std::uint8_t>(cell.news + 1, kMostReplies);
 }
 
@@ -392,10 +395,10 @@ bool CellStudy::judge(Records& records, WallTime now) {
         beacon.sender_is_refuted = true;
         cell.standing = Standing::kContradicted;
         corrected = true;
-      } else if (trial.calls_for_correction()) {
+      } else if (cell.since_corrected >= kFewestToCorrect && trial.calls_for_correction()) {
         correct(trial.best(), found, beacon, records);
         cell.standing = if_nothing_is_against(found);
-        cell.news = 1;
+        cell.since_corrected = 0;
         corrected = true;
       }
     }

@@ -37,6 +37,7 @@ class CellStudy {
     std::uint32_t generation = 0;    // Of the beacon's scale, which may be another sender's.
     std::vector<CellReply> replies;  // Oldest first.
     std::uint8_t news = 0;           // Replies since it was judged.
+    std::uint8_t since_corrected = 0;
     Standing standing = Standing::kUntested;
   };
 

@@ -77,6 +77,7 @@ void EchoMap::conclude(std::size_t sector) {
       own.evidence + kPriorOdds + std::clamp(beside + kPriorOdds, 0, -kPriorOdds * 3 / 4);
   const std::uint32_t bit = 1U << sector;
   in_question_ &= ~bit;
+  tested_[sector] = static_cast<float>(1 - maths::exp(-std::abs(own.evidence) / kStepsPerNat));
   if (odds <= kPriorOdds) {
     echoes_[sector] = {};
     return;
@@ -94,6 +95,25 @@ void EchoMap::conclude(std::size_t sector) {
 int EchoMap::count() const {
   return static_cast<int>(std::ranges::count_if(
       sectors_, [](const Sector& own) { return own.evidence > -kPriorOdds; }));
+}
+
+void EchoMap::add_to(Roughness& roughness) const {
+  for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
+    if (sectors_[sector].evidence != 0) {
+      roughness.sum_ns2 += square(echoes_[sector].late_ns);
+      ++roughness.sectors;
+    }
+  }
+}
+
+Echoes EchoMap::echoes_amid(float roughness_ns2) const {
+  Echoes all = echoes_;
+  for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
+    const auto sigma_ns = static_cast<float>(all[sector].sigma_ns);
+    all[sector].sigma_ns = static_cast<std::uint16_t>(
+        std::sqrt(sigma_ns * sigma_ns + (1 - tested_[sector]) * roughness_ns2));
+  }
+  return all;
 }
 
 void EchoMap::write(serial::Writer& writer) const { writer.put(sectors_); }

@@ -45,6 +45,17 @@ class EchoMap {
   // Whether another sample from there is likely to change much.
   [[nodiscard]] bool in_question() const { return in_question_ != 0; }
 
+  // Of the sectors that have had a sample.
+  struct Roughness {
+    double sum_ns2 = 0;  // The squares of their delays.
+    double sectors = 0;
+
+    [[nodiscard]] double mean_ns2() const { return sectors > 0 ? sum_ns2 / sectors : 0; }
+  };
+  void add_to(Roughness& roughness) const;
+  // With the doubt of sectors that have had few samples, where the mean square of a delay is that.
+  [[nodiscard]] Echoes echoes_amid(float roughness_ns2) const;
+
   void write(serial::Writer& writer) const;
   void read(serial::Reader& reader);
 
@@ -62,7 +73,8 @@ class EchoMap {
   void conclude(std::size_t sector);
 
   std::array<Sector, kSectorCount> sectors_;
-  Echoes echoes_;  // Both follow from `sectors_`.
+  Echoes echoes_;                             // These follow from `sectors_`.
+  std::array<float, kSectorCount> tested_{};  // From 0 to 1.
   std::uint32_t in_question_ = 0;
 };
 

@@ -240,6 +240,21 @@ TEST(IndependentSources, EchoesOnTheOnlyBeaconsPathsToFiveStationsMoveNoAircraft
   }
 }
 
+TEST(IndependentSources, ACellIsStudiedAlikeWhereverACheckpointFalls) {
+  GridNetwork grid = five_stations(1);
+  grid.described.stations[3].position.lat_deg += 400 * kDegreesPerMetre;
+  Calibrator reloaded;
+  grid.on_tick = [&](const Tick& tick, const auto& network, const CommonInput& input) {
+    static_cast<void>(reloaded.step(tick, network, input));
+    if (tick.number % 7 == 0) {
+      reloaded = Calibrator::load(reloaded.save()).value();
+    }
+  };
+  grid.run(40s);
+  ASSERT_TRUE(grid.health(3).survey_error);
+  EXPECT_EQ(reloaded.save(), grid.calibrator.save());
+}
+
 TEST(IndependentSources, OneAircraftIsEnoughToStopALoneMisplacedBeaconFromBeingFollowed) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     GridNetwork grid = with_a_lone_misplaced_beacon(seed);

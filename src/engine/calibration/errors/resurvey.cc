@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "engine/calibration/errors/echo_map.h"
 #include "engine/calibration/order_statistics.h"
 #include "geo/geodesy.h"
 #include "geo/maths.h"
@@ -48,6 +49,9 @@ constexpr double kFreeFitsChanceGain = 3.1;
 constexpr double kFreeFitsShare = 0.03;  // Of a gross error, which upsets the neighbours too.
 // What is not known of the air bends the lengths to far stations as a wrong height does.
 constexpr double kMostByAirM = 3.5;
+
+constexpr std::size_t kWidestReflector = kSectorCount / 4;
+constexpr double kLongestDetourM = 200;
 
 struct Story {
   Eigen::Vector3d shift_m = Eigen::Vector3d::Zero();
@@ -182,6 +186,32 @@ Resurvey find(Finding finding, const Story& story) {
   return {finding, story.shift_m, story.offset_m, story.misfit, story.loss};
 }
 
+// Of one that covers `width` sectors from `first`. Empty if their paths have no such detour.
+std::optional<double> loss_of_reflector(std::span<const PathLength> lengths,
+                                        const Geodetic& surveyed, std::size_t first,
+                                        std::size_t width) {
+  const Eigen::Matrix<float, 2, 3> level =
+      east_north_up(to_ecef(surveyed)).topRows<2>().cast<float>();
+  const auto is_behind = [&](const PathLength& length) {
+    return (sector_of(level * length.far_end_m) + kSectorCount - first) % kSectorCount < width;
+  };
+  std::vector<double> behind_m;
+  std::vector<double> clear_m;
+  for (const PathLength& length : lengths) {
+    (is_behind(length) ? behind_m : clear_m).push_back(length.excess_m);
+  }
+  const double detour_m =
+      behind_m.empty() || clear_m.empty() ? 0 : median(behind_m) - median(clear_m);
+  if (detour_m <= 0 || detour_m > kLongestDetourM) {
+    return std::nullopt;
+  }
+  std::vector<PathLength> direct(lengths.begin(), lengths.end());
+  for (PathLength& length : direct) {
+    length.excess_m -= is_behind(length) ? static_cast<float>(detour_m) : 0;
+  }
+  return tell(direct, Eigen::Vector3d::Zero(), 2).loss;
+}
+
 }  // namespace
 
 Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed,
@@ -220,6 +250,19 @@ Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed,
   return none_better && as_surveyed.misfit < kMostMisfit
              ? find(Finding::kAsSurveyed, as_surveyed)
              : Resurvey{.loss = std::min({as_surveyed.loss, in_feet.loss, anywhere.loss})};
+}
+
+bool may_be_a_reflector(std::span<const PathLength> lengths, const Geodetic& surveyed,
+                        const Resurvey& found) {
+  for (std::size_t first = 0; first < kSectorCount; ++first) {
+    for (std::size_t width = 1; width <= kWidestReflector; ++width) {
+      const std::optional<double> loss = loss_of_reflector(lengths, surveyed, first, width);
+      if (loss && *loss < found.loss + kFreeFitsChanceGain) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace wam::engine

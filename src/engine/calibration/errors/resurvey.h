@@ -37,4 +37,9 @@ struct Resurvey {
 [[nodiscard]] Resurvey resurvey(std::span<const PathLength> lengths, const Geodetic& surveyed,
                                 double height_sigma_m = 1000);
 
+// Whether one reflector, which lengthens the paths from a range of directions alike, explains them
+// about as well as what was `found`.
+[[nodiscard]] bool may_be_a_reflector(std::span<const PathLength> lengths, const Geodetic& surveyed,
+                                      const Resurvey& found);
+
 }  // namespace wam::engine

@@ -124,16 +124,18 @@ SampledReply::SampledReply(std::span<const ReplySample> samples, const Records& 
 }
 
 // Solves it however badly it fits, and then takes the known echoes off its timings.
-void SampledReply::fit(std::uint32_t chosen, const Height& height, const ClockTable& table,
-                       const HeightMap& heights) {
+void SampledReply::fit(std::uint32_t chosen, const Height& height, const Records& records,
+                       const ClockTable& table, const HeightMap& heights) {
   fix = fit_chosen(span(), chosen, height, kMostEchoes);
   if (!fix) {
     return;
   }
   offset = heights.at(fix->position_ecef_m, pressure_alt_m);
   for (std::size_t i = 0; i < stations.size(); ++i) {
-    const Echo old =
-        std::exchange(echoes[i], doubted(table.echo_towards(stations[i], fix->position_ecef_m)));
+    // The table's also have the doubt of what is not learned yet, which would slow the learning.
+    const Echoes& known = records.stations[stations[i]].errors.echo_map.echoes();
+    const Echo old = std::exchange(
+        echoes[i], doubted(known[table.sector_towards(stations[i], fix->position_ecef_m)]));
     timings[i].time_ns -= echoes[i].late_ns - old.late_ns;
     timings[i].variance_ns2 += square(echoes[i].sigma_ns) - square(old.sigma_ns);
   }
@@ -151,12 +153,12 @@ bool SampledReply::references_agree() const {
   return chi_square < chi_square_limit(static_cast<int>(reference_count + 1 - kFewestArrivals));
 }
 
-Consistency SampledReply::locate(const ClockTable& table, const HeightMap& heights,
-                                 std::size_t& searches_left) {
+Consistency SampledReply::locate(const Records& records, const ClockTable& table,
+                                 const HeightMap& heights, std::size_t& searches_left) {
   // The station that heard first is near enough to choose a region.
   const Height height =
       heights.at(timings[0].station_ecef_m, pressure_alt_m).height_at(pressure_alt_m);
-  fit(first_bits(reference_count), height, table, heights);
+  fit(first_bits(reference_count), height, records, table, heights);
   if (fix && references_agree()) {
     return Consistency::kExplained;
   }
@@ -172,7 +174,7 @@ Consistency SampledReply::locate(const ClockTable& table, const HeightMap& heigh
   if (found.agreeing == 0) {
     return found.consistency;
   }
-  fit(found.agreeing, height, table, heights);
+  fit(found.agreeing, height, records, table, heights);
   return fix ? found.consistency : Consistency::kUnclear;
 }
 

@@ -47,15 +47,15 @@ struct SampledReply {
                const NoiseBySignal& noise, Air air);
 
   // A search for the stations at fault is costly, and takes one from `searches_left`.
-  [[nodiscard]] Consistency locate(const ClockTable& table, const HeightMap& heights,
-                                   std::size_t& searches_left);
+  [[nodiscard]] Consistency locate(const Records& records, const ClockTable& table,
+                                   const HeightMap& heights, std::size_t& searches_left);
 
   [[nodiscard]] std::span<const Timing> span() const { return {timings.data(), timings.size()}; }
   [[nodiscard]] bool uses(std::size_t timing) const { return (fix->used >> timing & 1U) != 0; }
 
  private:
-  void fit(std::uint32_t chosen, const Height& height, const ClockTable& table,
-           const HeightMap& heights);
+  void fit(std::uint32_t chosen, const Height& height, const Records& records,
+           const ClockTable& table, const HeightMap& heights);
   [[nodiscard]] bool references_agree() const;
 };
 

@@ -101,7 +101,9 @@ std::vector<StationIndex> check_station_surveys(Records& records) {
   for (StationRecord* station : due) {
     const auto index = static_cast<StationIndex>(station - records.stations.data());
     Resurvey found = resurvey(station->errors.lengths, station->position);
-    if (found.finding == Resurvey::Finding::kElsewhere && !is_borne_out(found, index, records)) {
+    if (found.finding == Resurvey::Finding::kElsewhere &&
+        (!is_borne_out(found, index, records) ||
+         may_be_a_reflector(station->errors.lengths, station->position, found))) {
       found = {};
     }
     if (station->errors.take_survey(found, station->adjusted->noise_ns2,

@@ -18,6 +18,7 @@ namespace {
 using maths::square;
 
 constexpr std::size_t kFewestStations = 5;
+constexpr std::size_t kStationsOfAFewCells = 16;
 
 // A settled station is satisfied by three samples a second. Limits on work are counts, not times.
 constexpr Duration kSampleGap = 300ms;
@@ -218,10 +219,8 @@ void TrafficStudy::study_reply(std::span<const ReplySample> samples, Round& roun
     return;
   }
   bias_fit_.prefetch_rows(stations);
-  for (const StationIndex station : stations) {
-    round.table.prefetch_echoes(station);
-  }
-  const Consistency consistency = reply.locate(round.table, *heights(), round.searches_left);
+  const Consistency consistency =
+      reply.locate(records, round.table, *heights(), round.searches_left);
   if (novelty == Novelty::kNewPlace) {
     cells_.add(reply, records, round.now);
   }
@@ -328,11 +327,14 @@ void TrafficStudy::learn_atmosphere(const SampledReply& reply, WallTime now) {
 
 bool TrafficStudy::judge_cells(Records& records, WallTime now) {
   const bool corrected = cells_.judge(records, now);
-  if (corrected) {
-    // The heights have taken up some of the error, and would teach it to the biases again.
+  // The heights have taken up some of the error, and would teach it to the biases again. Those of a
+  // large network rest mostly on other cells.
+  if (corrected && records.stations.size() <= kStationsOfAFewCells) {
     evidence_ = {.air = evidence_.air};
     height_samples_.clear();
     heights_.reset();
+  } else if (corrected) {
+    evidence_.age = {};
   }
   return corrected;
 }
