@@ -146,16 +146,23 @@ TEST_F(ModeAc, ASquawkThatReadsAsAnAltitudeIsStillTheSquawk) {
 
 TEST_F(ModeAc, OneWithNoAltitudeUnderAHillDoesNotGetTheHeightOfItsMirrorImage) {
   using test_sky::place;
-  sky = Sky({place(0, 0, 350), place(15, 20, 90), place(-6, 24, 380), place(-23, 11, 200),
-             place(-22, -11, 60), place(-5, -24, 300), place(16, -19, 150), place(25, 0, 250)});
-  aircraft = {straight({-0.4, 0.7, 20}, {0.03, 0, 0}, 04511)};
-  interrogate(sky, aircraft, 100ms, 20s);
-  std::erase_if(sky.receptions,
-                [](const Reception& one) { return mode_ac_code(one.frame) != 04511; });
-  const std::vector<Report> reports = publish(sky, 20s).reports;
-  ASSERT_THAT(reports, SizeIs(Ge(12)));
-  for (const Report& report : reports) {
-    EXPECT_LT(report.height_dm.value_or(200), 1700);
+  for (const double radius_km : {0.6, 1.1, 1.6}) {
+    sky = Sky({place(0, 0, 350), place(15, 20, 90), place(-6, 24, 380), place(-23, 11, 200),
+               place(-22, -11, 60), place(-5, -24, 300), place(16, -19, 150), place(25, 0, 250)});
+    sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+    aircraft[0].flight.path = [=](double s) {
+      const double angle = 0.02 * s / radius_km;
+      return Eigen::Vector3d{radius_km * maths::cos(angle), radius_km * maths::sin(angle), 20};
+    };
+    interrogate(sky, aircraft, 100ms, 80s, 4100ms);
+    for (Reception& one : sky.receptions) {
+      one.frame = mode_ac_code(one.frame) == 07000 ? one.frame : mode_ac_frame(0);
+    }
+    const std::vector<Report> reports = publish(sky, 80s).reports;
+    ASSERT_THAT(reports, SizeIs(Ge(12)));
+    for (const Report& report : reports) {
+      EXPECT_LT(report.height_dm.value_or(200), 1700) << radius_km;
+    }
   }
 }
 

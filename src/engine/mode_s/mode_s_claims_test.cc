@@ -68,18 +68,6 @@ Flight at_height(double height_m, double climb_m_per_s = 0, double km_per_s = 0.
   }};
 }
 
-// Other traffic has shown that height is pressure altitude.
-std::shared_ptr<const HeightMap> calm_weather() {
-  std::vector<HeightSample> samples;
-  for (int i = 0; i < 100; ++i) {
-    const Ecef position = to_ecef(test_sky::place(i % 7 * 10 - 30, i % 5 * 10 - 20, 100.0 * i));
-    samples.push_back({position.cast<float>(), 100.0F * static_cast<float>(i), 0, 50 * 50});
-  }
-  HeightEvidence evidence;
-  evidence.add(samples, 1s);
-  return std::make_shared<const HeightMap>(evidence);
-}
-
 // What it sends, by the second and by the reply's number.
 using Script = std::function<Frame(double, int)>;
 

@@ -59,6 +59,18 @@ inline std::vector<Geodetic> eight_stations() {
           place(4, -3, 150),   place(90, -8, 5),    place(70, 48, 40), place(-18, -55, 220)};
 }
 
+// Other traffic has shown that height is pressure altitude.
+inline std::shared_ptr<const HeightMap> calm_weather() {
+  std::vector<HeightSample> samples;
+  for (int i = 0; i < 100; ++i) {
+    const Ecef position = to_ecef(test_sky::place(i % 7 * 10 - 30, i % 5 * 10 - 20, 100.0 * i));
+    samples.push_back({position.cast<float>(), 100.0F * static_cast<float>(i), 0, 50 * 50});
+  }
+  HeightEvidence evidence;
+  evidence.add(samples, 1s);
+  return std::make_shared<const HeightMap>(evidence);
+}
+
 // Stations with ids from 1, and an airport of radius 30 km among them.
 class Sky {
  public:
