@@ -17,6 +17,9 @@ The share rises only while the lag does not grow, and a fall counts the ticks' o
 
 **Tests.** `Shedder.ALastingOverloadGivesReportsInEveryTick`, at five times with its first limits, and `Overload.OfFiveTimesGivesNoLateReportWheneverItBegins`.
 
+**Cost.** Fewer reports while an overload lasts. `bench/overload.py --scenario peak-corridor --times 3 --seed 7311`, on a busy machine, kept 36, 49 and 72% of them before, and 30, 33 and 35% after,
+with none late in either. The nodes happened to get a little less processor time in the second three. Taking out either part of the fix alone gave 33 and 36%.
+
 **Still open.** Ticks that are not shed now come at most 1.15 s apart. But the tiny world then has under two reports a second, and in 9 of the 20 runs (19 before) two were 1.5 to 1.9 s apart.
 Acting a tick sooner did not close that. `KnownBug.AFivefoldOverloadLeavesGapsInTheReportsOfAFewAircraft`.
 
