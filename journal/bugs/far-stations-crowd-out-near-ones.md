@@ -9,12 +9,14 @@ if a larger mainland heard it too.
 Of several islands of time the largest was taken, whatever its geometry. And while a report was due, every reply went ahead with its first five stations.
 
 **Fix.** A full group keeps the ten nearest and a sample of the rest by a hash of the station, which does not depend on the order of delivery. Only a due reply goes ahead of the prompt links,
-and only until one fix has fallen short of a report. Each island with four stations is solved, and the sharpest is kept.
+and only until one fix has fallen short of a report. Each island with five stations is solved, and the largest that is sharp enough for a report is kept, or else the sharpest.
 
 **Tests.** `ModeSGroup.*`.
 
 **Cost.** On one new seed each of `peak`, `dense-radio`, `late-links`, `transponder-faults` and `ordinary-day`, Mode S delivery and error were as good. The median age rose by 1 ms at most.
 The processor time of `wam solve` went by -3 to +16%, in single runs on a busy machine.
+
+**What failed.** Always taking the sharpest let four stations with a misplaced beacon outrank twelve sound ones, with errors of 600 m (a second tester's `small_island_beats_mainland`).
 
 **Not taken.** The 20 nearest alone may all be at one airport.
 

@@ -65,6 +65,20 @@ TEST(ModeSGroup, AnIslandPlacesItsAircraftAlthoughTheMainlandHasMoreStations) {
   }
 }
 
+// Its beacon may be off its survey, and nothing in a fix from four would show that.
+TEST(ModeSGroup, FourStationsOnAnIslandDoNotOutrankTheMainland) {
+  Sky sky = island_off_a_coast(5ms);
+  sky.link = [](StationId id, WallTime) {
+    return id > 2 ? std::optional<Duration>(5ms) : std::nullopt;
+  };
+  sky.fly({}, 0s, 10s);
+  const LaneOutput output = sky.run(10s);
+  EXPECT_GT(output.refusals.at(Refusal::kOtherIsland), 0U);
+  for (const Report& report : output.mode_s.reports) {
+    EXPECT_GT(report.stations.front(), 6U);
+  }
+}
+
 // Their fix is good enough for the track, and too coarse for a report.
 TEST(KnownBug, FarStationsWithPromptLinksKeepOutNearOnesWithLateLinks) {
   Sky sky = island_off_a_coast(500ms);

@@ -7,6 +7,8 @@
 #include <optional>
 #include <tuple>
 
+#include "engine/estimation/describe.h"
+
 namespace wam::engine {
 
 Witnesses Witnesses::on(IslandId island) const {
@@ -19,13 +21,15 @@ Witnesses Witnesses::on(IslandId island) const {
   return part;
 }
 
-// Roughly, since the height is not known here.
+// Roughly, since the height is not known here. With no station to spare, a fix may be off by
+// anything.
 double Witnesses::sigma_m() const {
   constexpr double kNoFixM = 1e4;
   const auto result = solve(
       timings(), {.height = Height{kTypicalHeightM, kTypicalHeightM}, .worst_sigma_m = kNoFixM});
   const Fix* fix = std::get_if<Fix>(&result);
-  return fix != nullptr ? major_sigma_m(fix->covariance_m2) : kNoFixM;
+  return fix != nullptr && arrivals_.size() > kFewestArrivals ? major_sigma_m(fix->covariance_m2)
+                                                              : kNoFixM;
 }
 
 std::size_t Witnesses::keep_one_island() {
@@ -37,12 +41,14 @@ std::size_t Witnesses::keep_one_island() {
     return 0;
   }
   const bool several_may_serve = std::ranges::count_if(sizes, [](const auto& island) {
-                                   return island.second >= kFewestArrivals;
+                                   return island.second > kFewestArrivals;
                                  }) > 1;
   std::optional<std::tuple<double, std::size_t, IslandId>> best;
   for (const auto& [island, size] : sizes) {
-    const std::tuple rank{several_may_serve ? on(island).sigma_m() : 0, arrivals_.size() - size,
-                          island};
+    // Once it is sharp enough for a report, more stations count for more: they expose a bad one.
+    const double coarseness_m =
+        several_may_serve ? std::max(on(island).sigma_m(), kWorstHorizontalSigmaM) : 0;
+    const std::tuple rank{coarseness_m, arrivals_.size() - size, island};
     best = std::min(best.value_or(rank), rank);
   }
   const Witnesses kept = on(std::get<2>(*best));
