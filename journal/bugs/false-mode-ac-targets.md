@@ -4,25 +4,50 @@
 
 **How it showed.** 64 runs of `formations`, seeds 1700001 to 1700064, had 19 second targets in 2.66 million reports.
 
-**Cause.** One estimator proposes a track, gives it replies and judges it, and a new id went out with its first report.
+**Cause.** One estimator proposes a track, gives it replies and judges it, so its odds cannot show that it is wrong. The rules are therefore
+[in the publisher](../../docs/publishing.md#probation), and look only at reports.
 
-**Fix.** [Probation](../../docs/publishing.md#probation), in the publisher. The 17 of those runs that had any false report now have 3 second targets,
-none twice running, and 390 id changes for 525. The rule was chosen on them. The rate on new seeds has not been measured.
+| kind | example in `formations` | rule | test in `OnProbation` |
+|---|---|---|---|
+| A young track of stray replies. | most of the 19 | A new id beside another target waits for its third report. | `ANewIdBesideAnotherTargetWaitsForItsThirdReport` |
+| A track passes to a wingman and back, and another is shown in between. | 2400017, 2400049 | A shown target holds its place, to 100 m, for 11 s. | `APlaceIsHeldForAsLongAsADisplayShowsItsTarget` |
+| A track loses its aircraft in a turn, and a new one finds it first. | 2500021 | A new id waits for a close neighbour that has been silent since it began. | `OrForANeighbourThatFellSilentBeforeItCame` |
+| Mixed receptions of standing aircraft agree at one place, time after time. | 2500034, 2500137 | A vague id with no altitude needs nine reports without a long gap. | `OrForItsNinthIfItIsVagueAndHasNoAltitude` |
 
-**Test.** `OnProbation.*`.
+`KnownSeed.*` repeats four of those runs whole.
 
-**Cost.** Points of Mode A/C delivery: 1.6 in those runs, 1.8 on two ordinary days of 60 s, 0.4 in `corridor-half`, 0.7 with dense radio, and 0.2 to 0.3 in the second
-generator. The first report's p95 goes from 5.0 to 7.6 s on the ordinary day, and from under 5 s to 9 to 13 s in the second generator.
+**Rates,** each on seeds of `formations` that its rules were not chosen on:
 
-**Tried,** as filters on the reports of those runs, where the rule left 5:
+| rules | seeds from | reports | second targets | twice running | in 10 million |
+|---|---|---|---|---|---|
+| none | 1700001 | 2.66 million | 19 | | 71 |
+| the first | 2400001 | 3.28 million | 7 | 2 | 21 |
+| the first two | 2500001 | 6.23 million | 20, in 8 runs | 12 | 32 |
+| all | 2600001 | 9.46 million | 7 | 0 | 7.4 |
 
-| rule | second targets | points of delivery against it |
+The second rule left none on the 80 seeds that it was chosen on, which shows how little such a count says. The aim of 1 in 10 million is missed.
+
+**Cost.** The first rule took 1.6 points of Mode A/C delivery in `formations` and 1.8 on the ordinary day. Against it, on the same seeds, with the other changes to Mode A/C:
+
+| scenario | runs | Mode A/C delivered | first report's p95, on the median seed | id changes |
+|---|---|---|---|---|
+| `formations` | 20 | 73.4% for 75.4% | 2.3 s, as before | 545 for 551 |
+| `ordinary-day` | 4 | 91.9% for 91.7% | 4.4 s for 11.3 s | 9 for 4 |
+| `corridor-half` | 4 | 98.85% for 98.93% | 5.7 s for 7.2 s | none |
+| `peak` | 2 | 99.36% for 99.53% | as before | none |
+
+The first report is quicker because tiles now report each second en route too, so probation takes seconds there and not slots.
+
+**Tried,** as filters on the reports of 80 runs, where the first rule alone left 9:
+
+| rule | second targets | Mode A/C delivered |
 |---|---|---|
-| One report withheld | 7 | +0.9 |
-| Three | 3 | -0.9 |
-| Up to four, until a squawk is stated | 4 | -0.6 |
-| Probation again after a gap of 11 s | 5 | -0.3 |
-| The same after 7 s | 4 | -0.8 |
+| None | 14 | 77.1% |
+| A place of 60 m, and no probation | 12 | 76.2% |
+| A place of 100 m, and no probation | 3 | 75.3% |
+| Both, but no probation for a report with both codes | 2 | 74.2% |
+| Both | 0 | 73.8% |
 
-**Open.** An established track that drifts onto a wingman, and a phantom that lasts for three reports, still pass. No constructed case shows those two.
-[The stand-in](wingman-stands-in.md) is the kind of N9 that has a test.
+**Open.** Each of the seven is an id with one report, within 25 m of an aircraft. In most, an older track has passed between two aircraft 65 to 170 m apart. One is an emergency code, which never waits, and one
+is a Mode S aircraft in a formation. A place of 200 m would withhold aircraft 150 m apart, which are promised, and was not tried. No constructed case shows these:
+`bench/accuracy.py bench/scenarios/formations.toml:2600017@120` did when they were measured.

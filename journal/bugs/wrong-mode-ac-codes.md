@@ -20,5 +20,4 @@
 **Tried.** Waiting only beside another target left 0.18% of squawks wrong. The wingman often has no track.
 
 **Open.** If two aircraft always answer together and merge at every station, the receptions are those of one aircraft with the sum of their codes, so no fix is possible:
-`KnownBug.TwoAircraftSideBySideAreOneTargetWithTheSumOfTheirSquawks`. Most of the rest are the code of a wingman whose replies the track has just taken, or such a sum. Amid thick garbling a track
-can also keep a neighbour's 7000 that its own squawk holds (14 reports in the second generator's `corridor_half` 91001, not traced).
+`KnownBug.TwoAircraftSideBySideAreOneTargetWithTheSumOfTheirSquawks`. Most of the rest are the code of a wingman whose replies the track has just taken, or such a sum.
