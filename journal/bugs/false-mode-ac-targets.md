@@ -51,3 +51,4 @@ The first report is quicker because tiles now report each second en route too, s
 **Open.** Each of the seven is an id with one report, within 25 m of an aircraft. In most, an older track has passed between two aircraft 65 to 170 m apart. One is an emergency code, which never waits, and one
 is a Mode S aircraft in a formation. A place of 200 m would withhold aircraft 150 m apart, which are promised, and was not tried. No constructed case shows these:
 `bench/accuracy.py bench/scenarios/formations.toml:2600017@120` did when they were measured.
+The one in `ordinary-day` 2601192 is of another kind: 5.5 s after its aircraft had gone, a track took one reply of a neighbour 190 m away.
