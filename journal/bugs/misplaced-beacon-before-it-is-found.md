@@ -7,7 +7,7 @@
 **Cause.** Nothing was withheld until the beacon's place was known, and the solver widened or left out whatever did not fit.
 
 **Fix.** [The study of a cell](misplaced-station-of-five.md) stops reports on one or two sampled replies, and corrects on three. Until then a Mode S fix must fit well. In 30 new networks, wrong
-reports fell from 11 to 1.2% of those due in four minutes, and right ones rose from 83 to 86%.
+reports fell from 11 to 1.8% of those due in four minutes, and right ones rose from 83 to 87%.
 
 **Tests.** `IndependentSources.OneAircraftIsEnoughToStop...` and `UntilAnAircraftIsSampledAFixThatFitsBadlyIsRefused`.
 

@@ -12,8 +12,10 @@ while a likely story is far from the calibration, and takes the best once all li
 
 **Test.** `IndependentSources.AMisplacedStationAmongFiveMovesNoAircraftAndNoOtherIsBlamed`.
 
-**Cost.** In 30 new networks, wrong reports fell from 10.4 to 0.5% of those due, and right ones rose from 86 to 88%. The rest come
+**Cost.** In 30 new networks, wrong reports fell from 10.4 to 0.6% of those due, and right ones rose from 86 to 88%. The rest come
 [before aircraft are sampled](misplaced-beacon-before-it-is-found.md). Sound networks lose nothing in clear air. Five stations lose 0.3 point with reflectors of up to 150 ns, and 2.5 points with 400 ns.
 
 **What failed.** Studying every cell: reflectors passed for faults, and 20 stations lost 6% of their reports. Cells that other beacons uphold, and whose replies can show
 a faulty station, are now left to the older tests. Without a cost for a single late arrival, five stations amid reflectors lost 20%.
+Letting an untested fix leave out a station only of seven cost six stations up to half of their reports (an independent tester, a model: `six_stations_one_misplaced`).
+It is now one of six. In 3 of those 15 networks the cell is still silent for 18 to 80 s or more, where 0.3.0 was not. Letting the calibration's own story leave out an early station did not help.

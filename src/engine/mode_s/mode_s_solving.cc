@@ -21,7 +21,7 @@ bool is_strained(const Fix& fix) { return fix.chi_square > 12 + 2 * fix.spare; }
 // Until aircraft have borne the surveys out, a poor fit may be all that shows of a wrong one, which
 // moves the fix by several times the residuals. Among few stations, some always fit without one.
 void be_wary(const Witnesses& witnesses, SolveOptions& options) {
-  constexpr std::size_t kFewestToLeaveOneOut = 7;
+  constexpr std::size_t kFewestToLeaveOneOut = 6;
   constexpr double kWorstUntestedMisfit = 0.6;  // One sound fix in a hundred is worse.
   if (witnesses.are_mostly_untested()) {
     options.worst_misfit = kWorstUntestedMisfit;

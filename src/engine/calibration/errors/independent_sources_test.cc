@@ -265,24 +265,43 @@ TEST(IndependentSources, OneAircraftIsEnoughToStopALoneMisplacedBeaconFromBeingF
   }
 }
 
+// Of a reply that calibration has not heard.
+Witnesses witnesses_of(const GridNetwork& grid, const Geodetic& sender,
+                       std::initializer_list<std::size_t> stations) {
+  Witnesses witnesses(*grid.context);
+  for (const std::size_t index : stations) {
+    const Geodetic& site = grid.stations[index].position;
+    const double flight_ns =
+        flight_time_ns((to_ecef(sender) - to_ecef(site)).norm(), sender.height_m, site.height_m);
+    witnesses.add(std::get<Arrival>(grid.probe(index, 100ms - round_ns(flight_ns))));
+  }
+  return witnesses;
+}
+
 TEST(IndependentSources, UntilAnAircraftIsSampledAFixThatFitsBadlyIsRefused) {
   GridNetwork grid = with_a_lone_misplaced_beacon(1);
   grid.run(5s);
   int wrong = 0;
   for (int place = 0; place < 100; ++place) {
     const Geodetic at = GridNetwork::place(0.2 * (place % 10), 0.02 * place, 6096);
-    Witnesses witnesses(*grid.context);
-    for (std::size_t index = 0; index < grid.stations.size(); ++index) {
-      const Geodetic& site = grid.stations[index].position;
-      const double flight_ns =
-          flight_time_ns((to_ecef(at) - to_ecef(site)).norm(), at.height_m, site.height_m);
-      witnesses.add(std::get<Arrival>(grid.probe(index, 100ms - round_ns(flight_ns))));
-    }
+    const Witnesses witnesses = witnesses_of(grid, at, {0, 1, 2, 3, 4, 5, 6, 7, 8});
     const auto fix = solve_alone(*grid.context, PressureAltitude{20'000}, witnesses);
     const Fix* own = std::get_if<Fix>(&fix);
     wrong += own != nullptr && (own->position_ecef_m - to_ecef(at)).norm() > 150 ? 1 : 0;
   }
   EXPECT_LT(wrong, 40);  // Nearly all are far off, and these fit as a sound fix would.
+}
+
+TEST(IndependentSources, BeforeAnyIsSampledAFixOfSixStationsLeavesOutAMisplacedOne) {
+  GridNetwork grid = nine_stations(1);
+  grid.described.stations[1].position.lat_deg += 400 * kDegreesPerMetre;
+  grid.run(5s);
+  const Geodetic at = GridNetwork::place(1.2, 1.3, 6096);
+  const Witnesses witnesses = witnesses_of(grid, at, {0, 1, 2, 4, 6, 8});
+  const auto fix = solve_alone(*grid.context, PressureAltitude{20'000}, witnesses);
+  ASSERT_TRUE(std::holds_alternative<Fix>(fix));
+  EXPECT_EQ(std::get<Fix>(fix).left_out, 1);
+  EXPECT_LT((std::get<Fix>(fix).position_ecef_m - to_ecef(at)).norm(), 150);
 }
 
 // The receptions are those of a sound survey and of clocks that are a little different.
