@@ -11,6 +11,6 @@ wants three places, which a few aircraft never give. Meanwhile the other biases,
 
 **Test.** `IndependentSources.EchoesOnTheOnlyBeaconsPathsToFiveStationsMoveNoAircraft`.
 
-**Cost.** In those networks, wrong reports fell from 4.1 to 0.4% of those due, and right ones from 92 to 87%.
+**Cost.** In those networks, wrong reports fell from 4.1 to 0.8% of those due, and right ones from 92 to 88%.
 
 **What failed.** Letting the map of heights merely age after a correction: it taught the old error to the biases again within 2 s.

@@ -18,4 +18,5 @@ while a likely story is far from the calibration, and takes the best once all li
 **What failed.** Studying every cell: reflectors passed for faults, and 20 stations lost 6% of their reports. Cells that other beacons uphold, and whose replies can show
 a faulty station, are now left to the older tests. Without a cost for a single late arrival, five stations amid reflectors lost 20%.
 Letting an untested fix leave out a station only of seven cost six stations up to half of their reports (an independent tester, a model: `six_stations_one_misplaced`).
-It is now one of six. In 3 of those 15 networks the cell is still silent for 18 to 80 s or more, where 0.3.0 was not. Letting the calibration's own story leave out an early station did not help.
+It is now one of six. Trying no station's story among seven or more let a misplaced one pass for the beacon's fault, and silenced all (the same: `one_misplaced_blacks_out_all`). Now a cell of six
+or more goes on if one station may be all that is wrong (`IndependentSources.AMisplacedStationAmongSevenDoesNotSilenceTheOthers`). Among six, a gap of some 20 s remains in 1 of 15 networks.

@@ -146,7 +146,7 @@ std::vector<CellStory> all_stories(const Case& found, const BeaconRecord& beacon
   for (const Fault fault : {Fault::kNone, Fault::kBeaconElsewhere, Fault::kEchoesOfBeacon}) {
     all.push_back(tell({fault, 0, none}, found.replies, beacon, records));
   }
-  for (std::size_t suspect = 0; suspect < none.size() && are_by_few(found.replies); ++suspect) {
+  for (std::size_t suspect = 0; suspect < none.size(); ++suspect) {
     all.push_back(tell({Fault::kStationElsewhere, suspect, none}, found.replies, beacon, records));
   }
   return all;
@@ -240,7 +240,7 @@ class Trial {
   }
 
   [[nodiscard]] Standing standing() const {
-    if (calibration_knows_better()) {
+    if (calibration_knows_better() || a_fix_can_cope()) {
       return if_nothing_is_against(case_);
     }
     if (!a_rival_is_far_from(in_force_, std::min(best_->loss + kEvidenceToCorrect,
@@ -262,8 +262,10 @@ class Trial {
         harm_m > (fits(in_force_) && !is_proven ? kHarmfulM : kSlightM) ||
         (is_proven && moves_another && are_by_few(case_.replies) &&
          (best_->fault != Fault::kStationElsewhere || best_->shift_m.norm() > kHarmfulM));
-    return !calibration_knows_better() && several_ && mended_ >= kFewestToCorrect && fits(*best_) &&
-           is_worth_it && !a_rival_is_far_from(*best_, best_->loss + kEvidenceToCorrect) &&
+    const bool is_left_to_resurvey = a_fix_can_cope() && !is_proven;
+    return !is_left_to_resurvey && !calibration_knows_better() && several_ &&
+           mended_ >= kFewestToCorrect && fits(*best_) && is_worth_it &&
+           !a_rival_is_far_from(*best_, best_->loss + kEvidenceToCorrect) &&
            mostly(*best_, doubt_m) < kSlightM;
   }
 
@@ -274,6 +276,18 @@ class Trial {
     return several_ || (alone_ && mended_ >= kFewestToDoubtAlone) ||
            (best_->fault == Fault::kBeaconElsewhere && fits(*best_) &&
             best_->loss + kEvidenceToCorrect < in_force_.loss);
+  }
+
+  // One station may well be all that is wrong, and most replies have enough others to leave it out.
+  [[nodiscard]] bool a_fix_can_cope() const {
+    const auto has_enough = [](const CellReply& reply) {
+      return reply.arrivals.size() >= kFewestArrivals + 2;
+    };
+    return 2 * std::ranges::count_if(case_.replies, has_enough) >= std::ssize(case_.replies) &&
+           std::ranges::any_of(stories_, [&](const CellStory& story) {
+             return story.fault == Fault::kStationElsewhere && fits(story) &&
+                    story.loss < best_->loss + kEvidenceToDoubt;
+           });
   }
 
   // It may have found several faults, or one that is no story. Among few stations it is not

@@ -240,6 +240,24 @@ TEST(IndependentSources, EchoesOnTheOnlyBeaconsPathsToFiveStationsMoveNoAircraft
   }
 }
 
+TEST(IndependentSources, AMisplacedStationAmongSevenDoesNotSilenceTheOthers) {
+  for (std::uint64_t seed = 1; seed <= 14; ++seed) {
+    GridNetwork grid = five_stations(seed);
+    grid.stations[0].on = true;
+    grid.stations[8].on = true;
+    const std::size_t wrong = std::array{0, 1, 3, 4, 5, 7, 8}.at(seed % 7);
+    Geodetic& survey = grid.described.stations[wrong].position;
+    (seed <= 7 ? survey.lat_deg : survey.lon_deg) += 350 * kDegreesPerMetre;
+    grid.run(4s);
+    int silent_s = 0;
+    for (int look = 0; look < 40; ++look) {
+      grid.run(1s);
+      silent_s += grid.usable_count() < kFewestArrivals ? 1 : 0;
+    }
+    EXPECT_EQ(silent_s, 0) << seed;
+  }
+}
+
 TEST(IndependentSources, ACellIsStudiedAlikeWhereverACheckpointFalls) {
   GridNetwork grid = five_stations(1);
   grid.described.stations[3].position.lat_deg += 400 * kDegreesPerMetre;
