@@ -18,25 +18,25 @@ using Publications = std::vector<Publication>;
 
 constexpr std::size_t kTicksPerSecond = 40;
 
-// 14 s of the small scenario, cut into ticks.
+std::vector<TickOrder> fly(const sim::Scenario& scenario, std::uint64_t seed, double seconds) {
+  const ScratchFolder folder;
+  const sim::World world(scenario, seed, seconds);
+  const WallTime start{world.default_start_ns()};
+  sim::RunFiles files(folder.path(), world, start, sim::RunFiles::Contents::kEverything);
+  sim::Simulation simulation(world, start, seconds);
+  for (sim::Slice slice; simulation.next(slice);) {
+    files.append(slice);
+  }
+  const auto network = std::make_shared<const Network>(world.network());
+  std::vector<TickOrder> orders;
+  for (FileTicks ticks(folder.path() / "receptions.csv"); auto tick = ticks.next();) {
+    orders.push_back(order_of(std::move(*tick), network));
+  }
+  return orders;
+}
+
 const std::vector<TickOrder>& flown() {
-  static const std::vector<TickOrder> kOrders = [] {
-    constexpr double kSeconds = 14;
-    const ScratchFolder folder;
-    const sim::World world(sim::load_scenario("small"), 5, kSeconds);
-    const WallTime start{world.default_start_ns()};
-    sim::RunFiles files(folder.path(), world, start, sim::RunFiles::Contents::kEverything);
-    sim::Simulation simulation(world, start, kSeconds);
-    for (sim::Slice slice; simulation.next(slice);) {
-      files.append(slice);
-    }
-    const auto network = std::make_shared<const Network>(world.network());
-    std::vector<TickOrder> orders;
-    for (FileTicks ticks(folder.path() / "receptions.csv"); auto tick = ticks.next();) {
-      orders.push_back(order_of(std::move(*tick), network));
-    }
-    return orders;
-  }();
+  static const std::vector<TickOrder> kOrders = fly(sim::load_scenario("small"), 5, 14);
   return kOrders;
 }
 
@@ -94,6 +94,37 @@ TEST(Pipeline, GoesOnFromACheckpointAsIfItHadNeverStopped) {
     pipeline = Pipeline::load(checkpoint).value();
   }
   EXPECT_TRUE(pieces == run(flown()));
+}
+
+// Publishers compare their states, so a loaded one must equal the original to the last byte.
+TEST(Pipeline, ALoadedCopyStaysTheSameAmidFaultsAndSharedAddresses) {
+  const sim::Scenario scenario = sim::parse_scenario(R"(
+    network = {area_km2 = 30_000, stations = 20, airports = 2}
+    traffic = {aircraft = 60, mode_ac_share = 0.15, shared_address_aircraft = 3}
+    faults_per_minute = {link_stall = 10, clock_step = 5, reboot = 3, beacon_outage = 3}
+    standing_faults = {misplaced_station = 1, misplaced_beacon = 1, duplicates = 1}
+  )",
+                                                     "faults");
+  const std::vector<TickOrder> orders = fly(scenario, 3, 25);
+  Pipeline original;
+  Publications all;
+  for (std::span<const TickOrder> rest = orders; !rest.empty();) {
+    const auto piece = rest.first(std::min<std::size_t>(rest.size(), 37));
+    rest = rest.subspan(piece.size());
+    Checkpoint ours;
+    original.save(ours);
+    Pipeline copy = Pipeline::load(ours).value();
+    Publications copied;
+    run(original, piece, 2, all);
+    run(copy, piece, 2, copied);
+    Checkpoint theirs;
+    original.save(ours);
+    copy.save(theirs);
+    ASSERT_TRUE(std::ranges::equal(copied, std::span(all).last(piece.size()))) << ours.tick.number;
+    ASSERT_TRUE(serial::encode(ours) == serial::encode(theirs)) << ours.tick.number;
+  }
+  EXPECT_TRUE(std::ranges::any_of(reports_of(all),
+                                  [](const Report& report) { return report.target.twin != 0; }));
 }
 
 TEST(Pipeline, RefusesACheckpointOfAnotherEngine) {

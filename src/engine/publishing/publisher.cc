@@ -202,6 +202,7 @@ std::optional<Publisher> Publisher::load(ByteView saved) {
   if (!publisher.take_over(saved)) {
     return std::nullopt;
   }
+  publisher.state_->is_new = false;
   serial::Reader reader(saved.subspan(read_envelope_header(saved).total_size));
   reader.get(publisher.state_->second);
   reader.get(publisher.state_->identities);
