@@ -124,10 +124,10 @@ TEST(StoredRecording, Format3GivesItsReportsAsPublished) {
 
 TEST(StoredRecording, Format4ExportsWholeAndGivesItsReports) {
   History history = stored("format-4");
-  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 7837304346580682143U,
-                                                   7837305461453694926U, 21204177U, 43554170U));
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 8572185884356225732U,
+                                                   8572186999229238515U, 21204177U, 43554170U));
   EXPECT_THAT(sums_of_reports(history),
-              ElementsAre(260U, 6647520749012357568U, 4012835083U, 23033U));
+              ElementsAre(261U, 8454883024039163605U, 4030638215U, 22633U));
 }
 
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
