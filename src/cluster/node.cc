@@ -114,6 +114,7 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
   timekeeper.poll(gateway.agent_clocks());
   if (auto head = recording.head()) {
     log.learn(std::make_shared<const recording::Cut>(std::move(*head)), mesh.now());
+    epochs.note_folders_top(log.chain().top_position());
   }
 }
 

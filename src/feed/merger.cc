@@ -312,8 +312,13 @@ bool Merger::has_waited() const { return wait_ && wait_->to - wait_->from >= kLo
 void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable) {
   const Source& source = sources_.at(node);
   // One who has had nothing yet, and asks for all, has no break to be told of.
+  const bool lacks_first = unavailable.past_reports_missing && next_seq_ == 1 && last_tick_ == 0;
+  if (lacks_first && source.lineage.empty()) {  // It welcomed us before history began.
+    ask_again(node);
+    return;
+  }
   if (const std::uint64_t first = recording::first_seq_of(source.lineage);
-      unavailable.past_reports_missing && next_seq_ == 1 && last_tick_ == 0 && first > 1) {
+      lacks_first && first > 1) {
     next_seq_ = first;
     lacking_.clear();
     wait_.reset();

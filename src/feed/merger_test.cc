@@ -279,6 +279,26 @@ TEST_F(Publishers, OnlyReportOneStandsForTheFirstOfAHistoryThatBeganAgain) {
   EXPECT_THAT([&] { start(2); }, ThrowsMessage<Error>(HasSubstr("no publisher has report 2")));
 }
 
+TEST_F(Publishers, ReportOneIsFoundThoughTheWelcomesCameBeforeTheFounding) {
+  lineage.clear();
+  const std::uint64_t first = next_seq = wires.wall_clock().ns / 1000;
+  oldest_kept = {{1, first}, {2, first}, {3, first}};
+  ticks.clear();
+  const WallTime began = wires.wall_clock();
+  std::set<NodeId> welcomed;
+  wires.on_sent = [&, answer = wires.on_sent](Line line, const Bytes& message) {
+    lineage.clear();
+    if (!welcomed.insert(line.node).second) {
+      lineage = {{2, recording::Branch::Cause::kFoundedAgain, 1, began}};
+    }
+    answer(line, message);
+  };
+  start(1);
+  run(3s);
+  ASSERT_FALSE(seen.empty());
+  EXPECT_EQ(seen.front(), first);
+}
+
 TEST_F(Publishers, TicksWithNoReportsAreTakenFromOneThatHasThem) {
   start(1);
   const std::size_t earlier = ticks.size() - ticks_seen;

@@ -279,7 +279,8 @@ std::uint32_t Recording::promise() const {
 
 Origin Recording::note_origin() {
   try {
-    if (!parts_->files.open(parts_->folder / kOriginFile)) {
+    if (!read_file(parts_->files, parts_->folder / kOriginFile, kOriginFormat,
+                   [](const Error&) {})) {
       save_origin(parts_->files, parts_->folder, parts_->origin);
     }
   } catch (const Error&) {

@@ -12,6 +12,7 @@
 #include "recording/memory_file_system.h"
 #include "recording/pack_log.h"
 #include "recording/sample_data.h"
+#include "recording/whole_file.h"
 
 namespace wam::recording {
 namespace {
@@ -55,6 +56,15 @@ struct Folder {
 TEST(Recording, SecondNodeInOneFolderIsRefused) {
   Folder folder;
   EXPECT_THROW(Recording(folder.disk, "data"), Error);
+}
+
+TEST(Recording, ADamagedOriginIsWrittenAgain) {
+  Folder folder;
+  const Path path = Path("data") / kOriginFile;
+  replace_file(folder.disk, path, Bytes(40), Readers::kAnyone);
+  folder.restart();
+  EXPECT_EQ(folder->note_origin(), Origin::kEmpty);
+  EXPECT_TRUE(read_file(folder.disk, path, kOriginFormat));
 }
 
 TEST(Recording, WorksOnARealDisk) {

@@ -225,6 +225,33 @@ TEST_F(KnownBugOfRefounding, AReadOnlyFirstBundleCountsSeqFromOneAgain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(known), "known");
 }
 
+TEST_F(KnownBugOfRefounding, AFirstStartFromAnIssuedBundleIsTakenForABreak) {
+  ASSERT_EQ(
+      wam(fmt::format("init d --network net --disk-gb 6000 --node n1=127.0.0.1:{}", port_of(1)))
+          .code,
+      0);
+  must("issue node n1 --out n1");
+  start_from_bundle("n1", "n1");
+  std::string status;
+  ASSERT_TRUE(eventually([&] {
+    status = operate("status --json --nodes").text;
+    return status.find("\"founded") != std::string::npos;
+  }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(status, Not(HasSubstr("founded_again"))), "founded_again");
+}
+
+using KnownBugOfRestore = Restore;
+
+TEST_F(KnownBugOfRestore, ASecondRestoreNamesAWayBackThatRevokesTheOldNodes) {
+  stop_all();
+  const auto revoked = file().settings.revoked;
+  must("restore d/n1 d/n2 d/n3");
+  const std::string said = operate("restore d/n1 d/n2 d/n3").text;
+  const std::size_t name = said.find("cluster-before-");
+  copy("d/" + said.substr(name, said.find(".toml over") + 5 - name), "d/cluster.toml");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(file().settings.revoked, revoked), "revoked");
+}
+
 TEST_F(Restore, AStopIsNoBreakAndEmptyDisksAre) {
   stop_all();
   const pid_t again = up();

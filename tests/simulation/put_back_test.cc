@@ -36,13 +36,14 @@ struct Past {
     copies = stop_all(world);
     for (int starts = 0; starts < 2; ++starts) {
       run_all(world);
-      newest = stop_all(world);
+      later_copies = std::exchange(newest, stop_all(world));
     }
     next_seq = world.witness.next_seq();
     end = world.timeline.now();
   }
 
   Disks copies;
+  Disks later_copies;
   Disks newest;
   std::uint64_t next_seq = 0;
   Duration end;
@@ -52,11 +53,12 @@ enum class Way : std::uint8_t { kCopied, kSnapshot, kEmptied };
 
 // A witness of its own, which has not seen the ticks that are numbered again.
 struct Present {
-  Present(const Past& past, int nodes, Way way) : world(1, nodes) {
+  Present(const Past& past, int nodes, Way way, Duration clock_error = {}) : world(1, nodes) {
     stop_all(world);
     world.witness.seq_may_leap = true;
     world.timeline.run_for(past.end + 1s);
     for (const auto& [id, machine] : world.machines) {
+      machine->wall_clock_error += clock_error;
       machine->disk.restore(way == Way::kEmptied ? Disks::mapped_type{} : past.copies.at(id));
       if (way == Way::kCopied) {
         machine->disk.copy_back(past.copies.at(id));
@@ -109,6 +111,34 @@ TEST(PutBack, CopiesBesideOneOwnFolderAreNoBreak) {
   EXPECT_LT(world.witness.next_seq(), next_seq + 1000);
 }
 
+// Node 3 starts on a folder of its own, and the others on copies.
+std::uint64_t first_seq_beside(const Past& past, const Disks& copies, const Disks& own) {
+  World world(1, 3);
+  stop_all(world);
+  world.witness.seq_may_leap = true;
+  world.timeline.run_for(past.end + 1s);
+  world.machines.at(3)->disk.restore(own.at(3));
+  for (const NodeId id : {1, 2}) {
+    world.machines.at(id)->disk.restore(copies.at(id));
+    world.machines.at(id)->disk.copy_back(copies.at(id));
+  }
+  const Outsiders outsiders{world};
+  run_all(world);
+  return first_seq_after(world, past.end);
+}
+
+TEST(PutBack, AnOwnFolderThatIsOlderThanTheCopiesDoesNotVouchForThem) {
+  const Past past(3);
+  EXPECT_GE(first_seq_beside(past, past.later_copies, past.copies), past.next_seq);
+}
+
+TEST(KnownBug, AnOwnFolderThatIsNewerThanTheCopiesVouchesForThemThoughItIsStale) {
+  const Past past(3);
+  const std::uint64_t seq = first_seq_beside(past, past.copies, past.later_copies);
+  ASSERT_GT(seq, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(seq, past.next_seq), "");
+}
+
 TEST(PutBack, ADiskOfTheLostHistoryReplacesNothingWhenItReturns) {
   const Past past(3);
   for (const Way way : {Way::kSnapshot, Way::kEmptied}) {
@@ -124,6 +154,23 @@ TEST(PutBack, ADiskOfTheLostHistoryReplacesNothingWhenItReturns) {
         [&] { return world.process(2)->node().status().survives_one_failure; }, 30s));
     EXPECT_EQ(world.settings().lineage, lineage);
   }
+}
+
+TEST(KnownBug, ADiskOfTheLostHistoryWinsIfClocksWereSlowAtTheNewFounding) {
+  const Past past(3);
+  Present present(past, 3, Way::kEmptied, -1h);
+  World& world = present.world;
+  const std::uint64_t founding = world.process(1)->node().status().lineage.at(0).id;
+  for (const auto& [id, machine] : world.machines) {
+    machine->wall_clock_error += 1h;
+  }
+  Machine& machine = *world.machines.at(2);
+  machine.kill();
+  machine.disk.restore(past.newest.at(2));
+  machine.start();
+  const bool replaced = world.timeline.run_until(
+      [&] { return world.process(1)->node().status().lineage.at(0).id != founding; }, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(replaced), "replaced");
 }
 
 TEST(KnownBug, SnapshotsOfEveryDiskThatArePutBackUseSeqAgain) {

@@ -41,9 +41,20 @@ std::uint32_t number_after(std::vector<Pledge> pledges) {
                   recording::epoch_by_clock(pledges[(pledges.size() - 1) / 2].time));
 }
 
+// A majority of own folders has all that was settled. Fewer cannot vouch for a copy that has more.
 bool are_on_copies(const std::vector<Pledge>& pledges) {
-  return std::ranges::count(pledges, recording::Origin::kCopy, &Pledge::origin) > 0 &&
-         std::ranges::count(pledges, recording::Origin::kOwn, &Pledge::origin) == 0;
+  std::optional<Position> own;
+  std::optional<Position> copied;
+  std::size_t owners = 0;
+  for (const Pledge& pledge : pledges) {
+    if (pledge.origin == recording::Origin::kOwn) {
+      own = std::max(own.value_or(Position{}), pledge.brought);
+      ++owners;
+    } else if (pledge.origin == recording::Origin::kCopy) {
+      copied = std::max(copied.value_or(Position{}), pledge.brought);
+    }
+  }
+  return 2 * owners <= pledges.size() && own < copied;
 }
 
 }  // namespace
@@ -310,7 +321,8 @@ void EpochKeeper::pledge() {
                    founders(),
                    without_.has_value(),
                    mesh_.shell().wall_clock(),
-                   origin_};
+                   origin_,
+                   log_.settled() > 0 ? mine().top : brought_};
 }
 
 // Otherwise two foundings could take one number, or a later one a lower.

@@ -25,6 +25,7 @@ class EpochKeeper {
   EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised,
               recording::Origin origin = recording::Origin::kOwn);
 
+  void note_folders_top(Position top) { brought_ = top; }
   void poll();
   void on_etcd_answered() { answered_ = mesh_.now(); }
   [[nodiscard]] Outcome go_on_without(NodeId voter);
@@ -63,6 +64,7 @@ class EpochKeeper {
   DiskAlarm alarm_;
   std::uint32_t synced_promise_;
   recording::Origin origin_;
+  Position brought_;  // The top of its folder when it started.
   bool syncing_ = false;
   SteadyTime entered_;
   std::optional<SteadyTime> answered_;

@@ -42,6 +42,7 @@ struct Pledge {
   bool ordered = false;  // The operator has left an elector out of them.
   WallTime time;
   recording::Origin origin = recording::Origin::kOwn;  // Of its data folder.
+  Position brought;  // Its top, less what it has only fetched since it started.
 };
 
 struct VoterNews {

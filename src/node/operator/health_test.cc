@@ -3,15 +3,35 @@
 #include <gmock/gmock.h>
 #include <boost/json/parse.hpp>
 
+#include "base/scratch_folder.h"
 #include "net/members.h"
 #include "node/certificate.h"
 #include "node/operator/health_output.h"
+#include "node/operator/history_note.h"
 
 namespace wam::node {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+
+TEST(HistoryNote, AReturningNodesOldLineageMakesNoBreakOfARestart) {
+  using Cause = recording::Branch::Cause;
+  const ScratchFolder folder;
+  const auto file = net::ClusterFile::in(folder.path(), {});
+  const auto cause_told = [&](const recording::Lineage& lineage, engine::TickNumber tick) {
+    cluster::NodeStatus status{.serving = true};
+    status.lineage = lineage;
+    status.settled.tick = tick;
+    mark_break(file, status);
+    return status.lineage.back().cause;
+  };
+  const recording::Lineage restarted{{1, Cause::kFounded, 1}, {2, Cause::kResumed, 100}};
+  EXPECT_EQ(cause_told(restarted, 200), Cause::kResumed);
+  EXPECT_EQ(cause_told({restarted.front()}, 300), Cause::kFounded);
+  EXPECT_EQ(cause_told(restarted, 400), Cause::kResumed);
+  EXPECT_EQ(cause_told({restarted.front(), {3, Cause::kResumed, 50}}, 60), Cause::kRestored);
+}
 
 class HealthOfThree : public testing::Test {
  protected:

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/folder_lock.h"
 #include "recording/lineage.h"
@@ -65,7 +66,10 @@ void mark_break(const net::ClusterFile& file, cluster::NodeStatus& status) {
   // Until then the newest branch may turn out to be a dead fork.
   const bool settled =
       status.serving && !lineage.empty() && status.settled.tick >= lineage.back().first_tick;
-  if (settled &&
+  // A node that returns may hear of new ticks before it has the branches that they belong to.
+  const bool is_stale =
+      settled && contains(note.lineage, lineage.back()) && note.lineage.back() != lineage.back();
+  if (settled && !is_stale &&
       (lineage != note.lineage || status.settled.tick >= note.seen + kTicksBetweenNotes)) {
     const std::optional<Branch> found = recording::find_break(note.lineage, note.seen, lineage);
     const bool is_first = note.seen == 0;
