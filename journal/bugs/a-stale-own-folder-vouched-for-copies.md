@@ -6,10 +6,10 @@
 
 **Cause.** One founder on its own folder, however old, was taken to show that nothing had been lost.
 
-**Fix.** Own folders vouch for copies only if they are a majority, or go at least as far as the copies. Comparing the pledged heads failed, since founders catch up before they agree. So a pledge also names the top that its folder had at the start.
+**Fix.** Own folders vouch for copies only if they are a majority, or end at the same tick as the copies. Comparing the pledged heads failed, since founders catch up before they agree. So a pledge also names the top that its folder had at the start.
 
-**Test.** `PutBack.AnOwnFolderThatIsOlderThanTheCopiesDoesNotVouchForThem`.
+**Test.** `PutBack.AnOwnFolderDoesNotVouchForCopiesThatEndElsewhere`.
 
-**Cost.** If two folders are moved at once and the third is a tick behind them, `seq` leaps though nothing was lost.
+**Cost.** If two folders are moved at once and the third ends at another tick, `seq` leaps though nothing was lost.
 
-**Still open.** The tester's own case is among these. An own folder that ends after the copies, but before history did, still vouches (`KnownBug.AnOwnFolderThatIsNewerThanTheCopiesVouchesForThemThoughItIsStale`). Its disks look like those of a cluster that lost nothing. Leaping whenever own folders are a minority would close it, at the cost of a break in those cases too; that has not been tried.
+**Still open.** An own folder that ends with the copies, though history went on without it, still vouches (`KnownBug.AnOwnFolderThatEndsWithTheCopiesVouchesForThemThoughItIsStale`). Its disks look like those of a cluster that lost nothing. Leaping whenever own folders are a minority would close it, at the cost of a break in those cases too; that has not been tried.

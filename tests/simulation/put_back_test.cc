@@ -127,14 +127,15 @@ std::uint64_t first_seq_beside(const Past& past, const Disks& copies, const Disk
   return first_seq_after(world, past.end);
 }
 
-TEST(PutBack, AnOwnFolderThatIsOlderThanTheCopiesDoesNotVouchForThem) {
+TEST(PutBack, AnOwnFolderDoesNotVouchForCopiesThatEndElsewhere) {
   const Past past(3);
   EXPECT_GE(first_seq_beside(past, past.later_copies, past.copies), past.next_seq);
+  EXPECT_GE(first_seq_beside(past, past.copies, past.later_copies), past.next_seq);
 }
 
-TEST(KnownBug, AnOwnFolderThatIsNewerThanTheCopiesVouchesForThemThoughItIsStale) {
+TEST(KnownBug, AnOwnFolderThatEndsWithTheCopiesVouchesForThemThoughItIsStale) {
   const Past past(3);
-  const std::uint64_t seq = first_seq_beside(past, past.copies, past.later_copies);
+  const std::uint64_t seq = first_seq_beside(past, past.copies, past.copies);
   ASSERT_GT(seq, 0U);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(seq, past.next_seq), "");
 }

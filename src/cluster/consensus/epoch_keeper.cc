@@ -41,7 +41,7 @@ std::uint32_t number_after(std::vector<Pledge> pledges) {
                   recording::epoch_by_clock(pledges[(pledges.size() - 1) / 2].time));
 }
 
-// A majority of own folders has all that was settled. Fewer cannot vouch for a copy that has more.
+// A majority of own folders has all that was settled. Fewer vouch only for copies that end alike.
 bool are_on_copies(const std::vector<Pledge>& pledges) {
   std::optional<Position> own;
   std::optional<Position> copied;
@@ -54,7 +54,7 @@ bool are_on_copies(const std::vector<Pledge>& pledges) {
       copied = std::max(copied.value_or(Position{}), pledge.brought);
     }
   }
-  return 2 * owners <= pledges.size() && own < copied;
+  return 2 * owners <= pledges.size() && copied && own != copied;
 }
 
 }  // namespace
