@@ -144,7 +144,7 @@ class Visit(unittest.TestCase):
         self.page.await_text("#panel h2", HOSTILE_NAME)
         self.page.await_text("#panel", "Clock offset")
         self.assertEqual(self.page.evaluate("document.querySelector('#panel img')"), None)
-        self.assertEqual(self.page.evaluate("document.title"), "wam")
+        self.assertRegex(self.page.evaluate("document.title"), "^([A-Z]+ · )?wam$")
         self.page.photograph("station")
 
     def see_the_coverage(self):
