@@ -10,7 +10,7 @@ from collections import Counter
 from browser import Browser
 from sky import CONSOLE_PORTS, LOCAL, Sky, eventually
 
-HOSTILE_NAME = "<script>document.title='run'</script><img src=x>"
+HOSTILE_NAME = "<script>window.run=document.title='run'</script><img src=x>"
 SILENT_FROM_S = 20
 SCALE = "document.querySelector('.leaflet-control-scale-line').outerHTML"
 ENTER = "\ue007"
@@ -144,7 +144,8 @@ class Visit(unittest.TestCase):
         self.page.await_text("#panel h2", HOSTILE_NAME)
         self.page.await_text("#panel", "Clock offset")
         self.assertEqual(self.page.evaluate("document.querySelector('#panel img')"), None)
-        self.assertRegex(self.page.evaluate("document.title"), "^([A-Z]+ · )?wam$")
+        self.assertRegex(self.page.evaluate("document.title"), "^(DEGRADED · )?wam$")
+        self.assertIsNone(self.page.evaluate("window.run"))
         self.page.photograph("station")
 
     def see_the_coverage(self):

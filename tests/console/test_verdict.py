@@ -3,6 +3,7 @@
 `wam status`, Prometheus, CAT019 and the console must each say so within 15 s, and take it back.
 """
 
+import itertools
 import json
 import os
 import signal
@@ -55,6 +56,17 @@ def blocks_of(path):
         size = int.from_bytes(data[at + 1:at + 3], "big")
         yield data[at:at + size]
         at += size
+
+
+def seconds_without_a_status(statuses):
+    """A NOGO comes a second after the last tick or NOGO. A tick may be a second past its status."""
+    def time_of(block):  # In 128ths of a second. It follows the FSPEC, the source and the type.
+        at = 7 + (block[3] & 1)
+        return int.from_bytes(block[at:at + 3], "big")
+
+    return [time_of(one) / 128 for one, following in itertools.pairwise(statuses)
+            if (time_of(following) - time_of(one)) % (86400 * 128)
+            > (129 if len(one) <= 40 else 256)]
 
 
 class Verdict(unittest.TestCase):
@@ -152,7 +164,9 @@ class Verdict(unittest.TestCase):
                         *options, out=again)
             replayed = [block for block in blocks_of(again) if block[0] == 19]
             self.assertEqual(set(live) - set(replayed), set(), options)
-            self.assertGreaterEqual(sum(len(block) <= 40 for block in replayed), 3, options)
+            # A tick that was under way may part the stop, so no second may lack its NOGO.
+            self.assertGreaterEqual(sum(len(block) <= 40 for block in replayed), 2, options)
+            self.assertEqual(seconds_without_a_status(replayed), [], options)
 
     def test_every_view_repeats_it(self):
         sky = self.sky
