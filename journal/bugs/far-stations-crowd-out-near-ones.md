@@ -20,5 +20,7 @@ The processor time of `wam solve` went by -3 to +16%, in single runs on a busy m
 
 **Not taken.** The 20 nearest alone may all be at one airport.
 
-**Still open.** If the near stations' links are late, a coarse fix from far ones is taken first, and the late receptions are then of a reply that is done with
-(`KnownBug.FarStationsWithPromptLinksKeepOutNearOnesWithLateLinks`). With links of 200 ms all reports came, and with 500 ms 0 to 56%. A track would have to learn that waiting pays. That was not tried.
+**Late links.** If the near stations' links were late, a coarse fix from far ones was still taken first, and the late receptions were then of a reply that was done with.
+With links of 300 to 900 ms, 0 to 83% of the reports came. Now an aircraft whose fixes fall short, and which misses a reception, waits that long for the next 30 s, and 97 to 100% come
+(`ModeSGroup.FarStationsWithPromptLinksDoNotKeepOutNearOnesWithLateLinks`). On one new seed, `late-links` went from 99.79 to 99.81%, and its oldest report from 973 to 1,073 ms at the tick.
+The figures of `peak` and `ordinary-day` did not change. Waiting whenever a fix fell short was not taken: it would age the reports at every edge of coverage, with no late link to gain from.

@@ -1,5 +1,4 @@
 // Which stations a reply is solved from, when more hear it than can be used together.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_s/test_flights.h"
@@ -80,10 +79,11 @@ TEST(ModeSGroup, FourStationsOnAnIslandDoNotOutrankTheMainland) {
 }
 
 // Their fix is good enough for the track, and too coarse for a report.
-TEST(KnownBug, FarStationsWithPromptLinksKeepOutNearOnesWithLateLinks) {
-  Sky sky = island_off_a_coast(500ms);
-  const std::ptrdiff_t reports = good_reports(sky, 3000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reports, 13), "reports");
+TEST(ModeSGroup, FarStationsWithPromptLinksDoNotKeepOutNearOnesWithLateLinks) {
+  for (const Duration delay : {300ms, 500ms, 950ms}) {
+    Sky sky = island_off_a_coast(delay);
+    EXPECT_GE(good_reports(sky, 3000), 13) << to_ms(delay);
+  }
 }
 
 }  // namespace

@@ -127,7 +127,12 @@ void ModeSLane::hear(const Context& context, const Reception& reception, Door* d
     }
     entry.queue.hear(context, reception, arrival->time(), context.sites()[arrival->station()],
                      heard >= door->wants.due_from, refusals);
-  } else if (door->wants.to_note(reception.frame, heard)) {
+    return;
+  }
+  if (age > context.prompt_delay() && entry.sender.falls_short()) {
+    entry.queue.note_missed(context.now(), age);
+  }
+  if (door->wants.to_note(reception.frame, heard)) {
     entry.sender.renew_squawk(reception.frame, heard);
     door->wants = entry.sender.wants();
   }

@@ -16,27 +16,45 @@ constexpr std::ptrdiff_t kMostFromOneStation = 64;
 // that can exclude a bad one. journal/waiting.md has the trade-off.
 constexpr std::size_t kAmpleStations = 5;
 
-// Waiting for the prompt links costs nothing unless a report hangs on the reply. Late links are
-// never waited for as such: a group that fails stays, and is tried again whenever it grows.
-NetworkTime ready_at(const Context& context, const ModeSGroup& group, bool due) {
-  const bool ample = due && group.size() >= kAmpleStations;
-  return group.heard() + (ample ? 0s : context.prompt_delay());
-}
+// Then the prompt stations are tried by themselves again, which may cost one report.
+constexpr Duration kPatienceLasts = 30s;
+// A reply that waited longer would be too old for a report.
+constexpr Duration kMostPatience = kOldestReport - 2 * kTickLength;
 
 // By then the prompt links have left it unsolved.
 NetworkTime sketched_at(const Context& context, const ModeSGroup& group) {
   return group.heard() + context.prompt_delay() + kTickLength;
 }
 
-NetworkTime next_event(const Context& context, const ModeSGroup& group, bool due) {
+}  // namespace
+
+void ModeSQueue::note_missed(NetworkTime now, Duration age) {
+  if (age <= kMostPatience) {
+    patience_ = std::clamp(age + kTickLength, patience(now), kMostPatience);
+    missed_ = now;
+  }
+}
+
+Duration ModeSQueue::patience(NetworkTime now) const {
+  return std::chrono::abs(now - missed_) < kPatienceLasts ? patience_ : Duration{};
+}
+
+// Waiting for the prompt links costs nothing unless a report hangs on the reply. Late links are
+// waited for only once they were missed: a group that fails is tried again whenever it grows.
+NetworkTime ModeSQueue::ready_at(const Context& context, const ModeSGroup& group, bool due) const {
+  const bool ample = due && group.size() >= kAmpleStations;
+  return group.heard() +
+         std::max(patience(context.now()), ample ? Duration{} : context.prompt_delay());
+}
+
+NetworkTime ModeSQueue::next_event(const Context& context, const ModeSGroup& group,
+                                   bool due) const {
   if (group.untried()) {
     return ready_at(context, group, due);
   }
   // The sketch may be waiting for its turn to be fitted.
   return group.sketched() ? context.now() + 4 * kTickLength : sketched_at(context, group);
 }
-
-}  // namespace
 
 void ModeSQueue::hear(const Context& context, const Reception& reception, NetworkTime heard,
                       const Site& site, bool due, RefusalCounts& refusals) {

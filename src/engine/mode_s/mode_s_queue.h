@@ -16,6 +16,10 @@ class ModeSQueue {
   void hear(const Context& context, const Reception& reception, NetworkTime heard, const Site& site,
             bool due, RefusalCounts& refusals);
 
+  // Reports are lacking, and a reception of this age came after its reply had been solved. For a
+  // while, replies wait as long.
+  void note_missed(NetworkTime now, Duration age);
+
   // Has `sender` solve the replies that are ready, and drops those that can no longer serve. Call
   // in every tick in which it has_work().
   void advance(const Context& context, ModeSSender& sender, LaneOutput& output);
@@ -35,13 +39,18 @@ class ModeSQueue {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.wake_, self.groups_);
+    return std::tie(self.wake_, self.groups_, self.patience_, self.missed_);
   }
 
  private:
   // A longer one shows that network time has been set back.
   static constexpr Duration kLongestSleep = 2 * kOldestReport;
 
+  [[nodiscard]] Duration patience(NetworkTime now) const;
+  [[nodiscard]] NetworkTime ready_at(const Context& context, const ModeSGroup& group,
+                                     bool due) const;
+  [[nodiscard]] NetworkTime next_event(const Context& context, const ModeSGroup& group,
+                                       bool due) const;
   [[nodiscard]] bool has_had_its_share(StationId station) const;
   ModeSGroup* join(const Reception& reception, NetworkTime heard, const Site& site,
                    RefusalCounts& refusals);
@@ -50,6 +59,8 @@ class ModeSQueue {
 
   NetworkTime wake_;                // Until then, advance() would do nothing.
   std::vector<ModeSGroup> groups_;  // By rising time.
+  Duration patience_{};             // How late the stations are that were missed.
+  NetworkTime missed_;              // When one last was.
 };
 
 }  // namespace wam::engine

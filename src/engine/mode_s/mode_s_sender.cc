@@ -35,6 +35,13 @@ bool is_guarded(const Frame& frame) { return mode_s_sender(frame).value_or(Sende
 
 }  // namespace
 
+bool ModeSSender::falls_short() const {
+  return std::ranges::any_of(aircraft_, [](const Aircraft& each) {
+    return each.track.confirmed() &&
+           each.track.last_fix() - std::max(each.track.next_due(), each.born) > kStarvedAfter;
+  });
+}
+
 void ModeSSender::sketch(const Context& context, const ModeSGroup& group) {
   const WallTime heard = context.to_utc(group.heard());
   if (aircraft_.empty() ? !may_have_data_parity(group.frame())

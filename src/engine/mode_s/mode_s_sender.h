@@ -23,6 +23,9 @@ class ModeSSender {
 
   [[nodiscard]] const ModeSWants& wants() const { return wants_; }
 
+  // Whether its fixes have for some time been too poor for the report that is due.
+  [[nodiscard]] bool falls_short() const;
+
   // Empty if the reply is done with.
   [[nodiscard]] std::optional<Refusal> locate(const Context& context, const ModeSGroup& group,
                                               LaneOutput& output);
