@@ -21,9 +21,16 @@ foreach(first RANGE 1 400 50)
   add_test(NAME Simulation.SeedsFrom${first} COMMAND simulate --seed ${first} --seeds ${seeds})
 endforeach()
 if(NOT WAM_SANITIZE)
-  add_test(NAME Simulation.LongRuns COMMAND simulate --nodes 3 --seeds 4 --rounds 15)
+  foreach(seed RANGE 1 4)
+    add_test(NAME Simulation.LongRun${seed} COMMAND simulate --nodes 3 --seed ${seed} --rounds 15)
+    set_tests_properties(Simulation.LongRun${seed} PROPERTIES COST 100)
+  endforeach()
   # A slow search for old blocks shows in about one of these in 25.
-  add_test(NAME Simulation.ThirdOpinions COMMAND simulate --nodes 12 --fault odd-copy --seeds 100)
+  foreach(first RANGE 1 100 25)
+    add_test(NAME Simulation.ThirdOpinionsFrom${first}
+             COMMAND simulate --nodes 12 --fault odd-copy --seed ${first} --seeds 25)
+    set_tests_properties(Simulation.ThirdOpinionsFrom${first} PROPERTIES COST 60)
+  endforeach()
 endif()
 
 # Makes BUG.cc, a broken copy of SOURCE.
