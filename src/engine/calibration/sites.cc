@@ -5,11 +5,13 @@
 #include <numeric>
 #include <utility>
 
+#include "engine/calibration/ground.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
 
-Sites::Sites(std::shared_ptr<const Network> network) : network_(std::move(network)) {
+Sites::Sites(std::shared_ptr<const Network> network)
+    : network_(std::move(network)), ground_m_(lowest_ground_m(*network_)) {
   for (const Station& station : network_->stations) {
     const Ecef position = to_ecef(station.position);
     sites_.push_back({position, east_north_up(position).topRows<2>().cast<float>(),

@@ -41,6 +41,18 @@ TEST(Sites, AnAirportsRadiusIsAlongTheGround) {
   EXPECT_FALSE(sites.near_airport(to_ecef({10, 0, 0})));
 }
 
+TEST(Sites, OnlyAnAirportWithNoLowSiteNearShowsThatTheGroundIsHigh) {
+  const Sites sites =
+      sites_of({.stations = {{1, "plateau", {40, 0, 1800}},
+                             {2, "summit", {44, 0, 1800}},
+                             {3, "above a coast", {48, 0, 1800}}},
+                .beacons = {{0xBEAC01, "harbour", {48.3, 0, 20}}},
+                .airports = {{"", {40.2, 0, 1650}, 30}, {"", {47.8, 0, 1650}, 30}}});
+  EXPECT_EQ(sites.ground_m(0), 650);
+  EXPECT_LT(sites.ground_m(1), -410);
+  EXPECT_LT(sites.ground_m(2), -410);
+}
+
 TEST(Sites, AWideAirportIsFoundBeyondANarrowOne) {
   const Sites sites =
       sites_of({.airports = {{"north", {1, 0, 0}, 100}, {"narrow", {0.5, 0, 0}, 1}}});

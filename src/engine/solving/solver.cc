@@ -18,8 +18,6 @@ using maths::square;
 
 constexpr double kSameSiteM = 100;
 
-// The Dead Sea's shore is at -410 m.
-constexpr double kLowestM = -600;
 // Concorde cruised at 18 km. Balloons reach 120,000 ft, which may be 38 km in warm air.
 constexpr double kHighestAircraftM = 25'000;
 constexpr double kHighestBalloonM = 40'000;
@@ -200,6 +198,13 @@ class Search {
     const double noise =
         std::max(1.0, std::min(best_.chi_square, other.chi_square) / std::max(squares_.spare(), 1));
     const double lead = (best_.chi_square - other.chi_square) / noise;
+    // The ground is only a guess, so it gives way to the timing.
+    const double floor_m = lead < kDecisiveChiSquare
+                               ? std::ranges::min(group_, {}, &Timing::ground_m).ground_m
+                               : kLowestM;
+    const auto is_buried = [&](const Minimum& minimum) {
+      return is_height_loose() && minimum.height_m < floor_m;
+    };
     const bool buried = is_buried(best_) && !is_buried(other);
     if (lead <= -kDecisiveChiSquare || (is_buried(other) && !is_buried(best_))) {
       return;
@@ -217,10 +222,6 @@ class Search {
     } else if (distinct) {
       note_rival(best_, {other.position, false});
     }
-  }
-
-  [[nodiscard]] bool is_buried(const Minimum& minimum) const {
-    return is_height_loose() && minimum.height_m < kLowestM;
   }
 
   // Whether it is `best_`, found twice, or so near that the error of that covers it.

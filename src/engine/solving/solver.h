@@ -26,6 +26,8 @@ constexpr std::size_t kMostArrivals = 32;  // Any further ones are ignored.
 
 // The geoid lies up to 106 m below the ellipsoid.
 constexpr double kLowestSeaM = -110;
+// The Dead Sea's shore is at -410 m.
+constexpr double kLowestM = -600;
 
 // Where the search starts when no height is given.
 constexpr double kTypicalHeightM = 5000;
@@ -40,7 +42,8 @@ struct Timing {
   double variance_ns2 = 0;  // Of the receiver and its clock's calibration together. Positive.
   // The part of it that the next replies repeat. Empty if that is not known.
   std::optional<float> lasting_ns2;
-  Air air;  // On the way to this station.
+  Air air;                    // On the way to this station.
+  float ground_m = kLowestM;  // Around this station, it is hardly lower.
 };
 
 // A height above the ellipsoid, with one standard deviation.

@@ -147,6 +147,39 @@ TEST(Solver, TimingGivesNoHeightWhereTheMirrorImageCouldFlyToo) {
   EXPECT_FALSE(fix.timed_height);
 }
 
+// Stations at 1,650 m, in a plane that rises by `slope` to the east, over ground of 650 m or more.
+std::vector<Timing> heard_on_a_plateau(const Geodetic& aircraft, double slope) {
+  std::vector<Geodetic> stations;
+  for (const auto& [east_km, north_km] :
+       {std::pair{0.0, 0.0}, {4, 1}, {1, 4}, {-3, 2}, {-3, -3}, {2, -4}}) {
+    stations.push_back(place(east_km, north_km, 1650 + 1000 * slope * east_km));
+  }
+  std::vector<Timing> group = hear(aircraft, stations);
+  for (Timing& timing : group) {
+    timing.ground_m = 650;
+  }
+  return group;
+}
+
+TEST(Solver, AnImageUnderAPlateauIsNoRival) {
+  const Geodetic aircraft = place(2, 1, 3400);
+  const Fix fix = std::get<Fix>(solve(heard_on_a_plateau(aircraft, 0.1), {}));
+  EXPECT_LT(horizontal_m(fix.position_ecef_m, to_ecef(aircraft)), 10);
+  EXPECT_FALSE(fix.rival);
+}
+
+TEST(Solver, TimingThatIsDecisiveOutranksTheGround) {
+  const std::vector summits{place(0, 0, 1650),  place(4, 1, 1750),   place(1, 4, 1700),
+                            place(-3, 2, 1790), place(-3, -3, 1600), place(2, -4, 1720)};
+  const Geodetic in_gorge = place(2, 1, 300);
+  std::vector<Timing> group = hear(in_gorge, summits);
+  for (Timing& timing : group) {
+    timing.ground_m = 650;
+  }
+  const Fix fix = std::get<Fix>(solve(group, {.prior = Prior{to_ecef(place(2, 1, 3100))}}));
+  EXPECT_LT((fix.position_ecef_m - to_ecef(in_gorge)).norm(), 10);
+}
+
 TEST(Solver, StationsOnALineAreAmbiguousUntilATrackChoosesTheSide) {
   const std::vector line{place(-60, 0, 50), place(-25, 0.002, 50), place(5, -0.002, 50),
                          place(30, 0, 50), place(65, 0.001, 50)};

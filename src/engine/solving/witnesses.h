@@ -57,9 +57,10 @@ inline void Witnesses::add(const Arrival& arrival) {
   const Site& site = context_.sites()[arrival.station()];
   context_.clocks().prefetch_echoes(arrival.station());
   arrivals_.push_back(arrival);
-  timings_.push_back(
-      {site.position_ecef_m, site.height_m, static_cast<double>((arrival.time() - epoch_).count()),
-       arrival.variance_ns2(), static_cast<float>(arrival.lasting_ns2()), context_.air()});
+  timings_.push_back({site.position_ecef_m, site.height_m,
+                      static_cast<double>((arrival.time() - epoch_).count()),
+                      arrival.variance_ns2(), static_cast<float>(arrival.lasting_ns2()),
+                      context_.air(), context_.sites().ground_m(arrival.station())});
 }
 
 }  // namespace wam::engine

@@ -68,7 +68,8 @@ Timing timing_of(const Leftover& heard, NetworkTime epoch, const std::optional<P
       heard.variance_ns2 + maths::square(echo.sigma_ns),
       std::min(context.clocks().steady_ns2(heard.station), static_cast<float>(heard.variance_ns2)) +
           maths::square(echo.sigma_ns),
-      context.air()};
+      context.air(),
+      context.sites().ground_m(heard.station)};
 }
 
 Timings timings_of(const Group& group, NetworkTime epoch, const std::optional<Prior>& near,
