@@ -223,7 +223,8 @@ class Flood : public Link {
   static constexpr std::size_t kFlood = 400;
 
   // How many of a flood from so many `addresses` are answered before a later caller from another.
-  std::size_t answered_before(const Credentials& caller, std::uint32_t addresses) {
+  // None if that caller is turned away.
+  std::optional<std::size_t> answered_before(const Credentials& caller, std::uint32_t addresses) {
     // The door is kept in one handshake until the flood, and then the caller, have queued up.
     std::promise<void> all_have_called;
     listen({.is_revoked = [this, go_on = all_have_called.get_future().share()](const Holder&) {
@@ -235,11 +236,10 @@ class Flood : public Link {
     dial(cluster.station(6), {.first_retry = 1h, .longest_retry = 1h});
     EXPECT_TRUE(run_until(loop, [&] { return kept.load(); }));
 
-    const Bytes urgent = hello_of(cluster.file.credentials(Role::kOperator));
     const Descriptor answers(::epoll_create1(0));  // It lists them in the order in which they came.
     std::vector<Descriptor> callers(kFlood + 1);
     for (std::uint32_t i = 0; i <= kFlood; ++i) {
-      callers[i] = i < kFlood ? call_from(3 + i % addresses, node.port, urgent)
+      callers[i] = i < kFlood ? call_from(3 + i % addresses, node.port, flood)
                               : call_from(2, node.port, hello_of(caller));
       epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = i}};
       EXPECT_EQ(::epoll_ctl(answers.get(), EPOLL_CTL_ADD, callers[i].get(), &event), 0);
@@ -252,26 +252,53 @@ class Flood : public Link {
     Bytes answer(1);
     const bool turned_away = read_from(callers.back().get(), answer).bytes == 0;
     listener.reset();
-    return turned_away ? kFlood : answered;
+    return turned_away ? std::nullopt : std::optional(answered);
   }
 
+  Bytes flood = hello_of(cluster.file.credentials(Role::kOperator));  // Urgent, and an insider's.
   std::vector<recording::Member> members;
   std::atomic<bool> kept = false;
 };
 
 TEST_F(Flood, AStationDoesNotWaitBehindAnotherAddressesHandshakes) {
-  EXPECT_LT(answered_before(cluster.station(5), 1), kFlood / 4);
+  EXPECT_LT(answered_before(cluster.station(5), 1).value(), kFlood / 4);
 }
 
 TEST_F(Flood, ANodeDoesNotWaitBehindThoseOfManyAddresses) {
   members = {{.id = 2, .host = "127.0.0.2"}};
-  EXPECT_LT(answered_before(cluster.file.credentials(Role::kNode, "n2"), 200), kFlood / 4);
+  EXPECT_LT(answered_before(cluster.file.credentials(Role::kNode, "n2"), 200).value(), kFlood / 4);
+}
+
+TEST_F(Flood, AStationDoesNotWaitBehindStrangersFromManyAddresses) {
+  flood = hello_of(TestCluster().file.credentials(Role::kOperator));
+  EXPECT_LT(answered_before(cluster.station(5), 200).value(), kFlood / 4);
+}
+
+// As a client of 0.3.0 is.
+TEST_F(Flood, OneWithoutTheWatchwordDoesNotWaitBehindAllThatHaveIt) {
+  EXPECT_LT(answered_before(TestCluster().station(5), 200).value(), kFlood / 4);
+}
+
+TEST_F(Flood, StrangersFromManyAddressesDoNotCutAStationsHandshakeShort) {
+  constexpr std::size_t kRoom = 8;
+  listen({.max_handshakes = kRoom});
+  const Descriptor station = call_from(2, node.port, hello_of(cluster.station(5)));
+  pollfd line{.fd = station.get(), .events = POLLIN | POLLRDHUP};
+  ASSERT_EQ(::poll(&line, 1, 20'000), 1);
+  std::vector<Descriptor> strangers(5 * kRoom);
+  for (std::uint32_t i = 0; i < strangers.size(); ++i) {
+    strangers[i] = call_from(3 + i, node.port, {});
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return listener->failed_handshakes() > 4 * kRoom; }));
+  ASSERT_EQ(::poll(&line, 1, 0), 1);
+  EXPECT_EQ(line.revents, POLLIN);
 }
 
 using KnownBug = Flood;
 
-TEST_F(KnownBug, AStationWaitsBehindTheHandshakesOfManyAddresses) {
-  const std::size_t ahead = answered_before(cluster.station(5), 200);
+// On a very slow machine it is turned away instead, since its turn takes too long to come.
+TEST_F(KnownBug, AStationWaitsBehindAFloodFromManyAddressesThatHasTheWatchword) {
+  const std::size_t ahead = answered_before(cluster.station(5), 200).value_or(kFlood);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(ahead, kFlood / 4), "ahead");
 }
 

@@ -1,8 +1,10 @@
 #include "net/credentials.h"
 
+#include <fmt/format.h>
 #include <openssl/ssl.h>
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "base/error.h"
 #include "net/loop.h"
@@ -14,6 +16,12 @@ namespace {
 
 constexpr std::array<std::string_view, 5> kRoleNames{"node", "station", "concentrator", "consumer",
                                                      "operator"};
+
+std::string watchword_of(const X509& authority) {
+  std::array<std::uint8_t, EVP_MAX_MD_SIZE> sum{};
+  ensure(X509_digest(&authority, EVP_sha256(), sum.data(), nullptr) == 1, "OpenSSL has SHA-256");
+  return fmt::format("wam-{:02x}", fmt::join(std::span(sum).first(8), ""));
+}
 
 }  // namespace
 
@@ -61,6 +69,7 @@ Credentials::Credentials(const KeyFiles& files)
                 openssl_error());
   }
   X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get());
+  watchword_ = watchword_of(*authority);
 
   // Ciphers and key exchange are left to the machine's OpenSSL configuration.
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);

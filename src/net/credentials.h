@@ -57,11 +57,14 @@ class Credentials {
   explicit Credentials(const KeyFiles& files);
 
   [[nodiscard]] const Holder& holder() const { return holder_; }
+  // A digest of the authority's certificate, which is in every bundle and in no handshake.
+  [[nodiscard]] const std::string& watchword() const { return watchword_; }
   [[nodiscard]] ssl_ctx_st* context() const { return context_.get(); }
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;
   Holder holder_;
+  std::string watchword_;
 };
 
 }  // namespace wam::net

@@ -52,7 +52,7 @@ void Handshake::advance() {
   } else if (received_bytes_ > kMaxHandshakeBytes) {
     finish("the TLS handshake is too long");
   } else if (tls_->is_held()) {
-    on_held_(tls_->claims_urgency());
+    on_held_(tls_->claims());
   } else {
     socket_.when_readable([this] { advance(); });
   }

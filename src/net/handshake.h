@@ -15,7 +15,7 @@ class Handshake {
   // Gets the socket, or null and the reason. It may destroy the handshake.
   using Done = std::function<void(std::unique_ptr<SecureSocket>, const std::string& failure)>;
 
-  using OnHeld = std::function<void(bool urgent)>;
+  using OnHeld = std::function<void(TlsSession::Claims)>;
 
   // With `on_held`, a server calls that and waits before its first costly step (see TlsSession).
   Handshake(Loop& loop, Descriptor connected, std::unique_ptr<TlsSession> tls, Duration timeout,

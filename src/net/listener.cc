@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <list>
 #include <map>
@@ -68,14 +69,22 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
  private:
   using Turn = std::pair<bool, std::uint64_t>;  // Whether it is a station's, and a rising number.
 
+  struct Source {
+    std::string address;
+    bool is_insider = false;  // Nobody is, until its first message has been read.
+
+    auto operator<=>(const Source&) const = default;
+  };
+
   struct Caller {
+    Source source;
     Turn turn;
     SteadyTime came;
     std::optional<Handshake> handshake;
   };
   using Callers = std::list<Caller>;
 
-  // The unfinished handshakes from one address.
+  // The unfinished handshakes from one source.
   struct Origin {
     Callers callers;  // Oldest first.
     std::map<Turn, Callers::iterator> held;
@@ -85,12 +94,11 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
     [[nodiscard]] bool is_crowd() const { return callers.size() > kCrowd; }
     [[nodiscard]] bool is_favoured() const { return is_a_nodes && !is_crowd(); }
     // Who is served first. Urgency is only a claim, so it takes nobody past another address's turn.
-    [[nodiscard]] auto rank() const {
-      return std::tuple(held.empty(), !is_favoured(), is_crowd() ? last_served : 0,
-                        held.empty() ? Turn{} : held.begin()->first);
+    [[nodiscard]] auto rank(bool kind_was_served_last) const {
+      return std::tuple(held.empty(), !is_favoured(), kind_was_served_last,
+                        is_crowd() ? last_served : 0, held.empty() ? Turn{} : held.begin()->first);
     }
   };
-  using Origins = std::map<std::string, Origin>;
 
   [[nodiscard]] bool is_a_nodes(const std::string& address) const {
     return std::ranges::any_of(members_, [&](const recording::Member& member) {
@@ -100,7 +108,7 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
   }
 
   void greet(Descriptor socket, const std::string& address) {
-    if (waiting_count_ >= options_.max_handshakes) {
+    if (waiting_[0] + waiting_[1] >= options_.max_handshakes) {
       make_room();
     }
     auto tls = std::make_unique<TlsSession>(
@@ -108,30 +116,37 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
           return options_.is_revoked && options_.is_revoked(peer) ? TlsSession::Verdict::kRevoked
                                                                   : TlsSession::Verdict::kWelcome;
         });
-    const auto origin = origins_.try_emplace(address).first;
-    origin->second.is_a_nodes = is_a_nodes(address);
-    const auto caller = origin->second.callers.emplace(origin->second.callers.end());
+    Callers newcomer(1);
+    const auto caller = newcomer.begin();
+    caller->source = {address};
     caller->turn = {true, ++callers_};
     caller->came = steady_now();
-    ++waiting_count_;
+    enlist(newcomer);
     caller->handshake.emplace(
         loop_, std::move(socket), std::move(tls), options_.handshake_timeout,
-        [this, origin, caller](std::unique_ptr<SecureSocket> secured, const std::string& failure) {
+        [this, caller](std::unique_ptr<SecureSocket> secured, const std::string& failure) {
           if (secured) {
             if (const Holder& peer = secured->tls->peer(); peer.role == Role::kNode) {
-              last_addresses_[peer.number] = origin->first;
+              last_addresses_[peer.number] = caller->source.address;
             }
-            forget(origin, caller);
+            strike_off(caller);
             hand_over(std::move(secured));
           } else {
-            turn_away(origin, caller, failure);
+            turn_away(caller, failure);
           }
         },
-        [this, origin, caller](bool urgent) {
-          caller->turn.first = !urgent;
-          origin->second.held[caller->turn] = caller;
-          plan_a_turn();
-        });
+        [this, caller](TlsSession::Claims claims) { hold(caller, claims); });
+  }
+
+  void hold(Callers::iterator caller, TlsSession::Claims claims) {
+    if (claims.is_insider) {
+      Callers moving = strike_off(caller);
+      caller->source.is_insider = true;
+      enlist(moving);
+    }
+    caller->turn.first = !claims.is_urgent;
+    origins_.at(caller->source).held[caller->turn] = caller;
+    plan_a_turn();
   }
 
   void plan_a_turn() {
@@ -145,50 +160,65 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
   // once it is in. But whoever would give up before it was done is passed over.
   void let_one_in() {
     turn_planned_ = false;
-    const auto origin =
-        std::ranges::min_element(origins_, {}, [](const auto& one) { return one.second.rank(); });
+    const auto origin = std::ranges::min_element(origins_, {}, [this](const auto& one) {
+      return one.second.rank(one.first.is_insider == served_an_insider_);
+    });
     if (origin == origins_.end() || origin->second.held.empty()) {
       return;
     }
     plan_a_turn();
     const auto caller = origin->second.held.extract(origin->second.held.begin()).mapped();
     if (steady_now() - caller->came > kLongestWait) {
-      turn_away(origin, caller, "too many are connecting at once");
+      turn_away(caller, "too many are connecting at once");
     } else {
       origin->second.last_served = ++turns_;
+      served_an_insider_ = caller->source.is_insider;
       caller->handshake->let_in();
     }
   }
 
-  // The address with most callers loses one. If no address has a crowd, a station that is held
-  // does. Nothing has been spent yet on such a one.
+  // Of the kind that has more callers, the address with most loses one. If no address has a crowd,
+  // a station that is held does. Nothing has been spent yet on such a one.
   void make_room() {
-    const auto origin = std::ranges::max_element(origins_, {}, [](const auto& one) {
+    const bool most_are_insiders = waiting_[1] > waiting_[0];
+    const auto origin = std::ranges::max_element(origins_, {}, [&](const auto& one) {
       const Origin& each = one.second;
       const bool holds_station = !each.held.empty() && each.held.rbegin()->first.first;
-      return std::tuple(!each.is_favoured(), each.is_crowd() ? each.callers.size() : 0,
-                        holds_station, each.callers.size(), ~each.callers.front().turn.second);
+      return std::tuple(!each.is_favoured(), one.first.is_insider == most_are_insiders,
+                        each.is_crowd() ? each.callers.size() : 0, holds_station,
+                        each.callers.size(), ~each.callers.front().turn.second);
     });
     Origin& most = origin->second;
     const auto station = most.held.lower_bound({true, 0});
     const bool most_are_held = 2 * most.held.size() > most.callers.size();
-    turn_away(origin,
-              most_are_held && station != most.held.end() ? station->second : most.callers.begin(),
+    turn_away(most_are_held && station != most.held.end() ? station->second : most.callers.begin(),
               "too many unfinished handshakes");
   }
 
-  void turn_away(Origins::iterator origin, Callers::iterator caller, const std::string& reason) {
-    complain(origin->first, reason);
-    forget(origin, caller);
+  void turn_away(Callers::iterator caller, const std::string& reason) {
+    complain(caller->source.address, reason);
+    strike_off(caller);
   }
 
-  void forget(Origins::iterator origin, Callers::iterator caller) {
+  void enlist(Callers& one) {
+    const Source& source = one.front().source;
+    Origin& origin = origins_[source];
+    origin.is_a_nodes = is_a_nodes(source.address);
+    origin.callers.splice(origin.callers.end(), one);
+    ++waiting_.at(source.is_insider ? 1 : 0);
+  }
+
+  // The caller lasts as long as the list that is returned.
+  Callers strike_off(Callers::iterator caller) {
+    const auto origin = origins_.find(caller->source);
+    Callers one;
+    one.splice(one.end(), origin->second.callers, caller);
     origin->second.held.erase(caller->turn);
-    origin->second.callers.erase(caller);
-    --waiting_count_;
+    --waiting_.at(caller->source.is_insider ? 1 : 0);
     if (origin->second.callers.empty()) {
       origins_.erase(origin);
     }
+    return one;
   }
 
   void hand_over(std::unique_ptr<SecureSocket> secured) {
@@ -217,10 +247,11 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
   Loop loop_;
   Acceptor acceptor_;
   std::uint16_t port_;
-  Origins origins_;  // By address.
+  std::map<Source, Origin> origins_;
   std::vector<recording::Member> members_;
   std::map<std::uint32_t, std::string> last_addresses_;  // By node.
-  std::size_t waiting_count_ = 0;
+  std::array<std::size_t, 2> waiting_{};                 // Strangers and insiders.
+  bool served_an_insider_ = false;
   std::uint64_t callers_ = 0;
   std::uint64_t turns_ = 1;
   bool turn_planned_ = false;

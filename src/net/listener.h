@@ -1,7 +1,8 @@
 // A node's port. It accepts connections and shakes hands on a thread of its own, so that a crowd of
 // newcomers costs the node's thread nothing. That thread yields to the making of reports. It
-// serves the addresses of nodes first, everyone else before stations, and addresses with a crowd of
-// callers last, in turn.
+// serves the addresses of nodes first. Callers with the cluster's watchword and callers without it
+// are each sure of half of the other turns, and of the room. Within a kind, everyone else goes
+// before stations, and addresses with a crowd of callers go last, in turn.
 #pragma once
 
 #include <cstddef>

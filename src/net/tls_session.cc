@@ -13,9 +13,13 @@
 namespace wam::net {
 namespace {
 
-// A list of one protocol, as ALPN has it (RFC 7301). No server ever selects it.
-constexpr std::array<std::uint8_t, 11> kUrgent{10,  'w', 'a', 'm', '-', 'u',
-                                               'r', 'g', 'e', 'n', 't'};
+// Claims are offered as protocols, in ALPN (RFC 7301). No server ever selects one.
+constexpr std::string_view kUrgent = "wam-urgent";
+
+void offer(Bytes& protocols, std::string_view name) {
+  protocols.push_back(static_cast<std::uint8_t>(name.size()));
+  protocols.insert(protocols.end(), name.begin(), name.end());
+}
 
 }  // namespace
 
@@ -58,12 +62,15 @@ struct TlsSession::Callbacks {
   }
 
   static int greet(SSL* ssl, int* /*alert*/, void* /*unused*/) {
-    const std::uint8_t* offer = nullptr;
+    const std::uint8_t* offered = nullptr;
     std::size_t size = 0;
-    SSL_client_hello_get0_ext(ssl, TLSEXT_TYPE_application_layer_protocol_negotiation, &offer,
+    SSL_client_hello_get0_ext(ssl, TLSEXT_TYPE_application_layer_protocol_negotiation, &offered,
                               &size);
     auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-    session.urgent_ = !std::ranges::search(ByteView(offer, size), kUrgent).empty();
+    const auto has = [&](std::string_view name) {
+      return !std::ranges::search(ByteView(offered, size), name).empty();
+    };
+    session.claims_ = {.is_urgent = has(kUrgent), .is_insider = has(session.watchword_)};
     return session.holds_ ? SSL_CLIENT_HELLO_RETRY : SSL_CLIENT_HELLO_SUCCESS;
   }
 
@@ -93,7 +100,9 @@ struct TlsSession::Callbacks {
 };
 
 TlsSession::TlsSession(const Credentials& credentials, Side side, Admit admit)
-    : ssl_(SSL_new(credentials.context()), SSL_free), admit_(std::move(admit)) {
+    : ssl_(SSL_new(credentials.context()), SSL_free),
+      watchword_(credentials.watchword()),
+      admit_(std::move(admit)) {
   BIO* bio = BIO_new(Callbacks::method());
   ensure(ssl_ != nullptr && bio != nullptr, "OpenSSL can make a session");
   BIO_set_data(bio, this);
@@ -103,10 +112,13 @@ TlsSession::TlsSession(const Credentials& credentials, Side side, Admit admit)
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, Callbacks::verify);
   if (side == Side::kClient) {
     SSL_set_connect_state(ssl_.get());
+    Bytes protocols;
+    offer(protocols, watchword_);
     if (const Role role = credentials.holder().role;
         role != Role::kStation && role != Role::kConcentrator) {
-      SSL_set_alpn_protos(ssl_.get(), kUrgent.data(), kUrgent.size());
+      offer(protocols, kUrgent);
     }
+    SSL_set_alpn_protos(ssl_.get(), protocols.data(), static_cast<unsigned>(protocols.size()));
   } else {
     SSL_set_accept_state(ssl_.get());
   }

@@ -18,6 +18,12 @@ class TlsSession {
   enum class Side : std::uint8_t { kClient, kServer };
   enum class Verdict : std::uint8_t { kWelcome, kRevoked, kWrongHolder };
 
+  // What a caller's first message says. Nothing has proved it yet.
+  struct Claims {
+    bool is_urgent = false;   // All but stations are.
+    bool is_insider = false;  // It has the cluster's watchword.
+  };
+
   // TLS 1.3 allows AES-GCM about 24 million records on one key. OpenSSL leaves the counting to us,
   // and a link between nodes stays open for months.
   static constexpr std::size_t kRecordsPerKey = 1 << 16;
@@ -43,9 +49,8 @@ class TlsSession {
   // After this, a server stops at the caller's first message, before any costly step.
   void hold() { holds_ = true; }
   [[nodiscard]] bool is_held() const;
-  // Once it is held. All but stations claim so, and nothing has proved it yet.
-  [[nodiscard]] bool claims_urgency() const { return urgent_; }
-  void let_in() { holds_ = false; }  // The next receive() goes on.
+  [[nodiscard]] Claims claims() const { return claims_; }  // Once it is held.
+  void let_in() { holds_ = false; }                        // The next receive() goes on.
 
   [[nodiscard]] bool established() const;
   [[nodiscard]] const Holder& peer() const { return peer_; }  // Only once established.
@@ -59,13 +64,14 @@ class TlsSession {
   [[nodiscard]] std::string failure() const;
 
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+  std::string watchword_;
   Admit admit_;
   Holder peer_;
   ByteView incoming_;
   Bytes outgoing_;
   std::size_t records_on_key_ = 0;
   bool holds_ = false;
-  bool urgent_ = false;
+  Claims claims_;
 };
 
 }  // namespace wam::net

@@ -58,7 +58,8 @@ TEST_F(Sessions, AHeldHandshakeHasCostNothingAndShowsWhetherItIsAStations) {
     ASSERT_FALSE(caller.receive({}, heard));
     ASSERT_FALSE(pass(caller, door));
     EXPECT_TRUE(door.is_held());
-    EXPECT_EQ(door.claims_urgency(), keys.holder().role != Role::kStation);
+    EXPECT_EQ(door.claims().is_urgent, keys.holder().role != Role::kStation);
+    EXPECT_TRUE(door.claims().is_insider);
     EXPECT_TRUE(door.outgoing().empty());
     door.let_in();
     ASSERT_FALSE(door.receive({}, heard));
