@@ -8,6 +8,6 @@
 
 **Fix.** The command first gets the settings in force, and falls back on the file only if no member has the name.
 
-**Test.** `Keys.ARetirementGoesByTheNodeThatHasTheNameNow`.
+**Test.** `Keys.ARetirementRevokesUnrecordedKeysAndGoesByTheNodeThatHasTheNameNow`.
 
 **Cost.** None.

@@ -98,10 +98,13 @@ TEST_F(Keys, ARevocationFromAFastClockLetsLaterKeysIn) {
   EXPECT_FALSE(net::is_shut_out(settings, file("new").credentials(net::Role::kConsumer).holder()));
 }
 
-TEST_F(Keys, ARetirementGoesByTheNodeThatHasTheNameNow) {
+TEST_F(Keys, ARetirementRevokesUnrecordedKeysAndGoesByTheNodeThatHasTheNameNow) {
   up("--nodes 4");
   must("issue operator night --out night");
+  const std::string serial = file().credentials(net::Role::kNode, "n4").holder().serial;
+  ASSERT_TRUE(fs::remove(path("d/keys/authority/issued/" + serial + ".crt")));
   must("retire-node n4");
+  EXPECT_THAT(net::current_settings(file()).revoked, testing::Contains(serial));
   must(fmt::format("add-node n4=127.0.0.1:{} --out second", port_of(5)));
   ASSERT_EQ(wam("retire-node n4 --no-wait --cluster night/cluster.toml").code, 0);
   const recording::Settings settings = net::current_settings(file());

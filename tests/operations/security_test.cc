@@ -208,10 +208,22 @@ TEST_F(Security, ARevokedNodeLosesItsConnectionsAndItsSeatInEtcdBeforeItIsReplac
               Not(testing::ContainsRegex("starting epoch [0-9]+ after tick [1-9]")));
 }
 
+TEST_F(Security, EtcdShutsOutTheUnrecordedKeysOfANodeThatIsOff) {
+  up();
+  ASSERT_TRUE(becomes_healthy());
+  const net::Holder n3 = file().credentials(Role::kNode, "n3").holder();
+  ASSERT_TRUE(std::filesystem::remove(path("d/keys/authority/issued/" + n3.serial + ".crt")));
+  const auto lets_in = [&] { return answered(port_of(1) + 2, file().etcd_keys("n3"), kAskEtcd); };
+  ::kill(-group_of("n3"), SIGKILL);
+  ASSERT_TRUE(lets_in());
+  must("revoke node n3");
+  EXPECT_TRUE(eventually([&] { return !lets_in(); }));
+}
+
 using KnownBug = Security;
 
-// etcd's list can only name serial numbers.
-TEST_F(KnownBug, UnrecordedNodeKeysStillOpenEtcdsPorts) {
+// etcd's list can only name serial numbers, and nobody knows this one.
+TEST_F(KnownBug, UnrecordedNodeKeysThatNoNodeHasSeenStillOpenEtcdsPorts) {
   up();
   must("issue node n3 --out renewed");
   const net::Holder renewed = file("renewed").credentials(Role::kNode, "n3").holder();

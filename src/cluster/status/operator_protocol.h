@@ -67,7 +67,8 @@ struct NodeStatus {
   std::vector<std::string> problems;              // One sentence each. Empty when all is well.
   std::map<std::string, std::uint64_t> counters;  // Since this node started.
   std::optional<ServiceStatus> service;           // None if only other nodes publish.
-  // Its own and its clients'. For the console, of the clients' only the first to expire.
+  // Its own, its clients', and the last that each other node was heard with. For the console, only
+  // its own and the first of the clients' to expire.
   std::vector<Certificate> certificates;
   std::string weakness;  // Why it would not survive one more failure.
   recording::Lineage lineage;

@@ -109,6 +109,11 @@ std::vector<Certificate> ServiceWatch::certificates_in_use() const {
   if (own_) {
     all.push_back(*own_);
   }
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (const ServiceNews& news = peer.news.service; news.certificate_expires) {
+      all.push_back({"node", peer.member.name, news.certificate_serial, *news.certificate_expires});
+    }
+  }
   std::ranges::sort(all, {}, &Certificate::serial);
   all.erase(std::ranges::unique(all, {}, &Certificate::serial).begin(), all.end());
   return all;

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/contains.h"
 #include "base/error.h"
 #include "base/folder_lock.h"
 #include "net/keys.h"
@@ -59,6 +58,28 @@ void require_copies_elsewhere(const net::ClusterFile& file, const std::string& n
   }
 }
 
+// etcd goes by serial numbers alone, and the authority may have lost the one that a node runs with.
+// If that node is off, the others remember it until they restart.
+std::vector<std::string> serials_seen(const net::ClusterFile& file, const std::string& node) {
+  std::vector<std::string> serials;
+  for (const net::Answer& answer :
+       net::ask(file, file.settings.members, cluster::AskStatus{}, kAnswerTime)) {
+    if (answer.identity && answer.node.name == node) {
+      serials.push_back(answer.identity->serial);
+    }
+    const auto* status = answer.reply ? std::get_if<cluster::NodeStatus>(&*answer.reply) : nullptr;
+    if (status == nullptr) {
+      continue;
+    }
+    for (const cluster::Certificate& held : status->certificates) {
+      if (held.role == net::role_name(net::Role::kNode) && held.name == node) {
+        serials.push_back(held.serial);
+      }
+    }
+  }
+  return serials;
+}
+
 // The nodes refuse a retired node by its id, but etcd knows only serial numbers.
 void revoke_retired(const net::ClusterFile& file, Settings& settings) {
   if (!net::has_authority(file)) {
@@ -109,17 +130,12 @@ void Administration::record(Settings settings) {
 
 std::vector<std::string> Administration::serials_of(net::Role role, const std::string& name) const {
   std::vector<std::string> serials;
+  if (role == net::Role::kNode && net::find_member(file_.settings, name) != nullptr) {
+    serials = serials_seen(file_, name);
+  }
   for (const net::Holder& holder : net::issued_keys(file_)) {
     if (holder.role == role && holder.name == name) {
       serials.push_back(holder.serial);
-    }
-  }
-  // etcd goes by serial numbers alone, so a node is asked for one that the authority may have lost.
-  if (const Member* node =
-          role == net::Role::kNode ? net::find_member(file_.settings, name) : nullptr) {
-    const net::Answer answer = net::ask(file_, {*node}, cluster::AskStatus{}, kAnswerTime).front();
-    if (answer.identity && !contains(serials, answer.identity->serial)) {
-      serials.push_back(answer.identity->serial);
     }
   }
   return serials;
@@ -173,6 +189,7 @@ void Administration::retire(const std::string& name, bool wait) {
   refresh();
   const bool is_member = net::find_member(file_.settings, name) != nullptr;
   const recording::NodeId id = (is_member ? file_ : before).member_named(name).id;
+  const auto serials = wait && is_member ? serials_seen(file_, name) : std::vector<std::string>{};
   change([&](Settings& settings) { retire_node(settings, id); });
   if (!wait) {
     return;
@@ -185,7 +202,8 @@ void Administration::retire(const std::string& name, bool wait) {
     std::this_thread::sleep_for(kBetweenLooks);
     refresh();
   }
-  change([](Settings& /*settings*/) {});  // Every change revokes the nodes that have left.
+  // Every change also revokes the recorded keys of the nodes that have left.
+  change([&](Settings& settings) { revoke(settings, serials); });
 }
 
 void Administration::go_on_without(const std::string& name) const {

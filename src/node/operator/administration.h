@@ -21,7 +21,7 @@ class Administration {
   void refresh();
   void change(const std::function<void(recording::Settings&)>& edit);
 
-  // The serial numbers of all that was issued to this holder.
+  // The serial numbers of all that is known to have been issued to this holder. Some may repeat.
   [[nodiscard]] std::vector<std::string> serials_of(net::Role role, const std::string& name) const;
   void revoke_certificates(const std::vector<std::string>& serials);
   // Also shuts out its certificates that the authority has no record of.

@@ -111,8 +111,10 @@ std::vector<Expiry> expiries_of(const Health& health, const std::vector<net::Hol
   for (const NodeHealth& node : health.nodes) {
     if (node.status) {
       for (const cluster::Certificate& held : node.status->certificates) {
-        by_serial[held.serial] = {held, true};
-        seen.emplace(held.role, held.name);
+        if (held.role != net::role_name(net::Role::kNode) || held.name == node.member.name) {
+          by_serial[held.serial] = {held, true};
+          seen.emplace(held.role, held.name);
+        }
       }
     }
   }

@@ -65,6 +65,11 @@ TEST_F(HealthOfThree, AnExpiringCertificateIsAWarningOnly) {
   EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("node n2 expires in 10d")));
 }
 
+TEST_F(HealthOfThree, ACertificateThatAnotherNodeRemembersIsNotInUse) {
+  status_of(0).certificates = {{"node", "n2", "12", now + 240h}};
+  EXPECT_THAT(health().warnings, testing::IsEmpty());
+}
+
 TEST_F(HealthOfThree, TheWarningOfExpiryFollowsTheCertificateInUse) {
   const std::vector<net::Holder> issued{{net::Role::kStation, 4, "4", "a1", now + 240h},
                                         {net::Role::kStation, 4, "4", "a2", now + 24000h}};
