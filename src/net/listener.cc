@@ -73,7 +73,9 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
     std::string address;
     bool is_insider = false;  // Nobody is, until its first message has been read.
 
-    auto operator<=>(const Source&) const = default;
+    bool operator<(const Source& other) const {
+      return std::tie(address, is_insider) < std::tie(other.address, other.is_insider);
+    }
   };
 
   struct Caller {
