@@ -10,10 +10,12 @@
 #include <list>
 #include <map>
 #include <numeric>
+#include <thread>
 
 #include "base/envelope.h"
 #include "net/dialler.h"
 #include "net/listener.h"
+#include "net/lookup.h"
 #include "net/socket.h"
 #include "net/test_cluster.h"
 
@@ -162,6 +164,53 @@ TEST_F(Link, TheDiallerReturnsWhenTheNodeDoes) {
   client->send(message_of(2));
   ASSERT_TRUE(run_until(loop, [this] { return !heard.empty(); }));
   EXPECT_EQ(heard.front(), *message_of(2));
+}
+
+// Every lookup of `host` hangs for as long as this lasts.
+class HangingName {
+ public:
+  explicit HangingName(const std::string& host)
+      : lookup_(host, [answer = answer_.get_future().share()](const std::string&) {
+          return answer.get();
+        }) {}
+  ~HangingName() {
+    answer_.set_value({.failure = "no answer"});
+    while (!lookup_.is_answered()) {
+      std::this_thread::yield();
+    }
+  }
+  HangingName(const HangingName&) = delete;
+  HangingName& operator=(const HangingName&) = delete;
+
+ private:
+  std::promise<Addresses> answer_;
+  Lookup lookup_;
+};
+
+TEST_F(Link, ANodeIsDialledByItsNameWhileTheLookupOfAnotherHangs) {
+  const HangingName dead("dead.invalid");
+  Socket waiting(loop);
+  waiting.connect("dead.invalid", 1, [](const Failure&) { ADD_FAILURE(); });
+  listen();
+  node.host = "localhost";
+  dial(cluster.station(5));
+  EXPECT_TRUE(run_until(loop, [this] { return client->is_open(); }));
+}
+
+TEST_F(Link, TheLastAddressOfANameServesWhileItsLookupFailsOrHangs) {
+  listen();
+  node.host = "moved.invalid";
+  const auto after_the_answer = [&](const Addresses& answer) {
+    const Lookup lookup(node.host, [answer](const std::string&) { return answer; });
+    EXPECT_TRUE(run_until(loop, [&] { return lookup.is_answered(); }));
+    return lookup.result().value().numeric;
+  };
+  EXPECT_THAT(after_the_answer({{"127.0.0.2"}}), testing::ElementsAre("127.0.0.2"));
+  EXPECT_THAT(after_the_answer({{"127.0.0.1"}}), testing::ElementsAre("127.0.0.1"));
+  EXPECT_THAT(after_the_answer({.failure = "no server"}), testing::ElementsAre("127.0.0.1"));
+  const HangingName hanging(node.host);
+  dial(cluster.station(5));
+  EXPECT_TRUE(run_until(loop, [this] { return client->is_open(); }));
 }
 
 TEST_F(Link, ARevokedClientIsToldSo) {

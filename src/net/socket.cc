@@ -9,6 +9,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/error.h"
+#include "net/lookup.h"
 #include "net/round_trip.h"
 
 namespace wam::net {
@@ -63,16 +64,11 @@ auto while_alive(const std::shared_ptr<State>& state, Handler handler) {
 }  // namespace
 
 std::string resolve(const std::string& host) {
-  asio::io_context context;
-  error_code error;
-  const auto found = tcp::resolver(context).resolve(host, "", error);
-  if (error || found.empty()) {
-    throw Error("cannot find the address of '{}': {}", host, error.message());
+  const Addresses found = addresses_of(host);
+  if (found.numeric.empty()) {
+    throw Error("cannot find the address of '{}': {}", host, found.failure);
   }
-  const auto v4 = std::find_if(found.begin(), found.end(), [](const auto& entry) {
-    return entry.endpoint().address().is_v4();
-  });
-  return (v4 != found.end() ? v4 : found.begin())->endpoint().address().to_string();
+  return found.numeric.front();
 }
 
 Transfer read_from(int socket, std::span<std::uint8_t> into) {
@@ -90,7 +86,23 @@ void reset_on_close(int socket, bool reset) {
 }
 
 struct Socket::State : std::enable_shared_from_this<State> {
-  explicit State(asio::io_context& context) : socket(context), resolver(context) {}
+  explicit State(Loop& loop) : socket(loop.context()), timer(loop) {}
+
+  void await_addresses(const Lookup& lookup, std::uint16_t port,
+                       std::function<void(Failure)> done) {
+    const std::optional<Addresses> found = lookup.result();
+    if (!found) {
+      timer.after(Lookup::kPollEvery, [=, this] { await_addresses(lookup, port, done); });
+    } else if (found->numeric.empty()) {
+      timer.at({}, [=] { done(found->failure); });
+    } else {
+      std::vector<tcp::endpoint> addresses;
+      for (const std::string& address : found->numeric) {
+        addresses.emplace(addresses.begin(), asio::ip::make_address(address), port);
+      }
+      connect(std::move(addresses), std::move(done));
+    }
+  }
 
   // Tries the addresses from the last to the first.
   void connect(std::vector<tcp::endpoint> addresses, std::function<void(Failure)> done) {
@@ -134,10 +146,10 @@ struct Socket::State : std::enable_shared_from_this<State> {
 
   std::optional<Descriptor> unwatched;  // Until it is handed to `socket`.
   tcp::socket socket;
-  tcp::resolver resolver;
+  Timer timer;
 };
 
-Socket::Socket(Loop& loop) : state_(std::make_shared<State>(loop.context())) {}
+Socket::Socket(Loop& loop) : state_(std::make_shared<State>(loop)) {}
 
 Socket::Socket(Loop& loop, Descriptor connected) : Socket(loop) {
   tune(state_->unwatched.emplace(std::move(connected)).get());
@@ -147,25 +159,7 @@ Socket::~Socket() = default;
 
 void Socket::connect(const std::string& host, std::uint16_t port,
                      std::function<void(Failure)> done) {
-  error_code not_numeric;
-  const auto address = asio::ip::make_address(host, not_numeric);
-  if (!not_numeric) {
-    state_->connect({{address, port}}, std::move(done));
-    return;
-  }
-  auto on_resolved = [state = state_.get(), done = std::move(done)](
-                         const error_code& error, const tcp::resolver::results_type& found) {
-    if (error || found.empty()) {
-      done(error.message());
-      return;
-    }
-    std::vector<tcp::endpoint> addresses(found.begin(), found.end());
-    // IPv4 is tried first, because resolve() gives it to a node that listens on a name.
-    std::ranges::stable_partition(addresses, [](const auto& at) { return at.address().is_v6(); });
-    state->connect(std::move(addresses), done);
-  };
-  state_->resolver.async_resolve(host, std::to_string(port),
-                                 while_alive(state_, std::move(on_resolved)));
+  state_->await_addresses(Lookup(host), port, std::move(done));
 }
 
 void Socket::when_readable(std::function<void()> handler) {

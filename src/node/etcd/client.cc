@@ -1,8 +1,8 @@
 #include "node/etcd/client.h"
 
 #include <openssl/evp.h>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
@@ -11,6 +11,8 @@
 #include <boost/beast/http/write.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
 #include <boost/json/parse.hpp>
+
+#include "net/lookup.h"
 
 namespace wam::node::etcd {
 
@@ -34,6 +36,24 @@ const json::value* find(const json::value& answer, std::string_view pointer) {
 
 }  // namespace
 
+Task<std::vector<tcp::endpoint>> endpoints_of(std::string host, std::uint16_t port) {
+  const net::Lookup lookup(host);
+  asio::steady_timer timer(co_await asio::this_coro::executor);
+  std::optional<net::Addresses> found = lookup.result();
+  for (; !found; found = lookup.result()) {
+    timer.expires_after(net::Lookup::kPollEvery);
+    co_await timer.async_wait(use_awaitable);
+  }
+  std::vector<tcp::endpoint> endpoints;
+  for (const std::string& address : found->numeric) {
+    endpoints.emplace_back(asio::ip::make_address(address), port);
+  }
+  if (endpoints.empty()) {
+    throw boost::system::system_error(asio::error::host_not_found);
+  }
+  co_return endpoints;
+}
+
 struct Client::Connection {
   Connection(const asio::any_io_executor& executor, asio::ssl::context& tls)
       : stream(executor, tls) {
@@ -51,9 +71,7 @@ Client::~Client() = default;
 
 Task<void> Client::connect(Connection& connection) {
   boost::beast::tcp_stream& plain = connection.stream.next_layer();
-  tcp::resolver resolver(plain.get_executor());
-  const std::string service = std::to_string(port_);
-  const auto endpoints = co_await resolver.async_resolve(host_, service, use_awaitable);
+  const auto endpoints = co_await endpoints_of(host_, port_);
   co_await plain.async_connect(endpoints, use_awaitable);
   plain.socket().set_option(tcp::no_delay(true));
   co_await connection.stream.async_handshake(asio::ssl::stream_base::client, use_awaitable);

@@ -4,6 +4,7 @@
 #include <utility>  // Boost 1.81's awaitable.hpp uses it without saying so.
 
 #include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/context.hpp>
 #include <boost/json/value.hpp>
 #include <cstdint>
@@ -20,6 +21,10 @@ namespace wam::node::etcd {
 
 template <class T>
 using Task = boost::asio::awaitable<T>;
+
+// By a net::Lookup. Throws boost::system::system_error if there are none.
+Task<std::vector<boost::asio::ip::tcp::endpoint>> endpoints_of(std::string host,
+                                                               std::uint16_t port);
 
 class Client {
  public:

@@ -1,18 +1,17 @@
 #include "node/etcd/port_probe.h"
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <chrono>
 
 #include "geo/time.h"
+#include "node/etcd/client.h"
 
 namespace wam::node::etcd {
 namespace {
 
 namespace asio = boost::asio;
-using asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kTryLimit = 500ms;  // Twice the longest round trip between nodes.
@@ -22,9 +21,7 @@ constexpr Duration kSuccessLasts = 2500ms;  // So that one lost packet changes n
 
 asio::awaitable<void> connect_once(std::string host, std::uint16_t port) {
   const asio::any_io_executor executor = co_await asio::this_coro::executor;
-  tcp::resolver resolver(executor);
-  const std::string service = std::to_string(port);
-  const auto endpoints = co_await resolver.async_resolve(host, service, asio::use_awaitable);
+  const auto endpoints = co_await endpoints_of(std::move(host), port);
   boost::beast::tcp_stream stream(executor);
   stream.expires_after(kTryLimit);
   co_await stream.async_connect(endpoints, asio::use_awaitable);
