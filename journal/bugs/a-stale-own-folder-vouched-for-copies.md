@@ -1,15 +1,14 @@
-# One stale folder kept `seq` from leaping (partly open)
+# One stale folder kept `seq` from leaping
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). A reading of the code added the emptied folders.
 
-**How it showed.** One voter went down. Later the other two were put back from copies, and it returned on its own folder. `seq` ran to 798, and then from 518 again.
+**How it showed.** One voter went down. Later the other two were put back from copies, or emptied, and it returned on its own folder. `seq` ran to 798, and then from 518 again.
 
-**Cause.** One founder on its own folder, however old, was taken to show that nothing had been lost.
+**Cause.** One founder on its own folder, however old, was taken to show that nothing had been lost. Two electors settle cuts without the third.
 
-**Fix.** Own folders vouch for copies only if they are a majority, or end at the same tick as the copies. Comparing the pledged heads failed, since founders catch up before they agree. So a pledge also names the top that its folder had at the start.
+**Fix.** `seq` leaps whenever two electors are not known to be on their own folders. A first attempt let one vouch for copies that end at the same tick, which a stale one may.
 
-**Test.** `PutBack.AnOwnFolderDoesNotVouchForCopiesThatEndElsewhere`.
+**Test.** `PutBack.OneOwnFolderDoesNotVouchForTwoThatAreNot`. `PutBack.OneCopyAtEachStartIsNoBreak` replaces a test that required no leap for two copies,
+whose disks are byte for byte those of the failing case.
 
-**Cost.** If two folders are moved at once and the third ends at another tick, `seq` leaps though nothing was lost.
-
-**Still open.** An own folder that ends with the copies, though history went on without it, still vouches (`KnownBug.AnOwnFolderThatEndsWithTheCopiesVouchesForThemThoughItIsStale`). Its disks look like those of a cluster that lost nothing. Leaping whenever own folders are a minority would close it, at the cost of a break in those cases too; that has not been tried.
+**Cost.** If two folders are moved at once, `seq` leaps though nothing was lost.

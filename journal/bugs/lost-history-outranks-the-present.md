@@ -11,5 +11,5 @@ or stopped serving. Agents ignored every later change of members.
 
 **Test.** `PutBack.ADiskOfTheLostHistoryReplacesNothingWhenItReturns`. The planted bug `forget_the_promised_epoch` now also stops that clock, which would hide it.
 
-**Cost.** Epochs have eight digits. The order of two histories rests on most founders' clocks not having gone back between them. After a start on empty disks by
+**Cost.** Epochs have eight digits. Clocks alone [did not settle it](an-old-disk-wins-after-wrong-clocks.md). After a start on empty disks by
 mistake, the old history comes back only if all nodes are stopped, and started on the old disks together.

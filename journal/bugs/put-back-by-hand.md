@@ -6,10 +6,10 @@
 
 **Cause.** A copy of a stopped node's folder has the bytes of the folder itself, so this looked like an ordinary start.
 
-**Fix.** A folder records when the file system made it, which copying cannot set. An archive is known by its label. If the founders of an epoch are on copies,
-and none is on its own folder, history is marked as restored and `seq` leaps.
+**Fix.** A folder records when the file system made it, which copying cannot set. An archive is known by its label. If [two founders](a-stale-own-folder-vouched-for-copies.md) of an epoch
+are not on their own folders, history is marked as restored and `seq` leaps.
 
-**Test.** `PutBack.CopiesMakeSeqLeapOnce`, `PutBack.CopiesBesideOneOwnFolderAreNoBreak`; `Restore.AnArchivePutBackByHandMakesAWholeClusterAndStatusNamesTheBreak`, which
+**Test.** `PutBack.CopiesMakeSeqLeapOnce`, `PutBack.OneCopyAtEachStartIsNoBreak`; `Restore.AnArchivePutBackByHandMakesAWholeClusterAndStatusNamesTheBreak`, which
 required an unbroken count and now requires one leap.
 
 **Cost.** Moving all folders at once to other file systems is a break too, unless the operator deletes `origin` in them.

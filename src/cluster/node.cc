@@ -8,6 +8,7 @@
 #include "base/overloaded.h"
 #include "cluster/compute/computation.h"
 #include "cluster/compute/load_meter.h"
+#include "cluster/consensus/history_guard.h"
 #include "cluster/ingest/gateway.h"
 #include "cluster/ingest/store.h"
 #include "cluster/publish/feed_server.h"
@@ -73,6 +74,7 @@ struct Node::Parts {
   Gateway gateway{mesh};
   Store store{mesh, jobs, cache};
   CutLog log{mesh, jobs, clock};
+  HistoryGuard guard{mesh, log};
   EpochKeeper epochs;
   Proposer proposer;
   BlockSupply supply{mesh, cache};
@@ -114,7 +116,6 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
   timekeeper.poll(gateway.agent_clocks());
   if (auto head = recording.head()) {
     log.learn(std::make_shared<const recording::Cut>(std::move(*head)), mesh.now());
-    epochs.note_folders_top(log.chain().top_position());
   }
 }
 
@@ -252,12 +253,14 @@ void Node::Parts::advance() {
     }
     computation.advance();
   } while (mesh.has_own_message());
+  guard.tell();
   mesh.beat();
 }
 
 NodeStatus Node::Parts::status() const {
   NodeStatus status = assess(mesh, log, clock.read(mesh.now()));
   service.complete(status);
+  guard.add_problems(status.problems);
   epochs.add_problems(status.problems);
   log.add_problems(status.problems);
   store.add_problems(status.problems);
@@ -302,11 +305,15 @@ void Node::on_node_message(NodeId from, ByteView message) {
   Parts& node = *parts_;
   if (message.size() >= kEnvelopeHeaderSize &&
       read_envelope_header(message).format.tag == kUpkeepFormat.tag) {
-    node.upkeep.on_message(from, message);
+    if (!node.guard.is_rival(from)) {
+      node.upkeep.on_message(from, message);
+    }
   } else if (const auto decoded = unpack<NodeMessage>(kNodeFormat, message)) {
-    node.mesh.on_heard(from);
-    node.handle(from, *decoded);
-    node.advance();
+    if (node.guard.admits(from, *decoded)) {
+      node.mesh.on_heard(from);
+      node.handle(from, *decoded);
+      node.advance();
+    }
   } else {
     node.mesh.count("node_messages_unreadable");
   }
@@ -337,6 +344,8 @@ void Node::close() {
 }
 
 NodeStatus Node::status() const { return parts_->status(); }
+
+bool Node::is_outvoted() const { return parts_->guard.is_outvoted(); }
 
 const recording::Settings& Node::settings() const { return parts_->mesh.settings(); }
 

@@ -59,6 +59,8 @@ class Node {
   void close();
 
   [[nodiscard]] NodeStatus status() const;
+  // Its folder holds another history than the cluster, and cannot take that one. It must stop.
+  [[nodiscard]] bool is_outvoted() const;
   [[nodiscard]] const recording::Settings& settings() const;
 
  private:

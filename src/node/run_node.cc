@@ -111,6 +111,15 @@ class RunningNode {
   }
 
   void poll() {
+    // Not as a failure, or a service manager would start it again, and clients would go on asking
+    // it.
+    if (node_->is_outvoted()) {
+      spdlog::error(
+          "this node stops, because its data folder holds another history than the cluster's; "
+          "move the folder aside, and start the node on an empty one");
+      loop_.stop();
+      return;
+    }
     const bool served = shell_->port().has_served_stations();
     shell_->port().collect_uploads();
     if (const Duration late = net::steady_now() - node_->next_seal();

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <chrono>
 #include <limits>
+#include <ranges>
 
 #include "recording/history/time_text.h"
 
@@ -54,6 +55,20 @@ void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
 engine::TickNumber last_common_tick(const Lineage& one, const Lineage& other) {
   const auto [in_one, in_other] = after_common_branch(one, other);
   return std::min(tick_before(one, in_one), tick_before(other, in_other));
+}
+
+std::uint64_t last_branch(const Settings& settings) {
+  return settings.lineage.empty() ? 0 : settings.lineage.back().id;
+}
+
+engine::TickNumber last_surely_settled(const Lineage& lineage, engine::TickNumber last) {
+  for (const Branch& branch : std::views::reverse(lineage)) {
+    if (last > branch.first_tick) {
+      return last - 1;
+    }
+    last = branch.first_tick - 1;
+  }
+  return 0;
 }
 
 bool is_complete(const Lineage& lineage) { return lineage.size() < kMostBranches; }

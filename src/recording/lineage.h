@@ -19,6 +19,12 @@ void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
 // Ticks up to this one are the same in both histories. The highest number if the two are equal.
 [[nodiscard]] engine::TickNumber last_common_tick(const Lineage& one, const Lineage& other);
 
+[[nodiscard]] std::uint64_t last_branch(const Settings& settings);  // Its id, or 0.
+
+// Of a history that has reached tick `last`. Within a branch, a cut follows a settled one.
+[[nodiscard]] engine::TickNumber last_surely_settled(const Lineage& lineage,
+                                                     engine::TickNumber last);
+
 // False if branches may have been left out of it, for want of room.
 [[nodiscard]] bool is_complete(const Lineage& lineage);
 

@@ -290,9 +290,13 @@ Origin Recording::note_origin() {
 }
 
 void Recording::make_own() {
-  if (parts_->origin != Origin::kOwn) {
-    save_origin(parts_->files, parts_->folder, Origin::kOwn);
-    parts_->origin = Origin::kOwn;
+  try {
+    if (parts_->origin != Origin::kOwn) {
+      save_origin(parts_->files, parts_->folder, Origin::kOwn);
+      parts_->origin = Origin::kOwn;
+    }
+  } catch (const Error&) {
+    // The next call tries again. Until then, the worst is a leap of `seq` that was not needed.
   }
 }
 

@@ -80,7 +80,8 @@ std::vector<StoredTick> read_history(World& world) {
   std::set<Digest> rooted{0};
   Digest head = 0;
   for (const auto& [position, entry] : rising) {
-    if (rooted.contains(entry.second->parent)) {
+    const Cut& cut = *entry.second;
+    if (rooted.contains(cut.parent) && !(cut.settings && world.is_lost(*cut.settings))) {
       rooted.insert(head = entry.first);
     }
   }

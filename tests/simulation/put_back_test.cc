@@ -1,4 +1,5 @@
 // Every node starts on an older disk, or an empty one, with no `wam restore`.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -8,6 +9,10 @@
 
 namespace wam::simulation {
 namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
 
 using Disks = std::map<NodeId, recording::MemoryFileSystem::Snapshot>;
 
@@ -97,18 +102,39 @@ TEST(PutBack, CopiesMakeSeqLeapOnce) {
   }
 }
 
-TEST(PutBack, CopiesBesideOneOwnFolderAreNoBreak) {
+TEST(PutBack, ACrashJustAfterTheLeapMakesNoSecond) {
+  for (const int nodes : {1, 3}) {
+    World world(1, nodes);
+    const Outsiders outsiders{world};
+    world.witness.seq_may_leap = true;
+    world.timeline.run_for(6s);
+    for (const auto& [id, disk] : stop_all(world)) {
+      world.machines.at(id)->disk.copy_back(disk);
+      world.machines.at(id)->start();
+    }
+    while (world.witness.next_seq() < 1'000'000 && world.timeline.now() < 20s) {
+      world.timeline.run_for(1ms);
+    }
+    const std::uint64_t next_seq = world.witness.next_seq();
+    ASSERT_GT(next_seq, 1'000'000U);
+    stop_all(world);
+    run_all(world);
+    EXPECT_GT(world.witness.next_seq(), next_seq);
+    EXPECT_LT(world.witness.next_seq(), next_seq + 1000);
+  }
+}
+
+TEST(PutBack, OneCopyAtEachStartIsNoBreak) {
   World world(1, 3);
   const Outsiders outsiders{world};
   world.timeline.run_for(6s);
-  const Disks disks = stop_all(world);
-  const std::uint64_t next_seq = world.witness.next_seq();
-  for (const NodeId id : {1, 2}) {
-    world.machines.at(id)->disk.copy_back(disks.at(id));
+  for (const NodeId id : {1, 2, 3}) {
+    const std::uint64_t next_seq = world.witness.next_seq();
+    world.machines.at(id)->disk.copy_back(stop_all(world).at(id));
+    run_all(world);
+    EXPECT_GT(world.witness.next_seq(), next_seq);
+    EXPECT_LT(world.witness.next_seq(), next_seq + 1000);
   }
-  run_all(world);
-  EXPECT_GT(world.witness.next_seq(), next_seq);
-  EXPECT_LT(world.witness.next_seq(), next_seq + 1000);
 }
 
 // Node 3 starts on a folder of its own, and the others on copies.
@@ -127,17 +153,12 @@ std::uint64_t first_seq_beside(const Past& past, const Disks& copies, const Disk
   return first_seq_after(world, past.end);
 }
 
-TEST(PutBack, AnOwnFolderDoesNotVouchForCopiesThatEndElsewhere) {
+TEST(PutBack, OneOwnFolderDoesNotVouchForTwoThatAreNot) {
   const Past past(3);
   EXPECT_GE(first_seq_beside(past, past.later_copies, past.copies), past.next_seq);
   EXPECT_GE(first_seq_beside(past, past.copies, past.later_copies), past.next_seq);
-}
-
-TEST(KnownBug, AnOwnFolderThatEndsWithTheCopiesVouchesForThemThoughItIsStale) {
-  const Past past(3);
-  const std::uint64_t seq = first_seq_beside(past, past.copies, past.copies);
-  ASSERT_GT(seq, 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(seq, past.next_seq), "");
+  EXPECT_GE(first_seq_beside(past, past.copies, past.copies), past.next_seq);
+  EXPECT_GE(first_seq_beside(past, {{1, {}}, {2, {}}}, past.copies), past.next_seq);
 }
 
 TEST(PutBack, ADiskOfTheLostHistoryReplacesNothingWhenItReturns) {
@@ -157,21 +178,60 @@ TEST(PutBack, ADiskOfTheLostHistoryReplacesNothingWhenItReturns) {
   }
 }
 
-TEST(KnownBug, ADiskOfTheLostHistoryWinsIfClocksWereSlowAtTheNewFounding) {
-  const Past past(3);
-  Present present(past, 3, Way::kEmptied, -1h);
-  World& world = present.world;
-  const std::uint64_t founding = world.process(1)->node().status().lineage.at(0).id;
-  for (const auto& [id, machine] : world.machines) {
-    machine->wall_clock_error += 1h;
+// History began again by clocks that were slow, so that its epochs are below the lost one's.
+class LostHistory : public testing::Test {
+ protected:
+  LostHistory() {
+    for (const auto& [id, machine] : world.machines) {
+      machine->wall_clock_error += 1h;
+    }
   }
-  Machine& machine = *world.machines.at(2);
-  machine.kill();
-  machine.disk.restore(past.newest.at(2));
-  machine.start();
-  const bool replaced = world.timeline.run_until(
-      [&] { return world.process(1)->node().status().lineage.at(0).id != founding; }, 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(replaced), "replaced");
+
+  void put_old_disk_in(NodeId id) {
+    Machine& machine = *world.machines.at(id);
+    machine.kill();
+    machine.disk.restore(past.newest.at(id));
+    machine.start();
+  }
+
+  const cluster::Node& node(NodeId id) { return world.process(id)->node(); }
+  bool has_the_present(NodeId id) {
+    return node(id).settings().lineage.at(0).id == founding && !node(id).is_outvoted();
+  }
+
+  const Past past{3};
+  Present present{past, 3, Way::kEmptied, -1h};
+  World& world = present.world;
+  const std::uint64_t founding = node(1).settings().lineage.at(0).id;
+};
+
+TEST_F(LostHistory, ADiskThatWouldOutrankThePresentIsRefusedAndNamed) {
+  put_old_disk_in(2);
+  const std::uint64_t next_seq = world.witness.next_seq();
+  world.timeline.run_for(8s);
+  EXPECT_TRUE(has_the_present(1) && has_the_present(3));
+  EXPECT_TRUE(node(2).is_outvoted());
+  EXPECT_GT(world.witness.next_seq(), next_seq);
+  EXPECT_THAT(node(1).status().problems, Contains(HasSubstr("n2 holds another history")));
+
+  put_old_disk_in(3);  // Even a majority of disks does not outvote a node that saw the present.
+  world.timeline.run_for(5s);
+  EXPECT_TRUE(has_the_present(1));
+}
+
+TEST_F(LostHistory, ItIsRefusedInAColdStartWhichGoesOnOnceItIsEmptied) {
+  stop_all(world);
+  put_old_disk_in(2);
+  run_all(world);
+  EXPECT_TRUE(has_the_present(1) && has_the_present(3));
+  EXPECT_TRUE(node(2).is_outvoted());
+
+  world.machines.at(2)->kill();
+  world.machines.at(2)->disk.restore({});
+  world.machines.at(2)->start();
+  ASSERT_TRUE(world.timeline.run_until([&] { return node(2).status().survives_one_failure; }, 30s));
+  EXPECT_TRUE(has_the_present(2));
+  EXPECT_THAT(node(1).status().problems, Not(Contains(HasSubstr("another history"))));
 }
 
 TEST(KnownBug, SnapshotsOfEveryDiskThatArePutBackUseSeqAgain) {

@@ -125,6 +125,46 @@ void lose_power_in_a_founding(const Strike& s) {
   await_second_founding(s, s.world.timeline.now() + s.length + 12s);
 }
 
+void found_with_wrong_clocks(const Strike& s) {
+  s.also("all-power-loss", s.victim, s.length);
+  s.after(s.length, [s] { s.also("step-all-clocks", s.victim, 3s); });
+}
+
+// Of the same cluster, begun on other disks, perhaps by wrong clocks.
+void put_in_a_disk_of_another_history(const Strike& s) {
+  World lost(s.world.seed, static_cast<int>(s.world.first_settings.members.size()));
+  lost.timeline.chance = Chance(s.chance().bits());
+  const auto error = s.chance().one_of<Duration>({-1h, 0s, 1h});
+  for (const auto& [id, machine] : lost.machines) {
+    machine->wall_clock_error += error;
+  }
+  const Outsiders outsiders{lost};
+  lost.timeline.run_for(s.chance().between(2s, 6s));
+  for (const recording::Branch& branch : lost.settings().lineage) {
+    s.world.lost_branches.insert(branch.id);
+  }
+  Machine& machine = *lost.machines.at(lost.machines.contains(s.victim.id) ? s.victim.id : 1);
+  machine.kill();
+  s.victim.disk.restore(machine.disk.snapshot());
+}
+
+// A node that is outvoted stops, and an operator empties its folder.
+template <bool kInAColdStart>
+void return_on_a_lost_history(const Strike& s) {
+  s.also(kInAColdStart ? "all-power-loss" : "kill", s.victim, s.length);
+  if (s.world.witness.last_tick() < 10) {  // Until then, either history is as good as the other.
+    return;
+  }
+  put_in_a_disk_of_another_history(s);
+  s.world.timeline.every(100ms, [s] {
+    for (const auto& [id, machine] : s.world.machines) {
+      if (machine->process() != nullptr && machine->process()->node().is_outvoted()) {
+        s.also("empty-disk", *machine, 100ms);
+      }
+    }
+  });
+}
+
 constexpr std::array kVoterFaults = std::to_array<Fault>({
     {"retire-and-fail", retire_and_fail, Reach::kWider, 3},
     {"retire-and-lose-a-disk", retire_and_lose_a_disk, Reach::kWider, 3, true},
@@ -132,6 +172,9 @@ constexpr std::array kVoterFaults = std::to_array<Fault>({
     {"bad-disk-beside-absent-voter", restart_beside_an_absent_voter<true>, Reach::kWider, 3, true},
     {"lose-zone", lose_zone, Reach::kWider, 4},
     {"power-loss-in-a-founding", lose_power_in_a_founding, Reach::kWider, 3, true},
+    {"wrong-clocks-in-a-founding", found_with_wrong_clocks, Reach::kWider, 1, false, true},
+    {"lost-history", return_on_a_lost_history<false>, Reach::kOneMachine, 3, true},
+    {"lost-history-in-a-cold-start", return_on_a_lost_history<true>, Reach::kWider, 3, true},
 });
 
 }  // namespace

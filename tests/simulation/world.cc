@@ -2,6 +2,7 @@
 
 #include "net/members.h"
 #include "process.h"
+#include "recording/lineage.h"
 #include "sky.h"
 
 namespace wam::simulation {
@@ -11,7 +12,7 @@ recording::Member simulated_member(NodeId id, const std::string& zone) {
   return {.id = id, .name = name, .host = name, .port = net::kDefaultPort, .zone = zone};
 }
 
-World::World(std::uint64_t seed, int nodes) : timeline(seed) {
+World::World(std::uint64_t its_seed, int nodes) : seed(its_seed), timeline(seed) {
   const bool three_zones = timeline.chance.percent(50);
   std::vector<recording::Member> members;
   for (NodeId id = 1; id <= static_cast<NodeId>(nodes); ++id) {
@@ -43,11 +44,16 @@ recording::Settings World::settings() {
   const recording::Settings* newest = &first_settings;
   for (const auto& [id, machine] : machines) {
     const Process* running = machine->process();
-    if (running != nullptr && running->node().settings().since > newest->since) {
+    if (running != nullptr && running->node().settings().since > newest->since &&
+        !is_lost(running->node().settings())) {
       newest = &running->node().settings();
     }
   }
   return *newest;
+}
+
+bool World::is_lost(const recording::Settings& settings) const {
+  return lost_branches.contains(recording::last_branch(settings));
 }
 
 std::vector<NodeId> World::machines_left() const {

@@ -26,15 +26,17 @@ struct EngineFault {
 };
 
 struct World {
-  World(std::uint64_t seed, int nodes);
+  World(std::uint64_t its_seed, int nodes);
 
   Machine& add_machine(NodeId id, const recording::Settings& cluster_file);
   [[nodiscard]] Process* process(NodeId node);  // Null unless it is alive.
   // The newest that any running node knows, or else the first.
   [[nodiscard]] recording::Settings settings();
+  [[nodiscard]] bool is_lost(const recording::Settings& settings) const;
   [[nodiscard]] std::vector<NodeId> members();
   [[nodiscard]] std::vector<NodeId> machines_left() const;  // Those not gone for good.
 
+  std::uint64_t seed;
   Timeline timeline;
   Wires wires{timeline};
   EtcdModel etcd{wires};
@@ -43,6 +45,7 @@ struct World {
   std::vector<EngineFault> engine_faults;
   std::uint32_t engine_version = engine::kEngineVersion;  // Of machines that are added.
   std::set<NodeId> retired;                               // Of the first members.
+  std::set<std::uint64_t> lost_branches;                  // Of other histories.
   bool single_fault = false;
   cluster::ClientId next_client = 1;
   bool disk_lost = false;    // One disk has lost what it had synced. The promises allow no second.

@@ -106,15 +106,22 @@ void CutLog::sync() {
     return;
   }
   syncing_ = true;
+  // Before its first vote, or a crash would make a second break in history of one copy.
+  const VoterNews& voter = mesh_.mine().voter;
+  const bool is_present = settled_ > 0 || (voter.phase == VoterNews::Phase::kMember &&
+                                           voter.epoch.number == links.back().cut->epoch);
   jobs_.write(
       Queue::kCutLog,
-      [links](recording::Recording& recording) {
+      [links, is_present](recording::Recording& recording) {
         std::vector<recording::Cut> cuts;
         cuts.reserve(links.size());
         for (const Chain::Link& link : links) {
           cuts.push_back(*link.cut);
         }
         recording.append_cuts(cuts);
+        if (is_present) {
+          recording.make_own();
+        }
       },
       [this, links](const std::string& error) {
         syncing_ = false;
@@ -124,6 +131,10 @@ void CutLog::sync() {
           }
         }
       });
+}
+
+Head CutLog::head_of(const SharedCut& cut) const {
+  return {cut, Head::Standing::kDecided, 0, mesh_.mine().history.branch};
 }
 
 void CutLog::speak(TickNumber votes_from) {
@@ -136,12 +147,12 @@ void CutLog::speak(TickNumber votes_from) {
   }
   const Chain::Link* synced = chain_.synced_since(votes_from);
   const VoterNews& voter = mesh_.mine().voter;
-  Head head{chain_.top()->cut, Head::Standing::kDecided, 0};
+  Head head = head_of(chain_.top()->cut);
   if (synced != nullptr) {
     const bool votes =
         voter.phase == VoterNews::Phase::kMember && voter.epoch.number == synced->cut->epoch;
     head = {synced->cut, votes ? Head::Standing::kVoted : Head::Standing::kSynced,
-            std::min(settled_, synced->cut->tick.number)};
+            std::min(settled_, synced->cut->tick.number), head.branch};
   }
   const std::pair saying(synced != nullptr ? synced->hash : 0, head.standing);
   const bool stalled = mesh_.now() - spoken_at_ >= kRepeatHead;
@@ -153,7 +164,7 @@ void CutLog::speak(TickNumber votes_from) {
   mesh_.send(mesh_.others(), head);
   mesh_.send(mesh_.self(), head);
   if (stalled && head.cut != chain_.top()->cut) {  // This disk must not hold up the others'.
-    mesh_.send(mesh_.others(), Head{chain_.top()->cut, Head::Standing::kDecided, 0});
+    mesh_.send(mesh_.others(), head_of(chain_.top()->cut));
   }
 }
 
@@ -166,7 +177,7 @@ void CutLog::tell_those_behind() {
   for (const Mesh::Peer& peer : mesh_.peers()) {
     if (peer.responsive && peer.id() != mesh_.self() &&
         peer.news.voter.top < chain_.top_position()) {
-      mesh_.send(peer.id(), Head{chain_.top()->cut, Head::Standing::kDecided, 0});
+      mesh_.send(peer.id(), head_of(chain_.top()->cut));
     }
   }
 }

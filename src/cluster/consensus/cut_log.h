@@ -43,6 +43,7 @@ class CutLog {
   // Whether it has voted for a cut of the last second.
   [[nodiscard]] bool votes_in_step(NodeId node) const;
   [[nodiscard]] bool has_voted_for_top(NodeId node) const;
+  [[nodiscard]] Head head_of(const SharedCut& cut) const;  // Says only that it is decided.
 
   void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
 

@@ -41,20 +41,10 @@ std::uint32_t number_after(std::vector<Pledge> pledges) {
                   recording::epoch_by_clock(pledges[(pledges.size() - 1) / 2].time));
 }
 
-// A majority of own folders has all that was settled. Fewer vouch only for copies that end alike.
+// Whether two electors may have settled cuts that are on none of these disks.
 bool are_on_copies(const std::vector<Pledge>& pledges) {
-  std::optional<Position> own;
-  std::optional<Position> copied;
-  std::size_t owners = 0;
-  for (const Pledge& pledge : pledges) {
-    if (pledge.origin == recording::Origin::kOwn) {
-      own = std::max(own.value_or(Position{}), pledge.brought);
-      ++owners;
-    } else if (pledge.origin == recording::Origin::kCopy) {
-      copied = std::max(copied.value_or(Position{}), pledge.brought);
-    }
-  }
-  return 2 * owners <= pledges.size() && copied && own != copied;
+  const auto strange = std::ranges::count(pledges, false, &Pledge::on_own_folder);
+  return strange == std::ssize(pledges) || strange + (pledges.front().ordered ? 1 : 0) >= 2;
 }
 
 }  // namespace
@@ -66,18 +56,19 @@ EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_
       log_(log),
       alarm_(mesh, "the number of a new epoch"),
       synced_promise_(promised),
-      origin_(origin) {
+      on_own_folder_(origin == recording::Origin::kOwn) {
   mine().promised = promised;
 }
 
 void EpochKeeper::poll() {
   const Position top = mine().top = log_.chain().top_position();
   mine().promised = std::max(mine().promised, top.epoch);
-  origin_ = log_.settled() > 0 ? recording::Origin::kOwn : origin_;
+  on_own_folder_ |= log_.settled() > 0;
   if (mesh_.alone()) {
     if (mine().phase != Phase::kMember) {
-      const std::vector<Pledge> own{
-          {.last_epoch = top.epoch, .time = mesh_.shell().wall_clock(), .origin = origin_}};
+      const std::vector<Pledge> own{{.last_epoch = top.epoch,
+                                     .time = mesh_.shell().wall_clock(),
+                                     .on_own_folder = on_own_folder_}};
       enter(Phase::kMember, {.number = number_after(own), .on_copies = are_on_copies(own)});
       mine().working = mine().dependable = true;
     }
@@ -321,8 +312,7 @@ void EpochKeeper::pledge() {
                    founders(),
                    without_.has_value(),
                    mesh_.shell().wall_clock(),
-                   origin_,
-                   log_.settled() > 0 ? mine().top : brought_};
+                   on_own_folder_};
 }
 
 // Otherwise two foundings could take one number, or a later one a lower.
@@ -330,8 +320,16 @@ bool EpochKeeper::has_promised(std::uint32_t epoch) {
   mine().promised = std::max(mine().promised, epoch);
   if (synced_promise_ < epoch && !syncing_ && !alarm_.failed_within(kRestAfterFailure)) {
     syncing_ = true;
+    const bool begins = log_.chain().top() == nullptr;  // So the folder can have lost nothing.
+    on_own_folder_ |= begins;
     jobs_.write(
-        Queue::kCutLog, [epoch](recording::Recording& recording) { recording.save_promise(epoch); },
+        Queue::kCutLog,
+        [epoch, begins](recording::Recording& recording) {
+          recording.save_promise(epoch);
+          if (begins) {
+            recording.make_own();
+          }
+        },
         [this, epoch](const std::string& error) {
           syncing_ = false;
           if (alarm_.note(error)) {

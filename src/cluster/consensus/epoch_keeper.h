@@ -25,7 +25,6 @@ class EpochKeeper {
   EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised,
               recording::Origin origin = recording::Origin::kOwn);
 
-  void note_folders_top(Position top) { brought_ = top; }
   void poll();
   void on_etcd_answered() { answered_ = mesh_.now(); }
   [[nodiscard]] Outcome go_on_without(NodeId voter);
@@ -63,8 +62,7 @@ class EpochKeeper {
   const CutLog& log_;
   DiskAlarm alarm_;
   std::uint32_t synced_promise_;
-  recording::Origin origin_;
-  Position brought_;  // The top of its folder when it started.
+  bool on_own_folder_;
   bool syncing_ = false;
   SteadyTime entered_;
   std::optional<SteadyTime> answered_;

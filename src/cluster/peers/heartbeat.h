@@ -41,8 +41,7 @@ struct Pledge {
   std::vector<NodeId> founders;
   bool ordered = false;  // The operator has left an elector out of them.
   WallTime time;
-  recording::Origin origin = recording::Origin::kOwn;  // Of its data folder.
-  Position brought;  // Its top, less what it has only fetched since it started.
+  bool on_own_folder = true;  // Not on a copy, or on one that was emptied.
 };
 
 struct VoterNews {
@@ -61,6 +60,14 @@ struct VoterNews {
   std::optional<Pledge> pledge;
   Digest pledges_seen = 0;          // Of every voter's pledge, once it has them all.
   std::uint32_t revoked_nodes = 0;  // How many there were when its member started.
+};
+
+// See consensus/history_guard.h.
+struct HistoryNews {
+  std::uint64_t branch = 0;            // The last of its lineage.
+  bool first_hand = false;             // It started with a history, or has seen a tick settled.
+  bool running = false;                // It has just seen one settled.
+  std::vector<std::uint64_t> refused;  // The last branches of other histories.
 };
 
 struct CheckpointNews {
@@ -154,6 +161,7 @@ struct Heartbeat {
   BlockCounts blocks;
   Pressure pressure = Pressure::kIdle;
   VoterNews voter;
+  HistoryNews history;
   EngineNews engine;
   StorageNews storage;
   MarginNews margin;

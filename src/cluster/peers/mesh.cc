@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/contains.h"
+#include "recording/lineage.h"
 
 namespace wam::cluster {
 namespace {
@@ -57,6 +58,7 @@ void Mesh::list_members() {
   }
   peers_ = std::move(peers);
   mine().settings = settings_.since;
+  mine().history.branch = recording::last_branch(settings_);
   shell_.apply(settings_);
 }
 

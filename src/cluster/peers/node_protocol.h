@@ -97,6 +97,7 @@ struct Head {
   SharedCut cut;
   Standing standing = Standing::kDecided;
   TickNumber settled = 0;
+  std::uint64_t branch = 0;  // The last of the sender's lineage.
 };
 
 struct FetchCuts {

@@ -257,7 +257,7 @@ void Proposer::take_decided(const SharedCut& cut, SteadyTime at) {
   std::vector<NodeId> voters =
       mesh_.voters();  // The rest can do nothing until these have synced it.
   std::erase(voters, mesh_.self());
-  mesh_.send(voters, Head{cut, Head::Standing::kDecided, 0});
+  mesh_.send(voters, log_.head_of(cut));
   log_.learn(cut, at);
 }
 

@@ -68,7 +68,6 @@ struct Chores {
     }
     recording.delete_below(allowed);
     recording.tidy_intake(now.number);
-    recording.make_own();
     if (!log_is_stored) {
       recording.save_audit_log(serial::encode(log), log.last_tick());
       log_is_stored = true;
