@@ -1,5 +1,6 @@
 // A consumer goes on exactly where it was, or is told why it cannot.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scene.h"
 
@@ -21,6 +22,7 @@ class Listener final : private feed::Consumer, private net::Caller {
   Client client;
   std::optional<feed::Merger> merger;
   std::vector<engine::TickNumber> ticks;
+  std::vector<std::uint32_t> revisions;  // Of the network, as it was described for each tick.
   std::string error;
 
  private:
@@ -39,7 +41,13 @@ class Listener final : private feed::Consumer, private net::Caller {
   SteadyTime poll() override { return error.empty() ? merger->poll() : client.now() + 1h; }
   void on_publication(const engine::Publication& publication) override {
     ticks.push_back(publication.tick.number);
+    revisions.push_back(revision_);
   }
+  void on_welcome(const cluster::Welcome& welcome) override {
+    revision_ = welcome.network.revision;
+  }
+
+  std::uint32_t revision_ = 0;
 };
 
 TEST(Feed, BringsEveryTickFromDiskAndAcrossBrokenLines) {
@@ -52,6 +60,23 @@ TEST(Feed, BringsEveryTickFromDiskAndAcrossBrokenLines) {
   }
   ASSERT_GT(listener.ticks.size(), 50s / engine::kTickLength);
   EXPECT_EQ(listener.ticks.back() - listener.ticks.front() + 1, listener.ticks.size());
+}
+
+TEST(KnownBug, AFeedThatCatchesUpAcrossAnEditHasThePresentDescription) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  world.timeline.run_for(8s);
+  const std::uint32_t before = world.settings().network.revision;
+  scene.outsiders.operators.emplace_back(
+      world, [=](recording::Settings& settings) { settings.network.revision = before + 1; }, [] {});
+  ASSERT_TRUE(
+      world.timeline.run_until([&] { return world.settings().network.revision > before; }, 10s));
+  world.timeline.run_for(1s);
+  const Listener file(world, {.from_seq = 1});
+  world.timeline.run_for(3s);
+  ASSERT_FALSE(file.revisions.empty());
+  ASSERT_EQ(file.revisions.back(), before + 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(file.revisions.front(), before), "revisions");
 }
 
 TEST(Feed, ASeqInTheFutureIsAnErrorThoughAVoterIsDown) {

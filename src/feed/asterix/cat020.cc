@@ -157,8 +157,8 @@ void put_stations(Record& record, const Site& site, const std::vector<StationId>
   std::array<std::uint8_t, 32> octets{};
   std::size_t count = 0;
   for (const StationId station : stations) {
-    if (const auto found = site.numbers().find(station); found != site.numbers().end()) {
-      const std::size_t bit = found->second - 1U;
+    if (const auto number = site.number_of(station)) {
+      const std::size_t bit = *number - 1U;
       octets[bit / 8] |= 1U << bit % 8;
       count = std::max(count, bit / 8 + 1);
     }

@@ -354,6 +354,28 @@ TEST(Site, AStationThatIsAddedHasItsIdAsItsNumber) {
   EXPECT_EQ(site.numbers().at(255 + 7), 8);
 }
 
+// As when a file catches up, since a welcome describes the present.
+TEST_F(Asterix, AReportNamesAStationThatHasBeenRemovedSince) {
+  engine::Report report = test_report();
+  report.stations = {1, 2, 3, 20};
+  for (const StationId stations : {20, 19}) {
+    start({{{1, 2}}});
+    encoder->on_welcome({.network = grid(stations)});
+    publish({report});
+  }
+  EXPECT_EQ(blocks.at(0), blocks.at(1));
+}
+
+TEST(Site, ARemovedStationDoesNotGetAnothersNumber) {
+  Network network = grid(3);
+  network.stations.push_back({255 + 4, "", {-33.5, -70.25}});
+  Site site({});
+  site.describe(network);
+  EXPECT_EQ(site.number_of(255 + 4), 4);
+  EXPECT_EQ(site.number_of(4), std::nullopt);
+  EXPECT_EQ(site.number_of(5), 5);
+}
+
 TEST_F(Asterix, StatusNamesWhatHasFailedAndGoesOnThroughSilence) {
   publish_condition();
   publish_condition(

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <algorithm>
-#include <bitset>
 #include <cmath>
 #include <set>
 #include <span>
@@ -179,6 +178,15 @@ void Site::describe(const Network& network) {
     }
   }
   number(stations);
+  spoken_for_.reset();
+  for (const auto& [station, number] : numbers_) {
+    spoken_for_.set(number);
+  }
+  for (const Station& station : network.stations) {
+    if (station.id <= kMostStations) {
+      spoken_for_.set(station.id);
+    }
+  }
   beacons_.clear();
   for (const Beacon& beacon : network.beacons) {
     if (source_.area.contains(beacon.position) && beacons_.size() < kMostBeacons) {
@@ -213,6 +221,16 @@ void Site::number(const std::vector<StationId>& stations) {
       numbers_[station] = static_cast<std::uint8_t>(place + 1);
     }
   }
+}
+
+std::optional<std::uint8_t> Site::number_of(StationId station) const {
+  if (const auto found = numbers_.find(station); found != numbers_.end()) {
+    return found->second;
+  }
+  if (station == 0 || station > kMostStations || spoken_for_[station]) {
+    return std::nullopt;
+  }
+  return static_cast<std::uint8_t>(station);
 }
 
 bool Site::is_disabled(StationId station) const { return contains(disabled_, station); }

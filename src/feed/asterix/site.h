@@ -2,6 +2,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <bitset>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -57,6 +58,8 @@ class Site {
   // The area's own stations and, as far as numbers last, the nearest outside it. A station's number
   // is its id where that fits.
   [[nodiscard]] const std::map<StationId, std::uint8_t>& numbers() const { return numbers_; }
+  // Also of one that has been removed since it served for a report, if its id is a free number.
+  [[nodiscard]] std::optional<std::uint8_t> number_of(StationId station) const;
   // Those inside the area that are enabled.
   [[nodiscard]] const std::vector<StationId>& own_stations() const { return own_; }
   [[nodiscard]] bool has_too_many_stations() const { return too_many_stations_; }
@@ -76,6 +79,7 @@ class Site {
 
   Source source_;
   std::map<StationId, std::uint8_t> numbers_;
+  std::bitset<kMostStations + 1> spoken_for_;  // As a number, or as the id of a station.
   std::vector<StationId> own_;
   std::vector<StationId> disabled_;
   std::vector<Beacon> beacons_;
