@@ -16,4 +16,5 @@ doubted, and one line at a time is dialled again for that. With delayed packets,
 **Cost.** An unreachable node is named in the log after 6 s, not 2. Beyond a round trip of 200 ms, a third node is dialled later.
 
 **Still open.** At 2.05 s each way standard output has gaps of 3 s, and displays of up to 13 s. Nothing shows which way a link is late, so the whole round trip counts towards the 5 s after
-which a report is withheld (`KnownBug.ADisplayOnALinkThatIs2SLateEachWayMissesCurrentReports`). Halving it would show stale reports on a link that is late one way.
+which a report is withheld (`KnownBug.ADisplayOnALinkThatIs2SLateEachWayMissesCurrentReports`). Halving it would show stale reports on a link that is late one way:
+2.5 s each way, and 5 s towards the feed alone, give the feed the same messages at the same times. Only its wall clock could tell them apart, and that is allowed to be wrong.
