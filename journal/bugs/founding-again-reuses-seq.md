@@ -7,11 +7,12 @@
 **Cause.** The leap needs the note `history-seen` in the bundle, which only later bundles got.
 
 **Fix.** A node writes that note once it serves, and its systemd unit lets it. `wam status` writes it into the bundles that `wam init` made.
-Every bundle from `wam issue` has it, since the admin folder may be a backup that saw no history (`founding_from_issued_bundles`).
+A bundle from `wam issue` [mostly has it](a-first-start-from-an-issued-bundle.md), since the admin folder may be a backup that saw no history (`founding_from_issued_bundles`).
+One founder with the note is enough; at first only the proposer's counted (`PutBack.OneBundleThatHasSeenHistoryIsEnoughForABreak`).
 
 **Not mendable** for an unused copy of a first bundle: empty disks and an unchanged bundle are, byte for byte, the first start, and the time since `wam init` says nothing.
 Leaping at every founding would close it, and no cluster would count from 1.
 
 **Test.** `Refounding.FromTheFirstBundleIsKnownAsABreak`; `KnownBugOfRefounding.AReadOnlyFirstBundleCountsSeqFromOneAgain`.
 
-**Cost.** Under systemd a node may write to its own bundle. A cluster whose very first start is from issued bundles leaps too.
+**Cost.** Under systemd a node may write to its own bundle.

@@ -9,7 +9,7 @@ or stopped serving. Agents ignored every later change of members.
 
 **Fix.** Every epoch's number is at least the seconds since 2025, by the founders' middle clock.
 
-**Test.** `PutBack.ADiskOfTheLostHistoryReplacesNothingWhenItReturns`. The planted bug `forget_the_promised_epoch` now also stops that clock, which would hide it.
+**Test.** `PutBack.ADiskOfTheLostHistoryReplacesNothingWhenItReturns`. The planted bug `forget_the_promised_epoch` runs under slow clocks, since right ones would hide it.
 
 **Cost.** Epochs have eight digits. Clocks alone [did not settle it](an-old-disk-wins-after-wrong-clocks.md). After a start on empty disks by
 mistake, the old history comes back only if all nodes are stopped, and started on the old disks together.

@@ -1,4 +1,4 @@
-# A second restore names the wrong way back (open)
+# A second restore named the wrong way back
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each run saves the cluster file as it finds it, and the first run had revoked the old nodes' keys.
 
-**Not fixed.** No fix has been tried. The command cannot always tell whether the first run's nodes ever started, and so which are the old ones. The guide says which file to take.
+**Fix.** A run names the earlier run's file, unless the copy or `wam status` shows that the restored nodes have started. They may have started unseen, so it then names the file for those too.
 
-**Test.** `KnownBugOfRestore.ASecondRestoreNamesAWayBackThatRevokesTheOldNodes`.
+**Test.** `Restore.ThatIsRepeatedNamesTheWayBackToTheLastNodesThatRan`.
+
+**Cost.** One more small file, `way-back`, in the admin folder.

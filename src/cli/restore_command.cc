@@ -21,10 +21,10 @@ struct RestoreOptions {
 void restore(const RestoreOptions& options) {
   net::ClusterFile file = net::read_cluster_file(options.cluster);
   recording::History history = options.history.open();
-  const recording::Cut cut = node::restore_cluster(file, history, options.nodes);
+  const node::Restoration done = node::restore_cluster(file, history, options.nodes);
   const recording::Settings& settings = file.settings;
   fmt::print("History goes on after {} (tick {}), with network revision {}.\n",
-             recording::time_text(history.head().tick.time), cut.tick.number - 1,
+             recording::time_text(history.head().tick.time), done.cut.tick.number - 1,
              settings.network.revision);
   fmt::print(
       "Give each node a copy of its data folder, or each voter a copy of the archive. Then start "
@@ -38,8 +38,11 @@ void restore(const RestoreOptions& options) {
   if (!options.nodes.empty()) {
     fmt::print("Stations, consumers and operators need new bundles too, for the new addresses.\n");
   }
-  fmt::print("To stay with the old nodes instead, copy {} over the cluster file.\n",
-             node::file_before_restore(cut));
+  fmt::print("To stay with the old nodes instead, copy {} over the cluster file.\n", done.way_back);
+  if (done.as_found != done.way_back) {
+    fmt::print("If the nodes of the last restore were started, {} leads back to those.\n",
+               done.as_found);
+  }
 }
 
 }  // namespace

@@ -33,13 +33,17 @@ engine::TickNumber tick_before(const Lineage& lineage, std::size_t place) {
 
 }  // namespace
 
+// A branch with no tick is a cluster file's word that there has been a history.
+bool tells_of_earlier_history(const Lineage& lineage) {
+  return std::ranges::any_of(lineage, [](const Branch& earlier) {
+    return earlier.first_tick != 1 || earlier.cause != Cause::kFounded;
+  });
+}
+
 void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
                 const engine::Tick& first, Cause cause) {
   if (last.number == 0) {
-    // A branch with no tick is a cluster file's word that there has been a history.
-    const bool again = std::ranges::any_of(lineage, [](const Branch& earlier) {
-      return earlier.first_tick != 1 || earlier.cause != Cause::kFounded;
-    });
+    const bool again = cause == Cause::kRestored || tells_of_earlier_history(lineage);
     cause = again ? Cause::kFoundedAgain : Cause::kFounded;
     lineage.clear();
   }

@@ -12,6 +12,9 @@
 
 namespace wam::recording {
 
+// For a cluster that has no cut: whether its first begins history again.
+[[nodiscard]] bool tells_of_earlier_history(const Lineage& lineage);
+
 // Notes that tick `first` follows `last`, which is zero if there is none. `id` is random.
 void add_branch(Lineage& lineage, std::uint64_t id, const engine::Tick& last,
                 const engine::Tick& first, Branch::Cause cause = Branch::Cause::kResumed);

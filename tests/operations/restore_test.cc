@@ -9,6 +9,8 @@
 #include "net/loop.h"
 #include "net/members.h"
 #include "net/operator_client.h"
+#include "node/operator/restoration.h"
+#include "recording/history/restore.h"
 #include "recording/recording.h"
 #include "recording/sample_data.h"
 #include "workbench.h"
@@ -191,12 +193,12 @@ class Refounding : public Workbench {
             .code,
         0);
     fs::copy(path("d/bundles/n1"), path("n1"), fs::copy_options::recursive);
-    must("issue node n1 --out issued");
-    EXPECT_TRUE(fs::exists(path("issued/history-seen")));
     if (!bundle_is_writable) {
       fs::create_directories(path("n1/history-seen"));
     }
     must("issue operator other --out other");
+    must("issue node n1 --out issued");
+    EXPECT_TRUE(fs::exists(path("issued/history-seen")));
     const pid_t node = start_from_bundle("n1", "n1");
     const auto tick = [&] {
       const Result status = operate("status --json --nodes");
@@ -225,31 +227,47 @@ TEST_F(KnownBugOfRefounding, AReadOnlyFirstBundleCountsSeqFromOneAgain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(known), "known");
 }
 
-TEST_F(KnownBugOfRefounding, AFirstStartFromAnIssuedBundleIsTakenForABreak) {
+TEST_F(Refounding, AFirstStartFromAnIssuedBundleIsNoBreak) {
   ASSERT_EQ(
       wam(fmt::format("init d --network net --disk-gb 6000 --node n1=127.0.0.1:{}", port_of(1)))
           .code,
       0);
+  fs::copy(path("d"), path("backup"), fs::copy_options::recursive);
+  EXPECT_EQ(wam("issue node n1 --cluster backup/cluster.toml --out from-backup").code, 0);
+  EXPECT_TRUE(fs::exists(path("from-backup/history-seen")));
+
   must("issue node n1 --out n1");
   start_from_bundle("n1", "n1");
   std::string status;
   ASSERT_TRUE(eventually([&] {
-    status = operate("status --json --nodes").text;
+    status = wam("status --json --nodes --cluster backup/cluster.toml").text;
     return status.find("\"founded") != std::string::npos;
   }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(status, Not(HasSubstr("founded_again"))), "founded_again");
+  EXPECT_THAT(status, Not(HasSubstr("founded_again")));
+  must("issue node n1 --out beside-the-node");
+  EXPECT_TRUE(fs::exists(path("beside-the-node/history-seen")));
 }
 
-using KnownBugOfRestore = Restore;
-
-TEST_F(KnownBugOfRestore, ASecondRestoreNamesAWayBackThatRevokesTheOldNodes) {
+TEST_F(Restore, ThatIsRepeatedNamesTheWayBackToTheLastNodesThatRan) {
   stop_all();
-  const auto revoked = file().settings.revoked;
-  must("restore d/n1 d/n2 d/n3");
-  const std::string said = operate("restore d/n1 d/n2 d/n3").text;
-  const std::size_t name = said.find("cluster-before-");
-  copy("d/" + said.substr(name, said.find(".toml over") + 5 - name), "d/cluster.toml");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(file().settings.revoked, revoked), "revoked");
+  const auto restore_and_read_way_back = [&](const std::string& folders) {
+    const std::string said = operate("restore " + folders).text;
+    const std::size_t name = said.find("cluster-before-");
+    return net::read_cluster_file(
+               path("d/" + said.substr(name, said.find(".toml over") + 5 - name)))
+        .settings.revoked;
+  };
+  const auto old_nodes = file().settings.revoked;
+  for (int run = 0; run < 3; ++run) {
+    EXPECT_EQ(restore_and_read_way_back("d/n1 d/n2 d/n3"), old_nodes);
+  }
+  const auto new_nodes = file().settings.revoked;
+  copy("d/n1", "started");
+  {
+    recording::Recording recording(recording::real_file_system(), path("started"));
+    recording::add_restoring_cut(recording, node::restoring_cut_of(file()).value());
+  }
+  EXPECT_EQ(restore_and_read_way_back("started d/n2 d/n3"), new_nodes);
 }
 
 TEST_F(Restore, AStopIsNoBreakAndEmptyDisksAre) {

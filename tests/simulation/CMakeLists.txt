@@ -67,8 +67,11 @@ if(NOT WAM_SANITIZE)
               "differs|${lost}")
   planted_bug(take_the_founders_from_the_settings cluster/consensus/epoch_keeper.cc
               retire-and-lose-a-disk "differs|history went on|${lost}" 5)
-  planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc power-loss-in-a-founding
-              "differs|history went on|other results|no recovery|${lost}")
+  planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc
+              slow-clocks-and-power-loss "differs|history went on|other results|no recovery|${lost}")
+  planted_bug(follow_any_higher_epoch cluster/consensus/history_guard.cc lost-history
+              "differs|history began|no recovery|${lost}")
+  planted_bug(keep_a_lost_historys_reports recording/lineage_mark.cc lost-history "differs")
   planted_bug(take_silence_for_absence cluster/compute/block_supply.cc stalled-reads-after-a-crash
               "differs|no publisher has")
   planted_bug(checkpoint_past_unstored_reports cluster/compute/checkpoints.cc
@@ -77,4 +80,15 @@ if(NOT WAM_SANITIZE)
   # The publishers' own comparison would mostly hide it.
   broken_copy(second_no_publisher cluster/publish/publisher_check.cc)
   target_sources(publish_a_lane_without_comparing PRIVATE second_no_publisher.cc)
+
+  # No random run is long enough for history to expire.
+  broken_copy(vote_only_with_every_cut cluster/consensus/cut_log.cc)
+  broken_copy(ignore_other_engines_checkpoints cluster/node.cc)
+  add_executable(need_expired_cuts vote_only_with_every_cut.cc ignore_other_engines_checkpoints.cc
+                                   cold_start_test.cc)
+  target_link_libraries(need_expired_cuts PRIVATE simulation GTest::gmock_main)
+  add_test(NAME PlantedBug.need_expired_cuts
+           COMMAND need_expired_cuts --gtest_filter=ColdStart.AnUpgradeNeedsNoCutThatHasExpired)
+  set_tests_properties(PlantedBug.need_expired_cuts PROPERTIES PASS_REGULAR_EXPRESSION
+                                                               "1 FAILED TEST")
 endif()

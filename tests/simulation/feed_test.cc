@@ -124,5 +124,37 @@ TEST(Feed, ALeapIsToldAtOnceThoughAVoterIsDown) {
   }
 }
 
+// The voter that is down may have sent the reports of ticks that the others never did.
+TEST(Feed, ALeapAfterACrashAmidATickIsToldOnceEveryVoterHasLooked) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  world.witness.seq_may_leap = true;
+  for (const auto& [id, machine] : world.machines) {
+    machine->extra_compute_time = 10ms;
+  }
+  const Listener before(world, {});
+  world.timeline.run_for(10s);
+  const feed::Bookmark bookmark = before.merger->bookmark().value();
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+    machine->engine_version = engine::kEngineVersion + 1;
+    machine->start();
+  }
+  ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.next_seq() > 1'000'000; }, 30s));
+  world.timeline.run_for(2s);
+  EXPECT_THAT(before.error, HasSubstr("no publisher has report"));
+  scene.machine(3).kill();
+
+  const Listener file(world, {.bookmark = bookmark});
+  const Listener display(world, {.bookmark = bookmark, .waits = false});
+  world.timeline.run_for(6s);
+  EXPECT_EQ(file.error, "");
+  EXPECT_THAT(display.error, HasSubstr("report"));
+  scene.machine(3).start();
+  world.timeline.run_for(6s);
+  EXPECT_THAT(file.error, HasSubstr("no publisher has report"));
+  EXPECT_THAT(file.ticks, testing::Each(testing::Le(bookmark.last_tick + 10)));
+}
+
 }  // namespace
 }  // namespace wam::simulation

@@ -29,7 +29,7 @@ class Machine {
   [[nodiscard]] Process* process() { return process_.get(); }
 
   const NodeId id;
-  const recording::Settings cluster_file;
+  recording::Settings cluster_file;
   recording::MemoryFileSystem disk;
   recording::MemoryFileSystem::Snapshot old_copy;  // Of the disk, from early in the run.
   std::uint32_t engine_version;

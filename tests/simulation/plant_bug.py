@@ -44,10 +44,13 @@ BUGS: dict[str, tuple[str, ...]] = {
     std::erase_if(founders, [&](NodeId node) { return mesh_.peer(node)->member.leaving; });
   }""",
     ),
-    # With clocks that stand still, since safety must not rest on them.
-    "forget_the_promised_epoch": (
-        "save_promise(epoch)", "save_promise(epoch * 0)",
-        "recording::epoch_by_clock(", "0 * recording::epoch_by_clock("),
+    "forget_the_promised_epoch": ("save_promise(epoch)", "save_promise(epoch * 0)"),
+    "follow_any_higher_epoch": ("return is_ours && !is_rival(from);", "return is_ours || true;"),
+    "keep_a_lost_historys_reports": (
+        "applied_.since != Position{} && common", "false && common"),
+    "vote_only_with_every_cut": ("newest_checkpoint > 0 || top == nullptr", "true"),
+    "ignore_other_engines_checkpoints": (
+        "checkpoints.newest_of_any_engine()", "checkpoints.newest_known()"),
     "take_silence_for_absence": (
         " && std::ranges::all_of(mesh_.peers(), lacks_it)",
         " && (std::ranges::all_of(mesh_.peers(), lacks_it) || true)",

@@ -161,6 +161,37 @@ TEST(PutBack, OneOwnFolderDoesNotVouchForTwoThatAreNot) {
   EXPECT_GE(first_seq_beside(past, {{1, {}}, {2, {}}}, past.copies), past.next_seq);
 }
 
+TEST(PutBack, AVoterThatWasOnlyPausedDoesNotVouchEither) {
+  World world(1, 3);
+  world.timeline.run_for(4s);
+  const Disks copies{{1, world.machines.at(1)->disk.snapshot()},
+                     {2, world.machines.at(2)->disk.snapshot()}};
+  world.timeline.run_for(1s);
+  world.process(3)->life()->pause();
+  world.timeline.run_for(2s);
+  for (const auto& [id, copy] : copies) {
+    world.machines.at(id)->kill();
+    world.machines.at(id)->disk.copy_back(copy);
+  }
+  world.timeline.run_for(10s);
+  world.witness.forget_ticks();
+  world.process(3)->life()->resume();
+  for (const NodeId id : {1, 2}) {
+    world.machines.at(id)->start();
+  }
+  world.timeline.run_for(8s);
+  EXPECT_EQ(world.settings().lineage.back().cause, recording::Branch::Cause::kRestored);
+}
+
+TEST(PutBack, OneBundleThatHasSeenHistoryIsEnoughForABreak) {
+  for (const NodeId knowing : {1, 2, 3}) {
+    World world(1, 3);
+    world.machines.at(knowing)->cluster_file.lineage = {recording::Branch{}};
+    world.timeline.run_for(3s);
+    EXPECT_EQ(world.settings().lineage.at(0).cause, recording::Branch::Cause::kFoundedAgain);
+  }
+}
+
 TEST(PutBack, ADiskOfTheLostHistoryReplacesNothingWhenItReturns) {
   const Past past(3);
   for (const Way way : {Way::kSnapshot, Way::kEmptied}) {

@@ -271,12 +271,13 @@ TEST(UnpreparedUpgrade, LeavesNoGapForWhichADeadVoterIsAwaited) {
 }
 
 // The voter is given them as by `wam prepare-upgrade`.
-TEST(UnpreparedUpgrade, IsAProblemUntilAVoterIsGivenTheLastReports) {
-  World world(1, 3);
+TEST_P(ColdUpgrade, UnpreparedIsAProblemUntilAVoterIsGivenTheLastReports) {
+  const auto last_node = static_cast<NodeId>(GetParam());
+  World world(1, GetParam());
   const Outsiders outsiders{world};
   world.witness.seq_may_leap = true;
   const engine::TickNumber last_old = upgrade_stopped(world, 0s, &Machine::kill);
-  const auto problems = [&] { return world.process(3)->node().status().problems; };
+  const auto problems = [&] { return world.process(last_node)->node().status().problems; };
   world.timeline.run_for(10s);
   ASSERT_THAT(problems(), testing::Contains(HasSubstr("run `wam prepare-upgrade`")));
 
@@ -295,8 +296,8 @@ TEST(UnpreparedUpgrade, IsAProblemUntilAVoterIsGivenTheLastReports) {
   voter.start();
   world.timeline.run_for(10s);
   EXPECT_THAT(problems(), testing::IsEmpty());
-  world.machines.at(3)->kill();
-  const auto stored = recording::Recording(world.machines.at(3)->disk, kDataFolder)
+  world.machines.at(last_node)->kill();
+  const auto stored = recording::Recording(world.machines.at(last_node)->disk, kDataFolder)
                           .publications_between(1, last_old);
   ASSERT_EQ(stored.size(), last_old);
   EXPECT_EQ(stored.back(), world.witness.ticks().at(last_old).publication);

@@ -125,6 +125,15 @@ void lose_power_in_a_founding(const Strike& s) {
   await_second_founding(s, s.world.timeline.now() + s.length + 12s);
 }
 
+// Epochs are then numbered by their promises alone.
+void lose_power_in_a_founding_with_slow_clocks(const Strike& s) {
+  for (const auto& [id, machine] : s.world.machines) {
+    machine->wall_clock_error -= 1h;
+    s.after(s.length + 12s, [&error = machine->wall_clock_error] { error += 1h; });
+  }
+  lose_power_in_a_founding(s);
+}
+
 void found_with_wrong_clocks(const Strike& s) {
   s.also("all-power-loss", s.victim, s.length);
   s.after(s.length, [s] { s.also("step-all-clocks", s.victim, 3s); });
@@ -172,6 +181,8 @@ constexpr std::array kVoterFaults = std::to_array<Fault>({
     {"bad-disk-beside-absent-voter", restart_beside_an_absent_voter<true>, Reach::kWider, 3, true},
     {"lose-zone", lose_zone, Reach::kWider, 4},
     {"power-loss-in-a-founding", lose_power_in_a_founding, Reach::kWider, 3, true},
+    {"slow-clocks-and-power-loss", lose_power_in_a_founding_with_slow_clocks, Reach::kWider, 3,
+     true, true},
     {"wrong-clocks-in-a-founding", found_with_wrong_clocks, Reach::kWider, 1, false, true},
     {"lost-history", return_on_a_lost_history<false>, Reach::kOneMachine, 3, true},
     {"lost-history-in-a-cold-start", return_on_a_lost_history<true>, Reach::kWider, 3, true},

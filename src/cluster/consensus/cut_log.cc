@@ -107,9 +107,7 @@ void CutLog::sync() {
   }
   syncing_ = true;
   // Before its first vote, or a crash would make a second break in history of one copy.
-  const VoterNews& voter = mesh_.mine().voter;
-  const bool is_present = settled_ > 0 || (voter.phase == VoterNews::Phase::kMember &&
-                                           voter.epoch.number == links.back().cut->epoch);
+  const bool is_present = is_member_of(links.back().cut->epoch);
   jobs_.write(
       Queue::kCutLog,
       [links, is_present](recording::Recording& recording) {
@@ -146,11 +144,9 @@ void CutLog::speak(TickNumber votes_from) {
     return;
   }
   const Chain::Link* synced = chain_.synced_since(votes_from);
-  const VoterNews& voter = mesh_.mine().voter;
   Head head = head_of(chain_.top()->cut);
   if (synced != nullptr) {
-    const bool votes =
-        voter.phase == VoterNews::Phase::kMember && voter.epoch.number == synced->cut->epoch;
+    const bool votes = is_member_of(synced->cut->epoch);
     head = {synced->cut, votes ? Head::Standing::kVoted : Head::Standing::kSynced,
             std::min(settled_, synced->cut->tick.number), head.branch};
   }
@@ -234,6 +230,11 @@ bool CutLog::is_seated(NodeId node) const {
   }
   const Electorate& electorate = chain_.top()->cut->electorate;
   return contains(electorate.present, node) || contains(electorate.next, node);
+}
+
+bool CutLog::is_member_of(std::uint32_t epoch) const {
+  const VoterNews& voter = mesh_.mine().voter;
+  return voter.phase == VoterNews::Phase::kMember && voter.epoch.number == epoch;
 }
 
 bool CutLog::votes_in_step(NodeId node) const {

@@ -40,6 +40,7 @@ class CutLog {
   [[nodiscard]] Electorate electorate() const;  // Of the top.
   // Whether the node is a voter or one of the top's electors, and so belongs in etcd.
   [[nodiscard]] bool is_seated(NodeId node) const;
+  [[nodiscard]] bool is_member_of(std::uint32_t epoch) const;  // This node, of that etcd.
   // Whether it has voted for a cut of the last second.
   [[nodiscard]] bool votes_in_step(NodeId node) const;
   [[nodiscard]] bool has_voted_for_top(NodeId node) const;

@@ -41,8 +41,11 @@ std::uint32_t number_after(std::vector<Pledge> pledges) {
                   recording::epoch_by_clock(pledges[(pledges.size() - 1) / 2].time));
 }
 
-// Whether two electors may have settled cuts that are on none of these disks.
+// Whether cuts may have been settled that are on none of these disks. That takes two electors.
 bool are_on_copies(const std::vector<Pledge>& pledges) {
+  if (pledges.front().head == Position{}) {
+    return std::ranges::any_of(pledges, &Pledge::knows_of_history);
+  }
   const auto strange = std::ranges::count(pledges, false, &Pledge::on_own_folder);
   return strange == std::ssize(pledges) || strange + (pledges.front().ordered ? 1 : 0) >= 2;
 }
@@ -63,10 +66,11 @@ EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_
 void EpochKeeper::poll() {
   const Position top = mine().top = log_.chain().top_position();
   mine().promised = std::max(mine().promised, top.epoch);
-  on_own_folder_ |= log_.settled() > 0;
+  on_own_folder_ |= log_.is_member_of(top.epoch);
   if (mesh_.alone()) {
     if (mine().phase != Phase::kMember) {
-      const std::vector<Pledge> own{{.last_epoch = top.epoch,
+      const std::vector<Pledge> own{{.head = top,
+                                     .last_epoch = top.epoch,
                                      .time = mesh_.shell().wall_clock(),
                                      .on_own_folder = on_own_folder_}};
       enter(Phase::kMember, {.number = number_after(own), .on_copies = are_on_copies(own)});
@@ -312,7 +316,8 @@ void EpochKeeper::pledge() {
                    founders(),
                    without_.has_value(),
                    mesh_.shell().wall_clock(),
-                   on_own_folder_};
+                   on_own_folder_,
+                   recording::tells_of_earlier_history(mesh_.settings().lineage)};
 }
 
 // Otherwise two foundings could take one number, or a later one a lower.

@@ -41,7 +41,8 @@ struct Pledge {
   std::vector<NodeId> founders;
   bool ordered = false;  // The operator has left an elector out of them.
   WallTime time;
-  bool on_own_folder = true;  // Not on a copy, or on one that was emptied.
+  bool on_own_folder = true;      // Not on a copy, or on one that was emptied.
+  bool knows_of_history = false;  // Its cluster file says that there has been one.
 };
 
 struct VoterNews {

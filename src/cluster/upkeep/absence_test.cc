@@ -111,20 +111,29 @@ TEST(Absence, ReportsThatNoNodeHasAreAProblem) {
   EXPECT_THAT(world.summary(1).problems, Contains(HasSubstr("the reports of 4800 ticks")));
 }
 
-TEST(Absence, TicksThatAnEarlierUpgradeSkippedAreNoLoss) {
-  World world(3);
-  world.run(10s);
-  for (const NodeId id : {1, 2, 3}) {
-    world[id].publishes = false;
+// Those of the last upgrade can still be computed, so status asks for that.
+TEST(Absence, TicksThatAnUpgradeSkippedAreNoLoss) {
+  for (const std::uint32_t version : {engine::kEngineVersion - 1, engine::kEngineVersion}) {
+    World world(3);
+    world.run(10s);
+    for (const NodeId id : {1, 2, 3}) {
+      world[id].publishes = false;
+    }
+    world.run(8s);
+    for (const NodeId id : {1, 2, 3}) {
+      world[id].publishes = true;
+    }
+    world.upgrade = {
+        .from_version = version - 1, .to_version = version, .switch_at = world.cuts.size() + 1};
+    world.run(130s);
+    EXPECT_TRUE(world.all_clear());
+    if (version == engine::kEngineVersion) {
+      EXPECT_THAT(world.summary(1).problems,
+                  testing::ElementsAre(HasSubstr("run `wam prepare-upgrade`")));
+    } else {
+      EXPECT_THAT(world.summary(1).problems, IsEmpty());
+    }
   }
-  world.run(8s);
-  for (const NodeId id : {1, 2, 3}) {
-    world[id].publishes = true;
-  }
-  world.upgrade = {.from_version = 2, .to_version = 3, .switch_at = world.cuts.size() + 1};
-  world.run(130s);
-  EXPECT_TRUE(world.all_clear());
-  EXPECT_THAT(world.summary(1).problems, IsEmpty());
 }
 
 TEST(Absence, AllClearAfterAnUpgradeWaitsForASecondCopyOfTheOldEnginesReports) {

@@ -11,6 +11,7 @@
 #include "net/members.h"
 #include "net/operator_client.h"
 #include "node/operator/changes.h"
+#include "node/operator/history_note.h"
 #include "node/operator/set_up.h"
 #include "recording/history/restore.h"
 #include "recording/history/time_text.h"
@@ -25,6 +26,8 @@ using recording::Member;
 using recording::Settings;
 
 constexpr const char* kRestoreFile = "restore";
+constexpr const char* kWayBackFile = "way-back";
+constexpr Format kWayBackFormat{{'W', 'W', 'B'}, 1};
 constexpr Duration kAnswerTime = 2s;
 
 // Two clusters would then share the stations, and give out the same `seq`.
@@ -96,10 +99,25 @@ void save_cut(const fs::path& folder, const recording::Cut& cut) {
                           recording::kCutFormat, serial::encode(cut));
 }
 
+// That of an earlier run, if this one only repeats it: nothing shows that its nodes have started.
+std::optional<std::string> earlier_way_back(const net::ClusterFile& file, const Settings& copy) {
+  try {
+    const std::optional<recording::Cut> cut = restoring_cut_of(file);
+    if (!cut || contains(copy.lineage, cut->settings->lineage.back()) ||
+        has_seen_branch(file, cut->settings->lineage.back())) {
+      return std::nullopt;
+    }
+    return recording::read_value<std::string>(
+        recording::real_file_system(), file.path.parent_path() / kWayBackFile, kWayBackFormat);
+  } catch (const Error&) {
+    return std::nullopt;  // This run replaces both files.
+  }
+}
+
 }  // namespace
 
-recording::Cut restore_cluster(net::ClusterFile& file, recording::History& history,
-                               const std::vector<std::string>& moves) {
+Restoration restore_cluster(net::ClusterFile& file, recording::History& history,
+                            const std::vector<std::string>& moves) {
   net::require_authority(file);
   if (history.newest_settings().cluster != file.settings.cluster) {
     throw Error("these folders are not of the cluster of {}", file.path.string());
@@ -126,9 +144,13 @@ recording::Cut restore_cluster(net::ClusterFile& file, recording::History& histo
       history, settings, std::uniform_int_distribution<std::uint64_t>()(random), now);
 
   const fs::path folder = file.path.parent_path();
-  net::ClusterFile way_back = file;
-  way_back.path = folder / file_before_restore(cut);
-  net::write_cluster_file(way_back);
+  const std::string as_found = fmt::format("cluster-before-{}.toml", recording::time_text(now));
+  const std::string way_back = earlier_way_back(file, before).value_or(as_found);
+  net::ClusterFile kept = file;
+  kept.path = folder / as_found;
+  net::write_cluster_file(kept);
+  recording::replace_file(recording::real_file_system(), folder / kWayBackFile, kWayBackFormat,
+                          serial::encode(way_back));
 
   file.settings = std::move(settings);
   keep_network_in_force(file, file.settings);
@@ -139,12 +161,7 @@ recording::Cut restore_cluster(net::ClusterFile& file, recording::History& histo
   }
   save_cut(folder, cut);
   net::write_cluster_file(file);
-  return cut;
-}
-
-std::string file_before_restore(const recording::Cut& cut) {
-  return fmt::format("cluster-before-{}.toml",
-                     recording::time_text(cut.settings.value().lineage.back().began));
+  return {std::move(cut), way_back, as_found};
 }
 
 std::optional<recording::Cut> restoring_cut_of(const net::ClusterFile& file) {

@@ -11,15 +11,19 @@
 
 namespace wam::node {
 
+// Both files lie beside the cluster file, and may replace it if the restore is abandoned.
+struct Restoration {
+  recording::Cut cut;    // The bundles carry it.
+  std::string way_back;  // To the last nodes that are known to have run.
+  std::string as_found;  // Another file only if this run repeats an earlier one.
+};
+
 // Rewrites the cluster file, and makes new keys and bundles for all the nodes. Their earlier keys
-// are revoked. Each of `moves` is NAME=HOST[:PORT][@ZONE]. Returns the cut that the bundles carry.
-recording::Cut restore_cluster(net::ClusterFile& file, recording::History& history,
-                               const std::vector<std::string>& moves);
+// are revoked. Each of `moves` is NAME=HOST[:PORT][@ZONE].
+Restoration restore_cluster(net::ClusterFile& file, recording::History& history,
+                            const std::vector<std::string>& moves);
 
 // The cut that a restore left beside this cluster file, if one did.
 [[nodiscard]] std::optional<recording::Cut> restoring_cut_of(const net::ClusterFile& file);
-
-// Beside the cluster file, which it replaces if the restore is abandoned.
-[[nodiscard]] std::string file_before_restore(const recording::Cut& cut);
 
 }  // namespace wam::node

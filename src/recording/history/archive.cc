@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "recording/history/replay.h"
 #include "recording/whole_file.h"
@@ -34,7 +35,9 @@ class Archive {
         cuts_(files, folder),
         blocks_(files, folder),
         reports_(files, folder),
-        checkpoints_(files, folder) {
+        checkpoints_(files, folder),
+        awaited_(read_value<std::vector<Span>>(files, folder / kLeftOutFile, kLeftOutFormat)
+                     .value_or(std::vector<Span>{})) {
     // This run goes on from whatever an interrupted one has left.
     blocks_.packs().files().sync_inherited();
     reports_.files().sync_inherited();
@@ -119,6 +122,13 @@ class Archive {
     in_pieces(range, kSpanTicks, [&](TickRange span) { add_reports(span); });
   }
 
+  // `wam prepare-upgrade` may have stored them since.
+  void mend_what_was_left_out(TickNumber last) {
+    for (const Span span : std::vector(awaited_)) {
+      mend_reports({first_tick_of(span), std::min(last_tick_of(span), last)});
+    }
+  }
+
   void tell_of_reports() const {
     if (computed_ != 0) {
       history_.notify(
@@ -160,6 +170,13 @@ class Archive {
 
   void save_label() {
     replace_file(files_, folder_ / kArchiveFile, kArchiveFormat, serial::encode(label_));
+  }
+
+  void await(Span span) {
+    if (!contains(awaited_, span)) {
+      awaited_.push_back(span);
+      replace_file(files_, folder_ / kLeftOutFile, kLeftOutFormat, serial::encode(awaited_));
+    }
   }
 
   // An old folder may lack revocations that the archive has.
@@ -242,6 +259,9 @@ class Archive {
       const TickNumber tick = cut.tick.number;
       if (cut.engine_version != engine::kEngineVersion && lacking.erase(tick) != 0) {
         ++left_out_;
+        if (tick >= history_.floors().reports) {
+          await(span_of(tick));
+        }
         if (tick >= excused_until && tick <= history_.last_published()) {
           excused_until = pass_over_upgrade(history_, tick);
         }
@@ -258,6 +278,7 @@ class Archive {
   BlockStore blocks_;
   ReportLog reports_;
   CheckpointStore checkpoints_;
+  std::vector<Span> awaited_;  // Those from which reports were ever left out.
   TickNumber unreplayable_through_ = 0;
   std::uint64_t computed_ = 0;
   std::uint64_t left_out_ = 0;
@@ -284,7 +305,9 @@ TickRange widen(Archive& out, History& history, const TimeRange& times, TickRang
   }
   // An earlier release may have left out the reports of its last half second.
   const TickNumber last_span = held.last - std::min(held.last, kSpanTicks);
-  out.mend_reports({times.from ? std::min(range.first, last_span) : last_span, held.last});
+  const TickNumber mended = times.from ? std::min(range.first, last_span) : last_span;
+  out.mend_what_was_left_out(mended);
+  out.mend_reports({mended, held.last});
   if (range.last > held.last) {
     out.copy({held.last + 1, range.last}, on_progress);
   }

@@ -160,6 +160,35 @@ TEST_F(Archives, ATimerGoesOnThoughItsExpiredStartIsBeforeTheArchive) {
   EXPECT_THAT(notes, HasSubstr("before the archive's start has expired"));
 }
 
+// As by `wam prepare-upgrade` after the new release has started.
+TEST_F(Archives, ATimerAddsReportsThatWereStoredLate) {
+  constexpr std::uint32_t kOld = engine::kEngineVersion - 1;
+  cuts = sample::chain(kSpanTicks + 200);
+  for (Cut& cut : cuts) {
+    const TickNumber tick = cut.tick.number;
+    cut.parent = tick > 1 ? cuts[tick - 2].hash() : 0;
+    cut.engine_version = tick < 50 ? kOld : engine::kEngineVersion;
+    if (tick == 50) {
+      cut.upgrade = {kOld, engine::kEngineVersion, 50, 50};
+    }
+  }
+  const auto store_reports = [&](TickNumber first, TickNumber last) {
+    std::vector<engine::Publication> publications;
+    for (TickNumber tick = first; tick <= last; ++tick) {
+      publications.push_back(sample::publication(tick));
+    }
+    Recording(disk, "n1").append_publications(publications);
+  };
+  store("n1", cuts, 39);
+  store_reports(50, cuts.size());
+  add({std::nullopt, at(kSpanTicks + 150)});
+  ASSERT_THAT(open({"archive"}).available_publications(40, 49), testing::IsEmpty());
+
+  store_reports(40, 49);
+  add({std::nullopt, at(kSpanTicks + 160)});
+  EXPECT_EQ(open({"archive"}).available_publications(40, 49).size(), 10U);
+}
+
 TEST_F(Archives, AnHourIsCopiedThoughHistoryBeganWithClocksAhead) {
   for (Cut& cut : cuts) {
     const TickNumber tick = cut.tick.number;
