@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <utility>
 
 #include "geo/maths.h"
@@ -19,6 +20,9 @@ constexpr int kPriorOdds = -4 * static_cast<int>(kStepsPerNat);
 constexpr double kMostByOneAircraft = -kPriorOdds;
 constexpr double kLongestDelayNs = 1500;
 constexpr double kLeastSigmaNs = 6;
+// So many stations count as at most so many times as rough as the next.
+constexpr std::size_t kFewStations = 2;
+constexpr double kRougherAtMost = 6;
 
 // One reception in ten may be far off for reasons of its own.
 constexpr double kWildShare = 0.1;
@@ -98,12 +102,27 @@ int EchoMap::count() const {
 }
 
 void EchoMap::add_to(Roughness& roughness) const {
+  double own_ns2 = 0;
   for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
     if (sectors_[sector].evidence != 0) {
-      roughness.sum_ns2 += square(echoes_[sector].late_ns);
+      own_ns2 += square(echoes_[sector].late_ns);
       ++roughness.sectors;
     }
   }
+  roughness.sum_ns2 += own_ns2;
+  roughness.stations_ns2.push_back(own_ns2);
+}
+
+double EchoMap::Roughness::mean_ns2() const {
+  std::vector<double> falling_ns2 = stations_ns2;
+  std::ranges::sort(falling_ns2, std::greater());
+  const double most_ns2 =
+      falling_ns2.size() > kFewStations ? kRougherAtMost * falling_ns2[kFewStations] : 0;
+  double rest_ns2 = sum_ns2;
+  for (const double station_ns2 : falling_ns2) {
+    rest_ns2 -= std::max(station_ns2 - most_ns2, 0.0);
+  }
+  return sectors > 0 ? std::max(rest_ns2, 0.0) / sectors : 0;
 }
 
 Echoes EchoMap::echoes_amid(float roughness_ns2) const {

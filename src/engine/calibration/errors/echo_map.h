@@ -8,6 +8,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "base/serial.h"
 #include "engine/calibration/errors/source.h"
@@ -49,8 +50,10 @@ class EchoMap {
   struct Roughness {
     double sum_ns2 = 0;  // The squares of their delays.
     double sectors = 0;
+    std::vector<double> stations_ns2;  // What each gave to the sum.
 
-    [[nodiscard]] double mean_ns2() const { return sectors > 0 ? sum_ns2 / sectors : 0; }
+    // Reflectors at one or two stations say nothing of the others.
+    [[nodiscard]] double mean_ns2() const;
   };
   void add_to(Roughness& roughness) const;
   // With the doubt of sectors that have had few samples, where the mean square of a delay is that.
