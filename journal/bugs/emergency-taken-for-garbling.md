@@ -11,4 +11,4 @@ The supposed wingman also raised the evidence that a report needs.
 
 **Test.** `ModeAc.UnderASlowRadarAnEmergencyIsShownByItsThirdPassAndCostsNoReport`.
 
-**Cost.** None was seen. An ordinary code that only adds pulses is still slow, because a wingman does that too.
+**Cost.** None was seen. The rule has since become [one for every code](slow-change-of-squawk.md).

@@ -10,6 +10,6 @@ track sank to 400 m under the sea, and was reported twice 1.3 km from any aircra
 **Fix.** A height from timing alone is stated only if its image in the highest station that has lately heard the aircraft is under the sea, as for Mode S.
 A track that is surely under the sea, and states no altitude, is withheld.
 
-**Test.** `ModeAc.OneWithNoAltitudeUnderAHillDoesNotGetTheHeightOfItsMirrorImage`. The second rule has no test of its own, and was shown on the tester's run.
+**Test.** `ModeAc.OneWithNoAltitudeUnderAHillDoesNotGetTheHeightOfItsMirrorImage`. For the second rule, `ModeAc.OneWithNoAltitudeIsNotReportedUnderTheSea`.
 
 **Cost.** A low aircraft with no altitude has a null height. One with no encoder over the Dead Sea gets no report.

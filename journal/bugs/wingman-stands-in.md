@@ -1,4 +1,4 @@
-# A silent Mode S aircraft was reported from a wingman's replies (open for one that garbling often hides)
+# A silent Mode S aircraft was reported from a wingman's replies
 
 **Found by** `bench/accuracy.py` (N9).
 
@@ -6,16 +6,20 @@
 
 **Cause.** Any Mode A/C reply at its place stood in for 4 s, and one with its discrete squawk for 11 s. A formation may share such a squawk.
 
-**Fix.** A reply stands in only within 1 s of a Mode S sighting. The older rule holds only where garbling can explain the silence: the clutter is thick, and the
-aircraft is new or its sightings have had a gap of 2 s in the last minute.
+**Fix.** A reply stands in only if the aircraft's address is heard within 1 s before it, or 700 ms after. On a quiet channel that must be a sighting. Amid thick garbling
+one station is enough: the lane passes on a *sign of life* for the replies that it cannot solve.
 
-**Test.** `ModeAc.AWingmanDoesNotStandInForAModeSAircraftThatHasFallenSilent`, `ModeAc.NorAmidGarblingThatHadNotHiddenIt`.
+**Test.** `ModeAc.AWingmanDoesNotStandInForAModeSAircraftThatHasFallenSilent`, `NorAmidGarblingThatHadNotHiddenIt`, `NorForOneThatWasSeldomHeardEvenOnItsOwnSquawk`,
+`AmidGarblingItsOwnRepliesDoWhileOneStationHearsItsAddress`, and `Hover.ItWaitsBrieflyForASignThatTheAircraftHasNotGone`.
 
-**Cost.** Points of Mode S delivery: under 0.02 in `wam sim`. In the second generator's `corridor_half` and `dense_radio`, the rule of 1 s cost 0.25 and 1.0, and
-asking for an earlier gap 0.2 and 0.6 more, on three seeds each.
+**Cost.** Points of Mode S delivery, in the second generator, on two seeds each. They are counted from a first fix, which excused the silence of an aircraft that garbling had hidden before, and
+had itself cost 0.45 and 1.6. A report that waits for its sign is up to 700 ms old.
 
-**Tried.** No exception for clutter costs 2.8 and 6.6 points there. An exception for discrete squawks alone costs 0.75 and 1.5. Ending the exception after five prompt
-sightings cost 1.6 in `dense_radio`, where the rule above cost 0.7 on the same seeds: an aircraft that is heard in bursts often has five.
+| rule | `corridor_half` | `dense_radio` | a wingman can stand in |
+|---|---|---|---|
+| Only a discrete squawk excuses silence | 0.2 | 0.3 | on that squawk |
+| Nothing does | 2.1 | 4.6 | no |
+| A sign of life before the reply does | 1.1 | 4.0 | no |
+| **One before it or soon after** | 0.2 | 1.8 | no |
 
-**Open.** For an aircraft that garbling often hides, silence says little, and a wingman's reply is the same as its own:
-`KnownBug.AmidGarblingAWingmanStandsInForAModeSAircraftThatWasSeldomHeard`.
+A radar draws both kinds of reply in one pass, so the sign often comes just after the reply.

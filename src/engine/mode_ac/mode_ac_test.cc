@@ -26,9 +26,15 @@ double worst_error_m(std::span<const Report> reports, const OldAircraft& aircraf
   return worst_m;
 }
 
-// Of a lone aircraft, whose first two reports state no squawk.
+// Of a lone aircraft, with the codes that its first two reports may lack taken from its third.
 std::vector<Report> after_probation(const Published& published) {
-  return {published.reports.begin() + 2, published.reports.end()};
+  std::vector<Report> reports = published.reports;
+  const Report third = reports.at(2);
+  for (Report& early : std::span(reports).first(2)) {
+    early.squawk = early.squawk ? early.squawk : third.squawk;
+    early.pressure_alt_ft = early.pressure_alt_ft ? early.pressure_alt_ft : third.pressure_alt_ft;
+  }
+  return reports;
 }
 
 // Each aircraft has one target, which follows it from early in the run to its end.
@@ -97,6 +103,32 @@ TEST_F(ModeAc, NorAmidGarblingThatHadNotHiddenIt) {
   EXPECT_LT(reports.back().time, kStart + 9s);
 }
 
+TEST_F(ModeAc, NorForOneThatWasSeldomHeardEvenOnItsOwnSquawk) {
+  for (const Code squawk : {07000, 02451}) {
+    sky = Sky();
+    aircraft = {level(squawk)};
+    for (const Duration from : {0s, 4s, 7s}) {
+      sky.fly(straight({-10, 4.02, 3048}, {0.12, 0, 0}).flight, from, from + 1s);
+    }
+    add_clutter(sky, 14s);
+    const std::vector<Report> reports = fly(14s).by_target().begin()->second;
+    EXPECT_EQ(reports.back().target.kind, TargetKind::kModeS);
+    EXPECT_LT(reports.back().time, kStart + 9s);
+  }
+}
+
+TEST_F(ModeAc, AmidGarblingItsOwnRepliesDoWhileOneStationHearsItsAddress) {
+  interrogate(sky, aircraft, 100ms, 12s);
+  add_clutter(sky, 12s);
+  sky.link = [](StationId station, WallTime sent) {
+    return station == 1 || sent < kStart + 8s ? std::optional<Duration>(30ms) : std::nullopt;
+  };
+  sky.fly(aircraft[0].flight, 0s, 12s);
+  const auto targets = publish(sky, 12s).by_target();
+  ASSERT_THAT(targets, SizeIs(1));
+  EXPECT_GT(targets.begin()->second.back().time, kStart + 10s);
+}
+
 TEST_F(ModeAc, ATargetEndsOnceItsAircraftIsHeardInModeS) {
   sky.fly(aircraft[0].flight, 8s, 16s);
   const Published published = fly(16s);
@@ -146,6 +178,7 @@ TEST_F(ModeAc, ASquawkThatReadsAsAnAltitudeIsStillTheSquawk) {
 
 TEST_F(ModeAc, OneWithNoAltitudeUnderAHillDoesNotGetTheHeightOfItsMirrorImage) {
   using test_sky::place;
+  aircraft[0].has_encoder = false;
   for (const double radius_km : {0.6, 1.1, 1.6}) {
     sky = Sky({place(0, 0, 350), place(15, 20, 90), place(-6, 24, 380), place(-23, 11, 200),
                place(-22, -11, 60), place(-5, -24, 300), place(16, -19, 150), place(25, 0, 250)});
@@ -155,14 +188,38 @@ TEST_F(ModeAc, OneWithNoAltitudeUnderAHillDoesNotGetTheHeightOfItsMirrorImage) {
       return Eigen::Vector3d{radius_km * maths::cos(angle), radius_km * maths::sin(angle), 20};
     };
     interrogate(sky, aircraft, 100ms, 80s, 4100ms);
-    for (Reception& one : sky.receptions) {
-      one.frame = mode_ac_code(one.frame) == 07000 ? one.frame : mode_ac_frame(0);
-    }
     const std::vector<Report> reports = publish(sky, 80s).reports;
     ASSERT_THAT(reports, SizeIs(Ge(12)));
     for (const Report& report : reports) {
       EXPECT_LT(report.height_dm.value_or(200), 1700) << radius_km;
     }
+  }
+}
+
+// So its mirror image would seem to fly, while it climbed.
+TEST_F(ModeAc, OneWithNoAltitudeIsNotReportedUnderTheSea) {
+  aircraft = {straight({1, 0, 900}, {0.01, 0, -25})};
+  aircraft[0].has_encoder = false;
+  interrogate(sky, aircraft, 100ms, 80s, 1400ms);
+  const std::vector<Report> reports = publish(sky, 80s).reports;
+  ASSERT_FALSE(reports.empty());
+  EXPECT_LT(reports.back().time, kStart + 70s);
+}
+
+TEST_F(ModeAc, ANewSquawkThatOnlyAddsPulsesIsShownByItsSixthPassAndCostsNoReport) {
+  for (const Duration period : {4100ms, 12'000ms}) {
+    sky = Sky();
+    const double changed_s = 5.5 * to_seconds(period);
+    aircraft = {straight({-10, 4, 3048}, {0.06, 0, 0})};
+    aircraft[0].squawk = [=](double s) { return s < changed_s ? Code{07000} : Code{07124}; };
+    const std::vector<Report> reports = fly(12 * period, period).reports;
+    const auto changed = std::ranges::find_if(reports, [&](const Report& report) {
+      return to_seconds(report.time - kStart) > changed_s;
+    });
+    const std::vector<Report> after(changed, reports.end());
+    ASSERT_THAT(after, SizeIs(6));
+    EXPECT_THAT(after, Each(Field(&Report::squawk, testing::Ne(07000))));
+    EXPECT_EQ(after.back().squawk, 07124);
   }
 }
 

@@ -18,19 +18,6 @@ void ask(Sky& sky, const std::vector<OldAircraft>& aircraft) {
   interrogate(sky, aircraft, 100ms, kLength);
 }
 
-// Silence is usual for this aircraft, so it says little.
-TEST(KnownBug, AmidGarblingAWingmanStandsInForAModeSAircraftThatWasSeldomHeard) {
-  Sky sky;
-  for (const Duration from : {0s, 4s, 7s}) {
-    sky.fly(abreast(20).flight, from, from + 1s);
-  }
-  ask(sky, {abreast(0)});
-  add_clutter(sky, kLength);
-  const std::vector<Report> reports = publish(sky, kLength).by_target().begin()->second;
-  ASSERT_EQ(reports.back().target.kind, TargetKind::kModeS);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(reports.back().time, kStart + 9s), "kStart");
-}
-
 TEST(KnownBug, AModeSAircraftWhoseAddressIsGarbledIsAModeAcTargetAtFirst) {
   Sky sky;
   sky.fly(abreast(0).flight, 8s, kLength);

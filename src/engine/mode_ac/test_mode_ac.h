@@ -13,8 +13,12 @@ namespace wam::engine::test_flights {
 struct OldAircraft {
   Flight flight;
   std::function<Code(double)> squawk = [](double) { return Code{07000}; };
+  bool has_encoder = true;
 
   [[nodiscard]] Code code(bool altitude, WallTime time) const {
+    if (altitude && !has_encoder) {
+      return 0;
+    }
     const double feet = vertical_at(flight.at(time)).height_m / kMetresPerFoot;
     return altitude ? gillham_code(static_cast<std::int32_t>(feet)).value()
                     : squawk(to_seconds(time - kStart));

@@ -18,6 +18,7 @@ struct TrackerInput {
   std::vector<Leftover> leftovers;
   std::vector<Sighting> sightings;
   std::vector<Rumour> rumours;
+  std::vector<SignOfLife> signs_of_life;
 
   bool operator==(const TrackerInput&) const = default;
 

@@ -52,6 +52,15 @@ struct Rumour {
   bool operator==(const Rumour&) const = default;
 };
 
+// A reply that could not be solved carried this aircraft's address, so it has not gone.
+struct SignOfLife {
+  Target target;
+  WallTime time;
+  std::array<float, 3> heard_at_ecef_m{};  // As in Rumour.
+
+  bool operator==(const SignOfLife&) const = default;
+};
+
 // A slot that passed without a report, and the reason of the reply that came nearest to one.
 struct Withheld {
   Target target;
@@ -65,6 +74,7 @@ struct ModeSOutput {
   std::vector<Report> reports;  // Complete but for `seq` and `track`. Each target's are in order.
   std::vector<Sighting> sightings;
   std::vector<Rumour> rumours;
+  std::vector<SignOfLife> signs_of_life;
   std::vector<Withheld> withheld;
   std::vector<Target> ended;  // Tracks that had reports or sightings, and are now forgotten.
 

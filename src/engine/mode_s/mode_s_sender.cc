@@ -61,6 +61,9 @@ void ModeSSender::announce_sketch(const Context& context, ModeSOutput& output) {
     } else if (auto rumour = track == nullptr ? sketch_->rumour(address_) : std::nullopt) {
       output.rumours.push_back(std::move(*rumour));
     }
+    if (const auto sign = sketch_->sign_of_life(address_, track)) {
+      output.signs_of_life.push_back(*sign);
+    }
   }
 }
 

@@ -140,6 +140,15 @@ std::optional<Rumour> ModeSSketch::rumour(Address address) {
   return rumour;
 }
 
+std::optional<SignOfLife> ModeSSketch::sign_of_life(Address address, const ModeSTrack* track) {
+  if (!heard_at_ || heard_ == signed_ || (track == nullptr && glimpses_.empty())) {
+    return std::nullopt;
+  }
+  signed_ = heard_;
+  return SignOfLife{track != nullptr ? track->target() : Target{TargetKind::kModeS, address, 0},
+                    heard_, *heard_at_};
+}
+
 void ModeSSketch::complete(const ModeSTrack& track, Sighting& sighting) const {
   if (squawk_time_ > sighting.squawk_time) {
     sighting.squawk = squawk();

@@ -30,6 +30,9 @@ class ModeSSketch {
   // Empty if it has a sighting, or has heard nothing well after its last rumour.
   [[nodiscard]] std::optional<Rumour> rumour(Address address);
 
+  // Empty if it has heard nothing since the last, or the aircraft cannot have been sighted.
+  [[nodiscard]] std::optional<SignOfLife> sign_of_life(Address address, const ModeSTrack* track);
+
   // Fills in what a young track does not know yet.
   void complete(const ModeSTrack& track, Sighting& sighting) const;
 
@@ -40,8 +43,9 @@ class ModeSSketch {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.heard_, self.tried_, self.rumoured_, self.grown_, self.glimpses_,
-                    self.heights_, self.squawk_, self.squawk_time_, self.last_, self.heard_at_);
+    return std::tie(self.heard_, self.tried_, self.rumoured_, self.signed_, self.grown_,
+                    self.glimpses_, self.heights_, self.squawk_, self.squawk_time_, self.last_,
+                    self.heard_at_);
   }
 
  private:
@@ -52,7 +56,8 @@ class ModeSSketch {
   WallTime heard_;
   WallTime tried_;                 // The tick of the last fit.
   WallTime rumoured_;              // The last reply that a rumour told of.
-  bool grown_ = false;             // Since then.
+  WallTime signed_;                // And that a sign of life did.
+  bool grown_ = false;             // Since the last fit.
   std::vector<Glimpse> glimpses_;  // By rising time.
   ModeSHeights heights_;
   std::optional<Code> squawk_;

@@ -21,6 +21,8 @@ constexpr Duration kOverdueAfter = 750ms;
 // replies. With usual links that leaves room for a failover within the 400 ms that reports aim for.
 constexpr Duration kLongestHeld = 100ms;
 constexpr Duration kOldestHeld = kOldestReport - 2 * kTickLength;
+// But one that would otherwise be dropped waits so long for a sign of life.
+constexpr Duration kLongestUnproved = 700ms;
 // A slot en route, and the wait in the next. An aircraft with no report for longer is not trusted.
 constexpr Duration kReportLasts = 11s;
 
@@ -115,6 +117,11 @@ std::optional<Report> GapFiller::on_report(const Report& report, const Context& 
   return earlier;
 }
 
+void GapFiller::on_sign_of_life(const SignOfLife& sign) {
+  WallTime& heard = heard_[sign.target];
+  heard = std::max(heard, sign.time);
+}
+
 void GapFiller::on_plot(const Plot& plot, const Sighting& sighting, const Context& context) {
   const Last* known = last_.find(sighting.target);
   const Report* last = known != nullptr ? &known->report : nullptr;
@@ -123,8 +130,8 @@ void GapFiller::on_plot(const Plot& plot, const Sighting& sighting, const Contex
     return;
   }
   if (const std::optional<Slot> slot = empty_slot(*last, plot.time, plot.position(), context)) {
-    hold(sighting.target,
-         {*slot, plot.hearings.size(), UnsolvedPlot{plot, sighting, context.network().revision}});
+    hold(sighting.target, {*slot, plot.time, sighting.time, plot.hearings.size(),
+                           UnsolvedPlot{plot, sighting, context.network().revision}});
   }
 }
 
@@ -141,8 +148,9 @@ void GapFiller::on_follower(Report report, const Sighting& sighting, const Conte
       report.accuracy.height_cm.reset();
     }
     const Target target = report.target;
+    const WallTime time = report.time;
     // It has the whole track behind it, which no one plot has.
-    hold(target, {*slot, kMostHearings, std::move(report)});
+    hold(target, {*slot, time, sighting.time, kMostHearings, std::move(report)});
   }
 }
 
@@ -165,12 +173,19 @@ std::optional<GapFiller::Slot> GapFiller::empty_slot(const Report& last, WallTim
                        time + kOldestHeld)};
 }
 
+bool GapFiller::is_alive(const Target& target, const Waiting& waiting) const {
+  const auto heard = heard_.find(target);
+  return waiting.time - waiting.sighted < kSquitterEvery ||
+         (heard != heard_.end() && waiting.time - heard->second < kSquitterEvery);
+}
+
 void GapFiller::hold(const Target& target, Waiting offered) {
   const auto held = waiting_.find(target);
   if (held == waiting_.end()) {
     waiting_.emplace(target, std::move(offered));
   } else if (offered.slot.from < held->second.slot.to &&
-             offered.stations >= held->second.stations) {
+             offered.stations >= held->second.stations &&
+             (is_alive(target, offered) || !is_alive(target, held->second))) {
     held->second = std::move(offered);
   }
 }
@@ -180,6 +195,9 @@ std::vector<Report> GapFiller::overdue(const Context& context) {
   std::erase_if(waiting_, [&](const auto& entry) {
     if (context.tick().time < entry.second.slot.overdue) {
       return false;
+    }
+    if (!is_alive(entry.first, entry.second)) {
+      return context.tick().time - entry.second.time >= kLongestUnproved;
     }
     if (std::optional<Report> report = release(entry.first, entry.second, context)) {
       reports.push_back(std::move(*report));
@@ -232,6 +250,9 @@ void GapFiller::sweep(WallTime now) {
   last_.erase_if([&](const Last& last) {
     return std::chrono::abs(now - last.report.time) > kReportLasts &&
            !waiting_.contains(last.target);
+  });
+  std::erase_if(heard_, [now](const auto& entry) {
+    return std::chrono::abs(now - entry.second) > kSquitterEvery + kOldestReport;
   });
 }
 

@@ -1,6 +1,8 @@
 // Reports a Mode S aircraft from its Mode A/C replies, when a slot would otherwise be empty. Such a
 // reply is only believed to be that aircraft's, so it waits for a Mode S reply, must agree with the
-// track, and never feeds it. A plain value that serial.h can encode.
+// track, and never feeds it. A wingman's replies would pass for it after it had gone, on a discrete
+// squawk too, so some station must hear its address within a second before the reply, or soon
+// after. A plain value that serial.h can encode.
 #pragma once
 
 #include <map>
@@ -27,6 +29,8 @@ class GapFiller {
   // Call with each report from a lane. What it returns is for an earlier slot, and goes out first.
   [[nodiscard]] std::optional<Report> on_report(const Report& report, const Context& context);
 
+  void on_sign_of_life(const SignOfLife& sign);
+
   // Starts to fetch from memory what on_report() or on_plot() will need.
   void prefetch(const Target& target) const { last_.prefetch(target); }
 
@@ -43,7 +47,7 @@ class GapFiller {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.last_, self.waiting_);
+    return std::tie(self.last_, self.waiting_, self.heard_);
   }
 
  private:
@@ -54,6 +58,8 @@ class GapFiller {
   };
   struct Waiting {
     Slot slot;
+    WallTime time;     // Of the reply.
+    WallTime sighted;  // The aircraft's last sighting before it.
     std::size_t stations = 0;
     std::variant<UnsolvedPlot, Report> offer;
   };
@@ -61,6 +67,7 @@ class GapFiller {
   // Empty if it has a report.
   [[nodiscard]] static std::optional<Slot> empty_slot(const Report& last, WallTime time,
                                                       const Ecef& position, const Context& context);
+  [[nodiscard]] bool is_alive(const Target& target, const Waiting& waiting) const;
   void hold(const Target& target, Waiting offered);
   std::optional<Report> release(const Target& target, const Waiting& waiting,
                                 const Context& context);
@@ -75,6 +82,7 @@ class GapFiller {
 
   TargetTable<Last> last_;
   std::map<Target, Waiting> waiting_;
+  std::map<Target, WallTime> heard_;  // The last signs of life.
 };
 
 }  // namespace wam::engine

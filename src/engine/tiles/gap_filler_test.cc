@@ -50,6 +50,7 @@ class Hover : public testing::Test {
       const double ns = test_sky::true_flight_ns(from, (*sites_)[station].position_ecef_m);
       plot.hearings.push_back({station, static_cast<std::int32_t>(ns), 400});
     }
+    answer_in_mode_s(time);
     gap_filler_.on_plot(plot, sighting(sighted), at(time + 50ms));
   }
 
@@ -60,6 +61,7 @@ class Hover : public testing::Test {
 
   void follower_report(Duration time, const Target& target = kTarget, double east_km = 10) {
     const Geodetic position = place(east_km, 5, 900);
+    answer_in_mode_s(time, target);
     gap_filler_.on_follower({.target = target,
                              .time = kStart + time,
                              .lat_e6 = static_cast<std::int32_t>(position.lat_deg * 1e6),
@@ -67,9 +69,18 @@ class Hover : public testing::Test {
                             sighting(time - 1s), at(time + 50ms));
   }
 
+  // A reply that cannot be placed comes with each Mode A reply, unless the aircraft has gone.
+  void answer_in_mode_s(Duration time, const Target& target = kTarget) {
+    if (!is_silent) {
+      gap_filler_.on_sign_of_life({target, kStart + time});
+    }
+  }
+
   void sweep(Duration time) { gap_filler_.sweep(kStart + time); }
 
   std::vector<Report> overdue(Duration time) { return gap_filler_.overdue(at(time)); }
+
+  bool is_silent = false;
 
  private:
   std::shared_ptr<const Sites> sites_;
@@ -95,6 +106,17 @@ TEST_F(Hover, AModeAReplyFillsASlotOnceItsModeSRepliesAreOverdue) {
 
   mode_a_reply(1950ms);
   EXPECT_TRUE(overdue(2s).empty());
+}
+
+TEST_F(Hover, ItWaitsBrieflyForASignThatTheAircraftHasNotGone) {
+  for (const auto& [sent, waited, filled] : {std::tuple{1200ms, 600ms, 1U}, {3200ms, 700ms, 0U}}) {
+    is_silent = true;
+    mode_a_reply(sent);
+    EXPECT_TRUE(overdue(sent + waited).empty());
+    is_silent = false;
+    answer_in_mode_s(sent + waited);
+    EXPECT_EQ(overdue(sent + waited + 50ms).size(), filled);
+  }
 }
 
 TEST_F(Hover, ItIsNotUsedInASlotThatHasAModeSReport) {

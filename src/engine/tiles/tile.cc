@@ -59,6 +59,7 @@ struct Tile::State {
       append(input->found.leftovers, joined.leftovers);
       append(input->found.sightings, joined.sightings);
       append(input->found.rumours, joined.rumours);
+      append(input->found.signs_of_life, joined.signs_of_life);
     }
   }
 
@@ -79,6 +80,9 @@ struct Tile::State {
           reports.push_back(std::move(*earlier));
         }
       }
+    }
+    for (const SignOfLife& sign : joined.signs_of_life) {
+      gap_filler.on_sign_of_life(sign);
     }
     for (const auto& [plot, sighting] : yield.of_mode_s) {
       gap_filler.on_plot(*plot, *sighting, context);

@@ -51,6 +51,11 @@ std::span<const TileInput> TileDealer::deal(const LaneOutput& output, const Tili
       input_of(tile).found.rumours.push_back(rumour);
     }
   }
+  for (const SignOfLife& sign : output.mode_s.signs_of_life) {
+    for (const TileId tile : tiling.tiles_near(ecef_of(sign.heard_at_ecef_m), kRumourRangeM)) {
+      input_of(tile).found.signs_of_life.push_back(sign);
+    }
+  }
   for (const Report& report : output.mode_s.reports) {
     bare_ = report;  // Into the same memory each time, so that no list of stations is allocated.
     bare_.stations.clear();

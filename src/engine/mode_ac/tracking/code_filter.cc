@@ -143,6 +143,7 @@ double CodeFilter::as_mode_a(const Hypothesis& from, const CodeReading& reading,
   }
   double changed = 1;
   double garbled = 0;
+  std::optional<Heard> altitude = from.altitude;
   double as_new = reading.legible() ? squawk_share(heard.code) : 0;
   double as_unknown =
       reading.chance_as_squawk() - as_new + reading.garbling_chance * (1.0 / kCodeCount);
@@ -159,8 +160,13 @@ double CodeFilter::as_mode_a(const Hypothesis& from, const CodeReading& reading,
       offer(kMistakenChance, heard, from.altitude);
     }
     as_new *= is_emergency(heard.code) ? kEmergencyFactor : 1;
+    // What came beside a code that is no altitude is the altitude, whatever the new squawk reads
+    // as.
+    if (altitude && !is_part && !gillham_altitude_ft(from.squawk->code)) {
+      altitude->trend = kSteadyTrend;
+    }
   }
-  offer(is_altitude ? 0 : changed * as_new, heard, from.altitude);
+  offer(is_altitude ? 0 : changed * as_new, heard, altitude);
   return changed * as_unknown + garbled;
 }
 
@@ -225,16 +231,16 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
                                    from.altitude ? 0 : reading.overlap_chance(Mode::kC));
     unchanged = std::max(unchanged, kAnswerChance * hidden);
   }
-  if (is_new && from.squawk && !holds(from.squawk->code, heard.code)) {
+  // Once the squawk has missed two passes, a change explains a new code better than these two do.
+  const bool besides = is_new && from.squawk && from.squawk->time >= passes_.front();
+  if (besides && !holds(from.squawk->code, heard.code)) {
     unchanged += doubts.second_squawk;
     if (complete && !garbled && reading.legible() && !may_be_altitude(heard)) {
       offer(doubts.second_squawk / 2, heard, from.altitude);
     }
   }
   // A sound aircraft explains the two better if what is taken for the squawk may be its altitude.
-  // So does a change of squawk, once the old one has missed two passes.
-  if (is_new && from.squawk && holds(from.squawk->code, heard.code) &&
-      from.squawk->time >= passes_.front() && !is_emergency(heard.code) &&
+  if (besides && holds(from.squawk->code, heard.code) && !is_emergency(heard.code) &&
       (from.altitude || !gillham_altitude_ft(from.squawk->code)) &&
       is_broken_altitude(heard.code, from.altitude)) {
     unchanged += doubts.repeated ? 1 : kBrokenWireChance;

@@ -136,6 +136,14 @@ TEST_F(CodeFilterTest, ANewSquawkIsBelievedWithinAFewPasses) {
   EXPECT_EQ(squawk(), 02451);
 }
 
+TEST_F(CodeFilterTest, ANewSquawkThatReadsAsANearbyAltitudeIsStillKnownToBeTheSquawk) {
+  timing_says(5500, 400);
+  passes(10, {07000, at_ft(5000)});
+  passes(6, {at_ft(6100), at_ft(5000)});
+  EXPECT_EQ(squawk(), at_ft(6100));
+  EXPECT_FALSE(filter.may_be_swapped());
+}
+
 TEST_F(CodeFilterTest, ASquawkThatKeepsGainingTheSamePulseIsNotTakenForANewOne) {
   passes(10, {01200, at_ft(2000)}, 0.1F);
   for (int round = 0; round < 10; ++round) {

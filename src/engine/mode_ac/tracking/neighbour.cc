@@ -18,12 +18,6 @@ using maths::square;
 constexpr double kLeastFootprintM = 1200;
 
 constexpr Duration kLateSighting = 3500ms;
-// A sighting is due within a second, with the next reply that can be placed. One that waits a
-// further second shows that garbling can hide the aircraft, and that is remembered for so long. A
-// new aircraft is given the benefit of the doubt for some sightings.
-constexpr Duration kPromptSighting = 2s;
-constexpr Duration kHidingLasts = 60s;
-constexpr Duration kNewFor = 4s;
 
 // One standard deviation of each.
 constexpr double kAnySpeedMPerS = 180;
@@ -84,9 +78,6 @@ void ModeSNeighbour::on_sighting(const Sighting& sighting) {
   if (last.time.ns != 0 && sighting.time - last.time > kLateSighting) {
     overdue_at = sighting.time;
   }
-  if (sighting.time - last.time > kPromptSighting) {
-    hides_until = sighting.time + (last.time.ns == 0 ? kNewFor : kHidingLasts);
-  }
   if (last.velocity_ecef_m_per_s && sighting.velocity_ecef_m_per_s && sighting.time > last.time) {
     const Eigen::Vector3d change_m_per_s =
         vector_of(*sighting.velocity_ecef_m_per_s) - vector_of(*last.velocity_ecef_m_per_s);
@@ -110,13 +101,10 @@ void ModeSNeighbour::on_reply(const CodeReading& reading, WallTime time) {
   }
 }
 
-// A wingman's replies would pass for this aircraft's after it had gone, on a discrete squawk too.
-// So a transponder that is not heard in Mode S is taken as gone, unless garbling explains that:
-// it is thick, and has hidden this aircraft before. Even then a stranger's reply tells of a wingman
-// with no track of its own.
+// Only thick garbling explains why this reply can be placed and its Mode S replies cannot. Even
+// then a stranger's reply tells of a wingman with no track of its own.
 bool ModeSNeighbour::is_shown_by(std::optional<Code> code, WallTime time,
                                  double clutter_per_s) const {
-  constexpr Duration kSquitterEvery = 1s;
   // After so long, a reply at its place may as well be any neighbour's.
   constexpr Duration kSightingVouches = 4s;
   constexpr Duration kWingmanLasts = 20s;
@@ -124,7 +112,7 @@ bool ModeSNeighbour::is_shown_by(std::optional<Code> code, WallTime time,
   if (time - last.time < kSquitterEvery) {
     return true;
   }
-  if (clutter_per_s < Clutter::kThickPerS || last.time > hides_until) {
+  if (clutter_per_s < Clutter::kThickPerS) {
     return false;
   }
   return (code && code == last.squawk && is_discrete(*code)) ||

@@ -29,6 +29,9 @@ namespace wam::engine {
 // Covers the plots of the second before and the second after the moment of `expected`.
 [[nodiscard]] Footprint footprint_of(const Forecast& expected);
 
+// A Mode S transponder squitters so often, so for that long it is taken to be still there.
+constexpr Duration kSquitterEvery = 1s;
+
 // A plain value that serial.h can encode.
 struct ModeSNeighbour {
   Target target;
@@ -36,7 +39,6 @@ struct ModeSNeighbour {
   float acceleration_m_per_s2 = 0;  // Between its last two sightings.
   WallTime overdue_at;              // When it was last sighted late.
   WallTime stranger_at;             // When it was last given a reply that it cannot have sent.
-  WallTime hides_until;             // Until then garbling may explain its silence.
   Footprint footprint;
   Answers answers;
 
@@ -49,8 +51,8 @@ struct ModeSNeighbour {
   void on_sighting(const Sighting& sighting);
   // For each reply that is put down to it, or to a track that follows it.
   void on_reply(const CodeReading& reading, WallTime time);
-  // Whether a reply with `code` at its place shows that it is still there. `clutter_per_s` is as
-  // in Clutter, and 0 if it is not known.
+  // Whether a reply with `code` at its place shows where it is, if it has not gone. `clutter_per_s`
+  // is as in Clutter, and 0 if it is not known.
   [[nodiscard]] bool is_shown_by(std::optional<Code> code, WallTime time,
                                  double clutter_per_s) const;
   // The chance that its reply at `time` would read so.

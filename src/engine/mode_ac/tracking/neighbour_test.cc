@@ -31,9 +31,9 @@ TEST_F(SightedAircraft, ItsAltitudeShowsThatItIsThereOnlyForSomeSeconds) {
 
 TEST_F(SightedAircraft, WithAWingmanOnlyItsOwnSquawkDoes) {
   hear(kWingmansSquawk);
-  EXPECT_FALSE(aircraft_.is_shown_by(level_, kSighted + 2s, kThickPerS));
-  EXPECT_FALSE(aircraft_.is_shown_by(std::nullopt, kSighted + 2s, kThickPerS));
-  EXPECT_TRUE(aircraft_.is_shown_by(kSquawk, kSighted + 2s, kThickPerS));
+  EXPECT_FALSE(aircraft_.is_shown_by(level_, kSighted + 1s, kThickPerS));
+  EXPECT_FALSE(aircraft_.is_shown_by(std::nullopt, kSighted + 1s, kThickPerS));
+  EXPECT_TRUE(aircraft_.is_shown_by(kSquawk, kSighted + 1s, kThickPerS));
 }
 
 }  // namespace

@@ -238,18 +238,32 @@ bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& c
          score_.gain_of_pass() >= kSureGain + weight * place_doubt;
 }
 
-// What has garbled its replies alike at every station may be a neighbour that nobody tracks.
+// A code that it is not known to send may be garbled by a neighbour that nobody tracks, or be a
+// stranger's. But a new squawk reads the same, so a run of one such code counts only once another
+// code has ended it.
 void Track::note_garbling(CodeReading& reading) {
+  constexpr int kLongestRun = 20;
+
   const std::array own{codes_.likeliest_squawk(), codes_.likeliest_altitude()};
-  const auto is_held = [&](std::optional<Code> code) { return code && holds(reading.code, *code); };
-  // A legal altitude may be the next step of a climb. Few wingmen's pulses would make an emergency
-  // code, so that is no sign of one.
+  const auto may_be_garbled = [&](Code heard) {
+    return std::ranges::any_of(own, [=](auto code) { return code && holds(heard, *code); });
+  };
+  // A legal altitude may be the next step of a climb.
   const bool unexpected =
-      !contains(own, reading.code) && !is_emergency(reading.code) &&
+      !contains(own, reading.code) &&
       (reading.timing == TimingSays::kNoAltitude || !gillham_altitude_ft(reading.code));
-  const bool held = std::ranges::any_of(own, is_held);
-  count_in(garbled_share_, reading.variants > 1 || (unexpected && held));
-  count_in(strange_share_, unexpected && !held && own[0] && reading.legible());
+  if (unexpected || reading.code == own[0]) {
+    for (; run_ > 0 && reading.code != run_code_; --run_) {
+      count_in(may_be_garbled(run_code_) ? garbled_share_ : strange_share_, true);
+    }
+    const bool counts =
+        may_be_garbled(reading.code) ? reading.variants == 1 : own[0] && reading.legible();
+    run_code_ = reading.code;
+    run_ =
+        static_cast<std::uint8_t>(unexpected ? std::min(run_ + (counts ? 1 : 0), kLongestRun) : 0);
+  }
+  count_in(garbled_share_, reading.variants > 1);
+  count_in(strange_share_, false);
   if (reading.variants == 1) {
     reading.garbling_chance =
         std::max(reading.garbling_chance, std::min(garbled_share_, kMostGarbling));

@@ -114,7 +114,7 @@ class Track {
                     self.correlation_, self.cadence_, self.footprint_, self.squawk_since_,
                     self.ident_at_, self.clean_at_, self.clean_gap_s_, self.clean_share_,
                     self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
-                    self.replies_, self.en_route_, self.dropped_);
+                    self.run_code_, self.run_, self.replies_, self.en_route_, self.dropped_);
   }
 
  private:
@@ -158,6 +158,8 @@ class Track {
   // Of its recent replies, those that gained pulses, and those that cannot have been its own.
   float garbled_share_ = 0;
   float strange_share_ = 0;
+  Code run_code_ = 0;         // The last that was not its altitude.
+  std::uint8_t run_ = 0;      // Of the replies that have read so, those not yet counted above.
   std::uint8_t replies_ = 0;  // Counted round and round.
   bool en_route_ = false;     // Until its next report, at least.
   bool dropped_ = false;

@@ -1,0 +1,27 @@
+# A Mode A/C aircraft's new squawk took a minute or more to show
+
+**Found by** an independent tester (a model): 48 s, where 0.3.0 took 16.
+
+**How it showed.** The old squawk was withdrawn at the first reply with the new one, and the squawk then stayed null. Under one radar of 12 s, a lone aircraft that went
+from 7000 to 7124 could also have no report for two minutes, and lose its id. 0.3.0 has that too.
+
+**Cause and fix.**
+
+| cause | fix | test |
+|---|---|---|
+| The track counted each reply with the new code as garbled, or as a stranger's. That made a wingman likely, who then explained the next reply. | A run of one unexpected code counts only once another code ends it. This replaces the exception for emergency codes. | `ModeAc.ANewSquawkThatOnlyAddsPulsesIsShownByItsSixthPassAndCostsNoReport` |
+| Two squawks in turn explained the new code, though the old was no longer heard. | That needs the old one at one of the last three passes. | the same |
+| The new code was a legal altitude that the timing allowed, so the two codes might be swapped. | An altitude that came beside a squawk which is no altitude stays the altitude. | `CodeFilterTest.ANewSquawkThatReadsAsANearbyAltitudeIsStillKnownToBeTheSquawk` |
+
+**Result.** Seconds until the new code is shown, as median and worst, for 240 aircraft on 40 networks:
+
+| radars turn in | only adds pulses | in 0.3.0 | any other | in 0.3.0 | emergency | in 0.3.0 |
+|---|---|---|---|---|---|---|
+| 4, 4.7 and 10 s | 11; 16 | 15; 21 | 9; 13 | 5; 12 | 6; 9 | 13; 15 |
+| 4.1 s | 20; 32 | 28; 44 | 20; 23 | 12; 29 | 8; 10 | 22; 30 |
+| 12 s | 60; 88 | 82; over 110 | 58; 82 | 36; 108 | 22; 33 | 62; 79 |
+
+**Cost.** Two of those passes are the [probation](wrong-mode-ac-codes.md) that keeps wrong codes out, and stay.
+
+**Two leads that were not this bug.** `ordinary-day` 7002 delivers 89.7% in 25 s, in 0.3.0 too: stations lack a beacon there.
+A tester's airport had fewer reports than in 0.3.0, of aircraft that shared a runway or a taxiway, as [the rules against second targets](false-mode-ac-targets.md) intend.
