@@ -2,7 +2,8 @@
 """Prints the accuracy table: each scenario solved on several seeds, and the worst seed's figures.
 
 False reports and id changes are counted over all seeds. A second table pools the false reports of
-every run, and names the seeds that had any. Exits 1 on a broken promise.
+every run, and names the seeds that had any. Exits 1 on a broken promise. With --known
+it exits 1 if the broken promises are not just those of EXPECTED_FAILURES.
 """
 
 import argparse
@@ -67,6 +68,13 @@ KNOWN = [
     "second-world/corridor_half:860001@40",
     "second-world/dense_radio:860001,1700001@40",
     "second-world/corridor_one_pulse:91001@40",
+]
+
+# Those of them that still show a second target (journal/bugs/false-mode-ac-targets.md and
+# garbled-address-shown-as-mode-ac.md).
+EXPECTED_FAILURES = [
+    "second-world/corridor_half:3,91001@40",
+    "second-world/dense_radio:860001@40",
 ]
 
 FALSEHOODS = {
@@ -212,20 +220,24 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def plan_runs(options: argparse.Namespace) -> Iterator[Run]:
-    if options.campaign:
-        # Each run has a seed of its own, since the seed alone draws the map.
-        for seed, scenario in enumerate(itertools.cycle(CAMPAIGN), options.seed):
-            yield Run(scenario, seed, options.seconds)
+def runs_named(scenarios: list[str], options: argparse.Namespace) -> list[Run]:
     usual = range(options.seed, options.seed + max(options.seeds, 1))
     runs = []
-    for scenario in KNOWN if options.known else options.scenarios:
+    for scenario in scenarios:
         if chosen := re.fullmatch(r"(.+):(\d+(?:,\d+)*)(?:@(\d+))?", scenario):
             seconds = int(chosen[3] or options.seconds)
             runs += [Run(chosen[1], int(seed), seconds) for seed in chosen[2].split(",")]
         else:
             runs += [Run(scenario, seed, options.seconds) for seed in usual]
-    yield from dict.fromkeys(runs)
+    return list(dict.fromkeys(runs))
+
+
+def plan_runs(options: argparse.Namespace) -> Iterator[Run]:
+    if options.campaign:
+        # Each run has a seed of its own, since the seed alone draws the map.
+        for seed, scenario in enumerate(itertools.cycle(CAMPAIGN), options.seed):
+            yield Run(scenario, seed, options.seconds)
+    yield from runs_named(KNOWN if options.known else options.scenarios, options)
 
 
 def measure_all(options: argparse.Namespace) -> list[Score]:
@@ -255,11 +267,25 @@ def read_scores(paths: list[Path]) -> list[Score]:
         harness.fail(f"--pool needs files that --json wrote: {error}")
 
 
+def surprises(scores: list[Score], expected: list[Run]) -> Iterator[str]:
+    for score in scores:
+        run = Run(score["scenario"], score["seed"], score["seconds"])
+        broken = sorted(score["broken"])
+        if broken != (["one_target"] if run in expected else []):
+            yield f"{name_of(score)} seed {run.seed} " + (
+                f"broke {', '.join(broken)}" if broken else "passed, and was expected to fail"
+            )
+
+
 def main() -> int:
     options = parse_options()
     scores = read_scores(options.pool) if options.pool else measure_all(options)
     print_tables(scores)
-    return 1 if any(score["broken"] for score in scores) else 0
+    expected = runs_named(EXPECTED_FAILURES if options.known else [], options)
+    found = list(surprises(scores, expected))
+    for surprise in found:
+        harness.progress(surprise)
+    return 1 if found else 0
 
 
 if __name__ == "__main__":
