@@ -23,5 +23,8 @@ from 7000 to 7124 could also have no report for two minutes, and lose its id. 0.
 
 **Cost.** Two of those passes are the [probation](wrong-mode-ac-codes.md) that keeps wrong codes out, and stay.
 
+**Tried.** The first two fixes for every aircraft raised wrong squawks in a sky of nothing but formations from 0.22 to 0.29%. So beside a neighbour or amid clutter a stranger's code
+still counts at once, and two squawks still explain it. That leaves 0.23%.
+
 **Two leads that were not this bug.** `ordinary-day` 7002 delivers 89.7% in 25 s, in 0.3.0 too: stations lack a beacon there.
 A tester's airport had fewer reports than in 0.3.0, of aircraft that shared a runway or a taxiway, as [the rules against second targets](false-mode-ac-targets.md) intend.

@@ -19,6 +19,9 @@ constexpr double kAnswerChance = 0.9;
 // whose codes are not known is taken to do as much.
 constexpr float kMostGarbling = 0.1F;
 
+// From this chance on, a neighbour or clutter is a likely cause of whatever is read.
+constexpr double kUsualGarbling = 0.03;
+
 // Of a code that would be an altitude far from the aircraft's supposed height.
 enum class TimingSays : std::uint8_t {
   kNothing,

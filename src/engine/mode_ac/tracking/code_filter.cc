@@ -104,6 +104,14 @@ bool is_broken_altitude(Code code, const std::optional<CodeFilter::Heard>& altit
   return false;
 }
 
+// Whether `code` is a part of the squawk, and may be such an altitude. A sound aircraft explains
+// the two better if what is taken for the squawk may be its altitude.
+bool is_broken_beside(const CodeFilter::Heard& squawk,
+                      const std::optional<CodeFilter::Heard>& altitude, Code code) {
+  return holds(squawk.code, code) && !is_emergency(code) &&
+         (altitude || !gillham_altitude_ft(squawk.code)) && is_broken_altitude(code, altitude);
+}
+
 // Of aircraft without Mode S, those that send this code in Mode C. They seldom fly high.
 double altitude_share(Code code) {
   constexpr std::int32_t kLowestUsualFt = -500;
@@ -231,18 +239,17 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
                                    from.altitude ? 0 : reading.overlap_chance(Mode::kC));
     unchanged = std::max(unchanged, kAnswerChance * hidden);
   }
-  // Once the squawk has missed two passes, a change explains a new code better than these two do.
+  // Once the squawk has missed two passes, a change explains a new code better than these two do,
+  // unless a neighbour may have sent it.
   const bool besides = is_new && from.squawk && from.squawk->time >= passes_.front();
-  if (besides && !holds(from.squawk->code, heard.code)) {
+  const bool crowded = reading.garbling_chance > kUsualGarbling;
+  if (is_new && from.squawk && (besides || crowded) && !holds(from.squawk->code, heard.code)) {
     unchanged += doubts.second_squawk;
     if (complete && !garbled && reading.legible() && !may_be_altitude(heard)) {
       offer(doubts.second_squawk / 2, heard, from.altitude);
     }
   }
-  // A sound aircraft explains the two better if what is taken for the squawk may be its altitude.
-  if (besides && holds(from.squawk->code, heard.code) && !is_emergency(heard.code) &&
-      (from.altitude || !gillham_altitude_ft(from.squawk->code)) &&
-      is_broken_altitude(heard.code, from.altitude)) {
+  if (besides && is_broken_beside(*from.squawk, from.altitude, heard.code)) {
     unchanged += doubts.repeated ? 1 : kBrokenWireChance;
   }
   unchanged += as_mode_a(from, reading, heard, offer);
@@ -296,7 +303,6 @@ double CodeFilter::chance_of(const CodeReading& reading, WallTime time) const {
 void CodeFilter::update(const CodeReading& reading, WallTime time, double foreign_chance) {
   // What garbled one reply of a pass garbles the next alike, and may well do so at a later pass.
   constexpr double kAgainChance = 0.3;
-  constexpr double kUsualGarbling = 0.03;
   constexpr double kUsualStations = 5;
   constexpr double kSecondSquawkShare = 0.1;
   constexpr Duration kNeighboursStay = 15s;

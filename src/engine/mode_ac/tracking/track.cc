@@ -239,8 +239,8 @@ bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& c
 }
 
 // A code that it is not known to send may be garbled by a neighbour that nobody tracks, or be a
-// stranger's. But a new squawk reads the same, so a run of one such code counts only once another
-// code has ended it.
+// stranger's. But a new squawk reads the same, and must not be its own evidence of those. So a run
+// of one such code counts only once another has ended it, except a stranger's in a crowd.
 void Track::note_garbling(CodeReading& reading) {
   constexpr int kLongestRun = 20;
 
@@ -252,18 +252,20 @@ void Track::note_garbling(CodeReading& reading) {
   const bool unexpected =
       !contains(own, reading.code) &&
       (reading.timing == TimingSays::kNoAltitude || !gillham_altitude_ft(reading.code));
+  const bool held = may_be_garbled(reading.code);
+  const bool counts = unexpected && (held ? reading.variants == 1 : own[0] && reading.legible());
+  const bool at_once = counts && !held && !is_emergency(reading.code) &&
+                       std::max(reading.garbling_chance, garbled_share_) > kUsualGarbling;
   if (unexpected || reading.code == own[0]) {
     for (; run_ > 0 && reading.code != run_code_; --run_) {
       count_in(may_be_garbled(run_code_) ? garbled_share_ : strange_share_, true);
     }
-    const bool counts =
-        may_be_garbled(reading.code) ? reading.variants == 1 : own[0] && reading.legible();
     run_code_ = reading.code;
-    run_ =
-        static_cast<std::uint8_t>(unexpected ? std::min(run_ + (counts ? 1 : 0), kLongestRun) : 0);
+    run_ = unexpected ? run_ : 0;
+    run_ += counts && !at_once && run_ < kLongestRun ? 1 : 0;
   }
   count_in(garbled_share_, reading.variants > 1);
-  count_in(strange_share_, false);
+  count_in(strange_share_, at_once);
   if (reading.variants == 1) {
     reading.garbling_chance =
         std::max(reading.garbling_chance, std::min(garbled_share_, kMostGarbling));
