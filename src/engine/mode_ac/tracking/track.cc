@@ -88,6 +88,18 @@ TimingSays try_as_altitude(const Assignment& reply, const Fix& fix, const Contex
                                                               : TimingSays::kNothing;
 }
 
+using OwnCodes = std::array<std::optional<Code>, 2>;  // The squawk and the altitude.
+
+bool may_be_garbled(Code heard, const OwnCodes& own) {
+  return std::ranges::any_of(own, [=](auto code) { return code && holds(heard, *code); });
+}
+
+// A legal altitude may be the next step of a climb.
+bool is_unexpected(const CodeReading& reading, const OwnCodes& own) {
+  return !contains(own, reading.code) &&
+         (reading.timing == TimingSays::kNoAltitude || !gillham_altitude_ft(reading.code));
+}
+
 }  // namespace
 
 Track::Track(MotionMixture motion, DetectionRates rates, double score)
@@ -244,26 +256,20 @@ bool Track::is_sure_of(const Assignment& reply, const Fix& fix, const Context& c
 void Track::note_garbling(CodeReading& reading) {
   constexpr int kLongestRun = 20;
 
-  const std::array own{codes_.likeliest_squawk(), codes_.likeliest_altitude()};
-  const auto may_be_garbled = [&](Code heard) {
-    return std::ranges::any_of(own, [=](auto code) { return code && holds(heard, *code); });
-  };
-  // A legal altitude may be the next step of a climb.
-  const bool unexpected =
-      !contains(own, reading.code) &&
-      (reading.timing == TimingSays::kNoAltitude || !gillham_altitude_ft(reading.code));
-  const bool held = may_be_garbled(reading.code);
+  const OwnCodes own{codes_.likeliest_squawk(), codes_.likeliest_altitude()};
+  const bool unexpected = is_unexpected(reading, own);
+  const bool held = may_be_garbled(reading.code, own);
   const bool counts = unexpected && (held ? reading.variants == 1 : own[0] && reading.legible());
   const bool at_once = counts && !held && !is_emergency(reading.code) &&
                        std::max(reading.garbling_chance, garbled_share_) > kUsualGarbling;
   if (unexpected || reading.code == own[0]) {
     for (; run_ > 0 && reading.code != run_code_; --run_) {
-      count_in(may_be_garbled(run_code_) ? garbled_share_ : strange_share_, true);
+      count_in(may_be_garbled(run_code_, own) ? garbled_share_ : strange_share_, true);
     }
     run_code_ = reading.code;
     run_ = unexpected ? run_ : 0;
-    run_ += counts && !at_once && run_ < kLongestRun ? 1 : 0;
   }
+  run_ += counts && !at_once && run_ < kLongestRun ? 1 : 0;
   count_in(garbled_share_, reading.variants > 1);
   count_in(strange_share_, at_once);
   if (reading.variants == 1) {
