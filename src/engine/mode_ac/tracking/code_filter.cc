@@ -249,8 +249,9 @@ void CodeFilter::branch(const Hypothesis& from, const CodeReading& reading, Wall
       offer(doubts.second_squawk / 2, heard, from.altitude);
     }
   }
+  const double broken_wire = doubts.repeated ? 1 : kBrokenWireChance;
   if (besides && is_broken_beside(*from.squawk, from.altitude, heard.code)) {
-    unchanged += doubts.repeated ? 1 : kBrokenWireChance;
+    unchanged += broken_wire;
   }
   unchanged += as_mode_a(from, reading, heard, offer);
   unchanged += as_mode_c(from, reading, heard, offer);
