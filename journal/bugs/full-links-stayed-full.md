@@ -19,8 +19,7 @@ but after any short delay one was sent over 40, and stayed behind. The next fail
 Real nodes behind `tc tbf` at 40 Mbit/s, on a busy machine, one run each: 23 and 5 s of silence before, and 0.17 s after, with the node's return.
 At 30 Mbit/s, where agents' resends alone can fill a link, there were still 5.6 s.
 
-**Still open.** A node that returns after 4 s needs its link for live traffic, the past and repair at once. In the simulation at 40 Mbit/s, 3 of 24 had not caught up
-after 30 s, where 11 had not before a catch-up's requests were mended. Reports went on meanwhile. At 50 Mbit/s all had within 6 s. No test has it, since it comes and goes with the seed.
+A node that returns had [two more causes](slow-return-on-full-links.md).
 
 **Tests.** `NarrowLinks.`, which failed on nearly all of 30 seeds and now passes all, `CatchingUp.WaitsASecond…` and `Gateway.SendsABlockAgainOnlyToAStoreThatHasStoppedOrPassedItOver`.
 

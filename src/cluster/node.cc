@@ -130,7 +130,9 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
                  },
                  [&](const BlocksStored& stored) { gateway.on_stored(from, stored); },
                  [&](const BlockPart& part) {
-                   supply.on_arrival(from, part.block.id);
+                   if (!part.was_asked_for) {
+                     supply.on_arrival(from, part.block.id);
+                   }
                    supply.on_part(part);
                  },
                  [&](const BlockAbsent& absent) { supply.on_absent(from, absent); },

@@ -145,7 +145,7 @@ def main() -> int:
     options = parse_options()
     names = options.cases or list(CASES)
     with harness.scratch_folder(options) as scratch, ThreadPoolExecutor(options.jobs) as pool:
-        suite = Suite(options, Path(scratch))
+        suite = Suite(options, Path(scratch).resolve())
         traffic = suite.scratch / "traffic"
         harness.simulate(options.judge, options.scenario, options.seed, options.seconds, traffic)
         print(f"{'':26} {'worst 5 s':>10} {'oldest':>10} {'silence':>8} {'recovery':>8}")

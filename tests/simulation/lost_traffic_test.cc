@@ -1,6 +1,7 @@
 // The promises end at one lost disk. Beyond it the cluster must still find a way to go on.
 #include <gtest/gtest.h>
 
+#include "cluster/compute/checkpoints.h"
 #include "outsiders.h"
 #include "process.h"
 #include "recording/history/replay.h"
@@ -84,7 +85,12 @@ TEST(LostTraffic, ANodeThatOutlivesEveryCopyOfItsBlocksLetsGoOfThem) {
     }
   }
   const engine::TickNumber stuck_at = world.witness.last_tick();
-  world.witness.forget_ticks();
+  // Only the ticks since the checkpoint may be taken back.
+  const auto published = world.witness.ticks();
+  const std::uint64_t first_unused_seq = world.witness.next_seq();
+  const engine::TickNumber checkpoint = stuck_at - stuck_at % cluster::kCheckpointTicks;
+  ASSERT_GT(checkpoint, 0U);
+  world.witness.forget_ticks_after(checkpoint);
   world.witness.seq_may_leap = true;
   world.machines.at(2)->start();
   world.machines.at(3)->start();
@@ -93,6 +99,18 @@ TEST(LostTraffic, ANodeThatOutlivesEveryCopyOfItsBlocksLetsGoOfThem) {
   EXPECT_GT(world.witness.last_tick(), stuck_at + 200) << world.timeline.story();
   for (const Consumer& consumer : outsiders.consumers) {
     EXPECT_GT(consumer.next_seq(), 1'000'000'000U) << "the lost ticks have been published";
+  }
+  for (const auto& [number, sighting] : world.witness.ticks()) {
+    const auto before = published.find(number);
+    if (before != published.end()) {
+      ASSERT_EQ(sighting.publication.tick, before->second.publication.tick);
+    }
+    if (before == published.end() || sighting.publication != before->second.publication) {
+      ASSERT_GE(sighting.publication.first_seq, first_unused_seq) << "in tick " << number;
+    }
+  }
+  for (const Agent& agent : outsiders.agents) {
+    EXPECT_TRUE(agent.is_saved_through(world.timeline.now() - 500ms));
   }
 }
 

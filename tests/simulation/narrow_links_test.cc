@@ -70,6 +70,30 @@ TEST_P(NarrowLinks, ANodeThatHasBeenBehindIsSoonFitToStandInForAnother) {
   EXPECT_LE(to_ms(timeline.true_time() - newest.publication.tick.time), to_ms(kLongestDelay));
 }
 
+TEST_P(NarrowLinks, ANodeThatReturnsIsAFullCopyWithin10s) {
+  for (const int seed : {2 * GetParam(), 14 + GetParam()}) {
+    Scene scene(seed, 3);
+    Timeline& timeline = scene.world.timeline;
+    timeline.run_for(5s + seed * 170ms);
+    for (const NodeId node : {1, 2, 3}) {
+      scene.world.wires.inlets[node] = {40e6, weigh};
+    }
+    timeline.run_for(2s);
+    Consumer& consumer = scene.outsiders.consumers.front();
+    consumer.take_longest_silence();
+    const auto node = static_cast<NodeId>(1 + seed % 3);
+    scene.machine(node).kill();
+    timeline.run_for(4s);
+    scene.machine(node).start();
+    const auto is_whole = [&] {
+      const cluster::NodeStatus status = scene.world.process(1 + node % 3)->node().status();
+      return status.survives_one_failure && status.fewest_live_copies == 3;
+    };
+    EXPECT_TRUE(timeline.run_until(is_whole, 10s)) << seed;
+    EXPECT_LE(to_ms(consumer.take_longest_silence()), to_ms(kLongestDelay)) << seed;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, NarrowLinks, testing::Range(1, 4));
 
 }  // namespace

@@ -35,7 +35,9 @@ class Witness {
   void published(const std::string& by, const engine::Publication& publication);
 
   // For a fault beyond the promises, which may take back what has been published.
-  void forget_ticks() { ticks_.clear(); }
+  void forget_ticks_after(engine::TickNumber tick) {
+    ticks_.erase(ticks_.upper_bound(tick), ticks_.end());
+  }
 
   [[nodiscard]] const std::map<ReceptionKey, Duration>& acknowledgements() const { return saved_; }
   [[nodiscard]] const std::map<engine::TickNumber, Sighting>& ticks() const { return ticks_; }

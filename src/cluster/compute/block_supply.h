@@ -18,7 +18,7 @@ class BlockSupply {
   BlockSupply(Mesh& mesh, BlockCache& cache) : mesh_(mesh), cache_(cache) {}
 
   void on_part(const BlockPart& part);
-  // Call for each block or part that arrives.
+  // Call for each block or part that arrives unasked.
   void on_arrival(NodeId from, BlockId id);
   void on_absent(NodeId node, const BlockAbsent& absent);
 

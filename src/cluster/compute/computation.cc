@@ -22,6 +22,8 @@ constexpr TickNumber kTooFarBehind = 120;
 constexpr TickNumber kKeepsUpWithinTicks = 6;
 // For the others to hear that a unit is wanted here, and for its input to begin to come.
 constexpr Duration kInputComesAfter = 100ms;
+// A voter that is too slow for all its units must still come to publish.
+constexpr Duration kUnitsComeFirstFor = 4s;
 constexpr Duration kStuckAfter = 1s;
 constexpr Duration kThirdOpinionTakes = 3s;  // At most, on a busy machine.
 constexpr Duration kRestAfterSameFailure = 1s;
@@ -295,6 +297,22 @@ bool Computation::has_failed(StageId stage) const {
   return std::ranges::count(mesh_.mine().engine.failures, stage, &Skip::stage) > 0;
 }
 
+// A publisher with no units beside it draws all their outputs and states over the link. That can
+// keep calibration behind, and no unit is taken on until it is not.
+bool Computation::publisher_comes_later(const UnitSet& to_copy) const {
+  const auto publishes = [&](const Mesh::Peer& peer) {
+    return peer.id() != mesh_.self() && peer.responsive && mesh_.shares_engine(peer) &&
+           peer.news.engine.publishing_live;
+  };
+  return std::ranges::count_if(mesh_.peers(), publishes) >= 2 &&
+         (!calibration_ || (mesh_.now() - calibration_began_ < kUnitsComeFirstFor &&
+                            (to_copy.any() || !calibration_keeps_up())));
+}
+
+bool Computation::calibration_keeps_up() const {
+  return calibration_->next_tick() + kKeepsUpWithinTicks > log_.settled();
+}
+
 void Computation::start_what_is_missing() {
   if (!has_work() || log_.settled() == 0 || mesh_.now() < rest_until_ ||
       has_failed(kCalibratorStage)) {
@@ -303,9 +321,6 @@ void Computation::start_what_is_missing() {
   std::vector<StageId> stages;
   if (!calibration_) {
     stages.push_back(kCalibratorStage);
-  }
-  if (mesh_.is_voter() && !publishing_ && !has_failed(kPublisherStage)) {
-    stages.push_back(kPublisherStage);
   }
   UnitSet to_copy;
   for (const UnitId unit : ids_of(duty_.assigned & ~crew_->running())) {
@@ -318,6 +333,10 @@ void Computation::start_what_is_missing() {
     } else {
       stages.push_back(unit);
     }
+  }
+  if (mesh_.is_voter() && !publishing_ && !has_failed(kPublisherStage) &&
+      !publisher_comes_later(to_copy)) {
+    stages.push_back(kPublisherStage);
   }
   start_from_checkpoint(stages);
   copy_units(stages.empty() ? to_copy : UnitSet{});
@@ -332,6 +351,7 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
     if (state.stage == kCalibratorStage) {
       calibration_ = std::make_shared<Calibration>(jobs_, state, after_step_);
       calibrated_ = {state.tick + 1, mesh_.now()};
+      calibration_began_ = mesh_.now();
     } else if (state.tick + 1 < calibration_->first_kept()) {
       continue;
     } else if (state.stage == kPublisherStage) {
@@ -358,8 +378,7 @@ void Computation::copy_units(const UnitSet& units) {
   }
   const UnitSet rest = units & ~crew_->running();
   const TickNumber newest = log_.settled();
-  if (rest.any() && mesh_.now() - wanted_more_at_ >= kInputComesAfter &&
-      calibration_->next_tick() + kKeepsUpWithinTicks > newest &&
+  if (rest.any() && mesh_.now() - wanted_more_at_ >= kInputComesAfter && calibration_keeps_up() &&
       (behind(newest, kKeepsUpWithinTicks) & all_lanes()).none() &&
       behind(newest, kLiveWithinTicks).none()) {
     state_supply_.ask_for_copies(rest, duty_.giving_up);

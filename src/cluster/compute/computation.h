@@ -52,6 +52,8 @@ class Computation {
   [[nodiscard]] bool has_failed(StageId stage) const;
   [[nodiscard]] bool is_left_behind(TickNumber next_tick, SteadyTime progressed) const;
   [[nodiscard]] bool publishers_are_stuck_for(Duration time) const;
+  [[nodiscard]] bool publisher_comes_later(const UnitSet& to_copy) const;
+  [[nodiscard]] bool calibration_keeps_up() const;
   [[nodiscard]] bool dispute_is_stuck();
 
   void withdraw_failures();
@@ -97,6 +99,7 @@ class Computation {
   UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.
   UnitSet newcomers_;      // They have not yet been live here.
   SteadyTime wanted_more_at_;
+  SteadyTime calibration_began_;
   // When a node last asked for results from before the unit started here.
   std::array<SteadyTime, kUnitCount> past_wanted_at_{};
   std::pair<TickNumber, SteadyTime> calibrated_;  // The next tick, and since when it has been.

@@ -149,6 +149,37 @@ TEST(Gateway, SendsABlockAgainOnlyToAStoreThatHasStoppedOrPassedItOver) {
   EXPECT_GT(repeats(), kLag);
 }
 
+TEST(Gateway, AFurtherStoreSoonGetsABlockThatSilentOnesHold) {
+  Rig rig(5, 1);
+  std::uint64_t sealed = 0;
+  const auto tick = [&] {
+    ASSERT_TRUE(rig.take(Rig::upload_of(1, sealed++, 1)));
+    rig.gateway.seal();
+    rig.pass(engine::kTickLength);
+  };
+  tick();
+  ASSERT_EQ(rig.wires.stored.size(), 2U);
+  const SharedBytes first = rig.wires.stored.begin()->second.front();
+  for (const SteadyTime end = rig.wires.time + 125ms; rig.wires.time < end;) {
+    tick();
+  }
+  EXPECT_EQ(std::ranges::count_if(rig.wires.stored,
+                                  [&](const auto& store) { return *store.second.at(0) == *first; }),
+            3);
+}
+
+// No later block can show that it was lost.
+TEST(Gateway, TheNewestBlockIsSoonSentAgain) {
+  Rig rig(3, 1);
+  ASSERT_TRUE(rig.take(Rig::upload_of(1, 0, 1)));
+  for (const SteadyTime end = rig.wires.time + 150ms; rig.wires.time < end;) {
+    rig.gateway.seal();
+    rig.pass(engine::kTickLength);
+  }
+  EXPECT_EQ(rig.wires.stored.at(2).size(), 2U);
+  EXPECT_EQ(rig.wires.stored.at(3).size(), 2U);
+}
+
 TEST(Gateway, InALargeClusterOthersShareOutWhatVotersWouldStore) {
   constexpr NodeId kNodes = 12;
   std::map<NodeId, int> gateways_served;

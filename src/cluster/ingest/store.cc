@@ -18,8 +18,8 @@ constexpr Duration kGathering = 2ms;
 
 BlockPart part_of(const recording::Block& block, const LaneSet& lanes) {
   auto part = lanes.all() ? std::nullopt : recording::part_of_block(*block.traffic, lanes);
-  return part ? BlockPart{{block.id, share(std::move(*part))}, lanes}
-              : BlockPart{block, ~LaneSet{}};
+  return part ? BlockPart{{block.id, share(std::move(*part))}, lanes, true}
+              : BlockPart{block, ~LaneSet{}, true};
 }
 
 }  // namespace

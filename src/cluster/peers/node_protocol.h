@@ -35,6 +35,7 @@ struct BlocksStored {
 struct BlockPart {
   recording::Block block;
   LaneSet lanes;
+  bool was_asked_for = false;  // It may then have overtaken those that come unasked.
 };
 struct FetchPart {
   BlockId block;
