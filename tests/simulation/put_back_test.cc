@@ -174,7 +174,7 @@ TEST(PutBack, AVoterThatWasOnlyPausedDoesNotVouchEither) {
     world.machines.at(id)->disk.copy_back(copy);
   }
   world.timeline.run_for(10s);
-  world.witness.forget_ticks();
+  world.witness.forget_ticks_after(0);
   world.process(3)->life()->resume();
   for (const NodeId id : {1, 2}) {
     world.machines.at(id)->start();
