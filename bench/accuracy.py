@@ -160,11 +160,6 @@ def pooled_row(name: str, scores: list[Score], seeds: Iterable[int]) -> list[str
     ]
 
 
-def print_table(headings: list[str], rows: list[list[str]]) -> None:
-    for cells in [headings, ["---"] * len(headings), *rows]:
-        print(f"| {' | '.join(cells)} |")
-
-
 def print_tables(scores: list[Score]) -> None:
     by_scenario: dict[str, list[Score]] = {}
     for score in sorted(scores, key=lambda score: (score["scenario"], score["seed"])):
@@ -172,7 +167,7 @@ def print_tables(scores: list[Score]) -> None:
 
     headings = ["scenario", *(column[0] for column in COLUMNS)]
     headings += ["false %", "id changes an hour", "promises broken"]
-    print_table(headings, [row(runs) for runs in by_scenario.values()])
+    harness.print_table(headings, [row(runs) for runs in by_scenario.values()])
     print()
 
     headings = ["scenario", "runs", "reports", "of Mode A/C", *FALSEHOODS, "second twice running"]
@@ -181,7 +176,7 @@ def print_tables(scores: list[Score]) -> None:
         pooled_row(name, runs, (run["seed"] for run in runs if total([run], *FALSEHOODS.values())))
         for name, runs in by_scenario.items()
     ]
-    print_table(headings, [*rows, pooled_row("all", scores, [])])
+    harness.print_table(headings, [*rows, pooled_row("all", scores, [])])
 
 
 def parse_options() -> argparse.Namespace:

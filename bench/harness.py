@@ -99,6 +99,11 @@ def count_rows(path: Path) -> int:
         return sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 20), b"")) - 1
 
 
+def print_table(headings: list[str], rows: list[list[str]]) -> None:
+    for cells in [headings, ["---"] * len(headings), *rows]:
+        print(f"| {' | '.join(cells)} |")
+
+
 def print_score(figures: Score) -> None:
     overall = figures["overall"]
     print(

@@ -1,0 +1,274 @@
+#!/usr/bin/env python3
+"""A campaign of the networks, skies and faults that the stock scenarios lack: one draw a seed.
+
+Prints the draws by kind, and names each that has a class over 150 m at the 95th percentile or a
+Mode S report over 1 km off. Exits 1 if there is one.
+"""
+
+import argparse
+import csv
+import json
+import math
+import os
+import random
+import sys
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import harness
+from harness import Score
+
+CLASSES = ("overall", "mode_s", "mode_ac", "terminal", "en_route")
+PROMISED_M = 150
+RECEPTIONS_A_DRAW = 400_000
+
+CLOCKS = {
+    "disciplined": {},
+    "crystals": {"clocks.crystal_share": 1},
+    "counters": {"clocks.counter_share": 1},
+    "mixed": {
+        "clocks.crystal_share": 0.3,
+        "clocks.counter_share": 0.3,
+        "clocks.coarse_share": 0.3,
+        "clocks.most_noise_factor": 2,
+    },
+}
+FAULTS = {
+    "station": "misplaced_station moved_station swapped_stations frame_stamp level_stamp "
+    "station_in_feet shared_stream duplicates out_of_order",
+    "beacon": "misplaced_beacon beacon_in_feet",
+    "transponder": "wrong_altitude stuck_altitude wild_altitude withdrawn_altitude switched_off",
+    "none": "none",
+}
+LOW_TRAFFIC = ("in_circuits", "hovering", "taxiing", "standing")
+
+Row = dict[str, str]
+
+
+class Draw(NamedTuple):
+    seed: int
+    layout: str
+    stations: int
+    sky: str
+    aircraft: int
+    clocks: str
+    faulty: str
+    fault: str
+    seconds: int
+
+
+def log_uniform(dice: random.Random, least: int, most: int) -> int:
+    return int(least * ((most + 1) / least) ** dice.random())
+
+
+def draw_of(seed: int) -> Draw:
+    """A quiet draw is flown for longer than a busy one, and one in 25 for an hour or two."""
+    dice = random.Random(seed)
+    long = dice.random() < 0.04
+    stations = log_uniform(dice, 5, 20 if long else 220)
+    aircraft = log_uniform(dice, 1, 6 if long else 300)
+    seconds = min(max(RECEPTIONS_A_DRAW // (50 * aircraft + 20 * stations), 60), 600)
+    faulty = dice.choices(list(FAULTS), weights=(4, 2, 2, 2))[0]
+    return Draw(
+        seed=seed,
+        layout=dice.choice(("spread", "coast", "hills")),
+        stations=stations,
+        sky=dice.choice(("low", "mixed", "mixed")),
+        aircraft=aircraft,
+        clocks=dice.choice(list(CLOCKS)),
+        faulty=faulty,
+        fault=dice.choice(FAULTS[faulty].split()),
+        seconds=dice.randint(3600, 7200) if long else seconds,
+    )
+
+
+def scenario_of(draw: Draw, dice: random.Random) -> str:
+    """A coast and hills are picked from a map with more stations, as are fewer than eight."""
+    built = max(draw.stations if draw.layout == "spread" else min(2 * draw.stations, 300), 8)
+    hearing = 12 * built // draw.stations
+    settings: dict[str, float] = {
+        "network.stations": built,
+        "network.area_km2": max(built * dice.randint(600, 1800), 10_000),
+        "network.airports": 1 + built // 20,
+        "traffic.aircraft": draw.aircraft,
+        "traffic.mode_ac_share": 0.15,
+        "radio.fewest_hearing": hearing // 2,
+        "radio.most_hearing": hearing,
+        "beacons.per_station": dice.choice((1, 2, 2)),
+        "truth.list_stations": 1,
+        "faults_per_minute.link_stall": built / 2,
+        "faults_per_minute.backhaul_stall": built / 50,
+        "faults_per_minute.dropout": built / 50,
+        "faults_per_minute.clock_step": built / 100,
+        "faults_per_minute.reboot": built / 100,
+        **CLOCKS[draw.clocks],
+    }
+    if draw.sky == "low":
+        kinds = dice.choices(LOW_TRAFFIC, weights=(3, 3, 1, 1), k=draw.aircraft)
+        settings |= {f"special_traffic.{kind}": kinds.count(kind) for kind in LOW_TRAFFIC}
+    if draw.faulty == "transponder":
+        settings[f"transponders.{draw.fault}"] = 1 / draw.aircraft
+    elif draw.faulty != "none":
+        settings[f"standing_faults.{draw.fault}"] = 1
+    return "".join(f"{key} = {value}\n" for key, value in settings.items())
+
+
+def read_rows(path: Path) -> list[Row]:
+    with path.open() as file:
+        return list(csv.DictReader(file))
+
+
+def write_rows(path: Path, rows: list[Row]) -> None:
+    with path.open("w") as file:
+        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)
+
+
+def unfitness(layout: str, airport: Row, dice: random.Random) -> Callable[[Row], float]:
+    """Orders stations for a layout. The coast is a straight line through the airport."""
+    bearing = dice.uniform(0, math.pi)
+
+    def from_line(station: Row) -> float:
+        north = float(station["lat"]) - float(airport["lat"])
+        east = (float(station["lon"]) - float(airport["lon"]) + 180) % 360 - 180
+        east *= math.cos(math.radians(float(airport["lat"])))
+        return abs(east * math.cos(bearing) - north * math.sin(bearing))
+
+    if layout == "hills":
+        return lambda station: -float(station["height_m"])
+    return from_line if layout == "coast" else lambda _: dice.random()
+
+
+def pick_stations(draw: Draw, folder: Path, dice: random.Random) -> None:
+    """Takes the others out of the network and the truth. A faulty station always stays."""
+    stations = read_rows(folder / "stations.csv")
+    if len(stations) <= draw.stations:
+        return
+    faults = json.loads((folder / "scenario.json").read_text())["faults"]
+    faulty = {str(fault.get("station")) for fault in faults if fault["kind"] == draw.fault}
+    unfit = unfitness(draw.layout, read_rows(folder / "airports.csv")[0], dice)
+    stations.sort(key=lambda station: (station["id"] not in faulty, unfit(station)))
+    stations = sorted(stations[: draw.stations], key=lambda station: int(station["id"]))
+    write_rows(folder / "stations.csv", stations)
+
+    kept = {station["id"] for station in stations}
+    truth = read_rows(folder / "truth.csv")
+    for reply in truth:
+        heard = [station for station in reply["stations"].split() if station in kept]
+        reply["heard_by"] = str(min(len(heard), int(reply["heard_by"])))
+        reply["stations"] = " ".join(heard)
+    if truth:
+        write_rows(folder / "truth.csv", truth)
+    with (folder / "receptions.csv").open() as old, (folder / "kept.csv").open("w") as new:
+        new.write(old.readline())
+        new.writelines(line for line in old if line[: line.index(",")] in kept)
+    (folder / "kept.csv").replace(folder / "receptions.csv")
+
+
+def stray_stamps(path: Path, count: int, dice: random.Random) -> None:
+    """Changes a digit of some stamps, by microseconds to minutes."""
+    with path.open("r+b") as file:
+        for _ in range(count):
+            file.seek(dice.randrange(path.stat().st_size))
+            start = file.tell() + len(file.readline())
+            fields = file.readline().split(b",")
+            if len(fields) > 1 and len(fields[1]) > 12:
+                file.seek(start + len(fields[0]) + len(fields[1]) - dice.randint(3, 11))
+                file.write(b"%d" % dice.randrange(10))
+
+
+def measure(options: argparse.Namespace, seed: int) -> Score:
+    draw = draw_of(seed)
+    draw = draw._replace(seconds=min(draw.seconds, options.seconds))
+    dice = random.Random(f"world {seed}")
+    result: Score = draw._asdict()
+    with harness.scratch_folder(options) as name:
+        folder = options.keep / str(seed) if options.keep else Path(name)
+        scenario = Path(name) / "scenario.toml"
+        scenario.write_text(scenario_of(draw, dice))
+        flight = ["--seed", seed, "--seconds", draw.seconds, "--threads", 1]
+        harness.run(options.judge, "sim", scenario, *flight, "--out", folder, "--overwrite")
+        pick_stations(draw, folder, dice)
+        stray_stamps(folder / "receptions.csv", dice.choice((0, 30)), dice)
+        for key, program in (("new", options.wam), ("old", options.against)):
+            if program:
+                reports = folder / f"{key}.jsonl"
+                harness.run(program, "solve", folder, "--threads", 1, out=reports)
+                figures = harness.score(options.judge, folder, reports)
+                result[key] = {part: figures[part] for part in (*CLASSES, "broken")}
+    return result
+
+
+def too_coarse(score: Score) -> bool:
+    errors = (score[part][key] for part in CLASSES for key in ("horizontal_p95_m", "3d_p95_m"))
+    return any(error is not None and error > PROMISED_M for error in errors)
+
+
+def far_off(score: Score) -> int:
+    return int(score["mode_s"]["false_far_off"])
+
+
+def cells(scores: list[Score]) -> list[str]:
+    """The delivered share is the mean of the draws in which a report was due."""
+    shares = [score["overall"]["delivered_pct"] for score in scores]
+    shares = [share for share in shares if share is not None]
+    return [
+        f"{sum(shares) / max(len(shares), 1):.2f}%",
+        str(sum(too_coarse(score) for score in scores)),
+        f"{sum(map(far_off, scores)):,} in {sum(far_off(score) > 0 for score in scores)}",
+    ]
+
+
+def kinds_of(result: Score) -> list[str]:
+    stations, aircraft = result["stations"], result["aircraft"]
+    return [
+        "stations: " + ("5 to 7" if stations < 8 else "8 to 19" if stations < 20 else "from 20"),
+        "aircraft: " + ("1 to 3" if aircraft < 4 else "4 to 29" if aircraft < 30 else "from 30"),
+        *(f"{key}: {result[key]}" for key in ("layout", "sky", "clocks", "faulty")),
+        *(["time: over an hour"] if result["seconds"] >= 3600 else []),
+    ]
+
+
+def print_results(results: list[Score]) -> None:
+    programs = [key for key in ("new", "old") if key in results[0]]
+    kinds = sorted({kind for result in results for kind in kinds_of(result)})
+    groups = {kind: [each for each in results if kind in kinds_of(each)] for kind in kinds}
+    figures = ("delivered", "draws over 150 m", "Mode S over 1 km, in draws")
+    harness.print_table(
+        ["kind", "draws", *(f"{key}: {figure}" for key in programs for figure in figures)],
+        [
+            [kind, str(len(group))]
+            + [cell for key in programs for cell in cells([result[key] for result in group])]
+            for kind, group in {**groups, "all": results}.items()
+        ],
+    )
+    for name, broken in (("over 150 m", too_coarse), ("over 1 km", far_off)):
+        print(f"{name}:", *(result["seed"] for result in results if broken(result["new"])))
+
+
+def main() -> int:
+    parser = harness.parser(__doc__, seconds=7200)
+    parser.add_argument("only", type=int, nargs="*", help="run just these seeds")
+    parser.add_argument("--draws", type=int, default=1000, help="counting up from --seed")
+    parser.add_argument("--against", type=Path, help="another program, to solve the same draws")
+    parser.add_argument("--jobs", type=int, default=min(os.cpu_count() or 1, 4), help="at once")
+    parser.add_argument("--json", type=Path, help="also write each draw's scores to this file")
+    parser.add_argument("--keep", type=Path, help="keep each draw's files in this folder")
+    options = parser.parse_args()
+
+    seeds = options.only or range(options.seed, options.seed + max(options.draws, 1))
+    results = []
+    with ProcessPoolExecutor(options.jobs) as pool, open(options.json or os.devnull, "w") as file:
+        for result in pool.map(partial(measure, options), seeds):
+            results.append(result)
+            print(json.dumps(result), file=file, flush=True)
+    print_results(results)
+    return int(any(too_coarse(result["new"]) or far_off(result["new"]) for result in results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
