@@ -14,5 +14,9 @@
 
 **What failed.** Withholding reports and not plots left 11 to 17 false: the track had been moved by earlier replies. Sampling Mode A/C was not tried, since stored blocks are sorted by the route.
 
-**Still open.** The station is not named (`KnownBug.AStationThatMisstampsOnlyModeAcIsNotNamed`). Only the tiles know, and the stations' health is made before them; no way back was built.
-Where it alone gives a lone aircraft's range, the receptions are those of a sound station and an aircraft elsewhere. A sound station is likelier, so it is trusted after 10 s.
+**Naming it.** Only the tiles know, and the stations' health is made before them. So each tile tells the publisher once a second, and the verdict names the station
+(`station_misstamps`). Misses now also outweigh an earlier proof. `Learning.AStationThatMisstampsOnlyModeAcIsNamed`, `ModeAcStamps.MissesOutweighAnEarlierProof`.
+Four of four such stations were named within 12 s, and none in six runs of `formations` or five of other scenarios.
+
+**No fix is possible** where it alone gives a lone aircraft's range: the receptions are those of a sound station and an aircraft elsewhere. A sound station is likelier, so it is trusted after 10 s.
+Draw 560 of `bench/odd_networks.py` shows it: five stations, and 14 reports of one aircraft 14 km off.

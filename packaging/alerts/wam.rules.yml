@@ -16,7 +16,7 @@ groups:
         expr: max by (cause) (wam_verdict_reason) == 1 and on () min(wam_verdict) == 1
         labels:
           severity: >-
-            {{ if match "^(node|disk|certificate)_" $labels.cause }}warning{{ else }}critical{{ end }}
+            {{ if match "^(node|disk|certificate|station)_" $labels.cause }}warning{{ else }}critical{{ end }}
         annotations:
           summary: The service is degraded ({{ $labels.cause }}).
 

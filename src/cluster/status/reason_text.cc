@@ -83,6 +83,9 @@ std::string reason_text(const Reason& reason, const recording::Settings& setting
                       "published different reports");
     case Cause::kAircraftUnreported:
       return share + " Mode S aircraft in view go without reports";
+    case Cause::kStationMisstamps:
+      return fmt::format("Mode A/C replies are stamped early or late by station {}",
+                         fmt::join(reason.ids, ", "));
   }
   return "a reason that this program does not know";
 }

@@ -160,6 +160,9 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
     state.sweep(publication);
     publication.condition = context.condition();
   }
+  for (const TileOutput& output : tiles) {
+    state.judge.note_misstamping(output.misstamping, publication.tick.time);
+  }
   state.judge.step(context, lanes, publication);
   return publication;
 }

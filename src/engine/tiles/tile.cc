@@ -122,6 +122,9 @@ TileOutput Tile::step(const Context& context, std::span<const TileInput* const> 
           state.stamps.sift(state.joined.plots, state.joined.leftovers, context)) {
     output.refusals[Refusal::kPoorGeometry] += doubtful;
   }
+  if (const WallTime now = context.tick().time; Duration{now.ns} / 1s != state.second) {
+    output.misstamping = state.stamps.misstamping(now);
+  }
   const auto is_near = [&](const Ecef& position, double margin_m) {
     return contains(tiling.tiles_near(position, margin_m), id_);
   };

@@ -26,6 +26,7 @@ struct TileOutput {
   std::vector<Target> ended;
   std::vector<Report> gap_fillers;  // Of Mode S aircraft, for slots that their lanes leave empty.
   RefusalCounts refusals;
+  std::vector<StationId> misstamping;  // Once a second: stations whose Mode A/C stamps are off.
   std::uint32_t work_us = 0;  // About what the step cost. Counted, not timed, so copies agree.
 
   bool operator==(const TileOutput&) const = default;

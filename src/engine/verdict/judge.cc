@@ -148,6 +148,28 @@ Reason Judge::count_unreported(WallTime now) {
           .of = static_cast<std::uint32_t>(in_view_.rows().size())};
 }
 
+void Judge::note_misstamping(std::span<const StationId> stations, WallTime now) {
+  for (const StationId station : stations) {
+    misstamping_[station] = now;
+  }
+}
+
+// A station that is disabled, misplaced or faulty has a verdict of its own.
+Reason Judge::name_misstamping(const NetworkHealth& health, WallTime now) {
+  std::erase_if(misstamping_, [now](const auto& entry) {
+    return std::chrono::abs(now - entry.second) > kClearedAfter;
+  });
+  Reason reason{Cause::kStationMisstamps};
+  for (const StationHealth& station : health.stations) {
+    if (misstamping_.contains(station.id) && station.verdict != StationVerdict::kDisabled &&
+        station.verdict < StationVerdict::kMisplaced) {
+      reason.ids.push_back(station.id);
+    }
+  }
+  std::ranges::sort(reason.ids);
+  return reason;
+}
+
 void Judge::Comparisons::add(const Report& report) {
   ++compared;
   if (report.adsb == AdsbVerdict::kFalse) {
@@ -226,6 +248,9 @@ std::vector<Reason> Judge::look(const Context& context) {
     seen.push_back(std::move(blind));
   }
   add_network_faults(health, seen);
+  if (Reason named = name_misstamping(health, context.tick().time); !named.ids.empty()) {
+    seen.push_back(std::move(named));
+  }
   if (adsb_.finding) {
     seen.push_back(*adsb_.finding);
   }

@@ -19,16 +19,20 @@ namespace wam::engine {
 
 class Context;
 class Neighbourhoods;
+struct NetworkHealth;
 
 class Judge {
  public:
   // Call it for every tick. It gives a verdict to each publication that has a condition.
   void step(const Context& context, std::span<const LaneOutput> lanes, Publication& publication);
 
+  // Before that, with what each tile says.
+  void note_misstamping(std::span<const StationId> stations, WallTime now);
+
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.verdict_, self.watched_, self.last_tick_, self.has_heard_, self.has_shed_,
-                    self.adsb_, self.last_report_, self.in_view_);
+                    self.adsb_, self.last_report_, self.in_view_, self.misstamping_);
   }
 
  private:
@@ -66,6 +70,7 @@ class Judge {
 
   void tally_updates(std::span<const LaneOutput> lanes, const Publication& publication);
   [[nodiscard]] Verdict::Reason count_unreported(WallTime now);
+  [[nodiscard]] Verdict::Reason name_misstamping(const NetworkHealth& health, WallTime now);
   void tally_adsb(const Publication& publication);
   [[nodiscard]] std::vector<Verdict::Reason> look(const Context& context);
   void decide(std::vector<Verdict::Reason> seen, WallTime now);
@@ -78,6 +83,7 @@ class Judge {
   AdsbTally adsb_;
   WallTime last_report_;
   TargetTable<InView> in_view_;
+  std::map<StationId, WallTime> misstamping_;             // When a tile last said so.
   std::shared_ptr<const Neighbourhoods> neighbourhoods_;  // Follows from the network.
 };
 

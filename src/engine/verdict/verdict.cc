@@ -23,8 +23,8 @@ std::string_view name(Cause cause) {
       {"no_reports", "not_saving", "no_station_yet", "mostly_blind", "blind_area", "stations_lost",
        "beacons_lost", "adsb_disagrees", "not_tied_to_utc", "tick_time_wrong", "overloaded",
        "node_down", "node_out_of_service", "node_not_storing", "disk_nearly_full",
-       "certificate_expiring", "publishers_disagree", "aircraft_unreported"});
-  static_assert(kNames.size() == static_cast<std::size_t>(Cause::kAircraftUnreported) + 1);
+       "certificate_expiring", "publishers_disagree", "aircraft_unreported", "station_misstamps"});
+  static_assert(kNames.size() == static_cast<std::size_t>(Cause::kStationMisstamps) + 1);
   return name_in(kNames, cause);
 }
 

@@ -33,6 +33,7 @@ enum class Cause : std::uint8_t {
   kCertificateExpiring,
   kPublishersDisagree,
   kAircraftUnreported,
+  kStationMisstamps,
 };
 
 [[nodiscard]] std::string_view name(Fitness fitness);
@@ -64,7 +65,7 @@ struct Verdict {
     // So many of so many stations, beacons, reports or aircraft, where the cause counts any.
     std::uint32_t count = 0;
     std::uint32_t of = 0;
-    std::vector<std::uint32_t> ids;  // Rising: the nodes at fault, or the blind areas' stations.
+    std::vector<std::uint32_t> ids;  // Rising: those at fault, or the blind areas' stations.
     std::vector<BlindArea> areas;    // The largest first.
 
     bool operator==(const Reason&) const = default;

@@ -25,6 +25,9 @@ constexpr double kSharpPlotM = 60;
 constexpr double kLeastMissM = 250;
 constexpr double kMostMissM = 40'000;
 constexpr double kSameMissM = 150;
+// A station may hear only a wingman for a pass or two of a radar. Naming it takes longer.
+constexpr std::uint8_t kRepeatsToName = 10;
+constexpr Duration kRepeatGap = 1s;
 
 constexpr double kRangeSigmaM = 8;
 constexpr double kNoticedSigmas = 4;
@@ -72,7 +75,7 @@ List<Reliability> reliabilities(const Plot& plot, double height_sigma_m, const S
 bool ModeAcStamps::is_proven(StationId station, WallTime now, Duration within) const {
   const auto proof = proofs_.find(station);
   return proof != proofs_.end() && proof->second.plots == kPlotsToProve &&
-         now - proof->second.last < within;
+         proof->second.misses < kPlotsToProve && now - proof->second.last < within;
 }
 
 bool ModeAcStamps::is_trusted(StationId station, WallTime now) const {
@@ -104,7 +107,9 @@ void ModeAcStamps::note(const Plot& plot, const Sites& sites) {
       const int earlier = plot.time - proof.last < kProofLasts ? proof.plots : 0;
       proof.last = plot.time;
       proof.plots = static_cast<std::uint8_t>(std::min<int>(earlier + 1, kPlotsToProve));
-      proof.misses = proof.plots == kPlotsToProve ? 0 : proof.misses;
+      if (proof.plots == kPlotsToProve) {
+        proof.misses = proof.repeats = 0;
+      }
     }
   }
 }
@@ -115,7 +120,8 @@ void ModeAcStamps::note(const Leftover& leftover, std::span<const Plot> plots,
   const Site& site = context.sites()[leftover.station];
   const WallTime heard = context.to_utc(leftover.time);
   Proof& proof = proof_of(site.id, heard);
-  if (proof.misses == kPlotsToProve || is_proven(site.id, heard, kRenewedAfter)) {
+  if (std::chrono::abs(heard - proof.last_repeat) < kRepeatGap ||
+      is_proven(site.id, heard, kRenewedAfter)) {
     return;
   }
   for (const Plot& plot : plots) {
@@ -130,7 +136,13 @@ void ModeAcStamps::note(const Leftover& leftover, std::span<const Plot> plots,
     if (std::abs(miss_m) < kLeastMissM || std::abs(miss_m) > kMostMissM) {
       continue;
     }
-    if (proof.misses > 0 && std::abs(miss_m - proof.miss_m) > kSameMissM) {
+    const bool is_alike = std::abs(miss_m - proof.miss_m) <= kSameMissM;
+    if (proof.misses == kPlotsToProve) {
+      if (is_alike) {
+        proof.repeats = std::min<std::uint8_t>(proof.repeats + 1, kRepeatsToName);
+        proof.last_repeat = heard;
+      }
+    } else if (proof.misses > 0 && !is_alike) {
       --proof.misses;
     } else {
       ++proof.misses;
@@ -138,6 +150,16 @@ void ModeAcStamps::note(const Leftover& leftover, std::span<const Plot> plots,
     }
     return;
   }
+}
+
+std::vector<StationId> ModeAcStamps::misstamping(WallTime now) const {
+  std::vector<StationId> stations;
+  for (const auto& [station, proof] : proofs_) {
+    if (proof.repeats == kRepeatsToName && now - proof.last_repeat < kProofLasts) {
+      stations.push_back(station);
+    }
+  }
+  return stations;
 }
 
 bool ModeAcStamps::is_in_doubt(const Plot& plot, const Sites& sites) const {

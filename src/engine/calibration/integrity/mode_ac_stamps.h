@@ -26,6 +26,9 @@ class ModeAcStamps {
   [[nodiscard]] std::size_t sift(std::vector<Plot>& plots, std::span<const Leftover> leftovers,
                                  const Context& context);
 
+  // Rising. The stations that have gone on missing plots by the same time, and fitted none since.
+  [[nodiscard]] std::vector<StationId> misstamping(WallTime now) const;
+
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.proofs_);
@@ -38,6 +41,8 @@ class ModeAcStamps {
     std::uint8_t plots = 0;   // That it has fitted, up to the number that is needed.
     std::uint8_t misses = 0;  // That it has missed by `miss_m`, likewise.
     float miss_m = 0;
+    std::uint8_t repeats = 0;  // Further seconds in which it has, likewise.
+    WallTime last_repeat;
   };
 
   Proof& proof_of(StationId station, WallTime now);

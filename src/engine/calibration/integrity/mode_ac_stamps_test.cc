@@ -36,16 +36,16 @@ Plot plot_at(const Geodetic& position, WallTime time, StationIndex hearers) {
   return plot;
 }
 
-// How many of a minute's plots of the aircraft in the west are dropped. The hill may also hear one
-// over the airport, so late that it joins no plot.
-std::size_t dropped(const std::optional<Duration>& hill_late) {
+// How many plots of the aircraft in the west are dropped. The hill may also hear one over the
+// airport, so late that it joins no plot.
+std::size_t dropped(const std::optional<Duration>& hill_late, ModeAcStamps& stamps, WallTime from,
+                    Duration length) {
   const Context context = airport_and_hill();
   const Geodetic overhead = place(0.5, 0.5, 700);
   const double flight_ns =
       test_sky::true_flight_ns(to_ecef(overhead), context.sites()[kHill].position_ecef_m);
-  ModeAcStamps stamps;
   std::size_t count = 0;
-  for (WallTime time = kStart; time < kStart + 60s; time = time + 1s) {
+  for (WallTime time = from; time < from + length; time = time + 1s) {
     std::vector plots{plot_at(place(-14, 0, 1200), time + 5ms, kHill + 1),
                       plot_at(overhead, time, kHill)};
     std::vector<Leftover> leftovers;
@@ -57,6 +57,34 @@ std::size_t dropped(const std::optional<Duration>& hill_late) {
     count += stamps.sift(plots, leftovers, context);
   }
   return count;
+}
+
+std::size_t dropped(const std::optional<Duration>& hill_late) {
+  ModeAcStamps stamps;
+  return dropped(hill_late, stamps, kStart, 60s);
+}
+
+// The hill fits plots in which the others would have shown its error.
+void prove_the_hill(ModeAcStamps& stamps, WallTime time) {
+  std::vector plots(3, plot_at(place(0.5, 0.5, 700), time, kHill + 1));
+  static_cast<void>(stamps.sift(plots, {}, airport_and_hill()));
+}
+
+TEST(ModeAcStamps, AStationIsNamedWhileItGoesOnMissingPlotsAlike) {
+  ModeAcStamps stamps;
+  dropped(1450ns, stamps, kStart, 8s);
+  EXPECT_TRUE(stamps.misstamping(kStart + 8s).empty());
+  dropped(1450ns, stamps, kStart + 8s, 12s);
+  EXPECT_EQ(stamps.misstamping(kStart + 20s), std::vector<StationId>{kHill + 1});
+  EXPECT_TRUE(stamps.misstamping(kStart + 11min).empty());
+  prove_the_hill(stamps, kStart + 20s);
+  EXPECT_TRUE(stamps.misstamping(kStart + 20s).empty());
+}
+
+TEST(ModeAcStamps, MissesOutweighAnEarlierProof) {
+  ModeAcStamps stamps;
+  prove_the_hill(stamps, kStart);
+  EXPECT_EQ(dropped(1450ns, stamps, kStart + 2min, 60s), 58U);
 }
 
 TEST(ModeAcStamps, AStationThatNothingCanTestIsTrustedAfterAWhile) {
