@@ -20,3 +20,6 @@ a faulty station, are now left to the older tests. Without a cost for a single l
 Letting an untested fix leave out a station only of seven cost six stations up to half of their reports (an independent tester, a model: `six_stations_one_misplaced`).
 It is now one of six. Trying no station's story among seven or more let a misplaced one pass for the beacon's fault, and silenced all (the same: `one_misplaced_blacks_out_all`). Now a cell of six
 or more goes on if one station may be all that is wrong (`IndependentSources.AMisplacedStationAmongSevenDoesNotSilenceTheOthers`). Among six, a gap of some 20 s remains in 1 of 15 networks.
+
+**Naming.** The test requires the station's name on eight of its ten seeds, once aircraft have been heard from several directions. On the other two it is off straight outwards, and delays the beacon and
+every aircraft alike, as a clock's error would. No data can name it there, and the test requires that no fix is wrong.

@@ -19,4 +19,10 @@ if(NOT WAM_SANITIZE)
                      --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
     set_tests_properties(KnownSeed.Formations${seed} PROPERTIES LABELS unit TIMEOUT 600)
   endforeach()
+
+  # Draws of the campaign that once had a class over 150 m, or Mode S reports over 1 km off.
+  add_test(NAME KnownSeed.OddNetworks
+           COMMAND ${PROJECT_SOURCE_DIR}/bench/odd_networks.py 209 586 615 899 934 --jobs 1
+                   --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
+  set_tests_properties(KnownSeed.OddNetworks PROPERTIES LABELS unit TIMEOUT 600)
 endif()

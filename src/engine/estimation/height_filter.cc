@@ -111,14 +111,14 @@ bool HeightFilter::on_altitude(WallTime time, std::int32_t pressure_alt_ft) {
   return true;
 }
 
-// A map that has grown surer has also moved.
+// A map that has grown surer has also moved, and so has one that has been forgotten.
 double HeightFilter::offset_variance(WallTime time, double altitude_m,
                                      Height regional_offset) const {
   const double regional = square(regional_offset.sigma_m);
   const double renewed = std::abs(to_seconds(time - offset_.time)) * (1 / kRegionLastsS) +
                          square((altitude_m - offset_.altitude_m) * (1 / kRegionDepthM));
   return offset_.noise_variance + renewed * regional +
-         std::max(0.0, offset_.regional_variance - regional);
+         std::abs(offset_.regional_variance - regional);
 }
 
 void HeightFilter::on_fix(WallTime time, const Fix& fix, Height regional_offset,

@@ -54,6 +54,17 @@ TEST(HeightFilter, AnOffsetLearnedAloftIsTrustedLessAfterADescent) {
   EXPECT_GT(filter.height(kStart + 380s, kUnknownOffset).value().sigma_m, 150);
 }
 
+TEST(HeightFilter, AnOffsetFromAMapThatHasBeenForgottenIsNotTrusted) {
+  constexpr double kHeightM = 20'000 * kMetresPerFoot + 400;
+  HeightFilter filter;
+  for (int s = 0; s < 20; ++s) {
+    filter.on_altitude(kStart + s * 1s, 20'000);
+    filter.on_fix(kStart + s * 1s, timed(kHeightM, 30), Height{400, 30});
+  }
+  const Height height = filter.height(kStart + 19s, kUnknownOffset).value();
+  EXPECT_NEAR(height.value_m, kHeightM, 2 * height.sigma_m);
+}
+
 TEST(HeightFilter, ManyPoorFixesDoNotAddUpToAGoodHeight) {
   HeightFilter filter;
   for (int i = 0; i < 2000; ++i) {

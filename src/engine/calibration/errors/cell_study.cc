@@ -46,6 +46,15 @@ constexpr double kGainOfAMendedReply = 1.5;
 constexpr std::size_t kFewestToBearOut = 12;
 constexpr std::size_t kFewestToCorrect = 3;
 constexpr std::size_t kFewestToDoubtAlone = 2;
+// What one aircraft has shown may be its own altitude or echoes, and no other may come all night.
+constexpr Duration kShortestDoubt = 1min;
+constexpr Duration kDoubtPerNat = 15s;
+constexpr double kMostEvidence = 240;
+// A beacon that is off the air for this long may come back somewhere else.
+constexpr Duration kTimeToMove = 5s;
+// A reply takes the place of an older one from there, so that a change shows though aircraft
+// circle.
+constexpr Duration kRenewedAfter = 1min;
 
 const Path* fresh_path(const BeaconRecord& beacon, StationIndex index, const Records& records,
                        WallTime now) {
@@ -213,7 +222,8 @@ class Trial {
       : case_(found),
         stories_(all_stories(found, beacon, records)),
         in_force_(tell({Fault::kNone, 0, found.in_force}, found.replies, beacon, records)),
-        best_(&*std::ranges::min_element(stories_, {}, &CellStory::loss)) {
+        best_(&*std::ranges::min_element(stories_, {}, &CellStory::loss)),
+        beacon_is_moved_(beacon.shift_m.has_value()) {
     if (stories_.front().loss < best_->loss + kEvidenceToDoubt) {
       best_ = &stories_.front();
     }
@@ -250,6 +260,13 @@ class Trial {
     return is_shown() ? Standing::kContradicted : Standing::kUntested;
   }
 
+  // For how long that holds with no further reply. Empty if several aircraft have shown it.
+  [[nodiscard]] std::optional<Duration> doubt_lasts() const {
+    const double evidence = std::clamp(in_force_.loss - best_->loss, 0.0, kMostEvidence);
+    return several_ ? std::nullopt
+                    : std::optional(kShortestDoubt + static_cast<int>(evidence) * kDoubtPerNat);
+  }
+
   [[nodiscard]] bool calls_for_correction() const {
     const auto doubt_m = [&](std::size_t i) { return best_->replies[i].doubt_m; };
     const bool is_proven = std::ranges::all_of(stories_, [&](const CellStory& story) {
@@ -257,12 +274,20 @@ class Trial {
     });
     const bool moves_another =
         !std::ranges::equal(best_->corrections, case_.in_force, {}, is_moved, is_moved);
+    // To correct the same fault again would trade all that has been learned since for the noise of
+    // a few replies.
+    const bool is_known = best_->fault == Fault::kBeaconElsewhere
+                              ? beacon_is_moved_
+                              : best_->fault == Fault::kStationElsewhere && !moves_another;
+    if (is_known && in_force_.loss < best_->loss) {
+      return false;
+    }
     const double harm_m = apart_m(*best_, in_force_, is_proven ? 3 : 2);
     const bool is_worth_it =
         harm_m > (fits(in_force_) && !is_proven ? kHarmfulM : kSlightM) ||
         (is_proven && moves_another && are_by_few(case_.replies) &&
          (best_->fault != Fault::kStationElsewhere || best_->shift_m.norm() > kHarmfulM));
-    const bool is_left_to_resurvey = a_fix_can_cope() && !is_proven;
+    const bool is_left_to_resurvey = a_fix_can_cope() && !is_proven && !hides_in_fixes();
     return !is_left_to_resurvey && !calibration_knows_better() && several_ &&
            mended_ >= kFewestToCorrect && fits(*best_) && is_worth_it &&
            !a_rival_is_far_from(*best_, best_->loss + kEvidenceToCorrect) &&
@@ -278,16 +303,30 @@ class Trial {
             best_->loss + kEvidenceToCorrect < in_force_.loss);
   }
 
+  // The surveys fit about as well as any story, and what was learned does not: a fault has ended.
+  [[nodiscard]] bool is_calibration_at_fault() const {
+    const double loss = stories_.front().loss;
+    return loss < best_->loss + kEvidenceToCorrect && loss + kEvidenceToCorrect < in_force_.loss;
+  }
+
   // One station may well be all that is wrong, and most replies have enough others to leave it out.
   [[nodiscard]] bool a_fix_can_cope() const {
     const auto has_enough = [](const CellReply& reply) {
       return reply.arrivals.size() >= kFewestArrivals + 2;
     };
-    return 2 * std::ranges::count_if(case_.replies, has_enough) >= std::ssize(case_.replies) &&
+    return !is_calibration_at_fault() &&
+           2 * std::ranges::count_if(case_.replies, has_enough) >= std::ssize(case_.replies) &&
            std::ranges::any_of(stories_, [&](const CellStory& story) {
              return story.fault == Fault::kStationElsewhere && fits(story) &&
                     story.loss < best_->loss + kEvidenceToDoubt;
            });
+  }
+
+  // A few stations fit each reply by moving it, so none is left out, and only the replies together
+  // show the fault.
+  [[nodiscard]] bool hides_in_fixes() const {
+    return are_by_few(case_.replies) && fits(in_force_) &&
+           best_->loss + kLossOfAFault < in_force_.loss;
   }
 
   // It may have found several faults, or one that is no story. Among few stations it is not
@@ -309,6 +348,7 @@ class Trial {
   std::vector<CellStory> stories_;
   CellStory in_force_;
   const CellStory* best_;
+  bool beacon_is_moved_;
   std::size_t mended_ = 0;  // Replies that it explains better than the surveys or the calibration.
   bool several_ = false;    // They are of several aircraft.
   bool alone_ = false;      // Only one has been heard.
@@ -359,14 +399,19 @@ void CellStudy::add_to(std::uint32_t beacon, const SampledReply& reply, const Re
   }
   kept.by_few = reply.stations.size() < kEnoughToIsolate;
   place_as_surveyed(kept, records);
+  const auto is_repeated = [&](const CellReply& old) {
+    return old.source == kept.source &&
+           (std::chrono::abs(now - old.time) < kSameAircraftGap ||
+            (old.roughly_ecef_m - kept.roughly_ecef_m).norm() < kSamePlaceM);
+  };
   if (std::ranges::any_of(cell.replies, [&](const CellReply& old) {
-        return old.source == kept.source &&
-               (std::chrono::abs(now - old.time) < kSameAircraftGap ||
-                (old.roughly_ecef_m - kept.roughly_ecef_m).norm() < kSamePlaceM);
+        return is_repeated(old) && now - old.time < kRenewedAfter;
       })) {
     return;
   }
-  std::erase_if(cell.replies, [&](const CellReply& old) { return now - old.time > kOldestReply; });
+  std::erase_if(cell.replies, [&](const CellReply& old) {
+    return is_repeated(old) || now - old.time > kOldestReply;
+  });
   if (cell.replies.size() == kMostReplies) {
     cell.replies.erase(cell.replies.begin());
   }
@@ -375,7 +420,28 @@ void CellStudy::add_to(std::uint32_t beacon, const SampledReply& reply, const Re
   cell.news = std::min<std::uint8_t>(cell.news + 1, kMostReplies);
 }
 
+void CellStudy::forget_the_outdated(Records& records, WallTime now) {
+  for (auto& [index, cell] : cells_) {
+    if (cell.standing == Standing::kContradicted && cell.lapses_at && now > *cell.lapses_at) {
+      cell.standing = Standing::kUntested;
+    }
+    const BeaconRecord& beacon = records.beacons[index];
+    if (cell.replies.empty() || now - beacon.cell.agreed_at().value_or(now) < kTimeToMove) {
+      continue;
+    }
+    cell.replies.clear();
+    cell.news = 0;
+    cell.standing = cell.standing == Standing::kBorneOut ? Standing::kUntested : cell.standing;
+    if (!is_upheld(beacon, records)) {
+      for (const Path& path : beacon.cell.paths()) {
+        records.stations[path.index].errors.samples /= 4;
+      }
+    }
+  }
+}
+
 bool CellStudy::judge(Records& records, WallTime now) {
+  forget_the_outdated(records, now);
   std::vector<std::uint32_t> due;
   for (std::uint32_t beacon = 0; beacon < records.beacons.size(); ++beacon) {
     if (cell_of(beacon, records).news > 0) {
@@ -405,6 +471,8 @@ bool CellStudy::judge(Records& records, WallTime now) {
       cell.news = 0;
       const Trial trial(found, beacon, records);
       cell.standing = trial.standing();
+      const std::optional<Duration> lasts = trial.doubt_lasts();
+      cell.lapses_at = lasts ? std::optional(now + *lasts) : std::nullopt;
       if (beacon.cell.may_change_sender(now) && trial.refutes_beacon()) {
         beacon.sender_is_refuted = true;
         cell.standing = Standing::kContradicted;

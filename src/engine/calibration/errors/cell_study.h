@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -39,11 +40,13 @@ class CellStudy {
     std::uint8_t news = 0;           // Replies since it was judged.
     std::uint8_t since_corrected = 0;
     Standing standing = Standing::kUntested;
+    std::optional<WallTime> lapses_at;  // A contradiction that rests on one aircraft.
   };
 
   Cell& cell_of(std::uint32_t beacon, const Records& records);
   void add_to(std::uint32_t beacon, const SampledReply& reply, const Records& records,
               WallTime now);
+  void forget_the_outdated(Records& records, WallTime now);
   void tell_stations(Records& records, WallTime now) const;
 
   std::map<std::uint32_t, Cell> cells_;  // By beacon.

@@ -10,6 +10,7 @@ namespace wam::engine {
 namespace {
 
 using ::testing::Each;
+using ::testing::ElementsAre;
 using ::testing::Field;
 using ::testing::IsEmpty;
 
@@ -25,10 +26,10 @@ GridNetwork nine_stations(std::size_t beacons, std::uint64_t seed = 1) {
   return grid;
 }
 
-GridFlight circling(Address address, double height_m) {
+GridFlight circling(Address address, double height_m, double wider = 0) {
   return {address, [=](double seconds) {
             const double turn = address + seconds / 60;
-            const double radius = 0.15 + 0.05 * (address % 5);
+            const double radius = 0.15 + 0.05 * (address % 5) + wider;
             return GridNetwork::place(1 + radius * std::cos(turn), 1 + radius * std::sin(turn),
                                       height_m);
           }};
@@ -205,7 +206,6 @@ Fixes run_solving(GridNetwork& grid, Duration duration) {
 
 // With so few, a height or the other clocks can take up most of the error.
 TEST(IndependentSources, AMisplacedStationAmongFiveMovesNoAircraftAndNoOtherIsBlamed) {
-  std::size_t named = 0;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
     GridNetwork grid = five_stations(seed);
@@ -217,9 +217,18 @@ TEST(IndependentSources, AMisplacedStationAmongFiveMovesNoAircraftAndNoOtherIsBl
     EXPECT_LT(fixes.wrong_share, 0.05);
     EXPECT_GT(fixes.good_share, 0.8);
     EXPECT_THAT(grid.named(), Each(wrong));
-    named += grid.named().size();
+
+    // While all aircraft lie in one direction from it, a clock's error explains them as well.
+    grid.flights = {circling(5, 4000, 0.5), circling(7, 9000, 0.5), circling(9, 6000, 0.4),
+                    circling(11, 11'000, 0.4)};
+    const Fixes around = run_solving(grid, 60s);
+    EXPECT_LE(around.wrong_share, grid.named().empty() ? 0 : 0.05);
+    // These two are off straight outwards, so the beacon and all aircraft see the same delay.
+    if (seed != 4 && seed != 8) {
+      EXPECT_THAT(grid.named(), ElementsAre(wrong));
+    }
+    EXPECT_THAT(grid.named(), Each(wrong));
   }
-  EXPECT_GE(named, 5U);  // Where all aircraft lie in one direction, a bias does as well.
 }
 
 TEST(IndependentSources, EchoesOnTheOnlyBeaconsPathsToFiveStationsMoveNoAircraft) {
@@ -280,6 +289,43 @@ TEST(IndependentSources, OneAircraftIsEnoughToStopALoneMisplacedBeaconFromBeingF
     grid.run(20s);
     EXPECT_EQ(grid.usable_count(), 0U) << seed;
     EXPECT_EQ(grid.health(4).verdict, StationVerdict::kRecalibrating) << seed;
+  }
+}
+
+TEST(IndependentSources, ALoneBeaconThatIsPutBackOnItsSurveyLosesItsCorrection) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid = with_a_lone_misplaced_beacon(seed);
+    grid.flights = {circling(1, 3000), circling(2, 8000), circling(3, 5000), circling(4, 10'000)};
+    grid.run(90s);
+    ASSERT_EQ(grid.context->health().beacons[0].verdict, BeaconVerdict::kMisplaced);
+    grid.beacons[0].on = false;
+    grid.run(10s);
+    grid.beacons[0].on = true;
+    grid.beacons[0].position = grid.described.beacons[0].position;
+    grid.run(20s);
+    const Fixes fixes = run_solving(grid, 20s);
+    EXPECT_EQ(fixes.wrong_share, 0);
+    EXPECT_GT(fixes.good_share, 0.95);
+    EXPECT_EQ(grid.context->health().beacons[0].verdict, BeaconVerdict::kSound);
+  }
+}
+
+TEST(IndependentSources, WhatOneAircraftsEchoesSuggestLapsesAfterItHasGone) {
+  for (std::uint64_t seed = 3; seed <= 5; ++seed) {  // On these, the echo hides in the fixes.
+    SCOPED_TRACE(seed);
+    GridNetwork grid = five_stations(seed);
+    grid.flights = {circling(1, 3000)};
+    grid.stations[kCross.at(seed % 5)].echo_ns = [](const Geodetic& sender) {
+      return sender.height_m == 3000 ? 400 : 0;
+    };
+    for (int look = 0; look < 40 && (look < 5 || grid.usable_count() > 0); ++look) {
+      grid.run(1s);
+    }
+    ASSERT_EQ(grid.usable_count(), 0U);
+    grid.flights.clear();
+    grid.run(4min);
+    EXPECT_EQ(grid.usable_count(), kCross.size());
   }
 }
 

@@ -85,8 +85,12 @@ Isolation isolate_faults(std::span<const Timing> group, const Height& height) {
 
   Contest whole;
   try_out(whole, all);
-  if (whole.has_winner() || count <= kFewestArrivals) {
+  if (whole.has_winner()) {
     return whole.result();
+  }
+  // So few are tried only beside a station that is left out, and that may not be the only bad one.
+  if (count <= kFewestArrivals) {
+    return {whole.any_fix() ? Consistency::kUnexplained : Consistency::kUnclear};
   }
   // If two places fit them all, leaving a station out would only choose one.
   const auto as_it_is =

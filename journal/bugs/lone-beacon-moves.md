@@ -1,0 +1,14 @@
+# A lone beacon that moved was followed for up to 20 minutes
+
+**Found by** an independent tester (a model): `lone_beacon_moves`.
+
+**How it showed.** A beacon that had been found 200 m off was put on its survey. Up to 96% of the next 200 s were over 150 m off under a fit verdict, and two of eight runs were still wrong 20 minutes later.
+
+**Cause.** The cell kept its replies from before the move, and aircraft that circle never replaced them. And where the surveys fitted, so did the story of each station
+being a few metres off, so the study took the fault for one that a fix can leave out, and did nothing.
+
+**Fix.** A beacon that is off the air for 5 s loses its replies, and its hearers are untested again. A reply replaces a minute-old one from the same place. No fix is thought to cope if the surveys fit and the calibration does not.
+
+**Test.** `IndependentSources.ALoneBeaconThatIsPutBackOnItsSurveyLosesItsCorrection`.
+
+**Cost.** After an outage, a lone cell refuses one sound fix in a hundred until aircraft have borne it out. In 22 runs, 7 to 201 reports are wrong (were 54 to 2,516), as [at a cold start](misplaced-beacon-before-it-is-found.md).
