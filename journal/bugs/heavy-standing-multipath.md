@@ -15,4 +15,8 @@
 
 **What failed.** Giving that doubt to the learning too slowed it, and one map's p95 went from 17 to 41 m. A least shift in proportion to the echoes stopped few namings.
 
-**Still open** with little traffic, where the worst map holds 75%. Few directions are sampled, so the biases take up the echoes first. `KnownBug.HeavyStandingMultipathAtNight...`.
+**With little traffic** few directions are sampled, and the biases take up the echoes first. So the doubt is also taken from how far the beacons' paths to one station disagree, less the worst
+station (`Learning.AmidHeavyStandingMultipathAtNightEllipsesHold`). On 25 new maps with eight aircraft the worst ellipse holds 91% (was 85%), and the p95 is 12.5 m (was 12.2).
+A fixed doubt for every unsampled direction gained only two points. One for each cell cost networks with a misplaced beacon 3.6 points of delivery.
+
+**Still open** where the reflectors miss the beacons' paths: 5 of 40 maps hold under 93%, and the worst 82%. `KnownBug.HeavyStandingMultipathAtNight...`.

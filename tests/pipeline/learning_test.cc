@@ -62,6 +62,11 @@ Flown fly(const std::string& scenario, std::uint64_t seed, double seconds) {
             named.insert(station.id);
           }
         }
+        if (const auto& verdict = result.publication.verdict) {
+          if (const auto* reason = verdict->find(engine::Cause::kStationMisstamps)) {
+            named.insert(reason->ids.begin(), reason->ids.end());
+          }
+        }
       },
       2);
   return {sim::score(sim::read_truth(folder.path(), *network), feed, {network->airports, {}})
@@ -135,17 +140,24 @@ TEST(Learning, AmidHeavyStandingMultipathEllipsesHoldAndNoStationIsNamed) {
   EXPECT_TRUE(tally.named.empty());
 }
 
-// Few directions are sampled, so the network's reflectors are slow to show.
+// Few directions are sampled, so it is the beacons' paths that show the network's reflectors.
+TEST(Learning, AmidHeavyStandingMultipathAtNightEllipsesHold) {
+  const Flown tally = amid_reflectors(8, 14, 400);
+  EXPECT_GT(tally.five_stations.total().value(), 0.95);
+  EXPECT_GT(tally.in_ellipse.value(), 0.93);
+}
+
+// On this map they show too few.
 TEST(KnownBug, HeavyStandingMultipathAtNightPutsTooFewReportsInTheirEllipse) {
   const Flown tally = amid_reflectors(8, 4, 400);
   ASSERT_GT(tally.five_stations.total().value(), 0.95);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(tally.in_ellipse.value(), 0.93), "");
 }
 
-TEST(KnownBug, AStationThatMisstampsOnlyModeAcIsNotNamed) {
+TEST(Learning, AStationThatMisstampsOnlyModeAcIsNamed) {
   const Flown tally = fly(small_map_with(60, "[standing_faults]\nframe_stamp = 1"), 3, 40);
   ASSERT_GT(tally.five_stations.total().value(), 0.95);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tally.named.size(), 1U), "");
+  EXPECT_EQ(tally.named.size(), 1U);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "engine/calibration/atmosphere/air_study.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <cmath>
 #include <random>
@@ -85,8 +86,8 @@ TEST(AirStudy, DoesNotChaseItsOwnEffectOnTheClocks) {
   EXPECT_NEAR(excess_m(study.air()), excess_m({}), 1);
 }
 
-// One station is 12 m off its survey, and one aircraft is sampled every 4 s.
-TEST(AirStudy, LastingErrorsCannotMakeItDenserThanAnyRealAir) {
+// One station is off its survey, and one aircraft is sampled every 4 s.
+Air air_with_a_station_late_by(double late_ns) {
   AirStudy study;
   const Ecef aircraft = to_ecef(test_sky::place(5, 5, 6000));
   for (int reply = 0; reply < 900; ++reply) {
@@ -97,13 +98,23 @@ TEST(AirStudy, LastingErrorsCannotMakeItDenserThanAnyRealAir) {
           to_ecef(test_sky::place(range_km * std::cos(2.4 * i), range_km * std::sin(2.4 * i), 100));
       const double flight_ns = flight_time_ns((station - aircraft).norm(), 6000, 100);
       group.push_back(
-          {station, 100, flight_ns + (i == 6 ? 40 : 0), 400, std::nullopt, study.air()});
+          {station, 100, flight_ns + (i == 6 ? late_ns : 0), 400, std::nullopt, study.air()});
     }
     const auto solved = solve(group, {.height = Height{6000, 200}, .worst_misfit = 100});
     study.add(group, std::vector<float>(group.size()), std::get<Fix>(solved));
     study.update(4s);
   }
-  EXPECT_LT(refractivity(0.0) * study.air().layered + study.air().uniform, 450e-6);
+  return study.air();
+}
+
+TEST(AirStudy, LastingErrorsCannotMakeItDenserThanAnyRealAir) {
+  const Air air = air_with_a_station_late_by(40);
+  EXPECT_LT(refractivity(0.0) * air.layered + air.uniform, 450e-6);
+}
+
+TEST(KnownBug, ALastingErrorThatEveryReplySharesPassesForAir) {
+  const Air air = air_with_a_station_late_by(20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(excess_m(air), excess_m({}), 2), "");
 }
 
 }  // namespace

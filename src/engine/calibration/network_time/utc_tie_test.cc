@@ -338,6 +338,10 @@ TEST(UtcTie, AMinorityOfLinksThatCatchUpPutsReportTimeRight) {
     grid.run(10s);
     EXPECT_LT(misdating(grid), 2 * kPromptLink) << seed;
     EXPECT_TRUE(grid.usable(0)) << seed;
+    if (seed <= 2) {
+      grid.run(80s);
+      EXPECT_LT(misdating(grid), kPromptLink) << seed;
+    }
   }
 }
 
