@@ -25,7 +25,7 @@ CLASSES = ("overall", "mode_s", "mode_ac", "terminal", "en_route")
 PROMISED_M = 150
 RECEPTIONS_A_DRAW = 400_000
 
-CLOCKS = {
+CLOCKS: dict[str, dict[str, float]] = {
     "disciplined": {},
     "crystals": {"clocks.crystal_share": 1},
     "counters": {"clocks.counter_share": 1},
