@@ -86,5 +86,18 @@ TEST(ModeSGroup, FarStationsWithPromptLinksDoNotKeepOutNearOnesWithLateLinks) {
   }
 }
 
+TEST(ModeSGroup, RepliesStopWaitingOnceTheLateLinksArePromptAgain) {
+  Sky sky = island_off_a_coast(5ms);
+  sky.link = [](StationId id, WallTime sent) {
+    return id <= 6 && sent < kStart + 10s ? 900ms : 5ms;
+  };
+  sky.fly({.path = [](double s) { return Eigen::Vector3d{0.1 * s, 2, 3000}; }}, 0s, 20s);
+  const std::vector<Report> reports = sky.run(20s).mode_s.reports;
+  ASSERT_GE(reports.size(), 13U);
+  for (const Report& report : reports) {
+    EXPECT_TRUE(report.time < kStart + 14s || report.published - report.time < 200ms);
+  }
+}
+
 }  // namespace
 }  // namespace wam::engine::test_flights

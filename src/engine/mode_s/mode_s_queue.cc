@@ -18,6 +18,7 @@ constexpr std::size_t kAmpleStations = 5;
 
 // Then the prompt stations are tried by themselves again, which may cost one report.
 constexpr Duration kPatienceLasts = 30s;
+constexpr Duration kPromptAgainAfter = 3s;  // Longer than between the replies that are wanted.
 // A reply that waited longer would be too old for a report.
 constexpr Duration kMostPatience = kOldestReport - 2 * kTickLength;
 
@@ -31,12 +32,14 @@ NetworkTime sketched_at(const Context& context, const ModeSGroup& group) {
 void ModeSQueue::note_missed(NetworkTime now, Duration age) {
   if (age <= kMostPatience) {
     patience_ = std::clamp(age + kTickLength, patience(now), kMostPatience);
-    missed_ = now;
+    missed_ = seen_late_ = now;
   }
 }
 
 Duration ModeSQueue::patience(NetworkTime now) const {
-  return std::chrono::abs(now - missed_) < kPatienceLasts ? patience_ : Duration{};
+  const bool pays = std::chrono::abs(now - missed_) < kPatienceLasts &&
+                    std::chrono::abs(now - seen_late_) < kPromptAgainAfter;
+  return pays ? patience_ : Duration{};
 }
 
 // Waiting for the prompt links costs nothing unless a report hangs on the reply. Late links are
@@ -60,6 +63,9 @@ void ModeSQueue::hear(const Context& context, const Reception& reception, Networ
                       const Site& site, bool due, RefusalCounts& refusals) {
   if (groups_.empty()) {
     wake_ = context.now() + kOldestReport;
+  }
+  if (2 * (context.now() - heard) > patience_) {
+    seen_late_ = context.now();
   }
   if (const ModeSGroup* group = join(reception, heard, site, refusals)) {
     wake_ = std::min(wake_, next_event(context, *group, due));

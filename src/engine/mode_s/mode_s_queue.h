@@ -39,7 +39,7 @@ class ModeSQueue {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.wake_, self.groups_, self.patience_, self.missed_);
+    return std::tie(self.wake_, self.groups_, self.patience_, self.missed_, self.seen_late_);
   }
 
  private:
@@ -61,6 +61,7 @@ class ModeSQueue {
   std::vector<ModeSGroup> groups_;  // By rising time.
   Duration patience_{};             // How late the stations are that were missed.
   NetworkTime missed_;              // When one last was.
+  NetworkTime seen_late_;           // When a reception last took about as long.
 };
 
 }  // namespace wam::engine

@@ -27,6 +27,7 @@ constexpr Duration kSupplantedAfter = 2s;
 
 // A track that has wanted a fix for this long is not merely unlucky.
 constexpr Duration kStarvedAfter = 600ms;
+constexpr Duration kFirstReportTakes = 3s;
 
 constexpr Duration kCandidateLasts = 6s;
 constexpr Duration kTrackLasts = 30s;
@@ -37,8 +38,8 @@ bool is_guarded(const Frame& frame) { return mode_s_sender(frame).value_or(Sende
 
 bool ModeSSender::falls_short() const {
   return std::ranges::any_of(aircraft_, [](const Aircraft& each) {
-    return each.track.confirmed() &&
-           each.track.last_fix() - std::max(each.track.next_due(), each.born) > kStarvedAfter;
+    const WallTime expected = std::max(each.track.next_due(), each.born + kFirstReportTakes);
+    return each.track.confirmed() && each.track.last_fix() - expected > kStarvedAfter;
   });
 }
 
