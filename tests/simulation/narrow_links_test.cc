@@ -94,6 +94,28 @@ TEST_P(NarrowLinks, ANodeThatReturnsIsAFullCopyWithin10s) {
   }
 }
 
+// Its queue grows to 1.3 s, so gently that neither end is ever silent.
+TEST_P(NarrowLinks, OneThatIsCongestedBetweenTwoNodesIsBypassed) {
+  for (const NodeId node : {1, 2, 3}) {
+    Scene scene(GetParam(), 3);
+    Timeline& timeline = scene.world.timeline;
+    timeline.run_for(5s);
+    Consumer& consumer = scene.outsiders.consumers.front();
+    consumer.take_longest_silence();
+    const NodeId other = 1 + node % 3;
+    Duration oldest{};
+    for (int step = 1; step <= 300; ++step) {
+      scene.world.wires.path(node, other).extra_delay = std::min(step, 130) * 10ms;
+      scene.world.wires.path(other, node).extra_delay = std::min(step, 130) * 10ms;
+      timeline.run_for(25ms);
+      const Witness::Sighting& newest = scene.world.witness.ticks().rbegin()->second;
+      oldest = std::max(oldest, timeline.true_time() - newest.publication.tick.time);
+    }
+    EXPECT_LE(to_ms(consumer.take_longest_silence()), to_ms(kLongestDelay));
+    EXPECT_LE(to_ms(oldest), to_ms(kLongestDelay));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, NarrowLinks, testing::Range(1, 4));
 
 }  // namespace

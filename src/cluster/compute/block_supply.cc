@@ -14,6 +14,7 @@ constexpr Duration kOverdue = 20ms;
 constexpr Duration kFirstPatience = 60ms;
 constexpr Duration kLongestPatience = 1s;
 constexpr Duration kLongestGapInAFlow = 100ms;
+constexpr Duration kWorthADetour = 200ms;
 constexpr Duration kForgetAfter = 1s;
 constexpr Duration kAbsenceHolds = 3 * kLongestPatience;
 
@@ -42,6 +43,19 @@ bool BlockSupply::is_on_its_way(NodeId gateway, BlockId id) const {
          mesh_.now() - newest->second.at < kLongestGapInAFlow;
 }
 
+// Heartbeats queue behind blocks, so one's age shows that of its link's queue.
+std::vector<NodeId> BlockSupply::nearer_holders(const recording::GatewayReach& gateway) const {
+  std::vector<NodeId> nearer;
+  const Mesh::Peer* sender = mesh_.peer(gateway.gateway);
+  for (const Mesh::Peer& peer : mesh_.peers()) {
+    if (sender != nullptr && peer.id() != mesh_.self() && contains(gateway.holders, peer.id()) &&
+        peer.news.margin.synced - sender->news.margin.synced > kWorthADetour) {
+      nearer.push_back(peer.id());
+    }
+  }
+  return nearer;
+}
+
 void BlockSupply::on_absent(NodeId node, const BlockAbsent& absent) {
   if (const auto found = searches_.find(absent.block); found != searches_.end()) {
     Search& search = found->second;
@@ -59,9 +73,13 @@ std::optional<BlockSupply::Gathered> BlockSupply::gather(const recording::Cut& c
     for (std::uint32_t back = gateway.count; back > 0; --back) {
       const BlockId id{gateway.source, gateway.reach - back + 1};
       const BlockCache::Part* part = cache_.fullest(id, lanes);
-      if ((part == nullptr || (lanes & ~part->lanes).any()) &&
-          !is_on_its_way(gateway.gateway, id)) {
-        seek({id, cut.tick.number, lanes, live ? Channel::kLive : Channel::kBulk}, gateway.holders);
+      if (part == nullptr || (lanes & ~part->lanes).any()) {
+        const FetchPart fetch{id, cut.tick.number, lanes, live ? Channel::kLive : Channel::kBulk};
+        if (!is_on_its_way(gateway.gateway, id)) {
+          seek(fetch, gateway.holders);
+        } else if (const std::vector<NodeId> nearer = nearer_holders(gateway); !nearer.empty()) {
+          seek(fetch, nearer);
+        }
       }
       complete = complete && part != nullptr;
       if (complete) {

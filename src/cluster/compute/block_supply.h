@@ -32,8 +32,8 @@ class BlockSupply {
   // For a `live` tick a part has a moment to come by itself, and is then asked of all its holders
   // at once, unless so many are missing that this node's own links must be full. For a past tick
   // one holder is asked at a time, and none again while answers to earlier requests flow.
-  // Nothing is fetched while its gateway's earlier blocks are still arriving, and no node is
-  // asked twice while its answer may be in a queue.
+  // While its gateway's earlier blocks are still arriving, only a holder on a much quicker link is
+  // asked. No node is asked twice while its answer may be in a queue.
   [[nodiscard]] std::optional<Gathered> gather(const recording::Cut& cut, const LaneSet& lanes,
                                                bool live);
 
@@ -68,6 +68,8 @@ class BlockSupply {
   };
 
   [[nodiscard]] bool is_on_its_way(NodeId gateway, BlockId id) const;
+  // Those whose messages come much sooner than the gateway's.
+  [[nodiscard]] std::vector<NodeId> nearer_holders(const recording::GatewayReach& gateway) const;
   [[nodiscard]] SteadyTime next_try(const Search& search, bool live) const;
   void seek(const FetchPart& fetch, const std::vector<NodeId>& holders);
   [[nodiscard]] std::vector<NodeId> whom_to_ask(BlockId id, const std::vector<NodeId>& holders,
