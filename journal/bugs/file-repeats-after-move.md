@@ -16,6 +16,8 @@ is recognised by its last bytes, and has a bookmark before its first report.
 
 **After a restart of the machine** an unsynced mark may be ahead of what the file kept, so the feed goes on from the synced one. It now looks for the old file in
 the same folder, by inode and last bytes, and leaves out the blocks that this holds: `KilledFeed.WhatAFileThatWasRenamedAfterALossOfPowerHasKeptIsNotInTheNext`.
+A run that heard nothing from the cluster replaced the bookmark, and so forgot that file (a tester's reading). It now writes nothing until a tick comes, as for a file's own tail,
+so that silence has no no-go in the file: `KilledFeed.ARenamedFileIsNotForgottenByARunThatHeardNothing`.
 
 **Rejected.** A hard link would find the file anywhere, but would keep the room of a deleted file. Cutting the old file back would change a file that is no longer the feed's.
 

@@ -117,6 +117,20 @@ TEST_F(KilledFeed, WhatAFileThatWasRenamedAfterALossOfPowerHasKeptIsNotInTheNext
   EXPECT_EQ(held(), "ee");
 }
 
+TEST_F(KilledFeed, ARenamedFileIsNotForgottenByARunThatHeardNothing) {
+  std::filesystem::rename(path, folder.path() / "feed.ast.1");
+  {
+    FeedFile file(path, "after a loss of power");
+    write(file, "-", 2);
+    file.save();
+  }
+  FeedFile file(path, "after a loss of power");
+  write(file, "c", 3);
+  write(file, "d", 4);
+  write(file, "-", 4);
+  EXPECT_EQ(held(), "d-");
+}
+
 TEST_F(KilledFeed, AFileThatIsMovedDeletedReplacedOrCutShortIsNoticed) {
   namespace fs = std::filesystem;
   const std::vector<std::function<void()>> ways{
