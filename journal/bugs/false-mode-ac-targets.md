@@ -13,6 +13,8 @@
 | A track passes to a wingman and back, and another is shown in between. | 2400017, 2400049 | A shown target holds its place, to 100 m, for 11 s. | `APlaceIsHeldForAsLongAsADisplayShowsItsTarget` |
 | A track loses its aircraft in a turn, and a new one finds it first. | 2500021 | A new id waits for a close neighbour that has been silent since it began. | `OrForANeighbourThatFellSilentBeforeItCame` |
 | Mixed receptions of standing aircraft agree at one place, time after time. | 2500034, 2500137 | A vague id with no altitude needs nine reports without a long gap. | `OrForItsNinthIfItIsVagueAndHasNoAltitude` |
+| In a turn, a new track takes an aircraft for some seconds while the older is on its wingman. | 2600114 | A new id within 200 m of a target needs nine reports, unless it has a squawk or a sharp place. | `OrIfItHasNoSquawkAndIsWithin200Metres` |
+| A track takes its squawk for its altitude, which then tells it from the target beside it. | | An altitude tells two apart only with a squawk. | `AnAltitudeWithNoSquawkDoesNotSinceItMayBeTheSquawk` |
 
 `KnownSeed.*` repeats four of those runs whole.
 
@@ -26,6 +28,10 @@
 | all | 2600001 | 9.46 million | 7 | 0 | 7.4 |
 
 The second rule left none on the 80 seeds that it was chosen on, which shows how little such a count says. The aim of 1 in 10 million is missed.
+
+The last two rules were chosen in a sky of nothing but formations, which shows second targets ten times as often: `formations` with 320 aircraft, 300 of them in formation and no other special traffic.
+On 150 new seeds of it they left 3 second targets for 11, and none twice running for 3. They cost 0.4 point of Mode A/C delivery there.
+With 135 m for 200 they cost nothing, and left 8. Withholding such an id for as long as it stays that close cost four times as much, and removed one more of 9.
 
 **Cost.** The first rule took 1.6 points of Mode A/C delivery in `formations` and 1.8 on the ordinary day. Against it, on the same seeds, with the other changes to Mode A/C:
 
@@ -48,7 +54,6 @@ The first report is quicker because tiles now report each second en route too, s
 | Both, but no probation for a report with both codes | 2 | 74.2% |
 | Both | 0 | 73.8% |
 
-**Open.** Each of the seven is an id with one report, within 25 m of an aircraft. In most, an older track has passed between two aircraft 65 to 170 m apart. One is an emergency code, which never waits, and one
-is a Mode S aircraft in a formation. A place of 200 m would withhold aircraft 150 m apart, which are promised, and was not tried. No constructed case shows these:
-`bench/accuracy.py bench/scenarios/formations.toml:2600017@120` did when they were measured.
-The one in `ordinary-day` 2601192 is of another kind: 5.5 s after its aircraft had gone, a track took one reply of a neighbour 190 m away.
+**Open.** What is left is mostly of shown targets, which no probation reaches. En route, in a turn between two passes, a track passes to an aircraft 100 to 300 m away, or takes
+a mixed reply of four stations, and only the next pass shows it. In `ordinary-day` 2601192, a track took one reply of a neighbour 190 m away, 5.5 s after its own aircraft had gone.
+No constructed case shows these. `bench/accuracy.py --known` expects the runs that do to fail.

@@ -15,9 +15,12 @@ constexpr std::uint8_t kNeededReports = 3;
 constexpr double kSameLevelFt = 200;  // Two steps of Mode C.
 
 // A phantom of mixed receptions lasts while its aircraft keep their places, on an apron or in a
-// formation. But it has no altitude, a vague place, and a report only now and then.
+// formation. But it has no altitude, a vague place, and a report only now and then. A track that
+// takes over from a close neighbour's for some seconds has no squawk, and too few replies for a
+// sharp place.
 constexpr std::uint32_t kVagueCm = 700;
-constexpr std::uint8_t kNeededWithNoAltitude = 9;
+constexpr std::uint32_t kSharpCm = 400;
+constexpr std::uint8_t kNeededWithNoCode = 9;
 
 bool count_up(std::uint8_t& reports, std::uint8_t needed = kNeededReports) {
   reports += reports < needed ? 1 : 0;
@@ -86,12 +89,14 @@ bool Probation::passes(const Report& report, History& history) const {
   } else if (report.time - history.time > ShownPlaces::kShownFor) {
     history.reports = std::min(history.reports, kNeededReports);
   }
-  const bool steady = count_up(history.reports, kNeededWithNoAltitude);
+  const bool steady = count_up(history.reports, kNeededWithNoCode);
   if (history.reports < kNeededReports) {
     return !places_.has_neighbour(report);
   }
   const bool definite = report.pressure_alt_ft || report.accuracy.major_cm < kVagueCm;
+  const bool distinct = report.squawk || report.accuracy.major_cm < kSharpCm;
   return (steady || definite || !places_.has_close_neighbour(report)) &&
+         (steady || distinct || !places_.may_be_taken(report)) &&
          !places_.has_lost_neighbour(report, history.began);
 }
 

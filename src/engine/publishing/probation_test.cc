@@ -77,6 +77,14 @@ TEST_F(OnProbation, OrForItsNinthIfItIsVagueAndHasNoAltitude) {
   EXPECT_TRUE(next({.altitude_ft = std::nullopt}));
 }
 
+TEST_F(OnProbation, OrIfItHasNoSquawkAndIsWithin200Metres) {
+  const Seen nameless{.north_km = 0.15, .squawk = std::nullopt};
+  for (int report = 1; report < 9; ++report) {
+    EXPECT_FALSE(next(nameless)) << report;
+  }
+  EXPECT_TRUE(next(nameless));
+}
+
 TEST_F(OnProbation, OrForANeighbourThatFellSilentBeforeItCame) {
   establish();
   const Seen newcomer{.target = {TargetKind::kModeAc, 3}, .north_km = 0.6};
@@ -107,6 +115,13 @@ TEST_F(OnProbation, ATargetThatComesToAnothersPlaceNeedsACodeThatTellsThemApart)
   establish();
   EXPECT_TRUE(next({.north_km = 0.05}));
   EXPECT_FALSE(next({.north_km = 0.05, .squawk = std::nullopt}));
+}
+
+TEST_F(OnProbation, AnAltitudeWithNoSquawkDoesNotSinceItMayBeTheSquawk) {
+  establish();
+  ASSERT_TRUE(next({.altitude_ft = 9000}));
+  EXPECT_TRUE(next({.north_km = 0.05, .altitude_ft = 9000}));
+  EXPECT_FALSE(next({.north_km = 0.05, .squawk = std::nullopt, .altitude_ft = 9000}));
 }
 
 TEST_F(OnProbation, APlaceIsHeldForAsLongAsADisplayShowsItsTarget) {

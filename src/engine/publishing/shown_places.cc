@@ -20,6 +20,7 @@ constexpr std::int32_t kBandE6 = 100'000;
 // The replies of two aircraft so close merge at most stations, and tracks pass from one to the
 // other. The place grows with the time since it was shown.
 constexpr double kOnePlaceM = 100;
+constexpr double kHopM = 200;  // A track passes so far now and then, as in a turn.
 constexpr double kDriftMPerS = 10;
 constexpr double kUnknownDriftMPerS = 200;  // If neither has a velocity, as in a hard turn.
 constexpr double kOneLevelFt = 300;
@@ -31,7 +32,8 @@ bool are_told_apart(const TrackState& shown, const TrackState& own) {
   if (own.squawk && own.squawk != shown.squawk && (shown.squawk || is_emergency(*own.squawk))) {
     return true;
   }
-  return own.pressure_alt_ft && shown.pressure_alt_ft &&
+  // With no squawk, what it takes for its altitude may be its squawk.
+  return own.squawk && own.pressure_alt_ft && shown.pressure_alt_ft &&
          std::abs(*own.pressure_alt_ft - *shown.pressure_alt_ft) >
              kOneLevelFt + kSteepFtPerS * std::abs(to_seconds(own.time - shown.time));
 }
@@ -96,12 +98,15 @@ bool ShownPlaces::has_lost_neighbour(const Report& report, WallTime since) const
   });
 }
 
-bool ShownPlaces::is_taken(const Report& report) const {
-  return any_around(report, [](const TrackState& other, const TrackState& own) {
+bool ShownPlaces::is_taken(const Report& report) const { return has_alike(report, kOnePlaceM); }
+
+bool ShownPlaces::may_be_taken(const Report& report) const { return has_alike(report, kHopM); }
+
+bool ShownPlaces::has_alike(const Report& report, double within_m) const {
+  return any_around(report, [within_m](const TrackState& other, const TrackState& own) {
     const double drift = own.has_velocity || other.has_velocity ? kDriftMPerS : kUnknownDriftMPerS;
     return !are_told_apart(other, own) &&
-           distance_m(other, own) <
-               kOnePlaceM + drift * std::abs(to_seconds(own.time - other.time));
+           distance_m(other, own) < within_m + drift * std::abs(to_seconds(own.time - other.time));
   });
 }
 

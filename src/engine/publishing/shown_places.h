@@ -29,6 +29,8 @@ class ShownPlaces {
   // Whether one is where `report` is, and states nothing that tells the two apart. An emergency
   // gives way only to the same one.
   [[nodiscard]] bool is_taken(const Report& report) const;
+  // Whether such a one is so near that its track may have been there, and may return.
+  [[nodiscard]] bool may_be_taken(const Report& report) const;
 
   void sweep(WallTime now);  // Call it about once a second.
 
@@ -52,6 +54,7 @@ class ShownPlaces {
 
   template <class Test>
   [[nodiscard]] bool any_around(const Report& report, Test test) const;
+  [[nodiscard]] bool has_alike(const Report& report, double within_m) const;
 
   std::map<std::int32_t, TargetTable<Place>> bands_;  // By latitude.
 };
