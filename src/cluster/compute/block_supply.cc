@@ -43,8 +43,17 @@ bool BlockSupply::is_on_its_way(NodeId gateway, BlockId id) const {
          mesh_.now() - newest->second.at < kLongestGapInAFlow;
 }
 
+// Another node has the traffic, and its publisher waits for a second opinion.
+bool BlockSupply::reports_are_held_up() const {
+  return std::ranges::any_of(mesh_.peers(), [&](const Mesh::Peer& peer) {
+    const EngineNews& news = peer.news.engine;
+    return peer.id() != mesh_.self() && peer.responsive && news.published &&
+           news.computed > *news.published + kLiveWithinTicks / 2;
+  });
+}
+
 // Heartbeats queue behind blocks, so one's age shows that of its link's queue.
-std::vector<NodeId> BlockSupply::nearer_holders(const recording::GatewayReach& gateway) const {
+void BlockSupply::seek_by_a_detour(const FetchPart& fetch, const recording::GatewayReach& gateway) {
   std::vector<NodeId> nearer;
   const Mesh::Peer* sender = mesh_.peer(gateway.gateway);
   for (const Mesh::Peer& peer : mesh_.peers()) {
@@ -53,7 +62,9 @@ std::vector<NodeId> BlockSupply::nearer_holders(const recording::GatewayReach& g
       nearer.push_back(peer.id());
     }
   }
-  return nearer;
+  if (!nearer.empty()) {
+    seek(fetch, nearer);
+  }
 }
 
 void BlockSupply::on_absent(NodeId node, const BlockAbsent& absent) {
@@ -77,8 +88,8 @@ std::optional<BlockSupply::Gathered> BlockSupply::gather(const recording::Cut& c
         const FetchPart fetch{id, cut.tick.number, lanes, live ? Channel::kLive : Channel::kBulk};
         if (!is_on_its_way(gateway.gateway, id)) {
           seek(fetch, gateway.holders);
-        } else if (const std::vector<NodeId> nearer = nearer_holders(gateway); !nearer.empty()) {
-          seek(fetch, nearer);
+        } else if (reports_are_held_up()) {
+          seek_by_a_detour(fetch, gateway);
         }
       }
       complete = complete && part != nullptr;

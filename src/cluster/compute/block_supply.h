@@ -33,7 +33,8 @@ class BlockSupply {
   // at once, unless so many are missing that this node's own links must be full. For a past tick
   // one holder is asked at a time, and none again while answers to earlier requests flow.
   // While its gateway's earlier blocks are still arriving, only a holder on a much quicker link is
-  // asked. No node is asked twice while its answer may be in a queue.
+  // asked, and only if reports are held up. No node is asked twice while its answer
+  // may be in a queue.
   [[nodiscard]] std::optional<Gathered> gather(const recording::Cut& cut, const LaneSet& lanes,
                                                bool live);
 
@@ -68,8 +69,9 @@ class BlockSupply {
   };
 
   [[nodiscard]] bool is_on_its_way(NodeId gateway, BlockId id) const;
-  // Those whose messages come much sooner than the gateway's.
-  [[nodiscard]] std::vector<NodeId> nearer_holders(const recording::GatewayReach& gateway) const;
+  [[nodiscard]] bool reports_are_held_up() const;
+  // Asks those holders whose messages come much sooner than the gateway's.
+  void seek_by_a_detour(const FetchPart& fetch, const recording::GatewayReach& gateway);
   [[nodiscard]] SteadyTime next_try(const Search& search, bool live) const;
   void seek(const FetchPart& fetch, const std::vector<NodeId>& holders);
   [[nodiscard]] std::vector<NodeId> whom_to_ask(BlockId id, const std::vector<NodeId>& holders,
