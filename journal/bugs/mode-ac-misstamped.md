@@ -16,7 +16,8 @@
 
 **Naming it.** Only the tiles know, and the stations' health is made before them. So each tile tells the publisher once a second, and the verdict names the station
 (`station_misstamps`). Misses now also outweigh an earlier proof. `Learning.AStationThatMisstampsOnlyModeAcIsNamed`, `ModeAcStamps.MissesOutweighAnEarlierProof`.
-Four of four such stations were named within 12 s, and none in six runs of `formations` or five of other scenarios.
+Four of four such stations were named within 12 s, and none in six runs of `formations` or five of other scenarios. At first the stations of another island were named too, for its offset (an independent tester, a model:
+`sound_outpost_is_named`; `ModeAcStamps.TheOffsetOfAnotherIslandNamesNoStation`).
 
 **No fix is possible** where it alone gives a lone aircraft's range: the receptions are those of a sound station and an aircraft elsewhere. A sound station is likelier, so it is trusted after 10 s.
 Draw 560 of `bench/odd_networks.py` shows it: five stations, and 14 reports of one aircraft 14 km off.

@@ -1,7 +1,6 @@
 #include "engine/calibration/calibrator.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -62,33 +61,6 @@ Duration prompt_delay_of(const Records& records) {
   return ranked(delays, delays.size() * 9 / 10);
 }
 
-// With little traffic few standing echoes are found, because the biases take them up first. But
-// reflectors delay beacons too, and the paths of a station that hears two then disagree. One such
-// station says nothing of the others, so the worst is left out.
-double roughness_by_beacons(const Records& records) {
-  // A larger error is a wrong survey's. Each of two paths shows half of their difference.
-  constexpr double kMostOfAnEchoNs = 300;
-  constexpr double kPathToEcho = 4;
-  std::vector<double> sums_ns2(records.stations.size());
-  double paths = 0;
-  for (const BeaconRecord& beacon : records.beacons) {
-    for (const Path& path : beacon.cell.paths()) {
-      const StationRecord& station = records.stations[path.index];
-      if (path.locked && path.bias.misfit_ns2 > 0 && !beacon.shift_m && !station.errors.shift_m &&
-          !station.integrity.is_excluded() && std::abs(path.bias.ns) < kMostOfAnEchoNs) {
-        sums_ns2[path.index] += path.bias.ns * path.bias.ns;
-        ++paths;
-      }
-    }
-  }
-  if (paths == 0) {
-    return 0;
-  }
-  const double sum_ns2 =
-      std::accumulate(sums_ns2.begin(), sums_ns2.end(), 0.0) - std::ranges::max(sums_ns2);
-  return kPathToEcho * (sum_ns2 / paths - PathBias::kNewPathNs2);
-}
-
 }  // namespace
 
 struct Calibrator::State {
@@ -96,7 +68,7 @@ struct Calibrator::State {
   WallTime last_time;
   WallTime updated_at;
   Duration prompt_delay = kFirstPromptDelay;
-  float roughness_ns2 = 0;  // The mean square of a standing echo.
+  float roughness_ns2 = 0;  // The mean square of the standing echoes that have been found.
   Records records;
   Timekeeper timekeeper;
   ReplySampler sampler;
@@ -153,8 +125,7 @@ struct Calibrator::State {
     for (const StationRecord& station : records.stations) {
       station.errors.echo_map.add_to(roughness);
     }
-    roughness_ns2 =
-        static_cast<float>(std::max(roughness.mean_ns2(), roughness_by_beacons(records)));
+    roughness_ns2 = static_cast<float>(roughness.mean_ns2());
     make_table();
   }
 

@@ -124,8 +124,11 @@ void ModeAcStamps::note(const Leftover& leftover, std::span<const Plot> plots,
       is_proven(site.id, heard, kRenewedAfter)) {
     return;
   }
+  const ClockTable& clocks = context.clocks();
   for (const Plot& plot : plots) {
+    // Another island's plots are all missed alike, by the offset between the two.
     if (plot.code != leftover.code || plot.trust == Trust::kDoubtful ||
+        clocks.island_of(plot.hearings.front().station) != clocks.island_of(leftover.station) ||
         plot.covariance_m2().trace() > maths::square(kSharpPlotM) ||
         std::ranges::count(plot.hearings, leftover.station, &Hearing::station) > 0) {
       continue;

@@ -14,14 +14,18 @@ constexpr WallTime kStart{1'800'000'000'000'000'000};
 constexpr StationIndex kHill = 5;
 
 // Five stations on an airport, and one on a hill, which alone gives the range to the west.
-Context airport_and_hill() {
+Context airport_and_hill(IslandId hills_island = 0) {
   Network network;
   for (const Geodetic& position : {place(0, 0, 60), place(2.2, 0.3, 60), place(-0.3, 2.4, 80),
                                    place(-2, 0.2, 50), place(0.1, -2.3, 70), place(-25, 0, 300)}) {
     network.stations.push_back({static_cast<StationId>(network.stations.size() + 1), "", position});
   }
-  return Context(ideal_parts(
-      std::make_shared<const Sites>(std::make_shared<const Network>(network)), {1, kStart}));
+  const auto sites = std::make_shared<const Sites>(std::make_shared<const Network>(network));
+  std::vector<StationClock> clocks = ideal_clocks(*sites, kStart, 20);
+  clocks[kHill].island = hills_island;
+  Context::Parts parts = ideal_parts(sites, {1, kStart});
+  parts.clocks = std::make_shared<const ClockTable>(sites, std::move(clocks));
+  return Context(std::move(parts));
 }
 
 Plot plot_at(const Geodetic& position, WallTime time, StationIndex hearers) {
@@ -39,8 +43,7 @@ Plot plot_at(const Geodetic& position, WallTime time, StationIndex hearers) {
 // How many plots of the aircraft in the west are dropped. The hill may also hear one over the
 // airport, so late that it joins no plot.
 std::size_t dropped(const std::optional<Duration>& hill_late, ModeAcStamps& stamps, WallTime from,
-                    Duration length) {
-  const Context context = airport_and_hill();
+                    Duration length, const Context& context = airport_and_hill()) {
   const Geodetic overhead = place(0.5, 0.5, 700);
   const double flight_ns =
       test_sky::true_flight_ns(to_ecef(overhead), context.sites()[kHill].position_ecef_m);
@@ -78,6 +81,12 @@ TEST(ModeAcStamps, AStationIsNamedWhileItGoesOnMissingPlotsAlike) {
   EXPECT_EQ(stamps.misstamping(kStart + 20s), std::vector<StationId>{kHill + 1});
   EXPECT_TRUE(stamps.misstamping(kStart + 11min).empty());
   prove_the_hill(stamps, kStart + 20s);
+  EXPECT_TRUE(stamps.misstamping(kStart + 20s).empty());
+}
+
+TEST(ModeAcStamps, TheOffsetOfAnotherIslandNamesNoStation) {
+  ModeAcStamps stamps;
+  dropped(1450ns, stamps, kStart, 20s, airport_and_hill(1));
   EXPECT_TRUE(stamps.misstamping(kStart + 20s).empty());
 }
 
