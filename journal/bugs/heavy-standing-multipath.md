@@ -15,8 +15,8 @@
 
 **What failed.** Giving that doubt to the learning too slowed it, and one map's p95 went from 17 to 41 m. A least shift in proportion to the echoes stopped few namings.
 
-**With little traffic** few directions are sampled, and the biases take up the echoes first. So the doubt is also taken from how far the beacons' paths to one station disagree, less the worst
-station (`Learning.AmidHeavyStandingMultipathAtNightEllipsesHold`). On 25 new maps with eight aircraft the worst ellipse holds 91% (was 85%), and the p95 is 12.5 m (was 12.2).
-A fixed doubt for every unsampled direction gained only two points. One for each cell cost networks with a misplaced beacon 3.6 points of delivery.
+Three ways to state a larger error while little has been sampled failed too. A fixed doubt for every unsampled direction gained the worst map two points. The disagreement of the beacons' paths to a station,
+taken as the doubt of its cell, cost networks with a misplaced beacon 3.6 points of delivery. Taken as the whole network's, less the worst station, it lifted the worst of 25 new maps from 85 to 91%. But one
+beacon 30 m off its survey then silenced distant Mode A/C aircraft, whose directions are never sampled (an independent tester, a model: `a_beacon_30_m_off_silences_mode_ac`), so it was taken out.
 
-**Still open** where the reflectors miss the beacons' paths: 5 of 40 maps hold under 93%, and the worst 82%. `KnownBug.HeavyStandingMultipathAtNight...`.
+**Still open** with little traffic, where the worst map holds 75%. Few directions are sampled, so the biases take up the echoes first. `KnownBug.HeavyStandingMultipathAtNight...`.

@@ -140,14 +140,7 @@ TEST(Learning, AmidHeavyStandingMultipathEllipsesHoldAndNoStationIsNamed) {
   EXPECT_TRUE(tally.named.empty());
 }
 
-// Few directions are sampled, so it is the beacons' paths that show the network's reflectors.
-TEST(Learning, AmidHeavyStandingMultipathAtNightEllipsesHold) {
-  const Flown tally = amid_reflectors(8, 14, 400);
-  EXPECT_GT(tally.five_stations.total().value(), 0.95);
-  EXPECT_GT(tally.in_ellipse.value(), 0.93);
-}
-
-// On this map they show too few.
+// Few directions are sampled, so the network's reflectors are slow to show.
 TEST(KnownBug, HeavyStandingMultipathAtNightPutsTooFewReportsInTheirEllipse) {
   const Flown tally = amid_reflectors(8, 4, 400);
   ASSERT_GT(tally.five_stations.total().value(), 0.95);
