@@ -4,6 +4,7 @@
 #include <array>
 
 #include "audit.h"
+#include "cluster/compute/checkpoints.h"
 #include "engine/tiles/tiling.h"
 #include "process.h"
 #include "scene.h"
@@ -38,6 +39,25 @@ TEST(FailedJob, OnTwoNodesInDifferentTicksIsTriedAgain) {
     world.engine_faults.push_back({tick, some_stage(world, seed), 1, false, 1});
     world.engine_faults.push_back({tick + 20, some_stage(world, seed), 2, false, 1});
     expect_reports_past(world, tick, 8s);
+  }
+}
+
+TEST(FailedJob, OnTwoNodesInOneTickOustsNoOtherAndReplayAgrees) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    Scene scene(seed, seed < 5 ? 3 : 5);
+    World& world = scene.world;
+    world.timeline.run_for(3s);
+    const engine::TickNumber tick = cluster::kCheckpointTicks;
+    const auto stage = seed <= 3 ? some_stage(world, seed) : recording::kCalibratorStage;
+    for (const NodeId node : {2, 3}) {
+      world.engine_faults.push_back({tick, stage, node, false, 1});
+    }
+    ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > 2 * tick; }, 12s))
+        << seed;
+    for (const cluster::MemberStatus& member : world.process(1)->node().status().members) {
+      EXPECT_NE(member.state, cluster::NodeState::kOutOfService) << seed;
+    }
+    expect_reports_past(world, tick, 1s);
   }
 }
 

@@ -6,7 +6,7 @@
 #include "process.h"
 #include "recording/history/replay.h"
 #include "recording/layout.h"
-#include "world.h"
+#include "scene.h"
 
 namespace wam::simulation {
 namespace {
@@ -112,6 +112,54 @@ TEST(LostTraffic, ANodeThatOutlivesEveryCopyOfItsBlocksLetsGoOfThem) {
   for (const Agent& agent : outsiders.agents) {
     EXPECT_TRUE(agent.is_saved_through(world.timeline.now() - 500ms));
   }
+}
+
+struct Loss {
+  std::vector<NodeId> full;
+  std::vector<NodeId> wiped;
+  std::vector<NodeId> killed;
+};
+
+void expect_reports_and_no_node_ousted(const Loss& loss) {
+  Scene scene(1, 5);
+  World& world = scene.world;
+  world.timeline.run_for(5s);
+  for (const NodeId node : loss.full) {
+    recording::MemoryFileSystem& disk = scene.machine(node).disk;
+    disk.create("/other")->append(Bytes(16 << 20));
+    disk.set_capacity(disk.used_bytes() + (2 << 20));
+  }
+  world.timeline.run_for(2s);
+  for (const NodeId node : loss.killed) {
+    scene.machine(node).kill();
+  }
+  for (const NodeId node : loss.wiped) {
+    scene.machine(node).disk.restore({});
+  }
+  const engine::TickNumber stuck_at = world.witness.last_tick();
+  world.witness.seq_may_leap = true;
+  world.witness.may_differ_after_a_leap = true;
+  for (const auto& [id, machine] : world.machines) {
+    machine->disk.set_capacity(std::uint64_t{1} << 40);
+  }
+  for (const NodeId node : loss.killed) {
+    scene.machine(node).start();
+  }
+  ASSERT_TRUE(
+      world.timeline.run_until([&] { return world.witness.last_tick() > stuck_at + 400; }, 60s))
+      << world.timeline.story();
+  world.timeline.run_for(5s);
+  for (const cluster::MemberStatus& member : world.process(1)->node().status().members) {
+    EXPECT_EQ(member.state, cluster::NodeState::kLive) << member.member.name;
+  }
+}
+
+TEST(LostTraffic, SomeNodesMayHaveComputedWhatOthersLack) {
+  expect_reports_and_no_node_ousted({.full = {1, 2, 4}, .wiped = {3, 5}, .killed = {2, 3, 5}});
+}
+
+TEST(LostTraffic, VotesFromBeforeItWasGivenUpDoNotCount) {
+  expect_reports_and_no_node_ousted({.full = {1, 2, 3}, .wiped = {4, 5}, .killed = {2, 3, 4, 5}});
 }
 
 }  // namespace

@@ -11,6 +11,9 @@ void Witness::published(const std::string& by, const engine::Publication& public
   if (found == ticks_.end()) {
     ticks_[publication.tick.number] = {publication, by, timeline_.now()};
     reports_ += publication.reports.size();
+  } else if (may_differ_after_a_leap && found->second.publication.tick == publication.tick &&
+             publication.first_seq > found->second.publication.first_seq + 1'000'000) {
+    found->second = {publication, by, timeline_.now()};
   } else if (const Sighting& first = found->second; first.publication != publication) {
     throw Violation("tick {} differs in its {}: {} had it at {:.3f} s, and {} has another",
                     publication.tick.number,

@@ -47,6 +47,8 @@ class Witness {
 
   // An upgrade with no old publisher left cannot know where the feed ended.
   bool seq_may_leap = false;
+  // Beyond the promises: a tick may be published again without its traffic, under unused numbers.
+  bool may_differ_after_a_leap = false;
 
  private:
   Timeline& timeline_;

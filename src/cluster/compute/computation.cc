@@ -192,6 +192,9 @@ void Computation::watch_progress() {
       last != published_.first || last == log_.settled() || calibrated_.first <= last + 1) {
     published_ = {last, mesh_.now()};
   }
+  if (const TickNumber best = best_published().value_or(0); best > furthest_.first) {
+    furthest_ = {best, mesh_.now()};
+  }
 }
 
 // They lack something, though this node has got past their tick. It may be results that were made
@@ -234,7 +237,7 @@ void Computation::stop_what_is_lost() {
   }
   // While two nodes that are past a lost tick can go on, the next checkpoint takes the rest past
   // it.
-  if (calibration_ && publishers_are_stuck_for(kNotFoundAfter) &&
+  if (calibration_ && mesh_.now() - furthest_.second > kNotFoundAfter &&
       lost_traffic_.is_past_a_lost_tick()) {
     mesh_.shell().log(Severity::kError,
                       "no disk has all that this node has computed; going back to the checkpoint");

@@ -26,7 +26,7 @@ class Computation {
               PublicationSink sink);
 
   void on_plan(const Plan& plan) { planner_.on_plan(plan); }
-  void on_results(NodeId node, const Results& results) { inbox_.on_results(node, results); }
+  void on_results(NodeId node, const Results& results);
   void on_fetch(NodeId node, const FetchResults& fetch);
   void on_fetch(NodeId node, const FetchStates& fetch) { state_server_.on_fetch(node, fetch); }
   void on_states(NodeId node, const States& states);
@@ -71,6 +71,8 @@ class Computation {
   [[nodiscard]] std::vector<StageId> skipped_in(TickNumber tick) const;
   [[nodiscard]] std::optional<BlockSupply::Gathered> traffic_of(TickNumber tick,
                                                                 const LaneSet& lanes);
+  [[nodiscard]] bool has_begun(const recording::Skip& step) const;
+  void heed_skips();
   void step_calibration();
   void step_units(TickNumber tick, const UnitSet& units);
   void on_yield(const Crew::Yield& yield);
@@ -87,7 +89,9 @@ class Computation {
   UnitHook after_step_;
   Planner planner_{mesh_};
   ResultInbox inbox_{mesh_, [this](TickNumber tick) { return about_to_compute(tick); }};
-  ResultOutbox outbox_{mesh_};
+  SkipsHeeded heeded_;
+  std::vector<recording::Skip> skips_;  // Those that have been heeded, and are still in the chain.
+  ResultOutbox outbox_{mesh_, heeded_};
   std::shared_ptr<Calibration> calibration_;
   std::shared_ptr<Crew> crew_;
   std::shared_ptr<Publishing> publishing_;
@@ -104,6 +108,7 @@ class Computation {
   std::array<SteadyTime, kUnitCount> past_wanted_at_{};
   std::pair<TickNumber, SteadyTime> calibrated_;  // The next tick, and since when it has been.
   std::pair<TickNumber, SteadyTime> published_;   // The last tick, and since when more is owed.
+  std::pair<TickNumber, SteadyTime> furthest_;  // The last that any has published, and since when.
   recording::Skip last_failure_;
   TickNumber retries_ = 0;  // Since a checkpoint last passed it.
   SteadyTime rest_until_;

@@ -71,6 +71,7 @@ void ResultOutbox::send_to(NodeId node, Results message, const UnitSet& with_out
   if (node == mesh_.self()) {
     message.readers.set();
   }
+  message.skips = skips_;
   mesh_.send(node, std::move(message), channel);
 }
 

@@ -11,7 +11,7 @@ namespace wam::cluster {
 
 class ResultOutbox {
  public:
-  explicit ResultOutbox(Mesh& mesh) : mesh_(mesh) {}
+  ResultOutbox(Mesh& mesh, const SkipsHeeded& skips) : mesh_(mesh), skips_(skips) {}
 
   void send(TickNumber tick, const std::vector<UnitResult>& results);
   void on_fetch(NodeId asker, const FetchResults& fetch);
@@ -26,6 +26,7 @@ class ResultOutbox {
   void send_to(NodeId node, Results message, const UnitSet& with_output, Channel channel);
 
   Mesh& mesh_;
+  const SkipsHeeded& skips_;
   std::map<TickNumber, std::vector<UnitResult>> kept_;
   std::vector<std::pair<NodeId, FetchResults>> standing_;
 };

@@ -1,4 +1,5 @@
 // The part of Computation that hands each stage its input.
+#include <fmt/core.h>
 #include <algorithm>
 #include <utility>
 
@@ -21,9 +22,67 @@ constexpr TickNumber kLagWorthTellingTicks = 5;
 // Lanes would drop the receptions of such a tick, so they are neither fetched nor decoded.
 bool is_shed(const recording::Cut& cut) { return cut.tick.shedding == engine::Shedding::kReports; }
 
+std::size_t blocks_in(const Chain::Link* link) {
+  std::size_t blocks = 0;
+  if (link != nullptr) {
+    for (const recording::GatewayReach& gateway : link->cut->gateways) {
+      blocks += gateway.count;
+    }
+  }
+  return blocks;
+}
+
 }  // namespace
 
+void Computation::on_results(NodeId node, const Results& results) {
+  if (results.ends_an_answer || results.skips.fits(heeded_)) {
+    inbox_.on_results(node, results);
+  }
+}
+
+bool Computation::has_begun(const Skip& step) const {
+  const auto is_past = [&](TickNumber next_tick, bool busy) {
+    return next_tick + (busy ? 1 : 0) > step.tick;
+  };
+  if (step.stage == recording::kPublisherStage) {
+    return publishing_ && is_past(publishing_->next_step(), publishing_->is_stepping());
+  }
+  if (step.stage >= kUnitCount) {
+    return calibration_ && is_past(calibration_->next_tick(), calibration_->busy());
+  }
+  if (!crew_->running()[step.stage]) {
+    return false;
+  }
+  const TickNumber next_tick = crew_->member(step.stage).next_tick;
+  const auto waiting = crew_->waiting().find(next_tick);
+  return is_past(next_tick, waiting == crew_->waiting().end() || !waiting->second[step.stage]);
+}
+
+// One node may have computed what a cut then skips. All that came of it is void, its votes too.
+void Computation::heed_skips() {
+  heeded_.up_to = log_.settled();
+  std::vector<Skip> skips = log_.chain().skips_up_to(log_.settled());
+  for (const Skip& skip : skips) {
+    const Chain::Link* own_cut = log_.chain().at(skip.tick);
+    if (contains(skips_, skip) || skip.engine_version != mine().version ||
+        (own_cut != nullptr && contains(own_cut->cut->skips, skip)) ||
+        skip.tick <= checkpoints_.newest_known()) {
+      continue;
+    }
+    heeded_.newest = heeded_.up_to;
+    inbox_.clear();
+    if (has_begun(skip)) {
+      mesh_.shell().log(
+          Severity::kWarning,
+          fmt::format("tick {} is skipped after all; going back to the checkpoint", skip.tick));
+      stop_all();
+    }
+  }
+  skips_ = std::move(skips);
+}
+
 void Computation::advance() {
+  heed_skips();
   if (!calibration_) {
     return;
   }
@@ -84,10 +143,13 @@ std::optional<BlockSupply::Gathered> Computation::traffic_of(TickNumber tick,
   auto traffic = given_up ? std::nullopt : gather(tick, live);
   if ((!traffic || traffic->lanes != lanes) && mesh_.now() >= prefetch_at_) {
     prefetch_at_ = mesh_.now() + kPrefetchPeriod;
-    for (TickNumber later = tick + 1;
-         later <= std::min(settled, tick + kPrefetchTicks) && supply_.searches() < kPrefetchBlocks;
+    // A search that is not renewed is forgotten, so the first go on however many there are.
+    std::size_t blocks = 0;
+    for (TickNumber later = tick + 1; later <= std::min(settled, tick + kPrefetchTicks) &&
+                                      std::min(blocks, supply_.searches()) < kPrefetchBlocks;
          ++later) {
       static_cast<void>(gather(later, live));
+      blocks += blocks_in(log_.chain().at(later));
     }
   }
   return traffic;

@@ -131,12 +131,23 @@ struct UnitResult {
   NodeId copied_from = 0;
   std::optional<SharedBytes> output;  // See compute/sections.h.
 };
+// Which of the skips in the cuts a node has heeded. Results are compared only if they rest on the
+// same.
+struct SkipsHeeded {
+  TickNumber up_to = 0;   // Those of all cuts up to this one.
+  TickNumber newest = 0;  // No later cut has any.
+
+  [[nodiscard]] bool fits(const SkipsHeeded& other) const {
+    return newest <= other.up_to && other.newest <= up_to;
+  }
+};
 struct Results {
   std::uint32_t engine_version = 0;
   TickNumber tick = 0;
   Readers readers;  // Whose sections the outputs hold.
   std::vector<UnitResult> results;
   bool ends_an_answer = false;  // It has only the request's last tick and readers.
+  SkipsHeeded skips;
 };
 struct FetchResults {
   TickNumber first = 0;

@@ -36,6 +36,7 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   [[nodiscard]] SteadyTime last_progress() const { return progressed_; }
   [[nodiscard]] bool failed() const { return failed_; }  // At next_step(). It is then of no use.
   [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] bool is_stepping() const { return busy_; }
   // Another publisher has made something else of next_tick(), and none the same, for a second.
   [[nodiscard]] bool is_disputed() const;
 

@@ -61,7 +61,10 @@ void LostTraffic::review() {
 
 bool LostTraffic::is_past_a_lost_tick() const {
   const std::optional<TickNumber> lost = first_lost_tick(mesh_);
-  return lost && *lost <= mesh_.mine().engine.computed;
+  const EngineNews& mine = mesh_.mine().engine;
+  return lost && *lost <= mine.computed &&
+         !contains(chain_.skips_up_to(chain_.top_position().tick),
+                   Skip{*lost, kTrafficStage, mine.version});
 }
 
 bool all_have_given_up(const Mesh& mesh, const Skip& lost) {

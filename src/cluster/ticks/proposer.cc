@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <map>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "base/contains.h"
@@ -51,6 +51,35 @@ Pressure pressure_in(const Mesh& mesh) {
     }
   }
   return Pressure::kIdle;
+}
+
+bool has_failed_for(const Mesh::Peer& peer, const recording::Skip& failure, TickNumber cut) {
+  const EngineNews& news = peer.news.engine;
+  return peer.responsive && contains(news.failures, failure) && cut <= news.failures_stand_until;
+}
+
+// Whether it runs that stage, as far as is known. A voter may publish out of this one's reach.
+bool may_run(const Mesh::Peer& peer, const recording::Skip& failure) {
+  const EngineNews& news = peer.news.engine;
+  const bool has_stage = failure.stage < kUnitCount
+                             ? news.wanted[failure.stage]
+                             : failure.stage != recording::kPublisherStage || peer.member.voter;
+  return has_stage && news.version == failure.engine_version && !news.out_of_service &&
+         (peer.alive || peer.member.voter);
+}
+
+// It takes two copies to publish a tick, so one that has not failed can do no harm.
+bool cannot_be_published(const Mesh& mesh, const recording::Skip& failure, TickNumber cut) {
+  std::size_t failed = 0;
+  std::size_t others = 0;
+  for (const Mesh::Peer& peer : mesh.peers()) {
+    if (has_failed_for(peer, failure, cut)) {
+      ++failed;
+    } else if (may_run(peer, failure)) {
+      ++others;
+    }
+  }
+  return failed >= mesh.quorum() && others < 2;
 }
 
 }  // namespace
@@ -321,23 +350,22 @@ void Proposer::add_change(recording::Cut& cut) {
   }
 }
 
-// A stage skips a tick once it has failed there on two nodes, and no publisher has got past it.
+// A stage skips a tick once it has failed there on two nodes and on all but one that run it, and no
+// publisher has got past it.
 std::vector<recording::Skip> Proposer::next_skips(const recording::Cut& cut) const {
   const std::uint32_t engine_version = cut.engine_version;
-  std::map<recording::Skip, std::size_t> failures;
+  std::set<recording::Skip> failures;
   for (const Mesh::Peer& peer : mesh_.peers()) {
     if (peer.responsive && peer.news.engine.version == engine_version) {
-      for (const recording::Skip& failure : peer.news.engine.failures) {
-        failures[failure] += cut.tick.number <= peer.news.engine.failures_stand_until ? 1 : 0;
-      }
+      failures.insert(peer.news.engine.failures.begin(), peer.news.engine.failures.end());
     }
   }
   std::vector<recording::Skip> skips;
-  for (const auto& [failure, nodes] : failures) {
+  for (const recording::Skip& failure : failures) {
     const auto recorded = log_.chain().skips_up_to(log_.chain().top_position().tick);
     const bool agreed = failure.stage == recording::kTrafficStage
                             ? all_have_given_up(mesh_, failure)
-                            : nodes >= mesh_.quorum();
+                            : cannot_be_published(mesh_, failure, cut.tick.number);
     if (agreed && failure.tick > mesh_.best_published(engine_version).value_or(0) &&
         !contains(recorded, failure)) {
       skips.push_back(failure);
