@@ -17,8 +17,19 @@ The share rises only while the lag does not grow, and a fall counts the ticks' o
 
 **Tests.** `Shedder.ALastingOverloadGivesReportsInEveryTick`, at five times with its first limits, and `Overload.OfFiveTimesGivesNoLateReportWheneverItBegins`.
 
-**Cost.** Fewer reports while an overload lasts. `bench/overload.py --scenario peak-corridor --times 3 --seed 7311`, on a busy machine, kept 36, 49 and 72% of them before, and 30, 33 and 35% after,
-with none late in either. The nodes happened to get a little less processor time in the second three. Taking out either part of the fix alone gave 33 and 36%.
+**Cost.** Fewer reports while an overload lasts. This is `bench/overload.py --scenario peak-corridor --times 3`, seeds 7311 and 7312, with six cores of a quiet machine for each run. No report was late in any.
+
+| | runs | reports kept, mean and range | processor time that the nodes got |
+|---|---|---|---|
+| 0.3.0 | 30 | 74%, 64 to 81 | 39% |
+| with the fix | 6 | 65%, 56 to 71 | 34% |
+| without the gateway's part | 6 | 69%, 61 to 73 | 35% |
+| without counting the ticks' own work | 6 | 74%, 68 to 78 | 37% |
+| with a share that rises while the lag grows | 6 | 81%, 76 to 86 | 38% |
+
+On a busy machine three runs had kept about a third, against a half before. So most of the cost is from ending the rise as the lag grows, probably because a real lag flickers by a whole tick.
+That rule stays, because it is what keeps four and five times from shedding whole ticks: without it 19 of 31 loads from two to five times did so in the model, or waited over 700 ms.
+Eight smoother measures of growth were tried there, and each failed one of the `Shedder` tests.
 
 **Still open.** Ticks that are not shed now come at most 1.15 s apart. But the tiny world then has under two reports a second, and in 9 of the 20 runs (19 before) two were 1.5 to 1.9 s apart.
 Acting a tick sooner did not close that. `KnownBug.AFivefoldOverloadLeavesGapsInTheReportsOfAFewAircraft`.

@@ -5,7 +5,7 @@
 #include "audit.h"
 #include "outsiders.h"
 #include "process.h"
-#include "world.h"
+#include "scene.h"
 
 namespace wam::simulation {
 namespace {
@@ -71,14 +71,38 @@ Service service_between(const World& world, Duration from, Duration to) {
   return service;
 }
 
+// Between two that are not shed whole. The tiny world has few reports, so this is the surer sign.
+Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to) {
+  Duration longest{};
+  for (const auto& [number, sighting] : world.witness.ticks()) {
+    if (sighting.at > from && sighting.at <= to &&
+        sighting.publication.tick.shedding != Shedding::kReports) {
+      longest = std::max(longest, sighting.at - std::exchange(from, sighting.at));
+    }
+  }
+  return std::max(longest, to - from);
+}
+
+int ticks_that_put_off_since(const World& world, Duration from) {
+  return static_cast<int>(std::ranges::count_if(world.witness.ticks(), [&](const auto& tick) {
+    return tick.second.at > from && tick.second.publication.tick.put_off_pct > 0;
+  }));
+}
+
 constexpr int kReceptionsPerSecond = 180;
 constexpr int kJobsPerSecond = 160;
 
 // The load is that many times what the processors can do. A fifth of it is for the ticks as such.
-void slow_down(World& world, int times) {
-  const Duration needed = times * 1s;
+void slow_down(World& world, double times) {
+  const auto needed = std::chrono::duration_cast<Duration>(times * 1s);
   for (const auto& [id, machine] : world.machines) {
     machine->slow_processor = {needed / 5 / kJobsPerSecond, needed * 4 / 5 / kReceptionsPerSecond};
+  }
+}
+
+void speed_up(World& world) {
+  for (const auto& [id, machine] : world.machines) {
+    machine->slow_processor.reset();
   }
 }
 
@@ -96,9 +120,7 @@ void overload(World& world, int times) {
   world.timeline.run_for(15s);
   slow_down(world, times);
   world.timeline.run_for(20s);
-  for (const auto& [id, machine] : world.machines) {
-    machine->slow_processor.reset();
-  }
+  speed_up(world);
   world.timeline.run_for(10s);
 
   const int usual_reports = 4 * service_between(world, 10s, 15s).reports;
@@ -127,6 +149,8 @@ TEST(KnownBug, AFivefoldOverloadLeavesGapsInTheReportsOfAFewAircraft) {
     overload(world, 5);
     const Service service = service_between(world, 10s, 45s);
     EXPECT_LE(to_ms(service.oldest), 1500) << seed;
+    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, 10s, 45s)), 1500) << seed;
+    EXPECT_LE(to_ms(service_between(world, 36s, 45s).longest_silence), 1500) << seed;
     longest = std::max(longest, service.longest_silence);
   }
   EXPECT_LE(to_ms(longest), 2500);  // It must at least get no worse.
@@ -162,12 +186,63 @@ TEST(KnownBug, AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports) {
     world.timeline.run_for(5s + seed * 137ms);
     add_backlog(outsiders);
     world.timeline.run_for(1s);
+    const Duration onset = world.timeline.now();
     slow_down(world, 5);
-    world.timeline.run_for(4s);
-    oldest = std::max(oldest, service_between(world, 5s, 11s).oldest);
+    world.timeline.run_for(8s);
+    oldest = std::max(oldest, service_between(world, onset, onset + 4s).oldest);
+    // Only what was taken in before the overload showed may be late.
+    EXPECT_LE(to_ms(service_between(world, 5s, onset).oldest), 1500) << seed;
+    EXPECT_LE(to_ms(service_between(world, onset + 4s, onset + 8s).oldest), 1500) << seed;
+    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset, onset + 8s)), 2500) << seed;
+    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset + 4s, onset + 8s)), 1500) << seed;
+    speed_up(world);
+    world.timeline.run_for(15s);
+    expect_all_saved(world, outsiders);
   }
   EXPECT_LE(to_ms(oldest), 2500);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(oldest), 1500), "oldest");
+}
+
+// The ticks since the last checkpoint are computed again, in what the fresh ones leave.
+TEST(KnownBug, AColdStartUnderLoadPutsTrafficOff) {
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(10s);
+  slow_down(world, 0.5);
+  world.timeline.run_for(4s);
+  ASSERT_EQ(ticks_that_put_off_since(world, 0s), 0);
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+    machine->start();
+  }
+  world.timeline.run_for(20s);
+  EXPECT_LE(to_ms(service_between(world, 20s, 34s).longest_silence), 1500);
+  EXPECT_LE(to_ms(service_between(world, 20s, 34s).oldest), 750);
+  EXPECT_EQ(ticks_that_put_off_since(world, 24s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ticks_that_put_off_since(world, 14s), 0), "put_off");
+  expect_all_saved(world, outsiders);
+}
+
+// The others take over the units of two nodes at once, with a tenth of their processors to spare.
+TEST(KnownBug, AKillDuringARetirementPutsTrafficOffOnALoadedCluster) {
+  int put_off = 0;
+  for (int seed = 2; seed < 22 && put_off == 0; ++seed) {
+    Scene scene(seed, 5);
+    World& world = scene.world;
+    world.timeline.run_for(5s);
+    slow_down(world, 0.9);
+    world.timeline.run_for(5s);
+    ASSERT_EQ(ticks_that_put_off_since(world, 0s), 0) << seed;
+    retire({world, scene.outsiders, scene.machine(1), scene.machine(1), 0s, scene.all_mended});
+    world.timeline.run_for(seed * 230ms);
+    scene.strike("kill", 2, 8s);
+    EXPECT_TRUE(world.timeline.run_until([&] { return world.members().size() == 4; }, 60s)) << seed;
+    const Duration end = world.timeline.now();
+    EXPECT_LE(to_ms(service_between(world, 10s, end).oldest), 1500) << seed;
+    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, 10s, end)), 1500) << seed;
+    put_off = ticks_that_put_off_since(world, 10s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(put_off, 0), "put_off");
 }
 
 // Fresh traffic takes 60% of the processors, and the backlog needs 8 s of them: 20 s of the rest.

@@ -1,7 +1,10 @@
 // A report that was published can be read again, whatever the voters' disks did meanwhile.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "audit.h"
+#include "process.h"
+#include "run.h"
 #include "scene.h"
 
 namespace wam::simulation {
@@ -58,6 +61,28 @@ TEST(StoredReports, AreKeptWhileOnlyOneOtherDiskHasThem) {
   --world.machines.at(1)->report_writes_fail;
   --world.machines.at(3)->report_writes_fail;
   world.machines.at(2)->start();
+  expect_all_can_be_read(scene);
+}
+
+// No checkpoint is announced meanwhile, and the others keep their results for only 16 s.
+TEST(KnownBug, AVoterThatRestartsWhileNoDiskTakesReportsDoesNotPublish) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  world.timeline.run_for(5s);
+  for_voters(world, [](Machine& voter) { ++voter.report_writes_fail; });
+  world.timeline.run_for(17s);
+  scene.machine(1).kill();
+  scene.machine(1).start();
+  world.timeline.run_for(1s);
+  Consumer& consumer = scene.outsiders.consumers.front();
+  consumer.take_longest_silence();
+  const auto status = [&] { return world.process(2)->node().status(); };
+  const auto publishes = [&] { return status().members.front().publishing; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.timeline.run_until(publishes, 10s)), "publishes");
+  EXPECT_FALSE(status().survives_one_failure);
+  EXPECT_LE(to_ms(consumer.take_longest_silence()), to_ms(kLongestDelay));
+  for_voters(world, [](Machine& voter) { --voter.report_writes_fail; });
+  EXPECT_TRUE(world.timeline.run_until(publishes, 10s));
   expect_all_can_be_read(scene);
 }
 
