@@ -303,11 +303,12 @@ bool Computation::has_failed(StageId stage) const {
 // A publisher with no units beside it draws all their outputs and states over the link. That can
 // keep calibration behind, and no unit is taken on until it is not.
 bool Computation::publisher_comes_later(const UnitSet& to_copy) const {
-  const auto publishes = [&](const Mesh::Peer& peer) {
-    return peer.id() != mesh_.self() && peer.responsive && mesh_.shares_engine(peer) &&
-           peer.news.engine.publishing_live;
+  // A node that has just started may not have heard from both.
+  const auto may_publish = [&](const Mesh::Peer& peer) {
+    return peer.id() != mesh_.self() && peer.member.voter && peer.alive &&
+           (!peer.introduced || (mesh_.shares_engine(peer) && peer.news.engine.publishing_live));
   };
-  return std::ranges::count_if(mesh_.peers(), publishes) >= 2 &&
+  return std::ranges::count_if(mesh_.peers(), may_publish) >= 2 &&
          (!calibration_ || (mesh_.now() - calibration_began_ < kUnitsComeFirstFor &&
                             (to_copy.any() || !calibration_keeps_up())));
 }
