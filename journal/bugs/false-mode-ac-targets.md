@@ -13,7 +13,7 @@
 | A track passes to a wingman and back, and another is shown in between. | 2400017, 2400049 | A shown target holds its place, to 100 m, for 11 s. | `APlaceIsHeldForAsLongAsADisplayShowsItsTarget` |
 | A track loses its aircraft in a turn, and a new one finds it first. | 2500021 | A new id waits for a close neighbour that has been silent since it began. | `OrForANeighbourThatFellSilentBeforeItCame` |
 | Mixed receptions of standing aircraft agree at one place, time after time. | 2500034, 2500137 | A vague id with no altitude needs nine reports without a long gap. | `OrForItsNinthIfItIsVagueAndHasNoAltitude` |
-| In a turn, a new track takes an aircraft for some seconds while the older is on its wingman. | 2600114 | A new id within 200 m of a target needs nine reports, unless it has a squawk or a sharp place. | `OrIfItHasNoSquawkAndIsWithin200Metres` |
+| In a turn, a new track takes an aircraft for some seconds while the older is on its wingman. | | A new id within 200 m of a target needs nine reports, unless it has a squawk or a sharp place. | `OrIfItHasNoSquawkAndIsWithin200Metres` |
 | A track takes its squawk for its altitude, which then tells it from the target beside it. | | An altitude tells two apart only with a squawk. | `AnAltitudeWithNoSquawkDoesNotSinceItMayBeTheSquawk` |
 
 `KnownSeed.*` repeats four of those runs whole.

@@ -11,7 +11,6 @@ from 7000 to 7124 could also have no report for two minutes, and lose its id. 0.
 |---|---|---|
 | The track counted each reply with the new code as garbled, or as a stranger's. That made a wingman likely, who then explained the next reply. | A run of one unexpected code counts only once another code ends it. This replaces the exception for emergency codes. | `ModeAc.ANewSquawkThatOnlyAddsPulsesIsShownByItsSixthPassAndCostsNoReport` |
 | Two squawks in turn explained the new code, though the old was no longer heard. | That needs the old one at one of the last three passes. | the same |
-| The new code was a legal altitude that the timing allowed, so the two codes might be swapped. | An altitude that came beside a squawk which is no altitude stays the altitude. | `CodeFilterTest.ANewSquawkThatReadsAsANearbyAltitudeIsStillKnownToBeTheSquawk` |
 
 **Result.** Seconds until the new code is shown, as median and worst, for 240 aircraft on 40 networks:
 
@@ -25,6 +24,9 @@ from 7000 to 7124 could also have no report for two minutes, and lose its id. 0.
 
 **Tried.** The first two fixes for every aircraft raised wrong squawks in a sky of nothing but formations from 0.22 to 0.29%. So beside a neighbour or amid clutter a stranger's code
 still counts at once, and two squawks still explain it. That leaves 0.23%.
+
+A new code that reads as a nearby altitude stays null until the timing, a climb or a descent tells the two apart. Believing it at once, since the altitude had been known beside the old squawk,
+was undone: an independent tester (a model) saw a holding aircraft state the Mode C code of the one above as its squawk, for up to 55 s (`CodeFilterTest.ANewSquawkThatReadsAsANearbyAltitudeStaysInDoubt`).
 
 **Two leads that were not this bug.** `ordinary-day` 7002 delivers 89.7% in 25 s, in 0.3.0 too: stations lack a beacon there.
 A tester's airport had fewer reports than in 0.3.0, of aircraft that shared a runway or a taxiway, as [the rules against second targets](false-mode-ac-targets.md) intend.

@@ -151,7 +151,6 @@ double CodeFilter::as_mode_a(const Hypothesis& from, const CodeReading& reading,
   }
   double changed = 1;
   double garbled = 0;
-  std::optional<Heard> altitude = from.altitude;
   double as_new = reading.legible() ? squawk_share(heard.code) : 0;
   double as_unknown =
       reading.chance_as_squawk() - as_new + reading.garbling_chance * (1.0 / kCodeCount);
@@ -168,13 +167,8 @@ double CodeFilter::as_mode_a(const Hypothesis& from, const CodeReading& reading,
       offer(kMistakenChance, heard, from.altitude);
     }
     as_new *= is_emergency(heard.code) ? kEmergencyFactor : 1;
-    // What came beside a code that is no altitude is the altitude, whatever the new squawk reads
-    // as.
-    if (altitude && !is_part && !gillham_altitude_ft(from.squawk->code)) {
-      altitude->trend = kSteadyTrend;
-    }
   }
-  offer(is_altitude ? 0 : changed * as_new, heard, altitude);
+  offer(is_altitude ? 0 : changed * as_new, heard, from.altitude);
   return changed * as_unknown + garbled;
 }
 

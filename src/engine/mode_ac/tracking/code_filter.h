@@ -25,7 +25,7 @@ class CodeFilter {
     // Rises when the timing rules it out as an altitude, and falls by one when it does not.
     std::uint8_t refuted = 0;
     // Of an altitude: 1 or -1 if it last went up or down, and 2 for good once it has gone the same
-    // way twice running or has outlasted a squawk that is no altitude.
+    // way twice running.
     std::int8_t trend = 0;
   };
   // Of the likeliest hypothesis, with the share of all that agree with it.
@@ -51,9 +51,8 @@ class CodeFilter {
   [[nodiscard]] std::optional<Estimate> squawk() const;
   // Hypotheses within one step agree. An altitude that the timing rules out has no probability.
   [[nodiscard]] std::optional<Estimate> altitude() const;
-  // Whether the likeliest squawk may be the altitude instead. Only the timing, a climb, a
-  // descent or an earlier squawk tells the two apart. The hypotheses' weights also take sides on
-  // garbled replies.
+  // Whether the likeliest squawk may be the altitude instead. Only the timing, or a climb or a
+  // descent, tells the two apart. The hypotheses' weights also take sides on garbled replies.
   [[nodiscard]] bool may_be_swapped() const;
 
   [[nodiscard]] std::optional<Code> likeliest_squawk() const {

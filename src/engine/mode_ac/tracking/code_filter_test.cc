@@ -136,12 +136,12 @@ TEST_F(CodeFilterTest, ANewSquawkIsBelievedWithinAFewPasses) {
   EXPECT_EQ(squawk(), 02451);
 }
 
-TEST_F(CodeFilterTest, ANewSquawkThatReadsAsANearbyAltitudeIsStillKnownToBeTheSquawk) {
+// In a holding stack, a track takes the Mode C replies of the aircraft above it.
+TEST_F(CodeFilterTest, ANewSquawkThatReadsAsANearbyAltitudeStaysInDoubt) {
   timing_says(5500, 400);
   passes(10, {07000, at_ft(5000)});
   passes(6, {at_ft(6100), at_ft(5000)});
-  EXPECT_EQ(squawk(), at_ft(6100));
-  EXPECT_FALSE(filter.may_be_swapped());
+  EXPECT_TRUE(filter.may_be_swapped());
 }
 
 TEST_F(CodeFilterTest, ASquawkThatKeepsGainingTheSamePulseIsNotTakenForANewOne) {
