@@ -96,10 +96,7 @@ class Archive {
 
   // The cuts go last, so that the archive is whole up to its head at every moment.
   void copy(TickRange range, const Progress& on_progress) {
-    std::set<Skip> skips(label_.skips.begin(), label_.skips.end());
-    std::ranges::copy(history_.skips_in(range), std::inserter(skips, skips.end()));
-    label_.skips.assign(skips.begin(), skips.end());
-    save_label();
+    note_skips(history_.skips_in(range));
     save_settings();
     CutReader reader(history_, range);
     in_pieces(range, kSpanTicks, [&](TickRange span) {
@@ -120,6 +117,22 @@ class Archive {
     range.first = std::max({range.first, label_.first + 1, history_.kept().back().first + 1});
     range.last = std::min(range.last, history_.head().tick.number);
     in_pieces(range, kSpanTicks, [&](TickRange span) { add_reports(span); });
+  }
+
+  // It may have computed ticks that no node published, before a later cut skipped them.
+  void withdraw_what_was_skipped(TickRange range) {
+    std::vector<Skip> skips = history_.skips_in(range);
+    std::erase_if(skips, [&](const Skip& skip) { return contains(label_.skips, skip); });
+    if (skips.empty()) {
+      return;
+    }
+    const TickNumber first = skips.front().tick;
+    for (const Span span : reports_.files().spans(span_of(first))) {
+      await(span);
+      reports_.set_aside(span, first - 1, std::vector<engine::Tick>{},
+                         folder_ / kReplacedFolder / kReportsFolder);
+    }
+    note_skips(skips);
   }
 
   // `wam prepare-upgrade` may have stored them since.
@@ -170,6 +183,13 @@ class Archive {
 
   void save_label() {
     replace_file(files_, folder_ / kArchiveFile, kArchiveFormat, serial::encode(label_));
+  }
+
+  void note_skips(const std::vector<Skip>& more) {
+    std::set<Skip> skips(label_.skips.begin(), label_.skips.end());
+    skips.insert(more.begin(), more.end());
+    label_.skips.assign(skips.begin(), skips.end());
+    save_label();
   }
 
   void await(Span span) {
@@ -306,6 +326,7 @@ TickRange widen(Archive& out, History& history, const TimeRange& times, TickRang
   // An earlier release may have left out the reports of its last half second.
   const TickNumber last_span = held.last - std::min(held.last, kSpanTicks);
   const TickNumber mended = times.from ? std::min(range.first, last_span) : last_span;
+  out.withdraw_what_was_skipped({std::max(last_span, held.first), held.last});
   out.mend_what_was_left_out(mended);
   out.mend_reports({mended, held.last});
   if (range.last > held.last) {

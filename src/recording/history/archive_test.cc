@@ -189,6 +189,26 @@ TEST_F(Archives, ATimerAddsReportsThatWereStoredLate) {
   EXPECT_EQ(open({"archive"}).available_publications(40, 49).size(), 10U);
 }
 
+// As when its timer fires in the stop for an upgrade, which gives their numbers to other reports.
+TEST_F(Archives, ReportsOfTicksThatALaterCutSkipsAreTakenAgain) {
+  store("n1", std::span(cuts).first(60));
+  add({std::nullopt, at(61)});
+
+  std::vector<engine::Publication> unsent;
+  for (TickNumber tick = 61; tick <= cuts.size(); ++tick) {
+    cuts[tick - 1].parent = cuts[tick - 2].hash();
+    for (TickNumber skipped = 55; tick == 70 && skipped <= 60; ++skipped) {
+      cuts[tick - 1].skips.push_back({skipped, kPublisherStage});
+      unsent.push_back({.tick = sample::tick(skipped), .first_seq = 7});
+    }
+  }
+  store("n1", std::span(cuts).subspan(60));
+  Recording(disk, "n1").restore_publications(unsent);
+  add({std::nullopt, at(90)});
+  EXPECT_EQ(open({"archive"}).available_publications(55, 60), unsent);
+  EXPECT_EQ(published(), (std::array<TickNumber, 2>{1, 89}));
+}
+
 TEST_F(Archives, AnHourIsCopiedThoughHistoryBeganWithClocksAhead) {
   for (Cut& cut : cuts) {
     const TickNumber tick = cut.tick.number;
