@@ -150,6 +150,8 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
                  [&](const States& states) { computation.on_states(from, states); },
                  [&](const PublishedDigests& made) { computation.on_digests(from, made); },
                  [&](const OddCopy& odd) { computation.on_odd_copy(odd); },
+                 [&](const Relay& relay) { handover.on_relay(from, relay, log); },
+                 [&](const RelayTaken& taken) { computation.on_taken(from, taken); },
                  [&](const Handover& ledger) { proposer.on_handover(from, ledger); },
              },
              message);

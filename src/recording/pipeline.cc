@@ -81,9 +81,12 @@ struct Pipeline::Work {
   engine::RefusalCounts publisher_refusals;
 
   [[nodiscard]] bool skips(StageId stage) const { return contains(order.skipped, stage); }
+  [[nodiscard]] bool skips_publisher() const {
+    return skips(kPublisherStage) || skips(kUnsentStage);
+  }
   [[nodiscard]] std::span<const engine::LaneOutput> publisher_input() const {
     static const std::array<engine::LaneOutput, engine::kLaneCount> nothing{};
-    return skips(kPublisherStage) ? nothing : outputs;
+    return skips_publisher() ? nothing : outputs;
   }
 
   void gather_tile_inputs() {
@@ -154,9 +157,12 @@ Pipeline::Flow::Flow(Pipeline& pipeline, const Source& source, const Sink& sink)
   Stage& calibrating = add_serial_stage([this](Work& work) { calibrate(work); });
   Stage& gathering = add_serial_stage([](Work& work) { work.gather_tile_inputs(); });
   Stage& publishing = add_serial_stage([&publisher](Work& work) {
-    work.publication = work.skips(kPublisherStage)
+    work.publication = work.skips_publisher()
                            ? publisher.step(*work.context, {}, {})
                            : publisher.step(*work.context, work.outputs, work.tracked);
+    if (work.skips(kUnsentStage)) {
+      work.publication = {.tick = work.publication.tick, .first_seq = work.publication.first_seq};
+    }
     work.publisher_refusals = publisher.refusals();
   });
   Stage& delivering = add_serial_stage([&sink](const Work& work) {

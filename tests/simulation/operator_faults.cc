@@ -118,6 +118,25 @@ void upgrade(const Strike& s) {
   }
 }
 
+void fail_the_old_voter(const Strike& s) {
+  for (const recording::Member& member : s.world.settings().members) {
+    const auto found = s.world.machines.find(member.id);
+    if (member.voter && found != s.world.machines.end() &&
+        found->second->engine_version != kNextEngine) {
+      s.also(s.chance().one_of<const char*>({"kill", "power-loss", "pause", "cut-off",
+                                             "cut-one-way", "cut-from-peers", "flap", "stutter"}),
+             *found->second, s.length);
+      return;
+    }
+  }
+}
+
+// With three nodes, at any moment of the warm-up or the switch.
+void upgrade_and_fail(const Strike& s) {
+  upgrade(s);
+  s.after(s.chance().between(4s, 19s), [s] { fail_the_old_voter(s); });
+}
+
 void upgrade_all_at_once(const Strike& s) {
   s.world.witness.seq_may_leap = true;
   s.world.engine_version = kNextEngine;
@@ -134,6 +153,7 @@ constexpr std::array kOperatorFaults = std::to_array<Fault>({
     {"go-on-without", go_on_without, Reach::kWider, 3, true},
     {"edit-network", edit_network},
     {"upgrade", upgrade, Reach::kOneMachine, 3},
+    {"upgrade-and-fail", upgrade_and_fail, Reach::kWider, 3},
     {"upgrade-all-at-once", upgrade_all_at_once, Reach::kWider},
 });
 

@@ -303,24 +303,29 @@ TEST_P(ColdUpgrade, UnpreparedIsAProblemUntilAVoterIsGivenTheLastReports) {
   EXPECT_EQ(stored.back(), world.witness.ticks().at(last_old).publication);
 }
 
-TEST(KnownBug, ACrashOfTheLastOldVoterInAWarmUpStopsReports) {
-  World world(1, 3);
-  Outsiders outsiders{world};
-  world.witness.seq_may_leap = true;
-  for (const NodeId id : {1, 2}) {
-    world.timeline.run_for(5s);
-    world.machines.at(id)->kill();
-    world.machines.at(id)->engine_version = engine::kEngineVersion + 1;
-    world.machines.at(id)->start();
+TEST(RollingUpgrade, AFailureOfTheLastOldVoterInTheWarmUpStopsNoReports) {
+  for (const char* fault : {"kill", "pause", "cut-from-peers"}) {
+    Scene scene(1, 3);
+    World& world = scene.world;
+    for (const NodeId id : {1, 2}) {
+      world.timeline.run_for(5s);
+      world.machines.at(id)->kill();
+      world.machines.at(id)->engine_version = engine::kEngineVersion + 1;
+      world.machines.at(id)->start();
+    }
+    world.timeline.run_for(3s);
+    Consumer& consumer = scene.outsiders.consumers.front();
+    consumer.take_longest_silence();
+    world.timeline.run_for(1s);
+    ASSERT_LT(consumer.take_longest_silence(), 600ms);
+    const engine::TickNumber last_old = world.witness.last_tick();
+    scene.strike(fault, 3, 4s);
+    world.timeline.run_for(3s);
+    EXPECT_LT(consumer.take_longest_silence(), 1500ms) << fault;
+    world.timeline.run_for(6s);
+    EXPECT_EQ(targets_from(world, last_old + 40).size(), 4U) << fault;
+    EXPECT_FALSE(seq_has_leapt(world)) << fault;
   }
-  world.timeline.run_for(3s);
-  Consumer& consumer = outsiders.consumers.front();
-  consumer.take_longest_silence();
-  world.timeline.run_for(1s);
-  ASSERT_LT(consumer.take_longest_silence(), 600ms);
-  world.machines.at(3)->kill();
-  world.timeline.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(consumer.take_longest_silence(), 1500ms), "");
 }
 
 TEST(StoredLedger, InTheMiddleOfARollingOneKeepsTheTrackNumbers) {

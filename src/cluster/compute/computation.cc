@@ -87,6 +87,12 @@ void Computation::on_digests(NodeId node, const PublishedDigests& theirs) {
   }
 }
 
+void Computation::on_taken(NodeId node, const RelayTaken& taken) {
+  if (publishing_) {
+    publishing_->on_taken(node, taken);
+  }
+}
+
 void Computation::on_odd_copy(const OddCopy& odd) {
   if (!std::exchange(mine().out_of_service, true)) {
     mesh_.shell().log(Severity::kError,

@@ -30,6 +30,7 @@ class Computation {
   void on_fetch(NodeId node, const FetchResults& fetch);
   void on_fetch(NodeId node, const FetchStates& fetch) { state_server_.on_fetch(node, fetch); }
   void on_states(NodeId node, const States& states);
+  void on_taken(NodeId node, const RelayTaken& taken);
   void on_digests(NodeId node, const PublishedDigests& theirs);
   void on_odd_copy(const OddCopy& odd);
 

@@ -11,6 +11,7 @@
 #include "base/envelope.h"
 #include "cluster/peers/heartbeat.h"
 #include "cluster/status/operator_protocol.h"
+#include "engine/report.h"
 #include "recording/checkpoint.h"
 #include "recording/cut.h"
 
@@ -198,9 +199,27 @@ struct Handover {
     std::optional<TickNumber> sent_through;  // By that voter, if it stopped cleanly.
   };
 
+  // It takes no more of that publisher's ticks, and has never taken one after this.
+  struct Taken {
+    NodeId from = 0;
+    TickNumber through = 0;
+  };
+
   TickNumber switch_at = 0;
   Bytes ledger;
   std::optional<FromDisk> from_disk;
+  std::optional<Taken> taken;
+};
+
+// In a warm-up, from the old engine's publisher to the upgraded voters. It publishes the tick only
+// once one of them has answered, so they can go on from wherever it fails.
+struct Relay {
+  TickNumber warm_up_from = 0;
+  engine::Publication publication;
+  std::optional<Bytes> ledger;  // After this tick. Only now and then.
+};
+struct RelayTaken {
+  TickNumber tick = 0;
 };
 
 constexpr Duration kHandOverAgainAfter = 100ms;
@@ -213,9 +232,10 @@ struct PublishedDigests {
   bool wants_answer = false;  // With the receiver's own, from the same tick on.
 };
 
-using NodeMessage = std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock,
-                                 BlocksStored, BlockPart, FetchPart, Offer, RelayedOffer, Head,
-                                 FetchCuts, Cuts, Plan, Results, FetchResults, FetchStates, States,
-                                 OddCopy, Handover, Proposal, BlockAbsent, PublishedDigests>;
+using NodeMessage =
+    std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock, BlocksStored,
+                 BlockPart, FetchPart, Offer, RelayedOffer, Head, FetchCuts, Cuts, Plan, Results,
+                 FetchResults, FetchStates, States, OddCopy, Handover, Proposal, BlockAbsent,
+                 PublishedDigests, Relay, RelayTaken>;
 
 }  // namespace wam::cluster

@@ -15,6 +15,8 @@ namespace wam::cluster {
 namespace {
 
 constexpr std::size_t kMostTicksHeld = 40;
+constexpr TickNumber kTicksBetweenRelayedLedgers = 20;
+constexpr Duration kRelayAgainAfter = 100ms;
 constexpr Duration kThirdOpinionWait = 1s;
 
 template <class Output>
@@ -57,6 +59,8 @@ struct Publishing::Step {
   SharedPublished published;
   Digest contents = 0;
   Bytes saved;
+  bool awaits_taker = false;  // See Relay.
+  std::optional<Bytes> ledger;
 
   void run() {
     ensure(stage->load(), "a checkpoint of this engine version loads");
@@ -83,6 +87,10 @@ struct Publishing::Step {
     contents = digest(encoded);
     published = std::make_shared<Published>(
         Published{basis->context, std::move(publication), std::move(lanes), publisher.refusals()});
+    if (awaits_taker &&
+        (basis->tick() - basis->cut->upgrade->warm_up_from) % kTicksBetweenRelayedLedgers == 0) {
+      ledger = publisher.ledger();
+    }
     if (is_checkpoint_tick(basis->tick())) {
       saved = publisher.save();
       // So no checkpoint is made of states that only this node has.
@@ -117,8 +125,52 @@ void Publishing::on_digests(NodeId node, const PublishedDigests& theirs) {
   release();
 }
 
+void Publishing::on_taken(NodeId node, const RelayTaken& taken) {
+  if (taken.tick >= next_tick_ && taken.tick < next_step()) {
+    Step& step = *held_[taken.tick - next_tick_];
+    const recording::Member* taker = step.basis->settings->member(node);
+    step.awaits_taker &= taker == nullptr || !taker->voter;
+    release();
+  }
+}
+
+void Publishing::relay(const Step& step) {
+  if (step.awaits_taker) {
+    std::vector<NodeId> others = mesh_.voters();
+    std::erase(others, mesh_.self());
+    mesh_.send(others, Relay{step.basis->cut->upgrade->warm_up_from, *step.published->publication,
+                             step.ledger});
+  }
+}
+
+// Nobody takes the ticks of a warm-up that was abandoned, or goes on from them.
+void Publishing::give_up_relays(const CutLog& log) {
+  if (held_.empty() || !held_.front()->awaits_taker) {
+    return;
+  }
+  const TickNumber warm_up_from = held_.front()->basis->cut->upgrade->warm_up_from;
+  for (TickNumber tick = next_tick_; tick <= log.settled() && log.chain().at(tick) != nullptr;
+       ++tick) {
+    const auto& upgrade = log.chain().at(tick)->cut->upgrade;
+    if (!upgrade || upgrade->warm_up_from != warm_up_from) {
+      relays_given_up_before_ = tick;
+      release();
+      return;
+    }
+    if (upgrade->switch_at) {
+      return;
+    }
+  }
+}
+
 void Publishing::review() {
   release();
+  if (mesh_.now() - std::max(progressed_, relayed_again_at_) > kRelayAgainAfter) {
+    relayed_again_at_ = mesh_.now();
+    for (const std::shared_ptr<Step>& step : held_) {
+      relay(*step);
+    }
+  }
   if (!held_.empty() && mesh_.now() - progressed_ > engine::kTickLength) {
     check_.ask_from(next_tick_);
   }
@@ -142,6 +194,8 @@ void Publishing::poll(const CutLog& log, const SharedBasis& basis, ResultInbox& 
   const auto step = std::make_shared<Step>(
       Step{stage_, basis, std::move(count.taken), contains(skipped, recording::kPublisherStage),
            recording::least_seq(*basis->cut, skipped), with_ledger, after_step_});
+  step->awaits_taker = basis->cut->upgrade && !basis->cut->upgrade->switch_at &&
+                       basis->cut->engine_version == mesh_.mine().engine.version;
   jobs_.compute(
       weak_from_this(), [step] { step->run(); },
       [this, step](bool succeeded) {
@@ -150,12 +204,14 @@ void Publishing::poll(const CutLog& log, const SharedBasis& basis, ResultInbox& 
         if (succeeded) {
           held_.push_back(step);
           check_.add(step->contents);
+          relay(*step);
           release();
         }
       });
 }
 
 void Publishing::hand_over(const CutLog& log) {
+  give_up_relays(log);
   const Chain::Link* next = next_tick_ <= log.settled() ? log.chain().at(next_tick_) : nullptr;
   if (next == nullptr || next->cut->is_computed_by(mesh_.mine().engine.version) ||
       !next->cut->switches_engine() || !is_idle() || !held_.empty() ||
@@ -179,7 +235,7 @@ void Publishing::note_results(const Step& step) {
 }
 
 void Publishing::release() {
-  while (!held_.empty()) {
+  while (!held_.empty() && (!held_.front()->awaits_taker || next_tick_ < relays_given_up_before_)) {
     const bool is_warm_up =
         held_.front()->basis->cut->engine_version != mesh_.mine().engine.version;
     if (check_.is_seconded(next_tick_)) {

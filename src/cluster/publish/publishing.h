@@ -42,6 +42,7 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
 
   void on_states(NodeId node, const States& states) { builder_.on_states(node, states); }
   void on_digests(NodeId node, const PublishedDigests& theirs);
+  void on_taken(NodeId node, const RelayTaken& taken);
   void review();
   // While it is idle. `basis` is of next_step().
   void poll(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox,
@@ -54,6 +55,8 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   struct Step;
 
   void note_results(const Step& step);
+  void relay(const Step& step);
+  void give_up_relays(const CutLog& log);
   void release();
   void finish(Step& step);
 
@@ -72,6 +75,8 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   CheckpointBuilder builder_;
   SteadyTime progressed_;
   SteadyTime hand_over_at_;
+  SteadyTime relayed_again_at_;
+  TickNumber relays_given_up_before_ = 0;
 };
 
 }  // namespace wam::cluster

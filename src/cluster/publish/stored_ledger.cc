@@ -82,7 +82,60 @@ DiskHandover::DiskHandover(Mesh& mesh, Jobs& jobs, recording::Recording& recordi
   }
 }
 
+DiskHandover::Relayed& DiskHandover::relayed_in(const recording::Upgrade& upgrade) {
+  if (relayed_.warm_up_from != upgrade.warm_up_from) {
+    relayed_ = {upgrade.warm_up_from};
+    mesh_.mine().engine.follows_old_engine = false;
+  }
+  return relayed_;
+}
+
+void DiskHandover::on_relay(NodeId from, const Relay& relay, const CutLog& log) {
+  const auto& upgrade = first_top_ ? log.chain().top()->cut->upgrade : std::nullopt;
+  if (!upgrade || upgrade->to_version != mesh_.mine().engine.version || upgrade->ledger ||
+      upgrade->warm_up_from != relay.warm_up_from || relayed_in(*upgrade).closed ||
+      upgrade->switch_at.value_or(*first_top_ + 1) <= *first_top_) {  // It may have closed it then.
+    return;
+  }
+  const engine::Tick& tick = relay.publication.tick;
+  StoredLedger& followed = relayed_.ledger;
+  relayed_.senders.insert(from);
+  relayed_.publications[tick.number] = relay.publication;
+  if (auto ledger = relay.ledger && tick.number > followed.known.number
+                        ? unpack<engine::Ledger>(engine::kLedgerFormat, *relay.ledger)
+                        : std::nullopt) {
+    followed = {std::move(*ledger), tick};
+  }
+  while (relayed_.publications.contains(followed.known.number + 1)) {
+    followed.follow(relayed_.publications.at(followed.known.number + 1));
+  }
+  mesh_.mine().engine.follows_old_engine =
+      followed.known.number >= std::max(*first_top_, relayed_.publications.rbegin()->first);
+  mesh_.send(from, RelayTaken{tick.number});
+}
+
+void DiskHandover::close_relay() {
+  relayed_.closed = true;
+  if (relayed_.senders.size() != 1) {
+    return;
+  }
+  relayed_.taken = {*relayed_.senders.begin(),
+                    std::max(first_top_.value(), relayed_.publications.rbegin()->first)};
+  if (relayed_.ledger.known.number > stored_.known.number) {
+    stored_.ledger = std::move(relayed_.ledger.ledger);
+    stored_.known = relayed_.ledger.known;
+  }
+  std::vector<engine::Publication> publications;
+  for (auto& [tick, publication] : std::exchange(relayed_.publications, {})) {
+    publications.push_back(std::move(publication));
+  }
+  store(std::move(publications));
+}
+
 void DiskHandover::poll(const CutLog& log) {
+  if (!first_top_ && mesh_.mine().voter.working && log.settled() > 0) {
+    first_top_ = log.chain().top_position().tick;
+  }
   const recording::Upgrade* upgrade = log.chain().newest_upgrade();
   if (upgrade == nullptr || upgrade->to_version != mesh_.mine().engine.version ||
       !upgrade->switch_at || !mesh_.is_voter()) {
@@ -98,11 +151,15 @@ void DiskHandover::poll(const CutLog& log) {
     store_unsent(log, *with_ledger);
     finished_switch_ = switch_at;
     stored_ = {};
+    relayed_ = {};
+  } else if (!relayed_in(*upgrade).closed && !has_responsive_voter(mesh_, upgrade->from_version)) {
+    close_relay();
   } else if (!storing_ && mesh_.now() >= send_at_) {
     send_at_ = mesh_.now() + kHandOverAgainAfter;
     mesh_.send(mesh_.voters(), Handover{switch_at,
                                         pack(engine::kLedgerFormat, stored_.ledger),
-                                        {{stored_.known, stored_.last.sent_through}}});
+                                        {{stored_.known, stored_.last.sent_through}},
+                                        relayed_.taken});
   }
 }
 

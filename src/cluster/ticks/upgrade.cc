@@ -11,6 +11,8 @@ namespace {
 
 // 15 s: clocks settle in a few seconds, and Mode A/C tracks need several radar turns.
 constexpr TickNumber kWarmUpTicks = 600;
+constexpr TickNumber kLeastWarmUpTicks = 120;
+constexpr std::uint32_t kLastEngineWithoutUnsent = 3;  // Its replay does not know that stage.
 constexpr TickNumber kPublishedWithinTicks = 8;
 constexpr TickNumber kLedgerPatienceTicks = 160;
 constexpr TickNumber kLeastPatienceTicks = 20;  // For a node that has just started to load cuts.
@@ -52,8 +54,16 @@ std::optional<recording::Upgrade> warm_up(const Mesh& mesh, const recording::Cut
   };
   // With no old publisher left, every tick of warming up is a tick without reports.
   const bool nobody_left = voters_with(mesh, upgrade->to_version) == mesh.voters().size();
+  // One that has failed may yet return, so it is given up only if `seq` can go on without it.
+  const bool has_failed = !has_responsive_voter(mesh, upgrade->from_version) &&
+                          std::ranges::all_of(mesh.peers(), [&](const Mesh::Peer& peer) {
+                            const EngineNews& news = peer.news.engine;
+                            return !peer.member.voter || news.version == upgrade->from_version ||
+                                   (peer.responsive && news.follows_old_engine);
+                          });
+  const TickNumber least = has_failed ? kLeastWarmUpTicks : kWarmUpTicks;
   const TickNumber warm_at =
-      upgrade->warm_up_from + (nobody_left ? 2 * kPublishedWithinTicks : kWarmUpTicks);
+      upgrade->warm_up_from + (nobody_left ? 2 * kPublishedWithinTicks : least);
   if (tick >= warm_at && is_past(tick - kPublishedWithinTicks)) {
     upgrade->switch_at = tick;
   } else if (tick >= upgrade->warm_up_from + kWarmUpTicks && !is_past(tick - kWarmUpTicks / 2)) {
@@ -90,6 +100,21 @@ bool none_sent_after(TickNumber seen, TickNumber switch_at, const Mesh& mesh, co
          });
 }
 
+// The same, if one voter has published in the warm-up, and no other has taken a later tick from it.
+bool none_taken_after(TickNumber seen, const recording::Upgrade& upgrade, const Mesh& mesh,
+                      const Handovers& handovers) {
+  const std::vector<NodeId> voters = mesh.voters();
+  return !mesh.alone() && seen >= std::max(upgrade.warm_up_from, mesh.settings().since.tick) &&
+         std::ranges::any_of(voters, [&](NodeId publisher) {
+           return std::ranges::all_of(voters, [&](NodeId voter) {
+             const auto found = handovers.find(voter);
+             const auto taken = found != handovers.end() ? found->second.taken : std::nullopt;
+             return voter == publisher ||
+                    (taken && taken->from == publisher && taken->through <= seen);
+           });
+         });
+}
+
 // Past whatever the ticks after `seen` may have used.
 engine::Ledger leapt(engine::Ledger ledger, TickNumber seen, const engine::Tick& tick) {
   // Mode A/C ids: a whole sky at once, and then 40 a second.
@@ -112,11 +137,15 @@ void choose_ledger(Mesh& mesh, const Chain& chain, Handovers handovers, const re
   const Bytes ledger = best == handovers.end() ? Bytes{} : best->second.ledger;
   if (seen + 1 == switch_at && seen > 0) {
     upgrade.ledger = ledger;
-  } else if (seen < switch_at && none_sent_after(seen, switch_at, mesh, chain, handovers)) {
+  } else if (seen < switch_at && (none_sent_after(seen, switch_at, mesh, chain, handovers) ||
+                                  none_taken_after(seen, upgrade, mesh, handovers))) {
     upgrade.ledger = ledger;
     // Or the old engine's replay would give them reports, under the numbers of the new one's.
+    const recording::StageId stage = upgrade.from_version <= kLastEngineWithoutUnsent
+                                         ? recording::kPublisherStage
+                                         : recording::kUnsentStage;
     for (TickNumber tick = seen + 1; tick < switch_at; ++tick) {
-      cut.skips.push_back({tick, recording::kPublisherStage, upgrade.from_version});
+      cut.skips.push_back({tick, stage, upgrade.from_version});
     }
   } else if (cut.tick.number > switch_at + (handovers.size() >= mesh.voters().size()
                                                 ? kLeastPatienceTicks
@@ -145,6 +174,12 @@ void carry_upgrade_on(Mesh& mesh, const Chain& chain, const Handovers& handovers
   }
   cut.engine_version =
       cut.upgrade && cut.upgrade->switch_at ? cut.upgrade->to_version : last.engine_version;
+}
+
+bool has_responsive_voter(const Mesh& mesh, std::uint32_t version) {
+  return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
+    return peer.member.voter && peer.responsive && peer.news.engine.version == version;
+  });
 }
 
 bool has_work_for(const recording::Cut& top, std::uint32_t version) {

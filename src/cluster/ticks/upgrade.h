@@ -1,7 +1,8 @@
 // Changing the engine without a gap in the feed. Once two voters run another version, it warms up
 // beside the old one. A cut then switches to it, and a later one records the old publisher's ledger
 // for the new one to go on from. After a stop the first cut switches, and the ledger comes from the
-// voters' disks.
+// voters' disks. If the old publisher fails in the warm-up, the switch comes early, and the ledger
+// from what it has relayed to the upgraded voters.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +19,8 @@ using Handovers = std::map<NodeId, Handover>;  // The newest from each node.
 // engine version. It may add skips.
 void carry_upgrade_on(Mesh& mesh, const Chain& chain, const Handovers& handovers,
                       const recording::Cut& last, recording::Cut& cut);
+
+[[nodiscard]] bool has_responsive_voter(const Mesh& mesh, std::uint32_t version);
 
 // Whether an engine of this version is needed while `top` is the newest cut.
 [[nodiscard]] bool has_work_for(const recording::Cut& top, std::uint32_t version);
