@@ -35,7 +35,7 @@ constexpr const char* kPromiseFile = "promise";
 constexpr const char* kFloorsFile = "floors";
 constexpr const char* kAuditFile = "audit";
 constexpr const char* kArchiveFile = "archive";
-constexpr const char* kLeftOutFile = "left-out";
+constexpr const char* kArchivedReportsFile = "archived-reports";
 constexpr const char* kLockFile = "lock";
 
 constexpr Format kIntakeFormat{{'W', 'D', 'I'}, 1};
@@ -50,7 +50,7 @@ constexpr Format kAuditFormat{{'W', 'D', 'M'}, 1};
 constexpr Format kLineageFormat{{'W', 'D', 'G'}, 1};
 constexpr Format kOriginFormat{{'W', 'D', 'O'}, 1};
 constexpr Format kArchiveFormat{{'W', 'D', 'A'}, 1};
-constexpr Format kLeftOutFormat{{'W', 'D', 'U'}, 1};
+constexpr Format kArchivedReportsFormat{{'W', 'D', 'U'}, 1};
 
 // Files in the five folders are named by three numbers: a tick, an epoch and a serial number.
 // Where one has no meaning it is 0.

@@ -39,7 +39,7 @@ Floors read_floors(FileSystem& files, const Path& folder) {
   const auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
   auto floors = read_value<Floors>(files, folder / kFloorsFile, kFloorsFormat);
   if (label && !floors) {
-    floors = {label->first, label->first};
+    floors = floors_of(*label, read_archived_reports(files, folder));
     replace_file(files, folder / kFloorsFile, kFloorsFormat, serial::encode(*floors));
   }
   return floors.value_or(Floors{});

@@ -36,8 +36,7 @@ class Archive {
         blocks_(files, folder),
         reports_(files, folder),
         checkpoints_(files, folder),
-        awaited_(read_value<std::vector<Span>>(files, folder / kLeftOutFile, kLeftOutFormat)
-                     .value_or(std::vector<Span>{})) {
+        notes_(read_archived_reports(files, folder)) {
     // This run goes on from whatever an interrupted one has left.
     blocks_.packs().files().sync_inherited();
     reports_.files().sync_inherited();
@@ -78,11 +77,24 @@ class Archive {
 
   // Copies from the checkpoint before `range`, or its first if `open_start`. Returns that tick.
   TickNumber begin_with(TickRange range, bool open_start, const Progress& on_progress) {
+    const TickNumber floor = range.first;
     const StartingPoint start = starting_point(history_, range, open_start);
+    // Retention keeps a checkpoint in the oldest span.
+    if (open_start && start.checkpoint && span_of(start.checkpoint->tick.number) > span_of(floor)) {
+      throw Error(
+          "these folders lack the start of history, from tick {}; wait for the all-clear, name "
+          "another voter's folder too, or give --from",
+          floor);
+    }
     range.first = start.checkpoint ? start.checkpoint->tick.number : start.first;
     if (is_new()) {
       label_ = {range.first};
       save_label();
+      const bool has_older = open_start && history_.floors().reports < floor;
+      if (has_older || notes_.wanted_from) {
+        notes_.wanted_from = has_older ? std::optional(history_.floors().reports) : std::nullopt;
+        save_notes();
+      }
     }
     if (start.checkpoint) {
       checkpoints_.save(*start.checkpoint);
@@ -119,6 +131,28 @@ class Archive {
     in_pieces(range, kSpanTicks, [&](TickRange span) { add_reports(span); });
   }
 
+  void add_older_reports() {
+    if (!notes_.wanted_from) {
+      return;
+    }
+    unreplayable_through_ = 0;
+    const TickNumber wanted =
+        std::max({*notes_.wanted_from, history_.floors().reports, TickNumber{1}});
+    for (TickNumber end = floors_of(label_, notes_).reports; end > wanted;
+         end = *notes_.held_from) {
+      const TickRange span{std::max(wanted, first_tick_of(span_of(end - 1))), end - 1};
+      std::vector<Cut> cuts;
+      CutReader reader(history_, span);
+      while (std::optional<Cut> cut = reader.next()) {
+        cuts.push_back(std::move(*cut));
+      }
+      add_reports({span.first, end});
+      cuts_.append(cuts);
+      notes_.held_from = span.first;
+      save_notes();
+    }
+  }
+
   // It may have computed ticks that no node published, before a later cut skipped them.
   void withdraw_what_was_skipped(TickRange range) {
     std::vector<Skip> skips = history_.skips_in(range);
@@ -137,7 +171,7 @@ class Archive {
 
   // `wam prepare-upgrade` may have stored them since.
   void mend_what_was_left_out(TickNumber last) {
-    for (const Span span : std::vector(awaited_)) {
+    for (const Span span : std::vector(notes_.awaited)) {
       mend_reports({first_tick_of(span), std::min(last_tick_of(span), last)});
     }
   }
@@ -193,10 +227,15 @@ class Archive {
   }
 
   void await(Span span) {
-    if (!contains(awaited_, span)) {
-      awaited_.push_back(span);
-      replace_file(files_, folder_ / kLeftOutFile, kLeftOutFormat, serial::encode(awaited_));
+    if (!contains(notes_.awaited, span)) {
+      notes_.awaited.push_back(span);
+      save_notes();
     }
+  }
+
+  void save_notes() {
+    replace_file(files_, folder_ / kArchivedReportsFile, kArchivedReportsFormat,
+                 serial::encode(notes_));
   }
 
   // An old folder may lack revocations that the archive has.
@@ -298,7 +337,7 @@ class Archive {
   BlockStore blocks_;
   ReportLog reports_;
   CheckpointStore checkpoints_;
-  std::vector<Span> awaited_;  // Those from which reports were ever left out.
+  ArchivedReports notes_;
   TickNumber unreplayable_through_ = 0;
   std::uint64_t computed_ = 0;
   std::uint64_t left_out_ = 0;
@@ -358,6 +397,7 @@ TickRange archive(History& history, const TimeRange& times, FileSystem& files, c
   const TickRange added =
       !out.is_new() ? widen(out, history, times, range, on_progress)
                     : TickRange{out.begin_with(range, !times.from, on_progress), range.last};
+  out.add_older_reports();
   out.tell_of_reports();
   return added;
 }

@@ -209,6 +209,36 @@ TEST_F(Archives, ReportsOfTicksThatALaterCutSkipsAreTakenAgain) {
   EXPECT_EQ(published(), (std::array<TickNumber, 2>{1, 89}));
 }
 
+TEST_F(Archives, OneIsNotBegunFromAFolderThatLacksTheStartOfHistory) {
+  cuts = sample::chain(2 * kSpanTicks + 50);
+  store("n1", std::span(cuts).subspan(2 * kSpanTicks));
+  store_checkpoint("n1", cuts[2 * kSpanTicks + 19]);
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  const TimeRange all{std::nullopt, at(2 * kSpanTicks + 40)};
+  EXPECT_THAT([&] { add(all); }, ThrowsMessage<Error>(HasSubstr("lack the start of history")));
+
+  store("n1", std::span(cuts).subspan(kSpanTicks - 1, kSpanTicks + 1));
+  store_checkpoint("n1", cuts[kSpanTicks + 19]);
+  EXPECT_EQ(add(all).first, kSpanTicks + 20);
+}
+
+TEST_F(Archives, ReportsThatOutliveTheirReceptionsAreCopiedAndRestored) {
+  cuts = sample::chain(kSpanTicks + 50);
+  store("n1", cuts);
+  store_checkpoint("n1", cuts[kSpanTicks + 19]);
+  Recording(disk, "n1").delete_below({kSpanTicks, 0});
+  add({std::nullopt, at(kSpanTicks + 40)});
+  EXPECT_EQ(published(), (std::array<TickNumber, 2>{1, kSpanTicks + 39}));
+  EXPECT_EQ(exported(open({"archive"})), receptions_of(kSpanTicks + 20, kSpanTicks + 39));
+  const Floors floors{kSpanTicks + 20, 1};
+  EXPECT_EQ(restoring_cut(open({"archive"}), {}, 1, at(kSpanTicks + 60)).floors, floors);
+  EXPECT_EQ(Recording(disk, "archive").floors(), floors);
+
+  add({at(kSpanTicks + 30), at(kSpanTicks + 35)}, "incident");
+  add({std::nullopt, at(kSpanTicks + 40)}, "incident");
+  EXPECT_EQ(published({"incident"}).front(), kSpanTicks + 20);
+}
+
 TEST_F(Archives, AnHourIsCopiedThoughHistoryBeganWithClocksAhead) {
   for (Cut& cut : cuts) {
     const TickNumber tick = cut.tick.number;

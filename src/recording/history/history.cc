@@ -146,7 +146,8 @@ void History::read_labels() {
     if (auto label = read_value<ArchiveLabel>(files_, folder.path / kArchiveFile, kArchiveFormat,
                                               folder.on_read_error)) {
       if (folder.is_archive) {  // A node that began on it has floors of its own.
-        folder.floors = {label->first, label->first};
+        folder.floors =
+            floors_of(*label, read_archived_reports(files_, folder.path, folder.on_read_error));
       }
       // Its first tick is a checkpoint's, whose reports it could not compute.
       if (folder.floors.reports == label->first &&
