@@ -11,4 +11,7 @@ stops.
 considered: that is only the proposer's view, so such a voter may have sent more, and `seq` would then repeat silently. Two voters' word on
 what they have seconded does not bound the third either, since the last voter of an engine publishes alone. Waiting for it would darken the displays.
 
+**No fix is possible** while the old release is 0.3.0. Take two runs. In one, n1 stops. In the other it only stops being heard, goes on publishing
+to a consumer, and stops last. The other two disks are the same in both. The first run asks for the next number, and the second forbids it.
+
 **Tests.** `KnownBug.SeqLeapsIfAVoterThatStoppedCleanlyStartsLate`.

@@ -88,7 +88,7 @@ class Recording {
   [[nodiscard]] std::uint32_t promise() const;
 
   // For a node, at its start: what the folder was when it was opened, which it stays until
-  // make_own(). That is for when the node is about to vote, and is synced on return.
+  // make_own(). That is for when the node has caught up with the cluster, and is synced on return.
   [[nodiscard]] Origin note_origin();
   void make_own();
 

@@ -183,6 +183,17 @@ TEST(PutBack, AVoterThatWasOnlyPausedDoesNotVouchEither) {
   EXPECT_EQ(world.settings().lineage.back().cause, recording::Branch::Cause::kRestored);
 }
 
+// Or a crash as it is given a vote, together with one lost disk, would make a break.
+TEST(PutBack, ANodeWithoutAVoteComesToOwnItsFolderToo) {
+  World world(1, 4);
+  world.timeline.run_for(2s);
+  stop_all(world);
+  for (const auto& [id, machine] : world.machines) {
+    EXPECT_EQ(recording::Recording(machine->disk, kDataFolder).note_origin(),
+              recording::Origin::kOwn);
+  }
+}
+
 TEST(PutBack, OneBundleThatHasSeenHistoryIsEnoughForABreak) {
   for (const NodeId knowing : {1, 2, 3}) {
     World world(1, 3);

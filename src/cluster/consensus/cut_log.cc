@@ -107,7 +107,7 @@ void CutLog::sync() {
   }
   syncing_ = true;
   // Before its first vote, or a crash would make a second break in history of one copy.
-  const bool is_present = is_member_of(links.back().cut->epoch);
+  const bool is_present = is_up_to_date_at(links.back().cut->epoch);
   jobs_.write(
       Queue::kCutLog,
       [links, is_present](recording::Recording& recording) {
@@ -235,6 +235,11 @@ bool CutLog::is_seated(NodeId node) const {
 bool CutLog::is_member_of(std::uint32_t epoch) const {
   const VoterNews& voter = mesh_.mine().voter;
   return voter.phase == VoterNews::Phase::kMember && voter.epoch.number == epoch;
+}
+
+// A voter must see for itself, since word of a settled tick may be from a node that was cut off.
+bool CutLog::is_up_to_date_at(std::uint32_t epoch) const {
+  return is_seated(mesh_.self()) ? is_member_of(epoch) : settled_ > 0;
 }
 
 bool CutLog::votes_in_step(NodeId node) const {

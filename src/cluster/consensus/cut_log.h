@@ -40,7 +40,8 @@ class CutLog {
   [[nodiscard]] Electorate electorate() const;  // Of the top.
   // Whether the node is a voter or one of the top's electors, and so belongs in etcd.
   [[nodiscard]] bool is_seated(NodeId node) const;
-  [[nodiscard]] bool is_member_of(std::uint32_t epoch) const;  // This node, of that etcd.
+  // Whether a cut of this epoch makes up for all that the node's folder may have lost.
+  [[nodiscard]] bool is_up_to_date_at(std::uint32_t epoch) const;
   // Whether it has voted for a cut of the last second.
   [[nodiscard]] bool votes_in_step(NodeId node) const;
   [[nodiscard]] bool has_voted_for_top(NodeId node) const;
@@ -62,6 +63,7 @@ class CutLog {
   };
 
   [[nodiscard]] TickNumber votes_from(TickNumber newest_checkpoint) const;
+  [[nodiscard]] bool is_member_of(std::uint32_t epoch) const;
   void sync();
   void speak(TickNumber votes_from);
   void tell_those_behind();

@@ -66,7 +66,7 @@ EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_
 void EpochKeeper::poll() {
   const Position top = mine().top = log_.chain().top_position();
   mine().promised = std::max(mine().promised, top.epoch);
-  on_own_folder_ |= log_.is_member_of(top.epoch);
+  on_own_folder_ |= log_.is_up_to_date_at(top.epoch);
   if (mesh_.alone()) {
     if (mine().phase != Phase::kMember) {
       const std::vector<Pledge> own{{.head = top,

@@ -36,6 +36,17 @@ std::optional<recording::Upgrade> begin(const Mesh& mesh, const recording::Cut& 
   return std::nullopt;
 }
 
+// A publisher that has failed may yet return, so it is given up only if no report is lost by that.
+bool can_go_on_without_old(const Mesh& mesh, const recording::Upgrade& upgrade) {
+  return std::ranges::all_of(mesh.voters(), [&](NodeId voter) {
+    const Mesh::Peer& peer = *mesh.peer(voter);
+    const EngineNews& news = peer.news.engine;
+    return news.version == upgrade.from_version
+               ? !peer.responsive && news.reports_synced + 1 >= upgrade.warm_up_from
+               : peer.responsive && news.follows_old_engine;
+  });
+}
+
 // The upgrade in `cut`, if it had not switched in `last`.
 std::optional<recording::Upgrade> warm_up(const Mesh& mesh, const recording::Cut& last,
                                           const recording::Cut& cut) {
@@ -54,14 +65,7 @@ std::optional<recording::Upgrade> warm_up(const Mesh& mesh, const recording::Cut
   };
   // With no old publisher left, every tick of warming up is a tick without reports.
   const bool nobody_left = voters_with(mesh, upgrade->to_version) == mesh.voters().size();
-  // One that has failed may yet return, so it is given up only if `seq` can go on without it.
-  const bool has_failed = !has_responsive_voter(mesh, upgrade->from_version) &&
-                          std::ranges::all_of(mesh.peers(), [&](const Mesh::Peer& peer) {
-                            const EngineNews& news = peer.news.engine;
-                            return !peer.member.voter || news.version == upgrade->from_version ||
-                                   (peer.responsive && news.follows_old_engine);
-                          });
-  const TickNumber least = has_failed ? kLeastWarmUpTicks : kWarmUpTicks;
+  const TickNumber least = can_go_on_without_old(mesh, *upgrade) ? kLeastWarmUpTicks : kWarmUpTicks;
   const TickNumber warm_at =
       upgrade->warm_up_from + (nobody_left ? 2 * kPublishedWithinTicks : least);
   if (tick >= warm_at && is_past(tick - kPublishedWithinTicks)) {
