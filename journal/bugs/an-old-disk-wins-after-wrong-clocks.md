@@ -12,6 +12,10 @@ If its own epoch is the higher, it then stops. [The rules](../../docs/consensus.
 **Tests.** `LostHistory.ADiskThatWouldOutrankThePresentIsRefusedAndNamed`, `LostHistory.ItIsRefusedInAColdStartWhichGoesOnOnceItIsEmptied`.
 The simulation's random faults now include `lost-history`, `lost-history-in-a-cold-start` and `wrong-clocks-in-a-founding`.
 
+**What failed at first.** A node that knew nothing took the lost history from the returning disk, restarted, and made a majority for it. The random faults found that, and only a folder that took part
+now counts (`LostHistory.ANodeThatHasOnlyHeardOfItGivesItNoMajority`). And an independent tester (a model) found that nodes on an archive refused their own new epoch, since its settings may be newer than its cuts
+(`PutBack.SettingsFromAfterTheLastCutAreNoOtherHistory`).
+
 **Cost.** A node that has missed an epoch's first cut waits for the settings, about one heartbeat, before it follows. A folder whose epoch is the higher must be moved aside by hand.
 In a cold start with most voters on lost disks, the majority now wins, where right clocks used to decide.
 

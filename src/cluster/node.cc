@@ -74,7 +74,7 @@ struct Node::Parts {
   Gateway gateway{mesh};
   Store store{mesh, jobs, cache};
   CutLog log{mesh, jobs, clock};
-  HistoryGuard guard{mesh, log};
+  HistoryGuard guard{mesh, log, folder.note_origin()};
   EpochKeeper epochs;
   Proposer proposer;
   BlockSupply supply{mesh, cache};

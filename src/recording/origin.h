@@ -12,6 +12,7 @@ enum class Origin : std::uint8_t {
   kOwn,    // As its node left it, as far as can be told.
   kEmpty,  // It has only what the node has fetched.
   kCopy,   // Of a data folder, or an archive. History may have gone on after it.
+  kFirst,  // It was empty when history began, so it has lost nothing, and has yet to take part.
 };
 
 // For whoever has just claimed the folder. An archive is noted as a copy at once.

@@ -289,11 +289,11 @@ Origin Recording::note_origin() {
   return parts_->origin;
 }
 
-void Recording::make_own() {
+void Recording::set_origin(Origin origin) {
   try {
-    if (parts_->origin != Origin::kOwn) {
-      save_origin(parts_->files, parts_->folder, Origin::kOwn);
-      parts_->origin = Origin::kOwn;
+    if (parts_->origin != origin) {
+      save_origin(parts_->files, parts_->folder, origin);
+      parts_->origin = origin;
     }
   } catch (const Error&) {
     // The next call tries again. Until then, the worst is a leap of `seq` that was not needed.

@@ -87,10 +87,10 @@ class Recording {
   void save_promise(std::uint32_t epoch);  // Synced on return. One call at a time.
   [[nodiscard]] std::uint32_t promise() const;
 
-  // For a node, at its start: what the folder was when it was opened, which it stays until
-  // make_own(). That is for when the node has caught up with the cluster, and is synced on return.
+  // For a node, at its start: what the folder was when it was opened, which it stays until it is
+  // set.
   [[nodiscard]] Origin note_origin();
-  void make_own();
+  void set_origin(Origin origin);  // Synced on return, if the disk allows.
 
   void save_last_reports(const LastReports& last);  // Synced on return, as is their removal.
   void remove_last_reports();

@@ -5,6 +5,7 @@
 
 #include "outsiders.h"
 #include "process.h"
+#include "recording/layout.h"
 #include "world.h"
 
 namespace wam::simulation {
@@ -274,6 +275,43 @@ TEST_F(LostHistory, ItIsRefusedInAColdStartWhichGoesOnOnceItIsEmptied) {
   ASSERT_TRUE(world.timeline.run_until([&] { return node(2).status().survives_one_failure; }, 30s));
   EXPECT_TRUE(has_the_present(2));
   EXPECT_THAT(node(1).status().problems, Not(Contains(HasSubstr("another history"))));
+}
+
+TEST_F(LostHistory, ANodeThatHasOnlyHeardOfItGivesItNoMajority) {
+  stop_all(world);
+  world.machines.at(3)->disk.restore({});
+  put_old_disk_in(2);
+  for (const NodeId id : {2, 3}) {
+    world.machines.at(id)->start();
+  }
+  world.timeline.run_for(2s);
+  ASSERT_FALSE(has_the_present(3));
+  world.machines.at(3)->kill();
+  for (const NodeId id : {3, 1}) {
+    world.machines.at(id)->start();
+  }
+  world.timeline.run_for(5s);
+  EXPECT_TRUE(has_the_present(1));
+}
+
+// As on an archive that ends before a later start of the cluster.
+TEST(PutBack, SettingsFromAfterTheLastCutAreNoOtherHistory) {
+  const Past past(3);
+  World world(1, 3);
+  stop_all(world);
+  world.timeline.run_for(past.end + 1s);
+  const recording::Path settings = recording::Path(kDataFolder) / recording::kSettingsFile;
+  for (const auto& [id, machine] : world.machines) {
+    auto copy = past.copies.at(id);
+    copy.at(settings) = past.newest.at(id).at(settings);
+    machine->disk.restore(copy);
+  }
+  run_all(world);
+  for (const NodeId id : {1, 2, 3}) {
+    const cluster::NodeStatus status = world.process(id)->node().status();
+    EXPECT_TRUE(status.serving);
+    EXPECT_FALSE(status.counters.contains("other_histories_met"));
+  }
 }
 
 TEST(KnownBug, SnapshotsOfEveryDiskThatArePutBackUseSeqAgain) {

@@ -157,7 +157,8 @@ void put_in_a_disk_of_another_history(const Strike& s) {
   s.victim.disk.restore(machine.disk.snapshot());
 }
 
-// A node that is outvoted stops, and an operator empties its folder.
+// A node that is outvoted stops, and an operator empties its folder. If neither side has a
+// majority, the operator empties those of the lost history.
 template <bool kInAColdStart>
 void return_on_a_lost_history(const Strike& s) {
   s.also(kInAColdStart ? "all-power-loss" : "kill", s.victim, s.length);
@@ -165,6 +166,14 @@ void return_on_a_lost_history(const Strike& s) {
     return;
   }
   put_in_a_disk_of_another_history(s);
+  s.world.timeline.every(10s, [s] {
+    for (const auto& [id, machine] : s.world.machines) {
+      const Process* process = machine->process();
+      if (process != nullptr && s.world.is_lost(process->node().settings())) {
+        s.also("empty-disk", *machine, 100ms);
+      }
+    }
+  });
   s.world.timeline.every(100ms, [s] {
     for (const auto& [id, machine] : s.world.machines) {
       if (machine->process() != nullptr && machine->process()->node().is_outvoted()) {

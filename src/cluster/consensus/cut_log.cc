@@ -107,7 +107,9 @@ void CutLog::sync() {
   }
   syncing_ = true;
   // Before its first vote, or a crash would make a second break in history of one copy.
-  const bool is_present = is_up_to_date_at(links.back().cut->epoch);
+  // Tick 1 alone does not tie a node to a history.
+  const recording::Cut& last = *links.back().cut;
+  const bool is_present = last.tick.number > 1 && is_up_to_date_at(last.epoch);
   jobs_.write(
       Queue::kCutLog,
       [links, is_present](recording::Recording& recording) {
@@ -118,7 +120,7 @@ void CutLog::sync() {
         }
         recording.append_cuts(cuts);
         if (is_present) {
-          recording.make_own();
+          recording.set_origin(recording::Origin::kOwn);
         }
       },
       [this, links](const std::string& error) {

@@ -59,7 +59,7 @@ EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_
       log_(log),
       alarm_(mesh, "the number of a new epoch"),
       synced_promise_(promised),
-      on_own_folder_(origin == recording::Origin::kOwn) {
+      on_own_folder_(origin == recording::Origin::kOwn || origin == recording::Origin::kFirst) {
   mine().promised = promised;
 }
 
@@ -332,7 +332,7 @@ bool EpochKeeper::has_promised(std::uint32_t epoch) {
         [epoch, begins](recording::Recording& recording) {
           recording.save_promise(epoch);
           if (begins) {
-            recording.make_own();
+            recording.set_origin(recording::Origin::kFirst);
           }
         },
         [this, epoch](const std::string& error) {

@@ -16,11 +16,16 @@ constexpr Duration kRunningWithin = 1s;
 
 using recording::last_branch;
 
-HistoryGuard::HistoryGuard(Mesh& mesh, const CutLog& log) : mesh_(mesh), log_(log) {
-  mine().first_hand = mine().branch != 0;
+HistoryGuard::HistoryGuard(Mesh& mesh, const CutLog& log, recording::Origin origin)
+    : mesh_(mesh), log_(log) {
+  mine().first_hand = origin == recording::Origin::kOwn || origin == recording::Origin::kCopy;
 }
 
 void HistoryGuard::tell() {
+  // It may have come to one through etcd, or from a checkpoint.
+  std::erase_if(mine().refused, [&](std::uint64_t branch) {
+    return std::ranges::count(mesh_.settings().lineage, branch, &recording::Branch::id) > 0;
+  });
   mine().first_hand |= log_.settled() > 0;
   mine().running = log_.settled() > 0 && log_.since_settled() < kRunningWithin;
 }
@@ -65,9 +70,11 @@ bool HistoryGuard::accepts(const recording::Settings& offered) {
   const bool same_epoch = offered.since.epoch == own.since.epoch;
   const Position top = log_.chain().top_position();
   const TickNumber last = std::max(own.since.tick, top.epoch == own.since.epoch ? top.tick : 0);
+  TickNumber settled = recording::last_surely_settled(own.lineage, last);
+  // An archive has the newest settings, even if its cuts end before them.
+  settled = top == Position{} ? settled : std::min(settled, top.tick);
   if (same_epoch ? last_branch(offered) == last_branch(own)
-                 : recording::last_common_tick(own.lineage, offered.lineage) >=
-                       recording::last_surely_settled(own.lineage, last)) {
+                 : recording::last_common_tick(own.lineage, offered.lineage) >= settled) {
     return true;
   }
   refuse(last_branch(offered));

@@ -15,7 +15,7 @@ namespace wam::cluster {
 
 class HistoryGuard {
  public:
-  HistoryGuard(Mesh& mesh, const CutLog& log);
+  HistoryGuard(Mesh& mesh, const CutLog& log, recording::Origin origin);
 
   // If not, the message must be treated as lost.
   [[nodiscard]] bool admits(NodeId from, const NodeMessage& message);

@@ -66,7 +66,7 @@ struct VoterNews {
 // See consensus/history_guard.h.
 struct HistoryNews {
   std::uint64_t branch = 0;            // The last of its lineage.
-  bool first_hand = false;             // It started with a history, or has seen a tick settled.
+  bool first_hand = false;             // It has more of its history than hearsay.
   bool running = false;                // It has just seen one settled.
   std::vector<std::uint64_t> refused;  // The last branches of other histories.
 };
