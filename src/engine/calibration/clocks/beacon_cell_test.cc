@@ -146,6 +146,26 @@ TEST(SecondSender, ThatIsHeardFirstIsToldFromTheOnlyBeaconByAircraft) {
   }
 }
 
+TEST(BeaconCell, ClocksThatAreAPeriodOffOnOneOfTwoBeaconsAreFoundAnew) {
+  GridNetwork grid({.columns = 4,
+                    .rows = 2,
+                    .beacon_range_km = 150,
+                    .beacon_period = 400ms,
+                    .beacon_jitter = 0,
+                    .free_running = true});
+  for (const std::size_t index : {3, 5}) {
+    grid.stations[index].fault = [](Reception& reception, std::vector<Reception>& /*more*/) {
+      if (beacon_address(reception.frame) == GridNetwork::kFirstBeacon &&
+          reception.delivered < GridNetwork::kEpoch + 4s) {
+        reception.delivered = reception.delivered - 400ms;
+      }
+    };
+  }
+  grid.run(20s);
+  EXPECT_EQ(grid.usable_count(), grid.stations.size());
+  EXPECT_LT(grid.worst_error_ns(), 200);
+}
+
 // Only the links' delays can choose among the fits, and they differ by more than the period.
 TEST(KnownBug, FreeRunningClocksAreFoundByBeaconsWithAShortExactPeriod) {
   GridNetwork grid({.columns = 4,

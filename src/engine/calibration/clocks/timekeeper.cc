@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "engine/calibration/health/jump_search.h"
 #include "engine/calibration/network_time/traffic_ties.h"
+#include "engine/calibration/order_statistics.h"
 #include "engine/solving/solver.h"
 
 namespace wam::engine {
@@ -121,6 +123,39 @@ void drop_slipped_clocks(Records& records, const Island& island, const UtcTie& t
         island.stations.size() >= kFewestArrivals) {
       for (const StationIndex index : *slipped) {
         seek_anew(records, index, now);
+      }
+    }
+  }
+}
+
+// A station that was found on two beacons at once, amid a backlog, may be a period off on one of
+// them. The two then disagree for good, and keep all of their hearers out of use.
+void drop_clocks_slipped_on_one_beacon(Records& records, WallTime now) {
+  constexpr double kShortestPeriodNs = 20e6;
+  // Of its mean square, which takes a rest some sixteen rounds of being the same.
+  constexpr double kSteadyShare = 0.99;
+  const auto is_witness = [](const Path& path) { return path.locked && path.bias.misfit_ns2 > 0; };
+  for (BeaconRecord& beacon : records.beacons) {
+    std::vector<double> rests_ns;
+    for (const Path& path : beacon.cell.paths() | std::views::filter(is_witness)) {
+      rests_ns.push_back(path.bias.rest_ns);
+    }
+    if (rests_ns.empty()) {
+      continue;
+    }
+    const double usual_ns = median(rests_ns);
+    bool dropped = false;
+    for (const Path& path : beacon.cell.paths()) {
+      const double rest_ns = path.bias.rest_ns;
+      if (is_witness(path) && std::abs(rest_ns - usual_ns) > kShortestPeriodNs &&
+          rest_ns * rest_ns > kSteadyShare * path.bias.misfit_ns2) {
+        seek_anew(records, path.index, now);
+        dropped = dropped || !path.locked;
+      }
+    }
+    if (dropped) {
+      for (Path& path : beacon.cell.paths()) {
+        path.bias = {.ns = path.bias.ns};
       }
     }
   }
@@ -350,6 +385,7 @@ bool Timekeeper::listen(Records& records, WallTime now) {
 void Timekeeper::update(Records& records, WallTime now) {
   waiting_ = 0;
   note_lost(records, now);
+  drop_clocks_slipped_on_one_beacon(records, now);
   const NetworkTime present = tie_.to_network(now);
   const std::vector<Island> islands =
       tie_by_traffic(adjustment_.adjust(records, now, present), crossings_, records, present);
