@@ -1,13 +1,13 @@
-# One passing aircraft stopped a sound network for the night
+# Open: one passing aircraft stops a sound network for the night
 
 **Found by** an independent tester (a model): `one_passer_by_silences_the_night`.
 
-**How it showed.** A Mode S aircraft with a false altitude, or past a reflector, crossed five or six stations. There was no report until another came, though Mode A/C traffic flew.
+**How it shows.** A Mode S aircraft with a false altitude, or past a reflector, crosses five or six stations. In about one such crossing of 70 there is no report until another comes, though Mode A/C traffic flies.
 
-**Cause.** One aircraft can contradict a cell, here at odds of only 7 to 55 to one, and only a new Mode S reply made the study look again.
+**Cause.** One aircraft can contradict a cell, here at odds of only 7 to 55 to one, and only a new Mode S reply makes the study look again.
 
-**Fix.** A contradiction by one aircraft lapses after a minute, and 15 s more for each unit of the logarithm of its odds.
+**What failed.** Letting one aircraft's contradiction lapse, after a time that grew with its odds, mended the tester's cases. But true doubts lapsed too: with a lone beacon 200 or 500 m off,
+Mode A/C aircraft were 200 to 1,600 m off all night in 33 of 45 skies (another independent tester, a model: `a_true_doubt_lapses`). Keeping the doubt where a beacon's shift fitted mended that
+for eight stations, and not for six. Silence is the lesser harm, and the verdict is unfit meanwhile.
 
-**Test.** `IndependentSources.WhatOneAircraftsEchoesSuggestLapsesAfterItHasGone`.
-
-**Cost.** The tester's six cases are still silent for 1.5 to 2.5 minutes. A real fault that one aircraft has shown weakly is followed again after that, until the next is sampled.
+**Test.** `KnownBug.OneAircraftsEchoesStopAFewStationsUntilAnotherComes`.

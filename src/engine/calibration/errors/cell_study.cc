@@ -46,10 +46,6 @@ constexpr double kGainOfAMendedReply = 1.5;
 constexpr std::size_t kFewestToBearOut = 12;
 constexpr std::size_t kFewestToCorrect = 3;
 constexpr std::size_t kFewestToDoubtAlone = 2;
-// What one aircraft has shown may be its own altitude or echoes, and no other may come all night.
-constexpr Duration kShortestDoubt = 1min;
-constexpr Duration kDoubtPerNat = 15s;
-constexpr double kMostEvidence = 240;
 // A beacon that is off the air for this long may come back somewhere else.
 constexpr Duration kTimeToMove = 5s;
 // A reply takes the place of an older one from there, so that a change shows though aircraft
@@ -260,13 +256,6 @@ class Trial {
     return is_shown() ? Standing::kContradicted : Standing::kUntested;
   }
 
-  // For how long that holds with no further reply. Empty if several aircraft have shown it.
-  [[nodiscard]] std::optional<Duration> doubt_lasts() const {
-    const double evidence = std::clamp(in_force_.loss - best_->loss, 0.0, kMostEvidence);
-    return several_ ? std::nullopt
-                    : std::optional(kShortestDoubt + static_cast<int>(evidence) * kDoubtPerNat);
-  }
-
   [[nodiscard]] bool calls_for_correction() const {
     const auto doubt_m = [&](std::size_t i) { return best_->replies[i].doubt_m; };
     const bool is_proven = std::ranges::all_of(stories_, [&](const CellStory& story) {
@@ -422,9 +411,6 @@ void CellStudy::add_to(std::uint32_t beacon, const SampledReply& reply, const Re
 
 void CellStudy::forget_the_outdated(Records& records, WallTime now) {
   for (auto& [index, cell] : cells_) {
-    if (cell.standing == Standing::kContradicted && cell.lapses_at && now > *cell.lapses_at) {
-      cell.standing = Standing::kUntested;
-    }
     const BeaconRecord& beacon = records.beacons[index];
     if (cell.replies.empty() || now - beacon.cell.agreed_at().value_or(now) < kTimeToMove) {
       continue;
@@ -471,8 +457,6 @@ bool CellStudy::judge(Records& records, WallTime now) {
       cell.news = 0;
       const Trial trial(found, beacon, records);
       cell.standing = trial.standing();
-      const std::optional<Duration> lasts = trial.doubt_lasts();
-      cell.lapses_at = lasts ? std::optional(now + *lasts) : std::nullopt;
       if (beacon.cell.may_change_sender(now) && trial.refutes_beacon()) {
         beacon.sender_is_refuted = true;
         cell.standing = Standing::kContradicted;

@@ -8,7 +8,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -40,7 +39,6 @@ class CellStudy {
     std::uint8_t news = 0;           // Replies since it was judged.
     std::uint8_t since_corrected = 0;
     Standing standing = Standing::kUntested;
-    std::optional<WallTime> lapses_at;  // A contradiction that rests on one aircraft.
   };
 
   Cell& cell_of(std::uint32_t beacon, const Records& records);
