@@ -10,4 +10,7 @@
 read. The fixes for [the ground](altitude-on-the-ground.md) and for [a second encoder](portable-with-another-altitude.md) took the share of reports
 that repeat a false altitude only from 0.86 to 0.81%.
 
+**What failed.** Withholding each height that the timing has measured, and could not tell from one 150 m off, left 70% of reports with a height at `peak`, where the target is 95%.
+It did not reach the aircraft of the test, which is too low to be measured at all.
+
 **Test.** `KnownBug.AnAltitudeThatWasAlwaysALittleOffIsBelieved`.

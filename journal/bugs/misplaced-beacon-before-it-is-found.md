@@ -14,3 +14,5 @@ reports fell from 11 to 1.8% of those due in four minutes, and right ones rose f
 **Still open** until a reply is sampled, for the three fixes in ten that fit. A lone beacon's receptions are the same wherever it stands, since each clock has an unknown offset. So are those of an aircraft near it, if
 the aircraft is moved with it. Only aircraft elsewhere differ, and calibration sees one in 16 of their frames, by a route that stored blocks depend on. A sound survey is far
 likelier, and waiting for samples would silence every sound lone cell for its first minutes at night. `KnownBug.ALoneMisplacedBeaconIsFollowedUntilAnAircraftHasBeenSampled`.
+
+Refusing every Mode S fix until its stations are borne out was measured on 40 draws of `bench/odd_networks.py`, of which none had a class over 150 m. Delivery fell from 90 to 71%.

@@ -25,4 +25,15 @@ if(NOT WAM_SANITIZE)
            COMMAND ${PROJECT_SOURCE_DIR}/bench/odd_networks.py 209 586 615 899 934 --jobs 1
                    --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
   set_tests_properties(KnownSeed.OddNetworks PROPERTIES LABELS unit TIMEOUT 600)
+
+  function(wam_odd_known_bug name seed expected)
+    add_test(NAME KnownBug.${name}
+             COMMAND ${PROJECT_SOURCE_DIR}/bench/odd_networks.py ${seed}
+                     --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
+    set_tests_properties(KnownBug.${name} PROPERTIES LABELS unit TIMEOUT 600
+                         PASS_REGULAR_EXPRESSION ${expected})
+  endfunction()
+  wam_odd_known_bug(OddNetworksGiveWrongReports 1000550 "over 1 km: 1000550")
+  # 0.3.0 delivers 97%.
+  wam_odd_known_bug(OddNetworksGiveFewReports 1000914 "all . 1 . [0-8][0-9][.]")
 endif()
