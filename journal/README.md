@@ -115,6 +115,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Simulating the cluster](simulation.md)
 - [A second, independent world](second-world.md)
 - [An independent check of the promises](independent-check.md)
+- [The fault suite and the drills for 0.4.0](fault-runs.md)
 - [What the code assumes of others](assumptions.md)
 - [Design review](design-review.md)
 - [Following the operations guide](guide-check.md)

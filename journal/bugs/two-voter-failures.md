@@ -10,5 +10,6 @@ acknowledged receptions.
 
 **State.** Left as it is: silence is the brief's answer. Dropping an elector sooner only changes which pair of failures waits.
 The one case that was a single failure, a restart of an etcd member after a revocation, is now only the fallback where its connections cannot be closed.
+A retirement with one other voter's death is no such case: in the simulation, 45 kills at steps of 50 ms after the command gave at most 365 ms of silence.
 
 **Tests.** `KnownBug.ARestartJustAfterAnotherVotersDeathStopsReports`.
