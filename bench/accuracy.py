@@ -63,6 +63,7 @@ KNOWN = [
     f"{OWN_SCENARIOS}/formations.toml:2500134,2500137,2500141@120",
     f"{OWN_SCENARIOS}/formations.toml:2600017,2600041,2600088,2600114@120",
     f"{OWN_SCENARIOS}/formations.toml:2600199,2600214,2600230@120",
+    f"{OWN_SCENARIOS}/formations.toml:3300039@120",
     "ordinary-day:2601192",
     "second-world/corridor_half:2,3,4,91001@40",
     "second-world/corridor_half:860001@40",
@@ -73,6 +74,9 @@ KNOWN = [
 # Those of them that still show a second target (journal/bugs/false-mode-ac-targets.md and
 # garbled-address-shown-as-mode-ac.md).
 EXPECTED_FAILURES = [
+    f"{OWN_SCENARIOS}/formations.toml:2500137,2600114@120",
+    f"{OWN_SCENARIOS}/formations.toml:3300039@120",
+    "ordinary-day:2601192",
     "second-world/corridor_half:3,91001@40",
     "second-world/dense_radio:860001@40",
 ]

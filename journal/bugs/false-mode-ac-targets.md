@@ -25,9 +25,10 @@
 | none | 1700001 | 2.66 million | 19 | | 71 |
 | the first | 2400001 | 3.28 million | 7 | 2 | 21 |
 | the first two | 2500001 | 6.23 million | 20, in 8 runs | 12 | 32 |
-| all | 2600001 | 9.46 million | 7 | 0 | 7.4 |
+| the first four | 2600001 | 9.46 million | 7 | 0 | 7.4 |
+| all six | 3300001 | 4.75 million | 1 | 0 | 2.1, and at most 10 |
 
-The second rule left none on the 80 seeds that it was chosen on, which shows how little such a count says. The aim of 1 in 10 million is missed.
+The second rule left none on the 80 seeds that it was chosen on, which shows how little such a count says. The aim of 1 in 10 million is not shown to be met.
 
 The last two rules were chosen in a sky of nothing but formations, which shows second targets ten times as often: `formations` with 320 aircraft, 300 of them in formation and no other special traffic.
 On 150 new seeds of it they left 3 second targets for 11, and none twice running for 3. They cost 0.4 point of Mode A/C delivery there.

@@ -16,16 +16,17 @@ from 7000 to 7124 could also have no report for two minutes, and lose its id. 0.
 
 | radars turn in | only adds pulses | in 0.3.0 | any other | in 0.3.0 | emergency | in 0.3.0 |
 |---|---|---|---|---|---|---|
-| 4, 4.7 and 10 s | 11; 16 | 15; 21 | 9; 13 | 5; 12 | 6; 9 | 13; 15 |
-| 4.1 s | 20; 32 | 28; 44 | 20; 23 | 12; 29 | 8; 10 | 22; 30 |
+| 4, 4.7 and 10 s | 11; 16 | 15; 21 | 9; 48 | 5; 12 | 6; 9 | 13; 15 |
+| 4.1 s | 20; 36 | 28; 44 | 20; 23 | 12; 29 | 8; 10 | 22; 30 |
 | 12 s | 60; 88 | 82; over 110 | 58; 82 | 36; 108 | 22; 33 | 62; 79 |
 
 **Cost.** Two of those passes are the [probation](wrong-mode-ac-codes.md) that keeps wrong codes out, and stay.
 
 **Tried.** The first two fixes for every aircraft raised wrong squawks in a sky of nothing but formations from 0.22 to 0.29%. So beside a neighbour or amid clutter a stranger's code
 still counts at once, and two squawks still explain it. That leaves 0.23%.
+In 90 skies of holding stacks, 428 squawks are wrong for 387, and 324 altitudes for 344.
 
-A new code that reads as a nearby altitude stays null until the timing, a climb or a descent tells the two apart. Believing it at once, since the altitude had been known beside the old squawk,
+A new code that reads as a nearby altitude, as in the 48 s above, stays null until the timing, a climb or a descent tells the two apart. Believing it at once, since the altitude had been known beside the old squawk,
 was undone: an independent tester (a model) saw a holding aircraft state the Mode C code of the one above as its squawk, for up to 55 s (`CodeFilterTest.ANewSquawkThatReadsAsANearbyAltitudeStaysInDoubt`).
 
 **Two leads that were not this bug.** `ordinary-day` 7002 delivers 89.7% in 25 s, in 0.3.0 too: stations lack a beacon there.
