@@ -195,6 +195,22 @@ TEST(PutBack, ANodeWithoutAVoteComesToOwnItsFolderToo) {
   }
 }
 
+TEST(PutBack, TheFirstSettingsOfAnotherNodeHideNoBreak) {
+  World world(1, 4);
+  for (const auto& [id, machine] : world.machines) {
+    recording::Settings& settings = machine->cluster_file;
+    const bool votes = settings.member(id)->voter;
+    settings.since = votes ? recording::Position{} : recording::Position{1, 1};
+    settings.lineage = {votes ? recording::Branch{} : recording::Branch{.id = 7, .first_tick = 1}};
+    if (votes) {
+      machine->kill();
+      world.timeline.after(id * 500ms, [&late = *machine] { late.start(); });
+    }
+  }
+  world.timeline.run_for(5s);
+  EXPECT_EQ(world.settings().lineage.at(0).cause, recording::Branch::Cause::kFoundedAgain);
+}
+
 TEST(PutBack, OneBundleThatHasSeenHistoryIsEnoughForABreak) {
   for (const NodeId knowing : {1, 2, 3}) {
     World world(1, 3);

@@ -59,7 +59,8 @@ EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_
       log_(log),
       alarm_(mesh, "the number of a new epoch"),
       synced_promise_(promised),
-      on_own_folder_(origin == recording::Origin::kOwn || origin == recording::Origin::kFirst) {
+      on_own_folder_(origin == recording::Origin::kOwn || origin == recording::Origin::kFirst),
+      knew_of_history_(recording::tells_of_earlier_history(mesh.settings().lineage)) {
   mine().promised = promised;
 }
 
@@ -317,7 +318,7 @@ void EpochKeeper::pledge() {
                    without_.has_value(),
                    mesh_.shell().wall_clock(),
                    on_own_folder_,
-                   recording::tells_of_earlier_history(mesh_.settings().lineage)};
+                   knew_of_history_};
 }
 
 // Otherwise two foundings could take one number, or a later one a lower.

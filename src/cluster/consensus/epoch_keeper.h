@@ -63,6 +63,7 @@ class EpochKeeper {
   DiskAlarm alarm_;
   std::uint32_t synced_promise_;
   bool on_own_folder_;
+  bool knew_of_history_;  // At its start. Another node's settings may then replace the bundle's.
   bool syncing_ = false;
   SteadyTime entered_;
   std::optional<SteadyTime> answered_;
