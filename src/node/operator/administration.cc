@@ -10,7 +10,6 @@
 #include "net/loop.h"
 #include "net/members.h"
 #include "node/operator/changes.h"
-#include "node/operator/history_note.h"
 #include "node/operator/set_up.h"
 
 namespace wam::node {
@@ -116,9 +115,6 @@ void Administration::record(Settings settings) {
     if (Settings current = net::current_settings(file_); current.since > settings.since) {
       settings = std::move(current);
     }
-  }
-  if (!settings.lineage.empty()) {
-    end_set_up(file_);
   }
   keep_network_in_force(file_, settings);
   keep_revocations(settings, file_.settings);

@@ -5,7 +5,6 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/folder_lock.h"
-#include "net/keys.h"
 #include "recording/lineage.h"
 #include "recording/whole_file.h"
 
@@ -15,7 +14,6 @@ namespace {
 using recording::Branch;
 
 constexpr Format kNoteFormat{{'W', 'H', 'N'}, 1, Versions::kEditions};
-constexpr Format kSetUpFormat{{'W', 'H', 'S'}, 1};
 constexpr engine::TickNumber kTicksBetweenNotes = 2s / engine::kTickLength;
 
 struct Note {
@@ -50,48 +48,14 @@ void write_note(const net::ClusterFile& file, const Note& note) {
   }
 }
 
-net::ClusterFile first_bundle(const net::ClusterFile& file, const recording::Member& member) {
-  return net::ClusterFile::in(file.path.parent_path() / "bundles" / member.name, file.settings);
-}
-
 // They may be copied to new machines.
 void write_note_in_first_bundles(const net::ClusterFile& file, const Note& note) {
   for (const recording::Member& member : file.settings.members) {
-    const net::ClusterFile bundle = first_bundle(file, member);
+    const auto bundle = net::ClusterFile::in(file.path.parent_path() / "bundles" / member.name, {});
     if (std::error_code unused; std::filesystem::exists(bundle.path, unused)) {
       write_note(bundle, note);
     }
   }
-}
-
-struct SetUp {
-  std::int64_t birth = 0;     // Of the authority's folder.
-  std::uint64_t clients = 0;  // Certificates that are not a node's.
-
-  bool operator==(const SetUp&) const = default;
-};
-
-std::filesystem::path set_up_file(const net::ClusterFile& file) {
-  return file.keys_folder / "authority" / "set-up";
-}
-
-SetUp present_set_up(const net::ClusterFile& file) {
-  SetUp present{recording::real_file_system().birth_ns(set_up_file(file).parent_path())};
-  for (const net::Holder& holder : net::issued_keys(file)) {
-    present.clients += holder.role != net::Role::kNode ? 1 : 0;
-  }
-  return present;
-}
-
-// A backup knows nothing of what followed it. The folder itself knows of every bundle, and a
-// station, consumer or operator elsewhere needs one.
-bool is_being_set_up(const net::ClusterFile& file) {
-  const auto noted = recording::read_value<SetUp>(recording::real_file_system(), set_up_file(file),
-                                                  kSetUpFormat, [](const Error&) {});
-  return noted && noted->birth != 0 && noted == present_set_up(file) && !has_seen_history(file) &&
-         std::ranges::none_of(file.settings.members, [&](const recording::Member& member) {
-           return has_seen_history(first_bundle(file, member));
-         });
 }
 
 }  // namespace
@@ -135,19 +99,9 @@ bool has_seen_branch(const net::ClusterFile& file, const Branch& branch) {
   return contains(read_note(file).lineage, branch);
 }
 
-void begin_set_up(const net::ClusterFile& file) {
-  recording::replace_file(recording::real_file_system(), set_up_file(file), kSetUpFormat,
-                          serial::encode(present_set_up(file)));
-}
-
-void end_set_up(const net::ClusterFile& file) {
-  std::error_code unused;  // Most folders have no authority.
-  std::filesystem::remove(set_up_file(file), unused);
-}
-
-void assume_history(const net::ClusterFile& file, const net::ClusterFile& bundle) {
-  if (!has_seen_history(bundle) && !is_being_set_up(file)) {
-    write_note(bundle, {.cluster = file.settings.cluster, .seen = 1});
+void assume_history(const net::ClusterFile& file) {
+  if (!has_seen_history(file)) {
+    write_note(file, {.cluster = file.settings.cluster, .seen = 1});
   }
 }
 

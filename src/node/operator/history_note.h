@@ -14,11 +14,7 @@ void mark_break(const net::ClusterFile& file, cluster::NodeStatus& status);
 [[nodiscard]] bool has_seen_history(const net::ClusterFile& file);
 [[nodiscard]] bool has_seen_branch(const net::ClusterFile& file, const recording::Branch& branch);
 void copy_history_note(const net::ClusterFile& from, const net::ClusterFile& to);
-
-// The authority's folder notes that the cluster is being set up, in a way that no copy shares.
-void begin_set_up(const net::ClusterFile& file);
-void end_set_up(const net::ClusterFile& file);  // For whoever has seen that the cluster runs.
-// Notes in a node's `bundle` that there has been a history, unless the set-up surely goes on.
-void assume_history(const net::ClusterFile& file, const net::ClusterFile& bundle);
+// For a bundle that is not one of the first: the admin folder may be a backup, which saw none.
+void assume_history(const net::ClusterFile& file);
 
 }  // namespace wam::node

@@ -74,7 +74,6 @@ net::ClusterFile create_cluster(const fs::path& folder, recording::Settings sett
   }
   net::sync_tree(file.network_folder);  // No node starts without it.
   net::make_keys(file);
-  begin_set_up(file);
   net::write_cluster_file(file);
   return file;
 }
@@ -131,7 +130,7 @@ net::Holder issue_bundle(const net::ClusterFile& file, net::Role role, const std
   net::Holder holder = net::issue_keys(file, bundle, role, name, lifetime);
   finish_bundle(file, bundle, role);
   if (role == net::Role::kNode) {
-    assume_history(file, bundle);
+    assume_history(bundle);
   }
   return holder;
 }
