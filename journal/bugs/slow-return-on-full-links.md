@@ -12,7 +12,7 @@
 **Fix.** While two other voters publish, a node that has just started takes on its units before its publisher, for 4 s at most. Only blocks that come unasked show what is on its way.
 Of 56 seeds, 55 then took 3.5 to 8.2 s.
 
-**Still open.** One took 18 s, with 613 ms of silence. There the node became an agent's gateway as it returned, so its link had no room for the units' states. It was not traced further.
+**Still open.** One took 18 s, with 613 ms of silence. There the node became an agent's gateway as it returned, so its link had no room for the units' states. It was not traced further (`KnownBug.ANodeThatReturnsOnAFullLink...`).
 
 **Test.** `NarrowLinks.ANodeThatReturnsIsAFullCopyWithin10s`.
 

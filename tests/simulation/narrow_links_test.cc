@@ -1,4 +1,5 @@
 // Links of the size that docs/performance.md gives for the peak, which fills half of each.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/overloaded.h"
@@ -70,28 +71,41 @@ TEST_P(NarrowLinks, ANodeThatHasBeenBehindIsSoonFitToStandInForAnother) {
   EXPECT_LE(to_ms(timeline.true_time() - newest.publication.tick.time), to_ms(kLongestDelay));
 }
 
+// Says whether it was a full copy again within 10 s, and how long the feed was silent at most.
+std::pair<bool, Duration> return_after_4s(int seed) {
+  Scene scene(seed, 3);
+  Timeline& timeline = scene.world.timeline;
+  timeline.run_for(5s + seed * 170ms);
+  for (const NodeId node : {1, 2, 3}) {
+    scene.world.wires.inlets[node] = {40e6, weigh};
+  }
+  timeline.run_for(2s);
+  Consumer& consumer = scene.outsiders.consumers.front();
+  consumer.take_longest_silence();
+  const auto node = static_cast<NodeId>(1 + seed % 3);
+  scene.machine(node).kill();
+  timeline.run_for(4s);
+  scene.machine(node).start();
+  const auto is_whole = [&] {
+    const cluster::NodeStatus status = scene.world.process(1 + node % 3)->node().status();
+    return status.survives_one_failure && status.fewest_live_copies == 3;
+  };
+  const bool in_time = timeline.run_until(is_whole, 10s);
+  return {in_time, consumer.take_longest_silence()};
+}
+
 TEST_P(NarrowLinks, ANodeThatReturnsIsAFullCopyWithin10s) {
   for (const int seed : {2 * GetParam(), 14 + GetParam()}) {
-    Scene scene(seed, 3);
-    Timeline& timeline = scene.world.timeline;
-    timeline.run_for(5s + seed * 170ms);
-    for (const NodeId node : {1, 2, 3}) {
-      scene.world.wires.inlets[node] = {40e6, weigh};
-    }
-    timeline.run_for(2s);
-    Consumer& consumer = scene.outsiders.consumers.front();
-    consumer.take_longest_silence();
-    const auto node = static_cast<NodeId>(1 + seed % 3);
-    scene.machine(node).kill();
-    timeline.run_for(4s);
-    scene.machine(node).start();
-    const auto is_whole = [&] {
-      const cluster::NodeStatus status = scene.world.process(1 + node % 3)->node().status();
-      return status.survives_one_failure && status.fewest_live_copies == 3;
-    };
-    EXPECT_TRUE(timeline.run_until(is_whole, 10s)) << seed;
-    EXPECT_LE(to_ms(consumer.take_longest_silence()), to_ms(kLongestDelay)) << seed;
+    const auto [in_time, silence] = return_after_4s(seed);
+    EXPECT_TRUE(in_time) << seed;
+    EXPECT_LE(to_ms(silence), to_ms(kLongestDelay)) << seed;
   }
+}
+
+// About one seed in 100 shows it, and which one changes with the code.
+TEST(KnownBug, ANodeThatReturnsOnAFullLinkCanTakeOver10s) {
+  const bool in_time = return_after_4s(34).first;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
 // Its queue grows to 1.3 s, so gently that neither end is ever silent.

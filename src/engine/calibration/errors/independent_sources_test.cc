@@ -206,6 +206,7 @@ Fixes run_solving(GridNetwork& grid, Duration duration) {
 
 // With so few, a height or the other clocks can take up most of the error.
 TEST(IndependentSources, AMisplacedStationAmongFiveMovesNoAircraftAndNoOtherIsBlamed) {
+  std::size_t named_soon = 0;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
     GridNetwork grid = five_stations(seed);
@@ -217,6 +218,7 @@ TEST(IndependentSources, AMisplacedStationAmongFiveMovesNoAircraftAndNoOtherIsBl
     EXPECT_LT(fixes.wrong_share, 0.05);
     EXPECT_GT(fixes.good_share, 0.8);
     EXPECT_THAT(grid.named(), Each(wrong));
+    named_soon += grid.named().size();
 
     // While all aircraft lie in one direction from it, a clock's error explains them as well.
     grid.flights = {circling(5, 4000, 0.5), circling(7, 9000, 0.5), circling(9, 6000, 0.4),
@@ -229,6 +231,7 @@ TEST(IndependentSources, AMisplacedStationAmongFiveMovesNoAircraftAndNoOtherIsBl
     }
     EXPECT_THAT(grid.named(), Each(wrong));
   }
+  EXPECT_GE(named_soon, 5U);
 }
 
 TEST(IndependentSources, EchoesOnTheOnlyBeaconsPathsToFiveStationsMoveNoAircraft) {
