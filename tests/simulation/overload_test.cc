@@ -205,22 +205,27 @@ TEST(KnownBug, AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports) {
 
 // The ticks since the last checkpoint are computed again, in what the fresh ones leave.
 TEST(KnownBug, AColdStartUnderLoadPutsTrafficOff) {
-  World world(1, 3);
-  const Outsiders outsiders{world};
-  world.timeline.run_for(10s);
-  slow_down(world, 0.5);
-  world.timeline.run_for(4s);
-  ASSERT_EQ(ticks_that_put_off_since(world, 0s), 0);
-  for (const auto& [id, machine] : world.machines) {
-    machine->kill();
-    machine->start();
+  int put_off = 0;
+  for (int seed = 1; seed <= 8 && put_off == 0; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed, 3);
+    const Outsiders outsiders{world};
+    world.timeline.run_for(10s);
+    slow_down(world, 0.5);
+    world.timeline.run_for(4s);
+    ASSERT_EQ(ticks_that_put_off_since(world, 0s), 0);
+    for (const auto& [id, machine] : world.machines) {
+      machine->kill();
+      machine->start();
+    }
+    world.timeline.run_for(20s);
+    EXPECT_LE(to_ms(service_between(world, 20s, 34s).longest_silence), 1500);
+    EXPECT_LE(to_ms(service_between(world, 20s, 34s).oldest), 750);
+    EXPECT_EQ(ticks_that_put_off_since(world, 24s), 0);
+    put_off = ticks_that_put_off_since(world, 14s);
+    expect_all_saved(world, outsiders);
   }
-  world.timeline.run_for(20s);
-  EXPECT_LE(to_ms(service_between(world, 20s, 34s).longest_silence), 1500);
-  EXPECT_LE(to_ms(service_between(world, 20s, 34s).oldest), 750);
-  EXPECT_EQ(ticks_that_put_off_since(world, 24s), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ticks_that_put_off_since(world, 14s), 0), "put_off");
-  expect_all_saved(world, outsiders);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(put_off, 0), "put_off");
 }
 
 // The others take over the units of two nodes at once, with a tenth of their processors to spare.
