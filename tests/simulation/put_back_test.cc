@@ -42,6 +42,7 @@ struct Past {
     copies = stop_all(world);
     for (int starts = 0; starts < 2; ++starts) {
       run_all(world);
+      since = world.settings().since;
       later_copies = std::exchange(newest, stop_all(world));
     }
     next_seq = world.witness.next_seq();
@@ -53,6 +54,7 @@ struct Past {
   Disks newest;
   std::uint64_t next_seq = 0;
   Duration end;
+  recording::Position since;  // Of its last settings.
 };
 
 enum class Way : std::uint8_t { kCopied, kSnapshot, kEmptied };
@@ -336,6 +338,16 @@ TEST(KnownBug, SnapshotsOfEveryDiskThatArePutBackUseSeqAgain) {
   const std::uint64_t seq = first_seq_after(present.world, past.end);
   ASSERT_GT(seq, 0U);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(seq, past.next_seq), "");
+}
+
+// Agents and feeds keep the list of members that has the higher `since`.
+TEST(KnownBug, AFoundingBySlowClocksRanksItsMembersBelowTheLostOnes) {
+  const Past past(1);
+  const auto outranks_the_past = [&](Duration clock_error) {
+    return Present(past, 1, Way::kEmptied, clock_error).world.settings().since > past.since;
+  };
+  EXPECT_TRUE(outranks_the_past({}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outranks_the_past(-1h)), "");
 }
 
 }  // namespace

@@ -12,6 +12,20 @@ namespace wam::node {
 using recording::Member;
 using recording::Settings;
 
+namespace {
+
+std::size_t zones_that_stay(const std::vector<Member>& members) {
+  std::set<std::string> zones;
+  for (const Member& member : members) {
+    if (!member.leaving) {
+      zones.insert(member.zone);
+    }
+  }
+  return zones.size();
+}
+
+}  // namespace
+
 void add_node(Settings& settings, const Member& member) {
   const Member* same = net::find_member(settings, member.name);
   if (same != nullptr && net::address_text(*same) == net::address_text(member) &&
@@ -29,17 +43,13 @@ void retire_node(Settings& settings, recording::NodeId id) {
   if (found == settings.members.end()) {
     return;
   }
-  std::set<std::string> zones;
-  for (const Member& other : settings.members) {
-    if (other.id != id && !other.leaving) {
-      zones.insert(other.zone);
-    }
-  }
-  if (zones.size() < recording::kVoters) {
+  std::vector<Member> others = settings.members;
+  std::erase(others, *found);
+  if (const std::size_t zones = zones_that_stay(others); zones < recording::kVoters) {
     throw Error(
         "without {} the nodes would lie in {} zones, and it takes {} to survive a failure; "
         "use `wam add-node` first, or `wam replace-node`",
-        found->name, zones.size(), recording::kVoters);
+        found->name, zones, recording::kVoters);
   }
   found->leaving = true;
 }
@@ -62,6 +72,14 @@ void move_node(Settings& settings, const Member& successor) {
     if (moved.voter && other.voter && other.zone == moved.zone && moved.zone != found->zone) {
       throw Error("{} and {} both vote, so they cannot share a zone", moved.name, other.name);
     }
+  }
+  others.push_back(moved);
+  if (const std::size_t zones = zones_that_stay(others);
+      zones < std::min<std::size_t>(recording::kVoters, zones_that_stay(settings.members))) {
+    throw Error(
+        "with {} in zone {} the nodes that stay would lie in {} zones, and it takes {} to survive "
+        "a failure",
+        moved.name, moved.zone, zones, recording::kVoters);
   }
   *found = moved;
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "net/members.h"
 
 namespace wam::node {
@@ -21,6 +22,17 @@ TEST(Replacing, ARunningNodeIsNeededUntilTheOthersAreWhole) {
   status.members[1].repairing = true;
   EXPECT_EQ(relying(), "n2");
   EXPECT_EQ(who_relies_on(going.name, {{going}}), std::nullopt);
+}
+
+TEST(Replacing, KeepsTheZoneThatALeavingVoterHandsOverTo) {
+  recording::Settings settings{.members = net::loopback_members(4, net::kDefaultPort)};
+  recording::Member spare = settings.members[3];
+  retire_node(settings, settings.members[2].id);
+  spare.zone = settings.members[0].zone;
+  EXPECT_THROW(move_node(settings, spare), Error);
+  spare.zone = settings.members[2].zone;
+  move_node(settings, spare);
+  EXPECT_EQ(settings.members[3].zone, spare.zone);
 }
 
 }  // namespace
