@@ -1,5 +1,6 @@
 #include "node/operator/changes.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
@@ -25,11 +26,12 @@ TEST(Replacing, ARunningNodeIsNeededUntilTheOthersAreWhole) {
 }
 
 TEST(Replacing, KeepsTheZoneThatALeavingVoterHandsOverTo) {
-  recording::Settings settings{.members = net::loopback_members(4, net::kDefaultPort)};
+  recording::Settings settings = net::new_cluster(net::loopback_members(4, net::kDefaultPort));
   recording::Member spare = settings.members[3];
   retire_node(settings, settings.members[2].id);
   spare.zone = settings.members[0].zone;
-  EXPECT_THROW(move_node(settings, spare), Error);
+  EXPECT_THAT([&] { move_node(settings, spare); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("would lie in 2 zones")));
   spare.zone = settings.members[2].zone;
   move_node(settings, spare);
   EXPECT_EQ(settings.members[3].zone, spare.zone);
