@@ -19,7 +19,7 @@
 Four of four such stations were named within 12 s, and none in six runs of `formations` or five of other scenarios. At first the stations of another island were named too, for its offset (an independent tester, a model:
 `sound_outpost_is_named`; `ModeAcStamps.TheOffsetOfAnotherIslandNamesNoStation`).
 
-A sound station can still be named if it alone hears only one of two parked aircraft that share a squawk (the same tester).
+[Parked aircraft](parked-pair-names-a-station.md) could get a sound station named too.
 
 **No fix is possible** where it alone gives a lone aircraft's range: the receptions are those of a sound station and an aircraft elsewhere. A sound station is likelier, so it is trusted after 10 s.
 Draw 560 of `bench/odd_networks.py` shows it: five stations, and 14 reports of one aircraft 14 km off.

@@ -6,7 +6,6 @@ None of these has a test yet.
 |---|---|---|
 | An overload of two to three times gave late reports on real nodes, and status once said that the cluster was not serving. | the checker's drill `overload` | [In both runs](../fault-runs.md). The simulation has no late report at that depth. Whether 0.3.0 does the same on that machine was not tried. |
 | No report comes if all voters are put back or emptied by hand while the other nodes keep running. | an independent tester (a model) | Seen on five real nodes; 0.3.0 is silent too. Reports resume once the other nodes are restarted, and did so by themselves after 38 s in one run. A first attempt in the simulation gave only 3 s of silence. No fix has been tried. |
-| A sound station was named for misstamping Mode A/C. | an independent tester (a model) | In 2 of 6 skies where two parked aircraft shared a squawk, and it alone heard one of them. No fix has been tried. |
 | `seq` leaps if the last old voter dies in a warm-up, and is back on an empty disk as the early switch is cut. | an independent tester (a model) | 3 of 4 runs; none of 20 with its own disk. By reading, `DiskHandover::poll` closes the relay only if that voter is still unresponsive. No fix has been tried. |
 | Reports stop until the last old voter returns, if it fails in the first second of a warm-up. | an independent tester (a model) | Two runs, and nothing was lost. The other voter has only just restarted, so this is probably [two failures](two-voter-failures.md). |
 | A new archive from a voter that had been away began at tick 5600, where history began at 4480, and exited with 0. | an independent tester (a model) | One run, after an upgrade from 0.3.0. By reading, any checkpoint in the oldest span is accepted. No fix has been tried. |

@@ -28,6 +28,9 @@ constexpr double kSameMissM = 150;
 // A station may hear only a wingman for a pass or two of a radar. Naming it takes longer.
 constexpr std::uint8_t kRepeatsToName = 10;
 constexpr Duration kRepeatGap = 1s;
+// Two parked aircraft with one squawk answer a radar the same time apart for as long as they stand.
+// Only a fault of the station's is the same wherever the aircraft is.
+constexpr double kElsewhereM = 1500;
 
 constexpr double kRangeSigmaM = 8;
 constexpr double kNoticedSigmas = 4;
@@ -140,16 +143,24 @@ void ModeAcStamps::note(const Leftover& leftover, std::span<const Plot> plots,
       continue;
     }
     const bool is_alike = std::abs(miss_m - proof.miss_m) <= kSameMissM;
-    if (proof.misses == kPlotsToProve) {
+    const auto remember = [&] {
+      proof.miss_m = static_cast<float>(miss_m);
+      proof.missed_ecef_m = plot.position_ecef_m;
+    };
+    if (proof.misses < kPlotsToProve) {
+      if (proof.misses > 0 && !is_alike) {
+        --proof.misses;
+      } else {
+        ++proof.misses;
+        remember();
+      }
+    } else if ((plot.position_ecef_m - proof.missed_ecef_m).norm() > kElsewhereM) {
       if (is_alike) {
         proof.repeats = std::min<std::uint8_t>(proof.repeats + 1, kRepeatsToName);
         proof.last_repeat = heard;
+      } else if (proof.repeats == 0) {
+        remember();
       }
-    } else if (proof.misses > 0 && !is_alike) {
-      --proof.misses;
-    } else {
-      ++proof.misses;
-      proof.miss_m = static_cast<float>(miss_m);
     }
     return;
   }

@@ -26,7 +26,8 @@ class ModeAcStamps {
   [[nodiscard]] std::size_t sift(std::vector<Plot>& plots, std::span<const Leftover> leftovers,
                                  const Context& context);
 
-  // Rising. The stations that have gone on missing plots by the same time, and fitted none since.
+  // Rising. The stations that have gone on missing plots by the same time, in more than one place,
+  // and fitted none since.
   [[nodiscard]] std::vector<StationId> misstamping(WallTime now) const;
 
   template <class Self>
@@ -41,7 +42,8 @@ class ModeAcStamps {
     std::uint8_t plots = 0;   // That it has fitted, up to the number that is needed.
     std::uint8_t misses = 0;  // That it has missed by `miss_m`, likewise.
     float miss_m = 0;
-    std::uint8_t repeats = 0;  // Further seconds in which it has, likewise.
+    Eigen::Vector3f missed_ecef_m = Eigen::Vector3f::Zero();
+    std::uint8_t repeats = 0;  // Further seconds in which it has, away from there, likewise.
     WallTime last_repeat;
   };
 

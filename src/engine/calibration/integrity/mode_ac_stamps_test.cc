@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "engine/calibration/ideal_context.h"
 #include "engine/solving/test_sky.h"
 
@@ -40,15 +42,25 @@ Plot plot_at(const Geodetic& position, WallTime time, StationIndex hearers) {
   return plot;
 }
 
+using Path = std::function<Geodetic(double seconds)>;
+
+Geodetic standing(double /*seconds*/) { return place(0.5, 0.5, 700); }
+
+// One aircraft is heard for 3 s, and then another.
+Geodetic in_two_places(double seconds) {
+  return place(std::lround(seconds) < 3 ? 0.5 : -1.5, 0.5, 700);
+}
+
 // How many plots of the aircraft in the west are dropped. The hill may also hear one over the
 // airport, so late that it joins no plot.
 std::size_t dropped(const std::optional<Duration>& hill_late, ModeAcStamps& stamps, WallTime from,
-                    Duration length, const Context& context = airport_and_hill()) {
-  const Geodetic overhead = place(0.5, 0.5, 700);
-  const double flight_ns =
-      test_sky::true_flight_ns(to_ecef(overhead), context.sites()[kHill].position_ecef_m);
+                    Duration length, const Context& context = airport_and_hill(),
+                    const Path& path = standing) {
   std::size_t count = 0;
   for (WallTime time = from; time < from + length; time = time + 1s) {
+    const Geodetic overhead = path(to_seconds(time - kStart));
+    const double flight_ns =
+        test_sky::true_flight_ns(to_ecef(overhead), context.sites()[kHill].position_ecef_m);
     std::vector plots{plot_at(place(-14, 0, 1200), time + 5ms, kHill + 1),
                       plot_at(overhead, time, kHill)};
     std::vector<Leftover> leftovers;
@@ -75,18 +87,43 @@ void prove_the_hill(ModeAcStamps& stamps, WallTime time) {
 
 TEST(ModeAcStamps, AStationIsNamedWhileItGoesOnMissingPlotsAlike) {
   ModeAcStamps stamps;
-  dropped(1450ns, stamps, kStart, 8s);
+  dropped(1450ns, stamps, kStart, 8s, airport_and_hill(), in_two_places);
   EXPECT_TRUE(stamps.misstamping(kStart + 8s).empty());
-  dropped(1450ns, stamps, kStart + 8s, 12s);
+  dropped(1450ns, stamps, kStart + 8s, 12s, airport_and_hill(), in_two_places);
   EXPECT_EQ(stamps.misstamping(kStart + 20s), std::vector<StationId>{kHill + 1});
   EXPECT_TRUE(stamps.misstamping(kStart + 11min).empty());
   prove_the_hill(stamps, kStart + 20s);
   EXPECT_TRUE(stamps.misstamping(kStart + 20s).empty());
 }
 
+// The hill may hear only a second aircraft with that squawk, which stands beside the first.
+TEST(ModeAcStamps, MissesInOnePlaceNameNoStation) {
+  ModeAcStamps stamps;
+  dropped(1450ns, stamps, kStart, 5min);
+  EXPECT_TRUE(stamps.misstamping(kStart + 5min).empty());
+}
+
+TEST(ModeAcStamps, NorDoMissesThatDifferFromPlaceToPlace) {
+  ModeAcStamps stamps;
+  for (WallTime from = kStart; from < kStart + 5min; from = from + 40s) {
+    dropped(1450ns, stamps, from, 20s);
+    dropped(4000ns, stamps, from + 20s, 20s, airport_and_hill(),
+            [](double /*seconds*/) { return place(-1.5, 0.5, 700); });
+    EXPECT_TRUE(stamps.misstamping(from + 40s).empty());
+  }
+}
+
+TEST(ModeAcStamps, OneAircraftThatFliesOnNamesAStationWhateverItMissedBefore) {
+  ModeAcStamps stamps;
+  dropped(4000ns, stamps, kStart, 60s);
+  dropped(1450ns, stamps, kStart + 60s, 45s, airport_and_hill(),
+          [](double seconds) { return place(-1.5, 0.05 * (seconds - 80), 700); });
+  EXPECT_EQ(stamps.misstamping(kStart + 105s), std::vector<StationId>{kHill + 1});
+}
+
 TEST(ModeAcStamps, TheOffsetOfAnotherIslandNamesNoStation) {
   ModeAcStamps stamps;
-  dropped(1450ns, stamps, kStart, 20s, airport_and_hill(1));
+  dropped(1450ns, stamps, kStart, 20s, airport_and_hill(1), in_two_places);
   EXPECT_TRUE(stamps.misstamping(kStart + 20s).empty());
 }
 
