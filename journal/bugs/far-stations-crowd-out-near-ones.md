@@ -23,7 +23,8 @@ The processor time of `wam solve` went by -3 to +16%, in single runs on a busy m
 **Late links.** If the near stations' links were late, a coarse fix from far ones was still taken first, and the late receptions were then of a reply that was done with.
 With links of 300 to 900 ms, 0 to 83% of the reports came. Now an aircraft whose fixes fall short, and which misses a reception, waits that long for the next 30 s, and 97 to 100% come
 (`ModeSGroup.FarStationsWithPromptLinksDoNotKeepOutNearOnesWithLateLinks`). On one new seed, `late-links` went from 99.79 to 99.81%, and its oldest report from 973 to 1,073 ms at the tick.
-The figures of `peak` and `ordinary-day` did not change. A second tester found that new aircraft, whose first report takes a while anyway, began to wait for nothing, so they get 3 s.
+The figures of `peak` and `ordinary-day` did not change. A second tester found that new aircraft, whose first report takes a while anyway, began to wait for nothing, so they get 3 s
+(`ModeSGroup.ANewAircraftDoesNotWaitForALateLink...`).
 Just after a cold start with many late links, 14% of aircraft still wait for 30 s where they need not, and their reports are then up to 1.07 s old at the tick.
 The wait also ends when nothing is late (`ModeSGroup.RepliesStopWaiting...`).
 Waiting whenever a fix fell short was not taken: it would age the reports at every edge of coverage, with no late link to gain from.
