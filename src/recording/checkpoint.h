@@ -11,6 +11,10 @@
 
 namespace wam::recording {
 
+// A voter that is running saves one at each multiple of this. Only a cold start needs one on disk,
+// and can afford to compute 16 s again.
+constexpr engine::TickNumber kSaveEveryTicks = 640;
+
 struct Checkpoint {
   engine::Tick tick;
   Digest cut = 0;  // The hash of that tick's cut.

@@ -10,8 +10,8 @@
 namespace wam::cluster {
 namespace {
 
-// Only a cold start needs one on disk, and can afford to compute 16 s again.
-constexpr TickNumber kSaveEveryTicks = 4 * kCheckpointTicks;
+using recording::kSaveEveryTicks;
+static_assert(kSaveEveryTicks % kCheckpointTicks == 0);
 
 std::vector<Digest> digests_of_units(const recording::Checkpoint& checkpoint) {
   std::vector<Digest> digests;

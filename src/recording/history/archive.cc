@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "base/contains.h"
 #include "base/error.h"
@@ -22,6 +23,16 @@ void in_pieces(TickRange range, TickNumber ticks, Visit visit) {
   for (TickNumber first = range.first; first <= range.last; first = (first / ticks + 1) * ticks) {
     visit(TickRange{first, std::min(range.last, (first / ticks + 1) * ticks - 1)});
   }
+}
+
+// Retention keeps all from a checkpoint that most voters have in the oldest span. A voter that was
+// away when the first was saved has only a later one, so that counts only if most have no earlier.
+bool begins_history(const History& history, TickNumber checkpoint, TickNumber floor) {
+  const TickNumber first_saved = (floor + kSaveEveryTicks - 1) / kSaveEveryTicks * kSaveEveryTicks;
+  const auto voters = std::ranges::count(history.newest_settings().members, true, &Member::voter);
+  const std::size_t folders = history.folders_with_checkpoint(floor, last_tick_of(span_of(floor)));
+  return span_of(checkpoint) == span_of(floor) &&
+         (checkpoint <= first_saved || std::cmp_greater(2 * folders, voters));
 }
 
 class Archive {
@@ -79,11 +90,11 @@ class Archive {
   TickNumber begin_with(TickRange range, bool open_start, const Progress& on_progress) {
     const TickNumber floor = range.first;
     const StartingPoint start = starting_point(history_, range, open_start);
-    // Retention keeps a checkpoint in the oldest span.
-    if (open_start && start.checkpoint && span_of(start.checkpoint->tick.number) > span_of(floor)) {
+    if (open_start && start.checkpoint &&
+        !begins_history(history_, start.checkpoint->tick.number, floor)) {
       throw Error(
-          "these folders lack the start of history, from tick {}; wait for the all-clear, name "
-          "another voter's folder too, or give --from",
+          "these folders lack the start of history, from tick {}; try again some minutes after the "
+          "all-clear, name another voter's folder too, or give --from",
           floor);
     }
     range.first = start.checkpoint ? start.checkpoint->tick.number : start.first;

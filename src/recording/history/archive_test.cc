@@ -222,6 +222,34 @@ TEST_F(Archives, OneIsNotBegunFromAFolderThatLacksTheStartOfHistory) {
   EXPECT_EQ(add(all).first, kSpanTicks + 20);
 }
 
+// A voter that was away when the others saved one has only a later one.
+TEST_F(Archives, OneBeginsAtALateCheckpointOnlyIfMostVotersHaveNoEarlier) {
+  cuts = sample::chain(kSpanTicks + 700);
+  const Settings settings{
+      .members = {
+          {.id = 1, .voter = true}, {.id = 2, .voter = true}, {.id = 3, .voter = true}, {.id = 4}}};
+  const std::map<Path, TickNumber> checkpoints{{"n1", 4640}, {"n2", 4480}, {"n3", 4640}, {"n4", 0}};
+  for (const auto& [folder, tick] : checkpoints) {
+    store(folder, std::span(cuts).subspan(kSpanTicks - 1));
+    if (tick != 0) {
+      store_checkpoint(folder, cuts[tick - 1]);
+    }
+    Recording(disk, folder).save_settings(settings);
+    Recording(disk, folder).delete_below({kSpanTicks, kSpanTicks});
+  }
+  const auto begin_from = [&](const std::vector<Path>& folders, const Path& out) {
+    History history = open(folders);
+    return archive(history, {std::nullopt, at(4700)}, disk, out, [](const engine::Tick&) {}).first;
+  };
+  const auto fails = ThrowsMessage<Error>(HasSubstr("lack the start of history"));
+  EXPECT_THAT([&] { begin_from({"n1"}, "first"); }, fails);
+  EXPECT_THAT([&] { begin_from({"n1", "n4"}, "first"); }, fails);
+  EXPECT_EQ(begin_from({"n1", "n2"}, "first"), 4480U);
+  EXPECT_EQ(begin_from({"n2"}, "second"), 4480U);
+  EXPECT_EQ(begin_from({"n1", "n3"}, "third"), 4640U);
+  EXPECT_EQ(begin_from({"third"}, "copy"), 4640U);
+}
+
 TEST_F(Archives, ReportsThatOutliveTheirReceptionsAreCopiedAndRestored) {
   cuts = sample::chain(kSpanTicks + 50);
   store("n1", cuts);

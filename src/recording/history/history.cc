@@ -496,6 +496,12 @@ std::vector<TickNumber> History::checkpoint_ticks(TickNumber first, TickNumber l
   return {ticks.begin(), ticks.end()};
 }
 
+std::size_t History::folders_with_checkpoint(TickNumber first, TickNumber last) const {
+  return static_cast<std::size_t>(std::ranges::count_if(folders_, [&](const Folder& folder) {
+    return !folder.is_archive && !folder.checkpoints->ticks(first, last).empty();
+  }));
+}
+
 std::optional<Checkpoint> History::checkpoint(TickNumber tick) {
   for (const Cut& cut : available_cuts(tick, tick)) {
     for (const Folder& folder : folders_) {

@@ -100,6 +100,8 @@ class History {
 
   // Rising. Some may be damaged.
   [[nodiscard]] std::vector<TickNumber> checkpoint_ticks(TickNumber first, TickNumber last) const;
+  // How many nodes' folders have any.
+  [[nodiscard]] std::size_t folders_with_checkpoint(TickNumber first, TickNumber last) const;
   // Empty unless some folder has a sound one that belongs to this history, and is of the engine
   // whose reports counted then.
   [[nodiscard]] std::optional<Checkpoint> checkpoint(TickNumber tick);
