@@ -3,7 +3,8 @@
 
 False reports and id changes are counted over all seeds. A second table pools the false reports of
 every run, and names the seeds that had any. Exits 1 on a broken promise. With --known
-it exits 1 if the broken promises are not just those of EXPECTED_FAILURES.
+it exits 1 if the broken promises are not just those of EXPECTED_FAILURES, or if one of those
+has more second targets than it had.
 """
 
 import argparse
@@ -71,15 +72,15 @@ KNOWN = [
     "second-world/corridor_one_pulse:91001@40",
 ]
 
-# Those of them that still show a second target (journal/bugs/false-mode-ac-targets.md and
-# garbled-address-shown-as-mode-ac.md).
-EXPECTED_FAILURES = [
-    f"{OWN_SCENARIOS}/formations.toml:2500137,2600114@120",
-    f"{OWN_SCENARIOS}/formations.toml:3300039@120",
-    "ordinary-day:2601192",
-    "second-world/corridor_half:3,91001@40",
-    "second-world/dense_radio:860001@40",
-]
+# Those of them that still show second targets, and how many each does
+# (journal/bugs/false-mode-ac-targets.md and garbled-address-shown-as-mode-ac.md).
+EXPECTED_FAILURES = {
+    f"{OWN_SCENARIOS}/formations.toml:2500137,2600114@120": 1,
+    f"{OWN_SCENARIOS}/formations.toml:3300039@120": 1,
+    "ordinary-day:2601192": 1,
+    "second-world/corridor_half:3,91001@40": 1,
+    "second-world/dense_radio:860001@40": 5,
+}
 
 FALSEHOODS = {
     "second targets": "false_second_target",
@@ -266,7 +267,7 @@ def read_scores(paths: list[Path]) -> list[Score]:
         harness.fail(f"--pool needs files that --json wrote: {error}")
 
 
-def surprises(scores: list[Score], expected: list[Run]) -> Iterator[str]:
+def surprises(scores: list[Score], expected: dict[Run, int]) -> Iterator[str]:
     for score in scores:
         run = Run(score["scenario"], score["seed"], score["seconds"])
         broken = sorted(score["broken"])
@@ -274,13 +275,23 @@ def surprises(scores: list[Score], expected: list[Run]) -> Iterator[str]:
             yield f"{name_of(score)} seed {run.seed} " + (
                 f"broke {', '.join(broken)}" if broken else "passed, and was expected to fail"
             )
+        doubles = total([score], "false_second_target")
+        if run in expected and doubles > expected[run]:
+            yield (
+                f"{name_of(score)} seed {run.seed} has {doubles} second targets, "
+                f"and had {expected[run]}"
+            )
 
 
 def main() -> int:
     options = parse_options()
     scores = read_scores(options.pool) if options.pool else measure_all(options)
     print_tables(scores)
-    expected = runs_named(EXPECTED_FAILURES if options.known else [], options)
+    expected = {
+        run: doubles
+        for name, doubles in (EXPECTED_FAILURES if options.known else {}).items()
+        for run in runs_named([name], options)
+    }
     found = list(surprises(scores, expected))
     for surprise in found:
         harness.progress(surprise)

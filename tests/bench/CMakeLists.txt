@@ -10,6 +10,15 @@ wam_small_benchmark(engine_rate unit --scenario small --repeats 1)
 wam_small_benchmark(accuracy unit small --seeds 2)
 wam_small_benchmark(live_cluster processes --scenario small --check --base-port 21900)
 
+file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/worse.jsonl
+     [[{"scenario": "ordinary-day", "seed": 2601192, "seconds": 60, "broken": {"one_target": {}}, ]]
+     [["overall": {"false_second_target": 2}}]])
+add_test(NAME Benchmark.AnExpectedFailureMayNotGrow
+         COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py --known
+                 --pool ${CMAKE_CURRENT_BINARY_DIR}/worse.jsonl)
+set_tests_properties(Benchmark.AnExpectedFailureMayNotGrow PROPERTIES LABELS unit
+                     PASS_REGULAR_EXPRESSION "has 2 second targets, and had 1")
+
 # Of `bench/accuracy.py --known`, one run for each kind of second target that formations have shown.
 if(NOT WAM_SANITIZE)
   foreach(seed 2400017 2500021 2500034 2500141)
