@@ -196,6 +196,17 @@ TEST_F(ModeAc, OneWithNoAltitudeUnderAHillDoesNotGetTheHeightOfItsMirrorImage) {
   }
 }
 
+// Some sets of stations put its image far aside, but not most.
+TEST_F(ModeAc, OneWithNoAltitudeUnderAHillsideIsReportedWhileItsImageIsNearlyAboveIt) {
+  const OldAircraft taxiing = taxiing_with_no_encoder();
+  const std::vector<Report> reports = reports_under_a_hillside(taxiing, 50);
+  EXPECT_THAT(reports, SizeIs(Ge(50)));
+  EXPECT_LT(worst_error_m(reports, taxiing), 150);
+  for (const double rise_m_per_km : {80, 120}) {
+    EXPECT_LT(worst_error_m(reports_under_a_hillside(taxiing, rise_m_per_km), taxiing), 150);
+  }
+}
+
 // So its mirror image would seem to fly, while it climbed.
 TEST_F(ModeAc, OneWithNoAltitudeIsNotReportedUnderTheSea) {
   aircraft = {straight({1, 0, 900}, {0.01, 0, -25})};

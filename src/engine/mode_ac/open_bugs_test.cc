@@ -65,5 +65,13 @@ TEST(KnownBug, AnAircraftBesideAnotherMissesDueReports) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(together, 2 * alone), "together");
 }
 
+TEST(KnownBug, AnAircraftWithNoAltitudeUnderASteepHillsideIsNotReported) {
+  OldAircraft taxiing = taxiing_with_no_encoder();
+  const std::size_t without = reports_under_a_hillside(taxiing, 80).size();
+  taxiing.has_encoder = true;
+  ASSERT_GE(reports_under_a_hillside(taxiing, 80).size(), 50U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(without, 50U), "without");
+}
+
 }  // namespace
 }  // namespace wam::engine::test_flights

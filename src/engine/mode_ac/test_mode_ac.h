@@ -95,4 +95,29 @@ inline Published publish(
   return all;
 }
 
+// For two minutes, in which 56 reports are due, `aircraft` is under ten stations on a hillside.
+// Each of them misses one reply in four.
+inline std::vector<Report> reports_under_a_hillside(const OldAircraft& aircraft,
+                                                    double rise_m_per_km) {
+  std::vector<Geodetic> stations;
+  for (int i = 0; i < 10; ++i) {
+    const double inland_km = 2.4 * (i * 7 % 10);
+    stations.push_back(test_sky::place(9 * i - 40, inland_km - 12,
+                                       30 + rise_m_per_km * inland_km * (1 + 0.1 * (i % 3))));
+  }
+  Sky sky(stations);
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  sky.link = [random = std::mt19937_64(3)](StationId, WallTime) mutable {
+    return random() % 4 == 0 ? std::nullopt : std::optional<Duration>(30ms);
+  };
+  interrogate(sky, {&aircraft, 1}, 100ms, 120s, 2100ms);
+  return publish(sky, 120s).reports;
+}
+
+inline OldAircraft taxiing_with_no_encoder() {
+  OldAircraft aircraft = straight({0, 0, 20}, {0.008, 0, 0});
+  aircraft.has_encoder = false;
+  return aircraft;
+}
+
 }  // namespace wam::engine::test_flights
