@@ -16,4 +16,4 @@ That fault showed that a first version lost the unsynced reports from before the
 **Cost.** In a warm-up, reports take one more round trip between voters. After an early switch the new engine has had less than 15 s to find Mode A/C aircraft.
 
 **Limits.** The new engine needs 3 s to calibrate, so a failure before that holds reports up until then. One in the first half second, or before both upgraded voters vote,
-is handled as before. Status gives no all-clear in a warm-up.
+[still stops reports](failure-as-a-warm-up-begins.md). Status gives no all-clear in a warm-up.

@@ -303,16 +303,20 @@ TEST_P(ColdUpgrade, UnpreparedIsAProblemUntilAVoterIsGivenTheLastReports) {
   EXPECT_EQ(stored.back(), world.witness.ticks().at(last_old).publication);
 }
 
+void begin_warm_up(World& world) {
+  for (const NodeId id : {1, 2}) {
+    world.timeline.run_for(5s);
+    world.machines.at(id)->kill();
+    world.machines.at(id)->engine_version = engine::kEngineVersion + 1;
+    world.machines.at(id)->start();
+  }
+}
+
 TEST(RollingUpgrade, AFailureOfTheLastOldVoterInTheWarmUpStopsNoReports) {
   for (const char* fault : {"kill", "pause", "cut-from-peers"}) {
     Scene scene(1, 3);
     World& world = scene.world;
-    for (const NodeId id : {1, 2}) {
-      world.timeline.run_for(5s);
-      world.machines.at(id)->kill();
-      world.machines.at(id)->engine_version = engine::kEngineVersion + 1;
-      world.machines.at(id)->start();
-    }
+    begin_warm_up(world);
     world.timeline.run_for(3s);
     Consumer& consumer = scene.outsiders.consumers.front();
     consumer.take_longest_silence();
@@ -326,6 +330,82 @@ TEST(RollingUpgrade, AFailureOfTheLastOldVoterInTheWarmUpStopsNoReports) {
     EXPECT_EQ(targets_from(world, last_old + 40).size(), 4U) << fault;
     EXPECT_FALSE(seq_has_leapt(world)) << fault;
   }
+}
+
+// Before it is missed, and just as the early switch is cut.
+TEST(RollingUpgrade, TheLastOldVoterIsNotAwaitedIfItIsBackAtOnceOnAnEmptyDisk) {
+  for (const Duration away : {10ms, 340ms}) {
+    Scene scene(1, 3);
+    World& world = scene.world;
+    begin_warm_up(world);
+    world.timeline.run_for(4s);
+    Consumer& consumer = scene.outsiders.consumers.front();
+    consumer.take_longest_silence();
+    scene.strike("empty-disk", 3, away);
+    world.timeline.run_for(5s);
+    EXPECT_LT(consumer.take_longest_silence(), 1500ms);
+    EXPECT_FALSE(seq_has_leapt(world));
+  }
+}
+
+TEST(RollingUpgrade, SeqGoesOnThoughTheLastOldVoterIsTooSlowToHandOver) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  begin_warm_up(world);
+  world.timeline.run_for(14s);
+  scene.machine(3).extra_compute_time = 200ms;
+  scene.strike("kill", 3, 10ms);
+  world.timeline.run_for(1s);
+  const engine::TickNumber last_old = world.witness.last_tick();
+  world.timeline.run_for(6s);
+  EXPECT_EQ(targets_from(world, last_old + 160).size(), 4U);
+  EXPECT_FALSE(seq_has_leapt(world));
+}
+
+// How many of the ticks that have been published so far are on no disk once the old voter's is
+// lost.
+std::size_t ticks_lost_with_the_old_voter(Scene& scene) {
+  World& world = scene.world;
+  const engine::TickNumber last = world.witness.last_tick();
+  scene.machine(3).kill();
+  world.timeline.run_for(4s);
+  std::set<engine::TickNumber> stored;
+  for (const NodeId id : {1, 2}) {
+    scene.machine(id).kill();
+    const recording::Recording recording(scene.machine(id).disk, kDataFolder);
+    std::ranges::copy(recording.published_ticks(1, last), std::inserter(stored, stored.end()));
+  }
+  return last - stored.size();
+}
+
+TEST(RollingUpgrade, TheWarmUpsReportsOutliveTheOldVotersDiskFromTheSwitchOn) {
+  Scene scene(1, 3);
+  begin_warm_up(scene.world);
+  scene.world.timeline.run_for(15'500ms);
+  ASSERT_EQ(scene.world.process(1)->node().status().engine_version, engine::kEngineVersion + 1);
+  EXPECT_EQ(ticks_lost_with_the_old_voter(scene), 0U);
+}
+
+TEST(KnownBug, ReportsFromJustBeforeAWarmUpAreOnOneDiskForSomeSeconds) {
+  Scene scene(1, 3);
+  begin_warm_up(scene.world);
+  scene.world.timeline.run_for(1500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ticks_lost_with_the_old_voter(scene), 0U), "");
+}
+
+TEST(KnownBug, AFailureOfTheLastOldVoterAsAWarmUpBeginsStopsReports) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  begin_warm_up(world);
+  world.timeline.run_for(200ms);
+  scene.strike("kill", 3, 6s);
+  world.timeline.run_for(1s);
+  const engine::TickNumber last_old = world.witness.last_tick();
+  world.timeline.run_for(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(world.witness.last_tick(), last_old), "");
+  world.timeline.run_for(8s);
+  EXPECT_GT(world.witness.last_tick(), last_old);
+  EXPECT_FALSE(seq_has_leapt(world));
 }
 
 TEST(StoredLedger, InTheMiddleOfARollingOneKeepsTheTrackNumbers) {

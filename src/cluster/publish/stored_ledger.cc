@@ -148,11 +148,15 @@ void DiskHandover::poll(const CutLog& log) {
   }
   take_computed(last_old->cut->tick);
   if (const SharedCut with_ledger = find_ledger(log, switch_at)) {
+    if (!relayed_in(*upgrade).closed) {
+      close_relay();  // Repair takes seconds, in which the old publisher's disk may be lost.
+    }
     store_unsent(log, *with_ledger);
     finished_switch_ = switch_at;
     stored_ = {};
     relayed_ = {};
-  } else if (!relayed_in(*upgrade).closed && !has_responsive_voter(mesh_, upgrade->from_version)) {
+  } else if (!relayed_in(*upgrade).closed &&
+             !awaits_old_publisher(mesh_, *upgrade, log.settled())) {
     close_relay();
   } else if (!storing_ && mesh_.now() >= send_at_) {
     send_at_ = mesh_.now() + kHandOverAgainAfter;

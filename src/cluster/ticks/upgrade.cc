@@ -15,7 +15,8 @@ constexpr TickNumber kLeastWarmUpTicks = 120;
 constexpr std::uint32_t kLastEngineWithoutUnsent = 3;  // Its replay does not know that stage.
 constexpr TickNumber kPublishedWithinTicks = 8;
 constexpr TickNumber kLedgerPatienceTicks = 160;
-constexpr TickNumber kLeastPatienceTicks = 20;  // For a node that has just started to load cuts.
+constexpr TickNumber kRelayPatienceTicks = 120;  // Less, so that its ledger comes in time.
+constexpr TickNumber kLeastPatienceTicks = 20;   // For a node that has just started to load cuts.
 
 // How many live voters run this version, and have published at least up to `published`.
 std::size_t voters_with(const Mesh& mesh, std::uint32_t version, TickNumber published = 0) {
@@ -36,13 +37,17 @@ std::optional<recording::Upgrade> begin(const Mesh& mesh, const recording::Cut& 
   return std::nullopt;
 }
 
+// As on an empty disk. The upgraded voters have no state of its engine to give it.
+bool has_no_state(const EngineNews& news) { return !news.published && news.checkpoint.tick == 0; }
+
 // A publisher that has failed may yet return, so it is given up only if no report is lost by that.
 bool can_go_on_without_old(const Mesh& mesh, const recording::Upgrade& upgrade) {
   return std::ranges::all_of(mesh.voters(), [&](NodeId voter) {
     const Mesh::Peer& peer = *mesh.peer(voter);
     const EngineNews& news = peer.news.engine;
     return news.version == upgrade.from_version
-               ? !peer.responsive && news.reports_synced + 1 >= upgrade.warm_up_from
+               ? has_no_state(news) ||
+                     (!peer.responsive && news.reports_synced + 1 >= upgrade.warm_up_from)
                : peer.responsive && news.follows_old_engine;
   });
 }
@@ -180,10 +185,13 @@ void carry_upgrade_on(Mesh& mesh, const Chain& chain, const Handovers& handovers
       cut.upgrade && cut.upgrade->switch_at ? cut.upgrade->to_version : last.engine_version;
 }
 
-bool has_responsive_voter(const Mesh& mesh, std::uint32_t version) {
-  return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
-    return peer.member.voter && peer.responsive && peer.news.engine.version == version;
-  });
+bool awaits_old_publisher(const Mesh& mesh, const recording::Upgrade& upgrade, TickNumber settled) {
+  return settled < upgrade.switch_at.value() + kRelayPatienceTicks &&
+         std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
+           const EngineNews& news = peer.news.engine;
+           return peer.member.voter && peer.responsive && news.version == upgrade.from_version &&
+                  !has_no_state(news);
+         });
 }
 
 bool has_work_for(const recording::Cut& top, std::uint32_t version) {

@@ -20,7 +20,9 @@ using Handovers = std::map<NodeId, Handover>;  // The newest from each node.
 void carry_upgrade_on(Mesh& mesh, const Chain& chain, const Handovers& handovers,
                       const recording::Cut& last, recording::Cut& cut);
 
-[[nodiscard]] bool has_responsive_voter(const Mesh& mesh, std::uint32_t version);
+// After the switch: whether the old engine's last ticks are still worth waiting for.
+[[nodiscard]] bool awaits_old_publisher(const Mesh& mesh, const recording::Upgrade& upgrade,
+                                        TickNumber settled);
 
 // Whether an engine of this version is needed while `top` is the newest cut.
 [[nodiscard]] bool has_work_for(const recording::Cut& top, std::uint32_t version);
