@@ -6,7 +6,7 @@
 
 **Cause.** The last old voter publishes alone, and repair copies its reports some seconds later. The upgraded voters stored what it had relayed only if it failed before the switch.
 
-**Fix.** They now store that at every switch.
+**Fix.** They now store that at every switch. That mended 5 of the 11 runs, and the rest are the open case below.
 
 **Test.** `RollingUpgrade.TheWarmUpsReportsOutliveTheOldVotersDiskFromTheSwitchOn`.
 

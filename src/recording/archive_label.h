@@ -19,8 +19,8 @@ struct ArchiveLabel {
 // Apart from the label, which 0.3.0 reads too.
 struct ArchivedReports {
   std::vector<Span> awaited;  // Those from which reports were ever left out.
-  // Reports may be kept for longer than receptions. Those before the label's first tick are added
-  // backwards, with their cuts, down to `wanted_from`.
+  // Reports may be kept from before the oldest checkpoint. Those before the label's first tick are
+  // added backwards, with their cuts, down to `wanted_from`.
   std::optional<TickNumber> wanted_from;
   std::optional<TickNumber> held_from;
 };

@@ -2,9 +2,13 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <fstream>
 
 #include "base/error.h"
+#include "base/scratch_folder.h"
 #include "net/members.h"
+#include "node/operator/network_edit.h"
+#include "node/operator/set_up.h"
 
 namespace wam::node {
 namespace {
@@ -35,6 +39,59 @@ TEST(Replacing, KeepsTheZoneThatALeavingVoterHandsOverTo) {
   spare.zone = settings.members[2].zone;
   move_node(settings, spare);
   EXPECT_EQ(settings.members[3].zone, spare.zone);
+}
+
+// A lost history reached revision 3, and the present one is at a revision 2 of its own.
+class RevisionsAcrossABreak : public testing::Test {
+ protected:
+  RevisionsAcrossABreak() {
+    first.network.stations = {{1, "Harbour", {50, 8, 100}}};
+    lost_2 = edited(first, 2, {1, 100}, 101);
+    lost_3 = edited(first, 3, {1, 200}, 102);
+    present = edited(first, 2, {900, 50}, 103);
+  }
+
+  static recording::Settings edited(recording::Settings settings, std::uint32_t revision,
+                                    recording::Position since, double height_m) {
+    settings.since = since;
+    settings.network.revision = revision;
+    settings.network.stations.front().position = {50, 8, height_m};
+    return settings;
+  }
+
+  const ScratchFolder folder;
+  recording::Settings first = net::new_cluster(net::loopback_members(1, net::kDefaultPort));
+  recording::Settings lost_2;
+  recording::Settings lost_3;
+  recording::Settings present;
+};
+
+TEST_F(RevisionsAcrossABreak, BundlesAndRestoresGetTheOneThatWasInForceLater) {
+  const net::ClusterFile file = create_cluster(folder.path(), first);
+  keep_network_in_force(file, lost_3);
+  keep_network_in_force(file, lost_2);  // From a node that is behind.
+  EXPECT_EQ(newer_network(file, lost_2), lost_3.network);
+  EXPECT_EQ(newer_network(file, present), present.network);
+  keep_network_in_force(file, present);
+  EXPECT_EQ(newest_network(file), present.network);
+  EXPECT_EQ(newer_network(file, first), present.network);
+}
+
+TEST_F(RevisionsAcrossABreak, AnEditOfALostOneNeedsUndo) {
+  const auto apply = [&](Consent consent) {
+    recording::Settings settings = present;
+    edit_network(settings, first.network, revision_of(folder.path(), first.cluster), consent);
+  };
+  for (const recording::Settings& lost : {lost_2, lost_3}) {
+    note_revision(folder.path(), lost);
+    EXPECT_THAT([&] { apply({}); }, testing::ThrowsMessage<Error>(testing::HasSubstr("replaced")));
+    EXPECT_NO_THROW(apply({.undo = true}));
+  }
+  note_revision(folder.path(), present);
+  EXPECT_NO_THROW(apply({}));
+  std::ofstream(folder.path() / "revision.txt")
+      << "2 " << std::hex << first.cluster << '\n';  // 0.3.0's.
+  EXPECT_NO_THROW(apply({}));
 }
 
 }  // namespace

@@ -163,11 +163,14 @@ std::vector<std::string> expiry_warnings(const std::vector<Expiry>& expiries, Wa
 void warn_of_breaks(const NodeStatus& status, std::vector<std::string>& warnings) {
   using Cause = recording::Branch::Cause;
   for (const recording::Branch& branch : status.lineage) {
-    // The nodes that start on the copies of a `wam restore` mark the break once more.
-    const bool repeats = std::ranges::any_of(status.lineage, [&](const recording::Branch& other) {
-      return other.cause == Cause::kRestored && other.first_tick + 1 == branch.first_tick;
-    });
-    if ((branch.cause == Cause::kFoundedAgain || branch.cause == Cause::kRestored) && !repeats &&
+    // The nodes that start on the copies of a `wam restore` mark the break again, perhaps much
+    // later.
+    const bool is_repeated =
+        std::ranges::any_of(status.lineage, [&](const recording::Branch& other) {
+          return other.cause == Cause::kRestored && other.first_tick == branch.first_tick + 1;
+        });
+    if ((branch.cause == Cause::kFoundedAgain ||
+         (branch.cause == Cause::kRestored && !is_repeated)) &&
         status.tick_time - branch.began < kBreakShownFor) {
       warnings.push_back(recording::branch_text(branch));
     }

@@ -8,6 +8,7 @@
 #include "node/certificate.h"
 #include "node/operator/health_output.h"
 #include "node/operator/history_note.h"
+#include "recording/lineage.h"
 
 namespace wam::node {
 namespace {
@@ -31,6 +32,22 @@ TEST(HistoryNote, AReturningNodesOldLineageMakesNoBreakOfARestart) {
   EXPECT_EQ(cause_told({restarted.front()}, 300), Cause::kFounded);
   EXPECT_EQ(cause_told(restarted, 400), Cause::kResumed);
   EXPECT_EQ(cause_told({restarted.front(), {3, Cause::kResumed, 50}}, 60), Cause::kRestored);
+}
+
+// As when an earlier release has written the admin machine's note.
+TEST(HistoryNote, FirstBundlesAreMarkedThoughHistoryWasSeenBefore) {
+  const ScratchFolder folder;
+  const auto file =
+      net::ClusterFile::in(folder.path(), net::new_cluster(net::loopback_members(1, 9000)));
+  assume_history(file);
+  const auto bundle = net::ClusterFile::in(folder.path() / "bundles/n1", file.settings);
+  std::filesystem::create_directories(bundle.path.parent_path());
+  net::write_cluster_file(bundle);
+  cluster::NodeStatus status{.serving = true};
+  status.lineage = {{1, recording::Branch::Cause::kFounded, 1}};
+  status.settled.tick = 200;
+  mark_break(file, status);
+  EXPECT_TRUE(has_seen_history(bundle));
 }
 
 class HealthOfThree : public testing::Test {
@@ -87,6 +104,17 @@ TEST_F(HealthOfThree, AHistoryThatBeganAgainIsAWarningForAWeek) {
   EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("history began again")));
   status_of(0).tick_time = now + 7 * 24h;
   EXPECT_THAT(health().warnings, testing::IsEmpty());
+}
+
+// As when the same copy is started with the same bundles again.
+TEST_F(HealthOfThree, TheWarningOfARestoreIsOfTheStartOnItsCopy) {
+  using Cause = recording::Branch::Cause;
+  const recording::Branch start{2, Cause::kRestored, 101, now + 8 * 24h};
+  status_of(0).lineage = {{1, Cause::kRestored, 100, now}, start};
+  for (const WallTime time : {now, start.began}) {
+    status_of(0).tick_time = time;
+    EXPECT_THAT(health().warnings, ElementsAre(recording::branch_text(start)));
+  }
 }
 
 TEST_F(HealthOfThree, SoundNodesDoNotMakeABlindServiceHealthy) {

@@ -51,8 +51,10 @@ void write_note(const net::ClusterFile& file, const Note& note) {
 // They may be copied to new machines.
 void write_note_in_first_bundles(const net::ClusterFile& file, const Note& note) {
   for (const recording::Member& member : file.settings.members) {
-    const auto bundle = net::ClusterFile::in(file.path.parent_path() / "bundles" / member.name, {});
-    if (std::error_code unused; std::filesystem::exists(bundle.path, unused)) {
+    const auto bundle = net::ClusterFile::in(file.path.parent_path() / "bundles" / member.name,
+                                             {.cluster = note.cluster});
+    if (std::error_code unused;
+        std::filesystem::exists(bundle.path, unused) && !has_seen_history(bundle)) {
       write_note(bundle, note);
     }
   }
@@ -72,12 +74,9 @@ void mark_break(const net::ClusterFile& file, cluster::NodeStatus& status) {
   if (settled && !is_stale &&
       (lineage != note.lineage || status.settled.tick >= note.seen + kTicksBetweenNotes)) {
     const std::optional<Branch> found = recording::find_break(note.lineage, note.seen, lineage);
-    const bool is_first = note.seen == 0;
     note = {file.settings.cluster, lineage, status.settled.tick, found ? found : note.newest_break};
     write_note(file, note);
-    if (is_first) {
-      write_note_in_first_bundles(file, note);
-    }
+    write_note_in_first_bundles(file, note);
   }
   for (Branch& branch : lineage) {
     if (branch == note.newest_break) {

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/serial.h"
 #include "geo/network_csv.h"
 #include "geo/network_review.h"
 #include "recording/settings_log.h"
@@ -13,6 +14,8 @@ namespace wam::node {
 namespace {
 
 constexpr const char* kRevisionFile = "revision.txt";
+
+Digest digest_of(const Network& network) { return digest(serial::encode(network)); }
 
 // A file saved with a filter on, or cut short, looks just like a wish to remove the rest.
 void refuse_removals(const std::vector<std::string>& changes) {
@@ -26,13 +29,18 @@ void refuse_removals(const std::vector<std::string>& changes) {
 
 // A folder that does not know its revision may only add what is new.
 void refuse_undoing(const recording::Settings& settings, const Network& wanted,
-                    std::optional<std::uint32_t> edited_from) {
+                    const std::optional<Revision>& edited_from) {
   constexpr const char* kRemedy =
       "`wam changes` lists the edits; make yours again in a copy from `wam network save`, or add "
       "--undo if this is meant";
-  if (edited_from && *edited_from < settings.network.revision) {
-    throw Error("this is an edit of revision {}, and revision {} is in force; {}", *edited_from,
-                settings.network.revision, kRemedy);
+  if (edited_from && edited_from->number < settings.network.revision) {
+    throw Error("this is an edit of revision {}, and revision {} is in force; {}",
+                edited_from->number, settings.network.revision, kRemedy);
+  }
+  if (edited_from && edited_from->contents && !edited_from->is_of(settings.network)) {
+    throw Error(
+        "this is an edit of revision {} of a history that has been replaced, as by a restore; {}",
+        edited_from->number, kRemedy);
   }
   if (const auto undone = recording::reversals(settings, wanted); !edited_from && !undone.empty()) {
     throw Error("this would {}, which may undo an edit that this folder has not seen; {}",
@@ -42,28 +50,40 @@ void refuse_undoing(const recording::Settings& settings, const Network& wanted,
 
 }  // namespace
 
-std::optional<std::uint32_t> revision_of(const std::filesystem::path& folder,
-                                         std::uint64_t cluster) {
+bool Revision::is_of(const Network& network) const { return contents == digest_of(network); }
+
+std::optional<Revision> revision_of(const std::filesystem::path& folder, std::uint64_t cluster) {
   std::ifstream file(folder / kRevisionFile);
-  std::uint32_t revision = 0;
+  Revision revision;
   std::uint64_t of_cluster = 0;
-  file >> revision >> std::hex >> of_cluster;
-  return file && of_cluster == cluster ? std::optional(revision) : std::nullopt;
+  if (!(file >> revision.number >> std::hex >> of_cluster) || of_cluster != cluster) {
+    return std::nullopt;
+  }
+  Digest contents = 0;
+  if (recording::Position at; file >> contents >> std::dec >> at.epoch >> at.tick) {
+    revision.contents = contents;
+    revision.in_force_at = at;
+  }
+  return revision;
 }
 
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings) {
-  recording::replace_file(folder / kRevisionFile,
-                          fmt::format("{} {:016x}\n", settings.network.revision, settings.cluster));
+  recording::replace_file(
+      folder / kRevisionFile,
+      fmt::format("{} {:016x} {:016x} {} {}\n", settings.network.revision, settings.cluster,
+                  digest_of(settings.network), settings.since.epoch, settings.since.tick));
 }
 
 Network read_revision(const std::filesystem::path& folder, std::uint64_t cluster) {
   Network network = read_network(folder);
-  network.revision = revision_of(folder, cluster).value_or(network.revision);
+  if (const auto revision = revision_of(folder, cluster)) {
+    network.revision = revision->number;
+  }
   return network;
 }
 
 void edit_network(recording::Settings& settings, Network wanted,
-                  std::optional<std::uint32_t> edited_from, Consent consent) {
+                  const std::optional<Revision>& edited_from, Consent consent) {
   const std::vector<std::string> changes = network_changes(settings.network, wanted);
   if (changes.empty()) {
     return;

@@ -7,13 +7,24 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/bytes.h"
 #include "net/cluster_file.h"
 
 namespace wam::node {
 
+// Numbers are used again after a break in history, so the rest tells revisions apart. 0.3.0 noted
+// only the number.
+struct Revision {
+  std::uint32_t number = 0;
+  std::optional<Digest> contents;
+  std::optional<recording::Position> in_force_at;
+
+  [[nodiscard]] bool is_of(const Network& network) const;  // Surely.
+};
+
 // None if the folder does not say, or speaks of another cluster.
-[[nodiscard]] std::optional<std::uint32_t> revision_of(const std::filesystem::path& folder,
-                                                       std::uint64_t cluster);
+[[nodiscard]] std::optional<Revision> revision_of(const std::filesystem::path& folder,
+                                                  std::uint64_t cluster);
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings);
 
 // The folder's description, at the revision that it has noted.
@@ -26,6 +37,6 @@ struct Consent {
 
 // `edited_from` is revision_of() the folder that `wanted` came from.
 void edit_network(recording::Settings& settings, Network wanted,
-                  std::optional<std::uint32_t> edited_from, Consent consent);
+                  const std::optional<Revision>& edited_from, Consent consent);
 
 }  // namespace wam::node

@@ -89,9 +89,7 @@ void add_what_is_known_here(Settings& settings, const net::ClusterFile& file) {
   const recording::Retention& retention = file.settings.retention;
   settings.retention = {std::max(settings.retention.receptions, retention.receptions),
                         std::max(settings.retention.reports, retention.reports)};
-  if (Network network = newest_network(file); network.revision > settings.network.revision) {
-    settings.network = std::move(network);
-  }
+  settings.network = newer_network(file, settings);
 }
 
 void save_cut(const fs::path& folder, const recording::Cut& cut) {
@@ -153,7 +151,7 @@ Restoration restore_cluster(net::ClusterFile& file, recording::History& history,
                           serial::encode(way_back));
 
   file.settings = std::move(settings);
-  keep_network_in_force(file, file.settings);
+  keep_network_in_force(file, cut.settings.value());
   for (const Member& member : file.settings.members) {
     net::issue_keys(file, file, net::Role::kNode, member.name);
     copy_node_bundle(file, member.name, folder / "bundles" / member.name);

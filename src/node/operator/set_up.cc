@@ -111,10 +111,24 @@ Network newest_network(const net::ClusterFile& file) {
 }
 
 void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings) {
-  if (net::has_authority(file) && revision_of(in_force_folder(file), settings.cluster).value_or(1) <
-                                      settings.network.revision) {
+  if (!net::has_authority(file)) {
+    return;
+  }
+  const auto kept = revision_of(in_force_folder(file), settings.cluster);
+  const bool is_replaced =
+      kept && kept->in_force_at < settings.since && !kept->is_of(settings.network);
+  if (is_replaced || (kept ? kept->number : 1) < settings.network.revision) {
     write_revision(in_force_folder(file), settings);
   }
+}
+
+Network newer_network(const net::ClusterFile& file, const recording::Settings& of_copy) {
+  const auto kept = revision_of(in_force_folder(file), of_copy.cluster);
+  if (kept && kept->in_force_at && kept->in_force_at < of_copy.since) {
+    return of_copy.network;
+  }
+  Network network = newest_network(file);
+  return network.revision > of_copy.network.revision ? network : of_copy.network;
 }
 
 net::Holder issue_bundle(const net::ClusterFile& file, net::Role role, const std::string& name,

@@ -26,6 +26,9 @@ void check_bundle_folder(const net::ClusterFile& file, net::Role role, const std
 [[nodiscard]] Network newest_network(const net::ClusterFile& file);
 // Keeps a copy of the newest description beside the authority, for the nodes' next bundles.
 void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings);
+// That one, or the one in a copy of the cluster's data.
+[[nodiscard]] Network newer_network(const net::ClusterFile& file,
+                                    const recording::Settings& of_copy);
 
 // A node's bundle with the keys that create_cluster() made.
 void copy_node_bundle(const net::ClusterFile& file, const std::string& name,

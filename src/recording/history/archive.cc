@@ -101,7 +101,7 @@ class Archive {
     if (is_new()) {
       label_ = {range.first};
       save_label();
-      const bool has_older = open_start && history_.floors().reports < floor;
+      const bool has_older = open_start && history_.floors().reports < range.first;
       if (has_older || notes_.wanted_from) {
         notes_.wanted_from = has_older ? std::optional(history_.floors().reports) : std::nullopt;
         save_notes();

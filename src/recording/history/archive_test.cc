@@ -267,6 +267,15 @@ TEST_F(Archives, ReportsThatOutliveTheirReceptionsAreCopiedAndRestored) {
   EXPECT_EQ(published({"incident"}).front(), kSpanTicks + 20);
 }
 
+TEST_F(Archives, TheReportsBetweenTheFloorAndTheFirstCheckpointAreCopied) {
+  cuts = sample::chain(kSpanTicks + 50);
+  store("n1", cuts);
+  store_checkpoint("n1", cuts[kSpanTicks + 19]);
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  add({std::nullopt, at(kSpanTicks + 40)});
+  EXPECT_EQ(published(), (std::array<TickNumber, 2>{kSpanTicks, kSpanTicks + 39}));
+}
+
 TEST_F(Archives, AnHourIsCopiedThoughHistoryBeganWithClocksAhead) {
   for (Cut& cut : cuts) {
     const TickNumber tick = cut.tick.number;

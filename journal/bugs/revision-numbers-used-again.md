@@ -1,0 +1,17 @@
+# A lost history's network description passed for the newer
+
+**Found by** an independent tester (a model), in two ways.
+
+**How it showed.** The network was edited twice, the nodes were put back on an earlier archive, and a station was disabled. `wam issue node` then wrote the lost description,
+and a later `wam restore` put it in force, so the station was used again. And after a restore, `wam network apply` took a folder from the lost history, and undid a later edit.
+
+**Cause.** Revisions were compared by number, and a break in history uses the numbers again.
+
+**Fix.** `revision.txt` also holds a digest of the description, and the epoch and tick at which it was in force. Epochs rise across a break.
+`apply` wants the digest of the one in force. The admin machine's copy follows later settings, and a restore does not prefer it to a copy with later ones.
+
+**Tests.** `RevisionsAcrossABreak.BundlesAndRestoresGetTheOneThatWasInForceLater`, `RevisionsAcrossABreak.AnEditOfALostOneNeedsUndo`.
+
+**Cost.** To apply a lost history's folder on purpose takes `--undo`.
+
+**Limits.** A note that 0.3.0 wrote has only the number, until the folder is next saved or applied.
