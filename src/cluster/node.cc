@@ -1,6 +1,7 @@
 #include "cluster/node.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <utility>
 
@@ -37,6 +38,21 @@ recording::Settings newest_settings(const recording::Recording& recording,
     throw Error("the data folder belongs to another cluster than the cluster file");
   }
   return stored && stored->since > from_file.since ? *stored : from_file;
+}
+
+// Every node may have restarted, and then only the disks know how far reports had come.
+TickNumber last_stored_by(std::uint32_t engine_version, const recording::Recording& recording) {
+  try {
+    const auto last = recording.publication_before(std::numeric_limits<std::uint64_t>::max());
+    const TickNumber tick = last ? last->tick.number : 0;
+    return std::ranges::all_of(
+               recording.read_cuts(tick, tick),
+               [&](const auto& cut) { return cut.engine_version == engine_version; })
+               ? tick
+               : 0;
+  } catch (const Error&) {
+    return 0;  // The other voters have them too.
+  }
 }
 
 // True once in each `period`.
@@ -113,6 +129,7 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
       computation(mesh, jobs, log, supply, checkpoints, reports, options.after_lane_step,
                   [this](const SharedPublished& published) { on_published(published); }),
       upkeep(shell, recording, options.self) {
+  mesh.mine().engine.ever_published = last_stored_by(options.engine_version, recording);
   timekeeper.poll(gateway.agent_clocks());
   if (auto head = recording.head()) {
     log.learn(std::make_shared<const recording::Cut>(std::move(*head)), mesh.now());

@@ -1,4 +1,5 @@
 // Jobs that fail on single nodes, as when memory runs short for a moment.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <algorithm>
 #include <array>
@@ -59,6 +60,62 @@ TEST(FailedJob, OnTwoNodesInOneTickOustsNoOtherAndReplayAgrees) {
     }
     expect_reports_past(world, tick, 1s);
   }
+}
+
+// The next step of the publisher fails on two nodes. They have gone back, so it has been published.
+void expect_no_skip_of_the_past(World& world) {
+  const engine::TickNumber published = world.witness.last_tick();
+  for (const NodeId node : {1, 3}) {
+    world.engine_faults.push_back({1, recording::kPublisherStage, node, false, 1});
+  }
+  expect_reports_past(world, published, 15s);
+}
+
+TEST(FailedJob, InATickThatWasPublishedIsNotSkipped) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    Scene scene(seed, 3);
+    World& world = scene.world;
+    ASSERT_TRUE(world.timeline.run_until(
+        [&] { return world.witness.last_tick() > cluster::kCheckpointTicks + 100; }, 20s));
+    world.engine_faults.push_back({world.witness.last_tick() + 10, recording::kPublisherStage});
+    ASSERT_TRUE(world.timeline.run_until(
+        [&] {
+          return std::ranges::all_of(std::array<NodeId, 3>{1, 2, 3}, [&](NodeId node) {
+            return world.process(node)->node().status().counters.contains("engine_failures");
+          });
+        },
+        5s));
+    expect_no_skip_of_the_past(world);
+  }
+}
+
+TEST(FailedJob, InATickThatWasPublishedBeforeAllRestartedIsNotSkipped) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    Scene scene(seed, 3);
+    World& world = scene.world;
+    ASSERT_TRUE(world.timeline.run_until(
+        [&] { return world.witness.last_tick() > cluster::kCheckpointTicks + 100; }, 20s));
+    for (const auto& [id, machine] : world.machines) {
+      machine->kill();
+      machine->start();
+    }
+    expect_no_skip_of_the_past(world);
+  }
+}
+
+// On their way back from the checkpoint the publishers are live before they have all that they
+// sent.
+TEST(FailedJob, ASkipTurnsNoConsumerAway) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  for (const auto& [id, machine] : world.machines) {
+    machine->extra_compute_time = 3ms;
+  }
+  const engine::TickNumber tick = cluster::kCheckpointTicks + 35;
+  world.engine_faults.push_back({tick, recording::kPublisherStage});
+  ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > 2 * tick; }, 20s));
+  EXPECT_THAT(world.timeline.story(), testing::HasSubstr("the publisher failed"));
+  EXPECT_THAT(world.timeline.story(), testing::Not(testing::HasSubstr("the next report will be")));
 }
 
 TEST(FailedJob, IsTriedAgainAndAgainWhileTheThirdNodeIsDown) {

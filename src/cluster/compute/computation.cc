@@ -200,6 +200,7 @@ void Computation::watch_progress() {
   }
   if (const TickNumber best = best_published().value_or(0); best > furthest_.first) {
     furthest_ = {best, mesh_.now()};
+    mine().ever_published = std::max(mine().ever_published, best);
   }
 }
 

@@ -107,6 +107,8 @@ struct EngineNews {
   std::vector<recording::Skip> failures;
   // No later cut may skip a stage for these failures, since the node then tries it again.
   TickNumber failures_stand_until = 0;
+  // The furthest that it knows any publisher to have been. It does not fall when they go back.
+  TickNumber ever_published = 0;
   std::optional<TickNumber> on_no_disk;  // The first that it seeks, and every member says it lacks.
 };
 

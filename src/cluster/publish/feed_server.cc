@@ -10,7 +10,8 @@ namespace wam::cluster {
 namespace {
 
 constexpr Duration kLiveWithin = 750ms;
-// By then a live publisher has all that any other had published when the consumer asked.
+// By then a live publisher has all that any other had published when the consumer asked, or
+// before all went back to a checkpoint.
 constexpr Duration kCaughtUpAfter = 2s;
 constexpr std::size_t kRecentTicks = 400;
 constexpr std::size_t kTicksPerRead = 80;
@@ -67,6 +68,7 @@ void FeedServer::on_publication(const SharedPublication& publication) {
   const TickNumber tick = publication->tick.number;
   if (!recent_.empty() && recent_.back().publication->tick.number + 1 != tick) {
     recent_.clear();
+    live_since_ = mesh_.now();
   }
   recent_.push_back({publication});
   furthest_ = tick > furthest_.number ? publication->tick : furthest_;
@@ -134,12 +136,14 @@ void FeedServer::poll() {
 // They have had their reports from a history that has since been replaced, or asked in error.
 void FeedServer::turn_away_those_ahead() {
   if (!live()) {
+    live_since_ = mesh_.now();
     return;
   }
   const std::uint64_t next_seq = seq_after(*recent_.back().publication);
   for (auto next = subscribers_.begin(); next != subscribers_.end();) {
     const auto& [client, subscriber] = *next++;
-    if (subscriber.next_seq > next_seq && mesh_.now() - subscriber.subscribed > kCaughtUpAfter) {
+    if (subscriber.next_seq > next_seq &&
+        mesh_.now() - std::max(subscriber.subscribed, live_since_) > kCaughtUpAfter) {
       const recording::Lineage& lineage = mesh_.settings().lineage;
       turn_away(client, no_such_report(fmt::format(
                             "the next report will be {}{}", next_seq,

@@ -75,6 +75,7 @@ class FeedServer {
   const ReportQueue& queue_;
   SteadyTime started_;
   engine::Tick furthest_;      // That has been published since then.
+  SteadyTime live_since_;      // Without going back.
   std::deque<Recent> recent_;  // Of consecutive ticks.
   std::map<ClientId, Subscriber> subscribers_;
   ClusterCondition condition_;  // The last that was sent.

@@ -82,6 +82,15 @@ bool cannot_be_published(const Mesh& mesh, const recording::Skip& failure, TickN
   return failed >= mesh.quorum() && others < 2;
 }
 
+// A tick beyond the newest cut is of a history that has been replaced.
+bool was_published(const Mesh& mesh, const recording::Skip& failure, TickNumber cut) {
+  return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
+    const EngineNews& news = peer.news.engine;
+    return news.version == failure.engine_version && failure.tick <= news.ever_published &&
+           news.ever_published <= cut;
+  });
+}
+
 }  // namespace
 
 Proposer::Proposer(Mesh& mesh, CutLog& log, EpochKeeper& epochs, const TickClock& clock,
@@ -351,7 +360,7 @@ void Proposer::add_change(recording::Cut& cut) {
 }
 
 // A stage skips a tick once it has failed there on two nodes and on all but one that run it, and no
-// publisher has got past it.
+// publisher has ever got past it. Lost traffic may have been published, so `seq` leaps there.
 std::vector<recording::Skip> Proposer::next_skips(const recording::Cut& cut) const {
   const std::uint32_t engine_version = cut.engine_version;
   std::set<recording::Skip> failures;
@@ -365,7 +374,8 @@ std::vector<recording::Skip> Proposer::next_skips(const recording::Cut& cut) con
     const auto recorded = log_.chain().skips_up_to(log_.chain().top_position().tick);
     const bool agreed = failure.stage == recording::kTrafficStage
                             ? all_have_given_up(mesh_, failure)
-                            : cannot_be_published(mesh_, failure, cut.tick.number);
+                            : cannot_be_published(mesh_, failure, cut.tick.number) &&
+                                  !was_published(mesh_, failure, cut.tick.number);
     if (agreed && failure.tick > mesh_.best_published(engine_version).value_or(0) &&
         !contains(recorded, failure)) {
       skips.push_back(failure);
