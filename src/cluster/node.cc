@@ -122,7 +122,7 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
       mesh(shell, options.self, newest_settings(recording, options.settings),
            options.engine_version),
       jobs(shell, recording, [this] { advance(); }),
-      epochs(mesh, jobs, log, recording.promise(), recording.note_origin()),
+      epochs(mesh, jobs, log, recording.promise(), recording.note_origin(), options.settings),
       proposer(mesh, log, epochs, clock, [this] { advance(); }),
       checkpoints(mesh, jobs, log.chain(), reports, recording.newest_checkpoint()),
       handover(mesh, jobs, recording),

@@ -213,6 +213,29 @@ TEST(PutBack, TheFirstSettingsOfAnotherNodeHideNoBreak) {
   EXPECT_EQ(world.settings().lineage.at(0).cause, recording::Branch::Cause::kFoundedAgain);
 }
 
+TEST(PutBack, NorDoTheyOnceTheyAreStored) {
+  World world(1, 4);
+  stop_all(world);
+  Machine& other = *world.machines.at(4);
+  other.cluster_file.since = {1, 1};
+  other.cluster_file.lineage = {recording::Branch{.id = 7, .first_tick = 1}};
+  other.start();
+  for (const NodeId id : {1, 2, 3}) {
+    Machine& voter = *world.machines.at(id);
+    voter.cluster_file.lineage = {recording::Branch{}};
+    voter.start();
+    world.timeline.run_for(2s);
+    voter.kill();
+    ASSERT_EQ(recording::Recording(voter.disk, kDataFolder).settings().value().since.tick, 1U);
+  }
+  other.kill();
+  for (const NodeId id : {1, 2, 3}) {
+    world.machines.at(id)->start();
+  }
+  world.timeline.run_for(5s);
+  EXPECT_EQ(world.settings().lineage.at(0).cause, recording::Branch::Cause::kFoundedAgain);
+}
+
 TEST(PutBack, OneBundleThatHasSeenHistoryIsEnoughForABreak) {
   for (const NodeId knowing : {1, 2, 3}) {
     World world(1, 3);

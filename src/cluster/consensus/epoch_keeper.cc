@@ -53,14 +53,15 @@ bool are_on_copies(const std::vector<Pledge>& pledges) {
 }  // namespace
 
 EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised,
-                         recording::Origin origin)
+                         recording::Origin origin, const recording::Settings& from_file)
     : mesh_(mesh),
       jobs_(jobs),
       log_(log),
       alarm_(mesh, "the number of a new epoch"),
       synced_promise_(promised),
       on_own_folder_(origin == recording::Origin::kOwn || origin == recording::Origin::kFirst),
-      knew_of_history_(recording::tells_of_earlier_history(mesh.settings().lineage)) {
+      knew_of_history_(recording::tells_of_earlier_history(from_file.lineage) ||
+                       recording::tells_of_earlier_history(mesh.settings().lineage)) {
   mine().promised = promised;
 }
 

@@ -23,7 +23,8 @@ class EpochKeeper {
  public:
   // `promised` is the number that this node's disk holds.
   EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_t promised,
-              recording::Origin origin = recording::Origin::kOwn);
+              recording::Origin origin = recording::Origin::kOwn,
+              const recording::Settings& from_file = {});
 
   void poll();
   void on_etcd_answered() { answered_ = mesh_.now(); }
@@ -63,7 +64,7 @@ class EpochKeeper {
   DiskAlarm alarm_;
   std::uint32_t synced_promise_;
   bool on_own_folder_;
-  bool knew_of_history_;  // At its start. Another node's settings may then replace the bundle's.
+  bool knew_of_history_;  // By its bundle too, whose settings another node's may have replaced.
   bool syncing_ = false;
   SteadyTime entered_;
   std::optional<SteadyTime> answered_;
