@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdlib>
 #include <memory>
+#include <new>
 
 #include "base/error.h"
 #include "node/crash_guard.h"
@@ -111,8 +112,12 @@ void JobThreads::for_each(std::size_t count, const std::function<void(std::size_
   auto batch = std::make_shared<Batch>(&job, count);
   const std::size_t spare = kSpareComputeThreads + compute_threads_ - compute_threads();
   const std::size_t idle = std::max(computers_.unoccupied(), spare) - spare;
-  for (std::size_t helpers = std::min(count - 1, idle); helpers > 0; --helpers) {
-    computers_.submit([batch] { batch->work(); });
+  try {
+    for (std::size_t helpers = std::min(count - 1, idle); helpers > 0; --helpers) {
+      computers_.submit([batch] { batch->work(); });
+    }
+  } catch (const std::bad_alloc&) {
+    // Fewer will do. Those that have begun use the caller's objects, so it must not unwind.
   }
   batch->work();
   std::unique_lock lock(batch->mutex);

@@ -4,11 +4,33 @@
 #include <unistd.h>
 #include <atomic>
 #include <csignal>
+#include <cstdlib>
 #include <latch>
+#include <new>
 #include <numeric>
+#include <thread>
 
 #include "net/test_cluster.h"
 #include "node/crash_guard.h"
+
+// The sanitizers have allocators of their own.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+#define WAM_ALLOCATIONS_CAN_FAIL
+
+namespace {
+thread_local int failing_allocation = 0;  // Counted from the next one, which is 1.
+}
+
+[[gnu::noinline]] void* operator new(std::size_t bytes) {
+  const bool fails = failing_allocation > 0 && --failing_allocation == 0;
+  void* const memory = fails ? nullptr : std::malloc(std::max<std::size_t>(bytes, 1));
+  return memory != nullptr ? memory : throw std::bad_alloc();
+}
+[[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
+[[gnu::noinline]] void operator delete(void* memory, std::size_t /*bytes*/) noexcept {
+  std::free(memory);
+}
+#endif
 
 namespace wam::node {
 namespace {
@@ -138,6 +160,32 @@ TEST_F(NodeJobs, IdleThreadsHelpAJobAndTheirFailureIsTheJobs) {
     EXPECT_EQ(others, 99);
   }
 }
+
+#ifdef WAM_ALLOCATIONS_CAN_FAIL
+TEST(NodeJobsShortOfMemory, NoHelperOutlivesTheJobThatCalledIt) {
+  for (int allocation = 1; allocation <= 10; ++allocation) {
+    std::atomic<int> begun = 0;
+    const std::function<void(std::size_t)> part = [&](std::size_t) {
+      ++begun;
+      std::this_thread::sleep_for(1ms);
+    };
+    net::Loop loop;
+    JobThreads jobs{loop};
+    std::optional<bool> outcome;
+    jobs.compute(
+        [&] {
+          failing_allocation = allocation;
+          jobs.for_each(20, part);
+          failing_allocation = 0;
+        },
+        [&](bool succeeded) { outcome = succeeded; });
+    ASSERT_TRUE(net::run_until(loop, [&] { return outcome.has_value(); }));
+    jobs.stop();
+    // A job that fails has unwound, so nothing may have been left to run on its objects.
+    EXPECT_EQ(begun, outcome == true ? 20 : 0) << allocation;
+  }
+}
+#endif
 
 TEST(CrashGuardDeathTest, ACrashOutsideAJobStillEndsTheProcess) {
   ASSERT_FALSE(run_guarded([] {}));

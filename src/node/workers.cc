@@ -6,8 +6,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 #include <algorithm>
+#include <exception>
 #include <fstream>
-#include <system_error>
 #include <utility>
 
 #include "node/crash_guard.h"
@@ -45,7 +45,7 @@ void Workers::submit(std::function<void()> job) {
     Worker& worker = workers_.emplace_back();
     try {
       worker.thread = start(worker);
-    } catch (const std::system_error&) {
+    } catch (const std::exception&) {
       workers_.pop_back();  // One of the others will come to the job.
       if (workers_.empty()) {
         jobs_.pop_back();
