@@ -137,6 +137,11 @@ Head CutLog::head_of(const SharedCut& cut) const {
   return {cut, Head::Standing::kDecided, 0, mesh_.mine().history.branch};
 }
 
+// A cut with settings can be a thousand times as large as the others.
+Duration CutLog::resend_after(Duration least, bool with_settings) const {
+  return with_settings ? mesh_.resend_settings_after(least) : least;
+}
+
 void CutLog::speak(TickNumber votes_from) {
   if (chain_.top() == nullptr) {
     return;
@@ -153,7 +158,8 @@ void CutLog::speak(TickNumber votes_from) {
             std::min(settled_, synced->cut->tick.number), head.branch};
   }
   const std::pair saying(synced != nullptr ? synced->hash : 0, head.standing);
-  const bool stalled = mesh_.now() - spoken_at_ >= kRepeatHead;
+  const bool stalled = mesh_.now() - spoken_at_ >=
+                       resend_after(kRepeatHead, head.cut->settings || chain_.top()->cut->settings);
   if (saying == spoken_ && !stalled) {
     return;
   }
@@ -168,7 +174,9 @@ void CutLog::speak(TickNumber votes_from) {
 
 // A former voter may be the only one left with the cut that replaced it.
 void CutLog::tell_those_behind() {
-  if (since_settled() < kStalledAfter || mesh_.now() - spoken_at_ < kStalledAfter) {
+  if (since_settled() < kStalledAfter ||
+      mesh_.now() - spoken_at_ <
+          resend_after(kStalledAfter, chain_.top()->cut->settings.has_value())) {
     return;
   }
   spoken_at_ = mesh_.now();
@@ -260,7 +268,13 @@ bool CutLog::has_voted_for_top(NodeId node) const {
 void CutLog::fetch_down_to(TickNumber first) {
   const TickNumber lowest = chain_.linked_from();
   const bool progressed = lowest != fetched_below_;
-  if (lowest <= first || (!progressed && mesh_.now() - fetched_at_ < kFetchPatience)) {
+  if (lowest <= first) {
+    return;
+  }
+  const FetchCuts fetch{lowest - std::min(lowest - first, kCutsPerFetch), lowest - 1};
+  const TickNumber changed = mesh_.settings().since.tick;
+  const bool with_settings = fetch.first <= changed && changed <= fetch.last;
+  if (!progressed && mesh_.now() - fetched_at_ < resend_after(kFetchPatience, with_settings)) {
     return;
   }
   fetched_below_ = lowest;
@@ -271,7 +285,6 @@ void CutLog::fetch_down_to(TickNumber first) {
       sources.push_back(peer.id());
     }
   }
-  const FetchCuts fetch{lowest - std::min(lowest - first, kCutsPerFetch), lowest - 1};
   mesh_.send(mesh_.self(), fetch);
   fetch_turn_ += progressed ? 0 : 1;
   if (!sources.empty()) {

@@ -60,6 +60,7 @@ class TestRegister final : public Register {
 class VoterShell final : public TestShell {
  public:
   void send_to_node(NodeId node, Channel /*channel*/, SharedBytes message) override {
+    bytes_sent[node] += message->size();
     const NodeMessage sent = unpack<NodeMessage>(kNodeFormat, *message).value();
     if (const auto* head = std::get_if<Head>(&sent)) {
       heads[node] = head->cut->position();
@@ -77,6 +78,7 @@ class VoterShell final : public TestShell {
 
   std::deque<std::function<void()>> disk_jobs;
   std::map<NodeId, Position> heads;  // The last that was sent to each.
+  std::map<NodeId, std::size_t> bytes_sent;
   std::vector<std::pair<NodeId, Proposal>> proposals;
   TestRegister etcd;
 };

@@ -18,8 +18,13 @@ constexpr Duration kResponsiveWithin = 300ms;
 constexpr Duration kAliveWithin = 1500ms;
 constexpr Duration kSettingsResend = 500ms;
 constexpr Duration kSettingsToAbsent = 2s;
+constexpr Duration kToCarryAByte = 3us;  // 3 s for the largest network description.
 
 }  // namespace
+
+Duration time_to_carry(const recording::Settings& settings) {
+  return kToCarryAByte * std::ssize(serial::encode(settings));
+}
 
 Mesh::Mesh(Shell& shell, NodeId self, recording::Settings settings, std::uint32_t engine_version)
     : shell_(shell), self_(self), settings_(std::move(settings)), refreshed_(shell.now()) {
@@ -41,6 +46,7 @@ bool Mesh::settings_are_newest() const {
 }
 
 void Mesh::list_members() {
+  time_to_carry_ = time_to_carry(settings_);
   once_removed_ = mine();
   std::vector<Peer> peers;
   for (const recording::Member& member : settings_.members) {
@@ -178,7 +184,8 @@ void Mesh::on_heartbeat(NodeId from, const Heartbeat& news) {
   sender->news = news;
   sender->news_heard = now();
   sender->introduced = true;
-  if (news.settings < settings_.since && now() - sender->settings_sent >= kSettingsResend) {
+  if (news.settings < settings_.since &&
+      now() - sender->settings_sent >= resend_settings_after(kSettingsResend)) {
     sender->settings_sent = now();
     send(from, settings_);
   }
@@ -235,7 +242,7 @@ void Mesh::send_settings_to_absent() {
     // At a cold start, founding may be waiting for it.
     const bool yet_to_speak =
         !other.introduced && now() - other.last_responsive > kResponsiveWithin;
-    const Duration gap = other.alive ? kSettingsResend : kSettingsToAbsent;
+    const Duration gap = resend_settings_after(other.alive ? kSettingsResend : kSettingsToAbsent);
     if ((!other.alive || yet_to_speak) && now() - other.settings_sent >= gap) {
       other.settings_sent = now();
       send(other.id(), settings_, Channel::kBulk);

@@ -2,6 +2,7 @@
 // node send through it, and write what they want known into mine().
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -15,6 +16,10 @@
 #include "cluster/shell.h"
 
 namespace wam::cluster {
+
+// How long a message that holds these may be on a crowded link. A copy that is sent sooner only
+// queues behind it, and copies that come faster than the link drains keep it full for good.
+[[nodiscard]] Duration time_to_carry(const recording::Settings& settings);
 
 class Mesh {
  public:
@@ -48,6 +53,10 @@ class Mesh {
   void adopt(const recording::Settings& settings);
   // False while a node within reach has newer ones.
   [[nodiscard]] bool settings_are_newest() const;
+  // For any message that holds them; see time_to_carry().
+  [[nodiscard]] Duration resend_settings_after(Duration least) const {
+    return std::max(least, time_to_carry_);
+  }
   [[nodiscard]] bool alone() const { return settings_.members.size() == 1; }
   [[nodiscard]] bool is_voter() const;
   // How many disks must hold a block or a cut.
@@ -97,6 +106,7 @@ class Mesh {
   Shell& shell_;
   NodeId self_;
   recording::Settings settings_;
+  Duration time_to_carry_{};
   std::vector<Peer> peers_;
   Heartbeat once_removed_;  // Stands in for this node's entry when it is no longer a member.
   std::deque<NodeMessage> own_messages_;

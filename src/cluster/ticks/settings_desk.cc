@@ -1,6 +1,7 @@
 #include "cluster/ticks/settings_desk.h"
 
 #include <fmt/format.h>
+#include <algorithm>
 
 #include "cluster/consensus/membership.h"
 #include "recording/reference_point.h"
@@ -34,7 +35,8 @@ std::optional<Outcome> SettingsDesk::pursue(Request& request) {
   const recording::Settings& current = mesh_.settings();
   if (current.since == request.change.settings.since) {
     if (mesh_.now() >= request.send_at) {
-      request.send_at = mesh_.now() + kResendAfter;
+      request.send_at =
+          mesh_.now() + std::max(kResendAfter, time_to_carry(request.change.settings));
       mesh_.send(mesh_.voters(), request.change);
     }
   } else if (const Chain::Link* link = log_.chain().at(current.since.tick);
