@@ -1,4 +1,5 @@
 // The promises end at one lost disk. Beyond it the cluster must still find a way to go on.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/compute/checkpoints.h"
@@ -160,6 +161,34 @@ TEST(LostTraffic, SomeNodesMayHaveComputedWhatOthersLack) {
 
 TEST(LostTraffic, VotesFromBeforeItWasGivenUpDoNotCount) {
   expect_reports_and_no_node_ousted({.full = {1, 2, 3}, .wiped = {4, 5}, .killed = {2, 3, 4, 5}});
+}
+
+// The cuts that the other two bring name blocks that were on the three lost disks alone.
+TEST(KnownBug, VotersThatAreAllEmptiedBesideRunningNodesAreLongSilent) {
+  bool reports_return = true;
+  for (int seed = 3; seed < 13 && reports_return; ++seed) {
+    Scene scene(seed, 5);
+    World& world = scene.world;
+    world.timeline.run_for(6s + seed * 300ms);
+    for (const NodeId node : {1, 2, 3}) {
+      scene.machine(node).kill();
+      scene.machine(node).disk.restore({});
+    }
+    world.timeline.run_for(2s);
+    const engine::TickNumber stuck_at = world.witness.last_tick();
+    world.witness.seq_may_leap = true;
+    world.witness.may_differ_after_a_leap = true;
+    for (const NodeId node : {1, 2, 3}) {
+      scene.machine(node).start();
+    }
+    reports_return =
+        world.timeline.run_until([&] { return world.witness.last_tick() > stuck_at; }, 10s);
+    const cluster::NodeStatus status = world.process(1)->node().status();
+    EXPECT_GT(status.settled.tick, 0U) << seed;
+    EXPECT_LT(to_ms(status.since_last_tick), 1000) << seed;
+    EXPECT_TRUE(reports_return || !status.serving) << seed;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reports_return), "reports_return");
 }
 
 }  // namespace

@@ -108,6 +108,64 @@ TEST(KnownBug, ANodeThatReturnsOnAFullLinkCanTakeOver10s) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
+// The largest descriptions are for networks that need far wider links.
+TEST(KnownBug, ALargeDescriptionOnNarrowLinksStopsReportsForSeconds) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  world.timeline.run_for(5s);
+  for (const NodeId node : {1, 2, 3}) {
+    world.wires.inlets[node] = {40e6, weigh};
+  }
+  Consumer& consumer = scene.outsiders.consumers.front();
+  consumer.take_longest_silence();
+  const auto add_400_kb = [](recording::Settings& settings) {
+    Network& network = settings.network;
+    if (network.revision == 1) {
+      ++network.revision;
+      for (int row = 0; row < 2000; ++row) {
+        network.airports.push_back({fmt::format("{:166}", row), {-40, 1e-3 * row, 0}, 1});
+      }
+    }
+  };
+  const Operator& editor = scene.outsiders.operators.emplace_back(world, add_400_kb, [] {});
+  world.timeline.run_for(4s);
+  const auto is_over = [&] {
+    return editor.is_done() && world.process(1)->node().status().survives_one_failure;
+  };
+  ASSERT_TRUE(world.timeline.run_until(is_over, 30s));
+  const Duration silence = consumer.take_longest_silence();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(silence), to_ms(kLongestDelay)), "silence");
+}
+
+// Traffic is put off only for busy processors, and these are idle.
+TEST(KnownBug, LinksThatAreAllFullStopReportsForSeconds) {
+  Scene scene(1, 3);
+  Timeline& timeline = scene.world.timeline;
+  timeline.run_for(5s);
+  const auto between_nodes = [](ByteView message) {
+    return unpack<cluster::NodeMessage>(cluster::kNodeFormat, message) ? weigh(message) : 0;
+  };
+  for (const NodeId node : {1, 2, 3}) {
+    scene.world.wires.inlets[node] = {6e6, between_nodes};
+  }
+  Consumer& consumer = scene.outsiders.consumers.front();
+  consumer.take_longest_silence();
+  timeline.run_for(10s);
+  const Duration silence = consumer.take_longest_silence();
+
+  for (auto& [node, inlet] : scene.world.wires.inlets) {
+    inlet.bits_per_s = 1e9;
+  }
+  timeline.run_for(5s);
+  consumer.take_longest_silence();
+  timeline.run_for(2s);
+  EXPECT_LE(to_ms(consumer.take_longest_silence()), to_ms(kLongestDelay));
+  for (const Agent& agent : scene.outsiders.agents) {
+    EXPECT_TRUE(agent.is_saved_through(timeline.now() - 500ms));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(silence), 1500), "silence");
+}
+
 // Its queue grows to 1.3 s, so gently that neither end is ever silent.
 TEST_P(NarrowLinks, OneThatIsCongestedBetweenTwoNodesIsBypassed) {
   for (const NodeId node : {1, 2, 3}) {

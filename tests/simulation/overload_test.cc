@@ -203,6 +203,29 @@ TEST(KnownBug, AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(oldest), 1500), "oldest");
 }
 
+// slow_down() slows only computing. On a starved machine each message, to etcd too, also waits for
+// its receiver's next turn on a processor.
+TEST(KnownBug, AThreefoldOverloadThatAlsoDelaysMessagesGivesLateReports) {
+  Duration oldest{};
+  for (std::uint64_t seed = 1; seed <= 10 && oldest <= 1500ms; ++seed) {
+    World world(seed, 3);
+    const Outsiders outsiders{world};
+    const Duration onset = 5s + seed * 137ms;
+    world.timeline.run_for(onset);
+    slow_down(world, 3);
+    for (const NodeId from : {1, 2, 3}) {
+      for (const NodeId to : {1, 2, 3}) {
+        world.wires.path(from, to).extra_delay = 20ms;
+      }
+    }
+    world.timeline.run_for(8s);
+    oldest = service_between(world, onset, onset + 4s).oldest;
+    EXPECT_LE(to_ms(service_between(world, onset + 4s, onset + 8s).oldest), 1500) << seed;
+    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, onset + 4s, onset + 8s)), 1500) << seed;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(oldest), 1500), "oldest");
+}
+
 // The ticks since the last checkpoint are computed again, in what the fresh ones leave.
 TEST(KnownBug, AColdStartUnderLoadPutsTrafficOff) {
   int put_off = 0;
