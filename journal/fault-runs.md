@@ -11,4 +11,4 @@ Twelve kept all 32 promises. Sharing was a mistake: clusters put traffic off wit
 |---|---|---|
 | `pause-60s` | 93.44% in the worst 5 s, against 99.15% without it. | Three dips of half a second, while the cluster called itself overloaded and a drill of five nodes shared its cores. Alone, at commit b272383, it gave 99.24% against 99.27%. |
 | `old-members`: `one_target` | Two of 245,861 reports were a second Mode A/C target. | Not traced. Such targets are a known issue. |
-| `overload`: `on_time`, `honest_status` | 215 reports were late, at up to 1,661 ms. Status once said that the cluster was not serving. | **Open.** Without a drill beside it, it failed in the same way: 352, at up to 2,170 ms. Nearly all came 2 s after an overload began. |
+| `overload`: `on_time`, `honest_status` | 215 reports were late, at up to 1,661 ms. Status once said that the cluster was not serving. | [**Open.**](bugs/late-reports-as-an-overload-begins.md) Without a drill beside it, it failed in the same way: 352, at up to 2,170 ms. Nearly all came 2 s after an overload began. |
