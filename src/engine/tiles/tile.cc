@@ -122,6 +122,7 @@ TileOutput Tile::step(const Context& context, std::span<const TileInput* const> 
           state.stamps.sift(state.joined.plots, state.joined.leftovers, context)) {
     output.refusals[Refusal::kPoorGeometry] += doubtful;
   }
+  std::erase_if(state.joined.leftovers, [](const Leftover& one) { return one.stands_for == 0; });
   if (const WallTime now = context.tick().time; Duration{now.ns} / 1s != state.second) {
     output.misstamping = state.stamps.misstamping(now);
   }

@@ -128,11 +128,6 @@ std::span<const std::uint32_t> Burst::gather(const Guess& guess) {
 
 // Of the first `count` that were found, keeps each station's best.
 std::span<const std::uint32_t> Burst::without_rivals(std::size_t count, const Guess& guess) {
-  const double slowness = slowness_from(guess.height_m, air());
-  const auto miss_m = [&](std::uint32_t place) {
-    const double range_m = (sites_[stations_[place]].position_ecef_m - guess.position).norm();
-    return std::abs(at_m(place) - guess.sent_m - range_m * slowness);
-  };
   auto end = found_.begin();
   for (const std::uint32_t place : std::span(found_).first(count)) {
     const auto rival = std::find_if(found_.begin(), end, [&](std::uint32_t other) {
@@ -140,11 +135,16 @@ std::span<const std::uint32_t> Burst::without_rivals(std::size_t count, const Gu
     });
     if (rival == end) {
       *end++ = place;
-    } else if (miss_m(place) < miss_m(*rival)) {
+    } else if (miss_m(place, guess) < miss_m(*rival, guess)) {
       *std::shift_left(rival, end, 1) = place;
     }
   }
   return {found_.begin(), end};
+}
+
+double Burst::miss_m(std::uint32_t place, const Guess& guess) const {
+  const double range_m = (sites_[stations_[place]].position_ecef_m - guess.position).norm();
+  return std::abs(at_m(place) - guess.sent_m - range_m * slowness_from(guess.height_m, air()));
 }
 
 std::span<const std::uint32_t> Burst::gather_rest(const Guess& guess, const Members& members) {

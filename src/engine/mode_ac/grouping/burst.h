@@ -83,6 +83,9 @@ class Burst {
   // The same for a reply that already has `members`, whose stations cannot have heard it twice.
   std::span<const std::uint32_t> gather_rest(const Guess& guess, const Members& members);
 
+  // How much earlier or later it came than `guess` has it.
+  [[nodiscard]] double miss_m(std::uint32_t place, const Guess& guess) const;
+
   // The free receptions that light could have reached from wherever it reached `seed`, and perhaps
   // some at its own station. By rising time, and valid until the next call of this or of gather().
   struct Company {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "engine/mode_ac/degarbling/overlap.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -40,11 +41,12 @@ T& thread_own() {
 
 }  // namespace
 
-BurstGrouper::BurstGrouper(const Context& context, GroupingState& state, std::vector<Plot>& plots,
+BurstGrouper::BurstGrouper(const Context& context, GroupingState& state, ModeAcOutput& output,
                            RefusalCounts& refusals)
     : context_(context),
       state_(state),
-      plots_(plots),
+      plots_(output.plots),
+      leftovers_(output.leftovers),
       refusals_(refusals),
       burst_(thread_own<Burst>()),
       blind_(thread_own<BlindSearch>()),
@@ -268,9 +270,28 @@ void BurstGrouper::accept(const Reply& reply, double chance, Source* source) {
   burst_.take({reply.members.data(), reply.members.size()});
   const Guess rest{fix.position_ecef_m, fix.height.value_m, fix.sent_ns * kLightMetresPerNs,
                    std::clamp(reply.spacing_m / 50, kResidualWindowM, 500.0)};
-  take(burst_.gather_rest(rest, reply.members), reply.members.size());
+  const std::span<const std::uint32_t> others = burst_.gather_rest(rest, reply.members);
+  if (reply.members.size() < kMostHearings) {
+    pass_on_misstamped(others, rest);
+  }
+  take(others, reply.members.size());
   if (plot.firm()) {
     remember(reply, source);
+  }
+}
+
+// A receiver that stamps the next pulse is as near as an echo, and is taken with the reply. The
+// tiles must still learn of it.
+void BurstGrouper::pass_on_misstamped(std::span<const std::uint32_t> unused, const Guess& reply) {
+  constexpr double kSlackM = 50;
+  for (const std::uint32_t place : unused) {
+    if (std::abs(burst_.miss_m(place, reply) - kPulseSpacingM) > kSlackM) {
+      continue;
+    }
+    if (std::optional<Leftover> leftover = leftover_of(*burst_[place].waiting, context_.clocks())) {
+      leftover->stands_for = 0;
+      leftovers_.push_back(*leftover);
+    }
   }
 }
 

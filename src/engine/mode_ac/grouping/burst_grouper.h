@@ -31,7 +31,7 @@ struct GroupingState {
 // Lives for one step of one lane, and a thread has one at a time.
 class BurstGrouper {
  public:
-  BurstGrouper(const Context& context, GroupingState& state, std::vector<Plot>& plots,
+  BurstGrouper(const Context& context, GroupingState& state, ModeAcOutput& output,
                RefusalCounts& refusals);
 
   // Marks the receptions that it takes as gone, and brings the sources up to date.
@@ -51,6 +51,7 @@ class BurstGrouper {
   [[nodiscard]] bool crowded(std::size_t size) const;
   [[nodiscard]] Trust trust_in(const Reply& reply, double chance) const;
   void accept(const Reply& reply, double chance, Source* source);
+  void pass_on_misstamped(std::span<const std::uint32_t> unused, const Guess& reply);
   void take(std::span<const std::uint32_t> group, std::size_t also_taken = 0);
   void remember(const Reply& reply, Source* source);
   [[nodiscard]] Source* source_near(NetworkTime time, const Ecef& position, double height_sigma_m);
@@ -59,6 +60,7 @@ class BurstGrouper {
   const Context& context_;
   GroupingState& state_;
   std::vector<Plot>& plots_;
+  std::vector<Leftover>& leftovers_;
   RefusalCounts& refusals_;
   // The thread's own memory to work in.
   Burst& burst_;

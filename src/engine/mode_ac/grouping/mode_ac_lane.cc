@@ -98,7 +98,7 @@ void ModeAcLane::step(const Context& context, std::span<const Reception> recepti
 }
 
 void ModeAcLane::group(const Context& context, ModeAcOutput& output, RefusalCounts& refusals) {
-  BurstGrouper grouper(context, grouping_, output.plots, refusals);
+  BurstGrouper grouper(context, grouping_, output, refusals);
   const auto visit = [&](std::span<Waiting> run) {
     grouper.group(run);
     hand_over(run, context, output.leftovers, refusals);
