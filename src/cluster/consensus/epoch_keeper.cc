@@ -15,6 +15,9 @@ constexpr Duration kWorkingWithin = 1500ms;  // From one probe to the next, and 
 constexpr Duration kSettlingWithin = 1200ms;
 // How long an etcd whose voters are all present may go without a quorum before it is given up.
 constexpr Duration kQuorumPatience = 1500ms;
+// While a lease still carries the cuts, etcd's leader gives it up this much sooner than the others.
+// If only its own links were slow, they then elect another, and need no new epoch.
+constexpr Duration kLeaderGoesFirstBy = 4s;
 constexpr Duration kStartPatience = 6s;  // For founders to start on a busy machine.
 // A member that is silent this long while the others work is hung, and is replaced.
 constexpr Duration kHungAfter = 15s;
@@ -304,7 +307,9 @@ bool EpochKeeper::should_pledge() {
   const bool no_members = std::ranges::none_of(
       needed, [&](NodeId voter) { return mesh_.peer(voter)->news.voter.phase == Phase::kMember; });
   const bool starting = mine().pledge && !answered_ && mesh_.now() - entered_ < kStartPatience;
-  return no_members || (!starting && mesh_.now() - *all_stuck_since_ > kQuorumPatience);
+  const Duration patience =
+      kQuorumPatience + (is_settling() && !mine().leads ? kLeaderGoesFirstBy : Duration{});
+  return no_members || (!starting && mesh_.now() - *all_stuck_since_ > patience);
 }
 
 void EpochKeeper::pledge() {

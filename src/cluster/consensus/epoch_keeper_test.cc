@@ -101,6 +101,34 @@ TEST_F(Epochs, TheNumberIsSyncedBeforeAnyoneCanFound) {
   EXPECT_THAT(etcd.founded_with, ElementsAre(1, 2, 3));
 }
 
+// How long a voter keeps its etcd member once no voter's swaps are answered.
+Duration patience_with_etcd(bool leads, bool cuts_go_on) {
+  TestVoter voter;
+  voter.join();
+  voter.shell.etcd.is_leader = leads;
+  voter.etcd_answers = false;
+  for (const NodeId other : {2, 3}) {
+    voter.others.at(other).voter.working = false;
+  }
+  Duration waited{};
+  for (; !voter.news().pledge && waited < 20s; waited += 100ms) {
+    if (cuts_go_on) {
+      voter.decide({{1, 2, 3}});
+      voter.hear_from({2, 3}, Head::Standing::kVoted);
+    }
+    voter.pass(100ms);
+  }
+  return waited;
+}
+
+TEST(EpochsUnderALease, ASlowLeaderGivesEtcdUpInTimeForTheOthersToElectAnother) {
+  const Duration of_leader = patience_with_etcd(true, true);
+  const Duration of_follower = patience_with_etcd(false, true);
+  EXPECT_GT(of_follower, of_leader + 3s);
+  EXPECT_LT(of_follower, 10s);
+  EXPECT_EQ(patience_with_etcd(false, false), of_leader);
+}
+
 TEST(EpochsAfterARestart, APromiseBarsEarlierEpochs) {
   TestVoter voter(3);
   voter.join();
