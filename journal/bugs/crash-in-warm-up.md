@@ -11,7 +11,8 @@ ended and `seq` leapt.
 If it is silent for 300 ms, they switch, take no more, store what they took, and go on from its ledger. Ticks that neither took are skipped, since no consumer can have them.
 
 **Tests.** `RollingUpgrade.AFailureOfTheLastOldVoterInTheWarmUpStopsNoReports`; the random fault `upgrade-and-fail`, which allows no leap.
-That fault showed that a first version lost the unsynced reports from before the warm-up. The last voter of an engine now syncs each write, and is not given up before.
+That fault showed that a first version lost the unsynced reports from before the warm-up. The last voter of an engine now syncs each write, and is not given up before
+(`RollingUpgrade.TheLastOldVoterIsAwaitedIfItHasNotStoredItsEarlierReports`).
 
 **Cost.** In a warm-up, reports take one more round trip between voters. After an early switch the new engine has had less than 15 s to find Mode A/C aircraft.
 

@@ -386,6 +386,17 @@ TEST(RollingUpgrade, TheWarmUpsReportsOutliveTheOldVotersDiskFromTheSwitchOn) {
   EXPECT_EQ(ticks_lost_with_the_old_voter(scene), 0U);
 }
 
+TEST(RollingUpgrade, TheLastOldVoterIsAwaitedIfItHasNotStoredItsEarlierReports) {
+  Scene scene(1, 3);
+  scene.world.timeline.after(9s, [&] { scene.machine(3).report_writes_fail = 1; });
+  begin_warm_up(scene.world);
+  scene.world.timeline.run_for(1s);
+  scene.strike("kill", 3, 2500ms);
+  scene.machine(3).report_writes_fail = 0;
+  scene.world.timeline.run_for(6s);
+  EXPECT_EQ(ticks_lost_with_the_old_voter(scene), 0U);
+}
+
 TEST(KnownBug, ReportsFromJustBeforeAWarmUpAreOnOneDiskForSomeSeconds) {
   Scene scene(1, 3);
   begin_warm_up(scene.world);
