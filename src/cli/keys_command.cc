@@ -89,6 +89,9 @@ void revoke_holder(node::Administration& cluster, const KeyOptions& options) {
   if (!net::is_plain_name(options.name)) {
     throw Error("'{}' is nobody's name: {}", options.name, net::kPlainNameRule);
   }
+  if (role == net::Role::kStation) {
+    net::station_named(options.name);
+  }
   const bool is_known = !cluster.serials_of(role, options.name).empty() ||
                         (role == net::Role::kStation && is_a_station(cluster.file(), options.name));
   if (!is_known && (!options.unlisted || role == net::Role::kNode)) {

@@ -17,7 +17,9 @@ fs::path authority_folder(const ClusterFile& file) { return file.keys_folder / "
 fs::path etcd_authority_folder(const ClusterFile& file) { return authority_folder(file) / "etcd"; }
 fs::path issued_folder(const ClusterFile& file) { return authority_folder(file) / "issued"; }
 
-StationId station_id(const std::string& text) {
+}  // namespace
+
+StationId station_named(const std::string& text) {
   StationId id = 0;
   std::from_chars(text.data(), text.data() + text.size(), id);
   if (id == 0 || std::to_string(id) != text) {
@@ -25,8 +27,6 @@ StationId station_id(const std::string& text) {
   }
   return id;
 }
-
-}  // namespace
 
 void make_keys(const ClusterFile& file) {
   const std::string name = fmt::format("wam {:016x}", file.settings.cluster);
@@ -62,7 +62,7 @@ Holder issue_keys(const ClusterFile& issuer, const ClusterFile& bundle, Role rol
   if (role == Role::kNode) {
     application.number = bundle.member_named(name).id;
   } else if (role == Role::kStation) {
-    application.number = station_id(name);
+    application.number = station_named(name);
   } else if (!is_plain_name(name)) {
     throw Error("'{}' will not do as a name: {}", name, kPlainNameRule);
   }

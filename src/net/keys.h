@@ -10,6 +10,9 @@
 
 namespace wam::net {
 
+// Only the name that its certificates have will do, so not "03".
+StationId station_named(const std::string& text);
+
 // Makes the authorities, and keys for each node, an operator, a consumer and a concentrator.
 void make_keys(const ClusterFile& file);
 

@@ -109,6 +109,7 @@ TEST_F(Destruction, AnOldCopyOfTheAuthorityRevokesHoldersThatItNeverSaw) {
   must("revoke station 2");
   EXPECT_THAT(operate("revoke consumer tower").text, HasSubstr("--unlisted"));
   must("revoke consumer tower --unlisted");
+  EXPECT_THAT(operate("revoke station 02 --unlisted").text, HasSubstr("'02' is not one"));
   must("issue station 2 --out new");
   EXPECT_TRUE(is_shut_out("lost/keys/station-2"));
   EXPECT_TRUE(is_shut_out("tower/keys/consumer"));
