@@ -32,13 +32,19 @@ constexpr double kTailFreedom = 4;
 // A reply that fits worse has a faulty station, which is for regional_bias.h and station_errors.h.
 constexpr double kLeastTrust = 0.1;
 
+// A beacon is sound if two thirds of its paths are this close to their median.
+constexpr double kClearPathNs = 40;
+// Paths that differ by more are left to the checks of surveys.
+constexpr double kLongestEchoNs = 700;
+
 // What the iteration leaves undone shows again in the next second's replies.
 constexpr int kMostIterations = 24;
 constexpr double kTolerance = 1e-3;
 
 // The gradient of the prior, for the stations and then the beacons. A path's error is what its
 // station's two biases leave of it, against the beacon's other paths. Most are small, and a wrong
-// survey makes a few of any size: Student's distribution again.
+// survey makes a few of any size: Student's distribution again. But an echo only delays, so where
+// a station's paths from sound beacons disagree, the early one is right and has no long tail.
 Eigen::VectorXd pull_of_beacons(const Records& records) {
   Eigen::VectorXd pull =
       Eigen::VectorXd::Zero(std::ssize(records.stations) + std::ssize(records.beacons));
@@ -52,9 +58,16 @@ Eigen::VectorXd pull_of_beacons(const Records& records) {
     errors_ns.clear();
     std::ranges::transform(locked, std::back_inserter(errors_ns), error_ns);
     const double common_ns = errors_ns.empty() ? 0 : median(errors_ns);
+    const auto is_clear = [&](double ns) { return std::abs(ns - common_ns) < kClearPathNs; };
+    const bool is_sound = !beacon.shift_m && 3 * std::ranges::count_if(errors_ns, is_clear) >=
+                                                 2 * std::ssize(errors_ns);
     for (const Path& path : locked) {
       const double ns = error_ns(path) - common_ns;
-      const double own = ns / (PathBias::kNewPathNs2 + square(ns) / kTailFreedom);
+      const StationRecord& station = records.stations[path.index];
+      const bool is_early = is_sound && ns < 0 && ns > -kLongestEchoNs &&
+                            path.bias.misfit_ns2 > 0 && !station.errors.shift_m &&
+                            !station.integrity.is_excluded();
+      const double own = ns / (PathBias::kNewPathNs2 + (is_early ? 0 : square(ns) / kTailFreedom));
       pull[path.index] += own;
       pull[row] -= own;
     }
