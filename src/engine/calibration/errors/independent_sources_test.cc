@@ -314,6 +314,36 @@ TEST(IndependentSources, ALoneBeaconThatIsPutBackOnItsSurveyLosesItsCorrection) 
   }
 }
 
+TEST(IndependentSources, ALoneBeaconThatMovesOnTheAirIsUntestedAgain) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid = nine_stations(1, seed);
+    grid.flights = {circling(1, 3000), circling(2, 8000), circling(3, 5000), circling(4, 10'000)};
+    grid.run(60s);
+    ASSERT_FALSE(grid.context->clocks().is_untested(4));
+    grid.flights.clear();
+    grid.beacons[0].position.lat_deg += 200 * kDegreesPerMetre;
+    grid.run(6s);
+    EXPECT_TRUE(grid.context->clocks().is_untested(4));
+  }
+}
+
+TEST(IndependentSources, EchoesOnOneOfTwoBeaconsPathsMoveNoClockWithNoAircraft) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    GridNetwork grid = nine_stations(2, seed);
+    const double echoed_deg = grid.beacons[seed % 2].position.lon_deg;
+    for (const std::size_t index : {2, 6}) {
+      grid.stations[index].echo_ns = [=](const Geodetic& sender) {
+        return sender.lon_deg == echoed_deg ? 200 : 0;
+      };
+    }
+    grid.run(30s);
+    EXPECT_EQ(grid.usable_count(), grid.stations.size());
+    EXPECT_LT(grid.worst_error_ns(), 70);
+  }
+}
+
 // Only another Mode S aircraft could tell them from a wrong survey.
 TEST(KnownBug, OneAircraftsEchoesStopAFewStationsUntilAnotherComes) {
   for (std::uint64_t seed = 3; seed <= 5; ++seed) {  // On these, the echo hides in the fixes.
