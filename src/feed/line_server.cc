@@ -13,12 +13,14 @@ constexpr Duration kTendEvery = 50ms;
 }  // namespace
 
 LineServer::LineServer(net::Loop& loop, const net::Endpoint& at)
-    : acceptor_(loop, at.host, at.port,
-                [this, &loop](net::Descriptor connected, const std::string& /*address*/) {
-                  if (clients_.size() < kMostClients) {
-                    clients_.emplace_back(loop, std::move(connected));
-                  }
-                }),
+    : acceptor_(
+          loop, at.host, at.port,
+          [this, &loop](net::Descriptor connected, const std::string& /*address*/) {
+            if (clients_.size() < kMostClients) {
+              clients_.emplace_back(loop, std::move(connected));
+            }
+          },
+          net::Acceptor::Peers::kOnlyRead),
       timer_(loop) {
   tend();
 }

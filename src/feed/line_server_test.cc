@@ -46,5 +46,21 @@ TEST(LineServer, LinesThatTheKernelStillHoldsAtTheirDeadlineAreNeverDelivered) {
   EXPECT_EQ(std::ranges::count(buffer, '!'), 0);
 }
 
+TEST(LineServer, AClientThatClosesItsSendingSideAtOnceIsServed) {
+  net::Loop loop;
+  LineServer server(loop, {"127.0.0.1", 0});
+  net::Loop clients_loop;
+  net::Socket reader(clients_loop);
+  bool connected = false;
+  reader.connect("127.0.0.1", server.port(), [&](const net::Failure&) { connected = true; });
+  ASSERT_TRUE(net::run_until(clients_loop, [&] { return connected; }));
+  reader.finish_sending();
+  ASSERT_TRUE(net::run_until(loop, [&] { return server.clients() == 1; }));
+  server.send("!", net::steady_now() + 1h);
+  Bytes buffer(16);
+  std::size_t got = 0;
+  EXPECT_TRUE(net::run_until(loop, [&] { return (got += reader.read(buffer).bytes) > 0; }));
+}
+
 }  // namespace
 }  // namespace wam::feed

@@ -378,5 +378,38 @@ TEST_F(Link, ADiallerOutwaitsALinkThatIs2SLateEachWay) {
   EXPECT_GT(gave_up[true], kRoundTrip + 3300ms);  // So long may a node keep it waiting.
 }
 
+TEST_F(KnownBug, ANamesSecondAddressIsNotTriedIfItsFirstIsSilent) {
+  listen();
+  const Descriptor deaf(::socket(AF_INET, SOCK_STREAM, 0));
+  const sockaddr_in address{AF_INET, htons(node.port), {htonl(INADDR_LOOPBACK + 1)}};
+  ASSERT_EQ(::bind(deaf.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  ASSERT_EQ(::listen(deaf.get(), 0), 0);
+  Socket filler(loop);  // Of its queue.
+  filler.connect("127.0.0.2", node.port, [](const Failure&) {});
+  pollfd queue{.fd = deaf.get(), .events = POLLIN};
+  ASSERT_TRUE(run_until(loop, [&] { return ::poll(&queue, 1, 0) == 1; }));
+
+  node.host = "two.invalid";
+  const Lookup lookup(node.host, [](const auto&) { return Addresses{{"127.0.0.2", "127.0.0.1"}}; });
+  ASSERT_TRUE(run_until(loop, [&] { return lookup.is_answered(); }));
+  const HangingName hanging(node.host);
+  int failures = 0;
+  const Dialler dialler(loop, cluster.station(5), node, {.connect_timeout = 250ms},
+                        {.on_closed = [&](const std::string&) { ++failures; }});
+  ASSERT_TRUE(run_until(loop, [&] { return dialler.is_open() || failures >= 3; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(dialler.is_open()), "is_open");
+}
+
+TEST_F(Link, AFirstMessageThatComesLateIsAnswered) {
+  listen({.handshake_timeout = 1h});
+  const Descriptor station = call_from(2, node.port, {});
+  loop.run_for(3500ms);  // Longer than a caller may wait for its turn.
+  ASSERT_FALSE(write_to(station.get(), hello_of(cluster.station(5))).failure);
+  pollfd line{.fd = station.get(), .events = POLLIN};
+  ASSERT_EQ(::poll(&line, 1, 20'000), 1);
+  Bytes answer(1);
+  EXPECT_EQ(read_from(station.get(), answer).bytes, 1U);
+}
+
 }  // namespace
 }  // namespace wam::net

@@ -81,7 +81,7 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
   struct Caller {
     Source source;
     Turn turn;
-    SteadyTime came;
+    SteadyTime held_since;
     std::optional<Handshake> handshake;
   };
   using Callers = std::list<Caller>;
@@ -122,7 +122,6 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
     const auto caller = newcomer.begin();
     caller->source = {address};
     caller->turn = {true, ++callers_};
-    caller->came = steady_now();
     enlist(newcomer);
     caller->handshake.emplace(
         loop_, std::move(socket), std::move(tls), options_.handshake_timeout,
@@ -146,6 +145,7 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
       caller->source.is_insider = true;
       enlist(moving);
     }
+    caller->held_since = steady_now();
     caller->turn.first = !claims.is_urgent;
     origins_.at(caller->source).held[caller->turn] = caller;
     plan_a_turn();
@@ -170,7 +170,7 @@ class Listener::Door : public std::enable_shared_from_this<Door> {
     }
     plan_a_turn();
     const auto caller = origin->second.held.extract(origin->second.held.begin()).mapped();
-    if (steady_now() - caller->came > kLongestWait) {
+    if (steady_now() - caller->held_since > kLongestWait) {
       turn_away(caller, "too many are connecting at once");
     } else {
       origin->second.last_served = ++turns_;

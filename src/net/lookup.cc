@@ -34,6 +34,7 @@ Addresses addresses_of(const std::string& host) {
 
 struct Lookup::Name {
   void take(Addresses answer) {
+    latest = answer;
     if (!answer.numeric.empty() || known.numeric.empty()) {
       known = std::move(answer);
     }
@@ -42,6 +43,7 @@ struct Lookup::Name {
   }
 
   std::mutex mutex;
+  Addresses latest;
   Addresses known;
   std::optional<SteadyTime> asked;  // While a question is under way.
   std::uint64_t answers = 0;
@@ -89,6 +91,11 @@ std::optional<Addresses> Lookup::result() const {
     return name_->known;
   }
   return std::nullopt;
+}
+
+std::optional<Addresses> Lookup::answer() const {
+  const std::scoped_lock held(name_->mutex);
+  return name_->answers >= answers_awaited_ ? std::optional(name_->latest) : std::nullopt;
 }
 
 }  // namespace wam::net

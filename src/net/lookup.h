@@ -1,6 +1,7 @@
 // Finds a host's addresses, so that a name server in trouble stops no connection that has been made
 // before. Each name is looked up on a thread of its own, and its last addresses serve if the answer
-// is slow or a failure. A stale one misleads nobody, since certificates say who has answered.
+// is slow or a failure. A stale one may be another host's by now, so it is only for peers that show
+// a certificate.
 #pragma once
 
 #include <cstdint>
@@ -34,6 +35,8 @@ class Lookup {
   [[nodiscard]] bool is_answered() const;
   // Empty while it is worth waiting. A numeric host has its result at once.
   [[nodiscard]] std::optional<Addresses> result() const;
+  // Empty until the service has answered, and never stale.
+  [[nodiscard]] std::optional<Addresses> answer() const;
 
  private:
   struct Name;

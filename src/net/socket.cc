@@ -9,7 +9,6 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/error.h"
-#include "net/lookup.h"
 #include "net/round_trip.h"
 
 namespace wam::net {
@@ -90,18 +89,23 @@ struct Socket::State : std::enable_shared_from_this<State> {
 
   void await_addresses(const Lookup& lookup, std::uint16_t port,
                        std::function<void(Failure)> done) {
-    const std::optional<Addresses> found = lookup.result();
-    if (!found) {
-      timer.after(Lookup::kPollEvery, [=, this] { await_addresses(lookup, port, done); });
-    } else if (found->numeric.empty()) {
-      timer.at({}, [=] { done(found->failure); });
+    if (const std::optional<Addresses> found = lookup.result()) {
+      connect_to(*found, port, std::move(done));
     } else {
-      std::vector<tcp::endpoint> addresses;
-      for (const std::string& address : found->numeric) {
-        addresses.emplace(addresses.begin(), asio::ip::make_address(address), port);
-      }
-      connect(std::move(addresses), std::move(done));
+      timer.after(Lookup::kPollEvery, [=, this] { await_addresses(lookup, port, done); });
     }
+  }
+
+  void connect_to(const Addresses& host, std::uint16_t port, std::function<void(Failure)> done) {
+    if (host.numeric.empty()) {
+      timer.at({}, [done, failure = host.failure] { done(failure); });
+      return;
+    }
+    std::vector<tcp::endpoint> addresses;
+    for (const std::string& address : host.numeric) {
+      addresses.emplace(addresses.begin(), asio::ip::make_address(address), port);
+    }
+    connect(std::move(addresses), std::move(done));
   }
 
   // Tries the addresses from the last to the first.
@@ -162,6 +166,11 @@ void Socket::connect(const std::string& host, std::uint16_t port,
   state_->await_addresses(Lookup(host), port, std::move(done));
 }
 
+void Socket::connect_to(const Addresses& host, std::uint16_t port,
+                        std::function<void(Failure)> done) {
+  state_->connect_to(host, port, std::move(done));
+}
+
 void Socket::when_readable(std::function<void()> handler) {
   state_->wait(tcp::socket::wait_read, std::move(handler));
 }
@@ -213,7 +222,7 @@ struct Acceptor::State : std::enable_shared_from_this<State> {
       error_code none_left;
       for (int count = 1; !none_left; ++count) {
         // Peers that gave up while this process was paused are not worth a handshake.
-        if (!shows(socket.native_handle(), POLLRDHUP)) {
+        if (peers == Peers::kOnlyRead || !shows(socket.native_handle(), POLLRDHUP)) {
           on_accepted(Descriptor(socket.release()), peer.address().to_string());
         }
         if (count == kAcceptedAtOnce) {
@@ -230,9 +239,11 @@ struct Acceptor::State : std::enable_shared_from_this<State> {
   tcp::endpoint peer;
   Timer retry;
   OnAccepted on_accepted;
+  Peers peers = Peers::kSpeak;
 };
 
-Acceptor::Acceptor(Loop& loop, const std::string& host, std::uint16_t port, OnAccepted on_accepted)
+Acceptor::Acceptor(Loop& loop, const std::string& host, std::uint16_t port, OnAccepted on_accepted,
+                   Peers peers)
     : state_(std::make_shared<State>(loop, std::move(on_accepted))) {
   try {
     state_->acceptor = tcp::acceptor(loop.context(), {asio::ip::make_address(resolve(host)), port});
@@ -240,6 +251,7 @@ Acceptor::Acceptor(Loop& loop, const std::string& host, std::uint16_t port, OnAc
     throw Error("cannot listen on {} port {}: {}", host, port, error.code().message());
   }
   keep_from_children(state_->acceptor.native_handle());
+  state_->peers = peers;
   state_->acceptor.non_blocking(true);
   state_->accept();
 }

@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "net/descriptor.h"
+#include "net/lookup.h"
 #include "net/loop.h"
 
 namespace wam::net {
@@ -39,7 +40,9 @@ class Socket {
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
 
+  // By a Lookup's result, which may be stale.
   void connect(const std::string& host, std::uint16_t port, std::function<void(Failure)> done);
+  void connect_to(const Addresses& host, std::uint16_t port, std::function<void(Failure)> done);
 
   // Each calls its handler once. One wait of each kind at a time.
   void when_readable(std::function<void()> handler);
@@ -65,8 +68,12 @@ class Acceptor {
  public:
   using OnAccepted = std::function<void(Descriptor, const std::string& address)>;
 
+  // One that must speak, and has already closed its sending side, has given up and is dropped.
+  enum class Peers : std::uint8_t { kSpeak, kOnlyRead };
+
   // Throws Error if it cannot listen.
-  Acceptor(Loop& loop, const std::string& host, std::uint16_t port, OnAccepted on_accepted);
+  Acceptor(Loop& loop, const std::string& host, std::uint16_t port, OnAccepted on_accepted,
+           Peers peers = Peers::kSpeak);
   ~Acceptor();
   Acceptor(const Acceptor&) = delete;
   Acceptor& operator=(const Acceptor&) = delete;

@@ -69,10 +69,19 @@ class TcpInput final : public Input {
   [[nodiscard]] bool is_live() const override { return true; }
 
  private:
+  // A receiver shows no certificate, and the address that it last had may now be another's.
   void connect(SteadyTime now) {
+    if (!lookup_) {
+      lookup_.emplace(receiver_.host);
+    }
+    const std::optional<net::Addresses> addresses = lookup_->answer();
+    if (!addresses) {
+      return;
+    }
+    lookup_.reset();
     deadline_ = now + kConnectPatience;
     socket_.emplace(loop_);
-    socket_->connect(receiver_.host, receiver_.port, [this](const net::Failure& failure) {
+    auto done = [this](const net::Failure& failure) {
       if (failure) {
         fail(*failure);
       } else {
@@ -84,7 +93,8 @@ class TcpInput final : public Input {
         socket_.reset();
         deadline_ = net::steady_now() + kSilencePatience;
       }
-    });
+    };
+    socket_->connect_to(*addresses, receiver_.port, std::move(done));
   }
 
   void fail(const std::string& reason) {
@@ -105,6 +115,7 @@ class TcpInput final : public Input {
   net::Loop& loop_;
   net::Endpoint receiver_;
   Bytes commands_;
+  std::optional<net::Lookup> lookup_;
   std::optional<net::Socket> socket_;
   net::Descriptor unwatched_;
   bool connected_ = false;

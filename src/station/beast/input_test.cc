@@ -6,10 +6,12 @@
 #include <unistd.h>
 #include <array>
 #include <cstdlib>
+#include <future>
 #include <numeric>
 
 #include "base/error.h"
 #include "net/socket.h"
+#include "net/test_cluster.h"
 #include "station/beast/decoder.h"
 
 namespace wam::station::beast {
@@ -66,6 +68,36 @@ TEST(BeastInput, AsksForModeAcOverTcpAndLeavesGpsTimeAlone) {
     EXPECT_THAT(commands.data(), ::testing::Not(::testing::HasSubstr("g"))) << kind;
   }
   EXPECT_EQ(known_receivers().at("radarcape").serial_settings.find('g'), std::string_view::npos);
+}
+
+TEST(BeastInput, NeverTurnsToTheAddressThatANameOnceHad) {
+  for (const bool lapses : {false, true}) {
+    net::Loop loop;
+    std::string reached;
+    const net::Acceptor other(loop, "127.0.0.1", 0, [&](auto, const auto&) { reached = "other"; });
+    const net::Acceptor own(loop, "127.0.0.2", other.port(),
+                            [&](auto, const auto&) { reached = "own"; });
+    const std::string name = lapses ? "lapsed.invalid" : "moved.invalid";
+    const net::Lookup before(name, [](const auto&) { return net::Addresses{{"127.0.0.1"}}; });
+    ASSERT_TRUE(net::run_until(loop, [&] { return before.is_answered(); }));
+
+    std::promise<net::Addresses> answer;  // The input shares this question.
+    const net::Lookup slow(
+        name, [given = answer.get_future().share()](const auto&) { return given.get(); });
+    const auto input = tcp_input(loop, {name, other.port()}, "");
+    Bytes unused(16);
+    const auto connects = [&] { return input->read(unused).bytes == 0 && !reached.empty(); };
+    EXPECT_FALSE(net::run_until(loop, connects, 150ms));
+    answer.set_value(lapses ? net::Addresses{.failure = "unknown"} : net::Addresses{{"127.0.0.2"}});
+    ASSERT_TRUE(net::run_until(loop, [&] { return slow.is_answered(); }));
+    if (lapses) {
+      static_cast<void>(input->read(unused));  // Only once, so that no real service is asked.
+      loop.run_for(100ms);
+    } else {
+      net::run_until(loop, connects);
+    }
+    EXPECT_EQ(reached, lapses ? "" : "own");
+  }
 }
 
 }  // namespace
