@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "net/loop.h"
 
 namespace wam::station {
 namespace {
@@ -88,6 +89,8 @@ void Spool::Segment::lend(const Run& run) {
 
 Spool::Spool(recording::FileSystem& disk, recording::Path folder, std::uint64_t most_bytes)
     : disk_(disk), folder_(std::move(folder)), most_bytes_(most_bytes) {
+  // A disk with a backlog may yet be mounted on the folder. No name of ours must be one of its.
+  next_segment_ = static_cast<std::uint64_t>(std::max<std::int64_t>(net::wall_now().ns / 1000, 1));
   take_folder();
 }
 
@@ -107,6 +110,21 @@ recording::Path Spool::path_of(std::uint64_t segment) const {
   return folder_ / fmt::format("{:012}{}", segment, kSuffix);
 }
 
+bool Spool::is_news(std::uint64_t segment) const {
+  return !segments_.contains(segment) && !left_behind_.contains(segment);
+}
+
+bool Spool::folder_has_news() const {
+  try {
+    return std::ranges::any_of(disk_.list(folder_), [this](const recording::FolderEntry& entry) {
+      const auto number = number_of(entry.name);
+      return number && is_news(*number);
+    });
+  } catch (const Error&) {
+    return false;  // A failing disk is counted when it is written.
+  }
+}
+
 void Spool::take_folder() {
   std::unique_ptr<recording::FileLock> lock;
   const bool asked = attempt([&] {
@@ -121,10 +139,10 @@ void Spool::take_folder() {
   // Also without the lock, since a disk that has gone read-only may hold a backlog.
   attempt([&] {
     for (const recording::FolderEntry& entry : disk_.list(folder_)) {
-      if (const auto number = number_of(entry.name); number && *number >= next_segment_) {
+      if (const auto number = number_of(entry.name); number && is_news(*number)) {
         segments_[*number] = {.bytes = entry.size, .incomplete = true};
         counters_.bytes += entry.size;
-        next_segment_ = *number + 1;
+        next_segment_ = std::max(next_segment_, *number + 1);
       }
     }
     lock_ = std::move(lock);
@@ -174,6 +192,14 @@ std::uint64_t Spool::receptions_in_open() const {
 
 void Spool::append(const std::vector<Run>& runs, SteadyTime now) {
   now_ = now;
+  if (lock_ && now >= list_folder_at_) {
+    list_folder_at_ = now + kRetryFolderAfter;
+    if (folder_has_news()) {  // It is another folder, with a lock of its own.
+      close_segment();
+      lock_.reset();
+      retry_folder_at_ = now;
+    }
+  }
   if (!lock_ && now >= retry_folder_at_) {
     retry_folder_at_ = now + kRetryFolderAfter;
     take_folder();
@@ -295,8 +321,8 @@ void Spool::remove_if_settled(Segments::iterator segment) {
 }
 
 void Spool::remove(Segments::iterator segment) {
-  if (lock_) {
-    attempt([&] { disk_.remove(path_of(segment->first)); });
+  if (!lock_ || !attempt([&] { disk_.remove(path_of(segment->first)); })) {
+    left_behind_.insert(segment->first);
   }
   counters_.bytes -= segment->second.bytes;
   segments_.erase(segment);

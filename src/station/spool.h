@@ -94,6 +94,8 @@ class Spool {
   template <class Action>
   bool attempt(Action action);
   [[nodiscard]] recording::Path path_of(std::uint64_t segment) const;
+  [[nodiscard]] bool is_news(std::uint64_t segment) const;
+  [[nodiscard]] bool folder_has_news() const;
   void take_folder();
   [[nodiscard]] Bytes salvage(std::uint64_t segment, std::uint64_t bytes);
   [[nodiscard]] std::vector<Run> read(Segments::iterator segment);
@@ -111,8 +113,10 @@ class Spool {
   std::unique_ptr<recording::FileLock> lock_;  // Without it, files are only read.
   SteadyTime now_;                             // Of the last append().
   SteadyTime retry_folder_at_;
+  SteadyTime list_folder_at_;
   Segments segments_;
   std::map<std::uint64_t, Segment*> lent_;  // Those of which the sender holds any part.
+  std::set<std::uint64_t> left_behind_;     // Done with, but their files could not be removed.
   std::uint64_t next_segment_ = 1;
 
   std::unique_ptr<recording::WritableFile> open_;  // Of the segment before next_segment_.

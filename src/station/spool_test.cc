@@ -1,5 +1,6 @@
 #include "station/spool.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <set>
 
@@ -52,6 +53,18 @@ class Spooling : public ::testing::Test {
       }
     }
     return arrivals;
+  }
+
+  // An agent with a backlog starts again, and `meanwhile` happens before its disk is mounted.
+  template <class Action>
+  void mount_late(Action meanwhile) {
+    hear(20s, Outcome::kReleased);
+    spool.reset();
+    const auto backlog = disk.snapshot();
+    disk.restore({});
+    restart();
+    meanwhile();
+    disk.restore(backlog);
   }
 
   recording::MemoryFileSystem disk;
@@ -177,6 +190,35 @@ TEST_F(Spooling, AFolderThatIsRemovedIsMadeAgain) {
 }
 
 TEST_F(Spooling, TwoAgentsCannotShareOne) { EXPECT_THROW(Spool(disk, "/spool", 1 << 30), Error); }
+
+TEST_F(Spooling, ABacklogOnADiskThatIsMountedLateIsSent) {
+  mount_late([this] { hear(3s, Outcome::kSaved); });
+  sync_at = now + 1h;
+  hear(20s, Outcome::kSaved);
+  const auto kept = drain();
+  EXPECT_EQ(std::distance(kept.begin(), kept.lower_bound(40'000)), 40'000);
+  EXPECT_EQ(spool->counters().lost, 0U);
+  EXPECT_EQ(disk.used_bytes(), 0U);
+}
+
+TEST_F(Spooling, AFileThatCannotBeRemovedIsSentOnce) {
+  hear(10s, Outcome::kReleased);
+  disk.fail_after(0);
+  EXPECT_EQ(drain().size(), heard);
+  disk.fail_after(-1);
+  hear(10s, Outcome::kSaved);
+  EXPECT_TRUE(drain().empty());
+}
+
+using KnownBug = Spooling;
+
+TEST_F(KnownBug, ALateMountHidesWhatWasSpooledBeforeIt) {
+  mount_late([this] { hear(3s, Outcome::kReleased); });
+  spool->append({}, now + Spool::kRetryFolderAfter);
+  const std::size_t sent = drain().size();
+  EXPECT_GT(spool->counters().lost, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sent, heard), "sent");
+}
 
 }  // namespace
 }  // namespace wam::station
