@@ -12,6 +12,7 @@
 #include <fstream>
 #include <memory>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/folder_lock.h"
 #include "recording/whole_file.h"
@@ -159,7 +160,7 @@ Logins::Verdict Logins::check(std::string_view authorization, std::string_view p
   SHA256(reinterpret_cast<const unsigned char*>(authorization.data()), authorization.size(),
          given.data());
   if (const auto guesser = guessers_.find(peer); guesser != guessers_.end()) {
-    if (guesser->second.last_wrong == given) {
+    if (contains(guesser->second.wrong, given)) {
       return Verdict::kRefused;
     }
     // The right password too, or the answer would still tell a guesser that it had found it.
@@ -213,7 +214,11 @@ void Logins::note_guess(std::string_view peer, const Fingerprint& guess, SteadyT
         guessers_, {}, [](const auto& entry) { return entry.second.forgiven; }));
   }
   Guesser& guesser = guessers_[std::string(peer)];
-  guesser = {std::max(guesser.forgiven, now) + kBetweenGuesses, guess};
+  guesser.forgiven = std::max(guesser.forgiven, now) + kBetweenGuesses;
+  guesser.wrong.push_back(guess);
+  if (std::ssize(guesser.wrong) > kGuessesAtOnce) {
+    guesser.wrong.erase(guesser.wrong.begin());
+  }
 }
 
 }  // namespace wam::console

@@ -34,8 +34,9 @@ class Logins {
   using Fingerprint = std::array<unsigned char, 32>;
 
   struct Guesser {
-    SteadyTime forgiven;     // When all its wrong guesses will have been waited for.
-    Fingerprint last_wrong;  // A page that keeps sending an old password is not guessing.
+    SteadyTime forgiven;  // When all its wrong guesses will have been waited for.
+    // The latest last. Pages that keep sending old passwords are not guessing.
+    std::vector<Fingerprint> wrong;
   };
 
   [[nodiscard]] bool matches_a_hash(std::string_view authorization) const;

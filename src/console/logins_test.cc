@@ -119,6 +119,14 @@ TEST_F(LoginFile, RepeatingOneWrongPasswordLocksNobodyOut) {
   EXPECT_EQ(logins.check(kRight, "x", kStart), kAccepted);
 }
 
+TEST_F(LoginFile, RepeatingTwoWrongPasswordsLocksNobodyOut) {
+  Logins logins(file);
+  for (int poll = 0; poll < 10; ++poll) {
+    EXPECT_EQ(logins.check(fmt::format("Basic {}", poll % 2), "x", kStart), kRefused);
+  }
+  EXPECT_EQ(logins.check(kRight, "x", kStart), kAccepted);
+}
+
 TEST_F(LoginFile, ManyAddressesShareOneBudgetAndThoseLoggedInStay) {
   Logins logins(file);
   EXPECT_EQ(logins.check(kRight, "x", kStart), kAccepted);
