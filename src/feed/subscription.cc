@@ -4,6 +4,8 @@
 #include <random>
 #include <utility>
 
+#include "base/error.h"
+
 namespace wam::feed {
 namespace {
 
@@ -36,7 +38,15 @@ void Subscription::connect(MergerOptions options) {
   options.members = members_ = known_.get();
   options.waits = outputs_.wants() == FanOut::Wants::kEverything;
   options.seed = std::random_device{}();
-  switchboard_.emplace(loop_, cluster_.credentials(net::Role::kConsumer),
+  try {
+    credentials_ = cluster_.credentials(net::Role::kConsumer);
+  } catch (const Error& error) {
+    if (!credentials_) {
+      throw;
+    }
+    spdlog::warn("{}: goes on with the keys that it has: {}", name_, error.what());
+  }
+  switchboard_.emplace(loop_, *credentials_,
                        net::DiallerOptions{.revoked = cluster_.settings.revoked});
   switchboard_->serve(merger_.emplace(*switchboard_, options, outputs_));
 }

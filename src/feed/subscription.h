@@ -56,6 +56,7 @@ class Subscription {
   std::vector<recording::Member> members_;  // The merger's, after the last step.
   std::string name_;
   FanOut& outputs_;
+  std::optional<net::Credentials> credentials_;
   std::optional<net::TlsSwitchboard> switchboard_;
   std::optional<Merger> merger_;
   SteadyTime asked_the_time_;
