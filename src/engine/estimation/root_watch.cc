@@ -71,4 +71,9 @@ Eigen::Matrix2d RootWatch::doubt_m2() const {
   return sigma_m * sigma_m.transpose();
 }
 
+bool RootWatch::doubts(Height timed, double level_m) const {
+  return (in_doubt() && std::abs(rival_m_.z()) > kGateFloorM) ||
+         may_be_mirror_image(timed.value_m - 2 * timed.sigma_m, level_m);
+}
+
 }  // namespace wam::engine

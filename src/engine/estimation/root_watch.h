@@ -20,6 +20,9 @@ class RootWatch {
   [[nodiscard]] bool in_doubt() const { return proofs_wanted_ > 0; }
   // What to add to the track's covariance, east and north, so that its ellipse holds both places.
   [[nodiscard]] Eigen::Matrix2d doubt_m2() const;
+  // Whether a height from timing alone may be that of an image in the plane of the stations, whose
+  // highest is at `level_m`. A tilted plane puts it higher than a level one.
+  [[nodiscard]] bool doubts(Height timed, double level_m) const;
 
   template <class Self>
   static auto fields(Self& self) {

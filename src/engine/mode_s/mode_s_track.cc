@@ -184,7 +184,8 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
   }
   // The height of one root would guide the next solves, and so hide the other.
   Fix fix = reply.fix;
-  if (is_ambiguous()) {
+  if (is_ambiguous() || (fix.timed_height && roots_.doubts(*fix.timed_height, fix.level_m) &&
+                         heights_.last_altitude().ns == 0)) {
     fix.timed_height.reset();
   }
   heights_.on_fix(reply.sent, fix, reply.timed_at_claim, regional_offset_);

@@ -339,7 +339,7 @@ std::optional<Report> Track::describe(const Group& used, Height offset, const Si
   const HeightFilter& heights = believed ? heights_ : timed_heights_;
   std::optional<Height> height = heights.height(time(), offset);
   // Each fix is solved at the track's own height, and so stays on the side where the track began.
-  if (!believed && height && may_be_mirror_image(height->value_m - 2 * height->sigma_m, level_m_)) {
+  if (!believed && height && roots_.doubts(*height, level_m_)) {
     height.reset();
   }
   if (!describe_place({motion_.position(), covariance_m2}, height, report)) {
