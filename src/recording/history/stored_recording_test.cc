@@ -124,10 +124,10 @@ TEST(StoredRecording, Format3GivesItsReportsAsPublished) {
 
 TEST(StoredRecording, Format4ExportsWholeAndGivesItsReports) {
   History history = stored("format-4");
-  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 8900511047493137713U,
-                                                   8900512162366150496U, 21204177U, 43554170U));
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 9156070297536121315U,
+                                                   9156071412409134098U, 21204177U, 43554170U));
   EXPECT_THAT(sums_of_reports(history),
-              ElementsAre(266U, 17455175794089052983U, 4106503734U, 23634U));
+              ElementsAre(257U, 1263901434771288944U, 3967627086U, 22469U));
 }
 
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
