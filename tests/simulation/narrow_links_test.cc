@@ -102,9 +102,9 @@ TEST_P(NarrowLinks, ANodeThatReturnsIsAFullCopyWithin10s) {
   }
 }
 
-// About one seed in 100 shows it, and which one changes with the code.
+// About one seed in 200 shows it, and which one changes with the code.
 TEST(KnownBug, ANodeThatReturnsOnAFullLinkCanTakeOver10s) {
-  const bool in_time = return_after_4s(34).first;
+  const bool in_time = return_after_4s(388).first;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
