@@ -12,5 +12,6 @@ A new epoch needs every elector, and so waited for the slow one.
 **Test.** `EpochsUnderALease.ASlowLeaderGivesEtcdUpInTimeForTheOthersToElectAnother`. The simulation's etcd has no delays, so it cannot show this.
 
 **Cost.** An etcd that is really broken is replaced 4 s later if cuts go on meanwhile. There is no all-clear in that time.
+So if two etcd members hang and a voter dies within about 7.5 s, reports stop until it returns. That window was about 3.5 s.
 
 **Tried.** Never giving etcd up while cuts go on was dropped on paper: a broken one would stay so until the next failure needed it.
