@@ -10,8 +10,9 @@ of those numbers.
 
 **Fix.** Numbers start at the wall clock's microseconds, or after the highest in the folder, so two folders share no name. The
 folder is listed every 2 s, and if it has an unknown file its lock is taken anew and its files are sent.
+That stalled writes for 400 ms with 50,000 files (an independent tester's `kill_with_a_long_backlog`), so a spool of over 1,000 files is not listed again until it has shrunk.
 
-**Tests.** `Spooling.ABacklogOnADiskThatIsMountedLateIsSent`, `Spooling.AFileThatCannotBeRemovedIsSentOnce`,
+**Tests.** `Spooling.ALongBacklogIsNotListedAgainAndAgain`, `Spooling.ABacklogOnADiskThatIsMountedLateIsSent`, `Spooling.AFileThatCannotBeRemovedIsSentOnce`,
 `KnownBug.ALateMountHidesWhatWasSpooledBeforeIt`.
 
 **Still open.** What was spooled before the mount lies under it. Whatever of that the sender no longer has in memory is not sent,

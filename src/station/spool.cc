@@ -15,13 +15,15 @@ namespace {
 constexpr std::string_view kSuffix = ".spool";
 constexpr std::uint64_t kSectorBytes = 512;
 constexpr std::uint64_t kUsualReceptionBytes = 20;
+// Writes wait for a listing, which takes about 8 ms for so many files.
+constexpr std::size_t kMostFilesListedAgain = 1000;
+
+std::string name_of(std::uint64_t segment) { return fmt::format("{:012}{}", segment, kSuffix); }
 
 std::optional<std::uint64_t> number_of(std::string_view name) {
   std::uint64_t number = 0;
-  const char* end = name.data() + name.size();
-  const auto parsed = std::from_chars(name.data(), end, number);
-  const bool is_segment = parsed.ec == std::errc{} && std::string_view(parsed.ptr, end) == kSuffix;
-  return is_segment ? std::optional(number) : std::nullopt;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  return name == name_of(number) ? std::optional(number) : std::nullopt;
 }
 
 std::uint64_t receptions_in(const std::vector<Run>& runs) {
@@ -106,9 +108,7 @@ bool Spool::attempt(Action action) {
   }
 }
 
-recording::Path Spool::path_of(std::uint64_t segment) const {
-  return folder_ / fmt::format("{:012}{}", segment, kSuffix);
-}
+recording::Path Spool::path_of(std::uint64_t segment) const { return folder_ / name_of(segment); }
 
 bool Spool::is_news(std::uint64_t segment) const {
   return !segments_.contains(segment) && !left_behind_.contains(segment);
@@ -192,7 +192,7 @@ std::uint64_t Spool::receptions_in_open() const {
 
 void Spool::append(const std::vector<Run>& runs, SteadyTime now) {
   now_ = now;
-  if (lock_ && now >= list_folder_at_) {
+  if (lock_ && now >= list_folder_at_ && segments_.size() <= kMostFilesListedAgain) {
     list_folder_at_ = now + kRetryFolderAfter;
     if (folder_has_news()) {  // It is another folder, with a lock of its own.
       close_segment();

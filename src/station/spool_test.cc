@@ -1,5 +1,6 @@
 #include "station/spool.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <set>
@@ -208,6 +209,28 @@ TEST_F(Spooling, AFileThatCannotBeRemovedIsSentOnce) {
   disk.fail_after(-1);
   hear(10s, Outcome::kSaved);
   EXPECT_TRUE(drain().empty());
+}
+
+// A listing asks for each file's size, and writes wait for it.
+TEST_F(Spooling, ALongBacklogIsNotListedAgainAndAgain) {
+  const auto add_file = [this](int number, std::size_t bytes) {
+    disk.create(fmt::format("/spool/{:012}.spool", number), recording::Readers::kGroup)
+        ->append(Bytes(bytes));
+  };
+  for (int number = 1; number <= 2000; ++number) {
+    add_file(number, 1);
+  }
+  restart();
+  add_file(3000, 1'000'000);
+  hear(5s, Outcome::kSaved);
+  EXPECT_LT(spool->counters().bytes, 1'000'000U);
+}
+
+TEST_F(Spooling, AFileThatItCannotHaveNamedIsLeftAlone) {
+  disk.create("/spool/7.spool", recording::Readers::kGroup)->append(Bytes(100));
+  hear(3s, Outcome::kSaved);
+  drain();
+  EXPECT_EQ(spool->counters().lost, 0U);
 }
 
 using KnownBug = Spooling;
