@@ -243,5 +243,18 @@ TEST_F(KnownBug, ALateMountHidesWhatWasSpooledBeforeIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sent, heard), "sent");
 }
 
+TEST_F(KnownBug, WhatAFullDiskRefusedIsNotWrittenOnceItHasRoom) {
+  maker.add({.arrival = {heard++}, .station = 7, .frame = {14}});
+  const auto runs = maker.take();
+  disk.set_capacity(0);
+  spool->append(runs, now);
+  disk.set_capacity(1 << 30);
+  hear(10s, Outcome::kReleased);
+  spool->settle(range_of(runs[0]), Outcome::kReleased);
+  const std::size_t sent = drain().size();
+  EXPECT_EQ(sent + spool->counters().lost, heard);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sent, heard), "sent");
+}
+
 }  // namespace
 }  // namespace wam::station
