@@ -8,9 +8,11 @@ and a later `wam restore` put it in force, so the station was used again. And af
 **Cause.** Revisions were compared by number, and a break in history uses the numbers again.
 
 **Fix.** `revision.txt` also holds a digest of the description, and the epoch and tick at which it was in force. Epochs rise across a break.
-`apply` wants the digest of the one in force. The admin machine's copy follows later settings, and a restore does not prefer it to a copy with later ones.
+`apply` wants the digest of the one in force. An edit or a restore replaces the admin machine's copy whatever its number, and a restore does not prefer it to a copy with later settings.
 
-**Tests.** `RevisionsAcrossABreak.BundlesAndRestoresGetTheOneThatWasInForceLater`, `RevisionsAcrossABreak.AnEditOfALostOneNeedsUndo`.
+**Tried.** At first any command replaced that copy with a later history's. Another tester showed that nodes which had started empty then wiped the last record of an edit (`empty_start_loses_the_last_survey`).
+
+**Tests.** `RevisionsAcrossABreak.NodesThatStartedEmptyDoNotReplaceTheKeptOne`, `RevisionsAcrossABreak.BundlesAndRestoresGetTheOneThatWasInForceLater`, `RevisionsAcrossABreak.AnEditOfALostOneNeedsUndo`.
 
 **Cost.** To apply a lost history's folder on purpose takes `--undo`.
 

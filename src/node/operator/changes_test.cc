@@ -72,9 +72,17 @@ TEST_F(RevisionsAcrossABreak, BundlesAndRestoresGetTheOneThatWasInForceLater) {
   keep_network_in_force(file, lost_2);  // From a node that is behind.
   EXPECT_EQ(newer_network(file, lost_2), lost_3.network);
   EXPECT_EQ(newer_network(file, present), present.network);
-  keep_network_in_force(file, present);
+  keep_network_in_force(file, present, true);
   EXPECT_EQ(newest_network(file), present.network);
   EXPECT_EQ(newer_network(file, first), present.network);
+}
+
+TEST_F(RevisionsAcrossABreak, NodesThatStartedEmptyDoNotReplaceTheKeptOne) {
+  const net::ClusterFile file = create_cluster(folder.path(), first);
+  keep_network_in_force(file, lost_3);
+  first.since = present.since;
+  keep_network_in_force(file, first);
+  EXPECT_EQ(newer_network(file, lost_2), lost_3.network);
 }
 
 TEST_F(RevisionsAcrossABreak, AnEditOfALostOneNeedsUndo) {

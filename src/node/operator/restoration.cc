@@ -151,7 +151,7 @@ Restoration restore_cluster(net::ClusterFile& file, recording::History& history,
                           serial::encode(way_back));
 
   file.settings = std::move(settings);
-  keep_network_in_force(file, cut.settings.value());
+  keep_network_in_force(file, cut.settings.value(), true);
   for (const Member& member : file.settings.members) {
     net::issue_keys(file, file, net::Role::kNode, member.name);
     copy_node_bundle(file, member.name, folder / "bundles" / member.name);

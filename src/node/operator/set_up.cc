@@ -110,13 +110,14 @@ Network newest_network(const net::ClusterFile& file) {
   return read_revision(edited ? in_force_folder(file) : file.network_folder, cluster);
 }
 
-void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings) {
+void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings,
+                           bool has_chosen) {
   if (!net::has_authority(file)) {
     return;
   }
   const auto kept = revision_of(in_force_folder(file), settings.cluster);
   const bool is_replaced =
-      kept && kept->in_force_at < settings.since && !kept->is_of(settings.network);
+      has_chosen && kept && kept->in_force_at < settings.since && !kept->is_of(settings.network);
   if (is_replaced || (kept ? kept->number : 1) < settings.network.revision) {
     write_revision(in_force_folder(file), settings);
   }
