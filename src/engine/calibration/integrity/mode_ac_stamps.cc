@@ -75,16 +75,22 @@ List<Reliability> reliabilities(const Plot& plot, double height_sigma_m, const S
 
 }  // namespace
 
+// Misses in only a pass or two of a radar may have been echoes, so those count for a minute.
+bool ModeAcStamps::Proof::is_exposed(WallTime now) const {
+  return misses == kPlotsToProve &&
+         (last_missed - first_missed > kProbation || now - last_missed < kRenewedAfter);
+}
+
 bool ModeAcStamps::is_proven(StationId station, WallTime now, Duration within) const {
   const auto proof = proofs_.find(station);
   return proof != proofs_.end() && proof->second.plots == kPlotsToProve &&
-         proof->second.misses < kPlotsToProve && now - proof->second.last < within;
+         !proof->second.is_exposed(now) && now - proof->second.last < within;
 }
 
 bool ModeAcStamps::is_trusted(StationId station, WallTime now) const {
   const auto proof = proofs_.find(station);
   return is_proven(station, now, kProofLasts) ||
-         (proof != proofs_.end() && proof->second.misses < kPlotsToProve &&
+         (proof != proofs_.end() && !proof->second.is_exposed(now) &&
           now - proof->second.first_heard > kProbation);
 }
 
@@ -143,6 +149,15 @@ void ModeAcStamps::note(const Leftover& leftover, std::span<const Plot> plots,
       continue;
     }
     const bool is_alike = std::abs(miss_m - proof.miss_m) <= kSameMissM;
+    if (!is_alike && proof.misses == kPlotsToProve && !proof.is_exposed(heard)) {
+      proof.misses = proof.repeats = 0;
+    }
+    if (proof.misses == 0) {
+      proof.first_missed = heard;
+    }
+    if (proof.misses == 0 || is_alike) {
+      proof.last_missed = heard;
+    }
     const auto remember = [&] {
       proof.miss_m = static_cast<float>(miss_m);
       proof.missed_ecef_m = plot.position_ecef_m;

@@ -45,6 +45,10 @@ class ModeAcStamps {
     Eigen::Vector3f missed_ecef_m = Eigen::Vector3f::Zero();
     std::uint8_t repeats = 0;  // Further seconds in which it has, away from there, likewise.
     WallTime last_repeat;
+    WallTime first_missed;  // By `miss_m`.
+    WallTime last_missed;
+
+    [[nodiscard]] bool is_exposed(WallTime now) const;
   };
 
   Proof& proof_of(StationId station, WallTime now);

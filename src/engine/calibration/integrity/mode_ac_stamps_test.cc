@@ -103,6 +103,15 @@ TEST(ModeAcStamps, MissesInOnePlaceNameNoStation) {
   EXPECT_TRUE(stamps.misstamping(kStart + 5min).empty());
 }
 
+TEST(ModeAcStamps, APassingEchoCostsTrustForAMinuteAndLastingMissesForGood) {
+  for (const Duration missing : {Duration(5s), Duration(20s)}) {
+    ModeAcStamps stamps;
+    dropped(2500ns, stamps, kStart, missing);
+    EXPECT_EQ(dropped(std::nullopt, stamps, kStart + 30s, 10s), 10U);
+    EXPECT_EQ(dropped(std::nullopt, stamps, kStart + 2min, 10s), missing > 10s ? 10U : 0U);
+  }
+}
+
 TEST(ModeAcStamps, NorDoMissesThatDifferFromPlaceToPlace) {
   ModeAcStamps stamps;
   for (WallTime from = kStart; from < kStart + 5min; from = from + 40s) {
