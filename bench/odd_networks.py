@@ -23,6 +23,7 @@ from harness import Score
 
 CLASSES = ("overall", "mode_s", "mode_ac", "terminal", "en_route")
 PROMISED_M = 150
+LEAST_IN_ELLIPSE_PCT = 93
 RECEPTIONS_A_DRAW = 400_000
 
 CLOCKS: dict[str, dict[str, float]] = {
@@ -212,6 +213,11 @@ def far_off(score: Score) -> int:
     return int(score["mode_s"]["false_far_off"])
 
 
+def ellipse_too_small(score: Score) -> bool:
+    inside = score["overall"]["in_ellipse_pct"]
+    return inside is not None and inside < LEAST_IN_ELLIPSE_PCT
+
+
 def cells(scores: list[Score]) -> list[str]:
     """The delivered share is the mean of the draws in which a report was due."""
     shares = [score["overall"]["delivered_pct"] for score in scores]
@@ -246,7 +252,11 @@ def print_results(results: list[Score]) -> None:
             for kind, group in {**groups, "all": results}.items()
         ],
     )
-    for name, broken in (("over 150 m", too_coarse), ("over 1 km", far_off)):
+    for name, broken in (
+        ("ellipse too small", ellipse_too_small),
+        ("over 150 m", too_coarse),
+        ("over 1 km", far_off),
+    ):
         print(f"{name}:", *(result["seed"] for result in results if broken(result["new"])))
 
 

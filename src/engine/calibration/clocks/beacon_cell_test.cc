@@ -166,6 +166,24 @@ TEST(BeaconCell, ClocksThatAreAPeriodOffOnOneOfTwoBeaconsAreFoundAnew) {
   EXPECT_LT(grid.worst_error_ns(), 200);
 }
 
+TEST(KnownBug, ABacklogAtTheStartPutsFreeRunningClocksPeriodsApart) {
+  int split = 0;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    GridNetwork grid({.columns = 4,
+                      .rows = 3,
+                      .beacon_range_km = 150,
+                      .beacon_jitter = 0,
+                      .free_running = true,
+                      .seed = seed});
+    grid.stations[1].link_delay = grid.stations[6].link_delay = 1200ms;
+    grid.run(4s);
+    grid.stations[1].link_delay = grid.stations[6].link_delay = 40ms;
+    grid.run(30s);
+    split += grid.usable_count() < grid.stations.size() || grid.worst_error_ns() > 200 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(split, 0), "");
+}
+
 // Only the links' delays can choose among the fits, and they differ by more than the period.
 TEST(KnownBug, FreeRunningClocksAreFoundByBeaconsWithAShortExactPeriod) {
   GridNetwork grid({.columns = 4,
