@@ -168,17 +168,20 @@ TEST(BeaconCell, ClocksThatAreAPeriodOffOnOneOfTwoBeaconsAreFoundAnew) {
 
 TEST(KnownBug, ABacklogAtTheStartPutsFreeRunningClocksPeriodsApart) {
   int split = 0;
-  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
     GridNetwork grid({.columns = 4,
                       .rows = 3,
                       .beacon_range_km = 150,
                       .beacon_jitter = 0,
                       .free_running = true,
                       .seed = seed});
-    grid.stations[1].link_delay = grid.stations[6].link_delay = 1200ms;
-    grid.run(4s);
-    grid.stations[1].link_delay = grid.stations[6].link_delay = 40ms;
-    grid.run(30s);
+    for (Duration left = 3s; left > 0s; left -= kTickLength) {
+      for (const std::size_t index : {1, 6, 9}) {
+        grid.stations[index].link_delay = 40ms + std::min<Duration>(left, 1500ms) * 19 / 20;
+      }
+      grid.run(kTickLength);
+    }
+    grid.run(20s);
     split += grid.usable_count() < grid.stations.size() || grid.worst_error_ns() > 200 ? 1 : 0;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(split, 0), "");

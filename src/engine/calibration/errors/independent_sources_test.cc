@@ -344,6 +344,33 @@ TEST(IndependentSources, EchoesOnOneOfTwoBeaconsPathsMoveNoClockWithNoAircraft) 
   }
 }
 
+// The four that are left cannot tell a false altitude from a second faulty station.
+TEST(KnownBug, AFalseAltitudeStopsFiveStationsOfWhichOneIsFaulty) {
+  int silent_s = 0;
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    GridNetwork grid = five_stations(seed);
+    for (GridStation& station : grid.stations) {
+      station.fault = [](Reception& reception, std::vector<Reception>& /*more*/) {
+        for (const auto& [address, height_m] : {std::pair(1U, 3000), std::pair(3U, 5000)}) {
+          if (reception.frame == test_flights::altitude_reply(address, height_m)) {
+            reception.frame = test_flights::altitude_reply(address, height_m + 1500);
+          }
+        }
+      };
+    }
+    grid.run(20s);
+    grid.stations[kCross.at(seed % 5)].echo_ns = [count = 0](const Geodetic& sender) mutable {
+      return sender.height_m == 400 ? 0 : 1500 * (1 + ++count % 3);
+    };
+    grid.run(30s);
+    for (int look = 0; look < 60; ++look) {
+      grid.run(1s);
+      silent_s += grid.usable_count() < kFewestArrivals ? 1 : 0;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silent_s, 0), "");
+}
+
 // Only another Mode S aircraft could tell them from a wrong survey.
 TEST(KnownBug, OneAircraftsEchoesStopAFewStationsUntilAnotherComes) {
   for (std::uint64_t seed = 3; seed <= 5; ++seed) {  // On these, the echo hides in the fixes.
