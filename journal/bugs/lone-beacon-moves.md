@@ -12,3 +12,14 @@ being a few metres off, so the study took the fault for one that a fix can leave
 **Test.** `IndependentSources.ALoneBeaconThatIsPutBackOnItsSurveyLosesItsCorrection`.
 
 **Cost.** After an outage, a lone cell refuses one sound fix in a hundred until aircraft have borne it out. In 22 runs, 7 to 201 reports are wrong (were 54 to 2,516), as [at a cold start](misplaced-beacon-before-it-is-found.md).
+
+## Without going off the air
+
+**Cause.** With no outage the old replies stayed, and outvoted the new ones for minutes.
+
+**Fix.** Such a move steps many hearers' clocks at once, and that now counts as an outage. In 16 runs with a move of 200 m, reports over 150 m off fell from 12,328 to 1,842, and right ones rose from 23,595 to 35,565.
+What remains is as at a cold start. A drift that is too slow to step a clock is not noticed in this way.
+
+**Test.** `IndependentSources.ALoneBeaconThatMovesOnTheAirIsUntestedAgain`.
+
+**Cost.** Where a beacon was put back on its survey from 120 m off, right reports fell by 5%, and wrong ones by half.

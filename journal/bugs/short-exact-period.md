@@ -9,3 +9,15 @@
 **State.** No rule on beacons alone can mend it. Aircraft's replies could, and that was not built. It takes a beacon that sends ten times a second with no jitter, and a file: a real agent hands over within milliseconds.
 
 **Test.** `KnownBug.FreeRunningClocksAreFoundByBeaconsWithAShortExactPeriod`.
+
+## A backlog at a cold start
+
+**Found by** an independent tester (a model): `backlog_silences_exact_period_beacons`.
+
+**How it shows.** With free-running clocks, periods of 0.25 to 0.5 s, and two or three links 1.5 s behind for the first 3 s, reports stopped for good in 3 of 150 runs. 0.3.0 does the same.
+
+**Cause.** Not traced. Probably the backlogged clocks are placed whole periods ahead of the rest, and set UTC once their links catch up.
+
+**State.** No fix has been tried. Beacons that send at irregular times are not open to it.
+
+**Test.** `KnownBug.ABacklogAtTheStartPutsFreeRunningClocksPeriodsApart`, which shows stations out of use or periods apart.
