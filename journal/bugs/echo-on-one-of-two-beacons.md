@@ -1,4 +1,4 @@
-# An echo on one of two beacons' paths put Mode A/C aircraft 450 m off
+# Open: an echo on one of two beacons' paths puts Mode A/C aircraft 450 m off
 
 **Found by** an independent tester (a model): `a_beacon_30_m_off_silences_mode_ac --echo`.
 
@@ -6,12 +6,9 @@
 
 **Cause.** Chance chose which of its two paths such a station believed, and no Mode A/C reply is sampled to put it right.
 
-**Fix.** An echo only delays. Where a station's paths from sound beacons differ by 80 to 700 ns, the fit of the biases holds it to the earlier. In twelve runs, reports over 150 m off fell from 1,025 to 1.
+**Tried, and undone.** An echo only delays, so the fit of the biases held a station to the earlier of its paths from sound beacons, where they differed by 80 to 700 ns. In twelve runs, reports over 150 m off fell from 1,025 to 1.
+But a wrong survey makes early paths too. Another tester's 70 skies with one (`an_early_path_is_believed`) went from 6 such reports to 523, and 70 with echoes only from 1,274 to 1,062.
 
-**Test.** `IndependentSources.EchoesOnOneOfTwoBeaconsPathsMoveNoClockWithNoAircraft`.
+One of two beacons that is 30 m off its survey is too little to be named, and does the same: in twelve runs, a quarter of those aircraft's reports were over 150 m off. The undone rule did nothing for it.
 
-**Cost.** None seen. On 120 new odd networks, with [the fix for a moved beacon](lone-beacon-moves.md), 94.68% were delivered (was 94.64), and two had a class over 150 m, as before.
-
-**What failed.** Judging a beacon sound by paths that no other beacon tests. Misplaced beacons passed, and two of 130 odd networks had a p95 half as large again.
-
-**Still open.** The rule needs five clear paths from each beacon. And it does nothing for a beacon that is 30 m off its survey, which is too little to be named: in twelve runs, a quarter of those aircraft's reports were over 150 m off, before and after. That has no test yet.
+**Tests.** `KnownBug.EchoesOnOneOfTwoBeaconsPathsMoveClocksWithNoAircraft`, `KnownBug.OneOfTwoBeaconsThatIs30mOffMovesClocksWithNoAircraft`.

@@ -13,13 +13,11 @@ being a few metres off, so the study took the fault for one that a fix can leave
 
 **Cost.** After an outage, a lone cell refuses one sound fix in a hundred until aircraft have borne it out. In 22 runs, 7 to 201 reports are wrong (were 54 to 2,516), as [at a cold start](misplaced-beacon-before-it-is-found.md).
 
-## Without going off the air
+## Open: without going off the air
 
-**Cause.** With no outage the old replies stayed, and outvoted the new ones for minutes.
+**Cause.** With no outage the old replies stay, and outvote the new ones for minutes.
 
-**Fix.** Such a move steps many hearers' clocks at once, and that now counts as an outage. In 16 runs with a move of 200 m, reports over 150 m off fell from 12,328 to 1,842, and right ones rose from 23,595 to 35,565.
-What remains is as at a cold start. A drift that is too slow to step a clock is not noticed in this way.
+**Tried, and undone.** Such a move steps many hearers' clocks at once, and that was counted as an outage. In 16 runs with a move of 200 m, reports over 150 m off fell from 12,328 to 1,842.
+But stations that restart together seem to do the same, and that is far commoner. In another tester's sweep, which had no control, it wiped the evidence against a misplaced beacon, so that 52 of 52 reports were wrong, and silenced one sound network of 70 for 45 s.
 
-**Test.** `IndependentSources.ALoneBeaconThatMovesOnTheAirIsUntestedAgain`.
-
-**Cost.** Where a beacon was put back on its survey from 120 m off, right reports fell by 5%, and wrong ones by half.
+**Test.** `KnownBug.ALoneBeaconThatMovesOnTheAirIsStillTakenAsTested`.

@@ -15,4 +15,4 @@ A publisher turns a consumer away for being ahead only after 2 s of being live w
 **Cost.** A start reads the last stored tick. A stage that once computed a tick, and then always fails in it, stops reports.
 
 **What remains.** If every node crashes, the reports of the last second or so may be on no disk. A stage that then fails on two nodes in one of just those ticks is still skipped.
-Ruling that out would take a sync before each tick is published.
+Ruling that out would take a sync before each tick is published (`KnownBug.AFailureInATickThatWasPublishedAndNeverStored…`).

@@ -103,6 +103,33 @@ TEST(FailedJob, InATickThatWasPublishedBeforeAllRestartedIsNotSkipped) {
   }
 }
 
+TEST(KnownBug, AFailureInATickThatWasPublishedAndNeverStoredChangesItsReports) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  ASSERT_TRUE(world.timeline.run_until(
+      [&] { return world.witness.last_tick() > cluster::kCheckpointTicks + 100; }, 20s));
+  for (const auto& [id, machine] : world.machines) {
+    ++machine->report_writes_fail;
+  }
+  world.timeline.run_for(500ms);
+  const engine::TickNumber unstored = world.witness.last_tick() - 10;
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+    --machine->report_writes_fail;
+    machine->start();
+  }
+  for (const NodeId node : {1, 3}) {
+    world.engine_faults.push_back({unstored, recording::kPublisherStage, node, false, 1});
+  }
+  std::string violation;
+  try {
+    expect_reports_past(world, unstored + 10, 15s);
+  } catch (const Violation& found) {
+    violation = found.what();
+  }
+  EXPECT_THAT(violation, testing::HasSubstr("differs"));
+}
+
 // On their way back from the checkpoint the publishers are live before they have all that they
 // sent.
 TEST(FailedJob, ASkipTurnsNoConsumerAway) {

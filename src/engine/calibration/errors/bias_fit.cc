@@ -32,27 +32,16 @@ constexpr double kTailFreedom = 4;
 // A reply that fits worse has a faulty station, which is for regional_bias.h and station_errors.h.
 constexpr double kLeastTrust = 0.1;
 
-// A beacon is sound if two thirds of the paths that other beacons test are this close to their
-// median. A shift of it could fit fewer than five.
-constexpr double kClearPathNs = 40;
-constexpr std::ptrdiff_t kFewestClearPaths = 5;
-// Paths that differ by more are left to the checks of surveys.
-constexpr double kLongestEchoNs = 700;
-
 // What the iteration leaves undone shows again in the next second's replies.
 constexpr int kMostIterations = 24;
 constexpr double kTolerance = 1e-3;
 
-// What its station's two biases leave of a path's error, against the beacon's other paths.
-struct PathError {
-  StationIndex station = 0;
-  Eigen::Index beacon_row = 0;
-  double ns = 0;
-  bool of_a_sound_beacon = false;
-};
-
-std::vector<PathError> path_errors(const Records& records) {
-  std::vector<PathError> all;
+// The gradient of the prior, for the stations and then the beacons. A path's error is what its
+// station's two biases leave of it, against the beacon's other paths. Most are small, and a wrong
+// survey makes a few of any size: Student's distribution again.
+Eigen::VectorXd pull_of_beacons(const Records& records) {
+  Eigen::VectorXd pull =
+      Eigen::VectorXd::Zero(std::ssize(records.stations) + std::ssize(records.beacons));
   Eigen::Index row = std::ssize(records.stations);
   std::vector<double> errors_ns;
   for (const BeaconRecord& beacon : records.beacons) {
@@ -63,42 +52,13 @@ std::vector<PathError> path_errors(const Records& records) {
     errors_ns.clear();
     std::ranges::transform(locked, std::back_inserter(errors_ns), error_ns);
     const double common_ns = errors_ns.empty() ? 0 : median(errors_ns);
-    const auto is_tested = [](const Path& path) { return path.bias.misfit_ns2 > 0; };
-    const auto clear = std::ranges::count_if(locked, [&](const Path& path) {
-      return is_tested(path) && std::abs(error_ns(path) - common_ns) < kClearPathNs;
-    });
-    const bool is_sound = !beacon.shift_m && clear >= kFewestClearPaths &&
-                          3 * clear >= 2 * std::ranges::count_if(locked, is_tested);
     for (const Path& path : locked) {
-      all.push_back({path.index, row, error_ns(path) - common_ns, is_sound});
+      const double ns = error_ns(path) - common_ns;
+      const double own = ns / (PathBias::kNewPathNs2 + square(ns) / kTailFreedom);
+      pull[path.index] += own;
+      pull[row] -= own;
     }
     ++row;
-  }
-  return all;
-}
-
-// The gradient of the prior, for the stations and then the beacons. Most paths' errors are small,
-// and a wrong survey makes a few of any size: Student's distribution again. But an echo only
-// delays, so where a station's paths from sound beacons disagree, the early one has no long tail.
-Eigen::VectorXd pull_of_beacons(const Records& records) {
-  const std::vector<PathError> errors = path_errors(records);
-  std::vector<double> latest_ns(records.stations.size(), -kLongestEchoNs);
-  for (const PathError& error : errors) {
-    if (error.of_a_sound_beacon) {
-      latest_ns[error.station] = std::max(latest_ns[error.station], error.ns);
-    }
-  }
-  Eigen::VectorXd pull =
-      Eigen::VectorXd::Zero(std::ssize(records.stations) + std::ssize(records.beacons));
-  for (const auto& [index, row, ns, of_a_sound_beacon] : errors) {
-    const StationRecord& station = records.stations[index];
-    const double echo_ns = latest_ns[index] - ns;
-    const bool is_direct = of_a_sound_beacon && ns < 0 && ns > -kLongestEchoNs &&
-                           echo_ns > 2 * kClearPathNs && echo_ns < kLongestEchoNs &&
-                           !station.errors.shift_m && !station.integrity.is_excluded();
-    const double own = ns / (PathBias::kNewPathNs2 + (is_direct ? 0 : square(ns) / kTailFreedom));
-    pull[index] += own;
-    pull[row] -= own;
   }
   return pull;
 }

@@ -131,14 +131,6 @@ bool is_upheld(const BeaconRecord& beacon, const Records& records) {
          std::ssize(paths);
 }
 
-// A beacon that moves while it is on the air steps the clocks of many hearers at once.
-bool has_stepped(const BeaconRecord& beacon, WallTime since, WallTime now) {
-  const auto& paths = beacon.cell.paths();
-  const auto found_anew = std::ranges::count_if(
-      paths, [&](const Path& path) { return path.locked_at > std::max(since, now - kTimeToMove); });
-  return found_anew > 1 && 4 * found_anew >= std::ssize(paths);
-}
-
 bool is_plainly_sound(const Case& found) {
   const auto least = std::ranges::min_element(found.in_force, {}, &Correction::add_ns);
   const auto most = std::ranges::max_element(found.in_force, {}, &Correction::add_ns);
@@ -420,12 +412,7 @@ void CellStudy::add_to(std::uint32_t beacon, const SampledReply& reply, const Re
 void CellStudy::forget_the_outdated(Records& records, WallTime now) {
   for (auto& [index, cell] : cells_) {
     const BeaconRecord& beacon = records.beacons[index];
-    if (cell.replies.empty()) {
-      continue;
-    }
-    const bool was_off = now - beacon.cell.agreed_at().value_or(now) >= kTimeToMove;
-    if (!was_off &&
-        (is_upheld(beacon, records) || !has_stepped(beacon, cell.replies.front().time, now))) {
+    if (cell.replies.empty() || now - beacon.cell.agreed_at().value_or(now) < kTimeToMove) {
       continue;
     }
     cell.replies.clear();
