@@ -3,8 +3,11 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "outsiders.h"
 #include "process.h"
+#include "recording/history/export.h"
+#include "recording/history/history.h"
 #include "recording/layout.h"
 #include "world.h"
 
@@ -361,6 +364,42 @@ TEST(KnownBug, SnapshotsOfEveryDiskThatArePutBackUseSeqAgain) {
   const std::uint64_t seq = first_seq_after(present.world, past.end);
   ASSERT_GT(seq, 0U);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(seq, past.next_seq), "");
+}
+
+// Both began in the same second by their clocks, and so in the same epoch.
+TEST(KnownBug, AFolderThatHeldAnotherHistoryOfTheSameEpochCanFailAnExport) {
+  World lost(1, 3);
+  lost.timeline.chance = Chance(2);
+  const Outsiders of_the_lost{lost};
+  lost.timeline.run_for(5s);
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(3s);
+  ASSERT_EQ(world.settings().since.epoch, lost.settings().since.epoch);
+  stop_all(world);
+  run_all(world);
+  world.machines.at(1)->kill();
+  world.machines.at(1)->disk.restore(stop_all(lost).at(1));
+  world.machines.at(1)->start();
+  world.timeline.run_for(10s);
+  ASSERT_TRUE(world.process(1)->node().status().survives_one_failure);
+
+  Disks::mapped_type all;
+  for (const auto& [id, disk] : stop_all(world)) {
+    for (const auto& [path, bytes] : disk) {
+      all[recording::Path("/n" + std::to_string(id)) / path.lexically_relative(kDataFolder)] =
+          bytes;
+    }
+  }
+  recording::MemoryFileSystem files;
+  files.restore(all);
+  const auto export_from = [&](const std::vector<recording::Path>& folders) {
+    recording::History history(files, folders, [](const std::string&) {});
+    recording::read_receptions(
+        history, {}, [](auto) {}, [](const engine::Tick&) {});
+  };
+  EXPECT_NO_THROW(export_from({"/n2", "/n3"}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(export_from({"/n1", "/n2", "/n3"})), "every folder");
 }
 
 // Agents and feeds keep the list of members that has the higher `since`.

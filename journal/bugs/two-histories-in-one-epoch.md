@@ -1,0 +1,12 @@
+# Open: two histories with one epoch number mix in export
+
+**Found by** the simulation: seed 1202629 at commit 7de337b.
+
+**How it shows.** A node returned on the disk of a lost history, took the present one, and was refilled. Every block was on two disks, but export failed with "missing or damaged in every folder".
+
+**Cause.** Both histories were founded in the same second by their clocks, so their first epochs have one number. The folder keeps the lost cuts, and commands that read folders tell cuts apart by tick and epoch alone.
+A range that reaches the end of that epoch fails, since the hashes do not join. By reading, one that lies within it gives the lost ticks if their blocks are there.
+
+**State.** No fix was tried. The readers would have to follow hashes back from the head, or the node set such cuts aside as it does reports. Leave that folder out, or empty it and let it be refilled.
+
+**Test.** `KnownBug.AFolderThatHeldAnotherHistoryOfTheSameEpochCanFailAnExport`.
