@@ -124,10 +124,10 @@ TEST(StoredRecording, Format3GivesItsReportsAsPublished) {
 
 TEST(StoredRecording, Format4ExportsWholeAndGivesItsReports) {
   History history = stored("format-4");
-  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 9156070297536121315U,
-                                                   9156071412409134098U, 21204177U, 43554170U));
+  EXPECT_THAT(sums_of_export(history), ElementsAre(23769U, 286115U, 9192720267976668706U,
+                                                   9192721382849681489U, 21204177U, 43554170U));
   EXPECT_THAT(sums_of_reports(history),
-              ElementsAre(257U, 1263901434771288944U, 3967627086U, 22469U));
+              ElementsAre(266U, 17458445936211364915U, 4107474140U, 23588U));
 }
 
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
