@@ -1,6 +1,6 @@
 # Open: two histories with one epoch number mix in export
 
-**Found by** the simulation: seed 1202629 at commit 7de337b.
+**Found by** the simulation: seeds 1202629, 1207893 and 1209912 at commit 7de337b. Only the first was traced; the others have the same kind of fault, and fail where the first epoch ends.
 
 **How it shows.** A node returned on the disk of a lost history, took the present one, and was refilled. Every block was on two disks, but export failed with "missing or damaged in every folder".
 

@@ -104,7 +104,7 @@ TEST_P(NarrowLinks, ANodeThatReturnsIsAFullCopyWithin10s) {
 
 // About one seed in 200 shows it, and which one changes with the code.
 TEST(KnownBug, ANodeThatReturnsOnAFullLinkCanTakeOver10s) {
-  const bool in_time = return_after_4s(388).first;
+  const bool in_time = return_after_4s(151).first;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
