@@ -16,4 +16,7 @@ and a later `wam restore` put it in force, so the station was used again. And af
 
 **Cost.** To apply a lost history's folder on purpose takes `--undo`.
 
+**Still open.** The admin machine keeps one description, and cannot know which history is wanted. A third tester showed both sides: an edit after an empty start replaces the lost one, which a restore
+would have taken, and after an edit from elsewhere a new bundle gets the lost one (`KnownBug.TheKeptNetworkCanBeOfTheWrongHistory`). Keeping one for each history was not tried.
+
 **Limits.** A note that 0.3.0 wrote has only the number, until the folder is next saved or applied.

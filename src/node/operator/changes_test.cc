@@ -1,6 +1,7 @@
 #include "node/operator/changes.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <fstream>
 
@@ -100,6 +101,18 @@ TEST_F(RevisionsAcrossABreak, AnEditOfALostOneNeedsUndo) {
   std::ofstream(folder.path() / "revision.txt")
       << "2 " << std::hex << first.cluster << '\n';  // 0.3.0's.
   EXPECT_NO_THROW(apply({}));
+}
+
+using KnownBug = RevisionsAcrossABreak;
+
+TEST_F(KnownBug, TheKeptNetworkCanBeOfTheWrongHistory) {
+  const net::ClusterFile file = create_cluster(folder.path(), first);
+  keep_network_in_force(file, lost_3);
+  ASSERT_EQ(newest_network(file), lost_3.network);
+  keep_network_in_force(file, present);  // Edited from another machine, and wanted for a bundle.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(newest_network(file), present.network), "present");
+  keep_network_in_force(file, present, true);  // Edited here, and the lost one is then restored.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(newer_network(file, lost_2), lost_3.network), "lost_3");
 }
 
 }  // namespace

@@ -81,6 +81,18 @@ bool ModeAcStamps::Proof::is_exposed(WallTime now) const {
          (last_missed - first_missed > kProbation || now - last_missed < kRenewedAfter);
 }
 
+void ModeAcStamps::Proof::date_miss(WallTime heard, bool is_alike) {
+  if (!is_alike && misses == kPlotsToProve && !is_exposed(heard)) {
+    misses = repeats = 0;
+  }
+  if (misses == 0) {
+    first_missed = heard;
+  }
+  if (misses == 0 || is_alike) {
+    last_missed = heard;
+  }
+}
+
 bool ModeAcStamps::is_proven(StationId station, WallTime now, Duration within) const {
   const auto proof = proofs_.find(station);
   return proof != proofs_.end() && proof->second.plots == kPlotsToProve &&
@@ -149,15 +161,7 @@ void ModeAcStamps::note(const Leftover& leftover, std::span<const Plot> plots,
       continue;
     }
     const bool is_alike = std::abs(miss_m - proof.miss_m) <= kSameMissM;
-    if (!is_alike && proof.misses == kPlotsToProve && !proof.is_exposed(heard)) {
-      proof.misses = proof.repeats = 0;
-    }
-    if (proof.misses == 0) {
-      proof.first_missed = heard;
-    }
-    if (proof.misses == 0 || is_alike) {
-      proof.last_missed = heard;
-    }
+    proof.date_miss(heard, is_alike);
     const auto remember = [&] {
       proof.miss_m = static_cast<float>(miss_m);
       proof.missed_ecef_m = plot.position_ecef_m;

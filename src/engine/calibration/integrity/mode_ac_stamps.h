@@ -49,6 +49,7 @@ class ModeAcStamps {
     WallTime last_missed;
 
     [[nodiscard]] bool is_exposed(WallTime now) const;
+    void date_miss(WallTime heard, bool is_alike);
   };
 
   Proof& proof_of(StationId station, WallTime now);
