@@ -105,6 +105,8 @@ A digest of the losing sites alone would have missed a dispute that nothing had 
 
 The same tester undid a slip at the second centre, and 8 s later made one at the first: 288 reports were 500 m off. The second's verdict on ADS-B lasted 13 s past the undoing, so it was neither preferred nor asked.
 For 20 s after a centre takes the other's description, ADS-B now counts for nothing against it. And one that leaves the other's description needs its word for 20 s, whatever ADS-B says, which covers a restart between the two.
+A feed that restarted in the very second of the slip still showed 107 such reports, so a new feed takes both centres for just edited, unless the accused one was blind when it began.
+Its test found one more report, borne out by a skew that was drawn from the shifted places themselves. A skew now counts for that only if it is surely under 0.5 s.
 To ignore ADS-B after any edit was rejected: a small edit at the right centre would then bring up the wrong one.
 
 ## One thread decides

@@ -80,6 +80,13 @@ bool Centre::is_contradicted_by_adsb() const {
   return verdict_ && verdict_->has(engine::Cause::kAdsbDisagrees);
 }
 
+bool Centre::has_yet_to_see() const {
+  return verdict_ &&
+         (verdict_->has(engine::Cause::kNoStationYet) ||
+          verdict_->has(engine::Cause::kMostlyBlind)) &&
+         !is_contradicted_by_adsb();
+}
+
 engine::Airspace Centre::airspace_of(const engine::Report& report) const {
   return sites_ ? engine::airspace_at(engine::ground_of(report), *sites_)
                 : engine::Airspace::kEnRoute;

@@ -39,6 +39,7 @@ class Centre {
   [[nodiscard]] std::uint64_t branch() const;  // The id of the newest in its history.
   [[nodiscard]] bool is_unfit() const;
   [[nodiscard]] bool is_contradicted_by_adsb() const;
+  [[nodiscard]] bool has_yet_to_see() const;  // It is blind, with no finding on ADS-B.
   [[nodiscard]] engine::Airspace airspace_of(const engine::Report& report) const;
 
   [[nodiscard]] bool places_elsewhere(StationId id, const Centre& other) const;

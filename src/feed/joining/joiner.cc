@@ -32,6 +32,13 @@ WallTime end_of_slot(const engine::Target& target, WallTime time, engine::Airspa
   return cadence.next_due(airspace);
 }
 
+// It has both views. They are by the first centre's time.
+std::array<engine::TrackState, 2> states_of(const Track& track, Duration second_ahead_by) {
+  std::array states{track.views[0]->state, track.views[1]->state};
+  states[1].time = states[1].time - second_ahead_by;
+  return states;
+}
+
 }  // namespace
 
 // A feed before this one may have shown any earlier reply, by either centre's time.
@@ -104,6 +111,9 @@ void Joiner::on_welcome(CentreIndex centre, const cluster::Welcome& welcome) {
   const bool was_heard = std::exchange(has_welcomed_[centre], true);
   centres_[centre].on_welcome(welcome);
   describe();
+  if (!was_heard) {  // Either may have been edited a moment ago.
+    untried_until_[other] = reviewed_ + kAdsbLagsBy;
+  }
   if (!centres_[other].welcome()) {
     return;
   }
@@ -155,7 +165,11 @@ void Joiner::describe() {
 }
 
 void Joiner::on_publication(CentreIndex centre, engine::Publication publication, SteadyTime made) {
+  const bool had_verdict = centres_[centre].verdict().has_value();
   centres_[centre].on_publication(publication, made);
+  if (!had_verdict && centres_[centre].has_yet_to_see()) {
+    untried_until_[other_than(centre)] = {};  // Whatever ADS-B says of this one will be new.
+  }
   if (centre == preferred_) {
     join(centre, publication, made);
   } else {
@@ -230,22 +244,18 @@ bool Joiner::needs_witness(CentreIndex centre, const engine::Report& report) con
          (beacons_differ_ || centres_[other].contests(report.stations, centres_[centre]));
 }
 
-// It has both views. They are by the first centre's time.
-std::array<engine::TrackState, 2> Joiner::states_of(const Track& track) const {
-  std::array states{track.views[0]->state, track.views[1]->state};
-  states[1].time = by_others_time(1, states[1].time);
-  return states;
-}
-
+// The skew is found from places, so one that is vague or large may only explain a shift away.
 bool Joiner::is_borne_out(const Track& track) const {
-  return track.views[0] && track.views[1] && agree(states_of(track));
+  const Duration ahead = tracks_.skew().second_ahead_by();
+  const bool is_credible = std::chrono::abs(ahead) + tracks_.skew().error() < Skew::kLargestUnknown;
+  return track.views[0] && track.views[1] && agree(states_of(track, is_credible ? ahead : 0s));
 }
 
 void Joiner::compare(const Track& track) {
   const auto& [first, second] = track.views;
   if (first && second && first->target.kind == engine::TargetKind::kModeS) {
-    dispute_.add(first->target, states_of(track), {first->adsb, second->adsb},
-                 tracks_.memory().now);
+    dispute_.add(first->target, states_of(track, tracks_.skew().second_ahead_by()),
+                 {first->adsb, second->adsb}, tracks_.memory().now);
   }
   if (std::exchange(dispute_is_logged_, dispute_.stands()) != dispute_.stands()) {
     spdlog::warn("the centres' pictures {}",

@@ -72,7 +72,6 @@ class Joiner {
   void compare_sites();
   void describe();
   void log_differences();
-  [[nodiscard]] std::array<engine::TrackState, 2> states_of(const Track& track) const;
   [[nodiscard]] bool is_borne_out(const Track& track) const;
   [[nodiscard]] bool needs_witness(CentreIndex centre, const engine::Report& report) const;
   void compare(const Track& track);
@@ -105,7 +104,7 @@ class Joiner {
   std::optional<CentreIndex> edited_;  // The last that moved a site, while they differ.
   // Until these, a centre's findings on ADS-B may be of the description before its edit.
   std::array<SteadyTime, 2> mended_until_;   // The edit took it to the other's description.
-  std::array<SteadyTime, 2> untried_until_;  // It took it away from that.
+  std::array<SteadyTime, 2> untried_until_;  // It took it away from that, or may have.
   std::shared_ptr<const cluster::Welcome> welcome_;
   std::vector<std::string> differences_;  // Of the descriptions, as last logged.
   engine::Tick tick_;                     // The picture's.

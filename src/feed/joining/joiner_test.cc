@@ -274,6 +274,28 @@ TEST_F(Joining, ASlipJustAfterTheOtherCentresWasUndoneIsNeverShown) {
   }
 }
 
+TEST_F(Joining, NorIsSuchASlipShownByAFeedThatStartsJustAfterIt) {
+  for (const bool saw_the_slip : {false, true}) {
+    sky.run_for(45s);
+    sky.faults[1].contradicts_adsb = true;
+    sky.run_for(4s);
+    const Duration slipped = sky.now;
+    const TrackMemory before = sky.joiner->to_save();
+    move_all_stations(0, 500);
+    sky.run_for(500ms);
+    sky.start_feed(saw_the_slip ? sky.joiner->to_save() : before);
+    sky.run_for(4s);
+    sky.faults[1].contradicts_adsb = false;
+    sky.run_for(6s);
+    sky.faults[0].contradicts_adsb = true;
+    sky.run_for(20s);
+    EXPECT_THAT(centres_shown(sky, slipped), ElementsAre(2));
+    EXPECT_EQ(missed_slots(sky, 1, slipped + 21s), 0);
+    sky.faults[0].contradicts_adsb = false;
+    move_all_stations(0, 0);
+  }
+}
+
 TEST_F(Joining, ARestartedFeedStillKnowsWhichCentreIsWrong) {
   sky.run_for(12s);
   move_all_stations(0, 500);
@@ -328,6 +350,21 @@ TEST_F(Joining, OfTwoDescriptionsThatNothingDecidesBetweenNeitherIsShown) {
   start_with_differing_descriptions(sky);
   sky.run_for(20s);
   EXPECT_THAT(sky.lines, IsEmpty());
+}
+
+TEST_F(Joining, AdsbChoosesAtOnceBetweenCentresThatHadHeardNothingBefore) {
+  sky.has_adsb = true;
+  for (TestSky::Faults& faults : sky.faults) {
+    faults.cut = kWest;
+    faults.cut.insert(kEast.begin(), kEast.end());
+  }
+  sky.run_for(4500ms);
+  start_with_differing_descriptions(sky);
+  sky.run_for(1500ms);
+  sky.faults[0].cut = sky.faults[1].cut = {};
+  sky.run_for(8s);
+  EXPECT_THAT(centres_shown(sky, 1s), ElementsAre(2));
+  EXPECT_EQ(missed_slots(sky, 1, 8s), 0);
 }
 
 TEST_F(Joining, ADisputeThatNothingDecidesOutlastsALossAndARestart) {

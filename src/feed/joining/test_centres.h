@@ -80,9 +80,11 @@ class TestSky {
   }
 
   // With what was saved up to 2 s ago and the news since, and read back.
-  void start_feed() {
+  void start_feed() { start_feed(saved_); }
+
+  void start_feed(const TrackMemory& memory) {
     joiner.emplace(sink(), steady(now),
-                   serial::decode<TrackMemory>(serial::encode(saved_)).value());
+                   serial::decode<TrackMemory>(serial::encode(memory)).value());
     for (const CentreIndex centre : {0, 1}) {
       if (!faults[centre].is_dead || !own_networks[other_than(centre)]) {
         welcome(centre);
