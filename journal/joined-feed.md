@@ -80,7 +80,8 @@ Three starved runs gave two second targets and one renumbering, and their record
 | two Mode A/C names in turn, or a reply twice | 275 | A centre's lost id still counted as followed, which was taken as proof that its new id was another aircraft. | Two are told apart only once a centre has reported them in turn. Until then the name last shown stands. |
 | a Mode A/C name amid Mode S reports, or a reply twice | 118 | A rival counted only for two slots, and a late Mode S report could precede a Mode A/C one already shown. | A rival counts for as long as a display holds it, and such a late report is dropped. |
 
-The first 100 seeds serve 0.5% fewer seconds of flight for this, and still 2% more than the better centre of each. Which kinds the three real runs had cannot be known.
+The first 100 seeds serve 0.5% fewer seconds of flight for this, and still 2% more than the better centre of each. Which kinds the three real runs had cannot be known. Seeds 1 to 2,000 pass.
+The engine's own reports of 750 aircraft, 30% Mode A/C and some in formation, were also joined before and after. With no fault or a kill the figures are the same. With shedding, up to 0.07 point fewer are delivered, and one id fewer changes.
 
 ## A wrong description
 

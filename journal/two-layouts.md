@@ -35,7 +35,7 @@ No reply came twice, and no time fell. Two starved runs had a second target and 
 | upgraded from 5c9731b, restored or rebuilt; then the other killed | 100% | 308 ms |
 
 The two pauses lost a few slots with no late report and no change of centre, so the load does not explain them. Nor do the pauses, it seems. Of nine more runs two lost one Mode A/C slot each, one of them before the pause, and no reception of either aircraft was over 121 ms late.
-Each run meets the slots at another phase. With no cluster and no fault, `wam solve` loses two to four slots of one Mode A/C aircraft of this seed at 9 of 40 phases, which makes the worst 5 s 97.5 to 98.9%.
+Each run meets the slots at another phase. With no cluster and no fault, `wam solve` loses two to four slots of one Mode A/C aircraft of this seed at 9 of 40 phases, which makes the worst 5 s 97.5 to 98.9% ([the cause](bugs/one-fix-in-doubt-silences-a-track.md)).
 A rebuilt centre has new keys, and the guide had the feed restart for them, which is a gap. It now reloads.
 
 **One node at each centre, at the peak** (seed 13 unless named):

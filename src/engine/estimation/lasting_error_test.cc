@@ -1,6 +1,8 @@
 #include "engine/estimation/lasting_error.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <cmath>
 
 namespace wam::engine {
 namespace {
@@ -25,6 +27,20 @@ TEST(LastingError, AveragingLeavesTheClocksShareOfTheVariance) {
 }
 
 TEST(LastingError, ResidualsThatStayTooLargeAddToIt) { EXPECT_NEAR(left_m2(0.2, 8), 120, 0.1); }
+
+TEST(KnownBug, OneFixInDoubtSilencesAModeAcTrackThatItAgreesWith) {
+  constexpr double kReportedWithinM = 45;
+  Fix fix;
+  fix.covariance_m2 = 100 * Eigen::Matrix2d::Identity();
+  LastingError lasting;
+  const auto sigma_m = [&] { return std::sqrt(lasting.covariance_m2()(0, 0)); };
+  lasting.on_fix(fix);
+  ASSERT_LT(sigma_m(), kReportedWithinM);
+  fix.risk.emplace().lasting_m2 = fix.lasting_share * fix.covariance_m2;
+  fix.risk->of_place = Doubt{.off_m = 400};
+  lasting.on_fix(fix);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sigma_m(), kReportedWithinM), "sigma_m");
+}
 
 }  // namespace
 }  // namespace wam::engine
