@@ -15,6 +15,6 @@ A miss after over 3 s now sets the rate, and during a manoeuvre an altitude is b
 
 **Those two,** tried with 24 starts and pulls, were five reports of two kinds. The timing's running mean lagged the dive, so a single sharp fix that is 61 m from where that mean stood now ends the altitude.
 And an altitude taken as a jump was brought forward with no climb (`AnAltitudeEndsAsSoonAsTheTimingShowsADive…`). Letting vague fixes end it too, at 2.5 standard deviations, blanked true altitudes in level flight.
-Where the timing is vague, a dive and level flight are two worlds, and an altitude over 3 s old has `altitude_stale` (`AnAltitudeThatAnUnseenDiveCouldHaveLeft…`). Null would blank it for 30 to 75% of each turn of a lone radar.
+Where the timing is vague, a dive and level flight are two worlds, and an altitude over 3 s old has `altitude_stale` (`AnAltitudeThatAnUnseenDiveCouldHaveLeft…`). Null would blank it for 30 to 75% of each turn of a lone radar, so only [outputs with no flag](../outputs-without-flags.md) get that.
 
 **Not taken.** Recognising the one known pattern of a hollow squitter would have left every other blank as it was.

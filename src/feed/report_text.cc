@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "engine/unconditional.h"
 #include "feed/decimal.h"
 #include "feed/report_json.h"
 #include "geo/csv_reader.h"
@@ -127,7 +128,7 @@ void append_sbs(const engine::Report& report, std::string& out, std::optional<Wa
   }
   out += fmt::format("MSG,3,1,1,{},1,{},{},{}", sbs_address(report), sbs_time(report.time),
                      sbs_time(received.value_or(report.published)), csv_field(report.callsign));
-  put(out, report.pressure_alt_ft);
+  put(out, engine::unconditional_altitude_ft(report));
   put_speed_and_track(out, report.velocity);
   put(out, report.lat_e6, 6);
   put(out, report.lon_e6, 6);

@@ -15,6 +15,7 @@ void VerdictLog::on_welcome(const cluster::Welcome& welcome) {
 
 void VerdictLog::on_publication(const engine::Publication& publication) {
   constexpr int kEmptySkyAfterSeconds = 10;
+  note_unchecked_time(publication);
   if (!publication.reports.empty()) {
     empty_seconds_ = 0;
   }
@@ -26,6 +27,19 @@ void VerdictLog::on_publication(const engine::Publication& publication) {
       ++empty_seconds_ == kEmptySkyAfterSeconds) {
     spdlog::info("{}no reports: the cluster serves, and has no aircraft that it can place",
                  prefix_);
+  }
+}
+
+void VerdictLog::note_unchecked_time(const engine::Publication& publication) {
+  unchecked_time_.on_publication(publication);
+  const bool is_unchecked = unchecked_time_.seen_lately(publication.tick.time);
+  if (std::exchange(warned_of_time_, is_unchecked) == is_unchecked) {
+    return;
+  }
+  if (is_unchecked) {
+    spdlog::warn("{}{}", prefix_, cluster::kTimeUncheckedText);
+  } else {
+    spdlog::info("{}no report has had an unchecked time for a minute", prefix_);
   }
 }
 

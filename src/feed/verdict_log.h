@@ -1,4 +1,4 @@
-// Says in the log why a feed that runs has few reports or none.
+// Says in the log why a feed that runs has few reports or none, and when their time is unchecked.
 #pragma once
 
 #include <optional>
@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/status/unchecked_time.h"
 #include "feed/consumer.h"
 
 namespace wam::feed {
@@ -20,11 +21,14 @@ class VerdictLog final : public Consumer {
 
  private:
   void note(const engine::Verdict& verdict);
+  void note_unchecked_time(const engine::Publication& publication);
 
   std::string prefix_;
   recording::Settings names_;
   std::vector<engine::Cause> causes_;  // Those last logged.
   int empty_seconds_ = 0;
+  cluster::UncheckedTimeWatch unchecked_time_;
+  bool warned_of_time_ = false;
 };
 
 }  // namespace wam::feed

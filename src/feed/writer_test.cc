@@ -130,7 +130,15 @@ TEST(Writer, SbsLeavesOutAReportThatItsUncheckedTimeCouldPut150MOff) {
   EXPECT_EQ(written({OutputFormat::kSbs}, {report}), "");
 }
 
-// Nor do feed protocols before 4. With free counters, no stated error covers it.
+TEST(Writer, SbsHasNoAltitudeThatIsStale) {
+  engine::Report stale = test_report();
+  stale.altitude_stale = true;
+  engine::Report unknown = test_report();
+  unknown.pressure_alt_ft.reset();
+  EXPECT_EQ(written({OutputFormat::kSbs}, {stale}), written({OutputFormat::kSbs}, {unknown}));
+}
+
+// With free counters, only the feed's log and the cluster's status do.
 TEST(KnownBug, SbsDoesNotSayThatATimeIsUnchecked) {
   const engine::Report plain{.track = 1};
   const engine::Report unchecked{.track = 1, .time_unchecked = true};

@@ -5,16 +5,17 @@
 #include <variant>
 
 #include "cluster/publish/feed_protocol.h"
-#include "engine/unchecked_height.h"
+#include "engine/unconditional.h"
 
 namespace wam::cluster {
 
 [[nodiscard]] inline Bytes pack_for_consumer(FeedMessage message, std::uint8_t version) {
-  constexpr std::uint8_t kFirstVersionWithUncheckedHeights = 4;
+  constexpr std::uint8_t kFirstVersionWithFlagsOfDoubt = 4;
   if (auto* publication = std::get_if<engine::Publication>(&message);
-      publication != nullptr && version < kFirstVersionWithUncheckedHeights) {
+      publication != nullptr && version < kFirstVersionWithFlagsOfDoubt) {
     for (engine::Report& report : publication->reports) {
-      report.accuracy.height_cm = engine::unconditional_height_sigma_cm(report);
+      report.accuracy = engine::unconditional_accuracy(report);
+      report.pressure_alt_ft = engine::unconditional_altitude_ft(report);
     }
   }
   return pack(kFeedFormat.at(version), message);

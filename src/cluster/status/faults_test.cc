@@ -87,6 +87,21 @@ TEST_F(Faults, CertificatesInUseCountAndAnExpiredOneEndsTheMargin) {
   EXPECT_FALSE(status.survives_one_failure);
 }
 
+TEST_F(Faults, StatusTellsOfAnUncheckedTimeUntilAMinuteAfterTheLast) {
+  const ServiceWatch::Clients clients;
+  ServiceWatch watch(mesh, clients, std::nullopt);
+  const auto tells_after = [&](Duration time, const engine::Report& report) {
+    watch.on_publication({.tick = {.time = WallTime{} + time}, .reports = {{}, report}});
+    NodeStatus status{.tick_time = WallTime{} + time};
+    watch.complete(status);
+    return status.counters.contains("time_unchecked");
+  };
+  EXPECT_FALSE(tells_after(0s, {}));
+  EXPECT_TRUE(tells_after(1s, {.time_unchecked = true}));
+  EXPECT_TRUE(tells_after(60s, {}));
+  EXPECT_FALSE(tells_after(62s, {}));
+}
+
 TEST_F(Faults, APublisherThatNoOtherAgreesWithIsNamed) {
   news[3].service.disagrees = true;
   EXPECT_THAT(faults(), ElementsAre(ClusterFault{kPublishersDisagree, 3}));

@@ -35,6 +35,7 @@ ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Cer
 }
 
 void ServiceWatch::on_publication(const engine::Publication& publication) {
+  unchecked_time_.on_publication(publication);
   if (publication.verdict) {
     for (const engine::Interference& event : publication.verdict->interference) {
       if (event.since == publication.tick.time) {
@@ -90,6 +91,9 @@ void ServiceWatch::complete(NodeStatus& status) const {
     for (const engine::Interference& event : known->interference) {
       status.service->interference.push_back(interference_text(event, mesh_.settings()));
     }
+  }
+  if (unchecked_time_.seen_lately(status.tick_time)) {
+    status.counters[kTimeUnchecked] = 1;
   }
   for (const std::optional<Certificate>& certificate : {own_, soonest_of_clients_}) {
     if (certificate) {

@@ -9,6 +9,7 @@
 #include "cluster/identity.h"
 #include "cluster/peers/mesh.h"
 #include "cluster/status/operator_protocol.h"
+#include "cluster/status/unchecked_time.h"
 #include "engine/report.h"
 
 namespace wam::cluster {
@@ -39,6 +40,7 @@ class ServiceWatch {
   WallTime published_at_;
   std::optional<WallTime> relied_on_until_;  // Or when this node first looked.
   std::optional<engine::Verdict> logged_;
+  UncheckedTimeWatch unchecked_time_;
 };
 
 }  // namespace wam::cluster

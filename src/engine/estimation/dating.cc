@@ -22,34 +22,51 @@ Eigen::Matrix2d covariance_of(const Accuracy& accuracy) {
   return major_m * major_m.transpose() + minor_m * minor_m.transpose();
 }
 
+// How far an aircraft flies in some time.
+struct Way {
+  Eigen::Matrix2d level_m2;
+  double climb_m = 0;
+};
+
+Way way_in(Duration time, const std::optional<Velocity>& velocity) {
+  const double seconds = to_seconds(time);
+  Way way{square(kAnySpeedMPerS * seconds) * Eigen::Matrix2d::Identity(), kAnyClimbMPerS * seconds};
+  if (velocity) {
+    const Eigen::Vector2d level_m =
+        0.01 * seconds *
+        Eigen::Vector2i{velocity->east_cm_per_s, velocity->north_cm_per_s}.cast<double>();
+    way.level_m2 = level_m * level_m.transpose();
+    way.climb_m = velocity->up_cm_per_s ? 0.01 * seconds * *velocity->up_cm_per_s : way.climb_m;
+  }
+  return way;
+}
+
 }  // namespace
 
 // The whole of the way counts as two standard deviations, so that the 95% bounds hold either end.
+Accuracy accuracy_if_misdated(Duration doubt, const Report& report) {
+  const Way way = way_in(doubt, report.velocity);
+  Accuracy accuracy = ellipse_of(covariance_of(report.accuracy) + way.level_m2 / 4);
+  if (const std::optional<std::uint32_t> height_cm = report.accuracy.height_cm) {
+    accuracy.height_cm = std::lround(100 * maths::hypot(0.01 * *height_cm, way.climb_m / 2));
+  }
+  return accuracy;
+}
+
 bool allow_for_dating(Duration doubt, Report& report) {
   if (doubt <= 0s) {
     return true;
   }
-  const double seconds = to_seconds(doubt);
-  Eigen::Matrix2d way_m2 = square(kAnySpeedMPerS * seconds) * Eigen::Matrix2d::Identity();
-  double climb_m = kAnyClimbMPerS * seconds;
-  if (const std::optional<Velocity>& velocity = report.velocity) {
-    const Eigen::Vector2d way_m =
-        0.01 * seconds *
-        Eigen::Vector2i{velocity->east_cm_per_s, velocity->north_cm_per_s}.cast<double>();
-    way_m2 = way_m * way_m.transpose();
-    climb_m = velocity->up_cm_per_s ? 0.01 * seconds * *velocity->up_cm_per_s : climb_m;
-  }
-  const double farthest_m = major_sigma_m(way_m2) + 0.02 * report.accuracy.major_cm;
+  const Way way = way_in(doubt, report.velocity);
+  const double farthest_m = major_sigma_m(way.level_m2) + 0.02 * report.accuracy.major_cm;
   // The other world of an unchecked time is not credible, so it only widens the errors.
   if (farthest_m > kPromisedM && !report.time_unchecked) {
     return false;
   }
   const double height_sigma_m = 0.01 * report.accuracy.height_cm.value_or(0);
-  report.accuracy = ellipse_of(covariance_of(report.accuracy) + way_m2 / 4);
-  if (report.height_dm &&
-      maths::hypot(farthest_m, std::abs(climb_m) + 2 * height_sigma_m) <= kPromisedM) {
-    report.accuracy.height_cm = std::lround(100 * maths::hypot(height_sigma_m, climb_m / 2));
-  } else {
+  report.accuracy = accuracy_if_misdated(doubt, report);
+  if (!report.height_dm ||
+      maths::hypot(farthest_m, std::abs(way.climb_m) + 2 * height_sigma_m) > kPromisedM) {
     drop_height(report);
   }
   return true;

@@ -7,8 +7,10 @@
 
 namespace wam::engine {
 
-// Widens the errors of `report` by the way flown in `doubt`. False, with no change, if that could
-// put it over 150 m off.
+// The errors of `report`, widened by the way flown in `doubt`.
+[[nodiscard]] Accuracy accuracy_if_misdated(Duration doubt, const Report& report);
+
+// Gives `report` those errors. False, with no change, if the doubt could put it over 150 m off.
 [[nodiscard]] bool allow_for_dating(Duration doubt, Report& report);
 
 // By the doubt of the report's stations. It also says whether their time is unchecked.

@@ -4,7 +4,7 @@
 
 #include "engine/mode_s/mode_s_claims.h"
 #include "engine/mode_s/test_flights.h"
-#include "engine/unchecked_height.h"
+#include "engine/unconditional.h"
 
 namespace wam::engine {
 namespace {
@@ -643,7 +643,7 @@ TEST(ModeSClaims, AnAltitudeThatWasAlwaysOffIsWithinTheErrorOfOutputsThatHaveNoF
           if (report.height_unchecked) {
             ++unchecked;
             EXPECT_NEAR(report.height_dm.value() / 10.0, height_m,
-                        1.96 * unconditional_height_sigma_cm(report).value() / 100);
+                        1.96 * unconditional_accuracy(report).height_cm.value() / 100);
           }
         }
       }

@@ -3,7 +3,7 @@
 #include <array>
 #include <numbers>
 
-#include "engine/unchecked_height.h"
+#include "engine/unconditional.h"
 #include "geo/geodesy.h"
 #include "radio/mode_s.h"
 
@@ -34,6 +34,7 @@ enum Item : std::size_t {
   kSpecialPurpose = 28,
 };
 
+constexpr int kNotValidated = 0x8000;  // Of a code or a flight level.
 constexpr int kTrackEnds = 0x40;
 constexpr int kSmoothed = 0x02;
 constexpr int kClimbUnknown = 0x18;
@@ -66,7 +67,6 @@ Record begin(SourceId source, const engine::Report& report, Step time) {
 }
 
 void put_squawk(Record& record, const engine::Report& report) {
-  constexpr int kNotValidated = 0x8000;
   constexpr int kNotHeardLately = 0x2000;
   if (report.squawk) {
     record.item(kModeA).put((report.squawk_stale ? kNotHeardLately : 0) | (*report.squawk & 07777),
@@ -216,7 +216,8 @@ Record target_report(const Site& site, const engine::Report& report, TrackNumber
     record.put(to_signed(cm_per_s.y(), 25, 16), 2);
   }
   if (report.pressure_alt_ft) {
-    record.item(kFlightLevel).put(to_signed(*report.pressure_alt_ft, 25, 14) & 0x3FFF, 2);
+    const std::int64_t level = to_signed(*report.pressure_alt_ft, 25, 14) & 0x3FFF;
+    record.item(kFlightLevel).put((report.altitude_stale ? kNotValidated : 0) | level, 2);
   }
   if (is_mode_s(report.target)) {
     record.item(kAddress).put(report.target.id, 3);
@@ -227,8 +228,9 @@ Record target_report(const Site& site, const engine::Report& report, TrackNumber
   if (report.height_dm) {
     record.item(kHeight).put(to_signed(*report.height_dm / 10.0, 6.25 * kMetresPerFoot, 16), 2);
   }
-  const Eigen::Matrix2d covariance = covariance_m2(report.accuracy, plane.from_east_north);
-  put_accuracy(record, covariance, engine::unconditional_height_sigma_cm(report));
+  const engine::Accuracy accuracy = engine::unconditional_accuracy(report);
+  const Eigen::Matrix2d covariance = covariance_m2(accuracy, plane.from_east_north);
+  put_accuracy(record, covariance, accuracy.height_cm);
   put_stations(record, site, report.stations);
   put_emergency(record, report);
   if (is_mode_s(report.target)) {

@@ -141,6 +141,27 @@ TEST_F(Asterix, AnUncheckedHeightHasAnErrorThatCoversAFalseAltitude) {
   EXPECT_THAT(decode({"020_500_SDH_VALUE"})["020_500_SDH_VALUE"], ElementsAre(30, 10'000));
 }
 
+TEST_F(Asterix, AStaleAltitudeIsNotValidated) {
+  std::vector reports{aircraft(1), aircraft(2), aircraft(3)};
+  reports[1].altitude_stale = reports[2].altitude_stale = true;
+  reports[2].pressure_alt_ft = -500;
+  publish(reports);
+  Fields fields = decode({"020_090_V", "020_090_G", "020_090_FL"});
+  EXPECT_THAT(fields["020_090_V"], ElementsAre(0, 1, 1));
+  EXPECT_THAT(fields["020_090_G"], Each(0));
+  EXPECT_THAT(fields["020_090_FL"], ElementsAre(350, 350, -5));
+}
+
+TEST_F(Asterix, AnUncheckedTimeHasAnErrorThatCoversTheWayFlown) {
+  engine::Report unchecked = aircraft(2);
+  unchecked.velocity = {.east_cm_per_s = 20'000};
+  unchecked.time_unchecked = true;
+  publish({aircraft(1), unchecked});
+  Fields fields = decode({"020_500_SDP_X", "020_500_SDP_Y"});
+  EXPECT_THAT(fields["020_500_SDP_X"], ElementsAre(20, DoubleNear(std::hypot(20, 300 / 2), 1)));
+  EXPECT_THAT(fields["020_500_SDP_Y"], ElementsAre(10, 10));
+}
+
 TEST_F(Asterix, AModeAcTargetHasNoAddressAndMayBeBelowSeaLevel) {
   publish({{.target = {engine::TargetKind::kModeAc, 5},
             .time = kTestMidnight,

@@ -9,6 +9,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "cluster/bundle_note.h"
+#include "cluster/status/unchecked_time.h"
 #include "geo/durations.h"
 #include "net/keys.h"
 #include "net/loop.h"
@@ -190,6 +191,14 @@ void warn_of_an_unvouched_start(Health& health) {
   }
 }
 
+void warn_of_unchecked_time(Health& health) {
+  if (std::ranges::any_of(health.nodes, [](const NodeHealth& node) {
+        return node.status && node.status->counters.contains(cluster::kTimeUnchecked);
+      })) {
+    health.warnings.emplace_back(cluster::kTimeUncheckedText);
+  }
+}
+
 // The operator's own, and where the authority is at hand, all that are not revoked.
 std::vector<net::Holder> known_certificates(const net::ClusterFile& file) {
   std::vector<net::Holder> known =
@@ -258,6 +267,7 @@ Health judge_health(const std::vector<Answer>& answers, const std::vector<net::H
   if (health.cluster) {
     warn_of_breaks(*health.cluster, health.warnings);
     warn_of_an_unvouched_start(health);
+    warn_of_unchecked_time(health);
   }
   return health;
 }

@@ -82,6 +82,12 @@ TEST_F(HealthOfThree, AnExpiringCertificateIsAWarningOnly) {
   EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("node n2 expires in 10d")));
 }
 
+TEST_F(HealthOfThree, AnUncheckedTimeIsAWarningOnly) {
+  status_of(1).counters["time_unchecked"] = status_of(2).counters["time_unchecked"] = 1;
+  EXPECT_TRUE(health().healthy());
+  EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("SBS cannot say so")));
+}
+
 TEST_F(HealthOfThree, ACertificateThatAnotherNodeRemembersIsNotInUse) {
   status_of(0).certificates = {{"node", "n2", "12", now + 240h}};
   EXPECT_THAT(health().warnings, testing::IsEmpty());

@@ -1,0 +1,18 @@
+// What holds of a report whichever way its doubts fall. It is for outputs whose readers do not know
+// `height_unchecked`, `time_unchecked` and `altitude_stale`: journal/outputs-without-flags.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "engine/report.h"
+
+namespace wam::engine {
+
+// Errors that cover a false altitude, and a lasting delay of up to 1.5 s before every agent.
+[[nodiscard]] Accuracy unconditional_accuracy(const Report& report);
+
+// No output states an altitude's error, so one that is stale is left out.
+[[nodiscard]] std::optional<std::int32_t> unconditional_altitude_ft(const Report& report);
+
+}  // namespace wam::engine
