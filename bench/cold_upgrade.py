@@ -30,6 +30,9 @@ Status = dict[str, Any]  # As `wam status --json` prints it.
 
 FASTEST_M_PER_S = 400
 TRACK_REST_NS = 60 * 10**9
+# What an earlier release may not print.
+LATER_FIELDS = {"ident", "on_ground", "alert", "emergency", "non_icao_address", "adsb_lost",
+                "timing", "height_unchecked", "time_unchecked", "altitude_stale"}
 
 
 def status_of(cluster: LocalCluster) -> Status:
@@ -168,10 +171,19 @@ def count_mixed_up(before: list[Report], after: list[Report]) -> int:
     return int(moved + reused + backdated)
 
 
-def read_lines(path: Path) -> list[str]:
-    """Without the flags that an earlier release does not print."""
-    flags = re.compile(r',"(ident|on_ground|alert|emergency|non_icao_address)":[^,}]+')
-    return [flags.sub("", line) for line in read_feed(path)]
+def tells_the_same(old: Report, new: Report) -> bool:
+    """Of one report in two releases' feeds. docs/feed-protocol.md says what replaces a flag."""
+    unknown = new.keys() - old.keys()
+    expected = {key: value for key, value in new.items() if key not in unknown & LATER_FIELDS}
+    widened: list[str] = []
+    if "altitude_stale" in unknown:
+        expected["pressure_alt_ft"] = None
+    if "time_unchecked" in unknown:
+        widened += ["error_major_m", "error_minor_m"]
+        expected["error_bearing_deg"] = old["error_bearing_deg"]
+    if unknown & {"height_unchecked", "time_unchecked"} and new.get("error_height_m") is not None:
+        widened += ["error_height_m"]
+    return old == expected | {key: max(old[key], new[key]) for key in widened}
 
 
 def kept_in(folder: Path) -> list[Path]:
@@ -182,7 +194,7 @@ def kept_in(folder: Path) -> list[Path]:
 def count_unequal(
     options: argparse.Namespace, folder: Path, nodes: list[Path], switch_ns: int
 ) -> int:
-    feed = read_lines(folder / "feed.jsonl")
+    old_feed, feed = read_feed(folder / "feed.jsonl"), read_feed(folder / "next-feed.jsonl")
     old = sum(json.loads(line)["published_ns"] < switch_ns for line in feed)
     everything = ("--from=2020-01-01T00:00Z", f"--to={time.time_ns()}")
     harness.run(options.next, "archive", *nodes, *everything, "--out", folder / "archive")
@@ -190,7 +202,7 @@ def count_unequal(
     until = f"--to={json.loads(feed[old - 1])['published_ns'] + 1}"
     unequal = 0
     for what, program, sources, choice, expected in (
-        ("the old program, on the copies", options.wam, kept_in(folder), until, feed[:old]),
+        ("the old program, on the copies", options.wam, kept_in(folder), until, old_feed[:old]),
         ("the new program, after it", options.next, nodes, since, feed[old:]),
         ("the stored reports", options.next, nodes, "--published", feed),
         ("those of n1 alone", options.next, nodes[:1], "--published", feed),
@@ -198,11 +210,13 @@ def count_unequal(
         ("the archive's stored reports", options.next, archive, "--published", feed),
     ):
         harness.run(program, "replay", *sources, choice, out=folder / "replay.jsonl")
-        replayed = read_lines(folder / "replay.jsonl")
+        replayed = read_feed(folder / "replay.jsonl")
         equal = replayed == expected
         print(f"{what}: {len(replayed)} reports, {'equal to' if equal else 'UNLIKE'} the feed")
         unequal += not equal
-    equal = read_lines(folder / "next-feed.jsonl") == read_lines(folder / "feed.jsonl")
+    equal = len(old_feed) == len(feed) and all(
+        map(tells_the_same, map(json.loads, old_feed), map(json.loads, feed))
+    )
     print(f"the new program's feed from seq 1 is {'equal to' if equal else 'UNLIKE'} the old one's")
     return unequal + (not equal)
 

@@ -62,4 +62,9 @@ stamps of short frames are untested. The trial's only short frames are DF11, whi
 A minute of `peak`, seed 41, on one thread of a busy machine, run once each: 27 s with beacons, 20 s on GNSS alone, and 24 s with nine clocks in ten free. The fit has less to weigh with no beacons.
 In a profile of 7 s at 1,000 stations and 4.2 million receptions a second, the regions' own functions took about 0.2 core, and their part of the gate 0.1. Regions still run one after another, inside the tick.
 
-A block records which receptions were sampled. A later engine sorts old blocks again without their network, and so would sample one in 16 of such a recording.
+A block records which receptions were sampled. A later engine sorts old blocks again without their network, and so would sample one in 16 of them, but it never calibrates on one.
+It starts at the switch, its cuts name only blocks that running gateways have sorted, and it refuses to replay an earlier engine's ticks. `wam assess` reads old blocks, and takes aircraft from the lanes, which have every frame.
+An engine that warmed up on the ticks before its switch would need the network there.
+
+`bench/cold_upgrade.py --scenario small --seed 77 --crash` from `5c9731b`, whose 20 stations go from one frame in 16 to all, lost no reception, and every replay equalled the feed. At first it said that they differed: it compared them with the old program's feed,
+which rightly had a wider error for 85 unchecked heights of 1,354 reports. It now compares each program's replay with its own feed, byte for byte, and the two feeds field by field.
