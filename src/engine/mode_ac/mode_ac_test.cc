@@ -159,6 +159,56 @@ TEST_F(ModeAc, AnAddressThatOneStationHearsMayBeAnotherAircrafts) {
   expect_one_target_each(publish(sky, 16s), aircraft, 13);
 }
 
+// Garbling lets only the first `stations` hear it.
+void send_garbled(Sky& sky, const Frame& frame, const Flight& flight, Duration at,
+                  StationId stations) {
+  sky.link = [=](StationId station, WallTime) {
+    return station <= stations ? std::optional<Duration>(30ms) : std::nullopt;
+  };
+  sky.send(frame, flight.at(kStart + at), kStart + at);
+}
+
+// The DF20 of a DF4, or the DF21 of a DF5.
+Frame as_comm_b(Frame reply, Address overlay) {
+  reply.size = 14;
+  reply.bytes[0] |= 16 << 3;
+  return sealed(reply, overlay);
+}
+
+TEST_F(ModeAc, ASquawkInCommBAtOneStationStopsTheModeAcTargetOfAKnownAddress) {
+  const Flight flight = level().flight;
+  const Frame identity = as_comm_b(short_frame(5, 0x1AAA, 0), flight.address);
+  aircraft = {level(mode_s_squawk(identity).value())};
+  interrogate(sky, aircraft, 100ms, 14s);
+  add_clutter(sky, 14s);
+  send_garbled(sky, altitude_reply(flight.address, 3048), flight, 7s, 1);
+  send_garbled(sky, identity, flight, 8s, 1);
+  const std::vector<Report> reports = publish(sky, 14s).reports;
+  ASSERT_FALSE(reports.empty());
+  EXPECT_LT(reports.back().time, kStart + 8s);
+}
+
+TEST_F(ModeAc, SoDoesAnAltitudeInCommBAtTwoStations) {
+  const Flight flight = level().flight;
+  interrogate(sky, aircraft, 100ms, 14s);
+  add_clutter(sky, 14s);
+  send_garbled(sky, all_call(flight.address), flight, 7s, 1);
+  send_garbled(sky, as_comm_b(altitude_reply(0, 3048), flight.address), flight, 8s, 2);
+  const std::vector<Report> reports = publish(sky, 14s).reports;
+  ASSERT_FALSE(reports.empty());
+  EXPECT_LT(reports.back().time, kStart + 8s);
+}
+
+TEST_F(ModeAc, ButCommBAloneDoesNotSinceItsAddressMayHaveDataParity) {
+  const Flight flight = level().flight;
+  interrogate(sky, aircraft, 100ms, 14s);
+  add_clutter(sky, 14s);
+  for (Duration at = 1s; at < 14s; at += 1s) {
+    send_garbled(sky, as_comm_b(altitude_reply(0, 3048), flight.address), flight, at, 3);
+  }
+  expect_one_target_each(publish(sky, 14s), aircraft, 11);
+}
+
 TEST_F(ModeAc, OneModeSReplyIsEnoughToStopItsModeAcTarget) {
   sky.send(all_call(aircraft[0].flight.address), aircraft[0].flight.at(kStart + 11s), kStart + 11s);
   const std::vector<Report> reports = fly(20s, 2500ms).reports;

@@ -45,12 +45,13 @@ bool ModeSSender::falls_short() const {
 
 void ModeSSender::sketch(const Context& context, const ModeSGroup& group) {
   const WallTime heard = context.to_utc(group.heard());
-  if (aircraft_.empty() ? !may_have_data_parity(group.frame())
-                        : aircraft_.size() == 1 && heard - wants_.any_from > kStarvedAfter) {
+  if (aircraft_.empty() || (aircraft_.size() == 1 && heard - wants_.any_from > kStarvedAfter)) {
     Witnesses witnesses(context);
     RefusalCounts counted_when_solved;
     static_cast<void>(group.call(witnesses, context.clocks(), counted_when_solved));
-    (sketch_ ? *sketch_ : sketch_.emplace()).add(group.frame(), heard, witnesses.timings());
+    const bool address_is_sure = !aircraft_.empty() || !may_have_data_parity(group.frame());
+    (sketch_ ? *sketch_ : sketch_.emplace())
+        .add(group.frame(), heard, witnesses.timings(), address_is_sure);
   }
 }
 

@@ -30,20 +30,36 @@ Ecef position_of(const Sighting& sighting) {
 
 }  // namespace
 
-void ModeSSketch::add(const Frame& frame, WallTime heard, std::span<const Timing> timings) {
+void ModeSSketch::add(const Frame& frame, WallTime heard, std::span<const Timing> timings,
+                      bool address_is_sure) {
   if (heard < heard_) {
     return;
   }
   heard_ = heard;
+  heard_surely_ = address_is_sure ? heard : heard_surely_;
+  has_news_ |= heights_.last_altitude().ns == 0 && mode_s_altitude(frame);
   heights_.hear(frame, heard);
   if (const auto squawk = mode_s_squawk(frame)) {
+    has_news_ |= squawk != squawk_;
     squawk_ = squawk;
     squawk_time_ = heard;
   }
   if (!timings.empty()) {
     heard_at_ = floats(timings.front().station_ecef_m);
   }
-  if (timings.size() >= 2) {
+  if (timings.size() < 2) {
+    return;
+  }
+  std::erase_if(hyperbolas_,
+                [&](const Hyperbola& old) { return heard - old.time > kGlimpseLasts; });
+  if (hyperbolas_.size() >= kMostHyperbolas) {
+    hyperbolas_.erase(hyperbolas_.begin());
+  }
+  has_news_ |= hyperbolas_.empty();
+  hyperbolas_.push_back(
+      {heard, floats(timings[0].station_ecef_m), floats(timings[1].station_ecef_m),
+       static_cast<float>((timings[1].time_ns - timings[0].time_ns) * kLightMetresPerNs)});
+  if (address_is_sure) {
     std::erase_if(glimpses_, [&](const Glimpse& old) { return heard - old.time > kGlimpseLasts; });
     if (glimpses_.size() >= kMostGlimpses) {
       glimpses_.erase(glimpses_.begin());
@@ -123,21 +139,15 @@ std::optional<Sighting> ModeSSketch::sight(const Context& context, Address addre
 std::optional<Rumour> ModeSSketch::rumour(Address address) {
   const std::optional<std::int32_t> altitude_ft = pressure_alt_ft(heights_.last_altitude());
   // Noise makes up an address at one station, but not twice.
-  const bool real = !glimpses_.empty() || (altitude_ft && squawk_ && heard_at_);
-  if (last_ || !real || heard_ - rumoured_ < kFitEvery) {
+  const bool real = heard_ - heard_surely_ < kGlimpseLasts &&
+                    (!hyperbolas_.empty() || (altitude_ft && squawk_ && heard_at_));
+  if (last_ || !real || (!has_news_ && heard_ - rumoured_ < kFitEvery)) {
     return std::nullopt;
   }
   rumoured_ = heard_;
-  Rumour rumour{{TargetKind::kModeS, address, 0}, heard_, altitude_ft, squawk(), {}, *heard_at_};
-  for (const Glimpse& glimpse :
-       std::span(glimpses_).last(std::min(glimpses_.size(), kMostHyperbolas))) {
-    const Timing& first = glimpse.timings[0];
-    const Timing& second = glimpse.timings[1];
-    rumour.hyperbolas.push_back(
-        {glimpse.time, floats(first.station_ecef_m), floats(second.station_ecef_m),
-         static_cast<float>((second.time_ns - first.time_ns) * kLightMetresPerNs)});
-  }
-  return rumour;
+  has_news_ = false;
+  return Rumour{
+      {TargetKind::kModeS, address, 0}, heard_, altitude_ft, squawk(), hyperbolas_, *heard_at_};
 }
 
 std::optional<SignOfLife> ModeSSketch::sign_of_life(Address address, const ModeSTrack* track) {

@@ -19,15 +19,19 @@ namespace wam::engine {
 
 class ModeSSketch {
  public:
-  // `timings` are on one time scale. With fewer than two, only what the frame says is noted.
-  void add(const Frame& frame, WallTime heard, std::span<const Timing> timings);
+  // `timings` are on one time scale. With fewer than two, only what the frame says is noted. A
+  // reply whose address may have data parity places no aircraft, and begins no rumour. But it adds
+  // to the rumour that other replies give.
+  void add(const Frame& frame, WallTime heard, std::span<const Timing> timings,
+           bool address_is_sure);
 
   // Empty if it is too soon after the last, or the replies do not place the aircraft. `track` is
   // null if it has none.
   [[nodiscard]] std::optional<Sighting> sight(const Context& context, Address address,
                                               const ModeSTrack* track);
 
-  // Empty if it has a sighting, or has heard nothing well after its last rumour.
+  // Empty if it has a sighting, or has heard no news since its last rumour, and nothing well after
+  // it.
   [[nodiscard]] std::optional<Rumour> rumour(Address address);
 
   // Empty if it has heard nothing since the last, or the aircraft cannot have been sighted.
@@ -45,7 +49,7 @@ class ModeSSketch {
   static auto fields(Self& self) {
     return std::tie(self.heard_, self.tried_, self.rumoured_, self.signed_, self.grown_,
                     self.glimpses_, self.heights_, self.squawk_, self.squawk_time_, self.last_,
-                    self.heard_at_);
+                    self.heard_at_, self.heard_surely_, self.hyperbolas_, self.has_news_);
   }
 
  private:
@@ -54,11 +58,14 @@ class ModeSSketch {
   [[nodiscard]] std::optional<Code> squawk() const;
 
   WallTime heard_;
-  WallTime tried_;                 // The tick of the last fit.
-  WallTime rumoured_;              // The last reply that a rumour told of.
-  WallTime signed_;                // And that a sign of life did.
-  bool grown_ = false;             // Since the last fit.
-  std::vector<Glimpse> glimpses_;  // By rising time.
+  WallTime heard_surely_;              // The last reply whose address was sure.
+  WallTime tried_;                     // The tick of the last fit.
+  WallTime rumoured_;                  // The last reply that a rumour told of.
+  WallTime signed_;                    // And that a sign of life did.
+  bool grown_ = false;                 // Since the last fit.
+  std::vector<Glimpse> glimpses_;      // By rising time.
+  std::vector<Hyperbola> hyperbolas_;  // Likewise.
+  bool has_news_ = false;              // A code, or a first hyperbola, that its last rumour lacked.
   ModeSHeights heights_;
   std::optional<Code> squawk_;
   WallTime squawk_time_;
