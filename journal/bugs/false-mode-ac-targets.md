@@ -69,8 +69,13 @@ The first report is quicker because tiles now report each second en route too, s
 | run | reports | cause | state |
 |---|---|---|---|
 | 2600041 | 2 | A phantom of standing aircraft had an altitude in one draft, which ended its probation. | Mended, for 0.01 point (`OnProbation.NorDoesAnAltitudeThatComesJustOnce…`). Discounting altitudes in doubt instead cost 0.35 to 0.7 point, and did not remove it. |
-| 2600199 | 1 | En route, a track crossed a formation of four in a turn, to an aircraft whose own track had missed a slot. | Open. |
+| 2600199 | 1 | En route, a track crossed a formation of four in a turn, to an aircraft whose own track had missed a slot. | Mended, as below. |
 | 6100504 | 10 | Calibration drifted by 130 m at some stations, for Mode S too, so one aircraft had two places. 0.4.0 does not. | Open, and not the tiles' to mend. |
 | 6100556 | 1 | The report was 72 m from an aircraft with no other target, and was scored against one 229 m away. | No second target. |
 
-**Open.** The aim of 1 in 10 million is not shown to be met. En route, in a turn between two passes, a track can still pass to another aircraft, and only the next pass shows it.
+In 2600199 the formation turned during 3.8 s in which that track had no reply, and the leader came to where the fourth was heading. The track took its replies for under a second, 104 m off its own line, and then lost them.
+The leader's place was held, but on its old line. So a report that has swerved after a gap now waits for the next, if a like neighbour is as silent (`OnProbation.ATargetThatSwervedUnheard…`).
+By d38cd0ab the seed passed by chance, so the rule was tried on e152795d, where it removes the second target. A swerve of 50 m costs 0.05 to 0.07 point of Mode A/C delivery on that seed, and 0.03 on an ordinary day (6200001).
+Asking for no swerve cost 0.84. Its effect on the rate over new seeds is not measured.
+
+**Open.** The aim of 1 in 10 million is not shown to be met. En route, in a turn between two passes, a track can still pass to an aircraft that has come within 50 m of its line, or keep one for a second report, and only the next pass shows it.

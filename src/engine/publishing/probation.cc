@@ -22,6 +22,10 @@ constexpr std::uint32_t kVagueCm = 700;
 constexpr std::uint32_t kSharpCm = 400;
 constexpr std::uint8_t kNeededWithOneCode = 9;
 
+// In so long a formation can turn, unheard, until one aircraft is where another was heading. That
+// one's track then takes it for a reply or two.
+constexpr Duration kTimeToCross = 3s;
+
 bool count_up(std::uint8_t& reports, std::uint8_t needed = kNeededReports) {
   reports += reports < needed ? 1 : 0;
   return reports == needed;
@@ -107,7 +111,7 @@ std::optional<Refusal> Probation::admit(Draft& draft) {
   History& history = histories_.find_or_add(report.target);
   history.passed =
       history.passed || is_emergency(report.squawk.value_or(0)) || passes(report, history);
-  history.time = report.time;
+  const WallTime last = std::exchange(history.time, report.time);
   history.squawk_is_fresh |= report.squawk && !report.squawk_stale;
   if (!history.repeats_squawk(report)) {
     report.squawk.reset();
@@ -119,7 +123,9 @@ std::optional<Refusal> Probation::admit(Draft& draft) {
   if (!history.passed) {
     return Refusal::kUnconfirmed;
   }
-  if (places_.is_taken(report)) {
+  const bool may_have_crossed = report.time - last > kTimeToCross && places_.has_swerved(report) &&
+                                places_.has_lost_neighbour(report, last + kTimeToCross);
+  if (may_have_crossed || places_.is_taken(report)) {
     return Refusal::kAmbiguous;
   }
   history.codes = {report.squawk, report.pressure_alt_ft};

@@ -40,6 +40,8 @@ class OnProbation : public testing::Test {
     return reports.size() == 2 ? std::optional(reports.back()) : std::nullopt;
   }
 
+  void fall_silent(Duration length) { time_ = time_ + length; }
+
   void establish() {
     next({});
     next({});
@@ -139,6 +141,21 @@ TEST_F(OnProbation, AnAltitudeWithNoSquawkDoesNotSinceItMayBeTheSquawk) {
   ASSERT_TRUE(next({.altitude_ft = 9000}));
   EXPECT_TRUE(next({.north_km = 0.05, .altitude_ft = 9000}));
   EXPECT_FALSE(next({.north_km = 0.05, .squawk = std::nullopt, .altitude_ft = 9000}));
+}
+
+TEST_F(OnProbation, ATargetThatSwervedUnheardBesideASilentTwinWaitsForItsNextReport) {
+  establish();
+  const Seen twin{.target = {TargetKind::kModeAc, 3}, .north_km = 0.6};
+  for (const double north_km : {0.2, 0.3}) {
+    for (int report = 0; report < 3; ++report) {
+      ASSERT_TRUE(next({}));
+      next(twin);
+    }
+    ASSERT_TRUE(next(twin));
+    fall_silent(3s);
+    EXPECT_EQ(next({.north_km = north_km}).has_value(), north_km == 0.2);
+    EXPECT_TRUE(next({.north_km = north_km}));
+  }
 }
 
 TEST_F(OnProbation, APlaceIsHeldForAsLongAsADisplayShowsItsTarget) {

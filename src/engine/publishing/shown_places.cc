@@ -21,6 +21,7 @@ constexpr std::int32_t kBandE6 = 100'000;
 // other. The place grows with the time since it was shown.
 constexpr double kOnePlaceM = 100;
 constexpr double kHopM = 200;  // A track passes so far now and then, as in a turn.
+constexpr double kSwerveM = 50;
 constexpr double kDriftMPerS = 10;
 constexpr double kUnknownDriftMPerS = 200;  // If neither has a velocity, as in a hard turn.
 constexpr double kOneLevelFt = 300;
@@ -62,6 +63,18 @@ void ShownPlaces::add(const Report& report, const Codes& codes) {
   }
   places.find_or_add(report.target) = {report.target, report.time,     report.lat_e6,
                                        report.lon_e6, report.velocity, codes};
+}
+
+bool ShownPlaces::has_swerved(const Report& report) const {
+  // Without its new velocity, which would account for the turn.
+  const TrackState now =
+      state_of({.time = report.time, .lat_e6 = report.lat_e6, .lon_e6 = report.lon_e6});
+  const auto is_off_its_line = [&](const auto& band) {
+    const Place* const shown = band.second.find(report.target);
+    return shown != nullptr && distance_m(shown->state(), now) > kSwerveM;
+  };
+  return std::any_of(bands_.lower_bound(band_of(report) - 1),
+                     bands_.upper_bound(band_of(report) + 1), is_off_its_line);
 }
 
 template <class Test>

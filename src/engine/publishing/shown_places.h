@@ -25,6 +25,9 @@ class ShownPlaces {
 
   void add(const Report& report, const Codes& codes);
 
+  // Whether `report` is well off the line on which its own target was last shown.
+  [[nodiscard]] bool has_swerved(const Report& report) const;
+
   // These ask of the other targets that a display still shows at the time of `report`.
   // Whether one is so near that `report` may have been made from its replies.
   [[nodiscard]] bool has_neighbour(const Report& report) const;
