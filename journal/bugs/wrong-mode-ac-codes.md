@@ -34,7 +34,25 @@
 | One station hears both, a pulse's width apart | `OrOnceOneStationHasHeardBothInOneReply` |
 | Their altitudes add up to an illegal code | `OrIfTheSumOfTheirAltitudesIsIllegal` |
 
-**Open.** At 40 to 80 m the receptions do differ, but the second and third signs are faint, and took up to 30 s or did not come (`KnownBug.TwoAircraft60MetresApart…`).
+**At 60 m** the misfit is 4 m at a station, under the noise of 6 m, so the sum of the fixes' chi-squares was slow to show it. But it is the same in every reply. A track now keeps each station's mean residual,
+and asks whether one place fits those (`TwoAircraft60MetresApartThatAlways…`). With exact clocks that shows the pair before its squawk is first stated.
+
+On a real network a lone aircraft has standing residuals too. I took 6,000 fixes each of an ordinary day (6200001, 800 aircraft) and of `formations` 2600199, and added the timing of a wingman 60 m away, in a random direction.
+The fixes of `formations` include true pairs. The limit is four standard deviations.
+
+| share of the lasting variance that is allowed for | doubted as they are: ordinary day, formations | with the wingman |
+|---|---|---|
+| the sum of chi-squares alone | 0%, 0% | 10%, 45% |
+| 1 (9,000 fixes) | 0.7%, 0.4% | 1.4%, not measured |
+| 0.3, chosen | 1.9%, 4.9% | 46%, 58% |
+| 0.1 | 17%, 36% | 81%, 88% |
+| 0.03 | 67%, 80% | 95%, 96% |
+
+By itself it costs no delivery. Reports with a squawk fall from 79.9% to 78.4% on that ordinary day, and from 73.7% to 71.6% in those formations. Those with an altitude fall by 0.4 point in both.
+With the changes to rumours and swerves, `peak` 6200003 has 95.7% with a squawk for 99.0%, and 98.3% with an altitude for 98.8%. None of these runs had a wrong squawk before or after.
+
+**Open.** Where clocks are as unsure as usual, about half of the pairs at 60 m misfit no more than some lone aircraft do, and more of those at 40 m (`KnownBug.TwoAircraft60MetresApart…WhereClocksAreLessSure`).
+The table gives the price of catching them. Smaller lasting errors would lower it.
 
 **Two worlds** remain. A wingman just beyond its leader, or with a longer delay, gives exactly the receptions of one aircraft with the sum of their codes (`TwoThatAlwaysAnswerTogether…`). One 20 m abeam gives the
 same frames, at times that fit one aircraft as well as that aircraft's own do (`TwoThatAre20MetresApart…`). Every discrete squawk is such a sum, so to null it in both worlds would be to state no squawk at all. It is therefore

@@ -167,9 +167,29 @@ TEST(CloseAircraft, OrIfTheSumOfTheirAltitudesIsIllegal) {
       std::ranges::none_of(reports, [](const Report& one) { return one.squawk.has_value(); }));
 }
 
-// The timing misfits, but no more than a standing echo would make it.
-TEST(KnownBug, TwoAircraft60MetresApartThatAlwaysAnswerTogetherShowTheSumOfTheirSquawks) {
+// The misfit is less than the noise of one reply, but it is the same in each.
+TEST(CloseAircraft, TwoAircraft60MetresApartThatAlwaysAnswerTogetherDoNotShowTheSumOfTheirSquawks) {
+  for (const double aside_m : {60, 70, 80}) {
+    Sky sky = sky_of({outbound(kLeader), outbound(kWingman, 0, aside_m)});
+    const std::vector<Report> reports = publish(sky, kLength).reports;
+    EXPECT_THAT(reports, SizeIs(Ge(25))) << aside_m;
+    EXPECT_EQ(std::ranges::count(reports, kLeader | kWingman, &Report::squawk), 0) << aside_m;
+  }
+}
+
+// Each clock may be 30 ns off, as is usual, and that would misfit as much.
+TEST(KnownBug, TwoAircraft60MetresApartShowTheSumOfTheirSquawksWhereClocksAreLessSure) {
   Sky sky = sky_of({outbound(kLeader), outbound(kWingman, 0, 60)});
+  const auto set_weather = sky.adjust;
+  set_clocks(sky, [](std::vector<StationClock>& clocks) {
+    for (StationClock& clock : clocks) {
+      clock.steady_ns2 = 30 * 30;
+    }
+  });
+  sky.adjust = [set_weather, set_doubt = sky.adjust](Context::Parts& parts) {
+    set_weather(parts);
+    set_doubt(parts);
+  };
   const std::vector<Report> reports = publish(sky, kLength).reports;
   ASSERT_THAT(reports, SizeIs(Ge(10)));
   const auto sums = std::ranges::count(reports, kLeader | kWingman, &Report::squawk);

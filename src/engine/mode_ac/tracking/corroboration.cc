@@ -107,9 +107,11 @@ void Corroboration::note_fit(double chi_square, int spare, WallTime time) {
   chi_square_ = kKept * chi_square_ + static_cast<float>(chi_square);
   spare_ = kKept * spare_ + static_cast<float>(spare);
   if (spare > 0 && chi_square_ > kStandingEchoes * spare_ + 2 * std::sqrt(2 * spare_)) {
-    misfits_until_ = time + kPartLasts;
+    note_misfit(time);
   }
 }
+
+void Corroboration::note_misfit(WallTime time) { misfits_until_ = time + kPartLasts; }
 
 // A stranger's reception among them mostly lacks several of the squawk's pulses.
 void Corroboration::note_pulses(std::span<const Code> receptions, WallTime time,

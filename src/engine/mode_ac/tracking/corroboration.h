@@ -44,6 +44,7 @@ class Corroboration {
   void note(const Aside& reply, WallTime time, const OwnCodes& own);
   // Each station times whichever of two merged replies reaches it first, so no one place fits.
   void note_fit(double chi_square, int spare, WallTime time);
+  void note_misfit(WallTime time);
   // Of each of its own replies.
   void note_pulses(std::span<const Code> receptions, WallTime time, const OwnCodes& own);
 

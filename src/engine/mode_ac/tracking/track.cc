@@ -187,7 +187,7 @@ void Track::update(const Assignment& reply, const Scene& scene) {
   if (replies_++ % kRepliesBetweenSurveys == 0) {
     rates_.try_others(position, scene.surroundings.stations, context.sites());
   }
-  look_for_wingman(detection, reading, fix, scene);
+  look_for_wingman(detection, group, reading, fix, scene);
   count_pulses(detection, group, scene);
 
   const bool timely = note_age(detection, context);
@@ -206,8 +206,9 @@ void Track::update(const Assignment& reply, const Scene& scene) {
 }
 
 // Clutter gives parts of a code by chance, and mixes strangers' receptions into a fix.
-void Track::look_for_wingman(const Detection& detection, const CodeReading& reading,
-                             const std::optional<Fix>& fix, const Scene& scene) {
+void Track::look_for_wingman(const Detection& detection, const Group& group,
+                             const CodeReading& reading, const std::optional<Fix>& fix,
+                             const Scene& scene) {
   if (clutter_.per_s >= Clutter::kThickPerS) {
     return;
   }
@@ -228,6 +229,9 @@ void Track::look_for_wingman(const Detection& detection, const CodeReading& read
   }
   if (fix && detection.plot != nullptr) {
     corroboration_.note_fit(fix->chi_square, fix->spare, time());
+    if (standing_misfit_.on_fix(group, detection.sent, *fix, scene.context)) {
+      corroboration_.note_misfit(time());
+    }
   }
 }
 

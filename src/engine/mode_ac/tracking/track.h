@@ -18,6 +18,7 @@
 #include "engine/mode_ac/tracking/detection.h"
 #include "engine/mode_ac/tracking/motion_mixture.h"
 #include "engine/mode_ac/tracking/neighbour.h"
+#include "engine/mode_ac/tracking/standing_misfit.h"
 #include "engine/mode_ac/tracking/substance.h"
 #include "engine/mode_ac/tracking/track_score.h"
 
@@ -120,7 +121,7 @@ class Track {
                     self.ident_at_, self.clean_at_, self.clean_gap_s_, self.clean_share_,
                     self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
                     self.run_code_, self.run_, self.replies_, self.en_route_, self.dropped_,
-                    self.altitude_watch_, self.other_level_);
+                    self.altitude_watch_, self.other_level_, self.standing_misfit_);
   }
 
  private:
@@ -144,7 +145,7 @@ class Track {
   void learn_altitude(const CodeReading& reading, Height offset);
   [[nodiscard]] bool note_age(const Detection& detection, const Context& context);
   void note_clean(WallTime time);
-  void look_for_wingman(const Detection& detection, const CodeReading& reading,
+  void look_for_wingman(const Detection& detection, const Group& group, const CodeReading& reading,
                         const std::optional<Fix>& fix, const Scene& scene);
   void count_pulses(const Detection& detection, const Group& group, const Scene& scene);
   [[nodiscard]] double steepest_ft_per_s() const;
@@ -160,6 +161,7 @@ class Track {
   RootWatch roots_;
   CodeFilter codes_;
   Corroboration corroboration_;
+  StandingMisfit standing_misfit_;
   TrackScore score_;
   HeightFilter heights_;        // Given the altitudes that are believed.
   HeightFilter timed_heights_;  // Given none, so that it can test them.
