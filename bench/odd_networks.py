@@ -32,6 +32,7 @@ FIRST_SEED_WITH_MID_RUN_FAULTS = 10_000_000  # A seed's draw never changes.
 FIRST_SEED_WITH_SOURCES = 900_000_000
 KNOWN = Path(__file__).with_name("odd_networks_known.txt")
 RECEPTIONS_A_DRAW = 400_000
+USUAL_MODE_AC_SHARE = 0.15
 
 CLOCKS: dict[str, dict[str, float]] = {
     "disciplined": {},
@@ -123,7 +124,7 @@ def sources_of(draw: Draw, dice: random.Random) -> dict[str, float]:
     return settings
 
 
-def scenario_of(draw: Draw, dice: random.Random) -> str:
+def scenario_of(draw: Draw, dice: random.Random, mode_ac_share: float) -> str:
     """A coast and hills are picked from a map with more stations, as are fewer than eight."""
     built = max(draw.stations if draw.layout == "spread" else min(2 * draw.stations, 300), 8)
     hearing = 12 * built // draw.stations
@@ -132,7 +133,7 @@ def scenario_of(draw: Draw, dice: random.Random) -> str:
         "network.area_km2": max(built * dice.randint(600, 1800), 10_000),
         "network.airports": 1 + built // 20,
         "traffic.aircraft": draw.aircraft,
-        "traffic.mode_ac_share": 0.15,
+        "traffic.mode_ac_share": mode_ac_share,
         "radio.fewest_hearing": hearing // 2,
         "radio.most_hearing": hearing,
         "beacons.per_station": dice.choice((1, 2, 2)),
@@ -227,7 +228,7 @@ def write_draw(options: argparse.Namespace, draw: Draw, folder: Path) -> None:
     dice = random.Random(f"world {draw.seed}")
     folder.mkdir(parents=True, exist_ok=True)
     scenario = folder / "scenario.toml"
-    scenario.write_text(scenario_of(draw, dice))
+    scenario.write_text(scenario_of(draw, dice, options.mode_ac_share))
     flight = ["--seed", draw.seed, "--seconds", draw.seconds, "--threads", 1]
     harness.run(options.judge, "sim", scenario, *flight, "--out", folder, "--overwrite")
     pick_stations(draw, folder, dice)
@@ -239,8 +240,9 @@ def measure(options: argparse.Namespace, seed: int) -> Score:
     draw = draw_of(seed)
     draw = draw._replace(seconds=min(draw.seconds, options.seconds))
     result: Score = draw._asdict()
+    variant = "" if options.mode_ac_share == USUAL_MODE_AC_SHARE else f"-{options.mode_ac_share}"
     with harness.scratch_folder(options) as name:
-        folder = options.keep / str(seed) if options.keep else Path(name)
+        folder = options.keep / f"{seed}{variant}" if options.keep else Path(name)
         kept = folder / "draw.json"
         if not kept.exists() or kept.read_text() != json.dumps(draw):
             write_draw(options, draw, folder)
@@ -402,6 +404,9 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=min(os.cpu_count() or 1, 4), help="at once")
     parser.add_argument("--json", type=Path, help="also write each draw's scores to this file")
     parser.add_argument("--keep", type=Path, help="keep each draw's files here, and use them again")
+    parser.add_argument(
+        "--mode-ac-share", type=float, default=USUAL_MODE_AC_SHARE, help="of the aircraft"
+    )
     options = parser.parse_args()
 
     saved = {}

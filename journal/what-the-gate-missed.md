@@ -51,3 +51,21 @@ Fifteen of those draws, chosen for wrong reports or small ellipses, and all tune
 - **In 11001604 the solver left out three stations of eight,** and the other five fitted 884 m off. A fix that leaves out several, and more than it has to spare, is in doubt. That costs 20 s of `dense-radio` 0.03 point, and `bad-weather` nothing.
 
 In 13000864 seven of 1,328 reports are still 150 to 230 m off, most while a corrected beacon's cell joins its neighbours.
+
+## How long a Mode A/C track stays in doubt
+
+I had blamed the silence of 10000087 on calibration never seeing Mode A/C. But only some of its fixes were in doubt. Each added up to (400 m)² to a running mean, so one silenced the track for a dozen sound fixes.
+The track takes such a fix in full, so some memory is needed. A sound fix now bounds what is left, by its distance from the track and its own error.
+
+| | 10000087 | `ordinary-day` 7101; its Mode A/C | Mode A/C of `corridor-all` 7101 | wrong reports in 13034487 |
+|---|---|---|---|---|
+| 0.4.0 | 99.7% | 97.2%; 89.1% | 98.99% | |
+| Before | 56% | 93.6%; 77.8% | 98.32% | 4 |
+| The bound | 98% | 94.6%; 85.7% | 99.12% | 11 |
+| Twice the bound (chosen) | 98% | 94.4%; 84.2% | 98.97% | 7 |
+
+The cost was measured with the plain bound, on 422 draws of 90 s from seeds 13030001 and 13033001, each with a faulty site, under 16 stations, and under ten aircraft of which 85% have only Mode A/C.
+Delivery rose from 78.3 to 81.3%. The same two draws missed before and after, and only 13034487 had reports over 150 m aside.
+
+**Open: those two** (`KnownBug.ASiteThatCreepsUnderModeAcTraffic…`). In 13034487 a beacon creeps, and the fit blames a station for some ten seconds; reports are up to 190 m off.
+In 13030139 a station creeps, the fit finds only an echo of 15 m, and five heights are about 150 to 200 m off.

@@ -60,12 +60,15 @@ if(NOT WAM_SANITIZE)
   set_tests_properties(OddNetworks.EllipsesThatWereFarTooSmallHold
                        PROPERTIES FAIL_REGULAR_EXPRESSION "85% in the ellipse: [0-9]")
   # 0.4.0 delivers 99.7%.
-  wam_odd_test_expecting(KnownBug.OddNetworksGiveFewReports "all . 1 . [0-8][0-9][.]" 10000087)
+  wam_odd_test_expecting(OddNetworks.ASkyOfModeAcAloneIsDelivered
+                         "all . 1 . (9[7-9]|100)[.][0-9]*% . [0-9.]*% . 0 . 0 " 10000087)
+  wam_odd_test_expecting(KnownBug.ASiteThatCreepsUnderModeAcTrafficSpoilsReports
+                         "(150 m|wrong):[ 0-9]*[0-9]" --mode-ac-share 0.85 --seconds 90 13030139 13034487)
 
   # 0.4.0 delivers 97.2%, and 1.5 points less would do.
   add_test(NAME KnownBug.AnOrdinaryDayStartsSlowly
            COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py ordinary-day:7101@60
                    --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
   set_tests_properties(KnownBug.AnOrdinaryDayStartsSlowly PROPERTIES LABELS unit TIMEOUT 900
-                       PASS_REGULAR_EXPRESSION "7101: delivered 9(3[.][3-9]|4[.]|5[.][0-6])")
+                       PASS_REGULAR_EXPRESSION "7101: delivered 9(4[.]|5[.][0-6])")
 endif()

@@ -16,6 +16,8 @@ constexpr double kLeastWeight = 0.2;
 
 // A track must still follow an aircraft whose every fix is in doubt.
 constexpr double kMostDoubtM = 400;
+// A fix that has only just passed the gate may share the fault, so it clears a track with a margin.
+constexpr double kClearingSigmas2 = 4;
 
 Eigen::Matrix2d lasting_m2(const Fix& fix) {
   Eigen::Matrix2d lasting = fix.risk ? fix.risk->lasting_m2 : fix.lasting_share * fix.covariance_m2;
@@ -48,10 +50,24 @@ void LastingError::on_fix(const Fix& fix, const Eigen::Matrix2d& covariance_m2, 
   }
 }
 
+// A sound fix shows how far those in doubt can have led the track astray.
+void LastingError::on_full_fix(Fix fix, double apart_m) {
+  double left_m2 = doubt_m2_ + (share_ == 0 ? 1 : kLeastWeight) * (doubt_m2(fix) - doubt_m2_);
+  if (fix.risk && fix.risk->of_place) {
+    fix.risk->of_place.reset();
+  } else {
+    left_m2 =
+        std::min(left_m2, kClearingSigmas2 * (maths::square(apart_m) + fix.covariance_m2.trace()));
+  }
+  doubt_m2_ = static_cast<float>(left_m2);
+  on_fix(fix, fix.covariance_m2, 0);
+}
+
 // Residuals that stay larger than the stations' noise explains show errors that stand still.
 Eigen::Matrix2d LastingError::covariance_m2() const {
   const Eigen::Matrix2d fix_m2 = information_.cast<double>().inverse();
-  return fix_m2 * lasting_.cast<double>() * fix_m2 + std::max(0.0, misfit_ - 1.0) * fix_m2;
+  return fix_m2 * lasting_.cast<double>() * fix_m2 + std::max(0.0, misfit_ - 1.0) * fix_m2 +
+         doubt_m2_ * Eigen::Matrix2d::Identity();
 }
 
 // The filter took each fix's whole variance for noise, so the lasting part is not counted twice.

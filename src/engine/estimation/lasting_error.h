@@ -20,7 +20,8 @@ class LastingError {
 
   // `covariance_m2` is what the filter took the fix's to be, and `gain` the weight that it gave it.
   void on_fix(const Fix& fix, const Eigen::Matrix2d& covariance_m2, double gain);
-  void on_fix(const Fix& fix) { on_fix(fix, fix.covariance_m2, 0); }
+  // For a filter that takes in a fix in full, even one in doubt, and is then `apart_m` from it.
+  void on_full_fix(Fix fix, double apart_m);
 
   [[nodiscard]] Eigen::Matrix2d covariance_m2() const;
   // The whole error of a filter whose own covariance is `own_m2`.
@@ -30,7 +31,7 @@ class LastingError {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.information_, self.lasting_, self.share_, self.misfit_);
+    return std::tie(self.information_, self.lasting_, self.share_, self.misfit_, self.doubt_m2_);
   }
 
  private:
@@ -39,6 +40,7 @@ class LastingError {
       Eigen::Matrix2f::Zero();  // Its lasting error, times that on each side.
   float share_ = 0;             // Of its variance, what the filter should not have taken for noise.
   float misfit_ = 1;            // The mean of recent fixes' chi-square, for each spare measurement.
+  float doubt_m2_ = 0;          // What such a filter may still have of fixes in doubt.
 };
 
 }  // namespace wam::engine

@@ -160,7 +160,8 @@ void Track::update(const Assignment& reply, const Scene& scene) {
   if (fix) {
     fix->height_is_own = !heights_.altitude(sent);
     weigh(group, detection.sent, context, *fix, &scene.surroundings.stamps);
-    lasting_.on_fix(*fix);
+    lasting_.on_full_fix(
+        *fix, (rough_axes(position).topRows<2>() * (fix->position_ecef_m - position)).norm());
   }
   watch_roots(reply, fix, expected_sigma_m, context);
   CodeReading reading = reply.reading;
