@@ -13,7 +13,7 @@ From 11001001 on, a draw is also judged with its first 10 s. These silences are 
 
 | kind | draws | cause |
 |---|---|---|
-| Far fewer reports than 0.4.0, with sound sites. | 10000087, 10000110 | Calibration never sees Mode A/C. Where little else flies, sites stay untested, and the gate withholds each fix that hangs on one. Mode A/C replies as evidence for the fit would end it. |
+| A site creeps where most aircraft have only Mode A/C (`--mode-ac-share 0.85`). | 13030139, 13034487 | The fit is slow to find it, and [blames another fault meanwhile](../what-the-gate-missed.md#how-long-a-mode-ac-track-stays-in-doubt). |
 | `ordinary-day` is 2.8 points below 0.4.0 in the first minute of seed 7101. | | [A slow start](../gate-on-risk.md#the-first-minute-of-ordinary-day), at no one site. |
 
 **What failed.** Refusing every Mode S fix until aircraft have borne its stations out took 40 ordinary draws from 90 to 71% delivered. A doubt for each cell, from how far its beacon's paths disagree,
@@ -21,4 +21,4 @@ removed none of the wrong reports in the first 1,000 draws' failures, and cost t
 
 0.4.0 gave over 10 points fewer reports than 0.3.0 in draws 12, 313, 349, 351, 381, 554, 578, 654, 731, 796, 862, 876 and 914, counted from 1,000,000. The last now delivers 91%, for 0.3.0's 97%. The others were not compared again.
 
-**Tests.** `KnownSeed.OddNetworks`, `OddNetworks.GiveNoWrongReports`, `OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports`, `KnownBug.OddNetworksGiveFewReports`, `KnownBug.AnOrdinaryDayStartsSlowly`.
+**Tests.** `KnownSeed.OddNetworks`, `OddNetworks.GiveNoWrongReports`, `OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports`, `KnownBug.ASiteThatCreepsUnderModeAcTrafficSpoilsReports`, `KnownBug.AnOrdinaryDayStartsSlowly`.

@@ -1,6 +1,6 @@
 # One fix in doubt silences a Mode A/C track
 
-**Closed:** [the next sound fix clears the track](../what-the-gate-missed.md#how-long-a-mode-ac-track-stays-in-doubt). `LastingError.OneFixInDoubtDoesNotSilence…`
+**Closed:** [the next sound fix clears the track](../what-the-gate-missed.md#how-long-a-mode-ac-track-stays-in-doubt). `LastingError.OneFixInDoubtDoesNotSilence…` The 40 runs below were not repeated.
 
 Two centres with a machine of each paused lost a few updates in 2 of 12 runs of `small`, seed 13. The first guess was that receptions which were sent again came too late. In two repeats that lost a slot, none was over 121 ms late.
 `wam solve` loses as many with no fault, at some values of `wam sim --start-ns`: 9 of 40 at 4445a999, and 2 of 40 at 5f900fd6. The values were 1800057580000000000 and steps of 127 ms.
