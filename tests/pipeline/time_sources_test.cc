@@ -180,6 +180,20 @@ TEST(TimeSources, AircraftOverruleGnssThatIsJammedAndThenSpoofed) {
       sources_of(reports, flight.start + 20s, flight.start + 30s).contains(TimeSource::kAircraft));
 }
 
+// Reports fall due before any region can know of the step.
+TEST(TimeSources, FixesThatOneStepMovesDoNotBearEachOtherOut) {
+  const Flight flight(all_gnss() | Settings{{"network.area_km2", 15'000},
+                                            {"network.stations", 10},
+                                            {"interference.station_share", 0.4},
+                                            {"interference.spoof_from_s", 12},
+                                            {"interference.spoof_until_s", 16},
+                                            {"interference.step_ns", 600}},
+                      25, 20);
+  const sim::Tally tally = flight.score(run(flight.ticks()));
+  expect_delivered(tally, 0.95);
+  EXPECT_EQ(tally.inaccurate.value(), 0);
+}
+
 TEST(TimeSources, ALostLockHandsAStationOverToAircraft) {
   const Flight flight(all_gnss(), 18, 20);
   const StationId jammed = flight.network.stations[5].id;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/calibration/sources/clock_errors.h"
 #include "engine/estimation/dating.h"
 #include "engine/estimation/describe.h"
 #include "engine/mode_s/mode_s_solving.h"
@@ -24,6 +25,10 @@ constexpr Duration kUnbrokenHearing = 3s;
 constexpr double kSteepTurnMPerS2 = 10;
 constexpr double kSteepestClimbMPerS = 100;
 constexpr double kHardTurnMPerS2 = 30;
+// When GNSS clocks step together, the next fixes all jump alike, and so do not bear each other out.
+// A track that jumps on such clocks waits until other aircraft's replies have checked them.
+constexpr double kJumpM = 60;
+constexpr Duration kClocksAreCheckedIn = 700ms;
 // Twice what the deepest low or the hottest air puts between height and pressure altitude.
 constexpr double kWildHeightM = 2500;
 
@@ -178,7 +183,15 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
     adsb_.note_listening(last_fix(), std::min(reply.sent - last_fix(), kUnbrokenHearing));
   }
   roots_.on_fix(reply.fix, reply.fix.rival ? filter_.prior_at(reply.sent).sigma_m : 0);
+  const Ecef expected = filter_.position_at(reply.sent);
+  const double seconds = to_seconds(reply.sent - filter_.time());
+  const double reach_m = kJumpM + seconds * std::sqrt(filter_.velocity_variance()) +
+                         0.5 * kSteepTurnMPerS2 * maths::square(seconds);
   filter_.update(reply.sent, reply.fix);
+  if (seconds >= 0 && filter_.fixes() > kYoungFixes &&
+      level_m(filter_.position_at(reply.sent), expected) > reach_m) {
+    jumped_at_ = reply.sent;
+  }
   take_in(context, reply);
 }
 
@@ -256,6 +269,11 @@ std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedRe
   adsb_.describe(report);
   heights_.check_by_geometric(regional_offset_, report);
   reply.witnesses.describe(reply.fix, report);
+  if (const ClockErrors* const errors = context.clock_errors();
+      reply.sent - jumped_at_ < kClocksAreCheckedIn && errors != nullptr &&
+      errors->can_step_together(report.stations)) {
+    return Refusal::kOffTrack;
+  }
   if (!allow_for_dating(context, report)) {
     return Refusal::kTimeInDoubt;
   }

@@ -17,7 +17,8 @@ bool misfits_by_more_than_one(const Fix& fix) {
 }
 
 // A spoofer steps many clocks at once, and the regions take half a second to see it. A fix takes up
-// most of such a step, so its residuals do not tell how far it has moved.
+// most of such a step, so its residuals do not tell how far it has moved. The move is taken as
+// level, since a sound altitude would otherwise count against it.
 Threat step_of_many(const Fix& fix, std::span<const StationId> stations, const Sites& sites) {
   constexpr double kChance = 0.03;
   constexpr double kMovedM = 400;
@@ -28,17 +29,32 @@ Threat step_of_many(const Fix& fix, std::span<const StationId> stations, const S
                 .chance = kChance,
                 .mean_m = ByStation<1>::Zero(rows),
                 .spread_m = ByStation<3>::Zero(rows, 3)};
+  const Eigen::Matrix<double, 2, 3> level = east_north_up(fix.position_ecef_m).topRows<2>();
   for (Eigen::Index row = 0; row < rows; ++row) {
     const Site& site = sites[sites.index_of(stations[row]).value()];
-    threat.spread_m.row(row) = kMovedM * (fix.position_ecef_m - site.position_ecef_m).normalized();
+    threat.spread_m.row(row).head<2>() =
+        kMovedM * level * (fix.position_ecef_m - site.position_ecef_m).normalized();
   }
   return threat;
 }
 
+std::ptrdiff_t count_among(std::span<const StationId> stations, std::span<const StationId> rising) {
+  return std::ranges::count_if(
+      stations, [&](StationId station) { return std::ranges::binary_search(rising, station); });
+}
+
 }  // namespace
+
+bool ClockErrors::can_step_together(std::span<const StationId> stations) const {
+  return count_among(stations, on_gnss) > 1;
+}
 
 void ClockErrors::add_to(Exposure& exposure, const Fix& fix, std::span<const StationId> stations,
                          const Sites& sites) const {
+  if ((misfits_by_more_than_one(fix) && can_step_together(stations)) ||
+      count_among(stations, may_have_stepped) > 0) {
+    exposure.threats.push_back(step_of_many(fix, stations, sites));
+  }
   struct Row {
     Eigen::Index row = 0;
     const Home* home = nullptr;
@@ -53,9 +69,6 @@ void ClockErrors::add_to(Exposure& exposure, const Fix& fix, std::span<const Sta
   }
   if (all.size() < 2) {
     return;
-  }
-  if (misfits_by_more_than_one(fix)) {
-    exposure.threats.push_back(step_of_many(fix, stations, sites));
   }
   std::ranges::sort(all, {}, [](const Row& each) { return std::pair(each.home->piece, each.row); });
   const Piece& piece = pieces[all[all.size() / 2].home->piece];

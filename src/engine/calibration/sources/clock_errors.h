@@ -25,7 +25,11 @@ struct ClockErrors {
 
   std::vector<Piece> pieces;
   std::vector<Home> homes;  // By rising station.
+  // Both rise. The first are those that one spoofer can step, whatever times them now.
+  std::vector<StationId> on_gnss;
+  std::vector<StationId> may_have_stepped;
 
+  [[nodiscard]] bool can_step_together(std::span<const StationId> stations) const;
   // `exposure` has a row for each of `stations`, from which `fix` was solved.
   void add_to(Exposure& exposure, const Fix& fix, std::span<const StationId> stations,
               const Sites& sites) const;

@@ -55,6 +55,12 @@ constexpr float kForgivenByAFit = 0.25;
 constexpr std::ptrdiff_t kUpsetsForAnUpheaval = 2;
 constexpr Duration kLongSound = 10s;
 constexpr Duration kTogether = 2s;
+// A station counts for two at most, so this takes two stations twice, or four once.
+constexpr int kJoltsForAnUpheaval = 4;
+constexpr Duration kJoltCountsFor = 3s;
+constexpr double kUnseenDragNsPerS = 300;
+// By then no beacon's measurement from before a step is in use.
+constexpr Duration kStepLingersFor = 3s;
 constexpr std::uint32_t kMostFailures = 200;
 
 bool is_known(const ClockMember& member) { return member.map.has_value(); }
@@ -268,15 +274,43 @@ void ClockRegion::upset(std::size_t member, const Spread& by) {
   belief_.loosen(member, by);
   if (std::ranges::count_if(members(), [&](const ClockMember& each) {
         return each.strayed_at > std::max(upheaval_at_, now - kTogether);
-      }) < kUpsetsForAnUpheaval) {
-    return;
+      }) >= kUpsetsForAnUpheaval) {
+    measure_all_anew(by.rate_ns2_per_s2);
   }
-  upheaval_at_ = now;
+}
+
+// A common step is one fault, but each reply blames it on other stations. So the evidence for it is
+// summed over the region. An echo drops out of the sum at the station's next reply.
+void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial) {
+  const WallTime now = stepped_at_;
+  for (std::size_t row = 0; row < stamps.size(); ++row) {
+    ClockMember& own = belief_.members[stamps[row].station];
+    if (trial.jolted[row] && own.source == ClockSource::kGnss &&
+        now - own.borne_out_at < kLongSound && now - own.upset_at > kLongSound) {
+      own.jolts = own.jolts > 0 && own.jolted_at > upheaval_at_ ? 2 : 1;
+      own.jolted_at = now;
+    }
+  }
+  int jolts = 0;
+  for (const ClockMember& each : members()) {
+    jolts += each.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor) ? each.jolts : 0;
+  }
+  if (jolts >= kJoltsForAnUpheaval) {
+    measure_all_anew(square(kUnseenDragNsPerS));
+  }
+}
+
+bool ClockRegion::may_have_stepped(std::size_t member) const {
+  return stepped_at_ - upheaval_at_ < kStepLingersFor && !members()[member].piece;
+}
+
+void ClockRegion::measure_all_anew(double rate_ns2_per_s2) {
+  upheaval_at_ = stepped_at_;
   for (auto& [address, seen] : aircraft_) {
     seen.counted_at = {};
   }
   for (std::size_t each = 0; each < members().size(); ++each) {
-    belief_.loosen(each, {kJustFound.offset_ns2, members()[each].is_held ? 0 : by.rate_ns2_per_s2});
+    belief_.loosen(each, {kJustFound.offset_ns2, members()[each].is_held ? 0 : rate_ns2_per_s2});
   }
 }
 
@@ -399,6 +433,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
     } else if (trial->plain.variance(row) < square(kTellingNs) + 2 * member.noise_ns2) {
       member.strikes = std::max(member.strikes - kForgivenByAFit, 0.0F);
       member.misfits = 0;
+      member.jolts = 0;
       member.borne_out_at = input.now;
       member.measured.note(stamp.arrival());
       borne_out.push_back(stamp);
@@ -407,6 +442,9 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
       }
       watch(stamp.station, trial->plain, row);
     }
+  }
+  if (trial->jolted.any()) {
+    note_jolts(stamps, *trial);
   }
 }
 

@@ -39,6 +39,8 @@ class ClockRegion {
   [[nodiscard]] RegionTime epoch() const { return belief_.epoch; }
   // When it last had to measure all its clocks anew.
   [[nodiscard]] WallTime upheaval_at() const { return upheaval_at_; }
+  // Clocks here have just stepped, and that one has not been measured since.
+  [[nodiscard]] bool may_have_stepped(std::size_t member) const;
   [[nodiscard]] double apart_ns2(std::size_t one, std::size_t other) const {
     return belief_.apart_ns2(one, other);
   }
@@ -67,6 +69,8 @@ class ClockRegion {
   void watch(std::size_t member, const Innovation& innovation, int row);
   void strike(std::size_t member, std::span<const Stamp> among, Address aircraft, float weight);
   void upset(std::size_t member, const JointFilter::Spread& by);
+  void note_jolts(std::span<const Stamp> stamps, const Trial& trial);
+  void measure_all_anew(double rate_ns2_per_s2);
 
   ClockBelief belief_;
   ClockFinder finder_;

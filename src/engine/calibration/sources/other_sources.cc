@@ -156,6 +156,29 @@ void OtherSources::study(Records& records, const ClockTable& table, Air air, Wal
       }
     }
   }
+  // The gate cannot wait for the next stitching to hear of a step.
+  if (std::ranges::count(regions_, now, &ClockRegion::upheaval_at) > 0) {
+    publish(*errors_);
+  }
+}
+
+void OtherSources::publish(ClockErrors errors) {
+  errors.on_gnss.clear();
+  errors.may_have_stepped.clear();
+  for (const Seats& seats : seats_) {
+    if (seats.empty()) {
+      continue;
+    }
+    const ClockMember& member = regions_[seats.front().region].members()[seats.front().member];
+    if (member.source != ClockSource::kGnss) {
+      continue;
+    }
+    errors.on_gnss.push_back(member.id);
+    if (regions_[seats.front().region].may_have_stepped(seats.front().member)) {
+      errors.may_have_stepped.push_back(member.id);
+    }
+  }
+  errors_ = std::make_shared<const ClockErrors>(std::move(errors));
 }
 
 void OtherSources::remember(const Records& records) {
@@ -172,7 +195,7 @@ std::vector<Island> OtherSources::join(std::vector<Island> by_beacons, Records& 
   }
   auto [islands, errors] =
       stitch({regions_, seats_, previous_, tick_time, now}, by_beacons, records);
-  errors_ = std::make_shared<const ClockErrors>(std::move(errors));
+  publish(std::move(errors));
   for (std::size_t index = 0; index < seats_.size(); ++index) {
     StationRecord& station = records.stations[index];
     if (!station.adjusted && !seats_[index].empty()) {

@@ -37,6 +37,7 @@ class OtherSources {
 
  private:
   [[nodiscard]] std::vector<std::vector<Bundle>> replies_by_region(WallTime now);
+  void publish(ClockErrors errors);
 
   ReplyBundler bundler_;
   std::vector<ClockRegion> regions_;

@@ -26,6 +26,8 @@ constexpr double kRepeats = 20;
 // Beyond the first, a row pulls no harder. Beyond the second it is left out.
 constexpr double kFullWeightSigmas = 2.5;
 constexpr double kWildSigmas = 8;
+// Noise goes this far once in 150,000.
+constexpr double kJoltSigmas = 4.5;
 
 int worst_row(const Innovation& innovation, int rows) {
   int worst = 0;
@@ -33,6 +35,16 @@ int worst_row(const Innovation& innovation, int rows) {
     worst = std::abs(innovation.sigmas(row)) > std::abs(innovation.sigmas(worst)) ? row : worst;
   }
   return worst;
+}
+
+std::bitset<kMostRows> jolted_rows(Innovation rest, int rows) {
+  std::bitset<kMostRows> jolted;
+  for (int row = worst_row(rest, rows);
+       rest.spare() > 0 && std::abs(rest.sigmas(row)) > kJoltSigmas; row = worst_row(rest, rows)) {
+    rest.leave_out(row);
+    jolted.set(row);
+  }
+  return jolted;
 }
 
 bool misfits(const std::variant<Fix, NoFix>& solved) {
@@ -132,6 +144,7 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
     }
   }
   trial.plain = innovation;
+  trial.jolted = trial.wild | jolted_rows(innovation, heard + 1);
   for (int each = 0; each < heard; ++each) {
     const double excess_ns2 =
         belief.members[stamps[each].station].noise_ns2 - square(kMostRandomNs);

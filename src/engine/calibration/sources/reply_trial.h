@@ -18,6 +18,7 @@ struct Trial {
   Innovation innovation;  // Without the wild rows, and with less weight on those that misfit.
   Innovation plain;       // Only without the wild ones.
   std::bitset<kMostRows> wild;
+  std::bitset<kMostRows> jolted;  // Those, and the fewest others without which the rest is noise.
 };
 
 enum class NoTrial : std::uint8_t {
