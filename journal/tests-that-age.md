@@ -34,6 +34,15 @@ A minute of `peak` (seed 7701) delivered 99.90% for 99.92%, and 99.13% of Mode A
 | Or rates | 4.3% | 39% |
 | Both (chosen) | 3.3% | 45% |
 | Both, and 4.5 times the prior of a creep | 3.0% | 35% |
+| Both, and up to 20 times the odds of a beacon's creep, in the gate alone (also chosen) | 0 | 41% |
+
+A higher prior also makes the fit drop its evidence sooner, which is why it costs more. The last row was picked among seven variants on these four maps. On the first twenty it gives 0.65% wrong fixes for 1.8%, and 28% right ones for 30%.
+**So this is not closed:** maps 10, 13, 14 and 15 have 1 to 6%. In the cases that I traced before that step, a station had been adopted as moved, and the fixes were some 160 m off.
+
+## Two regions
+
+In 11002062 two stations were swapped, 269 km apart. The region where one really stood found its fault, but only a station's own region corrects it, and that had none of its replies.
+The gate took the fault as corrected. Any fault of a station on the rim is now a threat of its full size. Leaving out a station with a delay of over 1 km changed nothing, for the same reason.
 
 ## Faint echoes
 

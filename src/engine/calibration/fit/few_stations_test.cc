@@ -1,5 +1,6 @@
 // One aircraft, or one beacon, must not teach calibration its own errors.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "engine/calibration/test_network.h"
 #include "engine/estimation/describe.h"
@@ -473,23 +474,32 @@ TEST(FewStations, AnEchoThatBeginsOnTheOnlyPathBetweenTwoCellsIsTakenOffWithinSe
   }
 }
 
-// One aircraft and five stations are little to tell it by, so some fixes are wrong first.
+Fixes while_a_lone_beacon_creeps(Address seed) {
+  GridNetwork grid = five_stations(seed);
+  grid.flights = {circling(seed, 6000, 0.6)};
+  grid.run(120s);
+  grid.on_tick = [&](const Tick& /*tick*/, const auto& /*network*/, const auto& /*input*/) {
+    grid.beacons[0].position.lat_deg += 2 * to_seconds(kTickLength) * kDegreesPerMetre;
+  };
+  return run_solving(grid, 200s);
+}
+
 TEST(FewStations, ALoneBeaconThatCreepsAwayIsNoticedByOneAircraft) {
   constexpr int kSeeds = 4;
   Shares mean;
   for (Address seed = 1; seed <= kSeeds; ++seed) {
-    GridNetwork grid = five_stations(seed);
-    grid.flights = {circling(seed, 6000, 0.6)};
-    grid.run(120s);
-    grid.on_tick = [&](const Tick& /*tick*/, const auto& /*network*/, const auto& /*input*/) {
-      grid.beacons[0].position.lat_deg += 2 * to_seconds(kTickLength) * kDegreesPerMetre;
-    };
-    const Fixes fixes = run_solving(grid, 200s);
+    const Fixes fixes = while_a_lone_beacon_creeps(seed);
     mean.wrong_share += fixes.wrong_share / kSeeds;
     mean.good_share += fixes.good_share / kSeeds;
   }
-  EXPECT_LT(mean.wrong_share, 0.05);
+  EXPECT_LT(mean.wrong_share, 0.005);
   EXPECT_GT(mean.good_share, 0.4);
+}
+
+// As on four of the first twenty maps.
+TEST(KnownBug, ALoneBeaconThatCreepsUnderOneAircraftSpoilsAFewFixes) {
+  const double wrong_share = while_a_lone_beacon_creeps(10).wrong_share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wrong_share, 0.005), "wrong_share");
 }
 
 TEST(FewStations, OneOfTwoBeaconsThatIs30mOffMovesNoClockWithNoAircraft) {

@@ -10,13 +10,14 @@ namespace wam::engine {
 namespace {
 
 constexpr double kLeastChance = 2e-5;
+constexpr double kLogOddsOfACreep = -9;  // About those before any reply.
 // No fix that is sharp enough to publish is moved 150 m by the first. The second is left out of a
 // fault's effects.
 constexpr double kHarmlessM = 8;
 constexpr double kNegligibleM = 1.5;
 // A site is untested while its place is this uncertain, if it is wrong at all.
 constexpr double kUntestedM = 40;
-constexpr float kChanceBeyondAReflector = 0.01F;
+constexpr float kChanceAtLarge = 0.01F;
 // The smallest echo also stands for those that are too faint for the fit to adopt, which one sector
 // in fifty has.
 constexpr double kTimesForFaint = 15;
@@ -101,6 +102,9 @@ double metres_for_each(Eigen::Index column) { return column == 0 || column == 1 
 void add_live(const Candidate& candidate, double all_odds, const Weighing& weighing,
               const std::vector<int>& columns, int weather_column, RegionDoubts& doubts) {
   std::vector<Branch> branches = candidate.branches;
+  for (Branch& branch : branches) {
+    branch.log_odds += std::clamp(kLogOddsOfACreep - branch.log_odds, 0.0, candidate.log_benefit());
+  }
   std::erase_if(branches, [&](const Branch& one) {
     return odds_of(one) < kLeastChance * all_odds ||
            (!candidate.instead_of && one.mean_m.norm() + one.spread_m.norm() < kHarmlessM);
@@ -155,17 +159,24 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
   doubts.live.push_back(std::move(live));
 }
 
-// Nobody knows where a reflector ends, and a new one passes for a move of its station.
-void add_reflectors(const Adjustment& adjustment, RegionDoubts& doubts) {
-  const Story& story = adjustment.story();
-  for (const auto& [fault, size, value_m] : story.faults) {
-    const bool may_be_one =
-        fault.kind == FaultKind::kSectorEcho ||
-        (fault.kind == FaultKind::kStationPlace && story.has_stirred(fault.subject));
-    if (may_be_one && value_m.norm() > kUntestedM) {
-      RegionDoubts::Size echo{kChanceBeyondAReflector, true, Eigen::Vector3f::Zero(),
+// Whether it may delay a fix in spite of the story. Nobody knows where a reflector ends, and a new
+// one passes for a move of its station. A station of the rim is corrected by its own region, which
+// may have none of the replies that show the fault.
+bool may_be_at_large(const Fault& fault, const Adjustment& adjustment) {
+  return fault.kind == FaultKind::kSectorEcho ||
+         (fault.kind == FaultKind::kStationPlace &&
+          adjustment.story().has_stirred(fault.subject)) ||
+         (fault.is_of_a_station() && !adjustment.evidence().site_of(fault)->own);
+}
+
+void add_faults_at_large(const Adjustment& adjustment, RegionDoubts& doubts) {
+  for (const AdoptedFault& adopted : adjustment.story().faults) {
+    const Fault& fault = adopted.fault;
+    const double size_m = fault.is_random() ? adopted.prior().sigma_m : adopted.value_m.norm();
+    if (size_m > kUntestedM && may_be_at_large(fault, adjustment)) {
+      RegionDoubts::Size echo{kChanceAtLarge, true, Eigen::Vector3f::Zero(),
                               Eigen::Matrix3f::Zero()};
-      echo.spread_m(0, 0) = static_cast<float>(value_m.norm());
+      echo.spread_m(0, 0) = static_cast<float>(size_m);
       doubts.direct[*Evidence::find(adjustment.evidence().stations, fault.subject)].push_back(
           {{FaultKind::kScatter, fault.subject}, true, {echo}});
     }
@@ -189,7 +200,7 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
   doubts.effects.resize(columns.size());
   doubts.direct.resize(doubts.stations.size());
 
-  add_reflectors(adjustment, doubts);
+  add_faults_at_large(adjustment, doubts);
 
   // The rivals of one fault exclude each other, and so do the sizes of any.
   std::map<Fault, double> rivals_odds;

@@ -38,9 +38,9 @@ bool is_a_creep(const Candidate& onset, const Branch& branch) {
     return false;
   }
   const double sigma_m = sizes_of(onset.fault.kind)[*branch.size].sigma_m;
-  return sigma_m == (*onset.began_in >= 4 * kShortestCreep ? 300
-                     : *onset.began_in >= kShortestCreep   ? 100
-                                                           : 0);
+  return (sigma_m == 100 && *onset.began_in >= kShortestCreep &&
+          *onset.began_in <= kLongestCreep / 2) ||
+         (sigma_m == 300 && *onset.began_in >= 4 * kShortestCreep);
 }
 
 void sort(std::vector<Branch>& branches) {
@@ -151,7 +151,7 @@ std::vector<Branch> Weighing::branches_of(const Fault& fault, const Parabola& pa
 
 void Weighing::keep(Candidate candidate) {
   std::erase_if(candidate.branches, [&](const Branch& branch) {
-    return !(branch.log_odds > kLeastLogOdds) ||
+    return !(branch.log_odds > kLeastLogOdds - candidate.log_benefit()) ||
            (candidate.began_in && branch.log_ratio < kLeastOnsetLogRatio &&
             !is_a_creep(candidate, branch));
   });

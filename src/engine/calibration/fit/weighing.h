@@ -32,6 +32,11 @@ struct Candidate {
   std::vector<ClockShift> shifts;      // If it has only begun: the stations that it touches.
 
   [[nodiscard]] double log_odds() const { return branches.front().log_odds; }
+  // A beacon that creeps spoils a whole cell, and few replies can show it. Its odds are low mostly
+  // because few of the ways that it may have gone are hidden, so the gate adds this much to them.
+  [[nodiscard]] double log_benefit() const {
+    return fault.kind == FaultKind::kBeaconPlace && began_in >= 32s ? 3 : 0;
+  }
   [[nodiscard]] Story applied_to(Story story) const;
 };
 
