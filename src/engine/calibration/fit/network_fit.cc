@@ -47,6 +47,10 @@ constexpr float kMostLeanOfOne = 2.5;
 constexpr float kUsualLean = 0.75;  // What each reply takes off again, as in Page's CUSUM test.
 
 constexpr std::size_t kRepliesToShowAStep = 50;
+// Faint echoes make stations lean for good. So beyond a few in a row, a region may hurry one fit in
+// this long, and as long again for each kHearingsForADelay.
+constexpr Duration kPriceOfHaste = 10s;
+constexpr int kHastyFitsInARow = 2;
 
 // A path that is farther off than this is of a clock that is wrong, and not of a survey.
 constexpr double kLongestPathErrorNs = 1e5;
@@ -145,7 +149,8 @@ void NetworkFit::hear(std::span<const ReplySample> samples, Records& records, co
     for (std::size_t row = 0; row < reply->hearings.size(); ++row) {
       const StationIndex index = sites.index_of(reply->hearings[row].station).value();
       ++counts[(*homes_)[index]];
-      const Duration haste = regions_[(*homes_)[index]].lean(leans_[index], late_sigmas.at(row));
+      const Duration haste =
+          regions_[(*homes_)[index]].lean(leans_[index], late_sigmas.at(row), now);
       // The next reply is then wanted so much sooner.
       records.stations[index].sampled_at = now - std::max(haste, kSampleGap * (surprises ? 1 : 0));
     }
@@ -158,8 +163,16 @@ void NetworkFit::hear(std::span<const ReplySample> samples, Records& records, co
   });
 }
 
-Duration NetworkFit::Region::lean(float& sum, float late_sigmas) {
-  if (own.size() < kFewestToLean) {
+Duration NetworkFit::Region::price_of_haste() const {
+  return kPriceOfHaste * static_cast<std::int64_t>(1 + findings->hearings / kHearingsForADelay);
+}
+
+bool NetworkFit::Region::may_hurry(WallTime now) const {
+  return haste_paid_at - now < kHastyFitsInARow * price_of_haste();
+}
+
+Duration NetworkFit::Region::lean(float& sum, float late_sigmas, WallTime now) {
+  if (own.size() < kFewestToLean || !may_hurry(now)) {
     return {};
   }
   sum += std::clamp(late_sigmas, -kMostLeanOfOne, kMostLeanOfOne);
@@ -197,7 +210,7 @@ bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_sh
   const Duration usual =
       kShortestInterval * static_cast<std::int64_t>(std::max<std::size_t>(
                               1 + findings->hearings / kHearingsForAnInterval, 2));
-  const bool is_surprised = ((leans || findings->is_undecided) && !is_shedding) ||
+  const bool is_surprised = ((leans || findings->is_undecided) && !is_shedding && may_hurry(now)) ||
                             surprises * kOneSurpriseIn > replies.size() + kOneSurpriseIn;
   const Duration calm =
       std::max(is_surprised ? Duration{} : (now - findings->troubled_at) / 3, kShortestInterval);
@@ -210,7 +223,9 @@ Evidence NetworkFit::Region::take_news(const Records& records, const Sites& surv
                                        WallTime now) {
   Evidence news{.time = now, .replies = std::exchange(replies, {})};
   surprises = 0;
-  leans = false;
+  if ((std::exchange(leans, false) || findings->is_undecided) && may_hurry(now)) {
+    haste_paid_at = std::max(haste_paid_at, now) + price_of_haste();
+  }
   std::vector<bool> is_own(surveyed.size());
   for (const StationIndex index : own) {
     is_own[index] = true;

@@ -62,17 +62,20 @@ class NetworkFit {
     std::vector<StoredReply> replies;  // Since the last fit began.
     std::uint32_t surprises = 0;       // Among those.
     bool leans = false;  // One of its stations has been late or early in several running.
+    WallTime haste_paid_at;
     std::optional<Job> job;
     std::vector<StationIndex> own;  // Not saved.
 
     template <class Self>
     static auto fields(Self& self) {
       return std::tie(self.centre, self.findings, self.replies, self.surprises, self.leans,
-                      self.job);
+                      self.haste_paid_at, self.job);
     }
     void launch();
     // Adds a residual to its station's sum. Returns how much sooner its next reply is wanted.
-    [[nodiscard]] Duration lean(float& sum, float late_sigmas);
+    [[nodiscard]] Duration lean(float& sum, float late_sigmas, WallTime now);
+    [[nodiscard]] Duration price_of_haste() const;
+    [[nodiscard]] bool may_hurry(WallTime now) const;
     [[nodiscard]] bool is_due(const Records& records, WallTime now, bool is_shedding) const;
     [[nodiscard]] Evidence take_news(const Records& records, const Sites& surveyed, WallTime now);
   };
