@@ -44,6 +44,12 @@ A higher prior also makes the fit drop its evidence sooner, which is why it cost
 In 11002062 two stations were swapped, 269 km apart. The region where one really stood found its fault, but only a station's own region corrects it, and that had none of its replies.
 The gate took the fault as corrected. Any fault of a station on the rim is now a threat of its full size. Leaving out a station with a delay of over 1 km changed nothing, for the same reason.
 
+## Loose ties
+
+11002599 has no fault. Its wrong fixes each span three groups of stations that only aircraft tie. It passed at 3c7bc8f2 with 84% delivered, and denser sampling lets more such ties form: 97%.
+The fit holds a tie to 8 m and does not test it. The gate now allows that any one is 30 m off, which left 2 wrong reports for 5 and cost `ordinary-day` 0.05 point. The draw's ellipses still hold only 84%.
+Counting one aircraft's crossings as sharing their error left 4 to 8, and cost 0.17 point (7eaf2413).
+
 ## Faint echoes
 
 In 13001062, 11001469 and 11001510 no site was at fault where the reports were wrong. They were of far aircraft, whose fixes move 4 to 8 m for each metre at a station, with a deviation of 30 to 50 m.
@@ -63,6 +69,9 @@ Neither limit is near 11001469's lasting error of 20 m. Fifteen times the chance
 No one reply was surprising after a step of 90 ns, so the next fit came in its own time, with three new replies a second. A CUSUM of each station's residuals now asks for its replies and then for a fit.
 A fading sum raised the fits in a minute of `peak` from 50 to 64, and the CUSUM to 52. Among five stations it sampled one aircraft's errors again and again, so regions of under 12 have none.
 The fit also needed a prior for a delay of tens of nanoseconds, and to go again at once when an onset is likelier than not.
+
+I had measured only `peak`. With 30 to 60 stations hearing each reply, faint echoes made some station lean all the time: 22 s of 150 such stations took 81 s of processor time for about 25, and the 3-D p95 rose from 28 to 34 m.
+Hurried fits are now rationed, which gives 36 s and 29 m. A region that has spent its ration on such echoes follows a real step only at its next usual fit.
 
 ## What failed
 

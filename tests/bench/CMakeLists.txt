@@ -56,7 +56,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387
                13002691 13005907 13006383 13006447)
   wam_odd_test(OddNetworks.PooledEllipsesHold --seed 2000001 --draws 30 --seconds 60)
-  wam_odd_test(OddNetworks.GiveNoWrongReports 9310019 10000104 11001469 11002062 13001062)
+  wam_odd_test(OddNetworks.GiveNoWrongReports 9310019 10000104 11001469 11002062 11002599 13001062)
   wam_odd_test(OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports 11000506 11000642
                12000077 12000542 12000766 12001023)
   wam_odd_test_expecting(KnownBug.OddNetworksGiveSmallEllipses "in the ellipse: 9201218" 9201218)

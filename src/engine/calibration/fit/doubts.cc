@@ -120,6 +120,35 @@ void add_unweighed_beacon(const RegionDoubts& region, std::span<const Sight> sig
   }
 }
 
+// The fit leaves a tie by aircraft free, and one that rests on a few takes on their errors.
+void add_loose_ties(const RegionDoubts& region, std::span<const Sight> sights,
+                    std::vector<Threat>& threats) {
+  constexpr double kChance = 4e-3;
+  constexpr double kSigmaM = 30;
+  boost::container::small_vector<std::optional<std::uint32_t>, kMostArrivals> components;
+  for (const Sight& sight : sights) {
+    const auto at = std::ranges::lower_bound(region.stations, sight.station);
+    components.push_back(at != region.stations.end() && *at == sight.station
+                             ? region.standings[at - region.stations.begin()].component
+                             : std::nullopt);
+  }
+  for (auto own = components.begin(); own != components.end(); ++own) {
+    const auto is_another = [&](const auto& other) { return other && other != *own; };
+    if (!*own || std::ranges::find(components, *own) != own ||
+        std::ranges::none_of(components, is_another)) {
+      continue;
+    }
+    ByStation<3> spread_m = ByStation<3>::Zero(std::ssize(sights), 3);
+    std::ranges::transform(components, spread_m.col(0).begin(),
+                           [&](const auto& other) { return other == *own ? kSigmaM : 0; });
+    threats.push_back({{FaultKind::kDelay, sights[own - components.begin()].station},
+                       kChance,
+                       true,
+                       ByStation<1>::Zero(spread_m.rows()),
+                       spread_m});
+  }
+}
+
 }  // namespace
 
 void Doubts::expose(const Sites& sites, std::span<const StationId> stations, const Ecef& aircraft,
@@ -156,6 +185,7 @@ void Doubts::expose(const Sites& sites, std::span<const StationId> stations, con
          range_m * mean_refractivity(range_m * range_m, site.height_m, height_m)});
     dependences.push_back({row, region.stations.size() + 1, range_m * refractivity(0.0)});
   }
+  add_loose_ties(region, {sights.data(), sights.size()}, exposure.threats);
   add_unweighed_beacon(region, {sights.data(), sights.size()}, exposure.threats);
   if (region.stations.empty()) {
     return;
