@@ -23,7 +23,7 @@ The steps of the first row were not measured apart.
 | For a day, with rates and weights by age | 0 | | | |
 
 On 60 ordinary draws from 13100001 the second of those steps delivered 91.9%, for 90.3%: more replies test sites sooner. It took 449 s of processor time for 261, simulation included.
-A minute of `peak` (seed 7701) delivered 99.90% for 99.92%, and 99.13% of Mode A/C for 99.35%.
+A minute of `peak` (seed 7701) delivered 99.90% for 99.92%, and 99.13% of Mode A/C for 99.35%. With all of this entry and the other engine changes of the time, it takes 31 and 36 s of processor time, for 21 and 24, on a busy machine.
 
 `FewStations.ALoneBeaconThatCreepsAway…` separates the last steps:
 
@@ -62,7 +62,7 @@ I take the cause to be ordinary reflectors of 5 to 18 m, which the fit cannot se
 | A limit of 42 m on the lasting error (504f9c0b) | 4 | 84% |
 | Of 36 m | 0 | 78% |
 
-Neither limit is near 11001469's lasting error of 20 m. Fifteen times the chance of the smallest echo mends all three, and was chosen.
+Neither limit is near 11001469's lasting error of 20 m. Fifteen times the chance of the smallest echo mended all three, and was chosen. 11001510 was near the limit, and misses again since other changes.
 
 ## A step in dense traffic
 
