@@ -29,11 +29,12 @@ These seeds were used for tuning. Each row includes those above it.
 | new seeds 101 to 116: before | 41 (0) | 33 (0) | 21 (0) | 24 (12) | 20 (2) | 1 (7) | 0 (2) |
 | new seeds 101 to 116: now | 44 (0) | 36 (0) | 25 (0) | 30 (0) | 45 (0) | 39 (0) | 30 (2) |
 
-The price is age. At three times the oldest report went from 751 to 1,095 ms, and at five times from 1,220 to 1,464. On 6 Mbit/s the tiny world's four aircraft still have gaps of up to 4.4 s, and the late reports were up to 1,680 ms old. That is about a third of what the busiest link needs.
+The price is age. At three times the oldest report went from 751 to 1,095 ms, and at five times from 1,220 to 1,464. On 6 Mbit/s the tiny world's four aircraft still have gaps of up to 4.4 s, and the late reports were up to 1,680 ms old. That is about a third of what the busiest link needs (`KnownBug.LinksWithAThirdOfTheRoomCanGiveALateReport`).
 
 - **Ticks are published in lumps.** After a lump, a short measure says that all is well, the window opens fully, and the next lump is later. That is probably why an earlier trial of credit failed on starved processors.
 - **Word of a queue waited in that queue,** so it came 1.4 s late.
 - **A stuttering gateway put traffic off by itself,** in 3 of 100 runs. Agents take a refusal for an answer and stay, where they would have moved on. So it takes two starved nodes, or two senders with full links.
+- **Backlog filled the links, and fresh traffic was put off** (seed 5300525). Links now count as full only once no gateway has taken backlog for half a second.
 - **Forgetting full links within 1 s** made the share rise too fast: 3 runs were late at 6 Mbit/s. They are now feared while short queues remain.
 
 ## Distance
@@ -63,4 +64,7 @@ Alternate runs, now with a fifth of a core for each node. The two programs' engi
 | before (d257da62) | 29%, 23% | 1.0, 0.9 s | 1,105, 551 |
 | now | 34%, 45% | 1.3, 0.7 s | 623, 740 |
 
-**Both have late reports.** The likely cause is the fit of the network, which takes no less time when traffic is put off.
+Both had late reports, probably because the fit of the network took no less time when traffic was put off. Once it yielded too (d38cd0ab, seed 5204), two runs kept 57 and 66% of the reports, with none late during the overload.
+All these counts include some 200 to 600 that were late in the run's first seconds, before it.
+
+`bench/links.py --round-trip-ms 30 --seed 5203` **shed with no fault, and 11 reports were late** by up to 70 ms as a node was lost. The machine had three times more work than cores, as it nearly had in the clean run at 60 ms.

@@ -1,4 +1,5 @@
 // Links of the size that docs/performance.md gives for the peak, which fills half of each.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/peers/node_protocol.h"
@@ -9,6 +10,15 @@
 
 namespace wam::simulation {
 namespace {
+
+void narrow_between_nodes(World& world, double bits_per_s) {
+  const auto between_nodes = [](ByteView message) {
+    return unpack<cluster::FromNode>(cluster::kNodeFormat, message) ? weigh(message) : 0;
+  };
+  for (const NodeId node : {1, 2, 3}) {
+    world.wires.inlets[node] = {bits_per_s, between_nodes};
+  }
+}
 
 class NarrowLinks : public testing::TestWithParam<int> {};
 
@@ -108,12 +118,7 @@ TEST(FullLinks, BetweenAllNodesGiveNoSilenceAndNoLateReport) {
   Scene scene(1, 3);
   Timeline& timeline = scene.world.timeline;
   timeline.run_for(5s);
-  const auto between_nodes = [](ByteView message) {
-    return unpack<cluster::FromNode>(cluster::kNodeFormat, message) ? weigh(message) : 0;
-  };
-  for (const NodeId node : {1, 2, 3}) {
-    scene.world.wires.inlets[node] = {6e6, between_nodes};
-  }
+  narrow_between_nodes(scene.world, 6e6);
   Consumer& consumer = scene.outsiders.consumers.front();
   consumer.take_longest_silence();
   timeline.run_for(10s);
@@ -138,6 +143,41 @@ TEST(FullLinks, BetweenAllNodesGiveNoSilenceAndNoLateReport) {
     }
   }
   EXPECT_GE(reports, 10);  // Of 40, with room for a sixth of the replies.
+}
+
+// In about one run of ten.
+TEST(KnownBug, LinksWithAThirdOfTheRoomCanGiveALateReport) {
+  Duration oldest{};
+  for (int seed = 1; seed <= 60 && oldest <= 1500ms; ++seed) {
+    Scene scene(seed, 3);
+    scene.world.timeline.run_for(5s + seed % 32 * 137ms);
+    narrow_between_nodes(scene.world, 6e6);
+    scene.world.timeline.run_for(12s);
+    for (const auto& [number, sighting] : scene.world.witness.ticks()) {
+      for (const engine::Report& report : sighting.publication.reports) {
+        oldest = std::max(oldest, Timeline::kStart + sighting.at - report.time);
+      }
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(oldest), 1500), "oldest");
+}
+
+TEST_P(NarrowLinks, ABacklogThatFillsThemPutsNoFreshTrafficOff) {
+  Scene scene(GetParam(), 3);
+  scene.world.timeline.run_for(5s);
+  for (const NodeId node : {1, 2, 3}) {
+    scene.world.wires.inlets[node] = {100e6, weigh};
+  }
+  for (int time = 0; time < 4; ++time) {
+    scene.strike("backlog", 1);
+  }
+  scene.world.timeline.run_for(15s);
+  for (const NodeId node : {1, 2, 3}) {
+    EXPECT_EQ(scene.world.process(node)->node().status().counters["receptions_put_off"], 0U);
+  }
+  for (const Agent& agent : scene.outsiders.agents) {
+    EXPECT_TRUE(agent.is_saved_through(5s));
+  }
 }
 
 // Its queue grows to 1.3 s, so gently that neither end is ever silent.

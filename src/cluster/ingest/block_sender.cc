@@ -78,7 +78,8 @@ void BlockSender::send(Bytes sorted) {
                       {},
                       mesh_.now(),
                       block.id.number});
-  mesh_.mine().blocks = {mesh_.mine().blocks.sealed + 1, pending_.size()};
+  ++mesh_.mine().blocks.sealed;
+  mesh_.mine().blocks.waiting = pending_.size();
   mesh_.send(stores, StoreBlock{block});
   mesh_.count("block_bytes_sealed", block.traffic->size());
   send_parts(pending_.back());

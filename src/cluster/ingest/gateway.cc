@@ -173,6 +173,11 @@ void Gateway::take_backlog() {
   }
   backlog_receptions_ -= taken;
   backlog_felt_until_ = taken > 0 ? mesh_.now() + kBacklogFeltFor : backlog_felt_until_;
+  const bool is_felt = mesh_.now() < backlog_felt_until_;
+  if (!std::exchange(mesh_.mine().blocks.hold_backlog, is_felt) && is_felt) {
+    mesh_.announce();
+    mesh_.beat();  // Ahead of the block.
+  }
   mesh_.count("receptions_taken_as_backlog", taken);
 }
 
@@ -220,11 +225,11 @@ void Gateway::review_ration() {
   const bool starved = own.may_be_starved && mesh_.cannot_bypass([](const Heartbeat& news) {
     return news.may_be_starved;
   });
-  const bool links_are_full = mesh_.links().are_full();
-  // Backlog fills processors and links on purpose, and must be the first to go.
-  const bool is_short = mesh_.now() >= backlog_felt_until_
-                            ? starved || links_are_full
-                            : starved && own.pressure == Pressure::kStarved;
+  const bool links_are_full = mesh_.fresh_traffic_fills_links();
+  // Backlog fills the processors on purpose, and must be the first to go.
+  const bool is_short =
+      links_are_full ||
+      (starved && (!own.blocks.hold_backlog || own.pressure == Pressure::kStarved));
   const TickNumber published = mesh_.best_published().value_or(0);
   ration_.review(mesh_.now(), published, is_short && published >= first_settled_,
                  mesh_.round_trip());

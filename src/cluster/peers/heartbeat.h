@@ -158,6 +158,7 @@ enum class Pressure : std::uint8_t {
 struct BlockCounts {
   std::uint64_t sealed = 0;   // Since the node started.
   std::uint64_t waiting = 0;  // The latest of those, which are neither settled nor given up.
+  bool hold_backlog = false;  // Some of the last half second do.
 };
 
 // What the clocks of the agents that talk to its gateway read a moment ago.

@@ -283,6 +283,12 @@ void Mesh::review_links() {
   }
 }
 
+bool Mesh::fresh_traffic_fills_links() const {
+  return links_.are_full() && std::ranges::none_of(peers_, [](const Peer& each) {
+           return each.responsive && each.news.blocks.hold_backlog;
+         });
+}
+
 void Mesh::beat(Duration within) {
   if (now() + within < next_heartbeat_) {
     return;

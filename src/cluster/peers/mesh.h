@@ -81,6 +81,8 @@ class Mesh {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] const Links& links() const { return links_; }
   [[nodiscard]] Links& links() { return links_; }
+  // Backlog fills links on purpose, and must be the first to go.
+  [[nodiscard]] bool fresh_traffic_fills_links() const;
   [[nodiscard]] Descriptions& descriptions() { return descriptions_; }
   // Puts back what `from` took out. False if any is missing, which is then fetched.
   [[nodiscard]] bool complete(NodeMessage& message, std::span<const Digest> descriptions,

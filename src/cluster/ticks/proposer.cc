@@ -42,7 +42,7 @@ TickNumber heard_by_all_consumers(const Mesh& mesh) {
 }
 
 Pressure pressure_in(const Mesh& mesh) {
-  if (mesh.links().are_full()) {
+  if (mesh.fresh_traffic_fills_links()) {
     return Pressure::kStarved;
   }
   for (const Pressure pressure : {Pressure::kStarved, Pressure::kBusy}) {
