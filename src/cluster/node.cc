@@ -21,6 +21,7 @@
 #include "cluster/ticks/timekeeper.h"
 #include "cluster/upkeep/margin_watch.h"
 #include "cluster/upkeep/upkeep.h"
+#include "recording/past_settings.h"
 
 namespace wam::cluster {
 namespace {
@@ -33,7 +34,20 @@ constexpr Duration kConditionPeriod = 1s;
 
 recording::Settings newest_settings(const recording::Recording& recording,
                                     const recording::Settings& from_file) {
-  const auto stored = recording.settings();
+  auto stored = recording.settings();
+  // They are saved after their cut. Without them the node would not know whose history it holds.
+  const auto head = recording.head();
+  if (const Position since = stored ? stored->since : Position{};
+      head && head->epoch > since.epoch) {
+    try {
+      if (auto of_head = recording::settings_at(recording, head->tick.number);
+          of_head && of_head->since > since) {
+        stored = std::move(of_head);
+      }
+    } catch (const Error&) {
+      // The others then take no cut from it, until it has had theirs.
+    }
+  }
   if (stored && stored->cluster != from_file.cluster) {
     throw Error("the data folder belongs to another cluster than the cluster file");
   }

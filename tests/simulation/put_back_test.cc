@@ -343,6 +343,26 @@ TEST_F(LostHistory, ANodeThatHasOnlyHeardOfItGivesItNoMajority) {
   EXPECT_TRUE(has_the_present(1));
 }
 
+TEST(PutBack, ALostHistorysCutsWithoutItsSettingsReplaceNothing) {
+  const Past past(4);
+  Present present(past, 4, Way::kEmptied, -1h);
+  World& world = present.world;
+  world.timeline.run_for(20s);  // Past the lost ticks, so that no node has cause to read them.
+  const recording::Lineage lineage = world.settings().lineage;
+  NodeId other = 1;
+  while (world.settings().member(other)->voter) {
+    ++other;
+  }
+  Machine& machine = *world.machines.at(other);
+  machine.kill();
+  machine.disk.restore(past.newest.at(other));
+  recording::Recording(machine.disk, kDataFolder).save_settings(world.first_settings);
+  machine.start();
+  world.timeline.run_for(5s);
+  EXPECT_EQ(world.process(other == 1 ? 2 : 1)->node().settings().lineage, lineage);
+  EXPECT_TRUE(world.process(other)->node().is_outvoted());
+}
+
 // As on an archive that ends before a later start of the cluster.
 TEST(PutBack, SettingsFromAfterTheLastCutAreNoOtherHistory) {
   const Past past(3);

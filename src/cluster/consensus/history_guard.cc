@@ -39,6 +39,10 @@ bool HistoryGuard::admits(NodeId from, const NodeMessage& message) {
   const auto is_no_top = [&](const SharedCut& cut) {
     return cut->position() <= log_.chain().top_position();
   };
+  // A disk may have an epoch's first cuts and not yet its settings, and its node may take ours.
+  const auto is_vouched_for = [&](const Head& head) {
+    return head.branch == mine().branch && head.cut->epoch <= mesh_.settings().since.epoch;
+  };
   const bool is_ours = std::visit(
       Overloaded{[&](const Heartbeat& news) {
                    hear(from, news);
@@ -47,7 +51,7 @@ bool HistoryGuard::admits(NodeId from, const NodeMessage& message) {
                  [&](const recording::Settings& offered) { return accepts(offered); },
                  [&](const Head& head) {
                    return head.cut->settings ? accepts(*head.cut->settings)
-                                             : head.branch == mine().branch || is_no_top(head.cut);
+                                             : is_vouched_for(head) || is_no_top(head.cut);
                  },
                  [&](const Cuts& fetched) { return std::ranges::all_of(fetched.cuts, is_no_top); },
                  [&](const Proposal&) {  // It may be for this node's last life.
