@@ -11,3 +11,6 @@ under the cluster's branch, which is all that the others checked.
 The second alone kept the history, but left that node catching up for good. So it still is if the disk has the settings in no cut or checkpoint, until the folder is emptied.
 
 **Test.** `PutBack.ALostHistorysCutsWithoutItsSettingsReplaceNothing`.
+
+**Still open, with no loss.** A voter's disk that has only a lost history's promise of a higher epoch makes the cluster start a new one. That seems to be what held reports up for 1.6 s in
+`simulate --fault lost-history --nodes 4 --seed 5500077` (`KnownBug.AVotersDiskWithOnlyALostHistorysPromiseHoldsReportsUp`).

@@ -363,6 +363,23 @@ TEST(PutBack, ALostHistorysCutsWithoutItsSettingsReplaceNothing) {
   EXPECT_TRUE(world.process(other)->node().is_outvoted());
 }
 
+// A promise does not say whose history it is of, so it is kept, by a new epoch.
+TEST(KnownBug, AVotersDiskWithOnlyALostHistorysPromiseHoldsReportsUp) {
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(6s);
+  const std::uint64_t founding = world.settings().lineage.at(0).id;
+  Machine& machine = *world.machines.at(3);
+  machine.kill();
+  machine.disk.restore({});
+  recording::Recording(machine.disk, kDataFolder).save_promise(world.settings().since.epoch + 3600);
+  machine.start();
+  world.timeline.run_for(12s);
+  EXPECT_EQ(world.settings().lineage.at(0).id, founding);
+  EXPECT_TRUE(world.process(1)->node().status().serving);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.settings().lineage.size(), 1U), "lineage");
+}
+
 // As on an archive that ends before a later start of the cluster.
 TEST(PutBack, SettingsFromAfterTheLastCutAreNoOtherHistory) {
   const Past past(3);
