@@ -67,4 +67,13 @@ Alternate runs, now with a fifth of a core for each node. The two programs' engi
 Both had late reports, probably because the fit of the network took no less time when traffic was put off. Once it yielded too (d38cd0ab, seed 5204), two runs kept 57 and 66% of the reports, with none late during the overload.
 All these counts include some 200 to 600 that were late in the run's first seconds, before it.
 
-`bench/links.py --round-trip-ms 30 --seed 5203` **shed with no fault, and 11 reports were late** by up to 70 ms as a node was lost. The machine had three times more work than cores, as it nearly had in the clean run at 60 ms.
+**Later runs of `bench/links.py` were not clean.** The engine had changed since the clean one at 60 ms, and a whole run of the tests shared the four cores during all but the first. Every one shed with no fault:
+
+| seed, and round trip | longest silence with no fault | as nodes are lost | late |
+|---|---|---|---|
+| 5203, 30 ms, twice | 0.7 s | 1.0, 0.6 s | 11, 0 |
+| 5203, none | 0.7 s, and later 1.1 | not tried | 0 |
+| 5201, 30 ms | 0.2 s | 1.8 s | 1,190 |
+| 5201, none | 1.0 s | 1.4 s | 0 |
+
+So the stalls need no distance. Whether they are the engine's or the machine's was not traced, and needs an idle machine.
