@@ -32,7 +32,7 @@ The test's cases of 900, 1,000 and 2,000 ms also assert the flag, and an ellipse
 
 The limit is where the stamps had always ceased to be believed: two hops by satellite, and a margin.
 
-**Open.** With free counters the distance is unknown, so CAT020 and older feeds get [errors that cover 1.5 s](../outputs-without-flags.md), and no more. SBS says nothing; only the log and status do (`KnownBug.SbsDoesNotSayThatATimeIsUnchecked`).
+**Outputs with no flag.** With free counters the distance is unknown, so CAT020 and older feeds get [errors that cover 1.5 s](../outputs-without-flags.md), and no more. SBS gives no time of the reply (`Writer.SbsGivesNoTimeOfReplyThatIsUnchecked`).
 
 **Cost.** Airliners get no reports in either world from about 550 to 875 ms, even where the likelier choice was right.
 

@@ -121,12 +121,14 @@ void append_csv(const engine::Report& report, std::string& out, std::optional<Wa
 
 void append_sbs(const engine::Report& report, std::string& out, std::optional<WallTime> received,
                 const Origin* /*origin*/) {
-  // SBS has neither the flag nor an error, so it gets no report whose 95% bound passes 150 m.
+  // SBS has neither flags nor errors. So it is not given a time that is unchecked, nor a report
+  // whose 95% bound passes 150 m for that reason.
   constexpr std::uint32_t kWorstSigmaCm = 7500;
   if (report.time_unchecked && report.accuracy.major_cm > kWorstSigmaCm) {
     return;
   }
-  out += fmt::format("MSG,3,1,1,{},1,{},{},{}", sbs_address(report), sbs_time(report.time),
+  out += fmt::format("MSG,3,1,1,{},1,{},{},{}", sbs_address(report),
+                     report.time_unchecked ? "," : sbs_time(report.time),
                      sbs_time(received.value_or(report.published)), csv_field(report.callsign));
   put(out, engine::unconditional_altitude_ft(report));
   put_speed_and_track(out, report.velocity);

@@ -22,7 +22,7 @@ TEST(VerdictLog, SaysWhenTimesBecomeUncheckedAndWhenThatHasEnded) {
   spdlog::default_logger()->sinks().pop_back();
   EXPECT_THAT(logged_at_s, ::testing::ElementsAre(10, 110));
   EXPECT_THAT(lines->last_formatted(),
-              ::testing::ElementsAre(HasSubstr("SBS cannot say so"), HasSubstr("no report")));
+              ::testing::ElementsAre(HasSubstr("no time of reply"), HasSubstr("no report")));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "feed/writer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <boost/json/parse.hpp>
 
 #include "base/error.h"
@@ -138,14 +137,17 @@ TEST(Writer, SbsHasNoAltitudeThatIsStale) {
   EXPECT_EQ(written({OutputFormat::kSbs}, {stale}), written({OutputFormat::kSbs}, {unknown}));
 }
 
-// With free counters, only the feed's log and the cluster's status do.
-TEST(KnownBug, SbsDoesNotSayThatATimeIsUnchecked) {
-  const engine::Report plain{.track = 1};
-  const engine::Report unchecked{.track = 1, .time_unchecked = true};
-  ASSERT_FALSE(written({OutputFormat::kSbs}, {plain}).empty());
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_NE(written({OutputFormat::kSbs}, {unchecked}), written({OutputFormat::kSbs}, {plain})),
-      "unchecked");
+// Prompt links, or a lasting delay before every agent: UtcTie.TimeByCountersIsSaidToBeUnchecked…
+// shows that both give the same report. The line must hold whichever time the reply had.
+TEST(Writer, SbsGivesNoTimeOfReplyThatIsUnchecked) {
+  engine::Report as_dated = test_report();
+  as_dated.time_unchecked = true;
+  engine::Report as_sent = as_dated;
+  as_sent.time = as_dated.time - 800ms;
+  EXPECT_EQ(written({OutputFormat::kSbs}, {as_dated}), written({OutputFormat::kSbs}, {as_sent}));
+  EXPECT_EQ(written({OutputFormat::kSbs}, {as_dated}),
+            "MSG,3,1,1,ABCDEF,1,,,2026/12/13,12:00:00.125,WAM12,35000,435,333,"
+            "-33.500000,-70.250000,1000,7700,0,-1,0,0\r\n");
 }
 
 TEST(Writer, EveryFormatWithAHeightSaysThatItIsUnchecked) {

@@ -1,5 +1,4 @@
-// Notices reports that have `time_unchecked`, so that status and a feed's log can tell those whose
-// format lacks it.
+// Notices reports that have `time_unchecked`, so that status and a feed's log can name the remedy.
 #pragma once
 
 #include <algorithm>
@@ -12,8 +11,8 @@ namespace wam::cluster {
 constexpr const char* kTimeUnchecked = "time_unchecked";  // Among the counters, while it is so.
 constexpr const char* kTimeUncheckedText =
     "no receivers' stamps confirm the time of some reports, so a lasting delay between all "
-    "receivers and their agents would put airliners 25 m behind for each 0.1 s, and SBS cannot say "
-    "so; run the agents beside their receivers";
+    "receivers and their agents would put airliners 25 m behind for each 0.1 s, and SBS gives them "
+    "no time of reply; run the agents beside their receivers";
 
 class UncheckedTimeWatch {
  public:

@@ -85,7 +85,7 @@ TEST_F(HealthOfThree, AnExpiringCertificateIsAWarningOnly) {
 TEST_F(HealthOfThree, AnUncheckedTimeIsAWarningOnly) {
   status_of(1).counters["time_unchecked"] = status_of(2).counters["time_unchecked"] = 1;
   EXPECT_TRUE(health().healthy());
-  EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("SBS cannot say so")));
+  EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("no time of reply")));
 }
 
 TEST_F(HealthOfThree, ACertificateThatAnotherNodeRemembersIsNotInUse) {
