@@ -49,18 +49,6 @@ std::optional<Fix> fix_of(std::span<const Timing> timings, const Height& height)
   return std::holds_alternative<Fix>(solved) ? std::optional(std::get<Fix>(solved)) : std::nullopt;
 }
 
-void add_normal_equations(const Block& block, Eigen::MatrixXd& normal, Eigen::VectorXd& gradient) {
-  for (const Term& one : block.terms) {
-    const double factor = block.trust * one.factor;
-    gradient[one.column] += factor * block.pulls[one.row];
-    double* const column = &normal(0, one.column);
-    const double* const weights = &block.weights(0, one.row);
-    for (const Term& other : block.terms) {
-      column[other.column] += factor * weights[other.row] * other.factor;
-    }
-  }
-}
-
 }  // namespace
 
 void place_new_replies(Evidence& evidence, const Story& story) {
@@ -115,16 +103,14 @@ Adjustment::Adjustment(const Evidence& evidence, Story story)
       } else {
         linearise(evidence.paths[i - replies], blocks_[i]);
       }
-      add_normal_equations(blocks_[i], normal, gradient);
+      blocks_[i].add_to(normal, gradient);
     }
     static_cast<void>(add_priors(normal, gradient));
-    moved_m = take(factors_.compute(normal).solve(gradient));
+    factors_ = Cholesky(normal);
+    moved_m = take(factors_.solve(gradient));
   }
 
-  log_probability_ = add_priors(normal, gradient);
-  for (const double pivot : factors_.vectorD()) {
-    log_probability_ -= 0.5 * maths::log(std::max(pivot, 1e-30));
-  }
+  log_probability_ = add_priors(normal, gradient) - factors_.log_determinant() / 2;
   for (std::size_t i = 0; i < blocks_.size(); ++i) {
     log_probability_ += i < replies ? blocks_[i].log_likelihood() : -0.5 * blocks_[i].chi_square;
   }
@@ -232,25 +218,23 @@ double Adjustment::add_faults(const Place& site, int row, Block& block) const {
 }
 
 // Returns the radio path.
-double Adjustment::add_air(const Place& station, double range_m, double height_m, int row,
-                           Block& block) const {
-  const Eigen::Vector2d per_air_m{
-      range_m * mean_refractivity(square(range_m), station.height_m, height_m),
-      range_m * refractivity(0.0)};
-  block.terms.push_back({row, air_column(), per_air_m.x()});
-  block.terms.push_back({row, air_column() + 1, per_air_m.y()});
-  return range_m + per_air_m.x() + per_air_m.dot(story_.air);
+double Adjustment::add_air(const Place& station, double range_m, double height_m,
+                           Two& per_air_m) const {
+  per_air_m = range_m * Two{mean_refractivity(square(range_m), station.height_m, height_m),
+                            refractivity(0.0)};
+  return range_m + per_air_m[0] * (1 + story_.air.x()) + per_air_m[1] * story_.air.y();
 }
 
 // An error that n measurements share is allowed for by giving each n times its variance.
-void Adjustment::linearise(const StoredReply& reply, const Ecef& place, Block& block) const {
+[[gnu::flatten]] void Adjustment::linearise(const StoredReply& reply, const Ecef& place,
+                                            Block& block) const {
   const auto heard = static_cast<int>(reply.hearings.size());
   const Vertical vertical = vertical_at(place);
   block.sights.clear();
   block.sights.reserve(heard + 1);
   block.terms.clear();
-  block.terms.reserve(3 * heard + Story::kWeatherTerms);
-  block.slopes.resize(heard + 1, 4);
+  block.timed = heard;
+  block.weather_column = weather_column();
   block.residuals_m.resize(heard + 1);
   block.variances_m2.resize(heard + 1);
   block.echoes_m.setZero(heard);
@@ -258,15 +242,14 @@ void Adjustment::linearise(const StoredReply& reply, const Ecef& place, Block& b
     const StoredHearing& hearing = reply.hearings[row];
     const Place& station = stations_[hearing.index];
     const double range_m = std::max((place - station.position).norm(), 1.0);
-    const Eigen::Vector3d towards = (place - station.position) / range_m;
+    const Eigen::Vector3d towards = (place - station.position) * (1 / range_m);
     block.sights.push_back({hearing.station, std::nullopt, towards, hearing.sector, reply.kind,
                             (evidence_->stations[hearing.index].usual_centi_dbfs -
-                             static_cast<float>(hearing.signal_centi_dbfs)) /
-                                1e3});
-    block.terms.push_back({row, hearing.index, 1});
-    block.slopes.row(row) << towards.transpose(), 1;
+                             static_cast<float>(hearing.signal_centi_dbfs)) *
+                                1e-3});
+    block.stations[row] = hearing.index;
     block.residuals_m[row] = hearing.late_m - station.bias_m - add_faults(station, row, block);
-    block.residuals_m[row] -= add_air(station, range_m, vertical.height_m, row, block);
+    block.residuals_m[row] -= add_air(station, range_m, vertical.height_m, block.per_air_m[row]);
     if (const std::optional<int> column = drift_columns_[hearing.index]) {
       const double age_s = to_seconds(evidence_->time - reply.time);
       block.terms.push_back({row, *column, -age_s});
@@ -280,13 +263,10 @@ void Adjustment::linearise(const StoredReply& reply, const Ecef& place, Block& b
       block.residuals_m.head(heard).mean();  // Only for the precision.
 
   const Weather weather = weather_terms(place, reply.altitude_m);
-  for (int term = 0; term < Story::kWeatherTerms; ++term) {
-    block.terms.push_back({heard, weather_column() + term, -weather[term]});
-  }
+  block.per_weather = -weather;
   const AdoptedFault* const is_false = story_.find({FaultKind::kAltitude, reply.aircraft});
-  block.slopes.row(heard) << vertical.up.transpose(), 0;
   block.residuals_m[heard] = reply.altitude_m + weather.dot(story_.weather_m) - vertical.height_m;
-  block.sights.emplace_back();
+  block.sights.push_back({.towards = vertical.up});
   if (const AdoptedFault* const offset =
           story_.find({FaultKind::kAltitudeOffset, reply.aircraft})) {
     block.terms.push_back({heard, fault_columns_[offset - story_.faults.data()], 1});
@@ -309,17 +289,19 @@ void Adjustment::linearise(const PathError& path, Block& block) const {
   const double range_m = std::max((beacon.position - station.position).norm(), 1.0);
   block.sights = {{path.station, path.beacon, (beacon.position - station.position) / range_m, 0,
                    path.kind, (to.usual_centi_dbfs - path.signal_centi_dbfs) / 1e3}};
-  block.terms = {{0, static_cast<int>(index), 1},
-                 {0, static_cast<int>(stations_.size() + cell), 1}};
+  block.timed = 1;
+  block.weather_column = weather_column();
+  block.stations[0] = static_cast<std::uint16_t>(index);
+  block.terms = {{0, static_cast<int>(stations_.size() + cell), 1}};
   double residual_m =
       path.late_m - station.bias_m - beacon.bias_m +
       radio_path_m((from.position - to.position).norm(), from.height_m, to.height_m);
   residual_m -= add_faults(station, 0, block);
   residual_m -= add_faults(beacon, 0, block);
-  residual_m -= add_air(station, range_m, beacon.height_m, 0, block);
+  residual_m -= add_air(station, range_m, beacon.height_m, block.per_air_m[0]);
   block.residuals_m.setConstant(1, residual_m);
   block.variances_m2.setConstant(1, path.variance_m2 + square(kSoundPathM) + story_.roughness_m2);
-  block.weights.setConstant(1, 1, 1 / block.variances_m2[0]);
+  block.weights = Eigen::Vector2d(1 / block.variances_m2[0], 0);
   block.update_pulls();
 }
 
@@ -346,7 +328,7 @@ double Adjustment::add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient
   const auto hold = [&](int column, double value, double variance) {
     normal(column, column) += 1 / variance;
     gradient[column] -= value / variance;
-    log_density -= 0.5 * (square(value) / variance + maths::log(variance));
+    log_density -= 0.5 * (square(value) / variance + quick_log(variance));
   };
   for (int column = 0; column < weather_column(); ++column) {
     hold(column, 0, square(kUnknownM));
@@ -358,10 +340,11 @@ double Adjustment::add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient
       hold(*column, stations_[one].drift_m_per_s, square(kDriftMPerS));
     }
     const auto size = static_cast<double>(std::ranges::count(components_, components_[one]));
+    const double tie = 1 / square(kTieM * size);
     for (std::size_t other = 0; other < stations_.size() && !evidence_->stations[one].is_far;
          ++other) {
       normal(static_cast<int>(other), static_cast<int>(one)) +=
-          components_[other] == components_[one] ? 1 / square(kTieM * size) : 0;
+          components_[other] == components_[one] ? tie : 0;
     }
   }
   for (int term = 0; term < Story::kWeatherTerms; ++term) {
@@ -384,7 +367,7 @@ double Adjustment::add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient
       const Eigen::Matrix3d information = (prior.spread_m * prior.spread_m.transpose()).inverse();
       normal.block<3, 3>(fault_columns_[i], fault_columns_[i]) += information;
       gradient.segment<3>(fault_columns_[i]) -= information * off_m;
-      log_density += 0.5 * (maths::log(information.determinant()) - off_m.dot(information * off_m));
+      log_density += 0.5 * (quick_log(information.determinant()) - off_m.dot(information * off_m));
     }
   }
   return log_density;
@@ -416,21 +399,10 @@ double Adjustment::take(const Eigen::VectorXd& step) {
     moved_m = std::max(moved_m, step.segment(fault_columns_[i], size).norm() / 2);
   }
   for (Block& block : blocks_) {
-    for (const Term& term : block.terms) {
-      block.residuals_m[term.row] -= term.factor * step[term.column];
-    }
-    block.update_pulls();
+    block.take(step);
   }
   lay_out_sites();
   return moved_m;
-}
-
-Eigen::MatrixXd Adjustment::covariance() const {
-  Eigen::MatrixXd inverse(columns_, columns_);
-  for (int column = 0; column < columns_; ++column) {
-    inverse.col(column) = factors_.solve(Eigen::VectorXd::Unit(columns_, column).eval()).eval();
-  }
-  return inverse;
 }
 
 }  // namespace wam::engine

@@ -3,7 +3,6 @@
 // air, and the value of each fault that the story has.
 #pragma once
 
-#include <Eigen/Cholesky>
 #include <vector>
 
 #include "engine/calibration/fit/block.h"
@@ -38,7 +37,7 @@ class Adjustment {
   }
   [[nodiscard]] int air_column() const { return weather_column() + Story::kWeatherTerms; }
   [[nodiscard]] int fault_column(std::size_t adopted) const { return fault_columns_[adopted]; }
-  [[nodiscard]] Eigen::MatrixXd covariance() const;
+  [[nodiscard]] Eigen::MatrixXd covariance() const { return factors_.inverse(); }
   // The same for the stations whose clocks beacon paths join.
   [[nodiscard]] const std::vector<std::size_t>& components() const { return components_; }
 
@@ -63,8 +62,8 @@ class Adjustment {
   void lay_out_sites();
   [[nodiscard]] std::optional<Ecef> seed(const StoredReply& reply) const;
   [[nodiscard]] double add_faults(const Place& site, int row, Block& block) const;
-  [[nodiscard]] double add_air(const Place& station, double range_m, double height_m, int row,
-                               Block& block) const;
+  [[nodiscard]] double add_air(const Place& station, double range_m, double height_m,
+                               Two& per_air_m) const;
   void linearise(const StoredReply& reply, const Ecef& place, Block& block) const;
   void linearise(const PathError& path, Block& block) const;
   void follow(std::size_t reply);
@@ -84,8 +83,7 @@ class Adjustment {
   int columns_ = 0;
   std::vector<Ecef> places_;
   std::vector<Block> blocks_;
-  // Unlike Eigen's LLT, it does not work in blocks whose size depends on the processor.
-  Eigen::LDLT<Eigen::MatrixXd> factors_;
+  Cholesky factors_;
   double log_probability_ = 0;
   int passes_ = 0;
 };

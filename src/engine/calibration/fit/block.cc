@@ -1,6 +1,5 @@
 #include "engine/calibration/fit/block.h"
 
-#include <Eigen/LU>
 #include <algorithm>
 
 #include "geo/maths.h"
@@ -21,43 +20,137 @@ constexpr double kLeastRedundancy = 1e-9;
 
 }  // namespace
 
-void Block::eliminate(std::span<const StoredHearing> hearings) {
-  const Rows<1> own = variances_m2.cwiseInverse();
-  const Rows<4> weighted = own.asDiagonal() * slopes;
-  Eigen::Matrix4d information = slopes.transpose().lazyProduct(weighted);
-  information.diagonal().head<3>().array() += 1 / square(kWidestPlaceM);
-  const Rows<4> gain = weighted.lazyProduct(information.inverse().eval());
-  weights = -gain.lazyProduct(weighted.transpose());
-  weights.diagonal() += own;
-  step_m = gain.leftCols<3>().transpose().lazyProduct(residuals_m);
-  spare = static_cast<int>(own.size()) - 4;
-  double scale = std::max(information.determinant(), 1e-100) * variances_m2.prod();
+// The send time goes by taking each slope less their weighted mean, and the place by the Cholesky
+// factor of what is left.
+[[gnu::flatten]] void Block::eliminate(std::span<const StoredHearing> hearings) {
+  const int rows = timed + 1;
+  std::array<double, kMostRows> own;
+  double all = 0;
+  Eigen::Vector3d mean = Eigen::Vector3d::Zero();
+  for (int row = 0; row < timed; ++row) {
+    all += own[row] = 1 / variances_m2[row];
+    mean += own[row] * sights[row].towards;
+  }
+  own[timed] = 1 / variances_m2[timed];
+  mean *= 1 / all;
+  const auto slope = [&](int row) {
+    return row < timed ? Eigen::Vector3d(sights[row].towards - mean) : sights[row].towards;
+  };
+  Eigen::Matrix3d information = Eigen::Matrix3d::Identity() / square(kWidestPlaceM);
+  for (int row = 0; row < rows; ++row) {
+    const Eigen::Vector3d across = slope(row);
+    information.col(0) += own[row] * across.x() * across;
+    information.col(1).tail<2>() += own[row] * across.y() * across.tail<2>();
+    information(2, 2) += own[row] * square(across.z());
+  }
+  const Spread spread(information);
+
+  // The weights are the rows' own, less the products of these with themselves.
+  std::array<std::array<double, kMostRows + 1>, 4> hidden;
+  const double time_sigma = 1 / std::sqrt(all);
+  Eigen::Vector3d step = Eigen::Vector3d::Zero();
+  for (int row = 0; row < rows; ++row) {
+    const Eigen::Vector3d sigmas = spread.in_sigmas(own[row] * slope(row));
+    hidden[0][row] = sigmas.x();
+    hidden[1][row] = sigmas.y();
+    hidden[2][row] = sigmas.z();
+    hidden[3][row] = row < timed ? own[row] * time_sigma : 0;
+    step += residuals_m[row] * sigmas;
+  }
+  hidden[0][rows] = hidden[1][rows] = hidden[2][rows] = hidden[3][rows] = 0;
+  weights.resize(rows + rows % 2, rows);
+  for (int column = 0; column < rows; ++column) {
+    double* const to = &weights(0, column);
+    const std::array by{-hidden[0][column], -hidden[1][column], -hidden[2][column],
+                        -hidden[3][column]};
+    for (int row = 0; row < rows; row += 2) {
+      put_two(to + row, (by[0] * two_at(&hidden[0][row]) + by[1] * two_at(&hidden[1][row])) +
+                            (by[2] * two_at(&hidden[2][row]) + by[3] * two_at(&hidden[3][row])));
+    }
+    to[column] += own[column];
+  }
+  step_m = spread.matrix() * step;
+  spare = rows - 4;
+  double scale = all / square(spread.determinant()) * variances_m2.prod();
 
   const auto parts = std::ranges::max(hearings, {}, &StoredHearing::part).part;
   for (std::uint8_t part = 1; part <= parts; ++part) {
-    Rows<1> tie = Rows<1>::Zero(own.size());
+    Rows tie = Rows::Zero(rows);
     for (int row = 0; row < std::ssize(hearings); ++row) {
       tie[row] = hearings[row].part == part ? 1 : 0;
     }
-    const Rows<1> shown = weights.lazyProduct(tie);
-    const double weight = tie.dot(shown) + 1 / square(kWidestTieM);
-    weights -= (shown / weight).lazyProduct(shown.transpose());
+    const Rows shown = weights.lazyProduct(tie);
+    const double weight = tie.dot(shown.head(rows)) + 1 / square(kWidestTieM);
+    weights -= (shown / weight).lazyProduct(shown.head(rows).transpose());
     scale *= weight;
     --spare;
   }
-  log_scale = -0.5 * maths::log(scale);
+  log_scale = -0.5 * quick_log(scale);
   update_pulls();
   trust = std::min(1.0, (kStudentsDegrees + spare) / (kStudentsDegrees + chi_square));
 }
 
 void Block::update_pulls() {
-  pulls = weights.lazyProduct(residuals_m);
+  const Eigen::Index rows = residuals_m.size();
+  pulls.resize(rows);
+  for (Eigen::Index row = 0; row < rows; row += 2) {
+    Two sum{};
+    for (Eigen::Index column = 0; column < rows; ++column) {
+      sum += residuals_m[column] * two_at(&weights(row, column));
+    }
+    put_two(pulls.data() + row, sum);
+  }
   chi_square = std::max(residuals_m.dot(pulls), 0.0);
+}
+
+void Block::take(const Eigen::VectorXd& step) {
+  const Two air = two_at(&step[weather_column + kWeatherTerms]);
+  for (int row = 0; row < timed; ++row) {
+    const Two by_air_m = air * per_air_m[row];
+    residuals_m[row] -= step[stations[row]] + by_air_m[0] + by_air_m[1];
+  }
+  if (timed < residuals_m.size()) {
+    residuals_m[timed] -= per_weather.dot(step.segment<kWeatherTerms>(weather_column));
+  }
+  for (const Term& term : terms) {
+    residuals_m[term.row] -= term.factor * step[term.column];
+  }
+  update_pulls();
+}
+
+[[gnu::flatten]] void Block::add_to(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient) const {
+  const auto add_column = [&](double* to, const double* by_row, double factor) {
+    each_unknown([=](int row) { return factor * by_row[row]; },
+                 [=](int column, double value) { to[column] += value; });
+  };
+  add_column(gradient.data(), pulls.data(), trust);
+  std::array<std::array<double, kMostRows>, 2> by_air;
+  for (int column = 0; column < weights.cols(); ++column) {
+    Two sum{};
+    for (int row = 0; row < timed; ++row) {
+      sum += weights(row, column) * per_air_m[row];
+    }
+    by_air[0][column] = sum[0];
+    by_air[1][column] = sum[1];
+  }
+  for (int row = 0; row < timed; ++row) {
+    add_column(&normal(0, stations[row]), &weights(0, row), trust);
+  }
+  for (int term = 0; term < kWeatherTerms && timed < weights.cols(); ++term) {
+    add_column(&normal(0, weather_column + term), &weights(0, timed), trust * per_weather[term]);
+  }
+  for (int part = 0; part < 2; ++part) {
+    add_column(&normal(0, weather_column + kWeatherTerms + part), by_air[part].data(), trust);
+  }
+  for (const Term& term : terms) {
+    add_column(&normal(0, term.column), &weights(0, term.row), trust * term.factor);
+  }
 }
 
 LeftOut Block::left_out(int row) const {
   const double weight = std::max(weights(row, row), kLeastRedundancy / variances_m2[row]);
-  return {pulls[row] / weight, 1 / weight};
+  const double variance_m2 = 1 / weight;
+  return {pulls[row] * variance_m2, variance_m2};
 }
 
 double Block::tame_log_likelihood(int row, double more_m2) const {
@@ -65,8 +158,8 @@ double Block::tame_log_likelihood(int row, double more_m2) const {
   const double widened_m2 = std::max(variance_m2 + more_m2, 1.0);
   const double misfit =
       std::max(chi_square - square(excess_m) / variance_m2, 0.0) + square(excess_m) / widened_m2;
-  return log_scale - 0.5 * maths::log(widened_m2 / variance_m2) -
-         0.5 * (kStudentsDegrees + spare) * maths::log(1 + misfit / kStudentsDegrees);
+  return log_scale - 0.5 * quick_log(widened_m2 / variance_m2) -
+         0.5 * (kStudentsDegrees + spare) * quick_log(1 + misfit / kStudentsDegrees);
 }
 
 int Block::worst_row() const {
@@ -93,9 +186,10 @@ double Block::log_likelihood(int most_wild) const {
   Block rest{
       .residuals_m = residuals_m, .variances_m2 = variances_m2, .weights = weights, .spare = spare};
   const double widened_m2 = variance_m2 + square(excess_m);
-  const Rows<1> shared = weights.col(worst) * variance_m2;
-  rest.weights -= (shared * (1 / variance_m2 - 1 / widened_m2)).lazyProduct(shared.transpose());
-  rest.log_scale = log_scale + kLogWildShare - 0.5 * maths::log(widened_m2 / variance_m2);
+  const Rows shared = weights.col(worst) * variance_m2;
+  rest.weights -= (shared * (1 / variance_m2 - 1 / widened_m2))
+                      .lazyProduct(shared.head(weights.cols()).transpose());
+  rest.log_scale = log_scale + kLogWildShare - 0.5 * quick_log(widened_m2 / variance_m2);
   rest.update_pulls();
   return std::max(tame,
                   rest.chi_square < chi_square - 1 ? rest.log_likelihood(most_wild - 1) : tame);
@@ -104,7 +198,7 @@ double Block::log_likelihood(int most_wild) const {
 // Whatever was wild before may still be, and so may the row itself.
 double Block::gain_if_widened(int row, double more_m2, double log_likelihood) const {
   const double least =
-      more_m2 > 0 ? -0.5 * maths::log(1 + more_m2 / left_out(row).variance_m2) : kLogWildShare;
+      more_m2 > 0 ? -0.5 * quick_log(1 + more_m2 / left_out(row).variance_m2) : kLogWildShare;
   return std::max(tame_log_likelihood(row, more_m2) - log_likelihood, least);
 }
 

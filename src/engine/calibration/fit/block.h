@@ -3,9 +3,12 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <array>
+#include <cstdint>
 #include <span>
 #include <vector>
 
+#include "engine/calibration/fit/arithmetic.h"
 #include "engine/calibration/fit/evidence.h"
 
 namespace wam::engine {
@@ -25,20 +28,27 @@ struct LeftOut {
 
 struct Block {
   static constexpr int kMostRows = kMostHearings + 1;
-  template <int Columns>
-  using Rows = Eigen::Matrix<double, Eigen::Dynamic, Columns, Eigen::ColMajor, kMostRows>;
+  static constexpr int kWeatherTerms = 7;
+  using Rows = Eigen::Matrix<double, Eigen::Dynamic, 1, Eigen::ColMajor, kMostRows + 1>;
 
-  // A reply has a row for each hearing, and last one for its altitude.
+  // A reply has a row for each hearing, and last one for its altitude, whose sight is upwards.
   std::vector<Sight> sights;
-  std::vector<Term> terms;
-  Eigen::MatrixX4d slopes;  // By the reply's place and send time.
-  Rows<1> residuals_m;
-  Rows<1> variances_m2;
-  Rows<1> echoes_m;  // That the story has taken off the residuals.
+  // Each hearing or path grows with its station's bias and the air, and an altitude with the
+  // weather. The air's two columns follow the weather's.
+  int timed = 0;
+  int weather_column = 0;
+  std::array<std::uint16_t, kMostHearings> stations;
+  std::vector<Term> terms;  // For any other unknowns.
+  Eigen::Matrix<double, kWeatherTerms, 1> per_weather;
+  std::array<Two, kMostHearings> per_air_m;
+  Rows residuals_m;
+  Rows variances_m2;
+  Rows echoes_m;  // That the story has taken off the residuals.
 
-  Eigen::MatrixXd weights;  // The inverse of the covariance of what the residuals can show.
-  Rows<1> pulls;            // Those times the residuals.
-  Eigen::Vector3d step_m;   // To where the reply fits best.
+  // The inverse of the covariance of what the residuals can show. Zeros pad it to an even height.
+  Eigen::MatrixXd weights;
+  Rows pulls;              // Those times the residuals.
+  Eigen::Vector3d step_m;  // To where the reply fits best.
   double chi_square = 0;
   int spare = 1;
   double log_scale = 0;  // The likelihood of no misfit.
@@ -50,6 +60,33 @@ struct Block {
   void eliminate(std::span<const StoredHearing> hearings);
   // After a change of the residuals alone.
   void update_pulls();
+  // The unknowns have grown by `step`.
+  void take(const Eigen::VectorXd& step);
+  void add_to(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient) const;
+
+  // Multiplies the rows' values by the transposed design matrix, and hands `add` each column's
+  // part.
+  template <class OfRow, class Add>
+  void each_unknown(OfRow of_row, Add add) const {
+    std::array<decltype(of_row(0)), 2> air{};
+    for (int row = 0; row < timed; ++row) {
+      const auto value = of_row(row);
+      add(stations[row], value);
+      air[0] += per_air_m[row][0] * value;
+      air[1] += per_air_m[row][1] * value;
+    }
+    add(weather_column + kWeatherTerms, air[0]);
+    add(weather_column + kWeatherTerms + 1, air[1]);
+    if (timed < weights.cols()) {
+      const auto value = of_row(timed);
+      for (int term = 0; term < kWeatherTerms; ++term) {
+        add(weather_column + term, per_weather[term] * value);
+      }
+    }
+    for (const Term& term : terms) {
+      add(term.column, term.factor * of_row(term.row));
+    }
+  }
 
   [[nodiscard]] LeftOut left_out(int row) const;
   // For each spare measurement. If another row fits worst and can be spared, it is left out.

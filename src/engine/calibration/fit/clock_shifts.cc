@@ -1,16 +1,14 @@
 #include "engine/calibration/fit/clock_shifts.h"
 
-#include <Eigen/Cholesky>
-#include <algorithm>
 #include <utility>
 
-#include "engine/calibration/order_statistics.h"
+#include "engine/calibration/fit/arithmetic.h"
 
 namespace wam::engine {
 
 // Least squares over the graph of paths, with an unknown for each clock and each cell.
 ClockShifts::ClockShifts(const Evidence& evidence, std::span<const std::size_t> components)
-    : components_(components.begin(), components.end()),
+    : members_(evidence.stations.size() + evidence.beacons.size()),
       gains_(evidence.stations.size(), evidence.paths.size()) {
   constexpr double kBarelyHeld = 1e-6;  // Only differences are measured.
   const auto stations = std::ssize(evidence.stations);
@@ -26,14 +24,13 @@ ClockShifts::ClockShifts(const Evidence& evidence, std::span<const std::size_t> 
     ++normal(cell, station);
     path_components_.push_back(components[station]);
   }
-  const Eigen::LDLT<Eigen::MatrixXd> factors(normal);
-  Eigen::MatrixXd inverse(stations, unknowns);
-  for (int column = 0; column < unknowns; ++column) {
-    inverse.col(column) =
-        factors.solve(Eigen::VectorXd::Unit(unknowns, column).eval()).eval().head(stations);
+  for (int station = 0; station < stations; ++station) {
+    members_[components[station]].push_back(station);
   }
+  const Eigen::MatrixXd inverse = Cholesky(std::move(normal)).inverse();
   for (int path = 0; path < std::ssize(ends); ++path) {
-    gains_.col(path) = -inverse.col(ends[path].first) - inverse.col(ends[path].second);
+    gains_.col(path) =
+        -(inverse.col(ends[path].first) + inverse.col(ends[path].second)).head(stations);
   }
 }
 
@@ -42,25 +39,29 @@ std::vector<ClockShift> ClockShifts::after(std::span<const PathChange> changes) 
   if (changes.empty()) {
     return {};
   }
-  std::vector<ClockShift> shifts;
-  for (int station = 0; station < gains_.rows(); ++station) {
-    if (components_[station] == path_components_[changes.front().path]) {
-      shifts.push_back({station, Eigen::Vector3d::Zero()});
-      for (const auto& [path, slope] : changes) {
-        shifts.back().slope += gains_(station, static_cast<int>(path)) * slope;
+  const std::vector<int>& members = members_[path_components_[changes.front().path]];
+  Eigen::MatrixX3d slopes = Eigen::MatrixX3d::Zero(std::ssize(members), 3);
+  Eigen::VectorXd all(gains_.rows());
+  std::vector<ScaledColumn> paths;
+  for (int axis = 0; axis < 3; ++axis) {
+    paths.clear();
+    for (const auto& [path, slope] : changes) {
+      if (slope[axis] != 0) {
+        paths.push_back({static_cast<int>(path), slope[axis]});
       }
     }
-  }
-  std::vector<double> all(shifts.size());
-  for (int axis = 0; axis < 3; ++axis) {
-    std::ranges::transform(shifts, all.begin(),
-                           [&](const ClockShift& shift) { return shift.slope[axis]; });
-    const double usual = median(all);
-    for (ClockShift& shift : shifts) {
-      shift.slope[axis] -= usual;
+    if (!paths.empty()) {
+      sum_columns(gains_, paths, all);
+      slopes.col(axis) = all(std::span(members));
+      centre_on_the_median(slopes.col(axis));
     }
   }
-  std::erase_if(shifts, [](const ClockShift& shift) { return shift.slope.norm() < kHardly; });
+  std::vector<ClockShift> shifts;
+  for (int i = 0; i < slopes.rows(); ++i) {
+    if (slopes.row(i).squaredNorm() >= kHardly * kHardly) {
+      shifts.push_back({members[i], slopes.row(i)});
+    }
+  }
   return shifts;
 }
 

@@ -30,7 +30,7 @@ class ClockShifts {
   [[nodiscard]] std::vector<ClockShift> after(std::span<const PathChange> changes) const;
 
  private:
-  std::vector<std::size_t> components_;
+  std::vector<std::vector<int>> members_;  // The stations of each component.
   std::vector<std::size_t> path_components_;
   Eigen::MatrixXd gains_;  // By station and path.
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -50,12 +49,6 @@ std::vector<int> kept_columns(const Adjustment& adjustment, RegionDoubts& doubts
     }
   }
   return columns;
-}
-
-// What all clocks share moves no fix.
-void centre_on_the_median(Eigen::Ref<Eigen::VectorXd> biases) {
-  std::vector<double> all(biases.begin(), biases.end());
-  biases.array() -= all.empty() ? 0 : median(all);
 }
 
 // These may be of any size, and are there from the day that a site is installed.
@@ -119,6 +112,7 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
     return;
   }
   Effect effect = weighing.effect_of(candidate);
+  // What all clocks share moves no fix.
   centre_on_the_median(effect.offset.head(stations));
   for (int axis = 0; axis < candidate.fault.dimensions(); ++axis) {
     centre_on_the_median(effect.slopes.col(axis).head(stations));

@@ -197,11 +197,12 @@ std::vector<HeightSample> read_remainder(const Adjustment& adjustment, Story& st
   }
 
   std::vector<HeightSample> heights;
+  Block block{};
   for (std::size_t index = 0; index < evidence.replies.size(); ++index) {
     const StoredReply& reply = evidence.replies[index];
     // As a fix weighs it: with the map's echoes in place of the story's, and no errors shared.
-    Block block = adjustment.blocks()[index];
-    Block::Rows<1> noises_m2(reply.hearings.size());
+    block = adjustment.blocks()[index];
+    Block::Rows noises_m2(reply.hearings.size());
     const auto echo_of = [&](int row) {
       const StoredHearing& hearing = reply.hearings[row];
       const Echo echo = stations[hearing.index]->echoes.at(hearing.sector);

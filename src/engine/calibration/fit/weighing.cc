@@ -3,11 +3,12 @@
 #include <Eigen/LU>
 #include <algorithm>
 #include <array>
-#include <iterator>
-#include <map>
+#include <bit>
+#include <boost/dynamic_bitset.hpp>
 #include <ranges>
 #include <utility>
 
+#include "base/contains.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -43,10 +44,6 @@ bool is_a_creep(const Candidate& onset, const Branch& branch) {
          (sigma_m == 300 && *onset.began_in >= 4 * kShortestCreep);
 }
 
-void sort(std::vector<Branch>& branches) {
-  std::ranges::stable_sort(branches, std::greater{}, &Branch::log_odds);
-}
-
 std::vector<int> stations_beside(std::span<const Weighing::Row> rows, const Evidence& evidence) {
   std::vector<bool> is_beside(evidence.stations.size());
   for (const Weighing::Row& at : rows) {
@@ -61,6 +58,62 @@ std::vector<int> stations_beside(std::span<const Weighing::Row> rows, const Evid
     }
   }
   return stations;
+}
+
+template <class Batch>
+Four slopes_of(const Batch& batch, const Sight& sight) {
+  const Eigen::Vector3d first = slope_of(batch.front().fault(), sight);
+  const auto lane = [&](std::size_t i, double otherwise) {
+    return i < batch.size() ? slope_of(batch[i].fault(), sight).x() : otherwise;
+  };
+  return {Two{first.x(), lane(1, first.y())}, Two{lane(2, first.z()), lane(3, 0)}};
+}
+
+Eigen::Vector3d part_of(const Four& all, const Fault& fault, std::size_t lane) {
+  return fault.dimensions() == 3 ? Eigen::Vector3d(all[0], all[1], all[2])
+                                 : Eigen::Vector3d(all[lane], 0, 0);
+}
+
+Parabola part_of(const Parabolas& all, const Fault& fault, std::size_t lane) {
+  Parabola own{.gradient = part_of(all.gradient, fault, lane)};
+  for (int axis = 0; axis < fault.dimensions(); ++axis) {
+    own.information.col(axis) = part_of(all.information.at(lane + axis), fault, lane);
+  }
+  return own;
+}
+
+struct Spans {
+  Duration over{};
+  Duration up_to{};
+};
+
+// Those in which a fault may have begun. A place has no `lane`.
+Spans spans_of(std::span<const Entry> newest_first, std::span<const Duration> ages,
+               std::optional<std::size_t> lane, bool stirs) {
+  const auto acts = [&](const Entry& entry) { return !lane || entry.slopes[*lane] != 0; };
+  const auto newest = std::ranges::find_if(newest_first, acts);
+  if (newest == newest_first.end()) {
+    return {};
+  }
+  const Duration oldest =
+      ages[std::find_if(newest_first.rbegin(), newest_first.rend(), acts)->block];
+  // A site that was seen to change may be moving yet, though no older reply is left to show it.
+  return {lane ? ages[newest->block] : 0s,
+          std::clamp<Duration>(oldest, stirs ? kShortestCreep : 0s, kLongestOnset)};
+}
+
+double least_log_odds(const Candidate& candidate) {
+  return Weighing::kLeastLogOdds - candidate.log_benefit();
+}
+
+// Returns whether any branch is left.
+bool prune(Candidate& candidate) {
+  std::erase_if(candidate.branches, [&](const Branch& branch) {
+    return !(branch.log_odds > least_log_odds(candidate)) ||
+           (candidate.began_in && branch.log_ratio < kLeastOnsetLogRatio &&
+            !is_a_creep(candidate, branch));
+  });
+  return !candidate.branches.empty();
 }
 
 }  // namespace
@@ -84,19 +137,25 @@ Weighing::Weighing(const Adjustment& adjustment)
       clock_shifts_(evidence_, adjustment.components()),
       hearings_(evidence_.stations.size()),
       paths_(evidence_.stations.size()),
-      cross_(covariance_.rows(), Eigen::Vector3d::Zero()) {
-  std::map<Address, std::vector<Row>> altitudes;
-  for (std::size_t block = 0; block < evidence_.replies.size(); ++block) {
+      tally_(covariance_),
+      clock_slopes_(evidence_.stations.size()),
+      rows_touched_(evidence_.replies.size()) {
+  const auto replies = static_cast<std::uint32_t>(evidence_.replies.size());
+  std::vector<std::pair<Address, std::uint32_t>> senders;
+  for (std::uint32_t block = 0; block < replies; ++block) {
+    const StoredReply& reply = evidence_.replies[block];
     int row = 0;
-    for (const StoredHearing& hearing : evidence_.replies[block].hearings) {
+    for (const StoredHearing& hearing : reply.hearings) {
       hearings_[hearing.index].push_back({block, row++});
     }
-    altitudes[evidence_.replies[block].aircraft].push_back({block, row});
+    senders.emplace_back(reply.aircraft, block);
     log_likelihoods_.push_back(blocks_[block].log_likelihood());
+    ages_.push_back(evidence_.time - reply.time);
   }
-  for (std::size_t path = 0; path < evidence_.paths.size(); ++path) {
-    paths_[*Evidence::find(evidence_.stations, evidence_.paths[path].station)].push_back(
-        {evidence_.replies.size() + path});
+  std::vector<std::vector<Row>> cells(evidence_.beacons.size());
+  for (std::uint32_t block = replies; block < blocks_.size(); ++block) {
+    paths_[blocks_[block].stations[0]].push_back({block});
+    cells[*Evidence::find(evidence_.beacons, *blocks_[block].sights[0].beacon)].push_back({block});
   }
   for (std::size_t index = 0; index < adjustment.story().faults.size(); ++index) {
     weigh_adopted(index);
@@ -104,14 +163,19 @@ Weighing::Weighing(const Adjustment& adjustment)
   for (std::size_t station = 0; station < evidence_.stations.size(); ++station) {
     weigh_station(station);
   }
-  for (std::size_t beacon = 0; beacon < evidence_.beacons.size(); ++beacon) {
-    weigh_beacon(beacon);
+  for (std::size_t beacon = 0; beacon < cells.size(); ++beacon) {
+    weigh(std::array{Fault{FaultKind::kBeaconPlace, evidence_.beacons[beacon].id}}, {},
+          cells[beacon]);
   }
-  for (const auto& [aircraft, rows] : altitudes) {
-    entries_.clear();
-    add_entries({FaultKind::kAltitudeOffset, aircraft}, rows, Eigen::Vector3d::Zero());
-    weigh_standing({FaultKind::kAltitudeOffset, aircraft});
-    weigh_random({FaultKind::kAltitude, aircraft}, rows);
+  std::ranges::sort(senders);
+  std::vector<Row> altitudes;
+  for (auto next = senders.begin(); next != senders.end(); altitudes.clear()) {
+    const Address aircraft = next->first;
+    for (; next != senders.end() && next->first == aircraft; ++next) {
+      altitudes.push_back({next->second, blocks_[next->second].timed});
+    }
+    weigh(std::array{Fault{FaultKind::kAltitudeOffset, aircraft}}, altitudes, {});
+    weigh_random({FaultKind::kAltitude, aircraft}, altitudes);
   }
   std::vector<std::pair<double, std::size_t>> order;
   order.reserve(candidates_.size());
@@ -120,45 +184,37 @@ Weighing::Weighing(const Adjustment& adjustment)
   }
   std::ranges::sort(order);
   std::vector<Candidate> unsorted = std::exchange(candidates_, {});
+  candidates_.reserve(order.size());
   for (const auto& [odds, index] : order) {
     candidates_.push_back(std::move(unsorted[index]));
   }
 }
 
-// In the order of the sizes. `log_odds` is added to each.
-std::vector<Branch> Weighing::branches_of(const Fault& fault, const Parabola& parabola,
-                                          double log_odds) const {
-  std::vector<Branch> branches;
-  for (const FaultSize& size : sizes_of(fault.kind)) {
-    const FaultPrior prior = prior_of(fault, size, evidence_, adjustment_.story());
-    const Eigen::Matrix3d& spread = prior.spread_m;
-    const Eigen::Vector3d held = parabola.information * prior.mean_m;
-    const Eigen::LLT<Eigen::Matrix3d> factors(Eigen::Matrix3d::Identity() +
-                                              spread.transpose() * parabola.information * spread);
-    Branch& branch = branches.emplace_back(Branch{static_cast<std::uint8_t>(branches.size())});
-    const Eigen::Matrix3d root = factors.matrixU();
-    branch.spread_m = spread * root.inverse();
-    const Eigen::Vector3d sigmas = branch.spread_m.transpose() * (parabola.gradient - held);
-    branch.mean_m = prior.mean_m + branch.spread_m * sigmas;
-    branch.log_ratio = (parabola.gradient - held / 2).dot(prior.mean_m) + sigmas.squaredNorm() / 2 -
-                       maths::log(root.diagonal().prod());
-    const bool sound = factors.info() == Eigen::Success && std::isfinite(branch.log_ratio) &&
-                       size.allows(branch.mean_m);
-    branch.log_odds = sound ? log_odds + prior.log_chance + branch.log_ratio : 2 * kLeastLogOdds;
-  }
-  return branches;
-}
-
 void Weighing::keep(Candidate candidate) {
-  std::erase_if(candidate.branches, [&](const Branch& branch) {
-    return !(branch.log_odds > kLeastLogOdds - candidate.log_benefit()) ||
-           (candidate.began_in && branch.log_ratio < kLeastOnsetLogRatio &&
-            !is_a_creep(candidate, branch));
-  });
-  if (!candidate.branches.empty()) {
-    sort(candidate.branches);
+  if (prune(candidate)) {
+    std::ranges::sort(candidate.branches, {},
+                      [](const Branch& one) { return std::pair(-one.log_odds, one.size); });
     candidates_.push_back(std::move(candidate));
   }
+}
+
+// `lane` is its place in the batch that `tally_` has.
+void Weighing::keep_tallied(Candidate candidate, std::size_t lane,
+                            std::span<const ClockShift> shifts) {
+  if (!prune(candidate)) {
+    return;
+  }
+  candidate.shifts.assign(shifts.begin(), shifts.end());
+  candidate.columns.reserve(tally_.columns().size());
+  candidate.cross.reserve(tally_.columns().size());
+  for (std::size_t i = 0; i < tally_.columns().size(); ++i) {
+    if (const Eigen::Vector3d cross = part_of(tally_.cross()[i], candidate.fault, lane);
+        cross != Eigen::Vector3d::Zero()) {
+      candidate.columns.push_back(tally_.columns()[i]);
+      candidate.cross.push_back(cross);
+    }
+  }
+  keep(std::move(candidate));
 }
 
 // What the evidence says of it is what the adjustment says, less its prior.
@@ -181,7 +237,8 @@ void Weighing::weigh_adopted(std::size_t index) {
   const Eigen::Matrix3d by_prior = inverse((prior.spread_m * prior.spread_m.transpose()).eval());
   const Parabola parabola{adopted.information - by_prior,
                           adopted.information * own.value_m - by_prior * prior.mean_m};
-  Candidate other{own.fault, own.fault, std::nullopt, branches_of(own.fault, parabola, 0)};
+  Candidate other{own.fault, own.fault, std::nullopt,
+                  Odds(own.fault, evidence_, adjustment_.story()).branches(parabola)};
   adopted.log_odds = other.branches[own.size].log_odds;
   other.branches[own.size] = {};
   for (Branch& branch : other.branches) {
@@ -200,171 +257,134 @@ void Weighing::weigh_adopted(std::size_t index) {
 void Weighing::weigh_station(std::size_t station) {
   const StationId id = evidence_.stations[station].id;
   const std::vector<Row>& hearings = hearings_[station];
-  const auto weigh = [&](const Fault& fault, std::span<const Row> replies) {
-    entries_.clear();
-    add_entries(fault, replies, Eigen::Vector3d::Zero());
-    add_entries(fault, paths_[station], Eigen::Vector3d::Zero());
-    weigh_standing(fault);
-    weigh_onset(fault, paths_[station]);
-  };
-  for (const Fault& fault : std::initializer_list<Fault>{
-           {FaultKind::kStationPlace, id},
-           {FaultKind::kDelay, id},
-           {FaultKind::kLevelSlope, id},
-           {FaultKind::kFrameOffset, id, static_cast<std::uint32_t>(SignalKind::kShort)},
-           {FaultKind::kFrameOffset, id, static_cast<std::uint32_t>(SignalKind::kLong)}}) {
-    weigh(fault, hearings);
+  const std::vector<Row>& paths = paths_[station];
+  weigh(std::array{Fault{FaultKind::kStationPlace, id}}, hearings, paths);
+  weigh(std::to_array<Fault>(
+            {{FaultKind::kDelay, id},
+             {FaultKind::kLevelSlope, id},
+             {FaultKind::kFrameOffset, id, static_cast<std::uint32_t>(SignalKind::kShort)},
+             {FaultKind::kFrameOffset, id, static_cast<std::uint32_t>(SignalKind::kLong)}}),
+        hearings, paths);
+  std::vector<Fault> echoes;
+  echoes.reserve(paths.size());
+  for (const Row& path : paths) {
+    echoes.push_back({FaultKind::kPathEcho, id, *blocks_[path.block].sights[0].beacon});
   }
-  for (const Row& path : paths_[station]) {
-    weigh({FaultKind::kPathEcho, id, *blocks_[path.block].sights[0].beacon}, {});
-  }
-  std::vector<Row> from_there;
-  for (std::uint32_t direction = 0; direction < kEchoDirections; ++direction) {
-    from_there.clear();
-    std::ranges::copy_if(hearings, std::back_inserter(from_there), [&](const Row& at) {
-      return echo_covers(direction, evidence_.replies[at.block].hearings[at.row].sector);
-    });
-    weigh_echo({FaultKind::kSectorEcho, id, direction}, from_there, station);
-  }
+  weigh(echoes, {}, paths);
+  weigh_echoes(station);
   weigh_random({FaultKind::kScatter, id}, hearings);
 }
 
 // Most are not there, and have too few of their station's replies to have moved any unknown.
-void Weighing::weigh_echo(const Fault& fault, std::span<const Row> rows, std::size_t station) {
+void Weighing::weigh_echoes(std::size_t station) {
   constexpr double kTellingSigmas = 2.5;
   constexpr std::size_t kFewIsOneIn = 4;
-  entries_.clear();
-  add_entries(fault, rows, Eigen::Vector3d::Zero());
-  Parabola parabola;
-  bool is_telling = false;
-  for (const Entry& entry : std::views::reverse(entries_)) {
-    add({&entry, 1}, 1, parabola);
-    is_telling = is_telling || square(parabola.gradient.x()) >
-                                   square(kTellingSigmas) * parabola.information(0, 0);
+  static constexpr auto kDirectionsOver = [] {
+    std::array<std::uint64_t, kSectorCount> bits{};
+    for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
+      for (std::uint32_t direction = 0; direction < kEchoDirections; ++direction) {
+        bits.at(sector) |= echo_covers(direction, sector) ? std::uint64_t{1} << direction : 0;
+      }
+    }
+    return bits;
+  }();
+  struct Sums {
+    double information = 0;
+    double gradient = 0;
+    std::size_t count = 0;
+    bool is_telling = false;
+  };
+  std::array<Sums, kEchoDirections> all{};
+  for (const auto& [index, row] : std::views::reverse(hearings_[station])) {
+    const Block& block = blocks_[index];
+    for (auto bits = kDirectionsOver.at(block.sights[row].sector); bits != 0; bits &= bits - 1) {
+      Sums& sums = all[std::countr_zero(bits)];
+      sums.information += block.trust * block.weights(row, row);
+      sums.gradient += block.trust * block.pulls[row];
+      sums.is_telling |= square(sums.gradient) > square(kTellingSigmas) * sums.information;
+      ++sums.count;
+    }
   }
-  if (is_telling || kFewIsOneIn * rows.size() > hearings_[station].size() ||
-      std::ranges::any_of(adopted_,
-                          [&](const Adopted& one) { return one.fault.subject == fault.subject; })) {
-    weigh_standing(fault);
-    weigh_onset(fault, {});
-  } else if (fault.detail < kSectorCount) {  // The narrow ones stand for the wide.
-    keep({.fault = fault, .branches = branches_of(fault, parabola, 0)});
+  const StationId id = evidence_.stations[station].id;
+  const bool is_faulty =
+      std::ranges::any_of(adopted_, [&](const Adopted& one) { return one.fault.subject == id; });
+  std::vector<Fault> weighty;
+  for (std::uint32_t direction = 0; direction < kEchoDirections; ++direction) {
+    const Fault fault{FaultKind::kSectorEcho, id, direction};
+    const Sums& sums = all.at(direction);
+    if (sums.is_telling || kFewIsOneIn * sums.count > hearings_[station].size() || is_faulty) {
+      weighty.push_back(fault);
+    } else if (direction < kSectorCount) {  // The narrow ones stand for the wide.
+      Parabola parabola{.gradient = {sums.gradient, 0, 0}};
+      parabola.information(0, 0) = sums.information;
+      keep({.fault = fault,
+            .branches =
+                Odds(fault, evidence_, adjustment_.story()).branches(parabola, 0, kLeastLogOdds)});
+    }
   }
+  weigh(weighty, hearings_[station], {});
 }
 
-void Weighing::weigh_beacon(std::size_t beacon) {
-  const Fault fault{FaultKind::kBeaconPlace, evidence_.beacons[beacon].id};
-  entries_.clear();
-  for (const std::vector<Row>& paths : paths_) {
-    add_entries(fault, paths, Eigen::Vector3d::Zero());
-  }
-  std::vector<Row> paths(entries_.size());
-  std::ranges::transform(entries_, paths.begin(), &Entry::at);
-  weigh_standing(fault);
-  weigh_onset(fault, paths);
-}
-
-void Weighing::add_entries(const Fault& fault, std::span<const Row> rows,
-                           const Eigen::Vector3d& more) {
-  for (const Row& at : rows) {
-    const Eigen::Vector3d slope = slope_of(fault, blocks_[at.block].sights[at.row]) + more;
-    if (!slope.isZero()) {
-      entries_.push_back({at, slope});
+// Of one site or aircraft. `rows` and `paths` have all the measurements that they act on.
+void Weighing::weigh(std::span<const Fault> faults, std::span<const Row> rows,
+                     std::span<const Row> paths) {
+  Batch batch;
+  for (const Fault& fault : faults) {
+    batch.emplace_back(fault, evidence_, adjustment_.story());
+    if (batch.size() == Batch::static_capacity || &fault == &faults.back()) {
+      weigh_standing(batch, rows, paths);
+      if (!fault.is_of_an_aircraft()) {
+        weigh_onsets(batch, paths);
+      }
+      batch.clear();
     }
   }
 }
 
-// `share` is how much of the fault's value the block has.
-void Weighing::add(std::span<const Entry> of_one_block, double share, Parabola& parabola) const {
-  const Block& block = blocks_[of_one_block.front().at.block];
-  for (const Entry& one : of_one_block) {
-    const Eigen::Vector3d slope = share * block.trust * one.slope;
-    Eigen::Vector3d weighted = Eigen::Vector3d::Zero();
-    for (const Entry& other : of_one_block) {
-      weighted += block.weights(one.at.row, other.at.row) * other.slope;
-    }
-    parabola.gradient += block.pulls[one.at.row] * slope;
-    parabola.information.noalias() += share * slope * weighted.transpose();
-  }
-}
-
-void Weighing::add_with_cross(std::span<const Entry> of_one_block, double share,
-                              Parabola& parabola) {
-  add(of_one_block, share, parabola);
-  const Block& block = blocks_[of_one_block.front().at.block];
-  for (const Entry& entry : of_one_block) {
-    const Eigen::Vector3d slope = share * block.trust * entry.slope;
-    for (const Term& term : block.terms) {
-      cross_[term.column] += block.weights(term.row, entry.at.row) * term.factor * slope;
+void Weighing::weigh_standing(const Batch& batch, std::span<const Row> rows,
+                              std::span<const Row> paths) {
+  tally_.clear();
+  for (const std::span<const Row> some : {rows, paths}) {
+    for (const auto& [block, row] : some) {
+      const Entry entry{block, row, slopes_of(batch, blocks_[block].sights[row])};
+      if (!entry.slopes.is_zero()) {
+        tally_.add(blocks_[block], {&entry, 1});
+      }
     }
   }
-}
-
-// What the unknowns would take up is no evidence. Gives the candidate what is in `cross_`.
-Weighing::Parabola Weighing::less_the_unknowns(Parabola parabola, Candidate& candidate) const {
-  for (int column = 0; column < std::ssize(cross_); ++column) {
-    if (cross_[column] != Eigen::Vector3d::Zero()) {
-      candidate.columns.push_back(column);
-      candidate.cross.push_back(cross_[column]);
+  const Parabolas all = tally_.parabolas();
+  for (std::size_t lane = 0; lane < batch.size(); ++lane) {
+    const Fault& fault = batch[lane].fault();
+    if (adjustment_.story().find(fault) == nullptr) {
+      const Parabola parabola = part_of(all, fault, lane);
+      weigh_rivals(batch[lane], parabola, lane);
+      keep_tallied({.fault = fault, .branches = batch[lane].branches(parabola, 0, kLeastLogOdds)},
+                   lane);
     }
   }
-  for (std::size_t one = 0; one < candidate.columns.size(); ++one) {
-    const double* const covariances = &covariance_(0, candidate.columns[one]);
-    Eigen::Vector3d moved = Eigen::Vector3d::Zero();
-    for (std::size_t other = 0; other < candidate.columns.size(); ++other) {
-      moved += covariances[candidate.columns[other]] * candidate.cross[other];
-    }
-    parabola.information -= candidate.cross[one] * moved.transpose();
-  }
-  return parabola;
-}
-
-// Of `entries_`, which are each of another block.
-void Weighing::weigh_standing(const Fault& fault) {
-  if (adjustment_.story().find(fault) != nullptr) {
-    return;
-  }
-  Parabola parabola;
-  std::ranges::fill(cross_, Eigen::Vector3d::Zero());
-  for (const Entry& entry : entries_) {
-    add_with_cross({&entry, 1}, 1, parabola);
-  }
-  Candidate candidate{fault};
-  parabola = less_the_unknowns(parabola, candidate);
-  candidate.branches = branches_of(fault, parabola, 0);
-  weigh_rivals(candidate, parabola);
-  keep(std::move(candidate));
-}
-
-// How far the estimate of the adopted fault has been moved by each unit of the candidate.
-Eigen::Matrix3d Weighing::on_adopted(const Adopted& adopted, const Candidate& candidate) const {
-  Eigen::Matrix3d moved = Eigen::Matrix3d::Zero();
-  for (int axis = 0; axis < adopted.fault.dimensions(); ++axis) {
-    for (std::size_t i = 0; i < candidate.columns.size(); ++i) {
-      moved.row(axis) +=
-          covariance_(candidate.columns[i], adopted.column + axis) * candidate.cross[i];
-    }
-  }
-  return moved;
 }
 
 // A rival explains much of the same evidence as a fault that was adopted.
-void Weighing::weigh_rivals(const Candidate& candidate, const Parabola& parabola) {
+void Weighing::weigh_rivals(const Odds& odds, const Parabola& parabola, std::size_t lane) {
   const auto best = [](const std::vector<Branch>& branches) {
     return std::ranges::max(branches, {}, &Branch::log_odds).log_odds;
   };
   for (const Adopted& adopted : adopted_) {
-    const Eigen::Matrix3d moved = on_adopted(adopted, candidate);
+    // How far the estimate of the adopted fault has been moved by each unit of the rival.
+    Eigen::Matrix3d moved = Eigen::Matrix3d::Zero();
+    for (int axis = 0; axis < adopted.fault.dimensions(); ++axis) {
+      moved.row(axis) = part_of(tally_.moved(adopted.column + axis), odds.fault(), lane);
+    }
     const Eigen::Vector3d pull = moved.transpose() * (adopted.information * adopted.value_m);
     if (pull.isZero(1e-4)) {
       continue;
     }
     const Parabola without{parabola.information + moved.transpose() * adopted.information * moved,
                            parabola.gradient + pull};
-    std::vector<Branch> branches = branches_of(candidate.fault, without, -adopted.log_odds);
-    if (best(branches) - best(candidate.branches) > -adopted.log_odds / 2) {
-      keep({candidate.fault, adopted.fault, std::nullopt, std::move(branches), candidate.columns,
-            candidate.cross});
+    std::vector<Branch> branches = odds.branches(without, -adopted.log_odds, kLeastLogOdds);
+    if (!branches.empty() &&
+        best(branches) - best(odds.branches(parabola)) > -adopted.log_odds / 2) {
+      keep_tallied({odds.fault(), adopted.fault, std::nullopt, std::move(branches)}, lane);
     }
   }
 }
@@ -387,49 +407,87 @@ std::vector<ClockShift> Weighing::shifts_of(const Fault& fault, std::span<const 
   return shifts;
 }
 
-// A site moves at a steady speed, and the value is where it has got to. Any other fault is a step.
-void Weighing::weigh_onset(const Fault& fault, std::span<const Row> paths) {
-  const std::vector<ClockShift> shifts = shifts_of(fault, paths);
+// Sets `entries_` to the hearings of the stations in `shifts`, the newest first.
+void Weighing::list_entries(const Batch& batch, std::span<const std::vector<ClockShift>> shifts) {
+  std::vector<int> stations;
+  for (std::size_t lane = 0; lane < batch.size(); ++lane) {
+    for (const auto& [station, slope] : shifts[lane]) {
+      if (!contains(stations, station)) {
+        stations.push_back(station);
+        clock_slopes_[station] = {};
+      }
+      std::copy_n(slope.data(), batch[lane].fault().dimensions(), &clock_slopes_[station].at(lane));
+    }
+  }
+  boost::dynamic_bitset<> is_touched(ages_.size());  // Counted from the newest.
+  for (const int station : stations) {
+    for (const auto& [block, row] : hearings_[station]) {
+      is_touched[ages_.size() - 1 - block] = true;
+      rows_touched_[block] |= 1U << row;
+    }
+  }
   entries_.clear();
-  for (const auto& [station, slope] : shifts) {
-    add_entries(fault, hearings_[station], slope);
+  for (auto i = is_touched.find_first(); i < ages_.size(); i = is_touched.find_next(i)) {
+    const auto index = static_cast<std::uint32_t>(ages_.size() - 1 - i);
+    const Block& block = blocks_[index];
+    for (unsigned rows = std::exchange(rows_touched_[index], 0); rows != 0; rows &= rows - 1) {
+      const int row = std::countr_zero(rows);
+      Four slopes = four_at(clock_slopes_[block.stations[row]].data());
+      if (evidence_.stations[block.stations[row]].id == batch.front().fault().subject) {
+        slopes += slopes_of(batch, block.sights[row]);
+      }
+      if (!slopes.is_zero()) {
+        entries_.push_back({index, row, slopes});
+      }
+    }
   }
-  if (entries_.empty()) {
-    return;
+}
+
+// A site moves at a steady speed, and the value is where it has got to. Any other fault is a step.
+void Weighing::weigh_onsets(const Batch& batch, std::span<const Row> paths) {
+  const Story& story = adjustment_.story();
+  const bool moves = batch.front().fault().dimensions() == 3;
+  const bool stirs = moves && story.stirring.contains(batch.front().fault());
+  std::array<std::vector<ClockShift>, Batch::static_capacity> shifts;
+  for (std::size_t lane = 0; lane < batch.size(); ++lane) {
+    shifts.at(lane) = shifts_of(batch[lane].fault(), paths);
   }
-  const auto block_of = [](const Entry& entry) { return entry.at.block; };
-  std::ranges::stable_sort(entries_, std::greater{}, block_of);
-  const auto age_of = [&](const Entry& entry) {
-    return evidence_.time - evidence_.replies[entry.at.block].time;
-  };
-  const bool moves = fault.dimensions() == 3;
-  const bool stirs = moves && adjustment_.story().stirring.contains(fault);
-  const double log_share =
-      (stirs ? kLogStirringShare : kLogOnsetShare) - adjustment_.story().log_suspicion(fault);
-  // A site that was seen to change may be moving yet, though no older reply is left to show it.
-  const Duration longest =
-      std::clamp<Duration>(age_of(entries_.back()), stirs ? kShortestCreep : 0s, kLongestOnset);
-  Parabola lately;
+  list_entries(batch, shifts);
+
+  std::array<Spans, Batch::static_capacity> limits{};
+  for (std::size_t lane = 0; lane < batch.size(); ++lane) {
+    limits.at(lane) = spans_of(entries_, ages_, moves ? std::nullopt : std::optional(lane), stirs);
+  }
+  const Duration longest = std::ranges::max(limits, {}, &Spans::up_to).up_to;
+  const double log_share = stirs ? kLogStirringShare : kLogOnsetShare;
+
+  tally_.clear(moves);
+  Parabolas lately;
   auto next = entries_.begin();
   for (Duration span = kShortestOnset; span <= longest; span *= 2) {
-    if (moves || next == entries_.begin()) {
-      lately = {};
-      std::ranges::fill(cross_, Eigen::Vector3d::Zero());
-      next = entries_.begin();
+    const double ramp_s = to_seconds(std::min(span, kLongestCreep));
+    if (moves) {
+      tally_.grow(std::min(to_seconds(span / 2) / ramp_s, 1.0));
     }
-    while (next != entries_.end() && age_of(*next) < span) {
+    const auto first = next;
+    while (next != entries_.end() && ages_[next->block] < span) {
+      const std::uint32_t block = next->block;
       const auto last =
-          std::ranges::upper_bound(next, entries_.end(), next->at.block, std::greater{}, block_of);
-      const double grown = moves ? std::min(to_seconds(span - age_of(*next)) /
-                                                to_seconds(std::min(span, kLongestCreep)),
-                                            1.0)
-                                 : 1;
-      add_with_cross({std::exchange(next, last), last}, grown, lately);
+          std::find_if(next, entries_.end(), [&](const Entry& one) { return one.block != block; });
+      tally_.add(blocks_[block], {std::exchange(next, last), last},
+                 std::min(to_seconds(span - ages_[block]) / ramp_s, 1.0));
     }
-    if (moves || next != entries_.begin()) {
-      Candidate candidate{.fault = fault, .began_in = span, .shifts = shifts};
-      candidate.branches = branches_of(fault, less_the_unknowns(lately, candidate), log_share);
-      keep(std::move(candidate));
+    if (next != (moves ? entries_.begin() : first)) {
+      lately = tally_.parabolas();
+    }
+    for (std::size_t lane = 0; lane < batch.size(); ++lane) {
+      if (span > limits.at(lane).over && span <= limits.at(lane).up_to) {
+        Candidate onset{.fault = batch[lane].fault(), .began_in = span};
+        onset.branches = batch[lane].branches(part_of(lately, onset.fault, lane),
+                                              log_share - story.log_suspicion(onset.fault),
+                                              least_log_odds(onset));
+        keep_tallied(std::move(onset), lane, shifts.at(lane));
+      }
     }
   }
 }
@@ -441,7 +499,6 @@ void Weighing::weigh_random(const Fault& fault, std::span<const Row> rows) {
     return prior_of(fault, size, evidence_, story).log_chance;
   };
   Candidate standing{fault, adopted != nullptr ? std::optional(fault) : std::nullopt};
-  standing.columns = stations_beside(rows, evidence_);
   const std::size_t oldest =
       rows.empty() ? 0 : evidence_.band_of(evidence_.replies[rows.front().block]);
   std::vector<Candidate> onsets;
@@ -474,7 +531,10 @@ void Weighing::weigh_random(const Fault& fault, std::span<const Row> rows) {
     branch.log_odds = branch.log_ratio + (ends ? 0 : log_chance(sizes[size])) - present_log_chance;
     standing.branches.push_back(branch);
   }
-  keep(std::move(standing));
+  if (prune(standing)) {
+    standing.columns = stations_beside(rows, evidence_);
+    keep(std::move(standing));
+  }
   for (Candidate& onset : onsets) {
     onset.shifts = shifts_of(fault, {});
     keep(std::move(onset));
@@ -484,24 +544,28 @@ void Weighing::weigh_random(const Fault& fault, std::span<const Row> rows) {
 Effect Weighing::effect_of(const Candidate& candidate) const {
   const Eigen::Index columns = covariance_.rows();
   Effect effect{Eigen::VectorXd::Zero(columns), Eigen::MatrixX3d::Zero(columns, 3)};
-  for (const auto& [station, slope] : candidate.shifts) {
-    effect.slopes.row(station) = slope;
-  }
-  for (std::size_t i = 0; i < candidate.cross.size(); ++i) {
-    for (int axis = 0; axis < candidate.fault.dimensions(); ++axis) {
-      effect.slopes.col(axis) -= candidate.cross[i][axis] * covariance_.col(candidate.columns[i]);
+  std::vector<ScaledColumn> terms(candidate.cross.size());
+  for (int axis = 0; axis < candidate.fault.dimensions(); ++axis) {
+    for (std::size_t i = 0; i < terms.size(); ++i) {
+      terms[i] = {candidate.columns[i], -candidate.cross[i][axis]};
     }
+    sum_columns(covariance_, terms, effect.slopes.col(axis));
+  }
+  for (const auto& [station, slope] : candidate.shifts) {
+    effect.slopes.row(station) += slope;
   }
   const auto adopted = std::ranges::find(adopted_, candidate.instead_of, &Adopted::fault);
   if (adopted != adopted_.end()) {
+    const int size = adopted->fault.dimensions();
     Eigen::MatrixX3d follows = Eigen::MatrixX3d::Zero(columns, 3);
-    follows.leftCols(adopted->fault.dimensions()) =
-        covariance_.middleCols(adopted->column, adopted->fault.dimensions());
+    follows.leftCols(size) = covariance_.middleCols(adopted->column, size);
     follows = follows.lazyProduct(adopted->information).eval();
     effect.offset = -follows.lazyProduct(adopted->value_m);
-    effect.slopes +=
-        follows.lazyProduct(candidate.fault == adopted->fault ? Eigen::Matrix3d::Identity()
-                                                              : on_adopted(*adopted, candidate));
+    Eigen::Matrix3d moved = Eigen::Matrix3d::Identity();
+    if (candidate.fault != adopted->fault) {
+      moved.topRows(size) = -effect.slopes.middleRows(adopted->column, size);
+    }
+    effect.slopes += follows.lazyProduct(moved);
   }
   return effect;
 }

@@ -5,22 +5,16 @@
 // with a prior. That understates a gross one, whose replies have lost their trust.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <vector>
 
 #include "engine/calibration/fit/adjustment.h"
 #include "engine/calibration/fit/clock_shifts.h"
+#include "engine/calibration/fit/odds.h"
+#include "engine/calibration/fit/tally.h"
 
 namespace wam::engine {
-
-// One size of a fault, given the evidence.
-struct Branch {
-  std::optional<std::uint8_t> size;  // Empty for none at all.
-  double log_odds = 0;               // Against the adjustment's story.
-  double log_ratio = 0;              // The part of that which is not the prior.
-  Eigen::Vector3d mean_m = Eigen::Vector3d::Zero();
-  Eigen::Matrix3d spread_m = Eigen::Matrix3d::Zero();
-};
 
 struct Candidate {
   Fault fault;
@@ -53,6 +47,8 @@ class Weighing {
 
   // `adjustment` must outlive this.
   explicit Weighing(const Adjustment& adjustment);
+  Weighing(const Weighing&) = delete;
+  Weighing& operator=(const Weighing&) = delete;
 
   // The likeliest first.
   [[nodiscard]] std::vector<Candidate>& candidates() { return candidates_; }
@@ -61,7 +57,7 @@ class Weighing {
   [[nodiscard]] Effect effect_of(const Candidate& candidate) const;
   // The station's replies, as the block and row of each.
   struct Row {
-    std::size_t block = 0;
+    std::uint32_t block = 0;
     int row = 0;
   };
   [[nodiscard]] const std::vector<Row>& hearings_of(std::size_t station) const {
@@ -69,15 +65,8 @@ class Weighing {
   }
 
  private:
-  // The log likelihood of a fault's value v is gradient' v - v' information v / 2.
-  struct Parabola {
-    Eigen::Matrix3d information = Eigen::Matrix3d::Zero();
-    Eigen::Vector3d gradient = Eigen::Vector3d::Zero();
-  };
-  struct Entry {
-    Row at;
-    Eigen::Vector3d slope;
-  };
+  // Weighed in one pass: a place, or up to four faults of one site that have one value each.
+  using Batch = boost::container::static_vector<Odds, 4>;
   // Of a fault in the story.
   struct Adopted {
     Fault fault;
@@ -87,38 +76,37 @@ class Weighing {
     double log_odds = 0;
   };
 
-  [[nodiscard]] std::vector<Branch> branches_of(const Fault& fault, const Parabola& parabola,
-                                                double log_odds) const;
   void keep(Candidate candidate);
+  void keep_tallied(Candidate candidate, std::size_t lane, std::span<const ClockShift> shifts = {});
   void weigh_adopted(std::size_t index);
   void weigh_station(std::size_t station);
-  void weigh_beacon(std::size_t beacon);
-  void add_entries(const Fault& fault, std::span<const Row> rows, const Eigen::Vector3d& more);
-  void add(std::span<const Entry> of_one_block, double share, Parabola& parabola) const;
-  void add_with_cross(std::span<const Entry> of_one_block, double share, Parabola& parabola);
-  [[nodiscard]] Parabola less_the_unknowns(Parabola parabola, Candidate& candidate) const;
-  void weigh_standing(const Fault& fault);
-  void weigh_echo(const Fault& fault, std::span<const Row> rows, std::size_t station);
-  void weigh_rivals(const Candidate& candidate, const Parabola& parabola);
+  void weigh_echoes(std::size_t station);
+  void weigh(std::span<const Fault> faults, std::span<const Row> rows, std::span<const Row> paths);
+  void weigh_standing(const Batch& batch, std::span<const Row> rows, std::span<const Row> paths);
+  void weigh_rivals(const Odds& odds, const Parabola& parabola, std::size_t lane);
   [[nodiscard]] std::vector<ClockShift> shifts_of(const Fault& fault,
                                                   std::span<const Row> paths) const;
-  void weigh_onset(const Fault& fault, std::span<const Row> paths);
+  void list_entries(const Batch& batch, std::span<const std::vector<ClockShift>> shifts);
+  void weigh_onsets(const Batch& batch, std::span<const Row> paths);
   void weigh_random(const Fault& fault, std::span<const Row> rows);
-  [[nodiscard]] Eigen::Matrix3d on_adopted(const Adopted& adopted,
-                                           const Candidate& candidate) const;
 
   const Adjustment& adjustment_;
   const Evidence& evidence_;
   const std::vector<Block>& blocks_;
   Eigen::MatrixXd covariance_;
   ClockShifts clock_shifts_;
-  std::vector<double> log_likelihoods_;     // By reply.
+  std::vector<double> log_likelihoods_;  // These two are by reply.
+  std::vector<Duration> ages_;
   std::vector<std::vector<Row>> hearings_;  // These two are by station.
   std::vector<std::vector<Row>> paths_;
   std::vector<Adopted> adopted_;
   std::vector<Candidate> candidates_;
-  std::vector<Entry> entries_;  // Working storage.
-  std::vector<Eigen::Vector3d> cross_;
+
+  // Working storage.
+  Tally tally_;
+  std::vector<Entry> entries_;
+  std::vector<std::array<double, 4>> clock_slopes_;  // By station.
+  std::vector<std::uint16_t> rows_touched_;          // A bit for each, by reply.
 };
 
 }  // namespace wam::engine

@@ -1,0 +1,106 @@
+// The fit's inner loops. Each sum is taken in one fixed order, so all processors give the same
+// bits. Eigen's large products and its LLT work in blocks whose size depends on the processor.
+#pragma once
+
+#include <Eigen/Core>
+#include <cmath>
+#include <cstring>
+#include <span>
+
+namespace wam::engine {
+
+using Two = double __attribute__((vector_size(2 * sizeof(double))));
+
+[[nodiscard]] inline Two two_at(const double* from) {
+  Two both;
+  std::memcpy(&both, from, sizeof both);
+  return both;
+}
+inline void put_two(double* to, Two both) { std::memcpy(to, &both, sizeof both); }
+
+// Four numbers that are worked on side by side.
+struct Four {
+  Two low{};
+  Two high{};
+
+  [[nodiscard]] double operator[](std::size_t i) const { return i < 2 ? low[i] : high[i - 2]; }
+  [[nodiscard]] bool is_zero() const {
+    const auto differs = (low != 0) | (high != 0);
+    return (differs[0] | differs[1]) == 0;
+  }
+  Four& operator+=(const Four& other) { return *this = *this + other; }
+  friend Four operator+(const Four& one, const Four& other) {
+    return {one.low + other.low, one.high + other.high};
+  }
+  friend Four operator*(double factor, const Four& all) {
+    return {factor * all.low, factor * all.high};
+  }
+};
+
+[[nodiscard]] inline Four four_at(const double* from) { return {two_at(from), two_at(from + 2)}; }
+
+struct ScaledColumn {
+  int column = 0;
+  double factor = 0;
+};
+
+// Sets `sum`, which is as long as a column, to the sum of those of `matrix`. Its entries before
+// `first_row` are left with any value.
+void sum_columns(const Eigen::MatrixXd& matrix, std::span<const ScaledColumn> columns,
+                 Eigen::Ref<Eigen::VectorXd> sum, Eigen::Index first_row = 0);
+
+// Of a positive definite matrix, of which only the lower triangle is read. Zeros cost nothing.
+class Cholesky {
+ public:
+  Cholesky() = default;
+  explicit Cholesky(Eigen::MatrixXd matrix);
+
+  [[nodiscard]] Eigen::VectorXd solve(Eigen::VectorXd values) const;
+  [[nodiscard]] double log_determinant() const;
+  [[nodiscard]] Eigen::MatrixXd inverse() const;
+
+ private:
+  Eigen::MatrixXd root_;
+};
+
+// Of three values, from the lower triangle of their information: an upper triangular matrix whose
+// product with its own transpose is their covariance. It is not finite if there is none.
+class Spread {
+ public:
+  explicit Spread(const Eigen::Matrix3d& information) : xx_(1 / std::sqrt(information(0, 0))) {
+    const double yx = information(1, 0) * xx_;
+    const double zx = information(2, 0) * xx_;
+    yy_ = 1 / std::sqrt(information(1, 1) - yx * yx);
+    const double zy = (information(2, 1) - zx * yx) * yy_;
+    zz_ = 1 / std::sqrt(information(2, 2) - zx * zx - zy * zy);
+    xy_ = -yx * xx_ * yy_;
+    yz_ = -zy * yy_ * zz_;
+    xz_ = -(zx * xx_ + zy * xy_) * zz_;
+  }
+
+  [[nodiscard]] Eigen::Matrix3d matrix() const {
+    return (Eigen::Matrix3d() << xx_, xy_, xz_, 0, yy_, yz_, 0, 0, zz_).finished();
+  }
+  [[nodiscard]] double determinant() const { return xx_ * yy_ * zz_; }
+  // The transpose times a gradient.
+  [[nodiscard]] Eigen::Vector3d in_sigmas(const Eigen::Vector3d& pull) const {
+    return {xx_ * pull.x(), xy_ * pull.x() + yy_ * pull.y(),
+            xz_ * pull.x() + yz_ * pull.y() + zz_ * pull.z()};
+  }
+
+ private:
+  double xx_ = 0;
+  double xy_ = 0;
+  double xz_ = 0;
+  double yy_ = 0;
+  double yz_ = 0;
+  double zz_ = 0;
+};
+
+// Takes the median off each. Of an even number it is the larger middle one.
+void centre_on_the_median(Eigen::Ref<Eigen::VectorXd> values);
+
+// Within 1e-9 for a positive normal number, in a fifth of the time of maths::log().
+[[nodiscard]] double quick_log(double x);
+
+}  // namespace wam::engine
