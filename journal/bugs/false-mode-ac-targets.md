@@ -70,7 +70,7 @@ The first report is quicker because tiles now report each second en route too, s
 |---|---|---|---|
 | 2600041 | 2 | A phantom of standing aircraft had an altitude in one draft, which ended its probation. | Mended, for 0.01 point (`OnProbation.NorDoesAnAltitudeThatComesJustOnce…`). Discounting altitudes in doubt instead cost 0.35 to 0.7 point, and did not remove it. |
 | 2600199 | 1 | En route, a track crossed a formation of four in a turn, to an aircraft whose own track had missed a slot. | Mended, as below. |
-| 6100504 | 10 | Calibration drifted by 130 m at some stations, for Mode S too, so one aircraft had two places. 0.4.0 does not. | Open, and not the tiles' to mend. |
+| 6100504 | 10 | Calibration drifted by 130 m at some stations, for Mode S too, so one aircraft had two places. 0.4.0 does not. | [Mended](regions-drift-apart.md). |
 | 6100556 | 1 | The report was 72 m from an aircraft with no other target, and was scored against one 229 m away. | No second target. |
 
 In 2600199 the formation turned during 3.8 s in which that track had no reply, and the leader came to where the fourth was heading. The track took its replies for under a second, 104 m off its own line, and then lost them.

@@ -134,6 +134,22 @@ level_stamp = 2
   EXPECT_GT(tally.five_stations.total().value(), 0.995);
   EXPECT_EQ(tally.far_off.part + tally.of_no_aircraft.part, 0U);
 }
+
+// A thin sky has them fitted often, and each fit is a chance to slip.
+TEST(Learning, TheFitsRegionsDoNotDriftApart) {
+  const Flown tally = fly(R"(
+network.hubs = 3
+traffic.aircraft = 60
+traffic.mode_ac_share = 0
+beacons.per_station = 1
+beacons.fewest_per_s = 1
+beacons.most_per_s = 1
+)",
+                          6, 60);
+  EXPECT_GT(tally.five_stations.total().value(), 0.995);
+  EXPECT_LT(tally.horizontal_m.quantile(0.95), 20);
+  EXPECT_GT(tally.in_ellipse.value(), 0.94);
+}
 #endif
 
 // Nothing is faulty, but half of the stations have a reflector, which delays by up to 400 ns.

@@ -32,6 +32,12 @@ struct Findings {
   Eigen::Matrix2d air_information = Eigen::Matrix2d::Identity();
   HeightEvidence heights;
   RegionDoubts doubts;
+
+  // Of one of `stations`, in that air.
+  [[nodiscard]] double bias_ns(std::size_t station, const Eigen::Vector2d& air) const {
+    const StationFinding& found = stations[station];
+    return found.correction.bias_ns + found.per_air_ns.cast<double>().dot(air - story.air);
+  }
 };
 
 // `news` has the sites and paths as they are now, and the replies since `last`.

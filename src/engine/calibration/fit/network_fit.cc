@@ -10,6 +10,7 @@
 #include "engine/background.h"
 #include "engine/calibration/fit/intake.h"
 #include "engine/calibration/fit/path_means.h"
+#include "engine/calibration/fit/seams.h"
 #include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
 
@@ -309,6 +310,10 @@ bool NetworkFit::put_in_force(Records& records, const Sites& surveyed, WallTime 
   for (const Region* region : done) {
     correct(*region, records, surveyed);
   }
+  std::vector<const Findings*> all(regions_.size());
+  std::ranges::transform(regions_, all.begin(),
+                         [](const Region& one) { return one.findings.get(); });
+  close_seams(all, air_, surveyed, records);
   if (now - mapped_at_ >= kShortestDelay * std::min<std::int64_t>(std::ssize(regions_) - 1, 5)) {
     mapped_at_ = now;
     map_heights();
@@ -317,37 +322,26 @@ bool NetworkFit::put_in_force(Records& records, const Sites& surveyed, WallTime 
   return true;
 }
 
-// A region's biases have a constant of their own. It is chosen to suit the rim, or else so that
-// most clocks stay where they are. A site that was edited meanwhile waits for the next fit.
+// Most of the region's clocks stay where they are. A site that was edited meanwhile waits for the
+// next fit.
 void NetworkFit::correct(const Region& region, Records& records, const Sites& surveyed) const {
   const Findings& findings = *region.findings;
-  struct Moves {
-    std::vector<double> of_rim_ns;
-    std::vector<double> of_own_ns;
-  };
-  std::map<std::uint32_t, Moves> moves;
+  std::map<std::uint32_t, std::vector<double>> moves_ns;
   std::vector<std::pair<StationRecord*, StationFinding>> own;
   for (std::size_t i = 0; i < findings.stations.size(); ++i) {
     const SurveyedSite& site = findings.evidence.stations[i];
-    const std::optional<StationIndex> index = surveyed.index_of(site.id);
-    if (!index || surveyed[*index].position_ecef_m != site.position ||
-        !surveyed.network().stations[*index].enabled) {
+    const std::optional<StationIndex> index = unedited_station(site, surveyed);
+    if (!index || !site.own) {
       continue;
     }
     StationRecord& station = records.stations[*index];
     StationFinding found = findings.stations[i];
-    found.correction.bias_ns += found.per_air_ns.cast<double>().dot(air_ - findings.story.air);
-    const double move_ns = station.correction.bias_ns - found.correction.bias_ns;
-    if (site.own) {
-      moves[found.component].of_own_ns.push_back(move_ns);
-      own.emplace_back(&station, found);
-    } else if (station.correction.as_of != WallTime{} && !station.is_barred()) {
-      moves[found.component].of_rim_ns.push_back(move_ns);
-    }
+    found.correction.bias_ns = findings.bias_ns(i, air_);
+    moves_ns[found.component].push_back(station.correction.bias_ns - found.correction.bias_ns);
+    own.emplace_back(&station, found);
   }
   for (auto& [station, found] : own) {
-    auto& [of_rim_ns, of_own_ns] = moves[found.component];
-    found.correction.bias_ns += median(of_rim_ns.empty() ? of_own_ns : of_rim_ns);
+    found.correction.bias_ns += median(moves_ns[found.component]);
     // Once aircraft have shown it up, it takes replies that fit to let it back in.
     if (const Correction& old = station->correction;
         old.is_excluded && old.noise_ns2 && !found.correction.is_tested) {
