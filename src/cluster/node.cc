@@ -114,6 +114,9 @@ struct Node::Parts {
   NodeOptions options;
   recording::Recording& folder;
   Mesh mesh;
+  LoadNews& load_news = mesh.claim(&Heartbeat::load);
+  PastNews& past = mesh.claim(&Heartbeat::past);
+  StorageNews& storage = mesh.claim(&Heartbeat::storage);
   Jobs jobs;
   LoadMeter load{jobs};
   TickClock clock;
@@ -163,9 +166,8 @@ Node::Parts::Parts(Shell& shell, recording::Recording& recording, NodeOptions gi
       computation(mesh, jobs, log, supply, checkpoints, reports, options.after_lane_step,
                   [this](const SharedPublished& published) { on_published(published); }),
       upkeep(shell, recording, options.self) {
-  mesh.mine().engine.ever_published = last_stored_by(options.engine_version, recording);
-  mesh.mine().history.note = options.note;
-  mesh.mine().history.newest_report = newest_report_in(recording);
+  mesh.note_published(last_stored_by(options.engine_version, recording));
+  past = {options.note, newest_report_in(recording)};
   timekeeper.poll(gateway.agent_clocks());
   if (auto head = recording.head()) {
     log.learn(std::make_shared<const recording::Cut>(std::move(*head)), mesh.now());
@@ -270,8 +272,7 @@ void Node::Parts::on_published(const SharedPublished& published) {
     mesh.shell().log(Severity::kWarning, kUnvouchedText);
     unvouched_tick = lineage.back().first_tick;
   }
-  std::optional<WallTime>& newest = mesh.mine().history.newest_report;
-  newest = std::max(newest, newest_report_by(*published->publication));
+  past.newest_report = std::max(past.newest_report, newest_report_by(*published->publication));
   reports.add(published->publication);
   feed.on_publication(published->publication);
   service.on_publication(*published->publication);
@@ -303,7 +304,7 @@ void Node::Parts::keep_up() {
   const Chain::Link* settled = log.chain().at(log.settled());
   upkeep.poll(upkeep_input(mesh, settled != nullptr ? settled->cut.get() : nullptr,
                            computation.is_catching_up()));
-  upkeep.tell(mesh.mine().storage);
+  upkeep.tell(storage);
   margin.poll(log.chain(), clock.read(mesh.now()));
 }
 
@@ -321,7 +322,7 @@ void Node::Parts::tell_condition() {
 
 void Node::Parts::advance() {
   do {
-    while (const auto message = mesh.take_own_message()) {
+    while (const auto message = mesh.transport().take_own_message()) {
       handle(mesh.self(), *message);
     }
     folder.follow(mesh.settings());
@@ -334,7 +335,7 @@ void Node::Parts::advance() {
       seal_every = length_after(settled->cut->tick);
     }
     computation.advance();
-  } while (mesh.has_own_message());
+  } while (mesh.transport().has_own_message());
   guard.tell();
   mesh.beat();
 }
@@ -370,7 +371,7 @@ SteadyTime Node::poll() {
   const SteadyTime now = node.mesh.now();
   node.mesh.refresh();
   node.load.on_woken(now, node.wake_at);
-  Heartbeat& news = node.mesh.mine();
+  LoadNews& news = node.load_news;
   news.pressure = node.load.pressure();
   const bool may_be_starved = news.pressure == Pressure::kStarved || node.load.may_be_starved();
   if (!std::exchange(news.may_be_starved, may_be_starved) && may_be_starved) {
@@ -435,7 +436,7 @@ void Node::on_client_closed(ClientId client) {
 
 void Node::close() {
   parts_->reports.close(parts_->folder);
-  parts_->feed.close(parts_->folder);
+  parts_->feed.close(parts_->folder, parts_->computation.seconded());
 }
 
 NodeStatus Node::status() const { return parts_->status(); }

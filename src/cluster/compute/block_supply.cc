@@ -46,7 +46,7 @@ bool BlockSupply::is_on_its_way(NodeId gateway, BlockId id) const {
 
 // Another node has the traffic, and its publisher waits for a second opinion.
 bool BlockSupply::reports_are_held_up() const {
-  return std::ranges::any_of(mesh_.peers(), [&](const Mesh::Peer& peer) {
+  return std::ranges::any_of(mesh_.peers(), [&](const Peer& peer) {
     const EngineNews& news = peer.news.engine;
     return peer.id() != mesh_.self() && peer.responsive && news.published &&
            news.computed > *news.published + kLiveWithinTicks / 2;
@@ -56,8 +56,8 @@ bool BlockSupply::reports_are_held_up() const {
 // Heartbeats queue behind blocks, so one's age shows that of its link's queue.
 void BlockSupply::seek_by_a_detour(const FetchPart& fetch, const recording::GatewayReach& gateway) {
   std::vector<NodeId> nearer;
-  const Mesh::Peer* sender = mesh_.peer(gateway.gateway);
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  const Peer* sender = mesh_.peer(gateway.gateway);
+  for (const Peer& peer : mesh_.peers()) {
     if (sender != nullptr && peer.id() != mesh_.self() && contains(gateway.holders, peer.id()) &&
         peer.news.margin.synced - sender->news.margin.synced > kWorthADetour) {
       nearer.push_back(peer.id());
@@ -143,7 +143,7 @@ std::vector<NodeId> BlockSupply::whom_to_ask(BlockId id, const std::vector<NodeI
                                              bool live, std::size_t tries) const {
   const bool holders_failed = tries > holders.size();  // Repair may have moved it.
   std::vector<NodeId> nodes;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.responsive && (holders_failed || contains(holders, peer.id()))) {
       nodes.push_back(peer.id());
     }
@@ -193,7 +193,7 @@ std::set<TickNumber> BlockSupply::ticks_not_found() const {
 std::set<TickNumber> BlockSupply::ticks_on_no_disk(SteadyTime since, Duration patience) const {
   std::set<TickNumber> ticks;
   for (const auto& [id, search] : searches_) {
-    const auto lacks_it = [&, &absent = search.absent](const Mesh::Peer& peer) {
+    const auto lacks_it = [&, &absent = search.absent](const Peer& peer) {
       const auto said = absent.find(peer.id());
       return said != absent.end() && mesh_.now() - said->second < kAbsenceHolds;
     };

@@ -10,7 +10,7 @@ namespace {
 TEST(BlockSupply, ACatchUpAsksForItsOwnLanesAndNotAgainWhileAnswersFlow) {
   constexpr std::uint32_t kBlocks = 20;
   TestMesh node(5, 5);
-  node.mesh.mine().engine.wanted.set();
+  node.mesh.claim(&Heartbeat::engine).wanted.set();
   BlockCache cache;
   BlockSupply supply(node.mesh, cache);
   const recording::Cut cut{.gateways = {{1, 77, kBlocks, kBlocks, {1, 2, 3}}}};

@@ -97,7 +97,7 @@ bool CheckpointBuilder::ask_for_more(Building& building) {
   auto holders = building.results[missing[missing.size() * (mesh_.self() % 3) / 3]].witnesses;
   holders.erase(std::remove_if(holders.begin(), holders.end(),
                                [&](NodeId node) {
-                                 const Mesh::Peer* peer = mesh_.peer(node);
+                                 const Peer* peer = mesh_.peer(node);
                                  return peer == nullptr || !peer->responsive;
                                }),
                 holders.end());

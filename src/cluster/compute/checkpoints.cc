@@ -38,10 +38,10 @@ Checkpoints::Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const Repor
   if (!from_disk) {
     return;
   }
-  mesh_.mine().engine.stored_checkpoint = from_disk->tick.number;
+  stored_ = from_disk->tick.number;
   if (from_disk->engine_version != mesh_.mine().engine.version) {
     // This engine cannot load it, but it shows that no earlier cut is needed.
-    mesh_.mine().engine.checkpoint = news_of(*from_disk, 0);
+    news_ = news_of(*from_disk, 0);
   } else if (from_disk->lanes.size() == engine::kLaneCount &&
              from_disk->tiles.size() == engine::kTileCount) {
     saved_tick_ = from_disk->tick.number;
@@ -56,18 +56,18 @@ void Checkpoints::hold_empty_state(TickNumber tick) {
   hold(std::make_shared<const recording::Checkpoint>(
       recording::Checkpoint{.tick = {tick}, .engine_version = mesh_.mine().engine.version}));
   waiting_.clear();
-  mesh_.mine().engine.stored_checkpoint = tick;
+  stored_ = tick;
   saved_tick_ = 0;
 }
 
 void Checkpoints::hold(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units) {
   own_ = checkpoint;
   of_units.insert(of_units.end(), {digest(own_->calibrator), digest(own_->publisher)});
-  mesh_.mine().engine.checkpoint = news_of(*own_, digest(serial::encode(of_units)));
+  news_ = news_of(*own_, digest(serial::encode(of_units)));
 }
 
 void Checkpoints::review() {
-  if (is_in_history(mesh_.mine().engine.checkpoint) == false) {
+  if (is_in_history(news_) == false) {
     mesh_.shell().log(Severity::kWarning, "this node's checkpoint is of another history");
     discard();
   }
@@ -86,8 +86,8 @@ bool Checkpoints::counts(const CheckpointNews& news) const {
 TickNumber Checkpoints::newest(bool of_this_engine) const {
   TickNumber newest = 0;
   std::size_t voters = 0;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    const CheckpointNews& news = peer.news.engine.checkpoint;
+  for (const Peer& peer : mesh_.peers()) {
+    const CheckpointNews& news = peer.news.checkpoint;
     if (!peer.alive) {
       continue;
     }
@@ -105,8 +105,8 @@ TickNumber Checkpoints::newest(bool of_this_engine) const {
 
 TickNumber Checkpoints::newest_stored() const {
   TickNumber newest = 0;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    const EngineNews& news = peer.news.engine;
+  for (const Peer& peer : mesh_.peers()) {
+    const Heartbeat& news = peer.news;
     if (peer.alive && counts(news.checkpoint)) {
       newest = std::max(newest, std::min(news.stored_checkpoint, news.checkpoint.tick));
     }
@@ -117,8 +117,8 @@ TickNumber Checkpoints::newest_stored() const {
 // Otherwise the engine would start from tick 1, and ask for every cut of history.
 bool Checkpoints::there_is_none() const {
   std::size_t voters = 0;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    const CheckpointNews& news = peer.news.engine.checkpoint;
+  for (const Peer& peer : mesh_.peers()) {
+    const CheckpointNews& news = peer.news.checkpoint;
     if (peer.alive && news.tick > 0 && is_in_history(news) != false) {
       return false;
     }
@@ -133,8 +133,8 @@ std::vector<NodeId> Checkpoints::holders_of_newest() const {
     return there_is_none() ? std::vector{mesh_.self()} : std::vector<NodeId>{};
   }
   std::vector<NodeId> holders;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    const CheckpointNews& news = peer.news.engine.checkpoint;
+  for (const Peer& peer : mesh_.peers()) {
+    const CheckpointNews& news = peer.news.checkpoint;
     if (peer.responsive && news.engine_version == mesh_.mine().engine.version &&
         news.tick == newest && is_in_history(news) == true) {
       holders.push_back(peer.id());
@@ -185,8 +185,8 @@ void Checkpoints::adopt_what_is_covered() {
     if (tick > own_tick()) {
       hold(made.checkpoint, std::move(made.of_units));
     }
-    if (TickNumber& stored = mesh_.mine().engine.stored_checkpoint; tick > stored) {
-      stored = tick;
+    if (tick > stored_) {
+      stored_ = tick;
       if (saved_tick_ == 0 || last_turn_by(tick) > saved_tick_) {
         save(made.checkpoint);
       }
@@ -227,10 +227,10 @@ void Checkpoints::save(const SharedCheckpoint& checkpoint) {
 }
 
 bool Checkpoints::is_odd() const {
-  const CheckpointNews& own = mesh_.mine().engine.checkpoint;
+  const CheckpointNews& own = news_;
   std::map<Digest, int> others;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    const CheckpointNews& theirs = peer.news.engine.checkpoint;
+  for (const Peer& peer : mesh_.peers()) {
+    const CheckpointNews& theirs = peer.news.checkpoint;
     if (peer.responsive && peer.member.voter && theirs.tick == own.tick && theirs.cut == own.cut &&
         theirs.engine_version == own.engine_version && theirs != own &&
         ++others[theirs.contents] == 2) {

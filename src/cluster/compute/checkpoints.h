@@ -16,6 +16,8 @@
 
 namespace wam::cluster {
 
+using SharedCheckpoint = std::shared_ptr<const recording::Checkpoint>;
+
 // Every 4 s. What starts from a checkpoint has about this much to catch up at most.
 constexpr TickNumber kCheckpointTicks = 160;
 
@@ -72,6 +74,8 @@ class Checkpoints {
   void save(const SharedCheckpoint& checkpoint);
 
   Mesh& mesh_;
+  CheckpointNews& news_ = mesh_.claim(&Heartbeat::checkpoint);
+  TickNumber& stored_ = mesh_.claim(&Heartbeat::stored_checkpoint);
   Jobs& jobs_;
   const Chain& chain_;
   const ReportQueue& reports_;

@@ -87,7 +87,7 @@ void Computation::on_digests(NodeId node, const PublishedDigests& theirs) {
 }
 
 void Computation::on_odd_copy(const OddCopy& odd) {
-  if (!std::exchange(mine().out_of_service, true)) {
+  if (!std::exchange(news_.out_of_service, true)) {
     mesh_.shell().log(Severity::kError,
                       fmt::format("this node's result for {} in tick {} differs from two others; "
                                   "it computes nothing more until it is restarted",
@@ -113,7 +113,7 @@ UnitSet Computation::about_to_compute(TickNumber tick) const {
 
 bool Computation::has_work() const {
   const Chain::Link* top = log_.chain().top();
-  const EngineNews& news = mesh_.mine().engine;
+  const EngineNews& news = news_;
   return !news.out_of_service && mesh_.peer(mesh_.self()) != nullptr &&
          (top == nullptr || top->cut->engine_version == news.version);
 }
@@ -138,7 +138,7 @@ void Computation::review() {
   if (has_work()) {
     // Also after the switch: every node may have restarted before this engine's first checkpoint.
     const recording::Upgrade* upgrade = log_.chain().newest_upgrade();
-    if (upgrade != nullptr && upgrade->to_version == mine().version &&
+    if (upgrade != nullptr && upgrade->to_version == news_.version &&
         checkpoints_.begin_at(upgrade->starts_at)) {
       stop_all();
     }
@@ -164,12 +164,12 @@ void Computation::review() {
 // A stage that failed is tried again once a cut lets it skip that tick, or a checkpoint is past, or
 // no cut can skip it any more.
 void Computation::withdraw_failures() {
-  std::erase_if(mine().failures, [&](const Skip& failure) {
+  std::erase_if(news_.failures, [&](const Skip& failure) {
     return failure.tick <= checkpoints_.newest_known() ||
            contains(log_.chain().skips_up_to(log_.settled()), failure);
   });
-  if (log_.settled() >= mine().failures_stand_until &&
-      std::erase_if(mine().failures, [](const Skip& failure) {
+  if (log_.settled() >= news_.failures_stand_until &&
+      std::erase_if(news_.failures, [](const Skip& failure) {
         return failure.stage != recording::kTrafficStage;
       }) > 0) {
     retries_ = std::min(retries_ + 1, kMostRetriesCounted);
@@ -189,7 +189,7 @@ void Computation::watch_progress() {
   }
   if (const TickNumber best = mesh_.best_published().value_or(0); best > furthest_.first) {
     furthest_ = {best, mesh_.now()};
-    mine().ever_published = std::max(mine().ever_published, best);
+    mesh_.note_published(best);
   }
 }
 
@@ -293,16 +293,16 @@ void Computation::stop_units() {
 }
 
 bool Computation::has_failed(StageId stage) const {
-  return std::ranges::count(mesh_.mine().engine.failures, stage, &Skip::stage) > 0;
+  return std::ranges::count(news_.failures, stage, &Skip::stage) > 0;
 }
 
 // A publisher with no units beside it draws all their outputs and states over the link. That can
 // keep calibration behind, and no unit is taken on until it is not.
 bool Computation::publisher_comes_later(const UnitSet& to_copy) const {
   // A node that has just started may not have heard from both.
-  const auto may_publish = [&](const Mesh::Peer& peer) {
+  const auto may_publish = [&](const Peer& peer) {
     return peer.id() != mesh_.self() && peer.member.voter && peer.alive &&
-           (!peer.introduced || peer.news.engine.publishing_live);
+           (!peer.introduced || peer.news.feed.live);
   };
   return std::ranges::count_if(mesh_.peers(), may_publish) >= 2 &&
          (!calibration_ || (mesh_.now() - calibration_began_ < kUnitsComeFirstFor &&
@@ -356,8 +356,8 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
                (state.stage == kPublisherStage && state.tick > reports_.safe_through())) {
       continue;
     } else if (state.stage == kPublisherStage) {
-      publishing_ = std::make_shared<Publishing>(mesh_, jobs_, checkpoints_, planner_, state, sink_,
-                                                 after_step_);
+      publishing_ = std::make_shared<Publishing>(mesh_, jobs_, checkpoints_, planner_, seconded_,
+                                                 state, sink_, after_step_);
     } else {
       crew_->start(state);
       newcomers_.set(state.stage);
@@ -407,10 +407,10 @@ void Computation::forget_the_past() {
 }
 
 void Computation::note_failure(TickNumber tick, StageId stage) {
-  const Skip failure{tick, stage, mine().version};
-  mine().failures.push_back(failure);
-  mine().failures_stand_until =
-      std::max(mine().failures_stand_until, log_.settled() + kCheckpointTicks * (1 + retries_));
+  const Skip failure{tick, stage, news_.version};
+  news_.failures.push_back(failure);
+  news_.failures_stand_until =
+      std::max(news_.failures_stand_until, log_.settled() + kCheckpointTicks * (1 + retries_));
   if (std::exchange(last_failure_, failure) == failure) {
     rest_until_ = mesh_.now() + kRestAfterSameFailure;
   }
@@ -420,7 +420,7 @@ void Computation::note_failure(TickNumber tick, StageId stage) {
 }
 
 void Computation::tell() {
-  EngineNews& news = mine();
+  EngineNews& news = news_;
   const auto before = std::tuple(news.wanted, news.live, news.disputed);
   const UnitSet wanted = duty_.assigned | crew_->running();
   if ((wanted & ~news.wanted).any()) {
@@ -435,7 +435,7 @@ void Computation::tell() {
   newcomers_ &= ~news.live;
   news.computed = calibration_ ? calibration_->next_tick() - 1 : 0;
   news.published = publishing_ ? std::optional(publishing_->next_tick() - 1) : std::nullopt;
-  mesh_.mine().service.disagrees =
+  news_.publisher_disputed =
       publisher_disputed_at_ && mesh_.now() - *publisher_disputed_at_ < kDisputeShownFor;
   if (before != std::tuple(news.wanted, news.live, news.disputed)) {
     mesh_.announce();
@@ -455,16 +455,14 @@ std::shared_ptr<const engine::Context> Computation::newest_calibration() const {
   return basis ? basis->context : nullptr;
 }
 
-bool Computation::is_catching_up() const {
-  return mesh_.mine().engine.live != mesh_.mine().engine.wanted;
-}
+bool Computation::is_catching_up() const { return news_.live != news_.wanted; }
 
 void Computation::add_problems(std::vector<std::string>& problems) const {
-  for (const Skip& failure : mesh_.mine().engine.failures) {
+  for (const Skip& failure : news_.failures) {
     problems.push_back(fmt::format("{} failed in tick {} on {}", stage_name(failure.stage),
                                    failure.tick, mesh_.name_of(mesh_.self())));
   }
-  if (mesh_.mine().engine.disputed.any()) {
+  if (news_.disputed.any()) {
     problems.emplace_back("two copies of a lane or tile disagree, and reports wait for a third");
   }
   if (const auto ticks = supply_.ticks_not_found(); !ticks.empty()) {

@@ -40,10 +40,10 @@ class Computation {
   [[nodiscard]] TickNumber needs_from() const;
   [[nodiscard]] std::shared_ptr<const engine::Context> newest_calibration() const;  // Or null.
   [[nodiscard]] bool is_catching_up() const;
+  [[nodiscard]] const Seconded& seconded() const { return seconded_; }
   void add_problems(std::vector<std::string>& problems) const;
 
  private:
-  [[nodiscard]] EngineNews& mine() { return mesh_.mine().engine; }
   [[nodiscard]] TickNumber front() const;
   [[nodiscard]] UnitSet behind(TickNumber tick, TickNumber by) const;
   [[nodiscard]] UnitSet about_to_compute(TickNumber tick) const;
@@ -79,6 +79,7 @@ class Computation {
   void tell();
 
   Mesh& mesh_;
+  EngineNews& news_ = mesh_.claim(&Heartbeat::engine);
   Jobs& jobs_;
   const CutLog& log_;
   BlockSupply& supply_;
@@ -86,17 +87,18 @@ class Computation {
   const ReportQueue& reports_;
   PublicationSink sink_;
   UnitHook after_step_;
-  Planner planner_{mesh_};
+  Planner planner_{mesh_, news_.plan};
   ResultInbox inbox_{mesh_, [this](TickNumber tick) { return about_to_compute(tick); }};
   SkipsHeeded heeded_;
   std::vector<recording::Skip> skips_;  // Those that have been heeded, and are still in the chain.
   ResultOutbox outbox_{mesh_, heeded_};
   std::shared_ptr<Calibration> calibration_;
   std::shared_ptr<Crew> crew_;
+  Seconded seconded_;
   std::shared_ptr<Publishing> publishing_;
   StateServer state_server_{mesh_, checkpoints_, *crew_};
   StateSupply state_supply_{mesh_, checkpoints_};
-  LostTraffic lost_traffic_{mesh_, log_.chain(), supply_};
+  LostTraffic lost_traffic_{mesh_, news_, log_.chain(), supply_};
 
   Duty duty_;
   UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.

@@ -25,20 +25,20 @@ UnitSet units_for(const Plan& plan, NodeId node) {
 }  // namespace
 
 void Planner::on_plan(const Plan& plan) {
-  if (revision_of(plan) > mesh_.mine().engine.plan) {
+  if (revision_of(plan) > followed_) {
     adopt(plan);
   }
 }
 
 void Planner::adopt(Plan plan) {
   plan_ = std::move(plan);
-  mesh_.mine().engine.plan = revision_of(plan_);
+  followed_ = revision_of(plan_);
   pass_on_at_ = mesh_.now() + kPassOnAfter;
 }
 
 void Planner::on_results(std::span<const Ballots::Taken> of_tick) {
   boost::container::small_vector<Ballots::Expected, 24> expected;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     const EngineNews& news = peer.news.engine;
     if (!peer.responsive || news.computed == 0) {
       settled_in_.erase(peer.id());
@@ -49,7 +49,7 @@ void Planner::on_results(std::span<const Ballots::Taken> of_tick) {
     }
   }
   // A publisher that is catching up takes whichever copy's results it has fetched first.
-  if (!mesh_.mine().engine.publishing_live) {
+  if (!mesh_.mine().feed.live) {
     expected.clear();
   }
   meter_.add(of_tick, {expected.data(), expected.size()});
@@ -58,17 +58,17 @@ void Planner::on_results(std::span<const Ballots::Taken> of_tick) {
 // The voter that knows most: one that publishes has the costs, and one that hears more nodes can
 // better tell who is gone.
 bool Planner::is_mine_to_make() const {
-  const Mesh::Peer* best = nullptr;
-  const auto merit = [](const Mesh::Peer& peer) {
-    return std::tuple(peer.news.engine.publishing_live, peer.news.hears.size());
+  const Peer* best = nullptr;
+  const auto merit = [](const Peer& peer) {
+    return std::tuple(peer.news.feed.live, peer.news.hears.size());
   };
   std::size_t voters = 0;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     voters += peer.responsive && peer.member.voter ? 1 : 0;
     if (!peer.responsive) {
       continue;
     }
-    if (peer.news.engine.plan > mesh_.mine().engine.plan) {
+    if (peer.news.engine.plan > followed_) {
       return false;
     }
     if (peer.member.voter && !peer.news.engine.out_of_service &&
@@ -82,7 +82,7 @@ bool Planner::is_mine_to_make() const {
 
 UnitSet Planner::disputed() const {
   UnitSet disputed;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.responsive) {
       disputed |= peer.news.engine.disputed;
     }
@@ -92,7 +92,7 @@ UnitSet Planner::disputed() const {
 
 void Planner::revise() {
   std::vector<Seat> seats;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     const EngineNews& news = peer.news.engine;
     // The first plan counts on those that are still starting.
     const bool able = peer.introduced ? !news.out_of_service
@@ -130,8 +130,8 @@ void Planner::review() {
   if (now < pass_on_at_) {
     return;
   }
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (peer.responsive && peer.news.engine.plan < mesh_.mine().engine.plan) {
+  for (const Peer& peer : mesh_.peers()) {
+    if (peer.responsive && peer.news.engine.plan < followed_) {
       mesh_.send(peer.id(), plan_);
       pass_on_at_ = now + kPassOnAfter;
     }
@@ -143,14 +143,14 @@ Duty Planner::duty() const {
   UnitSet placed;
   UnitSet awaited;
   UnitSet live_elsewhere;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     const EngineNews& news = peer.news.engine;
     const UnitSet assigned = units_for(plan_, peer.id());
     const bool counts = peer.responsive && peer.id() != mesh_.self();
     const UnitSet live = counts ? news.live : UnitSet{};
     placed |= assigned;
     // Under another plan it might be about to let go, in the belief that this node stays.
-    awaited |= news.plan == mesh_.mine().engine.plan ? assigned & ~live : assigned;
+    awaited |= news.plan == followed_ ? assigned & ~live : assigned;
     duty.covered |= live_elsewhere & live;
     live_elsewhere |= live;
     if ((live & ~assigned).any()) {
@@ -164,7 +164,7 @@ Duty Planner::duty() const {
 std::size_t fewest_live_copies(const Mesh& mesh) {
   auto fewest = std::ssize(mesh.peers());
   for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
-    fewest = std::min(fewest, std::ranges::count_if(mesh.peers(), [&](const Mesh::Peer& peer) {
+    fewest = std::min(fewest, std::ranges::count_if(mesh.peers(), [&](const Peer& peer) {
                         const EngineNews& news = peer.news.engine;
                         return peer.responsive && news.live[unit];
                       }));

@@ -23,7 +23,7 @@ struct Duty {
 
 class Planner {
  public:
-  explicit Planner(Mesh& mesh) : mesh_(mesh) {}
+  Planner(Mesh& mesh, PlanRevision& followed) : mesh_(mesh), followed_(followed) {}
 
   void on_plan(const Plan& plan);
   void on_results(std::span<const Ballots::Taken> of_tick);
@@ -37,6 +37,7 @@ class Planner {
   void adopt(Plan plan);
 
   Mesh& mesh_;
+  PlanRevision& followed_;
   Plan plan_;
   CostMeter meter_;
   std::set<NodeId> settled_in_;  // They have run all their units since they came within reach.

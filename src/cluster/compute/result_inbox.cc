@@ -54,7 +54,7 @@ void ResultInbox::on_results(NodeId node, const Results& results) {
 Ballots::Count ResultInbox::gather(Ballots::Need need, bool past) {
   need.witnesses = mesh_.quorum();
   boost::container::small_vector<Ballots::Expected, 24> expected;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.responsive) {
       expected.push_back({peer.id(), peer.news.engine.live, mesh_.is_silent(peer)});
     }
@@ -76,7 +76,7 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
   wait.look_at = now + kBetweenLooks;
   std::erase_if(asked_, [&](const Asked& asked) {
     const bool may_be_queued = std::ranges::any_of(asked.awaited, [&](NodeId node) {
-      const Mesh::Peer* peer = mesh_.peer(node);
+      const Peer* peer = mesh_.peer(node);
       return peer != nullptr && peer->responsive;
     });
     return now - asked.at > (may_be_queued ? kLongestInQueue : kPatience);
@@ -90,7 +90,7 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
     fetch.digests_only = made_here | lack.supplied;
     // Any node may have them, since a unit leaves its results behind when it moves.
     std::vector<NodeId> nodes;
-    for (const Mesh::Peer& peer : mesh_.peers()) {
+    for (const Peer& peer : mesh_.peers()) {
       if (peer.responsive) {
         nodes.push_back(peer.id());
       }
@@ -113,7 +113,7 @@ UnitSet ResultInbox::supplied_by_others_than(NodeId node) const {
   UnitSet units;
   for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
     boost::container::small_vector<NodeId, 4> copies;
-    for (const Mesh::Peer& peer : mesh_.peers()) {
+    for (const Peer& peer : mesh_.peers()) {
       if (peer.id() != mesh_.self() && peer.responsive && peer.news.engine.live[unit]) {
         copies.push_back(peer.id());
       }

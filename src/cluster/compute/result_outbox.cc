@@ -9,7 +9,7 @@
 
 namespace wam::cluster {
 
-Readers ResultOutbox::readers_on(const Mesh::Peer& peer, TickNumber tick, bool of_lanes) const {
+Readers ResultOutbox::readers_on(const Peer& peer, TickNumber tick, bool of_lanes) const {
   const auto is_of_use = [tick](std::optional<TickNumber> published) {
     return tick + kTicksStillCompared > published.value_or(0);
   };
@@ -23,7 +23,7 @@ Readers ResultOutbox::readers_on(const Mesh::Peer& peer, TickNumber tick, bool o
 
 // The reader's own copy supplies it, or else the live copies take turns. Where their views differ
 // and none does, the reader asks.
-UnitSet ResultOutbox::owed_to(const Mesh::Peer& reader, TickNumber tick,
+UnitSet ResultOutbox::owed_to(const Peer& reader, TickNumber tick,
                               const std::vector<UnitResult>& results) const {
   if (reader.id() == mesh_.self()) {
     return ~UnitSet{};
@@ -34,8 +34,8 @@ UnitSet ResultOutbox::owed_to(const Mesh::Peer& reader, TickNumber tick,
       owed |= fetch.units;
     }
   }
-  boost::container::small_vector<const Mesh::Peer*, 24> heard;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  boost::container::small_vector<const Peer*, 24> heard;
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.responsive && !mesh_.is_silent(peer) && contains(reader.news.hears, peer.id())) {
       heard.push_back(&peer);
     }
@@ -45,7 +45,7 @@ UnitSet ResultOutbox::owed_to(const Mesh::Peer& reader, TickNumber tick,
   const UnitSet own = news.computed + kLiveWithinTicks <= tick ? news.wanted : news.live;
   for (const UnitResult& result : results) {
     boost::container::small_vector<NodeId, 4> copies;
-    for (const Mesh::Peer* peer : heard) {
+    for (const Peer* peer : heard) {
       if (peer->news.engine.live[result.unit]) {
         copies.push_back(peer->id());
       }
@@ -88,7 +88,7 @@ void ResultOutbox::send(TickNumber tick, const std::vector<UnitResult>& results)
   std::erase_if(standing_,
                 [&](const auto& order) { return order.second.last + kTicksStillCompared < tick; });
 
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (!peer.responsive) {
       continue;
     }

@@ -20,8 +20,8 @@ class ResultOutbox {
   void clear() { kept_.clear(); }
 
  private:
-  [[nodiscard]] Readers readers_on(const Mesh::Peer& peer, TickNumber tick, bool of_lanes) const;
-  [[nodiscard]] UnitSet owed_to(const Mesh::Peer& reader, TickNumber tick,
+  [[nodiscard]] Readers readers_on(const Peer& peer, TickNumber tick, bool of_lanes) const;
+  [[nodiscard]] UnitSet owed_to(const Peer& reader, TickNumber tick,
                                 const std::vector<UnitResult>& results) const;
   void send_to(NodeId node, Results message, const UnitSet& with_output, Channel channel);
 

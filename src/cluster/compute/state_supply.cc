@@ -77,7 +77,7 @@ void StateSupply::ask_for_copies(const UnitSet& units, const std::map<NodeId, Un
     given_up |= of_node;
   }
   std::vector<std::pair<NodeId, UnitSet>> donors;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     const auto own = giving_up.find(peer.id());
     const UnitSet offered = units & peer.news.engine.live &
                             (own != giving_up.end() ? own->second | ~given_up : ~given_up);

@@ -15,7 +15,7 @@ class StateTransfer {
 
   // False once the answer has come, or its holder is out of reach or has taken too long.
   [[nodiscard]] bool is_under_way() const {
-    const Mesh::Peer* holder = holder_ ? mesh_.peer(*holder_) : nullptr;
+    const Peer* holder = holder_ ? mesh_.peer(*holder_) : nullptr;
     return holder != nullptr && holder->responsive && mesh_.now() - asked_ < patience_;
   }
 

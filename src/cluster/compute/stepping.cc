@@ -64,7 +64,7 @@ void Computation::heed_skips() {
   std::vector<Skip> skips = log_.chain().skips_up_to(log_.settled());
   for (const Skip& skip : skips) {
     const Chain::Link* own_cut = log_.chain().at(skip.tick);
-    if (contains(skips_, skip) || skip.engine_version != mine().version ||
+    if (contains(skips_, skip) || skip.engine_version != news_.version ||
         (own_cut != nullptr && contains(own_cut->cut->skips, skip)) ||
         skip.tick <= checkpoints_.newest_known()) {
       continue;
@@ -100,7 +100,7 @@ void Computation::advance() {
         basis && publishing_->is_idle() && !reports_.is_full()) {
       publishing_->poll(log_, basis, inbox_, skipped_in(basis->tick()));
     }
-    if (std::exchange(mine().published, tick - 1) != tick - 1 &&
+    if (std::exchange(news_.published, tick - 1) != tick - 1 &&
         tick + kLagWorthTellingTicks <= log_.settled()) {
       mesh_.beat(engine::kTickLength * 3 / 2);
     }
@@ -109,7 +109,7 @@ void Computation::advance() {
 
 bool Computation::may_compute(TickNumber tick) const {
   const Chain::Link* link = tick <= log_.settled() ? log_.chain().at(tick) : nullptr;
-  return link != nullptr && link->cut->engine_version == mesh_.mine().engine.version &&
+  return link != nullptr && link->cut->engine_version == news_.version &&
          tick <= std::max(mesh_.best_published().value_or(0), checkpoints_.newest_known()) +
                      kMostTicksAhead;
 }
@@ -117,7 +117,7 @@ bool Computation::may_compute(TickNumber tick) const {
 std::vector<StageId> Computation::skipped_in(TickNumber tick) const {
   std::vector<StageId> stages;
   for (const Skip& skip : log_.chain().skips_up_to(log_.settled())) {
-    if (skip.tick == tick && skip.engine_version == mesh_.mine().engine.version) {
+    if (skip.tick == tick && skip.engine_version == news_.version) {
       stages.push_back(skip.stage);
     }
   }
@@ -138,7 +138,7 @@ std::optional<BlockSupply::Gathered> Computation::traffic_of(TickNumber tick,
   };
   const bool live = tick + kLiveWithinTicks >= settled;
   const bool given_up =
-      contains(mine().failures, Skip{tick, recording::kTrafficStage, mine().version});
+      contains(news_.failures, Skip{tick, recording::kTrafficStage, news_.version});
   auto traffic = given_up ? std::nullopt : gather(tick, live);
   if ((!traffic || traffic->lanes != lanes) && mesh_.now() >= prefetch_at_) {
     prefetch_at_ = mesh_.now() + kPrefetchPeriod;

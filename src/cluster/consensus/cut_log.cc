@@ -134,7 +134,7 @@ void CutLog::sync() {
 }
 
 Head CutLog::head_of(const SharedCut& cut) const {
-  return {cut, Head::Standing::kDecided, 0, mesh_.mine().history.branch};
+  return {cut, Head::Standing::kDecided, 0, mesh_.mine().branch};
 }
 
 void CutLog::speak(TickNumber votes_from) {
@@ -172,7 +172,7 @@ void CutLog::tell_those_behind() {
     return;
   }
   spoken_at_ = mesh_.now();
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.responsive && peer.id() != mesh_.self() &&
         peer.news.voter.top < chain_.top_position()) {
       mesh_.send(peer.id(), head_of(chain_.top()->cut));
@@ -226,7 +226,7 @@ Electorate CutLog::electorate() const {
 }
 
 bool CutLog::is_seated(NodeId node) const {
-  const Mesh::Peer* peer = mesh_.peer(node);
+  const Peer* peer = mesh_.peer(node);
   if (peer == nullptr || peer->member.voter || chain_.top() == nullptr) {
     return peer != nullptr && peer->member.voter;
   }
@@ -269,7 +269,7 @@ void CutLog::fetch_down_to(TickNumber first) {
   fetched_below_ = lowest;
   fetched_at_ = mesh_.now();
   std::vector<NodeId> sources;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.responsive && peer.id() != mesh_.self()) {
       sources.push_back(peer.id());
     }

@@ -25,7 +25,7 @@ void Departures::poll() {
     return;
   }
   std::map<NodeId, TickNumber> needed_through;
-  for (const recording::Member& member : mesh_.settings().members) {
+  for (const recording::Member& member : view_.settings().members) {
     if (!member.leaving || member.voter) {
       continue;
     }
@@ -44,7 +44,7 @@ void Departures::poll() {
 // long dead does not have to.
 bool Departures::is_drained(NodeId leaver) const {
   bool vouched_for = false;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : view_.peers()) {
     if (!peer.member.leaving && peer.responsive) {
       const StorageNews& news = peer.news.storage;
       if (!contains(news.drained, leaver) || news.drained_through < needed_through_.at(leaver)) {
@@ -57,10 +57,10 @@ bool Departures::is_drained(NodeId leaver) const {
 }
 
 std::optional<recording::Settings> Departures::removal_in(const recording::Cut& next) const {
-  for (const recording::Member& member : mesh_.settings().members) {
+  for (const recording::Member& member : view_.settings().members) {
     if (member.leaving && !member.voter && needed_through_.contains(member.id) &&
         !rests_on(next, member.id) && is_drained(member.id)) {
-      recording::Settings changed = mesh_.settings();
+      recording::Settings changed = view_.settings();
       std::erase(changed.members, member);
       return changed;
     }

@@ -6,13 +6,13 @@
 #include <optional>
 
 #include "cluster/consensus/chain.h"
-#include "cluster/peers/mesh.h"
+#include "cluster/peers/view.h"
 
 namespace wam::cluster {
 
 class Departures {
  public:
-  Departures(const Mesh& mesh, const Chain& chain) : mesh_(mesh), chain_(chain) {}
+  Departures(const View& view, const Chain& chain) : view_(view), chain_(chain) {}
 
   void poll();
   // The settings without one leaver, if `next`, which follows the top, may remove any.
@@ -21,7 +21,7 @@ class Departures {
  private:
   [[nodiscard]] bool is_drained(NodeId leaver) const;
 
-  const Mesh& mesh_;
+  const View& view_;
   const Chain& chain_;
   Position followed_;
   std::map<NodeId, TickNumber> needed_through_;  // Of leavers without a vote.

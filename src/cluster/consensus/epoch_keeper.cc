@@ -70,21 +70,21 @@ EpochKeeper::EpochKeeper(Mesh& mesh, Jobs& jobs, const CutLog& log, std::uint32_
                        recording::tells_of_earlier_history(mesh.settings().lineage)),
       stored_(stored),
       started_(mesh.now()) {
-  mine().promised = promised;
+  news_.promised = promised;
 }
 
 void EpochKeeper::poll() {
-  const Position top = mine().top = log_.chain().top_position();
-  mine().promised = std::max(mine().promised, top.epoch);
+  const Position top = news_.top = log_.chain().top_position();
+  news_.promised = std::max(news_.promised, top.epoch);
   on_own_folder_ |= log_.is_up_to_date_at(top.epoch);
   if (mesh_.alone()) {
-    if (mine().phase != Phase::kMember) {
+    if (news_.phase != Phase::kMember) {
       const std::vector<Pledge> own{{.head = top,
                                      .last_epoch = top.epoch,
                                      .time = mesh_.shell().wall_clock(),
                                      .on_own_folder = on_own_folder_}};
       enter(Phase::kMember, {.number = number_after(own), .on_copies = are_on_copies(own)});
-      mine().working = mine().dependable = true;
+      news_.working = news_.dependable = true;
     }
     return;
   }
@@ -95,7 +95,7 @@ void EpochKeeper::poll() {
   follow_member();
   dismiss_former_voters();
   log_long_wait();
-  if (mine().phase == Phase::kPledged && try_to_found()) {
+  if (news_.phase == Phase::kPledged && try_to_found()) {
     return;
   }
   if (const auto working = working_epoch(); working && should_join(*working)) {
@@ -106,7 +106,7 @@ void EpochKeeper::poll() {
 }
 
 void EpochKeeper::stand_down() {
-  if (mine().phase != Phase::kOutside) {
+  if (news_.phase != Phase::kOutside) {
     enter(Phase::kOutside, {});
   }
   if (!seats_.empty() &&
@@ -118,21 +118,21 @@ void EpochKeeper::stand_down() {
 
 void EpochKeeper::follow_member() {
   const Register::State state = etcd().state();
-  const Phase phase = mine().phase;
+  const Phase phase = news_.phase;
   if (phase == Phase::kMember && state != Register::State::kMember) {
     mesh_.shell().log(Severity::kWarning, "this node's etcd member has stopped");
-    enter(Phase::kOutside, mine().epoch);
+    enter(Phase::kOutside, news_.epoch);
   } else if (phase == Phase::kJoining && state != Register::State::kJoining) {
-    enter(state == Register::State::kMember ? Phase::kMember : Phase::kOutside, mine().epoch);
+    enter(state == Register::State::kMember ? Phase::kMember : Phase::kOutside, news_.epoch);
   }
   const NodeId self = mesh_.self();
   const Electorate electorate = log_.electorate();
-  mine().working =
-      mine().phase == Phase::kMember && answered_ && mesh_.now() - *answered_ < kWorkingWithin;
-  mine().leads = mine().phase == Phase::kMember && etcd().leads();
-  mine().dependable = mine().working && etcd().serves() && log_.votes_in_step(self) &&
-                      contains(electorate.present, self) &&
-                      contains(electors_after(electorate), self);
+  news_.working =
+      news_.phase == Phase::kMember && answered_ && mesh_.now() - *answered_ < kWorkingWithin;
+  news_.leads = news_.phase == Phase::kMember && etcd().leads();
+  news_.dependable = news_.working && etcd().serves() && log_.votes_in_step(self) &&
+                     contains(electorate.present, self) &&
+                     contains(electors_after(electorate), self);
   // An order that reached only some voters must not keep them apart once it is not needed.
   if (without_ && (is_responsive(*without_) || !contains(all_electors(electorate), *without_) ||
                    is_settling())) {
@@ -141,7 +141,7 @@ void EpochKeeper::follow_member() {
 }
 
 void EpochKeeper::dismiss_former_voters() {
-  if (!mine().working) {
+  if (!news_.working) {
     return;
   }
   for (const recording::Member& member : std::exchange(seats_, seated_members())) {
@@ -149,11 +149,11 @@ void EpochKeeper::dismiss_former_voters() {
       etcd().dismiss(member);
     }
   }
-  mine().spare_seat = seats_.size() > recording::kVoters || etcd().is_dismissing();
+  news_.spare_seat = seats_.size() > recording::kVoters || etcd().is_dismissing();
 }
 
 void EpochKeeper::enter(Phase phase, const Epoch& epoch) {
-  mine() = {.phase = phase, .epoch = epoch, .promised = mine().promised, .top = mine().top};
+  news_ = {.phase = phase, .epoch = epoch, .promised = news_.promised, .top = news_.top};
   entered_ = mesh_.now();
   answered_.reset();
   all_stuck_since_.reset();
@@ -161,7 +161,7 @@ void EpochKeeper::enter(Phase phase, const Epoch& epoch) {
 }
 
 bool EpochKeeper::is_responsive(NodeId node) const {
-  const Mesh::Peer* peer = mesh_.peer(node);
+  const Peer* peer = mesh_.peer(node);
   return peer != nullptr && peer->responsive;
 }
 
@@ -199,7 +199,7 @@ bool EpochKeeper::lacks_history() const {
 // If the voters' folders were all emptied or put back, the other members know more.
 bool EpochKeeper::awaits_other_members() const {
   return !on_own_folder_ && mesh_.now() - started_ < kAwaitMembers &&
-         std::ranges::any_of(mesh_.peers(), [&](const Mesh::Peer& peer) {
+         std::ranges::any_of(mesh_.peers(), [&](const Peer& peer) {
            return !log_.is_seated(peer.id()) && (!peer.responsive || !peer.introduced ||
                                                  peer.news.voter.top > log_.chain().top_position());
          });
@@ -209,7 +209,7 @@ bool EpochKeeper::awaits_other_members() const {
 std::optional<Epoch> EpochKeeper::working_epoch() const {
   std::optional<Epoch> newest;
   std::uint32_t promised = 0;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     const VoterNews& voter = peer.news.voter;
     if (peer.responsive && log_.is_seated(peer.id())) {
       promised = std::max(promised, voter.promised);
@@ -226,7 +226,7 @@ bool EpochKeeper::is_ordered_out_of(const Epoch& working) const {
 }
 
 bool EpochKeeper::should_join(const Epoch& working) const {
-  const VoterNews& me = mesh_.mine().voter;
+  const VoterNews& me = news_;
   if (me.working || !mesh_.settings_are_newest() || is_ordered_out_of(working)) {
     return false;
   }
@@ -260,38 +260,38 @@ bool EpochKeeper::should_pledge() {
     all_stuck_since_.reset();
     return false;
   }
-  if (const auto& given = mine().pledge; mine().phase == Phase::kPledged) {
-    return given->head != mine().top || given->settings != mesh_.settings().since ||
+  if (const auto& given = news_.pledge; news_.phase == Phase::kPledged) {
+    return given->head != news_.top || given->settings != mesh_.settings().since ||
            given->founders != needed || given->ordered != without_.has_value();
   }
   all_stuck_since_ = all_stuck_since_.value_or(mesh_.now());
   const bool no_members = std::ranges::none_of(
       needed, [&](NodeId voter) { return mesh_.peer(voter)->news.voter.phase == Phase::kMember; });
-  const bool starting = mine().pledge && !answered_ && mesh_.now() - entered_ < kStartPatience;
+  const bool starting = news_.pledge && !answered_ && mesh_.now() - entered_ < kStartPatience;
   const Duration patience =
-      kQuorumPatience + (is_settling() && !mine().leads ? kLeaderGoesFirstBy : Duration{});
+      kQuorumPatience + (is_settling() && !news_.leads ? kLeaderGoesFirstBy : Duration{});
   return no_members || (!starting && mesh_.now() - *all_stuck_since_ > patience);
 }
 
 void EpochKeeper::pledge() {
   etcd().stop();
-  enter(Phase::kPledged, mine().epoch);
+  enter(Phase::kPledged, news_.epoch);
   const Position settings = mesh_.settings().since;
-  mine().pledge = {mesh_.shell().random(),
-                   mine().top,
-                   std::max({mine().promised, mine().epoch.number, settings.epoch}),
-                   settings,
-                   founders(),
-                   without_.has_value(),
-                   mesh_.shell().wall_clock(),
-                   on_own_folder_,
-                   knew_of_history_,
-                   stored_};
+  news_.pledge = {mesh_.shell().random(),
+                  news_.top,
+                  std::max({news_.promised, news_.epoch.number, settings.epoch}),
+                  settings,
+                  founders(),
+                  without_.has_value(),
+                  mesh_.shell().wall_clock(),
+                  on_own_folder_,
+                  knew_of_history_,
+                  stored_};
 }
 
 // Otherwise two foundings could take one number, or a later one a lower.
 bool EpochKeeper::has_promised(std::uint32_t epoch) {
-  mine().promised = std::max(mine().promised, epoch);
+  news_.promised = std::max(news_.promised, epoch);
   if (synced_promise_ < epoch && !syncing_ && !alarm_.failed_within(kRestAfterFailure)) {
     syncing_ = true;
     const bool begins = log_.chain().top() == nullptr;  // So the folder can have lost nothing.
@@ -315,7 +315,7 @@ bool EpochKeeper::has_promised(std::uint32_t epoch) {
 }
 
 bool EpochKeeper::try_to_found() {
-  const Pledge own = *mine().pledge;
+  const Pledge own = *news_.pledge;
   std::vector<Pledge> pledges;
   std::vector<recording::Member> members;
   for (const NodeId founder : own.founders) {
@@ -337,14 +337,14 @@ bool EpochKeeper::try_to_found() {
                     own.ordered ? own.founders : std::vector<NodeId>{},
                     are_on_copies(pledges),
                     is_past_lost(pledges)};
-  if (epoch.number < mine().promised) {  // The pledge that it rested on has been withdrawn.
+  if (epoch.number < news_.promised) {  // The pledge that it rested on has been withdrawn.
     pledge();
     return false;
   }
   if (!has_promised(epoch.number)) {
     return false;
   }
-  if (std::exchange(mine().pledges_seen, seen) != seen) {
+  if (std::exchange(news_.pledges_seen, seen) != seen) {
     mesh_.announce();
   }
   if (!std::ranges::all_of(own.founders, [&](NodeId founder) {
@@ -353,8 +353,8 @@ bool EpochKeeper::try_to_found() {
     return false;
   }
   enter(Phase::kMember, epoch);
-  mine().pledge = own;  // A slower founder still has to see them all.
-  mine().pledges_seen = seen;
+  news_.pledge = own;  // A slower founder still has to see them all.
+  news_.pledges_seen = seen;
   mesh_.shell().log(Severity::kInfo,
                     fmt::format("starting epoch {} after tick {}", epoch.number, own.head.tick));
   mesh_.count("epochs_founded");
@@ -364,7 +364,7 @@ bool EpochKeeper::try_to_found() {
 }
 
 Outcome EpochKeeper::go_on_without(NodeId voter) {
-  const Mesh::Peer* absent = mesh_.peer(voter);
+  const Peer* absent = mesh_.peer(voter);
   if (absent != nullptr && absent->alive) {
     return {false, fmt::format("{} is running", absent->member.name)};
   }

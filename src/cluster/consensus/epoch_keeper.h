@@ -35,7 +35,6 @@ class EpochKeeper {
  private:
   using Phase = VoterNews::Phase;
 
-  [[nodiscard]] VoterNews& mine() { return mesh_.mine().voter; }
   [[nodiscard]] Register& etcd() { return mesh_.shell().cut_register(); }
   [[nodiscard]] bool is_responsive(NodeId node) const;
   [[nodiscard]] bool is_settling() const;
@@ -59,6 +58,7 @@ class EpochKeeper {
   bool try_to_found();
 
   Mesh& mesh_;
+  VoterNews& news_ = mesh_.claim(&Heartbeat::voter);
   Jobs& jobs_;
   const CutLog& log_;
   DiskAlarm alarm_;

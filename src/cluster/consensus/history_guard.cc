@@ -18,16 +18,16 @@ using recording::last_branch;
 
 HistoryGuard::HistoryGuard(Mesh& mesh, const CutLog& log, recording::Origin origin)
     : mesh_(mesh), log_(log) {
-  mine().first_hand = origin == recording::Origin::kOwn || origin == recording::Origin::kCopy;
+  news_.first_hand = origin == recording::Origin::kOwn || origin == recording::Origin::kCopy;
 }
 
 void HistoryGuard::tell() {
   // It may have come to one through etcd, or from a checkpoint.
-  std::erase_if(mine().refused, [&](std::uint64_t branch) {
+  std::erase_if(news_.refused, [&](std::uint64_t branch) {
     return std::ranges::count(mesh_.settings().lineage, branch, &recording::Branch::id) > 0;
   });
-  mine().first_hand |= log_.settled() > 0;
-  mine().running = log_.settled() > 0 && log_.since_settled() < kRunningWithin;
+  news_.first_hand |= log_.settled() > 0;
+  news_.running = log_.settled() > 0 && log_.since_settled() < kRunningWithin;
 }
 
 // A cut does not say whose it is, so none becomes the top until its sender has the same settings.
@@ -41,7 +41,7 @@ bool HistoryGuard::admits(NodeId from, const NodeMessage& message) {
   };
   // A disk may have an epoch's first cuts and not yet its settings, and its node may take ours.
   const auto is_vouched_for = [&](const Head& head) {
-    return head.branch == mine().branch && head.cut->epoch <= mesh_.settings().since.epoch;
+    return head.branch == mesh_.mine().branch && head.cut->epoch <= mesh_.settings().since.epoch;
   };
   const bool is_ours = std::visit(
       Overloaded{[&](const Heartbeat& news) {
@@ -55,7 +55,7 @@ bool HistoryGuard::admits(NodeId from, const NodeMessage& message) {
                  },
                  [&](const Cuts& fetched) { return std::ranges::all_of(fetched.cuts, is_no_top); },
                  [&](const Proposal&) {  // It may be for this node's last life.
-                   return log_.settled() > 0 || words_[from].history.branch == mine().branch;
+                   return log_.settled() > 0 || words_[from].branch == mesh_.mine().branch;
                  },
                  [](const auto&) { return true; }},
       message);
@@ -63,10 +63,10 @@ bool HistoryGuard::admits(NodeId from, const NodeMessage& message) {
 }
 
 void HistoryGuard::hear(NodeId from, const Heartbeat& news) {
-  words_[from] = {news.history, news.settings.epoch};
+  words_[from] = {news.history, news.settings.epoch, news.branch};
   // Neither would send its settings to the other, if their positions were the same.
-  if (news.settings.epoch == mesh_.settings().since.epoch && news.history.branch != mine().branch) {
-    refuse(news.history.branch);
+  if (news.settings.epoch == mesh_.settings().since.epoch && news.branch != mesh_.mine().branch) {
+    refuse(news.branch);
   }
 }
 
@@ -91,20 +91,20 @@ bool HistoryGuard::accepts(const recording::Settings& offered) {
   }
   mesh_.shell().log(Severity::kWarning,
                     "the data folder holds a history that has been replaced; taking the cluster's");
-  mine().refused.clear();
+  news_.refused.clear();
   return true;
 }
 
 void HistoryGuard::refuse(std::uint64_t branch) {
-  if (branch != 0 && !contains(mine().refused, branch)) {
-    mine().refused.push_back(branch);
+  if (branch != 0 && !contains(news_.refused, branch)) {
+    news_.refused.push_back(branch);
     mesh_.count("other_histories_met");
   }
 }
 
 bool HistoryGuard::is_rival(NodeId node) const {
   const auto word = words_.find(node);
-  return word != words_.end() && contains(mine().refused, word->second.history.branch);
+  return word != words_.end() && contains(news_.refused, word->second.branch);
 }
 
 std::uint32_t HistoryGuard::epoch() const {
@@ -114,7 +114,7 @@ std::uint32_t HistoryGuard::epoch() const {
 bool HistoryGuard::is_at_odds(NodeId node) const {
   const auto word = words_.find(node);
   return is_rival(node) ||
-         (word != words_.end() && contains(word->second.history.refused, mine().branch));
+         (word != words_.end() && contains(word->second.history.refused, mesh_.mine().branch));
 }
 
 // A node that has seen its history go on since it started knows better than any disk.
@@ -138,7 +138,7 @@ bool HistoryGuard::is_outvoted() const {
 }
 
 void HistoryGuard::add_problems(std::vector<std::string>& problems) const {
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (is_at_odds(peer.id())) {
       problems.push_back(fmt::format(
           "{} holds another history: move aside the data folders of the one that is not "

@@ -30,9 +30,9 @@ class HistoryGuard {
   struct Word {
     HistoryNews history;
     std::uint32_t epoch = 0;  // Of its settings.
+    std::uint64_t branch = 0;
   };
 
-  [[nodiscard]] HistoryNews& mine() const { return mesh_.mine().history; }
   [[nodiscard]] std::uint32_t epoch() const;
   [[nodiscard]] bool is_at_odds(NodeId node) const;  // Either refuses the other.
   [[nodiscard]] bool is_in_minority() const;
@@ -41,6 +41,7 @@ class HistoryGuard {
   void refuse(std::uint64_t branch);
 
   Mesh& mesh_;
+  HistoryNews& news_ = mesh_.claim(&Heartbeat::history);
   const CutLog& log_;
   std::map<NodeId, Word> words_;
 };

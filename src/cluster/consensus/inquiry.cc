@@ -25,12 +25,12 @@ constexpr TickNumber kOneIsHeardFor = 10min / engine::kTickLength;
 
 }  // namespace
 
-Inquiry::Inquiry(const Mesh& mesh, const recording::Lineage& lineage, TickNumber last)
-    : mesh_(mesh), lineage_(lineage), last_(last) {
+Inquiry::Inquiry(const View& view, const recording::Lineage& lineage, TickNumber last)
+    : view_(view), lineage_(lineage), last_(last) {
   WallTime now;  // A start by clocks that were ahead made no stop long.
   bool may_have_had_history = false;
-  for (const Mesh::Peer& peer : mesh.peers()) {
-    const HistoryNews& news = peer.news.history;
+  for (const Peer& peer : view.peers()) {
+    const PastNews& news = peer.news.past;
     newest_report_ = std::max(newest_report_, news.newest_report);
     now = std::max(now, peer.news.wall_clock);
     may_have_had_history |= news.note.left_open || news.note.is_old;
@@ -65,8 +65,8 @@ bool Inquiry::saw_last_stop(const HistoryMark& mark) const {
 
 bool Inquiry::goes_on_unvouched() const {
   std::size_t vouching = 0;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    vouching += peer.news.history.vouching;
+  for (const Peer& peer : view_.peers()) {
+    vouching += peer.news.gateway.vouching;
   }
   const Branch& present = lineage_.back();
   return present.cause == Branch::Cause::kResumed && newest_report_ < present.began &&
@@ -100,12 +100,12 @@ bool Inquiry::was_lost_in_last_stop(TickNumber consumed) const {
 
 Inquiry::Finding Inquiry::weigh(std::span<const StationMark> marks) const {
   bool may_be_founded_again = false;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (is_believed_alone(peer.news.history.note.seen) ||
-        was_lost_in_last_stop(peer.news.history.consumed)) {
+  for (const Peer& peer : view_.peers()) {
+    if (is_believed_alone(peer.news.past.note.seen) ||
+        was_lost_in_last_stop(peer.news.feed.consumed)) {
       return Finding::kBreak;
     }
-    may_be_founded_again |= peer.news.history.note.left_open && !newest_report_ &&
+    may_be_founded_again |= peer.news.past.note.left_open && !newest_report_ &&
                             std::ranges::none_of(lineage_, recording::is_break);
   }
   std::set<StationId> accusing;

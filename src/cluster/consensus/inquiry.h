@@ -7,7 +7,8 @@
 #include <optional>
 #include <span>
 
-#include "cluster/peers/mesh.h"
+#include "cluster/ingest/messages.h"
+#include "cluster/peers/view.h"
 
 namespace wam::cluster {
 
@@ -24,7 +25,7 @@ class Inquiry {
   };
 
   // Into the history that `lineage` leads to tick `last`. It must not be empty, and outlive this.
-  Inquiry(const Mesh& mesh, const recording::Lineage& lineage, TickNumber last);
+  Inquiry(const View& view, const recording::Lineage& lineage, TickNumber last);
 
   [[nodiscard]] Finding weigh(std::span<const StationMark> marks) const;
 
@@ -44,7 +45,7 @@ class Inquiry {
   [[nodiscard]] bool is_believed_alone(const HistoryMark& mark) const;
   [[nodiscard]] bool was_lost_in_last_stop(TickNumber consumed) const;
 
-  const Mesh& mesh_;
+  const View& view_;
   const recording::Lineage& lineage_;
   TickNumber last_;
   std::optional<WallTime> newest_report_;

@@ -112,15 +112,15 @@ std::optional<std::string> objection_to(const Settings& wanted, const Settings& 
   return objection_to_members(wanted, current);
 }
 
-std::optional<std::string> objection_to(const Settings& wanted, const Mesh& mesh) {
-  if (auto objection = objection_to(wanted, mesh.settings())) {
+std::optional<std::string> objection_to(const Settings& wanted, const View& view) {
+  if (auto objection = objection_to(wanted, view.settings())) {
     return objection;
   }
   const Member* lost = nullptr;
   std::size_t kept = 0;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : view.peers()) {
     const std::string& serial = peer.news.service.certificate_serial;
-    if (!peer.member.voter || !peer.responsive || contains(mesh.settings().revoked, serial)) {
+    if (!peer.member.voter || !peer.responsive || contains(view.settings().revoked, serial)) {
       continue;
     }
     if (contains(wanted.revoked, serial)) {
@@ -129,7 +129,7 @@ std::optional<std::string> objection_to(const Settings& wanted, const Mesh& mesh
       kept += peer.news.voter.dependable ? 1 : 0;
     }
   }
-  if (lost == nullptr || kept >= mesh.quorum()) {
+  if (lost == nullptr || kept >= view.quorum()) {
     return std::nullopt;
   }
   return fmt::format("shutting {} out would leave {} working voters, and stop the service",

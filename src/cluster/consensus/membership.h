@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/peers/mesh.h"
+#include "cluster/peers/view.h"
 
 namespace wam::cluster {
 
@@ -17,6 +17,6 @@ namespace wam::cluster {
 
 // The same for the present settings, and for the nodes as they are now.
 [[nodiscard]] std::optional<std::string> objection_to(const recording::Settings& wanted,
-                                                      const Mesh& mesh);
+                                                      const View& view);
 
 }  // namespace wam::cluster

@@ -69,7 +69,7 @@ TEST(Membership, NoRevocationLeavesFewerThanTwoWorkingVoters) {
   TestShell shell;
   Settings current = three_nodes();
   Mesh mesh(shell, 1, current, engine::kEngineVersion);
-  mesh.mine().voter.dependable = true;
+  mesh.claim(&Heartbeat::voter).dependable = true;
   const auto objection_to_losing_2 = [&](bool third_votes) {
     for (const NodeId node : {2, 3}) {
       mesh.on_heard(node);

@@ -5,9 +5,9 @@
 namespace wam::cluster {
 namespace {
 
-Party party_of(const Mesh::Peer& peer) { return {peer.id(), peer.news.life}; }
+Party party_of(const Peer& peer) { return {peer.id(), peer.news.life}; }
 
-bool is_fellow_member(const Mesh& mesh, const Mesh::Peer& peer) {
+bool is_fellow_member(const Mesh& mesh, const Peer& peer) {
   const VoterNews& voter = peer.news.voter;
   return peer.responsive && voter.phase == VoterNews::Phase::kMember &&
          voter.epoch == mesh.mine().voter.epoch;
@@ -25,9 +25,9 @@ bool is_near_and_quick(const Mesh& mesh, const CutLog& log, NodeId voter) {
 
 std::optional<Lease> next_lease(const Mesh& mesh, const CutLog& log, std::optional<Party> present,
                                 NodeId late) {
-  const Mesh::Peer* best = nullptr;
+  const Peer* best = nullptr;
   int followers = 0;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : mesh.peers()) {
     if (peer.id() == mesh.self() || peer.id() == late || peer.news.life == 0 ||
         !is_fellow_member(mesh, peer)) {
       continue;
@@ -49,12 +49,12 @@ std::optional<Lease> next_lease(const Mesh& mesh, const CutLog& log, std::option
 }
 
 bool is_at_hand(const Mesh& mesh, const Party& party) {
-  const Mesh::Peer* peer = mesh.peer(party.node);
+  const Peer* peer = mesh.peer(party.node);
   return peer != nullptr && party_of(*peer) == party && is_fellow_member(mesh, *peer);
 }
 
 bool has_third_voter(const Mesh& mesh, NodeId partner) {
-  return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
+  return std::ranges::any_of(mesh.peers(), [&](const Peer& peer) {
     return peer.id() != mesh.self() && peer.id() != partner && is_fellow_member(mesh, peer) &&
            !mesh.is_silent(peer);
   });

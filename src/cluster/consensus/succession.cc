@@ -22,11 +22,11 @@ constexpr Duration kRetryAfter = 60s;
 constexpr Duration kPollPeriod = 50ms;
 
 // One whose disk takes no cuts is absent. One that only this node cannot hear is not.
-bool is_present(const Mesh& mesh, const CutLog& log, const Mesh::Peer& voter) {
-  if (voter.responsive || contains(mesh.mine().hears, voter.id())) {
+bool is_present(const View& view, const CutLog& log, const Peer& voter) {
+  if (voter.responsive || contains(view.mine().hears, voter.id())) {
     return voter.news.voter.working && log.votes_in_step(voter.id());
   }
-  return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& other) {
+  return std::ranges::any_of(view.peers(), [&](const Peer& other) {
     return other.responsive && other.news.voter.working && contains(other.news.hears, voter.id());
   });
 }
@@ -40,13 +40,13 @@ recording::Settings with_vote(recording::Settings settings, NodeId node, bool vo
 
 // Time counts only while this node runs and works, or the absence might be its own.
 void Succession::poll() {
-  if (mesh_.now() - polled_ < kPollPeriod) {
+  if (view_.now() - polled_ < kPollPeriod) {
     return;
   }
-  const Duration passed = mesh_.now() - std::exchange(polled_, mesh_.now());
-  const bool can_judge = mesh_.mine().voter.working;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (!can_judge || !log_.is_seated(peer.id()) || is_present(mesh_, log_, peer)) {
+  const Duration passed = view_.now() - std::exchange(polled_, view_.now());
+  const bool can_judge = view_.mine().voter.working;
+  for (const Peer& peer : view_.peers()) {
+    if (!can_judge || !log_.is_seated(peer.id()) || is_present(view_, log_, peer)) {
       absent_for_.erase(peer.id());
     } else {
       absent_for_[peer.id()] += std::min(passed, 2 * kPollPeriod);
@@ -56,7 +56,7 @@ void Succession::poll() {
 
 std::vector<Succession::Seat> Succession::ranked(const std::vector<NodeId>& electors) const {
   std::vector<Seat> seats;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : view_.peers()) {
     const bool elector = contains(electors, peer.id());
     if (!peer.member.voter && !elector) {
       continue;
@@ -113,12 +113,12 @@ std::optional<std::vector<NodeId>> Succession::next_electors(
     }
   }
   std::ranges::sort(next);
-  return next.size() >= mesh_.quorum() ? std::optional(next) : std::nullopt;
+  return next.size() >= view_.quorum() ? std::optional(next) : std::nullopt;
 }
 
 // For the voter that has most reason to go, if any has: from a zone with no other voter if
 // possible.
-const Mesh::Peer* Succession::successor(const std::vector<Seat>& seats) const {
+const Peer* Succession::successor(const std::vector<Seat>& seats) const {
   const Seat& going = *std::ranges::max_element(seats, {}, [](const Seat& seat) {
     return std::tuple(seat.lost, seat.leaving, seat.shares_zone);
   });
@@ -127,15 +127,15 @@ const Mesh::Peer* Succession::successor(const std::vector<Seat>& seats) const {
   if (!needed && !going.shares_zone) {
     return nullptr;
   }
-  const Mesh::Peer* best = nullptr;
+  const Peer* best = nullptr;
   std::pair<std::optional<SteadyTime>, bool> least_objection;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : view_.peers()) {
     if (peer.member.voter || peer.member.leaving || !peer.responsive ||
         (peer.news.engine.computed == 0 && !short_of_voters) || peer.news.engine.out_of_service) {
       continue;
     }
     const auto failure = failed_.find(peer.id());
-    const bool failed = failure != failed_.end() && mesh_.now() < failure->second;
+    const bool failed = failure != failed_.end() && view_.now() < failure->second;
     const bool zone_taken = std::ranges::any_of(seats, [&](const Seat& seat) {
       return (short_of_voters || &seat != &going) && same_zone(seat.peer->member, peer.member);
     });
@@ -151,11 +151,11 @@ const Mesh::Peer* Succession::successor(const std::vector<Seat>& seats) const {
 std::optional<recording::Settings> Succession::next_voters(const std::vector<NodeId>& electors) {
   const std::vector<Seat> seats = ranked(electors);
   if (seats.size() <= kVoters) {
-    const Mesh::Peer* coming = mesh_.alone() ? nullptr : successor(seats);
+    const Peer* coming = view_.alone() ? nullptr : successor(seats);
     if (coming == nullptr) {
       return std::nullopt;
     }
-    return with_vote(mesh_.settings(), coming->id(), true);
+    return with_vote(view_.settings(), coming->id(), true);
   }
   const Seat& spare = seats.back();
   const bool replaced =
@@ -163,16 +163,16 @@ std::optional<recording::Settings> Succession::next_voters(const std::vector<Nod
       std::ranges::all_of(seats | std::views::take(kVoters), [](const Seat& seat) {
         const Heartbeat& news = seat.peer->news;
         return seat.ready && news.voter.dependable &&
-               (news.engine.publishing_live || news.engine.out_of_service);
+               (news.feed.live || news.engine.out_of_service);
       });
   if (spare.elector || !(spare.lost || replaced)) {
     return std::nullopt;
   }
   if (spare.lost && spare.peer->responsive) {
     const Duration rest = failed_.contains(spare.peer->id()) ? kRetryAfter : kFirstRetryAfter;
-    failed_[spare.peer->id()] = mesh_.now() + rest;
+    failed_[spare.peer->id()] = view_.now() + rest;
   }
-  return with_vote(mesh_.settings(), spare.peer->id(), false);
+  return with_vote(view_.settings(), spare.peer->id(), false);
 }
 
 }  // namespace wam::cluster

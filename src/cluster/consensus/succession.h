@@ -16,13 +16,13 @@
 #include <vector>
 
 #include "cluster/consensus/cut_log.h"
-#include "cluster/peers/mesh.h"
+#include "cluster/peers/view.h"
 
 namespace wam::cluster {
 
 class Succession {
  public:
-  Succession(const Mesh& mesh, const CutLog& log) : mesh_(mesh), log_(log) {}
+  Succession(const View& view, const CutLog& log) : view_(view), log_(log) {}
 
   void poll();  // Notes who is there.
 
@@ -33,7 +33,7 @@ class Succession {
 
  private:
   struct Seat {
-    const Mesh::Peer* peer = nullptr;
+    const Peer* peer = nullptr;
     Duration absent_for{};
     bool lost = false;     // Absent for so long that its vote should go to another node.
     bool ready = false;    // Its votes could settle cuts now.
@@ -44,9 +44,9 @@ class Succession {
 
   // The seated nodes, from the one most worth keeping to the least.
   [[nodiscard]] std::vector<Seat> ranked(const std::vector<NodeId>& electors) const;
-  [[nodiscard]] const Mesh::Peer* successor(const std::vector<Seat>& seats) const;
+  [[nodiscard]] const Peer* successor(const std::vector<Seat>& seats) const;
 
-  const Mesh& mesh_;
+  const View& view_;
   const CutLog& log_;
   SteadyTime polled_;
   std::map<NodeId, Duration> absent_for_;

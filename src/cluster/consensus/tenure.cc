@@ -14,7 +14,7 @@ Bytes pack_decision(Mesh& mesh, const Decision& decision) {
 
 Tenure::Tenure(Mesh& mesh, const Chain& chain)
     : mesh_(mesh), chain_(chain), self_{mesh.self(), mesh.shell().random() | 1} {
-  mesh.mine().life = self_.life;
+  mesh.claim(&Heartbeat::life) = self_.life;
 }
 
 void Tenure::on_decision(const Decision& decision) {

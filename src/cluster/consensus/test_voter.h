@@ -97,9 +97,9 @@ struct TestVoter {
 
   explicit TestVoter(std::uint32_t promised = 0) : keeper(mesh, jobs, log, promised) {
     for (const NodeId other : mesh.others()) {
-      others[other] = {.hears = {kSelf}, .engine = {.computed = 1, .publishing_live = true}};
+      others[other] = {.hears = {kSelf}, .engine = {.computed = 1}, .feed = {.live = true}};
     }
-    mesh.mine().engine.publishing_live = true;
+    mesh.claim(&Heartbeat::feed).live = true;
   }
 
   [[nodiscard]] const recording::Cut& top() const { return *log.chain().top()->cut; }
@@ -166,7 +166,7 @@ struct TestVoter {
       std::exchange(shell.disk_jobs.front(), nullptr)();
       shell.disk_jobs.pop_front();
     }
-    while (const auto message = mesh.take_own_message()) {
+    while (const auto message = mesh.transport().take_own_message()) {
       if (const auto* head = std::get_if<Head>(&*message)) {
         log.on_head(kSelf, *head);
       }

@@ -44,20 +44,18 @@ BlockSender::BlockSender(Mesh& mesh) : mesh_(mesh) { start_afresh(); }
 void BlockSender::start_afresh() {
   next_ = {mesh_.shell().random(), 1};
   pending_.clear();
-  mesh_.mine().blocks.waiting = 0;
+  news_.waiting = 0;
   progress_.clear();
   durable_ = 0;
 }
 
 std::vector<NodeId> BlockSender::ranked_stores() const {
-  const auto stores = [](const Mesh::Peer& peer) {
-    return peer.responsive && peer.news.storage.storing;
-  };
+  const auto stores = [](const Peer& peer) { return peer.responsive && peer.news.storing; };
   // Each block that rests on a leaver puts its removal off, so slowness alone is no reason.
   const bool needs_leavers = std::ranges::any_of(
-      mesh_.peers(), [&](const Mesh::Peer& peer) { return !peer.member.leaving && !stores(peer); });
+      mesh_.peers(), [&](const Peer& peer) { return !peer.member.leaving && !stores(peer); });
   std::vector<Candidate> candidates;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     candidates.push_back({&peer.member, stores(peer) && (needs_leavers || !peer.member.leaving)});
   }
   if (candidates.size() >= kSpareVotersFrom) {
@@ -78,15 +76,15 @@ void BlockSender::send(Bytes sorted) {
                       {},
                       mesh_.now(),
                       block.id.number});
-  ++mesh_.mine().blocks.sealed;
-  mesh_.mine().blocks.waiting = pending_.size();
+  ++news_.sealed;
+  news_.waiting = pending_.size();
   mesh_.send(stores, StoreBlock{block});
   mesh_.count("block_bytes_sealed", block.traffic->size());
   send_parts(pending_.back());
 }
 
 void BlockSender::send_parts(const Pending& pending) {
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (!peer.responsive || contains(pending.sent_to, peer.id())) {
       continue;
     }
@@ -156,7 +154,7 @@ void BlockSender::on_stored(NodeId store, const BlocksStored& stored) {
   count_durable();
   if (durable_ > before) {
     // The other voters need it only to take over, and retry() tells them before then.
-    const Mesh::Peer* proposer = mesh_.peer(proposer_);
+    const Peer* proposer = mesh_.peer(proposer_);
     const bool is_heard =
         proposer != nullptr && proposer->responsive && !mesh_.is_silent(*proposer);
     offer(is_heard ? std::vector{proposer_} : mesh_.voters());
@@ -244,7 +242,7 @@ std::size_t BlockSender::take_settled(const recording::Cut& cut) {
     durable_ -= durable_ > 0 ? 1 : 0;
     ++taken;
   }
-  mesh_.mine().blocks.waiting = pending_.size();
+  news_.waiting = pending_.size();
   return taken;
 }
 

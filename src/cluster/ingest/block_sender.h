@@ -57,6 +57,7 @@ class BlockSender {
   void offer(std::span<const NodeId> voters);
 
   Mesh& mesh_;
+  BlockCounts& news_ = mesh_.claim(&Heartbeat::blocks);
   std::vector<StationMark> marks_;
   BlockId next_;
   std::deque<Pending> pending_;

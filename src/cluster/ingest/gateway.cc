@@ -156,7 +156,7 @@ void Gateway::take_backlog() {
   const std::size_t on_the_way = sealed_.size() + unpublished_ticks_;
   backlog_pace_.on_tick({.fresh = open_.receptions(),
                          .ticks_on_the_way = on_the_way - std::min(on_the_way, on_the_links),
-                         .idle = mesh_.mine().pressure == Pressure::kIdle,
+                         .idle = mesh_.mine().load.pressure == Pressure::kIdle,
                          .stop = shedding_ || mesh_.links().are_full() ||
                                  sealed_.size() > kCalmSealedBlocks + on_the_links});
   std::size_t taken = 0;
@@ -174,7 +174,7 @@ void Gateway::take_backlog() {
   backlog_receptions_ -= taken;
   backlog_felt_until_ = taken > 0 ? mesh_.now() + kBacklogFeltFor : backlog_felt_until_;
   const bool is_felt = mesh_.now() < backlog_felt_until_;
-  if (!std::exchange(mesh_.mine().blocks.hold_backlog, is_felt) && is_felt) {
+  if (!std::exchange(news_.holds_backlog, is_felt) && is_felt) {
     mesh_.announce();
     mesh_.beat();  // Ahead of the block.
   }
@@ -202,7 +202,7 @@ void Gateway::answer(std::size_t blocks, Put put) {
 // Then no other gateway would do better.
 bool Gateway::waits_only_for_a_cut() const {
   const SteadyTime now = mesh_.now();
-  const auto is_heard_voter = [this](const Mesh::Peer& peer) {
+  const auto is_heard_voter = [this](const Peer& peer) {
     return peer.member.voter && peer.responsive && !mesh_.is_silent(peer);
   };
   const std::size_t durable = sender_.durable();
@@ -222,19 +222,19 @@ void Gateway::ask_for_patience() {
 
 void Gateway::review_ration() {
   const Heartbeat& own = mesh_.mine();
-  const bool starved = own.may_be_starved && mesh_.cannot_bypass([](const Heartbeat& news) {
-    return news.may_be_starved;
+  const bool starved = own.load.may_be_starved && mesh_.cannot_bypass([](const Heartbeat& news) {
+    return news.load.may_be_starved;
   });
   const bool links_are_full = mesh_.fresh_traffic_fills_links();
   // Backlog fills the processors on purpose, and must be the first to go.
   const bool is_short =
       links_are_full ||
-      (starved && (!own.blocks.hold_backlog || own.pressure == Pressure::kStarved));
+      (starved && (!own.gateway.holds_backlog || own.load.pressure == Pressure::kStarved));
   const TickNumber published = mesh_.best_published().value_or(0);
   ration_.review(mesh_.now(), published, is_short && published >= first_settled_,
                  mesh_.round_trip());
   // Cuts and results wait behind every block, so nothing joins a queue that holds them up.
-  ration_.set_closed(links_are_full && !own.may_be_starved && ration_.is_tight() &&
+  ration_.set_closed(links_are_full && !own.load.may_be_starved && ration_.is_tight() &&
                      sender_.durable() < sealed_.size());
 }
 
@@ -280,7 +280,7 @@ void Gateway::on_settled(const recording::Cut& cut,
       settings.since.tick <= cut.tick.number) {
     marks_.on_settled({settings.lineage.back().id, cut.tick.number},
                       Inquiry(mesh_, settings.lineage, cut.tick.number));
-    mesh_.mine().history.vouching = static_cast<std::uint8_t>(marks_.vouching());
+    news_.vouching = static_cast<std::uint8_t>(marks_.vouching());
   }
   std::size_t saved = sender_.take_settled(cut);
   answer(saved,

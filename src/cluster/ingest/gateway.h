@@ -71,6 +71,7 @@ class Gateway {
   void answer(std::size_t blocks, Put put);
 
   Mesh& mesh_;
+  GatewayNews& news_ = mesh_.claim(&Heartbeat::gateway);
   Admission admission_;
   Chatter chatter_;
   StationMarks marks_;

@@ -17,7 +17,10 @@ constexpr WallTime kStop = WallTime{} + 1h;
 
 // History stopped for an hour after tick 999.
 struct Marks : testing::Test, TestMesh {
-  Marks() : TestMesh(3, 1) { mesh.mine().wall_clock = kStop + 2h; }
+  Marks() : TestMesh(3, 1) {
+    wires.wall_time = kStop + 2h;
+    mesh.beat();
+  }
 
   const recording::Lineage before{{kFirst, Cause::kFounded, 1}};
   const recording::Lineage after{before[0], {kSecond, Cause::kResumed, 1000, kStop + 1h, kStop}};
@@ -25,7 +28,7 @@ struct Marks : testing::Test, TestMesh {
 };
 
 TEST_F(Marks, OneStationThatComesLongAfterTheStartIsNamedAndMakesNoLeap) {
-  mesh.mine().history.newest_report = kStop + 2h;
+  mesh.claim(&Heartbeat::past).newest_report = kStop + 2h;
   const Inquiry inquiry(mesh, after, 100'000);
   marks.on_shown(1, {kFirst, 2000});
   marks.on_run(1, 7);
@@ -40,7 +43,7 @@ TEST_F(Marks, OneStationThatComesLongAfterTheStartIsNamedAndMakesNoLeap) {
 }
 
 TEST_F(Marks, AGatewayVouchesForAgentsWithoutMarksOnlyIfItSawTheStopBegin) {
-  mesh.mine().history.newest_report = kStop;
+  mesh.claim(&Heartbeat::past).newest_report = kStop;
   for (const TickNumber seen : {999, 500}) {
     marks = {};
     marks.on_settled({kFirst, seen}, {mesh, before, seen});

@@ -120,8 +120,7 @@ void Store::on_fetch(NodeId asker, const FetchPart& fetch) {
 
 void Store::poll() {
   cache_.expire(mesh_.now());
-  mesh_.mine().storage.storing =
-      !alarm_.failed_within(kRestAfterFailure) && waiting_.bytes <= kMaxWaitingBytes;
+  storing_ = !alarm_.failed_within(kRestAfterFailure) && waiting_.bytes <= kMaxWaitingBytes;
 }
 
 }  // namespace wam::cluster

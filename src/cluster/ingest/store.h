@@ -42,6 +42,7 @@ class Store {
   void confirm(const Waiting& written);
 
   Mesh& mesh_;
+  bool& storing_ = mesh_.claim(&Heartbeat::storing);
   Jobs& jobs_;
   BlockCache& cache_;
   DiskAlarm alarm_;

@@ -13,7 +13,7 @@ namespace wam::cluster {
 class TestShell : public Shell {
  public:
   [[nodiscard]] SteadyTime now() const override { return time; }
-  [[nodiscard]] WallTime wall_clock() const override { return {}; }
+  [[nodiscard]] WallTime wall_clock() const override { return wall_time; }
   std::uint64_t random() override { return 1; }
   void log(Severity /*severity*/, const std::string& /*message*/) override {}
   void apply(const recording::Settings& /*settings*/) override {}
@@ -37,6 +37,7 @@ class TestShell : public Shell {
   Register& cut_register() override { throw BrokenInvariant("these tests do not use etcd"); }
 
   SteadyTime time = SteadyTime{} + 1h;
+  WallTime wall_time;
   std::map<NodeId, std::vector<SharedBytes>> stored;
   std::vector<FetchPart> fetches;
   std::map<ClientId, bool> paused;

@@ -89,12 +89,13 @@ void FeedServer::on_publication(const SharedPublication& publication) {
   serve_all();
 }
 
-void FeedServer::close(recording::Recording& recording) const {
+void FeedServer::close(recording::Recording& recording, const Seconded& seconded) const {
   // Otherwise it is still catching up, and may have sent more before it last started.
   if (!recent_.empty() && furthest_.time > clock_.read(mesh_.now()) - (mesh_.now() - started_)) {
     recording::LastReports last{mesh_.mine().engine.version, furthest_.number};
-    for (const Mesh::Peer& peer : mesh_.peers()) {
-      if (peer.seconded_through <= furthest_.number) {
+    for (const Peer& peer : mesh_.peers()) {
+      if (const auto told = seconded.find(peer.id());
+          told == seconded.end() || told->second <= furthest_.number) {
         last.not_ahead.push_back(peer.id());
       }
     }
@@ -121,7 +122,7 @@ void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe, std::
     turn_away(client,
               {"it has not heard from two voters, and so cannot tell whose keys are revoked"});
   } else if (is_new) {
-    TickNumber& consumed = mesh_.mine().history.consumed;
+    TickNumber& consumed = news_.consumed;
     consumed = std::max(consumed + 1, subscriber.next_tick.value_or(0)) - 1;
     welcome(client, added->second);
     condition_.now = clock_.read(mesh_.now());
@@ -141,7 +142,7 @@ void FeedServer::tell_everyone(const ClusterCondition& condition) {
 }
 
 void FeedServer::poll() {
-  mesh_.mine().engine.publishing_live = live();
+  news_.live = live();
   while (!subscribers_.empty() && (!mesh_.is_voter() || mesh_.mine().engine.out_of_service)) {
     turn_away(subscribers_.begin()->first, {"this node does not publish"});
   }

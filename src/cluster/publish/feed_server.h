@@ -11,6 +11,7 @@
 #include "cluster/peers/mesh.h"
 #include "cluster/publish/catch_up_pace.h"
 #include "cluster/publish/feed_protocol.h"
+#include "cluster/publish/publisher_check.h"
 #include "cluster/publish/report_queue.h"
 #include "cluster/ticks/tick_clock.h"
 
@@ -27,7 +28,7 @@ class FeedServer {
   void tell_everyone(const ClusterCondition& condition);
   void poll();
   // The last call, once all that was sent is stored. Says that it is all. Throws Error.
-  void close(recording::Recording& recording) const;
+  void close(recording::Recording& recording, const Seconded& seconded) const;
 
   // Whether the newest publication is of the present.
   [[nodiscard]] bool live() const;
@@ -72,6 +73,7 @@ class FeedServer {
   void turn_away(ClientId client, const Unavailable& why);
 
   Mesh& mesh_;
+  FeedNews& news_ = mesh_.claim(&Heartbeat::feed);
   Jobs& jobs_;
   const TickClock& clock_;
   const ReportQueue& queue_;

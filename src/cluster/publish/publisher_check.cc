@@ -39,7 +39,7 @@ void PublisherCheck::tell_the_others(const PublishedDigests& own) {
 
 void PublisherCheck::tell(std::span<const NodeId> nodes, const PublishedDigests& own) {
   for (const NodeId node : nodes) {
-    mesh_.note_seconded(node, first_ + own_.size() - 1);
+    seconded_[node] = std::max(seconded_[node], first_ + own_.size() - 1);
   }
   mesh_.send(nodes, own);
 }

@@ -9,9 +9,13 @@
 
 namespace wam::cluster {
 
+// This node's publishers have given each other voter no later tick's digest.
+using Seconded = std::map<NodeId, TickNumber>;
+
 class PublisherCheck {
  public:
-  PublisherCheck(Mesh& mesh, TickNumber first_tick) : mesh_(mesh), first_(first_tick) {}
+  PublisherCheck(Mesh& mesh, Seconded& seconded, TickNumber first_tick)
+      : mesh_(mesh), seconded_(seconded), first_(first_tick) {}
 
   void add(Digest publication);  // Of this publisher's next tick.
   void on_digests(NodeId node, const PublishedDigests& theirs);
@@ -28,6 +32,7 @@ class PublisherCheck {
   void tell_the_others(const PublishedDigests& own);
 
   Mesh& mesh_;
+  Seconded& seconded_;
   TickNumber first_;  // Of `own_`.
   std::deque<Digest> own_;
   std::map<TickNumber, std::map<NodeId, Digest>> others_;

@@ -93,7 +93,8 @@ struct Publishing::Step {
 };
 
 Publishing::Publishing(Mesh& mesh, Jobs& jobs, Checkpoints& checkpoints, Planner& planner,
-                       const SavedState& start, PublicationSink sink, UnitHook after_step)
+                       Seconded& seconded, const SavedState& start, PublicationSink sink,
+                       UnitHook after_step)
     : mesh_(mesh),
       jobs_(jobs),
       planner_(planner),
@@ -101,6 +102,7 @@ Publishing::Publishing(Mesh& mesh, Jobs& jobs, Checkpoints& checkpoints, Planner
       after_step_(std::move(after_step)),
       stage_(std::make_shared<Stage>()),
       next_tick_(start.tick + 1),
+      check_(mesh, seconded, next_tick_),
       builder_(mesh, checkpoints),
       progressed_(mesh.now()) {
   stage_->start = start.saved;

@@ -28,7 +28,7 @@ using PublicationSink = std::function<void(const SharedPublished&)>;
 
 class Publishing : public std::enable_shared_from_this<Publishing> {
  public:
-  Publishing(Mesh& mesh, Jobs& jobs, Checkpoints& checkpoints, Planner& planner,
+  Publishing(Mesh& mesh, Jobs& jobs, Checkpoints& checkpoints, Planner& planner, Seconded& seconded,
              const SavedState& start, PublicationSink sink, UnitHook after_step);
 
   [[nodiscard]] TickNumber next_tick() const { return next_tick_; }  // To be published.
@@ -62,7 +62,7 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   UnitHook after_step_;
   std::shared_ptr<Stage> stage_;
   TickNumber next_tick_;
-  PublisherCheck check_{mesh_, next_tick_};
+  PublisherCheck check_;
   std::deque<std::shared_ptr<Step>> held_;  // From next_tick_ on.
   std::optional<SteadyTime> contradicted_since_;
   bool busy_ = false;

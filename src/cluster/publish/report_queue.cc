@@ -35,9 +35,8 @@ void ReportQueue::add(const SharedPublication& publication) {
 
 void ReportQueue::fetch_unsaved() {
   std::vector<NodeId> holders;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
-    if (peer.responsive && peer.id() != mesh_.self() &&
-        peer.news.engine.checkpoint.tick > safe_through_) {
+  for (const Peer& peer : mesh_.peers()) {
+    if (peer.responsive && peer.id() != mesh_.self() && peer.news.checkpoint.tick > safe_through_) {
       holders.push_back(peer.id());
     }
   }
@@ -93,9 +92,9 @@ void ReportQueue::poll(TickNumber newest_checkpoint, TickNumber newest_stored) {
 // One other disk is not enough, since it may be the one that is lost next.
 TickNumber ReportQueue::passed_by_two(TickNumber newest_stored) const {
   std::vector<TickNumber> passed{0, 0};
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.id() != mesh_.self() && peer.alive) {
-      passed.push_back(peer.news.engine.stored_checkpoint);
+      passed.push_back(peer.news.stored_checkpoint);
     }
   }
   std::ranges::sort(passed, std::greater{});
@@ -105,8 +104,8 @@ TickNumber ReportQueue::passed_by_two(TickNumber newest_stored) const {
 // The reserve keeps a full node voting, so reports use it only if they have nowhere else to go.
 bool ReportQueue::should_spare_the_reserve() const {
   return unwritten_.size() < 3 * kCheckpointTicks &&
-         std::ranges::any_of(mesh_.peers(), [&](const Mesh::Peer& peer) {
-           return peer.id() != mesh_.self() && peer.alive && peer.news.engine.publishing_live &&
+         std::ranges::any_of(mesh_.peers(), [&](const Peer& peer) {
+           return peer.id() != mesh_.self() && peer.alive && peer.news.feed.live &&
                   peer.news.storage.disk.free_bytes > 0;
          });
 }

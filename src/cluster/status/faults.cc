@@ -16,15 +16,15 @@ constexpr Duration kDiskAlarm = 1h;
 constexpr Duration kCertificateAlarm = 7 * 24h;
 
 // By the agents' clocks, which decide whether receptions look fresh. With no agent, by the nodes'.
-bool tick_time_is_wrong(const Mesh& mesh, WallTime now) {
-  if (const std::optional<WallTime> agents = agents_time(mesh)) {
+bool tick_time_is_wrong(const View& view, WallTime now) {
+  if (const std::optional<WallTime> agents = agents_time(view)) {
     return std::chrono::abs(*agents - now) > kTickTimeAlarm;
   }
   int nodes = 0;
   int against = 0;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : view.peers()) {
     if (peer.responsive && peer.introduced) {
-      const WallTime then = now - (mesh.now() - peer.news_heard);
+      const WallTime then = now - (view.now() - peer.news_heard);
       ++nodes;
       against += std::chrono::abs(peer.news.wall_clock - then) > kTickTimeAlarm ? 1 : 0;
     }
@@ -34,7 +34,7 @@ bool tick_time_is_wrong(const Mesh& mesh, WallTime now) {
 
 }  // namespace
 
-std::vector<engine::ClusterFault> faults_of_cluster(const Mesh& mesh, WallTime now) {
+std::vector<engine::ClusterFault> faults_of_cluster(const View& view, WallTime now) {
   std::vector<engine::ClusterFault> faults;
   const auto note = [&](bool holds, Cause cause, NodeId node = 0) {
     if (holds) {
@@ -43,28 +43,28 @@ std::vector<engine::ClusterFault> faults_of_cluster(const Mesh& mesh, WallTime n
   };
   std::size_t storing = 0;
   bool published = false;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : view.peers()) {
     note(!peer.alive, Cause::kNodeDown, peer.id());
     if (!peer.alive) {
       continue;
     }
     const Heartbeat& news = peer.news;
-    storing += news.storage.storing ? 1 : 0;
-    published = published || news.engine.publishing_live;
+    storing += news.storing ? 1 : 0;
+    published = published || news.feed.live;
     note(news.engine.out_of_service, Cause::kNodeOutOfService, peer.id());
-    note(!news.storage.storing, Cause::kNodeNotStoring, peer.id());
-    note(news.storage.storing && news.storage.disk_lasts.value_or(kDiskAlarm) < kDiskAlarm,
+    note(!news.storing, Cause::kNodeNotStoring, peer.id());
+    note(news.storing && news.storage.disk_lasts.value_or(kDiskAlarm) < kDiskAlarm,
          Cause::kDiskNearlyFull, peer.id());
     const auto expires = [&](std::optional<WallTime> at) {
       return at && *at - now < kCertificateAlarm;
     };
     note(expires(news.service.certificate_expires), Cause::kCertificateExpiring, peer.id());
     note(expires(news.service.client_certificate_expires), Cause::kCertificateExpiring);
-    note(news.service.disagrees, Cause::kPublishersDisagree, peer.id());
+    note(news.engine.publisher_disputed, Cause::kPublishersDisagree, peer.id());
   }
   note(!published, Cause::kNoReports);
-  note(storing < mesh.quorum(), Cause::kNotSaving);
-  note(tick_time_is_wrong(mesh, now), Cause::kTickTimeWrong);
+  note(storing < view.quorum(), Cause::kNotSaving);
+  note(tick_time_is_wrong(view, now), Cause::kTickTimeWrong);
   return faults;
 }
 

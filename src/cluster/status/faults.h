@@ -3,12 +3,12 @@
 
 #include <vector>
 
-#include "cluster/peers/mesh.h"
+#include "cluster/peers/view.h"
 #include "engine/verdict/verdict.h"
 
 namespace wam::cluster {
 
 // `now` is tick time. Empty while all is well.
-[[nodiscard]] std::vector<engine::ClusterFault> faults_of_cluster(const Mesh& mesh, WallTime now);
+[[nodiscard]] std::vector<engine::ClusterFault> faults_of_cluster(const View& view, WallTime now);
 
 }  // namespace wam::cluster

@@ -19,7 +19,7 @@ using testing::IsEmpty;
 class Faults : public testing::Test {
  protected:
   Faults() {
-    mesh.mine().engine.publishing_live = true;
+    mesh.claim(&Heartbeat::feed).live = true;
     news.assign(4, {.hears = {1}});
   }
 
@@ -44,11 +44,11 @@ class Faults : public testing::Test {
 
 TEST_F(Faults, TwoFullDisksStopTheSaving) {
   EXPECT_THAT(faults(), IsEmpty());
-  news[2].storage.storing = false;
+  news[2].storing = false;
   news[3].storage.disk_lasts = 59min;
   EXPECT_THAT(faults(),
               ElementsAre(ClusterFault{kNodeNotStoring, 2}, ClusterFault{kDiskNearlyFull, 3}));
-  news[3].storage.storing = false;
+  news[3].storing = false;
   EXPECT_THAT(faults(), testing::Contains(ClusterFault{kNotSaving}));
 }
 
@@ -64,7 +64,7 @@ TEST_F(Faults, TickTimeIsJudgedByTheAgentsWhereThereAreAny) {
 }
 
 TEST_F(Faults, AMinorityOfAgentsIsOutvotedThoughMostGatewaysHearOnlyThem) {
-  mesh.mine().agents = summary_of(std::vector(120, WallTime{}));
+  mesh.claim(&Heartbeat::agents) = summary_of(std::vector(120, WallTime{}));
   news[2].agents = news[3].agents = summary_of(std::vector(50, WallTime{} + 30s));
   EXPECT_THAT(faults(), IsEmpty());
   news[2].agents = summary_of(std::vector(80, WallTime{} + 30s));
@@ -103,7 +103,7 @@ TEST_F(Faults, StatusTellsOfAnUncheckedTimeUntilAMinuteAfterTheLast) {
 }
 
 TEST_F(Faults, APublisherThatNoOtherAgreesWithIsNamed) {
-  news[3].service.disagrees = true;
+  news[3].engine.publisher_disputed = true;
   EXPECT_THAT(faults(), ElementsAre(ClusterFault{kPublishersDisagree, 3}));
 }
 

@@ -15,7 +15,7 @@ constexpr Duration kStoppedAfter = 1s;
 constexpr Duration kClockAlarm = 1s;
 constexpr TickNumber kCaughtUpWithinTicks = 20;
 
-NodeState state_of(const Mesh::Peer& peer, TickNumber settled) {
+NodeState state_of(const Peer& peer, TickNumber settled) {
   const EngineNews& news = peer.news.engine;
   if (!peer.responsive) {
     return NodeState::kDown;
@@ -26,18 +26,18 @@ NodeState state_of(const Mesh::Peer& peer, TickNumber settled) {
   // One that is taking over further lanes, because another node has failed, is still live.
   const bool caught_up = news.computed > 0 && news.computed + kCaughtUpWithinTicks >= settled &&
                          (news.live.any() || news.wanted.none()) &&
-                         (news.publishing_live || !peer.member.voter);
+                         (peer.news.feed.live || !peer.member.voter);
   return caught_up ? NodeState::kLive : NodeState::kCatchingUp;
 }
 
-MemberStatus status_of(const Mesh::Peer& peer, TickNumber settled, WallTime tick_time_then) {
+MemberStatus status_of(const Peer& peer, TickNumber settled, WallTime tick_time_then) {
   const Heartbeat& news = peer.news;
   return {
       .member = peer.member,
       .state = state_of(peer, settled),
       .voting = peer.responsive && peer.member.voter && news.voter.dependable,
-      .publishing = peer.responsive && news.engine.publishing_live,
-      .storing = peer.responsive && news.storage.storing,
+      .publishing = peer.responsive && news.feed.live,
+      .storing = peer.responsive && news.storing,
       .engine_version = peer.other_engine.value_or(news.engine.version),
       .lanes = peer.responsive ? static_cast<std::uint32_t>(lanes_in(news.engine.live).count()) : 0,
       .computed_tick = news.engine.computed,
@@ -75,7 +75,7 @@ void add_problems_of(const MemberStatus& node, const Mesh& mesh, NodeStatus& sta
 }
 
 bool lanes_are_moving(const Mesh& mesh) {
-  return std::ranges::any_of(mesh.peers(), [](const Mesh::Peer& peer) {
+  return std::ranges::any_of(mesh.peers(), [](const Peer& peer) {
     return peer.news.engine.live != peer.news.engine.wanted;
   });
 }
@@ -116,7 +116,7 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
           "engine version {} is taking over: stop no node until it has", upgrade->to_version));
     }
   }
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : mesh.peers()) {
     status.members.push_back(status_of(peer, log.settled(), now - (mesh.now() - peer.news_heard)));
     add_problems_of(status.members.back(), mesh, status);
   }

@@ -31,7 +31,7 @@ bool says_the_same(const engine::Verdict& a, const engine::Verdict& b) {
 
 ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own)
     : mesh_(mesh), clients_(clients), own_(std::move(own)) {
-  mesh_.mine().service.certificate_serial = own_ ? own_->serial : "";
+  news_.certificate_serial = own_ ? own_->serial : "";
 }
 
 void ServiceWatch::on_publication(const engine::Publication& publication) {
@@ -57,9 +57,8 @@ void ServiceWatch::review(const NodeStatus& status) {
     }
   }
   soonest_of_clients_ = soonest != nullptr ? std::optional(*soonest) : std::nullopt;
-  ServiceNews& news = mesh_.mine().service;
-  news.certificate_expires = own_ ? std::optional(own_->expires) : std::nullopt;
-  news.client_certificate_expires =
+  news_.certificate_expires = own_ ? std::optional(own_->expires) : std::nullopt;
+  news_.client_certificate_expires =
       soonest != nullptr ? std::optional(soonest->expires) : std::nullopt;
 
   const std::optional<engine::Verdict> now = verdict(status);
@@ -101,7 +100,7 @@ void ServiceWatch::complete(NodeStatus& status) const {
     }
   }
   // Its links go on, but none that breaks can be made again.
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     const auto& expires = peer.news.service.certificate_expires;
     if (expires && *expires <= status.tick_time) {
       status.survives_one_failure = false;
@@ -121,7 +120,7 @@ std::vector<Certificate> ServiceWatch::certificates_in_use() const {
   if (own_) {
     all.push_back(*own_);
   }
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (const ServiceNews& news = peer.news.service; news.certificate_expires) {
       all.push_back({"node", peer.member.name, news.certificate_serial, *news.certificate_expires});
     }

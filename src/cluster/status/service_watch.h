@@ -33,6 +33,7 @@ class ServiceWatch {
   [[nodiscard]] std::optional<engine::Verdict> verdict(const NodeStatus& status) const;
 
   Mesh& mesh_;
+  ServiceNews& news_ = mesh_.claim(&Heartbeat::service);
   const Clients& clients_;
   std::optional<Certificate> own_;
   std::optional<Certificate> soonest_of_clients_;

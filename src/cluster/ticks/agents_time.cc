@@ -20,10 +20,10 @@ AgentClocks summary_of(std::vector<WallTime> readings) {
   return clocks;
 }
 
-std::optional<WallTime> agents_time(const Mesh& mesh) {
+std::optional<WallTime> agents_time(const View& view) {
   std::vector<std::pair<WallTime, double>> votes;
   double stations = 0;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : view.peers()) {
     const AgentClocks& clocks = peer.news.agents;
     if (!peer.responsive) {
       continue;

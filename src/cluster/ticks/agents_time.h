@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/peers/mesh.h"
+#include "cluster/peers/view.h"
 
 namespace wam::cluster {
 
@@ -13,6 +13,6 @@ namespace wam::cluster {
 [[nodiscard]] AgentClocks summary_of(std::vector<WallTime> readings);
 
 // None if no node within reach hears an agent.
-[[nodiscard]] std::optional<WallTime> agents_time(const Mesh& mesh);
+[[nodiscard]] std::optional<WallTime> agents_time(const View& view);
 
 }  // namespace wam::cluster

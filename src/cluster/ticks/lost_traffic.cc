@@ -16,7 +16,7 @@ constexpr Duration kPatienceAfterALoss = 3s;
 
 std::optional<TickNumber> first_lost_tick(const Mesh& mesh) {
   std::optional<TickNumber> first;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : mesh.peers()) {
     if (const auto& lost = peer.news.engine.on_no_disk; lost && peer.responsive) {
       first = std::min(*lost, first.value_or(*lost));
     }
@@ -25,7 +25,7 @@ std::optional<TickNumber> first_lost_tick(const Mesh& mesh) {
 }
 
 bool someone_has_computed(const Mesh& mesh, TickNumber tick) {
-  return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
+  return std::ranges::any_of(mesh.peers(), [&](const Peer& peer) {
     return peer.responsive && peer.news.engine.computed >= tick;
   });
 }
@@ -33,11 +33,10 @@ bool someone_has_computed(const Mesh& mesh, TickNumber tick) {
 }  // namespace
 
 void LostTraffic::review() {
-  if (!std::ranges::all_of(mesh_.peers(), &Mesh::Peer::responsive)) {
+  if (!std::ranges::all_of(mesh_.peers(), &Peer::responsive)) {
     incomplete_at_ = mesh_.now();
   }
-  EngineNews& mine = mesh_.mine().engine;
-  std::erase_if(mine.failures, [&](const Skip& failure) {
+  std::erase_if(news_.failures, [&](const Skip& failure) {
     return failure.stage == kTrafficStage && someone_has_computed(mesh_, failure.tick);
   });
   if (first_lost_tick(mesh_)) {
@@ -45,12 +44,12 @@ void LostTraffic::review() {
   }
   const std::set<TickNumber> ticks = supply_.ticks_on_no_disk(
       incomplete_at_, mesh_.now() < loss_shown_until_ ? kPatienceAfterALoss : kNotFoundAfter);
-  mine.on_no_disk = ticks.empty() ? std::nullopt : std::optional(*ticks.begin());
+  news_.on_no_disk = ticks.empty() ? std::nullopt : std::optional(*ticks.begin());
   for (const TickNumber tick : ticks) {
-    const Skip lost{tick, kTrafficStage, mine.version};
-    if (!someone_has_computed(mesh_, tick) && !contains(mine.failures, lost) &&
+    const Skip lost{tick, kTrafficStage, news_.version};
+    if (!someone_has_computed(mesh_, tick) && !contains(news_.failures, lost) &&
         !contains(chain_.skips_up_to(chain_.top_position().tick), lost)) {
-      mine.failures.push_back(lost);
+      news_.failures.push_back(lost);
       mesh_.count("ticks_given_up");
       mesh_.shell().log(Severity::kError,
                         fmt::format("no node has the receptions of tick {}", tick));
@@ -60,14 +59,13 @@ void LostTraffic::review() {
 
 bool LostTraffic::is_past_a_lost_tick() const {
   const std::optional<TickNumber> lost = first_lost_tick(mesh_);
-  const EngineNews& mine = mesh_.mine().engine;
-  return lost && *lost <= mine.computed &&
+  return lost && *lost <= news_.computed &&
          !contains(chain_.skips_up_to(chain_.top_position().tick),
-                   Skip{*lost, kTrafficStage, mine.version});
+                   Skip{*lost, kTrafficStage, news_.version});
 }
 
 bool all_have_given_up(const Mesh& mesh, const Skip& lost) {
-  return std::ranges::all_of(mesh.peers(), [&](const Mesh::Peer& peer) {
+  return std::ranges::all_of(mesh.peers(), [&](const Peer& peer) {
     const EngineNews& news = peer.news.engine;
     return peer.responsive && (news.out_of_service || contains(news.failures, lost));
   });

@@ -17,8 +17,8 @@ namespace wam::cluster {
 
 class LostTraffic {
  public:
-  LostTraffic(Mesh& mesh, const Chain& chain, const BlockSupply& supply)
-      : mesh_(mesh), chain_(chain), supply_(supply), incomplete_at_(mesh.now()) {}
+  LostTraffic(Mesh& mesh, EngineNews& news, const Chain& chain, const BlockSupply& supply)
+      : mesh_(mesh), news_(news), chain_(chain), supply_(supply), incomplete_at_(mesh.now()) {}
 
   void review();
   // Whether this node's state rests on a tick that no other can compute any more.
@@ -26,6 +26,7 @@ class LostTraffic {
 
  private:
   Mesh& mesh_;
+  EngineNews& news_;
   const Chain& chain_;
   const BlockSupply& supply_;
   SteadyTime incomplete_at_;  // When a member was last out of reach.

@@ -16,7 +16,7 @@ TEST(LostTraffic, WaitsForALeavingNodeThatIsOutOfReach) {
   BlockCache cache;
   BlockSupply supply(mesh, cache);
   const Chain chain;
-  LostTraffic lost_traffic(mesh, chain, supply);
+  LostTraffic lost_traffic(mesh, mesh.claim(&Heartbeat::engine), chain, supply);
   const recording::Cut cut{.tick = {7}, .gateways = {{4, 77, 1, 1, {3, 4}}}};
   const recording::Skip lost{7, recording::kTrafficStage};
   std::vector<NodeId> lacking{1, 2, 3};

@@ -31,7 +31,7 @@ constexpr Duration kProbePeriod = 800ms;  // Each costs the three members 3 ms o
 TickNumber heard_by_all_consumers(const Mesh& mesh) {
   const TickNumber best = mesh.best_published().value_or(0);
   boost::container::small_vector<TickNumber, 4> reached;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : mesh.peers()) {
     const EngineNews& news = peer.news.engine;
     if (peer.responsive && news.published) {
       reached.push_back(*news.published);
@@ -46,7 +46,7 @@ Pressure pressure_in(const Mesh& mesh) {
     return Pressure::kStarved;
   }
   for (const Pressure pressure : {Pressure::kStarved, Pressure::kBusy}) {
-    if (mesh.cannot_bypass([&](const Heartbeat& news) { return news.pressure >= pressure; })) {
+    if (mesh.cannot_bypass([&](const Heartbeat& news) { return news.load.pressure >= pressure; })) {
       return pressure;
     }
   }
@@ -61,13 +61,13 @@ bool make_whole(Decision& decision, Mesh& mesh) {
   return is_whole;
 }
 
-bool has_failed_for(const Mesh::Peer& peer, const recording::Skip& failure, TickNumber cut) {
+bool has_failed_for(const Peer& peer, const recording::Skip& failure, TickNumber cut) {
   const EngineNews& news = peer.news.engine;
   return peer.responsive && contains(news.failures, failure) && cut <= news.failures_stand_until;
 }
 
 // Whether it runs that stage, as far as is known. A voter may publish out of this one's reach.
-bool may_run(const Mesh::Peer& peer, const recording::Skip& failure) {
+bool may_run(const Peer& peer, const recording::Skip& failure) {
   const EngineNews& news = peer.news.engine;
   const bool has_stage = failure.stage < kUnitCount
                              ? news.wanted[failure.stage]
@@ -79,7 +79,7 @@ bool may_run(const Mesh::Peer& peer, const recording::Skip& failure) {
 bool cannot_be_published(const Mesh& mesh, const recording::Skip& failure, TickNumber cut) {
   std::size_t failed = 0;
   std::size_t others = 0;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : mesh.peers()) {
     if (has_failed_for(peer, failure, cut)) {
       ++failed;
     } else if (may_run(peer, failure)) {
@@ -91,9 +91,8 @@ bool cannot_be_published(const Mesh& mesh, const recording::Skip& failure, TickN
 
 // A tick beyond the newest cut is of a history that has been replaced.
 bool was_published(const Mesh& mesh, const recording::Skip& failure, TickNumber cut) {
-  return std::ranges::any_of(mesh.peers(), [&](const Mesh::Peer& peer) {
-    const EngineNews& news = peer.news.engine;
-    return failure.tick <= news.ever_published && news.ever_published <= cut;
+  return std::ranges::any_of(mesh.peers(), [&](const Peer& peer) {
+    return failure.tick <= peer.news.ever_published && peer.news.ever_published <= cut;
   });
 }
 
@@ -112,7 +111,7 @@ Proposer::Proposer(Mesh& mesh, CutLog& log, EpochKeeper& epochs, const TickClock
 
 void Proposer::on_offer(const Offer& offer) {
   offers_.add(offer, mesh_.now());
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     const auto& hears = peer.news.hears;
     if (peer.member.voter && peer.responsive && peer.id() != mesh_.self() &&
         peer.id() != offer.gateway && !contains(hears, offer.gateway)) {
@@ -140,7 +139,7 @@ std::size_t Proposer::rank() const {
   const auto turn = [last](NodeId id, const Heartbeat& news) {
     return std::pair(news.voter.leads, static_cast<NodeId>(id - last));
   };
-  return static_cast<std::size_t>(std::ranges::count_if(mesh_.peers(), [&](const Mesh::Peer& peer) {
+  return static_cast<std::size_t>(std::ranges::count_if(mesh_.peers(), [&](const Peer& peer) {
     return peer.news.voter.working && peer.responsive &&
            turn(peer.id(), peer.news) < turn(mesh_.self(), mesh_.mine());
   }));
@@ -428,7 +427,7 @@ void Proposer::add_change(recording::Cut& cut, const recording::Cut& last) {
 // from before all nodes started, so `seq` leaps there.
 std::vector<recording::Skip> Proposer::next_skips(const recording::Cut& cut) const {
   std::set<recording::Skip> failures;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.responsive) {
       failures.insert(peer.news.engine.failures.begin(), peer.news.engine.failures.end());
     }

@@ -41,7 +41,7 @@ void SettingsDesk::on_change(ClientId client, ChangeSettings change, const Ident
 void SettingsDesk::send(Request& request) {
   std::vector<NodeId> lacking;
   std::size_t voters_with_it = 0;
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.id() == mesh_.self() ||
         (peer.responsive && contains(peer.news.descriptions, request.description))) {
       voters_with_it += peer.member.voter ? 1 : 0;

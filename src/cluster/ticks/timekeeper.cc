@@ -60,9 +60,9 @@ void Timekeeper::on_publication(const engine::Publication& publication) {
 
 void Timekeeper::poll(std::vector<WallTime> agent_clocks) {
   const SteadyTime now = mesh_.now();
-  mesh_.mine().agents = summary_of(std::move(agent_clocks));
+  news_ = summary_of(std::move(agent_clocks));
   std::vector<WallTime> nodes{mesh_.shell().wall_clock()};
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  for (const Peer& peer : mesh_.peers()) {
     if (peer.responsive && peer.id() != mesh_.self()) {
       nodes.push_back(peer.news.wall_clock + (now - peer.news_heard));
     }
@@ -70,7 +70,7 @@ void Timekeeper::poll(std::vector<WallTime> agent_clocks) {
   clock_.set_witnesses(std::move(nodes), agents_time(mesh_), now, mesh_.quorum());
 
   // A publisher that is behind does not know the newest report.
-  const bool up_to_date = mesh_.mine().engine.publishing_live;
+  const bool up_to_date = mesh_.mine().feed.live;
   clock_.limit_setting_back(up_to_date ? newest_report_ : std::nullopt);
   if (up_to_date && !newest_report_ && next_seq_ > 1 && !looking_ && clock_.is_far_ahead(now)) {
     look_up_newest_report();

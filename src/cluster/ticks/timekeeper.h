@@ -25,6 +25,7 @@ class Timekeeper {
   void look_up_newest_report();
 
   Mesh& mesh_;
+  AgentClocks& news_ = mesh_.claim(&Heartbeat::agents);
   Jobs& jobs_;
   TickClock& clock_;
   std::uint64_t next_seq_ = 0;             // 0 until this node has published.

@@ -11,7 +11,7 @@
 
 namespace wam::cluster {
 
-class Mesh;
+class View;
 
 struct UpkeepInput {
   const recording::Settings& settings;
@@ -30,7 +30,7 @@ struct UpkeepInput {
   }
 };
 
-[[nodiscard]] UpkeepInput upkeep_input(const Mesh& mesh, const recording::Cut* settled,
+[[nodiscard]] UpkeepInput upkeep_input(const View& view, const recording::Cut* settled,
                                        bool catching_up);
 
 }  // namespace wam::cluster

@@ -9,7 +9,7 @@ namespace {
 
 using Weakness = std::optional<std::string>;
 
-Weakness weakness_of_node(const Mesh::Peer& peer) {
+Weakness weakness_of_node(const Peer& peer) {
   const Heartbeat& news = peer.news;
   if (!peer.responsive) {
     return "is down or out of reach";
@@ -27,26 +27,26 @@ Weakness weakness_of_node(const Mesh::Peer& peer) {
     return "has yet to see a vote passed on";
   }
   // A consumer listens to two voters, which may be any two.
-  if (peer.member.voter && !news.engine.out_of_service && !news.engine.publishing_live) {
+  if (peer.member.voter && !news.engine.out_of_service && !news.feed.live) {
     return "is not publishing";
   }
   return std::nullopt;
 }
 
-Weakness weakness_without(const recording::Member& lost, const Mesh& mesh) {
+Weakness weakness_without(const recording::Member& lost, const View& view) {
   std::size_t voters = 0;
   std::size_t stores = 0;
   bool publisher = false;
   UnitSet once;
   UnitSet twice;
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : view.peers()) {
     if (same_zone(peer.member, lost)) {
       continue;
     }
     voters += peer.member.voter ? 1 : 0;
-    stores += peer.news.storage.storing ? 1 : 0;
+    stores += peer.news.storing ? 1 : 0;
     if (!peer.news.engine.out_of_service) {
-      publisher = publisher || (peer.member.voter && peer.news.engine.publishing_live);
+      publisher = publisher || (peer.member.voter && peer.news.feed.live);
       twice |= once & peer.news.engine.live;
       once |= peer.news.engine.live;
     }
@@ -65,8 +65,8 @@ Weakness weakness_without(const recording::Member& lost, const Mesh& mesh) {
 
 }  // namespace
 
-Weakness weakness_of(const Mesh& mesh, const recording::Cut* newest) {
-  if (mesh.alone()) {
+Weakness weakness_of(const View& view, const recording::Cut* newest) {
+  if (view.alone()) {
     return "it has only one node";
   }
   if (newest == nullptr) {
@@ -78,14 +78,14 @@ Weakness weakness_of(const Mesh& mesh, const recording::Cut* newest) {
   if (newest->tick.shedding >= engine::Shedding::kSurplus) {
     return "it is overloaded";
   }
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : view.peers()) {
     if (const Weakness weakness = weakness_of_node(peer)) {
       return fmt::format("{} {}", peer.member.name, *weakness);
     }
   }
-  for (const Mesh::Peer& peer : mesh.peers()) {
+  for (const Peer& peer : view.peers()) {
     const recording::Member& member = peer.member;
-    if (const Weakness weakness = weakness_without(member, mesh)) {
+    if (const Weakness weakness = weakness_without(member, view)) {
       return fmt::format("the loss of zone {} would leave {}",
                          member.zone.empty() ? member.name : member.zone, *weakness);
     }
@@ -93,10 +93,10 @@ Weakness weakness_of(const Mesh& mesh, const recording::Cut* newest) {
       return "not every node has checked its share of history yet";
     }
     if (const auto slow = peer.news.margin.slow) {
-      return fmt::format("{} has a slow disk or link", mesh.name_of(*slow));
+      return fmt::format("{} has a slow disk or link", view.name_of(*slow));
     }
     if (const auto voter = peer.news.margin.etcd_out_of_reach) {
-      return fmt::format("{} cannot reach the etcd ports of {}", member.name, mesh.name_of(*voter));
+      return fmt::format("{} cannot reach the etcd ports of {}", member.name, view.name_of(*voter));
     }
   }
   return std::nullopt;

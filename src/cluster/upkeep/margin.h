@@ -9,13 +9,13 @@
 #include <optional>
 #include <string>
 
-#include "cluster/peers/mesh.h"
+#include "cluster/peers/view.h"
 #include "recording/cut.h"
 
 namespace wam::cluster {
 
 // Why it might not, as a clause. None is the all-clear, if the cluster is serving at all.
-[[nodiscard]] std::optional<std::string> weakness_of(const Mesh& mesh,
+[[nodiscard]] std::optional<std::string> weakness_of(const View& view,
                                                      const recording::Cut* newest);
 
 }  // namespace wam::cluster

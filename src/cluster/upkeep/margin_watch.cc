@@ -12,28 +12,27 @@ constexpr TickNumber kTicksLookedBack = 16;  // More than that lag.
 }  // namespace
 
 void MarginWatch::poll(const Chain& chain, WallTime now) {
-  MarginNews& mine = mesh_.mine().margin;
   const TickNumber top = chain.top_position().tick;
   for (TickNumber tick = top; chain.at(tick) != nullptr && tick + kTicksLookedBack > top; --tick) {
     if (chain.is_synced(tick)) {
-      mine.synced = chain.at(tick)->cut->tick.time;
+      news_.synced = chain.at(tick)->cut->tick.time;
       break;
     }
   }
-  mine.slow.reset();
-  mine.etcd_out_of_reach.reset();
-  for (const Mesh::Peer& peer : mesh_.peers()) {
+  news_.slow.reset();
+  news_.etcd_out_of_reach.reset();
+  for (const Peer& peer : mesh_.peers()) {
     if (lags(peer, now)) {
-      mine.slow = peer.id();
+      news_.slow = peer.id();
     }
     if (!reaches_etcd_of(peer)) {
-      mine.etcd_out_of_reach = peer.id();
+      news_.etcd_out_of_reach = peer.id();
     }
   }
 }
 
 // For most of the time, so that one slow sync is not held against it.
-bool MarginWatch::lags(const Mesh::Peer& peer, WallTime now) {
+bool MarginWatch::lags(const Peer& peer, WallTime now) {
   const WallTime heard = peer.id() == mesh_.self() ? now : now - (mesh_.now() - peer.news_heard);
   Looks& looks = looks_[peer.id()];
   if (peer.responsive) {
@@ -43,7 +42,7 @@ bool MarginWatch::lags(const Mesh::Peer& peer, WallTime now) {
   return 2 * looks.count() > looks.size();
 }
 
-bool MarginWatch::reaches_etcd_of(const Mesh::Peer& peer) const {
+bool MarginWatch::reaches_etcd_of(const Peer& peer) const {
   return peer.id() == mesh_.self() || !peer.member.voter || !mesh_.is_voter() ||
          mesh_.shell().cut_register().reaches(peer.member);
 }

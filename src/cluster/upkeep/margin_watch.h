@@ -20,10 +20,11 @@ class MarginWatch {
  private:
   using Looks = std::bitset<80>;  // 2 s of them, set where the member was behind.
 
-  [[nodiscard]] bool lags(const Mesh::Peer& peer, WallTime now);
-  [[nodiscard]] bool reaches_etcd_of(const Mesh::Peer& peer) const;
+  [[nodiscard]] bool lags(const Peer& peer, WallTime now);
+  [[nodiscard]] bool reaches_etcd_of(const Peer& peer) const;
 
   Mesh& mesh_;
+  MarginNews& news_ = mesh_.claim(&Heartbeat::margin);
   std::map<NodeId, Looks> looks_;
 };
 

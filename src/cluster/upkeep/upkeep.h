@@ -35,7 +35,7 @@ class Upkeep {
   void poll(const UpkeepInput& input);
   // One whole envelope with the tag of kUpkeepFormat, not yet checked.
   void on_message(NodeId from, ByteView message);
-  void tell(StorageNews& news) const;  // Fills in all but `storing`.
+  void tell(StorageNews& news) const;
   [[nodiscard]] UpkeepSummary summary() const;
 
  private:

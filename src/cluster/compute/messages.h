@@ -1,0 +1,93 @@
+// The messages between nodes that carry the plan, and the units' results and states.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/compute/units.h"
+#include "cluster/ids.h"
+#include "cluster/shell.h"
+
+namespace wam::cluster {
+
+// Who runs which units. The one with the highest PlanRevision counts.
+struct Plan {
+  std::uint64_t number = 0;
+  std::map<NodeId, UnitSet> units;
+};
+
+struct ResultDigests {
+  Digest output = 0;  // Of all its sections.
+  Digest state = 0;   // Of the unit's saved state, in a checkpoint's tick.
+
+  bool operator==(const ResultDigests&) const = default;
+};
+struct UnitResult {
+  UnitId unit = 0;
+  ResultDigests digests;
+  std::uint32_t work_us = 0;
+  // The node whose copy this one was made from, until a checkpoint has compared them with any
+  // other.
+  NodeId copied_from = 0;
+  std::optional<SharedBytes> output;  // See compute/sections.h.
+};
+// Which of the skips in the cuts a node has heeded. Results are compared only if they rest on the
+// same.
+struct SkipsHeeded {
+  TickNumber up_to = 0;   // Those of all cuts up to this one.
+  TickNumber newest = 0;  // No later cut has any.
+
+  [[nodiscard]] bool fits(const SkipsHeeded& other) const {
+    return newest <= other.up_to && other.newest <= up_to;
+  }
+};
+struct Results {
+  TickNumber tick = 0;
+  Readers readers;  // Whose sections the outputs hold.
+  std::vector<UnitResult> results;
+  bool ends_an_answer = false;  // It has only the request's last tick and readers.
+  SkipsHeeded skips;
+};
+struct FetchResults {
+  TickNumber first = 0;
+  TickNumber last = 0;
+  UnitSet units;
+  Readers readers;
+  Channel channel = Channel::kLive;
+  bool also_as_they_come = false;  // Send the outputs of those ticks that are still to be computed.
+  UnitSet digests_only;            // Of `units`.
+};
+
+// A stage's state after a tick.
+struct SavedState {
+  StageId stage = 0;
+  TickNumber tick = 0;
+  SharedBytes saved;
+  NodeId copied_from = 0;
+};
+// It gets one answer, with some of the first stages, or none.
+struct FetchStates {
+  enum class Source : std::uint8_t {
+    kPresent,           // Of units that the receiver runs.
+    kTick,              // The same, as it saved them in a checkpoint's tick.
+    kNewestCheckpoint,  // Of any stages.
+  };
+
+  Source source = Source::kPresent;
+  TickNumber tick = 0;
+  std::vector<StageId> stages;
+};
+struct States {
+  FetchStates::Source source = FetchStates::Source::kPresent;
+  std::vector<SavedState> states;
+};
+
+// Two other nodes agree on a unit's result, and the receiver's differs.
+struct OddCopy {
+  UnitId unit = 0;
+  TickNumber tick = 0;
+};
+
+}  // namespace wam::cluster

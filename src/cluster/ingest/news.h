@@ -1,0 +1,27 @@
+// What a node's heartbeat says of its gateway.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "geo/time.h"
+
+namespace wam::cluster {
+
+struct BlockCounts {
+  std::uint64_t sealed = 0;   // Since the node started.
+  std::uint64_t waiting = 0;  // The latest of those, which are neither settled nor given up.
+};
+
+struct GatewayNews {
+  bool holds_backlog = false;  // Some of its blocks of the last half second do.
+  std::uint8_t vouching = 0;   // Its stations that saw the last stop begin, up to kWitnesses.
+};
+
+// What the clocks of the agents that talk to its gateway read a moment ago.
+struct AgentClocks {
+  std::uint32_t stations = 0;
+  std::vector<WallTime> quantiles;  // Each stands for an equal share of them.
+};
+
+}  // namespace wam::cluster
