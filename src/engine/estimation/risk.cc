@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <numbers>
 #include <optional>
 
 #include "engine/calibration/sources/clock_errors.h"
@@ -20,6 +21,8 @@ using Eigen::Matrix4d;
 using Eigen::Vector3d;
 using Eigen::Vector4d;
 using maths::square;
+template <int Rows, int Columns>
+using Matrix = Eigen::Matrix<double, Rows, Columns>;
 
 constexpr double kPromisedM = 150;
 // The promise is of the 95th percentile. That is for a glitch, which spoils one report, and a
@@ -44,8 +47,6 @@ constexpr double kHarmlessM = 30;
 // variance added.
 constexpr double kMinorShare = 0.6;
 
-// A fault that is less likely than this belongs to the share that a 95% ellipse leaves out.
-constexpr double kOutsideTheEllipse = 0.05;
 // Of a clock's own lasting variance. The fit's covariance has the rest, as the noise of its paths.
 // The trials are in journal/gate-on-risk.md.
 constexpr double kOwnShare = 0.7;
@@ -66,13 +67,29 @@ constexpr double kLogChanceOfLeavingOut = -7;
 constexpr double kLogEarlyShare = -3;  // Most glitches are echoes, which are late.
 constexpr int kSpareToTellWhich = 4;
 
+constexpr double kNoTailSigmas = 5;
+
 // The normal distribution's upper tail, to within 0.00014 (Bowling and others, 2009).
 double tail(double sigmas) {
   const double x = std::clamp(sigmas, -8.0, 8.0);
-  return sigmas > 5 ? 0 : 1 / (1 + maths::exp(x * (1.5976 + 0.070566 * x * x)));
+  return sigmas > kNoTailSigmas ? 0 : 1 / (1 + maths::exp(x * (1.5976 + 0.070566 * x * x)));
+}
+
+bool cannot_miss(double mean_m, double variance_m2) {
+  const double room_m = kPromisedM - std::abs(mean_m);
+  return room_m > 0 && square(room_m) > square(kNoTailSigmas) * variance_m2;
+}
+
+// At most 0.06 under the logarithm: a number's bits give the chord between two powers of two.
+double log_from_below(double x) {
+  return static_cast<double>(std::bit_cast<std::int64_t>(x) - std::bit_cast<std::int64_t>(1.0)) *
+         (std::numbers::ln2 * 0x1p-52);
 }
 
 double chance_of_miss(double mean_m, double variance_m2) {
+  if (cannot_miss(mean_m, variance_m2)) {
+    return 0;
+  }
   const double per_sigma = 1 / std::sqrt(variance_m2);
   return tail((kPromisedM - mean_m) * per_sigma) + tail((kPromisedM + mean_m) * per_sigma);
 }
@@ -113,14 +130,16 @@ struct LinearFix {
   ByStation<3> gain;
   Vector3d height_gain;  // The same for the height that was given.
   bool will_be_sampled;
+  int left_out;
 
   // The log of the odds that no station needed leaving out.
-  [[nodiscard]] double evidence_for_all(int left_out) const {
+  [[nodiscard]] double evidence_for_all() const {
     return 0.5 * (used.chi_square - all.value().chi_square) - left_out * kLogChanceOfLeavingOut;
   }
 
-  LinearFix(const Fix& fix, std::span<const Timing> timings, bool mode_ac, double map_m2)
-      : will_be_sampled(!mode_ac && !fix.height_is_own) {
+  [[gnu::flatten, gnu::noinline]] LinearFix(const Fix& fix, std::span<const Timing> timings,
+                                            bool mode_ac, double map_m2)
+      : will_be_sampled(!mode_ac && !fix.height_is_own), left_out(fix.left_out) {
     const Eigen::Index count = std::ssize(timings);
     const Matrix3d axes = rough_axes(fix.position_ecef_m);
     ByStation<4> rows(count, 4);
@@ -190,8 +209,17 @@ class Stories {
         height_noise_m2_(square(std::min(height_noise_m, kMostNoiseM))),
         usual_risk_(chance_of_miss(0, noise_m2_)) {}
 
+  // Such a story changes nothing, unless the residuals tell for it.
+  [[nodiscard]] bool is_harmless(const Error& error) const {
+    const auto& [mean_m, spread_m2] = error;
+    return cannot_miss(mean_m.head<2>().norm(), spread_m2(0, 0) + spread_m2(1, 1) + noise_m2_) &&
+           cannot_miss(mean_m[2], spread_m2(2, 2) + height_noise_m2_) &&
+           cannot_miss(mean_m[3], spread_m2(3, 3) + square(kAltimeterSigmaM));
+  }
+
   // `evidence` is the log of the residuals' likelihood ratio.
-  void add(const Fault& fault, double chance, double evidence, double allowed, const Error& error) {
+  [[gnu::noinline]] void add(const Fault& fault, double chance, double evidence, double allowed,
+                             const Error& error) {
     if (evidence > log_unit_) {
       const double scale = maths::exp(log_unit_ - evidence);
       log_unit_ = evidence;
@@ -255,71 +283,176 @@ class Stories {
   std::array<Sum, kQuantities> sums_;
 };
 
-// What the residuals say of a threat, and of its three standard normal numbers.
-struct Test {
-  double evidence = 0;
-  double log_narrowing = 0;  // What it lost by the sizes that the residuals rule out.
-  Vector3d size;
-  Matrix3d left;
-
-  // `errors_m` has the spread, and then the mean.
-  Test(const ByStation<4>& errors_m, const Eigen::RowVector4d& map_m, const Residuals& fix) {
-    Matrix4d moved = fix.slope.transpose().lazyProduct(errors_m);
-    moved.row(2) += fix.height_weight * map_m;
-    const Matrix4d visible =
-        errors_m.transpose().lazyProduct((fix.weight.asDiagonal() * errors_m).eval()) +
-        fix.height_weight * map_m.transpose() * map_m -
-        moved.transpose() * fix.covariance_m2 * moved;
-    const Vector4d seen =
-        errors_m.transpose().lazyProduct(fix.pull) + fix.height_pull * map_m.transpose();
-    const Matrix3d sharpness = Matrix3d::Identity() + visible.topLeftCorner<3, 3>();
-    const Vector3d gradient = seen.head<3>() - visible.topRightCorner<3, 1>();
-    left = sharpness.inverse();
-    size = left * gradient;
-    log_narrowing = 0.5 * maths::log(std::max(sharpness.determinant(), 1.0));
-    evidence = seen[3] - 0.5 * visible(3, 3) + 0.5 * gradient.dot(size) - log_narrowing;
+// A fault has one number or three. Its sizes share all the work that goes by stations.
+template <int Numbers>
+class Weighed {
+ public:
+  Weighed(const Fault& fault, const Lateness& lateness, const LinearFix& fix)
+      : fault_(fault), lateness_(lateness), fix_(fix) {
+    const Terms map_m = terms_of(lateness.map_m);
+    Matrix<3, Numbers + 1> moved_m = fix.height_gain * map_m;
+    for (const auto& [row, late_m] : lateness.rows) {
+      moved_m += fix.gain.row(row).transpose() * terms_of(late_m);
+    }
+    effect_m_ << moved_m, map_m;
   }
+
+  // Adds to `lasting_m2` what this size does to the mean square of the error.
+  void add(const RegionDoubts::Size& size, Stories& stories, Matrix4d& lasting_m2) {
+    Value mean_m;
+    mean_m << size.mean_m.head<Numbers>().template cast<double>(), 1;
+    Square spread_m;
+    if constexpr (Numbers == 1) {
+      spread_m << size.spread_m.row(0).norm();
+    } else {
+      spread_m = size.spread_m.cast<double>();
+    }
+    const Vector4d moved_m = effect_m_ * mean_m;
+    const Matrix<4, Numbers> strewn_m = effect_m_.template leftCols<Numbers>() * spread_m;
+    if (moved_m.norm() + 2 * strewn_m.norm() < kHarmlessM) {
+      if (size.chance > FeltFaults::kLikely) {
+        lasting_m2 +=
+            size.chance * (moved_m * moved_m.transpose() + strewn_m * strewn_m.transpose());
+      }
+      return;
+    }
+    if (!by_used_) {
+      by_used_ = seen_by(fix_.used);
+    }
+    Test test(*by_used_, mean_m, spread_m);
+    // The stations that were left out may be just those that show the fault.
+    if (fix_.all) {
+      if (!by_all_) {
+        by_all_ = seen_by(*fix_.all);
+      }
+      Test with_all(*by_all_, mean_m, spread_m);
+      with_all.fit += fix_.evidence_for_all();
+      if (with_all.most_evidence() > test.most_evidence() - kLogSlack &&
+          with_all.evidence() > test.evidence()) {
+        test = with_all;
+      }
+    }
+    const Error error{moved_m + strewn_m * test.size, strewn_m * test.left * strewn_m.transpose()};
+    if (size.chance <= FeltFaults::kLikely && test.most_evidence() <= 0 &&
+        stories.is_harmless(error)) {
+      return;
+    }
+    double evidence = test.evidence();
+    // An untested beacon spoils a whole cell. Where the fit will soon have this aircraft's replies,
+    // waiting is cheap, and the beacon counts as off in the way that this fix sees least.
+    if (fix_.will_be_sampled && size.untested && fault_.kind == FaultKind::kBeaconPlace &&
+        evidence < 0) {
+      evidence = std::min(test.fit, 0.0);
+    }
+    stories.add(fault_, size.chance, evidence, size.untested ? kWorstUntestedRisk : kWorstRisk,
+                error);
+    if (size.chance > FeltFaults::kLikely) {
+      // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
+      const double chance = size.chance * maths::exp(std::clamp(evidence, -100.0, 0.0));
+      if (chance > FeltFaults::kLikely) {
+        lasting_m2 += chance * (error.mean_m * error.mean_m.transpose() + error.spread_m2);
+      }
+    }
+  }
+
+ private:
+  using Terms = Matrix<1, Numbers + 1>;  // The slopes, and then the offset.
+  using Value = Matrix<Numbers + 1, 1>;  // The numbers, and then 1.
+  using Square = Matrix<Numbers, Numbers>;
+
+  static constexpr double kLogSlack = 0.03;
+
+  // For a value x, the log of the residuals' likelihood ratio is pull x - x visible x / 2.
+  struct Seen {
+    Matrix<Numbers + 1, Numbers + 1> visible;
+    Value pull;
+  };
+
+  // What the residuals say of one size, and of its standard normal numbers.
+  struct Test {
+    Matrix<Numbers, 1> size;
+    Square left;
+    double fit = 0;        // The evidence, before it loses by the values that they rule out.
+    double narrowing = 1;  // The square of that loss.
+
+    Test(const Seen& seen, const Value& mean_m, const Square& spread_m) {
+      const Value unexplained = seen.pull - seen.visible * mean_m;
+      const Square sharpness =
+          Square::Identity() +
+          spread_m.transpose() * seen.visible.template topLeftCorner<Numbers, Numbers>() * spread_m;
+      const Matrix<Numbers, 1> gradient =
+          spread_m.transpose() * unexplained.template head<Numbers>();
+      left = sharpness.inverse();
+      size = left * gradient;
+      fit = 0.5 * ((seen.pull + unexplained).dot(mean_m) + gradient.dot(size));
+      narrowing = std::max(sharpness.determinant(), 1.0);
+    }
+    [[nodiscard]] double evidence() const { return fit - 0.5 * maths::log(narrowing); }
+    [[nodiscard]] double most_evidence() const { return fit - 0.5 * log_from_below(narrowing); }
+  };
+
+  static Terms terms_of(const Eigen::RowVector4d& all) {
+    Terms terms;
+    terms << all.head<Numbers>(), all[3];
+    return terms;
+  }
+
+  [[nodiscard]] Seen seen_by(const Residuals& residuals) const {
+    const Terms map_m = terms_of(lateness_.map_m);
+    Seen seen{residuals.height_weight * map_m.transpose() * map_m,
+              residuals.height_pull * map_m.transpose()};
+    Matrix<4, Numbers + 1> moved = Vector4d::UnitZ() * (residuals.height_weight * map_m);
+    for (const auto& [row, all] : lateness_.rows) {
+      const Terms late_m = terms_of(all);
+      moved += residuals.slope.row(row).transpose() * late_m;
+      seen.visible += (residuals.weight[row] * late_m).transpose() * late_m;
+      seen.pull += residuals.pull[row] * late_m.transpose();
+    }
+    seen.visible -= moved.transpose() * residuals.covariance_m2 * moved;
+    return seen;
+  }
+
+  const Fault& fault_;
+  const Lateness& lateness_;
+  const LinearFix& fix_;
+  Matrix<4, Numbers + 1> effect_m_;  // The rows are those of Error.
+  std::optional<Seen> by_used_;
+  std::optional<Seen> by_all_;
 };
 
-// Adds to `lasting_m2` what it does to the mean square of the error.
-void add_threat(const Threat& threat, const LinearFix& fix, int left_out, Stories& stories,
-                Matrix4d& lasting_m2) {
-  const auto expect = [&](double chance, const auto& square_m2) {
-    if (chance > kOutsideTheEllipse) {
-      lasting_m2 += chance * square_m2;
+template <int Numbers>
+[[gnu::flatten, gnu::noinline]] void add_sizes(const Fault& fault,
+                                               std::span<const RegionDoubts::Size> sizes,
+                                               const Lateness& lateness, const LinearFix& fix,
+                                               Stories& stories, Matrix4d& lasting_m2) {
+  Weighed<Numbers> weighed(fault, lateness, fix);
+  for (const RegionDoubts::Size& size : sizes) {
+    weighed.add(size, stories, lasting_m2);
+  }
+}
+
+void add_threats(Exposure& exposure, const LinearFix& fix, Stories& stories, Matrix4d& lasting_m2) {
+  Lateness lateness;
+  for (const Threat& threat : exposure.threats) {
+    lateness.rows.clear();
+    for (int row = 0; row < threat.mean_m.size(); ++row) {
+      Eigen::RowVector4d late_m;
+      late_m << threat.spread_m.row(row), threat.mean_m[row];
+      if (!late_m.isZero(0)) {
+        lateness.rows.push_back({row, late_m});
+      }
     }
-  };
-  Matrix4d effect_m;  // The rows are those of Error.
-  effect_m << fix.gain.transpose().lazyProduct(threat.spread_m),
-      fix.gain.transpose().lazyProduct(threat.mean_m), threat.map_m;
-  effect_m.topRows<3>() += fix.height_gain * threat.map_m;
-  if (effect_m.col(3).norm() + 2 * effect_m.leftCols<3>().norm() < kHarmlessM) {
-    expect(threat.chance, effect_m * effect_m.transpose());
-    return;
+    lateness.map_m = threat.map_m;
+    const RegionDoubts::Size size{static_cast<float>(threat.chance), threat.untested,
+                                  Eigen::Vector3f::Zero(), Eigen::Matrix3f::Identity()};
+    add_sizes<3>(threat.fault, {&size, 1}, lateness, fix, stories, lasting_m2);
   }
-  ByStation<4> errors_m(threat.mean_m.size(), 4);
-  errors_m << threat.spread_m, threat.mean_m;
-  Test test(errors_m, threat.map_m, fix.used);
-  // The stations that were left out may be just those that show the fault.
-  if (fix.all) {
-    Test with_all(errors_m, threat.map_m, *fix.all);
-    with_all.evidence += fix.evidence_for_all(left_out);
-    test = with_all.evidence > test.evidence ? with_all : test;
+  exposure.faults.select(fix.gain.rowwise().norm(), std::sqrt(1 + fix.height_gain.squaredNorm()),
+                         kHarmlessM);
+  while (const RegionDoubts::Live* const live = exposure.faults.next(lateness)) {
+    (live->fault.dimensions() > 1 ? add_sizes<3> : add_sizes<1>)(live->fault, live->sizes, lateness,
+                                                                 fix, stories, lasting_m2);
   }
-  // An untested beacon spoils a whole cell. Where the fit will soon have this aircraft's replies,
-  // waiting is cheap, and the beacon counts as off in the way that this fix sees least.
-  if (fix.will_be_sampled && threat.untested && threat.fault.kind == FaultKind::kBeaconPlace &&
-      test.evidence < 0) {
-    test.evidence = std::min(test.evidence + test.log_narrowing, 0.0);
-  }
-  const auto spread_m = effect_m.leftCols<3>();
-  const Error error{effect_m.col(3) + spread_m * test.size,
-                    spread_m * test.left * spread_m.transpose()};
-  stories.add(threat.fault, threat.chance, test.evidence,
-              threat.untested ? kWorstUntestedRisk : kWorstRisk, error);
-  // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
-  expect(threat.chance * maths::exp(std::clamp(test.evidence, -100.0, 0.0)),
-         error.mean_m * error.mean_m.transpose() + error.spread_m2);
 }
 
 // `visible` is the information that the residuals hold about that measurement's error.
@@ -329,9 +462,11 @@ void add_glitches(const Fault& fault, double pull, double visible, const Vector3
   for (const Glitch& glitch : kGlitches) {
     const double sharpness = 1 + square(glitch.sigma_m) * std::max(visible, 0.0);
     const double left_m2 = square(glitch.sigma_m) / sharpness;
-    stories.add(fault, glitch.chance,
-                evidence + 0.5 * (square(pull) * left_m2 - maths::log(sharpness)), kWorstGlitchRisk,
-                {effect * (left_m2 * pull), left_m2 * effect * effect.transpose()});
+    const double fit = evidence + 0.5 * square(pull) * left_m2;
+    const Error error{effect * (left_m2 * pull), left_m2 * effect * effect.transpose()};
+    if (fit > 0.5 * log_from_below(sharpness) || !stories.is_harmless(error)) {
+      stories.add(fault, glitch.chance, fit - 0.5 * maths::log(sharpness), kWorstGlitchRisk, error);
+    }
   }
 }
 
@@ -352,7 +487,7 @@ void add_glitches(const LinearFix& linear, const Residuals& fix, double evidence
 }  // namespace
 
 Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const StationId> stations,
-             bool mode_ac, const Exposure& exposure) {
+             bool mode_ac, Exposure& exposure) {
   const LinearFix linear(fix, timings, mode_ac, exposure.map_m2);
   Matrix4d lasting_m2 = Matrix4d::Zero();  // Its rows are those of Error.
   lasting_m2.topLeftCorner<3, 3>() =
@@ -375,9 +510,7 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
 
   Stories stories(fix.covariance_m2, major_sigma_m(0.5 * (fix.covariance_m2 + level_m2)),
                   0.5 * fix.height.sigma_m);
-  for (const Threat& threat : exposure.threats) {
-    add_threat(threat, linear, fix.left_out, stories, lasting_m2);
-  }
+  add_threats(exposure, linear, stories, lasting_m2);
   if (!mode_ac && fix.chi_square > kQuietChiSquare) {
     const Residuals& used = linear.used;
     add_glitches(linear, used, 0, stations, stories);
@@ -387,7 +520,7 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   }
   // Among few stations, the one that was left out may be sound, and the echo another's.
   if (linear.all && fix.spare < kSpareToTellWhich) {
-    add_glitches(linear, *linear.all, linear.evidence_for_all(fix.left_out), stations, stories);
+    add_glitches(linear, *linear.all, linear.evidence_for_all(), stations, stories);
   }
   // Of the many ways to leave out more stations than are then to spare, some fit by chance.
   if (fix.left_out > std::max(fix.spare, 1)) {

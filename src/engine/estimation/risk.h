@@ -17,8 +17,7 @@ namespace wam::engine {
 // A/C track weighs each reception by itself, so only a Mode S fix is also tested for a glitch in
 // one.
 [[nodiscard]] Risk risk_of(const Fix& fix, std::span<const Timing> timings,
-                           std::span<const StationId> stations, bool mode_ac,
-                           const Exposure& exposure);
+                           std::span<const StationId> stations, bool mode_ac, Exposure& exposure);
 
 // With what calibration doubts at present. Valid until this thread's next call.
 [[nodiscard]] Exposure& exposure_of(const Fix& fix, std::span<const StationId> stations,

@@ -53,7 +53,8 @@ struct Heard {
                                             .most_exclusions = 0,
                                             .worst_misfit = 20}));
     fix.height_is_own = height_is_own;
-    fix.risk = risk_of(fix, timings, stations, false, exposure);
+    Exposure own = exposure;
+    fix.risk = risk_of(fix, timings, stations, false, own);
     return fix;
   }
 };

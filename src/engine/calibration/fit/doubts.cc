@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <limits>
 
 #include "base/contains.h"
 #include "engine/calibration/echo.h"
@@ -10,100 +11,75 @@
 namespace wam::engine {
 namespace {
 
-// By how much one station's arrival depends on one of the region's unknowns.
-struct Dependence {
-  int row = 0;
-  std::size_t column = 0;
-  double factor = 0;
-};
-using Dependences = boost::container::small_vector<Dependence, 4 * kMostArrivals>;
+using Standings = boost::container::static_vector<RegionDoubts::Standing, kMostArrivals>;
 
-void add_sizes(const RegionDoubts::Live& live, const ByStation<1>& offset_m,
-               const ByStation<3>& slopes, const Eigen::RowVector4d& map,
-               std::vector<Threat>& threats) {
+// The most of the mean plus two deviations, over all sizes.
+template <int Rows>
+float reach_of(const Eigen::Matrix<float, Rows, 4>& effect, const RegionDoubts::Live& live) {
+  const auto slopes = effect.template leftCols<3>();
+  float most = 0;
   for (const RegionDoubts::Size& size : live.sizes) {
-    threats.push_back({live.fault, size.chance, size.untested,
-                       offset_m + slopes.lazyProduct(size.mean_m.cast<double>()),
-                       slopes.lazyProduct(size.spread_m.cast<double>())});
-    threats.back().map_m << map.head<3>() * size.spread_m.cast<double>(),
-        map[3] + map.head<3>().dot(size.mean_m.cast<double>());
+    most = std::max(
+        most, (effect.col(3) + slopes * size.mean_m).norm() + 2 * (slopes * size.spread_m).norm());
   }
+  return most;
 }
 
-void add_dependences(const RegionDoubts& region, const Sight& sight, int row, Dependences& all,
-                     Exposure& exposure) {
-  const auto own = std::ranges::lower_bound(region.stations, sight.station);
-  if (own != region.stations.end() && *own == sight.station) {
-    all.push_back({row, static_cast<std::size_t>(own - region.stations.begin()), 1});
-    exposure.own_m2[row] = region.standings[all.back().column].own_m2;
-    for (const RegionDoubts::Live& live : region.direct[all.back().column]) {
-      if (const Eigen::Vector3d slope = slope_of(live.fault, sight); !slope.isZero()) {
-        ByStation<3> slopes = ByStation<3>::Zero(exposure.own_m2.size(), 3);
-        slopes.row(row) = slope;
-        add_sizes(live, ByStation<1>::Zero(slopes.rows()), slopes, Eigen::RowVector4d::Zero(),
-                  exposure.threats);
-      }
+std::uint32_t sectors_of(const Fault& fault) {
+  std::uint32_t sectors = 0;
+  for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
+    if (fault.kind != FaultKind::kSectorEcho || echo_covers(fault.detail, sector)) {
+      sectors |= 1U << sector;
     }
   }
-  std::size_t column = region.stations.size() + 2;
-  for (const Fault& fault : region.adopted) {
-    for (int axis = 0; axis < fault.dimensions(); ++axis, ++column) {
-      if (fault.subject == sight.station) {
-        all.push_back({row, column, slope_of(fault, sight)[axis]});
-      }
-    }
-  }
+  return sectors;
 }
 
-void add_threats(const RegionDoubts& region, const Dependences& dependences,
-                 std::span<const Sight> sights, const HeightTerms& weather,
-                 std::vector<Threat>& threats) {
-  struct Touch {
-    const RegionDoubts::Effect* effect;
-    const Dependence* dependence;
-  };
-  boost::container::small_vector<Touch, 256> touches;
-  for (const Dependence& dependence : dependences) {
-    for (const RegionDoubts::Effect& effect : region.effects[dependence.column]) {
-      touches.push_back({&effect, &dependence});
+double covariance_of(const RegionDoubts& region, std::size_t one, std::size_t other) {
+  const std::size_t high = std::max(one, other);
+  return region.covariance[high * (high + 1) / 2 + std::min(one, other)];
+}
+
+// `sum_m2` starts at zero.
+void fill_covariance(const RegionDoubts& region, std::span<const FeltFaults::Dependence> not_of_air,
+                     const ByStation<2>& air_m, ByStation<Eigen::Dynamic>& sum_m2) {
+  const std::size_t air = region.stations.size();
+  // Half of each term, to which its mirror image is then added.
+  ByStation<2> with_air_m(air_m.rows(), 2);
+  for (int part = 0; part < 2; ++part) {
+    with_air_m.col(part) = 0.5 * covariance_of(region, air + part, air) * air_m.col(0) +
+                           0.5 * covariance_of(region, air + part, air + 1) * air_m.col(1);
+  }
+  for (auto one = not_of_air.begin(); one != not_of_air.end(); ++one) {
+    const auto [row, column, factor] = *one;
+    with_air_m(row, 0) += factor * covariance_of(region, column, air);
+    with_air_m(row, 1) += factor * covariance_of(region, column, air + 1);
+    sum_m2(row, row) += 0.5 * factor * factor * covariance_of(region, column, column);
+    for (auto other = not_of_air.begin(); other != one; ++other) {
+      sum_m2(other->row, row) +=
+          factor * other->factor * covariance_of(region, column, other->column);
     }
   }
-  std::ranges::sort(touches, {}, [](const Touch& touch) {
-    return std::pair(touch.effect->live, touch.dependence);
-  });
-  const auto rows = std::ssize(sights);
-  for (auto touch = touches.begin(); touch != touches.end();) {
-    const std::uint32_t index = touch->effect->live;
-    const RegionDoubts::Live& live = region.live[index];
-    ByStation<1> offset_m = ByStation<1>::Zero(rows);
-    ByStation<3> slopes = ByStation<3>::Zero(rows, 3);
-    for (; touch != touches.end() && touch->effect->live == index; ++touch) {
-      const auto [row, column, factor] = *touch->dependence;
-      offset_m[row] += factor * touch->effect->offset;
-      slopes.row(row) += factor * touch->effect->slope.cast<double>();
+  for (int one = 0; one < air_m.rows(); ++one) {
+    for (int other = 0; other <= one; ++other) {
+      sum_m2(one, other) = sum_m2(other, one) = sum_m2(one, other) + sum_m2(other, one) +
+                                                air_m.row(one).dot(with_air_m.row(other)) +
+                                                air_m.row(other).dot(with_air_m.row(one));
     }
-    for (int row = 0; row < rows && live.is_direct; ++row) {
-      slopes.row(row) += slope_of(live.fault, sights[row]);
-    }
-    add_sizes(live, offset_m, slopes, -weather.transpose().lazyProduct(live.weather.cast<double>()),
-              threats);
   }
 }
 
 // A clock that was found since the last fit, or that aircraft have tied to others, may hang on a
 // beacon in a way that the fit has not weighed. At worst that beacon is misplaced, all the untested
 // stations follow it, and its error looks just like a move of the aircraft.
-void add_unweighed_beacon(const RegionDoubts& region, std::span<const Sight> sights,
+void add_unweighed_beacon(const Standings& standings, std::span<const Sight> sights,
                           std::vector<Threat>& threats) {
   ByStation<3> slopes = ByStation<3>::Zero(std::ssize(sights), 3);
   std::optional<Fault> fault;
   std::optional<std::uint32_t> component;
   bool is_unweighed = false;
   for (int row = 0; row < std::ssize(sights); ++row) {
-    const auto at = std::ranges::lower_bound(region.stations, sights[row].station);
-    const RegionDoubts::Standing own = at != region.stations.end() && *at == sights[row].station
-                                           ? region.standings[at - region.stations.begin()]
-                                           : RegionDoubts::Standing{};
+    const RegionDoubts::Standing& own = standings[row];
     if (!own.is_tested) {
       slopes.row(row) = sights[row].towards;
       fault = {FaultKind::kStationPlace, sights[row].station};
@@ -121,27 +97,21 @@ void add_unweighed_beacon(const RegionDoubts& region, std::span<const Sight> sig
 }
 
 // The fit leaves a tie by aircraft free, and one that rests on a few takes on their errors.
-void add_loose_ties(const RegionDoubts& region, std::span<const Sight> sights,
+void add_loose_ties(const Standings& standings, std::span<const Sight> sights,
                     std::vector<Threat>& threats) {
   constexpr double kChance = 4e-3;
   constexpr double kSigmaM = 30;
-  boost::container::small_vector<std::optional<std::uint32_t>, kMostArrivals> components;
-  for (const Sight& sight : sights) {
-    const auto at = std::ranges::lower_bound(region.stations, sight.station);
-    components.push_back(at != region.stations.end() && *at == sight.station
-                             ? region.standings[at - region.stations.begin()].component
-                             : std::nullopt);
-  }
-  for (auto own = components.begin(); own != components.end(); ++own) {
-    const auto is_another = [&](const auto& other) { return other && other != *own; };
-    if (!*own || std::ranges::find(components, *own) != own ||
-        std::ranges::none_of(components, is_another)) {
+  for (auto own = standings.begin(); own != standings.end(); ++own) {
+    const auto is_joined = [&](const auto& other) { return other.component == own->component; };
+    const auto is_another = [&](const auto& other) { return other.component && !is_joined(other); };
+    if (!own->component || std::ranges::find_if(standings, is_joined) != own ||
+        std::ranges::none_of(standings, is_another)) {
       continue;
     }
     ByStation<3> spread_m = ByStation<3>::Zero(std::ssize(sights), 3);
-    std::ranges::transform(components, spread_m.col(0).begin(),
-                           [&](const auto& other) { return other == *own ? kSigmaM : 0; });
-    threats.push_back({{FaultKind::kDelay, sights[own - components.begin()].station},
+    std::ranges::transform(standings, spread_m.col(0).begin(),
+                           [&](const auto& other) { return is_joined(other) ? kSigmaM : 0; });
+    threats.push_back({{FaultKind::kDelay, sights[own - standings.begin()].station},
                        kChance,
                        true,
                        ByStation<1>::Zero(spread_m.rows()),
@@ -151,11 +121,104 @@ void add_loose_ties(const RegionDoubts& region, std::span<const Sight> sights,
 
 }  // namespace
 
+void RegionDoubts::add_direct(Live fault) {
+  const auto station = std::ranges::lower_bound(stations, fault.fault.subject);
+  effects[station - stations.begin()].push_back(
+      {static_cast<std::uint32_t>(live.size()), 0, Eigen::Vector3f::Zero()});
+  live.push_back(std::move(fault));
+}
+
+void RegionDoubts::find_reaches() {
+  for (const Live& each : live) {
+    const bool is_likely = std::ranges::any_of(
+        each.sizes, [](const Size& size) { return size.chance > FeltFaults::kLikely; });
+    weather_reaches.push_back(is_likely ? std::numeric_limits<float>::infinity()
+                                        : reach_of(each.weather, each));
+  }
+  reaches.resize(effects.size());
+  for (std::size_t column = 0; column < effects.size(); ++column) {
+    reaches[column].reserve(effects[column].size());
+    for (const auto& [index, offset, slope] : effects[column]) {
+      const Live& each = live[index];
+      Reach reach{.live = index,
+                  .effect = reach_of<1>({slope.x(), slope.y(), slope.z(), offset}, each)};
+      if (each.is_direct && column < stations.size() && stations[column] == each.fault.subject) {
+        reach.sectors = sectors_of(each.fault);
+        reach.direct_m = reach_of<3>(Eigen::Matrix<float, 3, 4>::Identity(), each);
+      }
+      reaches[column].push_back(reach);
+    }
+  }
+}
+
+void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least_m) {
+  selected_.clear();
+  if (region_ == nullptr) {
+    return;
+  }
+  std::size_t most_touches = 1;
+  for (const Dependence& dependence : dependences_) {
+    most_touches += region_->reaches[dependence.column].size();
+  }
+  touches_.resize(std::max(touches_.size(), most_touches));
+  touched_.resize(touches_.size());
+  sums_.resize(std::max(sums_.size(), region_->live.size()));
+  std::uint32_t touch = 0;
+  std::size_t touched = 0;
+  for (std::uint32_t index = 0; index < dependences_.size(); ++index) {
+    const auto [row, column, factor] = dependences_[index];
+    const auto gain = static_cast<float>(gains[row] * std::abs(factor));
+    const std::size_t sector = sights_[row].sector;
+    for (std::uint32_t effect = 0; const RegionDoubts::Reach& reach : region_->reaches[column]) {
+      Sum& sum = sums_[reach.live];
+      touched_[touched] = reach.live;
+      touched += sum.touch == 0 ? 1 : 0;
+      touches_[++touch] = {effect++, index, sum.touch};
+      sum.touch = touch;
+      sum.reach_m +=
+          gain * (reach.effect + reach.direct_m * static_cast<float>(reach.sectors >> sector & 1U));
+    }
+  }
+  const double weather_gain = map_gain * weather_.norm();
+  for (const std::uint32_t live : std::span(touched_).first(touched)) {
+    const Sum sum = std::exchange(sums_[live], {});
+    if (!(sum.reach_m + weather_gain * region_->weather_reaches[live] < least_m)) {
+      selected_.emplace_back(live, sum.touch);
+    }
+  }
+}
+
+[[gnu::flatten]] const RegionDoubts::Live* FeltFaults::next(Lateness& lateness) {
+  if (selected_.empty()) {
+    return nullptr;
+  }
+  const auto [index, first] = selected_.back();
+  selected_.pop_back();
+  const RegionDoubts::Live& live = region_->live[index];
+  lateness.rows.clear();
+  for (std::uint32_t touch = first; touch != 0; touch = touches_[touch].next) {
+    const auto [row, column, factor] = dependences_[touches_[touch].dependence];
+    if (lateness.rows.empty() || lateness.rows.back().row != row) {
+      lateness.rows.push_back({row, Eigen::RowVector4d::Zero()});
+      if (live.is_direct && live.fault.subject == sights_[row].station) {
+        lateness.rows.back().late_m.head<3>() = slope_of(live.fault, sights_[row]);
+      }
+    }
+    const RegionDoubts::Effect& effect = region_->effects[column][touches_[touch].effect];
+    lateness.rows.back().late_m.head<3>() += factor * effect.slope.cast<double>();
+    lateness.rows.back().late_m[3] += factor * effect.offset;
+  }
+  lateness.map_m = -weather_.transpose().lazyProduct(live.weather.cast<double>());
+  return &live;
+}
+
 void Doubts::expose(const Sites& sites, std::span<const StationId> stations, const Ecef& aircraft,
                     SignalKind kind, Exposure& exposure) const {
   exposure.covariance_m2.setZero(std::ssize(stations), std::ssize(stations));
   exposure.own_m2.setZero(std::ssize(stations));
   exposure.threats.clear();
+  FeltFaults& faults = exposure.faults;
+  faults.region_ = nullptr;
   exposure.map_m2 = 0;
   exposure.datums = {};
   if (!regions_ || stations.empty()) {
@@ -170,8 +233,14 @@ void Doubts::expose(const Sites& sites, std::span<const StationId> stations, con
   std::ranges::sort(homes);
   const RegionDoubts& region = *(*regions_)[homes[homes.size() / 2]];
 
-  boost::container::small_vector<Sight, kMostArrivals> sights;
-  Dependences dependences;
+  auto& sights = faults.sights_;
+  auto& dependences = faults.dependences_;
+  sights.clear();
+  dependences.clear();
+  Standings standings(stations.size());
+  boost::container::small_vector<FeltFaults::Dependence, kMostArrivals> not_of_air;
+  ByStation<2> air_m(std::ssize(stations), 2);
+  const auto air = static_cast<std::uint32_t>(region.stations.size());
   const double height_m = vertical_at(aircraft).height_m;
   for (int row = 0; row < std::ssize(stations); ++row) {
     const Site& site = sites[indices[row]];
@@ -179,28 +248,42 @@ void Doubts::expose(const Sites& sites, std::span<const StationId> stations, con
     const double range_m = std::max(away_m.norm(), 1.0);
     sights.push_back({site.id, std::nullopt, away_m / range_m,
                       sector_of(site.east_north * away_m.cast<float>()), kind, 1});
-    add_dependences(region, sights.back(), row, dependences, exposure);
-    dependences.push_back(
-        {row, region.stations.size(),
-         range_m * mean_refractivity(range_m * range_m, site.height_m, height_m)});
-    dependences.push_back({row, region.stations.size() + 1, range_m * refractivity(0.0)});
+    const auto depend = [&](std::uint32_t column, double factor) {
+      dependences.push_back(not_of_air.emplace_back(FeltFaults::Dependence{row, column, factor}));
+    };
+    const auto own = std::ranges::lower_bound(region.stations, site.id);
+    if (own != region.stations.end() && *own == site.id) {
+      const auto column = static_cast<std::uint32_t>(own - region.stations.begin());
+      depend(column, 1);
+      standings[row] = region.standings[column];
+      exposure.own_m2[row] = standings[row].own_m2;
+    }
+    std::uint32_t column = air + 2;
+    for (const Fault& fault : region.adopted) {
+      for (int axis = 0; axis < fault.dimensions(); ++axis, ++column) {
+        if (fault.subject == site.id) {
+          depend(column, slope_of(fault, sights.back())[axis]);
+        }
+      }
+    }
+    air_m(row, 0) = range_m * mean_refractivity(range_m * range_m, site.height_m, height_m);
+    air_m(row, 1) = range_m * refractivity(0.0);
+    for (std::uint32_t part = 0; part < 2 && air > 0; ++part) {
+      if (!region.effects[air + part].empty()) {
+        dependences.push_back({row, air + part, air_m(row, part)});
+      }
+    }
   }
-  add_loose_ties(region, {sights.data(), sights.size()}, exposure.threats);
-  add_unweighed_beacon(region, {sights.data(), sights.size()}, exposure.threats);
+  add_loose_ties(standings, sights, exposure.threats);
+  add_unweighed_beacon(standings, sights, exposure.threats);
   if (region.stations.empty()) {
     return;
   }
-  for (const Dependence& one : dependences) {
-    for (const Dependence& other : dependences) {
-      const auto [low, high] = std::minmax(one.column, other.column);
-      exposure.covariance_m2(one.row, other.row) +=
-          one.factor * other.factor * region.covariance[high * (high + 1) / 2 + low];
-    }
-  }
-  const HeightTerms weather = height_terms(
+  fill_covariance(region, {not_of_air.data(), not_of_air.size()}, air_m, exposure.covariance_m2);
+  faults.region_ = &region;
+  const HeightTerms& weather = faults.weather_ = height_terms(
       (sites[indices[0]].east_north * (aircraft - region.centre).cast<float>()).cast<double>(),
       height_m);
-  add_threats(region, dependences, {sights.data(), sights.size()}, weather, exposure.threats);
   exposure.map_m2 = weather.dot(region.weather_m2.lazyProduct(weather));
   exposure.datums = region.datums;
 }

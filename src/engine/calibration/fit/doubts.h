@@ -3,6 +3,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -44,14 +45,6 @@ struct RivalDatum {
   float off_m = 0;
 };
 
-struct Exposure {
-  ByStation<Eigen::Dynamic> covariance_m2;  // Of the lasting errors that the corrections leave.
-  ByStation<1> own_m2;          // What stands for that in each Arrival's lasting variance.
-  std::vector<Threat> threats;  // The sizes of one fault are side by side.
-  double map_m2 = 0;  // The variance of the map of heights here, with what stations share.
-  std::span<const RivalDatum> datums;
-};
-
 // The unknowns are the stations' biases, the two parts of the air, and the values of `adopted`.
 struct RegionDoubts {
   struct Size {
@@ -73,6 +66,13 @@ struct RegionDoubts {
     float offset = 0;
     Eigen::Vector3f slope;
   };
+  // Bounds on the mean plus two deviations, over all the sizes of a live fault.
+  struct Reach {
+    std::uint32_t live = 0;
+    std::uint32_t sectors = 0;  // A bit for each from which it delays this unknown's station.
+    float direct_m = 0;         // Of that delay.
+    float effect = 0;
+  };
   struct Standing {
     float own_m2 = 0;
     bool is_heard = false;  // It has a path or a reply in the evidence.
@@ -89,9 +89,79 @@ struct RegionDoubts {
       decltype(weather_m2)::Zero();
   std::vector<Live> live;
   std::vector<std::vector<Effect>> effects;  // By unknown.
-  std::vector<std::vector<Live>> direct;     // By station: the faults that have no such effects.
+  std::vector<std::vector<Reach>> reaches;   // One for each effect.
+  // By live fault: such a bound on the weather's terms, or infinity if a size is kLikely.
+  std::vector<float> weather_reaches;
   std::vector<RivalDatum> datums;
   std::vector<Address> false_altitudes;
+
+  // For a fault that has misled the fit in nothing.
+  void add_direct(Live fault);
+  // Once `live` and `effects` are whole.
+  void find_reaches();
+};
+
+// What one fault does to a fix: three slopes by the fault's value, and then an offset.
+struct Lateness {
+  struct Row {
+    int row = 0;
+    Eigen::RowVector4d late_m;
+  };
+  boost::container::static_vector<Row, kMostArrivals> rows;  // The others are not late.
+  Eigen::RowVector4d map_m;
+};
+
+// The live faults of one region, as they bear on one fix. A cold start has thousands, so each is
+// first bounded by a sum of magnitudes, and only those that pass are worked out.
+class FeltFaults {
+ public:
+  // A fault that is less likely than this belongs to the share that a 95% ellipse leaves out.
+  static constexpr double kLikely = 0.05;
+
+  // Keeps all that are likely, or whose mean plus two deviations may move the fix by `least_m`.
+  // The gains are the most that it moves for a metre in one row, and in the map.
+  void select(const ByStation<1>& gains, double map_gain, double least_m);
+  // Gives each of those in turn, and then null.
+  [[nodiscard]] const RegionDoubts::Live* next(Lateness& lateness);
+
+  // By how much one station's arrival depends on one of the region's unknowns.
+  struct Dependence {
+    int row = 0;
+    std::uint32_t column = 0;
+    double factor = 0;
+  };
+
+ private:
+  friend class Doubts;
+
+  // The effects of one fault on this fix form a list, in which 0 is the end.
+  struct Touch {
+    std::uint32_t effect = 0;
+    std::uint32_t dependence = 0;
+    std::uint32_t next = 0;
+  };
+  struct Sum {
+    float reach_m = 0;
+    std::uint32_t touch = 0;
+  };
+
+  const RegionDoubts* region_ = nullptr;
+  std::vector<Sight> sights_;
+  std::vector<Dependence> dependences_;  // By rising row.
+  HeightTerms weather_;
+  std::vector<Touch> touches_;
+  std::vector<Sum> sums_;  // By live fault. All are zero between calls.
+  std::vector<std::uint32_t> touched_;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> selected_;  // A fault, and its first touch.
+};
+
+struct Exposure {
+  ByStation<Eigen::Dynamic> covariance_m2;  // Of the lasting errors that the corrections leave.
+  ByStation<1> own_m2;  // What stands for that in each Arrival's lasting variance.
+  FeltFaults faults;
+  std::vector<Threat> threats;  // Those that the fit has not weighed.
+  double map_m2 = 0;  // The variance of the map of heights here, with what stations share.
+  std::span<const RivalDatum> datums;
 };
 
 // Immutable. One that is made empty doubts nothing.

@@ -81,12 +81,11 @@ RegionDoubts::Size size_of(const Candidate& candidate, const Branch& branch, dou
 // For a fault that has misled the fit in nothing.
 void add_direct(const Candidate& candidate, const std::vector<Branch>& branches, double all_odds,
                 RegionDoubts& doubts) {
-  const auto station = std::ranges::lower_bound(doubts.stations, candidate.fault.subject);
-  RegionDoubts::Live& live = doubts.direct[station - doubts.stations.begin()].emplace_back(
-      RegionDoubts::Live{candidate.fault, true});
+  RegionDoubts::Live live{candidate.fault, true};
   for (const Branch& branch : branches) {
     live.sizes.push_back(size_of(candidate, branch, all_odds));
   }
+  doubts.add_direct(std::move(live));
 }
 
 // `column` is counted from the last bias on.
@@ -171,8 +170,7 @@ void add_faults_at_large(const Adjustment& adjustment, RegionDoubts& doubts) {
       RegionDoubts::Size echo{kChanceAtLarge, true, Eigen::Vector3f::Zero(),
                               Eigen::Matrix3f::Zero()};
       echo.spread_m(0, 0) = static_cast<float>(size_m);
-      doubts.direct[*Evidence::find(adjustment.evidence().stations, fault.subject)].push_back(
-          {{FaultKind::kScatter, fault.subject}, true, {echo}});
+      doubts.add_direct({{FaultKind::kScatter, fault.subject}, true, {echo}});
     }
   }
 }
@@ -192,7 +190,6 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
   doubts.weather_m2 =
       weighing.covariance().block<Story::kWeatherTerms, Story::kWeatherTerms>(weather, weather);
   doubts.effects.resize(columns.size());
-  doubts.direct.resize(doubts.stations.size());
 
   add_faults_at_large(adjustment, doubts);
 
@@ -219,6 +216,7 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
           weighing, columns, weather, doubts);
     }
   }
+  doubts.find_reaches();
   return doubts;
 }
 
