@@ -72,11 +72,11 @@ KNOWN = [
     "second-world/corridor_one_pulse:91001@40",
 ]
 
-# Those of them that still show second targets, and how many each does
+# The second world's scorer also counts a report under a Mode A/C id that later gives way to the
+# aircraft's address. These runs have so many, from before the address can be tied to the place
 # (journal/bugs/garbled-address-shown-as-mode-ac.md).
 EXPECTED_FAILURES = {
-    "second-world/corridor_half:3@40": 1,
-    "second-world/dense_radio:860001@40": 5,
+    "second-world/dense_radio:860001@40": 2,
 }
 
 FALSEHOODS = {
