@@ -51,11 +51,23 @@ The fixes of `formations` include true pairs. The limit is four standard deviati
 By itself it costs no delivery. Reports with a squawk fall from 79.9% to 78.4% on that ordinary day, and from 73.7% to 71.6% in those formations. Those with an altitude fall by 0.4 point in both.
 With the changes to rumours and swerves, `peak` 6200003 has 95.7% with a squawk for 99.0%, and 98.3% with an altitude for 98.8%. None of these runs had a wrong squawk before or after.
 
-**Open.** Where clocks are as unsure as usual, about half of the pairs at 60 m misfit no more than some lone aircraft do, and more of those at 40 m (`KnownBug.TwoAircraft60MetresApart…WhereClocksAreLessSure`).
-The table gives the price of catching them. Smaller lasting errors would lower it.
+**The pair's own pattern** replaced that test. A station is early by half the difference of the two ways to it, so 24 patterns (eight bearings, three leads) are weighed against calibration's errors.
+I added such a wingman to the fixes of 250 tracks of a peak, and of 169 of an ordinary day (7300001). The shares are of the time, at 60 m under five radars.
 
-**Two worlds** remain. A wingman just beyond its leader, or with a longer delay, gives exactly the receptions of one aircraft with the sum of their codes (`TwoThatAlwaysAnswerTogether…`). One 20 m abeam gives the
-same frames, at times that fit one aircraft as well as that aircraft's own do (`TwoThatAre20MetresApart…`). Every discrete squawk is such a sum, so to null it in both worlds would be to state no squawk at all. It is therefore
-stated, at the right place, and withdrawn at the first evidence above. An independent reader (a model) objected that this is not the safe side. In the simulator, whose transponders miss 8% of interrogations, 510,000 reports of formations had no sum. One ordinary day had one, after single stations had read different parts (`OrIfThreeStations…`).
+| pairs doubted, if 1% and 3.3% of lone aircraft are | peak | ordinary day |
+|---|---|---|
+| chi-square of the means, as above | 39%, 47% | 1%, 5% |
+| the patterns, with 0.3 of the lasting variance and an allowance for echoes | 50%, 61% | 9%, 16% |
+| with either 1, 0.1 or 0.01 of it | 36%, 57% | 20%, 28% |
+| with either 0.3 or 0.03 | 48%, 61% | 13%, 29% |
+| the same with no allowance for echoes, chosen at 30 to 1 | 48%, 63% | 13%, 24% |
+
+`peak` 7300041 then has a squawk in 96.6% of Mode A/C reports, for 94.6%. The tests catch 40 m with exact clocks, and 60 m with usual ones (`…WhereClocksAreLessSure`).
+I expected other aircraft to measure what calibration leaves. Their residuals at the same station explain 14% of a track's at the peak, and 69% on the ordinary day. That would catch more there, and was not built, since no test of the timing can catch all.
+
+**Two worlds** remain. A wingman just beyond its leader, or with a longer delay, gives exactly the receptions of one aircraft with the sum of their codes (`TwoThatAlwaysAnswerTogether…`). So does one 40 to 80 m abeam, if that aircraft's stations are off by less than
+calibration states (`APairGivesTheReceptionsOfOneAircraft…`), and at 20 m noise alone hides it (`TwoThatAre20MetresApart…`). Every squawk of two pulses or more is such a sum, so to null it in both worlds would be to state none.
+It is therefore withdrawn at the first evidence above, and until then the report says `squawk_unchecked`. That is so of every Mode A/C squawk, since nothing received can clear it. Other outputs have only the kind of the target to say so.
+In the simulator, whose transponders miss 8% of interrogations, 510,000 reports of formations had no sum. One ordinary day had one, after single stations had read different parts (`OrIfThreeStations…`).
 
 Likewise a track between two aircraft 30 m apart has the codes of one, and may be scored against the other.

@@ -15,4 +15,10 @@ namespace wam::engine {
 // No output states an altitude's error, so one that is stale is left out.
 [[nodiscard]] std::optional<std::int32_t> unconditional_altitude_ft(const Report& report);
 
+// Two Mode A/C replies from one place merge into one with the pulses of both, and nothing that is
+// received can rule that out. So every output says it by the kind of the target.
+[[nodiscard]] inline bool is_squawk_unchecked(const Report& report) {
+  return report.squawk && report.target.kind == TargetKind::kModeAc;
+}
+
 }  // namespace wam::engine

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <string_view>
 
+#include "engine/unconditional.h"
 #include "feed/decimal.h"
 
 namespace wam::feed {
@@ -89,7 +90,7 @@ void put_accuracy(const engine::Accuracy& accuracy, Line& out) {
   }
 }
 
-// These are rare, so they appear only when they say something.
+// These appear only when they say something.
 void put_flags(const engine::Report& report, Line& out) {
   if (report.height_unchecked) {
     out += R"(,"height_unchecked":true)";
@@ -99,6 +100,9 @@ void put_flags(const engine::Report& report, Line& out) {
   }
   if (report.altitude_stale) {
     out += R"(,"altitude_stale":true)";
+  }
+  if (engine::is_squawk_unchecked(report)) {
+    out += R"(,"squawk_unchecked":true)";
   }
   if (report.ident) {
     out += R"(,"ident":true)";

@@ -96,6 +96,14 @@ TEST(Writer, EveryFormatCarriesWhatATransponderFlags) {
   }
 }
 
+TEST(Writer, JsonSaysThatAModeAcSquawkIsUnchecked) {
+  const auto says_so = ::testing::HasSubstr(R"("squawk_unchecked":true)");
+  engine::Report report{.squawk = 02453, .track = 1};
+  EXPECT_THAT(written({OutputFormat::kJson}, {report}), ::testing::Not(says_so));
+  report.target.kind = engine::TargetKind::kModeAc;
+  EXPECT_THAT(written({OutputFormat::kJson}, {report}), says_so);
+}
+
 TEST(Writer, EveryFormatThatCanHoldThemHasTheStateOfAdsbAndTheFlags) {
   using enum engine::AdsbVerdict;
   using ::testing::HasSubstr;

@@ -5,6 +5,7 @@
 
 #include "base/contains.h"
 #include "engine/mode_ac/test_mode_ac.h"
+#include "engine/unconditional.h"
 
 namespace wam::engine::test_flights {
 namespace {
@@ -118,6 +119,7 @@ TEST(CloseAircraft, TwoThatAlwaysAnswerTogetherAreHeardAsOneWithTheSumOfTheirSqu
   EXPECT_THAT(reports, SizeIs(Ge(25)));
   for (const Report& report : reports) {
     EXPECT_LT(error_m(report, outbound(kLeader).flight), 50);
+    EXPECT_TRUE(!report.squawk || is_squawk_unchecked(report));
   }
 }
 
@@ -169,7 +171,7 @@ TEST(CloseAircraft, OrIfTheSumOfTheirAltitudesIsIllegal) {
 
 // The misfit is less than the noise of one reply, but it is the same in each.
 TEST(CloseAircraft, TwoAircraft60MetresApartThatAlwaysAnswerTogetherDoNotShowTheSumOfTheirSquawks) {
-  for (const double aside_m : {60, 70, 80}) {
+  for (const double aside_m : {40, 50, 60, 70, 80}) {
     Sky sky = sky_of({outbound(kLeader), outbound(kWingman, 0, aside_m)});
     const std::vector<Report> reports = publish(sky, kLength).reports;
     EXPECT_THAT(reports, SizeIs(Ge(25))) << aside_m;
@@ -178,8 +180,7 @@ TEST(CloseAircraft, TwoAircraft60MetresApartThatAlwaysAnswerTogetherDoNotShowThe
 }
 
 // Each clock may be 30 ns off, as is usual, and that would misfit as much.
-TEST(KnownBug, TwoAircraft60MetresApartShowTheSumOfTheirSquawksWhereClocksAreLessSure) {
-  Sky sky = sky_of({outbound(kLeader), outbound(kWingman, 0, 60)});
+void doubt_clocks(Sky& sky) {
   const auto set_weather = sky.adjust;
   set_clocks(sky, [](std::vector<StationClock>& clocks) {
     for (StationClock& clock : clocks) {
@@ -190,10 +191,54 @@ TEST(KnownBug, TwoAircraft60MetresApartShowTheSumOfTheirSquawksWhereClocksAreLes
     set_weather(parts);
     set_doubt(parts);
   };
-  const std::vector<Report> reports = publish(sky, kLength).reports;
-  ASSERT_THAT(reports, SizeIs(Ge(10)));
-  const auto sums = std::ranges::count(reports, kLeader | kWingman, &Report::squawk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sums, 0), "sums");
+}
+
+TEST(CloseAircraft, TwoAircraft60MetresApartDoNotShowTheSumOfTheirSquawksWhereClocksAreLessSure) {
+  for (const double aside_m : {60, 70, 80}) {
+    Sky sky = sky_of({outbound(kLeader), outbound(kWingman, 0, aside_m)});
+    doubt_clocks(sky);
+    const std::vector<Report> reports = publish(sky, kLength).reports;
+    EXPECT_THAT(reports, SizeIs(Ge(25))) << aside_m;
+    EXPECT_EQ(std::ranges::count(reports, kLeader | kWingman, &Report::squawk), 0) << aside_m;
+  }
+}
+
+// Two hover side by side. In the other world one does, and calibration has left its stations off
+// by less than it states.
+TEST(CloseAircraft, APairGivesTheReceptionsOfOneAircraftWhoseStationsAreALittleOff) {
+  const Ecef radar = to_ecef(test_sky::place(-20, 0, 30));
+  for (const double half_m : {20, 30, 40}) {
+    const auto hovering = [](Code squawk, double aside_m) {
+      return straight({2, aside_m / 1000, 3048}, {0, 0, 0}, squawk);
+    };
+    const auto way_ns = [&](double aside_m, const Geodetic& station) {
+      const Ecef place = hovering(0, aside_m).flight.at(kStart);
+      return std::round((place - radar).norm() / kLightMetresPerNs) +
+             test_sky::true_flight_ns(place, to_ecef(station));
+    };
+    Eigen::ArrayXd off_ns(8);
+    for (Eigen::Index i = 0; const Geodetic& station : eight_stations()) {
+      off_ns[i++] =
+          std::min(way_ns(-half_m, station), way_ns(half_m, station)) - way_ns(0, station);
+    }
+    ASSERT_LT((off_ns - off_ns.mean()).abs().maxCoeff(), 3 * 30);
+    Sky one = sky_of({hovering(kLeader | kWingman, 0)});
+    for (Reception& heard : one.receptions) {
+      heard.arrival.ns += std::lround(off_ns[heard.station - 1]);
+    }
+    Sky two = sky_of({hovering(kLeader, -half_m)});
+    std::ranges::copy(sky_of({hovering(kWingman, half_m)}).receptions,
+                      std::back_inserter(two.receptions));
+    merge_at_stations(two);
+    ASSERT_TRUE(are_heard_alike(one.receptions, two.receptions)) << half_m;
+
+    doubt_clocks(two);
+    const std::vector<Report> reports = publish(two, kLength).reports;
+    EXPECT_THAT(reports, SizeIs(Ge(25)));
+    for (const Report& report : reports) {
+      EXPECT_TRUE(!report.squawk || is_squawk_unchecked(report));
+    }
+  }
 }
 
 // Of the arrival times about those of `one`, whose transponder may have any delay.
@@ -230,6 +275,7 @@ TEST(CloseAircraft, TwoThatAre20MetresApartGiveReceptionsThatFitOneAsWellAsItsOw
   EXPECT_THAT(reports, SizeIs(Ge(25)));
   for (const Report& report : reports) {
     EXPECT_LT(error_m(report, lone.flight), 30);
+    EXPECT_TRUE(!report.squawk || is_squawk_unchecked(report));
   }
 }
 

@@ -1,7 +1,7 @@
-// Whether a track's stations are early or late by the same amounts at reply after reply, and by
-// more than calibration leaves. Each station times whichever of two merged replies reaches it
-// first. For aircraft 60 m apart that misfit is less than the noise of one reply, but noise
-// averages out at each station, and this does not. A plain value that serial.h can encode.
+// Whether a track's stations are early or late as those of two aircraft would be. Each station
+// times whichever of two merged replies reaches it first. For aircraft 60 m apart that misfit is
+// less than the noise of one reply, but noise averages out at each station, and calibration's
+// errors seldom have its pattern. A plain value that serial.h can encode.
 #pragma once
 
 #include <array>
@@ -13,7 +13,7 @@ namespace wam::engine {
 
 class StandingMisfit {
  public:
-  // `fix` was solved from `group`. True if no one place fits its stations' mean residuals.
+  // `fix` was solved from `group`. True if its stations' mean residuals are far likelier a pair's.
   [[nodiscard]] bool on_fix(const Group& group, NetworkTime epoch, const Fix& fix,
                             const Context& context);
 
