@@ -78,4 +78,20 @@ The leader's place was held, but on its old line. So a report that has swerved a
 By d38cd0ab the seed passed by chance, so the rule was tried on e152795d, where it removes the second target. A swerve of 50 m costs 0.05 to 0.07 point of Mode A/C delivery on that seed, and 0.03 on an ordinary day (6200001).
 Asking for no swerve cost 0.84. Its effect on the rate over new seeds is not measured.
 
-**Open.** The aim of 1 in 10 million is not shown to be met. En route, in a turn between two passes, a track can still pass to an aircraft that has come within 50 m of its line, or keep one for a second report, and only the next pass shows it.
+**A track that crosses without swerving.** That rule missed an aircraft that comes within 50 m of the track's line. I flew two abreast, 150 to 500 m apart under one radar, and moved both aside by that distance between two passes.
+In most runs the leader's id went on with the wingman, for good, and even if their squawks differed: the altitude replies carried it until it had learned the new squawk.
+
+The reply itself cannot show this, since a leader that flew on gives the same one. So a tile now asks for the neighbour (`tracking/swap_watch`). After 2 s of silence, each shown track that could have reached the place is a rival, both ways.
+It is cleared by a reply on its own side, or by codes heard since. Until then both are withheld, and after 11 s they take new ids. A draft waits up to 500 ms, or the aircraft that a beam reaches first would never be reported.
+The test is `Sidestep.ATargetDoesNotCrossToAnAircraftThatComesOntoItsLine`.
+
+Two weaker rules failed on those flights. Any reply of the neighbour's track does not clear it, since that track takes the same aircraft, or leaps to the leader. And doubting only the track that was heard left the other to come back on the leader.
+
+| Mode A/C, 60 s each | seeds | delivered | id changes |
+|---|---|---|---|
+| `formations`, cut down to 330 aircraft | 7300011 to 7300013 | 53.1% for 54.1% | 15 for 12 |
+| `ordinary-day`, cut down to 800 | 7300021, 7300022 | 86.85% for 86.97% | 3 for 2 |
+| `corridor-all`, cut down to 600 | 7300031 | 99.32%, as before | 3 for 2 |
+| `peak` | 7300041 | 99.94%, as before | none |
+
+**What remains.** The aim of 1 in 10 million is not shown to be met. An id can still pass to an aircraft that has no target, since nothing is then known to be missing. That gives no second target, and the place is that aircraft's.

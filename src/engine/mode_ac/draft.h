@@ -11,6 +11,7 @@ struct Draft {
   Report report;  // Complete but for `seq`, `track` and `published`.
   bool squawk_in_doubt = false;
   bool altitude_in_doubt = false;
+  bool needs_new_id = false;  // It may be on another aircraft's line, and must not take that id.
 
   bool operator==(const Draft&) const = default;
 };

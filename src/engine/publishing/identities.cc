@@ -39,8 +39,9 @@ Identities::Identities(const Ledger& ledger) {
   }
 }
 
-std::optional<Refusal> Identities::identify(Report& report, TileId tile, const Context& context,
+std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Context& context,
                                             std::uint32_t& next_id) {
+  Report& report = draft.report;
   const TileTrack track{tile, report.target.id};
   const TrackState state = state_of(report);
   Known* known = fed_by(track);
@@ -51,7 +52,7 @@ std::optional<Refusal> Identities::identify(Report& report, TileId tile, const C
     known = nullptr;
   }
   if (known == nullptr) {
-    const auto found = associate(state, tile, context, next_id);
+    const auto found = associate(state, tile, draft.needs_new_id, context, next_id);
     if (const auto* refusal = std::get_if<Refusal>(&found)) {
       return *refusal;
     }
@@ -98,7 +99,8 @@ bool Identities::fits_another_better(const Known& own, const TrackState& state, 
 // is another aircraft, and a current one nearby that it does not follow must be accounted for
 // before any further target is shown, whether under a new id or a former one.
 std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState& state,
-                                                                TileId tile, const Context& context,
+                                                                TileId tile, bool needs_new_id,
+                                                                const Context& context,
                                                                 std::uint32_t& next_id) {
   struct Best {
     Known* known = nullptr;
@@ -118,7 +120,9 @@ std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState
       continue;
     }
     Best& best = known.is_current(state.time) ? current : former;
-    if (const double log_odds = match_log_odds(known.last, state); log_odds > best.log_odds) {
+    const bool may_join = !needs_new_id || (&best == &current && known.last_from.first != tile);
+    if (const double log_odds = match_log_odds(known.last, state);
+        may_join && log_odds > best.log_odds) {
       best = {&known, log_odds};
     }
     doubtful |= known.is_current(state.time) && may_overlap(known.last, state);

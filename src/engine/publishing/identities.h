@@ -14,6 +14,7 @@
 
 #include "engine/cadence.h"
 #include "engine/calibration/context.h"
+#include "engine/mode_ac/draft.h"
 #include "engine/publishing/ledger.h"
 #include "engine/publishing/track_match.h"
 #include "engine/target_table.h"
@@ -26,9 +27,9 @@ class Identities {
   // Knows the ledger's targets by their last reports, and no tile's tracks.
   explicit Identities(const Ledger& ledger);
 
-  // Replaces the tile's id in `report` by the lasting one, unless it must not be published. New
+  // Replaces the tile's id in `draft` by the lasting one, unless it must not be published. New
   // targets take their ids from `next_id`.
-  [[nodiscard]] std::optional<Refusal> identify(Report& report, TileId tile, const Context& context,
+  [[nodiscard]] std::optional<Refusal> identify(Draft& draft, TileId tile, const Context& context,
                                                 std::uint32_t& next_id);
 
   // A tile's track has ended. Gives its target, if no other track feeds that.
@@ -66,7 +67,7 @@ class Identities {
                                          const Context& context) const;
   [[nodiscard]] Known* fed_by(const TileTrack& track);
   [[nodiscard]] std::variant<Known*, Refusal> associate(const TrackState& state, TileId tile,
-                                                        const Context& context,
+                                                        bool needs_new_id, const Context& context,
                                                         std::uint32_t& next_id);
   void detach(Known& known, TileId tile);
 

@@ -39,8 +39,9 @@ class Border : public testing::Test {
                   .velocity = Velocity{10'000, 0},
                   .accuracy = {.major_cm = 500}};
     identities = serial::decode<Identities>(serial::encode(identities)).value();
-    const auto refusal = identities.identify(report, seen.tile, context, next_id);
-    return refusal ? Outcome(*refusal) : Outcome(report.target.id);
+    Draft draft{report};
+    const auto refusal = identities.identify(draft, seen.tile, context, next_id);
+    return refusal ? Outcome(*refusal) : Outcome(draft.report.target.id);
   }
 
   const Context context{ideal_parts(

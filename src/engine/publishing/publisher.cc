@@ -84,7 +84,7 @@ struct Publisher::State {
     for (Draft draft : output.drafts) {
       Report& report = draft.report;
       std::optional<Refusal> refusal =
-          identities.identify(report, tile, context, ledger.next_mode_ac_id());
+          identities.identify(draft, tile, context, ledger.next_mode_ac_id());
       refusal = refusal ? refusal : probation.admit(draft);
       if (!refusal && !allow_for_dating(context, report)) {
         refusal = Refusal::kTimeInDoubt;

@@ -63,9 +63,16 @@ class ModeAcTracker::Step {
     update_tracks();
     initiate(unassociated, from, to);
     for (const auto& [row, replies] : assigned_) {
-      table_.on_updated(table_.tracks()[row]);
+      Track& track = table_.tracks()[row];
+      table_.on_updated(track);
+      if (track.has_draft()) {
+        track.correlation().swaps.on_sure_reply(track.time(), track.motion().predict(track.time()));
+      }
+    }
+    for (const auto& [row, replies] : assigned_) {
       report(row);
     }
+    std::erase_if(tracker_.held_, [&](const Held& held) { return settle(held); });
   }
 
  private:
@@ -365,6 +372,7 @@ class ModeAcTracker::Step {
   void report(std::uint32_t row) {
     Track& track = table_.tracks()[row];
     std::optional<Draft> draft = track.take_draft();
+    const bool in_doubt = draft && may_have_crossed(track);
     const bool confirmed = track.score().at(track.time()) >= TrackScore::kConfirming;
     if (track.dropped() || (confirmed && !draft)) {
       return;
@@ -382,14 +390,54 @@ class ModeAcTracker::Step {
                     track.clutter_per_s());
     } else if (identity != Identity::kOwn) {
       ++refusals_[Refusal::kAmbiguous];
-    } else if (track.due(draft->report.time)) {
-      if (!track.was_reported() && track.is_hidden()) {
-        tracker_.initiator_.on_new_aircraft();
-      }
+    } else if (in_doubt && !is_emergency(draft->report.squawk.value_or(0))) {
       draft->report.target = track.target();
-      track.on_reported(draft->report.time, context_);
-      yield_.drafts.push_back(std::move(*draft));
+      tracker_.held_.push_back({std::move(*draft), ground_below(track.motion().position())});
+    } else {
+      hand_over(track, std::move(*draft));
     }
+  }
+
+  void hand_over(Track& track, Draft draft) {
+    if (!track.due(draft.report.time)) {
+      return;
+    }
+    if (!track.was_reported() && track.is_hidden()) {
+      tracker_.initiator_.on_new_aircraft();
+    }
+    draft.report.target = track.target();
+    draft.needs_new_id = track.correlation().lost_its_id;
+    track.on_reported(draft.report.time, context_);
+    yield_.drafts.push_back(std::move(draft));
+  }
+
+  bool may_have_crossed(Track& track) {
+    const SwapWatch::Verdict verdict = track.correlation().swaps.judge(track, table_);
+    if (verdict == SwapWatch::Verdict::kUnresolved) {
+      yield_.ended.push_back(track.target());
+      track.on_ended();
+      track.set_id(next_id_++);
+      track.correlation().lost_its_id = true;
+    }
+    return verdict != SwapWatch::Verdict::kNone;
+  }
+
+  // False if it must wait on.
+  bool settle(const Held& held) {
+    constexpr Duration kOldest = 500ms;
+
+    if (context_.tick().time - held.draft.report.time > kOldest) {
+      ++refusals_[Refusal::kAmbiguous];
+      return true;
+    }
+    bool cleared = false;
+    table_.tracks_near(held.ground_m, [&](const Track& track, std::uint32_t row) {
+      if (track.target() == held.draft.report.target && !may_have_crossed(table_.tracks()[row])) {
+        hand_over(table_.tracks()[row], held.draft);
+        cleared = true;
+      }
+    });
+    return cleared;
   }
 
   ModeAcTracker& tracker_;

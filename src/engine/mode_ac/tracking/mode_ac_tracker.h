@@ -34,11 +34,16 @@ class ModeAcTracker {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.swept_, self.searched_until_, self.hidden_at_, self.revision_, self.table_,
-                    self.unassociated_, self.pool_, self.sweeps_, self.initiator_);
+                    self.unassociated_, self.pool_, self.sweeps_, self.initiator_, self.held_);
   }
 
  private:
   class Step;
+  // A draft that waits for the radar's beam to reach a neighbour.
+  struct Held {
+    Draft draft;
+    Eigen::Vector3f ground_m = Eigen::Vector3f::Zero();
+  };
 
   [[nodiscard]] std::vector<const Plot*> plots_in_doubt(std::span<const Plot> plots,
                                                         const Context& context, Yield& yield) const;
@@ -52,6 +57,7 @@ class ModeAcTracker {
   Pool pool_;
   Sweeps sweeps_;
   Initiator initiator_;
+  std::vector<Held> held_;
 };
 
 }  // namespace wam::engine

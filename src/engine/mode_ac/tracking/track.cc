@@ -230,7 +230,8 @@ void Track::look_for_wingman(const Detection& detection, const Group& group,
   }
   if (fix && detection.plot != nullptr) {
     corroboration_.note_fit(fix->chi_square, fix->spare, time());
-    if (standing_misfit_.on_fix(group, detection.sent, *fix, scene.context)) {
+    if (is_discrete(codes_.likeliest_squawk().value_or(reading.code)) &&
+        standing_misfit_.on_fix(group, detection.sent, *fix, scene.context)) {
       corroboration_.note_misfit(time());
     }
   }
@@ -529,6 +530,7 @@ void Track::on_reported(WallTime sent, const Context& context) {
 void Track::swap_identity(Track& other) {
   std::swap(id_, other.id_);
   std::swap(cadence_, other.cadence_);
+  std::swap(correlation_.swaps, other.correlation_.swaps);
 }
 
 bool Track::has_ended(WallTime now) const {

@@ -20,6 +20,7 @@
 #include "engine/mode_ac/tracking/neighbour.h"
 #include "engine/mode_ac/tracking/standing_misfit.h"
 #include "engine/mode_ac/tracking/substance.h"
+#include "engine/mode_ac/tracking/swap_watch.h"
 #include "engine/mode_ac/tracking/track_score.h"
 
 namespace wam::engine {
@@ -53,7 +54,9 @@ struct Correlation {
   Target companion;
   WallTime accompanied;
   Substance substance;
-  Span shown;  // Of the replies that could be reported under its id.
+  SwapWatch swaps;
+  bool lost_its_id = false;  // To such a doubt.
+  Span shown;                // Of the replies that could be reported under its id.
 };
 
 class Track {
@@ -69,6 +72,7 @@ class Track {
   // The report that this tick's replies allow, if the track is confirmed and is sure of one of
   // them. Take it in the same tick.
   [[nodiscard]] std::optional<Draft> take_draft() { return std::exchange(draft_, std::nullopt); }
+  [[nodiscard]] bool has_draft() const { return draft_.has_value(); }
   void on_reported(WallTime sent, const Context& context);
   void on_ended() { cadence_ = {}; }  // Its target has, and the track goes on.
   [[nodiscard]] bool was_reported() const { return cadence_.last_report().ns != 0; }
