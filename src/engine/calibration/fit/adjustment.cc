@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "engine/calibration/atmosphere/height_map.h"
+#include "engine/calibration/fit/odds.h"
 #include "engine/solving/solver.h"
 #include "geo/maths.h"
 
@@ -356,7 +357,7 @@ double Adjustment::add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient
   }
   for (std::size_t i = 0; i < story_.faults.size(); ++i) {
     const AdoptedFault& adopted = story_.faults[i];
-    const FaultPrior prior = prior_of(adopted.fault, adopted.prior(), *evidence_, story_);
+    const FaultPrior prior = Odds(adopted.fault, *evidence_, story_).prior(adopted.size);
     const int size = adopted.fault.dimensions();
     const Eigen::Vector3d off_m = adopted.value_m - prior.mean_m;
     log_density +=

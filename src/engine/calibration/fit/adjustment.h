@@ -37,6 +37,7 @@ class Adjustment {
   }
   [[nodiscard]] int air_column() const { return weather_column() + Story::kWeatherTerms; }
   [[nodiscard]] int fault_column(std::size_t adopted) const { return fault_columns_[adopted]; }
+  [[nodiscard]] int columns() const { return columns_; }
   [[nodiscard]] Eigen::MatrixXd covariance() const { return factors_.inverse(); }
   // The same for the stations whose clocks beacon paths join.
   [[nodiscard]] const std::vector<std::size_t>& components() const { return components_; }

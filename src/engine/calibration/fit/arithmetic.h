@@ -3,6 +3,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <array>
 #include <cmath>
 #include <cstring>
 #include <span>
@@ -38,6 +39,15 @@ struct Four {
 };
 
 [[nodiscard]] inline Four four_at(const double* from) { return {two_at(from), two_at(from + 2)}; }
+
+using FourByFour = std::array<Four, 4>;
+
+inline void add_product(const Four& left, const Four& right, FourByFour& sum) {
+  sum[0] += left[0] * right;
+  sum[1] += left[1] * right;
+  sum[2] += left[2] * right;
+  sum[3] += left[3] * right;
+}
 
 struct ScaledColumn {
   int column = 0;

@@ -4,27 +4,66 @@
 #include "geo/maths.h"
 
 namespace wam::engine {
+namespace {
+
+std::span<const double> log_chances_of(FaultKind kind) {
+  static const auto kAll = [] {
+    std::array<std::vector<double>, static_cast<std::size_t>(FaultKind::kAltitude) + 1> all;
+    for (std::size_t each = 0; each < all.size(); ++each) {
+      for (const FaultSize& size : sizes_of(static_cast<FaultKind>(each))) {
+        all.at(each).push_back(maths::log(size.chance));
+      }
+    }
+    return all;
+  }();
+  return kAll.at(static_cast<std::size_t>(kind));
+}
+
+Eigen::Vector3d sigmas_m(const Fault& fault, const FaultSize& size) {
+  return {size.sigma_m, fault.dimensions() == 3 ? size.sigma_m : 0, size.upward_sigma_m};
+}
+
+}  // namespace
 
 Odds::Odds(const Fault& fault, const Evidence& evidence, const Story& story)
-    : fault_(fault), sizes_(sizes_of(fault.kind)) {
-  for (const FaultSize& size : sizes_) {
-    priors_.push_back(prior_of(fault, size, evidence, story));
+    : fault_(fault),
+      sizes_(sizes_of(fault.kind)),
+      log_chances_(log_chances_of(fault.kind)),
+      log_suspicion_(story.log_suspicion(fault)) {
+  if (fault.dimensions() == 3) {
+    const SurveyedSite& site = *evidence.site_of(fault);
+    axes_ = east_north_up(site.position).transpose();
+    height_m_ = site.height_m;
   }
+}
+
+Eigen::Vector3d Odds::mean_m(const FaultSize& size) const {
+  return {size.mean_m, 0, size.in_feet ? height_m_ * (kMetresPerFoot - 1) : 0};
+}
+
+FaultPrior Odds::prior(std::size_t size) const {
+  return {log_chance(size), axes_ * mean_m(sizes_[size]),
+          axes_ * sigmas_m(fault_, sizes_[size]).asDiagonal()};
 }
 
 [[gnu::flatten]] std::vector<Branch> Odds::branches(const Parabola& parabola, double log_odds,
                                                     double least) const {
   constexpr double kLogOddsIfImpossible = -22;
+  const bool is_a_place = fault_.dimensions() == 3;
+  const Parabola local = is_a_place ? Parabola{axes_.transpose() * parabola.information * axes_,
+                                               axes_.transpose() * parabola.gradient}
+                                    : parabola;
   std::vector<Branch> branches;
   for (std::size_t size = 0; size < sizes_.size(); ++size) {
-    const FaultPrior& prior = priors_[size];
+    const Eigen::Vector3d usual_m = mean_m(sizes_[size]);
+    const Eigen::Vector3d wide_m = sigmas_m(fault_, sizes_[size]);
     // The value's mean and spread are worked out only for a branch that may be given.
     const auto offer = [&](double log_ratio, auto set_value) {
-      const double odds = log_odds + prior.log_chance + log_ratio;
+      const double odds = log_odds + log_chance(size) + log_ratio;
       if (odds < least) {
         return;
       }
-      Branch branch{static_cast<std::uint8_t>(size), odds, log_ratio, prior.mean_m};
+      Branch branch{static_cast<std::uint8_t>(size), odds, log_ratio, usual_m};
       set_value(branch);
       if (!std::isfinite(log_ratio) || !sizes_[size].allows(branch.mean_m)) {
         branch.log_odds = kLogOddsIfImpossible;
@@ -34,13 +73,13 @@ Odds::Odds(const Fault& fault, const Evidence& evidence, const Story& story)
         branches.push_back(branch);
       }
     };
-    if (fault_.dimensions() == 1) {
-      const double sigma_m = prior.spread_m(0, 0);
-      const double held = parabola.information(0, 0) * prior.mean_m.x();
+    if (!is_a_place) {
+      const double sigma_m = wide_m.x();
+      const double held = parabola.information(0, 0) * usual_m.x();
       const double pull = parabola.gradient.x() - held;
       const double sharper = 1 + maths::square(sigma_m) * parabola.information(0, 0);
       const double variance_m2 = maths::square(sigma_m) / sharper;
-      offer((pull + held / 2) * prior.mean_m.x() +
+      offer((pull + held / 2) * usual_m.x() +
                 (maths::square(pull) * variance_m2 - quick_log(sharper)) / 2,
             [&](Branch& branch) {
               branch.mean_m.x() += pull * variance_m2;
@@ -48,20 +87,16 @@ Odds::Odds(const Fault& fault, const Evidence& evidence, const Story& story)
             });
       continue;
     }
-    const Eigen::Matrix3d& wide_m = prior.spread_m;
-    const Eigen::Vector3d held = parabola.information * prior.mean_m;
-    const Eigen::Vector3d pull = parabola.gradient - held;
-    Eigen::Matrix3d sharper = Eigen::Matrix3d::Identity();
-    for (int axis = 0; axis < 3; ++axis) {
-      sharper.col(axis) += wide_m.transpose() * (parabola.information * wide_m.col(axis));
-    }
-    const Spread narrowing(sharper);
-    const Eigen::Vector3d sigmas = narrowing.in_sigmas(wide_m.transpose() * pull);
-    offer((pull + held / 2).dot(prior.mean_m) + sigmas.squaredNorm() / 2 +
+    const Eigen::Vector3d held = local.information * usual_m;
+    const Eigen::Vector3d pull = local.gradient - held;
+    const Spread narrowing(Eigen::Matrix3d::Identity() +
+                           wide_m.asDiagonal() * local.information * wide_m.asDiagonal());
+    const Eigen::Vector3d sigmas = narrowing.in_sigmas(wide_m.cwiseProduct(pull));
+    offer((pull + held / 2).dot(usual_m) + sigmas.squaredNorm() / 2 +
               quick_log(narrowing.determinant()),
           [&](Branch& branch) {
-            branch.spread_m = wide_m * narrowing.matrix();
-            branch.mean_m += branch.spread_m * sigmas;
+            branch.spread_m = axes_ * wide_m.asDiagonal() * narrowing.matrix();
+            branch.mean_m = axes_ * usual_m + branch.spread_m * sigmas;
           });
   }
   return branches;

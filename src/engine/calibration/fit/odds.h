@@ -1,7 +1,6 @@
 // The odds of each size of one fault that has a value, from its prior and its likelihood.
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <limits>
 #include <optional>
 #include <vector>
@@ -25,22 +24,39 @@ struct Parabola {
   Eigen::Vector3d gradient = Eigen::Vector3d::Zero();
 };
 
+// One size of a fault at its site.
+struct FaultPrior {
+  double log_chance = 0;
+  Eigen::Vector3d mean_m = Eigen::Vector3d::Zero();
+  // The value is the mean plus this times three standard normal numbers.
+  Eigen::Matrix3d spread_m = Eigen::Matrix3d::Zero();
+};
+
 class Odds {
  public:
   Odds(const Fault& fault, const Evidence& evidence, const Story& story);
 
   [[nodiscard]] const Fault& fault() const { return fault_; }
+  [[nodiscard]] double log_chance(std::size_t size) const {
+    return log_chances_[size] + log_suspicion_;
+  }
+  [[nodiscard]] double log_suspicion() const { return log_suspicion_; }
+  [[nodiscard]] FaultPrior prior(std::size_t size) const;
   // In the order of the sizes. `log_odds` is added to each, and only those over `least` are given.
   [[nodiscard]] std::vector<Branch> branches(
       const Parabola& parabola, double log_odds = 0,
       double least = -std::numeric_limits<double>::infinity()) const;
 
  private:
-  static constexpr std::size_t kMostSizes = 12;
+  // A place's are east, north and up.
+  [[nodiscard]] Eigen::Vector3d mean_m(const FaultSize& size) const;
 
   Fault fault_;
   std::span<const FaultSize> sizes_;
-  boost::container::static_vector<FaultPrior, kMostSizes> priors_;
+  std::span<const double> log_chances_;
+  double log_suspicion_ = 0;
+  Eigen::Matrix3d axes_ = Eigen::Matrix3d::Identity();  // From those to the value's.
+  double height_m_ = 0;
 };
 
 }  // namespace wam::engine

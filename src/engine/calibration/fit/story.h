@@ -72,17 +72,6 @@ struct Story {
   }
 };
 
-// One size of a fault at its site.
-struct FaultPrior {
-  double log_chance = 0;
-  Eigen::Vector3d mean_m = Eigen::Vector3d::Zero();
-  // The value is the mean plus this times three standard normal numbers.
-  Eigen::Matrix3d spread_m = Eigen::Matrix3d::Zero();
-};
-
-[[nodiscard]] FaultPrior prior_of(const Fault& fault, const FaultSize& size,
-                                  const Evidence& evidence, const Story& story);
-
 [[nodiscard]] inline Air air_of(const Eigen::Vector2d& departure) {
   return {static_cast<float>(1 + departure.x()),
           static_cast<float>(refractivity(0.0) * departure.y())};

@@ -2,7 +2,6 @@
 // place, or one each of four faults. These are their rows of the normal equations.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -13,15 +12,8 @@ namespace wam::engine {
 
 // The log likelihood of values v is gradient' v - v' information v / 2.
 struct Parabolas {
-  std::array<Four, 4> information{};
+  FourByFour information{};
   Four gradient;
-};
-
-// By how much one measurement grows with each value.
-struct Entry {
-  std::uint32_t block = 0;
-  int row = 0;
-  Four slopes;
 };
 
 class Tally {
@@ -29,11 +21,21 @@ class Tally {
   // `covariance` is of the adjustment's unknowns, and must outlive this.
   explicit Tally(const Eigen::MatrixXd& covariance);
 
-  // With `grows`, each block has only a share of the values.
-  void clear(bool grows = false);
-  void add(const Block& block, std::span<const Entry> entries, double share = 1);
-  // The share of each block so far rises by this part of what it lacks.
-  void grow(double part);
+  // Each use must have ended with parabolas().
+  void clear();
+  // One measurement, which grows by `slopes`. No other of its block may.
+  void add(const Block& block, int row, const Four& slopes);
+  // Or the sums over many: among the values, and between those and each of `columns`.
+  void add(const Parabolas& own);
+  template <class TermAt>
+  void add_cross(std::span<const int> columns, TermAt term_at) {
+    Four* const cross = cross_.data();
+    std::uint16_t* const is_touched = is_touched_.data();
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      cross[columns[i]] += term_at(i);
+      is_touched[columns[i]] = 1;
+    }
+  }
 
   // What the unknowns would take up is no evidence, and is left out.
   [[nodiscard]] Parabolas parabolas();
@@ -46,17 +48,15 @@ class Tally {
   [[nodiscard]] Four moved(int column) const;
 
  private:
-  template <bool Grows>
-  void add_block(const Block& block, std::span<const Entry> entries, double share);
-  void list_columns();
+  void add_term(int column, const Four& term) {
+    is_touched_[column] = 1;
+    cross_[column] += term;
+  }
 
   const Eigen::MatrixXd& covariance_;
-  bool grows_ = false;
-  // The first of each is with the shares, and the last as if each were whole. The information has
-  // two factors, so it has a stage between.
-  std::array<Parabolas, 3> own_;
-  std::vector<std::array<Four, 2>> cross_;  // By column.
-  std::vector<std::uint64_t> is_touched_;   // A bit for each column.
+  Parabolas own_;
+  std::vector<Four> cross_;  // These two are by column.
+  std::vector<std::uint16_t> is_touched_;
   std::size_t count_ = 0;
   std::vector<int> columns_;
   std::vector<Four> packed_;

@@ -4,11 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <boost/dynamic_bitset.hpp>
 #include <ranges>
 #include <utility>
 
-#include "base/contains.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -60,15 +58,6 @@ std::vector<int> stations_beside(std::span<const Weighing::Row> rows, const Evid
   return stations;
 }
 
-template <class Batch>
-Four slopes_of(const Batch& batch, const Sight& sight) {
-  const Eigen::Vector3d first = slope_of(batch.front().fault(), sight);
-  const auto lane = [&](std::size_t i, double otherwise) {
-    return i < batch.size() ? slope_of(batch[i].fault(), sight).x() : otherwise;
-  };
-  return {Two{first.x(), lane(1, first.y())}, Two{lane(2, first.z()), lane(3, 0)}};
-}
-
 Eigen::Vector3d part_of(const Four& all, const Fault& fault, std::size_t lane) {
   return fault.dimensions() == 3 ? Eigen::Vector3d(all[0], all[1], all[2])
                                  : Eigen::Vector3d(all[lane], 0, 0);
@@ -80,26 +69,6 @@ Parabola part_of(const Parabolas& all, const Fault& fault, std::size_t lane) {
     own.information.col(axis) = part_of(all.information.at(lane + axis), fault, lane);
   }
   return own;
-}
-
-struct Spans {
-  Duration over{};
-  Duration up_to{};
-};
-
-// Those in which a fault may have begun. A place has no `lane`.
-Spans spans_of(std::span<const Entry> newest_first, std::span<const Duration> ages,
-               std::optional<std::size_t> lane, bool stirs) {
-  const auto acts = [&](const Entry& entry) { return !lane || entry.slopes[*lane] != 0; };
-  const auto newest = std::ranges::find_if(newest_first, acts);
-  if (newest == newest_first.end()) {
-    return {};
-  }
-  const Duration oldest =
-      ages[std::find_if(newest_first.rbegin(), newest_first.rend(), acts)->block];
-  // A site that was seen to change may be moving yet, though no older reply is left to show it.
-  return {lane ? ages[newest->block] : 0s,
-          std::clamp<Duration>(oldest, stirs ? kShortestCreep : 0s, kLongestOnset)};
 }
 
 double least_log_odds(const Candidate& candidate) {
@@ -129,6 +98,18 @@ Story Candidate::applied_to(Story story) const {
   return story;
 }
 
+Four Weighing::Batch::slopes_of(const Sight& sight) const {
+  const Eigen::Vector3d first = slope_of(members.front().odds.fault(), sight);
+  const auto lane = [&](std::size_t i, double otherwise) {
+    return i < members.size() ? slope_of(members[i].odds.fault(), sight).x() : otherwise;
+  };
+  return {Two{first.x(), lane(1, first.y())}, Two{lane(2, first.z()), lane(3, 0)}};
+}
+
+bool Weighing::Batch::may_begin_in(Duration span) const {
+  return std::ranges::any_of(members, [&](const Member& one) { return one.may_begin_in(span); });
+}
+
 Weighing::Weighing(const Adjustment& adjustment)
     : adjustment_(adjustment),
       evidence_(adjustment.evidence()),
@@ -136,45 +117,49 @@ Weighing::Weighing(const Adjustment& adjustment)
       covariance_(adjustment.covariance()),
       clock_shifts_(evidence_, adjustment.components()),
       hearings_(evidence_.stations.size()),
-      paths_(evidence_.stations.size()),
-      tally_(covariance_),
-      clock_slopes_(evidence_.stations.size()),
-      rows_touched_(evidence_.replies.size()) {
+      tally_(covariance_) {
   const auto replies = static_cast<std::uint32_t>(evidence_.replies.size());
   std::vector<std::pair<Address, std::uint32_t>> senders;
+  candidates_.reserve(kEchoDirections * evidence_.stations.size());
   for (std::uint32_t block = 0; block < replies; ++block) {
     const StoredReply& reply = evidence_.replies[block];
+    const Block& own = blocks_[block];
     int row = 0;
     for (const StoredHearing& hearing : reply.hearings) {
-      hearings_[hearing.index].push_back({block, row++});
+      hearings_[hearing.index].push_back({block, row, hearing.sector,
+                                          own.trust * own.weights(row, row),
+                                          own.trust * own.pulls[row]});
+      ++row;
     }
     senders.emplace_back(reply.aircraft, block);
-    log_likelihoods_.push_back(blocks_[block].log_likelihood());
+    log_likelihoods_.push_back(own.log_likelihood());
     ages_.push_back(evidence_.time - reply.time);
-  }
-  std::vector<std::vector<Row>> cells(evidence_.beacons.size());
-  for (std::uint32_t block = replies; block < blocks_.size(); ++block) {
-    paths_[blocks_[block].stations[0]].push_back({block});
-    cells[*Evidence::find(evidence_.beacons, *blocks_[block].sights[0].beacon)].push_back({block});
   }
   for (std::size_t index = 0; index < adjustment.story().faults.size(); ++index) {
     weigh_adopted(index);
   }
-  for (std::size_t station = 0; station < evidence_.stations.size(); ++station) {
-    weigh_station(station);
-  }
-  for (std::size_t beacon = 0; beacon < cells.size(); ++beacon) {
-    weigh(std::array{Fault{FaultKind::kBeaconPlace, evidence_.beacons[beacon].id}}, {},
-          cells[beacon]);
+  weigh_sites();
+  std::vector<Batch> echoes;
+  for (std::size_t station = 0; station < evidence_.stations.size(); ++station, echoes.clear()) {
+    add_batches(screen_echoes(station), {}, std::nullopt, echoes);
+    for (Batch& batch : echoes) {
+      weigh_echoes(batch, hearings_[station]);
+    }
+    weigh_random({FaultKind::kScatter, evidence_.stations[station].id}, hearings_[station]);
   }
   std::ranges::sort(senders);
   std::vector<Row> altitudes;
   for (auto next = senders.begin(); next != senders.end(); altitudes.clear()) {
     const Address aircraft = next->first;
+    const Batch offset{
+        {{Odds({FaultKind::kAltitudeOffset, aircraft}, evidence_, adjustment.story())}}};
+    tally_.clear();
     for (; next != senders.end() && next->first == aircraft; ++next) {
-      altitudes.push_back({next->second, blocks_[next->second].timed});
+      const Block& block = blocks_[next->second];
+      altitudes.push_back({next->second, block.timed});
+      tally_.add(block, block.timed, offset.slopes_of(block.sights.back()));
     }
-    weigh(std::array{Fault{FaultKind::kAltitudeOffset, aircraft}}, altitudes, {});
+    weigh_standing(offset);
     weigh_random({FaultKind::kAltitude, aircraft}, altitudes);
   }
   std::vector<std::pair<double, std::size_t>> order;
@@ -225,7 +210,8 @@ void Weighing::weigh_adopted(std::size_t index) {
     return;
   }
   Adopted adopted{own.fault, adjustment_.fault_column(index), own.value_m};
-  const FaultPrior prior = prior_of(own.fault, own.prior(), evidence_, adjustment_.story());
+  const Odds odds(own.fault, evidence_, adjustment_.story());
+  const FaultPrior prior = odds.prior(own.size);
   const auto inverse = [&](const auto& matrix) {
     Eigen::Matrix3d padded = Eigen::Matrix3d::Identity();
     padded.topLeftCorner(size, size) = matrix.topLeftCorner(size, size);
@@ -237,8 +223,7 @@ void Weighing::weigh_adopted(std::size_t index) {
   const Eigen::Matrix3d by_prior = inverse((prior.spread_m * prior.spread_m.transpose()).eval());
   const Parabola parabola{adopted.information - by_prior,
                           adopted.information * own.value_m - by_prior * prior.mean_m};
-  Candidate other{own.fault, own.fault, std::nullopt,
-                  Odds(own.fault, evidence_, adjustment_.story()).branches(parabola)};
+  Candidate other{own.fault, own.fault, std::nullopt, odds.branches(parabola)};
   adopted.log_odds = other.branches[own.size].log_odds;
   other.branches[own.size] = {};
   for (Branch& branch : other.branches) {
@@ -254,29 +239,92 @@ void Weighing::weigh_adopted(std::size_t index) {
   keep(std::move(other));
 }
 
-void Weighing::weigh_station(std::size_t station) {
-  const StationId id = evidence_.stations[station].id;
-  const std::vector<Row>& hearings = hearings_[station];
-  const std::vector<Row>& paths = paths_[station];
-  weigh(std::array{Fault{FaultKind::kStationPlace, id}}, hearings, paths);
-  weigh(std::to_array<Fault>(
-            {{FaultKind::kDelay, id},
-             {FaultKind::kLevelSlope, id},
-             {FaultKind::kFrameOffset, id, static_cast<std::uint32_t>(SignalKind::kShort)},
-             {FaultKind::kFrameOffset, id, static_cast<std::uint32_t>(SignalKind::kLong)}}),
-        hearings, paths);
-  std::vector<Fault> echoes;
-  echoes.reserve(paths.size());
-  for (const Row& path : paths) {
-    echoes.push_back({FaultKind::kPathEcho, id, *blocks_[path.block].sights[0].beacon});
+Weighing::Batch::Member Weighing::member_for(const Fault& fault, std::span<const Row> paths) const {
+  const Story& story = adjustment_.story();
+  const bool moves = fault.dimensions() == 3;
+  Batch::Member member{.odds = {fault, evidence_, story},
+                       .shifts = shifts_of(fault, paths),
+                       .stirs = moves && story.stirring.contains(fault)};
+  for (const ClockShift& shift : member.shifts) {
+    if (const std::vector<Row>& rows = hearings_[shift.station]; !rows.empty()) {
+      member.over = std::min(member.over, moves ? 0s : ages_[rows.back().block]);
+      // A site that was seen to change may be moving yet, though no older reply is left to show it.
+      member.up_to =
+          std::max({member.up_to, ages_[rows.front().block], member.stirs ? kShortestCreep : 0s});
+    }
   }
-  weigh(echoes, {}, paths);
-  weigh_echoes(station);
-  weigh_random({FaultKind::kScatter, id}, hearings);
+  return member;
 }
 
-// Most are not there, and have too few of their station's replies to have moved any unknown.
-void Weighing::weigh_echoes(std::size_t station) {
+// `faults` are of one site. `station` is as in Pattern.
+void Weighing::add_batches(std::span<const Fault> faults, std::span<const Row> paths,
+                           std::optional<int> station, std::vector<Batch>& batches) const {
+  for (std::size_t i = 0; i < faults.size(); ++i) {
+    const std::size_t lane = i % 4;
+    if (lane == 0) {
+      batches.push_back({.paths = paths, .pattern = {faults[i].dimensions() == 3, station}});
+    }
+    std::vector<Pattern::Clock>& clocks = batches.back().pattern.clocks;
+    for (const ClockShift& shift :
+         batches.back().members.emplace_back(member_for(faults[i], paths)).shifts) {
+      if (hearings_[shift.station].empty()) {
+        continue;
+      }
+      std::array<double, 4> slopes{};
+      std::copy_n(shift.slope.data(), faults[i].dimensions(), &slopes.at(lane));
+      const auto known = std::ranges::find(clocks, shift.station, &Pattern::Clock::station);
+      (known != clocks.end() ? *known : clocks.emplace_back(Pattern::Clock{shift.station}))
+          .slopes += four_at(slopes.data());
+    }
+  }
+}
+
+// A site moves at a steady speed, and the value is where it has got to. Any other fault is a step.
+void Weighing::weigh_sites() {
+  std::vector<std::vector<Row>> paths(evidence_.stations.size());
+  std::vector<std::vector<Row>> cells(evidence_.beacons.size());
+  for (auto block = static_cast<std::uint32_t>(ages_.size()); block < blocks_.size(); ++block) {
+    paths[blocks_[block].stations[0]].push_back({block});
+    cells[*Evidence::find(evidence_.beacons, *blocks_[block].sights[0].beacon)].push_back({block});
+  }
+  std::vector<Batch> batches;
+  batches.reserve(4 * paths.size());
+  for (int station = 0; station < std::ssize(paths); ++station) {
+    const StationId id = evidence_.stations[station].id;
+    add_batches(std::array{Fault{FaultKind::kStationPlace, id}}, paths[station], station, batches);
+    add_batches(faults_of_stamps(id), paths[station], station, batches);
+    std::vector<Fault> echoes;
+    for (const Row& path : paths[station]) {
+      echoes.push_back({FaultKind::kPathEcho, id, *blocks_[path.block].sights[0].beacon});
+    }
+    add_batches(echoes, paths[station], std::nullopt, batches);
+  }
+  for (std::size_t beacon = 0; beacon < cells.size(); ++beacon) {
+    add_batches(std::array{Fault{FaultKind::kBeaconPlace, evidence_.beacons[beacon].id}},
+                cells[beacon], std::nullopt, batches);
+  }
+
+  StationSums sums(adjustment_);
+  const Duration oldest = std::max(ages_.empty() ? 0s : ages_.front(), kShortestCreep);
+  for (Duration span = kShortestOnset; span <= std::min(oldest, kLongestOnset); span *= 2) {
+    sums.reach_back(span, std::min(span, kLongestCreep));
+    for (const Batch& batch : batches) {
+      if (batch.may_begin_in(span)) {
+        sums.tally_onset(batch.pattern, tally_);
+        weigh_onsets(batch, span);
+      }
+    }
+  }
+  sums.reach_back(2 * oldest, oldest);
+  for (const Batch& batch : batches) {
+    sums.tally_standing(batch.pattern, tally_);
+    weigh_standing(batch);
+  }
+}
+
+// Most are not there, and have too few of their station's replies to have moved any unknown. Weighs
+// those, and returns the others.
+std::vector<Fault> Weighing::screen_echoes(std::size_t station) {
   constexpr double kTellingSigmas = 2.5;
   constexpr std::size_t kFewIsOneIn = 4;
   static constexpr auto kDirectionsOver = [] {
@@ -295,12 +343,11 @@ void Weighing::weigh_echoes(std::size_t station) {
     bool is_telling = false;
   };
   std::array<Sums, kEchoDirections> all{};
-  for (const auto& [index, row] : std::views::reverse(hearings_[station])) {
-    const Block& block = blocks_[index];
-    for (auto bits = kDirectionsOver.at(block.sights[row].sector); bits != 0; bits &= bits - 1) {
+  for (const Row& at : std::views::reverse(hearings_[station])) {
+    for (auto bits = kDirectionsOver.at(at.sector); bits != 0; bits &= bits - 1) {
       Sums& sums = all[std::countr_zero(bits)];
-      sums.information += block.trust * block.weights(row, row);
-      sums.gradient += block.trust * block.pulls[row];
+      sums.information += at.weight;
+      sums.gradient += at.pull;
       sums.is_telling |= square(sums.gradient) > square(kTellingSigmas) * sums.information;
       ++sums.count;
     }
@@ -322,43 +369,56 @@ void Weighing::weigh_echoes(std::size_t station) {
                 Odds(fault, evidence_, adjustment_.story()).branches(parabola, 0, kLeastLogOdds)});
     }
   }
-  weigh(weighty, hearings_[station], {});
+  return weighty;
 }
 
-// Of one site or aircraft. `rows` and `paths` have all the measurements that they act on.
-void Weighing::weigh(std::span<const Fault> faults, std::span<const Row> rows,
-                     std::span<const Row> paths) {
-  Batch batch;
-  for (const Fault& fault : faults) {
-    batch.emplace_back(fault, evidence_, adjustment_.story());
-    if (batch.size() == Batch::static_capacity || &fault == &faults.back()) {
-      weigh_standing(batch, rows, paths);
-      if (!fault.is_of_an_aircraft()) {
-        weigh_onsets(batch, paths);
+void Weighing::weigh_echoes(Batch& batch, std::span<const Row> hearings) {
+  std::array<Four, kSectorCount> slopes;
+  for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
+    slopes.at(sector) =
+        batch.slopes_of({.station = batch.members.front().odds.fault().subject, .sector = sector});
+  }
+  for (std::size_t lane = 0; lane < batch.members.size(); ++lane) {
+    Batch::Member& member = batch.members[lane];
+    member.up_to = {};
+    for (const Row& at : hearings) {
+      if (slopes.at(at.sector)[lane] != 0) {
+        member.over = ages_[at.block];
+        member.up_to = std::max(member.up_to, member.over);
       }
-      batch.clear();
     }
   }
-}
-
-void Weighing::weigh_standing(const Batch& batch, std::span<const Row> rows,
-                              std::span<const Row> paths) {
-  tally_.clear();
-  for (const std::span<const Row> some : {rows, paths}) {
-    for (const auto& [block, row] : some) {
-      const Entry entry{block, row, slopes_of(batch, blocks_[block].sights[row])};
-      if (!entry.slopes.is_zero()) {
-        tally_.add(blocks_[block], {&entry, 1});
+  auto next = hearings.rbegin();
+  const auto reach_back = [&](Duration span) {
+    for (; next != hearings.rend() && ages_[next->block] < span; ++next) {
+      if (!slopes.at(next->sector).is_zero()) {
+        tally_.add(blocks_[next->block], next->row, slopes.at(next->sector));
       }
     }
+  };
+  tally_.clear();
+  for (Duration span = kShortestOnset; span <= kLongestOnset; span *= 2) {
+    if (batch.may_begin_in(span)) {
+      reach_back(span);
+      weigh_onsets(batch, span);
+    }
+  }
+  reach_back(Duration::max());
+  weigh_standing(batch);
+}
+
+// `tally_` has its replies.
+void Weighing::weigh_standing(const Batch& batch) {
+  for (const Row& path : batch.paths) {
+    tally_.add(blocks_[path.block], 0, batch.slopes_of(blocks_[path.block].sights[0]));
   }
   const Parabolas all = tally_.parabolas();
-  for (std::size_t lane = 0; lane < batch.size(); ++lane) {
-    const Fault& fault = batch[lane].fault();
-    if (adjustment_.story().find(fault) == nullptr) {
-      const Parabola parabola = part_of(all, fault, lane);
-      weigh_rivals(batch[lane], parabola, lane);
-      keep_tallied({.fault = fault, .branches = batch[lane].branches(parabola, 0, kLeastLogOdds)},
+  for (std::size_t lane = 0; lane < batch.members.size(); ++lane) {
+    const Odds& odds = batch.members[lane].odds;
+    if (adjustment_.story().find(odds.fault()) == nullptr) {
+      const Parabola parabola = part_of(all, odds.fault(), lane);
+      weigh_rivals(odds, parabola, lane);
+      keep_tallied({.fault = odds.fault(), .branches = odds.branches(parabola, 0, kLeastLogOdds)},
                    lane);
     }
   }
@@ -407,87 +467,22 @@ std::vector<ClockShift> Weighing::shifts_of(const Fault& fault, std::span<const 
   return shifts;
 }
 
-// Sets `entries_` to the hearings of the stations in `shifts`, the newest first.
-void Weighing::list_entries(const Batch& batch, std::span<const std::vector<ClockShift>> shifts) {
-  std::vector<int> stations;
-  for (std::size_t lane = 0; lane < batch.size(); ++lane) {
-    for (const auto& [station, slope] : shifts[lane]) {
-      if (!contains(stations, station)) {
-        stations.push_back(station);
-        clock_slopes_[station] = {};
-      }
-      std::copy_n(slope.data(), batch[lane].fault().dimensions(), &clock_slopes_[station].at(lane));
-    }
-  }
-  boost::dynamic_bitset<> is_touched(ages_.size());  // Counted from the newest.
-  for (const int station : stations) {
-    for (const auto& [block, row] : hearings_[station]) {
-      is_touched[ages_.size() - 1 - block] = true;
-      rows_touched_[block] |= 1U << row;
-    }
-  }
-  entries_.clear();
-  for (auto i = is_touched.find_first(); i < ages_.size(); i = is_touched.find_next(i)) {
-    const auto index = static_cast<std::uint32_t>(ages_.size() - 1 - i);
-    const Block& block = blocks_[index];
-    for (unsigned rows = std::exchange(rows_touched_[index], 0); rows != 0; rows &= rows - 1) {
-      const int row = std::countr_zero(rows);
-      Four slopes = four_at(clock_slopes_[block.stations[row]].data());
-      if (evidence_.stations[block.stations[row]].id == batch.front().fault().subject) {
-        slopes += slopes_of(batch, block.sights[row]);
-      }
-      if (!slopes.is_zero()) {
-        entries_.push_back({index, row, slopes});
-      }
-    }
-  }
-}
-
-// A site moves at a steady speed, and the value is where it has got to. Any other fault is a step.
-void Weighing::weigh_onsets(const Batch& batch, std::span<const Row> paths) {
-  const Story& story = adjustment_.story();
-  const bool moves = batch.front().fault().dimensions() == 3;
-  const bool stirs = moves && story.stirring.contains(batch.front().fault());
-  std::array<std::vector<ClockShift>, Batch::static_capacity> shifts;
-  for (std::size_t lane = 0; lane < batch.size(); ++lane) {
-    shifts.at(lane) = shifts_of(batch[lane].fault(), paths);
-  }
-  list_entries(batch, shifts);
-
-  std::array<Spans, Batch::static_capacity> limits{};
-  for (std::size_t lane = 0; lane < batch.size(); ++lane) {
-    limits.at(lane) = spans_of(entries_, ages_, moves ? std::nullopt : std::optional(lane), stirs);
-  }
-  const Duration longest = std::ranges::max(limits, {}, &Spans::up_to).up_to;
-  const double log_share = stirs ? kLogStirringShare : kLogOnsetShare;
-
-  tally_.clear(moves);
-  Parabolas lately;
-  auto next = entries_.begin();
-  for (Duration span = kShortestOnset; span <= longest; span *= 2) {
-    const double ramp_s = to_seconds(std::min(span, kLongestCreep));
-    if (moves) {
-      tally_.grow(std::min(to_seconds(span / 2) / ramp_s, 1.0));
-    }
-    const auto first = next;
-    while (next != entries_.end() && ages_[next->block] < span) {
-      const std::uint32_t block = next->block;
-      const auto last =
-          std::find_if(next, entries_.end(), [&](const Entry& one) { return one.block != block; });
-      tally_.add(blocks_[block], {std::exchange(next, last), last},
-                 std::min(to_seconds(span - ages_[block]) / ramp_s, 1.0));
-    }
-    if (next != (moves ? entries_.begin() : first)) {
-      lately = tally_.parabolas();
-    }
-    for (std::size_t lane = 0; lane < batch.size(); ++lane) {
-      if (span > limits.at(lane).over && span <= limits.at(lane).up_to) {
-        Candidate onset{.fault = batch[lane].fault(), .began_in = span};
-        onset.branches = batch[lane].branches(part_of(lately, onset.fault, lane),
-                                              log_share - story.log_suspicion(onset.fault),
-                                              least_log_odds(onset));
-        keep_tallied(std::move(onset), lane, shifts.at(lane));
-      }
+// `tally_` has the replies of the span.
+void Weighing::weigh_onsets(const Batch& batch, Duration span) {
+  const Parabolas all = tally_.parabolas();
+  for (std::size_t lane = 0; lane < batch.members.size(); ++lane) {
+    const Batch::Member& member = batch.members[lane];
+    // No size has a better ratio than the one value that fits best.
+    const bool may_tell =
+        batch.pattern.moves ||
+        square(all.gradient[lane]) > 2 * kLeastOnsetLogRatio * all.information.at(lane)[lane];
+    if (member.may_begin_in(span) && may_tell) {
+      Candidate onset{.fault = member.odds.fault(), .began_in = span};
+      const double log_share =
+          (member.stirs ? kLogStirringShare : kLogOnsetShare) - member.odds.log_suspicion();
+      onset.branches =
+          member.odds.branches(part_of(all, onset.fault, lane), log_share, least_log_odds(onset));
+      keep_tallied(std::move(onset), lane, member.shifts);
     }
   }
 }
@@ -495,9 +490,7 @@ void Weighing::weigh_onsets(const Batch& batch, std::span<const Row> paths) {
 void Weighing::weigh_random(const Fault& fault, std::span<const Row> rows) {
   const Story& story = adjustment_.story();
   const AdoptedFault* const adopted = story.find(fault);
-  const auto log_chance = [&](const FaultSize& size) {
-    return prior_of(fault, size, evidence_, story).log_chance;
-  };
+  const Odds odds(fault, evidence_, story);
   Candidate standing{fault, adopted != nullptr ? std::optional(fault) : std::nullopt};
   const std::size_t oldest =
       rows.empty() ? 0 : evidence_.band_of(evidence_.replies[rows.front().block]);
@@ -509,7 +502,7 @@ void Weighing::weigh_random(const Fault& fault, std::span<const Row> rows) {
 
   const std::span<const FaultSize> sizes = sizes_of(fault.kind);
   const double present_m2 = adopted != nullptr ? square(adopted->prior().sigma_m) : 0;
-  const double present_log_chance = adopted != nullptr ? log_chance(adopted->prior()) : 0;
+  const double present_log_chance = adopted != nullptr ? odds.log_chance(adopted->size) : 0;
   for (std::size_t size = 0; size < sizes.size(); ++size) {
     const bool ends = adopted != nullptr && adopted->size == size;
     const double sigma_m = ends ? 0 : sizes[size].sigma_m;
@@ -524,11 +517,11 @@ void Weighing::weigh_random(const Fault& fault, std::span<const Row> rows) {
             newest->row, square(sigma_m) - present_m2, log_likelihoods_[newest->block]);
       }
       if (band < onsets.size()) {
-        branch.log_odds = branch.log_ratio + log_chance(sizes[size]) + kLogOnsetShare;
+        branch.log_odds = branch.log_ratio + odds.log_chance(size) + kLogOnsetShare;
         onsets[band].branches.push_back(branch);
       }
     }
-    branch.log_odds = branch.log_ratio + (ends ? 0 : log_chance(sizes[size])) - present_log_chance;
+    branch.log_odds = branch.log_ratio + (ends ? 0 : odds.log_chance(size)) - present_log_chance;
     standing.branches.push_back(branch);
   }
   if (prune(standing)) {

@@ -12,7 +12,7 @@
 #include "engine/calibration/fit/adjustment.h"
 #include "engine/calibration/fit/clock_shifts.h"
 #include "engine/calibration/fit/odds.h"
-#include "engine/calibration/fit/tally.h"
+#include "engine/calibration/fit/station_sums.h"
 
 namespace wam::engine {
 
@@ -59,6 +59,10 @@ class Weighing {
   struct Row {
     std::uint32_t block = 0;
     int row = 0;
+    // Of a hearing, and with its reply's trust. They spare a visit to the block.
+    std::uint8_t sector = 0;
+    double weight = 0;
+    double pull = 0;
   };
   [[nodiscard]] const std::vector<Row>& hearings_of(std::size_t station) const {
     return hearings_[station];
@@ -66,7 +70,24 @@ class Weighing {
 
  private:
   // Weighed in one pass: a place, or up to four faults of one site that have one value each.
-  using Batch = boost::container::static_vector<Odds, 4>;
+  struct Batch {
+    struct Member {
+      Odds odds;
+      std::vector<ClockShift> shifts;
+      // It may have begun in a span that is longer than the first, and no longer than the second.
+      Duration over = Duration::max();
+      Duration up_to{};
+      bool stirs = false;
+
+      [[nodiscard]] bool may_begin_in(Duration span) const { return span > over && span <= up_to; }
+    };
+    boost::container::static_vector<Member, 4> members;
+    std::span<const Row> paths;  // All that they may act on.
+    Pattern pattern;
+
+    [[nodiscard]] Four slopes_of(const Sight& sight) const;
+    [[nodiscard]] bool may_begin_in(Duration span) const;
+  };
   // Of a fault in the story.
   struct Adopted {
     Fault fault;
@@ -79,15 +100,17 @@ class Weighing {
   void keep(Candidate candidate);
   void keep_tallied(Candidate candidate, std::size_t lane, std::span<const ClockShift> shifts = {});
   void weigh_adopted(std::size_t index);
-  void weigh_station(std::size_t station);
-  void weigh_echoes(std::size_t station);
-  void weigh(std::span<const Fault> faults, std::span<const Row> rows, std::span<const Row> paths);
-  void weigh_standing(const Batch& batch, std::span<const Row> rows, std::span<const Row> paths);
+  [[nodiscard]] Batch::Member member_for(const Fault& fault, std::span<const Row> paths) const;
+  void add_batches(std::span<const Fault> faults, std::span<const Row> paths,
+                   std::optional<int> station, std::vector<Batch>& batches) const;
+  void weigh_sites();
+  [[nodiscard]] std::vector<Fault> screen_echoes(std::size_t station);
+  void weigh_echoes(Batch& batch, std::span<const Row> hearings);
+  void weigh_standing(const Batch& batch);
   void weigh_rivals(const Odds& odds, const Parabola& parabola, std::size_t lane);
   [[nodiscard]] std::vector<ClockShift> shifts_of(const Fault& fault,
                                                   std::span<const Row> paths) const;
-  void list_entries(const Batch& batch, std::span<const std::vector<ClockShift>> shifts);
-  void weigh_onsets(const Batch& batch, std::span<const Row> paths);
+  void weigh_onsets(const Batch& batch, Duration span);
   void weigh_random(const Fault& fault, std::span<const Row> rows);
 
   const Adjustment& adjustment_;
@@ -97,16 +120,10 @@ class Weighing {
   ClockShifts clock_shifts_;
   std::vector<double> log_likelihoods_;  // These two are by reply.
   std::vector<Duration> ages_;
-  std::vector<std::vector<Row>> hearings_;  // These two are by station.
-  std::vector<std::vector<Row>> paths_;
+  std::vector<std::vector<Row>> hearings_;  // By station.
   std::vector<Adopted> adopted_;
   std::vector<Candidate> candidates_;
-
-  // Working storage.
-  Tally tally_;
-  std::vector<Entry> entries_;
-  std::vector<std::array<double, 4>> clock_slopes_;  // By station.
-  std::vector<std::uint16_t> rows_touched_;          // A bit for each, by reply.
+  Tally tally_;  // Of the batch in hand.
 };
 
 }  // namespace wam::engine
