@@ -66,8 +66,35 @@ A drag of 3 ns/s for 450 s, under three aircraft, gave no wrong report in six se
 **Wrong guesses.** That the wrong fixes had no station to spare: many had two to five spare measurements, and fitted well. That the gate should doubt a neighbourhood at three misfits, before the upheaval (commit ecbae0f5): it prevented
 no wrong report. That only a track with a known velocity can be seen to jump: in draw 3124 that let a report through 622 m off.
 
-**Still open.** Draw 3260 has a report 163 m off, 3 s into a drag of 211 ns/s under seven aircraft. Draw 3146, with a shared stream too, has two of up to 233 m in its drag. Draw 3124 has six stations and a misplaced beacon. Their step back caused no upheaval, probably because a drag had upset them
-again and again, so that none counted as long sound. Four reports are 157 to 172 m off 3 to 4 s later, where there were eight. Mode A/C tracks do not wait after a jump, and none of these draws showed that they must.
+Mode A/C tracks do not wait after a jump, and none of these draws showed that they must.
+
+## A drag of many clocks
+
+**Problem.** Draw 3260 had a report 163 m off, 3 s into a drag of 211 ns/s. Draw 3124, of six stations, had four of up to 172 m after they stepped back. To see the whole kind, 300 odd networks were flown for 55 s, with 6 to 60 stations and 3 to 30 aircraft.
+In each, 15 to 60% of the stations are dragged by 40 to 1,000 ns/s from 30 s, and step back at 45 s. It was far worse than two draws had suggested: 90 wrong reports in 21 draws, and 25 in one.
+
+**Wrong guess.** That drags were seen too late. Most were seen within a second, and the harm came afterwards. "Without it" is on the 23 draws that had failed, where the first three rows together left 16 wrong reports.
+
+| cause | change | wrong without it |
+|---|---|---|
+| An upheaval opened the offsets, but a held clock's rate by only 30 ns/s. The filter was soon sure of rates that were 500 ns/s off. | It opens every rate by 1,000 ns/s, and none is held for 20 s. | 82 |
+| Only clocks that had long been sound could cause one. After a first upheaval, the others were upset one by one, and each took its error back from the rest. | So can any three. | 75 |
+| Replies that fitted only without their altitude counted for nothing. | From an aircraft's second in a row, they count as misfits. | 21 |
+| A neighbour that lost trust had its rate opened by 30 ns/s too. | 300 ns/s. | 16 for 11. LocaRDS also rose from 76.6 to 78.4%. |
+| Four misfits were wanted. | Three. | 14 for 10, on 20 hard draws |
+| The first replies after an upheaval are placed by clocks that are far off. | The gate doubles the filter's variance for 10 s. | 9 for 6, on those |
+
+| | before | after |
+|---|---|---|
+| 300 new drags | 99 wrong in 23 draws, 88.4% delivered | 3 in 2 draws, of 162 to 189 m; 88.0% |
+| 100 steps of 250 to 2,500 ns in such networks | 6 wrong, 84.6% | 0, 82.6% |
+| 100 with no attack | 0 wrong, 92.46% | 0, 92.43% |
+| 40 stations in the weather of `bad-weather`, seed 5, no attack, 8 and 60 aircraft | 99.1 and 99.96% | 93.8 and 99.6% |
+
+**What lost** is in commit 6078329a. A limit that rises with the region's usual share of misfits won back about a point in bad weather. Forgetting misfits slowly, or counting them from 3.5 standard deviations, each saved one wrong report more.
+Counting an aircraft's first misfit too made an upheaval each second in bad weather. Three or ten times the allowance for a wrong place gave 8 and 17 wrong reports for 9, and less delivered.
+
+**What is left** is a report or three just over 150 m. Some are from the second or two before any rule can be sure. Others seem to be of tracks that keep the velocity which the drag gave them.
 
 ## Real arrival times
 

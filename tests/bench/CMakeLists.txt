@@ -49,10 +49,10 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(KnownSeed.OddNetworksWithGnss 900000087 900000133 900000157 900000280 900001060)
   wam_odd_test_expecting(OddNetworks.AStepOfManyGnssClocksSpoilsNoReport "all . 3 . [^\n]*% . 0 . 0 . "
                          900001071 900003017 900003251)
-  wam_odd_test_expecting(KnownBug.AFastDragOfGnssSpoilsSingleReports "all . 1 . [^\n]*% . [01] . [1-9]"
+  wam_odd_test_expecting(OddNetworks.AFastDragOfGnssSpoilsNoReport "all . 1 . [^\n]*% . 0 . 0 . "
                          900003260)
-  wam_odd_test_expecting(KnownBug.SixStationsRecoverRoughlyFromAnAttackOnGnss
-                         "all . 1 . [^\n]*% . [01] . [1-9]" 900003124)
+  wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
+                         "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387
                13002691 13005907 13006383 13006447)
   wam_odd_test(OddNetworks.PooledEllipsesHold --seed 2000001 --draws 30 --seconds 60)

@@ -36,7 +36,7 @@ constexpr Duration kAircraftCountFor = 4s;
 constexpr double kWellFollowedNs = 25;
 constexpr double kMostHeldSigmas = 2;
 // What GNSS may have done to a held clock by the time that it is doubted.
-constexpr Spread kUnseenDrag{100 * 100, 30 * 30};
+constexpr Spread kUnseenDrag{100 * 100, 300 * 300};
 constexpr Duration kDistrustFor = 20s;
 
 // The mean of eight misfits is this far from zero by chance once in a hundred million.
@@ -52,13 +52,17 @@ constexpr double kMostNoiseNs = 300;
 // A clock is lost when more than one of its replies in five is wild, for long enough.
 constexpr float kMostStrikes = 3;
 constexpr float kForgivenByAFit = 0.25;
-constexpr std::ptrdiff_t kUpsetsForAnUpheaval = 2;
+constexpr std::ptrdiff_t kStraysForAnUpheaval = 2;
+constexpr std::ptrdiff_t kUpsetsForAnUpheaval = 3;
 constexpr Duration kLongSound = 10s;
 constexpr Duration kTogether = 2s;
-// A station counts for two at most, so this takes two stations twice, or four once.
-constexpr int kJoltsForAnUpheaval = 4;
+// Where clocks are held, aircraft are too few to show them all up at once.
+constexpr Duration kHeldTogether = 10s;
+// A station or an aircraft counts for two at most, so no one of them is enough.
+constexpr int kMostJoltsOfOne = 2;
+constexpr int kJoltsForAnUpheaval = 3;
 constexpr Duration kJoltCountsFor = 3s;
-constexpr double kUnseenDragNsPerS = 300;
+constexpr Spread kAnyAttack{kJustFound.offset_ns2, 1000 * 1000};
 // By then no beacon's measurement from before a step is in use.
 constexpr Duration kStepLingersFor = 3s;
 constexpr std::uint32_t kMostFailures = 200;
@@ -213,9 +217,11 @@ void ClockRegion::choose_held(WallTime now) {
       }
       continue;
     }
-    if (member.aircraft.size() == kAircraftToFollowBy &&
-        now - member.aircraft.front().second < kAircraftCountFor && member.piece &&
-        member.offset_ns2 < square(kWellFollowedNs)) {
+    const bool is_followed = member.aircraft.size() == kAircraftToFollowBy &&
+                             now - member.aircraft.front().second < kAircraftCountFor &&
+                             member.piece && member.offset_ns2 < square(kWellFollowedNs);
+    // Any rate agrees with one that has yet to be measured.
+    if (is_followed || now - upheaval_at_ < kDistrustFor) {
       member.is_held = false;
       continue;
     }
@@ -270,12 +276,15 @@ void ClockRegion::upset(std::size_t member, const Spread& by) {
     own.strayed_at = now - own.borne_out_at < kLongSound ? now : own.strayed_at;
   }
   own.distrusted_until = now + kDistrustFor;
-  own.is_held = false;
+  const Duration together = std::exchange(own.is_held, false) ? kHeldTogether : kTogether;
   belief_.loosen(member, by);
-  if (std::ranges::count_if(members(), [&](const ClockMember& each) {
-        return each.strayed_at > std::max(upheaval_at_, now - kTogether);
-      }) >= kUpsetsForAnUpheaval) {
-    measure_all_anew(by.rate_ns2_per_s2);
+  const auto count_within = [&](Duration time, WallTime ClockMember::*event) {
+    return std::ranges::count_if(
+        members(), [&](WallTime at) { return at > std::max(upheaval_at_, now - time); }, event);
+  };
+  if (count_within(together, &ClockMember::strayed_at) >= kStraysForAnUpheaval ||
+      count_within(kTogether, &ClockMember::upset_at) >= kUpsetsForAnUpheaval) {
+    measure_all_anew();
   }
 }
 
@@ -287,16 +296,47 @@ void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial) 
     ClockMember& own = belief_.members[stamps[row].station];
     if (trial.jolted[row] && own.source == ClockSource::kGnss &&
         now - own.borne_out_at < kLongSound && now - own.upset_at > kLongSound) {
-      own.jolts = own.jolts > 0 && own.jolted_at > upheaval_at_ ? 2 : 1;
+      own.jolts = own.jolts > 0 && own.jolted_at > upheaval_at_ ? kMostJoltsOfOne : 1;
       own.jolted_at = now;
     }
   }
+  count_jolts();
+}
+
+// An altitude that has only just become false is as likely to be clocks that have.
+void ClockRegion::note_no_place(std::span<const Stamp> stamps, NoTrial reason, Address aircraft,
+                                WallTime came) {
+  Seen& seen = aircraft_[aircraft];
+  const bool has_just_fitted = came - seen.fitted_at < kTogether;
+  if (reason == NoTrial::kSaysNothing || (reason == NoTrial::kFalseAltitude && !has_just_fitted)) {
+    return;
+  }
+  const auto in_use_on_gnss = [&](const Stamp& stamp) {
+    const ClockMember& member = members()[stamp.station];
+    return member.piece && member.source == ClockSource::kGnss;
+  };
+  if (has_just_fitted &&
+      3 * std::ranges::count_if(stamps, in_use_on_gnss) >= 2 * std::ssize(stamps)) {
+    seen.misfits = std::min<std::uint8_t>(seen.misfits + 1, kMostJoltsOfOne + 1);
+    count_jolts();
+  }
+  ++failures_;
+  for (const Stamp& stamp : stamps) {
+    strike(stamp.station, stamps, aircraft, members()[stamp.station].piece ? 0.5F : 0);
+  }
+}
+
+void ClockRegion::count_jolts() {
+  const WallTime now = stepped_at_;
   int jolts = 0;
+  for (const auto& [address, seen] : aircraft_) {
+    jolts += std::max(seen.misfits - 1, 0);  // The first is usually an echo.
+  }
   for (const ClockMember& each : members()) {
     jolts += each.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor) ? each.jolts : 0;
   }
   if (jolts >= kJoltsForAnUpheaval) {
-    measure_all_anew(square(kUnseenDragNsPerS));
+    measure_all_anew();
   }
 }
 
@@ -304,13 +344,16 @@ bool ClockRegion::may_have_stepped(std::size_t member) const {
   return stepped_at_ - upheaval_at_ < kStepLingersFor && !members()[member].piece;
 }
 
-void ClockRegion::measure_all_anew(double rate_ns2_per_s2) {
+// A step and a drag look alike at first, and neither shows which clocks it has taken.
+void ClockRegion::measure_all_anew() {
   upheaval_at_ = stepped_at_;
   for (auto& [address, seen] : aircraft_) {
     seen.counted_at = {};
+    seen.misfits = 0;
   }
   for (std::size_t each = 0; each < members().size(); ++each) {
-    belief_.loosen(each, {kJustFound.offset_ns2, members()[each].is_held ? 0 : rate_ns2_per_s2});
+    belief_.members[each].is_held = false;
+    belief_.loosen(each, kAnyAttack);
   }
 }
 
@@ -405,20 +448,12 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
     belief_.members[stamp.station].sampled_at = reply.came;
   }
   if (trial == nullptr) {
-    // An altitude that has only just become false is as likely to be a clock that has.
-    const NoTrial reason = std::get<NoTrial>(tried);
-    if (reason == NoTrial::kUnexplained ||
-        (reason == NoTrial::kFalseAltitude &&
-         reply.came - aircraft_[aircraft].fitted_at < kTogether)) {
-      ++failures_;
-      for (const Stamp& stamp : stamps) {
-        strike(stamp.station, stamps, aircraft, members()[stamp.station].piece ? 0.5F : 0);
-      }
-    }
+    note_no_place(stamps, std::get<NoTrial>(tried), aircraft, reply.came);
     return;
   }
   failures_ -= std::min(failures_, 2U);
   aircraft_[aircraft].fitted_at = reply.came;
+  aircraft_[aircraft].misfits = 0;
   if (is_news(stamps, aircraft, reply.came)) {
     belief_.learn(trial->equations, trial->innovation);
   }

@@ -54,7 +54,8 @@ class ClockRegion {
  private:
   struct Seen {
     WallTime fitted_at;
-    WallTime counted_at;  // When it last went into the filter.
+    WallTime counted_at;       // When it last went into the filter.
+    std::uint8_t misfits = 0;  // Its replies since, that fitted no place on GNSS clocks.
   };
 
   void follow_records(const Input& input);
@@ -70,7 +71,10 @@ class ClockRegion {
   void strike(std::size_t member, std::span<const Stamp> among, Address aircraft, float weight);
   void upset(std::size_t member, const JointFilter::Spread& by);
   void note_jolts(std::span<const Stamp> stamps, const Trial& trial);
-  void measure_all_anew(double rate_ns2_per_s2);
+  void note_no_place(std::span<const Stamp> stamps, NoTrial reason, Address aircraft,
+                     WallTime came);
+  void count_jolts();
+  void measure_all_anew();
 
   ClockBelief belief_;
   ClockFinder finder_;
