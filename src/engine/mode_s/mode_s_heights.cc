@@ -34,6 +34,7 @@ constexpr Duration kSourceLasts = 13s;
 constexpr Duration kFresh = 2s;
 // A pull of 2 g leaves an altitude by 300 ft in this.
 constexpr Duration kStale = 3s;
+constexpr double kLevelFlightMPerS = 2;
 
 // In chi-square. journal/claims.md has the measurements.
 constexpr double kCredible = 1;
@@ -206,7 +207,8 @@ void ModeSHeights::touch_down(WallTime time) {
 std::int32_t ModeSHeights::stated_ft(WallTime time) const {
   const double climbed_m =
       claimed_.altitude(time)->value_m - claimed_.altitude(claimed_.last_altitude())->value_m;
-  return sent_.ft + sent_.step_ft * static_cast<int>(climbed_m / kMetresPerFoot / sent_.step_ft);
+  return sent_.ft +
+         sent_.step_ft * static_cast<int>(std::lround(climbed_m / kMetresPerFoot / sent_.step_ft));
 }
 
 void ModeSHeights::accept(const PressureAltitude& altitude, WallTime time) {
@@ -365,7 +367,10 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
   if (report.pressure_alt_ft) {
     report.pressure_alt_ft = stated_ft(time);
     report.fine_altitude = sent_.step_ft == 25;
-    report.altitude_stale = age > kStale;
+    // Steps of 100 ft show a change in the rate of climb only seconds later.
+    const bool lags =
+        !report.fine_altitude && std::abs(claimed_.climb_m_per_s().value_or(0)) > kLevelFlightMPerS;
+    report.altitude_stale = age > (lags ? kFresh : kStale);
   }
   if (check_.has_only_an_outlier()) {
     return describe_place(place, std::nullopt, report);

@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include "engine/mode_s/test_flights.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+// From an encoder that counts in 100 ft.
+Frame coarse_altitude_reply(Address address, double altitude_ft) {
+  static const auto fields = [] {
+    std::map<std::int64_t, std::uint32_t> by_feet;
+    for (std::uint32_t field = 0; field < 1U << 13; ++field) {
+      if (const auto read = mode_s_altitude(short_frame(4, field, 0));
+          read && read->step_ft == 100) {
+        by_feet[read->ft] = field;
+      }
+    }
+    return by_feet;
+  }();
+  return short_frame(4, fields.at(100 * std::lround(altitude_ft / 100)), address);
+}
+
+// It is en route, where few replies are solved.
+TEST(ModeSHeights, ACoarseAltitudeDoesNotLagADescentThatSteepens) {
+  std::mt19937_64 random(1);
+  for (int phase = 0; phase < 100; ++phase) {
+    const double pull_m_per_s2 = 1.5 + phase % 4 * 0.5;
+    const Flight flight{.path = [=](double s) {
+      const double pushed_s = std::max(0.0, s - 5 - 0.1 * phase);
+      const double pull_s = std::min(pushed_s, 20.0);
+      return Eigen::Vector3d{40 + 0.2 * s, 2,
+                             4200 - pull_m_per_s2 * pull_s * (pushed_s - pull_s / 2)};
+    }};
+    const auto true_ft = [&](WallTime time) {
+      return vertical_at(flight.at(time)).height_m / kMetresPerFoot;
+    };
+    Sky sky;
+    for (int number = 0; number < 240; ++number) {
+      const WallTime sent = kStart + number * 167ms + static_cast<int>(random() % 160) * 1ms;
+      sky.send(random() % 3 == 0 ? coarse_altitude_reply(flight.address, true_ft(sent))
+                                 : all_call(flight.address),
+               flight.at(sent), sent);
+    }
+    int stated = 0;
+    for (const Report& report : sky.run(40s).mode_s.reports) {
+      if (report.pressure_alt_ft && !report.altitude_stale) {
+        ++stated;
+        EXPECT_NEAR(*report.pressure_alt_ft, true_ft(report.time), 200) << phase;
+      }
+    }
+    EXPECT_GE(stated, 5) << phase;
+  }
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights
