@@ -67,7 +67,14 @@ I expected other aircraft to measure what calibration leaves. Their residuals at
 
 **Two worlds** remain. A wingman just beyond its leader, or with a longer delay, gives exactly the receptions of one aircraft with the sum of their codes (`TwoThatAlwaysAnswerTogether…`). So does one 40 to 80 m abeam, if that aircraft's stations are off by less than
 calibration states (`APairGivesTheReceptionsOfOneAircraft…`), and at 20 m noise alone hides it (`TwoThatAre20MetresApart…`). Every squawk of two pulses or more is such a sum, so to null it in both worlds would be to state none.
-It is therefore withdrawn at the first evidence above, and until then the report says `squawk_unchecked`. That is so of every Mode A/C squawk, since nothing received can clear it. Other outputs have only the kind of the target to say so.
+It is therefore withdrawn at the first evidence above, and until then the report says `codes_unchecked`. That is so of every Mode A/C squawk, since nothing received can clear it. Other outputs have only the kind of the target to say so.
 In the simulator, whose transponders miss 8% of interrogations, 510,000 reports of formations had no sum. One ordinary day had one, after single stations had read different parts (`OrIfThreeStations…`).
 
 Likewise a track between two aircraft 30 m apart has the codes of one, and may be scored against the other.
+
+**The wrong codes of `bench/accuracy.py --known`.** I traced those of nine runs. Each of a `~` target was the true code of a wingman within 80 m, so `codes_unchecked` covers the altitude and the ident too. Two runs of `dense-900` had wrong codes of Mode S targets:
+
+| seed | what | cause | now |
+|---|---|---|---|
+| 705 | An altitude 224 ft behind a descent that steepened | The climb since the last altitude was cut down to whole steps of 100 ft, and such steps show a new rate late. | It is rounded, which left one of the test's three misses. Such an altitude is also stale after 2 s (`ModeSHeights.ACoarseAltitudeDoesNotLag…`). In 1,000 such flights the worst is then 205 ft, and no other is over 200. |
+| 200070 | An old squawk for up to 14 s | That scenario's transponders raise no alert at a change, and no reply with the new squawk was solved. Only ASTERIX and the feed's protocol said that it was stale. | JSON has `squawk_stale` too. |

@@ -15,10 +15,11 @@ namespace wam::engine {
 // No output states an altitude's error, so one that is stale is left out.
 [[nodiscard]] std::optional<std::int32_t> unconditional_altitude_ft(const Report& report);
 
-// Two Mode A/C replies from one place merge into one with the pulses of both, and nothing that is
-// received can rule that out. So every output says it by the kind of the target.
-[[nodiscard]] inline bool is_squawk_unchecked(const Report& report) {
-  return report.squawk && report.target.kind == TargetKind::kModeAc;
+// Mode A/C replies from one place may be either of two aircraft's, or merge into one with the
+// pulses of both. Nothing that is received can rule that out, so the kind of the target says it.
+[[nodiscard]] inline bool are_codes_unchecked(const Report& report) {
+  return report.target.kind == TargetKind::kModeAc &&
+         (report.squawk || report.pressure_alt_ft || report.ident);
 }
 
 }  // namespace wam::engine

@@ -101,8 +101,11 @@ void put_flags(const engine::Report& report, Line& out) {
   if (report.altitude_stale) {
     out += R"(,"altitude_stale":true)";
   }
-  if (engine::is_squawk_unchecked(report)) {
-    out += R"(,"squawk_unchecked":true)";
+  if (engine::are_codes_unchecked(report)) {
+    out += R"(,"codes_unchecked":true)";
+  }
+  if (report.squawk_stale) {
+    out += R"(,"squawk_stale":true)";
   }
   if (report.ident) {
     out += R"(,"ident":true)";

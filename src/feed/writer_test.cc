@@ -96,8 +96,13 @@ TEST(Writer, EveryFormatCarriesWhatATransponderFlags) {
   }
 }
 
+TEST(Writer, JsonSaysThatASquawkIsStale) {
+  EXPECT_THAT(written({OutputFormat::kJson}, {{.squawk = 02453, .track = 1, .squawk_stale = true}}),
+              ::testing::HasSubstr(R"("squawk_stale":true)"));
+}
+
 TEST(Writer, JsonSaysThatAModeAcSquawkIsUnchecked) {
-  const auto says_so = ::testing::HasSubstr(R"("squawk_unchecked":true)");
+  const auto says_so = ::testing::HasSubstr(R"("codes_unchecked":true)");
   engine::Report report{.squawk = 02453, .track = 1};
   EXPECT_THAT(written({OutputFormat::kJson}, {report}), ::testing::Not(says_so));
   report.target.kind = engine::TargetKind::kModeAc;

@@ -119,7 +119,7 @@ TEST(CloseAircraft, TwoThatAlwaysAnswerTogetherAreHeardAsOneWithTheSumOfTheirSqu
   EXPECT_THAT(reports, SizeIs(Ge(25)));
   for (const Report& report : reports) {
     EXPECT_LT(error_m(report, outbound(kLeader).flight), 50);
-    EXPECT_TRUE(!report.squawk || is_squawk_unchecked(report));
+    EXPECT_TRUE(!report.squawk || are_codes_unchecked(report));
   }
 }
 
@@ -236,7 +236,7 @@ TEST(CloseAircraft, APairGivesTheReceptionsOfOneAircraftWhoseStationsAreALittleO
     const std::vector<Report> reports = publish(two, kLength).reports;
     EXPECT_THAT(reports, SizeIs(Ge(25)));
     for (const Report& report : reports) {
-      EXPECT_TRUE(!report.squawk || is_squawk_unchecked(report));
+      EXPECT_TRUE(!report.squawk || are_codes_unchecked(report));
     }
   }
 }
@@ -275,7 +275,7 @@ TEST(CloseAircraft, TwoThatAre20MetresApartGiveReceptionsThatFitOneAsWellAsItsOw
   EXPECT_THAT(reports, SizeIs(Ge(25)));
   for (const Report& report : reports) {
     EXPECT_LT(error_m(report, lone.flight), 30);
-    EXPECT_TRUE(!report.squawk || is_squawk_unchecked(report));
+    EXPECT_TRUE(!report.squawk || are_codes_unchecked(report));
   }
 }
 

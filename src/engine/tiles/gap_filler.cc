@@ -250,6 +250,8 @@ std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Report& 
   report.time = plot.time;
   report.pressure_alt_ft = altitude_at(plot.time, sighting, last);
   report.squawk = sighting.squawk;
+  report.squawk_stale =
+      report.squawk && plot.code != report.squawk && sighting.squawk_time <= last.time;
   report.calibration_age_ms = plot.calibration_age_ms;
   report.stations = stations_used(plot, *fix, context.sites());
   return report;
