@@ -5,7 +5,7 @@ thresholds. Below that it handed over all. So `dense-radio` had no pool and lost
 while `busy-continent` sent 662,000 leftovers a second, and its tiles took nearly four times the CPU of `headroom`'s.
 
 **Choice.** Stations are pooled by their rate of code 7777, against a threshold that rises smoothly with the network's
-own rate (8dc6965). [The manual](../docs/garbling.md#which-stations-are-pooled) has the rule. What a small group must
+own rate (8dc6965). [The manual](../docs/mode-ac.md#which-stations-are-pooled) has the rule. What a small group must
 show is now a share of the usual hearers.
 
 ## Who can know what is needed

@@ -5,7 +5,7 @@ track needed three. Most missed intervals were of aircraft with no track, and
 [no threshold closed the gap](mode-ac-association.md).
 
 **Choice.** Keep the lanes' leftovers for 8 s, and trace a new aircraft back through them from one plot
-(89c5be2, d4bba46, c067f4e). [The manual](../docs/garbling.md) describes it. The trials behind the first
+(89c5be2, d4bba46, c067f4e). [The manual](../docs/mode-ac.md#garbled-replies) describes it. The trials behind the first
 constants of `belief.cc`, `tracing.cc` and `evidence.cc` were not recorded. Those that I tried again are below.
 
 ## Result

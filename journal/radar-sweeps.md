@@ -14,7 +14,7 @@ More of the same did not help. These are cut down to 600 aircraft, and are the c
 | no extra doubt of a report amid clutter | 63.4, 85.4, 86.1 | 58, 40, 18 |
 | a hundred times the income for initiation | 70.4, 71.6, 81.2 | 22, 22, 14 |
 
-**Choice.** Passive secondary radar (01b4605; [the manual](../docs/radar-sweeps.md)). If a pulse's time and origin
+**Choice.** Passive secondary radar (01b4605; [the manual](../docs/mode-ac.md#radar-sweeps)). If a pulse's time and origin
 are known, each reception gives an ellipse, which crosses the cluster's bearing. The interrogation is just one more
 cue, so the contest and the filters took it almost unchanged.
 

@@ -1,6 +1,6 @@
 // Gives Mode A/C aircraft their lasting ids, by track-to-track association: the tracks that
 // several tiles have of one aircraft, or one tile before and after losing it, feed one target.
-// docs/tiles.md gives the method. A plain value that serial.h can encode.
+// docs/mode-ac.md gives the method. A plain value that serial.h can encode.
 #pragma once
 
 #include <boost/container/small_vector.hpp>

@@ -1,6 +1,6 @@
 // Divides the Earth into the areas of the tiles. Each area is all that lies nearest to one centre,
 // and the centres are airports and stations, so an approach lies in the middle of an area and an
-// edit of the network moves only the borders near it. docs/tiles.md gives the method.
+// edit of the network moves only the borders near it. docs/mode-ac.md gives the method.
 #pragma once
 
 #include <array>
