@@ -121,6 +121,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Explaining from the recording](explain.md)
 - [Predicting coverage](coverage.md)
 - [Feeds that a display can trust](trusted-feeds.md)
+- [Doubts in outputs that have no flags](outputs-without-flags.md)
 - [Packaging](packaging.md)
 - [The first real upgrade](upgrades.md)
 

@@ -101,3 +101,12 @@ A swap is given up after 100 ms plus twice the recent time of one, which was a m
 not propose swaps only every 400 ms, so it remembered a slow spell for many seconds. In seed 5035 of the
 simulation, with 15 rounds, the leader died 1.8 s after such a spell. A new one led after 113 ms, but both voters
 sat out swaps of 444 and 534 ms, and receipts waited 606 ms. The mean now falls four times as fast as it rises.
+
+## Three members on loopback
+
+| what | figure, on a busy 32-core virtual machine |
+|---|---|
+| a swap | median 2.5 ms, p99 7.6 ms |
+| a member | 0.085 cores, 42 MB growing to about 60 MB, 128 MB of disk |
+| the stall when the leader dies (41 times) | median 211 ms, at most 297 ms |
+| from a restart until the member votes (60 times) | median 410 ms, at most 725 ms |
