@@ -59,4 +59,15 @@ On 60 new draws of coasts and hills with 14 to 90 stations and at least 25 aircr
 Taking parts as right while an older beacon measurement still joins them gave 93.16%, so it was dropped.
 Giving the height a twentieth of its weight also left no wrong report in 9310633, at a p95 of 41 m and with 79% in the ellipse.
 
-**Open.** One island of 9310633 still stands 100 to 230 ns off after 36 s, and its ellipses are too small. A tie's error goes into each station's variance as 25 ns of its own, and not as an error that the island shares.
+## A held tie lagged
+
+Islands of crystals stood 100 to 270 ns off for minutes, while their ties claimed 12 to 25 ns. Each fit held the change of rate to 3 ns/s, as if the last rate were exact.
+Crystals wander faster than that lets the rate follow. The line runs through the last 2 s, so it is then off at the present by a second's worth of the rate's error.
+
+| the rate's step | in the ellipse: 11002599, 11002672, 11002852 | 11002672 delivers |
+|---|---|---|
+| 3 ns/s | 84, 82, 77% | 86% |
+| 10 | 95, 95, 99% | 87% |
+| 30 | 97, 95, 98% | 83% |
+
+I chose 15.

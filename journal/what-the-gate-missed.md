@@ -67,5 +67,4 @@ The track takes such a fix in full, so some memory is needed. A sound fix now bo
 The cost was measured with the plain bound, on 422 draws of 90 s from seeds 13030001 and 13033001, each with a faulty site, under 16 stations, and under ten aircraft of which 85% have only Mode A/C.
 Delivery rose from 78.3 to 81.3%. The same two draws missed before and after, and only 13034487 had reports over 150 m aside.
 
-**Open: those two** (`KnownBug.ASiteThatCreepsUnderModeAcTraffic…`). In 13034487 a beacon creeps, and the fit blames a station for some ten seconds; reports are up to 190 m off.
-In 13030139 a station creeps, the fit finds only an echo of 15 m, and five heights are about 150 to 200 m off.
+Those two, 13034487 and 13030139, had [other causes](errors-by-station.md).

@@ -1,4 +1,4 @@
-# Open: a known odd network still gives wrong reports, and doubt gives silence
+# Odd networks gave wrong reports. Open: doubt gives silence
 
 **Found by** `bench/odd_networks.py`. [Accuracy](../../docs/accuracy.md#odd-networks) has the figures, and `bench/odd_networks_known.txt` the seeds.
 [The fit](../one-fit.md), [the gate](../gate-on-risk.md), [a better test for faults that begin](../faults-that-begin.md) and [tests that age](../tests-that-age.md) mended most.
@@ -10,18 +10,13 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11001001 | cd7a1667 | 4 | 92.3% | 11001469 and 11001510: far aircraft, 4 reports each. 11001050: a squawk taken for an altitude. 11001551: one Mode S report 1.9 km off, from untested fixes that agreed on a leap. |
 | 11002001 | a875c7f4 | 2 | 91.3% | 11002062: [a fault that only another region saw](../tests-that-age.md#two-regions). 11002599: [a loose tie by aircraft](../tests-that-age.md#loose-ties). |
 
-One of the known draws misses with the present engine:
-
-| draw | what | cause, and what to try |
-|---|---|---|
-| 11001510, `KnownBug.AFarAircraftIsWrongFourTimesRunning` | Four in a row are up to 211 m off. | No site near it is faulty. Its fixes move 4 m for each metre at a station, with a lasting deviation of 38 m. Faint echoes are the likely cause, and their present chance leaves it just at the gate's limit. A limit of 36 m on the lasting error is untried on it. |
+11001510, 11002810 and two draws with `--mode-ac-share 0.85` had [causes of their own](../errors-by-station.md), and pass now.
 
 From 11001001 on, a draw is also judged with its first 10 s. On the test grid, [a lone beacon that creeps under one aircraft](../tests-that-age.md#what-each-step-gained) still spoils 0.65% of the fixes that pass the gate
 (`KnownBug.ALoneBeaconThatCreepsUnderOneAircraftSpoilsAFewFixes`). These silences are open too:
 
 | kind | draws | cause |
 |---|---|---|
-| A site creeps where most aircraft have only Mode A/C (`--mode-ac-share 0.85`). | 13030139, 13034487 | The fit is slow to find it, and [blames another fault meanwhile](../what-the-gate-missed.md#how-long-a-mode-ac-track-stays-in-doubt). |
 | `ordinary-day` is 2.8 points below 0.4.0 in the first minute of seed 7101. | | [A slow start](../gate-on-risk.md#the-first-minute-of-ordinary-day), at no one site. |
 
 **What failed.** Refusing every Mode S fix until aircraft have borne its stations out took 40 ordinary draws from 90 to 71% delivered. A doubt for each cell, from how far its beacon's paths disagree,
@@ -29,4 +24,4 @@ removed none of the wrong reports in the first 1,000 draws' failures, and cost t
 
 0.4.0 gave over 10 points fewer reports than 0.3.0 in draws 12, 313, 349, 351, 381, 554, 578, 654, 731, 796, 862, 876 and 914, counted from 1,000,000. The last now delivers 91%, for 0.3.0's 97%. The others were not compared again.
 
-**Tests.** `KnownSeed.OddNetworks`, `OddNetworks.GiveNoWrongReports`, `OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports`, `KnownBug.ASiteThatCreepsUnderModeAcTrafficSpoilsReports`, `KnownBug.AnOrdinaryDayStartsSlowly`.
+**Tests.** `KnownSeed.OddNetworks`, `OddNetworks.GiveNoWrongReports`, `OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports`, `OddNetworks.ASiteThatCreepsUnderModeAcTrafficSpoilsNoReports`, `OddNetworks.AFarAircraftIsNotReportedBehindItsTurn`, `KnownBug.AnOrdinaryDayStartsSlowly`.

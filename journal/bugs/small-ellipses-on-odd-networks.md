@@ -13,6 +13,6 @@ Both have about one path a station, so aircraft probably tie their cells. I had 
 
 Seven kinds then pooled to over 98%, so less of each clock's variance is counted. Of the 19 draws that had been under 92%, six then held under 85%.
 
-**Left.** In 909 new draws from 11002001 every kind pools to between 96.1 and 97.7%, and nine hold under 85%, which only just meets the target. The worst is 11002818, with 42% under a beacon in feet. In 9201218 five stations have no fault of timing, and the fit's best guess is an echo of 10 m, which is too small to adopt.
+Then 11 of 1,000 from 11002001 held under 85%. [Three more causes](../errors-by-station.md) were a tie that lagged, air that took up a beacon's height, and faint echoes among few stations.
 
-**Tests.** `OddNetworks.PooledEllipsesHold`, `OddNetworks.EllipsesThatWereFarTooSmallHold`, `KnownBug.OddNetworksGiveSmallEllipses`.
+**Tests.** `OddNetworks.PooledEllipsesHold`, `OddNetworks.EllipsesThatWereFarTooSmallHold`.

@@ -61,16 +61,17 @@ if(NOT WAM_SANITIZE)
                12000077 12000542 12000766 12001023)
   wam_odd_test_expecting(OddNetworks.AnAltitudeThatTurnsFalseSpoilsNoReport
                          "all . 1 . 9[5-9][^\n]*% . 0 . 0 . " 9310678)
-  wam_odd_test_expecting(KnownBug.AFarAircraftIsWrongFourTimesRunning "in a row: 11001510" 11001510)
-  wam_odd_test_expecting(KnownBug.OddNetworksGiveSmallEllipses "in the ellipse: 9201218" 9201218)
-  wam_odd_test(OddNetworks.EllipsesThatWereFarTooSmallHold 9310182 10000132 10000266)
+  wam_odd_test(OddNetworks.AFarAircraftIsNotReportedBehindItsTurn 11001510)
+  wam_odd_test(OddNetworks.EllipsesThatWereFarTooSmallHold 9201218 9310182 10000132 10000266 11002818
+               11002852)
   set_tests_properties(OddNetworks.EllipsesThatWereFarTooSmallHold
                        PROPERTIES FAIL_REGULAR_EXPRESSION "85% in the ellipse: [0-9]")
   # 0.4.0 delivers 99.7%.
   wam_odd_test_expecting(OddNetworks.ASkyOfModeAcAloneIsDelivered
                          "all . 1 . (9[7-9]|100)[.][0-9]*% . [0-9.]*% . 0 . 0 " 10000087)
-  wam_odd_test_expecting(KnownBug.ASiteThatCreepsUnderModeAcTrafficSpoilsReports
-                         "(150 m|wrong):[ 0-9]*[0-9]" --mode-ac-share 0.85 --seconds 90 13030139 13034487)
+  wam_odd_test(OddNetworks.ASiteThatCreepsUnderModeAcTrafficSpoilsNoReports --mode-ac-share 0.85
+               --seconds 90 13030139 13034487)
+  wam_odd_test(OddNetworks.ABeaconThatCreepsUnderModeAcAloneSpoilsNoReports 11002810)
 
   # 0.4.0 delivers 97.2%, and 1.5 points less would do.
   add_test(NAME KnownBug.AnOrdinaryDayStartsSlowly

@@ -43,6 +43,9 @@ constexpr double kGuideSlackM = 100;
 // Two offsets that are more standard deviations apart than this do not both have their stated
 // error.
 constexpr double kAgreeingSigmas = 2;
+// Neither weather nor an altimeter changes much in this time. If the offset does, a site may be
+// creeping.
+constexpr double kSteadyForS = 20;
 // At each fix. One whose noise happens to tell against a fault does not clear the map.
 constexpr float kDoubtKept = 0.5F;
 
@@ -184,12 +187,18 @@ void HeightFilter::learn_offset(WallTime time, Estimate timed, double lasting_va
   const auto toward = [gain](float from, double to) {
     return static_cast<float>(from + gain * (to - from));
   };
+  const Offset before = offset_;
   offset_ = {time,
              toward(offset_.value_m, offset_.value_m + miss_m),
              static_cast<float>(kept + square(gain) * variance),
              toward(offset_.lasting_variance, lasting_variance),
              toward(offset_.altitude_m, altitude.value_m),
              static_cast<float>(square(regional_offset.sigma_m))};
+  const double aged = std::min(std::abs(to_seconds(time - before.time)) / kSteadyForS, 1.0);
+  offset_.earlier_m = static_cast<float>(
+      std::lerp(before.earlier_m, offset_.value_m + regional_offset.value_m, aged));
+  offset_.earlier_variance = static_cast<float>(
+      std::lerp(before.earlier_variance, offset_.noise_variance + offset_.lasting_variance, aged));
 }
 
 std::optional<Height> HeightFilter::altitude(WallTime time) const {
@@ -236,7 +245,14 @@ std::optional<Height> HeightFilter::guide(WallTime time, Height regional_offset)
 
 std::optional<Height> HeightFilter::height(WallTime time, Height regional_offset) const {
   if (altitude_.recent(time) || !timed_.recent(time)) {
-    return by_altitude(time, regional_offset, map_variance_);
+    std::optional<Height> height = by_altitude(time, regional_offset, map_variance_);
+    if (height && offset_.time.ns != 0) {
+      const double moved_m = offset_.value_m + regional_offset.value_m - offset_.earlier_m;
+      const double unexplained =
+          square(moved_m / kAgreeingSigmas) - offset_.earlier_variance - offset_.noise_variance;
+      height->sigma_m = std::sqrt(square(height->sigma_m) + std::max(unexplained, 0.0));
+    }
+    return height;
   }
   const Estimate timed = timed_.at(time);
   return Height{timed.value_m, std::sqrt(timed.variance + timed_lasting_variance_)};

@@ -89,6 +89,8 @@ class HeightFilter {
     float lasting_variance = 0;   // What they would not.
     float altitude_m = 0;         // The mean at which it was learned.
     float regional_variance = 0;  // Of the offset that it was last measured from.
+    float earlier_m = 0;          // The sum of the two offsets, a little while ago.
+    float earlier_variance = 0;
   };
 
   [[nodiscard]] double offset_variance(WallTime time, double altitude_m,

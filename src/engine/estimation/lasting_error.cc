@@ -63,10 +63,12 @@ void LastingError::on_full_fix(Fix fix, double apart_m) {
   on_fix(fix, fix.covariance_m2, 0);
 }
 
+Eigen::Matrix2d LastingError::fix_m2() const { return information_.cast<double>().inverse(); }
+
 // Residuals that stay larger than the stations' noise explains show errors that stand still.
 Eigen::Matrix2d LastingError::covariance_m2() const {
-  const Eigen::Matrix2d fix_m2 = information_.cast<double>().inverse();
-  return fix_m2 * lasting_.cast<double>() * fix_m2 + std::max(0.0, misfit_ - 1.0) * fix_m2 +
+  const Eigen::Matrix2d usual_m2 = fix_m2();
+  return usual_m2 * lasting_.cast<double>() * usual_m2 + std::max(0.0, misfit_ - 1.0) * usual_m2 +
          doubt_m2_ * Eigen::Matrix2d::Identity();
 }
 

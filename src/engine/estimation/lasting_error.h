@@ -26,7 +26,8 @@ class LastingError {
   [[nodiscard]] Eigen::Matrix2d covariance_m2() const;
   // The whole error of a filter whose own covariance is `own_m2`.
   [[nodiscard]] Eigen::Matrix2d whole_m2(const Eigen::Matrix2d& own_m2) const;
-  // Of a typical recent fix, on both axes together.
+  // Of a typical recent fix: as it states, and on both axes together as its residuals show.
+  [[nodiscard]] Eigen::Matrix2d fix_m2() const;
   [[nodiscard]] double fix_variance_m2() const;
 
   template <class Self>

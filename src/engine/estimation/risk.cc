@@ -49,7 +49,10 @@ constexpr double kMinorShare = 0.6;
 
 // Of a clock's own lasting variance. The fit's covariance has the rest, as the noise of its paths.
 // The trials are in journal/gate-on-risk.md.
-constexpr double kOwnShare = 0.7;
+constexpr double kOwnShare = 0.55;
+// Faint echoes show in no clock, and in aircraft's residuals only as far as stations are to spare.
+// This is each station's variance by them, times that number.
+constexpr double kFaintEchoesM2 = 12;
 // Clocks share their beacons, so their errors average away over no more stations than this.
 constexpr double kMostIndependentClocks = 10;
 
@@ -130,6 +133,7 @@ struct LinearFix {
   ByStation<3> gain;
   Vector3d height_gain;  // The same for the height that was given.
   bool will_be_sampled;
+  double suspicion = 1;  // A factor on the chance of each untested place.
   int left_out;
 
   // The log of the odds that no station needed leaving out.
@@ -344,8 +348,9 @@ class Weighed {
         evidence < 0) {
       evidence = std::min(test.fit, 0.0);
     }
-    stories.add(fault_, size.chance, evidence, size.untested ? kWorstUntestedRisk : kWorstRisk,
-                error);
+    const double suspicion = size.untested && fault_.dimensions() == 3 ? fix_.suspicion : 1;
+    stories.add(fault_, std::min(suspicion * size.chance, 1.0), evidence,
+                size.untested ? kWorstUntestedRisk : kWorstRisk, error);
     if (size.chance > FeltFaults::kLikely) {
       // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
       const double chance = size.chance * maths::exp(std::clamp(evidence, -100.0, 0.0));
@@ -431,6 +436,18 @@ template <int Numbers>
   }
 }
 
+// The fit has no Mode A/C plots. Those that tell against a station's stamps tell as much against
+// any untested place.
+double suspicion_by_plots(std::span<const Threat> threats) {
+  double chance = kModeAcOffsetChance;
+  for (const Threat& threat : threats) {
+    if (threat.fault.kind == FaultKind::kFrameOffset) {
+      chance = std::max(chance, threat.chance);
+    }
+  }
+  return chance / kModeAcOffsetChance;
+}
+
 void add_threats(Exposure& exposure, const LinearFix& fix, Stories& stories, Matrix4d& lasting_m2) {
   Lateness lateness;
   for (const Threat& threat : exposure.threats) {
@@ -488,7 +505,8 @@ void add_glitches(const LinearFix& linear, const Residuals& fix, double evidence
 
 Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const StationId> stations,
              bool mode_ac, Exposure& exposure) {
-  const LinearFix linear(fix, timings, mode_ac, exposure.map_m2);
+  LinearFix linear(fix, timings, mode_ac, exposure.map_m2);
+  linear.suspicion = suspicion_by_plots(exposure.threats);
   Matrix4d lasting_m2 = Matrix4d::Zero();  // Its rows are those of Error.
   lasting_m2.topLeftCorner<3, 3>() =
       linear.gain.transpose().lazyProduct(exposure.covariance_m2.lazyProduct(linear.gain).eval());
@@ -510,6 +528,9 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
 
   Stories stories(fix.covariance_m2, major_sigma_m(0.5 * (fix.covariance_m2 + level_m2)),
                   0.5 * fix.height.sigma_m);
+  // For the ellipse only, since the stories have them as threats.
+  const auto aside = linear.gain.leftCols<2>();
+  level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * aside.transpose().lazyProduct(aside);
   add_threats(exposure, linear, stories, lasting_m2);
   if (!mode_ac && fix.chi_square > kQuietChiSquare) {
     const Residuals& used = linear.used;

@@ -13,6 +13,9 @@
 
 namespace wam::engine {
 
+// That a station's Mode A/C stamps are off by one size, before any test.
+constexpr double kModeAcOffsetChance = 0.03;
+
 // `fix` was solved from `timings`, which are of `stations`. `exposure` has a row for each. A Mode
 // A/C track weighs each reception by itself, so only a Mode S fix is also tested for a glitch in
 // one.

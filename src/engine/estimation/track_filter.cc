@@ -251,8 +251,10 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
     return p(row, column) - gain(row, 0) * p(0, column) - gain(row, 1) * p(1, column);
   }));
 
+  // A fix that is coarser than the rest shows less of a lean, and so erases less.
+  const double say = std::min(lasting_.fix_variance_m2() / fix_m2.trace(), 1.0);
   const Eigen::Vector2d whitened = innovation.cwiseQuotient(spread.diagonal().cwiseSqrt());
-  lean_ += static_cast<float>(kLeanGain) * (whitened.cast<float>() - lean_);
+  lean_ += (kLeanGain * (std::sqrt(say) * whitened - say * lean_.cast<double>())).cast<float>();
   lasting_.on_fix(fix, fix_m2, 0.5 * (gain(0, 0) + gain(1, 1)));
 
   position_ecef_m_ = fix.position_ecef_m + level.transpose() * state.head<2>();
@@ -264,7 +266,13 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
 
 TrackEstimate TrackFilter::estimate() const {
   const Eigen::Matrix2d own{{covariance_[0], covariance_[1]}, {covariance_[1], covariance_[6]}};
-  const Eigen::Matrix2d whole = lasting_.whole_m2(own);
+  Eigen::Matrix2d whole = lasting_.whole_m2(own);
+  // Fixes that keep to one side show how far it lags behind a manoeuvre.
+  if (const double lean2 = lean_.squaredNorm(); lean2 > kIdleLean2) {
+    const Eigen::Vector2d lag_m =
+        lasting_.fix_m2().diagonal().cwiseSqrt().cwiseProduct(lean_.cast<double>());
+    whole += (1 - kIdleLean2 / lean2) * lag_m * lag_m.transpose();
+  }
   return {.position_ecef_m = position_ecef_m_,
           .covariance_m2 = whole,
           .premature = time_ - born_ < kNewTrack &&

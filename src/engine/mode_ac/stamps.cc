@@ -7,6 +7,7 @@
 #include <boost/container/static_vector.hpp>
 #include <cmath>
 
+#include "engine/estimation/risk.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/mode_ac/degarbling/overlap.h"
 #include "engine/mode_ac/grouping/plotting.h"
@@ -20,7 +21,6 @@ using maths::square;
 
 // Before any test, a receiver may be off by a sample or a pulse, or by a good part of a frame.
 constexpr std::array kOffsetSigmasM{300.0, 5000.0};
-constexpr double kOffsetChance = 0.03;  // Of each.
 // An offset that is known to be under this is no worse than a station's other errors.
 constexpr double kHarmlessM = 30;
 // A station that is known so well is tested again only this often.
@@ -217,7 +217,7 @@ void ModeAcStamps::add_threats(std::span<const StationId> stations, WallTime now
     for (const double sigma_m : kOffsetSigmasM) {
       const double left_m2 = 1 / (1 / square(sigma_m) + weight);
       const double evidence = std::min(0.5 * square(weight * mean_m) * left_m2, 50.0);
-      const double odds = kOffsetChance * std::sqrt(left_m2) / sigma_m * maths::exp(evidence);
+      const double odds = kModeAcOffsetChance * std::sqrt(left_m2) / sigma_m * maths::exp(evidence);
       add(odds / (1 + odds), weight * mean_m * left_m2, std::sqrt(left_m2));
     }
   }

@@ -1,5 +1,4 @@
 // Which stations a reply is solved from, when more hear it than can be used together.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_s/test_flights.h"
@@ -105,7 +104,7 @@ TEST(ModeSGroup, ANewAircraftDoesNotWaitForALateLinkBeforeItsFirstReportIsDue) {
   }
 }
 
-TEST(KnownBug, ANewAircraftAtTheEdgeOfCoverageWaitsForALateLink) {
+TEST(ModeSGroup, ANewAircraftAtTheEdgeOfCoverageDoesNotWaitForALateLink) {
   const std::vector<Report> reports = reports_outside_a_network_with_a_late_link(32.3);
   ASSERT_GE(reports.size(), 4U);
   ASSERT_GT(reports.front().time, kStart + 1s);
@@ -113,7 +112,7 @@ TEST(KnownBug, ANewAircraftAtTheEdgeOfCoverageWaitsForALateLink) {
   for (const Report& report : reports) {
     oldest_ms = std::max(oldest_ms, to_ms(report.published - report.time));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(oldest_ms, 200), "oldest_ms");
+  EXPECT_LT(oldest_ms, 200);
 }
 
 TEST(ModeSGroup, RepliesStopWaitingOnceTheLateLinksArePromptAgain) {

@@ -28,6 +28,9 @@ constexpr Duration kSupplantedAfter = 2s;
 // A track that has wanted a fix for this long is not merely unlucky.
 constexpr Duration kStarvedAfter = 600ms;
 constexpr Duration kFirstReportTakes = 3s;
+// A new track is held to a tighter limit for 5 s. One that is this sharp may only need to age.
+constexpr double kNearlyReportedM = 60;
+constexpr Duration kFirstReportAtTheEdgeTakes = 8s;
 
 constexpr Duration kCandidateLasts = 6s;
 constexpr Duration kTrackLasts = 30s;
@@ -38,8 +41,13 @@ bool is_guarded(const Frame& frame) { return mode_s_sender(frame).value_or(Sende
 
 bool ModeSSender::falls_short() const {
   return std::ranges::any_of(aircraft_, [](const Aircraft& each) {
-    const WallTime expected = std::max(each.track.next_due(), each.born + kFirstReportTakes);
-    return each.track.confirmed() && each.track.last_fix() - expected > kStarvedAfter;
+    const auto is_overdue = [&](Duration first_takes) {
+      return each.track.last_fix() - std::max(each.track.next_due(), each.born + first_takes) >
+             kStarvedAfter;
+    };
+    return each.track.confirmed() && is_overdue(kFirstReportTakes) &&
+           (is_overdue(kFirstReportAtTheEdgeTakes) ||
+            major_sigma_m(each.track.filter().estimate().covariance_m2) > kNearlyReportedM);
   });
 }
 

@@ -28,7 +28,8 @@ constexpr double kMostForOneAltimeter = 6;
 // What is learned from aircraft must not grow to fit any error.
 constexpr double kMostNoiseRatio = 4;
 // Weather moves the layered part of the air by a tenth. The prior has long tails, so anything from
-// a vacuum to air that does not thin is within reach.
+// a vacuum to air that does not thin is within reach. One towards denser layers would take up a
+// beacon's wrong height.
 constexpr std::array<double, 2> kAirSigmas{0.1, 0.05};
 // Where only aircraft tie two parts of the network, that holds to about this.
 constexpr double kTieM = 8;
@@ -351,9 +352,9 @@ double Adjustment::add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient
   for (int term = 0; term < Story::kWeatherTerms; ++term) {
     hold(weather_column() + term, story_.weather_m[term], usual_height_variances_m2()[term]);
   }
+  const double tail = story_.air.squaredNorm() - square(std::max(story_.air.x(), 0.0));
   for (int part = 0; part < 2; ++part) {
-    hold(air_column() + part, story_.air[part],
-         square(kAirSigmas.at(part)) + story_.air.squaredNorm() / 2);
+    hold(air_column() + part, story_.air[part], square(kAirSigmas.at(part)) + tail / 2);
   }
   for (std::size_t i = 0; i < story_.faults.size(); ++i) {
     const AdoptedFault& adopted = story_.faults[i];

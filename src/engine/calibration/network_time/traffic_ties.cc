@@ -15,9 +15,9 @@ namespace {
 using maths::square;
 
 constexpr double kOutlierSigmas = 4;
-// Islands that agree already are only held together. Their rates then part by some ns/s, and the
-// fit is repeated ten times a second.
-constexpr double kRateStepNsPerS = 3;
+// Islands that agree already are only held together. This is how far crystals' rates part in the
+// seconds that replies take to show it. With less, the tie lags (journal/traffic-ties.md).
+constexpr double kRateStepNsPerS = 15;
 constexpr std::size_t kFewestToHold = 2;
 // Two points of a line are free, and an aircraft may repeat its error.
 constexpr std::size_t kFewestToJoin = 6;

@@ -1,0 +1,27 @@
+# Each station's true error, laid beside the fix
+
+**Problem.** Three odd networks still gave wrong reports, and 11 of 1,000 held under 85% in their ellipses. All had been put down to faint echoes or to a slow fit, from the reports alone.
+
+**Method.** A fix's residuals, plus its true error projected on each line of sight, give what each station was really off by. I logged that beside every wrong report, with the fit in force.
+It showed six causes, and only the last was faint echoes.
+
+| draw | what the stations showed | the mend | without it | with it |
+|---|---|---|---|---|
+| 11001510 | Sound fixes were under 100 m off, and the reports 160 to 210 m. The track lagged in a hard turn along its weak axis. Fixes in doubt, whose whitened misses are nearly 0, kept erasing its lean. | A coarse fix erases less, and the ellipse holds the lean. | 4 wrong; 2 with either half | none |
+| 11002599, 11002672, 11002852, 13034487 | Whole cells stood 30 to 80 m off, for minutes. | [A tie by aircraft follows rates faster.](traffic-ties.md#a-held-tie-lagged) | 84, 82 and 77% in the ellipse; 7 wrong in the last | 95 to 99%; none |
+| 11002818 | The fit took a beacon in feet for air of 700 N-units. | The air's prior has no long tail towards denser layers. | 42% | 100% |
+| 13030139 | A station crept, right under the aircraft. Its height left its altitude by 200 m in 12 s. | An offset that moves faster than its variance allows widens the height's error. | 5 heights wrong | none |
+| 11002810, found on the way | A lone beacon crept under Mode A/C alone, so the fit had no reply. The tile saw the misfit, and blamed only stamps. | Untested places gain odds as the stamps do. | 4 wrong, 67% delivered | none, 58% |
+| 9201218 | Two of five stations were 10 to 15 m off, with next to no residual. | Each station has 12 m² more lasting variance, divided by the spare measurements. Clocks' own count 0.55, for 0.7. | 81%, 87% delivered | 88%, 85% |
+
+## What failed
+
+- **Air with a long tail only where it is thin.** Air that does not thin was then never learned.
+- **A wall in the air's prior, at 380 to 450 N-units.** It mended the draw too, but good fixes under a lone creeping beacon fell from 41% to between 38 and 39.7%.
+- **Doubting a height that one station alone holds against the altitude.** It changed nothing in 13030139, probably since the map there was too vague for the two to disagree.
+- **Letting a fix refute only 95% of a likely fault.** With the tie mended, 13034487 had no wrong report left, and this took it from 91 to 77% delivered.
+- **Whitening the lean along the fix's own axes.** It left all four wrong reports of 11001510.
+- **A flat 5 m² for faint echoes, with 0.4 of the clocks' variance.** On 363 draws of under 25 stations, disciplined clocks pooled to 98.1% and counters to 94.8%.
+  Quiet clocks are too narrow only where few stations test them.
+
+The wider error made a new aircraft at the edge of coverage wait for a late link, as one 300 m farther out already did. A track within 60 m now gets 8 s for its first report, which mended both.
