@@ -94,7 +94,15 @@ In each, 15 to 60% of the stations are dragged by 40 to 1,000 ns/s from 30 s, an
 **What lost** is in commit 6078329a. A limit that rises with the region's usual share of misfits won back about a point in bad weather. Forgetting misfits slowly, or counting them from 3.5 standard deviations, each saved one wrong report more.
 Counting an aircraft's first misfit too made an upheaval each second in bad weather. Three or ten times the allowance for a wrong place gave 8 and 17 wrong reports for 9, and less delivered.
 
-**What is left** is a report or three just over 150 m. Some are from the second or two before any rule can be sure. Others seem to be of tracks that keep the velocity which the drag gave them.
+**Two more causes** showed in what was left, 11 wrong reports in eight draws.
+
+| cause | change | result |
+|---|---|---|
+| In draw 3146, clocks that followed two aircraft took on their errors, and a report was 285 m off. | Unless most clocks are held, the gate multiplies the variance by 8 over the number of aircraft. | 10 wrong, and 0.6 point less delivered on those draws. |
+| Tracks kept the velocity that a drag had given them, and the coarse fixes after the upheaval did not correct it. | Start those tracks again (commit 4358d941). | It lost: 1.3 points less delivered, and young tracks gave other wrong reports. After every upheaval, it cost 14 points in bad weather. |
+| | **Widen them by 200 m and 30 m/s,** if a clock was contradicted first. | 4 wrong, one of them new. |
+
+**Still open.** A third set of 300 drags had 4 wrong reports in 87,000, of 153 to 173 m. All were in the first 3 s of the drag. The new one above is 218 m off, 3 s after a step back.
 
 ## Real arrival times
 

@@ -49,8 +49,8 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(KnownSeed.OddNetworksWithGnss 900000087 900000133 900000157 900000280 900001060)
   wam_odd_test_expecting(OddNetworks.AStepOfManyGnssClocksSpoilsNoReport "all . 3 . [^\n]*% . 0 . 0 . "
                          900001071 900003017 900003251)
-  wam_odd_test_expecting(OddNetworks.AFastDragOfGnssSpoilsNoReport "all . 1 . [^\n]*% . 0 . 0 . "
-                         900003260)
+  wam_odd_test_expecting(OddNetworks.AFastDragOfGnssSpoilsNoReport "all . 2 . [^\n]*% . 0 . 0 . "
+                         900003146 900003260)
   wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                          "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387

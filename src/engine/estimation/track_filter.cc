@@ -264,6 +264,13 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
   ++fixes_;
 }
 
+void TrackFilter::doubt(double position_m, double velocity_m_per_s) {
+  Covariance covariance = covariance_after(0);
+  covariance.diagonal().head<2>().array() += square(position_m);
+  covariance.diagonal().segment<2>(2).array() += square(velocity_m_per_s);
+  store(covariance);
+}
+
 TrackEstimate TrackFilter::estimate() const {
   const Eigen::Matrix2d own{{covariance_[0], covariance_[1]}, {covariance_[1], covariance_[6]}};
   Eigen::Matrix2d whole = lasting_.whole_m2(own);

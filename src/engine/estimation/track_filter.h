@@ -45,6 +45,8 @@ class TrackFilter {
   // For the right aircraft it is at most about chi-square with two degrees of freedom.
   [[nodiscard]] double distance2(WallTime time, const Fix& fix) const;
 
+  // For when its last fixes may have led it so far astray.
+  void doubt(double position_m, double velocity_m_per_s);
   // A fix from before the last is ignored.
   void update(WallTime time, const Fix& fix);
 

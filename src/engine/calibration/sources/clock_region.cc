@@ -65,6 +65,7 @@ constexpr Duration kJoltCountsFor = 3s;
 constexpr Spread kAnyAttack{kJustFound.offset_ns2, 1000 * 1000};
 // By then no beacon's measurement from before a step is in use.
 constexpr Duration kStepLingersFor = 3s;
+constexpr Duration kRoughFor = 10s;
 constexpr std::uint32_t kMostFailures = 200;
 
 bool is_known(const ClockMember& member) { return member.map.has_value(); }
@@ -338,6 +339,25 @@ void ClockRegion::count_jolts() {
   if (jolts >= kJoltsForAnUpheaval) {
     measure_all_anew();
   }
+}
+
+bool ClockRegion::was_dragged() const {
+  return is_recovering() && std::ranges::any_of(members(), [&](const ClockMember& each) {
+           return each.strayed_at <= upheaval_at_ && upheaval_at_ - each.strayed_at < kHeldTogether;
+         });
+}
+
+bool ClockRegion::is_recovering() const { return stepped_at_ - upheaval_at_ < kRoughFor; }
+
+// The first replies after an upheaval are placed by clocks that are far off. And clocks that follow
+// a few aircraft take on the errors that those repeat.
+double ClockRegion::roughness() const {
+  const auto in_use = std::ranges::count_if(
+      members(), [](const ClockMember& each) { return each.piece.has_value(); });
+  const bool is_held = 2 * std::ranges::count_if(members(), &ClockMember::is_held) > in_use;
+  const double by_few =
+      is_held ? 1 : kAircraftToFollowBy / std::max(static_cast<double>(aircraft_.size()), 1.0);
+  return std::max<double>(by_few, is_recovering() ? 2 : 1);
 }
 
 bool ClockRegion::may_have_stepped(std::size_t member) const {

@@ -39,6 +39,10 @@ class ClockRegion {
   [[nodiscard]] RegionTime epoch() const { return belief_.epoch; }
   // When it last had to measure all its clocks anew.
   [[nodiscard]] WallTime upheaval_at() const { return upheaval_at_; }
+  // Its clocks had been off for long enough before that to mislead tracks.
+  [[nodiscard]] bool was_dragged() const;
+  // The factor by which the filter's variances are too small just now.
+  [[nodiscard]] double roughness() const;
   // Clocks here have just stepped, and that one has not been measured since.
   [[nodiscard]] bool may_have_stepped(std::size_t member) const;
   [[nodiscard]] double apart_ns2(std::size_t one, std::size_t other) const {
@@ -58,6 +62,7 @@ class ClockRegion {
     std::uint8_t misfits = 0;  // Its replies since, that fitted no place on GNSS clocks.
   };
 
+  [[nodiscard]] bool is_recovering() const;
   void follow_records(const Input& input);
   void advance(WallTime now);
   void start_by_gnss(WallTime now);
