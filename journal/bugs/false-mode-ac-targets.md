@@ -5,7 +5,7 @@
 **How it showed.** 64 runs of `formations`, seeds 1700001 to 1700064, had 19 second targets in 2.66 million reports.
 
 **Cause.** One estimator proposes a track, gives it replies and judges it, so its odds cannot show that it is wrong. The rules are therefore
-[in the publisher](../../docs/publishing.md#probation), and look only at reports.
+[in the publisher](../../docs/tracking.md#probation), and look only at reports.
 
 | kind | example in `formations` | rule | test in `OnProbation` |
 |---|---|---|---|

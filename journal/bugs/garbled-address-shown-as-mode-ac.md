@@ -8,7 +8,7 @@
 track's next reply, and by then was too vague to match. And a target whose track had come to follow an address was not ended, so displays coasted it.
 
 **Fix.** The track is also taken back to the time of such a sighting. Its target ends once it surely follows an address. A Mode S report
-[holds its place](../../docs/publishing.md#one-target-at-one-place) against Mode A/C reports.
+[holds its place](../../docs/tracking.md#one-target-at-one-place) against Mode A/C reports.
 
 **Test.** `ModeAc.OneModeSReplyIsEnoughToStopItsModeAcTarget`, `ModeAc.ATargetEndsOnceItsAircraftIsHeardInModeS`.
 

@@ -8,7 +8,7 @@
 
 | cause | fix | test |
 |---|---|---|
-| A wingman adds its pulses, or a track takes a neighbour's replies, and the code went out with the first report that believed it. | [A code is stated once it is repeated](../../docs/publishing.md#probation), and an emergency code at once. | `OnProbation.ANewSquawkIsStatedAtItsThirdReportRunning`, `AnAltitudeThatLeapsIsStatedOnceItIsRepeated`, `AnEmergencyNeverWaits` |
+| A wingman adds its pulses, or a track takes a neighbour's replies, and the code went out with the first report that believed it. | [A code is stated once it is repeated](../../docs/tracking.md#probation), and an emergency code at once. | `OnProbation.ANewSquawkIsStatedAtItsThirdReportRunning`, `AnAltitudeThatLeapsIsStatedOnceItIsRepeated`, `AnEmergencyNeverWaits` |
 | Two aircraft's replies merge at pass after pass. One clean reading of the sum outweighed any reading of a part. | A squawk is null for 15 s after a part of it comes alone. | `ModeAc.TheSumOfTwoSquawksIsNotStatedOnceEitherIsHeardAlone` |
 | Both codes were legal altitudes that fitted the timing. A garbled reply is cheaper to explain from a squawk than from an altitude, so a few of them swapped the two for good (`formations` 2400017: 80 s, on three aircraft). | Only the timing, or a climb or a descent, tells the two apart. | `CodeFilterTest.GarbledRepliesDoNotTellWhichOfTwoCodesIsTheAltitude` |
 

@@ -1,6 +1,6 @@
 // The last check on every report, and all that the feed's promises need to be remembered: the next
 // seq, each target's last time, and the ids and track numbers in use. It outlives a reset and an
-// upgrade of the engine, so its encoding is a stable format (docs/publishing.md).
+// upgrade of the engine, so its encoding is a stable format (docs/tracking.md#publishing).
 #pragma once
 
 #include <algorithm>
