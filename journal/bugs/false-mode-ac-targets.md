@@ -95,3 +95,4 @@ Two weaker rules failed on those flights. Any reply of the neighbour's track doe
 | `peak` | 7300041 | 99.94%, as before | none |
 
 **What remains.** The aim of 1 in 10 million is not shown to be met. An id can still pass to an aircraft that has no target, since nothing is then known to be missing. That gives no second target, and the place is that aircraft's.
+One build showed one false report in `dense-900` 420049: a reply of four stations on the track's line, with no aircraft within 400 m. I take it for clutter that fitted after the aircraft had gone, and did not prove that.

@@ -78,3 +78,16 @@ Likewise a track between two aircraft 30 m apart has the codes of one, and may b
 |---|---|---|---|
 | 705 | An altitude 224 ft behind a descent that steepened | The climb since the last altitude was cut down to whole steps of 100 ft, and such steps show a new rate late. | It is rounded, which left one of the test's three misses. Such an altitude is also stale after 2 s (`ModeSHeights.ACoarseAltitudeDoesNotLag…`). In 1,000 such flights the worst is then 205 ft, and no other is over 200. |
 | 200070 | An old squawk for up to 14 s | That scenario's transponders raise no alert at a change, and no reply with the new squawk was solved. Only ASTERIX and the feed's protocol said that it was stale. | JSON has `squawk_stale` too. |
+
+The other 13 runs with a wrong code had those two kinds again, and five more. Each test failed first.
+
+| run | what | fix | test |
+|---|---|---|---|
+| `ordinary-day` 410008, `formations` 2500012 | 210 to 260 ft behind a climb of 11,000 ft a minute, whose rate the filter did not yet know | The bounds also use the rate that the readings show. | `AltitudeBounds.AClimbThatIsSteeper…` |
+| `dense-900` 410007 | 2,300 for 4,000 ft, from two strangers' receptions | A leap needs three. | `TwoReceptionsDoNotBearOutALeap` |
+| `formations` 2400074 | A clean sum of two altitudes, 220 ft off | A clean reading leaves open what a known neighbour could have garbled. | `ACleanReadingMayHave…` |
+| `formations` 2400027 | A Mode S target had its wingman's altitude, from the track that filled its slot | It must be within 150 ft of the aircraft's own. | `Hover.AFollowerDoesNotGiveIt…` |
+| `ordinary-day` 410022 | 3765 for 0744 in a stack, 30 s after 0744 was last read | A track whose stations disagree needs the proof that thick clutter does. | `GarbledCrowd.SoItStaysLongAfter…` |
+
+They cost no delivery. Mode A/C reports with an altitude fall by 3.6 points in formations, 1 in corridors, 0.4 on an ordinary day and none at the peak.
+Any change to the engine moves this tail, so new runs will show other cases. Nine new runs had one wrong Mode A/C squawk, in `dense-900`, which the next build did not repeat.

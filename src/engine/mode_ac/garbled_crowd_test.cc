@@ -93,6 +93,23 @@ TEST_F(GarbledCrowd, ASquawkIsNullWhileAStationReadsItWithAPulseLess) {
   EXPECT_EQ(std::ranges::count(reports, 03773, &Report::squawk), 0);
 }
 
+// In a stack the neighbours garble every reply, however quiet the channel is.
+TEST_F(GarbledCrowd, SoItStaysLongAfterAPartOfItCameOnce) {
+  interrogate(sky, std::array{straight({-10, 4, 3048}, {0.12, 0, 0}, 00744)}, 100ms, 45s);
+  for (Reception& heard : sky.receptions) {
+    const bool is_spared =
+        heard.station == 1 && heard.delivered > kStart + 3s && heard.delivered < kStart + 5s;
+    if (mode_ac_code(heard.frame) == 00744 && !is_spared) {
+      heard.frame = mode_ac_frame(heard.station <= 4 ? 03765 : 07775);
+    } else if (heard.station > 4 && heard.delivered > kStart + 2s) {
+      heard.frame = mode_ac_frame(mode_ac_code(heard.frame) | 3);
+    }
+  }
+  const std::vector<Report> reports = publish(sky, 45s).reports;
+  EXPECT_GE(reports.size(), 30U);
+  EXPECT_EQ(std::ranges::count(reports, 03765, &Report::squawk), 0);
+}
+
 TEST_F(GarbledCrowd, TracksOfAircraftThatFallSilentDoNotLiveOnClutter) {
   send_garbled(9s, 22s);
   const Published published = publish(sky, 22s);

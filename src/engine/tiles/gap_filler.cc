@@ -30,6 +30,7 @@ constexpr Duration kReportLasts = 11s;
 // would hold even if the reply were a neighbour's.
 constexpr double kFarthestDistance2 = 16;
 constexpr double kHarmlessMissM = 100;
+constexpr std::int32_t kSameLevelFt = 150;
 
 // How much a rate of climb may have changed since the last report.
 constexpr double kClimbSigmaMPerS = 3;
@@ -146,8 +147,11 @@ void GapFiller::on_follower(Report report, const Sighting& sighting, const Conte
   const Report& last = known != nullptr ? known->report : never;
   if (const auto slot = empty_slot(last, report.time, ground_of(report), context);
       slot && !last.shared_address && is_near(report, sighting)) {
-    if (last.time.ns != 0 && !last.pressure_alt_ft) {
-      // Its lane doubts the transponder's altitude.
+    // Its lane may doubt the transponder's altitude, or the track may have taken a wingman's.
+    const auto own_ft = altitude_at(report.time, sighting, last);
+    const std::int32_t feet = report.pressure_alt_ft.value_or(0);
+    if ((last.time.ns != 0 && !last.pressure_alt_ft) ||
+        std::abs(feet - own_ft.value_or(sighting.pressure_alt_ft.value_or(feet))) > kSameLevelFt) {
       report.pressure_alt_ft.reset();
     }
     if (last.time.ns != 0 && !(last.pressure_alt_ft && last.height_dm)) {

@@ -57,7 +57,7 @@ class Hover : public testing::Test {
 
   static Sighting sighting(Duration time) {
     const Eigen::Vector3f at = to_ecef(place(10, 5, 900)).cast<float>();
-    return {kTarget, kStart + time, {at.x(), at.y(), at.z()}, {{0, 0, 0}}, 5};
+    return {kTarget, kStart + time, {at.x(), at.y(), at.z()}, {{0, 0, 0}}, 5, 3000};
   }
 
   void follower_report(Duration time, const Target& target = kTarget, double east_km = 10) {
@@ -67,7 +67,8 @@ class Hover : public testing::Test {
                              .time = kStart + time,
                              .lat_e6 = static_cast<std::int32_t>(position.lat_deg * 1e6),
                              .lon_e6 = static_cast<std::int32_t>(position.lon_deg * 1e6),
-                             .height_dm = 9000},
+                             .height_dm = 9000,
+                             .pressure_alt_ft = follower_ft},
                             sighting(time - 1s), at(time + 50ms));
   }
 
@@ -83,6 +84,7 @@ class Hover : public testing::Test {
   std::vector<Report> overdue(Duration time) { return gap_filler_.overdue({}, at(time)); }
 
   bool is_silent = false;
+  std::optional<std::int32_t> follower_ft;
 
  private:
   std::shared_ptr<const Sites> sites_;
@@ -157,6 +159,15 @@ TEST_F(Hover, AFollowerGivesNoHeightWhereTheModeSReportHadNone) {
     follower_report(second + 1200ms);
     EXPECT_EQ(overdue(second + 1525ms).at(0).height_dm.has_value(), had_height);
   }
+}
+
+TEST_F(Hover, AFollowerDoesNotGiveItAWingmansAltitude) {
+  follower_ft = 3100;
+  follower_report(1200ms);
+  EXPECT_EQ(overdue(1525ms).at(0).pressure_alt_ft, 3100);
+  follower_ft = 3200;
+  follower_report(2200ms);
+  EXPECT_FALSE(overdue(2525ms).at(0).pressure_alt_ft);
 }
 
 TEST_F(Hover, AFollowerNeedsNoEarlierReport) {

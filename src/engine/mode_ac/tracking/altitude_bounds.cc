@@ -1,13 +1,27 @@
 #include "engine/mode_ac/tracking/altitude_bounds.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 namespace wam::engine {
+namespace {
+
+// Two stations that stand together often gain the same pulses (journal/codes-by-pulses.md).
+constexpr int kTellingReceptions = 3;
+
+}  // namespace
+
+// A filter's rate is unknown in just the steepest climbs.
+void AltitudeBounds::note_climb(std::int32_t read_ft, WallTime time) {
+  constexpr Duration kSpan = 2s;
+  if (time - since_ >= kSpan) {
+    seen_ft_per_s_ = static_cast<float>(std::abs(read_ft - std::exchange(since_ft_, read_ft)) /
+                                        to_seconds(time - std::exchange(since_, time)));
+  }
+}
 
 void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_per_s) {
-  // Two stations that stand together often gain the same pulses (journal/codes-by-pulses.md).
-  constexpr int kTellingReceptions = 3;
   // The code filter and the timing tell levels apart that are farther.
   constexpr std::int32_t kReachFt = 5 * gillham::kStepFt;
 
@@ -19,15 +33,22 @@ void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_p
   const int receptions =
       (reading.code == code_ ? receptions_ : 0) + (reading.legible() ? reading.intact : 0);
   receptions_ = static_cast<std::uint8_t>(std::min(receptions, kTellingReceptions));
+  const bool leaps = std::abs(read_ft - last_read_ft().value_or(read_ft)) > kReachFt + moved_ft;
+  support_ = static_cast<std::uint8_t>(
+      std::min((leaps ? 0 : support_) + reading.intact, kTellingReceptions));
+  since_ = leaps ? WallTime{} : since_;
+  note_climb(read_ft, time);
   time_ = time;
   const Code last = std::exchange(code_, reading.code);
   lowest_ft_ = highest_ft_ = read_ft;
-  if (reading.legible() && receptions >= kTellingReceptions) {
+  const bool is_clean = reading.legible() && receptions >= kTellingReceptions;
+  if (is_clean && reading.overlaps.empty()) {
     return;
   }
   // One stranger's reception among them takes a pulse away, and so may feign a step.
   const auto may_have_sent = [&](Code sent) {
-    return holds(code_, sent) || (sent == last && !reading.legible());
+    return is_clean ? reading.overlap_chance(sent, Mode::kC) > 0
+                    : holds(code_, sent) || (sent == last && !reading.legible());
   };
   for (std::int32_t feet = read_ft - kReachFt; feet <= read_ft + kReachFt;
        feet += gillham::kStepFt) {
@@ -40,8 +61,9 @@ void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_p
 }
 
 double AltitudeBounds::farthest_ft(std::int32_t from_ft, WallTime time, double ft_per_s) const {
+  constexpr double kSteepening = 1.25;
   return std::max(from_ft - lowest_ft_, highest_ft_ - from_ft) +
-         ft_per_s * to_seconds(time - time_);
+         std::max(ft_per_s, kSteepening * seen_ft_per_s_) * to_seconds(time - time_);
 }
 
 std::optional<std::int32_t> AltitudeBounds::safe_ft(std::int32_t expected_ft, WallTime time,
@@ -51,7 +73,7 @@ std::optional<std::int32_t> AltitudeBounds::safe_ft(std::int32_t expected_ft, Wa
   const std::int32_t read_ft = last_read_ft().value_or(expected_ft);
   const bool is_exact = 2 * doubt_ft(time, ft_per_s) < gillham::kStepFt;
   for (const std::int32_t feet : {is_exact ? read_ft : expected_ft, read_ft}) {
-    if (farthest_ft(feet, time, ft_per_s) <= kFarthestFt) {
+    if (support_ == kTellingReceptions && farthest_ft(feet, time, ft_per_s) <= kFarthestFt) {
       return feet;
     }
   }

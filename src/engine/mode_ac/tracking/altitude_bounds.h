@@ -14,7 +14,7 @@ namespace wam::engine {
 class AltitudeBounds {
  public:
   // `reading` is believed to be its altitude. `ft_per_s` is the fastest that it may climb or
-  // descend.
+  // descend, unless its readings show more.
   void hear(const CodeReading& reading, WallTime time, double ft_per_s);
 
   [[nodiscard]] std::optional<std::int32_t> last_read_ft() const {
@@ -29,10 +29,12 @@ class AltitudeBounds {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.time_, self.code_, self.receptions_, self.lowest_ft_, self.highest_ft_);
+    return std::tie(self.time_, self.code_, self.receptions_, self.lowest_ft_, self.highest_ft_,
+                    self.support_, self.since_, self.since_ft_, self.seen_ft_per_s_);
   }
 
  private:
+  void note_climb(std::int32_t read_ft, WallTime time);
   [[nodiscard]] double farthest_ft(std::int32_t from_ft, WallTime time, double ft_per_s) const;
 
   WallTime time_;
@@ -40,6 +42,11 @@ class AltitudeBounds {
   std::uint8_t receptions_ = 0;  // That have read just that code, up to the number that is needed.
   std::int32_t lowest_ft_ = 0;   // Of the levels that it may have sent at `time_`.
   std::int32_t highest_ft_ = 0;
+  std::uint8_t support_ = 0;  // As `receptions_`, of all its codes since the last leap.
+  // Its last rate of climb or descent, and where the measuring of the next began.
+  float seen_ft_per_s_ = 0;
+  WallTime since_;
+  std::int32_t since_ft_ = 0;
 };
 
 }  // namespace wam::engine

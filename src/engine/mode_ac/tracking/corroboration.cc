@@ -143,6 +143,9 @@ void Corroboration::note(const Aside& reply, WallTime time, const OwnCodes& own)
   if (reply.code == 0 || is_own_level(reply.code, own)) {
     return;
   }
+  for (Read& read : read_) {
+    read.disputed = read.disputed || is_part_of(read.code, reply.code);
+  }
   auto* stranger = std::ranges::find(strangers_, reply.code, &Stranger::code);
   if (stranger == strangers_.end()) {
     stranger = std::ranges::min_element(strangers_, {}, [time](const Stranger& one) {

@@ -374,10 +374,10 @@ void Track::learn_codes(const CodeReading& reading, const std::optional<Fix>& fi
   }
   const std::optional<Code> last_squawk = codes_.likeliest_squawk();
   codes_.update(reading, time(), 1 / (1 + maths::exp(reply.gain - kSureGain)));
-  corroboration_.note(
-      reading, time(),
-      reading.intact > kFewestArrivals || reply.detection->clutter.per_s <= kFillingPerS,
-      own_codes());
+  const bool is_suspect = reply.detection->clutter.per_s > kFillingPerS || reading.variants > 1 ||
+                          2 * garbled_share_ > 1;
+  corroboration_.note(reading, time(), reading.intact > kFewestArrivals || !is_suspect,
+                      own_codes());
   squawk_since_ = codes_.likeliest_squawk() == last_squawk ? squawk_since_ : time();
   if (const auto squawk = codes_.squawk(); squawk && squawk->heard.time == time()) {
     ident_at_ = reading.ident ? time() : WallTime{};

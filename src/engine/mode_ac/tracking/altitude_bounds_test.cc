@@ -1,0 +1,45 @@
+#include "engine/mode_ac/tracking/altitude_bounds.h"
+
+#include <gtest/gtest.h>
+
+namespace wam::engine {
+namespace {
+
+constexpr WallTime kStart{1'800'000'000'000'000'000};
+constexpr double kUsualFtPerS = 60;
+
+CodeReading read_by(std::uint8_t stations, std::int32_t feet) {
+  return {.code = gillham_code(feet).value(), .intact = stations};
+}
+
+TEST(AltitudeBounds, AClimbThatIsSteeperThanUsualMayGoOn) {
+  AltitudeBounds bounds;
+  for (int second = 0; second <= 3; ++second) {
+    bounds.hear(read_by(6, 9500 + 200 * second), kStart + second * 1s, kUsualFtPerS);
+  }
+  EXPECT_EQ(bounds.safe_ft(10'100, kStart + 3s, kUsualFtPerS), 10'100);
+  EXPECT_FALSE(bounds.safe_ft(10'100, kStart + 4200ms, kUsualFtPerS));
+}
+
+TEST(AltitudeBounds, TwoReceptionsDoNotBearOutALeap) {
+  AltitudeBounds bounds;
+  bounds.hear(read_by(12, 4000), kStart, kUsualFtPerS);
+  bounds.hear(read_by(2, 2300), kStart + 500ms, kUsualFtPerS);
+  EXPECT_FALSE(bounds.safe_ft(2300, kStart + 500ms, kUsualFtPerS));
+  bounds.hear(read_by(2, 2300), kStart + 1s, kUsualFtPerS);
+  EXPECT_EQ(bounds.safe_ft(2300, kStart + 1s, kUsualFtPerS), 2300);
+}
+
+// 23,300 and 23,500 ft read as 23,400 ft together.
+TEST(AltitudeBounds, ACleanReadingMayHaveANeighboursPulse) {
+  CodeReading sum = read_by(6, 23'400);
+  AltitudeBounds bounds;
+  bounds.hear(sum, kStart, kUsualFtPerS);
+  ASSERT_TRUE(bounds.safe_ft(23'400, kStart + 2s, kUsualFtPerS));
+  sum.overlaps.push_back({gillham_code(23'500).value(), Mode::kC, 0.2F});
+  bounds.hear(sum, kStart, kUsualFtPerS);
+  EXPECT_FALSE(bounds.safe_ft(23'400, kStart + 2s, kUsualFtPerS));
+}
+
+}  // namespace
+}  // namespace wam::engine
