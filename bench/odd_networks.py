@@ -51,6 +51,7 @@ SOURCES: dict[str, dict[str, float]] = {  # Declared, so that they need no beaco
     "attacked": GNSS,
     "free": {"clocks.crystal_share": 0.45, "clocks.counter_share": 0.45, "clocks.gnss_share": 0.1},
 }
+ATTACKS = {"drag": ("drag_ns_per_s", 40, 1000), "step": ("step_ns", 250, 2500)}
 FAULTS = {
     "station": "misplaced_station moved_station swapped_stations frame_stamp level_stamp "
     "station_in_feet shared_stream duplicates out_of_order",
@@ -124,6 +125,35 @@ def sources_of(draw: Draw, dice: random.Random) -> dict[str, float]:
     return settings
 
 
+def attacked_draw_of(seed: int, attack: str) -> Draw:
+    """Sound sites under a thin sky, where an attack on GNSS is hardest to see."""
+    dice = random.Random(seed % FIRST_SEED_WITH_SOURCES)
+    return Draw(
+        seed=seed,
+        layout=dice.choice(("spread", "coast", "hills")),
+        stations=log_uniform(dice, 6, 60),
+        sky=dice.choice(("mixed", "mixed", "low")),
+        aircraft=log_uniform(dice, 3, 30),
+        clocks=attack,
+        faulty="none",
+        fault="none",
+        seconds=55,
+    )
+
+
+def attack_of(draw: Draw, dice: random.Random) -> dict[str, float]:
+    size, least, most = ATTACKS[draw.clocks]
+    return GNSS | {
+        "clocks.declare": 1,
+        "beacons.share": dice.choice((0, 0, 0, 0.3, 1)),
+        "traffic.false_adsb_share": 0.125,
+        "interference.station_share": dice.uniform(0.15, 0.6),
+        "interference.spoof_from_s": 30,
+        "interference.spoof_until_s": 45,
+        f"interference.{size}": log_uniform(dice, least, most),
+    }
+
+
 def scenario_of(draw: Draw, dice: random.Random, mode_ac_share: float) -> str:
     """A coast and hills are picked from a map with more stations, as are fewer than eight."""
     built = max(draw.stations if draw.layout == "spread" else min(2 * draw.stations, 300), 8)
@@ -144,7 +174,10 @@ def scenario_of(draw: Draw, dice: random.Random, mode_ac_share: float) -> str:
         "faults_per_minute.clock_step": built / 100,
         "faults_per_minute.reboot": built / 100,
     }
-    settings |= sources_of(draw, dice) if draw.clocks in SOURCES else CLOCKS[draw.clocks]
+    if draw.clocks in ATTACKS:
+        settings |= attack_of(draw, dice)
+    else:
+        settings |= sources_of(draw, dice) if draw.clocks in SOURCES else CLOCKS[draw.clocks]
     if draw.sky == "low":
         kinds = dice.choices(LOW_TRAFFIC, weights=(3, 3, 1, 1), k=draw.aircraft)
         settings |= {f"special_traffic.{kind}": kinds.count(kind) for kind in LOW_TRAFFIC}
@@ -237,7 +270,7 @@ def write_draw(options: argparse.Namespace, draw: Draw, folder: Path) -> None:
 
 
 def measure(options: argparse.Namespace, seed: int) -> Score:
-    draw = draw_of(seed)
+    draw = attacked_draw_of(seed, options.attack) if options.attack else draw_of(seed)
     draw = draw._replace(seconds=min(draw.seconds, options.seconds))
     result: Score = draw._asdict()
     variant = "" if options.mode_ac_share == USUAL_MODE_AC_SHARE else f"-{options.mode_ac_share}"
@@ -407,6 +440,7 @@ def main() -> int:
     parser.add_argument(
         "--mode-ac-share", type=float, default=USUAL_MODE_AC_SHARE, help="of the aircraft"
     )
+    parser.add_argument("--attack", choices=ATTACKS, help="draw only such attacks on GNSS")
     options = parser.parse_args()
 
     saved = {}

@@ -71,7 +71,7 @@ Mode A/C tracks do not wait after a jump, and none of these draws showed that th
 ## A drag of many clocks
 
 **Problem.** Draw 3260 had a report 163 m off, 3 s into a drag of 211 ns/s. Draw 3124, of six stations, had four of up to 172 m after they stepped back. To see the whole kind, 300 odd networks were flown for 55 s, with 6 to 60 stations and 3 to 30 aircraft.
-In each, 15 to 60% of the stations are dragged by 40 to 1,000 ns/s from 30 s, and step back at 45 s. It was far worse than two draws had suggested: 90 wrong reports in 21 draws, and 25 in one.
+In each, 15 to 60% of the stations are dragged by 40 to 1,000 ns/s from 30 s, and step back at 45 s (`bench/odd_networks.py --attack drag`; sets from 900010000, 900011000 and 900012000). It was far worse than two draws had suggested: 90 wrong reports in 21 draws, and 25 in one.
 
 **Wrong guess.** That drags were seen too late. Most were seen within a second, and the harm came afterwards. "Without it" is on the 23 draws that had failed, where the first three rows together left 16 wrong reports.
 
