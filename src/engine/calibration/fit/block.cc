@@ -124,26 +124,32 @@ void Block::take(const Eigen::VectorXd& step) {
                  [=](int column, double value) { to[column] += value; });
   };
   add_column(gradient.data(), pulls.data(), trust);
-  std::array<std::array<double, kMostRows>, 2> by_air;
-  for (int column = 0; column < weights.cols(); ++column) {
+  // The columns of the stations and the other terms are made whole, which leaves one small square.
+  for (int row = 0; row < timed; ++row) {
+    add_column(&normal(0, stations[row]), &weights(0, row), trust);
+  }
+  const auto by_air = [&](int column) {
     Two sum{};
     for (int row = 0; row < timed; ++row) {
       sum += weights(row, column) * per_air_m[row];
     }
-    by_air[0][column] = sum[0];
-    by_air[1][column] = sum[1];
-  }
+    return Eigen::Vector2d(trust * sum[0], trust * sum[1]);
+  };
+  const int air = weather_column + kWeatherTerms;
   for (int row = 0; row < timed; ++row) {
-    add_column(&normal(0, stations[row]), &weights(0, row), trust);
+    normal.block<2, 2>(air, air).noalias() +=
+        by_air(row) * Eigen::RowVector2d(per_air_m[row][0], per_air_m[row][1]);
   }
-  for (int term = 0; term < kWeatherTerms && timed < weights.cols(); ++term) {
-    add_column(&normal(0, weather_column + term), &weights(0, timed), trust * per_weather[term]);
-  }
-  for (int part = 0; part < 2; ++part) {
-    add_column(&normal(0, weather_column + kWeatherTerms + part), by_air[part].data(), trust);
+  if (timed < weights.cols()) {
+    Eigen::Matrix<double, kWeatherTerms + 2, 1> by_altitude;
+    by_altitude << trust * weights(timed, timed) * per_weather, by_air(timed);
+    normal.block<kWeatherTerms + 2, kWeatherTerms>(weather_column, weather_column).noalias() +=
+        by_altitude * per_weather.transpose();
   }
   for (const Term& term : terms) {
     add_column(&normal(0, term.column), &weights(0, term.row), trust * term.factor);
+    normal.row(term.column).segment<kWeatherTerms + 2>(weather_column) =
+        normal.col(term.column).segment<kWeatherTerms + 2>(weather_column);
   }
 }
 

@@ -62,6 +62,7 @@ struct Block {
   void update_pulls();
   // The unknowns have grown by `step`.
   void take(const Eigen::VectorXd& step);
+  // Only the lower triangle of `normal` is of use.
   void add_to(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient) const;
 
   // Multiplies the rows' values by the transposed design matrix, and hands `add` each column's

@@ -50,6 +50,11 @@ FaultPrior Odds::prior(std::size_t size) const {
                                                     double least) const {
   constexpr double kLogOddsIfImpossible = -22;
   const bool is_a_place = fault_.dimensions() == 3;
+  // No size has a better ratio than the one value that fits best, or a chance over 1.
+  if (!is_a_place && maths::square(parabola.gradient.x()) <
+                         2 * (least - log_odds) * std::max(parabola.information(0, 0), 0.0)) {
+    return {};
+  }
   const Parabola local = is_a_place ? Parabola{axes_.transpose() * parabola.information * axes_,
                                                axes_.transpose() * parabola.gradient}
                                     : parabola;

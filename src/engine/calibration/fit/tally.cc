@@ -9,7 +9,8 @@ Tally::Tally(const Eigen::MatrixXd& covariance)
       cross_(covariance.rows()),
       is_touched_(cross_.size()),
       columns_(cross_.size() + 3),
-      packed_(columns_.size()) {}
+      packed_(columns_.size()),
+      moved_(cross_.size()) {}
 
 void Tally::clear() {
   for (const int column : columns()) {
@@ -36,6 +37,7 @@ void Tally::add(const Parabolas& own) {
 
 // Goes through one triangle of the covariance, four columns at a time.
 [[gnu::flatten]] Parabolas Tally::parabolas() {
+  ++calls_;
   int* next = columns_.data();
   for (int column = 0; const std::uint16_t is_touched : is_touched_) {
     *next = column++;
@@ -76,12 +78,16 @@ void Tally::add(const Parabolas& own) {
   return left;
 }
 
-Four Tally::moved(int column) const {
-  Four sum;
-  for (std::size_t i = 0; i < count_; ++i) {
-    sum += covariance_(columns_[i], column) * packed_[i];
+Four Tally::moved(int column) {
+  auto& [known, call] = moved_[column];
+  if (std::exchange(call, calls_) != calls_) {
+    Four sum;
+    for (std::size_t i = 0; i < count_; ++i) {
+      sum += covariance_(columns_[i], column) * packed_[i];
+    }
+    known = sum;
   }
-  return sum;
+  return known;
 }
 
 }  // namespace wam::engine

@@ -45,7 +45,7 @@ class Tally {
   [[nodiscard]] std::span<const int> columns() const { return {columns_.data(), count_}; }
   [[nodiscard]] std::span<const Four> cross() const { return {packed_.data(), count_}; }
   // How far each unit of the values has moved the estimate of that unknown.
-  [[nodiscard]] Four moved(int column) const;
+  [[nodiscard]] Four moved(int column);
 
  private:
   void add_term(int column, const Four& term) {
@@ -60,6 +60,9 @@ class Tally {
   std::size_t count_ = 0;
   std::vector<int> columns_;
   std::vector<Four> packed_;
+  // By column: what moved() gave, and after which of the calls of parabolas().
+  std::vector<std::pair<Four, std::size_t>> moved_;
+  std::size_t calls_ = 0;
 };
 
 }  // namespace wam::engine

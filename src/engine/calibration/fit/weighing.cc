@@ -151,16 +151,10 @@ Weighing::Weighing(const Adjustment& adjustment)
   std::vector<Row> altitudes;
   for (auto next = senders.begin(); next != senders.end(); altitudes.clear()) {
     const Address aircraft = next->first;
-    const Batch offset{
-        {{Odds({FaultKind::kAltitudeOffset, aircraft}, evidence_, adjustment.story())}}};
-    tally_.clear();
     for (; next != senders.end() && next->first == aircraft; ++next) {
-      const Block& block = blocks_[next->second];
-      altitudes.push_back({next->second, block.timed});
-      tally_.add(block, block.timed, offset.slopes_of(block.sights.back()));
+      altitudes.push_back({next->second, blocks_[next->second].timed});
     }
-    weigh_standing(offset);
-    weigh_random({FaultKind::kAltitude, aircraft}, altitudes);
+    weigh_altitudes(aircraft, altitudes);
   }
   std::vector<std::pair<double, std::size_t>> order;
   order.reserve(candidates_.size());
@@ -359,7 +353,10 @@ std::vector<Fault> Weighing::screen_echoes(std::size_t station) {
   for (std::uint32_t direction = 0; direction < kEchoDirections; ++direction) {
     const Fault fault{FaultKind::kSectorEcho, id, direction};
     const Sums& sums = all.at(direction);
-    if (sums.is_telling || kFewIsOneIn * sums.count > hearings_[station].size() || is_faulty) {
+    // The bias of a station of the rim is not put in force, and its paths hold it.
+    const bool has_many =
+        evidence_.stations[station].own && kFewIsOneIn * sums.count > hearings_[station].size();
+    if (sums.is_telling || has_many || is_faulty) {
       weighty.push_back(fault);
     } else if (direction < kSectorCount) {  // The narrow ones stand for the wide.
       Parabola parabola{.gradient = {sums.gradient, 0, 0}};
@@ -405,6 +402,36 @@ void Weighing::weigh_echoes(Batch& batch, std::span<const Row> hearings) {
   }
   reach_back(Duration::max());
   weigh_standing(batch);
+}
+
+// One of many aircraft moves no unknown. So its altitude is in doubt only if it misfits, or if an
+// adopted fault may be making up for it.
+void Weighing::weigh_altitudes(Address aircraft, std::span<const Row> altitudes) {
+  constexpr double kTellingSigmas = 1.5;
+  constexpr std::size_t kFewIsOneIn = 50;
+  double information = 0;
+  double gradient = 0;
+  bool is_in_doubt = kFewIsOneIn * altitudes.size() > evidence_.replies.size() ||
+                     adjustment_.story().doubts_altitude(aircraft);
+  for (const Row& at : altitudes) {
+    const Block& block = blocks_[at.block];
+    information += block.weights(at.row, at.row);
+    gradient += block.pulls[at.row];
+    is_in_doubt =
+        is_in_doubt || !block.terms.empty() ||
+        square(block.pulls[at.row]) > square(kTellingSigmas) * block.weights(at.row, at.row);
+  }
+  if (!is_in_doubt && square(gradient) < square(kTellingSigmas) * information) {
+    return;
+  }
+  const Batch offset{
+      {{Odds({FaultKind::kAltitudeOffset, aircraft}, evidence_, adjustment_.story())}}};
+  tally_.clear();
+  for (const Row& at : altitudes) {
+    tally_.add(blocks_[at.block], at.row, offset.slopes_of(blocks_[at.block].sights[at.row]));
+  }
+  weigh_standing(offset);
+  weigh_random({FaultKind::kAltitude, aircraft}, altitudes);
 }
 
 // `tally_` has its replies.

@@ -106,6 +106,7 @@ class Weighing {
   void weigh_sites();
   [[nodiscard]] std::vector<Fault> screen_echoes(std::size_t station);
   void weigh_echoes(Batch& batch, std::span<const Row> hearings);
+  void weigh_altitudes(Address aircraft, std::span<const Row> altitudes);
   void weigh_standing(const Batch& batch);
   void weigh_rivals(const Odds& odds, const Parabola& parabola, std::size_t lane);
   [[nodiscard]] std::vector<ClockShift> shifts_of(const Fault& fault,
