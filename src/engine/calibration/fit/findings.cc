@@ -255,15 +255,19 @@ void suspect_the_unproven(const Story& before, const Evidence& evidence, Story& 
   }
 }
 
-// Each is in turn, whenever an eighth of the replies are new.
+// Each is in turn, whenever an eighth of the replies are new. Much evidence seldom leaves the
+// search at a wrong story, and makes it dear, so more must then be new.
 std::optional<Fault> next_to_reconsider(Findings& findings, const Story& story) {
   constexpr std::size_t kOneNewIn = 8;
+  constexpr std::size_t kHearingsForAnEighth = 1000;
+  const std::size_t eighths = 1 + findings.evidence.hearing_count() / kHearingsForAnEighth;
   std::vector<Fault> faults;
   faults.reserve(story.faults.size());
   for (const AdoptedFault& adopted : story.faults) {
     faults.push_back(adopted.fault);
   }
-  if (faults.empty() || findings.unconsidered * kOneNewIn <= findings.evidence.replies.size()) {
+  if (faults.empty() ||
+      findings.unconsidered * kOneNewIn <= eighths * findings.evidence.replies.size()) {
     return std::nullopt;
   }
   std::ranges::sort(faults);

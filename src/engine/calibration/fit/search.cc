@@ -147,11 +147,27 @@ class Search {
             (leader.instead_of == leader.fault && !questions_a_place(leader)));
   }
 
+  // In a large region, the biases and the map of echoes take up a faint echo just as well. So that
+  // is not worth a round by itself, and neither is a choice between two faint faults.
+  [[nodiscard]] bool may_wait(const Candidate& leader, const Story& story) const {
+    const Branch& best = leader.branches.front();
+    return evidence_.hearing_count() > kLargeRegion &&
+           best.mean_m.norm() + best.spread_m.norm() < 2 * kLeastAdoptedM &&
+           (leader.instead_of ? story.find(*leader.instead_of)->size_m() < 2 * kLeastAdoptedM
+                              : leader.fault.kind == FaultKind::kPathEcho);
+  }
+
   [[nodiscard]] std::unique_ptr<Adjustment> try_candidates(const Conclusion& from) {
     std::unique_ptr<Adjustment> better;
     const auto present = [&]() -> const Adjustment& { return better ? *better : *from.adjustment; };
     std::vector<const Candidate*> untried;
-    for (const std::vector<Candidate*>& group : groups_of(*from.weighing)) {
+    const std::vector<std::vector<Candidate*>> groups = groups_of(*from.weighing);
+    if (std::ranges::all_of(groups, [&](const auto& group) {
+          return may_wait(*group.front(), present().story());
+        })) {
+      return nullptr;
+    }
+    for (const std::vector<Candidate*>& group : groups) {
       const Candidate& leader = *group.front();
       if (needs_no_trial(leader)) {
         if (leader.instead_of || leader.log_odds() > kToAdopt) {
