@@ -32,7 +32,12 @@ constexpr std::size_t kHearingsForADelay = 3000;
 // one has the stations to outvote a new fault meanwhile. Soon after trouble it waits less.
 constexpr Duration kShortestInterval = 500ms;
 constexpr std::size_t kHearingsForAnInterval = 700;
+// Each station beyond those of a small region costs as much as so many hearings.
+constexpr std::size_t kStationsOfASmallRegion = 30;
+constexpr std::size_t kHearingsForAStation = 40;
 constexpr Duration kLongestInterval = 8s;
+// While each new reply bears the last fit out, another would only repeat it.
+constexpr Duration kLongestCalmInterval = 24s;
 constexpr std::size_t kOneSurpriseIn = 10;
 constexpr std::size_t kMostAtOnce = 32;
 // While the cluster sheds load, a region that is dear to fit waits so many times longer.
@@ -173,7 +178,7 @@ bool NetworkFit::Region::may_hurry(WallTime now) const {
 }
 
 Duration NetworkFit::Region::lean(float& sum, float late_sigmas, WallTime now) {
-  if (own.size() < kFewestToLean || !may_hurry(now)) {
+  if (own.size() < kFewestToLean) {
     return {};
   }
   sum += std::clamp(late_sigmas, -kMostLeanOfOne, kMostLeanOfOne);
@@ -185,7 +190,8 @@ Duration NetworkFit::Region::lean(float& sum, float late_sigmas, WallTime now) {
   }
   // One from each batch of samples, or all of them for the fit that is about to begin.
   const bool wants_all = leans && replies.size() < kRepliesToShowAStep;
-  return std::abs(sum) > kCuriousLean ? kLongestSampleGap * (wants_all ? 2 : 1) : Duration{};
+  return std::abs(sum) > kCuriousLean && may_hurry(now) ? kLongestSampleGap * (wants_all ? 2 : 1)
+                                                        : Duration{};
 }
 
 void NetworkFit::Region::launch() {
@@ -195,7 +201,11 @@ void NetworkFit::Region::launch() {
 
 bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_shedding) const {
   const Evidence& last = findings->evidence;
-  const bool is_dear = findings->hearings > 2 * kHearingsForAnInterval;
+  const std::size_t cost =
+      findings->hearings +
+      kHearingsForAStation *
+          (std::max(last.stations.size(), kStationsOfASmallRegion) - kStationsOfASmallRegion);
+  const bool is_dear = cost > 2 * kHearingsForAnInterval;
   const Duration since = (now - last.time) / (is_shedding && is_dear ? kPatienceWhileShedding : 1);
   if (job || since < kShortestDelay) {
     return false;
@@ -208,15 +218,19 @@ bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_sh
     }
     has_clocks = has_clocks || station.adjusted;
   }
-  const Duration usual =
-      kShortestInterval * static_cast<std::int64_t>(std::max<std::size_t>(
-                              1 + findings->hearings / kHearingsForAnInterval, 2));
+  const Duration usual = kShortestInterval * static_cast<std::int64_t>(std::max<std::size_t>(
+                                                 1 + cost / kHearingsForAnInterval, 2));
   const bool is_surprised = ((leans || findings->is_undecided) && !is_shedding && may_hurry(now)) ||
                             surprises * kOneSurpriseIn > replies.size() + kOneSurpriseIn;
   const Duration calm =
-      std::max(is_surprised ? Duration{} : (now - findings->troubled_at) / 3, kShortestInterval);
-  return has_clocks &&
-         since >= std::min({replies.empty() ? kLongestInterval : usual, calm, kLongestInterval});
+      std::max(is_surprised ? Duration{}
+                            : (now - findings->troubled_at) /
+                                  (last.stations.size() > kStationsOfASmallRegion ? 2 : 3),
+               kShortestInterval);
+  const bool is_borne_out = own.size() >= kFewestToLean && !leans && !findings->is_undecided &&
+                            findings->story.stirring.empty();
+  return has_clocks && since >= std::min({replies.empty() ? kLongestInterval : usual, calm,
+                                          is_borne_out ? kLongestCalmInterval : kLongestInterval});
 }
 
 // The rim is whatever shares a reply or a beacon with the region's own stations.
