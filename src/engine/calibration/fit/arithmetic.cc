@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <cstdint>
 #include <numbers>
@@ -13,6 +12,8 @@
 
 namespace wam::engine {
 namespace {
+
+constexpr int kMantissaBits = 52;
 
 // Keeps its sums in registers.
 template <std::size_t... Part>
@@ -108,9 +109,14 @@ Eigen::MatrixXd Cholesky::inverse() const {
 
 // Quickselect that copies each value to both sides, since a branch on it would be a guess.
 void centre_on_the_median(Eigen::Ref<Eigen::VectorXd> values) {
-  const auto size = static_cast<std::size_t>(values.size());
-  boost::container::small_vector<double, 1024> room(4 * size, boost::container::default_init);
-  std::span<const double> left(values.data(), size);
+  constexpr std::size_t kFewestSampled = 24;
+  const std::size_t stride = std::max<std::size_t>(values.size() / kFewestSampled, 1);
+  const std::size_t size = values.size() / stride;
+  std::array<double, 8 * kFewestSampled> room;
+  for (std::size_t i = 0; i < size; ++i) {
+    room[2 * size + i] = values[static_cast<Eigen::Index>(i * stride)];
+  }
+  std::span<const double> left(&room[2 * size], size);
   std::size_t rank = size / 2;
   for (std::size_t turn = 0; !left.empty(); turn ^= 2 * size) {
     const auto [low, high] = std::minmax(left.front(), left.back());
@@ -138,7 +144,6 @@ void centre_on_the_median(Eigen::Ref<Eigen::VectorXd> values) {
 
 // The series for 2 artanh((m - 1) / (m + 1)), of a mantissa m within a factor of root 2 of one.
 double quick_log(double x) {
-  constexpr int kMantissaBits = 52;
   if (!(x > 0) || !std::isnormal(x)) {
     return maths::log(x);
   }
@@ -150,6 +155,17 @@ double quick_log(double x) {
   const double t2 = t * t;
   return static_cast<double>(exponent) * std::numbers::ln2 +
          t * (2 + t2 * (2.0 / 3 + t2 * (2.0 / 5 + t2 * (2.0 / 7 + t2 * (2.0 / 9)))));
+}
+
+double quick_exp(double x) {
+  if (!(x > -700)) {
+    return 0;
+  }
+  const auto biased = static_cast<std::int64_t>(x * std::numbers::log2e + 1023.5);
+  const double t = x - static_cast<double>(biased - 1023) * std::numbers::ln2;
+  return std::bit_cast<double>(biased << kMantissaBits) *
+         (1 + t * (1 + t * (1.0 / 2 +
+                            t * (1.0 / 6 + t * (1.0 / 24 + t * (1.0 / 120 + t * (1.0 / 720)))))));
 }
 
 }  // namespace wam::engine

@@ -107,10 +107,13 @@ class Spread {
   double zz_ = 0;
 };
 
-// Takes the median off each. Of an even number it is the larger middle one.
+// Takes the median off each. Of an even number it is the larger middle one. Of 48 or more, it is
+// that of an even sample of at least 24.
 void centre_on_the_median(Eigen::Ref<Eigen::VectorXd> values);
 
 // Within 1e-9 for a positive normal number, in a fifth of the time of maths::log().
 [[nodiscard]] double quick_log(double x);
+// Within one part in a million. It is 0 below -700, and `x` must be under 700.
+[[nodiscard]] double quick_exp(double x);
 
 }  // namespace wam::engine

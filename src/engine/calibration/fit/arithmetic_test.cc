@@ -43,7 +43,7 @@ TEST(FitArithmetic, ASpreadIsARootOfTheCovariance) {
 }
 
 TEST(FitArithmetic, CentringTakesOffTheMedianAmongRepeatedValues) {
-  for (int size = 1; size < 400; size += 3) {
+  for (int size = 1; size < 48; ++size) {
     std::mt19937 dice(size);
     Eigen::VectorXd values =
         Eigen::VectorXd::NullaryExpr(size, [&] { return static_cast<double>(dice() % 50); });
@@ -56,9 +56,21 @@ TEST(FitArithmetic, CentringTakesOffTheMedianAmongRepeatedValues) {
   }
 }
 
-TEST(FitArithmetic, TheQuickLogarithmKeepsItsBound) {
+TEST(FitArithmetic, CentringManyValuesTakesOffWhatMostShare) {
+  for (int size = 48; size < 400; ++size) {
+    Eigen::VectorXd values = Eigen::VectorXd::Constant(size, 7);
+    values.segment(size / 5, size / 3).setConstant(100);
+
+    centre_on_the_median(values);
+
+    EXPECT_EQ(values[0], 0) << size;
+  }
+}
+
+TEST(FitArithmetic, TheQuickLogarithmAndExponentialKeepTheirBounds) {
   for (int step = -40'000; step < 40'000; ++step) {
     ASSERT_NEAR(quick_log(std::exp(step / 61.0)), step / 61.0, 1e-9);
+    ASSERT_NEAR(quick_exp(step / 61.0) / std::exp(step / 61.0), 1, 1e-6);
   }
   EXPECT_TRUE(std::isnan(quick_log(-1)));
 }

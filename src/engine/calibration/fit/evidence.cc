@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <ranges>
 
@@ -148,19 +149,26 @@ std::size_t Evidence::hearing_count() const {
 }
 
 void Evidence::drop_outdated() {
+  boost::unordered_flat_map<StationId, std::uint16_t> indices(stations.size());
+  for (const SurveyedSite& station : stations) {
+    indices.emplace(station.id, indices.size());
+  }
   std::size_t left = replies.size();
   for (StoredReply& reply : replies) {
     bool stands = left-- <= kLeastRoom || time - reply.time < kLongestKept;
-    std::erase_if(reply.hearings, [&](const StoredHearing& hearing) {
-      const auto index = find(stations, hearing.station);
-      return index && stations[*index].is_out && reply.time <= stations[*index].steady_since;
-    });
-    stands = stands && has_one_to_spare(reply.hearings);
     for (StoredHearing& hearing : reply.hearings) {
-      const auto index = find(stations, hearing.station);
-      hearing.index = static_cast<std::uint16_t>(index.value_or(0));
-      stands = stands && index && reply.time > stations[*index].steady_since;
+      const auto at = indices.find(hearing.station);
+      hearing.index = at != indices.end() ? at->second : 0;
+      stands = stands && at != indices.end();
     }
+    const auto is_outdated = [&](const StoredHearing& hearing) {
+      return stands && reply.time <= stations[hearing.index].steady_since;
+    };
+    std::erase_if(reply.hearings, [&](const StoredHearing& hearing) {
+      return is_outdated(hearing) && stations[hearing.index].is_out;
+    });
+    stands = stands && has_one_to_spare(reply.hearings) &&
+             std::ranges::none_of(reply.hearings, is_outdated);
     if (!stands) {
       reply.hearings.clear();
     }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "geo/maths.h"
-
 namespace wam::engine {
 namespace {
 
@@ -24,7 +22,7 @@ constexpr double kMostForFaint = 0.04;
 // The air on a path of 100 km.
 constexpr double kAirM = 25;
 
-double odds_of(const Branch& branch) { return maths::exp(std::min(branch.log_odds, 50.0)); }
+double odds_of(const Branch& branch) { return quick_exp(std::min(branch.log_odds, 50.0)); }
 
 // The adjustment's columns that bear on a fix.
 std::vector<int> kept_columns(const Adjustment& adjustment, RegionDoubts& doubts) {
@@ -91,6 +89,27 @@ void add_direct(const Candidate& candidate, const std::vector<Branch>& branches,
 // `column` is counted from the last bias on.
 double metres_for_each(Eigen::Index column) { return column == 0 || column == 1 ? kAirM : 1; }
 
+// Those of `columns` that some size may move by a metre.
+[[gnu::flatten]] std::vector<int> may_feel(const Effect& effect, std::span<const Branch> branches,
+                                           std::span<const int> columns, std::ptrdiff_t stations) {
+  Eigen::Matrix3d squares_m2 = Eigen::Matrix3d::Zero();
+  for (const Branch& branch : branches) {
+    squares_m2 += 3 * (branch.mean_m * branch.mean_m.transpose() +
+                       branch.spread_m * branch.spread_m.transpose());
+  }
+  std::vector<int> felt;
+  felt.reserve(columns.size());
+  for (int i = 0; i < std::ssize(columns); ++i) {
+    const Eigen::Vector3d slope = effect.slopes.row(columns[i]);
+    const double offset = effect.offset[columns[i]];
+    const double scale = metres_for_each(i - stations);
+    if (scale * scale * (3 * offset * offset + slope.dot(squares_m2 * slope)) > 1) {
+      felt.push_back(i);
+    }
+  }
+  return felt;
+}
+
 void add_live(const Candidate& candidate, double all_odds, const Weighing& weighing,
               const std::vector<int>& columns, int weather_column, RegionDoubts& doubts) {
   std::vector<Branch> branches = candidate.branches;
@@ -122,10 +141,11 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
           (candidate.instead_of != candidate.fault || candidate.fault.is_random())};
   live.weather << effect.slopes.middleRows<Story::kWeatherTerms>(weather_column).cast<float>(),
       effect.offset.segment<Story::kWeatherTerms>(weather_column).cast<float>();
+  const std::vector<int> felt = may_feel(effect, branches, columns, stations);
   std::vector<double> worst_m(columns.size());
   for (const Branch& branch : branches) {
     double largest_m = live.is_direct ? branch.mean_m.norm() + branch.spread_m.norm() : 0;
-    for (int i = 0; i < std::ssize(columns); ++i) {
+    for (const int i : felt) {
       const Eigen::RowVector3d slope = effect.slopes.row(columns[i]);
       const double size_m = metres_for_each(i - stations) *
                             (std::abs(effect.offset[columns[i]] + slope.dot(branch.mean_m)) +
