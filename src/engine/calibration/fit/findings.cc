@@ -259,8 +259,9 @@ void suspect_the_unproven(const Story& before, const Evidence& evidence, Story& 
 // search at a wrong story, and makes it dear, so more must then be new.
 std::optional<Fault> next_to_reconsider(Findings& findings, const Story& story) {
   constexpr std::size_t kOneNewIn = 8;
-  constexpr std::size_t kHearingsForAnEighth = 1000;
-  const std::size_t eighths = 1 + findings.evidence.hearing_count() / kHearingsForAnEighth;
+  constexpr std::size_t kHearingsForAnEighth = 1500;
+  const std::size_t eighths =
+      std::max<std::size_t>(findings.evidence.hearing_count() / kHearingsForAnEighth, 1);
   std::vector<Fault> faults;
   faults.reserve(story.faults.size());
   for (const AdoptedFault& adopted : story.faults) {

@@ -33,8 +33,8 @@ constexpr std::size_t kHearingsForADelay = 3000;
 constexpr Duration kShortestInterval = 500ms;
 constexpr std::size_t kHearingsForAnInterval = 700;
 // Each station beyond those of a small region costs as much as so many hearings.
-constexpr std::size_t kStationsOfASmallRegion = 30;
-constexpr std::size_t kHearingsForAStation = 40;
+constexpr std::size_t kStationsOfASmallRegion = 60;
+constexpr std::size_t kHearingsForAStation = 60;
 constexpr Duration kLongestInterval = 8s;
 // While each new reply bears the last fit out, another would only repeat it.
 constexpr Duration kLongestCalmInterval = 24s;
