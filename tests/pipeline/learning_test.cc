@@ -117,7 +117,6 @@ TEST(Learning, AFewFlightsGiveHeightsThatKeepTheirBounds) {
   EXPECT_GT(tally.in_height_bound.value(), 0.95);
 }
 
-#ifndef __SANITIZE_ADDRESS__  // It takes over 15 minutes there.
 // Station 221 stamps Mode A/C 8.5 us late, and alone gives the range south of one airport.
 TEST(Learning, AStationThatMisstampsModeAcGivesNoFalseReport) {
   const Flown tally = fly(R"(
@@ -150,7 +149,6 @@ beacons.most_per_s = 1
   EXPECT_LT(tally.horizontal_m.quantile(0.95), 20);
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
 }
-#endif
 
 // Nothing is faulty, but half of the stations have a reflector, which delays by up to 400 ns.
 Flown amid_reflectors(int aircraft, std::uint64_t seed, double seconds) {
@@ -179,7 +177,6 @@ TEST(Learning, AmidHeavyStandingMultipathEllipsesHoldAndNoStationIsNamed) {
   EXPECT_TRUE(tally.named.empty());
 }
 
-#ifndef __SANITIZE_ADDRESS__  // Flights of 400 s are too slow there.
 // Few directions are sampled, so the network's reflectors are slow to show.
 TEST(Learning, AmidHeavyStandingMultipathAtNightEllipsesHoldAndNoStationIsNamed) {
   const Flown tally = amid_reflectors(8, 4, 400);
@@ -192,7 +189,6 @@ TEST(Learning, AmidHeavyStandingMultipathAtNightEllipsesHoldAndNoStationIsNamed)
 TEST(Learning, SeveralReflectorsDoNotPassForALargeErrorOfSurvey) {
   EXPECT_TRUE(amid_reflectors(8, 5, 400).named.empty());
 }
-#endif
 
 TEST(Learning, AStationThatMisstampsOnlyModeAcIsNamed) {
   const Flown tally = fly(small_map_with(60, "[standing_faults]\nframe_stamp = 1"), 3, 40);
