@@ -12,14 +12,14 @@ wam_small_benchmark(time_sources unit --stations 20 --seeds 1)
 wam_small_benchmark(live_cluster processes --scenario small --check --base-port 21900)
 
 file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/worse.jsonl
-     [[{"scenario": "second-world/corridor_half", "seed": 3, "seconds": 40, ]]
+     [[{"scenario": "second-world/dense_radio", "seed": 860001, "seconds": 40, ]]
      [["broken": {"one_target": {}}, ]]
-     [["overall": {"false_second_target": 2}}]])
+     [["overall": {"false_second_target": 3}}]])
 add_test(NAME Benchmark.AnExpectedFailureMayNotGrow
          COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py --known
                  --pool ${CMAKE_CURRENT_BINARY_DIR}/worse.jsonl)
 set_tests_properties(Benchmark.AnExpectedFailureMayNotGrow PROPERTIES LABELS unit
-                     PASS_REGULAR_EXPRESSION "has 2 second targets, and had 1")
+                     PASS_REGULAR_EXPRESSION "has 3 second targets, and had 2")
 
 # Of `bench/accuracy.py --known`, one run for each kind of second target that formations have shown.
 if(NOT WAM_SANITIZE)
