@@ -8,6 +8,7 @@
 #include <numbers>
 #include <optional>
 
+#include "engine/calibration/fit/arithmetic.h"
 #include "engine/calibration/sources/clock_errors.h"
 #include "engine/estimation/track_filter.h"
 #include "geo/maths.h"
@@ -72,10 +73,23 @@ constexpr int kSpareToTellWhich = 4;
 
 constexpr double kNoTailSigmas = 5;
 
-// The normal distribution's upper tail, to within 0.00014 (Bowling and others, 2009).
+// The normal distribution's upper tail, to within 0.00015 (Bowling and others, 2009).
+constexpr int kStepsInASigma = 64;
+constexpr int kTailSteps = 2 * static_cast<int>(kNoTailSigmas) * kStepsInASigma;
+const auto kTails = []() noexcept {
+  std::array<float, kTailSteps + 2> tails{};
+  for (int step = 0; step < kTailSteps; ++step) {
+    const double x = static_cast<double>(step) / kStepsInASigma - kNoTailSigmas;
+    tails[step] = static_cast<float>(1 / (1 + maths::exp(x * (1.5976 + 0.070566 * x * x))));
+  }
+  return tails;
+}();
+
 double tail(double sigmas) {
-  const double x = std::clamp(sigmas, -8.0, 8.0);
-  return sigmas > kNoTailSigmas ? 0 : 1 / (1 + maths::exp(x * (1.5976 + 0.070566 * x * x)));
+  const double steps =
+      std::min<double>(kTailSteps, std::max(0.0, (sigmas + kNoTailSigmas) * kStepsInASigma));
+  const auto step = static_cast<int>(steps);
+  return kTails[step] + (steps - step) * (kTails[step + 1] - kTails[step]);
 }
 
 bool cannot_miss(double mean_m, double variance_m2) {
@@ -291,8 +305,14 @@ class Stories {
 template <int Numbers>
 class Weighed {
  public:
-  Weighed(const Fault& fault, const Lateness& lateness, const LinearFix& fix)
-      : fault_(fault), lateness_(lateness), fix_(fix) {
+  struct Size {
+    double chance = 0;
+    bool untested = false;
+    Matrix<Numbers, 1> mean_m;
+    Matrix<Numbers, Numbers> spread_m;
+  };
+
+  Weighed(const Lateness& lateness, const LinearFix& fix) : lateness_(lateness), fix_(fix) {
     const Terms map_m = terms_of(lateness.map_m);
     Matrix<3, Numbers + 1> moved_m = fix.height_gain * map_m;
     for (const auto& [row, late_m] : lateness.rows) {
@@ -302,15 +322,10 @@ class Weighed {
   }
 
   // Adds to `lasting_m2` what this size does to the mean square of the error.
-  void add(const RegionDoubts::Size& size, Stories& stories, Matrix4d& lasting_m2) {
+  void add(const Fault& fault, const Size& size, Stories& stories, Matrix4d& lasting_m2) {
     Value mean_m;
-    mean_m << size.mean_m.head<Numbers>().template cast<double>(), 1;
-    Square spread_m;
-    if constexpr (Numbers == 1) {
-      spread_m << size.spread_m.row(0).norm();
-    } else {
-      spread_m = size.spread_m.cast<double>();
-    }
+    mean_m << size.mean_m, 1;
+    const Square& spread_m = size.spread_m;
     const Vector4d moved_m = effect_m_ * mean_m;
     const Matrix<4, Numbers> strewn_m = effect_m_.template leftCols<Numbers>() * spread_m;
     if (moved_m.norm() + 2 * strewn_m.norm() < kHarmlessM) {
@@ -344,12 +359,12 @@ class Weighed {
     double evidence = test.evidence();
     // An untested beacon spoils a whole cell. Where the fit will soon have this aircraft's replies,
     // waiting is cheap, and the beacon counts as off in the way that this fix sees least.
-    if (fix_.will_be_sampled && size.untested && fault_.kind == FaultKind::kBeaconPlace &&
+    if (fix_.will_be_sampled && size.untested && fault.kind == FaultKind::kBeaconPlace &&
         evidence < 0) {
       evidence = std::min(test.fit, 0.0);
     }
-    const double suspicion = size.untested && fault_.dimensions() == 3 ? fix_.suspicion : 1;
-    stories.add(fault_, std::min(suspicion * size.chance, 1.0), evidence,
+    const double suspicion = size.untested && fault.dimensions() == 3 ? fix_.suspicion : 1;
+    stories.add(fault, std::min(suspicion * size.chance, 1.0), evidence,
                 size.untested ? kWorstUntestedRisk : kWorstRisk, error);
     if (size.chance > FeltFaults::kLikely) {
       // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
@@ -392,7 +407,7 @@ class Weighed {
       fit = 0.5 * ((seen.pull + unexplained).dot(mean_m) + gradient.dot(size));
       narrowing = std::max(sharpness.determinant(), 1.0);
     }
-    [[nodiscard]] double evidence() const { return fit - 0.5 * maths::log(narrowing); }
+    [[nodiscard]] double evidence() const { return fit - 0.5 * quick_log(narrowing); }
     [[nodiscard]] double most_evidence() const { return fit - 0.5 * log_from_below(narrowing); }
   };
 
@@ -417,7 +432,6 @@ class Weighed {
     return seen;
   }
 
-  const Fault& fault_;
   const Lateness& lateness_;
   const LinearFix& fix_;
   Matrix<4, Numbers + 1> effect_m_;  // The rows are those of Error.
@@ -425,16 +439,95 @@ class Weighed {
   std::optional<Seen> by_all_;
 };
 
-template <int Numbers>
-[[gnu::flatten, gnu::noinline]] void add_sizes(const Fault& fault,
-                                               std::span<const RegionDoubts::Size> sizes,
-                                               const Lateness& lateness, const LinearFix& fix,
-                                               Stories& stories, Matrix4d& lasting_m2) {
-  Weighed<Numbers> weighed(fault, lateness, fix);
-  for (const RegionDoubts::Size& size : sizes) {
-    weighed.add(size, stories, lasting_m2);
+// Weighs each size of each fault into the stories, and into the mean square of the error.
+struct Scales {
+  using Sizes = std::span<const RegionDoubts::Size>;
+
+  const LinearFix& fix;
+  Stories& stories;
+  Matrix4d& lasting_m2;
+
+  // `by` turns the fault's value into the one number that `lateness` has a slope for.
+  [[gnu::flatten, gnu::noinline]] void add_as_one(const Fault& fault, Sizes sizes,
+                                                  const Eigen::RowVector3d& by,
+                                                  const Lateness& lateness) const {
+    Weighed<1> weighed(lateness, fix);
+    for (const auto& [chance, untested, mean_m, spread_m] : sizes) {
+      weighed.add(fault,
+                  {chance, untested, by * mean_m.cast<double>(),
+                   Matrix<1, 1>((by * spread_m.cast<double>()).norm())},
+                  stories, lasting_m2);
+    }
   }
-}
+
+  [[gnu::flatten, gnu::noinline]] void add_as_three(const Fault& fault, Sizes sizes,
+                                                    const Lateness& lateness) const {
+    Weighed<3> weighed(lateness, fix);
+    for (const auto& [chance, untested, mean_m, spread_m] : sizes) {
+      weighed.add(fault, {chance, untested, mean_m.cast<double>(), spread_m.cast<double>()},
+                  stories, lasting_m2);
+    }
+  }
+
+  void add(const Fault& fault, Sizes sizes, Lateness& lateness) const {
+    const auto has_one_slope = [](const Eigen::RowVector4d& all) {
+      return all[1] == 0 && all[2] == 0;
+    };
+    if (lateness.rows.size() == 1 && lateness.map_m.isZero(0)) {
+      auto slopes = lateness.rows[0].late_m.head<3>();
+      const Eigen::RowVector3d by = slopes;
+      slopes = Eigen::RowVector3d::UnitX();
+      add_as_one(fault, sizes, by, lateness);
+    } else if (has_one_slope(lateness.map_m) &&
+               std::ranges::all_of(lateness.rows, has_one_slope, &Lateness::Row::late_m)) {
+      add_as_one(fault, sizes, Eigen::RowVector3d::UnitX(), lateness);
+    } else {
+      add_as_three(fault, sizes, lateness);
+    }
+  }
+
+  [[gnu::flatten, gnu::noinline]] void add_local(const FeltFaults& faults, int row,
+                                                 double gain) const {
+    const Lateness lateness{{{row, Eigen::RowVector4d::UnitX()}}, Eigen::RowVector4d::Zero()};
+    std::optional<Weighed<1>> weighed;
+    faults.each_local(row, kHarmlessM / gain, [&](const RegionDoubts::Local& local) {
+      (weighed ? *weighed : weighed.emplace(lateness, fix))
+          .add(local.fault,
+               {local.chance, local.untested, Matrix<1, 1>(local.mean_m),
+                Matrix<1, 1>(local.sigma_m)},
+               stories, lasting_m2);
+    });
+  }
+
+  void add(const Threat& threat) const {
+    Lateness lateness{.map_m = threat.map_m};
+    for (int row = 0; row < threat.mean_m.size(); ++row) {
+      Eigen::RowVector4d late_m;
+      late_m << threat.spread_m.row(row), threat.mean_m[row];
+      if (!late_m.isZero(0)) {
+        lateness.rows.push_back({row, late_m});
+      }
+    }
+    const RegionDoubts::Size size{static_cast<float>(threat.chance), threat.untested,
+                                  Eigen::Vector3f::Zero(), Eigen::Matrix3f::Identity()};
+    add(threat.fault, {&size, 1}, lateness);
+  }
+
+  void add(Exposure& exposure) const {
+    const ByStation<1> gains = fix.gain.rowwise().norm();
+    exposure.faults.select(gains, std::sqrt(1 + fix.height_gain.squaredNorm()), kHarmlessM);
+    for (const Threat& threat : exposure.threats) {
+      add(threat);
+    }
+    for (int row = 0; row < gains.size(); ++row) {
+      add_local(exposure.faults, row, gains[row]);
+    }
+    Lateness lateness;
+    while (const RegionDoubts::Live* const live = exposure.faults.next(lateness)) {
+      add(live->fault, live->sizes, lateness);
+    }
+  }
+};
 
 // The fit has no Mode A/C plots. Those that tell against a station's stamps tell as much against
 // any untested place.
@@ -448,30 +541,6 @@ double suspicion_by_plots(std::span<const Threat> threats) {
   return chance / kModeAcOffsetChance;
 }
 
-void add_threats(Exposure& exposure, const LinearFix& fix, Stories& stories, Matrix4d& lasting_m2) {
-  Lateness lateness;
-  for (const Threat& threat : exposure.threats) {
-    lateness.rows.clear();
-    for (int row = 0; row < threat.mean_m.size(); ++row) {
-      Eigen::RowVector4d late_m;
-      late_m << threat.spread_m.row(row), threat.mean_m[row];
-      if (!late_m.isZero(0)) {
-        lateness.rows.push_back({row, late_m});
-      }
-    }
-    lateness.map_m = threat.map_m;
-    const RegionDoubts::Size size{static_cast<float>(threat.chance), threat.untested,
-                                  Eigen::Vector3f::Zero(), Eigen::Matrix3f::Identity()};
-    add_sizes<3>(threat.fault, {&size, 1}, lateness, fix, stories, lasting_m2);
-  }
-  exposure.faults.select(fix.gain.rowwise().norm(), std::sqrt(1 + fix.height_gain.squaredNorm()),
-                         kHarmlessM);
-  while (const RegionDoubts::Live* const live = exposure.faults.next(lateness)) {
-    (live->fault.dimensions() > 1 ? add_sizes<3> : add_sizes<1>)(live->fault, live->sizes, lateness,
-                                                                 fix, stories, lasting_m2);
-  }
-}
-
 // `visible` is the information that the residuals hold about that measurement's error.
 void add_glitches(const Fault& fault, double pull, double visible, const Vector3d& gain,
                   double evidence, Stories& stories) {
@@ -482,7 +551,7 @@ void add_glitches(const Fault& fault, double pull, double visible, const Vector3
     const double fit = evidence + 0.5 * square(pull) * left_m2;
     const Error error{effect * (left_m2 * pull), left_m2 * effect * effect.transpose()};
     if (fit > 0.5 * log_from_below(sharpness) || !stories.is_harmless(error)) {
-      stories.add(fault, glitch.chance, fit - 0.5 * maths::log(sharpness), kWorstGlitchRisk, error);
+      stories.add(fault, glitch.chance, fit - 0.5 * quick_log(sharpness), kWorstGlitchRisk, error);
     }
   }
 }
@@ -531,7 +600,7 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   // For the ellipse only, since the stories have them as threats.
   const auto aside = linear.gain.leftCols<2>();
   level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * aside.transpose().lazyProduct(aside);
-  add_threats(exposure, linear, stories, lasting_m2);
+  Scales{linear, stories, lasting_m2}.add(exposure);
   if (!mode_ac && fix.chi_square > kQuietChiSquare) {
     const Residuals& used = linear.used;
     add_glitches(linear, used, 0, stations, stories);

@@ -6,12 +6,17 @@
 
 #include "base/contains.h"
 #include "engine/calibration/echo.h"
+#include "engine/prefetch.h"
 #include "engine/solving/propagation.h"
 
 namespace wam::engine {
 namespace {
 
 using Standings = boost::container::static_vector<RegionDoubts::Standing, kMostArrivals>;
+
+constexpr float kEndless = std::numeric_limits<float>::infinity();
+
+bool is_likely(const RegionDoubts::Size& size) { return size.chance > FeltFaults::kLikely; }
 
 // The most of the mean plus two deviations, over all sizes.
 template <int Rows>
@@ -25,14 +30,54 @@ float reach_of(const Eigen::Matrix<float, Rows, 4>& effect, const RegionDoubts::
   return most;
 }
 
+constexpr std::uint32_t kAllSectors = (1U << kSectorCount) - 1;
+
+std::uint32_t bit_of(SignalKind kind) { return 1U << (kSectorCount + static_cast<int>(kind)); }
+
 std::uint32_t sectors_of(const Fault& fault) {
-  std::uint32_t sectors = 0;
-  for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
-    if (fault.kind != FaultKind::kSectorEcho || echo_covers(fault.detail, sector)) {
-      sectors |= 1U << sector;
+  static constexpr auto kOfEchoes = [] {
+    std::array<std::uint32_t, kEchoDirections> all{};
+    for (std::uint32_t detail = 0; detail < kEchoDirections; ++detail) {
+      for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
+        all.at(detail) |= echo_covers(detail, sector) ? 1U << sector : 0;
+      }
+    }
+    return all;
+  }();
+  return fault.kind == FaultKind::kSectorEcho ? kOfEchoes.at(fault.detail) : kAllSectors;
+}
+
+// Each size goes in once for the arrivals that it delays, and once for the others if it has moved
+// the station's bias.
+void add_local(const RegionDoubts::Live& live, const RegionDoubts::Effect& effect, bool is_direct,
+               std::vector<RegionDoubts::Local>& all) {
+  const bool is_by_kind = live.fault.kind == FaultKind::kFrameOffset;
+  const std::uint32_t any = is_by_kind ? ~kAllSectors : kAllSectors;
+  const std::uint32_t own =
+      is_by_kind ? bit_of(static_cast<SignalKind>(live.fault.detail)) : sectors_of(live.fault);
+  const std::uint32_t delayed = is_direct ? own : 0;
+  for (const RegionDoubts::Size& size : live.sizes) {
+    for (const auto& [sights, slope] :
+         {std::pair(delayed, effect.slope.x() + 1), std::pair(any & ~delayed, effect.slope.x())}) {
+      const float mean_m = effect.offset + slope * size.mean_m.x();
+      const float sigma_m = std::abs(slope) * size.spread_m.row(0).norm();
+      if (sights != 0 &&
+          std::abs(mean_m) + sigma_m > (is_likely(size) ? 0 : RegionDoubts::kNegligibleM)) {
+        all.push_back({sights, is_likely(size) ? kEndless : std::abs(mean_m) + 2 * sigma_m, mean_m,
+                       sigma_m, size.chance, size.untested, live.fault});
+      }
     }
   }
-  return sectors;
+}
+
+// With no branch that depends on the ids, since a fix's stations come in no order.
+std::optional<std::uint32_t> column_of(std::span<const StationId> stations, StationId id) {
+  std::size_t first = 0;
+  for (std::size_t left = stations.size(); left > 1; left -= left / 2) {
+    first += static_cast<std::size_t>(stations[first + left / 2] <= id) * (left / 2);
+  }
+  return !stations.empty() && stations[first] == id ? std::optional<std::uint32_t>(first)
+                                                    : std::nullopt;
 }
 
 double covariance_of(const RegionDoubts& region, std::size_t one, std::size_t other) {
@@ -121,33 +166,42 @@ void add_loose_ties(const Standings& standings, std::span<const Sight> sights,
 
 }  // namespace
 
-void RegionDoubts::add_direct(Live fault) {
-  const auto station = std::ranges::lower_bound(stations, fault.fault.subject);
-  effects[station - stations.begin()].push_back(
-      {static_cast<std::uint32_t>(live.size()), 0, Eigen::Vector3f::Zero()});
+void RegionDoubts::add(Live fault, std::span<const std::uint32_t> columns,
+                       std::span<const Effect> all) {
+  const auto is_direct = [&](std::size_t column) {
+    return fault.is_direct && column < stations.size() && stations[column] == fault.fault.subject;
+  };
+  float weather_reach = fault.weather.isZero(0) ? 0 : reach_of(fault.weather, fault);
+  weather_reach = weather_reach < 2 * kNegligibleM ? 0 : weather_reach;
+  fault.moves_map = weather_reach != 0;
+  if (columns.size() == 1 && columns[0] < stations.size() && fault.fault.dimensions() < 3 &&
+      !fault.moves_map) {
+    add_local(fault, all[0], is_direct(columns[0]), local[columns[0]]);
+    return;
+  }
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    const auto& [offset, slope] = effects[columns[i]].emplace_back(all[i]);
+    Reach reach{.live = static_cast<std::uint32_t>(live.size()),
+                .effect = reach_of<1>({slope.x(), slope.y(), slope.z(), offset}, fault)};
+    if (is_direct(columns[i])) {
+      reach.sectors = sectors_of(fault.fault);
+      reach.direct_m = reach_of<3>(Eigen::Matrix<float, 3, 4>::Identity(), fault);
+    }
+    reaches[columns[i]].push_back(reach);
+  }
+  weather_reaches.push_back(std::ranges::any_of(fault.sizes, is_likely) ? kEndless : weather_reach);
   live.push_back(std::move(fault));
 }
 
-void RegionDoubts::find_reaches() {
-  for (const Live& each : live) {
-    const bool is_likely = std::ranges::any_of(
-        each.sizes, [](const Size& size) { return size.chance > FeltFaults::kLikely; });
-    weather_reaches.push_back(is_likely ? std::numeric_limits<float>::infinity()
-                                        : reach_of(each.weather, each));
-  }
-  reaches.resize(effects.size());
-  for (std::size_t column = 0; column < effects.size(); ++column) {
-    reaches[column].reserve(effects[column].size());
-    for (const auto& [index, offset, slope] : effects[column]) {
-      const Live& each = live[index];
-      Reach reach{.live = index,
-                  .effect = reach_of<1>({slope.x(), slope.y(), slope.z(), offset}, each)};
-      if (each.is_direct && column < stations.size() && stations[column] == each.fault.subject) {
-        reach.sectors = sectors_of(each.fault);
-        reach.direct_m = reach_of<3>(Eigen::Matrix<float, 3, 4>::Identity(), each);
-      }
-      reaches[column].push_back(reach);
-    }
+void RegionDoubts::add_direct(Live fault) {
+  const std::uint32_t column = column_of(stations, fault.fault.subject).value();
+  const Effect none{0, Eigen::Vector3f::Zero()};
+  add(std::move(fault), {&column, 1}, {&none, 1});
+}
+
+void RegionDoubts::sort_local() {
+  for (std::vector<Local>& all : local) {
+    std::ranges::stable_sort(all, std::greater{}, &Local::reach_m);
   }
 }
 
@@ -184,7 +238,13 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
     const Sum sum = std::exchange(sums_[live], {});
     if (!(sum.reach_m + weather_gain * region_->weather_reaches[live] < least_m)) {
       selected_.emplace_back(live, sum.touch);
+      const Touch& last = touches_[sum.touch];
+      prefetch_line(&region_->live[live].sizes);
+      prefetch_line(&region_->effects[dependences_[last.dependence].column][last.effect]);
     }
+  }
+  for (const auto& [live, last] : selected_) {
+    prefetch<RegionDoubts::Size>(region_->live[live].sizes);
   }
 }
 
@@ -208,12 +268,16 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
     lateness.rows.back().late_m.head<3>() += factor * effect.slope.cast<double>();
     lateness.rows.back().late_m[3] += factor * effect.offset;
   }
-  lateness.map_m = -weather_.transpose().lazyProduct(live.weather.cast<double>());
+  lateness.map_m.setZero();
+  if (live.moves_map) {
+    lateness.map_m = -weather_.transpose().lazyProduct(live.weather.cast<double>());
+  }
   return &live;
 }
 
-void Doubts::expose(const Sites& sites, std::span<const StationId> stations, const Ecef& aircraft,
-                    SignalKind kind, Exposure& exposure) const {
+[[gnu::flatten]] void Doubts::expose(const Sites& sites, std::span<const StationId> stations,
+                                     const Ecef& aircraft, SignalKind kind,
+                                     Exposure& exposure) const {
   exposure.covariance_m2.setZero(std::ssize(stations), std::ssize(stations));
   exposure.own_m2.setZero(std::ssize(stations));
   exposure.threats.clear();
@@ -251,11 +315,13 @@ void Doubts::expose(const Sites& sites, std::span<const StationId> stations, con
     const auto depend = [&](std::uint32_t column, double factor) {
       dependences.push_back(not_of_air.emplace_back(FeltFaults::Dependence{row, column, factor}));
     };
-    const auto own = std::ranges::lower_bound(region.stations, site.id);
-    if (own != region.stations.end() && *own == site.id) {
-      const auto column = static_cast<std::uint32_t>(own - region.stations.begin());
-      depend(column, 1);
-      standings[row] = region.standings[column];
+    auto& local = faults.local_.at(row) = {{}, 1U << sights.back().sector | bit_of(kind)};
+    if (const auto column = column_of(region.stations, site.id)) {
+      depend(*column, 1);
+      local.first = region.local[*column];
+      prefetch(local.first.first(std::min<std::size_t>(local.first.size(), 8)));
+      prefetch_line(region.reaches[*column].data());
+      standings[row] = region.standings[*column];
       exposure.own_m2[row] = standings[row].own_m2;
     }
     std::uint32_t column = air + 2;

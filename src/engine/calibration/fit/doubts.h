@@ -3,6 +3,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <memory>
@@ -47,6 +48,9 @@ struct RivalDatum {
 
 // The unknowns are the stations' biases, the two parts of the air, and the values of `adopted`.
 struct RegionDoubts {
+  // Of a mean plus one deviation. So much is left out of a fault's effects.
+  static constexpr float kNegligibleM = 1.5;
+
   struct Size {
     float chance = 0;
     bool untested = false;
@@ -57,12 +61,12 @@ struct RegionDoubts {
     Fault fault;
     bool is_direct = false;  // It delays arrivals by itself, besides having misled the fit.
     std::vector<Size> sizes;
+    bool moves_map = false;  // By more than is negligible. add() sets it.
     // Its effect on the weather's terms: the slopes, and then the offset.
     Eigen::Matrix<float, HeightEvidence::kTerms, 4> weather = decltype(weather)::Zero();
   };
   // If that live fault is true, the unknown exceeds its estimate by offset + slope * value.
   struct Effect {
-    std::uint32_t live = 0;
     float offset = 0;
     Eigen::Vector3f slope;
   };
@@ -72,6 +76,16 @@ struct RegionDoubts {
     std::uint32_t sectors = 0;  // A bit for each from which it delays this unknown's station.
     float direct_m = 0;         // Of that delay.
     float effect = 0;
+  };
+  // One size of a fault that makes only one station late, which nine in ten do.
+  struct Local {
+    std::uint32_t sights = 0;  // A bit for each sector, or each kind of signal, that it holds for.
+    float reach_m = 0;         // The mean plus two deviations, or infinity if it is kLikely.
+    float mean_m = 0;
+    float sigma_m = 0;
+    float chance = 0;
+    bool untested = false;
+    Fault fault;
   };
   struct Standing {
     float own_m2 = 0;
@@ -87,7 +101,8 @@ struct RegionDoubts {
   Ecef centre = Ecef::Zero();      // Of the weather's terms.
   Eigen::Matrix<double, HeightEvidence::kTerms, HeightEvidence::kTerms> weather_m2 =
       decltype(weather_m2)::Zero();
-  std::vector<Live> live;
+  std::vector<std::vector<Local>> local;     // By station, and then by falling reach.
+  std::vector<Live> live;                    // All other faults.
   std::vector<std::vector<Effect>> effects;  // By unknown.
   std::vector<std::vector<Reach>> reaches;   // One for each effect.
   // By live fault: such a bound on the weather's terms, or infinity if a size is kLikely.
@@ -95,10 +110,13 @@ struct RegionDoubts {
   std::vector<RivalDatum> datums;
   std::vector<Address> false_altitudes;
 
+  // `all` has an effect for each of `columns`, which include the fault's own station if it is
+  // direct.
+  void add(Live fault, std::span<const std::uint32_t> columns, std::span<const Effect> all);
   // For a fault that has misled the fit in nothing.
   void add_direct(Live fault);
-  // Once `live` and `effects` are whole.
-  void find_reaches();
+  // After the last of those.
+  void sort_local();
 };
 
 // What one fault does to a fix: three slopes by the fault's value, and then an offset.
@@ -118,8 +136,21 @@ class FeltFaults {
   // A fault that is less likely than this belongs to the share that a 95% ellipse leaves out.
   static constexpr double kLikely = 0.05;
 
-  // Keeps all that are likely, or whose mean plus two deviations may move the fix by `least_m`.
-  // The gains are the most that it moves for a metre in one row, and in the map.
+  // Each size of the faults of one row alone that is likely, or has a reach of `least_m`.
+  void each_local(int row, double least_m, const auto& visit) const {
+    if (region_ == nullptr) {
+      return;
+    }
+    const auto& [all, sight] = local_[row];
+    for (auto each = all.begin(); each != all.end() && each->reach_m >= least_m; ++each) {
+      if ((each->sights & sight) != 0) {
+        visit(*each);
+      }
+    }
+  }
+
+  // Keeps all others that are likely, or whose mean plus two deviations may move the fix by
+  // `least_m`. The gains are the most that it moves for a metre in one row, and in the map.
   void select(const ByStation<1>& gains, double map_gain, double least_m);
   // Gives each of those in turn, and then null.
   [[nodiscard]] const RegionDoubts::Live* next(Lateness& lateness);
@@ -147,6 +178,8 @@ class FeltFaults {
 
   const RegionDoubts* region_ = nullptr;
   std::vector<Sight> sights_;
+  // By row: its station's, and the bits of its sight.
+  std::array<std::pair<std::span<const RegionDoubts::Local>, std::uint32_t>, kMostArrivals> local_;
   std::vector<Dependence> dependences_;  // By rising row.
   HeightTerms weather_;
   std::vector<Touch> touches_;

@@ -1,6 +1,7 @@
 #include "engine/calibration/fit/live_faults.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <map>
 
 namespace wam::engine {
@@ -8,10 +9,8 @@ namespace {
 
 constexpr double kLeastChance = 2e-5;
 constexpr double kLogOddsOfACreep = -9;  // About those before any reply.
-// No fix that is sharp enough to publish is moved 150 m by the first. The second is left out of a
-// fault's effects.
+// No fix that is sharp enough to publish is moved 150 m by this.
 constexpr double kHarmlessM = 8;
-constexpr double kNegligibleM = 1.5;
 // A site is untested while its place is this uncertain, if it is wrong at all.
 constexpr double kUntestedM = 40;
 constexpr float kChanceAtLarge = 0.01F;
@@ -160,16 +159,18 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
   if (live.sizes.empty()) {
     return;
   }
-  const auto index = static_cast<std::uint32_t>(doubts.live.size());
+  boost::container::small_vector<std::uint32_t, 16> moved;
+  boost::container::small_vector<RegionDoubts::Effect, 16> effects;
   for (int i = 0; i < std::ssize(columns); ++i) {
     const bool is_its_own =
         i < stations && live.is_direct && doubts.stations[i] == live.fault.subject;
-    if (worst_m[i] > kNegligibleM || is_its_own) {
-      doubts.effects[i].push_back({index, static_cast<float>(effect.offset[columns[i]]),
-                                   effect.slopes.row(columns[i]).transpose().cast<float>()});
+    if (worst_m[i] > RegionDoubts::kNegligibleM || is_its_own) {
+      moved.push_back(i);
+      effects.push_back({static_cast<float>(effect.offset[columns[i]]),
+                         effect.slopes.row(columns[i]).transpose().cast<float>()});
     }
   }
-  doubts.live.push_back(std::move(live));
+  doubts.add(std::move(live), {moved.data(), moved.size()}, {effects.data(), effects.size()});
 }
 
 // Whether it may delay a fix in spite of the story. Nobody knows where a reflector ends, and a new
@@ -210,6 +211,8 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
   doubts.weather_m2 =
       weighing.covariance().block<Story::kWeatherTerms, Story::kWeatherTerms>(weather, weather);
   doubts.effects.resize(columns.size());
+  doubts.reaches.resize(columns.size());
+  doubts.local.resize(doubts.stations.size());
 
   add_faults_at_large(adjustment, doubts);
 
@@ -236,7 +239,7 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
           weighing, columns, weather, doubts);
     }
   }
-  doubts.find_reaches();
+  doubts.sort_local();
   return doubts;
 }
 
