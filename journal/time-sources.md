@@ -71,7 +71,7 @@ Mode A/C tracks do not wait after a jump, and none of these draws showed that th
 ## A drag of many clocks
 
 **Problem.** Draw 3260 had a report 163 m off, 3 s into a drag of 211 ns/s. Draw 3124, of six stations, had four of up to 172 m after they stepped back. To see the whole kind, 300 odd networks were flown for 55 s, with 6 to 60 stations and 3 to 30 aircraft.
-In each, 15 to 60% of the stations are dragged by 40 to 1,000 ns/s from 30 s, and step back at 45 s (`bench/odd_networks.py --attack drag`; sets from 900010000, 900011000 and 900012000). It was far worse than two draws had suggested: 90 wrong reports in 21 draws, and 25 in one.
+In each, 15 to 60% of the stations are dragged by 40 to 1,000 ns/s from 30 s, and step back at 45 s (`bench/odd_networks.py --attack drag`; sets from 900010000, 900011000 and so on). It was far worse than two draws had suggested: 90 wrong reports in 21 draws, and 25 in one.
 
 **Wrong guess.** That drags were seen too late. Most were seen within a second, and the harm came afterwards. "Without it" is on the 23 draws that had failed, where the first three rows together left 16 wrong reports.
 
@@ -102,7 +102,15 @@ Counting an aircraft's first misfit too made an upheaval each second in bad weat
 | Tracks kept the velocity that a drag had given them, and the coarse fixes after the upheaval did not correct it. | Start those tracks again (commit 4358d941). | It lost: 1.3 points less delivered, and young tracks gave other wrong reports. After every upheaval, it cost 14 points in bad weather. |
 | | **Widen them by 200 m and 30 m/s,** if a clock was contradicted first. | 4 wrong, one of them new. |
 
-**Still open.** A third set of 300 drags had 4 wrong reports in 87,000, of 153 to 173 m. All were in the first 3 s of the drag. The new one above is 218 m off, 3 s after a step back.
+A third set of 300 drags then had 4 wrong reports. With the first row below, a fourth had 12, and eight of them in one draw.
+
+| cause | change | wrong | cost |
+|---|---|---|---|
+| A clock that had drifted off was measured anew, and then counted for nothing. | It counts as two misfits for 3 s. | 8 to 4 on the hard draws | Bad weather, 8 aircraft: 93.8 to 88.1% |
+| A reply that could not show the drag cleared the misfit of one that could. | Under eight aircraft or fewer, only the same one clears it. In the same step, every upheaval widens the tracks. | 16 to 4 | 81.3%. No attack: 92.4 to 92.2%. Steps: 81.0%. LocaRDS: 77.7 to 71.8%. |
+
+**Still open.** A fifth set, from 900014000, had 3 wrong reports in 83,000, of 154 to 182 m and each in another draw. It delivered 86.2%. Such reports come in the second or two before any rule can be sure, or just after an upheaval.
+The worst known is 218 m off (`KnownBug.ADragOfGnssSpoilsAReportBeforeItShows`).
 
 ## Real arrival times
 

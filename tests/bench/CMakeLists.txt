@@ -51,11 +51,12 @@ if(NOT WAM_SANITIZE)
                          900001071 900003017 900003251)
   wam_odd_test_expecting(OddNetworks.AFastDragOfGnssSpoilsNoReport "all . 2 . [^\n]*% . 0 . 0 . "
                          900003146 900003260)
-  wam_odd_test_expecting(OddNetworks.RatesAreMeasuredAnewAfterADrag "all . 3 . [^\n]*% . 0 . 0 . "
-                         --attack drag 900010055 900010064 900010073)
+  wam_odd_test_expecting(OddNetworks.DragsOfGnssUnderThinSkiesSpoilNoReport
+                         "all . 6 . [^\n]*% . 0 . 0 . " --attack drag
+                         900010055 900010073 900010291 900012165 900013041 900013193)
   wam_odd_test_expecting(KnownBug.ADragOfGnssSpoilsAReportBeforeItShows
                          "all . 3 . [^\n]*% . [0-3] . [1-9]"
-                         --attack drag 900011284 900012161 900012165)
+                         --attack drag 900010020 900011284 900013070)
   wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                          "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387

@@ -29,6 +29,8 @@ constexpr double kHardTurnMPerS2 = 30;
 // A track that jumps on such clocks waits until other aircraft's replies have checked them.
 constexpr double kJumpM = 60;
 constexpr Duration kClocksAreCheckedIn = 700ms;
+constexpr double kDraggedM = 200;
+constexpr double kDraggedMPerS = 30;
 // Twice what the deepest low or the hottest air puts between height and pressure altitude.
 constexpr double kWildHeightM = 2500;
 
@@ -58,6 +60,17 @@ double level_m(const Ecef& a, const Ecef& b) {
   const Eigen::Vector3d apart_m = a - b;
   const double vertical_m2 = maths::square(apart_m.dot(a)) / a.squaredNorm();
   return std::sqrt(std::max(0.0, apart_m.squaredNorm() - vertical_m2));
+}
+
+// A drag of the clocks has gone into a track's velocity by the time that it shows.
+bool clocks_changed_since(WallTime time, const Context& context, const SolvedReply& reply) {
+  const ClockErrors* const errors = context.clock_errors();
+  if (errors == nullptr || errors->upheavals.empty()) {
+    return false;
+  }
+  Report report;
+  reply.witnesses.describe(reply.fix, report);
+  return errors->discredits(time, report.stations);
 }
 
 }  // namespace
@@ -187,6 +200,9 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
   const double seconds = to_seconds(reply.sent - filter_.time());
   const double reach_m = kJumpM + seconds * std::sqrt(filter_.velocity_variance()) +
                          0.5 * kSteepTurnMPerS2 * maths::square(seconds);
+  if (seconds > 0 && clocks_changed_since(filter_.time(), context, reply)) {
+    filter_.doubt(kDraggedM, kDraggedMPerS);
+  }
   filter_.update(reply.sent, reply.fix);
   if (seconds >= 0 && filter_.fixes() > kYoungFixes &&
       level_m(filter_.position_at(reply.sent), expected) > reach_m) {

@@ -29,7 +29,7 @@ struct ClockErrors {
   // Both rise. The first are those that one spoofer can step, whatever times them now.
   std::vector<StationId> on_gnss;
   std::vector<StationId> may_have_stepped;
-  // When the stations' clocks were measured anew after a drag, if that is recent.
+  // When the stations' clocks were measured anew, if that is recent.
   std::map<StationId, WallTime> upheavals;
 
   [[nodiscard]] bool can_step_together(std::span<const StationId> stations) const;

@@ -291,14 +291,17 @@ void ClockRegion::upset(std::size_t member, const Spread& by) {
 
 // A common step is one fault, but each reply blames it on other stations. So the evidence for it is
 // summed over the region. An echo drops out of the sum at the station's next reply.
-void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial) {
+void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial, Address aircraft) {
   const WallTime now = stepped_at_;
   for (std::size_t row = 0; row < stamps.size(); ++row) {
     ClockMember& own = belief_.members[stamps[row].station];
     if (trial.jolted[row] && own.source == ClockSource::kGnss &&
         now - own.borne_out_at < kLongSound && now - own.upset_at > kLongSound) {
-      own.jolts = own.jolts > 0 && own.jolted_at > upheaval_at_ ? kMostJoltsOfOne : 1;
+      own.jolts = own.jolts > 0 && own.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor)
+                      ? kMostJoltsOfOne
+                      : 1;
       own.jolted_at = now;
+      own.jolted_by = aircraft;
     }
   }
   count_jolts();
@@ -328,23 +331,18 @@ void ClockRegion::note_no_place(std::span<const Stamp> stamps, NoTrial reason, A
 }
 
 void ClockRegion::count_jolts() {
-  const WallTime now = stepped_at_;
+  const WallTime since = std::max(upheaval_at_, stepped_at_ - kJoltCountsFor);
   int jolts = 0;
   for (const auto& [address, seen] : aircraft_) {
     jolts += std::max(seen.misfits - 1, 0);  // The first is usually an echo.
   }
   for (const ClockMember& each : members()) {
-    jolts += each.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor) ? each.jolts : 0;
+    jolts += std::max(each.drifted_at > since ? kMostJoltsOfOne : 0,
+                      each.jolted_at > since ? int{each.jolts} : 0);
   }
   if (jolts >= kJoltsForAnUpheaval) {
     measure_all_anew();
   }
-}
-
-bool ClockRegion::was_dragged() const {
-  return is_recovering() && std::ranges::any_of(members(), [&](const ClockMember& each) {
-           return each.strayed_at <= upheaval_at_ && upheaval_at_ - each.strayed_at < kHeldTogether;
-         });
 }
 
 bool ClockRegion::is_recovering() const { return stepped_at_ - upheaval_at_ < kRoughFor; }
@@ -395,6 +393,7 @@ void ClockRegion::watch(std::size_t member, const Innovation& innovation, int ro
     const double off_ns2 =
         std::clamp(square(2 * innovation.misfit(row)), square(300), kJustFound.offset_ns2);
     upset(member, {off_ns2, off_ns2});
+    own.drifted_at = own.source == ClockSource::kGnss ? own.strayed_at : WallTime{};
   }
 }
 
@@ -488,7 +487,10 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
     } else if (trial->plain.variance(row) < square(kTellingNs) + 2 * member.noise_ns2) {
       member.strikes = std::max(member.strikes - kForgivenByAFit, 0.0F);
       member.misfits = 0;
-      member.jolts = 0;
+      // Of a few aircraft, only one may be placed to show it.
+      if (member.jolted_by == aircraft || aircraft_.size() > kAircraftToFollowBy) {
+        member.jolts = 0;
+      }
       member.borne_out_at = input.now;
       member.measured.note(stamp.arrival());
       borne_out.push_back(stamp);
@@ -499,7 +501,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
     }
   }
   if (trial->jolted.any()) {
-    note_jolts(stamps, *trial);
+    note_jolts(stamps, *trial, aircraft);
   }
 }
 

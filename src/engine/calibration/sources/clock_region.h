@@ -39,8 +39,7 @@ class ClockRegion {
   [[nodiscard]] RegionTime epoch() const { return belief_.epoch; }
   // When it last had to measure all its clocks anew.
   [[nodiscard]] WallTime upheaval_at() const { return upheaval_at_; }
-  // Its clocks had been off for long enough before that to mislead tracks.
-  [[nodiscard]] bool was_dragged() const;
+  [[nodiscard]] bool is_recovering() const;
   // The factor by which the filter's variances are too small just now.
   [[nodiscard]] double roughness() const;
   // Clocks here have just stepped, and that one has not been measured since.
@@ -62,7 +61,6 @@ class ClockRegion {
     std::uint8_t misfits = 0;  // Its replies since, that fitted no place on GNSS clocks.
   };
 
-  [[nodiscard]] bool is_recovering() const;
   void follow_records(const Input& input);
   void advance(WallTime now);
   void start_by_gnss(WallTime now);
@@ -75,7 +73,7 @@ class ClockRegion {
   void watch(std::size_t member, const Innovation& innovation, int row);
   void strike(std::size_t member, std::span<const Stamp> among, Address aircraft, float weight);
   void upset(std::size_t member, const JointFilter::Spread& by);
-  void note_jolts(std::span<const Stamp> stamps, const Trial& trial);
+  void note_jolts(std::span<const Stamp> stamps, const Trial& trial, Address aircraft);
   void note_no_place(std::span<const Stamp> stamps, NoTrial reason, Address aircraft,
                      WallTime came);
   void count_jolts();

@@ -48,6 +48,8 @@ struct ClockMember {
   std::uint8_t misfits = 0;  // Replies in a row that it may have spoilt.
   std::uint8_t jolts = 0;    // Those of them that no noise explains, after it had long been sound.
   WallTime jolted_at;
+  Address jolted_by = 0;
+  WallTime drifted_at;  // When it last strayed bit by bit, as a drag would take it.
 
   // These follow from the network, and are not saved.
   StationIndex index = 0;
@@ -66,7 +68,7 @@ struct ClockMember {
                     self.sampled_at, self.sought_at, self.borne_out_at, self.upset_at,
                     self.upset_since, self.strayed_at, self.distrusted_until, self.measured,
                     self.aircraft, self.lean, self.scatter, self.strikes, self.struck_by,
-                    self.misfits, self.jolts, self.jolted_at);
+                    self.misfits, self.jolts, self.jolted_at, self.jolted_by, self.drifted_at);
   }
 };
 

@@ -175,7 +175,7 @@ void OtherSources::publish(ClockErrors errors) {
       continue;
     }
     errors.on_gnss.push_back(member.id);
-    if (const ClockRegion& home = regions_[seats.front().region]; home.was_dragged()) {
+    if (const ClockRegion& home = regions_[seats.front().region]; home.is_recovering()) {
       errors.upheavals[member.id] = home.upheaval_at();
     }
     if (regions_[seats.front().region].may_have_stepped(seats.front().member)) {
