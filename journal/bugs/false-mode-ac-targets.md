@@ -95,4 +95,6 @@ Two weaker rules failed on those flights. Any reply of the neighbour's track doe
 | `peak` | 7300041 | 99.94%, as before | none |
 
 **What remains.** The aim of 1 in 10 million is not shown to be met. An id can still pass to an aircraft that has no target, since nothing is then known to be missing. That gives no second target, and the place is that aircraft's.
-One build showed one false report in `dense-900` 420049: a reply of four stations on the track's line, with no aircraft within 400 m. I take it for clutter that fitted after the aircraft had gone, and did not prove that.
+
+**A track that outlives its aircraft by 1.7 s.** In `dense-900` 420049, at c93e2774, six garbled receptions fitted an aircraft on 7000 that had gone, and were on time for the radar too. None read its code, and almost any hold its pulses.
+So where no station reads a code of its own, the wait for a second reply now begins after 1 s of silence, not 5 (`CloseAircraft.NorAfterAShortOne…`). That costs 0.5 point of Mode A/C delivery in `dense-900` (7300051, 7300052), and none in the corridor or formations above.

@@ -328,6 +328,24 @@ TEST(CloseAircraft, OneReplyFromThePoolAfterALongSilenceIsNotReported) {
   }
 }
 
+// Almost any garbled receptions hold the pulses of 7000.
+TEST(CloseAircraft, NorAfterAShortOneIfNoStationReadsItsCode) {
+  OldAircraft leader = outbound(07000);
+  leader.answers = [](WallTime asked) { return asked < kStart + 10s; };
+  Sky sky;
+  interrogate(sky, std::array{leader, outbound(kWingman, 0, 300, 3350)}, 100ms, 14s);
+  const WallTime sent = kStart + 11'700ms;
+  sky.send(mode_ac_frame(07000), leader.flight.at(sent), sent);
+  for (Reception& heard : std::span(sky.receptions).last(8)) {
+    heard.frame = mode_ac_frame(static_cast<Code>(07000 | 1U << heard.station));
+  }
+  const auto targets = publish(sky, 14s).by_target();
+  ASSERT_THAT(targets, SizeIs(2));
+  for (const auto& [target, reports] : targets) {
+    EXPECT_TRUE(reports.back().time < kStart + 10s || reports.back().time > kStart + 13s);
+  }
+}
+
 // A wingman garbles its altitude beyond reading, just as its dive ends.
 TEST(CloseAircraft, AnAltitudeIsNotBroughtForwardPastWhereAClimbMayHaveEnded) {
   OldAircraft jet = outbound(kLeader);

@@ -134,6 +134,7 @@ Track::Track(const ModeSNeighbour& neighbour, WallTime time, DetectionRates rate
 
 void Track::update(const Assignment& reply, const Scene& scene) {
   constexpr std::uint8_t kRepliesBetweenSurveys = 16;
+  constexpr double kShortSilenceS = 1;
   constexpr double kLongSilenceS = 5;
 
   const Context& context = scene.context;
@@ -197,8 +198,9 @@ void Track::update(const Assignment& reply, const Scene& scene) {
       draft_ && was_reported() && Duration{draft_->report.time.ns} / 1s != Duration{sent.ns} / 1s;
   // After so long the aircraft may have gone, and a search finds some of a neighbour's receptions
   // that fit. A second reply settles it.
-  const bool may_have_gone =
-      seconds > kLongSilenceS && detection.plot == nullptr && reply.has_close_neighbour;
+  const bool is_read = reading.intact > 0 && is_own(reading.code, own_codes());
+  const bool may_have_gone = seconds > (is_read ? kLongSilenceS : kShortSilenceS) &&
+                             detection.plot == nullptr && reply.has_close_neighbour;
   if (fix && !fix->doubt() && !may_have_gone && score_.at(sent) >= TrackScore::kConfirming &&
       sent - began_ >= kLeastAge && timely && !slot_has_draft &&
       (correlation_.mode_s || due(sent)) && is_sure_of(reply, *fix, context)) {
