@@ -37,7 +37,28 @@ A minute of `peak` (seed 7701) delivered 99.90% for 99.92%, and 99.13% of Mode A
 | Both, and up to 20 times the odds of a beacon's creep, in the gate alone (also chosen) | 0 | 41% |
 
 A higher prior also makes the fit drop its evidence sooner, which is why it costs more. The last row was picked among seven variants on these four maps. On the first twenty it gives 0.65% wrong fixes for 1.8%, and 28% right ones for 30%.
-**So this is not closed:** maps 10, 13, 14 and 15 have 1 to 6%. In the cases that I traced before that step, a station had been adopted as moved, and the fixes were some 160 m off.
+Maps 10, 13, 14 and 15 still had 1 to 6%.
+
+## A creep that passes for a standing fault
+
+Of 120 maps, 26 had wrong fixes, up to 38% of them. A creep first shows as some 20 m at one station. That was adopted as an echo or a shift, and took up the evidence.
+Onsets were weighed only beside adopted faults, so the creep fell from 6% to 0.03% just as it grew. A creep is now a rival of each too.
+
+That cost more silence than the test allows, and the traces showed why there was so much. After a change the fit lost the weather with its replies, and the weather then took up hundreds of metres.
+Once the beacon had been found, every station stayed under suspicion for 3 minutes.
+
+| maps 1 to 40; each row has those above it | wrong fixes | right fixes, of all replies |
+|---|---|---|
+| Before | 1.43% | 24.5% |
+| Creeps as rivals | 0.27% | 21.6% |
+| A fault that explains a change clears the other stations. Log odds of -8 for a hidden creep, where they were -9. | 0.05% | 25.2% |
+| The weather is remembered | 0.05% | 34.5% |
+| A move keeps the replies of its whole span, and not a third | 0.03% | 47.9% |
+
+Without the clearing, keeping two thirds of the span gave 28% for 42%. On maps 41 to 120, which were not tuned on, the last row gave 0.06% wrong for 2.97%, and 46% right for 23%.
+What was left were single fixes of 150 to 160 m, on six maps of the 120. Log odds of -7 (chosen) leave that on one, map 71. With the beacon at rest, they take this grid from 99% of fixes to 92%, and cost nothing on 60 odd networks of under 25 stations.
+
+**What failed.** Log odds of -7 alone left 1.06%. Putting a site under suspicion as soon as its creep reached 0.7% left 1.30%, and spoilt two maps that had been right. Letting any fault clear the suspects let an echo clear its own station's true move in 10000104, so only a beacon's move does. The variants are at commit bb851721.
 
 ## Two regions
 

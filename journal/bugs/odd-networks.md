@@ -12,8 +12,8 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 
 11001510, 11002810 and two draws with `--mode-ac-share 0.85` had [causes of their own](../errors-by-station.md), and pass now.
 
-From 11001001 on, a draw is also judged with its first 10 s. On the test grid, [a lone beacon that creeps under one aircraft](../tests-that-age.md#what-each-step-gained) still spoils 0.65% of the fixes that pass the gate
-(`KnownBug.ALoneBeaconThatCreepsUnderOneAircraftSpoilsAFewFixes`). These silences are open too:
+From 11001001 on, a draw is also judged with its first 10 s. [A lone beacon that creeps under one aircraft](../tests-that-age.md#a-creep-that-passes-for-a-standing-fault) is mended
+(`FewStations.ALoneBeaconThatCreepsUnderOneAircraftSpoilsNoFix`). These silences are open too:
 
 | kind | draws | cause |
 |---|---|---|

@@ -352,6 +352,14 @@ double Adjustment::add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient
   for (int term = 0; term < Story::kWeatherTerms; ++term) {
     hold(weather_column() + term, story_.weather_m[term], usual_height_variances_m2()[term]);
   }
+  if (const auto& known = story_.known_weather; known && known->until > evidence_->time) {
+    const Weather off_m = story_.weather_m - known->mean_m;
+    const Weather pull = known->information.lazyProduct(off_m);
+    normal.block<Story::kWeatherTerms, Story::kWeatherTerms>(weather_column(), weather_column()) +=
+        known->information;
+    gradient.segment<Story::kWeatherTerms>(weather_column()) -= pull;
+    log_density -= 0.5 * off_m.dot(pull);
+  }
   const double tail = story_.air.squaredNorm() - square(std::max(story_.air.x(), 0.0));
   for (int part = 0; part < 2; ++part) {
     hold(air_column() + part, story_.air[part], square(kAirSigmas.at(part)) + tail / 2);

@@ -1,6 +1,5 @@
 // One aircraft, or one beacon, must not teach calibration its own errors.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "engine/calibration/test_network.h"
 #include "engine/estimation/describe.h"
@@ -496,10 +495,11 @@ TEST(FewStations, ALoneBeaconThatCreepsAwayIsNoticedByOneAircraft) {
   EXPECT_GT(mean.good_share, 0.4);
 }
 
-// As on four of the first twenty maps.
-TEST(KnownBug, ALoneBeaconThatCreepsUnderOneAircraftSpoilsAFewFixes) {
-  const double wrong_share = while_a_lone_beacon_creeps(10).wrong_share;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wrong_share, 0.005), "wrong_share");
+// On these maps the creep first passes for a small fault of a station, or for none.
+TEST(FewStations, ALoneBeaconThatCreepsUnderOneAircraftSpoilsNoFix) {
+  for (const Address seed : {10, 13, 14, 15, 21, 28}) {
+    EXPECT_EQ(while_a_lone_beacon_creeps(seed).wrong_share, 0) << seed;
+  }
 }
 
 TEST(FewStations, OneOfTwoBeaconsThatIs30mOffMovesNoClockWithNoAircraft) {

@@ -24,8 +24,9 @@ constexpr double kFarAwayM = 5000;
 constexpr std::size_t kRepliesToTest = 24;
 constexpr double kFarEditM = 100;
 
-// A site is named if no other story has better odds than this, and it is this far off.
-constexpr double kLogOddsOfADoubt = -8;
+// Log odds over every other story. To be named, a site must also be this far off.
+constexpr double kLeadToExplain = 3;
+constexpr double kLeadToName = 8;
 constexpr double kLeastNamedM = 35;
 constexpr double kRoughSigmas = 5;
 // Some place fits the replies of any one or two, with their echoes and their altimeters.
@@ -81,13 +82,13 @@ void suspect_changed_paths(const Evidence& last, const Evidence& evidence, Story
 }
 
 // Of a station's stamps, it matters only whose they are.
-bool is_certain(const Fault& fault, const Weighing& weighing) {
+bool leads_by(double log_odds, const Fault& fault, const Weighing& weighing) {
   return std::ranges::none_of(weighing.candidates(), [&](const Candidate& other) {
     return other.instead_of == fault && !other.began_in &&
            std::ranges::any_of(other.branches, [&](const Branch& branch) {
              const bool is_alike = fault.dimensions() == 3 ? other.fault == fault
                                                            : other.fault.subject == fault.subject;
-             return (!is_alike || !branch.size) && branch.log_odds > kLogOddsOfADoubt;
+             return (!is_alike || !branch.size) && branch.log_odds > -log_odds;
            });
   });
 }
@@ -204,7 +205,7 @@ void note_fault(const AdoptedFault& adopted, const Weighing& weighing, Findings&
   const Fault& fault = adopted.fault;
   const double size_m = adopted.size_m();
   bool certain = size_m > kLeastNamedM + kRoughSigmas * std::sqrt(findings.story.roughness_m2) &&
-                 is_certain(fault, weighing);
+                 leads_by(kLeadToName, fault, weighing);
   if (fault.kind == FaultKind::kBeaconPlace) {
     findings.beacons[fault.subject] = {adopted.value_m, certain};
   }
@@ -255,6 +256,25 @@ void suspect_the_unproven(const Story& before, const Evidence& evidence, Story& 
   }
 }
 
+// Once a beacon's move explains a change, the stations that fell under suspicion with it are
+// cleared.
+void clear_other_suspects(const Weighing& weighing, Story& story) {
+  for (const AdoptedFault& adopted : story.faults) {
+    const auto own = story.suspects.find(adopted.fault);
+    if (adopted.fault.kind != FaultKind::kBeaconPlace || own == story.suspects.end() ||
+        !story.stirring.contains(adopted.fault) ||
+        !leads_by(kLeadToExplain, adopted.fault, weighing)) {
+      continue;
+    }
+    for (const auto& [fault, until] : std::map(story.suspects)) {
+      if (until == own->second && fault.is_of_a_station() && story.find(fault) == nullptr) {
+        story.suspects.erase(fault);
+        story.stirring.erase(fault);
+      }
+    }
+  }
+}
+
 // Each is in turn, whenever an eighth of the replies are new. Much evidence seldom leaves the
 // search at a wrong story, and makes it dear, so more must then be new.
 std::optional<Fault> next_to_reconsider(Findings& findings, const Story& story) {
@@ -295,6 +315,7 @@ Findings fit_region(const Findings& last, Evidence news) {
   findings.hearings = evidence.hearing_count();
   findings.story = best.adjustment->story();
   suspect_the_unproven(start, evidence, findings.story);
+  clear_other_suspects(*best.weighing, findings.story);
   findings.heights.add(read_remainder(*best.adjustment, findings.story));
   note_stations(best, findings);
   for (const AdoptedFault& adopted : findings.story.faults) {

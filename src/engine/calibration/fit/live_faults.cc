@@ -8,7 +8,7 @@ namespace wam::engine {
 namespace {
 
 constexpr double kLeastChance = 2e-5;
-constexpr double kLogOddsOfACreep = -9;  // About those before any reply.
+constexpr double kLogOddsOfACreep = -7;  // Some ten times those before any reply.
 // No fix that is sharp enough to publish is moved 150 m by this.
 constexpr double kHarmlessM = 8;
 // A site is untested while its place is this uncertain, if it is wrong at all.
@@ -134,10 +134,10 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
   for (int axis = 0; axis < candidate.fault.dimensions(); ++axis) {
     centre_on_the_median(effect.slopes.col(axis).head(stations));
   }
-  RegionDoubts::Live live{
-      candidate.fault,
-      candidate.fault.is_of_a_station() && candidate.fault.kind != FaultKind::kPathEcho &&
-          (candidate.instead_of != candidate.fault || candidate.fault.is_random())};
+  RegionDoubts::Live live{candidate.fault,
+                          candidate.fault.is_of_a_station() &&
+                              candidate.fault.kind != FaultKind::kPathEcho &&
+                              (!candidate.is_another_size() || candidate.fault.is_random())};
   live.weather << effect.slopes.middleRows<Story::kWeatherTerms>(weather_column).cast<float>(),
       effect.offset.segment<Story::kWeatherTerms>(weather_column).cast<float>();
   const std::vector<int> felt = may_feel(effect, branches, columns, stations);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/contains.h"
+#include "engine/calibration/fit/arithmetic.h"
 
 namespace wam::engine {
 namespace {
@@ -200,19 +201,38 @@ bool is_a_change(const Candidate& candidate) {
           best.mean_m.norm() > kLeastAdoptedM);
 }
 
+// If the onset is true. It may not be quite, and the replies that stay will count again.
+KnownWeather weather_before(const Candidate& onset, const Conclusion& from) {
+  constexpr int kTerms = KnownWeather::kTerms;
+  const int column = from.adjustment->weather_column();
+  const Effect effect = from.weighing->effect_of(onset);
+  const Eigen::Matrix<double, kTerms, 1> misled_m =
+      effect.offset.segment<kTerms>(column) +
+      effect.slopes.middleRows<kTerms>(column).lazyProduct(onset.branches.front().mean_m);
+  const Cholesky variance_m2(2 *
+                             (from.weighing->covariance().block<kTerms, kTerms>(column, column) +
+                              misled_m.lazyProduct(misled_m.transpose())));
+  return {from.adjustment->evidence().time + Story::kStirsFor,
+          from.adjustment->story().weather_m + misled_m, variance_m2.inverse()};
+}
+
 // Whole replies go, since the site at fault may be another of their stations, or a beacon. What is
-// left then shows a standing fault, or none.
-Story forget_before(std::span<const Candidate> likeliest_first, Story story, Evidence& evidence) {
-  const Candidate& onset = likeliest_first.front();
+// left then shows a standing fault, or none. The replies of a move stay, since the biases get a
+// rate.
+Story forget_before(const Conclusion& from, Evidence& evidence) {
+  const Candidate& onset = from.weighing->candidates().front();
+  Story story = from.adjustment->story();
+  story.known_weather = weather_before(onset, from);
   bool may_move = false;
-  for (const Candidate& other : likeliest_first) {
+  for (const Candidate& other : from.weighing->candidates()) {
     if (other.began_in && other.log_odds() > std::min(onset.log_odds() - kStillSuspected, 0.0)) {
       story.suspect(other.fault, evidence.time);
       story.stir(other.fault, evidence.time);
       may_move = may_move || other.fault.dimensions() == 3;
     }
   }
-  const WallTime changed_by = evidence.time - *onset.began_in / 3;
+  const WallTime changed_by =
+      evidence.time - *onset.began_in / (onset.fault.dimensions() == 3 ? 1 : 3);
   std::erase_if(evidence.replies, [&](const StoredReply& reply) {
     return onset.fault.is_of_an_aircraft() && reply.aircraft == onset.fault.subject &&
            reply.time <= changed_by;
@@ -257,7 +277,7 @@ Conclusion search(Evidence& evidence, Story story, const std::optional<Fault>& r
   Search search(evidence);
   Conclusion best = search.conclude(std::move(story));
   if (const auto& all = best.weighing->candidates(); !all.empty() && is_a_change(all.front())) {
-    best = search.conclude(forget_before(all, best.adjustment->story(), evidence));
+    best = search.conclude(forget_before(best, evidence));
   }
   search.improve(best);
   if (!reconsidered || best.adjustment->story().find(*reconsidered) == nullptr) {

@@ -34,14 +34,25 @@ struct StationStory {
   double drift_m_per_s = 0;
 };
 
+// What replies that were dropped after a change had shown. The weather outlasts a site's fault, and
+// would otherwise take up much of it.
+struct KnownWeather {
+  static constexpr int kTerms = 7;
+
+  WallTime until;
+  Eigen::Matrix<double, kTerms, 1> mean_m;
+  Eigen::Matrix<double, kTerms, kTerms> information;
+};
+
 struct Story {
-  static constexpr int kWeatherTerms = 7;
+  static constexpr int kWeatherTerms = KnownWeather::kTerms;
   static constexpr Duration kSuspectedFor = 24h;
   static constexpr Duration kStirsFor = 3min;
 
   std::vector<AdoptedFault> faults;
   std::map<StationId, StationStory> stations;
   Eigen::Matrix<double, kWeatherTerms, 1> weather_m = decltype(weather_m)::Zero();
+  std::optional<KnownWeather> known_weather;
   // The two parts of Air less the reference atmosphere's, in its refractivity at sea level.
   Eigen::Vector2d air = Eigen::Vector2d::Zero();
   NoiseBySignal noise;

@@ -452,7 +452,9 @@ void Weighing::weigh_standing(const Batch& batch) {
 }
 
 // A rival explains much of the same evidence as a fault that was adopted.
-void Weighing::weigh_rivals(const Odds& odds, const Parabola& parabola, std::size_t lane) {
+void Weighing::weigh_rivals(const Odds& odds, const Parabola& parabola, std::size_t lane,
+                            std::optional<Duration> began_in, double log_share,
+                            std::span<const ClockShift> shifts) {
   const auto best = [](const std::vector<Branch>& branches) {
     return std::ranges::max(branches, {}, &Branch::log_odds).log_odds;
   };
@@ -468,10 +470,11 @@ void Weighing::weigh_rivals(const Odds& odds, const Parabola& parabola, std::siz
     }
     const Parabola without{parabola.information + moved.transpose() * adopted.information * moved,
                            parabola.gradient + pull};
-    std::vector<Branch> branches = odds.branches(without, -adopted.log_odds, kLeastLogOdds);
+    std::vector<Branch> branches =
+        odds.branches(without, log_share - adopted.log_odds, kLeastLogOdds);
     if (!branches.empty() &&
         best(branches) - best(odds.branches(parabola)) > -adopted.log_odds / 2) {
-      keep_tallied({odds.fault(), adopted.fault, std::nullopt, std::move(branches)}, lane);
+      keep_tallied({odds.fault(), adopted.fault, began_in, std::move(branches)}, lane, shifts);
     }
   }
 }
@@ -507,8 +510,12 @@ void Weighing::weigh_onsets(const Batch& batch, Duration span) {
       Candidate onset{.fault = member.odds.fault(), .began_in = span};
       const double log_share =
           (member.stirs ? kLogStirringShare : kLogOnsetShare) - member.odds.log_suspicion();
-      onset.branches =
-          member.odds.branches(part_of(all, onset.fault, lane), log_share, least_log_odds(onset));
+      const Parabola parabola = part_of(all, onset.fault, lane);
+      // A creep first shows as some small standing fault, which then takes up its evidence.
+      if (batch.pattern.moves && span >= kShortestCreep && span <= kLongestCreep) {
+        weigh_rivals(member.odds, parabola, lane, span, log_share, member.shifts);
+      }
+      onset.branches = member.odds.branches(parabola, log_share, least_log_odds(onset));
       keep_tallied(std::move(onset), lane, member.shifts);
     }
   }
@@ -582,7 +589,7 @@ Effect Weighing::effect_of(const Candidate& candidate) const {
     follows = follows.lazyProduct(adopted->information).eval();
     effect.offset = -follows.lazyProduct(adopted->value_m);
     Eigen::Matrix3d moved = Eigen::Matrix3d::Identity();
-    if (candidate.fault != adopted->fault) {
+    if (!candidate.is_another_size()) {
       moved.topRows(size) = -effect.slopes.middleRows(adopted->column, size);
     }
     effect.slopes += follows.lazyProduct(moved);

@@ -26,10 +26,11 @@ struct Candidate {
   std::vector<ClockShift> shifts;      // If it has only begun: the stations that it touches.
 
   [[nodiscard]] double log_odds() const { return branches.front().log_odds; }
+  [[nodiscard]] bool is_another_size() const { return instead_of == fault && !began_in; }
   // A beacon that creeps spoils a whole cell, and few replies can show it. Its odds are low mostly
   // because few of the ways that it may have gone are hidden, so the gate adds this much to them.
   [[nodiscard]] double log_benefit() const {
-    return fault.kind == FaultKind::kBeaconPlace && began_in >= 32s ? 3 : 0;
+    return fault.kind == FaultKind::kBeaconPlace && began_in >= 32s ? 4 : 0;
   }
   [[nodiscard]] Story applied_to(Story story) const;
 };
@@ -108,7 +109,9 @@ class Weighing {
   void weigh_echoes(Batch& batch, std::span<const Row> hearings);
   void weigh_altitudes(Address aircraft, std::span<const Row> altitudes);
   void weigh_standing(const Batch& batch);
-  void weigh_rivals(const Odds& odds, const Parabola& parabola, std::size_t lane);
+  void weigh_rivals(const Odds& odds, const Parabola& parabola, std::size_t lane,
+                    std::optional<Duration> began_in = {}, double log_share = 0,
+                    std::span<const ClockShift> shifts = {});
   [[nodiscard]] std::vector<ClockShift> shifts_of(const Fault& fault,
                                                   std::span<const Row> paths) const;
   void weigh_onsets(const Batch& batch, Duration span);
