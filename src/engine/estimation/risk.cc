@@ -230,9 +230,11 @@ class Stories {
   // Such a story changes nothing, unless the residuals tell for it.
   [[nodiscard]] bool is_harmless(const Error& error) const {
     const auto& [mean_m, spread_m2] = error;
-    return cannot_miss(mean_m.head<2>().norm(), spread_m2(0, 0) + spread_m2(1, 1) + noise_m2_) &&
-           cannot_miss(mean_m[2], spread_m2(2, 2) + height_noise_m2_) &&
-           cannot_miss(mean_m[3], spread_m2(3, 3) + square(kAltimeterSigmaM));
+    return cannot_miss(
+        std::sqrt(mean_m.head<2>().squaredNorm() + mean_m.tail<2>().cwiseAbs2().maxCoeff()),
+        spread_m2(0, 0) + spread_m2(1, 1) +
+            std::max({noise_m2_, spread_m2(2, 2) + height_noise_m2_,
+                      spread_m2(3, 3) + square(kAltimeterSigmaM)}));
   }
 
   // `evidence` is the log of the residuals' likelihood ratio.
@@ -267,11 +269,15 @@ class Stories {
     };
     const auto& [mean_m, spread_m2] = error;
     const Matrix2d aside_m2 = counts_ * spread_m2.topLeftCorner<2, 2>() * counts_;
-    add_to(sums_[kPlace], (counts_ * mean_m.head<2>()).norm(),
-           kMinorShare * aside_m2.trace() + (1 - kMinorShare) * square(major_sigma_m(aside_m2)),
-           noise_m2_, usual_risk_);
-    add_to(sums_[kTimedHeight], mean_m[2], spread_m2(2, 2), height_noise_m2_, 0);
-    add_to(sums_[kMap], mean_m[3], spread_m2(3, 3), square(kAltimeterSigmaM), 0);
+    const double level_m = (counts_ * mean_m.head<2>()).norm();
+    const double level_m2 =
+        kMinorShare * aside_m2.trace() + (1 - kMinorShare) * square(major_sigma_m(aside_m2));
+    add_to(sums_[kPlace], level_m, level_m2, noise_m2_, usual_risk_);
+    // The promise of a report with a height is in three dimensions, and one fault moves all three.
+    add_to(sums_[kTimedHeight], maths::hypot(level_m, mean_m[2]), level_m2 + spread_m2(2, 2),
+           height_noise_m2_, 0);
+    add_to(sums_[kMap], maths::hypot(level_m, mean_m[3]), level_m2 + spread_m2(3, 3),
+           square(kAltimeterSigmaM), 0);
   }
 
   [[nodiscard]] std::optional<Doubt> doubt_of(Quantity quantity) const {
