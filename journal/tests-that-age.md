@@ -60,6 +60,12 @@ What was left were single fixes of 150 to 160 m, on six maps of the 120. Log odd
 
 **What failed.** Log odds of -7 alone left 1.06%. Putting a site under suspicion as soon as its creep reached 0.7% left 1.30%, and spoilt two maps that had been right. Letting any fault clear the suspects let an echo clear its own station's true move in 10000104, so only a beacon's move does. The variants are at commit bb851721.
 
+Two known draws then missed, each for an older flaw:
+
+- **10000104.** A station's move led at 20 to 1 when its replies were dropped. But it became only as suspect as fifteen other faults, and stayed at 7% for half an hour. The leaders are now ten times as suspect again, which left 0 wrong reports for 5.
+  Those reports were 117 m aside and 100 m low, and the gate judged each part against 150 m. It now judges a height in three dimensions. That did not mend this draw, and costs `peak` 0.3 point of its heights.
+- **9310968.** Two of six stations are swapped, and the search piled up eleven faults. It found the truth only when a chance change dropped the replies. A story with a fault for each station now also starts from nothing, which delivers 35% for 0%.
+
 ## Two regions
 
 In 11002062 two stations were swapped, 269 km apart. The region where one really stood found its fault, but only a station's own region corrects it, and that had none of its replies.

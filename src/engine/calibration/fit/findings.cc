@@ -46,9 +46,9 @@ Story carried_over(const Findings& last, const Evidence& evidence) {
       story.stations[site.id].is_edited = (site.position - used).norm() > kFarEditM;
     }
   }
-  const auto has_lapsed = [&](const auto& each) { return each.second < evidence.time; };
-  std::erase_if(story.suspects, has_lapsed);
-  std::erase_if(story.stirring, has_lapsed);
+  std::erase_if(story.suspects,
+                [&](const auto& each) { return each.second.until < evidence.time; });
+  std::erase_if(story.stirring, [&](const auto& each) { return each.second < evidence.time; });
   std::erase_if(story.faults, [&](const AdoptedFault& adopted) {
     const Fault& fault = adopted.fault;
     if (fault.is_of_an_aircraft()) {
@@ -266,8 +266,9 @@ void clear_other_suspects(const Weighing& weighing, Story& story) {
         !leads_by(kLeadToExplain, adopted.fault, weighing)) {
       continue;
     }
-    for (const auto& [fault, until] : std::map(story.suspects)) {
-      if (until == own->second && fault.is_of_a_station() && story.find(fault) == nullptr) {
+    for (const auto& [fault, other] : std::map(story.suspects)) {
+      if (other.until == own->second.until && fault.is_of_a_station() &&
+          story.find(fault) == nullptr) {
         story.suspects.erase(fault);
         story.stirring.erase(fault);
       }

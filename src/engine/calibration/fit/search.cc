@@ -228,6 +228,9 @@ Story forget_before(const Conclusion& from, Evidence& evidence) {
     if (other.began_in && other.log_odds() > std::min(onset.log_odds() - kStillSuspected, 0.0)) {
       story.suspect(other.fault, evidence.time);
       story.stir(other.fault, evidence.time);
+      if (other.log_odds() > onset.log_odds() - kToAdopt) {
+        story.suspects[other.fault].is_chief = true;
+      }
       may_move = may_move || other.fault.dimensions() == 3;
     }
   }
@@ -254,12 +257,19 @@ Story forget_before(const Conclusion& from, Evidence& evidence) {
 }
 
 // The story without that fault. In a small region also that fault alone and larger, since the
-// others may only be making up for a size that is too small.
+// others may only be making up for a size that is too small. One with a fault for each station has
+// gone astray, and starts from nothing.
 std::vector<Story> fresh_starts(const Fault& fault, const Story& story, const Evidence& evidence) {
   constexpr std::size_t kSmallRegionStations = 10;
   constexpr std::size_t kSizesLarger = 2;
   std::vector<Story> starts{story};
   starts.front().drop(fault);
+  if (evidence.stations.size() <= std::min(kSmallRegionStations, story.faults.size())) {
+    starts.front() = {.suspects = story.suspects, .stirring = story.stirring};
+    for (const auto& [id, station] : story.stations) {
+      starts.front().stations[id].is_edited = station.is_edited;
+    }
+  }
   AdoptedFault larger = *story.find(fault);
   if (evidence.stations.size() <= kSmallRegionStations && story.faults.size() > 1 &&
       fault.is_of_a_station() && fault.dimensions() == 1) {

@@ -44,6 +44,12 @@ struct KnownWeather {
   Eigen::Matrix<double, kTerms, kTerms> information;
 };
 
+// A fault is likelier to be there, since the evidence of a change was dropped.
+struct Suspicion {
+  WallTime until;
+  bool is_chief = false;  // It explained that change about as well as any.
+};
+
 struct Story {
   static constexpr int kWeatherTerms = KnownWeather::kTerms;
   static constexpr Duration kSuspectedFor = 24h;
@@ -57,10 +63,8 @@ struct Story {
   Eigen::Vector2d air = Eigen::Vector2d::Zero();
   NoiseBySignal noise;
   float roughness_m2 = 0;  // The mean square of the standing echoes.
-  // Until these times, the first are likelier to be there, since the evidence of a change was
-  // dropped, and the second are likelier to be growing.
-  std::map<Fault, WallTime> suspects;
-  std::map<Fault, WallTime> stirring;
+  std::map<Fault, Suspicion> suspects;
+  std::map<Fault, WallTime> stirring;  // Until then it is likelier to be growing.
 
   [[nodiscard]] const AdoptedFault* find(const Fault& fault) const {
     const auto at = std::ranges::find(faults, fault, &AdoptedFault::fault);
@@ -76,7 +80,7 @@ struct Story {
       return each.first.is_of_a_station() && each.first.subject == station;
     });
   }
-  void suspect(const Fault& fault, WallTime now) { suspects[fault] = now + kSuspectedFor; }
+  void suspect(const Fault& fault, WallTime now) { suspects[fault].until = now + kSuspectedFor; }
   void stir(const Fault& fault, WallTime now) { stirring[fault] = now + kStirsFor; }
   void drop(const Fault& fault) {
     std::erase_if(faults, [&](const AdoptedFault& each) { return each.fault == fault; });
