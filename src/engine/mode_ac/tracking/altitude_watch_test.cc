@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
@@ -56,7 +55,7 @@ TEST(AltitudeWatch, AFastClimbIsNoLeap) {
   EXPECT_TRUE(reports_of(flight, height_m).back().height_dm);
 }
 
-TEST(KnownBug, AModeAcAircraftInASteepDiveUnderOneRadarIsLost) {
+TEST(AltitudeWatch, AModeAcAircraftInASteepDiveUnderOneRadarIsKept) {
   const OldAircraft diving{{.path = [](double s) {
     const double pull_s = std::clamp(s - 20, 0.0, 15.0);
     return Eigen::Vector3d{0.15 * s - 4, 3, 11'000 - 10 * pull_s * (s - 20 - pull_s / 2)};
@@ -67,7 +66,13 @@ TEST(KnownBug, AModeAcAircraftInASteepDiveUnderOneRadarIsLost) {
   ASSERT_FALSE(reports.empty());
   const auto in_dive =
       std::ranges::count_if(reports, [](const Report& one) { return one.time > kStart + 24s; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(in_dive, 7), "in_dive");
+  EXPECT_GE(in_dive, 7);
+  EXPECT_EQ(wrong_heights(reports, diving.flight), 0);
+  for (const Report& report : reports) {
+    const double true_ft = vertical_at(diving.flight.at(report.time)).height_m / kMetresPerFoot;
+    EXPECT_NEAR(report.pressure_alt_ft.value_or(std::lround(true_ft)), true_ft, 200);
+    EXPECT_LT(error_m(report, diving.flight), 150);
+  }
 }
 
 }  // namespace

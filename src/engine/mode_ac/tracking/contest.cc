@@ -298,6 +298,9 @@ void Contest::fit(Entry& entry, const Forecast& expected) const {
   if (!sharp) {
     try_with(*near, 1, Eigen::Vector3d::Zero());
   }
+  if (expected.seconds > kShortestPullS) {
+    try_with(*near, kPull.chance(expected.seconds), kPull.spread_m2(expected.seconds));
+  }
   for (const Manoeuvre& manoeuvre : {kTurn, kHardTurn}) {
     if (const Eigen::Vector3d spread_m2 = manoeuvre.spread_m2(expected.seconds);
         spread_m2.x() > expected.level_m2() / 4 && is_within(spread_m2)) {

@@ -44,7 +44,8 @@ Component after(const Manoeuvre& manoeuvre, double seconds, Component component)
   component.weight *= manoeuvre.chance(seconds);
   Kinematics& motion = component.motion;
   motion.allow_turn(seconds, square(manoeuvre.acceleration_m_per_s2));
-  motion.allow_swerve(seconds, square(manoeuvre.swerve_m_per_s) * Eigen::Vector3d{1, 1, 0.1});
+  motion.allow_swerve(seconds, square(manoeuvre.swerve_m_per_s) * Eigen::Vector3d{1, 1, 0.1} +
+                                   Eigen::Vector3d{0, 0, square(manoeuvre.pull_m_per_s)});
   motion.covariance.diagonal().head<3>().array() += square(manoeuvre.jump_m);
   return component;
 }
@@ -98,7 +99,9 @@ double Manoeuvre::chance(double seconds) const {
 Eigen::Vector3d Manoeuvre::spread_m2(double seconds) const {
   const double swerve_m2 = square(swerve_m_per_s * seconds) / 3;
   const double level_m2 = square(acceleration_m_per_s2 * seconds * seconds) / 20 + swerve_m2;
-  return Eigen::Vector3d{level_m2, level_m2, 0.1 * swerve_m2}.array() + square(jump_m);
+  return Eigen::Vector3d{level_m2, level_m2, 0.1 * swerve_m2 + square(pull_m_per_s * seconds) / 3}
+             .array() +
+         square(jump_m);
 }
 
 MotionMixture::MotionMixture(WallTime time, Ecef origin, const Kinematics& motion)
@@ -146,7 +149,7 @@ void MotionMixture::advance(double seconds, bool new_pass) {
     motion.allow_turn(seconds, seconds * jerk_m2_per_s5(motion));
   };
   const std::size_t count = components_.size();
-  components_.reserve(new_pass ? 2 * count + 1 : 0);
+  components_.reserve(new_pass ? 2 * count + 2 : 0);
   for (std::size_t i = 0; i < count; ++i) {
     fly(components_[i].motion);
     if (new_pass && components_[i].weight > kLeastWeightToBranch) {
@@ -156,6 +159,9 @@ void MotionMixture::advance(double seconds, bool new_pass) {
   if (new_pass) {
     fly(overall_);
     components_.push_back(after(kHardTurn, seconds, {1, overall_}));
+    if (seconds > kShortestPullS) {
+      components_.push_back(after(kPull, seconds, {1, overall_}));
+    }
   }
 }
 

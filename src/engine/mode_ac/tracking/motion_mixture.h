@@ -21,7 +21,8 @@ struct Manoeuvre {
   double per_s = 0;
   double acceleration_m_per_s2 = 0;
   double swerve_m_per_s = 0;
-  double jump_m = 0;  // For a track that was wrong all along.
+  double jump_m = 0;        // For a track that was wrong all along.
+  double pull_m_per_s = 0;  // Up or down alone.
 
   [[nodiscard]] double chance(double seconds) const;
   // What it adds to the variance of the position: east, north and up.
@@ -29,6 +30,9 @@ struct Manoeuvre {
 };
 constexpr Manoeuvre kTurn{0.02, 3, 0, 0};
 constexpr Manoeuvre kHardTurn{0.002, 15, 30, 50};
+// Only the nearest station shows it, so between close passes it cannot be told from an echo.
+constexpr Manoeuvre kPull{.per_s = 0.002, .pull_m_per_s = 50};
+constexpr double kShortestPullS = 2;
 
 class MotionMixture {
  public:
