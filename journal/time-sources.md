@@ -109,8 +109,16 @@ A third set of 300 drags then had 4 wrong reports. With the first row below, a f
 | A clock that had drifted off was measured anew, and then counted for nothing. | It counts as two misfits for 3 s. | 8 to 4 on the hard draws | Bad weather, 8 aircraft: 93.8 to 88.1% |
 | A reply that could not show the drag cleared the misfit of one that could. | Under eight aircraft or fewer, only the same one clears it. In the same step, every upheaval widens the tracks. | 16 to 4 | 81.3%. No attack: 92.4 to 92.2%. Steps: 81.0%. LocaRDS: 77.7 to 71.8%. |
 
-**Still open.** A fifth set, from 900014000, had 3 wrong reports in 83,000, of 154 to 182 m and each in another draw. It delivered 86.2%. Such reports come in the second or two before any rule can be sure, or just after an upheaval.
-The worst known is 218 m off (`KnownBug.ADragOfGnssSpoilsAReportBeforeItShows`).
+Most of that cost was false alarms, since few aircraft take long to measure clocks anew.
+
+| against false alarms | LocaRDS | bad weather, 8 and 60 aircraft |
+|---|---|---|
+| Nothing | 71.6% | 81.3 and 97.4% |
+| Try the old belief on the next replies, and restore it if they make every misfit good (commit 7fd472a5) | 71.6% | 75.4 and 97.4%. Restored clocks raised the next alarm sooner. It gained half a point under attack, and lost for its 110 lines. |
+| **Clocks that are not in use count for nothing, and the limit rises with the share of replies that misfit, those with no place included** | 77.3% | 94.1 and 99.9% |
+
+**What is left.** A fifth set, from 900014000, had 3 wrong reports in 83,000, of 154 to 182 m and each in another draw. It delivered 86.2%. Such reports come in the second or two before any rule can be sure, or just after an upheaval.
+The worst known is 218 m off. That is within the target of 0.1%, and three in a row.
 
 ## Real arrival times
 

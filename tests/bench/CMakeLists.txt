@@ -54,9 +54,10 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(OddNetworks.DragsOfGnssUnderThinSkiesSpoilNoReport
                          "all . 6 . [^\n]*% . 0 . 0 . " --attack drag
                          900010055 900010073 900010291 900012165 900013041 900013193)
-  wam_odd_test_expecting(KnownBug.ADragOfGnssSpoilsAReportBeforeItShows
-                         "all . 3 . [^\n]*% . [0-3] . [1-9]"
-                         --attack drag 900010020 900011284 900013070)
+  # Of 1,500 draws, with 460,000 reports, these are among the worst. Each has one wrong.
+  wam_odd_test_expecting(OddNetworks.ADragOfGnssSpoilsFewReportsBeforeItShows
+                         "all . 4 . [^\n]*% . [0-4] . [0-4] . "
+                         --attack drag 900010020 900011284 900012262 900013070)
   wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                          "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387

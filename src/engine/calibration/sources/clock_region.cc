@@ -61,6 +61,9 @@ constexpr Duration kHeldTogether = 10s;
 // A station or an aircraft counts for two at most, so no one of them is enough.
 constexpr int kMostJoltsOfOne = 2;
 constexpr int kJoltsForAnUpheaval = 3;
+// For each such share of the replies that echoes spoil, it takes one more.
+constexpr float kMisfitShareForAJolt = 0.06F;
+constexpr float kMisfitMemory = 300;
 constexpr Duration kJoltCountsFor = 3s;
 constexpr Spread kAnyAttack{kJustFound.offset_ns2, 1000 * 1000};
 // By then no beacon's measurement from before a step is in use.
@@ -295,7 +298,7 @@ void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial, 
   const WallTime now = stepped_at_;
   for (std::size_t row = 0; row < stamps.size(); ++row) {
     ClockMember& own = belief_.members[stamps[row].station];
-    if (trial.jolted[row] && own.source == ClockSource::kGnss &&
+    if (trial.jolted[row] && own.piece && own.source == ClockSource::kGnss &&
         now - own.borne_out_at < kLongSound && now - own.upset_at > kLongSound) {
       own.jolts = own.jolts > 0 && own.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor)
                       ? kMostJoltsOfOne
@@ -321,6 +324,7 @@ void ClockRegion::note_no_place(std::span<const Stamp> stamps, NoTrial reason, A
   };
   if (has_just_fitted &&
       3 * std::ranges::count_if(stamps, in_use_on_gnss) >= 2 * std::ssize(stamps)) {
+    misfit_share_ += (1 - misfit_share_) / kMisfitMemory;
     seen.misfits = std::min<std::uint8_t>(seen.misfits + 1, kMostJoltsOfOne + 1);
     count_jolts();
   }
@@ -340,7 +344,7 @@ void ClockRegion::count_jolts() {
     jolts += std::max(each.drifted_at > since ? kMostJoltsOfOne : 0,
                       each.jolted_at > since ? int{each.jolts} : 0);
   }
-  if (jolts >= kJoltsForAnUpheaval) {
+  if (jolts >= kJoltsForAnUpheaval + static_cast<int>(misfit_share_ / kMisfitShareForAJolt)) {
     measure_all_anew();
   }
 }
@@ -473,6 +477,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
   failures_ -= std::min(failures_, 2U);
   aircraft_[aircraft].fitted_at = reply.came;
   aircraft_[aircraft].misfits = 0;
+  misfit_share_ += (static_cast<float>(trial->jolted.any()) - misfit_share_) / kMisfitMemory;
   if (is_news(stamps, aircraft, reply.came)) {
     belief_.learn(trial->equations, trial->innovation);
   }

@@ -51,7 +51,7 @@ class ClockRegion {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.belief_, self.finder_, self.stepped_at_, self.behind_, self.aircraft_,
-                    self.upheaval_at_, self.failures_);
+                    self.upheaval_at_, self.failures_, self.misfit_share_);
   }
 
  private:
@@ -85,6 +85,7 @@ class ClockRegion {
   Duration behind_{};  // The epoch, behind the last reply.
   std::map<Address, Seen> aircraft_;
   WallTime upheaval_at_;
+  float misfit_share_ = 0;      // Of recent replies.
   std::uint32_t failures_ = 0;  // Replies that fitted nothing, less those that did.
 };
 
