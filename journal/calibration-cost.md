@@ -66,4 +66,4 @@ On 22 s of `nation` from a cold start (seed 8201, 93 million receptions), `wam s
 That is one run each, on a busy machine. They delivered 99.62 and 99.64%.
 
 In a flat profile the gate (`add_sizes`, `Doubts::expose`, `add_threat` and their small matrix products) has over a third, and `Weighing` about a fifth.
-The gate weighs every threat for every fix, though 30 to 60 stations hear each reply there. One cheap bound should pass nearly all of them. That has not been tried.
+The gate weighs every threat for every fix, though 30 to 60 stations hear each reply there. [What the gate costs](gate-cost.md) has what was done about it.

@@ -89,4 +89,4 @@ A floor of 1 m on each axis gave 93.2 and 92.1%, and would also widen the odd ne
 
 ## Cost
 
-A fix weighs about 330 sizes of faults in the first 10 s at the peak, and 13 after 40 s. The gate and its look-up were over half of a 30 s run's time. One bound for all the sizes of a fault would skip most; it was not built.
+A fix weighs about 330 sizes of faults in the first 10 s at the peak, and 13 after 40 s. The gate and its look-up were over half of a 30 s run's time. [What the gate costs](gate-cost.md) has what was done about it.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <numeric>
+#include <random>
 #include <vector>
 
 #include "engine/estimation/describe.h"
@@ -58,6 +59,83 @@ struct Heard {
     return fix;
   }
 };
+
+// Gives `region` a fault of the first station, drawn at random, and `heard` each size of it in
+// full.
+void draw_fault(std::mt19937& random, const Sight& sight, RegionDoubts& region, Heard& heard) {
+  constexpr std::array kKinds{FaultKind::kStationPlace, FaultKind::kSectorEcho,
+                              FaultKind::kFrameOffset, FaultKind::kDelay};
+  const auto any = [&] { return static_cast<float>(random() % 2001) / 1000 - 1; };
+  const FaultKind kind = kKinds.at(random() % kKinds.size());
+  const std::uint32_t details = kind == FaultKind::kSectorEcho ? kEchoDirections : 2;
+  RegionDoubts::Live live{{kind, 1, static_cast<std::uint32_t>(random() % details)}, true};
+  const auto vector = [&] {
+    Eigen::Vector3f all{any(), any(), any()};
+    all.tail(3 - live.fault.dimensions()).setZero();
+    return all;
+  };
+  std::vector<std::uint32_t> columns(random() % 2 == 0 ? 1 : 3);
+  std::iota(columns.begin(), columns.end(), 0);
+  std::vector<RegionDoubts::Effect> effects;
+  ByStation<3> slopes = ByStation<3>::Zero(std::ssize(heard.timings), 3);
+  slopes.row(0) = slope_of(live.fault, sight);
+  for (const std::uint32_t column : columns) {
+    effects.push_back({0, vector()});
+    slopes.row(column) += effects.back().slope.cast<double>();
+  }
+  for (const float size_m : {20.0F, 40.0F + static_cast<float>(random() % 100)}) {
+    const RegionDoubts::Size size{random() % 4 == 0 ? 0.2F : 0.02F, true, size_m * vector(),
+                                  (size_m * vector()).asDiagonal()};
+    live.sizes.push_back(size);
+    heard.exposure.threats.push_back({{FaultKind::kDelay, 1},
+                                      size.chance,
+                                      true,
+                                      slopes * size.mean_m.cast<double>(),
+                                      slopes * size.spread_m.cast<double>()});
+  }
+  region.add(live, columns, effects);
+  region.sort_local();
+}
+
+TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
+  int in_doubt = 0;
+  for (int draw = 0; draw < 500; ++draw) {
+    const int count = 4 + draw % 3;
+    Heard in_full(count);
+    Heard bounded(count);
+    auto network = std::make_shared<Network>();
+    for (const StationId id : bounded.stations) {
+      network->stations.push_back({id, "", to_geodetic(bounded.timings[id - 1].station_ecef_m)});
+    }
+    const Sites sites(network);
+    const Eigen::Vector3d away_m = bounded.aircraft - sites[0].position_ecef_m;
+    const auto region = std::make_shared<RegionDoubts>();
+    region->stations = bounded.stations;
+    region->standings.resize(count, {0, true, true});
+    region->covariance.resize((count + 2) * (count + 3) / 2);
+    region->local.resize(count);
+    region->effects.resize(count + 2);
+    region->reaches.resize(count + 2);
+    draw_fault(random,
+               {1, std::nullopt, away_m.normalized(),
+                sector_of(sites[0].east_north * away_m.cast<float>()), SignalKind::kShort},
+               *region, in_full);
+    Doubts(std::make_shared<Doubts::Regions>(1, region),
+           std::make_shared<std::vector<std::uint16_t>>(count))
+        .expose(sites, bounded.stations, bounded.aircraft, SignalKind::kShort, bounded.exposure);
+
+    const Risk expected = in_full.fix().risk.value();
+    const Risk risk = bounded.fix().risk.value();
+    ASSERT_EQ(risk.of_place.has_value(), expected.of_place.has_value()) << draw;
+    ASSERT_TRUE(risk.lasting_m2.isApprox(expected.lasting_m2, 1e-4)) << draw;
+    ASSERT_NEAR(risk.timed_height_m2, expected.timed_height_m2, 1e-4 * expected.timed_height_m2)
+        << draw;
+    in_doubt += risk.of_place ? 1 : 0;
+  }
+  EXPECT_GT(in_doubt, 25) << "the draws must have both outcomes";
+  EXPECT_LT(in_doubt, 450);
+}
 
 TEST(Risk, ALikelyFaultPutsInDoubtOnlyAFixThatCannotShowIt) {
   for (const int stations : {4, 8}) {

@@ -100,7 +100,10 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
     if (auto* fix = std::get_if<Fix>(&result)) {
       const WallTime sent = witnesses.sent(*fix);
       fix->height_is_own = !aircraft.track.heights().believed(sent).altitude(sent);
-      witnesses.weigh(kind_of(group.frame()), *fix);
+      fix->risk = aircraft.track.vouch_for(sent, *fix);
+      if (!fix->risk) {
+        witnesses.weigh(kind_of(group.frame()), *fix);
+      }
       const SolvedReply reply{group.frame(), witnesses, *fix, sent,
                               try_claim(aircraft.track, witnesses, *fix)};
       if (nearest(reply) == &aircraft) {

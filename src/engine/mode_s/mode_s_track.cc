@@ -204,6 +204,7 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
     filter_.doubt(kDraggedM, kDraggedMPerS);
   }
   filter_.update(reply.sent, reply.fix);
+  clearance_.on_fix(filter_, reply.fix);
   if (seconds >= 0 && filter_.fixes() > kYoungFixes &&
       level_m(filter_.position_at(reply.sent), expected) > reach_m) {
     jumped_at_ = reply.sent;
@@ -254,7 +255,8 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
 
 std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedReply& reply,
                                           bool shared, ModeSOutput& output) {
-  if (!cadence_.due(reply.sent, airspace_)) {
+  // A fix that was not weighed may have become due by entering terminal airspace.
+  if (!cadence_.due(reply.sent, airspace_) || (reply.fix.risk && !reply.fix.risk->was_weighed)) {
     return std::nullopt;
   }
   if (!confirmed_) {

@@ -8,6 +8,7 @@
 
 #include "engine/cadence.h"
 #include "engine/calibration/context.h"
+#include "engine/estimation/clearance.h"
 #include "engine/estimation/root_watch.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/lane_output.h"
@@ -51,6 +52,11 @@ class ModeSTrack {
   // By an altitude that is in doubt.
   [[nodiscard]] std::optional<Height> doubted_height(WallTime time) const {
     return heights_.doubted(time, regional_offset_);
+  }
+
+  // The risk of a fix that the track bears out, and that will give no report.
+  [[nodiscard]] std::optional<Risk> vouch_for(WallTime sent, const Fix& fix) const {
+    return cadence_.due(sent, airspace_) ? std::nullopt : clearance_.risk_of(filter_, sent, fix);
   }
 
   // The distance from the prediction to the fix, as a share of what the aircraft could have flown.
@@ -106,8 +112,9 @@ class ModeSTrack {
   static auto fields(Self& self) {
     return std::tie(self.target_, self.confirmed_, self.airspace_, self.cadence_, self.announced_,
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
-                    self.spot_ecef_m_, self.filter_, self.roots_, self.ground_, self.heights_,
-                    self.claims_, self.adsb_, self.doubted_, self.reported_, self.jumped_at_);
+                    self.spot_ecef_m_, self.filter_, self.clearance_, self.roots_, self.ground_,
+                    self.heights_, self.claims_, self.adsb_, self.doubted_, self.reported_,
+                    self.jumped_at_);
   }
 
  private:
@@ -133,6 +140,7 @@ class ModeSTrack {
   Height regional_offset_;
   Eigen::Vector3f spot_ecef_m_ = Eigen::Vector3f::Zero();  // It has not been seen to leave it.
   TrackFilter filter_;
+  Clearance clearance_;
   RootWatch roots_;
   GroundWatch ground_;
   ModeSHeights heights_;

@@ -91,6 +91,7 @@ struct Risk {
   double timed_height_m2 = 0;     // What that height may be off by for long, beyond its own error.
   double mapped_height_m2 = 0;    // What the map of heights may be off by here.
   bool is_aloft = true;           // The timing shows that, even without any one station.
+  bool was_weighed = true;        // Else its track has borne it out.
   std::optional<Doubt> of_place;  // With one, the fix may be followed and not reported.
 };
 

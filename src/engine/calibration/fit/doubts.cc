@@ -85,6 +85,22 @@ double covariance_of(const RegionDoubts& region, std::size_t one, std::size_t ot
   return region.covariance[high * (high + 1) / 2 + std::min(one, other)];
 }
 
+using Columns = boost::container::static_vector<std::optional<std::uint32_t>, kMostArrivals>;
+
+// Each fix is somewhere else, so little of what it reads is in the cache.
+Columns fetch_columns(const RegionDoubts& region, std::span<const StationId> stations) {
+  Columns columns;
+  for (const StationId id : stations) {
+    if (const auto column = columns.emplace_back(column_of(region.stations, id))) {
+      prefetch_line(&region.local[*column]);
+      prefetch_line(&region.reaches[*column]);
+      prefetch_line(&region.standings[*column]);
+      prefetch_line(&region.covariance[*column * (*column + 3) / 2]);
+    }
+  }
+  return columns;
+}
+
 // `sum_m2` starts at zero.
 void fill_covariance(const RegionDoubts& region, std::span<const FeltFaults::Dependence> not_of_air,
                      const ByStation<2>& air_m, ByStation<Eigen::Dynamic>& sum_m2) {
@@ -305,6 +321,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
   boost::container::small_vector<FeltFaults::Dependence, kMostArrivals> not_of_air;
   ByStation<2> air_m(std::ssize(stations), 2);
   const auto air = static_cast<std::uint32_t>(region.stations.size());
+  const Columns columns = fetch_columns(region, stations);
   const double height_m = vertical_at(aircraft).height_m;
   for (int row = 0; row < std::ssize(stations); ++row) {
     const Site& site = sites[indices[row]];
@@ -316,10 +333,10 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
       dependences.push_back(not_of_air.emplace_back(FeltFaults::Dependence{row, column, factor}));
     };
     auto& local = faults.local_.at(row) = {{}, 1U << sights.back().sector | bit_of(kind)};
-    if (const auto column = column_of(region.stations, site.id)) {
+    if (const auto column = columns[row]) {
       depend(*column, 1);
       local.first = region.local[*column];
-      prefetch(local.first.first(std::min<std::size_t>(local.first.size(), 8)));
+      prefetch_line(local.first.data());
       prefetch_line(region.reaches[*column].data());
       standings[row] = region.standings[*column];
       exposure.own_m2[row] = standings[row].own_m2;

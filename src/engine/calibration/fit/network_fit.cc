@@ -39,6 +39,10 @@ constexpr Duration kLongestInterval = 8s;
 // While each new reply bears the last fit out, another would only repeat it.
 constexpr Duration kLongestCalmInterval = 24s;
 constexpr std::size_t kOneSurpriseIn = 10;
+// A fit with no replies rules no fault out, so each fix would weigh hundreds. With the traffic of a
+// large network that takes several cores, and its first fits wait for replies instead.
+constexpr std::size_t kManyRegions = 3;
+constexpr Duration kFirstFitsWait = 1500ms;
 constexpr std::size_t kMostAtOnce = 32;
 // While the cluster sheds load, a region that is dear to fit waits so many times longer.
 constexpr int kPatienceWhileShedding = 4;
@@ -295,6 +299,12 @@ void NetworkFit::start(const Records& records, const Sites& surveyed, WallTime n
     if (region.is_due(records, now, is_shedding)) {
       due.push_back(&region);
     }
+  }
+  if (!due.empty() && first_fits_at_.ns == 0) {
+    first_fits_at_ = now + (regions_.size() >= kManyRegions ? kFirstFitsWait : Duration{});
+  }
+  if (now < first_fits_at_) {
+    return;
   }
   std::ranges::stable_sort(due, {}, [](const Region* one) { return one->findings->evidence.time; });
   due.resize(std::min(due.size(), room));

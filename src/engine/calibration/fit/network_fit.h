@@ -42,7 +42,7 @@ class NetworkFit {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.regions_, self.air_, self.noise_, self.height_evidence_, self.mapped_at_,
-                    self.leans_);
+                    self.first_fits_at_, self.leans_);
   }
 
  private:
@@ -90,6 +90,7 @@ class NetworkFit {
   NoiseBySignal noise_;
   HeightEvidence height_evidence_;
   WallTime mapped_at_;
+  WallTime first_fits_at_;
   std::vector<float>
       leans_;  // By StationIndex: a running sum of its residuals, in standard deviations.
 
