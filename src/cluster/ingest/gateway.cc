@@ -172,7 +172,13 @@ void Gateway::take_backlog() {
     }
   }
   backlog_receptions_ -= taken;
-  backlog_felt_until_ = taken > 0 ? mesh_.now() + kBacklogFeltFor : backlog_felt_until_;
+  const BlockCounts& blocks = mesh_.mine().blocks;
+  if (taken > 0) {
+    last_backlog_block_ = blocks.sealed + (open_.receptions() > 0 ? 1 : 0);
+  }
+  if (blocks.sealed - blocks.waiting < last_backlog_block_) {
+    backlog_felt_until_ = mesh_.now() + kBacklogFeltFor;
+  }
   const bool is_felt = mesh_.now() < backlog_felt_until_;
   if (!std::exchange(news_.holds_backlog, is_felt) && is_felt) {
     mesh_.announce();

@@ -86,6 +86,7 @@ class Gateway {
   std::map<ClientId, Sending> backlog_senders_;
   std::size_t backlog_receptions_ = 0;
   BacklogPace backlog_pace_;
+  std::uint64_t last_backlog_block_ = 0;  // By the count of those sealed.
   SteadyTime backlog_felt_until_;
   std::size_t unpublished_ticks_ = 0;
   TickNumber first_settled_ = ~TickNumber{0};

@@ -14,7 +14,7 @@ struct BlockCounts {
 };
 
 struct GatewayNews {
-  bool holds_backlog = false;  // Some of its blocks of the last half second do.
+  bool holds_backlog = false;  // A block does that has waited within the last half second.
   std::uint8_t vouching = 0;   // Its stations that saw the last stop begin, up to kWitnesses.
 };
 

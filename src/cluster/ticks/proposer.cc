@@ -50,7 +50,10 @@ Pressure pressure_in(const Mesh& mesh) {
       return pressure;
     }
   }
-  return mesh.links().were_full() ? Pressure::kBusy : Pressure::kIdle;
+  const bool backlog_flows = std::ranges::any_of(mesh.peers(), [](const Peer& peer) {
+    return peer.responsive && peer.news.gateway.holds_backlog;
+  });
+  return mesh.links().were_full() && !backlog_flows ? Pressure::kBusy : Pressure::kIdle;
 }
 
 bool make_whole(Decision& decision, Mesh& mesh) {
