@@ -202,22 +202,17 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
           [&](const Plan& plan) { computation.on_plan(plan); },
           [&](const Results& results) { computation.on_results(from, results); },
           [&](const FetchResults& fetch) { computation.on_fetch(from, fetch); },
-          [&](const FetchStates& fetch) { computation.on_fetch(from, fetch); },
-          [&](const States& states) { computation.on_states(from, states); },
+          [&](const Snapshots& saved) { computation.on_snapshots(from, saved); },
           [&](const PublishedDigests& made) { computation.on_digests(from, made); },
           [&](const OddCopy& odd) { computation.on_odd_copy(odd); },
           [&](const FetchUnsaved& fetch) { reports.on_fetch(from, fetch); },
           [&](const Unsaved& unsaved) { reports.on_unsaved(unsaved); },
           [&](const DescriptionComing& coming) { mesh.seek_description(coming.name, from); },
-          [&](const FetchDescription& fetch) {
-            if (const auto slice = mesh.descriptions().slice_for(fetch)) {
-              mesh.send(from, *slice, Channel::kBulk);
-            }
-          },
-          [&](const DescriptionSlice& slice) {
-            if (const auto next = mesh.descriptions().on_slice(slice)) {
-              mesh.send(from, *next);
-            }
+          [&](const FetchBlobs& fetch) { mesh.blobs().on_fetch(from, fetch); },
+          [&](const BlobSlices& slices) {
+            mesh.blobs().on_slices(from, slices);
+            mesh.descriptions().collect();
+            computation.on_slices(slices);
           },
           [&](const QueuedLinks& queued) { mesh.links().on_queued(from, queued, mesh.now()); },
           [&](const Handover& ledger) { proposer.on_handover(from, ledger); },

@@ -27,7 +27,11 @@ std::size_t at_the_peak(const cluster::NodeMessage& message) {
                  [&](const cluster::Results& all) -> std::size_t {
                    return kOutputBytes * std::ranges::count_if(all.results, has_output);
                  },
-                 [](const cluster::States& all) { return kStateBytes * all.states.size(); },
+                 [](const cluster::BlobSlices& all) {
+                   return all.use == cluster::BlobUse::kDescription
+                              ? 0
+                              : kStateBytes * all.pieces.size();
+                 },
                  [](const auto& /*other*/) { return std::size_t{0}; }},
       message);
 }

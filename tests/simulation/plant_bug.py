@@ -58,7 +58,7 @@ BUGS: dict[str, tuple[str, ...]] = {
     "checkpoint_past_unstored_reports": (
         " && !reports_.waits_by(waiting_.front().checkpoint->tick.number)", ""),
     "publish_a_lane_without_comparing": (
-        "box.majority || needs_no_other()", "box.majority || needs_no_other() || true"),
+        "box.majority || need.witnesses == 1", "true"),
     "second_no_publisher": (
         "return std::ranges::any_of(\n", "return true || std::ranges::any_of(\n"),
 }

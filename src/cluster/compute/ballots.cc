@@ -5,32 +5,23 @@
 namespace wam::cluster {
 namespace {
 
-// After the first digest. An output that is asked for then still comes within kSecondCopyWait.
-constexpr Duration kOutputOverdue = 40ms;
-// After a stall of this node's own, all others seem silent until their messages have been read.
-constexpr Duration kSilentCopyWait = 10ms;
+constexpr Duration kOutputOverdue = 40ms;  // After the first digest.
 
 }  // namespace
 
 bool Ballots::Box::add(const Vote& vote) {
   if (const auto earlier = std::ranges::find(votes, vote.node, &Vote::node);
       earlier != votes.end()) {
-    if (majority || (earlier->digests == vote.digests && earlier->origin == vote.origin)) {
+    if (majority || earlier->digests == vote.digests) {
       return false;
     }
     votes.erase(earlier);
   }
-  if (!majority && std::ranges::any_of(votes, [&](const Vote& other) {
-        return other.digests == vote.digests && other.origin != vote.origin;
-      })) {
+  if (!majority && std::ranges::count(votes, vote.digests, &Vote::digests) > 0) {
     majority = vote;
   }
   votes.push_back(vote);
   return true;
-}
-
-bool Ballots::Box::has_vote_of(NodeId node) const {
-  return std::ranges::count(votes, node, &Vote::node) > 0;
 }
 
 bool Ballots::Box::is_unanimous() const {
@@ -58,13 +49,9 @@ const Ballots::Parcel* Ballots::Box::parcel_for(const Vote& vote, const Readers&
   return best;
 }
 
-// A node that only repeats the fault of the one that it has copied is not to blame.
 void Ballots::name_dissent(const Box& box, const OddCopy& copy, std::vector<Dissent>& dissents) {
   for (const Vote& vote : box.votes) {
-    const bool inherited = std::ranges::any_of(box.votes, [&](const Vote& other) {
-      return other.node != vote.node && other.node == vote.origin && other.digests == vote.digests;
-    });
-    if (vote.digests != box.majority->digests && !inherited) {
+    if (vote.digests != box.majority->digests) {
       dissents.push_back({vote.node, copy});
     }
   }
@@ -79,8 +66,7 @@ std::vector<Ballots::Dissent> Ballots::add(NodeId node, const Results& results, 
     }
     Box& box = boxes[result.unit];
     box.opened = box.votes.empty() ? now : box.opened;
-    const Vote vote{node, result.copied_from != 0 ? result.copied_from : node, result.digests,
-                    result.work_us};
+    const Vote vote{node, result.digests, result.work_us};
     if (const Parcel* held = box.parcel_for(vote, results.readers);
         result.output && (held == nullptr || (results.readers & ~held->readers).any())) {
       box.parcels.push_back({result.digests.output, results.readers, *result.output});
@@ -102,13 +88,11 @@ std::vector<Ballots::Dissent> Ballots::add(NodeId node, const Results& results, 
 
 // A node computes ticks in order. If it still owes an earlier one that was awaited in vain, it
 // would hold up every tick for the whole wait and second none.
-template <class Test>
-bool Ballots::is_overdue_before(TickNumber tick, std::size_t unit, SteadyTime now,
-                                Test has_come) const {
+bool Ballots::was_unseconded_before(TickNumber tick, std::size_t unit, SteadyTime now) const {
   for (auto earlier = std::make_reverse_iterator(boxes_.lower_bound(tick));
        earlier != boxes_.rend(); ++earlier) {
     const Box& box = earlier->second[unit];
-    if (box.votes.empty() || has_come(box)) {
+    if (box.votes.empty() || box.votes.size() > 1) {
       return false;
     }
     if (now - box.opened >= kSecondCopyWait) {
@@ -118,30 +102,18 @@ bool Ballots::is_overdue_before(TickNumber tick, std::size_t unit, SteadyTime no
   return false;
 }
 
-Ballots::Count Ballots::count(const Need& need, std::span<const Expected> expected,
-                              SteadyTime now) const {
+Ballots::Count Ballots::count(const Need& need) const {
   const auto boxes = boxes_.find(need.tick);
   if (boxes == boxes_.end()) {
     return {};
   }
-  const UnitSet suspect = disputed();
   Count count{need.readers};
   std::array<const Parcel*, kUnitCount> parcels{};
   // The tiles' results come last, so a look from the end is soon over while any is missing.
   for (std::size_t unit = need.units(); unit-- > 0;) {
     const Box& box = boxes->second[unit];
-    const auto is_awaited = [&](const Expected& other) {
-      const auto has_voted = [&](const Box& in) { return in.has_vote_of(other.node); };
-      return other.units[unit] && !has_voted(box) &&
-             (!other.silent || now - box.opened < kSilentCopyWait) &&
-             !is_overdue_before(need.tick, unit, now, has_voted);
-    };
-    const auto needs_no_other = [&] {
-      return !suspect[unit] && box.votes.size() >= need.witnesses &&
-             (now - box.opened >= kSecondCopyWait || std::ranges::none_of(expected, is_awaited));
-    };
     const Vote* vote = box.leading();
-    if (vote != nullptr && (box.majority || needs_no_other())) {
+    if (vote != nullptr && (box.majority || need.witnesses == 1)) {
       parcels[unit] = box.parcel_for(*vote, count.served);
     }
     if (parcels[unit] == nullptr) {
@@ -169,8 +141,6 @@ Ballots::Lack Ballots::lack(const Need& need, SteadyTime now) const {
   if (boxes == boxes_.end()) {
     return {~UnitSet{} >> (kUnitCount - need.units())};
   }
-  const UnitSet suspect = disputed();
-  const auto is_seconded = [](const Box& box) { return box.votes.size() > 1; };
   Lack lack;
   for (std::size_t unit = 0; unit < need.units(); ++unit) {
     const Box& box = boxes->second[unit];
@@ -178,11 +148,10 @@ Ballots::Lack Ballots::lack(const Need& need, SteadyTime now) const {
     const Parcel* parcel = vote != nullptr ? box.parcel_for(*vote, need.readers) : nullptr;
     const bool supplied = parcel != nullptr && (need.readers & ~parcel->readers).none();
     lack.supplied[unit] = supplied;
-    lack.open[unit] =
-        !supplied || (!box.majority && (suspect[unit] || box.votes.size() < need.witnesses));
+    lack.open[unit] = !supplied || (!box.majority && need.witnesses > 1);
     if (vote != nullptr && !supplied &&
         (box.majority || now - box.opened >= kOutputOverdue ||
-         is_overdue_before(need.tick, unit, now, is_seconded))) {
+         was_unseconded_before(need.tick, unit, now))) {
       lack.unsupplied[vote->node].set(unit);
     }
   }

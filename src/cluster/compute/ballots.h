@@ -3,10 +3,6 @@
 // A result is taken once two nodes agree on it, and a lone one only in a cluster of one node.
 // Results that differ are disputed until a third node sides with one, or a node
 // computes its own again and then agrees.
-//
-// A copy may have inherited a fault from the one that it was made from. So those two outvote
-// nobody, and are taken only if no other copy is expected, or the other is late, or is still that
-// late with an earlier tick.
 #pragma once
 
 #include <array>
@@ -22,7 +18,7 @@ namespace wam::cluster {
 
 // A copy that is later than this is not compared any more.
 constexpr TickNumber kTicksStillCompared = 40;
-// How long a result and its own copy wait for another that is expected.
+// A second copy that takes longer than this after the first is late.
 constexpr Duration kSecondCopyWait = 60ms;
 
 class Ballots {
@@ -30,13 +26,6 @@ class Ballots {
   struct Dissent {
     NodeId node = 0;
     OddCopy copy;
-  };
-
-  // A node, and the units whose results it can be expected to send.
-  struct Expected {
-    NodeId node = 0;
-    UnitSet units;
-    bool silent = false;  // It is awaited only for as long as it takes to read what has come.
   };
 
   // Tiles need the results of the lanes, and the publisher those of all units.
@@ -71,8 +60,7 @@ class Ballots {
   // Returns the nodes that these results have shown to be outvoted.
   std::vector<Dissent> add(NodeId node, const Results& results, SteadyTime now);
 
-  [[nodiscard]] Count count(const Need& need, std::span<const Expected> expected,
-                            SteadyTime now) const;
+  [[nodiscard]] Count count(const Need& need) const;
   [[nodiscard]] Lack lack(const Need& need, SteadyTime now) const;
 
   [[nodiscard]] UnitSet disputed() const;
@@ -81,7 +69,6 @@ class Ballots {
  private:
   struct Vote {
     NodeId node = 0;
-    NodeId origin = 0;  // The node itself, or the one that it has copied.
     ResultDigests digests;
     std::uint32_t work_us = 0;
   };
@@ -97,16 +84,13 @@ class Ballots {
     std::optional<Vote> majority;
 
     bool add(const Vote& vote);  // False if it changes nothing.
-    [[nodiscard]] bool has_vote_of(NodeId node) const;
     [[nodiscard]] bool is_unanimous() const;
     [[nodiscard]] const Vote* leading() const;  // Null while it is empty or disputed.
     // The one that serves most of `readers`. Null if none serves any.
     [[nodiscard]] const Parcel* parcel_for(const Vote& vote, const Readers& readers) const;
   };
 
-  template <class Test>
-  [[nodiscard]] bool is_overdue_before(TickNumber tick, std::size_t unit, SteadyTime now,
-                                       Test has_come) const;
+  [[nodiscard]] bool was_unseconded_before(TickNumber tick, std::size_t unit, SteadyTime now) const;
   static void name_dissent(const Box& box, const OddCopy& copy, std::vector<Dissent>& dissents);
 
   std::map<TickNumber, std::array<Box, kUnitCount>> boxes_;

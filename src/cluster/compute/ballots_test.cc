@@ -11,11 +11,11 @@ constexpr Ballots::Need kOfTileZero{kTick, 1};
 constexpr Ballots::Need kOnALoneNode{kTick, 1, 1};
 
 // Of every lane. All but the first always say the same.
-Results lane_zero_says(std::uint8_t byte, NodeId copied_from = 0) {
+Results lane_zero_says(std::uint8_t byte) {
   Results results{kTick, kOfTileZero.readers};
   for (const UnitId lane : ids_of(all_lanes())) {
     const std::uint8_t says = lane == 0 ? byte : 0;
-    results.results.push_back({lane, {says}, 0, copied_from, share({says})});
+    results.results.push_back({lane, {says}, 0, share({says})});
   }
   return results;
 }
@@ -27,12 +27,8 @@ Results digests_only(Results results) {
   return results;
 }
 
-std::optional<std::uint8_t> taken(const Ballots& ballots, SteadyTime now, NodeId expecting = 2) {
-  std::vector<Ballots::Expected> expected;
-  for (NodeId node = 1; node <= expecting; ++node) {
-    expected.push_back({node, ~UnitSet{}});
-  }
-  const auto count = ballots.count(kOfTileZero, expected, now);
+std::optional<std::uint8_t> taken(const Ballots& ballots) {
+  const auto count = ballots.count(kOfTileZero);
   return count.served.none() ? std::nullopt : std::optional(count.taken.front().output->front());
 }
 
@@ -40,43 +36,18 @@ TEST(Ballots, TakesAResultAsSoonAsTwoNodesAgree) {
   Ballots ballots;
   ballots.add(1, lane_zero_says(7), kStart);
   ballots.add(1, lane_zero_says(7), kStart);
-  EXPECT_EQ(taken(ballots, kStart), std::nullopt);
+  EXPECT_EQ(taken(ballots), std::nullopt);
 
   ballots.add(2, digests_only(lane_zero_says(7)), kStart);
-  EXPECT_EQ(taken(ballots, kStart), 7);
+  EXPECT_EQ(taken(ballots), 7);
 }
 
 TEST(Ballots, TakesALoneResultOnlyWhereNoOtherNodeCanCompute) {
   Ballots ballots;
   ballots.add(1, lane_zero_says(7), kStart);
-  EXPECT_EQ(taken(ballots, kStart + 1h), std::nullopt);
-  EXPECT_EQ(taken(ballots, kStart + 1h, 1), std::nullopt);
+  EXPECT_EQ(taken(ballots), std::nullopt);
   EXPECT_EQ(ballots.lack(kOfTileZero, kStart).open, all_lanes());
-  EXPECT_TRUE(ballots.count(kOnALoneNode, {}, kStart).served.any());
-}
-
-TEST(Ballots, TakesAResultAndItsCopyWhenTheOtherIsLateOrNotExpected) {
-  Ballots ballots;
-  ballots.add(1, lane_zero_says(7), kStart);
-  ballots.add(3, lane_zero_says(7, 1), kStart);
-  EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait), 7);
-  EXPECT_EQ(taken(ballots, kStart, 1), 7);
-}
-
-TEST(Ballots, AwaitsNoCopyThatStillOwesAnEarlierTickAfterTheWholeWait) {
-  const auto of_earlier_tick = [](Results results) {
-    --results.tick;
-    return results;
-  };
-  Ballots ballots;
-  ballots.add(1, of_earlier_tick(lane_zero_says(7)), kStart);
-  ballots.add(1, lane_zero_says(7), kStart + 25ms);
-  ballots.add(3, lane_zero_says(7, 1), kStart + 25ms);
-  EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait - 1ms), std::nullopt);
-  EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait), 7);
-
-  ballots.add(2, of_earlier_tick(lane_zero_says(7)), kStart + kSecondCopyWait);
-  EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait), std::nullopt);
+  EXPECT_TRUE(ballots.count(kOnALoneNode).served.any());
 }
 
 TEST(Ballots, NamesTheNodeToAskWhenOnlyItsDigestsHaveCome) {
@@ -84,18 +55,18 @@ TEST(Ballots, NamesTheNodeToAskWhenOnlyItsDigestsHaveCome) {
   ballots.add(2, digests_only(lane_zero_says(7)), kStart);
   EXPECT_TRUE(ballots.lack(kOfTileZero, kStart).unsupplied.empty());
   EXPECT_EQ(ballots.lack(kOfTileZero, kStart + kSecondCopyWait).unsupplied.at(2), all_lanes());
-  EXPECT_EQ(taken(ballots, kStart + 1h), std::nullopt);
+  EXPECT_EQ(taken(ballots), std::nullopt);
 
   ballots.add(2, lane_zero_says(7), kStart);
   ballots.add(1, digests_only(lane_zero_says(7)), kStart);
-  EXPECT_EQ(taken(ballots, kStart + kSecondCopyWait), 7);
+  EXPECT_EQ(taken(ballots), 7);
 }
 
 TEST(Ballots, ServesOnlyTheTilesWhoseSectionsAreThere) {
   Ballots ballots;
   ballots.add(1, lane_zero_says(7), kStart);
   ballots.add(2, lane_zero_says(7), kStart);
-  EXPECT_EQ(ballots.count({kTick, 0b11}, {}, kStart).served, kOfTileZero.readers);
+  EXPECT_EQ(ballots.count({kTick, 0b11}).served, kOfTileZero.readers);
   EXPECT_EQ(ballots.lack({kTick, 0b10}, kStart).open, all_lanes());
 }
 
@@ -103,28 +74,14 @@ TEST(Ballots, ResultsThatDifferWaitForAThirdWhichNamesTheOddOne) {
   Ballots ballots;
   ballots.add(1, lane_zero_says(6), kStart);
   ballots.add(2, lane_zero_says(7), kStart);
-  EXPECT_EQ(taken(ballots, kStart + 1h), std::nullopt);
+  EXPECT_EQ(taken(ballots), std::nullopt);
   EXPECT_TRUE(ballots.disputed()[0]);
 
   const auto dissents = ballots.add(3, lane_zero_says(7), kStart);
   ASSERT_EQ(dissents.size(), 1U);
   EXPECT_EQ(dissents.front().node, 1);
-  EXPECT_EQ(taken(ballots, kStart), 7);
+  EXPECT_EQ(taken(ballots), 7);
   EXPECT_TRUE(ballots.disputed().none());
-}
-
-TEST(Ballots, ACopyDoesNotSecondTheNodeThatItWasMadeFromAndIsNotBlamedWithIt) {
-  Ballots ballots;
-  ballots.add(1, lane_zero_says(6), kStart);
-  ballots.add(3, lane_zero_says(6, 1), kStart);
-  EXPECT_EQ(taken(ballots, kStart, 3), std::nullopt);
-  EXPECT_TRUE(ballots.add(2, lane_zero_says(7), kStart).empty());
-  EXPECT_EQ(taken(ballots, kStart + 1h, 3), std::nullopt);
-
-  const auto dissents = ballots.add(4, lane_zero_says(7), kStart);
-  ASSERT_EQ(dissents.size(), 1U);
-  EXPECT_EQ(dissents.front().node, 1);
-  EXPECT_EQ(taken(ballots, kStart, 3), 7);
 }
 
 TEST(Ballots, ANodeMayReviseADisputedResultButNotAnAgreedOne) {
@@ -132,11 +89,11 @@ TEST(Ballots, ANodeMayReviseADisputedResultButNotAnAgreedOne) {
   ballots.add(1, lane_zero_says(6), kStart);
   ballots.add(2, lane_zero_says(7), kStart);
   ballots.add(1, lane_zero_says(5), kStart);
-  EXPECT_EQ(taken(ballots, kStart + 1h), std::nullopt);
+  EXPECT_EQ(taken(ballots), std::nullopt);
 
   EXPECT_TRUE(ballots.add(1, lane_zero_says(7), kStart).empty());
   ballots.add(2, lane_zero_says(8), kStart);
-  EXPECT_EQ(taken(ballots, kStart), 7);
+  EXPECT_EQ(taken(ballots), 7);
   EXPECT_TRUE(ballots.disputed().none());
 }
 

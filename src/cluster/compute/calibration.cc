@@ -20,8 +20,9 @@ struct Start {
 
 }  // namespace
 
-Bytes calibration_state_in(const recording::Checkpoint& checkpoint) {
-  return serial::encode(std::tie(checkpoint.settings, checkpoint.calibrator));
+Bytes calibration_state(ByteView settings, const Bytes& calibrator) {
+  const auto decoded = serial::decode<recording::Settings>(settings).value();
+  return serial::encode(std::tie(decoded, calibrator));
 }
 
 // Only the job of the current step touches this.

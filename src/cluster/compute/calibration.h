@@ -40,8 +40,8 @@ struct Basis {
 };
 using SharedBasis = std::shared_ptr<const Basis>;
 
-// The state that a Calibration starts from.
-[[nodiscard]] Bytes calibration_state_in(const recording::Checkpoint& checkpoint);
+// The state that a Calibration starts from, out of two parts of a checkpoint.
+[[nodiscard]] Bytes calibration_state(ByteView settings, const Bytes& calibrator);
 
 class Calibration : public std::enable_shared_from_this<Calibration> {
  public:

@@ -7,38 +7,30 @@
 
 #include "cluster/compute/ballots.h"
 #include "cluster/compute/checkpoints.h"
-#include "cluster/compute/state_transfer.h"
 
 namespace wam::cluster {
 
 class CheckpointBuilder {
  public:
   CheckpointBuilder(Mesh& mesh, Checkpoints& checkpoints)
-      : mesh_(mesh), checkpoints_(checkpoints), transfer_(mesh) {}
+      : mesh_(mesh), checkpoints_(checkpoints) {}
 
-  // A state counts only if it has the digest that was taken with the unit's result. A checkpoint
-  // for which one cannot be had is left for the next.
-  void begin(recording::Checkpoint without_units, std::vector<Ballots::Taken> results);
-  void on_states(NodeId node, const States& states);
+  // A checkpoint for which some state cannot be had is left for the next.
+  void begin(recording::Checkpoint without_units, std::span<const Ballots::Taken> results);
   void poll();
 
  private:
   struct Building {
-    recording::Checkpoint checkpoint;
-    std::vector<Ballots::Taken> results;
-    UnitSet own;  // Until this node has been asked for them.
-    UnitSet missing = ~UnitSet{};
-    std::size_t misses = 0;
+    CheckpointParts checkpoint;
+    SteadyTime began;
+    std::vector<Blobs::Holders> witnesses;  // By unit.
   };
 
-  [[nodiscard]] bool ask_for_more(Building& building);
+  [[nodiscard]] bool fetch_more(Building& building);  // False if that is in vain.
 
   Mesh& mesh_;
   Checkpoints& checkpoints_;
-  StateTransfer transfer_;
   std::deque<Building> queue_;
-  SteadyTime ask_at_;
-  bool progressed_ = true;  // Since the last request.
 };
 
 }  // namespace wam::cluster

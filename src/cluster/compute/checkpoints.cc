@@ -4,8 +4,6 @@
 #include <map>
 #include <memory>
 
-#include "base/contains.h"
-#include "cluster/compute/calibration.h"
 #include "recording/layout.h"
 
 namespace wam::cluster {
@@ -13,21 +11,6 @@ namespace {
 
 using recording::kSaveEveryTicks;
 static_assert(kSaveEveryTicks % kCheckpointTicks == 0);
-
-std::vector<Digest> digests_of_units(const recording::Checkpoint& checkpoint) {
-  std::vector<Digest> digests;
-  for (const auto* units : {&checkpoint.lanes, &checkpoint.tiles}) {
-    for (const SharedBytes& unit : *units) {
-      digests.push_back(digest(*unit));
-    }
-  }
-  return digests;
-}
-
-CheckpointNews news_of(const recording::Checkpoint& checkpoint, Digest contents) {
-  return {checkpoint.tick.number, checkpoint.cut, checkpoint.settings.since.epoch,
-          checkpoint.engine_version, contents};
-}
 
 }  // namespace
 
@@ -41,29 +24,32 @@ Checkpoints::Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const Repor
   stored_ = from_disk->tick.number;
   if (from_disk->engine_version != mesh_.mine().engine.version) {
     // This engine cannot load it, but it shows that no earlier cut is needed.
-    news_ = news_of(*from_disk, 0);
+    news_ = {from_disk->tick.number, from_disk->cut, from_disk->settings.since.epoch,
+             from_disk->engine_version};
   } else if (from_disk->lanes.size() == engine::kLaneCount &&
              from_disk->tiles.size() == engine::kTileCount) {
     saved_tick_ = from_disk->tick.number;
-    const auto checkpoint = std::make_shared<const recording::Checkpoint>(std::move(*from_disk));
-    hold(checkpoint, digests_of_units(*checkpoint));
+    hold(CheckpointParts::of(std::move(*from_disk)));
   }
 }
 
 void Checkpoints::discard() { hold_empty_state(0); }
 
 void Checkpoints::hold_empty_state(TickNumber tick) {
-  hold(std::make_shared<const recording::Checkpoint>(
-      recording::Checkpoint{.tick = {tick}, .engine_version = mesh_.mine().engine.version}));
+  hold(CheckpointParts::of({.tick = {tick}, .engine_version = mesh_.mine().engine.version}));
   waiting_.clear();
   stored_ = tick;
   saved_tick_ = 0;
 }
 
-void Checkpoints::hold(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units) {
+void Checkpoints::hold(const CheckpointParts& checkpoint) {
   own_ = checkpoint;
-  of_units.insert(of_units.end(), {digest(own_->calibrator), digest(own_->publisher)});
-  news_ = news_of(*own_, digest(serial::encode(of_units)));
+  manifest_ = share(serial::encode(own_.manifest));
+  news_ = {own_tick(), own_.cut, own_.epoch, own_.engine_version, digest(*manifest_)};
+  mesh_.blobs().offer(news_.manifest, manifest_);
+  for (std::size_t part = 0; part < kPartCount; ++part) {
+    mesh_.blobs().offer(own_.manifest[part], own_.parts[part]);
+  }
 }
 
 void Checkpoints::review() {
@@ -127,68 +113,59 @@ bool Checkpoints::there_is_none() const {
   return voters >= mesh_.quorum();
 }
 
-std::vector<NodeId> Checkpoints::holders_of_newest() const {
+std::optional<Checkpoints::Source> Checkpoints::source_of_newest() const {
   const TickNumber newest = newest_known();
   if (newest == 0) {
-    return there_is_none() ? std::vector{mesh_.self()} : std::vector<NodeId>{};
+    return there_is_none() ? std::optional(Source{own_tick(), digest(*manifest_), {mesh_.self()}})
+                           : std::nullopt;
   }
-  std::vector<NodeId> holders;
+  std::optional<Source> source;
   for (const Peer& peer : mesh_.peers()) {
     const CheckpointNews& news = peer.news.checkpoint;
-    if (peer.responsive && news.engine_version == mesh_.mine().engine.version &&
-        news.tick == newest && is_in_history(news) == true) {
-      holders.push_back(peer.id());
+    if (!peer.responsive || news.engine_version != mesh_.mine().engine.version ||
+        news.tick != newest || is_in_history(news) != true) {
+      continue;
+    }
+    if (!source || peer.id() == mesh_.self()) {
+      source = {newest, news.manifest};
+    }
+    if (news.manifest == source->manifest) {
+      source->holders.push_back(peer.id());
     }
   }
-  return contains(holders, mesh_.self()) ? std::vector{mesh_.self()} : holders;
-}
-
-std::optional<SavedState> Checkpoints::state_of(StageId stage) const {
-  SavedState state{stage, own_tick()};
-  if (stage == recording::kCalibratorStage) {
-    state.saved = share(calibration_state_in(*own_));
-  } else if (stage == recording::kPublisherStage) {
-    state.saved = share(own_->publisher);
-  } else if (stage >= kUnitCount) {
-    return std::nullopt;
-  } else if (own_->lanes.empty()) {
-    state.saved = share({});
-  } else {
-    state.saved = is_lane(stage) ? own_->lanes[stage] : own_->tiles[stage - engine::kLaneCount];
-  }
-  return state;
+  return source;
 }
 
 bool Checkpoints::begin_at(TickNumber first) {
-  if (own_tick() >= first || (own_tick() + 1 == first && own_->lanes.empty())) {
+  if (own_tick() >= first || (own_tick() + 1 == first && own_.cut == 0)) {
     return false;
   }
   hold_empty_state(first - 1);
   return true;
 }
 
-void Checkpoints::on_made(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units) {
+void Checkpoints::on_made(const CheckpointParts& checkpoint) {
   waiting_.resize(std::min<std::size_t>(waiting_.size(), 1));
-  waiting_.push_back({checkpoint, std::move(of_units)});
+  waiting_.push_back(checkpoint);
   adopt_what_is_covered();
   // The others keep their results for only a few checkpoints, so none could start from an older.
-  if (waiting_.size() > 1 && checkpoint->tick.number > own_tick()) {
-    hold(checkpoint, waiting_.back().of_units);
+  if (waiting_.size() > 1 && checkpoint.tick.number > own_tick()) {
+    hold(checkpoint);
   }
 }
 
 void Checkpoints::adopt_what_is_covered() {
-  while (!waiting_.empty() && !reports_.waits_by(waiting_.front().checkpoint->tick.number)) {
-    Made made = std::move(waiting_.front());
+  while (!waiting_.empty() && !reports_.waits_by(waiting_.front().tick.number)) {
+    const CheckpointParts made = std::move(waiting_.front());
     waiting_.erase(waiting_.begin());
-    const TickNumber tick = made.checkpoint->tick.number;
+    const TickNumber tick = made.tick.number;
     if (tick > own_tick()) {
-      hold(made.checkpoint, std::move(made.of_units));
+      hold(made);
     }
     if (tick > stored_) {
       stored_ = tick;
       if (saved_tick_ == 0 || last_turn_by(tick) > saved_tick_) {
-        save(made.checkpoint);
+        save(made);
       }
     }
   }
@@ -210,15 +187,17 @@ TickNumber Checkpoints::last_turn_by(TickNumber tick) const {
   return turn;
 }
 
-void Checkpoints::save(const SharedCheckpoint& checkpoint) {
+void Checkpoints::save(const CheckpointParts& checkpoint) {
   if (std::exchange(saving_, true)) {
     return;
   }
   // Packing it takes a core for a second, which must not be one that ticks wait for.
   jobs_.write(
       Queue::kUpkeep,
-      [checkpoint](recording::Recording& recording) { recording.save_checkpoint(*checkpoint); },
-      [this, tick = checkpoint->tick.number](const std::string& error) {
+      [checkpoint](recording::Recording& recording) {
+        recording.save_checkpoint(checkpoint.joined());
+      },
+      [this, tick = checkpoint.tick.number](const std::string& error) {
         saving_ = false;
         if (alarm_.note(error)) {
           saved_tick_ = tick;
@@ -233,7 +212,7 @@ bool Checkpoints::is_odd() const {
     const CheckpointNews& theirs = peer.news.checkpoint;
     if (peer.responsive && peer.member.voter && theirs.tick == own.tick && theirs.cut == own.cut &&
         theirs.engine_version == own.engine_version && theirs != own &&
-        ++others[theirs.contents] == 2) {
+        ++others[theirs.manifest] == 2) {
       return true;
     }
   }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/compute/checkpoint_parts.h"
 #include "cluster/consensus/chain.h"
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
@@ -16,8 +17,6 @@
 
 namespace wam::cluster {
 
-using SharedCheckpoint = std::shared_ptr<const recording::Checkpoint>;
-
 // Every 4 s. What starts from a checkpoint has about this much to catch up at most.
 constexpr TickNumber kCheckpointTicks = 160;
 
@@ -25,6 +24,12 @@ constexpr bool is_checkpoint_tick(TickNumber tick) { return tick % kCheckpointTi
 
 class Checkpoints {
  public:
+  struct Source {
+    TickNumber tick = 0;
+    Digest manifest = 0;
+    Blobs::Holders holders;
+  };
+
   Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const ReportQueue& reports,
               std::optional<recording::Checkpoint> from_disk);
 
@@ -36,19 +41,16 @@ class Checkpoints {
   [[nodiscard]] TickNumber newest_of_any_engine() const { return newest(false); }
   // The same, of those whose reports are all on a disk.
   [[nodiscard]] TickNumber newest_stored() const;
-  // Those in reach, or only this node if it is one. None while it is in doubt.
-  [[nodiscard]] std::vector<NodeId> holders_of_newest() const;
-
-  // From this node's own. Before this engine has made any, the states are empty, and of the tick
-  // before the engine's first.
-  [[nodiscard]] std::optional<SavedState> state_of(StageId stage) const;
+  // None while it is in doubt. Before this engine has made any, the states are empty, and of the
+  // tick before the engine's first.
+  [[nodiscard]] std::optional<Source> source_of_newest() const;
 
   // This engine starts with no state at `first`, and whatever it computed earlier is void.
   // Returns whether that changed anything.
   bool begin_at(TickNumber first);
 
   // It is not saved until the reports before it are on a disk, nor announced unless they are stuck.
-  void on_made(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units);
+  void on_made(const CheckpointParts& checkpoint);
 
   // Whether two other nodes agree on this tick's checkpoint, and this node's differs.
   [[nodiscard]] bool is_odd() const;
@@ -57,21 +59,16 @@ class Checkpoints {
   void add_problems(std::vector<std::string>& problems) const { alarm_.add_problem(problems); }
 
  private:
-  struct Made {
-    SharedCheckpoint checkpoint;
-    std::vector<Digest> of_units;
-  };
-
-  [[nodiscard]] TickNumber own_tick() const { return own_->tick.number; }
+  [[nodiscard]] TickNumber own_tick() const { return own_.tick.number; }
   [[nodiscard]] std::optional<bool> is_in_history(const CheckpointNews& news) const;
   [[nodiscard]] bool counts(const CheckpointNews& news) const;
   [[nodiscard]] bool there_is_none() const;
   [[nodiscard]] TickNumber newest(bool of_this_engine) const;
   void adopt_what_is_covered();
-  void hold(const SharedCheckpoint& checkpoint, std::vector<Digest> of_units = {});
+  void hold(const CheckpointParts& checkpoint);
   void hold_empty_state(TickNumber tick);
   [[nodiscard]] TickNumber last_turn_by(TickNumber tick) const;  // To save one.
-  void save(const SharedCheckpoint& checkpoint);
+  void save(const CheckpointParts& checkpoint);
 
   Mesh& mesh_;
   CheckpointNews& news_ = mesh_.claim(&Heartbeat::checkpoint);
@@ -80,8 +77,9 @@ class Checkpoints {
   const Chain& chain_;
   const ReportQueue& reports_;
   DiskAlarm alarm_;
-  SharedCheckpoint own_;
-  std::vector<Made> waiting_;  // For their reports: the oldest, and the newest.
+  CheckpointParts own_;
+  SharedBytes manifest_;
+  std::vector<CheckpointParts> waiting_;  // For their reports: the oldest, and the newest.
   TickNumber saved_tick_ = 0;
   bool saving_ = false;
   TickNumber last_known_ = 0;

@@ -19,8 +19,6 @@ using recording::Skip;
 constexpr TickNumber kTooFarBehind = 120;
 // A node takes on more only while all that it has is this near the newest tick.
 constexpr TickNumber kKeepsUpWithinTicks = 6;
-// For the others to hear that a unit is wanted here, and for its input to begin to come.
-constexpr Duration kInputComesAfter = 100ms;
 // A voter that is too slow for all its units must still come to publish.
 constexpr Duration kUnitsComeFirstFor = 4s;
 constexpr Duration kStuckAfter = 1s;
@@ -71,12 +69,20 @@ void Computation::on_fetch(NodeId node, const FetchResults& fetch) {
   }
 }
 
-void Computation::on_states(NodeId node, const States& states) {
-  if (states.source != FetchStates::Source::kTick) {
-    state_supply_.on_states(node, states);
+void Computation::on_snapshots(NodeId node, const Snapshots& saved) {
+  if (saved.skips.fits(heeded_)) {
+    snapshots_.on_snapshots(node, saved);
+  }
+}
+
+void Computation::on_slices(const BlobSlices& slices) {
+  if (slices.use == BlobUse::kStart || slices.use == BlobUse::kMove) {
+    for (const BlobSlices::Piece& piece : slices.pieces) {
+      mesh_.count("state_bytes_fetched", piece.bytes->size());
+    }
     start_what_is_missing();
   } else if (publishing_) {
-    publishing_->on_states(node, states);
+    publishing_->on_slices();
   }
 }
 
@@ -122,7 +128,8 @@ void Computation::stop_computing() {
   calibration_.reset();
   crew_->stop(~UnitSet{});
   outbox_.clear();
-  state_server_.clear();
+  keeper_.clear();
+  snapshots_.clear();
   state_supply_.clear();
   disputed_since_.reset();
 }
@@ -268,7 +275,6 @@ void Computation::stop_what_is_lost() {
 // Those that are still assigned here start again, by a quicker way or from further back.
 void Computation::stop_units() {
   const TickNumber checkpoint = checkpoints_.newest_known();
-  crew_->on_checkpoint(checkpoint);
   UnitSet lost = crew_->running_where([&](const Crew::Member& member) {
     return is_left_behind(member.next_tick, member.progressed);
   });
@@ -304,9 +310,18 @@ bool Computation::publisher_comes_later(const UnitSet& to_copy) const {
     return peer.id() != mesh_.self() && peer.member.voter && peer.alive &&
            (!peer.introduced || peer.news.feed.live);
   };
-  return std::ranges::count_if(mesh_.peers(), may_publish) >= 2 &&
-         (!calibration_ || (mesh_.now() - calibration_began_ < kUnitsComeFirstFor &&
-                            (to_copy.any() || !calibration_keeps_up())));
+  if (std::ranges::count_if(mesh_.peers(), may_publish) < 2) {
+    return false;
+  }
+  const Duration waited = mesh_.now() - calibration_began_;
+  if (!calibration_ ||
+      (waited < kUnitsComeFirstFor && (to_copy.any() || !calibration_keeps_up()))) {
+    return true;
+  }
+  // From a fresh checkpoint there are no past outputs to fetch.
+  const auto publishes = [](const Peer& peer) { return peer.responsive && peer.news.feed.live; };
+  return waited < 2 * kUnitsComeFirstFor && std::ranges::count_if(mesh_.peers(), publishes) >= 2 &&
+         checkpoints_.newest_known() + kTicksStillCompared < front();
 }
 
 bool Computation::calibration_keeps_up() const {
@@ -370,19 +385,21 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
 }
 
 void Computation::copy_units(const UnitSet& units) {
-  for (const SavedState& state : state_supply_.take_copies(units)) {
+  if (const TickNumber newest = log_.settled();
+      units.any() && calibration_keeps_up() &&
+      (behind(newest, kKeepsUpWithinTicks) & all_lanes()).none() &&
+      behind(newest, kLiveWithinTicks).none()) {
+    // Where all lanes are to run, a tile that came before them would draw their outputs in vain.
+    const bool lanes_first = (units & all_lanes()).any() && lanes_in(duty_.assigned).all();
+    snapshots_.begin_move(lanes_first ? units & all_lanes() : units,
+                          back_from(front(), kSnapshotTicks));
+  }
+  for (const SavedState& state : snapshots_.take_moved(units)) {
     if (state.tick + 1 >= calibration_->first_kept()) {
       crew_->start(state);
       newcomers_.set(state.stage);
       mesh_.count("units_copied");
     }
-  }
-  const UnitSet rest = units & ~crew_->running();
-  const TickNumber newest = log_.settled();
-  if (rest.any() && mesh_.now() - wanted_more_at_ >= kInputComesAfter && calibration_keeps_up() &&
-      (behind(newest, kKeepsUpWithinTicks) & all_lanes()).none() &&
-      behind(newest, kLiveWithinTicks).none()) {
-    state_supply_.ask_for_copies(rest, duty_.giving_up);
   }
 }
 
@@ -391,7 +408,9 @@ void Computation::forget_the_past() {
   const TickNumber oldest = back_from(front(), kMostTicksKept);
   const TickNumber first_result = std::max(back_from(checkpoint, kCheckpointTicks), oldest);
   outbox_.forget_before(first_result);
-  state_server_.forget_before(first_result);
+  const TickNumber first_snapshot = back_from(front(), 2 * kSnapshotTicks);
+  keeper_.forget_before(first_result, first_snapshot);
+  snapshots_.forget_before(first_snapshot);
   TickNumber first_input = front();
   for (const UnitId unit : ids_of(crew_->running())) {
     first_input = std::min(first_input, crew_->member(unit).next_tick);
@@ -422,11 +441,8 @@ void Computation::note_failure(TickNumber tick, StageId stage) {
 void Computation::tell() {
   EngineNews& news = news_;
   const auto before = std::tuple(news.wanted, news.live, news.disputed);
-  const UnitSet wanted = duty_.assigned | crew_->running();
-  if ((wanted & ~news.wanted).any()) {
-    wanted_more_at_ = mesh_.now();
-  }
-  news.wanted = wanted;
+  news.wanted = duty_.assigned | crew_->running();
+  news.leaving = crew_->running() & ~duty_.assigned;
   news.disputed = inbox_.disputed();
   news.live = crew_->running_where([front = front()](const Crew::Member& member) {
     return member.next_tick + kLiveWithinTicks > front &&

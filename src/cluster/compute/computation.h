@@ -11,7 +11,8 @@
 #include "cluster/compute/block_supply.h"
 #include "cluster/compute/duty.h"
 #include "cluster/compute/result_outbox.h"
-#include "cluster/compute/state_server.h"
+#include "cluster/compute/snapshot_supply.h"
+#include "cluster/compute/state_keeper.h"
 #include "cluster/compute/state_supply.h"
 #include "cluster/consensus/cut_log.h"
 #include "cluster/publish/publishing.h"
@@ -28,8 +29,8 @@ class Computation {
   void on_plan(const Plan& plan) { planner_.on_plan(plan); }
   void on_results(NodeId node, const Results& results);
   void on_fetch(NodeId node, const FetchResults& fetch);
-  void on_fetch(NodeId node, const FetchStates& fetch) { state_server_.on_fetch(node, fetch); }
-  void on_states(NodeId node, const States& states);
+  void on_snapshots(NodeId node, const Snapshots& saved);
+  void on_slices(const BlobSlices& slices);
   void on_digests(NodeId node, const PublishedDigests& theirs);
   void on_odd_copy(const OddCopy& odd);
 
@@ -71,6 +72,7 @@ class Computation {
   [[nodiscard]] std::optional<BlockSupply::Gathered> traffic_of(TickNumber tick,
                                                                 const LaneSet& lanes);
   [[nodiscard]] bool has_begun(const recording::Skip& step) const;
+  [[nodiscard]] bool awaits_stragglers(TickNumber tick, const UnitSet& units) const;
   void heed_skips();
   void step_calibration();
   void step_units(TickNumber tick, const UnitSet& units);
@@ -96,14 +98,14 @@ class Computation {
   std::shared_ptr<Crew> crew_;
   Seconded seconded_;
   std::shared_ptr<Publishing> publishing_;
-  StateServer state_server_{mesh_, checkpoints_, *crew_};
+  StateKeeper keeper_{mesh_, heeded_};
+  SnapshotSupply snapshots_{mesh_};
   StateSupply state_supply_{mesh_, checkpoints_};
   LostTraffic lost_traffic_{mesh_, news_, log_.chain(), supply_};
 
   Duty duty_;
   UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.
   UnitSet newcomers_;      // They have not yet been live here.
-  SteadyTime wanted_more_at_;
   SteadyTime calibration_began_;
   // When a node last asked for results from before the unit started here.
   std::array<SteadyTime, kUnitCount> past_wanted_at_{};

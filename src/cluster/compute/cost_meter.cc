@@ -22,15 +22,14 @@ constexpr double kMostHandicap = 4;
 
 }  // namespace
 
-void CostMeter::add(std::span<const Ballots::Taken> of_tick,
-                    std::span<const Ballots::Expected> expected) {
+void CostMeter::add(std::span<const Ballots::Taken> of_tick, std::span<const Expected> expected) {
   ticks_ = std::min(ticks_ + 1, kTicksAveraged);
   constexpr double kKept = 1 - 1.0 / kTicksAveraged;
   for (auto& [node, compared] : compared_) {
     compared = {compared.own_us * kKept, compared.mean_us * kKept,
                 std::max(compared.handicap / kHandicapFades, 1.0)};
   }
-  for (const Ballots::Expected& node : expected) {
+  for (const Expected& node : expected) {
     const auto in_time = std::ranges::count_if(
         of_tick, [&](const Ballots::Taken& taken) { return contains(taken.witnesses, node.node); });
     if (std::cmp_less(4 * in_time, 3 * node.units.count())) {

@@ -11,8 +11,14 @@ namespace wam::cluster {
 
 class CostMeter {
  public:
+  // A node, and the units whose results it can be expected to send.
+  struct Expected {
+    NodeId node = 0;
+    UnitSet units;
+  };
+
   // The results of one tick by unit, and the units that each node should have sent.
-  void add(std::span<const Ballots::Taken> of_tick, std::span<const Ballots::Expected> expected);
+  void add(std::span<const Ballots::Taken> of_tick, std::span<const Expected> expected);
 
   [[nodiscard]] bool has_measured() const;
   [[nodiscard]] const Costs& costs() const { return costs_; }

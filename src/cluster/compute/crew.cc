@@ -32,7 +32,6 @@ void Crew::start(const SavedState& state) {
   members_.at(state.stage) = {.unit = make_unit(state),
                               .started_after = state.tick,
                               .next_tick = state.tick + 1,
-                              .copied_from = state.copied_from,
                               .progressed = shell_.now(),
                               .state_bytes = state.saved->size()};
   running_.set(state.stage);
@@ -52,14 +51,6 @@ void Crew::stop(const UnitSet& units) {
   }
   running_ &= ~units;
   stop_waiting(units);
-}
-
-void Crew::on_checkpoint(TickNumber tick) {
-  for (Member& member : members_) {
-    if (member.started_after < tick && tick < member.next_tick) {
-      member.copied_from = 0;
-    }
-  }
 }
 
 void Crew::step(Order order) {
@@ -125,13 +116,12 @@ void Crew::finish(const Underway& underway) {
       continue;
     }
     yield.results.push_back(*task.result);
-    yield.results.back().copied_from = member.copied_from;
     member.work_us = task.result->work_us;
     member.progressed = now;
     waiting_[++member.next_tick].set(task.id);
     if (task.saved) {
       member.state_bytes = task.saved->size();
-      yield.states.push_back({task.id, yield.tick, task.saved, member.copied_from});
+      yield.states.push_back({task.id, yield.tick, task.saved, task.saved_name});
     }
   }
   if (yield.failed.any()) {

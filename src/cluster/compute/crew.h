@@ -18,7 +18,6 @@ class Crew : public std::enable_shared_from_this<Crew> {
     std::shared_ptr<Unit> unit;
     TickNumber started_after = 0;
     TickNumber next_tick = 0;
-    NodeId copied_from = 0;  // See UnitResult.
     SteadyTime progressed;
     std::uint32_t work_us = 0;    // Of its last step.
     std::size_t state_bytes = 0;  // When it was last saved.
@@ -61,8 +60,6 @@ class Crew : public std::enable_shared_from_this<Crew> {
   void start(const SavedState& state);
   void stop(const UnitSet& units);  // At any time. What a step under way yields for them is lost.
   void step(Order order);
-  // The checkpoint of this tick was agreed on, so copies that began before it stand on their own.
-  void on_checkpoint(TickNumber tick);
 
  private:
   struct Underway;

@@ -37,7 +37,7 @@ void Planner::adopt(Plan plan) {
 }
 
 void Planner::on_results(std::span<const Ballots::Taken> of_tick) {
-  boost::container::small_vector<Ballots::Expected, 24> expected;
+  boost::container::small_vector<CostMeter::Expected, 24> expected;
   for (const Peer& peer : mesh_.peers()) {
     const EngineNews& news = peer.news.engine;
     if (!peer.responsive || news.computed == 0) {
@@ -153,9 +153,6 @@ Duty Planner::duty() const {
     awaited |= news.plan == followed_ ? assigned & ~live : assigned;
     duty.covered |= live_elsewhere & live;
     live_elsewhere |= live;
-    if ((live & ~assigned).any()) {
-      duty.giving_up[peer.id()] = live & ~assigned;
-    }
   }
   duty.relieved = placed & ~awaited;
   return duty;

@@ -18,7 +18,6 @@ struct Duty {
   UnitSet relieved;  // Not assigned here, and live on all the nodes that they are assigned to.
   UnitSet covered;   // Live on two other nodes, so that no report waits for this one.
   UnitSet disputed;
-  std::map<NodeId, UnitSet> giving_up;  // What others run and are not assigned.
 };
 
 class Planner {

@@ -28,9 +28,6 @@ struct UnitResult {
   UnitId unit = 0;
   ResultDigests digests;
   std::uint32_t work_us = 0;
-  // The node whose copy this one was made from, until a checkpoint has compared them with any
-  // other.
-  NodeId copied_from = 0;
   std::optional<SharedBytes> output;  // See compute/sections.h.
 };
 // Which of the skips in the cuts a node has heeded. Results are compared only if they rest on the
@@ -65,23 +62,21 @@ struct SavedState {
   StageId stage = 0;
   TickNumber tick = 0;
   SharedBytes saved;
-  NodeId copied_from = 0;
+  Digest name = 0;  // Of `saved`.
 };
-// It gets one answer, with some of the first stages, or none.
-struct FetchStates {
-  enum class Source : std::uint8_t {
-    kPresent,           // Of units that the receiver runs.
-    kTick,              // The same, as it saved them in a checkpoint's tick.
-    kNewestCheckpoint,  // Of any stages.
+
+// To a node that wants these units and does not run them: their states after this tick can be
+// fetched from the sender.
+struct Snapshots {
+  struct OfUnit {
+    UnitId unit = 0;
+    Digest name = 0;
+    std::uint32_t work_us = 0;
   };
 
-  Source source = Source::kPresent;
   TickNumber tick = 0;
-  std::vector<StageId> stages;
-};
-struct States {
-  FetchStates::Source source = FetchStates::Source::kPresent;
-  std::vector<SavedState> states;
+  std::vector<OfUnit> units;
+  SkipsHeeded skips;
 };
 
 // Two other nodes agree on a unit's result, and the receiver's differs.

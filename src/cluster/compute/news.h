@@ -16,7 +16,7 @@ struct CheckpointNews {
   Digest cut = 0;
   std::uint32_t epoch = 0;
   std::uint32_t engine_version = 0;  // Just after an upgrade it is not the node's.
-  Digest contents = 0;
+  Digest manifest = 0;
 
   bool operator==(const CheckpointNews&) const = default;
 };
@@ -34,8 +34,9 @@ struct EngineNews {
   std::uint32_t version = 0;
   bool out_of_service = false;
   PlanRevision plan;
-  UnitSet wanted;  // Send it these units' input.
-  UnitSet live;    // It computes these, less than kLiveWithinTicks behind the publishers.
+  UnitSet wanted;   // Send it these units' input.
+  UnitSet live;     // It computes these, less than kLiveWithinTicks behind the publishers.
+  UnitSet leaving;  // It may let go of these at any moment.
   UnitSet disputed;
   TickNumber computed = 0;              // By its calibrator.
   std::optional<TickNumber> published;  // None if it runs no publisher.

@@ -53,13 +53,7 @@ void ResultInbox::on_results(NodeId node, const Results& results) {
 
 Ballots::Count ResultInbox::gather(Ballots::Need need, bool past) {
   need.witnesses = mesh_.quorum();
-  boost::container::small_vector<Ballots::Expected, 24> expected;
-  for (const Peer& peer : mesh_.peers()) {
-    if (peer.responsive) {
-      expected.push_back({peer.id(), peer.news.engine.live, mesh_.is_silent(peer)});
-    }
-  }
-  Ballots::Count count = ballots_.count(need, {expected.data(), expected.size()}, mesh_.now());
+  Ballots::Count count = ballots_.count(need);
   if (count.served.none()) {
     seek(need, past);
   }

@@ -40,9 +40,12 @@ UnitSet ResultOutbox::owed_to(const Peer& reader, TickNumber tick,
       heard.push_back(&peer);
     }
   }
-  // One whose calibration is behind could not use an output any sooner than it can make it.
+  // One whose calibration is behind could not use an output any sooner than it can make it. Nor
+  // could one that starts every unit before its publisher.
   const EngineNews& news = reader.news.engine;
-  const UnitSet own = news.computed + kLiveWithinTicks <= tick ? news.wanted : news.live;
+  const bool makes_it_first =
+      news.computed + kLiveWithinTicks <= tick || (!news.published && news.wanted.all());
+  const UnitSet own = (makes_it_first ? news.wanted : news.live) & ~news.leaving;
   for (const UnitResult& result : results) {
     boost::container::small_vector<NodeId, 4> copies;
     for (const Peer* peer : heard) {

@@ -19,6 +19,8 @@ constexpr Duration kPrefetchPeriod = 5ms;
 // From this lag on, news of progress that is a heartbeat old could be taken for an overload.
 constexpr TickNumber kLagWorthTellingTicks = 5;
 
+constexpr std::uint64_t kLongestWaitForStragglersUs = 20'000;
+
 // Lanes would drop the receptions of such a tick, so they are neither fetched nor decoded.
 bool is_shed(const recording::Cut& cut) { return cut.tick.shedding == engine::Shedding::kReports; }
 
@@ -71,6 +73,7 @@ void Computation::heed_skips() {
     }
     heeded_.newest = heeded_.up_to;
     inbox_.clear();
+    snapshots_.clear();
     if (has_begun(skip)) {
       mesh_.shell().log(
           Severity::kWarning,
@@ -87,9 +90,8 @@ void Computation::advance() {
     return;
   }
   step_calibration();
-  // The newest first, since reports wait for those.
   const boost::container::small_vector<std::pair<TickNumber, UnitSet>, 4> waiting(
-      crew_->waiting().rbegin(), crew_->waiting().rend());
+      crew_->waiting().begin(), crew_->waiting().end());
   for (const auto& [tick, units] : waiting) {
     step_units(tick, units & ~all_lanes());
     step_units(tick, units & all_lanes());
@@ -171,11 +173,29 @@ void Computation::step_calibration() {
   }
 }
 
+// On a busy node, units that are a few ticks behind would never join the others, and each such
+// group costs a step in every tick.
+bool Computation::awaits_stragglers(TickNumber tick, const UnitSet& units) const {
+  UnitSet stepping = crew_->running() & ((units & all_lanes()).any() ? all_lanes() : ~all_lanes());
+  for (const auto& [next_tick, waiting] : crew_->waiting()) {
+    stepping &= ~waiting;
+  }
+  std::optional<std::uint64_t> work_us;
+  for (const UnitId unit : ids_of(stepping)) {
+    const Crew::Member& member = crew_->member(unit);
+    if (member.next_tick < tick && tick <= member.next_tick + kSnapshotTicks) {
+      work_us = work_us.value_or(0) + (tick - member.next_tick) * member.work_us;
+    }
+  }
+  return work_us && *work_us <= kLongestWaitForStragglersUs;
+}
+
 void Computation::step_units(TickNumber tick, const UnitSet& units) {
   Crew::Order order{units.any() ? calibration_->at(tick) : nullptr};
   // No report waits for these, so they must not take the threads from those that one does.
   order.in_background = (units & ~(newcomers_ & duty_.covered & ~duty_.disputed)).none();
-  if (!order.basis || (order.in_background && crew_->is_busy_in_background())) {
+  if (!order.basis || (order.in_background && crew_->is_busy_in_background()) ||
+      awaits_stragglers(tick, units)) {
     return;
   }
   if ((units & all_lanes()).none()) {
@@ -199,7 +219,7 @@ void Computation::step_units(TickNumber tick, const UnitSet& units) {
       order.skipping.set(stage);
     }
   }
-  order.saving = state_server_.awaited();
+  order.saving = keeper_.snapshots_due(tick);
   crew_->step(std::move(order));
 }
 
@@ -211,7 +231,7 @@ void Computation::on_yield(const Crew::Yield& yield) {
   }
   mesh_.count("unit_ticks_computed", yield.results.size());
   outbox_.send(yield.tick, yield.results);
-  state_server_.on_yield(yield);
+  keeper_.on_yield(yield);
 }
 
 }  // namespace wam::cluster

@@ -56,8 +56,9 @@ void finish(const UnitStep& step, Task& task, const Output& for_publisher, seria
   }
   put_section(sections, kPublisherReader, section);
   const SharedBytes output = share(sections.take());
+  task.saved_name = task.saves ? digest(*task.saved) : 0;
   task.result = {.unit = task.id,
-                 .digests = {digest(*output), is_checkpoint_tick(tick) ? digest(*task.saved) : 0},
+                 .digests = {digest(*output), is_checkpoint_tick(tick) ? task.saved_name : 0},
                  .work_us = static_cast<std::uint32_t>(work_us),
                  .output = output};
 }

@@ -24,6 +24,7 @@ struct UnitStep {
     std::size_t last_state_bytes = 0;
     std::optional<UnitResult> result;  // Stays empty if the unit fails.
     SharedBytes saved;
+    Digest saved_name = 0;
   };
 
   SharedBasis basis;

@@ -32,8 +32,7 @@ void HistoryGuard::tell() {
 
 // A cut does not say whose it is, so none becomes the top until its sender has the same settings.
 bool HistoryGuard::admits(NodeId from, const NodeMessage& message) {
-  if (std::holds_alternative<FetchDescription>(message) ||
-      std::holds_alternative<DescriptionSlice>(message)) {
+  if (std::holds_alternative<FetchBlobs>(message) || std::holds_alternative<BlobSlices>(message)) {
     return true;  // A node needs the other history's settings to give its own up.
   }
   const auto is_no_top = [&](const SharedCut& cut) {

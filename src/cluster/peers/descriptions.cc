@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/contains.h"
 #include "base/overloaded.h"
 
 namespace wam::cluster {
@@ -11,8 +12,7 @@ namespace {
 
 // 7 ms of the narrowest link that carries the peak. The largest description then takes 31 round
 // trips.
-constexpr std::size_t kSliceBytes = 32 << 10;
-constexpr Duration kPatience = 200ms;
+constexpr Blobs::Pace kPace{.slice_bytes = 32 << 10, .holders_at_once = 3, .patience = 200ms};
 constexpr Duration kKeptFor = 1min;
 
 void edit_each(NodeMessage& message, const std::function<void(Network&)>& edit) {
@@ -44,7 +44,8 @@ Digest Descriptions::keep(const Network& network) {
   Bytes encoded = serial::encode(network);
   const Digest name = digest(encoded);
   if (!held_.contains(name)) {
-    held_.emplace(name, Held{network, std::move(encoded)});
+    held_.emplace(name, Held{network, share(std::move(encoded))});
+    blobs_.offer(name, held_.at(name).encoded);
   }
   held_.at(name).used = shell_.now();
   return name;
@@ -85,45 +86,29 @@ std::optional<Digest> Descriptions::put_back(NodeMessage& message, std::span<con
   return missing;
 }
 
-std::optional<FetchDescription> Descriptions::seek(Digest name) {
+void Descriptions::seek(Digest name, NodeId holder) {
   if (held_.contains(name)) {
-    return std::nullopt;
+    return;
   }
-  const auto [entry, is_new] = sought_.try_emplace(name);
-  Sought& sought = entry->second;
-  if (!is_new && shell_.now() - sought.asked < kPatience) {
-    return std::nullopt;
-  }
+  Sought& sought = sought_[name];
   sought.asked = shell_.now();
-  return FetchDescription{name, sought.so_far.size()};
+  if (!contains(sought.holders, holder)) {
+    sought.holders.push_back(holder);
+  }
+  collect();
 }
 
-std::optional<FetchDescription> Descriptions::on_slice(const DescriptionSlice& slice) {
-  const auto entry = sought_.find(slice.of.name);
-  if (entry == sought_.end() || entry->second.so_far.size() != slice.of.offset) {
-    return std::nullopt;
+void Descriptions::collect() {
+  std::vector<Blobs::Wanted> wanted;
+  for (const auto& [name, sought] : sought_) {
+    if (const SharedBytes encoded = blobs_.find(name); !encoded) {
+      wanted.push_back({name, sought.holders});
+    } else if (const auto network = serial::decode<Network>(*encoded)) {
+      keep(*network);
+    }
   }
-  auto& [so_far, asked] = entry->second;
-  so_far.insert(so_far.end(), slice.bytes.begin(), slice.bytes.end());
-  if (slice.bytes.size() == kSliceBytes) {
-    asked = shell_.now();
-    return FetchDescription{slice.of.name, so_far.size()};
-  }
-  if (const auto network = serial::decode<Network>(so_far)) {
-    keep(*network);  // Under its own digest, whatever was asked for.
-  }
-  sought_.erase(entry);
-  return std::nullopt;
-}
-
-std::optional<DescriptionSlice> Descriptions::slice_for(const FetchDescription& fetch) {
-  const auto found = held_.find(fetch.name);
-  if (found == held_.end() || fetch.offset > found->second.encoded.size()) {
-    return std::nullopt;
-  }
-  const ByteView rest = ByteView(found->second.encoded).subspan(fetch.offset);
-  const ByteView slice = rest.first(std::min(rest.size(), kSliceBytes));
-  return DescriptionSlice{fetch, {slice.begin(), slice.end()}};
+  std::erase_if(sought_, [this](const auto& each) { return held_.contains(each.first); });
+  blobs_.seek(BlobUse::kDescription, wanted, kPace);
 }
 
 }  // namespace wam::cluster

@@ -1,6 +1,6 @@
 // A network description can be a thousand times as large as a cut. So messages between nodes, and
 // etcd's value, name it by its digest. A node that lacks it drops the message, as if that were
-// lost, and fetches the description a slice at a time, which fills no link.
+// lost, and fetches the description.
 #pragma once
 
 #include <map>
@@ -14,7 +14,7 @@ namespace wam::cluster {
 
 class Descriptions {
  public:
-  explicit Descriptions(const Shell& shell) : shell_(shell) {}
+  Descriptions(const Shell& shell, Blobs& blobs) : shell_(shell), blobs_(blobs) {}
 
   Digest keep(const Network& network);  // For a minute after its last use.
   // Also keeps `in_force`, and forgets those that are no longer in use.
@@ -26,23 +26,22 @@ class Descriptions {
   // Returns one that is missing, and the message is then of no use.
   [[nodiscard]] std::optional<Digest> put_back(NodeMessage& message, std::span<const Digest> names);
 
-  // What to ask for next, unless a slice is on its way.
-  [[nodiscard]] std::optional<FetchDescription> seek(Digest name);
-  [[nodiscard]] std::optional<FetchDescription> on_slice(const DescriptionSlice& slice);
-  [[nodiscard]] std::optional<DescriptionSlice> slice_for(const FetchDescription& fetch);
+  void seek(Digest name, NodeId holder);
+  void collect();  // Those that have been fetched.
 
  private:
   struct Held {
     Network network;
-    Bytes encoded;
+    SharedBytes encoded;
     SteadyTime used;
   };
   struct Sought {
-    Bytes so_far;
+    Blobs::Holders holders;
     SteadyTime asked;
   };
 
   const Shell& shell_;
+  Blobs& blobs_;
   std::map<Digest, Held> held_;
   std::map<Digest, Sought> sought_;
 };

@@ -51,9 +51,28 @@ void Mesh::seek_description(Digest name, NodeId holder) {
   };
   const Peer* named = peer(holder);
   const auto other = std::ranges::find_if(peers(), holds);
-  if (const auto fetch = descriptions_.seek(name)) {
-    send((named != nullptr && holds(*named)) || other == peers().end() ? holder : other->id(),
-         *fetch);
+  if (named == nullptr || !holds(*named)) {
+    holder = other != peers().end() ? other->id() : holder;
+  }
+  descriptions_.seek(name, holder);
+}
+
+Blobs::Holders Mesh::in_reach(const Blobs::Holders& holders) const {
+  Blobs::Holders reached;
+  for (std::size_t turn = 0; turn < holders.size(); ++turn) {
+    const Peer* holder = peer(holders[(self() + turn) % holders.size()]);
+    if (holder != nullptr && holder->responsive && holder->id() != self()) {
+      reached.push_back(holder->id());
+    }
+  }
+  return reached;
+}
+
+void Mesh::send_for_blobs(NodeId to, const Blobs::Message& message) {
+  if (const auto* fetch = std::get_if<FetchBlobs>(&message)) {
+    send(to, *fetch);
+  } else {
+    send(to, std::get<BlobSlices>(message), Channel::kBulk);
   }
 }
 
@@ -72,6 +91,7 @@ void Mesh::on_heartbeat(NodeId from, const Heartbeat& news) {
 void Mesh::refresh() {
   review_reach();
   review_links();
+  blobs_.tidy();
 }
 
 void Mesh::review_links() {

@@ -56,6 +56,9 @@ class Mesh : public View {
   [[nodiscard]] Links& links() { return links_; }
   // Backlog fills links on purpose, and must be the first to go.
   [[nodiscard]] bool fresh_traffic_fills_links() const;
+  [[nodiscard]] Blobs& blobs() { return blobs_; }
+  // The other nodes among these that can be asked, in an order of this node's own.
+  [[nodiscard]] Blobs::Holders in_reach(const Blobs::Holders& holders) const;
   [[nodiscard]] Descriptions& descriptions() { return descriptions_; }
   // Puts back what `from` took out. False if any is missing, which is then fetched.
   [[nodiscard]] bool complete(NodeMessage& message, std::span<const Digest> descriptions,
@@ -67,12 +70,14 @@ class Mesh : public View {
 
  private:
   void apply_settings();
+  void send_for_blobs(NodeId to, const Blobs::Message& message);
   void review_links();
   void send_settings_to_absent();
 
   Links links_;
   Duration round_trip_{};
-  Descriptions descriptions_{shell()};
+  Blobs blobs_{shell(), std::bind_front(&Mesh::send_for_blobs, this)};
+  Descriptions descriptions_{shell(), blobs_};
   Transport transport_{shell(), self(), mine().engine.version, descriptions_};
   Digest description_in_force_ = 0;
   Duration time_to_carry_{};  // The settings, whole.

@@ -10,6 +10,7 @@
 #include "cluster/compute/messages.h"
 #include "cluster/consensus/messages.h"
 #include "cluster/ingest/messages.h"
+#include "cluster/peers/blobs.h"
 #include "cluster/peers/heartbeat.h"
 #include "cluster/publish/messages.h"
 #include "cluster/status/operator_protocol.h"
@@ -22,21 +23,12 @@ constexpr Format kNodeFormat{{'W', 'N', 'D'}, 5};  // Of a FromNode.
 struct DescriptionComing {
   Digest name = 0;
 };
-struct FetchDescription {
-  Digest name = 0;
-  std::uint64_t offset = 0;
-};
-struct DescriptionSlice {
-  FetchDescription of;
-  Bytes bytes;  // The last is short.
-};
 
-using NodeMessage =
-    std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock, BlocksStored,
-                 BlockPart, FetchPart, Offer, RelayedOffer, Head, FetchCuts, Cuts, Plan, Results,
-                 FetchResults, FetchStates, States, OddCopy, Handover, Proposal, BlockAbsent,
-                 PublishedDigests, FetchUnsaved, Unsaved, DescriptionComing, FetchDescription,
-                 DescriptionSlice, QueuedLinks>;
+using NodeMessage = std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock,
+                                 BlocksStored, BlockPart, FetchPart, Offer, RelayedOffer, Head,
+                                 FetchCuts, Cuts, Plan, Results, FetchResults, Snapshots, OddCopy,
+                                 Handover, Proposal, BlockAbsent, PublishedDigests, FetchUnsaved,
+                                 Unsaved, DescriptionComing, FetchBlobs, BlobSlices, QueuedLinks>;
 
 // Nodes with different engines ignore each other, so only one engine ever runs in a cluster.
 struct FromNode {

@@ -201,7 +201,7 @@ void Publishing::finish(Step& step) {
                     .settings = *basis.settings,
                     .calibrator = **basis.calibrator,
                     .publisher = std::move(step.saved)},
-                   std::move(step.results));
+                   step.results);
   }
   builder_.poll();
 }

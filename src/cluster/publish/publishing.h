@@ -40,7 +40,7 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   // Another publisher has made something else of next_tick(), and none the same, for a second.
   [[nodiscard]] bool is_disputed() const;
 
-  void on_states(NodeId node, const States& states) { builder_.on_states(node, states); }
+  void on_slices() { builder_.poll(); }
   void on_digests(NodeId node, const PublishedDigests& theirs);
   void review();
   // While it is idle. `basis` is of next_step().

@@ -1,0 +1,42 @@
+// Fetches units' snapshots from the nodes that run them. One counts only once two of those have
+// made the same, so no copy inherits the fault of one other.
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "cluster/peers/mesh.h"
+
+namespace wam::cluster {
+
+class SnapshotSupply {
+ public:
+  explicit SnapshotSupply(Mesh& mesh) : mesh_(mesh) {}
+
+  void on_snapshots(NodeId node, const Snapshots& saved);
+
+  // Begins to fetch the freshest few of these, if they are from `since` on and none is on its way.
+  void begin_move(const UnitSet& units, TickNumber since);
+  // Those of `units` that have come. Any others are no longer fetched.
+  [[nodiscard]] std::vector<SavedState> take_moved(const UnitSet& units);
+
+  void forget_before(TickNumber tick);
+  void clear();
+
+ private:
+  struct Snapshot {
+    TickNumber tick = 0;
+    Digest name = 0;
+    std::uint32_t work_us = 0;
+    Blobs::Holders witnesses;
+  };
+
+  [[nodiscard]] const Snapshot* newest_agreed(UnitId unit) const;
+
+  Mesh& mesh_;
+  std::array<std::vector<Snapshot>, kUnitCount> known_;
+  std::map<UnitId, Snapshot> moving_;
+};
+
+}  // namespace wam::cluster

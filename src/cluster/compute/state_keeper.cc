@@ -1,0 +1,72 @@
+#include "cluster/compute/state_keeper.h"
+
+#include <algorithm>
+#include <array>
+
+#include "cluster/compute/checkpoints.h"
+
+namespace wam::cluster {
+namespace {
+
+// The units take turns, so that no tick saves many, and their snapshots are half a period old on
+// average.
+constexpr std::size_t kTurns = 4;
+
+UnitSet whose_turn(TickNumber tick) {
+  static const auto kByTick = [] {
+    std::array<UnitSet, kSnapshotTicks> by_tick;
+    for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
+      by_tick.at(unit % kTurns * kSnapshotTicks / kTurns).set(unit);
+    }
+    return by_tick;
+  }();
+  return kByTick.at(tick % kSnapshotTicks);
+}
+
+}  // namespace
+
+UnitSet StateKeeper::due_to(const Peer& peer, TickNumber tick) const {
+  const EngineNews& news = peer.news.engine;
+  if (!peer.responsive || peer.id() == mesh_.self() || news.computed + kSnapshotTicks < tick) {
+    return {};
+  }
+  return news.wanted & ~news.live & whose_turn(tick);
+}
+
+UnitSet StateKeeper::snapshots_due(TickNumber tick) const {
+  UnitSet units;
+  for (const Peer& peer : mesh_.peers()) {
+    units |= due_to(peer, tick);
+  }
+  return units & mesh_.mine().engine.live;
+}
+
+void StateKeeper::on_yield(const Crew::Yield& yield) {
+  if (yield.states.empty()) {
+    return;
+  }
+  for (const SavedState& state : yield.states) {
+    mesh_.blobs().offer(state.name, kept_[yield.tick][state.stage] = state.saved);
+  }
+  for (const Peer& peer : mesh_.peers()) {
+    const UnitSet due = due_to(peer, yield.tick);
+    Snapshots saved{yield.tick, {}, skips_};
+    for (const SavedState& state : yield.states) {
+      if (due[state.stage]) {
+        const auto result = std::ranges::find(yield.results, state.stage, &UnitResult::unit);
+        saved.units.push_back({state.stage, state.name, result->work_us});
+      }
+    }
+    if (!saved.units.empty()) {
+      mesh_.send(peer.id(), saved);
+    }
+  }
+}
+
+void StateKeeper::forget_before(TickNumber of_checkpoints, TickNumber of_snapshots) {
+  std::erase_if(kept_, [=](const auto& of_tick) {
+    return of_tick.first < (is_checkpoint_tick(of_tick.first) ? of_checkpoints : of_snapshots);
+  });
+}
+
+}  // namespace wam::cluster
