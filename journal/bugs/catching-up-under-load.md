@@ -1,4 +1,4 @@
-# Partly open: catching up under load puts traffic off (N23, N28)
+# Catching up under load puts traffic off (N23, N28)
 
 **Found by.** The independent check of 0.3.0, on a continent.
 
@@ -18,5 +18,15 @@ Repair yields to reports for up to 30 s at a time while traffic is put off, whic
 **A cold start** no longer counts the ticks that it computes again as overload. Putting traffic off had shortened that wait, so the voters now also take turns to save checkpoints, which halves it instead.
 Over 16 seeds at half load the longest silence fell from 4.9 to 3.2 s, and the mean from 2.6 to 2.3 s (`Overload.AColdStartUnderLoadPutsNoTrafficOff`).
 
-**Still open.** At 90% load, taking over other nodes' units is a true overload for a moment, and some runs put traffic off. A higher limit on the lag only made that longer: 51 ticks in place of one.
-No report is late, and the retirement ends, also at 150% (`KnownBug.AKillDuringARetirementPutsTrafficOffOnALoadedCluster`, `Overload.ARetirementEndsWhileItLasts`).
+**A retirement at 90% load** was put down to the taking over of units, and that guess was wrong. A trace showed all nodes falling behind together, also those that took over nothing.
+Up to twice the usual receptions were sealed in that quarter second. A change of members changes most stations' preferences, and each agent then sent its new gateway all that was unacknowledged, and everything to both until a receipt came.
+
+| each row includes those above it | runs of 20 whose cuts put traffic off |
+|---|---|
+| [moves by snapshot](../fetching-by-digest.md) | 19 |
+| units that are behind join the others | 8 |
+| a better gateway is tried with one upload, and one that is leaving is kept until it has answered | 2, for one tick each |
+| cuts leave a single burst of under 200 ms to the gateways | 0; and 1 of 20 new seeds, for 3 ticks |
+
+What remains is what a dead gateway had sealed and not acknowledged, which comes again. Gateways then put off about 100 ms of traffic by themselves, as they do now and then at that load with no fault.
+The tests are `LoadedCluster.AKillDuringARetirementPutsNoTrafficOff` and `Overload.ARetirementEndsWhileItLasts`.

@@ -27,6 +27,7 @@ constexpr Duration kBacklogLingerWhilePaused = 25s;  // A node hangs up after 30
 constexpr Duration kCalmBeforeBacklog = 2s;          // After fresh receptions were refused.
 constexpr Duration kBetweenComplaints = 1s;
 constexpr Duration kAskNodesEvery = 5s;
+constexpr Duration kLeaverKeptFor = 500ms;
 // Hundreds of stations lose a line together, just when the other nodes have most to do.
 // Two lines a station, dealt to four nodes at 5 ms a handshake, then take a tenth of a core on
 // each.
@@ -131,6 +132,25 @@ void Sender::ask_nodes(NodeId node) {
   }
 }
 
+// To hang up on a sound gateway that is leaving would send all that it has taken again.
+void Sender::follow(const cluster::NodeList& nodes, std::vector<recording::Member> gateways) {
+  leaver_kept_until_.reset();
+  if (gateway() && std::ranges::count(gateways, *gateway(), &recording::Member::id) == 0 &&
+      std::ranges::count(nodes.members, *gateway(), &recording::Member::id) > 0) {
+    gateways.push_back(shortlist_.member(*gateway()));
+    leaver_kept_until_ = switchboard_.now() + kLeaverKeptFor;
+  }
+  set_gateways(gateways);
+}
+
+void Sender::let_leaver_go() {
+  if (leaver_kept_until_ && (switchboard_.now() >= *leaver_kept_until_ ||
+                             !steering_.needs(options_.gateways.back().id))) {
+    leaver_kept_until_.reset();
+    set_gateways({options_.gateways.begin(), options_.gateways.end() - 1});
+  }
+}
+
 void Sender::set_gateways(const std::vector<recording::Member>& gateways) {
   for (const recording::Member& old : std::exchange(options_.gateways, gateways)) {
     if (std::ranges::count(gateways, old.id, &recording::Member::id) == 0) {
@@ -150,7 +170,7 @@ void Sender::on_message(net::Line line, ByteView message) {
     if (!nodes || !options_.on_nodes) {
       on_closed(line, "its receipt is damaged, or of another version");
     } else if (const auto gateways = options_.on_nodes(*nodes)) {
-      set_gateways(*gateways);
+      follow(*nodes, *gateways);
     }
     return;
   }
@@ -254,6 +274,7 @@ void Sender::forget(net::Line line) {
 }
 
 SteadyTime Sender::poll() {
+  let_leaver_go();
   while (const auto node = steering_.unresponsive()) {
     on_closed({*node}, "it does not answer");
   }
@@ -286,8 +307,8 @@ void Sender::send_fresh(std::optional<NodeId> node) {
   if (!node) {
     return;
   }
-  const std::uint64_t count =
-      upload({*node}, outbox_.take_fresh({*node}, switchboard_.now(), steering_.repeat_within()));
+  const std::uint64_t count = upload(
+      {*node}, outbox_.take_fresh({*node}, switchboard_.now(), steering_.repeat_within(*node)));
   if (count > 0) {
     steering_.sent(*node, count);
   }

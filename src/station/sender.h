@@ -79,6 +79,8 @@ class Sender final : public net::Caller {
   [[nodiscard]] std::vector<Run> mark_to_show(net::Line line);
   void on_mark(NodeId node, const cluster::HistoryMark& mark);
   void ask_nodes(NodeId node);
+  void follow(const cluster::NodeList& nodes, std::vector<recording::Member> gateways);
+  void let_leaver_go();
   void set_gateways(const std::vector<recording::Member>& gateways);
   void complain(NodeId node, const cluster::RefusedRange& refusal);
   void on_refusal(net::Line line, const cluster::RefusedRange& refusal);
@@ -100,6 +102,7 @@ class Sender final : public net::Caller {
   SteadyTime backlog_resumes_;
   Duration backlog_pause_{};
   SteadyTime ask_nodes_at_;
+  std::optional<SteadyTime> leaver_kept_until_;  // As the last of the gateways.
   cluster::HistoryMark mark_;
   std::map<NodeId, cluster::HistoryMark> shown_;
   std::uint64_t sent_ = 0;

@@ -118,8 +118,12 @@ std::optional<NodeId> Steering::unspent_other(SteadyTime now) const {
       [&](NodeId node) { return node != gateway_ && !is_spent(node, now); });
 }
 
-Duration Steering::repeat_within() const {
+Duration Steering::repeat_within(NodeId to) const {
   const SteadyTime now = switchboard_.now();
+  if (now < orderly_until_) {
+    return to == rival() && open_.at(to).gauge.unanswered() == 0 ? now - contest_->began
+                                                                 : Duration{};
+  }
   if (now - std::max(last_prompt_receipt_, last_idle_) < kTroubleIsNewFor) {
     return Duration::max();
   }
@@ -138,6 +142,7 @@ void Steering::opened(NodeId node) {
 }
 
 void Steering::closed(NodeId node) {
+  orderly_until_ = needs(node) ? SteadyTime{} : orderly_until_;
   open_.erase(node);
   if (node == gateway_) {
     gateway_ = rival();
@@ -235,6 +240,10 @@ SteadyTime Steering::decide() {
   if (!is_held_up()) {
     last_flowing_ = now;
   }
+  if (now < orderly_until_ &&
+      std::ranges::any_of(open_, [&](const auto& line) { return is_failing(line.first, now); })) {
+    orderly_until_ = {};
+  }
   if (contest_) {
     judge_contest(now);
   } else if (gateway_) {
@@ -261,6 +270,7 @@ void Steering::consider_contest(SteadyTime now) {
       gateway_ = other;  // The worse merely connected first.
     } else if (better_is_back && budget_ > kFullBudget * 3 / 4 && health.gauge.unanswered() > 0) {
       begin_contest(*other, now);
+      orderly_until_ = now + 3 * overdue_after();
     }
   } else if (budget_ > 2 * overdue_after()) {
     budget_ -= std::min(lag, overdue_after());  // For what is sent again at once.

@@ -3,7 +3,8 @@
 // While that gateway is in doubt, because it is slow or a better one is back, a *contest* runs:
 // everything goes to a rival too, and whichever saves it in time is used from then on. A stall of
 // the whole cluster therefore moves nobody. Contests draw on a budget of time, so that a cluster
-// that is slow from overload is not sent everything twice.
+// that is slow from overload is not sent everything twice. While nothing is wrong, a better gateway
+// is first tried with one upload, since a change of members moves most stations.
 #pragma once
 
 #include <cstdint>
@@ -35,7 +36,7 @@ class Steering {
   void make_way();                             // For that other, when stuck.
   // How young a run that one gateway has had must be to go to another. In a lasting overload each
   // move or contest would otherwise send the last 1.5 s again.
-  [[nodiscard]] Duration repeat_within() const;
+  [[nodiscard]] Duration repeat_within(NodeId to) const;
   // Whether `node` is in use, or still owes a receipt.
   [[nodiscard]] bool needs(NodeId node) const;
 
@@ -99,7 +100,8 @@ class Steering {
   SteadyTime last_saved_;  // On any line, even one that has closed since.
   SteadyTime last_idle_;   // Nothing was owed.
   SteadyTime last_moved_;
-  SteadyTime last_flowing_;  // Not held up.
+  SteadyTime orderly_until_;  // A better gateway is being tried, and none is in trouble.
+  SteadyTime last_flowing_;   // Not held up.
   SteadyTime last_prompt_receipt_;
 };
 

@@ -252,25 +252,25 @@ TEST(Overload, AColdStartUnderLoadPutsNoTrafficOff) {
 }
 
 // The others take over the units of two nodes at once, with a tenth of their processors to spare.
-TEST(KnownBug, AKillDuringARetirementPutsTrafficOffOnALoadedCluster) {
-  int put_off = 0;
-  for (int seed = 2; seed < 22 && put_off == 0; ++seed) {
-    Scene scene(seed, 5);
-    World& world = scene.world;
-    world.timeline.run_for(5s);
-    slow_down(world, 0.9);
-    world.timeline.run_for(5s);
-    ASSERT_EQ(ticks_that_put_off_since(world, 0s), 0) << seed;
-    retire({world, scene.outsiders, scene.machine(1), scene.machine(1), 0s, scene.all_mended});
-    world.timeline.run_for(seed * 230ms);
-    scene.strike("kill", 2, 8s);
-    EXPECT_TRUE(world.timeline.run_until([&] { return world.members().size() == 4; }, 60s)) << seed;
-    const Duration end = world.timeline.now();
-    EXPECT_LE(to_ms(service_between(world, 10s, end).oldest), 1500) << seed;
-    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, 10s, end)), 1500) << seed;
-    put_off = ticks_that_put_off_since(world, 10s);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(put_off, 0), "put_off");
+class LoadedCluster : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LoadedCluster, testing::Range(2, 22));
+
+TEST_P(LoadedCluster, AKillDuringARetirementPutsNoTrafficOff) {
+  const int seed = GetParam();
+  Scene scene(seed, 5);
+  World& world = scene.world;
+  world.timeline.run_for(5s);
+  slow_down(world, 0.9);
+  world.timeline.run_for(5s);
+  ASSERT_EQ(ticks_that_put_off_since(world, 0s), 0);
+  retire({world, scene.outsiders, scene.machine(1), scene.machine(1), 0s, scene.all_mended});
+  world.timeline.run_for(seed * 230ms);
+  scene.strike("kill", 2, 8s);
+  EXPECT_TRUE(world.timeline.run_until([&] { return world.members().size() == 4; }, 60s));
+  const Duration end = world.timeline.now();
+  EXPECT_LE(to_ms(service_between(world, 10s, end).oldest), 1500);
+  EXPECT_LE(to_ms(longest_wait_for_a_tick(world, 10s, end)), 1500);
+  EXPECT_EQ(ticks_that_put_off_since(world, 10s), 0);
 }
 
 TEST(Overload, ARetirementEndsWhileItLasts) {

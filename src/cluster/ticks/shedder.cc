@@ -11,6 +11,10 @@ using engine::Shedding;
 constexpr Duration kCalmLag = 250ms;
 // Busy nodes work off a passing stall by themselves. Starved ones only fall further behind.
 constexpr Duration kLagOfAStall = 375ms;
+// Starved gateways end one burst by themselves, such as what agents send again when a node dies.
+// A cut's order would come after that, and last for seconds.
+constexpr Duration kLongestBurst = 200ms;
+constexpr Duration kBurstsApart = 1s;
 // Of the 1.5 s promised, a report may have used 750 ms before its tick.
 constexpr Duration kLongestWait = 700ms;
 // An overloaded engine is slow, but moves. One that stands still keeps its nodes busy too, and less
@@ -40,6 +44,14 @@ void Shedder::on_cut(const engine::Tick& tick, engine::TickNumber published) {
   needed_at_ = tick.time == needs_its_level_ ? now : std::min(needed_at_, now);
 }
 
+Duration Shedder::note_lag(Duration now) {
+  if (!lags_since_ || now - lagged_at_ >= kBurstsApart || now < lagged_at_) {
+    lags_since_ = now;
+  }
+  lagged_at_ = now;
+  return now - *lags_since_;
+}
+
 void Shedder::decide(engine::Tick& tick, engine::TickNumber published, Pressure pressure,
                      Duration round_trip) {
   if (!credit_.is_followed_by(tick)) {
@@ -53,8 +65,9 @@ void Shedder::decide(engine::Tick& tick, engine::TickNumber published, Pressure 
   // By Little's law. Only whole ticks take so long, and they are steady enough to have a pace.
   const bool has_pace = now.whole && (lags || (starved && last.put_off_pct > 0));
   const bool too_late = now.lag > kLongestWait * (has_pace ? std::min(now.pace, 1.0) : 1);
+  const bool is_no_burst = lags && (note_lag(now.now) > kLongestBurst || now.queue > kLagOfAStall);
   // A lag that shrinks by itself is no overload, and nor is computing again what a restart lost.
-  const bool begins = pressure != Pressure::kIdle && lags && now.pace < 1 &&
+  const bool begins = pressure != Pressure::kIdle && is_no_burst && now.pace < 1 &&
                       standstill < kStandsStillAfter && published >= first_tick_;
 
   int share_pct = 100;
