@@ -11,10 +11,11 @@
 namespace wam::cluster {
 namespace {
 
-constexpr Duration kWorkingWithin = 1500ms;  // From one probe to the next, and an election.
+// From one probe to the next, and an election whose votes split.
+constexpr Duration kWorkingWithin = 1800ms;
 constexpr Duration kSettlingWithin = 1200ms;
 // How long an etcd whose voters are all present may go without a quorum before it is given up.
-constexpr Duration kQuorumPatience = 1500ms;
+constexpr Duration kQuorumPatience = 1200ms;
 // While a lease still carries the cuts, etcd's leader gives it up this much sooner than the others.
 // If only its own links were slow, they then elect another, and need no new epoch.
 constexpr Duration kLeaderGoesFirstBy = 4s;
