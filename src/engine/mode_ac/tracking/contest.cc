@@ -36,6 +36,12 @@ constexpr double kCompanionM = 400;
 // turn of the Mode S aircraft would explain its replies better (journal/wrong-codes.md).
 constexpr double kModeSWingmanChance = 0.01;
 
+bool is_worth_trying(const Manoeuvre& manoeuvre, const Forecast& expected, bool reaches) {
+  return manoeuvre.pull_m_per_s > 0
+             ? expected.seconds > kShortestPullS
+             : reaches && manoeuvre.spread_m2(expected.seconds).x() > expected.level_m2() / 4;
+}
+
 }  // namespace
 
 const ModeSNeighbour* plain_sender_of(const Plot& plot, const TrackTable& table) {
@@ -298,12 +304,9 @@ void Contest::fit(Entry& entry, const Forecast& expected) const {
   if (!sharp) {
     try_with(*near, 1, Eigen::Vector3d::Zero());
   }
-  if (expected.seconds > kShortestPullS) {
-    try_with(*near, kPull.chance(expected.seconds), kPull.spread_m2(expected.seconds));
-  }
-  for (const Manoeuvre& manoeuvre : {kTurn, kHardTurn}) {
+  for (const Manoeuvre& manoeuvre : {kPull, kTurn, kHardTurn}) {
     if (const Eigen::Vector3d spread_m2 = manoeuvre.spread_m2(expected.seconds);
-        spread_m2.x() > expected.level_m2() / 4 && is_within(spread_m2)) {
+        is_worth_trying(manoeuvre, expected, is_within(spread_m2))) {
       try_with(*near, manoeuvre.chance(expected.seconds), spread_m2);
     }
   }
