@@ -76,4 +76,11 @@ All these counts include some 200 to 600 that were late in the run's first secon
 | 5201, 30 ms | 0.2 s | 1.8 s | 1,190 |
 | 5201, none | 1.0 s | 1.4 s | 0 |
 
-So the stalls need no distance. Whether they are the engine's or the machine's was not traced, and needs an idle machine.
+So the stalls need no distance. They went with the engine's cost, which the fit and [the gate](gate-cost.md) had raised fivefold. A tick waits for a fit that is due, on every node at once.
+Two programs ran side by side at 60 ms, each on four cores that it shared with six busy loops (seed 21102, one run each). Both costs fell between them, so I did not tell the fit's part from the gate's.
+
+| | with no fault: longest silence | oldest report | shed | as each node is lost: longest silence | oldest report | late |
+|---|---|---|---|---|---|---|
+| ea4d7603 | 904 ms | 1,412 ms | yes | 414 ms | 896 ms | 0 |
+| 082fb719 | 123 ms | 630 ms | no | 431 ms | 865 ms | 0 |
+| 082fb719 on eight cores with no loops, seed 21101 | 156 ms | 618 ms | no | 442 ms | 830 ms | 0 |
