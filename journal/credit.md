@@ -45,6 +45,7 @@ One fault may there hold reports up for 600 ms and five round trips. The round t
 
 Seed 5200615 then took 969 ms. A lease moved only to a voter whose vote for the last cut was in, which between distant sites it never is. So it stayed with etcd's leader, whose loss costs an election.
 There the cut before now does. In 48 losses at 60 ms, the longest wait for a tick fell from 537 to 280 ms.
+With uneven distances the lease still stayed with the leader in 20 runs of 80, since the other voter was the farther. A voter is now judged by its own distance. The price is ticks as long as the round trip between the two that do not lead.
 
 ## On real processes
 

@@ -65,5 +65,23 @@ TEST_P(ThreeSites, WaitForNoElectionWhenEtcdsLeaderIsLost) {
   }
 }
 
+// Wherever the leader is, in some runs it is the nearest site to both others.
+TEST(ThreeSitesInARow, WaitForNoElectionWhenEtcdsLeaderIsLost) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Scene scene(seed, 3);
+    scene.world.wires.distances = {7ms, 22ms, 28ms};
+    scene.world.timeline.run_for(4s);
+    const NodeId leader = scene.world.etcd.leader().value();
+    scene.strike("pause", leader, 2s);
+    Duration longest{};
+    for (int look = 0; look < 50; ++look) {
+      scene.world.timeline.run_for(20ms);
+      longest =
+          std::max(longest, scene.world.process(1 + leader % 3)->node().status().since_last_tick);
+    }
+    EXPECT_LE(to_ms(longest), 150) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace wam::simulation

@@ -13,12 +13,12 @@ bool is_fellow_member(const Mesh& mesh, const Peer& peer) {
          voter.epoch == mesh.mine().voter.epoch;
 }
 
-// Its vote for the last cut shows that. But where all are far apart, the third voter learns of a
-// cut only after the second, and its vote can never be in by the next.
+// Its vote for the last cut shows that. But where all are apart, the third voter learns of a cut
+// only after the second, and its vote is behind by the length of its links.
 bool is_near_and_quick(const Mesh& mesh, const CutLog& log, NodeId voter) {
-  const bool all_are_far = mesh.round_trip() > engine::kTickLength / 2 &&
-                           mesh.links().round_trip(voter) <= 2 * mesh.round_trip();
-  return log.has_voted_for_top(voter, all_are_far ? 1 : 0);
+  const Duration round_trip = std::min(mesh.links().round_trip(voter), 2 * engine::kTickLength);
+  const bool all_are_apart = mesh.round_trip() > engine::kTickLength / 4;
+  return log.has_voted_for_top(voter, all_are_apart ? 2 + round_trip / engine::kTickLength : 0);
 }
 
 }  // namespace
