@@ -132,7 +132,7 @@ The first build filled 79.1% of the slots, with a p95 of 74 m. Stations there he
 | An aircraft counts every 2 s, not 4 | 78.2% | No. |
 
 Both choices were made on the half hour that they are scored on. **It then fell to 77.5%, which misses 80%.** The gate has since become stricter, and fixes in doubt rose from about 100 to 840. Over half of the doubts are that a station's
-stamps of short frames are untested. The trial's only short frames are DF11, which has no altitude and is never sampled. Sampling those is the next step.
+stamps of short frames are untested. The trial's only short frames are DF11, which has no altitude and was never sampled. The steps against drags left it at 77.3%. Taking DF11 for tested gave 80.1%, as a bound. Sampling it, at the altitude of the aircraft's last second, gave **79.6%,** with a p95 of 72 m.
 
 ## Cost
 

@@ -37,7 +37,7 @@ bool is_sampled(const Reception& reception, int bits) {
   std::memcpy(&tail, &frame.bytes[frame.size == 14 ? 10 : 3], sizeof tail);
   const auto period = static_cast<std::uint32_t>(routing_period(reception));
   return std::uint64_t{scramble(tail + period * 0x632BE5ABU)} >> (32 - bits) == 0 &&
-         mode_s_altitude(frame).has_value();
+         (mode_s_altitude(frame).has_value() || (bits == 0 && downlink_format(frame) == 11));
 }
 
 // Inline, because a small struct that is returned through memory stalls the processor.

@@ -43,7 +43,8 @@ struct Route {
 // One in 2 to this power of the frames that carry an altitude is sampled. The usual is about 2.5%
 // of the traffic, and twenty replies a second for an average station at the customer's peak.
 constexpr int kUsualSampleBits = 4;
-// Fewer in a small network, and where aircraft may have to time the stations.
+// Fewer in a small network, and where aircraft may have to time the stations. At none, all-call
+// replies are sampled too.
 [[nodiscard]] int sample_bits(const Network& network);
 
 // Tells beacons' frames from the rest. `network` must outlive this.

@@ -10,6 +10,7 @@
 #include "engine/calibration/context.h"
 #include "feed/report_json.h"
 #include "radio/lost_lock.h"
+#include "radio/mode_s.h"
 #include "recording/file_ticks.h"
 #include "sim/run_files.h"
 #include "sim/scoring/score.h"
@@ -192,6 +193,23 @@ TEST(TimeSources, FixesThatOneStepMovesDoNotBearEachOtherOut) {
   const sim::Tally tally = flight.score(run(flight.ticks()));
   expect_delivered(tally, 0.95);
   EXPECT_EQ(tally.inaccurate.value(), 0);
+}
+
+TEST(TimeSources, AllCallRepliesTestTheStampsOfShortFramesWhereNoOthersDo) {
+  const Flight flight(all_gnss(), 21, 20);
+  const StationId faulty = flight.network.stations[5].id;
+  const std::vector<Report> reports = run(flight.ticks([&](FileTick& tick, Network&) {
+    std::erase_if(tick.rows, [](const Reception& row) {
+      return row.frame.size == 7 && downlink_format(row.frame) != 11;
+    });
+    for (Reception& row : tick.rows) {
+      row.arrival = row.arrival + (row.station == faulty && row.frame.size == 7 ? 3us : 0us);
+    }
+  }));
+  expect_delivered(flight.score(reports), 0.97);
+  EXPECT_TRUE(std::ranges::none_of(reports, [&](const Report& report) {
+    return report.time > flight.start + 15s && std::ranges::binary_search(report.stations, faulty);
+  }));
 }
 
 TEST(TimeSources, ALostLockHandsAStationOverToAircraft) {

@@ -13,6 +13,11 @@ namespace {
 
 // Limits on work are counts, not times.
 constexpr std::size_t kMostWaitingPerStation = 64;
+constexpr std::size_t kMostLevels = 1024;
+
+// A brisk climb is 15 m in this time.
+constexpr Duration kOldestBorrowed = 1s;
+constexpr Duration kLevelKeptFor = 15s;
 
 // The last bits of a frame are its parity, which mixes all the rest.
 std::uint32_t key_of(const Frame& frame) {
@@ -59,20 +64,47 @@ std::vector<ReplySample> by_frame_and_time(const std::vector<ReplySample>& sampl
 
 }  // namespace
 
+// Far from any radar, the only short frames may be all-call replies, which have no altitude. Where
+// no beacon tests a station's stamps of short frames, those must.
+std::optional<std::int32_t> ReplySampler::own_or_borrowed_ft(const Frame& frame, Address aircraft,
+                                                             NetworkTime now) {
+  if (const auto altitude = mode_s_altitude(frame)) {
+    if (levels_.size() < kMostLevels || levels_.contains(aircraft)) {
+      Level& level = levels_[aircraft];
+      level = {altitude->ft, now, kind_of(frame) == SignalKind::kShort ? now : level.heard_short};
+    }
+    return altitude->ft;
+  }
+  const auto known = levels_.find(aircraft);
+  return known != levels_.end() && now - known->second.heard < kOldestBorrowed &&
+                 now - known->second.heard_short > kLevelKeptFor
+             ? std::optional(known->second.ft)
+             : std::nullopt;
+}
+
 void ReplySampler::hear(const Reception& reception, const ClockTable& table, NetworkTime now) {
   const auto station = table.sites().index_of(reception.station);
   const auto roughly = station ? table.rough_time(*station, reception.arrival) : std::nullopt;
-  const auto altitude = mode_s_altitude(reception.frame);
   const auto sender = mode_s_sender(reception.frame);
-  if (roughly && altitude && sender && *roughly > now - wait_ && *roughly < now + wait_ &&
-      waiting_.size() < kMostWaitingPerStation * table.sites().size()) {
+  if (!roughly || !sender || *roughly <= now - wait_ || *roughly >= now + wait_ ||
+      waiting_.size() >= kMostWaitingPerStation * table.sites().size()) {
+    return;
+  }
+  std::optional<std::int32_t> altitude_ft;
+  if (table.source_of({&reception.station, 1}) != TimeSource::kBeacon) {
+    altitude_ft = own_or_borrowed_ft(reception.frame, sender->address, now);
+  } else if (const auto altitude = mode_s_altitude(reception.frame)) {
+    altitude_ft = altitude->ft;
+  }
+  if (altitude_ft) {
     waiting_.push_back({key_of(reception.frame), *roughly, reception.station, reception.arrival,
-                        reception.signal_centi_dbfs, altitude->ft, kind_of(reception.frame),
+                        reception.signal_centi_dbfs, *altitude_ft, kind_of(reception.frame),
                         sender->address});
   }
 }
 
 std::vector<ReplySample> ReplySampler::take(NetworkTime now) {
+  std::erase_if(levels_, [&](const auto& each) { return now - each.second.heard > kLevelKeptFor; });
   const std::vector<ReplySample> all = by_frame_and_time(std::exchange(waiting_, {}));
   std::vector<ReplySample> complete;
   complete.reserve(all.size());

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -49,12 +51,22 @@ class ReplySampler {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.wait_, self.waiting_);
+    return std::tie(self.wait_, self.waiting_, self.levels_);
   }
 
  private:
+  struct Level {
+    std::int32_t ft = 0;
+    NetworkTime heard;
+    NetworkTime heard_short;
+  };
+
+  [[nodiscard]] std::optional<std::int32_t> own_or_borrowed_ft(const Frame& frame, Address aircraft,
+                                                               NetworkTime now);
+
   Duration wait_ = 140ms;  // Later receptions are not worth waiting for here.
   std::vector<ReplySample> waiting_;
+  std::map<Address, Level> levels_;
 };
 
 }  // namespace wam::engine

@@ -112,7 +112,7 @@ void OtherSources::adopt(const Sites& surveyed, bool edited, Records& records) {
 void OtherSources::hear(const Reception& reception, const Sites& sites, WallTime now) {
   if (reception.frame == kLostLock) {
     watch_.note_lost_lock(reception.station, now);
-  } else if (!regions_.empty()) {
+  } else if (!regions_.empty() && has_altitude_field(reception.frame)) {
     bundler_.hear(reception, sites, now);
   }
 }
