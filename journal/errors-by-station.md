@@ -25,3 +25,23 @@ It showed six causes, and only the last was faint echoes.
   Quiet clocks are too narrow only where few stations test them.
 
 The wider error made a new aircraft at the edge of coverage wait for a late link, as one 300 m farther out already did. A track within 60 m now gets 8 s for its first report, which mended both.
+
+## What the next draws showed
+
+1,000 new draws from 11003001 had two misses, and six ellipses under 85%. Two more were among 314 of the hardest kind: those from 13040001 to 13048000 with a mid-run fault, under 16 stations
+and under ten aircraft, 85% of them Mode A/C. One of those, 13042763, is a [lone beacon that creeps](tests-that-age.md).
+
+| draw | what the stations showed | the mend | without it | with it |
+|---|---|---|---|---|
+| 11003820, with no fault | The map took off an echo of up to 250 m that was not there. Each fit moved every station's echo by its whole left-out residual. That is Jacobi's iteration, which diverges where few stations are to spare. | A sector goes 1.5 times its redundancy of the way, and states the rest as its error. | 89 wrong, 93% delivered | none, 99% |
+| 11003552, 11001469 | An echo of 18 m, at a gain of 6. The lasting error was 40 to 45 m. | A Mode S report's lasting error may be 37.5 m. At 40 m four were still wrong. | 11 wrong, 49%; 3 wrong | none, 40%; 1 |
+| 13044976 | A station crept where the one Mode S aircraft could not see it. A Mode A/C track followed it 370 m up and 200 m aside. | A track's drift from its altitude counts in its ellipse, by the slope between the two. | 8 wrong, 85% | none, 82% |
+| An overload drill | After 9 s unheard in a hard turn, one coarse fix was published on the straight line, 1 km off. | A gap of over 3 s allows for a manoeuvre. | | |
+
+The drift rule cost those 314 draws 0.03 point. All four together cost the first minute of `ordinary-day` 7101 0.25 point. With the limit on Mode A/C too, that class lost 2.7 points, so it has none.
+
+For 13044976 three things failed. The track's distance from the map of heights, or from its own reported height, was within their errors. Weighing every station's creep at up to 55 times its odds left five wrong, and cost 0.7 point.
+
+Low skies pooled to 97.9%, so some of the lasting variance now goes by range, as the air's does: 20 mm for each km, with 9 m² for faint echoes and 0.45 of the clocks'.
+
+With the damped map, seed 3 of `EchoesOnTheOnlyBeaconsPaths…` kept a wrong story until 50 s, and its heights were wrong meanwhile. A small region that questions a station's place now also starts from its likeliest path echo.

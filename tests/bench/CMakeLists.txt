@@ -69,6 +69,8 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(OddNetworks.AnAltitudeThatTurnsFalseSpoilsNoReport
                          "all . 1 . 9[5-9][^\n]*% . 0 . 0 . " 9310678)
   wam_odd_test(OddNetworks.AFarAircraftIsNotReportedBehindItsTurn 11001510)
+  wam_odd_test(OddNetworks.AFaintEchoDoesNotSpoilAFarAircraftsReports 11003552)
+  wam_odd_test(OddNetworks.TheMapOfEchoesDoesNotDivergeAmongSixStations 11003820)
   wam_odd_test(OddNetworks.EllipsesThatWereFarTooSmallHold 9201218 9310182 10000132 10000266 11002818
                11002852)
   set_tests_properties(OddNetworks.EllipsesThatWereFarTooSmallHold
@@ -77,7 +79,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(OddNetworks.ASkyOfModeAcAloneIsDelivered
                          "all . 1 . (9[7-9]|100)[.][0-9]*% . [0-9.]*% . 0 . 0 " 10000087)
   wam_odd_test(OddNetworks.ASiteThatCreepsUnderModeAcTrafficSpoilsNoReports --mode-ac-share 0.85
-               --seconds 90 13030139 13034487)
+               --seconds 90 13030139 13034487 13044976)
   wam_odd_test(OddNetworks.ABeaconThatCreepsUnderModeAcAloneSpoilsNoReports 11002810)
 
   # 0.4.0 delivers 97.2%, and 1.5 points less would do.

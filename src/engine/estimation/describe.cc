@@ -9,6 +9,9 @@
 namespace wam::engine {
 namespace {
 
+// A quarter of the promise. Faint echoes give this part a long tail, and it spoils many in a row.
+constexpr double kWorstLastingM = 37.5;
+
 template <class Whole>
 Whole rounded(double value) {
   return static_cast<Whole>(std::floor(value + 0.5));
@@ -35,7 +38,8 @@ void drop_height(Report& report) {
 
 bool describe_place(const TrackEstimate& estimate, std::optional<Height> height, Report& report) {
   const double major_m = major_sigma_m(estimate.covariance_m2);
-  if (estimate.premature || !std::isfinite(major_m) || major_m > kWorstHorizontalSigmaM) {
+  if (estimate.premature || !std::isfinite(major_m) || major_m > kWorstHorizontalSigmaM ||
+      estimate.lasting_m > kWorstLastingM) {
     return false;
   }
   const Geodetic place = to_geodetic(estimate.position_ecef_m);

@@ -50,10 +50,12 @@ constexpr double kMinorShare = 0.6;
 
 // Of a clock's own lasting variance. The fit's covariance has the rest, as the noise of its paths.
 // The trials are in journal/gate-on-risk.md.
-constexpr double kOwnShare = 0.55;
+constexpr double kOwnShare = 0.45;
 // Faint echoes show in no clock, and in aircraft's residuals only as far as stations are to spare.
 // This is each station's variance by them, times that number.
-constexpr double kFaintEchoesM2 = 12;
+constexpr double kFaintEchoesM2 = 9;
+// The air on one path is not quite that of the whole network.
+constexpr double kLocalAir = 20e-6;
 // Clocks share their beacons, so their errors average away over no more stations than this.
 constexpr double kMostIndependentClocks = 10;
 
@@ -594,9 +596,11 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
     const double lasting_ns2 =
         timing.lasting_ns2.value_or(kUsualLastingShare * timing.variance_ns2);
     const Eigen::Vector2d gain = linear.gain.row(i).head<2>();
-    level_m2 += own_share *
-                std::max(lasting_ns2 * square(kLightMetresPerNs) - exposure.own_m2[i], 0.0) * gain *
-                gain.transpose();
+    const double clock_m2 =
+        std::max(lasting_ns2 * square(kLightMetresPerNs) - exposure.own_m2[i], 0.0);
+    const double air_m2 =
+        square(kLocalAir) * (fix.position_ecef_m - timing.station_ecef_m).squaredNorm();
+    level_m2 += (own_share * clock_m2 + air_m2) * gain * gain.transpose();
   }
   // The next fixes are solved at the same height, right or wrong.
   level_m2 += linear.by_height_m * linear.by_height_m.transpose();

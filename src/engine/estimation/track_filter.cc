@@ -32,6 +32,8 @@ constexpr double kSurprise = 16;
 constexpr double kDoubtfulMissM = 120;
 // After a gap this long, a surprise is more likely a manoeuvre than a bad fix.
 constexpr double kLongGapS = 1;
+// Longer than between the fixes that a track asks for.
+constexpr double kUnwatchedS = 3;
 // An acceleration says nothing about the time beyond this.
 constexpr double kAccelerationLastsS = 6;
 
@@ -225,6 +227,13 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
   const Eigen::Vector2d innovation = -state.head<2>();
 
   Covariance p = covariance_after(t);
+  if (t > kUnwatchedS) {
+    // A coarse fix would not show a turn that began meanwhile.
+    const Eigen::Vector3d turn = kSuddenAccelerationMPerS2 * Eigen::Vector3d{0.5 * t * t, t, 1};
+    for (const int axis : {0, 1}) {
+      p(Eigen::seqN(axis, 3, 2), Eigen::seqN(axis, 3, 2)) += turn * turn.transpose();
+    }
+  }
   const Eigen::Matrix2d fix_m2 = trusted_m2(fix);
   Eigen::Matrix2d spread = p.topLeftCorner<2, 2>() + fix_m2;
   const double surprise = innovation.dot(spread.inverse() * innovation);
@@ -280,11 +289,12 @@ TrackEstimate TrackFilter::estimate() const {
         lasting_.fix_m2().diagonal().cwiseSqrt().cwiseProduct(lean_.cast<double>());
     whole += (1 - kIdleLean2 / lean2) * lag_m * lag_m.transpose();
   }
+  const double lasting_m = major_sigma_m(lasting_.covariance_m2());
   return {.position_ecef_m = position_ecef_m_,
           .covariance_m2 = whole,
-          .premature = time_ - born_ < kNewTrack &&
-                       (major_sigma_m(whole) > kWorstSigmaIfNewM ||
-                        major_sigma_m(lasting_.covariance_m2()) > kWorstLastingIfNewM)};
+          .premature = time_ - born_ < kNewTrack && (major_sigma_m(whole) > kWorstSigmaIfNewM ||
+                                                     lasting_m > kWorstLastingIfNewM),
+          .lasting_m = lasting_m};
 }
 
 std::optional<Eigen::Vector2d> TrackFilter::velocity_m_per_s() const {

@@ -22,6 +22,7 @@ struct TrackEstimate {
   double manoeuvre_m2 = 0;          // The part of each variance that allows for a sudden manoeuvre.
   // The track is new, and may be far off. It is not to be reported yet.
   bool premature = false;
+  double lasting_m = 0;  // The longer half-axis of the error that the next reports repeat.
 };
 
 // east_north_up() to within 10 microradians for an aircraft, in a third of the time.

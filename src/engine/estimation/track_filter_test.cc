@@ -118,6 +118,18 @@ TEST(TrackFilter, OneWildFixBarelyMovesTheTrackAndAnOldOneNotAtAll) {
   EXPECT_TRUE(filter.in_doubt());
 }
 
+TEST(TrackFilter, ACoarseFixAfterAGapDoesNotVouchForStraightFlight) {
+  const Ecef place = to_ecef({45, 10, 5000});
+  TrackFilter filter(kStart, fix_at(place));
+  for (Duration time = 200ms; time <= 30s; time += 200ms) {
+    filter.update(kStart + time, fix_at(place));
+  }
+  Fix coarse = fix_at(place);
+  coarse.covariance_m2(0, 0) = 350 * 350;
+  filter.update(kStart + 36s, coarse);
+  EXPECT_GT(major_sigma_m(filter.estimate().covariance_m2), 60);
+}
+
 TEST(TrackFilter, ANewTrackWaitsWhileItMayBeFarOff) {
   const auto premature_after = [](Duration age, double sigma_m, double lasting_share) {
     const Fix fix{.position_ecef_m = to_ecef({45, 10, 5000}),

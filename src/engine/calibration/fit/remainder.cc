@@ -41,6 +41,7 @@ struct NoiseScore {
 struct SectorSample {
   LeftOut late;  // With no echo taken off.
   Address aircraft = 0;
+  float redundancy = 0;  // The share of its error that shows in its own residual.
 };
 using Sectors = std::array<std::vector<SectorSample>, kSectorCount>;
 
@@ -64,7 +65,7 @@ SectorDelay delay_of(const std::vector<SectorSample>& samples) {
   const double middle_m = ranked(all_m, (all_m.size() - 1) / 2);
   double weight = 0;
   double moment = 0;
-  for (const auto& [late, aircraft] : samples) {
+  for (const auto& [late, aircraft, redundancy] : samples) {
     const double own = 1 / (late.variance_m2 + square((late.excess_m - middle_m) / kMostSigmas));
     weight += own;
     moment += own * late.excess_m;
@@ -117,6 +118,20 @@ double roughness_m2(std::vector<double> by_station_m2, double sectors) {
   return sum_m2 / std::max(sectors, 1.0);
 }
 
+// Each station reads the same residuals as its own echo. If all went the whole way at once, those
+// that few others test would overshoot together, and by more in each fit.
+double share_of_step(const std::vector<SectorSample>& samples) {
+  constexpr double kLeast = 1.0 / 3;
+  constexpr double kOverRelaxation = 1.5;
+  double sum = 0;
+  for (const SectorSample& sample : samples) {
+    sum += sample.redundancy;
+  }
+  return samples.empty()
+             ? 1
+             : std::clamp(kOverRelaxation * sum / static_cast<double>(samples.size()), kLeast, 1.0);
+}
+
 void map_echoes(const Evidence& evidence, const std::vector<Sectors>& samples, Story& story) {
   std::vector<std::array<SectorDelay, kSectorCount>> all;
   std::vector<double> by_station_m2(samples.size());
@@ -133,13 +148,16 @@ void map_echoes(const Evidence& evidence, const std::vector<Sectors>& samples, S
     Echoes& echoes = story.stations[evidence.stations[station].id].echoes;
     for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
       const auto [late_m, variance_m2, ratio, chance] = all[station].at(sector);
-      const double left_m2 = chance * (variance_m2 + (1 - chance) * square(late_m)) +
+      const double short_m = (1 - share_of_step(samples[station].at(sector))) *
+                             (chance * late_m - echoes.at(sector).late_ns * kLightMetresPerNs);
+      const double left_m2 = square(short_m) +
+                             chance * (variance_m2 + (1 - chance) * square(late_m)) +
                              std::min(ratio, 1 / ratio) * story.roughness_m2;
-      echoes.at(sector) = {
-          static_cast<std::int16_t>(std::clamp(chance * late_m, -kLongestEchoM, kLongestEchoM) /
-                                    kLightMetresPerNs),
-          static_cast<std::uint16_t>(std::min(std::sqrt(left_m2), kLongestEchoM) /
-                                     kLightMetresPerNs)};
+      echoes.at(sector) = {static_cast<std::int16_t>(std::clamp(chance * late_m - short_m,
+                                                                -kLongestEchoM, kLongestEchoM) /
+                                                     kLightMetresPerNs),
+                           static_cast<std::uint16_t>(std::min(std::sqrt(left_m2), kLongestEchoM) /
+                                                      kLightMetresPerNs)};
     }
   }
 }
@@ -235,7 +253,9 @@ std::vector<HeightSample> read_remainder(const Adjustment& adjustment, Story& st
           .at(hearing.sector)
           .push_back({{own.excess_m + echo_of(row).excess_m,
                        (own.variance_m2 - echo_of(row).variance_m2) * std::max(1.0, others)},
-                      reply.aircraft});
+                      reply.aircraft,
+                      static_cast<float>((block.variances_m2[row] - echo_of(row).variance_m2) /
+                                         (own.variance_m2 - echo_of(row).variance_m2))});
     }
     if (const auto height = height_of(adjustment, index, block)) {
       heights.push_back(*height);

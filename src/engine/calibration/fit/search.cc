@@ -259,9 +259,11 @@ Story forget_before(const Conclusion& from, Evidence& evidence) {
 // The story without that fault. In a small region also that fault alone and larger, since the
 // others may only be making up for a size that is too small. One with a fault for each station has
 // gone astray, and starts from nothing.
-std::vector<Story> fresh_starts(const Fault& fault, const Story& story, const Evidence& evidence) {
+std::vector<Story> fresh_starts(const Fault& fault, const Conclusion& from) {
   constexpr std::size_t kSmallRegionStations = 10;
   constexpr std::size_t kSizesLarger = 2;
+  const Story& story = from.adjustment->story();
+  const Evidence& evidence = from.adjustment->evidence();
   std::vector<Story> starts{story};
   starts.front().drop(fault);
   if (evidence.stations.size() <= std::min(kSmallRegionStations, story.faults.size())) {
@@ -270,13 +272,24 @@ std::vector<Story> fresh_starts(const Fault& fault, const Story& story, const Ev
       starts.front().stations[id].is_edited = station.is_edited;
     }
   }
-  AdoptedFault larger = *story.find(fault);
-  if (evidence.stations.size() <= kSmallRegionStations && story.faults.size() > 1 &&
-      fault.is_of_a_station() && fault.dimensions() == 1) {
-    larger.size = static_cast<std::uint8_t>(
-        std::min(larger.size + kSizesLarger, sizes_of(fault.kind).size() - 1));
-    starts.push_back(story);
-    starts.back().faults = {larger};
+  if (evidence.stations.size() > kSmallRegionStations) {
+    return starts;
+  }
+  const auto start_larger = [&](AdoptedFault alone) {
+    alone.size = static_cast<std::uint8_t>(
+        std::min(alone.size + kSizesLarger, sizes_of(alone.fault.kind).size() - 1));
+    starts.emplace_back(story).faults = {alone};
+  };
+  if (story.faults.size() > 1 && fault.is_of_a_station() && fault.dimensions() == 1) {
+    start_larger(*story.find(fault));
+  }
+  // To aircraft, a station's place can pass for echoes on two other paths, which then seem faint.
+  const auto echo = std::ranges::find_if(from.weighing->candidates(), [](const Candidate& each) {
+    return each.fault.kind == FaultKind::kPathEcho && !each.began_in && !each.instead_of;
+  });
+  if (fault.kind == FaultKind::kStationPlace && !evidence.replies.empty() &&
+      echo != from.weighing->candidates().end()) {
+    start_larger({echo->fault, *echo->branches.front().size, Eigen::Vector3d::Zero()});
   }
   return starts;
 }
@@ -293,7 +306,7 @@ Conclusion search(Evidence& evidence, Story story, const std::optional<Fault>& r
   if (!reconsidered || best.adjustment->story().find(*reconsidered) == nullptr) {
     return best;
   }
-  for (Story& start : fresh_starts(*reconsidered, best.adjustment->story(), evidence)) {
+  for (Story& start : fresh_starts(*reconsidered, best)) {
     if (!search.has_work_left()) {
       break;
     }

@@ -1,5 +1,6 @@
 #include "engine/mode_ac/tracking/altitude_watch.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "geo/maths.h"
@@ -14,6 +15,13 @@ constexpr double kNearlyAll = 0.75;  // Of the way back.
 constexpr Duration kDoubtLasts = 5min;
 
 constexpr double kClimbIsAveragedOverS = 8;
+
+constexpr double kUsualOverS = 60;
+constexpr double kWeatherM = 10;
+constexpr double kWeatherByClimb = 0.04;
+constexpr double kChanceSigmas = 3;
+// A station would not go unseen beyond this, so the altitude is at fault.
+constexpr double kMostDriftSigmas = 15;
 
 }  // namespace
 
@@ -31,6 +39,28 @@ void AltitudeWatch::hear(WallTime time, std::int32_t altitude_ft) {
   }
   heard_ = time;
   altitude_m_ = static_cast<float>(altitude_m);
+}
+
+void AltitudeWatch::follow(WallTime time, Height tracked, Height altitude) {
+  using maths::square;
+  const double above_m = tracked.value_m - altitude.value_m;
+  const double noise_m2 = square(tracked.sigma_m) + square(altitude.sigma_m);
+  const double kept = std::max(1 - std::abs(to_seconds(time - usual_.time)) / kUsualOverS, 0.0);
+  const double weight = kept * usual_.weight + 1 / noise_m2;
+  const auto toward = [&](float from, double to) {
+    return static_cast<float>(from + (to - from) / (weight * noise_m2));
+  };
+  usual_ = {time, static_cast<float>(weight), toward(usual_.above_m, above_m),
+            toward(usual_.altitude_m, altitude.value_m)};
+  const double explained_m2 = noise_m2 + square(kWeatherM) +
+                              square(kWeatherByClimb * (altitude.value_m - usual_.altitude_m));
+  drift_m2_ = static_cast<float>(
+      std::clamp(square(above_m - usual_.above_m) - square(kChanceSigmas) * explained_m2, 0.0,
+                 square(kMostDriftSigmas * tracked.sigma_m)));
+}
+
+double AltitudeWatch::drift_m2(WallTime time) const {
+  return to_seconds(time - usual_.time) < kUsualOverS ? drift_m2_ : 0;
 }
 
 std::optional<Height> AltitudeWatch::height(WallTime time, const HeightFilter& claimed,

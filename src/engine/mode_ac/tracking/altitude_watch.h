@@ -21,18 +21,33 @@ class AltitudeWatch {
                                              const HeightFilter& timed,
                                              Height regional_offset) const;
 
+  // A track follows the timing in height, and so follows a station that creeps. That shows as a
+  // drift from its altitude, and takes it aside too.
+  void follow(WallTime time, Height tracked, Height altitude);
+  [[nodiscard]] double drift_m2(WallTime time) const;
+
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.heard_, self.leapt_at_, self.altitude_m_, self.climb_m_per_s_,
-                    self.leapt_m_);
+                    self.leapt_m_, self.usual_, self.drift_m2_);
   }
 
  private:
+  // Weighted means of about the last minute.
+  struct Usual {
+    WallTime time;
+    float weight = 0;
+    float above_m = 0;
+    float altitude_m = 0;
+  };
+
   WallTime heard_;
   WallTime leapt_at_;
   float altitude_m_ = 0;
   float climb_m_per_s_ = 0;
   float leapt_m_ = 0;  // In all. Nought once it is back.
+  Usual usual_;
+  float drift_m2_ = 0;  // Beyond what noise and weather explain.
 };
 
 }  // namespace wam::engine

@@ -415,6 +415,10 @@ void Track::learn_altitude(const CodeReading& reading, Height offset) {
     codes_.set_climb(heights_.climb_m_per_s().value_or(0) / kMetresPerFoot);
     if (const std::optional<Height> known = heights_.hint(time(), offset)) {
       motion_.on_altitude(*known);
+      altitude_watch_.follow(
+          time(),
+          {vertical_at(motion_.position()).height_m, std::sqrt(motion_.overall().covariance(2, 2))},
+          heights_.altitude(time()).value());
     }
   }
   if (altitude && altitude->probability > kBelieved && altitude->heard.code == reading.code) {
@@ -487,6 +491,8 @@ std::optional<Draft> Track::describe(const Group& used, Height offset, const Sit
     const Eigen::Vector2d sigma_m = other_level_.shift_m.cast<double>() / kEllipseSigmas;
     covariance_m2 += sigma_m * sigma_m.transpose();
   }
+  const Eigen::Vector2d aside = motion.covariance.col(2).head<2>() / motion.covariance(2, 2);
+  covariance_m2 += altitude_watch_.drift_m2(time()) * aside * aside.transpose();
   const HeightFilter& heights = believed ? heights_ : timed_heights_;
   std::optional<Height> height =
       believed ? altitude_watch_.height(time(), heights_, timed_heights_, offset)
