@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "base/error.h"
 #include "feed/writer.h"
 
 namespace wam::cli {
@@ -46,6 +47,27 @@ inline void add_writer_options(CLI::App& command, feed::WriterOptions& options) 
       ->excludes(area)
       ->excludes("--sac")
       ->excludes("--sic");
+  // CLI11 takes options in the order in which they were added, so the other sources are known.
+  const auto name_adsb_source = [&options](const std::vector<int>& codes) {
+    const feed::asterix::SourceId id{static_cast<std::uint8_t>(codes.at(0)),
+                                     static_cast<std::uint8_t>(codes.at(1))};
+    if (options.sources.empty()
+            ? id == options.source
+            : std::ranges::count(options.sources, id, &feed::asterix::Source::id) > 0) {
+      throw Error("--adsb-source {}/{} is taken by CAT020; a tracker tells its sensors apart by it",
+                  id.sac, id.sic);
+    }
+    options.adsb_source = id;
+  };
+  command
+      .add_option_function<std::vector<int>>(
+          "--adsb-source", name_adsb_source,
+          "Add ADS-B to ASTERIX, as CAT021 and CAT023 of this source")
+      ->delimiter('/')
+      ->expected(2)
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0, 255))
+      ->option_text("SAC/SIC");
 }
 
 }  // namespace wam::cli

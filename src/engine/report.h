@@ -9,6 +9,7 @@
 #include "base/edition.h"
 #include "engine/tick.h"
 #include "engine/time_source.h"
+#include "radio/register_bits.h"
 
 namespace wam::engine {
 
@@ -22,6 +23,8 @@ struct Target {
 
   auto operator<=>(const Target&) const = default;
 };
+
+constexpr double kCmPerSPerKnot = 185'200.0 / 3600;
 
 struct Velocity {
   std::int32_t east_cm_per_s = 0;
@@ -56,6 +59,24 @@ enum class Emergency : std::uint8_t {
 
 // A Mode S target's address is ICAO's, or one that DF18 says was chosen freely.
 enum class AddressType : std::uint8_t { kIcao, kNonIcao, kIcaoNonTransponder };
+
+// One of a transponder's registers, as it was sent.
+struct Register {
+  RegisterBits bits{};
+  std::uint8_t age_ds = 0;  // At its report's time. 255 is that or more.
+
+  bool operator==(const Register&) const = default;
+};
+
+// Those that were heard since the report before, and could be told apart.
+struct Registers {
+  std::optional<Register> advisory;            // 3,0
+  std::optional<Register> vertical_intention;  // 4,0
+  std::optional<Register> track_and_turn;      // 5,0
+  std::optional<Register> heading_and_speed;   // 6,0
+
+  bool operator==(const Registers&) const = default;
+};
 
 struct Report {
   std::uint64_t seq = 0;  // The first is 1.
@@ -97,8 +118,30 @@ struct Report {
   // `time` rests on the agents' hand-overs, and no stamps could show a lasting delay before them.
   bool time_unchecked = false;
   bool altitude_stale = false;  // It was last sent so long ago that a manoeuvre may have outrun it.
+  std::optional<Registers> registers;
 
   bool operator==(const Report&) const = default;
+};
+
+// What an aircraft broadcasts of itself. One station's word is enough, and no promise covers it.
+struct AdsbReport {
+  Address address = 0;
+  AddressType address_type = AddressType::kIcao;
+  WallTime time;  // When the position was heard.
+  std::int32_t lat_e6 = 0;
+  std::int32_t lon_e6 = 0;
+  AdsbVerdict check = AdsbVerdict::kNotHeard;  // Against our own position.
+  bool shared_address = false;
+  bool time_unchecked = false;
+  RegisterBits position{};
+  std::optional<Register> velocity;
+  std::optional<Register> identification;
+  std::optional<Register> status;  // Squawk and emergency.
+  std::optional<Register> advisory;
+  std::optional<Register> target_state;
+  std::optional<Register> operational_status;
+
+  bool operator==(const AdsbReport&) const = default;
 };
 
 struct TrackEnd {
@@ -137,6 +180,7 @@ struct Publication {
   std::optional<Verdict> verdict;  // With each condition.
   serial::Edition<4> edition_4;
   std::vector<Lack> lacks;  // By rising station. Another centre may fill in for these.
+  std::vector<AdsbReport> adsb;
 
   bool operator==(const Publication&) const = default;
 };

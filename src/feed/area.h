@@ -31,5 +31,8 @@ struct Area {
 [[nodiscard]] inline Geodetic position_of(const engine::Report& report) {
   return {report.lat_e6 / 1e6, report.lon_e6 / 1e6, report.height_dm.value_or(0) / 10.0};
 }
+[[nodiscard]] inline Geodetic position_of(const engine::AdsbReport& report) {
+  return {report.lat_e6 / 1e6, report.lon_e6 / 1e6, 0};
+}
 
 }  // namespace wam::feed

@@ -68,7 +68,13 @@ void FanOut::pass_on(const engine::Publication& publication) {
 // The end of a track is news however late it comes.
 void FanOut::pass_on_current(engine::Publication publication) {
   const WallTime cutoff = *tick_time() - (kStaleAfter - kAllowedForLinks);
-  std::erase_if(publication.reports, [&](const auto& report) { return report.time < cutoff; });
+  const auto keep_current = [&](auto& reports) {
+    std::erase_if(reports, [&](const auto& report) { return report.time < cutoff; });
+    for (const auto& report : reports) {
+      const SteadyTime stale_at = when(report.time) + kStaleAfter;
+      deadline_ = std::min(deadline_.value_or(stale_at), stale_at);
+    }
+  };
   if (publication.tick.time < cutoff) {
     publication = {.tick = publication.tick, .ended = publication.ended};
     stale_since_ = stale_since_.value_or(clock_());
@@ -78,11 +84,8 @@ void FanOut::pass_on_current(engine::Publication publication) {
   }
   is_far_behind_ = *tick_time() - publication.tick.time > kFarBehindAfter ||
                    (stale_since_ && clock_() - *stale_since_ > kLongestCatchUp);
-  if (!publication.reports.empty()) {
-    const WallTime oldest =
-        std::ranges::min_element(publication.reports, {}, &engine::Report::time)->time;
-    deadline_ = when(oldest) + kStaleAfter;
-  }
+  keep_current(publication.reports);
+  keep_current(publication.adsb);
   pass_on(publication);
   deadline_.reset();
 }

@@ -55,6 +55,10 @@ bool is_sensible(const cluster::FeedMessage& message) {
   if (const auto* publication = std::get_if<engine::Publication>(&message)) {
     std::uint64_t seq = publication->first_seq;
     return is_time(publication->tick.time) &&
+           std::ranges::all_of(publication->adsb,
+                               [](const engine::AdsbReport& report) {
+                                 return is_time(report.time) && is_place(position_of(report));
+                               }) &&
            std::ranges::all_of(publication->reports, [&](const engine::Report& report) {
              return report.seq == seq++ && is_time(report.time) && is_time(report.published) &&
                     is_place(position_of(report));

@@ -9,6 +9,7 @@
 
 #include "engine/unconditional.h"
 #include "feed/decimal.h"
+#include "feed/registers_json.h"
 
 namespace wam::feed {
 namespace {
@@ -187,7 +188,9 @@ void append_json(const engine::Report& report, std::string& out, std::optional<W
   const std::string callsign =
       report.callsign.empty() ? "null"
                               : boost::json::serialize(boost::json::string_view(report.callsign));
-  Line line(out, kRoomForFields + callsign.size() + report.stations.size() * kLongestDecimal);
+  const std::string registers = report.registers ? registers_json(*report.registers) : "";
+  Line line(out, kRoomForFields + callsign.size() + registers.size() +
+                     report.stations.size() * kLongestDecimal);
   put_contract_fields(report, line);
   put(line, R"(,"track":)", report.track);
   line += R"(,"callsign":)";
@@ -195,6 +198,7 @@ void append_json(const engine::Report& report, std::string& out, std::optional<W
   put_motion(report.velocity, line);
   put_accuracy(report.accuracy, line);
   put_flags(report, line);
+  line += registers;
   if (origin != nullptr) {
     put(line, R"(,"centre":)", origin->centre);
     line += R"(,"centre_target":")";

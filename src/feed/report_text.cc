@@ -55,14 +55,13 @@ std::string sbs_time(WallTime time) {
 }
 
 void put_speed_and_track(std::string& out, const std::optional<engine::Velocity>& velocity) {
-  constexpr double kCmPerSPerKnot = 185'200.0 / 3600;
   if (!velocity) {
     out += ",,";
     return;
   }
   const double east = velocity->east_cm_per_s;
   const double north = velocity->north_cm_per_s;
-  put(out, std::lround(std::hypot(east, north) / kCmPerSPerKnot));
+  put(out, std::lround(std::hypot(east, north) / engine::kCmPerSPerKnot));
   put(out, std::lround(360 + std::atan2(east, north) * 180 / std::numbers::pi) % 360);
 }
 

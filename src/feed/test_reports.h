@@ -35,4 +35,12 @@ inline engine::Publication test_publication(std::vector<engine::Report> reports,
   return {.tick = {1, time}, .reports = std::move(reports), .ended = std::move(ended)};
 }
 
+inline engine::Registers test_registers() {
+  using engine::Register;
+  return {Register{{0x30, 0xC2, 0x00, 0x06, 0xAF, 0x37, 0xBC}, 0},
+          Register{{0x99, 0x68, 0x00, 0x30, 0xA8, 0x00, 0x00}, 3},
+          Register{{0x83, 0x5B, 0x1F, 0x1F, 0x20, 0x64, 0x86}, 12},
+          Register{{0xD9, 0x19, 0xF7, 0x19, 0xE3, 0xBC, 0x76}, 12}};
+}
+
 }  // namespace wam::feed

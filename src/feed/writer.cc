@@ -64,7 +64,10 @@ std::unique_ptr<Consumer> make_writer(const WriterOptions& options, Sink sink) {
       return std::make_unique<asterix::Encoder>(
           options.sources.empty() ? std::vector{asterix::Source{options.source, options.area}}
                                   : options.sources,
-          sink, options.clock != nullptr);
+          sink, options.clock != nullptr,
+          options.adsb_source
+              ? std::optional(asterix::AdsbSource(*options.adsb_source, options.area, sink))
+              : std::nullopt);
     case OutputFormat::kNone:
       break;
   }

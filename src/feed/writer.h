@@ -17,9 +17,10 @@ struct WriterOptions {
   OutputFormat format = OutputFormat::kJson;
   Area area;
   asterix::SourceId source;
-  std::vector<asterix::Source> sources;  // If there are any, ASTERIX ignores the two above.
-  std::function<WallTime()> clock;       // Only for a live feed: gives received_ns.
-  bool is_joined = false;                // Each report has an origin.
+  std::vector<asterix::Source> sources;          // If there are any, ASTERIX ignores the two above.
+  std::function<WallTime()> clock;               // Only for a live feed: gives received_ns.
+  bool is_joined = false;                        // Each report has an origin.
+  std::optional<asterix::SourceId> adsb_source;  // None: no CAT021 or CAT023.
 };
 
 // `sink` is called at most once for each publication of a format of lines. Call finish() last.

@@ -163,6 +163,23 @@ TEST(Writer, SbsGivesNoTimeOfReplyThatIsUnchecked) {
             "-33.500000,-70.250000,1000,7700,0,-1,0,0\r\n");
 }
 
+TEST(Writer, JsonHasTheRegistersDecoded) {
+  engine::Report report = test_report();
+  report.registers = test_registers();
+  EXPECT_THAT(written({OutputFormat::kJson}, {report}),
+              ::testing::EndsWith(
+                  R"(,"advisory":{"age_s":0.0,"ara":12416,"rac":0,"terminated":false,)"
+                  R"("several_threats":false,"threat":"ABCDEF"},)"
+                  R"("vertical_intention":{"age_s":0.3,"selected_alt_ft":13008,"fms_alt_ft":null,)"
+                  R"("pressure_setting_hpa":1013.2},)"
+                  R"("track_and_turn":{"age_s":1.2,"roll_deg":4.6,"track_deg":250.1,)"
+                  R"("ground_speed_kt":248,"turn_deg_per_s":0.38,"true_airspeed_kt":268},)"
+                  R"("heading_and_speed":{"age_s":1.2,"magnetic_heading_deg":250.5,)"
+                  R"("indicated_airspeed_kt":251,"mach":0.412,"pressure_climb_ft_per_min":3808,)"
+                  R"("inertial_climb_ft_per_min":3776}})"
+                  "\n"));
+}
+
 TEST(Writer, EveryFormatWithAHeightSaysThatItIsUnchecked) {
   using ::testing::HasSubstr;
   engine::Report report = test_report();

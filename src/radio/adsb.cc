@@ -84,4 +84,20 @@ std::optional<Geodetic> locate(const CompactPosition& compact, const Geodetic& r
   return Geodetic{lat_deg, lon_deg - 360 * std::floor((lon_deg + 180) / 360), reference.height_m};
 }
 
+// The two grids differ by one zone in a circle, so the difference of a place's fractions in them is
+// its fraction of the circle. That is near enough to choose the zone.
+std::optional<Geodetic> locate_pair(const CompactPosition& newer, const CompactPosition& older) {
+  const CompactPosition& even = newer.odd ? older : newer;
+  const CompactPosition& odd = newer.odd ? newer : older;
+  const auto rough_deg = [](std::uint32_t difference) {
+    return std::remainder(difference % 131072 * 360.0 / 131072, 360);
+  };
+  const Geodetic rough{rough_deg(even.lat - odd.lat), rough_deg(even.lon - odd.lon), 0};
+  const std::optional<Geodetic> place = locate(newer, rough);
+  const std::optional<Geodetic> before = locate(older, rough);
+  return place && before && longitude_zones(place->lat_deg) == longitude_zones(before->lat_deg)
+             ? place
+             : std::nullopt;
+}
+
 }  // namespace wam

@@ -1,4 +1,4 @@
-// The position and height that an aircraft claims in ADS-B. They are only ever compared with ours.
+// The position and motion that an aircraft claims in ADS-B. They never enter ours.
 #pragma once
 
 #include <cstdint>
@@ -35,5 +35,10 @@ struct CompactPosition {
 // That is the one meant if the reference is within 300 km of it. Empty if it lies past a pole.
 [[nodiscard]] std::optional<Geodetic> locate(const CompactPosition& compact,
                                              const Geodetic& reference);
+
+// Where `newer` is, from it and one of the other kind that was sent within 5 km of it. Empty if the
+// number of longitude zones changes between them.
+[[nodiscard]] std::optional<Geodetic> locate_pair(const CompactPosition& newer,
+                                                  const CompactPosition& older);
 
 }  // namespace wam

@@ -9,6 +9,7 @@
 
 #include "radio/adsb.h"
 #include "radio/frame_text.h"
+#include "radio/registers.h"
 
 namespace wam {
 namespace {
@@ -124,6 +125,18 @@ TEST(Adsb, WrapsAtLongitude180AndStopsAtThePole) {
   EXPECT_FALSE(locate({false, 20000, 0}, {89.9, 0, 0}));
 }
 
+TEST(Adsb, APairNeedsNoReference) {
+  const auto even = adsb_position(frame_of("8D40621D58C382D690C8AC2863A7")).value();
+  const auto odd = adsb_position(frame_of("8D40621D58C386435CC412692AD6")).value();
+  EXPECT_NEAR(locate_pair(even, odd).value().lat_deg, 52.25720, 1e-5);
+  EXPECT_NEAR(locate_pair(even, odd).value().lon_deg, 3.91937, 1e-5);
+  const auto mirrored = [](const CompactPosition& each) {
+    return CompactPosition{each.odd, 131072 - each.lat, 131072 - each.lon};
+  };
+  EXPECT_NEAR(locate_pair(mirrored(even), mirrored(odd)).value().lat_deg, -52.25720, 1e-5);
+  EXPECT_NEAR(locate_pair(mirrored(even), mirrored(odd)).value().lon_deg, -3.91937, 1e-5);
+}
+
 class RealFrames : public testing::Test {
  protected:
   static std::filesystem::path folder() { return WAM_SOURCE_DIR "/../shared/data/frames"; }
@@ -173,6 +186,41 @@ TEST_F(RealFrames, DecodeAsPyModeSDoes) {
               boost::erase_all_copy(decoded.get("callsign", ""), "_"));
     EXPECT_EQ(position ? static_cast<int>(position->odd) : -1, decoded.get("cpr_format", -1));
   }
+}
+
+TEST_F(RealFrames, HaveTheRegistersThatPyModeSFinds) {
+  boost::property_tree::ptree decodes;
+  boost::property_tree::read_json(folder() / "golden_v2.json", decodes);
+  int values = 0;
+  for (const auto& entry : decodes) {
+    const RegisterBits bits = register_of(frame_of(entry.first));
+    const auto expect = [&](const char* name, std::optional<double> ours) {
+      EXPECT_NEAR(ours.value_or(-1e9), entry.second.get(name, -1e9), 1e-9) << entry.first << name;
+      ++values;
+    };
+    EXPECT_FALSE(advisory(bits));
+    if (const std::string number = entry.second.get("bds", ""); number == "BDS40") {
+      const VerticalIntention ours = vertical_intention(bits).value();
+      expect("selected_altitude_mcp", ours.selected_alt_ft);
+      expect("selected_altitude_fms", ours.fms_alt_ft);
+      expect("baro_pressure_setting", ours.pressure_setting_hpa);
+    } else if (number == "BDS50") {
+      const TrackAndTurn ours = track_and_turn(bits).value();
+      expect("roll", ours.roll_deg);
+      expect("true_track", ours.track_deg);
+      expect("groundspeed", ours.ground_speed_kt);
+      expect("track_rate", ours.turn_deg_per_s);
+      expect("true_airspeed", ours.true_airspeed_kt);
+    } else if (number == "BDS60") {
+      const HeadingAndSpeed ours = heading_and_speed(bits).value();
+      expect("magnetic_heading", ours.magnetic_heading_deg);
+      expect("indicated_airspeed", ours.indicated_airspeed_kt);
+      expect("mach", ours.mach);
+      expect("baro_vertical_rate", ours.pressure_climb_ft_per_min);
+      expect("inertial_vertical_rate", ours.inertial_climb_ft_per_min);
+    }
+  }
+  EXPECT_EQ(values, 77 * 3 + 111 * 5 + 158 * 5);
 }
 
 }  // namespace

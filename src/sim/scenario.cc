@@ -33,6 +33,7 @@ std::vector<Setting> settings_of(Scenario& s) {
       {"traffic.mode_ac_share", &s.mode_ac_share},
       {"traffic.false_adsb_share", &s.false_adsb_share},
       {"traffic.adsb_share", &s.adsb_share},
+      {"traffic.register_share", &s.register_share},
       {"traffic.most_adsb_lag_s", &s.most_adsb_lag_s, 0, 10},
       {"traffic.shared_address_aircraft", &s.shared_address_aircraft, 0, 1000},
       {"traffic.separated_share", &s.separated_share},

@@ -153,6 +153,7 @@ struct Scenario {
   double false_adsb_share = 0.005;
   double adsb_share = 0.75;    // Of Mode S aircraft.
   double most_adsb_lag_s = 0;  // Each aircraft's positions are older still, by up to this.
+  double register_share = 0;   // Of Mode S aircraft: those with registers 4,0, 5,0 and 6,0.
   int shared_address_aircraft = 0;
   double separated_share = 0;                       // Of airway, arriving and departing flights.
   std::array<int, kSpecialNames.size()> special{};  // By Special.

@@ -55,6 +55,26 @@ class Feeds(OnCluster):
         command = [WAM, "replay", *self.cluster.folders.values(), "--published", *options]
         return subprocess.run(list(map(str, command)), capture_output=True, check=True).stdout
 
+    def test_adsb_is_a_source_of_its_own_through_a_failure_and_in_replay(self):
+        file, adsb = self.folder / "feed.ast", ("--adsb-source", "1/3")
+        feed = self.feed("--format", "none", "--asterix-file", file, "--from-seq", 1, *adsb)
+        self.fly()
+
+        def blocks(category):
+            return list(blocks_in(file.read_bytes(), category)) if file.exists() else []
+
+        eventually(lambda: len(blocks(21)) > 30)
+        self.cluster.kill("n1")
+        eventually(lambda: len(blocks(21)) > 90)
+        stop(feed)
+        time.sleep(1)  # Reports are stored every half second.
+        self.cluster.stop()
+        published = list(blocks_in(self.replay("--format", "asterix", *SOURCE, *adsb), 21))
+        self.assertIn(b"".join(blocks(21)), b"".join(published))
+        self.assertGreater(len(blocks(23)), 2)
+        self.assertEqual(self.feed("--adsb-source", "1/2").wait(20), 2)
+        self.await_log("1/2 is taken by CAT020")
+
     def test_no_stall_or_failure_ages_a_display_or_leaves_a_gap(self):
         pcap, file = self.folder / "feed.pcap", self.folder / "feed.ast"
         recorder = self.feed("--format", "none", "--asterix-file", file, "--from-seq", 1)

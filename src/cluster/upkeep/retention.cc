@@ -32,7 +32,7 @@ double disk_bytes_needed(const recording::Retention& retention, double reception
   // Rounded up from the measurements in docs/retention.md.
   constexpr double kBlockBytesPerReception = 9;
   constexpr double kCheckpointBytesPerReception = 0.2;
-  constexpr double kReportBytesPerReception = 1;
+  constexpr double kReportBytesPerReception = 1.3;
   constexpr double kBytesPerSecondPerNode = 4000;  // Cuts, and the labels of blocks and reports.
   constexpr double kUsableShare = 0.8;             // The reserve, and traffic that grows.
 

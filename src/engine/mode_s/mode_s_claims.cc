@@ -45,13 +45,6 @@ bool must_be_flying(const Report& report) {
          maths::hypot(velocity.east_cm_per_s, velocity.north_cm_per_s) > kFastestOnGroundCmPerS;
 }
 
-AddressType address_type_of(const Frame& squitter) {
-  if (downlink_format(squitter) == 17) {
-    return AddressType::kIcao;
-  }
-  return has_non_icao_address(squitter) ? AddressType::kNonIcao : AddressType::kIcaoNonTransponder;
-}
-
 // Version 3 gave two states new meanings: a lost control link, which the notes to ASTERIX's
 // I021/200 map to lost communications, and distress. Version 0 reserved the second. A state that
 // has no name here, or whose name is not certain, is still an emergency.
@@ -67,6 +60,13 @@ Emergency emergency_of(int state, std::optional<std::uint8_t> version) {
 }
 
 }  // namespace
+
+AddressType address_type_of(const Frame& squitter) {
+  if (downlink_format(squitter) == 17) {
+    return AddressType::kIcao;
+  }
+  return has_non_icao_address(squitter) ? AddressType::kNonIcao : AddressType::kIcaoNonTransponder;
+}
 
 void ModeSClaims::hear(const Frame& frame, WallTime time) {
   const raw::Source source = raw::source(frame);

@@ -16,6 +16,8 @@
 
 namespace wam::engine {
 
+[[nodiscard]] AddressType address_type_of(const Frame& squitter);
+
 class ModeSClaims {
  public:
   void hear(const Frame& frame, WallTime time);

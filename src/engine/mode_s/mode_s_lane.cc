@@ -50,7 +50,7 @@ std::span<ModeSLane::Candidate> ModeSLane::find_senders(std::span<const Receptio
 }
 
 void ModeSLane::step(const Context& context, std::span<Candidate> candidates, LaneOutput& output) {
-  const std::span<const Candidate> screened = screen(context, candidates, output.refusals);
+  const std::span<const Candidate> screened = screen(context, candidates, output);
   for (const Candidate& each : screened) {
     if (each.door != nullptr) {
       each.door->entry->queue.prefetch_last();
@@ -73,23 +73,45 @@ void ModeSLane::step(const Context& context, std::span<Candidate> candidates, La
 // Each was heard before the tick, so the tick's time spares most of the unwanted their calibration.
 std::span<const ModeSLane::Candidate> ModeSLane::screen(const Context& context,
                                                         std::span<Candidate> all,
-                                                        RefusalCounts& refusals) {
+                                                        LaneOutput& output) {
   const WallTime now = context.tick().time;
+  thread_local std::vector<Candidate> long_frames;
+  long_frames.resize(std::max(long_frames.size(), all.size()));
+  std::size_t long_count = 0;
   std::size_t count = 0;
   for (const Candidate each : all) {
     Door* const door = doors_.find(each.address);
-    all[count] = {each.reception, door, each.address};
+    long_frames[long_count] = all[count] = {each.reception, door, each.address};
+    long_count += static_cast<std::size_t>(door != nullptr) & each.reception->frame.size >> 3;
     count +=
         static_cast<std::size_t>(door == nullptr || door->wants.of_use(each.reception->frame, now));
   }
   if (count < all.size() && context.tick().shedding >= Shedding::kSurplus) {
-    refusals[Refusal::kShed] += all.size() - count;
+    output.refusals[Refusal::kShed] += all.size() - count;
   }
   for (const Candidate& each : all.first(count)) {
     context.clocks().prefetch_station(each.reception->station);
     prefetch_line(each.door != nullptr ? each.door->entry : nullptr);
   }
+  take_data(context, std::span(long_frames).first(long_count), output.mode_s);
   return all.first(count);
+}
+
+void ModeSLane::take_data(const Context& context, std::span<const Candidate> long_frames,
+                          ModeSOutput& output) {
+  for (const Candidate& each : long_frames) {
+    prefetch_line(&each.door->entry->downlink);
+  }
+  for (const Candidate& each : long_frames) {
+    std::optional<Downlink>& downlink = each.door->entry->downlink;
+    if (!downlink) {
+      downlink = {AdsbReporter(each.address)};
+    }
+    if (raw::source(each.reception->frame) == raw::kSquitter) {
+      downlink->adsb.hear(context, *each.reception, output.adsb);
+    }
+    downlink->registers.hear(context, *each.reception);
+  }
 }
 
 void ModeSLane::hear(const Context& context, const Reception& reception, Door* door,
@@ -190,7 +212,17 @@ void ModeSLane::advance(const Context& context, LaneOutput& output) {
     doors_.prefetch(entry->sender.address());
   }
   for (Entry* entry : busy | boost::adaptors::indirected) {
+    const std::size_t earlier = output.mode_s.reports.size();
     entry->queue.advance(context, entry->sender, output);
+    for (Report& report : std::span(output.mode_s.reports).subspan(earlier)) {
+      if (entry->downlink) {
+        entry->downlink->adsb.note(report);
+      }
+      // Among several aircraft, only solving would tell whose they are.
+      if (entry->downlink && entry->sender.is_one_aircraft()) {
+        entry->downlink->registers.empty_into(report);
+      }
+    }
     doors_.find(entry->sender.address())->wants = entry->sender.wants();
   }
   if (!busy.empty()) {

@@ -10,6 +10,8 @@
 
 #include "base/serial.h"
 #include "engine/calibration/context.h"
+#include "engine/downlink/adsb_reporter.h"
+#include "engine/downlink/register_inbox.h"
 #include "engine/lane_output.h"
 #include "engine/mode_s/address_table.h"
 #include "engine/mode_s/mode_s_queue.h"
@@ -43,10 +45,15 @@ class ModeSLane {
   void read(serial::Reader& reader);
 
  private:
+  struct Downlink {
+    AdsbReporter adsb;
+    RegisterInbox registers;
+  };
   struct Entry {
     ModeSQueue queue;
     ModeSSender sender;
     std::optional<StationId> only_from;  // Empty once a second station has heard the address.
+    std::optional<Downlink> downlink;    // From its first long frame on.
   };
   // All that an unwanted reception touches. With its address it fills one cache line.
   struct Door {
@@ -55,7 +62,9 @@ class ModeSLane {
   };
 
   [[nodiscard]] std::span<const Candidate> screen(const Context& context, std::span<Candidate> all,
-                                                  RefusalCounts& refusals);
+                                                  LaneOutput& output);
+  static void take_data(const Context& context, std::span<const Candidate> long_frames,
+                        ModeSOutput& output);
   void hear(const Context& context, const Reception& reception, Door* door,
             RefusalCounts& refusals);
   Door* open_door(const Context& context, const Reception& reception, RefusalCounts& refusals);

@@ -78,6 +78,7 @@ struct ModeSOutput {
   std::vector<SignOfLife> signs_of_life;
   std::vector<Withheld> withheld;
   std::vector<Target> ended;  // Tracks that had reports or sightings, and are now forgotten.
+  std::vector<AdsbReport> adsb;
 
   bool operator==(const ModeSOutput&) const = default;
 };

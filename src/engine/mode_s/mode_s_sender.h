@@ -46,6 +46,7 @@ class ModeSSender {
   bool sweep(const Context& context, ModeSOutput& output);
 
   [[nodiscard]] Address address() const { return address_; }
+  [[nodiscard]] bool is_one_aircraft() const { return aircraft_.size() == 1; }
   [[nodiscard]] bool empty() const {
     return aircraft_.empty() && unsolved_ == 0 && !sketch_ && !uncalibrated_;
   }

@@ -152,6 +152,7 @@ class Sky {
     append(output.mode_s.sightings, all.mode_s.sightings);
     append(output.mode_s.withheld, all.mode_s.withheld);
     append(output.mode_s.ended, all.mode_s.ended);
+    append(output.mode_s.adsb, all.mode_s.adsb);
     for (const auto& [reason, count] : output.refusals) {
       all.refusals[reason] += count;
     }

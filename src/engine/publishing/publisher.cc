@@ -74,6 +74,7 @@ struct Publisher::State {
     for (const Target& target : output.ended) {
       ledger.end(target, publication.tick.time, publication.ended);
     }
+    publication.adsb.insert(publication.adsb.end(), output.adsb.begin(), output.adsb.end());
   }
 
   void publish_mode_ac(TileId tile, const TileOutput& output, const Context& context,

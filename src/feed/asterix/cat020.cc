@@ -6,6 +6,7 @@
 #include "engine/unconditional.h"
 #include "geo/geodesy.h"
 #include "radio/mode_s.h"
+#include "radio/registers.h"
 
 namespace wam::feed::asterix {
 namespace {
@@ -29,6 +30,7 @@ enum Item : std::size_t {
   kStations = 20,        // I020/400
   kRegisters = 21,       // I020/250
   kFlightStatus = 22,    // I020/230
+  kAdvisory = 23,        // I020/260
   kWarnings = 24,        // I020/030
   kExpansion = 27,
   kSpecialPurpose = 28,
@@ -78,13 +80,35 @@ void put_squawk(Record& record, const engine::Report& report) {
 
 // No item holds an emergency state, so it goes in the register that the aircraft broadcasts it
 // from, as it was sent. Older recordings have only what it was taken to mean.
-void put_emergency(Record& record, const engine::Report& report) {
-  constexpr int kRegister = 0x61;
+std::optional<engine::Register> emergency_register(const engine::Report& report) {
   const int state =
       report.emergency_state != 0 ? report.emergency_state : static_cast<int>(report.emergency);
-  if (state != 0) {
-    record.item(kRegisters).put(1).put(kAdsbEmergencyStatus).put(state << 5);
-    record.put(0, 5).put(kRegister);
+  const engine::Register status{{kAdsbEmergencyStatus, static_cast<std::uint8_t>(state << 5)}};
+  return state != 0 ? std::optional(status) : std::nullopt;
+}
+
+void put_registers(Record& record, const engine::Report& report) {
+  const engine::Registers heard = report.registers.value_or(engine::Registers{});
+  Record all;
+  int count = 0;
+  for (const auto& [number, held] :
+       {std::pair(0x40, heard.vertical_intention), std::pair(0x50, heard.track_and_turn),
+        std::pair(0x60, heard.heading_and_speed), std::pair(0x61, emergency_register(report))}) {
+    if (held) {
+      all.put_all(held->bits).put(number);
+      ++count;
+    }
+  }
+  if (count > 0) {
+    record.item(kRegisters).put(count).put_all(all.bytes());
+  }
+}
+
+void put_advisory(Record& record, const engine::Report& report) {
+  const auto heard = report.registers ? report.registers->advisory : std::nullopt;
+  if (const auto values = heard ? advisory(heard->bits) : std::nullopt;
+      values && !values->terminated) {
+    record.item(kAdvisory).put_all(heard->bits);
   }
 }
 
@@ -160,20 +184,6 @@ void put_covariance(Record& record, const Eigen::Matrix2d& covariance) {
   put_deviations(record, covariance).put(to_signed(root, 0.25, 16), 2);
 }
 
-// What no standard item can say. docs/asterix.md gives the layout.
-void put_special_purpose(Record& record, const engine::Report& report) {
-  constexpr int kLength = 2;
-  constexpr int kAdsbLost = 3;
-  constexpr int kTimeUnchecked = 0x20;
-  constexpr int kAltitudeStale = 0x10;
-  const int bits = (report.adsb_lost ? kAdsbLost : static_cast<int>(report.adsb)) << 6 |
-                   (report.time_unchecked ? kTimeUnchecked : 0) |
-                   (report.altitude_stale ? kAltitudeStale : 0);
-  if (bits != 0) {
-    record.item(kSpecialPurpose).put(kLength).put(bits);
-  }
-}
-
 // Station 1 is the lowest bit of the last octet.
 void put_stations(Record& record, const Site& site, const std::vector<StationId>& stations) {
   std::array<std::uint8_t, 32> octets{};
@@ -194,6 +204,19 @@ void put_stations(Record& record, const Site& site, const std::vector<StationId>
 }
 
 }  // namespace
+
+void put_special_purpose(Record& record, std::size_t item, const engine::Report& report) {
+  constexpr int kLength = 2;
+  constexpr int kAdsbLost = 3;
+  constexpr int kTimeUnchecked = 0x20;
+  constexpr int kAltitudeStale = 0x10;
+  const int bits = (report.adsb_lost ? kAdsbLost : static_cast<int>(report.adsb)) << 6 |
+                   (report.time_unchecked ? kTimeUnchecked : 0) |
+                   (report.altitude_stale ? kAltitudeStale : 0);
+  if (bits != 0) {
+    record.item(item).put(kLength).put(bits);
+  }
+}
 
 Record target_report(const Site& site, const engine::Report& report, TrackNumber track,
                      bool is_last) {
@@ -232,18 +255,19 @@ Record target_report(const Site& site, const engine::Report& report, TrackNumber
   const Eigen::Matrix2d covariance = covariance_m2(accuracy, plane.from_east_north);
   put_accuracy(record, covariance, accuracy.height_cm);
   put_stations(record, site, report.stations);
-  put_emergency(record, report);
+  put_registers(record, report);
   if (is_mode_s(report.target)) {
     constexpr int kStepsOf25Ft = 0x40;
     record.item(kFlightStatus).put(flight_status(report) << 2);
     record.put(report.fine_altitude ? kStepsOf25Ft : 0);
   }
+  put_advisory(record, report);
   if (report.shared_address) {
     constexpr int kDuplicateAddress = 16;
     record.item(kWarnings).put(kDuplicateAddress << 1);
   }
   put_covariance(record, covariance);
-  put_special_purpose(record, report);
+  put_special_purpose(record, kSpecialPurpose, report);
   return record;
 }
 

@@ -41,8 +41,9 @@ void require_fit(const Site& site, const Network& network) {
 
 }  // namespace
 
-Encoder::Encoder(const std::vector<Source>& sources, const Sink& sink, bool takes_over)
-    : reports_(20, sink), statuses_(19, sink) {
+Encoder::Encoder(const std::vector<Source>& sources, const Sink& sink, bool takes_over,
+                 std::optional<AdsbSource> adsb)
+    : reports_(20, sink), statuses_(19, sink), adsb_(std::move(adsb)) {
   if (takes_over) {
     handover_.emplace();
   }
@@ -96,6 +97,9 @@ void Encoder::on_publication(const engine::Publication& publication) {
     state_.verdict = publication.verdict;
     send_status(now);
   }
+  if (adsb_) {
+    adsb_->on_publication(publication);
+  }
 }
 
 // No number rests, or this feed would number the next tracks unlike one that starts now.
@@ -113,6 +117,9 @@ void Encoder::on_silence(WallTime now) {
   state_.publishing = false;
   state_.network.reset();
   send_status(step_of(now));
+  if (adsb_) {
+    adsb_->on_silence(now);
+  }
 }
 
 void Encoder::send_report(Part& part, const engine::Report& report, Step now) {

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "feed/asterix/adsb_source.h"
 #include "feed/asterix/cat019.h"
 #include "feed/asterix/track_table.h"
 #include "feed/consumer.h"
@@ -15,7 +16,8 @@ namespace wam::feed::asterix {
 class Encoder final : public Consumer {
  public:
   // `sink` gets one block at a time. If it `takes_over`, another process may have left tracks open.
-  Encoder(const std::vector<Source>& sources, const Sink& sink, bool takes_over = false);
+  Encoder(const std::vector<Source>& sources, const Sink& sink, bool takes_over = false,
+          std::optional<AdsbSource> adsb = {});
 
   // Throws Error if an area has too many stations from the start. One that grows is flagged.
   void on_welcome(const cluster::Welcome& welcome) override;
@@ -50,6 +52,7 @@ class Encoder final : public Consumer {
   std::optional<Handover> handover_;
   Blocks reports_;
   Blocks statuses_;
+  std::optional<AdsbSource> adsb_;
   SystemState state_;
   Step last_tick_ = 0;
   bool shedding_ = false;  // At any time since the last status.

@@ -47,8 +47,7 @@ class Asterix : public ::testing::Test {
 
   void start(const std::vector<Source>& sources, StationId stations = 220,
              bool takes_over = false) {
-    encoder.emplace(
-        sources, [this](std::string_view block) { blocks.emplace_back(block); }, takes_over);
+    encoder.emplace(sources, sink, takes_over);
     encoder->on_welcome(cluster::welcome_for(
         {.members = net::TestSwitchboard::members(3), .network = grid(stations)}));
   }
@@ -94,6 +93,22 @@ class Asterix : public ::testing::Test {
     return fields;
   }
 
+  // Each field comes once, with this value to within that.
+  void expect_one_of_each(const std::map<std::string, std::pair<double, double>>& expected) {
+    std::vector<std::string> names;
+    std::ranges::transform(expected, std::back_inserter(names),
+                           [](auto& field) { return field.first; });
+    Fields fields = decode(names);
+    for (const auto& [name, value] : expected) {
+      EXPECT_THAT(fields[name], ElementsAre(DoubleNear(value.first, value.second))) << name;
+    }
+  }
+
+  void start_adsb(const Area& area = {}) {
+    encoder.emplace(std::vector<Source>{}, sink, false, AdsbSource({1, 3}, area, sink));
+  }
+
+  Sink sink = [this](std::string_view block) { blocks.emplace_back(block); };
   std::optional<Encoder> encoder;
   engine::Tick tick{1, test_report().published};
   std::vector<std::string> blocks;
@@ -109,25 +124,17 @@ engine::Report aircraft(std::uint32_t number, Duration after_noon = 0s, double l
 
 TEST_F(Asterix, AReportHasEveryItem) {
   publish({test_report()});
-  const std::map<std::string, std::pair<double, double>> expected{
-      {"020_010_SAC", {1, 0}},          {"020_010_SIC", {2, 0}},
-      {"020_020_SSR", {0, 0}},          {"020_020_MS", {1, 0}},
-      {"020_140_VALUE", {43'200, 0}},   {"020_041_LAT", {-33.5, 6e-6}},
-      {"020_041_LON", {-70.25, 6e-6}},  {"020_042_X", {-23'269, 5}},
-      {"020_042_Y", {-55'577, 5}},      {"020_161_TRN", {4095, 0}},
-      {"020_170_TRE", {0, 0}},          {"020_170_CDM", {1, 0}},
-      {"020_070_MODE3A", {07700, 0}},   {"020_202_VX", {-100, 1}},
-      {"020_202_VY", {200, 1}},         {"020_090_FL", {350, 0}},
-      {"020_220_VALUE", {0xABCDEF, 0}}, {"020_105_VALUE", {35'433, 4}},
-      {"020_500_SDP_X", {20, 0}},       {"020_500_SDP_Y", {10, 0}},
-      {"020_500_SDH_VALUE", {30, 0}}};
-  std::vector<std::string> names;
-  std::ranges::transform(expected, std::back_inserter(names),
-                         [](auto& field) { return field.first; });
-  Fields fields = decode(names);
-  for (const auto& [name, value] : expected) {
-    EXPECT_THAT(fields[name], ElementsAre(DoubleNear(value.first, value.second))) << name;
-  }
+  expect_one_of_each({{"020_010_SAC", {1, 0}},          {"020_010_SIC", {2, 0}},
+                      {"020_020_SSR", {0, 0}},          {"020_020_MS", {1, 0}},
+                      {"020_140_VALUE", {43'200, 0}},   {"020_041_LAT", {-33.5, 6e-6}},
+                      {"020_041_LON", {-70.25, 6e-6}},  {"020_042_X", {-23'269, 5}},
+                      {"020_042_Y", {-55'577, 5}},      {"020_161_TRN", {4095, 0}},
+                      {"020_170_TRE", {0, 0}},          {"020_170_CDM", {1, 0}},
+                      {"020_070_MODE3A", {07700, 0}},   {"020_202_VX", {-100, 1}},
+                      {"020_202_VY", {200, 1}},         {"020_090_FL", {350, 0}},
+                      {"020_220_VALUE", {0xABCDEF, 0}}, {"020_105_VALUE", {35'433, 4}},
+                      {"020_500_SDP_X", {20, 0}},       {"020_500_SDP_Y", {10, 0}},
+                      {"020_500_SDH_VALUE", {30, 0}}});
   // "WAM12" in six-bit letters; stations 20, 9, 2 and 1, counted from the right; no flags;
   // the covariance.
   EXPECT_THAT(blocks.at(0), HasSubstr("\x80\x5C\x13\x71\xCA\x08\x20"));
@@ -467,6 +474,118 @@ TEST_F(Asterix, ALargeNetworkNeedsAreasAndThoseProposedFit) {
   EXPECT_THAT(fields["019_550_OVL"], Each(0));
   const std::vector<double>& numbers = fields["019_552_RSI"];
   EXPECT_EQ(std::set(numbers.begin(), numbers.begin() + 255).size(), 255U);
+}
+
+// The first three messages are the worked examples of "The 1090 Megahertz Riddle".
+engine::AdsbReport broadcast(Address address = 0x40621D) {
+  using engine::Register;
+  return {.address = address,
+          .time = test_report().time,
+          .lat_e6 = -33'500'000,
+          .lon_e6 = -70'250'000,
+          .position = {0x59, 0xC3, 0x82, 0xD6, 0x90, 0xC8, 0xAC},
+          .velocity = Register{{0x99, 0x44, 0x09, 0x94, 0x08, 0x38, 0x17}, 5},
+          .identification = Register{{0x23, 0x2C, 0xC3, 0x71, 0xC3, 0x2C, 0xE0}, 31},
+          .status = Register{{0xE1, 0x2A, 0xAA}, 7},
+          .advisory = Register{{0xE2, 0xC2, 0x00, 0x06, 0xAF, 0x37, 0xBC}, 2},
+          .target_state = Register{{0xEA, 0x21, 0x48, 0x57, 0x65, 0x5F, 0x8C}, 9},
+          .operational_status = Register{{0xF8, 0x21, 0x00, 0x02, 0x00, 0x59, 0xB8}, 20}};
+}
+
+TEST_F(Asterix, AnAdsbReportHasEveryItem) {
+  start_adsb();
+  encoder->on_publication({.tick = tick, .adsb = {broadcast()}});
+  expect_one_of_each({{"021_010_SIC", {3, 0}},
+                      {"021_040_ATP", {0, 0}},
+                      {"021_040_ARC", {0, 0}},
+                      {"021_040_CL", {0, 0}},
+                      {"021_130_LAT", {-33.5, 2e-5}},
+                      {"021_130_LON", {-70.25, 2e-5}},
+                      {"021_080_VALUE", {0x40621D, 0}},
+                      {"021_073_VALUE", {43'200, 0}},
+                      {"021_075_VALUE", {43'199.5, 0}},
+                      {"021_077_VALUE", {43'200.125, 0}},
+                      {"021_140_VALUE", {38'550, 0}},
+                      {"021_145_VALUE", {380, 0}},
+                      {"021_090_NUCPNIC", {9, 0}},
+                      {"021_090_NACP", {9, 0}},
+                      {"021_090_SIL", {3, 0}},
+                      {"021_090_NICBARO", {1, 0}},
+                      {"021_090_SDA", {2, 0}},
+                      {"021_090_GVA", {2, 0}},
+                      {"021_210_VN", {2, 0}},
+                      {"021_210_LTT", {2, 0}},
+                      {"021_070_MODE3A", {07700, 0}},
+                      {"021_200_PS", {1, 0}},
+                      {"021_200_LNAV", {0, 0}},
+                      {"021_157_GVR", {-832, 4}},
+                      {"021_160_GS", {159.2 / 3600, 1e-4}},
+                      {"021_160_TA", {182.88, 0.01}},
+                      {"021_020_VALUE", {3, 0}},
+                      {"021_146_S", {2, 0}},
+                      {"021_146_ALT", {17'000, 0}},
+                      {"021_260_ARA", {0x3080, 0}},
+                      {"021_295_M3A_VALUE", {0.7, 1e-6}},
+                      {"021_295_QI_VALUE", {2, 1e-6}},
+                      {"021_295_SAL_VALUE", {0.9, 1e-6}},
+                      {"021_295_TI2_VALUE", {3.1, 1e-6}},
+                      {"021_295_TS_VALUE", {0.7, 1e-6}},
+                      {"021_295_ARA_VALUE", {0.2, 1e-6}}});
+  EXPECT_THAT(blocks.at(0), HasSubstr("\x2C\xC3\x71\xC3\x2C\xE0"));  // KLM1023
+}
+
+TEST_F(Asterix, AnAdsbReportCarriesOurCheck) {
+  start_adsb();
+  std::vector reports{broadcast(1), broadcast(2), broadcast(3)};
+  reports[0].check = engine::AdsbVerdict::kFalse;
+  reports[1].time_unchecked = true;
+  reports[2].check = engine::AdsbVerdict::kSound;
+  encoder->on_publication({.tick = tick, .adsb = reports});
+  Fields fields = decode({"021_040_CL", "021_040_IPC"});
+  EXPECT_THAT(fields["021_040_CL"], ElementsAre(1, 2, 0));
+  EXPECT_THAT(fields["021_040_IPC"], ElementsAre(1));
+  EXPECT_THAT(blocks.at(0), ::testing::EndsWith("\x02\x40"));
+}
+
+TEST_F(Asterix, AdsbComesOnceAndOnlyFromItsArea) {
+  start_adsb({.north_deg = 0});
+  engine::AdsbReport outside = broadcast(2);
+  outside.lat_e6 = 1;
+  encoder->on_publication({.tick = tick, .adsb = {broadcast(1), outside}});
+  encoder->on_publication({.tick = tick, .adsb = {broadcast(1)}});  // From the other centre.
+  EXPECT_THAT(decode({"021_080_VALUE"})["021_080_VALUE"], ElementsAre(1));
+}
+
+TEST_F(Asterix, TheAdsbServiceTellsOfSpoofingAndSilence) {
+  start_adsb();
+  publish_condition();
+  publish_condition(
+      {.tied_to_utc = true},
+      {.fitness = engine::Fitness::kDegraded,
+       .interference = {{.kind = engine::InterferenceKind::kSpoofing, .aircraft = {1}}}});
+  encoder->on_silence(tick.time);
+  Fields fields =
+      decode({"023_000_VALUE", "023_100_NOGO", "023_100_SPO", "023_110_STAT", "023_101_SSRP"});
+  EXPECT_THAT(fields["023_000_VALUE"], ElementsAre(1, 2, 1, 2, 1, 2));
+  EXPECT_THAT(fields["023_100_NOGO"], ElementsAre(0, 0, 1));
+  EXPECT_THAT(fields["023_100_SPO"], ElementsAre(0, 1, 0));
+  EXPECT_THAT(fields["023_110_STAT"], ElementsAre(4, 3, 1));
+  EXPECT_THAT(fields["023_101_SSRP"], ElementsAre(1, 1, 1));
+}
+
+TEST_F(Asterix, RegistersGoAsTheyWereSentAndAnAdvisoryWhileItIsActive) {
+  std::vector reports{aircraft(1), aircraft(2)};
+  reports[0].registers = test_registers();
+  reports[1].registers = {.advisory = engine::Register{{0x30, 0xC2, 0x00, 0x20}}};
+  publish(reports);
+  EXPECT_EQ(decode({"020_260_VALUE"})["020_260_VALUE"].size(), 1U);
+  EXPECT_THAT(fmt::format("{:02x}", fmt::join(Bytes(blocks.at(0).begin(), blocks.at(0).end()), "")),
+              HasSubstr("03"
+                        "99680030a8000040"
+                        "835b1f1f20648650"
+                        "d919f719e3bc7660"
+                        "0000"
+                        "30c20006af37bc"));
 }
 
 }  // namespace

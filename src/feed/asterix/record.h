@@ -56,6 +56,12 @@ class Record {
     return *this;
   }
 
+  template <class Octets>
+  Record& put_all(const Octets& octets) {
+    items_.append(octets.begin(), octets.end());
+    return *this;
+  }
+
   [[nodiscard]] std::string bytes() const { return fspec_ + items_; }
 
  private:

@@ -339,6 +339,10 @@ void Joiner::join(CentreIndex centre, const engine::Publication& publication, St
       spdlog::error("new aircraft are left out until the state file has reserved their numbers");
     }
   }
+  std::ranges::copy_if(
+      publication.adsb, std::back_inserter(joined.publication.adsb), [&](const auto& report) {
+        return is_preferred && made - (publication.tick.time - report.time) >= shows_from_;
+      });
   for (const engine::TrackEnd& ended : publication.ended) {
     tracks_.on_end(centre, ended.target);
   }

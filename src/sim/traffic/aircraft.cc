@@ -69,6 +69,7 @@ void Aircraft::fit_mode_s(bool gillham, bool adsb, double now_s) {
     fitted.squitter = Squitter::kOtherDevice;
   }
   fitted.adsb_code = scenario.eventful() && fitted.answers() && random_.chance(0.5);
+  fitted.registers = scenario.register_share > 0 && random_.chance(scenario.register_share);
 }
 
 Code Aircraft::draw_squawk() {

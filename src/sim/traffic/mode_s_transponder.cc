@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "sim/traffic/registers.h"
+
 namespace wam::sim {
 namespace {
 
@@ -32,9 +34,11 @@ Frame ModeSTransponder::next_frame(const Claims& claims, const Motion& motion, c
   format -= identity && !claims.asked_for_code ? 1 : 0;
   const std::uint32_t field = identity && claims.asked_for_code ? identity_field(claims.squawk)
                                                                 : altitude(claims.mode_s_ft);
-  // Registers other than the callsign stand in as random bits after a set status bit.
-  const std::uint64_t message =
-      random.chance(0.25) ? callsign_message(claims.callsign) : (random() >> 8 | 1ULL << 55);
+  std::uint64_t message = callsign_message(claims.callsign);
+  if (!random.chance(0.25)) {
+    // Registers that are not modelled stand in as random bits after a set status bit.
+    message = registers ? any_register(motion, map, random) : (random() >> 8 | 1ULL << 55);
+  }
   return addressed_reply(format, address, field, message, claims.status);
 }
 

@@ -12,6 +12,7 @@ struct ModeSTransponder {
   bool gillham = false;
   bool adsb = false;
   bool adsb_code = false;  // It broadcasts its squawk even when there is no emergency.
+  bool registers = false;
   bool vehicle = false;
   // Any other kind is not a transponder at all, and sends nothing but ADS-B.
   Squitter squitter = Squitter::kTransponder;

@@ -1,0 +1,212 @@
+// What aircraft say of themselves, through a whole lane.
+#include <gmock/gmock.h>
+
+#include "engine/downlink/register_choice.h"
+#include "engine/mode_s/test_flights.h"
+#include "radio/adsb.h"
+#include "radio/registers.h"
+
+namespace wam::engine {
+namespace {
+
+using namespace test_flights;
+using ::testing::Each;
+using ::testing::Field;
+
+constexpr Address kAddress = 0x4CA1B2;
+
+// Bits `first` to `last`, and the status bit before them.
+constexpr std::uint64_t field(std::uint64_t steps, int first, int last) {
+  return (2ULL << (last - first) | steps) << (56 - last);
+}
+
+// The default flight is due east at 292 kt and 9,850 ft.
+constexpr std::uint64_t kIntention = field(11'008 / 16, 2, 13) | field(2132, 28, 39);
+constexpr std::uint64_t kTurn = field(0, 2, 11) | field(512, 13, 23) | field(146, 25, 34) |
+                                field(0, 36, 45) | field(140, 47, 56);
+constexpr std::uint64_t kHeading = field(520, 2, 12) | field(243, 14, 23) | field(110, 25, 34);
+constexpr std::uint64_t kClimb = 0x30'C200'04'000000 | 0xABCDEFULL << 2;
+constexpr std::uint64_t kTerminated = 1ULL << 29;
+
+Frame long_frame(Frame head, std::uint64_t message, Address overlay) {
+  head.size = 14;
+  for (int i = 0; i < 7; ++i) {
+    head.bytes[4 + i] = static_cast<std::uint8_t>(message >> (48 - 8 * i));
+  }
+  return sealed(head, overlay);
+}
+
+Frame comm_b(std::uint64_t message, const Frame& altitude = altitude_reply(kAddress, 3000)) {
+  Frame head = altitude;
+  head.bytes[0] = 20 << 3;
+  return long_frame(head, message, kAddress);
+}
+
+Frame squitter(std::uint64_t message) {
+  return long_frame(short_frame(17, kAddress, 0), message, 0);
+}
+
+Frame position_squitter(const Ecef& position, bool odd) {
+  const Geodetic place = to_geodetic(position);
+  const double lat_zone_deg = 360.0 / (odd ? 59 : 60);
+  const auto lat =
+      static_cast<std::uint32_t>(std::llround(place.lat_deg / lat_zone_deg * 131072) & 0x1FFFF);
+  const double lon_step_deg = locate({odd, lat, 1}, {place.lat_deg, 0, 0}).value().lon_deg;
+  return squitter(11ULL << 51 | (odd ? 1ULL << 34 : 0) | std::uint64_t{lat} << 17 |
+                  (std::llround(place.lon_deg / lon_step_deg) & 0x1FFFF));
+}
+
+class Downlink : public ::testing::Test {
+ protected:
+  void send(const Frame& frame, Duration time) {
+    sky.send(frame, flight.at(kStart + time), kStart + time);
+  }
+
+  void broadcast(const Flight& claimed, Duration from, Duration to) {
+    for (Duration time = from; time < to; time += 500ms) {
+      send(position_squitter(claimed.at(kStart + time), time / 500ms % 2 == 1), time);
+    }
+  }
+
+  ModeSOutput run(Duration length) {
+    const LaneOutput output = sky.run(length);
+    EXPECT_TRUE(output ==
+                sky.run(length, [](Lane& lane) { lane = Lane::load(lane.save()).value(); }));
+    return output.mode_s;
+  }
+
+  std::vector<Registers> registers() {
+    sky.fly(flight, 0s, 15s);
+    std::vector<Registers> all;
+    for (const Report& report : run(15s).reports) {
+      if (report.registers) {
+        all.push_back(*report.registers);
+      }
+    }
+    return all;
+  }
+
+  static std::vector<AdsbReport> between(std::vector<AdsbReport> all, Duration from, Duration to) {
+    std::erase_if(all, [&](const AdsbReport& report) {
+      return report.time < kStart + from || report.time >= kStart + to;
+    });
+    EXPECT_EQ(std::ssize(all), (to - from) / 1s);
+    return all;
+  }
+
+  Sky sky;
+  Flight flight;
+  Flight north{.path = [](double s) { return Eigen::Vector3d{-10 + 0.15 * s, 7, 3000}; }};
+};
+
+TEST_F(Downlink, EachRegisterGoesWithTheNextReportOnly) {
+  send(comm_b(kIntention), 10'300ms);
+  send(comm_b(kTurn), 10'305ms);
+  send(comm_b(kHeading), 10'310ms);
+  const std::vector<Registers> all = registers();
+  ASSERT_EQ(all.size(), 1U);
+  EXPECT_EQ(all[0].vertical_intention.value().bits, register_of(comm_b(kIntention)));
+  EXPECT_EQ(all[0].track_and_turn.value().bits, register_of(comm_b(kTurn)));
+  EXPECT_EQ(all[0].heading_and_speed.value().bits, register_of(comm_b(kHeading)));
+  EXPECT_LT(all[0].track_and_turn.value().age_ds, 15);
+}
+
+TEST_F(Downlink, ARegisterInDoubtIsLeftOut) {
+  send(comm_b(kTurn ^ 1024ULL << 33), 8s);                        // Due west.
+  send(comm_b(kHeading + (40ULL << 22)), 9s);                     // Not that airspeed's Mach.
+  send(comm_b(kIntention, altitude_reply(kAddress, 9000)), 10s);  // Another aircraft's.
+  const auto all_hear = std::exchange(sky.link, [](StationId id, WallTime /*sent*/) {
+    return id == 1 ? std::optional<Duration>(30ms) : std::nullopt;
+  });
+  send(comm_b(kIntention), 11s);
+  send(comm_b(kClimb), 12s);
+  sky.link = all_hear;
+  EXPECT_TRUE(registers().empty());
+}
+
+TEST_F(Downlink, AircraftThatShareAnAddressGetNoRegisters) {
+  sky.fly({.path = [](double s) { return Eigen::Vector3d{0.15 * s, -20, 3000}; }}, 0s, 15s);
+  send(comm_b(kIntention), 10s);
+  EXPECT_TRUE(registers().empty());
+}
+
+TEST_F(Downlink, AnAdvisoryComesByRadarByAcasOrByAdsb) {
+  send(comm_b(kClimb), 6s);
+  send(long_frame(short_frame(16, 0, 0), kClimb, kAddress), 9s);
+  send(squitter((kClimb | kTerminated) ^ 0xD2ULL << 48), 12s);
+  std::vector<bool> terminated;
+  for (const Registers& each : registers()) {
+    const Advisory values = advisory(each.advisory.value().bits).value();
+    EXPECT_EQ(values.threat, 0xABCDEF);
+    terminated.push_back(values.terminated);
+  }
+  EXPECT_EQ(terminated, (std::vector{false, false, true}));
+}
+
+TEST(RegisterChoice, BitsThatCouldBeEitherNeedTheFlight) {
+  const Register heard{
+      {0x90, 0x1A, 0x2F, 0x2B, 0x21, 0xB0, 0x00}};  // 45 degrees, 279 kt, Mach 0.69.
+  EXPECT_EQ(choose_register(heard, {}), nullptr);
+  EXPECT_EQ(
+      choose_register(heard, {.pressure_alt_ft = 26'000, .velocity = Velocity{16'000, 16'000}}),
+      &Registers::heading_and_speed);
+}
+
+TEST(RegisterChoice, RandomBitsHardlyEverPass) {
+  const Report report{.pressure_alt_ft = 26'000, .velocity = Velocity{16'000, 16'000}};
+  std::mt19937_64 random(1);
+  int passed = 0;
+  for (int i = 0; i < 500'000; ++i) {
+    passed +=
+        choose_register({register_of(long_frame({}, random(), 0)), 50}, report) != nullptr ? 1 : 0;
+  }
+  EXPECT_LT(passed, 10);
+}
+
+TEST_F(Downlink, OneStationIsEnoughForAdsb) {
+  sky.link = [](StationId id, WallTime /*sent*/) {
+    return id == 1 ? std::optional<Duration>(30ms) : std::nullopt;
+  };
+  broadcast(flight, 0s, 20s);
+  send(squitter(0x99'44'09'94'08'38'17), 10'100ms);
+  const ModeSOutput output = run(20s);
+  EXPECT_TRUE(output.reports.empty());
+  for (const AdsbReport& report : between(output.adsb, 4s, 20s)) {
+    EXPECT_LT(
+        error_m({.time = report.time, .lat_e6 = report.lat_e6, .lon_e6 = report.lon_e6}, flight),
+        5);
+    EXPECT_EQ(report.check, AdsbVerdict::kNotHeard);
+    EXPECT_EQ(report.velocity.has_value(),
+              report.time > kStart + 10'100ms && report.time < kStart + 15'100ms);
+  }
+}
+
+TEST_F(Downlink, AFalsePositionIsNeverCalledSoundAndSoonFalse) {
+  sky.fly(flight, 0s, 30s);
+  broadcast(flight, 0s, 15s);
+  broadcast({.path =
+                 [](double s) {
+                   return Eigen::Vector3d{-10 + 0.15 * s, 4.6, 3000};
+                 }},
+            15s, 30s);
+  const std::vector<AdsbReport> all = run(30s).adsb;
+  EXPECT_THAT(between(all, 6s, 15s), Each(Field(&AdsbReport::check, AdsbVerdict::kSound)));
+  EXPECT_THAT(between(all, 15s, 20s),
+              Each(Field(&AdsbReport::check, ::testing::Ne(AdsbVerdict::kSound))));
+  EXPECT_THAT(between(all, 20s, 30s), Each(Field(&AdsbReport::check, AdsbVerdict::kFalse)));
+}
+
+TEST_F(Downlink, TwoWhoBroadcastOnOneAddressAreNotMixed) {
+  broadcast(flight, 0s, 20s);
+  broadcast(north, 100ms, 20s);
+  EXPECT_TRUE(run(20s).adsb.empty());
+}
+
+TEST_F(Downlink, ALateStationRepeatsNoPosition) {
+  sky.link = [](StationId id, WallTime /*sent*/) { return id == 1 ? 1050ms : 30ms; };
+  broadcast(flight, 0s, 12s);
+  EXPECT_TRUE(std::ranges::is_sorted(between(run(12s).adsb, 4s, 12s), {}, &AdsbReport::time));
+}
+
+}  // namespace
+}  // namespace wam::engine
