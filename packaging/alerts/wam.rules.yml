@@ -105,6 +105,12 @@ groups:
         annotations:
           summary: Station {{ $labels.station }} cannot be used.
 
+      - alert: WamMaintenanceOverdue
+        expr: max(wam_maintenance_overdue) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A station is still disabled after the end of its maintenance.
+
       - alert: WamStationsLost
         expr: max(avg by (instance) (wam_station_usable)) < 0.75
         for: 30s

@@ -18,7 +18,8 @@
 namespace wam::cli {
 namespace {
 
-constexpr const char* kRoles = "node, station, concentrator, consumer or operator";
+constexpr const char* kRoles =
+    "node, station, concentrator, consumer, viewer, maintainer or operator";
 constexpr const char* kNames = "A node's name, a station's id, or a label for the others";
 
 struct KeyOptions {
@@ -32,7 +33,7 @@ struct KeyOptions {
 
   [[nodiscard]] net::Role parsed_role() const {
     const auto parsed = net::role_named(role);
-    if (!parsed) {
+    if (!parsed || parsed == net::Role::kAuthority) {
       throw Error("'{}' is not a role: use {}", role, kRoles);
     }
     return *parsed;

@@ -7,12 +7,16 @@
 #include "cli/centre_options.h"
 #include "cli/writer_options.h"
 #include "commands.h"
+#include "geo/durations.h"
 #include "geo/network_csv.h"
 #include "geo/network_review.h"
+#include "net/keys.h"
+#include "net/loop.h"
 #include "net/operator_client.h"
 #include "node/operator/administration.h"
 #include "node/operator/network_edit.h"
 #include "node/operator/two_centres.h"
+#include "recording/history/time_text.h"
 
 namespace wam::cli {
 namespace {
@@ -24,6 +28,9 @@ struct Arguments {
   feed::asterix::SourceId first_source;
   std::optional<std::uint32_t> tracks;
   std::filesystem::path areas;
+  std::string station;
+  std::string reason;
+  std::string until;
 };
 
 void print_lines(const std::vector<std::string>& lines, std::string_view prefix = {}) {
@@ -112,6 +119,34 @@ void save(const Arguments& arguments) {
   spdlog::info("wrote revision {} to {}", network.revision, arguments.folder.string());
 }
 
+void change_station(const Arguments& arguments, std::string_view state,
+                    const std::function<void(recording::Settings&)>& edit) {
+  const std::vector<net::ClusterFile> centres = net::read_centres(arguments.clusters);
+  at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
+    node::Administration(file.path).change(edit);
+    fmt::print("{}station {} is {}\n", centre_prefix(centres, index), arguments.station, state);
+  });
+}
+
+void disable(const Arguments& arguments) {
+  const std::optional<Duration> length = parse_duration(arguments.until);
+  const auto until = length ? net::wall_now() + *length : recording::parse_time(arguments.until);
+  if (!until || *until < net::wall_now()) {
+    throw Error("--until {}: use a future time, as 2027-01-15T08:00Z, or a length, as 4h",
+                arguments.until);
+  }
+  const recording::Maintenance work{net::station_named(arguments.station), arguments.reason,
+                                    *until};
+  change_station(arguments, "disabled, and is due back by " + recording::time_text(*until),
+                 [&](recording::Settings& settings) { node::disable_station(settings, work); });
+}
+
+void enable(const Arguments& arguments) {
+  const StationId station = net::station_named(arguments.station);
+  change_station(arguments, "enabled",
+                 [&](recording::Settings& settings) { node::enable_station(settings, station); });
+}
+
 void propose_areas(const Arguments& arguments) {
   using namespace feed::asterix;
   fmt::print("{}", sources_csv(propose_sources(read_network(arguments.folder),
@@ -162,6 +197,20 @@ void add_network_command(CLI::App& app) {
 
   command = add("save", "Write the description that is in force into a new folder", save);
   add_centres_option(*command, arguments->clusters)->required();
+
+  const auto add_for_station = [&](const char* name, const char* purpose,
+                                   void (*run)(const Arguments&)) {
+    CLI::App* each = network->add_subcommand(name, purpose);
+    each->add_option("STATION", arguments->station, "Its id")->required();
+    add_centres_option(*each, arguments->clusters)->required();
+    return each->callback([arguments, run] { run(*arguments); });
+  };
+  command = add_for_station("disable", "Take a station out of use, and keep saving what it sends",
+                            disable);
+  command->add_option("--reason", arguments->reason, "Shown in the status")->required();
+  command->add_option("--until", arguments->until, "When it is overdue: a time in UTC, or as 4h")
+      ->required();
+  add_for_station("enable", "Put a station back in use", enable);
 
   command = add("areas", "Print sources that each fit ASTERIX's limits", propose_areas);
   add_source_options(*command, arguments->first_source);

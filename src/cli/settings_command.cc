@@ -2,7 +2,9 @@
 #include <fmt/core.h>
 #include <memory>
 
+#include "base/error.h"
 #include "cli/operator_options.h"
+#include "cluster/consensus/membership.h"
 #include "commands.h"
 #include "geo/network_csv.h"
 #include "net/members.h"
@@ -19,6 +21,8 @@ namespace {
 struct Choices {
   std::optional<Duration> retention;
   std::optional<Duration> report_retention;
+  std::optional<Duration> least_retention;
+  std::optional<Duration> least_report_retention;
   std::optional<int> lane_copies;
   std::optional<double> receptions_per_s;
 
@@ -26,6 +30,10 @@ struct Choices {
     add_duration_option(command, "--retention", retention, "How long to keep receptions, as 30d");
     add_duration_option(command, "--report-retention", report_retention,
                         "How long to keep reports");
+    add_duration_option(command, "--least-retention", least_retention,
+                        "The shortest that an operator may set; needs the authority");
+    add_duration_option(command, "--least-report-retention", least_report_retention,
+                        "The same for reports");
     command.add_option("--lane-copies", lane_copies,
                        "How many nodes run each lane, if more than three");
     command
@@ -37,6 +45,12 @@ struct Choices {
   void apply(recording::Settings& settings) const {
     settings.retention.receptions = retention.value_or(settings.retention.receptions);
     settings.retention.reports = report_retention.value_or(settings.retention.reports);
+    recording::Retention& least = settings.least_retention;
+    least = {least_retention.value_or(least.receptions),
+             least_report_retention.value_or(least.reports)};
+    if (const auto objection = cluster::objection_to_retention(settings)) {
+      throw Error("{}", *objection);
+    }
     if (lane_copies) {
       node::set_lane_copies(settings, *lane_copies);
     }
@@ -96,18 +110,21 @@ struct SetOptions {
 
 void set(const SetOptions& options) {
   node::Administration cluster(options.cluster);
-  cluster.change([&](recording::Settings& settings) {
+  const auto edit = [&](recording::Settings& settings) {
     const recording::Settings old = settings;
-    const recording::Retention& before = old.retention;
     options.choices.apply(settings);
     if (!options.delete_history) {
       node::refuse_deletion(cluster.file(), old, settings.retention);
     }
-    if (settings.retention.receptions > before.receptions ||
-        settings.retention.reports > before.reports) {
+    if (old.retention.falls_below(settings.retention)) {
       options.choices.require_fit(settings, smallest_disk_bytes(cluster.file()));
     }
-  });
+  };
+  if (options.choices.least_retention || options.choices.least_report_retention) {
+    cluster.change_as_authority(edit);
+  } else {
+    cluster.change(edit);
+  }
   const recording::Settings& settings = cluster.file().settings;
   fmt::print("retention {}, report retention {}, lane copies {}\n",
              duration_text(settings.retention.receptions),

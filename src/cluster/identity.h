@@ -18,7 +18,15 @@ struct Certificate {
 };
 
 struct Identity {
-  enum class Role : std::uint8_t { kStation, kConsumer, kOperator };
+  // From the consumer on, each may do all that the one before may.
+  enum class Role : std::uint8_t {
+    kStation,
+    kConsumer,
+    kViewer,
+    kMaintainer,
+    kOperator,
+    kAuthority
+  };
 
   Role role = Role::kConsumer;
   std::optional<StationId> station;  // None for a concentrator, which speaks for every station.

@@ -15,6 +15,7 @@
 #include "cluster/publish/feed_server.h"
 #include "cluster/publish/stored_ledger.h"
 #include "cluster/status/health.h"
+#include "cluster/status/permissions.h"
 #include "cluster/status/service_watch.h"
 #include "cluster/ticks/proposer.h"
 #include "cluster/ticks/settings_desk.h"
@@ -252,10 +253,14 @@ bool Node::Parts::take(ClientId client, const Identity& identity, ByteView messa
     return true;
   }
   const auto request = unpack<OperatorRequest>(kOperatorRequestFormat, message);
-  if (!request || identity.role != Identity::Role::kOperator) {
+  if (!request || identity.role < Identity::Role::kViewer) {
     return false;
   }
-  answer(client, identity, *request);
+  if (const auto denial = denial_of(*request, identity.role, mesh.settings())) {
+    reply(mesh.shell(), client, Outcome{false, *denial});
+  } else {
+    answer(client, identity, *request);
+  }
   return true;
 }
 

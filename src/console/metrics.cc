@@ -91,6 +91,8 @@ void add_cluster(const cluster::NodeStatus& status, Scrape& out) {
   if (status.service) {
     add_verdict(*status.service, out);
     add_interference(status.service->verdict, out);
+    out.gauge("wam_maintenance_overdue", "Stations that should have been enabled again.",
+              status.service->maintenance_overdue);
   }
   for (const cluster::Certificate& certificate : status.certificates) {
     out.gauge("wam_certificate_lasts_seconds", "This node's, and the shortest of its clients'.",

@@ -79,7 +79,7 @@ class Fields {
   }
 
   [[nodiscard]] Duration duration(std::string_view key, Duration fallback) const {
-    const auto value = parse_duration(text(key, duration_text(fallback)));
+    const auto value = find(key) != nullptr ? parse_duration(text(key, "")) : fallback;
     if (!value) {
       fail(need(key), fmt::format("'{}' is not a duration: {}", key, kDurationRule));
     }
@@ -150,10 +150,13 @@ recording::Settings read_settings(const fs::path& path, const Fields& top) {
       std::clamp<std::int64_t>(settings.next_node_id - 1, recording::kVoters, kMaxNodes);
   settings.lane_copies =
       top.number<std::uint8_t>("lane_copies", 1, most_copies, settings.lane_copies);
-  if (const toml::node* table = top.find("retention")) {
-    const Fields retention(path, *table, {"receptions", "reports"});
-    settings.retention = {retention.duration("receptions", settings.retention.receptions),
-                          retention.duration("reports", settings.retention.reports)};
+  for (const auto& [key, kept] : {std::pair("retention", &settings.retention),
+                                  std::pair("least_retention", &settings.least_retention)}) {
+    if (const toml::node* table = top.find(key)) {
+      const Fields retention(path, *table, {"receptions", "reports"});
+      *kept = {retention.duration("receptions", kept->receptions),
+               retention.duration("reports", kept->reports)};
+    }
   }
   if (top.find("revoked") != nullptr) {
     for (const toml::node& serial : top.list("revoked")) {
@@ -213,6 +216,15 @@ std::vector<Member> with_three_voters(std::vector<Member> members) {
   return members;
 }
 
+std::string retention_table(std::string_view name, const recording::Retention& retention) {
+  std::string rows;
+  for (const auto& [key, kept] :
+       {std::pair("receptions", retention.receptions), std::pair("reports", retention.reports)}) {
+    rows += kept > 0s ? fmt::format("{} = \"{}\"\n", key, duration_text(kept)) : "";
+  }
+  return rows.empty() ? "" : fmt::format("\n[{}]\n{}", name, rows);
+}
+
 }  // namespace
 
 const Member& ClusterFile::member_named(std::string_view name) const {
@@ -236,6 +248,11 @@ KeyFiles ClusterFile::etcd_keys(std::string_view node_name) const {
 Credentials ClusterFile::credentials(Role role, std::string_view name) const {
   const fs::path folder = folder_of(role, name);
   if (std::error_code failure; !fs::exists(folder, failure) && !failure) {
+    for (const Role lesser : {Role::kMaintainer, Role::kViewer}) {
+      if (role == Role::kOperator && fs::exists(folder_of(lesser))) {
+        return credentials(lesser);
+      }
+    }
     throw Error("{}: these keys are missing; `wam issue {} {}` makes a bundle that holds them",
                 folder.string(), role_name(role), name.empty() ? "NAME" : name);
   }
@@ -262,7 +279,7 @@ ClusterFile read_cluster_file(const fs::path& path) {
   const toml::table table = parse(path);
   const Fields top(path, table,
                    {"version", "cluster", "network", "keys", "lane_copies", "next_node_id",
-                    "revoked", "revoked_holder", "retention", "node"});
+                    "revoked", "revoked_holder", "retention", "least_retention", "node"});
   if (top.get<std::int64_t>("version", "a whole number", {}) != kVersion) {
     top.fail(top.need("version"), fmt::format("this program reads only version {}", kVersion));
   }
@@ -287,9 +304,8 @@ void write_cluster_file(const ClusterFile& file) {
   if (!settings.revoked.empty()) {
     text += fmt::format("revoked = [\"{}\"]\n", fmt::join(settings.revoked, "\", \""));
   }
-  text += fmt::format("\n[retention]\nreceptions = \"{}\"\nreports = \"{}\"\n",
-                      duration_text(settings.retention.receptions),
-                      duration_text(settings.retention.reports));
+  text += retention_table("retention", settings.retention);
+  text += retention_table("least_retention", settings.least_retention);
   for (const Member& member : with_three_voters(settings.members)) {
     text += fmt::format(
         "\n[[node]]\nid = {}\nname = \"{}\"\nhost = \"{}\"\nport = {}\nzone = \"{}\"\nvoter = "

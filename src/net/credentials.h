@@ -20,6 +20,9 @@ enum class Role : std::uint8_t {
   kConcentrator,  // Speaks for any station.
   kConsumer,
   kOperator,
+  kMaintainer,
+  kViewer,
+  kAuthority,  // Never in a bundle: a command that has the authority's key makes one for itself.
 };
 
 [[nodiscard]] std::string_view role_name(Role role);

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/error.h"
+#include "base/folder_lock.h"
 #include "net/members.h"
 #include "recording/whole_file.h"
 
@@ -80,6 +81,17 @@ Holder issue_keys(const ClusterFile& issuer, const ClusterFile& bundle, Role rol
     Authority(etcd_authority_folder(issuer)).issue(application, bundle.etcd_keys(name));
   }
   return holder;
+}
+
+void as_authority(const ClusterFile& file, const std::function<void(const ClusterFile&)>& act) {
+  require_authority(file);
+  const FolderLock lock(authority_folder(file));
+  ClusterFile own = file;
+  own.keys_folder = authority_folder(file) / "own";
+  Authority(authority_folder(file))
+      .issue({.role = Role::kAuthority, .name = "itself", .lifetime = 10min},
+             KeyFiles::in(own.folder_of(Role::kOperator)));
+  act(own);
 }
 
 std::vector<Holder> issued_keys(const ClusterFile& issuer) {

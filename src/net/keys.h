@@ -2,6 +2,7 @@
 // Everything here throws Error.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,10 @@ void require_authority(const ClusterFile& file);
 // roles' names are labels, by which to revoke them.
 Holder issue_keys(const ClusterFile& issuer, const ClusterFile& bundle, Role role,
                   const std::string& name, Duration lifetime = kCertificateLifetime);
+
+// Runs `act` with a copy of the file whose operator is the authority itself. Those keys last ten
+// minutes, and never leave the authority's folder.
+void as_authority(const ClusterFile& file, const std::function<void(const ClusterFile&)>& act);
 
 // Every certificate issued so far, by role, name and then age.
 [[nodiscard]] std::vector<Holder> issued_keys(const ClusterFile& issuer);

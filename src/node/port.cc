@@ -36,7 +36,7 @@ Allowance allowance_of(Role role) {
       return {std::nullopt, 8192};
     case Role::kConsumer:  // Says nothing after subscribing, so it has no time-out.
       return {net::ConnectionOptions{.max_message_bytes = 1024, .max_unsent_bytes = 64 << 20}, 256};
-    case Role::kOperator:
+    default:
       break;
   }
   return {net::ConnectionOptions{.idle_timeout = kClientSilence}, 64};
@@ -51,6 +51,12 @@ cluster::Identity identity_of(const net::Holder& holder) {
       return {Kind::kStation};
     case Role::kOperator:
       return {Kind::kOperator};
+    case Role::kMaintainer:
+      return {Kind::kMaintainer};
+    case Role::kViewer:
+      return {Kind::kViewer};
+    case Role::kAuthority:
+      return {Kind::kAuthority};
     default:
       return {Kind::kConsumer};
   }
@@ -226,7 +232,7 @@ bool Port::make_room(const net::Holder& holder) {
     drop(*same->second.begin());
   }
   return callers_.size() < options_.max_clients || holder.role == Role::kNode ||
-         holder.role == Role::kOperator;
+         identity_of(holder).role >= cluster::Identity::Role::kOperator;
 }
 
 const Port::Caller* Port::find(ClientId id) const {

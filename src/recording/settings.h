@@ -1,6 +1,7 @@
 // What the whole cluster agrees on besides receptions. It changes only through a cut.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -37,6 +38,11 @@ struct Retention {
   Duration reports = 30 * 24h;
 
   bool operator==(const Retention&) const = default;
+
+  [[nodiscard]] Retention at_least(const Retention& other) const {
+    return {std::max(receptions, other.receptions), std::max(reports, other.reports)};
+  }
+  [[nodiscard]] bool falls_below(const Retention& other) const { return at_least(other) != *this; }
 };
 
 // Where a cut stands in history. A higher epoch wins over any tick of a lower one.
@@ -96,6 +102,15 @@ struct SettingsLog {
   bool operator==(const SettingsLog&) const = default;
 };
 
+// Why a station is disabled, and when it should be back. Nothing enables it but a command.
+struct Maintenance {
+  StationId station = 0;
+  std::string reason;
+  WallTime until;
+
+  bool operator==(const Maintenance&) const = default;
+};
+
 struct Settings {
   Position since;               // The cut that carried them. Zero for those of the cluster file.
   std::uint64_t cluster = 0;    // Random. Keeps the data of different clusters apart.
@@ -110,6 +125,9 @@ struct Settings {
   std::vector<RevokedHolder> revoked_holders;
   SettingsLog log;
   std::optional<Geodetic> reference_point;  // Kept from the first change on. See reference_point.h.
+  serial::Edition<4> edition_4;
+  Retention least_retention{0s, 0s};  // Only the authority sets it.
+  std::vector<Maintenance> maintenance;
 
   bool operator==(const Settings&) const = default;
 

@@ -8,6 +8,7 @@
 #include "base/serial.h"
 #include "geo/durations.h"
 #include "geo/network_review.h"
+#include "recording/history/time_text.h"
 
 namespace wam::recording {
 namespace {
@@ -84,6 +85,10 @@ std::vector<std::string> differences(const Settings& before, const Settings& aft
                                  duration_text(after.retention.*kept),
                                  duration_text(before.retention.*kept)));
     }
+    if (before.least_retention.*kept != after.least_retention.*kept) {
+      said.push_back(fmt::format("make {} the least retention of {}",
+                                 duration_text(after.least_retention.*kept), what));
+    }
   };
   compare_retention("receptions", &Retention::receptions);
   compare_retention("reports", &Retention::reports);
@@ -100,6 +105,12 @@ std::vector<std::string> differences(const Settings& before, const Settings& aft
   if (before.network != after.network) {
     said.push_back(fmt::format("put revision {} of the network in force", after.network.revision));
     std::ranges::move(network_changes(before.network, after.network), std::back_inserter(said));
+  }
+  for (const Maintenance& work : after.maintenance) {
+    if (!contains(before.maintenance, work)) {
+      said.push_back(fmt::format("expect station {} back by {}: {}", work.station,
+                                 time_text(work.until), work.reason));
+    }
   }
   return said;
 }

@@ -204,6 +204,18 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="WamStationStale",alertstate="firing",severity="warning",station="3",name="Cape"}'
             value: 1
+  - name: WamMaintenanceOverdue
+    interval: 1m
+    input_series:
+      - series: 'wam_maintenance_overdue{instance="a"}'
+        values: 0 0 0 1x20
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'ALERTS{alertname="WamMaintenanceOverdue",alertstate="firing"}'}
+      - eval_time: 4m
+        expr: 'ALERTS{alertname="WamMaintenanceOverdue",alertstate="firing"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamMaintenanceOverdue",alertstate="firing",severity="warning"}'
+            value: 1
   - name: WamStationsLost
     interval: 1m
     input_series:

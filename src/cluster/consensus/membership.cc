@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 #include <set>
 
 #include "base/contains.h"
+#include "geo/durations.h"
 
 namespace wam::cluster {
 namespace {
@@ -49,6 +51,27 @@ std::optional<std::string> objection_to_members(const Settings& wanted, const Se
   return std::nullopt;
 }
 
+std::optional<std::string> objection_to_maintenance(const Settings& wanted) {
+  constexpr std::size_t kLongestReason = 200;
+  std::set<StationId> disabled;
+  for (const Station& station : wanted.network.stations) {
+    if (!station.enabled) {
+      disabled.insert(station.id);
+    }
+  }
+  for (const recording::Maintenance& work : wanted.maintenance) {
+    if (disabled.erase(work.station) == 0 || work.until.ns < 0 || work.until.ns >= kLatestTimeNs) {
+      return "maintenance needs a disabled station, and one end time";
+    }
+    if (work.reason.empty() || work.reason.size() > kLongestReason ||
+        boost::locale::conv::utf_to_utf<char>(work.reason) != work.reason ||
+        std::ranges::any_of(work.reason, [](unsigned char c) { return c < ' '; })) {
+      return fmt::format("a reason is one line of UTF-8, of 1 to {} bytes", kLongestReason);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 // Every node takes a description in within one tick, and each epoch's first cut carries it.
@@ -66,6 +89,19 @@ std::optional<std::string> objection_to_size(const Settings& settings) {
       return fmt::format("the network description has {} {}, and the limit is {}", count, what,
                          most);
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> objection_to_retention(const Settings& wanted) {
+  if (wanted.retention.receptions <= 0s || wanted.retention.reports <= 0s) {
+    return "a retention time must be positive";
+  }
+  if (const recording::Retention& least = wanted.least_retention;
+      wanted.retention.falls_below(least)) {
+    const bool of_reports = wanted.retention.reports < least.reports;
+    return fmt::format("the least retention of {} is {}", of_reports ? "reports" : "receptions",
+                       duration_text(of_reports ? least.reports : least.receptions));
   }
   return std::nullopt;
 }
@@ -99,8 +135,11 @@ std::optional<std::string> objection_to(const Settings& wanted, const Settings& 
   if (wanted.lane_copies == 0) {
     return "a lane needs at least one copy";
   }
-  if (wanted.retention.receptions <= 0s || wanted.retention.reports <= 0s) {
-    return "a retention time must be positive";
+  if (auto objection = objection_to_retention(wanted)) {
+    return objection;
+  }
+  if (auto objection = objection_to_maintenance(wanted)) {
+    return objection;
   }
   if (wanted.network != current.network && wanted.network.revision <= current.network.revision) {
     return "an edited network description needs a higher revision";

@@ -19,4 +19,6 @@ namespace wam::cluster {
 [[nodiscard]] std::optional<std::string> objection_to(const recording::Settings& wanted,
                                                       const View& view);
 
+[[nodiscard]] std::optional<std::string> objection_to_retention(const recording::Settings& wanted);
+
 }  // namespace wam::cluster

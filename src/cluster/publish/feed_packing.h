@@ -11,11 +11,18 @@ namespace wam::cluster {
 
 [[nodiscard]] inline Bytes pack_for_consumer(FeedMessage message, std::uint8_t version) {
   constexpr std::uint8_t kFirstVersionWithFlagsOfDoubt = 4;
+  constexpr std::uint8_t kFirstVersionWithClocks = 4;
   if (auto* publication = std::get_if<engine::Publication>(&message);
       publication != nullptr && version < kFirstVersionWithFlagsOfDoubt) {
     for (engine::Report& report : publication->reports) {
       report.accuracy = engine::unconditional_accuracy(report);
       report.pressure_alt_ft = engine::unconditional_altitude_ft(report);
+    }
+  }
+  if (auto* welcome = std::get_if<Welcome>(&message);
+      welcome != nullptr && version < kFirstVersionWithClocks) {
+    for (Station& station : welcome->network.stations) {
+      station.clock = ClockSource::kBeacon;  // It shares its byte with `enabled`.
     }
   }
   return pack(kFeedFormat.at(version), message);

@@ -48,5 +48,13 @@ TEST(FeedPacking, AVersionThatCannotFlagAnUncheckedTimeGetsErrorsThatCoverTheWay
   EXPECT_EQ(as_read(climbing_east, 4), climbing_east);
 }
 
+TEST(FeedPacking, AVersionWithNoClocksSeesThatAStationIsDisabled) {
+  const Welcome by_beacon{.network = {.stations = {{.id = 1, .enabled = false}}}};
+  Welcome by_gnss = by_beacon;
+  by_gnss.network.stations[0].clock = ClockSource::kGnss;
+  EXPECT_EQ(pack_for_consumer(by_gnss, 3), pack_for_consumer(by_beacon, 3));
+  EXPECT_NE(pack_for_consumer(by_gnss, 4), pack_for_consumer(by_beacon, 4));
+}
+
 }  // namespace
 }  // namespace wam::cluster

@@ -18,8 +18,8 @@
 
 namespace wam::cluster {
 
-constexpr Format kOperatorRequestFormat{{'W', 'O', 'Q'}, 2};
-constexpr Format kOperatorReplyFormat{{'W', 'O', 'R'}, 2};
+constexpr Format kOperatorRequestFormat{{'W', 'O', 'Q'}, 3};
+constexpr Format kOperatorReplyFormat{{'W', 'O', 'R'}, 3};
 
 enum class NodeState : std::uint8_t { kDown, kCatchingUp, kLive, kOutOfService };
 
@@ -49,6 +49,8 @@ struct ServiceStatus {
   engine::Verdict verdict;
   std::vector<std::string> reasons;       // A sentence for each of the verdict's.
   std::vector<std::string> interference;  // Likewise.
+  std::vector<std::string> stations;      // For those that are silent, or out for maintenance.
+  std::uint32_t maintenance_overdue = 0;
 };
 
 // Among the counters: the longest that any of the node's copies may have gone unread, and the most

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/status/reason_text.h"
+#include "recording/history/time_text.h"
 
 namespace wam::cluster {
 namespace {
@@ -27,6 +28,36 @@ bool says_the_same(const engine::Verdict& a, const engine::Verdict& b) {
   return std::ranges::equal(a.reasons, b.reasons, {}, &Reason::cause, &Reason::cause);
 }
 
+const Station* find_station(const Network& network, StationId id) {
+  const auto found = std::ranges::lower_bound(network.stations, id, {}, &Station::id);
+  return found != network.stations.end() && found->id == id ? &*found : nullptr;
+}
+
+void name_silent(std::span<const StationId> silent, const Network& network, ServiceStatus& status) {
+  constexpr std::size_t kMostNamed = 20;
+  std::size_t count = 0;
+  for (const StationId id : silent) {
+    if (const Station* station = find_station(network, id);
+        station != nullptr && station->enabled && ++count <= kMostNamed) {
+      status.stations.push_back(fmt::format("station {} ({}) is silent", id, station->name));
+    }
+  }
+  if (count > kMostNamed) {
+    status.stations.push_back(fmt::format("{} stations are silent in all", count));
+  }
+}
+
+void name_maintenance(const recording::Settings& settings, WallTime now, ServiceStatus& status) {
+  for (const recording::Maintenance& work : settings.maintenance) {
+    if (const Station* station = find_station(settings.network, work.station)) {
+      status.maintenance_overdue += work.until < now ? 1 : 0;
+      status.stations.push_back(fmt::format("station {} ({}) {} {}: {}", station->id, station->name,
+                                            work.until < now ? "is overdue since" : "is out until",
+                                            recording::time_text(work.until), work.reason));
+    }
+  }
+}
+
 }  // namespace
 
 ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own)
@@ -36,6 +67,9 @@ ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Cer
 
 void ServiceWatch::on_publication(const engine::Publication& publication) {
   unchecked_time_.on_publication(publication);
+  if (publication.condition) {
+    silent_ = publication.condition->silent_stations;
+  }
   if (publication.verdict) {
     for (const engine::Interference& event : publication.verdict->interference) {
       if (event.since == publication.tick.time) {
@@ -51,7 +85,7 @@ void ServiceWatch::review(const NodeStatus& status) {
   const Certificate* soonest = nullptr;
   for (const auto& [client, identity] : clients_) {
     const auto& held = identity.certificate;
-    if (held && identity.role != Identity::Role::kOperator &&
+    if (held && identity.role < Identity::Role::kViewer &&
         (soonest == nullptr || held->expires < soonest->expires)) {
       soonest = &*held;
     }
@@ -87,6 +121,10 @@ std::optional<engine::Verdict> ServiceWatch::verdict(const NodeStatus& status) c
 void ServiceWatch::complete(NodeStatus& status) const {
   if (std::optional<engine::Verdict> known = verdict(status)) {
     status.service = {*known, sentences_of(*known, mesh_)};
+    if (known == published_ && !known->has(engine::Cause::kNoStationYet)) {
+      name_silent(silent_, mesh_.settings().network, *status.service);
+    }
+    name_maintenance(mesh_.settings(), status.tick_time, *status.service);
     for (const engine::Interference& event : known->interference) {
       status.service->interference.push_back(interference_text(event, mesh_.settings()));
     }

@@ -41,6 +41,7 @@ class ServiceWatch {
   WallTime published_at_;
   std::optional<WallTime> relied_on_until_;  // Or when this node first looked.
   std::optional<engine::Verdict> logged_;
+  std::vector<StationId> silent_;
   UncheckedTimeWatch unchecked_time_;
 };
 

@@ -23,8 +23,9 @@ void reply(Shell& shell, ClientId client, const OperatorReply& answer) {
 
 void SettingsDesk::on_change(ClientId client, ChangeSettings change, const Identity& author) {
   change.settings.reference_point = recording::reference_point(mesh_.settings());
+  const Certificate holder = author.certificate.value_or(Certificate{"operator"});
   recording::log_change(mesh_.settings(), change.settings, mesh_.shell().wall_clock(),
-                        "operator " + author.certificate.value_or(Certificate{}).name);
+                        holder.role + " " + holder.name);
   if (const auto objection = objection_to(change.settings, mesh_)) {
     reply(mesh_.shell(), client, Outcome{false, *objection});
   } else if (!requests_

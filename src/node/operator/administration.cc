@@ -101,12 +101,23 @@ Administration::Administration(const std::filesystem::path& cluster_file)
 void Administration::refresh() { record(net::current_settings(file_)); }
 
 void Administration::change(const std::function<void(Settings&)>& edit) {
-  Settings changed = net::change_settings(file_, [&](Settings& settings) {
+  change_with(file_, edit);
+}
+
+void Administration::change_as_authority(const std::function<void(Settings&)>& edit) {
+  net::as_authority(file_, [&](const net::ClusterFile& keys) { change_with(keys, edit); });
+}
+
+void Administration::change_with(const net::ClusterFile& keys,
+                                 const std::function<void(Settings&)>& edit) {
+  const net::Role role = keys.credentials(net::Role::kOperator).holder().role;
+  record(net::change_settings(keys, [&](Settings& settings) {
     edit(settings);
-    keep_revocations(settings, file_.settings);
-    revoke_retired(file_, settings);
-  });
-  record(std::move(changed));
+    if (role != net::Role::kMaintainer) {
+      keep_revocations(settings, file_.settings);
+      revoke_retired(file_, settings);
+    }
+  }));
 }
 
 void Administration::record(Settings settings) {
@@ -124,6 +135,7 @@ void Administration::record(Settings settings) {
   settings.network = {};
   settings.lineage = {};
   settings.log = {};
+  settings.maintenance = {};
   settings.reference_point = {};
   if (std::exchange(file_.settings, settings) != settings) {
     net::write_cluster_file(file_);

@@ -20,6 +20,7 @@ class Administration {
   // Takes the members and the other settings from the cluster.
   void refresh();
   void change(const std::function<void(recording::Settings&)>& edit);
+  void change_as_authority(const std::function<void(recording::Settings&)>& edit);
 
   // The serial numbers of all that is known to have been issued to this holder. Some may repeat.
   [[nodiscard]] std::vector<std::string> serials_of(net::Role role, const std::string& name) const;
@@ -37,6 +38,8 @@ class Administration {
   void go_on_without(const std::string& name) const;
 
  private:
+  void change_with(const net::ClusterFile& keys,
+                   const std::function<void(recording::Settings&)>& edit);
   void record(recording::Settings settings);
 
   net::ClusterFile file_;

@@ -264,6 +264,7 @@ Health judge_health(const std::vector<Answer>& answers, const std::vector<net::H
   }
   gather_problems(health);
   health.warnings = expiry_warnings(expiries_of(health, issued, now), now);
+  std::ranges::copy(health.service.stations, std::back_inserter(health.warnings));
   if (health.cluster) {
     warn_of_breaks(*health.cluster, health.warnings);
     warn_of_an_unvouched_start(health);

@@ -55,7 +55,7 @@ std::string headline(const Health& health, Scope scope) {
 }
 
 std::string verdict_text(const Health& health) {
-  const auto& [verdict, sentences, interference] = health.service;
+  const auto& [verdict, sentences, interference, stations, overdue] = health.service;
   const auto since = [&](WallTime time) {
     if (!health.cluster) {
       return std::string();

@@ -4,7 +4,9 @@
 #include <fstream>
 #include <map>
 #include <sstream>
+#include <utility>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/serial.h"
 #include "geo/network_csv.h"
@@ -62,6 +64,14 @@ void refuse_undoing(const recording::Settings& settings, const Network& wanted,
     throw Error("this would {}, which may undo an edit that this folder has not seen; {}",
                 undone.front(), kRemedy);
   }
+}
+
+void set_enabled(Network& network, StationId id, bool enabled) {
+  const auto station = std::ranges::find(network.stations, id, &Station::id);
+  if (station == network.stations.end()) {
+    throw Error("the network description in force has no station {}", id);
+  }
+  network.revision += std::exchange(station->enabled, enabled) != enabled ? 1 : 0;
 }
 
 }  // namespace
@@ -122,6 +132,28 @@ void edit_network(recording::Settings& settings, Network wanted,
   }
   wanted.revision = settings.network.revision + 1;
   settings.network = std::move(wanted);
+  end_maintenance_of_enabled(settings);
+}
+
+void disable_station(recording::Settings& settings, const recording::Maintenance& work) {
+  set_enabled(settings.network, work.station, false);
+  if (!contains(settings.maintenance, work)) {
+    std::erase_if(settings.maintenance,
+                  [&](const auto& old) { return old.station == work.station; });
+    settings.maintenance.push_back(work);
+  }
+}
+
+void enable_station(recording::Settings& settings, StationId station) {
+  set_enabled(settings.network, station, true);
+  end_maintenance_of_enabled(settings);
+}
+
+void end_maintenance_of_enabled(recording::Settings& settings) {
+  std::erase_if(settings.maintenance, [&](const recording::Maintenance& work) {
+    const auto station = std::ranges::find(settings.network.stations, work.station, &Station::id);
+    return station == settings.network.stations.end() || station->enabled;
+  });
 }
 
 }  // namespace wam::node

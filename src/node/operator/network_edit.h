@@ -41,4 +41,9 @@ struct Consent {
 void edit_network(recording::Settings& settings, Network wanted,
                   const std::optional<Revision>& edited_from, Consent consent);
 
+void disable_station(recording::Settings& settings, const recording::Maintenance& work);
+void enable_station(recording::Settings& settings, StationId station);
+// Also of those that were removed.
+void end_maintenance_of_enabled(recording::Settings& settings);
+
 }  // namespace wam::node

@@ -13,6 +13,7 @@
 #include "node/operator/changes.h"
 #include "node/operator/history_note.h"
 #include "node/operator/kept_network.h"
+#include "node/operator/network_edit.h"
 #include "node/operator/set_up.h"
 #include "recording/history/restore.h"
 #include "recording/history/time_text.h"
@@ -87,10 +88,10 @@ void choose_voters(std::vector<Member>& members) {
 void add_what_is_known_here(Settings& settings, const net::ClusterFile& file) {
   keep_revocations(settings, file.settings);
   settings.next_node_id = std::max(settings.next_node_id, file.settings.next_node_id);
-  const recording::Retention& retention = file.settings.retention;
-  settings.retention = {std::max(settings.retention.receptions, retention.receptions),
-                        std::max(settings.retention.reports, retention.reports)};
+  settings.retention = settings.retention.at_least(file.settings.retention);
+  settings.least_retention = settings.least_retention.at_least(file.settings.least_retention);
   settings.network = newer_network(file, settings);
+  end_maintenance_of_enabled(settings);
 }
 
 void save_cut(const fs::path& folder, const recording::Cut& cut) {

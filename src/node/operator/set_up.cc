@@ -20,6 +20,7 @@ net::ClusterFile bundle_in(const fs::path& folder, const net::ClusterFile& file,
   net::ClusterFile bundle = net::ClusterFile::in(folder, file.settings);
   if (role != net::Role::kNode) {
     bundle.settings.revoked_holders.clear();
+    bundle.settings.least_retention = {0s, 0s};  // Agents and feeds of 0.4.0 would refuse the key.
   }
   return bundle;
 }
