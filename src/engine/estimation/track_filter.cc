@@ -264,6 +264,7 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
   const double say = std::min(lasting_.fix_variance_m2() / fix_m2.trace(), 1.0);
   const Eigen::Vector2d whitened = innovation.cwiseQuotient(spread.diagonal().cwiseSqrt());
   lean_ += (kLeanGain * (std::sqrt(say) * whitened - say * lean_.cast<double>())).cast<float>();
+  turns_.on_fix(time, fix.covariance_m2);
   lasting_.on_fix(fix, fix_m2, 0.5 * (gain(0, 0) + gain(1, 1)));
 
   position_ecef_m_ = fix.position_ecef_m + level.transpose() * state.head<2>();

@@ -11,6 +11,7 @@
 #include <tuple>
 
 #include "engine/estimation/lasting_error.h"
+#include "engine/estimation/turn_watch.h"
 #include "engine/solving/solver.h"
 #include "geo/time.h"
 
@@ -61,14 +62,15 @@ class TrackFilter {
   [[nodiscard]] double fix_variance_m2() const { return lasting_.fix_variance_m2(); }
   [[nodiscard]] WallTime time() const { return time_; }  // Of the last fix.
   [[nodiscard]] std::uint32_t fixes() const { return fixes_; }
-  // The last fix was far from the prediction, and nothing yet says which of them is right.
-  [[nodiscard]] bool in_doubt() const { return in_doubt_; }
+  // The last fix was far from the prediction, and nothing yet says which of them is right. Or the
+  // last fixes were too coarse to show a turn.
+  [[nodiscard]] bool in_doubt() const { return in_doubt_ || turns_.is_blind(); }
 
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.born_, self.time_, self.fixes_, self.position_ecef_m_,
                     self.velocity_ecef_m_per_s_, self.acceleration_ecef_m_per_s2_, self.covariance_,
-                    self.lasting_, self.lean_, self.surprised_, self.in_doubt_);
+                    self.lasting_, self.lean_, self.surprised_, self.in_doubt_, self.turns_);
   }
 
  private:
@@ -93,6 +95,7 @@ class TrackFilter {
   Eigen::Vector3f acceleration_ecef_m_per_s2_ = Eigen::Vector3f::Zero();
   std::array<float, 21> covariance_{};  // The lower triangle, by columns.
   LastingError lasting_;
+  TurnWatch turns_;
   Eigen::Vector2f lean_ = Eigen::Vector2f::Zero();  // The mean of recent whitened innovations.
   bool surprised_ = false;                          // By the last fix.
   bool in_doubt_ = false;

@@ -161,6 +161,10 @@ void Track::update(const Assignment& reply, const Scene& scene) {
   if (fix) {
     fix->height_is_own = !heights_.altitude(sent);
     weigh(group, detection.sent, context, *fix, &scene.surroundings.stamps);
+    // A dated pulse gives a range, which the fix lacks.
+    turns_.on_fix(sent, detection.interrogation == nullptr
+                            ? fix->covariance_m2
+                            : motion_.overall().covariance.topLeftCorner<2, 2>().eval());
     lasting_.on_full_fix(
         *fix, (rough_axes(position).topRows<2>() * (fix->position_ecef_m - position)).norm());
   }
@@ -201,9 +205,9 @@ void Track::update(const Assignment& reply, const Scene& scene) {
   const bool is_read = reading.intact > 0 && is_own(reading.code, own_codes());
   const bool may_have_gone = seconds > (is_read ? kLongSilenceS : kShortSilenceS) &&
                              detection.plot == nullptr && reply.has_close_neighbour;
-  if (fix && !fix->doubt() && !may_have_gone && score_.at(sent) >= TrackScore::kConfirming &&
-      sent - began_ >= kLeastAge && timely && !slot_has_draft &&
-      (correlation_.mode_s || due(sent)) && is_sure_of(reply, *fix, context)) {
+  if (fix && !fix->doubt() && !may_have_gone && !turns_.is_blind() &&
+      score_.at(sent) >= TrackScore::kConfirming && sent - began_ >= kLeastAge && timely &&
+      !slot_has_draft && (correlation_.mode_s || due(sent)) && is_sure_of(reply, *fix, context)) {
     draft(reply, *fix, offset, context);
   }
 }

@@ -9,6 +9,7 @@
 #include "engine/estimation/height_filter.h"
 #include "engine/estimation/lasting_error.h"
 #include "engine/estimation/root_watch.h"
+#include "engine/estimation/turn_watch.h"
 #include "engine/mode_ac/draft.h"
 #include "engine/mode_ac/tracking/altitude_bounds.h"
 #include "engine/mode_ac/tracking/altitude_watch.h"
@@ -125,7 +126,7 @@ class Track {
                     self.ident_at_, self.clean_at_, self.clean_gap_s_, self.clean_share_,
                     self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
                     self.run_code_, self.run_, self.replies_, self.en_route_, self.dropped_,
-                    self.altitude_watch_, self.other_level_, self.standing_misfit_);
+                    self.altitude_watch_, self.other_level_, self.standing_misfit_, self.turns_);
   }
 
  private:
@@ -163,6 +164,7 @@ class Track {
   MotionMixture motion_;
   LastingError lasting_;
   RootWatch roots_;
+  TurnWatch turns_;
   CodeFilter codes_;
   Corroboration corroboration_;
   StandingMisfit standing_misfit_;
