@@ -45,3 +45,6 @@ For 13044976 three things failed. The track's distance from the map of heights, 
 Low skies pooled to 97.9%, so some of the lasting variance now goes by range, as the air's does: 20 mm for each km, with 9 m² for faint echoes and 0.45 of the clocks'.
 
 With the damped map, seed 3 of `EchoesOnTheOnlyBeaconsPaths…` kept a wrong story until 50 s, and its heights were wrong meanwhile. A small region that questions a station's place now also starts from its likeliest path echo.
+
+**A ghost in the paths.** In 11005167 two stations were 2.5 km off at 6 s, and less by a factor of 0.56 in each 0.2 s. I took that for clocks that were settling, but the clocks stood still.
+The factor was that of a path's running mean, which was fading from a gross residual that had ended. The fit took it for an error of the path, and moved the cell beyond. Such a mean now ends with its cause.

@@ -61,7 +61,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                          "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387
-               13002691 13005907 13006383 13006447)
+               13002691 13005907 13006383 13006447 11005167)
   wam_odd_test(OddNetworks.PooledEllipsesHold --seed 2000001 --draws 30 --seconds 60)
   wam_odd_test(OddNetworks.GiveNoWrongReports 9310019 10000104 11001469 11002062 11002599 13001062)
   wam_odd_test(OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports 11000506 11000642

@@ -38,6 +38,8 @@ void PathBias::learn(double residual_ns, double cell_move_ns) {
   if (std::abs(residual_ns) < kGrossNs) {
     ns += rounds < kRoundsToWatch ? 0 : residual_ns / (rounds - kRoundsToWatch + 3);
     steady_rounds = 0;
+    // The fit would take the fading mean of an error that is over for a real one.
+    rest_ns = std::abs(rest_ns) > 2 * kGrossNs ? static_cast<float>(residual_ns) : rest_ns;
   } else if (std::abs(residual_ns - rest_ns) > kGrossNs || std::abs(residual_ns) > kLongestNs) {
     steady_rounds = 0;
   } else if (++steady_rounds == kRoundsToTrustGross) {
