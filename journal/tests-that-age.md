@@ -56,7 +56,7 @@ Once the beacon had been found, every station stayed under suspicion for 3 minut
 | A move keeps the replies of its whole span, and not a third | 0.03% | 47.9% |
 
 Without the clearing, keeping two thirds of the span gave 28% for 42%. On maps 41 to 120, which were not tuned on, the last row gave 0.06% wrong for 2.97%, and 46% right for 23%.
-What was left were single fixes of 150 to 160 m, on six maps of the 120. Log odds of -7 (chosen) leave that on one, map 71. With the beacon at rest, they take this grid from 99% of fixes to 92%, and cost nothing on 60 odd networks of under 25 stations.
+What was left were single fixes of 150 to 160 m, on six maps of the 120. Log odds of -7 left that on one, map 71. With the beacon at rest, they take this grid from 99% of fixes to 92%, and cost nothing on 60 odd networks of under 25 stations.
 
 **What failed.** Log odds of -7 alone left 1.06%. Putting a site under suspicion as soon as its creep reached 0.7% left 1.30%, and spoilt two maps that had been right. Letting any fault clear the suspects let an echo clear its own station's true move in 10000104, so only a beacon's move does. The variants are at commit bb851721.
 
@@ -64,7 +64,23 @@ Two known draws then missed, each for an older flaw:
 
 - **10000104.** A station's move led at 20 to 1 when its replies were dropped. But it became only as suspect as fifteen other faults, and stayed at 7% for half an hour. The leaders are now ten times as suspect again, which left 0 wrong reports for 5.
   Those reports were 117 m aside and 100 m low, and the gate judged each part against 150 m. It now judges a height in three dimensions. That did not mend this draw, and costs `peak` 0.3 point of its heights.
-- **9310968.** Two of six stations are swapped, and the search piled up eleven faults. It found the truth only when a chance change dropped the replies. A story with a fault for each station now also starts from nothing, which delivers 35% for 0%.
+- **9310968.** Two of six stations are swapped, and the search piled up eleven faults. It found the truth only when a chance change dropped the replies. A story with a fault for each station now also starts from nothing, which gave 35% delivered for 0%. That is still by luck: two later commits gave 0 and 16%.
+
+**New maps showed that it was not over.** Seven of maps 121 to 300 had wrong fixes, up to 34% of them and one 632 m off. So had 13042763 with `--mode-ac-share 0.85 --seconds 90`, whose beacon moves faster.
+
+| map | cause | now |
+|---|---|---|
+| 270 | The biases lost their rate after 3 minutes, while the beacon still moved. | The rates stay while they differ by 0.5 m/s. |
+| 246 | A station's move led narrowly, so only its replies went. The rest then refuted the beacon's. | Every onset within 150 to 1 drops its stations' replies. |
+| 115 | Suspicion made "its height is in feet" 500 times likelier, and that was adopted. | That size is never suspect, and has no onset. |
+| 266, 13042763 | The beacon went just where the aircraft could not see. Few do, and the odds were low for that reason. | Creeps from 8 s get the higher odds, and from farther below. |
+| 71, 240 | It began between two spans. Both found half of the way. | Its spread grows with its mean. |
+| 216, 510 | The way that it had gone was dropped with the replies. | Log odds of -5.2 while it may be moving. |
+
+The last three were tuned on maps 1 to 600, and cost silence in a sound network too: with the beacon at rest this grid passes 75% of fixes.
+Log odds of -6 for every creep passed 65%, cost 60 small odd networks 0.7 point, and failed a test for silence. Scaling every creep's mean by 1.3, or its spread by 2, left map 240 wrong. The variants are at commit 3acb2ab0.
+
+**The gate bounds a risk, and cannot make it zero.** On maps 601 to 900, four fixes that pass are over 150 m off, which is 0.01%: one of 208 m on map 758, and three of about 160 m on map 781. Before this work it was 2.5% on the first 120.
 
 ## Two regions
 

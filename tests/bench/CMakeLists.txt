@@ -82,6 +82,9 @@ if(NOT WAM_SANITIZE)
                --seconds 90 13030139 13034487 13044976)
   wam_odd_test(OddNetworks.ABeaconThatCreepsUnderModeAcAloneSpoilsNoReports 11002810)
 
+  wam_odd_test(OddNetworks.ABeaconThatIsDrivenAwayUnseenSpoilsNoReports --mode-ac-share 0.85
+               --seconds 90 13042763)
+
   # 0.4.0 delivers 97.2%, and 1.5 points less would do.
   add_test(NAME KnownBug.AnOrdinaryDayStartsSlowly
            COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py ordinary-day:7101@60

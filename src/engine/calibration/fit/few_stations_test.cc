@@ -497,7 +497,7 @@ TEST(FewStations, ALoneBeaconThatCreepsAwayIsNoticedByOneAircraft) {
 
 // On these maps the creep first passes for a small fault of a station, or for none.
 TEST(FewStations, ALoneBeaconThatCreepsUnderOneAircraftSpoilsNoFix) {
-  for (const Address seed : {10, 13, 14, 15, 21, 28}) {
+  for (const Address seed : {10, 13, 14, 15, 21, 28, 71, 115, 216, 240, 246, 266, 270, 510}) {
     EXPECT_EQ(while_a_lone_beacon_creeps(seed).wrong_share, 0) << seed;
   }
 }

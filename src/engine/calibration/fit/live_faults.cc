@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kLeastChance = 2e-5;
 constexpr double kLogOddsOfACreep = -7;  // Some ten times those before any reply.
+constexpr double kLogOddsIfItStirs = -5.2;
 // No fix that is sharp enough to publish is moved 150 m by this.
 constexpr double kHarmlessM = 8;
 // A site is untested while its place is this uncertain, if it is wrong at all.
@@ -109,12 +110,29 @@ double metres_for_each(Eigen::Index column) { return column == 0 || column == 1 
   return felt;
 }
 
-void add_live(const Candidate& candidate, double all_odds, const Weighing& weighing,
-              const std::vector<int>& columns, int weather_column, RegionDoubts& doubts) {
+// A creep that has not been found has no known beginning. With the wrong one, the replies show only
+// part of its way, so it may have gone as far again. One that has been found has lost its replies.
+std::vector<Branch> with_benefit(const Candidate& candidate, const Story& story) {
+  const bool stirs =
+      candidate.fault.kind == FaultKind::kBeaconPlace && story.stirring.contains(candidate.fault);
+  const double benefit =
+      stirs && !candidate.began_in && !candidate.is_another_size() ? 2 : candidate.log_benefit();
   std::vector<Branch> branches = candidate.branches;
   for (Branch& branch : branches) {
-    branch.log_odds += std::clamp(kLogOddsOfACreep - branch.log_odds, 0.0, candidate.log_benefit());
+    branch.log_odds +=
+        std::clamp((stirs ? kLogOddsIfItStirs : kLogOddsOfACreep) - branch.log_odds, 0.0, benefit);
+    if (benefit > 0 && !stirs) {
+      branch.spread_m *=
+          std::sqrt(1 + 2 * branch.mean_m.squaredNorm() / branch.spread_m.squaredNorm());
+    }
   }
+  return branches;
+}
+
+void add_live(const Candidate& candidate, double all_odds, const Weighing& weighing,
+              const std::vector<int>& columns, const Adjustment& adjustment, RegionDoubts& doubts) {
+  std::vector<Branch> branches = with_benefit(candidate, adjustment.story());
+  const int weather_column = adjustment.weather_column();
   std::erase_if(branches, [&](const Branch& one) {
     return odds_of(one) < kLeastChance * all_odds ||
            (!candidate.instead_of && one.mean_m.norm() + one.spread_m.norm() < kHarmlessM);
@@ -236,7 +254,7 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
       add_live(
           candidate,
           1 + (candidate.instead_of ? rivals_odds[*candidate.instead_of] : odds_of_all(candidate)),
-          weighing, columns, weather, doubts);
+          weighing, columns, adjustment, doubts);
     }
   }
   doubts.sort_local();

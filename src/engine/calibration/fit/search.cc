@@ -27,7 +27,9 @@ constexpr std::size_t kLargeRegion = 4000;
 constexpr int kMostRounds = 4;
 
 // An onset that is this much less likely than the one that was believed may yet be the true one.
+// Within the second, its stations lose their older replies too, or those would refute it.
 constexpr double kStillSuspected = 8;
+constexpr double kMayBeTheChange = 5;
 
 // A place acts on its paths far from linearly.
 bool questions_a_place(const Candidate& candidate) {
@@ -224,12 +226,16 @@ Story forget_before(const Conclusion& from, Evidence& evidence) {
   Story story = from.adjustment->story();
   story.known_weather = weather_before(onset, from);
   bool may_move = false;
+  std::vector<ClockShift> shifts;
   for (const Candidate& other : from.weighing->candidates()) {
     if (other.began_in && other.log_odds() > std::min(onset.log_odds() - kStillSuspected, 0.0)) {
       story.suspect(other.fault, evidence.time);
       story.stir(other.fault, evidence.time);
       if (other.log_odds() > onset.log_odds() - kToAdopt) {
         story.suspects[other.fault].is_chief = true;
+      }
+      if (other.log_odds() > onset.log_odds() - kMayBeTheChange) {
+        shifts.insert(shifts.end(), other.shifts.begin(), other.shifts.end());
       }
       may_move = may_move || other.fault.dimensions() == 3;
     }
@@ -240,7 +246,7 @@ Story forget_before(const Conclusion& from, Evidence& evidence) {
     return onset.fault.is_of_an_aircraft() && reply.aircraft == onset.fault.subject &&
            reply.time <= changed_by;
   });
-  for (const ClockShift& shift : onset.shifts) {
+  for (const ClockShift& shift : shifts) {
     WallTime& since = evidence.stations[shift.station].steady_since;
     since = std::max(since, changed_by);
     if (may_move) {
