@@ -43,7 +43,7 @@ struct Choices {
   }
 
   void require_fit(const recording::Settings& settings, std::uint64_t disk_bytes) const {
-    node::require_fit({disk_bytes, settings.members.size(),
+    node::require_fit({disk_bytes, node::sharing_of(settings),
                        receptions_per_s.value_or(node::usual_receptions_per_s(settings.network))},
                       settings.retention);
   }

@@ -174,13 +174,14 @@ void even_out(std::span<Seat> seats, const Costs& costs) {
   }
 }
 
-std::vector<NodeId> rank_stores(std::span<const Candidate> candidates, NodeId gateway) {
-  const auto own =
-      std::ranges::find(candidates, gateway, [](const Candidate& each) { return each.member->id; });
-  const auto start = static_cast<std::size_t>(own - candidates.begin());
+std::vector<NodeId> spread_over_zones(std::span<const Candidate> candidates, std::size_t count) {
   Chosen chosen;
   std::vector<NodeId> ranked;
-  while (const auto next = pick(candidates, chosen, start, [](std::size_t) { return 0; })) {
+  while (ranked.size() < count) {
+    const auto next = pick(candidates, chosen, 0, [](std::size_t) { return 0; });
+    if (!next) {
+      break;
+    }
     chosen.push_back(*next);
     ranked.push_back(candidates[*next].member->id);
   }

@@ -44,9 +44,8 @@ void place_units(std::span<Seat> seats, const Costs& costs, std::size_t copies,
 // Moves units from loaded nodes to idle ones, if they differ much. A vote is never the reason.
 void even_out(std::span<Seat> seats, const Costs& costs);
 
-// The available nodes in the order in which `gateway` should use them as stores: itself, then the
-// nodes after it, those of zones not yet used first.
-[[nodiscard]] std::vector<NodeId> rank_stores(std::span<const Candidate> candidates,
-                                              NodeId gateway);
+// Up to `count` of the available nodes, in their order, but those of zones not yet used first.
+[[nodiscard]] std::vector<NodeId> spread_over_zones(std::span<const Candidate> candidates,
+                                                    std::size_t count);
 
 }  // namespace wam::cluster

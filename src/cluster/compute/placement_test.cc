@@ -27,15 +27,6 @@ struct Cluster {
     even_out(seats, costs);
   }
 
-  [[nodiscard]] std::vector<Candidate> without(NodeId down) const {
-    std::vector<Candidate> candidates;
-    candidates.reserve(members.size());
-    for (const recording::Member& member : members) {
-      candidates.push_back({&member, member.id != down});
-    }
-    return candidates;
-  }
-
   [[nodiscard]] std::vector<const recording::Member*> copies_of(UnitId unit) const {
     std::vector<const recording::Member*> copies;
     for (const Seat& seat : seats) {
@@ -165,12 +156,6 @@ TEST(Placement, GivesADisputedUnitAThirdNode) {
   EXPECT_EQ(cluster.copies_of(8).size(), 2U);
   cluster.plan();
   EXPECT_TRUE(cluster.has_each_in_two_zones());
-}
-
-TEST(Placement, StoresStartAtTheGatewayAndUseNewZonesFirst) {
-  Cluster cluster(5, 5);
-  cluster.members[4].zone = cluster.members[3].zone;
-  EXPECT_THAT(rank_stores(cluster.without(1), 4), ElementsAre(4, 2, 3, 5));
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/contains.h"
-#include "cluster/compute/placement.h"
+#include "cluster/ingest/store_choice.h"
 #include "recording/sorted_block.h"
 
 namespace wam::cluster {
@@ -12,29 +12,13 @@ namespace {
 
 constexpr Duration kFirstPatience = 100ms;
 constexpr Duration kLongestInQueue = 1s;
-// A voter's work grows with all the traffic and the others' with their share, so in a cluster of
-// this size or more the voters are the limit.
-constexpr std::size_t kSpareVotersFrom = 9;
+// About 25 s. A cut that spans two turns names more holders than each of its blocks has.
+constexpr std::uint64_t kBlocksInATurn = 1024;
 
 void add(std::vector<NodeId>& nodes, NodeId node) {
   if (!contains(nodes, node)) {
     nodes.push_back(node);
   }
-}
-
-// Puts the gateway first and other voters last. Voters' own blocks go to different parts of the
-// ring.
-void spare_voters(std::vector<Candidate>& ring, NodeId gateway) {
-  const auto is_own = [gateway](const Candidate& each) { return each.member->id == gateway; };
-  const auto own = std::ranges::find_if(ring, is_own);
-  if (own == ring.end()) {
-    return;
-  }
-  const std::ptrdiff_t turn = is_voter(*own) ? std::count_if(ring.begin(), own, is_voter) : 0;
-  std::ranges::rotate(ring, own);
-  const auto others = ring.begin() + 1;
-  const auto voters = std::stable_partition(others, ring.end(), std::not_fn(is_voter));
-  std::rotate(others, others + (voters - others) * (turn % 3) / 3, voters);
 }
 
 }  // namespace
@@ -49,7 +33,7 @@ void BlockSender::start_afresh() {
   durable_ = 0;
 }
 
-std::vector<NodeId> BlockSender::ranked_stores() const {
+std::vector<NodeId> BlockSender::stores_for(std::uint64_t block, std::size_t count) const {
   const auto stores = [](const Mesh::Peer& peer) {
     return peer.responsive && peer.news.storage.storing;
   };
@@ -60,15 +44,11 @@ std::vector<NodeId> BlockSender::ranked_stores() const {
   for (const Mesh::Peer& peer : mesh_.peers()) {
     candidates.push_back({&peer.member, stores(peer) && (needs_leavers || !peer.member.leaving)});
   }
-  if (candidates.size() >= kSpareVotersFrom) {
-    spare_voters(candidates, mesh_.self());
-  }
-  return rank_stores(candidates, mesh_.self());
+  return choose_stores(candidates, mesh_.self(), block / kBlocksInATurn, count);
 }
 
 void BlockSender::send(Bytes sorted) {
-  std::vector<NodeId> stores = ranked_stores();
-  stores.resize(std::min(stores.size(), kStoresPerBlock));
+  const std::vector<NodeId> stores = stores_for(next_.number, kStoresPerBlock);
   const recording::Block block{next_, share(std::move(sorted))};
   ++next_.number;
   pending_.push_back({block,
@@ -197,8 +177,8 @@ void BlockSender::retry() {
     if (is_durable(holders)) {
       continue;
     }
-    std::vector<NodeId> stores = ranked_stores();
-    stores.resize(std::min(stores.size(), std::max(kStoresPerBlock, pending.sent_to.size() + 1)));
+    std::vector<NodeId> stores =
+        stores_for(pending.block.id.number, std::max(kStoresPerBlock, pending.sent_to.size() + 1));
     std::erase_if(stores, [&](NodeId store) {
       return contains(holders, store) || is_queued_for(pending, store);
     });

@@ -47,7 +47,7 @@ class BlockSender {
     SteadyTime at;
   };
 
-  [[nodiscard]] std::vector<NodeId> ranked_stores() const;
+  [[nodiscard]] std::vector<NodeId> stores_for(std::uint64_t block, std::size_t count) const;
   [[nodiscard]] bool is_durable(const std::vector<NodeId>& stores) const;
   [[nodiscard]] std::vector<NodeId> likely_holders(const Pending& pending) const;
   [[nodiscard]] bool is_queued_for(const Pending& pending, NodeId store) const;

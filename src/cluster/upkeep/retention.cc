@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/upkeep/duties.h"
 #include "recording/layout.h"
 
 namespace wam::cluster {
@@ -28,7 +27,7 @@ Duration from_seconds(double seconds) {
 }  // namespace
 
 double disk_bytes_needed(const recording::Retention& retention, double receptions_per_s,
-                         std::size_t nodes) {
+                         const Sharing& sharing) {
   // Rounded up from the measurements in docs/retention.md.
   constexpr double kBlockBytesPerReception = 9;
   constexpr double kCheckpointBytesPerReception = 0.2;
@@ -36,20 +35,19 @@ double disk_bytes_needed(const recording::Retention& retention, double reception
   constexpr double kBytesPerSecondPerNode = 4000;  // Cuts, and the labels of blocks and reports.
   constexpr double kUsableShare = 0.8;             // The reserve, and traffic that grows.
 
-  // Enough to take over a lost node's blocks too.
-  const auto survivors = static_cast<double>(std::max(nodes, upkeep::kCopies + 1) - 1);
-  const double blocks = kBlockBytesPerReception * upkeep::kCopies / survivors;
+  const double blocks = kBlockBytesPerReception * sharing.fullest_share;
   const double receptions_s = to_seconds(retention.receptions + kDeletionLag);
   const double reports_s = to_seconds(retention.reports + kDeletionLag);
-  const double bytes =
-      receptions_per_s * (blocks + kCheckpointBytesPerReception) * receptions_s +
-      receptions_per_s * kReportBytesPerReception * reports_s +
-      kBytesPerSecondPerNode * static_cast<double>(nodes) * std::max(receptions_s, reports_s);
+  const double bytes = receptions_per_s * (blocks + kCheckpointBytesPerReception) * receptions_s +
+                       receptions_per_s * kReportBytesPerReception * reports_s +
+                       kBytesPerSecondPerNode * static_cast<double>(sharing.nodes) *
+                           std::max(receptions_s, reports_s);
   return bytes / kUsableShare;
 }
 
-Duration retention_that_fits(std::uint64_t disk_bytes, double receptions_per_s, std::size_t nodes) {
-  const double least = disk_bytes_needed({0s, 0s}, receptions_per_s, nodes);
+Duration retention_that_fits(std::uint64_t disk_bytes, double receptions_per_s,
+                             const Sharing& sharing) {
+  const double least = disk_bytes_needed({0s, 0s}, receptions_per_s, sharing);
   const double bytes_per_s = least / to_seconds(kDeletionLag);
   return from_seconds((static_cast<double>(disk_bytes) - least) / bytes_per_s);
 }

@@ -9,14 +9,19 @@
 
 namespace wam::cluster {
 
-// The free disk that each node needs, with room to spare, in a cluster of `nodes` that hears
+struct Sharing {
+  std::size_t nodes = 3;
+  double fullest_share = 1;  // Of all blocks, the most that one node stores once another is lost.
+};
+
+// The free disk that each node needs, with room to spare, in a cluster that hears
 // `receptions_per_s`.
 [[nodiscard]] double disk_bytes_needed(const recording::Retention& retention,
-                                       double receptions_per_s, std::size_t nodes);
+                                       double receptions_per_s, const Sharing& sharing);
 
 // The longest retention, of receptions and reports alike, for which `disk_bytes` are enough.
 [[nodiscard]] Duration retention_that_fits(std::uint64_t disk_bytes, double receptions_per_s,
-                                           std::size_t nodes);
+                                           const Sharing& sharing);
 
 namespace upkeep {
 

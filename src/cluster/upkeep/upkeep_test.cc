@@ -328,10 +328,10 @@ TEST(Upkeep, WarnsOfADiskThatCannotHoldTheRetention) {
 }
 
 TEST(Retention, ThirtyDaysAtPeakNeedAboutFiveTerabytes) {
-  EXPECT_GT(retention_that_fits(5'500'000'000'000, 150'000, 3), 30 * 24h);
-  EXPECT_LT(retention_that_fits(3'000'000'000'000, 150'000, 3), 30 * 24h);
-  EXPECT_GT(retention_that_fits(3'000'000'000'000, 150'000, 12), 30 * 24h);
-  EXPECT_EQ(retention_that_fits(1000, 150'000, 3), 0s);
+  EXPECT_GT(retention_that_fits(5'500'000'000'000, 150'000, {3, 1}), 30 * 24h);
+  EXPECT_LT(retention_that_fits(3'000'000'000'000, 150'000, {3, 1}), 30 * 24h);
+  EXPECT_GT(retention_that_fits(3'000'000'000'000, 150'000, {12, 3.0 / 11}), 30 * 24h);
+  EXPECT_EQ(retention_that_fits(1000, 150'000, {3, 1}), 0s);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "cluster/upkeep/retention.h"
+#include "cluster/ingest/store_choice.h"
 #include "geo/durations.h"
 #include "node/operator/health_output.h"
 
@@ -17,10 +17,14 @@ constexpr Duration kShortestRetention = 15min;
 
 Duration longest_fit(const DiskPlan& plan) {
   return round_duration(
-      cluster::retention_that_fits(plan.disk_bytes, plan.receptions_per_s, plan.nodes));
+      cluster::retention_that_fits(plan.disk_bytes, plan.receptions_per_s, plan.sharing));
 }
 
 }  // namespace
+
+cluster::Sharing sharing_of(const recording::Settings& settings) {
+  return {settings.members.size(), cluster::fullest_store_share(settings.members)};
+}
 
 double usual_receptions_per_s(const Network& network) {
   return kUsualReceptionsPerStationS * static_cast<double>(network.stations.size());
@@ -45,8 +49,8 @@ recording::Retention fitting_retention(const DiskPlan& plan) {
 }
 
 void require_fit(const DiskPlan& plan, const recording::Retention& retention) {
-  const auto needed =
-      static_cast<double>(cluster::disk_bytes_needed(retention, plan.receptions_per_s, plan.nodes));
+  const auto needed = static_cast<double>(
+      cluster::disk_bytes_needed(retention, plan.receptions_per_s, plan.sharing));
   if (needed > static_cast<double>(plan.disk_bytes)) {
     throw Error(
         "keeping receptions for {0} and reports for {1} takes {2} on each node at {3:.0f} "

@@ -1,19 +1,21 @@
 // Whether a retention fits on the nodes' disks, judged before there is any traffic to measure.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <filesystem>
 
+#include "cluster/upkeep/retention.h"
 #include "recording/settings.h"
 
 namespace wam::node {
 
 struct DiskPlan {
   std::uint64_t disk_bytes = 0;  // Of the node that has least.
-  std::size_t nodes = 3;
+  cluster::Sharing sharing;
   double receptions_per_s = 0;  // Of the whole network.
 };
+
+[[nodiscard]] cluster::Sharing sharing_of(const recording::Settings& settings);
 
 // The peak of a network of this size, at 150,000 a second for 220 stations.
 [[nodiscard]] double usual_receptions_per_s(const Network& network);

@@ -93,7 +93,7 @@ net::ClusterFile create(const LocalClusterOptions& options, const Network& netwo
   require_free_ports(settings);
   const std::size_t nodes = settings.members.size();
   const DiskPlan plan{.disk_bytes = free_bytes_at(options.data) / nodes,
-                      .nodes = nodes,
+                      .sharing = sharing_of(settings),
                       .receptions_per_s = usual_receptions_per_s(network)};
   settings.retention = fitting_retention(plan);
   apply_options(options, settings);
