@@ -13,7 +13,7 @@ include(cmake/Layers.cmake)
 # The layers, lowest first. A layer may include only the layers that it names, and theirs.
 wam_layer(base USES Boost::headers fmt::fmt PkgConfig::xxhash)
 set_property(SOURCE src/base/release.cc PROPERTY COMPILE_DEFINITIONS WAM_VERSION="${PROJECT_VERSION}")
-wam_layer(geo ON base USES Eigen3::Eigen PkgConfig::geographiclib PkgConfig::sleef csv)
+wam_layer(geo ON base USES Eigen3::Eigen PkgConfig::geographiclib PkgConfig::sleef TIFF::TIFF csv)
 wam_layer(radio ON geo)
 wam_layer(engine ON radio)
 wam_layer(recording ON engine USES PkgConfig::zstd TBB::tbb)

@@ -60,6 +60,7 @@ set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME wam)
 set(CPACK_DEBIAN_PROGRAM_DESCRIPTION "The program, and the units for a station and a feed.")
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PROGRAM_PACKAGE_RECOMMENDS proj-data)
 set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/wam/postinst
                                                ${PROJECT_SOURCE_DIR}/packaging/wam/prerm)
 

@@ -15,6 +15,7 @@ namespace {
 
 struct Arguments {
   std::filesystem::path folder;
+  std::filesystem::path terrain;
   engine::CoverageOptions coverage;
 };
 
@@ -86,9 +87,17 @@ void add_coverage_command(CLI::App& app) {
                    "The share of paths near the horizon that hills or buildings block")
       ->check(between(0, 1))
       ->capture_default_str();
-  command->callback([arguments] {
-    const engine::CoverageMap map =
-        engine::predict_coverage(read_network(arguments->folder), arguments->coverage);
+  command->add_option("--terrain", arguments->terrain,
+                      "A GeoTIFF of the ground's height; --obstructed is then 0 by default");
+  command->callback([arguments, command] {
+    const Network network = read_network(arguments->folder);
+    engine::CoverageOptions chosen = arguments->coverage;
+    std::optional<Terrain> terrain;
+    if (!arguments->terrain.empty()) {
+      chosen.hearing.terrain = &terrain.emplace(read_terrain(arguments->terrain, network));
+      chosen.hearing.obstructed_share *= command->count("--obstructed") > 0 ? 1 : 0;
+    }
+    const engine::CoverageMap map = engine::predict_coverage(network, chosen);
     net::OutputFile("-").write(engine::coverage_geojson(map));
     summarise(map);
   });

@@ -11,6 +11,7 @@
 #include "cli/sim_beast_ports.h"
 #include "cli/sim_scoreboard.h"
 #include "commands.h"
+#include "geo/network_csv.h"
 #include "net/centres.h"
 #include "net/loop.h"
 #include "sim/run_files.h"
@@ -26,6 +27,8 @@ struct SimOptions {
   std::string scenario;
   std::uint64_t seed = 1;
   double seconds = 60;
+  std::filesystem::path network;
+  std::filesystem::path terrain;
   std::filesystem::path out;
   bool no_receptions = false;
   bool overwrite = false;
@@ -61,6 +64,21 @@ void check(const SimOptions& options) {
   if (options.score && !options.live()) {
     throw Error("--score is for a live run; score files with wam score");
   }
+}
+
+std::shared_ptr<const sim::Survey> read_survey(const SimOptions& options) {
+  if (options.network.empty()) {
+    return nullptr;
+  }
+  if (std::error_code absent; equivalent(options.network, options.out, absent)) {
+    throw Error("{}: the run would write over its own network; name another folder for --out",
+                options.out.string());
+  }
+  const auto survey = std::make_shared<sim::Survey>(sim::Survey{read_network(options.network)});
+  if (!options.terrain.empty()) {
+    survey->terrain = read_terrain(options.terrain, survey->network);
+  }
+  return survey;
 }
 
 void fly_to_files(sim::Simulation& simulation, sim::RunFiles& files, WallTime start,
@@ -115,7 +133,8 @@ void fly_live(const SimOptions& options, const sim::World& world, sim::Simulatio
 void run_sim(const SimOptions& options) {
   check(options);
   const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, options.threads);
-  const sim::World world(sim::load_scenario(options.scenario), options.seed, options.seconds);
+  const sim::World world(sim::load_scenario(options.scenario), options.seed, options.seconds,
+                         read_survey(options));
   const WallTime start{options.start_ns.value_or(options.live() ? (net::wall_now() + kLiveLead).ns
                                                                 : world.default_start_ns())};
   std::optional<sim::RunFiles> files;
@@ -151,6 +170,10 @@ void add_sim_command(CLI::App& app) {
   command->add_option("--seconds", options->seconds, "How long to fly; 0 gives just the network")
       ->check(CLI::Range(0.0, sim::kLongestRunS))
       ->capture_default_str();
+  CLI::Option* network = command->add_option("--network", options->network,
+                                             "Fly over the network description in this folder");
+  command->add_option("--terrain", options->terrain, "A GeoTIFF of the ground's height")
+      ->needs(network);
   CLI::Option* out = command->add_option("--out", options->out, "Write the run to this folder");
   command->add_flag("--overwrite", options->overwrite, "Even if the folder holds a survey")
       ->needs(out);

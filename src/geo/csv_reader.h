@@ -26,6 +26,7 @@ class CsvReader {
   // Moves to the next row that has any text. False at the end of the file.
   [[nodiscard]] bool next_row();
 
+  [[nodiscard]] bool has(std::size_t column) const { return places_[column] < width_; }
   // Without surrounding blanks, and empty if the column is absent. Valid until next_row().
   [[nodiscard]] std::string_view text(std::size_t column) const {
     return places_[column] < fields_.size() ? fields_[places_[column]] : std::string_view{};

@@ -13,6 +13,8 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "geo/angle_text.h"
+#include "geo/geoid.h"
 
 namespace wam {
 namespace {
@@ -25,10 +27,15 @@ constexpr std::size_t kLongestNameBytes = 200;
 constexpr std::size_t kMostRows = 65'535;
 
 // The three files share these, so that one function reads each.
-enum Column : std::size_t { kName, kLat, kLon, kHeight, kOwn, kEnabled, kClock };
+enum Column : std::size_t { kName, kLat, kLon, kOwn, kHeight, kAboveSea, kEnabled, kClock };
 
 CsvReader open_table(const std::filesystem::path& path, std::string_view own_column) {
-  return {path, {"name", "lat", "lon", "height_m", own_column}, {"enabled", "clock"}};
+  CsvReader table(path, {"name", "lat", "lon", own_column},
+                  {"height_m", "height_amsl_m", "enabled", "clock"});
+  if (!table.has(kHeight) && !table.has(kAboveSea)) {
+    table.fail(R"(the header has no column "height_m", or "height_amsl_m" for above sea level)");
+  }
+  return table;
 }
 
 std::string read_name(const CsvReader& row) {
@@ -44,10 +51,28 @@ std::string read_name(const CsvReader& row) {
   return name;
 }
 
+double read_angle_deg(CsvReader& row, Column column) {
+  if (!is_angle_text(row.text(column))) {
+    return column == kLat ? row.number(kLat, -90, 90) : row.number(kLon, -360, 360);
+  }
+  const auto degrees = parse_angle_deg(row.text(column), column == kLat ? "NS" : "EW");
+  if (!degrees) {
+    row.fail(column, column == kLat ? "is not a latitude, as 35.9034 or 35 54 12.3 N"
+                                    : "is not a longitude, as -5.6034 or 5 36 12.3 W");
+  }
+  return *degrees;
+}
+
 // A network across longitude 180 is often written as running on past it, one way or the other.
 Geodetic read_position(CsvReader& row) {
-  return {row.number(kLat, -90, 90), std::remainder(row.number(kLon, -360, 360), 360),
-          row.number(kHeight, kLowestHeightM, kHighestHeightM)};
+  Geodetic place{read_angle_deg(row, kLat), std::remainder(read_angle_deg(row, kLon), 360)};
+  if (row.text(kHeight).empty() && row.has(kAboveSea)) {
+    const double above_sea_m = row.number(kAboveSea, kLowestHeightM + 110, kHighestHeightM - 110);
+    place.height_m = std::round((above_sea_m + sea_level_at(place)) * 1000) / 1000;
+  } else {
+    place.height_m = row.number(kHeight, kLowestHeightM, kHighestHeightM);
+  }
+  return place;
 }
 
 bool read_enabled(const CsvReader& row) {

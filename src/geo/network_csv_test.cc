@@ -37,6 +37,29 @@ TEST(NetworkCsv, ReadsWhatSpreadsheetsSave) {
   }
 }
 
+TEST(NetworkCsv, ReadsASurveyorsSheet) {
+  for (const std::string place :
+       {"38°37'41.358\"N;90°13'15.042\"W", "38° 37′ 41,358″ N;90° 13′ 15,042″ W",
+        "N38 37 41.358;W 090 13 15.042", "38:37:41.358;-90:13:15.042",
+        "38-37-41.358N;090-13-15.042W", "383741.358N;0901315.042W", "38°37.6893';-90°13.2507'",
+        "38.628155 N;90.220845°W", "38\xB0 37'41.358'';-90\xB0 13'15.042''"}) {
+    const Geodetic got =
+        read("id;name;lat;lon;height amsl m\n7;Cape;" + place + ";150").stations.at(0).position;
+    EXPECT_NEAR(got.lat_deg, 38.628155, 1e-9) << place;
+    EXPECT_NEAR(got.lon_deg, -90.220845, 1e-9) << place;
+    EXPECT_NEAR(got.height_m, 150 - 31.628, 0.1) << place;
+  }
+  EXPECT_EQ(
+      read("id,name,lat,lon,height_amsl_m,height_m\n7,,1,-0 30 0,3,4").stations.at(0).position,
+      (Geodetic{1, -0.5, 4}));
+  for (const std::string lat :
+       {"38 61 00 N", "38 37 41 E", "-38 37 41 S", "91 0 0", "3837N", "38:+5", "38.5 30"}) {
+    EXPECT_THAT([&] { read(fmt::format("{}7,Cape,{},0,0", kStationsHeader, lat)); },
+                ThrowsMessage<Error>(HasSubstr("stations.csv:2: lat")))
+        << lat;
+  }
+}
+
 TEST(NetworkCsv, LongitudesPast180AreTheSamePlaces) {
   const Network network =
       read(kStationsHeader + "1,A,0,180.5,0\n2,B,0,354.75,0\n3,C,0,-181,0\n4,D,0,180,0");
@@ -77,7 +100,7 @@ TEST(NetworkCsv, NamesTheLineAndCauseOfABadStation) {
            {"1,A,nan,2,3", ":2: lat \"nan\" is not between"},
            {"1,A,1,2,30000", ":2: height_m \"30000\" is not between"},
            {"1,A,1,2", ":2: height_m is empty"},
-           {"1,A,35N,2,3", ":2: lat \"35N\" is not a plain decimal number"},
+           {"1,A,35X,2,3", ":2: lat \"35X\" is not a plain decimal number"},
            {"1,A,1.5,2.5,\"1,234\"", "no thousands separator"},
            {"1,Cape, North,1,2,3", ":2: 6 fields where the header has 5"},
            {"1,\"A,1,2,3\n2,B,1,2,3\n", ":2: a quote is opened and never closed"},

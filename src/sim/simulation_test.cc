@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "geo/test_terrain.h"
 #include "radio/adsb.h"
 #include "radio/mode_s.h"
 #include "sim/reception_stream.h"
@@ -39,6 +40,48 @@ TEST(Simulation, IsTheSameOnOneThreadAndInOrder) {
   EXPECT_TRUE(fly(world, 10).receptions == many.receptions);
   EXPECT_TRUE(std::ranges::is_sorted(many.receptions, {}, &Reception::delivered));
   EXPECT_TRUE(std::ranges::is_sorted(many.replies, {}, &Reply::sent_s));
+}
+
+Network own_network() {
+  return {.stations = {{3, "N", {0.2, 0, 50}},
+                       {5, "E", {0, 0.2, 50}, true, ClockSource::kGnss},
+                       {6, "spare", {0.1, 0, 50}, false},
+                       {8, "S", {-0.2, 0, 50}},
+                       {9, "W", {0, -0.2, 50}}},
+          .beacons = {{0x400001, "mast", {0, 0, 200}}}};
+}
+
+TEST(Simulation, FliesEveryScenarioOverAUsersNetwork) {
+  const auto survey = std::make_shared<const Survey>(Survey{own_network()});
+  EXPECT_EQ(World(load_scenario("small"), 1, 1, survey).network(), own_network());
+  for (const BuiltInScenario& each : built_in_scenarios()) {
+    Scenario scenario = load_scenario(std::string(each.name));
+    scenario.faults = Scenario{}.faults;  // Some have more than these stations can take.
+    if (scenario.aircraft <= Scenario{}.aircraft) {
+      std::set<StationId> heard;
+      for (const Reception& reception : fly(World(scenario, 1, 0.2, survey), 0.2).receptions) {
+        heard.insert(reception.station);
+      }
+      EXPECT_THAT(heard, testing::IsSupersetOf({3, 5, 8, 9})) << each.name;
+      EXPECT_FALSE(heard.contains(6));
+    }
+  }
+}
+
+TEST(Simulation, NothingIsHeardInTheShadowOfARidge) {
+  Scenario scenario = load_scenario("small");
+  scenario.aircraft = 2000;
+  const World world(scenario, 1, 3,
+                    std::make_shared<const Survey>(Survey{own_network(), ridge_terrain()}));
+  std::array<std::vector<std::uint32_t>, 2> heard_by;
+  for (const Reply& reply : fly(world, 3).replies) {
+    if (const Geodetic& at = reply.place.geodetic;
+        std::abs(at.lon_deg) > 0.32 && at.height_m < 1000) {
+      heard_by.at(at.lon_deg > 0 ? 1 : 0).push_back(reply.heard_by);
+    }
+  }
+  EXPECT_THAT(heard_by[0], testing::Contains(testing::Gt(0)));
+  EXPECT_THAT(heard_by[1], testing::AllOf(testing::SizeIs(testing::Gt(20)), testing::Each(0)));
 }
 
 TEST(Simulation, SharesAddUpToTheWhole) {

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "geo/test_terrain.h"
 
 namespace wam::engine {
 namespace {
@@ -39,6 +40,18 @@ double area_km2(const CoverageMap& map) {
 
 std::optional<Prediction> at_centre(const Network& network) {
   return CoveragePredictor(network, kOpenCountry).at({0, 0, 100});
+}
+
+TEST(Coverage, ARidgeHidesAircraftAndBeacons) {
+  const Terrain terrain = ridge_terrain();
+  const HearingModel model{.timing_sigma_ns = 5, .obstructed_share = 0, .terrain = &terrain};
+  Network network = cross(0);
+  const CoveragePredictor predictor(network, model);
+  EXPECT_TRUE(predictor.at({0.1, -0.33, 1000}));
+  EXPECT_FALSE(predictor.at({0.1, 0.33, 1000}));
+  EXPECT_TRUE(predictor.at({0.1, 0.33, 1500}));
+  network.beacons[0].position.lon_deg = 0.35;
+  EXPECT_FALSE(CoveragePredictor(network, model).at({0, 0, 1000}));
 }
 
 TEST(Coverage, TheCentreOfACrossHasTheTextbookError) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
+#include <functional>
 #include <tuple>
 
 #include "base/envelope.h"
@@ -79,8 +80,8 @@ std::vector<Candidate> possible_paths(const Network& network) {
 // The nearest dozen that are clear. Whoever built the network saw to it that it holds together, so
 // the likeliest of the others are added until it does.
 std::vector<BeaconPath> heard_paths(const Network& network, std::span<const Candidate> candidates,
-                                    std::uint64_t landscape, double obstructed_share) {
-  const double sea_m = sea_level_m(network, landscape);
+                                    double sea_m,
+                                    const std::function<bool(std::uint64_t)>& is_clear) {
   const std::size_t stations = network.stations.size();
   boost::disjoint_sets_with_storage<> tied(stations + network.beacons.size());
   std::vector<BeaconPath> paths;
@@ -95,8 +96,7 @@ std::vector<BeaconPath> heard_paths(const Network& network, std::span<const Cand
     const double clear_m = clearance_m(network, candidate, sea_m);
     const std::uint64_t key =
         std::uint64_t{network.beacons[beacon].address} << 32 | network.stations[station].id;
-    if (clear_m > 0 && hearers[beacon] < kMostBeaconHearers &&
-        quantile(key, landscape) > obstructed_share) {
+    if (clear_m > 0 && hearers[beacon] < kMostBeaconHearers && is_clear(key)) {
       ++hearers[beacon];
       add(candidate.path);
     } else {
@@ -114,8 +114,13 @@ std::vector<BeaconPath> heard_paths(const Network& network, std::span<const Cand
 
 }  // namespace
 
-std::vector<Landscape> guess_landscapes(const Network& network, double obstructed_share) {
-  const std::vector<Candidate> candidates = possible_paths(network);
+std::vector<Landscape> guess_landscapes(const Network& network, double obstructed_share,
+                                        std::span<const Viewshed> viewsheds) {
+  std::vector<Candidate> candidates = possible_paths(network);
+  std::erase_if(candidates, [&](const Candidate& each) {
+    return !viewsheds.empty() &&
+           viewsheds[each.path.station].hides(network.beacons[each.path.beacon].position);
+  });
   std::vector<std::size_t> without_beacons;
   for (std::size_t station = 0; station < network.stations.size(); ++station) {
     if (network.stations[station].enabled &&
@@ -125,7 +130,11 @@ std::vector<Landscape> guess_landscapes(const Network& network, double obstructe
   }
   std::vector<Landscape> landscapes;
   for (std::uint64_t number = 0; number < kLandscapes; ++number) {
-    const double sea_m = sea_level_m(network, number);
+    // A viewshed has the true sea in it.
+    const double sea_m = viewsheds.empty() ? sea_level_m(network, number) : kLowestSeaM;
+    const auto is_clear = [&](std::uint64_t path) {
+      return quantile(path, number) > obstructed_share;
+    };
     std::vector<Landscape::View> views;
     for (const Station& station : network.stations) {
       Landscape::View& view = views.emplace_back();
@@ -137,7 +146,7 @@ std::vector<Landscape> guess_landscapes(const Network& network, double obstructe
     landscapes.push_back(
         {sea_m, std::move(views),
          Islands(network.stations.size(), network.beacons.size(),
-                 heard_paths(network, candidates, number, obstructed_share), without_beacons)});
+                 heard_paths(network, candidates, sea_m, is_clear), without_beacons)});
   }
   return landscapes;
 }

@@ -2,10 +2,12 @@
 // which beacons it hears. A landscape is one guess at all of these; together they cover the doubt.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "engine/coverage/islands.h"
 #include "geo/network.h"
+#include "geo/viewshed.h"
 
 namespace wam::engine {
 
@@ -21,8 +23,10 @@ struct Landscape {
 };
 
 // Equally likely, and the same for the same network. The last has the lowest sea.
-// `obstructed_share` is how many of the paths near the horizon meet hills or buildings.
+// `obstructed_share` is how many of the paths near the horizon meet hills or buildings. With a
+// model of the terrain there is a viewshed for each station, and otherwise none.
 [[nodiscard]] std::vector<Landscape> guess_landscapes(const Network& network,
-                                                      double obstructed_share);
+                                                      double obstructed_share,
+                                                      std::span<const Viewshed> viewsheds);
 
 }  // namespace wam::engine

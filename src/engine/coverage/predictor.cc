@@ -37,11 +37,23 @@ double radius_95_m(const Eigen::Matrix2d& covariance_m2) {
   return major_m * (1.960 + 0.488 * ratio * ratio * ratio);
 }
 
+std::vector<Viewshed> viewsheds_of(std::span<const Station> stations, const Terrain* terrain) {
+  std::vector<Viewshed> all;
+  if (terrain != nullptr) {
+    for (const Station& station : stations) {
+      all.emplace_back(*terrain, station.position);
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
 CoveragePredictor::CoveragePredictor(const Network& network, const HearingModel& model,
                                      std::span<const StationId> down)
-    : model_(model), landscapes_(guess_landscapes(network, model.obstructed_share)) {
+    : model_(model),
+      viewsheds_(viewsheds_of(network.stations, model.terrain)),
+      landscapes_(guess_landscapes(network, model.obstructed_share, viewsheds_)) {
   const Sites sites(std::make_shared<const Network>(network));
   for (std::size_t i = 0; i < network.stations.size(); ++i) {
     const Station& station = network.stations[i];
@@ -73,7 +85,7 @@ std::vector<CoveragePredictor::Sight> CoveragePredictor::within_horizon(
   for (std::size_t i = 0; i < antennas_.size(); ++i) {
     const Ecef line = antennas_[i].position - position;
     if (line.squaredNorm() <= square(horizon_m + widest.views[i].horizon_m) &&
-        widest.islands.is_tied(i)) {
+        widest.islands.is_tied(i) && (viewsheds_.empty() || !viewsheds_[i].hides(aircraft))) {
       // The horizon of 1 m gives the sea's fall with distance, refraction included.
       const double rise_m =
           aircraft.height_m - antennas_[i].height_m - square(line.norm() / radio_horizon_m(1));

@@ -24,6 +24,7 @@ struct HearingModel {
   double timing_sigma_ns = 28;
   // Of the paths near the horizon, those that hills or buildings block. An assumption.
   double obstructed_share = 0.15;
+  const Terrain* terrain = nullptr;
 };
 
 struct Prediction {
@@ -76,6 +77,7 @@ class CoveragePredictor {
   HearingModel model_;
   std::vector<Antenna> antennas_;
   std::vector<Address> beacons_;
+  std::vector<Viewshed> viewsheds_;  // Empty with no terrain.
   std::vector<Landscape> landscapes_;
 };
 

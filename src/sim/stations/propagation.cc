@@ -94,7 +94,8 @@ void Propagation::trace(const Reply& reply, Paths& paths) const {
     const double slope = (from.geodetic.height_m - site.place.geodetic.height_m) / range_m -
                          range_m / (2 * kEffectiveEarthRadiusM);
     const bool hidden = sector.skyline_slope > 0 && slope < sector.skyline_slope;
-    if (hidden || range_m > radio_horizon_m(world_.map, from, site.place)) {
+    if (hidden || range_m > radio_horizon_m(world_.map, from, site.place) ||
+        (site.viewshed && site.viewshed->hides(from.geodetic))) {
       continue;
     }
     Random pair(world_.seed, Stream::kShadow, std::uint64_t{site.id} << 32 | reply.aircraft);

@@ -11,10 +11,14 @@ constexpr double kAlertS = 18;  // After a change of squawk: ICAO Annex 10, volu
 constexpr Address kFactoryAddress = 0x000001;
 
 // A permutation, so that no two aircraft get one address by accident.
-Address address_of(std::uint64_t seed, std::uint32_t number) {
+Address address_of(const World& world, std::uint32_t number) {
   constexpr std::uint64_t kRange = 0xE00000;
   constexpr std::uint64_t kCoprime = 9'071'369;
-  return static_cast<Address>(0x10000 + (seed % kRange * 7919 + number * kCoprime) % kRange);
+  const auto address =
+      static_cast<Address>(0x10000 + (world.seed % kRange * 7919 + number * kCoprime) % kRange);
+  // A user's beacon may have any address.
+  return std::ranges::count(world.masts, address, &Mast::address) > 0 ? 2 + address % 0xFFFE
+                                                                      : address;
 }
 
 }  // namespace
@@ -42,7 +46,7 @@ Aircraft::Aircraft(const World& world, Dispatcher& dispatcher, std::uint32_t slo
 void Aircraft::fit_mode_s(bool gillham, bool adsb, double now_s) {
   const Scenario& scenario = world_->scenario;
   ModeSTransponder& fitted = mode_s_.emplace(ModeSTransponder{
-      .address = sortie_.role.shares_address ? kFactoryAddress : address_of(world_->seed, number_),
+      .address = sortie_.role.shares_address ? kFactoryAddress : address_of(*world_, number_),
       .gillham = gillham,
       .adsb = adsb || quirks_.needs_adsb(),
       .vehicle = sortie_.role.special == Special::kVehicle,
@@ -64,7 +68,7 @@ void Aircraft::fit_mode_s(bool gillham, bool adsb, double now_s) {
   if (quirks_.has(Quirk::kAnonymous) || (fitted.vehicle && random_.chance(0.5))) {
     // Nobody hands these out, so one may well be another aircraft's ICAO address.
     fitted.squitter = Squitter::kAnonymous;
-    fitted.address = random_.chance(0.3) ? address_of(world_->seed, number_ + 1) : fitted.address;
+    fitted.address = random_.chance(0.3) ? address_of(*world_, number_ + 1) : fitted.address;
   } else if (fitted.vehicle) {
     fitted.squitter = Squitter::kOtherDevice;
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 
+#include "sim/world/survey_layout.h"
+
 namespace wam::sim {
 namespace {
 
@@ -93,6 +95,9 @@ void add_sites(World& world, Random& random) {
                             : spread(world.sites, 5, [&] { return world.map.on_land(random); });
     world.sites.push_back(build_site(world, id, point, random));
   }
+}
+
+void add_backhauls(World& world) {
   const auto hubs = std::max(2, world.scenario.stations / kStationsPerBackhaul);
   const std::vector<Site> exchanges(world.sites.end() - hubs, world.sites.end());
   for (Site& site : world.sites) {
@@ -255,12 +260,16 @@ double radio_horizon_m(const Map& map, const Place& a, const Place& b) {
 
 void lay_out(World& world) {
   Random random(world.seed, Stream::kLayout);
-  add_airfields(world, random);
+  const bool is_surveyed = world.map.survey() != nullptr;
+  (is_surveyed ? lay_out_survey : add_airfields)(world, random);
   for (int i = 0; i < world.scenario.corridors && world.scenario.corridor_aircraft > 0; ++i) {
     world.corridors.push_back(build_corridor(world.airfields[i]));
   }
-  add_sites(world, random);
-  BeaconPlanner(world, random).plan();
+  if (!is_surveyed) {
+    add_sites(world, random);
+    BeaconPlanner(world, random).plan();
+  }
+  add_backhauls(world);
   add_radars(world, random);
   world.masts.resize(
       std::lround(world.scenario.beacon_share * static_cast<double>(world.masts.size())));

@@ -2,6 +2,10 @@
 
 #include <GeographicLib/Geocentric.hpp>
 #include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "geo/geoid.h"
 
 namespace wam::sim {
 namespace {
@@ -68,6 +72,58 @@ Map::Map(Random random, double area_km2)
       coast_(random, 40e3, 200e3),
       hills_(random, 90e3, 300e3) {}
 
+Map::Map(std::uint64_t seed, double area_km2, std::shared_ptr<const Survey> survey)
+    : Map(Random(seed, Stream::kMap), area_km2) {
+  if (survey) {
+    survey_ = std::move(survey);
+    fit_to_survey();
+  }
+}
+
+void Map::fit_to_survey() {
+  constexpr double kMastM = 20;
+  constexpr double kMarginM = 30'000;
+  constexpr double kFarthestSiteM = 2'000'000;
+  std::vector<Geodetic> ground;
+  for (const Station& station : survey_->network.stations) {
+    if (const auto [lat_deg, lon_deg, height_m] = station.position; station.enabled) {
+      ground.push_back({lat_deg, lon_deg, height_m - kMastM});
+    }
+  }
+  if (ground.size() < 4) {
+    throw Error("the network has {} stations that are enabled, and it takes 4", ground.size());
+  }
+  for (const Airport& airport : survey_->network.airports) {
+    if (airport.enabled) {
+      ground.push_back(airport.position);
+    }
+  }
+  Eigen::Vector3d middle_m = Eigen::Vector3d::Zero();
+  for (const Geodetic& each : ground) {
+    middle_m += to_ecef_m(each) / static_cast<double>(ground.size());
+  }
+  Geodetic centre;
+  GeographicLib::Geocentric::WGS84().Reverse(middle_m.x(), middle_m.y(), middle_m.z(),
+                                             centre.lat_deg, centre.lon_deg, centre.height_m);
+  const auto from_middle_m = [&](const Geodetic& each) {
+    return (to_ecef_m(each) - middle_m).norm();
+  };
+  if (const Geodetic far = std::ranges::max(ground, {}, from_middle_m);
+      from_middle_m(far) > kFarthestSiteM) {
+    throw Error("the site at {}, {} is over {} km from the network's middle", far.lat_deg,
+                far.lon_deg, kFarthestSiteM / 1000);
+  }
+  plane_.Reset(centre.lat_deg, centre.lon_deg);
+  x_axis_ = Point::UnitX();
+  half_size_ = Point::Zero();
+  for (const Geodetic& each : ground) {
+    half_size_ = half_size_.cwiseMax(known_ground_.emplace_back(place_of(each)).point.cwiseAbs());
+  }
+  half_size_ += Point::Constant(kMarginM);
+  const double lowest_m = std::ranges::min(ground, {}, &Geodetic::height_m).height_m;
+  sea_level_m_ = survey_->terrain ? sea_level_at(centre) : std::min(lowest_m, 50.0);
+}
+
 Point Map::clamp(const Point& point) const {
   return point.cwiseMax(-half_size_).cwiseMin(half_size_);
 }
@@ -85,11 +141,23 @@ Point Map::on_land(Random& random) const {
 }
 
 double Map::inland_m(const Point& point) const {
+  if (survey_) {
+    return kFoothillsM;
+  }
   const double middle_m = 0.5 * half_size_.y() * meander_.at({point.x(), 0});
   return std::abs(point.y() - middle_m) - strait_half_width_m_ * (1 + 1.4 * coast_.at(point));
 }
 
 double Map::ground_m(const Point& point) const {
+  if (survey_ && survey_->terrain) {
+    return sea_level_m_ + survey_->terrain->above_sea_m(place(point, 0).geodetic).value_or(0);
+  }
+  if (survey_) {
+    return std::ranges::min_element(
+               known_ground_, {},
+               [&](const Place& each) { return (each.point - point).squaredNorm(); })
+        ->geodetic.height_m;
+  }
   const double rise = std::clamp(inland_m(point) / kFoothillsM, 0.0, 1.0);
   const double relief = (1 + hills_.at(point)) / 2;
   return sea_level_m_ + kHighestHillM * rise * relief * relief;
@@ -106,6 +174,20 @@ Place Map::place(const Point& point, double height_m) const {
                  geodetic.height_m);
   geodetic.height_m = height_m;
   return {point, geodetic, to_ecef_m(geodetic)};
+}
+
+// The inverse of place(): where the position's vertical meets the plane.
+Place Map::place_of(const Geodetic& position) const {
+  const auto local_m = [&](double height_m) {
+    Eigen::Vector3d local;
+    plane_.Forward(position.lat_deg, position.lon_deg, height_m, local.x(), local.y(), local.z());
+    return local;
+  };
+  const Eigen::Vector3d foot = local_m(0);
+  const Eigen::Vector3d up = local_m(1000) - foot;
+  const Point east_north = (foot - up * foot.z() / up.z()).head<2>();
+  return {
+      {east_north.dot(x_axis_), east_north.dot(left_of(x_axis_))}, position, to_ecef_m(position)};
 }
 
 }  // namespace wam::sim

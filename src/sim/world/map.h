@@ -5,8 +5,12 @@
 #include <GeographicLib/LocalCartesian.hpp>
 #include <array>
 #include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
 
 #include "geo/network.h"
+#include "geo/terrain.h"
 #include "sim/random.h"
 
 namespace wam::sim {
@@ -44,9 +48,19 @@ class Waves {
   std::array<Wave, 3> waves_;
 };
 
+// A user's own network, in place of the one that a seed would make up.
+struct Survey {
+  Network network;
+  std::optional<Terrain> terrain;
+};
+
 class Map {
  public:
-  Map(std::uint64_t seed, double area_km2) : Map(Random(seed, Stream::kMap), area_km2) {}
+  // With a survey, it is the land around those sites. Throws Error if they are too few or too far
+  // apart.
+  Map(std::uint64_t seed, double area_km2, std::shared_ptr<const Survey> survey = nullptr);
+
+  [[nodiscard]] const Survey* survey() const { return survey_.get(); }
 
   // The map spans -half_size to half_size.
   [[nodiscard]] const Point& half_size() const { return half_size_; }
@@ -60,11 +74,13 @@ class Map {
   [[nodiscard]] double ground_m(const Point& point) const;
 
   [[nodiscard]] Place place(const Point& point, double height_m) const;
+  [[nodiscard]] Place place_of(const Geodetic& position) const;
   // A direction on the map as east and north, ignoring the convergence of meridians.
   [[nodiscard]] Point to_east_north(const Point& way) const;
 
  private:
   Map(Random random, double area_km2);
+  void fit_to_survey();
 
   Point half_size_;
   GeographicLib::LocalCartesian plane_;
@@ -74,6 +90,8 @@ class Map {
   Waves meander_;
   Waves coast_;
   Waves hills_;
+  std::shared_ptr<const Survey> survey_;
+  std::vector<Place> known_ground_;  // Under the survey's sites.
 };
 
 }  // namespace wam::sim

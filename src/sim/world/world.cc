@@ -7,11 +7,32 @@
 #include "sim/world/layout.h"
 
 namespace wam::sim {
+namespace {
 
-World::World(Scenario chosen, std::uint64_t chosen_seed, double seconds)
+// The user's own rows, with the places that faults have given them, and any site that a fault
+// added.
+template <class Row>
+std::vector<Row> as_described(const std::vector<Row>& flown, std::vector<Row> rows,
+                              std::uint32_t Row::*key) {
+  for (const Row& each : flown) {
+    if (const auto row = std::ranges::lower_bound(rows, each.*key, {}, key);
+        row != rows.end() && (*row).*key == each.*key) {
+      row->position = each.position;
+      row->enabled = true;
+    } else {
+      rows.insert(row, each);
+    }
+  }
+  return rows;
+}
+
+}  // namespace
+
+World::World(Scenario chosen, std::uint64_t chosen_seed, double seconds,
+             std::shared_ptr<const Survey> survey)
     : scenario(std::move(chosen)),
       seed(chosen_seed),
-      map(seed, scenario.area_km2),
+      map(seed, scenario.area_km2, std::move(survey)),
       weather(seed, map, scenario.storm) {
   lay_out(*this);
   plant_faults(*this, seconds);
@@ -41,6 +62,11 @@ Network World::network() const {
   for (const Airfield& airfield : airfields) {
     network.airports.push_back({fmt::format("airport-{}", network.airports.size() + 1),
                                 airfield.place.geodetic, airfield.radius_m / 1000});
+  }
+  if (const Survey* survey = map.survey()) {
+    network.stations = as_described(network.stations, survey->network.stations, &Station::id);
+    network.beacons = as_described(network.beacons, survey->network.beacons, &Beacon::address);
+    network.airports = survey->network.airports;
   }
   return network;
 }

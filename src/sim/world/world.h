@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "geo/network.h"
+#include "geo/viewshed.h"
 #include "sim/scenario.h"
 #include "sim/world/map.h"
 #include "sim/world/weather.h"
@@ -64,6 +65,7 @@ struct Site {
   bool stowaway = false;  // A second receiver that sends under another station's id.
   Move move;
   Detour detour;
+  std::shared_ptr<const Viewshed> viewshed;  // Only with a model of the terrain.
 };
 
 struct Mast {
@@ -116,7 +118,8 @@ constexpr bool strikes_beacon(FaultKind kind) {
 
 struct World {
   // The same scenario and seed give the same world; a longer run only adds later faults.
-  World(Scenario chosen, std::uint64_t chosen_seed, double seconds);
+  World(Scenario chosen, std::uint64_t chosen_seed, double seconds,
+        std::shared_ptr<const Survey> survey = nullptr);
 
   // A time in January 2027. One seed in three crosses UTC midnight within its first minute.
   [[nodiscard]] std::int64_t default_start_ns() const;
