@@ -71,3 +71,34 @@ The profile is flat: no function has over a tenth of the stage. Run in a loop, i
 reception at 220 stations and 31 ns at 2,200; cache misses and replanning the graph make up the
 difference. With all periodic work in one tick, the longest at 2,200 stations took 10 ms, and 6.9 ms once
 it was spread over three.
+
+## The clocks against the truth, before the fit
+
+Once `scripts/test` has built the bench:
+
+    build/wam sim SCENARIO --seed S --seconds 60 --out DIR
+    build/tests/calibration/calibration_bench DIR
+
+The bench compares each calibrated Mode S arrival after the first 10 s with the truth. The errors
+include receiver noise and echoes. Worst of seeds 20001 to 20010, and faults over all ten:
+
+| scenario | arrival error, p68 | p95 | p68 in stated sigmas | UTC error, p95 | height from altitude, p95 | faults named within 10 s | sound stations named |
+|---|---|---|---|---|---|---|---|
+| `peak` | 19.4 ns | 41 ns | 1.00 to 1.02 | 0.33 ms | 26 m | 16 of 16 | 0 |
+| `late-links` | 19.5 ns | 42 ns | 0.98 to 1.02 | 0.38 ms | 26 m | 16 of 16 | 0 |
+| `clock-faults` | 20.4 ns | 44 ns | 0.99 to 1.01 | 0.54 ms | 26 m | 425 of 452 | 0 |
+| `bad-weather` | 26.1 ns | 124 ns | 0.87 to 0.93 | 0.33 ms | 40 m | 16 of 16 | 0 |
+| `free-running` | 36.9 ns | 73 ns | 1.02 to 1.04 | 14 ms | 27 m | 50 of 50 | 1 |
+
+Of the 27 faults that were named late or never, 16 were jumps in drift, 9 were steps, one was a wrong rate and one a
+station's height in feet. [The limits](../docs/calibration.md#limits) say why. The rows other than `clock-faults`, and the costs, are of release 0.2.0.
+
+The bench prints the cost too. For 20 s of `peak` and of `continent`, seed 41, on one core of a
+busy AMD EPYC server:
+
+| | 220 stations | 2,200 stations |
+|---|---|---|
+| CPU for each reception of the whole traffic | 29 ns | 43 ns |
+| longest tick | 0.6 ms | 6 ms |
+| saved state | 0.40 MB | 3.9 MB |
+| share of receptions that every node needs | 3.4% | 3.5% |

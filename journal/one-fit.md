@@ -3,7 +3,7 @@
 **The problem.** Of 1,000 new odd networks, 0.4.0 had 21 with a class over 150 m. A review (by a model) traced most to a wrong survey that the sampled replies showed plainly. Eight files wrote or wiped a
 station's bias, each absorbed a fault before another tested it, and doubt never reached a report. Two rounds of special rules had not closed it.
 
-**The choice.** One fit for each region, made from stored paths and replies, that weighs every single fault ([integrity](../docs/integrity.md)). The clock code stays, since no failure was traced to it.
+**The choice.** One fit for each region, made from stored paths and replies, that weighs every single fault ([integrity](../docs/calibration.md)). The clock code stays, since no failure was traced to it.
 The learners are at 5c9731b; [survey-errors](survey-errors.md), [biases-together](biases-together.md) and [integrity](integrity.md) have their trials.
 
 ## What each step gained
