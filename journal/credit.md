@@ -85,3 +85,4 @@ Two programs ran side by side at 60 ms, each on four cores that it shared with s
 | ea4d7603 | 904 ms | 1,412 ms | yes | 414 ms | 896 ms | 0 |
 | 082fb719 | 123 ms | 630 ms | no | 431 ms | 865 ms | 0 |
 | 082fb719 on eight cores with no loops, seed 21101 | 156 ms | 618 ms | no | 442 ms | 830 ms | 0 |
+| the same, seed 21103 | 107 ms | 587 ms | no | 368 ms | 811 ms | 0 |

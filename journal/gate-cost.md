@@ -33,7 +33,9 @@ CPU seconds in the gate's functions, by `perf`, for `wam solve` from a cold star
 - **Leaving out effects under 1.5 m narrowed 230 ellipses** by over 5%, since many faint and likely echoes add up. Likely sizes are now all kept.
 - **A wait of 1 s gained nothing,** and 2 s no more than 1.5. Delivery from the tenth second on was the same with none and with 2 s. Networks of up to 200 stations do not wait.
 - **Fixes that the track bears out.** On the 128 known odd networks, with and without that step and the wait: no miss either way, 27 wrong reports for 27, 79.23% delivered for 79.22%, 95.7% in the ellipse for 95.9%, and 44.1% with a height for 44.5%.
-  The lasting error is carried over in units of each fix's own covariance.
+  On 200 new draws from seed 21000001: no miss, 8 wrong for 8, 94.10% delivered both ways, 96.7% in the ellipse for 96.9%, and 47.3% with a height for 47.7%.
+- **Both small losses were mine.** I had scaled the lasting error with each fix's whole variance, and carried a doubt of the height on to better fixes. A sharper fix now takes the root of that ratio, and a height in doubt clears nothing.
+  On 40 of those draws the ellipse went from 95.6 to 96.3%, and heights from 51.9 to 52.4%.
 
 ## Weighed, and not built
 

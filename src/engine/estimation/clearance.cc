@@ -20,6 +20,8 @@ constexpr double kOnCourseM = 30;
 constexpr double kSharpM = 25;
 constexpr int kFewestSpare = 2;
 constexpr double kMostCoarserHeight = 1.5;
+// The next fix may well do better, and should not take that on.
+constexpr double kDoubtfulHeightM = 140;
 
 bool is_on_course(const TrackFilter& track, WallTime sent, const Fix& fix) {
   const Eigen::Vector3d& place = fix.position_ecef_m;
@@ -40,7 +42,8 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
   if (!fix.risk || !fix.risk->was_weighed) {
     return;
   }
-  if (fix.doubt() || !is_on_course(track, track.time(), fix) ||
+  if (fix.doubt() || fix.risk->timed_height_m2 > square(kDoubtfulHeightM) ||
+      !is_on_course(track, track.time(), fix) ||
       !(track.estimate().covariance_m2.trace() < square(kSharpM))) {
     *this = {};
     return;
@@ -48,6 +51,7 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
   until_ = track.time() + kLasts;
   const Eigen::Matrix2d per_m = root_of(fix.covariance_m2).inverse();
   lasting_ = (per_m * fix.risk->lasting_m2 * per_m).cast<float>();
+  variance_m2_ = static_cast<float>(fix.covariance_m2.trace());
   timed_sigma_m_ = static_cast<float>(fix.timed_height.value_or(Height{}).sigma_m);
   timed_height_m2_ = static_cast<float>(fix.risk->timed_height_m2);
   mapped_height_m2_ = static_cast<float>(fix.risk->mapped_height_m2);
@@ -64,7 +68,10 @@ std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
   }
   const Eigen::Matrix2d root_m = root_of(fix.covariance_m2);
   const double coarser = timed_sigma_m > timed_sigma_m_ ? timed_sigma_m / timed_sigma_m_ : 1;
-  return Risk{.lasting_m2 = root_m * lasting_.cast<double>() * root_m,
+  // Stations share some of their lasting errors, so more of them take less off that than off the
+  // noise.
+  const double sharper = std::sqrt(std::max(variance_m2_ / fix.covariance_m2.trace(), 1.0));
+  return Risk{.lasting_m2 = sharper * root_m * lasting_.cast<double>() * root_m,
               .timed_height_m2 = square(coarser) * timed_height_m2_,
               .mapped_height_m2 = mapped_height_m2_,
               .is_aloft = false,

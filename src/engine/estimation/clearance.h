@@ -22,13 +22,14 @@ class Clearance {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.until_, self.lasting_, self.timed_sigma_m_, self.timed_height_m2_,
-                    self.mapped_height_m2_);
+    return std::tie(self.until_, self.lasting_, self.variance_m2_, self.timed_sigma_m_,
+                    self.timed_height_m2_, self.mapped_height_m2_);
   }
 
  private:
   WallTime until_;
   Eigen::Matrix2f lasting_ = Eigen::Matrix2f::Zero();  // In units of that fix's own error.
+  float variance_m2_ = 0;                              // Of that fix, on both axes together.
   float timed_sigma_m_ = 0;                            // Zero if its timing gave no height.
   float timed_height_m2_ = 0;
   float mapped_height_m2_ = 0;

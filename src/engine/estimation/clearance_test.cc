@@ -42,6 +42,9 @@ TEST_F(Cleared, AFixOnCourseTakesTheLastRiskAtItsOwnScale) {
   EXPECT_NEAR(risk.lasting_m2(0, 0), 36, 0.01);
   EXPECT_NEAR(risk.lasting_m2(1, 1), 9, 0.01);
   EXPECT_NEAR(risk.timed_height_m2, 196, 0.01);
+
+  fix.covariance_m2 = fix_at(0).covariance_m2 / 4;
+  EXPECT_NEAR(next(fix).value().lasting_m2(0, 0), 4.5, 0.01);
 }
 
 TEST_F(Cleared, AnyOtherIsWeighed) {
@@ -74,6 +77,9 @@ TEST_F(Cleared, AFixInDoubtOrAVagueTrackEndsIt) {
   EXPECT_FALSE(next(fix_at(0)));
   follow(fix_at(0));
   EXPECT_TRUE(next(fix_at(0)));
+  fix.risk = Risk{.lasting_m2 = Eigen::Matrix2d::Identity(), .timed_height_m2 = 150 * 150};
+  follow(fix);
+  EXPECT_FALSE(next(fix_at(0)));
   fix.risk = Risk{.lasting_m2 = 1e4 * Eigen::Matrix2d::Identity()};
   follow(fix);
   EXPECT_FALSE(next(fix_at(0)));
