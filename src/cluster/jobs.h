@@ -64,13 +64,16 @@ class Jobs {
                std::function<void(bool)> done) {
     count_computing(1);
     shell_.compute(std::move(work),
-                   [this, owner = std::move(owner), done = std::move(done)](bool succeeded) {
+                   [this, done = unless_gone(std::move(owner), std::move(done))](bool succeeded) {
                      count_computing(-1);
-                     if (const auto held = owner.lock()) {
-                       done(succeeded);
-                     }
-                     after_each_();
+                     done(succeeded);
                    });
+  }
+
+  // The same for Shell::compute_aside(). It does not count as computing.
+  void compute_aside(std::weak_ptr<void> owner, std::function<void()> work,
+                     std::function<void(bool)> done) {
+    shell_.compute_aside(std::move(work), unless_gone(std::move(owner), std::move(done)));
   }
 
   // For how long in all some computation has been waiting or running.
@@ -83,6 +86,15 @@ class Jobs {
   [[nodiscard]] engine::ForEach for_each() const { return shell_.for_each(); }
 
  private:
+  std::function<void(bool)> unless_gone(std::weak_ptr<void> owner, std::function<void(bool)> done) {
+    return [this, owner = std::move(owner), done = std::move(done)](bool succeeded) {
+      if (const auto held = owner.lock()) {
+        done(succeeded);
+      }
+      after_each_();
+    };
+  }
+
   void count_computing(int more) {
     time_computing_ = time_computing();
     counted_at_ = shell_.now();

@@ -206,6 +206,8 @@ void Node::Parts::handle(NodeId from, const NodeMessage& message) {
           [&](const Snapshots& saved) { computation.on_snapshots(from, saved); },
           [&](const PublishedDigests& made) { computation.on_digests(from, made); },
           [&](const OddCopy& odd) { computation.on_odd_copy(odd); },
+          [&](const FetchFit& fetch) { computation.fits().on_fetch(from, fetch); },
+          [&](const FitAnswer& answer) { computation.fits().on_answer(from, answer); },
           [&](const FetchUnsaved& fetch) { reports.on_fetch(from, fetch); },
           [&](const Unsaved& unsaved) { reports.on_unsaved(unsaved); },
           [&](const DescriptionComing& coming) { mesh.seek_description(coming.name, from); },

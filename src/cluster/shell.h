@@ -114,6 +114,10 @@ class Shell {
   // `work` runs on another thread, and compute_threads() of them keep the machine busy. `done` gets
   // false if it threw or crashed; after a crash `work` is never destroyed.
   virtual void compute(std::function<void()> work, std::function<void(bool)> done) = 0;
+  // The same for long work that no tick waits for yet. It gives way to the other.
+  virtual void compute_aside(std::function<void()> work, std::function<void(bool)> done) {
+    compute(std::move(work), std::move(done));
+  }
   [[nodiscard]] virtual std::size_t compute_threads() const = 0;
   // These two are for `work` to call. Idle compute threads help with the first.
   [[nodiscard]] virtual engine::ForEach for_each() { return engine::one_by_one; }

@@ -8,7 +8,6 @@
 #include <new>
 
 #include "base/error.h"
-#include "engine/background.h"
 #include "node/crash_guard.h"
 
 namespace wam::node {
@@ -70,13 +69,8 @@ JobThreads::JobThreads(net::Loop& loop)
                {"wam-upkeep", 1, kUpkeepNiceness},
                {"wam-supply", 1, kUpkeepNiceness}}},
       compute_threads_(std::clamp(usable_processors(), kFewestComputeThreads, kMostComputeThreads)),
-      computers_("wam-compute", compute_threads_ + kSpareComputeThreads, kComputeNiceness) {
-  engine::guard_background_jobs([](const std::function<void()>& job) {
-    if (const std::optional<JobFailure> failure = run_guarded(job)) {
-      throw std::runtime_error(failure->cause);
-    }
-  });
-}
+      computers_("wam-compute", compute_threads_ + kSpareComputeThreads, kComputeNiceness),
+      aside_("wam-fits", compute_threads_, kUpkeepNiceness) {}
 
 void JobThreads::run(cluster::Queue queue, std::function<void()> work, std::function<void()> done) {
   queues_.at(static_cast<std::size_t>(queue))
@@ -91,7 +85,19 @@ void JobThreads::run(cluster::Queue queue, std::function<void()> work, std::func
 void JobThreads::compute(std::function<void()> work, std::function<void(bool)> done) {
   const std::uint64_t id = next_computation_++;
   computations_[id] = {};
-  computers_.submit([this, id, work = std::move(work), done = std::move(done)]() mutable {
+  compute_on(computers_, std::move(work), [this, id, done = std::move(done)](bool succeeded) {
+    computations_.erase(id);
+    done(succeeded);
+  });
+}
+
+void JobThreads::compute_aside(std::function<void()> work, std::function<void(bool)> done) {
+  compute_on(aside_, std::move(work), std::move(done));
+}
+
+void JobThreads::compute_on(Workers& workers, std::function<void()> work,
+                            std::function<void(bool)> done) {
+  workers.submit([this, work = std::move(work), done = std::move(done)]() mutable {
     const auto failure = run_guarded(work);
     if (failure) {
       spdlog::error("a computation failed: {}", failure->cause);
@@ -100,10 +106,7 @@ void JobThreads::compute(std::function<void()> work, std::function<void(bool)> d
       }
     }
     work = nullptr;
-    loop_.post([this, id, done = std::move(done), succeeded = !failure] {
-      computations_.erase(id);
-      done(succeeded);
-    });
+    loop_.post([done = std::move(done), succeeded = !failure] { done(succeeded); });
   });
 }
 
@@ -141,6 +144,7 @@ void JobThreads::for_each(std::size_t count, const std::function<void(std::size_
 
 void JobThreads::stop() {
   computers_.stop();
+  aside_.stop();
   for (Workers& queue : queues_) {
     queue.stop();
   }

@@ -20,6 +20,7 @@ class JobThreads {
 
   void run(cluster::Queue queue, std::function<void()> work, std::function<void()> done);
   void compute(std::function<void()> work, std::function<void(bool)> done);
+  void compute_aside(std::function<void()> work, std::function<void(bool)> done);
   // One for each processor that the node may use at present.
   [[nodiscard]] std::size_t compute_threads() const {
     return std::min(compute_threads_, allowed_processors());
@@ -36,12 +37,15 @@ class JobThreads {
   void stop();
 
  private:
+  void compute_on(Workers& workers, std::function<void()> work, std::function<void(bool)> done);
+
   net::Loop& loop_;
   std::array<Workers, 6> queues_;
   std::size_t compute_threads_;
   std::uint64_t next_computation_ = 0;
   std::map<std::uint64_t, Duration> computations_;  // Those under way, and for how long.
   Workers computers_;
+  Workers aside_;
 };
 
 }  // namespace wam::node

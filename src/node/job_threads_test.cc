@@ -10,7 +10,6 @@
 #include <numeric>
 #include <thread>
 
-#include "engine/background.h"
 #include "net/test_cluster.h"
 #include "node/crash_guard.h"
 
@@ -72,11 +71,6 @@ TEST_F(NodeJobs, AFailingComputationFailsOnlyItself) {
       EXPECT_TRUE(computes([] {}));
     }
   }
-}
-
-TEST_F(NodeJobs, ACrashInTheBackgroundFailsOnlyTheComputationThatTakesItsResult) {
-  EXPECT_FALSE(computes([] { engine::in_background([]() -> int { std::abort(); }).get(); }));
-  EXPECT_TRUE(computes([] { engine::in_background([] { return 1; }).get(); }));
 }
 
 TEST_F(NodeJobs, ACrashedJobIsNeverDestroyedAndOthersAre) {

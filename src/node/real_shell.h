@@ -68,6 +68,9 @@ class RealShell final : public cluster::Shell {
   void compute(std::function<void()> work, std::function<void(bool)> done) override {
     jobs_.compute(std::move(work), std::move(done));
   }
+  void compute_aside(std::function<void()> work, std::function<void(bool)> done) override {
+    jobs_.compute_aside(std::move(work), std::move(done));
+  }
   [[nodiscard]] JobThreads& jobs() { return jobs_; }
   [[nodiscard]] std::size_t compute_threads() const override { return jobs_.compute_threads(); }
   [[nodiscard]] engine::ForEach for_each() override {

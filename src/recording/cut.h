@@ -99,6 +99,9 @@ struct Cut {
   // Tick time has risen ever since this tick, in which it was set back. 0 if it never was.
   engine::TickNumber rising_since = 0;
   Electorate electorate;
+  serial::Edition<4> edition_4;
+  // Fits wait this long past their due time, since the nodes do not have them yet.
+  Duration fit_overtime{};
 
   bool operator==(const Cut&) const = default;
 

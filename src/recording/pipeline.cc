@@ -3,10 +3,13 @@
 #include <tbb/flow_graph.h>
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
+#include <tbb/task_group.h>
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <deque>
+#include <map>
+#include <mutex>
 
 #include "base/contains.h"
 #include "base/error.h"
@@ -66,6 +69,54 @@ bool load_each(const std::vector<SharedBytes>& saved, std::vector<Unit>& units) 
   }
   return true;
 }
+
+// Has free threads make the calibrator's fits before it needs them.
+class FitsAhead {
+ public:
+  FitsAhead() = default;
+  FitsAhead(const FitsAhead&) = delete;
+  FitsAhead& operator=(const FitsAhead&) = delete;
+  ~FitsAhead() {
+    tasks_.cancel();
+    tasks_.wait();
+  }
+
+  // Returns once those that are due up to then are made.
+  void make(const engine::FitJobs& jobs, WallTime due) {
+    if (tbb::this_task_arena::max_concurrency() == 1) {
+      return;
+    }
+    std::erase_if(locks_, [&](const auto& each) { return !contains(jobs, each.first); });
+    for (const std::shared_ptr<engine::FitJob>& job : jobs) {
+      if (std::shared_ptr<std::mutex>& lock = locks_[job]; !lock) {
+        lock = std::make_shared<std::mutex>();
+        tasks_.run([held = std::weak_ptr(job), lock] { make_if_free(held.lock().get(), *lock); });
+      }
+    }
+    for (const std::shared_ptr<engine::FitJob>& job : jobs) {
+      make_if_free(job->due() <= due ? job.get() : nullptr, *locks_[job]);
+    }
+    for (const std::shared_ptr<engine::FitJob>& job : jobs) {
+      if (job->due() <= due) {
+        const std::lock_guard made(*locks_[job]);
+      }
+    }
+  }
+
+ private:
+  static void make_if_free(engine::FitJob* job, std::mutex& mutex) {
+    if (const std::unique_lock lock(mutex, std::try_to_lock); lock && job != nullptr) {
+      try {
+        job->findings();
+      } catch (const std::exception&) {
+        // The calibrator makes it again, and throws.
+      }
+    }
+  }
+
+  tbb::task_group tasks_;
+  std::map<std::shared_ptr<engine::FitJob>, std::shared_ptr<std::mutex>> locks_;
+};
 
 }  // namespace
 
@@ -140,6 +191,7 @@ class Pipeline::Flow {
   std::optional<TickOrder> next_;
   std::size_t filled_ = 0;
   tbb::flow::graph graph_;
+  FitsAhead fits_;
   std::deque<Stage> stages_;  // The first fills.
   std::array<Stage*, kDealers> dealers_{};
   tbb::flow::sequencer_node<Stretch*> in_order_{graph_,
@@ -255,7 +307,9 @@ void Pipeline::Flow::calibrate(Work& work) {
     pipeline_.calibrator_ = {};
     work.input.common = {};
   }
-  work.context = pipeline_.calibrator_.step(work.order.tick, work.order.network, work.input.common);
+  fits_.make(pipeline_.calibrator_.fits(), work.order.tick.time - work.order.fit_overtime);
+  work.context = pipeline_.calibrator_.step(work.order.tick, work.order.network, work.input.common,
+                                            work.order.fit_overtime);
   pipeline_.last_ = work.order.tick;
 }
 

@@ -33,6 +33,7 @@ struct TickOrder {
   // Consecutive ticks of one strand are dealt one at a time, in order, so they may share a decoder.
   std::optional<std::size_t> strand;
   std::uint64_t least_seq = 0;  // See seq_leap.h.
+  Duration fit_overtime{};
 };
 
 // Valid only during the call that it is passed to.

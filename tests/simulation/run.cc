@@ -28,7 +28,9 @@ int draw_size(std::uint64_t seed) {
 class Run {
  public:
   Run(const Plan& plan, Result& result)
-      : plan_(plan), result_(result), world_(plan.seed, plan.nodes.value_or(draw_size(plan.seed))) {
+      : plan_(plan),
+        result_(result),
+        world_(plan.seed, plan.nodes.value_or(draw_size(plan.seed)), plan.idle_stations) {
     result_.summary = fmt::format("{} nodes:", world_.machines.size());
     if (plan.faults.empty() && world_.machines.size() > 1) {
       draw_links();

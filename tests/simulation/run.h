@@ -20,6 +20,7 @@ struct Plan {
   std::optional<int> nodes;
   std::vector<std::string> faults;  // These strike, in this order, and nothing else does.
   int rounds = 1;                   // Of faults and recovery.
+  int idle_stations = 0;            // Sixty make the fits large enough to share.
 };
 
 struct Result {

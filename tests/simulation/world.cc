@@ -12,7 +12,8 @@ recording::Member simulated_member(NodeId id, const std::string& zone) {
   return {.id = id, .name = name, .host = name, .port = net::kDefaultPort, .zone = zone};
 }
 
-World::World(std::uint64_t its_seed, int nodes) : seed(its_seed), timeline(seed) {
+World::World(std::uint64_t its_seed, int nodes, int idle_stations)
+    : seed(its_seed), timeline(seed) {
   const bool three_zones = timeline.chance.percent(50);
   std::vector<recording::Member> members;
   for (NodeId id = 1; id <= static_cast<NodeId>(nodes); ++id) {
@@ -21,6 +22,13 @@ World::World(std::uint64_t its_seed, int nodes) : seed(its_seed), timeline(seed)
   first_settings = net::new_cluster(members);
   first_settings.cluster = timeline.chance.bits();
   first_settings.network = tiny_network();
+  for (int idle = 0; idle < idle_stations; ++idle) {
+    Station station = first_settings.network.stations.back();
+    station.id = 1000 + idle;
+    station.name = fmt::format("idle-{}", idle);
+    station.position.lat_deg += 0.01;
+    first_settings.network.stations.push_back(station);
+  }
   if (nodes == 3 && timeline.chance.percent(10)) {
     first_settings.lane_copies = 3;
   }

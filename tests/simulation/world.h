@@ -26,7 +26,8 @@ struct EngineFault {
 };
 
 struct World {
-  World(std::uint64_t its_seed, int nodes);
+  // The network gets `idle_stations` more, which never connect.
+  World(std::uint64_t its_seed, int nodes, int idle_stations = 0);
 
   Machine& add_machine(NodeId id, const recording::Settings& cluster_file);
   [[nodiscard]] Process* process(NodeId node);  // Null unless it is alive.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "cluster/compute/fit_exchange.h"
 #include "engine/calibration/calibrator.h"
 #include "recording/sorted_block.h"
 
@@ -25,7 +26,7 @@ Bytes calibration_state(ByteView settings, const Bytes& calibrator) {
   return serial::encode(std::tie(decoded, calibrator));
 }
 
-// Only the job of the current step touches this.
+// While a job runs, nothing else touches this.
 struct Calibration::Stage {
   SharedBytes start;  // Until the first step has loaded it.
   std::shared_ptr<const recording::Settings> settings;
@@ -61,7 +62,7 @@ struct Calibration::Stage {
       }
     }
     const std::shared_ptr<const Network> network(settings, &settings->network);
-    auto context = calibrator.step(input.cut->tick, network, common);
+    auto context = calibrator.step(input.cut->tick, network, common, input.cut->fit_overtime);
     return {input.cut,
             input.cut_hash,
             settings,
@@ -71,8 +72,10 @@ struct Calibration::Stage {
   }
 };
 
-Calibration::Calibration(Jobs& jobs, const SavedState& start, UnitHook after_save)
+Calibration::Calibration(Jobs& jobs, FitExchange& fits, const SavedState& start,
+                         UnitHook after_save)
     : jobs_(jobs),
+      fits_(fits),
       after_save_(std::move(after_save)),
       stage_(std::make_shared<Stage>()),
       next_tick_(start.tick + 1) {
@@ -91,6 +94,7 @@ void Calibration::step(Input input) {
         failed_ = !succeeded;
         if (succeeded) {
           bases_.emplace(next_tick_++, basis);
+          fits_.follow(basis->cut->tick, stage_->calibrator.fits());
         }
         if (succeeded && basis->calibrator) {
           save(basis->tick());

@@ -21,6 +21,8 @@ class BlockDealer;
 
 namespace wam::cluster {
 
+class FitExchange;
+
 // For tests, which may spoil what a stage has made.
 using UnitHook = std::function<void(UnitId, TickNumber, Bytes&)>;
 
@@ -53,7 +55,7 @@ class Calibration : public std::enable_shared_from_this<Calibration> {
     bool saves = false;
   };
 
-  Calibration(Jobs& jobs, const SavedState& start, UnitHook after_save);
+  Calibration(Jobs& jobs, FitExchange& fits, const SavedState& start, UnitHook after_save);
 
   [[nodiscard]] TickNumber next_tick() const { return next_tick_; }
   [[nodiscard]] bool busy() const { return busy_; }
@@ -70,6 +72,7 @@ class Calibration : public std::enable_shared_from_this<Calibration> {
   void save(TickNumber tick);
 
   Jobs& jobs_;
+  FitExchange& fits_;
   UnitHook after_save_;
   std::shared_ptr<Stage> stage_;
   TickNumber next_tick_;

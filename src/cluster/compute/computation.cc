@@ -126,6 +126,7 @@ bool Computation::has_work() const {
 
 void Computation::stop_computing() {
   calibration_.reset();
+  fits_->stop();
   crew_->stop(~UnitSet{});
   outbox_.clear();
   keeper_.clear();
@@ -142,6 +143,7 @@ void Computation::stop_all() {
 
 void Computation::review() {
   checkpoints_.review();
+  fits_->review();
   if (has_work()) {
     // Also after the switch: every node may have restarted before this engine's first checkpoint.
     const recording::Upgrade* upgrade = log_.chain().newest_upgrade();
@@ -364,7 +366,7 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
   const std::vector<SavedState> states = state_supply_.from_checkpoint(stages);
   for (const SavedState& state : states) {
     if (state.stage == kCalibratorStage) {
-      calibration_ = std::make_shared<Calibration>(jobs_, state, after_step_);
+      calibration_ = std::make_shared<Calibration>(jobs_, *fits_, state, after_step_);
       calibrated_ = {state.tick + 1, mesh_.now()};
       calibration_began_ = mesh_.now();
     } else if (state.tick + 1 < calibration_->first_kept() ||
@@ -450,6 +452,7 @@ void Computation::tell() {
   });
   newcomers_ &= ~news.live;
   news.computed = calibration_ ? calibration_->next_tick() - 1 : 0;
+  news.fitted_until = fits_->ready_until();
   news.published = publishing_ ? std::optional(publishing_->next_tick() - 1) : std::nullopt;
   news_.publisher_disputed =
       publisher_disputed_at_ && mesh_.now() - *publisher_disputed_at_ < kDisputeShownFor;

@@ -10,6 +10,7 @@
 
 #include "cluster/compute/block_supply.h"
 #include "cluster/compute/duty.h"
+#include "cluster/compute/fit_exchange.h"
 #include "cluster/compute/result_outbox.h"
 #include "cluster/compute/snapshot_supply.h"
 #include "cluster/compute/state_keeper.h"
@@ -33,6 +34,7 @@ class Computation {
   void on_slices(const BlobSlices& slices);
   void on_digests(NodeId node, const PublishedDigests& theirs);
   void on_odd_copy(const OddCopy& odd);
+  [[nodiscard]] FitExchange& fits() { return *fits_; }
 
   void review();   // Decides what to start and stop. Call it every few milliseconds.
   void advance();  // Starts whatever work has its input. Call it after every event.
@@ -94,6 +96,7 @@ class Computation {
   SkipsHeeded heeded_;
   std::vector<recording::Skip> skips_;  // Those that have been heeded, and are still in the chain.
   ResultOutbox outbox_{mesh_, heeded_};
+  std::shared_ptr<FitExchange> fits_ = std::make_shared<FitExchange>(mesh_, jobs_);
   std::shared_ptr<Calibration> calibration_;
   std::shared_ptr<Crew> crew_;
   Seconded seconded_;

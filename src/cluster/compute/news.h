@@ -38,9 +38,10 @@ struct EngineNews {
   UnitSet live;     // It computes these, less than kLiveWithinTicks behind the publishers.
   UnitSet leaving;  // It may let go of these at any moment.
   UnitSet disputed;
-  TickNumber computed = 0;              // By its calibrator.
-  std::optional<TickNumber> published;  // None if it runs no publisher.
-  bool publisher_disputed = false;      // By every other, of late.
+  TickNumber computed = 0;               // By its calibrator.
+  std::optional<WallTime> fitted_until;  // See FitExchange::ready_until().
+  std::optional<TickNumber> published;   // None if it runs no publisher.
+  bool publisher_disputed = false;       // By every other, of late.
   std::vector<recording::Skip> failures;
   // No later cut may skip a stage for these failures, since the node then tries it again.
   TickNumber failures_stand_until = 0;

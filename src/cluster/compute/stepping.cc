@@ -166,7 +166,8 @@ void Computation::step_calibration() {
   const UnitSet to_follow =
       crew_->running() &
       ~crew_->running_where([tick](const Crew::Member& member) { return member.next_tick > tick; });
-  if (auto traffic = traffic_of(tick, lanes_in(to_follow))) {
+  if (auto traffic = traffic_of(tick, lanes_in(to_follow));
+      traffic && fits_->demand(link.cut->tick.time - link.cut->fit_overtime)) {
     calibration_->step({link.cut, link.hash, std::move(traffic->blocks),
                         contains(skipped_in(tick), recording::kCalibratorStage),
                         is_checkpoint_tick(tick)});

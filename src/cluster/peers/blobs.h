@@ -17,7 +17,7 @@
 namespace wam::cluster {
 
 // Each has its own requests and pace, and waits for no other.
-enum class BlobUse : std::uint8_t { kDescription, kStart, kMove, kCheckpoint };
+enum class BlobUse : std::uint8_t { kDescription, kStart, kMove, kCheckpoint, kFit };
 
 struct FetchBlobs {
   struct From {

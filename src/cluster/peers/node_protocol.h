@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/envelope.h"
+#include "cluster/compute/fit_messages.h"
 #include "cluster/compute/messages.h"
 #include "cluster/consensus/messages.h"
 #include "cluster/ingest/messages.h"
@@ -24,11 +25,12 @@ struct DescriptionComing {
   Digest name = 0;
 };
 
-using NodeMessage = std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock,
-                                 BlocksStored, BlockPart, FetchPart, Offer, RelayedOffer, Head,
-                                 FetchCuts, Cuts, Plan, Results, FetchResults, Snapshots, OddCopy,
-                                 Handover, Proposal, BlockAbsent, PublishedDigests, FetchUnsaved,
-                                 Unsaved, DescriptionComing, FetchBlobs, BlobSlices, QueuedLinks>;
+using NodeMessage =
+    std::variant<Heartbeat, recording::Settings, ChangeSettings, StoreBlock, BlocksStored,
+                 BlockPart, FetchPart, Offer, RelayedOffer, Head, FetchCuts, Cuts, Plan, Results,
+                 FetchResults, Snapshots, OddCopy, Handover, Proposal, BlockAbsent,
+                 PublishedDigests, FetchUnsaved, Unsaved, DescriptionComing, FetchBlobs, BlobSlices,
+                 QueuedLinks, FetchFit, FitAnswer>;
 
 // Nodes with different engines ignore each other, so only one engine ever runs in a cluster.
 struct FromNode {

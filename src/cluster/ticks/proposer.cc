@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/contains.h"
+#include "cluster/compute/fit_exchange.h"
 #include "cluster/consensus/inquiry.h"
 #include "cluster/consensus/membership.h"
 #include "cluster/consensus/pairing.h"
@@ -334,6 +335,7 @@ recording::Cut Proposer::next_cut() {
   clock_.stamp(cut, last, mesh_.now());
   shedder_.decide(cut.tick, heard_by_all_consumers(mesh_), pressure_in(mesh_), mesh_.round_trip());
   cut.tick.faults = faults_of_cluster(mesh_, cut.tick.time);
+  cut.fit_overtime = fit_overtime(mesh_, cut.tick.time);
   cut.floors =
       mesh_.mine().storage.true_floors.value_or(last.floors).at_least(mesh_.mine().storage.floors);
   if (last.epoch != cut.epoch) {

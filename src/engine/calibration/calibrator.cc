@@ -126,9 +126,9 @@ struct Calibrator::State {
     fit.hear(samples, records, *sites, now);
   }
 
-  void listen(WallTime now, bool edited, bool is_shedding) {
+  void listen(WallTime now, bool edited, bool is_shedding, Duration fit_overtime) {
     const bool urgent = timekeeper.listen(records, now);
-    const bool corrected = fit.put_in_force(records, *surveyed, now);
+    const bool corrected = fit.put_in_force(records, *surveyed, now, fit_overtime);
     if (corrected) {
       sites = corrected_sites(*surveyed, records);
     }
@@ -192,7 +192,7 @@ Calibrator& Calibrator::operator=(Calibrator&& other) noexcept = default;
 
 std::shared_ptr<const Context> Calibrator::step(const Tick& tick,
                                                 const std::shared_ptr<const Network>& network,
-                                                const CommonInput& input) {
+                                                const CommonInput& input, Duration fit_overtime) {
   State& state = *state_;
   const WallTime now = tick.time;
   const bool edited = state.revision != network->revision;
@@ -205,7 +205,8 @@ std::shared_ptr<const Context> Calibrator::step(const Tick& tick,
     state.garbling.choose(now - std::exchange(state.studied_at, now), tick.shedding);
   }
   if (edited || kListen.falls_between(state.last_time, now)) {
-    state.listen(now, edited, tick.shedding >= Shedding::kSurplus || tick.put_off_pct > 0);
+    state.listen(now, edited, tick.shedding >= Shedding::kSurplus || tick.put_off_pct > 0,
+                 fit_overtime);
   }
   state.watch_links(input, now);
   if (edited || kReview.falls_between(state.last_time, now)) {
@@ -219,6 +220,8 @@ std::shared_ptr<const Context> Calibrator::step(const Tick& tick,
       find_lacks(state.records, *state.health, state.timekeeper.tie(), now), state.fit.doubts(),
       state.others.errors()});
 }
+
+FitJobs Calibrator::fits() const { return state_->fit.jobs(); }
 
 Bytes Calibrator::save() const { return pack(kSavedFormat, *state_); }
 

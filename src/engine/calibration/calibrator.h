@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "engine/calibration/fit/fit_job.h"
 #include "engine/routing.h"
 #include "engine/tick.h"
 
@@ -19,10 +20,14 @@ class Calibrator {
   Calibrator(Calibrator&& other) noexcept;
   Calibrator& operator=(Calibrator&& other) noexcept;
 
-  // `network` is the description in force, which has changed if its revision has.
+  // `network` is the description in force, which has changed if its revision has. Fits come into
+  // force once they are `fit_overtime` past due.
   [[nodiscard]] std::shared_ptr<const Context> step(const Tick& tick,
                                                     const std::shared_ptr<const Network>& network,
-                                                    const CommonInput& input);
+                                                    const CommonInput& input,
+                                                    Duration fit_overtime = {});
+  // Those that are under way after the last step. The caller should have them made meanwhile.
+  [[nodiscard]] FitJobs fits() const;
 
   // Equal histories give equal bytes, and a loaded copy goes on exactly as the original does.
   [[nodiscard]] Bytes save() const;

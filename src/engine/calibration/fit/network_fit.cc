@@ -7,7 +7,7 @@
 #include <map>
 #include <ranges>
 
-#include "engine/background.h"
+#include "base/serial.h"
 #include "engine/calibration/fit/intake.h"
 #include "engine/calibration/fit/path_means.h"
 #include "engine/calibration/fit/seams.h"
@@ -25,7 +25,7 @@ constexpr std::size_t kOneOwnIn = 3;
 
 // A fit is allowed this long, and as long again for each so many hearings. That is about ten times
 // what it takes.
-constexpr Duration kShortestDelay = 200ms;
+constexpr Duration kShortestDelay = kShortestFitDelay;
 constexpr Duration kLongestDelay = 1s;
 constexpr std::size_t kHearingsForADelay = 3000;
 // A region is fitted again after this for each so many hearings, and at least twice this: a large
@@ -129,7 +129,7 @@ void NetworkFit::adopt(const Sites& surveyed) {
   }
   for (Region& region : regions_) {
     region.own.clear();
-    if (region.job && !region.job->result.valid()) {
+    if (region.job && !region.job->work) {
       region.launch();
     }
   }
@@ -199,8 +199,7 @@ Duration NetworkFit::Region::lean(float& sum, float late_sigmas, WallTime now) {
 }
 
 void NetworkFit::Region::launch() {
-  job->result =
-      in_background([last = findings, news = job->news] { return fit_region(*last, *news); });
+  job->work = std::make_shared<FitJob>(name, job->due, findings, job->news);
 }
 
 bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_shedding) const {
@@ -313,16 +312,28 @@ void NetworkFit::start(const Records& records, const Sites& surveyed, WallTime n
     const std::size_t hearings = news->hearing_count() + region->findings->hearings;
     const Duration delay =
         kShortestDelay * static_cast<std::int64_t>(1 + hearings / kHearingsForADelay);
+    region->name = digest(serial::encode(std::tie(region->name, region->centre, *news)));
     region->job = {std::move(news), now + std::min(delay, kLongestDelay)};
     region->launch();
   }
 }
 
-bool NetworkFit::put_in_force(Records& records, const Sites& surveyed, WallTime now) {
+FitJobs NetworkFit::jobs() const {
+  FitJobs jobs;
+  for (const Region& region : regions_) {
+    if (region.job && region.job->work) {
+      jobs.push_back(region.job->work);
+    }
+  }
+  return jobs;
+}
+
+bool NetworkFit::put_in_force(Records& records, const Sites& surveyed, WallTime now,
+                              Duration overtime) {
   std::vector<const Region*> done;
   for (Region& region : regions_) {
-    if (region.job && region.job->due <= now) {
-      region.findings = std::make_shared<const Findings>(region.job->result.get());
+    if (region.job && region.job->due + overtime <= now) {
+      region.findings = region.job->work->findings();
       region.job.reset();
       done.push_back(&region);
     }

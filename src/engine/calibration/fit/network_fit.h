@@ -1,13 +1,12 @@
 // Divides the network into regions, has each fitted outside the tick, and puts the results in
 // force.
 //
-// A fit is a pure function of the evidence at one tick, and comes into force at a later one that
-// follows from the same evidence. That tick waits for it if it must, so threads change nothing.
+// A fit is a pure function of the evidence at one tick. It is due at a time that follows from the
+// same evidence, and comes into force once the ticks allow it no more overtime.
 // Saved state has the input of a fit that is under way, and a loaded copy makes it again.
 #pragma once
 
 #include <cstdint>
-#include <future>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,6 +14,7 @@
 #include <vector>
 
 #include "engine/calibration/fit/findings.h"
+#include "engine/calibration/fit/fit_job.h"
 #include "engine/calibration/records.h"
 #include "engine/calibration/reply_sampler.h"
 
@@ -30,10 +30,12 @@ class NetworkFit {
             WallTime now);
 
   // Returns whether any correction in `records` has changed.
-  [[nodiscard]] bool put_in_force(Records& records, const Sites& surveyed, WallTime now);
+  [[nodiscard]] bool put_in_force(Records& records, const Sites& surveyed, WallTime now,
+                                  Duration overtime);
   // Starts the fits that are due. While the cluster sheds load, fewer are.
   void start(const Records& records, const Sites& surveyed, WallTime now, bool is_shedding);
 
+  [[nodiscard]] FitJobs jobs() const;
   [[nodiscard]] const Doubts& doubts() const { return doubts_; }
   [[nodiscard]] const std::shared_ptr<const HeightMap>& heights() const { return heights_; }
   [[nodiscard]] Air air() const { return air_of(air_); }
@@ -49,7 +51,7 @@ class NetworkFit {
   struct Job {
     std::shared_ptr<const Evidence> news;
     WallTime due;
-    std::future<Findings> result;
+    std::shared_ptr<FitJob> work;
 
     template <class Self>
     static auto fields(Self& self) {
@@ -64,12 +66,13 @@ class NetworkFit {
     bool leans = false;  // One of its stations has been late or early in several running.
     WallTime haste_paid_at;
     std::optional<Job> job;
+    Digest name = 0;                // Of its latest fit.
     std::vector<StationIndex> own;  // Not saved.
 
     template <class Self>
     static auto fields(Self& self) {
       return std::tie(self.centre, self.findings, self.replies, self.surprises, self.leans,
-                      self.haste_paid_at, self.job);
+                      self.haste_paid_at, self.job, self.name);
     }
     void launch();
     // Adds a residual to its station's sum. Returns how much sooner its next reply is wanted.

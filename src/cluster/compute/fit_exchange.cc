@@ -1,0 +1,285 @@
+#include "cluster/compute/fit_exchange.h"
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <utility>
+
+#include "base/contains.h"
+#include "recording/compression.h"
+
+namespace wam::cluster {
+namespace {
+
+// Below the first a fit takes about a millisecond, and is left to the tick that needs it. Below the
+// second it costs less to make than to send.
+constexpr std::size_t kFewestStationsToMakeAhead = 20;
+constexpr std::size_t kFewestStationsToShare = 60;
+constexpr std::size_t kMakers = 2;
+// A node that is further behind this one would keep it waiting.
+constexpr TickNumber kMakerWithinTicks = 40;
+
+// No request is repeated. After the first of these a node makes the fit itself, and after the
+// second if a tick is waiting for it.
+constexpr Duration kPatience = 8s;
+constexpr Duration kPatienceOfATick = 300ms;
+// A node that starts goes through the ticks since a checkpoint.
+constexpr Duration kKeptFor = 12s;
+// The calibrator looks for those that are due this often.
+constexpr Duration kLateAfter = 100ms;
+constexpr std::size_t kLargestResultBytes = 256 << 20;
+constexpr std::size_t kHoldersAtOnce = 3;
+
+// For rendezvous hashing, by which a loss moves only the lost node's share.
+Digest rank_of(Digest subject, NodeId node) {
+  return digest(std::bit_cast<std::array<std::uint8_t, 2 * sizeof(Digest)>>(
+      std::array<Digest, 2>{subject, node}));
+}
+
+}  // namespace
+
+Duration fit_overtime(const View& view, WallTime time) {
+  Duration overtime{};
+  for (const Peer& peer : view.peers()) {
+    const EngineNews& news = peer.news.engine;
+    if (peer.responsive && news.fitted_until && (news.live.any() || news.published)) {
+      overtime = std::max(overtime, time - *news.fitted_until);
+    }
+  }
+  return std::min(overtime, kMostFitOvertime);
+}
+
+void FitExchange::follow(const engine::Tick& tick, const engine::FitJobs& jobs) {
+  tick_ = tick.number;
+  time_ = tick.time;
+  std::erase_if(fits_, [&](const auto& each) { return !contains(jobs, each.second.job); });
+  for (const std::shared_ptr<engine::FitJob>& job : jobs) {
+    if (job->stations() < kFewestStationsToMakeAhead) {
+      continue;
+    }
+    if (const auto [at, is_new] = fits_.try_emplace(job->name(), Fit{job, mesh_.now()}); is_new) {
+      seek(at->second);
+    }
+    if (const auto kept = kept_.find(job->name()); kept != kept_.end()) {
+      kept->second.used = mesh_.now();
+    }
+  }
+  if (std::ranges::any_of(jobs, [&](const auto& job) { return time_ - job->due() > kLateAfter; })) {
+    mesh_.count("ticks_with_late_fits");
+  }
+  advance();
+}
+
+void FitExchange::stop() {
+  tick_ = 0;
+  fits_.clear();
+}
+
+void FitExchange::review() {
+  if (mesh_.now() - reviewed_ < engine::kTickLength) {
+    return;
+  }
+  reviewed_ = mesh_.now();
+  for (Fit& fit : std::views::values(fits_)) {
+    seek(fit);
+    // Its thread is starved or stuck, so the tick had better make it.
+    if (fit.is_demanded && reviewed_ - fit.since > kMostFitOvertime) {
+      fit.state = State::kDone;
+    }
+  }
+  std::erase_if(kept_, [&](const auto& each) { return reviewed_ - each.second.used > kKeptFor; });
+  std::erase_if(requests_, [&](const Request& each) { return reviewed_ - each.since > kPatience; });
+  advance();
+}
+
+std::optional<WallTime> FitExchange::ready_until() const {
+  WallTime first_lacking = time_ + engine::kShortestFitDelay;
+  for (const Fit& fit : std::views::values(fits_)) {
+    if (fit.state != State::kDone) {
+      first_lacking = std::min(first_lacking, fit.job->due());
+    }
+  }
+  const bool makes_ahead = mesh_.settings().network.stations.size() >= kFewestStationsToMakeAhead;
+  return tick_ > 0 && makes_ahead ? std::optional(first_lacking - 1ns) : std::nullopt;
+}
+
+bool FitExchange::demand(WallTime due) {
+  bool has_all = true;
+  for (Fit& fit : std::views::values(fits_)) {
+    fit.is_demanded = fit.state != State::kDone && fit.job->due() <= due;
+    has_all = has_all && !fit.is_demanded;
+  }
+  return has_all;
+}
+
+std::vector<NodeId> FitExchange::makers_of(const Fit& fit) const {
+  std::vector<std::pair<Digest, NodeId>> ranked;
+  for (const Peer& peer : mesh_.peers()) {
+    if (peer.id() == mesh_.self() ||
+        (fit.job->stations() >= kFewestStationsToShare && peer.responsive &&
+         peer.news.engine.fitted_until && peer.news.engine.computed + kMakerWithinTicks > tick_ &&
+         !contains(fit.declined, peer.id()))) {
+      ranked.emplace_back(rank_of(fit.job->name(), peer.id()), peer.id());
+    }
+  }
+  std::ranges::sort(ranked);
+  const auto nodes = std::views::values(ranked);
+  return {nodes.begin(), nodes.end()};
+}
+
+void FitExchange::seek(Fit& fit) {
+  if (fit.state != State::kSought) {
+    return;
+  }
+  std::vector<NodeId> makers = makers_of(fit);
+  makers.resize(std::min(makers.size(), kMakers));
+  const bool is_agreed = fit.results.size() >= kMakers;
+  if ((contains(makers, mesh_.self()) && !is_agreed) ||
+      mesh_.now() - fit.since >
+          (fit.is_demanded ? kPatienceOfATick + 4 * mesh_.round_trip() : kPatience)) {
+    fit.state = State::kToMake;
+    return;
+  }
+  for (const NodeId maker : makers) {
+    if (!is_agreed && !contains(fit.asked, maker)) {
+      fit.asked.push_back(maker);
+      mesh_.send(maker, FetchFit{fit.job->name(), tick_});
+    }
+  }
+}
+
+void FitExchange::on_fetch(NodeId node, const FetchFit& fetch) {
+  if (const Request request{node, fetch, mesh_.now()}; !try_to_answer(request)) {
+    requests_.push_back(request);
+  }
+}
+
+// Nodes may differ on whose turn it is, so being asked makes it this node's.
+bool FitExchange::try_to_answer(const Request& request) {
+  const auto [name, tick] = request.fetch;
+  if (const auto kept = kept_.find(name); kept != kept_.end()) {
+    mesh_.send(request.node, FitAnswer{name, kept->second.result});
+    return true;
+  }
+  const auto fit = fits_.find(name);
+  if (fit != fits_.end() && fit->second.state == State::kSought) {
+    fit->second.state = State::kToMake;
+  }
+  if (fit != fits_.end() ? fit->second.state != State::kDone : tick_ > 0 && tick_ < tick) {
+    return false;
+  }
+  mesh_.send(request.node, FitAnswer{name});
+  return true;
+}
+
+void FitExchange::on_answer(NodeId node, const FitAnswer& answer) {
+  const auto found = fits_.find(answer.name);
+  if (found == fits_.end() || found->second.state != State::kSought) {
+    return;
+  }
+  Fit& fit = found->second;
+  if (!answer.result) {
+    fit.declined.push_back(node);
+  } else if (fit.results.empty() ||
+             fit.results.begin()->second.contents == answer.result->contents) {
+    fit.results[node] = *answer.result;
+  } else {
+    mesh_.count("fits_disputed");
+    mesh_.shell().log(Severity::kError, "two nodes differ on a region's fit; making it here");
+    fit.state = State::kToMake;
+  }
+  seek(fit);
+  advance();
+}
+
+void FitExchange::fetch_results() {
+  std::vector<Blobs::Wanted> wanted;
+  for (Fit& fit : std::views::values(fits_)) {
+    if (fit.state != State::kSought || fit.results.size() < kMakers) {
+      continue;
+    }
+    // Each maker serves half of the nodes, while both are there.
+    const auto [holder, result] = *std::ranges::max_element(fit.results, {}, [&](const auto& each) {
+      const Peer* const peer = mesh_.peer(each.first);
+      return std::pair(peer != nullptr && peer->responsive, rank_of(mesh_.self(), each.first));
+    });
+    if (SharedBytes blob = mesh_.blobs().find(result.blob)) {
+      take(fit, std::move(blob));
+    } else {
+      wanted.push_back({result.blob, {holder}});
+    }
+  }
+  mesh_.blobs().seek(BlobUse::kFit, wanted, {.holders_at_once = kHoldersAtOnce});
+}
+
+void FitExchange::advance() {
+  std::erase_if(requests_, [&](const Request& request) { return try_to_answer(request); });
+  fetch_results();
+  while (making_ < std::max<std::size_t>(jobs_.compute_threads() / 2, 1)) {
+    Fit* first = nullptr;
+    for (Fit& fit : std::views::values(fits_)) {
+      if (fit.state == State::kToMake && (first == nullptr || fit.job->due() < first->job->due())) {
+        first = &fit;
+      }
+    }
+    if (first == nullptr) {
+      return;
+    }
+    make(*first);
+  }
+}
+
+// If it fails, the calibrator makes it again and fails in turn, which is dealt with as usual.
+void FitExchange::make(Fit& fit) {
+  fit.state = State::kBusy;
+  ++making_;
+  mesh_.count("fits_made");
+  const bool is_shared =
+      fit.job->stations() >= kFewestStationsToShare && mesh_.peers().size() > kMakers;
+  const auto made = std::make_shared<Kept>();
+  jobs_.compute_aside(
+      weak_from_this(),
+      [job = fit.job, is_shared, made] {
+        job->findings();
+        if (is_shared) {
+          const Bytes saved = job->save();
+          made->blob = share(recording::compress(saved, recording::Redundancy::kRepeatedStretches));
+          made->result = {digest(saved), digest(*made->blob)};
+        }
+      },
+      [this, job = fit.job, made](bool succeeded) {
+        --making_;
+        if (succeeded && made->blob) {
+          made->used = mesh_.now();
+          mesh_.blobs().offer(made->result.blob, made->blob);
+          kept_[job->name()] = *made;
+        }
+        finish(job, State::kDone);
+      });
+}
+
+void FitExchange::take(Fit& fit, SharedBytes blob) {
+  fit.state = State::kBusy;
+  mesh_.count("fits_fetched");
+  mesh_.count("fit_bytes_fetched", blob->size());
+  const auto is_sound = std::make_shared<bool>();
+  jobs_.compute_aside(
+      weak_from_this(),
+      [job = fit.job, blob = std::move(blob), contents = fit.results.begin()->second.contents,
+       is_sound] {
+        const std::optional<Bytes> saved = recording::expand(*blob, kLargestResultBytes);
+        *is_sound = saved && digest(*saved) == contents && job->load(*saved);
+      },
+      [this, job = fit.job, is_sound](bool succeeded) {
+        finish(job, succeeded && *is_sound ? State::kDone : State::kToMake);
+      });
+}
+
+void FitExchange::finish(const std::shared_ptr<engine::FitJob>& job, State state) {
+  if (const auto fit = fits_.find(job->name()); fit != fits_.end() && fit->second.job == job) {
+    fit->second.state = state;
+  }
+  advance();
+}
+
+}  // namespace wam::cluster
