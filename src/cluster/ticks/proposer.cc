@@ -175,8 +175,11 @@ Duration Proposer::extra_patience() const {
 Duration Proposer::patience_with_partner() const {
   const Party partner = tenure_.partner();
   const bool is_only_hope = is_at_hand(mesh_, partner) && !has_third_voter(mesh_, partner.node);
+  // A partner that alone is far away is not waited for.
+  const Duration distance = std::clamp(mesh_.links().round_trip(partner.node),
+                                       2 * mesh_.round_trip(), 6 * mesh_.round_trip());
   return (is_only_hope ? kPatienceWithLastPartner : kPatienceWithPartner) +
-         std::max(2 * recent_probe_, 2 * mesh_.round_trip()) + extra_patience();
+         std::max(2 * recent_probe_, distance) + extra_patience();
 }
 
 SteadyTime Proposer::due() {
