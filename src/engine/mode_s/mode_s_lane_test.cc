@@ -143,6 +143,21 @@ TEST(ModeSLane, GarbledRepliesVouchForAnAddressSoThatOneGoodFixIsReported) {
   EXPECT_LT(error_m(reports[0], flight), 30);
 }
 
+TEST(ModeSLane, AFixThatFitsOnlyWithoutOneOfSixStationsIsNotReportedAlone) {
+  for (int late = 0; late < 6; ++late) {
+    Sky sky;
+    const Flight flight;
+    const WallTime clear = kStart + 6s;
+    sky.link = [&](StationId id, WallTime sent) {
+      return id <= (sent == clear ? 6U : 2U) ? std::optional<Duration>(30ms) : std::nullopt;
+    };
+    sky.fly(flight, 0s, 10s);
+    sky.send(altitude_reply(flight.address, 3000), flight.at(clear), clear);
+    sky.receptions.rbegin()[late].arrival.ns += 5000;
+    EXPECT_TRUE(sky.run(10s).mode_s.reports.empty()) << late;
+  }
+}
+
 // Each reply is heard by another pair of stations.
 void hear_by_pairs(Sky& sky) {
   sky.link = [](StationId station, WallTime sent) {

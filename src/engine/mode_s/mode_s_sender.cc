@@ -177,7 +177,8 @@ int ModeSSender::evidence_of(const SolvedReply& reply) const {
     return kSlowEvidence;
   }
   if (aircraft_.size() == 1 && is_real()) {
-    return tested ? kQuickEvidence : 2;
+    // Bad clocks may be why the others went unsolved, and then one fits by leaving out a sound one.
+    return reply.fix.spare - reply.fix.left_out >= 2 ? kQuickEvidence : 2;
   }
   return is_guarded(reply.frame) ? 2 : 1;
 }
