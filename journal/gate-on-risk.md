@@ -62,6 +62,8 @@ Mode S slots without a report rose in `site_in_doubt` (0 to 470), `uncertain` (8
 
 The first three together gain 1.7, so about 0.8 is not traced.
 
+Paths also move as cells first join. That made some 25 sound sites of each region suspect for a day. Now only a tested station's change does, which gains 0.3 point.
+
 **What to try.** From 12 to 18 s, the fit's deviation between the stations of one fix reaches 37 m in a twentieth of fixes, from 19 m just before. My reading is that cells join into long chains then, and the fit adds up each path's filter variance along them.
 The clocks' own variance has that noise already, and it errs high: the median fix has a chi-square of 0.1 to 0.3 for each spare station. A tenth of the paths' variance in `add_paths` gained 0.8 point at the same p95.
 That is a tuned factor, which would also make sound paths look faulty, and it was run on no faulty network. The sound form would count a path's noise only around loops.

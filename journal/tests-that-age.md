@@ -63,7 +63,7 @@ What was left were single fixes of 150 to 160 m, on six maps of the 120. Log odd
 Two known draws then missed, each for an older flaw:
 
 - **10000104.** A station's move led at 20 to 1 when its replies were dropped. But it became only as suspect as fifteen other faults, and stayed at 7% for half an hour. The leaders are now ten times as suspect again, which left 0 wrong reports for 5.
-  Those reports were 117 m aside and 100 m low, and the gate judged each part against 150 m. It now judges a height in three dimensions. That did not mend this draw, and costs `peak` 0.3 point of its heights.
+  Those reports were 117 m aside and 100 m low, and the gate judged each part against 150 m. It now judges a height in three dimensions. That did not mend this draw, and at first took `ordinary-day` from 94 to 82% with a height. Counting only the risk beyond the place's own gives 93%.
 - **9310968.** Two of six stations are swapped, and the search piled up eleven faults. It found the truth only when a chance change dropped the replies. A story with a fault for each station now also starts from nothing, which gave 35% delivered for 0%. That is still by luck: two later commits gave 0 and 16%.
 
 **New maps showed that it was not over.** Seven of maps 121 to 300 had wrong fixes, up to 34% of them and one 632 m off. So had 13042763 with `--mode-ac-share 0.85 --seconds 90`, whose beacon moves faster.

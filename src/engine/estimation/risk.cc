@@ -276,10 +276,12 @@ class Stories {
         kMinorShare * aside_m2.trace() + (1 - kMinorShare) * square(major_sigma_m(aside_m2));
     add_to(sums_[kPlace], level_m, level_m2, noise_m2_, usual_risk_);
     // The promise of a report with a height is in three dimensions, and one fault moves all three.
+    // What the place misses by itself is no fault of the height.
+    const double aside = chance_of_miss(level_m, level_m2 + noise_m2_);
     add_to(sums_[kTimedHeight], maths::hypot(level_m, mean_m[2]), level_m2 + spread_m2(2, 2),
-           height_noise_m2_, 0);
+           height_noise_m2_, aside);
     add_to(sums_[kMap], maths::hypot(level_m, mean_m[3]), level_m2 + spread_m2(3, 3),
-           square(kAltimeterSigmaM), 0);
+           square(kAltimeterSigmaM), aside);
   }
 
   [[nodiscard]] std::optional<Doubt> doubt_of(Quantity quantity) const {

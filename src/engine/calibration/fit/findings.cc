@@ -83,12 +83,15 @@ Story carried_over(const Findings& last, const Evidence& evidence) {
   return story;
 }
 
-// Loops share a change among their paths, so any site at the end of one may have moved.
-void suspect_changed_paths(const Evidence& last, const Evidence& evidence, Story& story) {
+// Loops share a change among their paths, so any site at the end of one may have moved. Paths also
+// change as cells first join, while their stations are untested anyway.
+void suspect_changed_paths(const Findings& last, const Evidence& evidence, Story& story) {
   for (const PathError& path : evidence.paths) {
     const SurveyedSite& station =
         evidence.stations[*Evidence::find(evidence.stations, path.station)];
-    const bool has_changed = station.steady_since > last.time && !last.replies.empty();
+    const auto was = Evidence::find(last.evidence.stations, path.station);
+    const bool was_tested = was && last.stations[*was].correction.is_tested;
+    const bool has_changed = station.steady_since > last.evidence.time && was_tested;
     if (has_changed) {
       story.stations[station.id].drifts_until = evidence.time + Story::kStirsFor;
     }
@@ -331,7 +334,7 @@ Findings fit_region(const Findings& last, Evidence news) {
                           last.evidence.replies.end());
   evidence.drop_outdated();
   Story start = carried_over(last, evidence);
-  suspect_changed_paths(last.evidence, evidence, start);
+  suspect_changed_paths(last, evidence, start);
   place_new_replies(evidence, start);
   evidence.thin();
 
