@@ -71,3 +71,22 @@ Crystals wander faster than that lets the rate follow. The line runs through the
 | 30 | 97, 95, 98% | 83% |
 
 I chose 15.
+
+## Islands that vouched for each other
+
+In odd network 11005940, two islands west of an airport drifted from three east of it at 120 ns/s, up to 1.4 µs, and 92 reports were 160 to 330 m off. All the aircraft were low and between the two groups, so their places took the offset up.
+Every tie still claimed 40 ns. The prior that I chose above was the cause: each reply assumed anew that all other parts were within 40 ns, so each eastern island was measured against its own neighbours and filed against the west.
+No width of that prior is sound, since it is counted once for each reply.
+
+Now a reply has a free offset for every part, and is split into independent sums of them. Each island's neighbours are fitted together from those sums, and the covariance says which ties hold.
+One fit of all islands would be simpler, but its cost grows with their cube, inside the tick. I did not build it.
+
+| | wrong reports | delivered | 3-D p95 |
+|---|---|---|---|
+| 11005940 | 92, now 0 | 53%, now 57% | |
+| 9310633 | 0 | 95%, the same | 50 m, now 46 |
+| 12000458 | 0 | 88%, the same | 52 m, now 59 |
+| 11002599 | 0 | 95%, the same | 80 m, now 69 |
+| `ordinary-day` 7101 | 0, now 1 | 94.3%, now 94.5% | |
+
+The odd networks' new figures also have a change to which sites are suspect. The test is `OddNetworks.IslandsThatOnlyAircraftTieDoNotDriftApart`.

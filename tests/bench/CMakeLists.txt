@@ -82,6 +82,7 @@ if(NOT WAM_SANITIZE)
                --seconds 90 13030139 13034487 13044976)
   wam_odd_test(OddNetworks.ABeaconThatCreepsUnderModeAcAloneSpoilsNoReports 11002810)
 
+  wam_odd_test(OddNetworks.IslandsThatOnlyAircraftTieDoNotDriftApart 11005940)
   wam_odd_test(OddNetworks.ABeaconThatIsDrivenAwayUnseenSpoilsNoReports --mode-ac-share 0.85
                --seconds 90 13042763)
 

@@ -1,9 +1,8 @@
 #include "engine/calibration/network_time/crossings.h"
 
-#include <Eigen/Cholesky>
 #include <algorithm>
-#include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
+#include <ranges>
 
 #include "engine/calibration/network_time/cross_check.h"
 #include "geo/maths.h"
@@ -16,6 +15,7 @@ using maths::square;
 // A reply that tells less is too far from linear, and one that fits worse has an echo in it.
 constexpr double kWorstSigmaNs = 200;
 constexpr double kWorstChiSquarePerSpare = 5;
+constexpr double kLeastFactor = 1e-9;  // Less is rounding.
 
 struct Member {
   Arrival arrival;
@@ -94,66 +94,107 @@ bool solve_at_home(Solved& reply, double pressure_alt_m, const ClockTable& table
   return true;
 }
 
-// How late `part` is against that of the first member, in nanoseconds. The other parts at home may
-// be off too. Were they taken as right, every part would be moved for the error of any one.
-std::optional<Discrepancy> lateness_of(PartId part, const Solved& reply) {
-  using Vector = Eigen::Matrix<double, 5, 1>;
-  struct Sums {
-    Vector slope = Vector::Zero();
-    double residual = 0;
-    double weight = 1 / square(kWorstTieNs * kLightMetresPerNs);
-  };
-  boost::container::small_flat_map<PartId, Sums, 8> others;
-  Eigen::Matrix<double, 5, 5> information = Eigen::Matrix<double, 5, 5>::Zero();
-  Vector gradient = Vector::Zero();
+// The normal equations of a reply's place and send time, and then of how late each part is.
+struct Equations {
+  static constexpr int kMost = 4 + kMostArrivals;
+
+  boost::container::static_vector<const Member*, kMostArrivals> firsts;  // Of each part.
+  Eigen::Matrix<double, Eigen::Dynamic, Eigen::Dynamic, 0, kMost, kMost> information;
+  Eigen::Matrix<double, Eigen::Dynamic, 1, 0, kMost> gradient;
   double squares = 0;
-  int spare = -5;
-  for (std::size_t i = 0; i < reply.check.rows.size(); ++i) {
-    const bool is_height = i == reply.members.size();
-    const bool in_part = !is_height && reply.members[i].part == part;
-    if (i >= reply.home && !in_part && !is_height) {
-      continue;
+  int spare = 0;
+
+  // Of the members at home, and of `guest`. No part is taken to be nearly right: two groups of them
+  // would then vouch for each other while they drift apart.
+  Equations(const Solved& reply, std::optional<PartId> guest) {
+    const auto part_of = [](const Member* member) { return member->part; };
+    boost::container::static_vector<std::pair<std::size_t, int>, kMostArrivals + 1> rows;
+    for (std::size_t i = 0; i < reply.members.size(); ++i) {
+      const Member& member = reply.members[i];
+      if (i < reply.home || member.part == guest) {
+        const auto part = std::ranges::find(firsts, member.part, part_of) - firsts.begin();
+        rows.emplace_back(i, 4 + part);
+        firsts.resize(std::max<std::size_t>(firsts.size(), part + 1), &member);
+      }
     }
-    const CrossCheck::Row& row = reply.check.rows[i];
-    Vector slope;
-    slope << row.slope, in_part ? kLightMetresPerNs : 0;
-    information += (row.weight * slope) * slope.transpose();
-    gradient += row.weight * row.residual_m * slope;
-    squares += row.weight * square(row.residual_m);
-    ++spare;
-    if (!is_height && !in_part && reply.members[i].part != reply.members.front().part) {
-      Sums& sums = others[reply.members[i].part];
-      sums.slope += row.weight * slope;
-      sums.residual += row.weight * row.residual_m;
-      sums.weight += row.weight;
+    rows.emplace_back(reply.members.size(), 0);
+    const int size = 4 + static_cast<int>(firsts.size());
+    information.setZero(size, size);
+    gradient.setZero(size);
+    for (const auto& [i, column] : rows) {
+      const CrossCheck::Row& row = reply.check.rows[i];
+      decltype(gradient) slope = kLightMetresPerNs * decltype(gradient)::Unit(size, column);
+      slope.head<4>() = row.slope;
+      information += (row.weight * slope).lazyProduct(slope.transpose());
+      gradient += row.weight * row.residual_m * slope;
+      squares += row.weight * square(row.residual_m);
+      ++spare;
+    }
+    for (int column = 0; column < 4; ++column) {
+      eliminate(column);
     }
   }
-  // Eliminates their unknown offsets.
-  for (const auto& [other, sums] : others) {
-    information -= sums.slope * sums.slope.transpose() / sums.weight;
-    gradient -= sums.slope * sums.residual / sums.weight;
-    squares -= square(sums.residual) / sums.weight;
+
+  void eliminate(int column) {
+    const double weight = information(column, column);
+    const double value = gradient[column] / weight;
+    const decltype(gradient) shared = information.col(column);
+    information -= (shared / weight).lazyProduct(shared.transpose());
+    gradient -= value * shared;
+    squares -= weight * square(value);
+    --spare;
   }
-  const auto factors = information.llt();
-  const Vector step = factors.solve(gradient);
-  const double variance_ns2 = 1 / square(factors.matrixLLT()(4, 4));
-  const bool sound = factors.info() == Eigen::Success && spare > 0 &&
-                     variance_ns2 < square(kWorstSigmaNs) &&
-                     squares - gradient.dot(step) < kWorstChiSquarePerSpare * (spare + 1);
-  return sound ? std::optional(Discrepancy{step[4], variance_ns2}) : std::nullopt;
+
+  // What they say of that part, given the others. What is left is independent of that.
+  bool take(int part, bool joins, std::vector<Crossing>& crossings) {
+    const int column = 4 + part;
+    const double weight = information(column, column);
+    if (!(weight * square(kWorstSigmaNs) > 1)) {
+      return false;
+    }
+    const Member& own = *firsts[part];
+    Crossing crossing{{{own.arrival.station(), own.stamp, 1}},
+                      -gradient[column] / weight,
+                      static_cast<float>(1 / weight),
+                      joins};
+    for (int i = 0; i < std::ssize(firsts); ++i) {
+      const double factor = information(4 + i, column) / weight;
+      if (i != part && std::abs(factor) > kLeastFactor) {
+        crossing.ends.push_back({firsts[i]->arrival.station(), firsts[i]->stamp, factor});
+        crossing.sum_ns += factor * to_ns(firsts[i]->arrival.time() - own.arrival.time());
+      }
+    }
+    crossings.push_back(std::move(crossing));
+    eliminate(column);
+    return true;
+  }
+};
+
+// Of the parts at home, or else the one of `guest` against them.
+void add_crossings(const Solved& reply, std::optional<PartId> guest,
+                   std::vector<Crossing>& crossings) {
+  Equations left(reply, guest);
+  const int parts = static_cast<int>(left.firsts.size());
+  const std::size_t before = crossings.size();
+  if (left.spare < 2 || (guest && !left.take(parts - 1, true, crossings))) {
+    return;
+  }
+  for (int count = guest ? 2 : 1, best = 0; count < parts; ++count) {
+    left.information.diagonal().tail(parts).maxCoeff(&best);
+    left.take(best, false, crossings);
+  }
+  if (!(left.squares < kWorstChiSquarePerSpare * (left.spare + 1))) {
+    crossings.resize(before);
+  } else if (guest) {
+    crossings.resize(before + 1);
+  }
 }
 
 void add_crossings(const Solved& reply, std::vector<Crossing>& crossings) {
-  const Member& from = reply.members.front();
-  for (const Member& to : reply.members) {
-    if (to.part == from.part || &*std::ranges::find(reply.members, to.part, &Member::part) != &to) {
-      continue;
-    }
-    if (const auto late_ns = lateness_of(to.part, reply)) {
-      crossings.push_back({{from.arrival.station(), from.stamp},
-                           {to.arrival.station(), to.stamp},
-                           to_ns(to.arrival.time() - from.arrival.time()) - late_ns->excess,
-                           static_cast<float>(late_ns->others_variance)});
+  add_crossings(reply, std::nullopt, crossings);
+  for (const Member& guest : reply.members | std::views::drop(reply.home)) {
+    if (&*std::ranges::find(reply.members, guest.part, &Member::part) == &guest) {
+      add_crossings(reply, guest.part, crossings);
     }
   }
 }

@@ -1,7 +1,7 @@
 // Measures the time between parts of the network from replies that both hear.
 //
-// A reply is solved from timing and altitude, with one more unknown: how late one part's clocks
-// are. No ADS-B position is read.
+// A reply is solved from timing and altitude, with one more unknown for each part: how late its
+// clocks are. No ADS-B position is read.
 #pragma once
 
 #include <span>
@@ -17,17 +17,18 @@ namespace wam::engine {
 // A tie may add about as much error as a noisy receiver does.
 constexpr double kWorstTieNs = 40;
 
-// What one reply says of two parts, in terms of the stamps of one station in each. So it stays true
-// however their time scales are moved afterwards.
+// One thing that a reply says of some parts, in terms of the stamps of one station in each. So it
+// stays true however their time scales are moved afterwards.
 struct Crossing {
   struct End {
     StationIndex station = 0;
     StationTime stamp;
+    double factor = 0;
   };
-  End from;
-  End to;
-  double apart_ns = 0;  // By which the second stamp is after the first, on one time scale.
+  std::vector<End> ends;  // The first has the factor 1, and all sum to 0.
+  double sum_ns = 0;      // Of the stamps times their factors, on one time scale.
   float variance_ns2 = 0;
+  bool joins = false;  // The others were of one island, and the first was not.
 };
 
 // Appends those of `samples`, which are from ReplySampler. `table` is the one made from `records`.
