@@ -17,6 +17,8 @@ interface Overview {
   cluster: Cluster;
   status_age_ms: number;
   picture: Picture | null;
+  // It then has only the verdict, the aircraft, and each site's `verdict` and `usable`.
+  recorded?: { why_empty: string };
 }
 
 interface Picture {
@@ -25,7 +27,7 @@ interface Picture {
   memory_ms: number;
   seen_ms: number;
   coverage_key: string;
-  figures: Figures;
+  figures?: Figures;  // Not from the recording.
   health: Health;
   plots: Plot[];
 }

@@ -88,7 +88,7 @@ std::string squawk_of(const Aircraft& aircraft) {
 }
 
 std::string_view callsign_of(const Aircraft& aircraft) {
-  return aircraft.last ? std::string_view(aircraft.last->callsign) : "";
+  return aircraft.last ? aircraft.last->callsign : aircraft.former_callsign;
 }
 
 json::object summary_of(const Aircraft& aircraft) {

@@ -118,6 +118,9 @@ bool AircraftTable::on_withheld(const engine::Withheld& withheld) {
   if (aircraft == nullptr) {
     return false;
   }
+  if (!aircraft->last && !withheld.callsign.empty()) {
+    aircraft->former_callsign = withheld.callsign;
+  }
   if (withheld.reason != engine::Refusal::kNotHeard) {
     aircraft->heard = std::max(aircraft->heard, withheld.due);
     aircraft->why = withheld.reason;

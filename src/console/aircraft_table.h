@@ -52,8 +52,8 @@ struct Aircraft {
   // Oldest first. Of misses, the longest recent runs are kept.
   boost::container::static_vector<Misses, 10> misses;
   boost::container::static_vector<FormerSquawk, 4> former_squawks;
-  std::string former_callsign;
-  WallTime accounted;  // No update before this is still to be counted.
+  std::string former_callsign;  // Or the only one, while it has no report.
+  WallTime accounted;           // No update before this is still to be counted.
 
   [[nodiscard]] bool tracked() const { return presence == Presence::kTracked; }
   // Its newest update was withheld.

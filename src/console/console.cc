@@ -29,7 +29,7 @@ Moment this_moment() { return {net::steady_now(), net::wall_now()}; }
 struct Console::Parts {
   Parts(const recording::Member& self, const std::string& listen, const Options& options,
         const Access& access)
-      : site(picture, access),
+      : site(picture, access, options.data),
         server(loop, access.listen_host(self, listen), console_port(self), options,
                [this](const Request& request) {
                  take_parcels();

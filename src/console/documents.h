@@ -9,10 +9,11 @@
 #include <string_view>
 
 #include "console/picture.h"
+#include "console/playback.h"
 
 namespace wam::console {
 
-constexpr int kDocumentsVersion = 4;
+constexpr int kDocumentsVersion = 5;
 
 // One short row for each aircraft that is tracked or lost.
 [[nodiscard]] boost::json::array plots_document(const AircraftTable& table, WallTime now);
@@ -31,5 +32,8 @@ constexpr int kDocumentsVersion = 4;
 [[nodiscard]] boost::json::object cluster_document(const cluster::NodeStatus& status);
 [[nodiscard]] boost::json::object other_centre_document(const OtherCentre& other);
 [[nodiscard]] boost::json::object figures_document(Figures figures);
+
+// As much of an overview as the recording has.
+[[nodiscard]] boost::json::object recorded_overview(const RecordedMoment& moment);
 
 }  // namespace wam::console

@@ -15,6 +15,7 @@ struct Options {
 
   std::size_t max_connections = 256;   // A browser opens up to six.
   std::filesystem::path cluster_file;  // The other centre's bundle is sought beside it.
+  std::filesystem::path data;          // The recording to play.
 };
 
 }  // namespace wam::console

@@ -32,9 +32,32 @@ Response json_response(const json::value& document) {
 
 Response not_found() { return text_response(404, "There is no such thing here."); }
 
+std::optional<WallTime> time_of(std::string_view text) {
+  std::int64_t ms = 0;
+  if (std::from_chars(text.begin(), text.end(), ms).ptr != text.end()) {
+    return std::nullopt;
+  }
+  return WallTime{} + 1ms * std::clamp<std::int64_t>(ms, 0, epoch_ms({kLatestTimeNs}));
+}
+
+// What comes before the first slash, and after it.
+std::pair<std::string_view, std::string_view> split(std::string_view path) {
+  const std::size_t slash = path.find('/');
+  return {path.substr(0, slash), slash == std::string_view::npos ? "" : path.substr(slash + 1)};
+}
+
+Response about_aircraft(const AircraftTable& table, std::string_view kind, std::string_view key) {
+  if (kind == "search") {
+    return json_response(search_document(table, key));
+  }
+  const auto aircraft = kind == "aircraft" ? aircraft_document(table, key) : std::nullopt;
+  return aircraft ? json_response(*aircraft) : not_found();
+}
+
 }  // namespace
 
-Site::Site(const Picture& picture, Access access) : picture_(picture), access_(std::move(access)) {
+Site::Site(const Picture& picture, Access access, std::filesystem::path data)
+    : picture_(picture), access_(std::move(access)), playback_(std::move(data)) {
   for (const Asset& asset : built_in_assets()) {
     files_[asset.path] = {200, content_type_of(asset.path),
                           share_text(std::string(asset.contents))};
@@ -101,29 +124,25 @@ Response Site::document(std::string_view path, SteadyTime now) {
     }
     return json_response(overview_);
   }
+  const auto [kind, key] = split(path);
+  if (kind == "recorded") {
+    return recorded(key);
+  }
   if (picture_.context() == nullptr) {
     return text_response(503, "This node has not published anything.");
   }
   if (path == "network") {
     return json_response(network_document(picture_.context()->network()));
   }
-  const std::size_t slash = path.find('/');
-  return slash == std::string_view::npos ? not_found()
-                                         : detail(path.substr(0, slash), path.substr(slash + 1));
+  return kind == path ? not_found() : detail(kind, key);
 }
 
 Response Site::detail(std::string_view kind, std::string_view key) {
-  if (kind == "search") {
-    return json_response(search_document(picture_.aircraft(), key));
+  if (kind == "search" || kind == "aircraft") {
+    return about_aircraft(picture_.aircraft(), kind, key);
   }
-  if (kind == "aircraft") {
-    const auto aircraft = aircraft_document(picture_.aircraft(), key);
-    return aircraft ? json_response(*aircraft) : not_found();
-  }
-  if (std::int64_t ms = 0;
-      kind == "past" && std::from_chars(key.begin(), key.end(), ms).ptr == key.end()) {
-    auto view =
-        past_.at(WallTime{} + 1ms * std::clamp<std::int64_t>(ms, 0, epoch_ms({kLatestTimeNs})));
+  if (const std::optional<WallTime> time = time_of(key); kind == "past" && time) {
+    auto view = past_.at(*time);
     return view ? json_response(share_text(std::move(*view))) : not_found();
   }
   std::uint32_t number = 0;
@@ -138,6 +157,24 @@ Response Site::detail(std::string_view kind, std::string_view key) {
     return layer ? json_response(layer) : text_response(202, "Ask again in a moment.");
   }
   return not_found();
+}
+
+Response Site::recorded(std::string_view path) {
+  const auto [ms, rest] = split(path);
+  const auto [kind, key] = split(rest);
+  const std::optional<WallTime> time = time_of(ms);
+  if (!time) {
+    return not_found();
+  }
+  const RecordedMoment* moment = playback_.at(*time, picture_.status().tick_time);
+  if (moment == nullptr) {
+    return text_response(202, "Ask again in a moment.");
+  }
+  if (kind == "overview") {
+    return json_response(recorded_overview(*moment));
+  }
+  return kind == "network" ? json_response(network_document(moment->network()))
+                           : about_aircraft(moment->aircraft, kind, key);
 }
 
 void Site::remember(SteadyTime now) {

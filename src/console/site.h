@@ -10,13 +10,14 @@
 #include "console/http.h"
 #include "console/past_views.h"
 #include "console/picture.h"
+#include "console/playback.h"
 
 namespace wam::console {
 
 class Site {
  public:
   // `picture` must outlive this.
-  Site(const Picture& picture, Access access);
+  Site(const Picture& picture, Access access, std::filesystem::path data = {});
 
   [[nodiscard]] Response answer(const Request& request, SteadyTime now);
   // Call it several times a second, for the view of the past.
@@ -27,6 +28,7 @@ class Site {
   [[nodiscard]] Response route(const Request& request, SteadyTime now);
   [[nodiscard]] Response document(std::string_view path, SteadyTime now);
   [[nodiscard]] Response detail(std::string_view kind, std::string_view key);
+  [[nodiscard]] Response recorded(std::string_view path);
   [[nodiscard]] std::string overview(SteadyTime now) const;
 
   const Picture& picture_;
@@ -34,6 +36,7 @@ class Site {
   std::map<std::string_view, Response> files_;
   CoverageLayers coverage_;
   PastViews past_;
+  Playback playback_;
   SharedText overview_;
   SteadyTime overview_made_;
 };

@@ -91,9 +91,10 @@ TEST_F(ConsoleTest, SaysWhyAnUpdateWasWithheld) {
 }
 
 TEST_F(ConsoleTest, AircraftThatIsHeardAndNeverPlacedCanBeFoundButIsNotDue) {
-  publish({}, {{report.target, report.time, Refusal::kTooFewStations}});
+  publish({}, {{report.target, report.time, Refusal::kTooFewStations, {}, "KLM1023"}});
 
   EXPECT_EQ(document("/api/search/abc").at("aircraft").at(0).at("condition"), "unplaced");
+  EXPECT_EQ(document("/api/search/klm").at("aircraft").at(0).at("callsign"), "KLM1023");
   EXPECT_TRUE(document("/api/overview").at("picture").at("plots").as_array().empty());
   EXPECT_THAT(body("/metrics"), HasSubstr("wam_updates_due_total 0\n"));
 }

@@ -78,6 +78,7 @@ class RunningNode {
     const CallerLimits limits = caller_limits(raise_descriptor_limit());
     console::Options console = command.console;
     console.max_connections = limits.console_connections;
+    console.data = std::filesystem::absolute(command.data);
     console_.emplace(file.member_named(command.name), command.listen, console);
     const ShellOptions options{.file = file,
                                .name = command.name,

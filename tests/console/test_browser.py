@@ -164,7 +164,7 @@ class Visit(unittest.TestCase):
         self.page.click("nav a[href='#stations']")
         self.page.await_text("#panel", "silent")
         while "silent" in self.page.text("#panel"):
-            self.assertNotIn("Nothing is kept", self.page.text("#past"))
+            self.assertNotIn("has nothing", self.page.text("#past"))
             self.page.click("#past a")
             time.sleep(0.3)
         self.assertEqual(self.page.evaluate("document.title"), "PAST · wam")
@@ -273,6 +273,49 @@ class Visit(unittest.TestCase):
         self.see_the_picture_carry_on_without_its_node()
         self.ask_a_restarted_node_for_a_lost_aircraft()
         self.see_the_picture_go_stale()
+        self.assertEqual(self.page.errors(), [])
+
+    def look_back_to(self, second):
+        self.page.evaluate("document.querySelector('#when input').valueAsNumber = arguments[0]",
+                           1000 * int(second))
+        self.page.click("#when button")
+
+    def test_playback_after_a_stop(self):
+        self.see_the_emergency()
+        early = time.time() + 1
+        self.page.click("nav a[href='#stations']")
+        self.page.await_text("#panel tr:nth-child(2)", "silent", seconds=2 * SILENT_FROM_S)
+        late = time.time()
+        time.sleep(4)
+        for name in ("n1", "n2", "n3"):
+            self.sky.cluster.kill(name)
+        time.sleep(12)
+        for name in ("n1", "n2", "n3"):
+            self.sky.cluster.restart(name)
+        self.page.await_text("#summary", "3 of 3 nodes live")
+
+        self.look_back_to(early)
+        self.page.await_text("#summary", "recorded it")
+        self.page.await_text("#panel tr:nth-child(2)", "usable")
+        self.page.click("nav a[href='#aircraft']")
+        self.page.await_text("#panel tr:nth-child(2)", "EMERGENCY")
+        self.page.click("#panel a")
+        self.page.await_text("#panel h2", self.emergency)
+        self.assertGreater(self.page.evaluate(PAINT)[0], 100)
+        self.page.photograph("recorded-aircraft")
+
+        self.look_back_to(late - 8)
+        self.page.click("nav a[href='#stations']")
+        self.page.click("#play")
+        self.page.await_text("#panel tr:nth-child(2)", "silent")
+        self.page.photograph("playing")
+        self.page.await_text("#past", "has nothing that was published then")
+        self.page.await_text("#summary", "UNKNOWN")
+        self.page.photograph("recorded-outage")
+        self.look_back_to(early - 86_400)
+        self.page.await_text("#past", "Its recording begins at")
+        self.page.click("#past a:last-child")
+        self.page.await_text("#summary", "nodes live")
         self.assertEqual(self.page.errors(), [])
 
     def see_what_is_out_of_use_come_first(self):

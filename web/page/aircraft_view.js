@@ -35,16 +35,17 @@ function aircraftRow(it, query, nowMs) {
 export function aircraftList({ total, aircraft }, query, picture, verdict) {
   const rows = aircraft.map((it) => aircraftRow(it, query, picture.time_ms));
   const sees = verdict && verdict.fitness !== 'unfit' && blindAreasOf(verdict).length === 0;
+  const isLive = picture.figures !== undefined;
   const none = query
-    ? `No such aircraft has been heard in the last ${span(picture.memory_ms)}. One that was ` +
-      'never placed is found here only by its address, and by its callsign with wam explain.'
+    ? `No such aircraft has been ${isLive ? 'heard' : 'reported'} in the last ` +
+      `${span(picture.memory_ms)}.`
     : 'Every aircraft that is heard is being reported.';
   return [
     heading(`${query ? 'Found' : 'Worth a look'}: ${amount(total)}`),
-    sentence(wantedMs() > 0 ? 'This list is of the present.' : '', 'warn'),
+    sentence(isLive && wantedMs() > 0 ? 'This list is of the present.' : '', 'warn'),
     element('div', { class: 'steady aircraft' },
       table(['Target', 'Callsign', 'Squawk', 'State'], rows)),
-    sentence(total === 0 && (sees || query) ? none : ''),
+    sentence(total === 0 && ((sees && isLive) || query) ? none : ''),
     sentence(sees ? '' : 'The network is blind, at least in part, so aircraft may be missing here.',
       'warn'),
     sentence(total > rows.length ? `Search for the other ${amount(total - rows.length)}.` : ''),
@@ -92,21 +93,27 @@ function missRow({ first_due_ms: firstMs, due_ms: lastMs, count, reason }) {
     toned('warn', reason + more)];
 }
 
-/** @param {AircraftDetail} aircraft @param {Ground} ground @param {number} nowMs */
-export function aircraftView(aircraft, ground, nowMs) {
-  const { name, callsign, squawk, report, made, missed, misses } = aircraft;
+/** @param {AircraftDetail} aircraft */
+const withheldUpdates = ({ made, missed, misses }) => [
+  heading('Withheld updates'),
+  sentence(`${amount(made)} made and ${amount(missed)} withheld.`),
+  sentence(misses.length > 0 ? 'A time opens the verdict and stations as they were then.' : ''),
+  table([], misses.map(missRow).reverse()),
+];
+
+/** @param {AircraftDetail} aircraft @param {Ground} ground @param {Picture} picture */
+export function aircraftView(aircraft, ground, { time_ms: nowMs, figures }) {
+  const { name, callsign, squawk, report } = aircraft;
   const { word, detail } = stateOf(aircraft, nowMs);
   return [
     element('h2', {}, [callsign, name, squawk].filter(Boolean).join(' · ')),
-    sentence(wantedMs() > 0 ? 'Its state and last report are those of the present.' : '', 'warn'),
+    sentence(figures && wantedMs() > 0 ? 'Its state and last report are those of the present.' : '',
+      'warn'),
     element('p', {}, word),
     sentence(detail),
     ...aircraft.former_squawks.map((it) =>
       sentence(`Squawked ${it.squawk} until ${timeOfDay(it.until_ms)}.`)).reverse(),
     ...(report ? lastReport(report, ground, nowMs) : []),
-    heading('Withheld updates'),
-    sentence(`${amount(made)} made and ${amount(missed)} withheld.`),
-    sentence(misses.length > 0 ? 'A time opens the verdict and stations as they were then.' : ''),
-    table([], misses.map(missRow).reverse()),
+    ...(figures ? withheldUpdates(aircraft) : []),
   ];
 }

@@ -17,6 +17,16 @@ const figure = (value, caption, tone = 'plain', kind = 'of-picture') =>
   element('div', { class: `figure ${kind}` },
     element('b', { class: tone }, value), element('small', {}, caption));
 
+/** @param {Figures} figures */
+function outputFigures(figures) {
+  const due = updatesDue(figures);
+  return [
+    figure(amount(due > 0 ? 100 * figures.made / due : null, '%', 1), 'of due updates made'),
+    figure(amount(figures.age_p99_ms, 'ms'), 'age, p99'),
+    figure(amount(figures.adsb_p95_m, 'm'), 'from sound ADS-B, p95'),
+  ];
+}
+
 /** @param {Picture} picture */
 function pictureFigures({ plots, health, figures }) {
   const usable = health.stations.filter((station) => station.usable).length;
@@ -27,22 +37,24 @@ function pictureFigures({ plots, health, figures }) {
     const count = plots.filter((plot) => plot[3] === condition).length;
     return count > 0 ? [figure(amount(count), caption, tone)] : [];
   };
-  const due = updatesDue(figures);
   return [
     figure(amount(tracked), 'aircraft'),
     ...ifAny('lost', 'lost', 'warn'),
     figure(`${amount(usable)} of ${amount(enabled)}`, 'stations usable'),
-    figure(amount(due > 0 ? 100 * figures.made / due : null, '%', 1), 'of due updates made'),
-    figure(amount(figures.age_p99_ms, 'ms'), 'age, p99'),
-    figure(amount(figures.adsb_p95_m, 'm'), 'from sound ADS-B, p95'),
+    ...(figures ? outputFigures(figures) : []),
     ...ifAny('emergency', 'squawking an emergency', 'bad'),
     ...ifAny('lost_emergency', 'lost in an emergency', 'bad'),
   ];
 }
 
 /** @param {Overview} overview @param {Picture | null} picture @param {boolean} reached */
-export function summary({ cluster, node }, picture, reached) {
+export function summary({ cluster, node, recorded }, picture, reached) {
   const { tone, word, caption } = verdictOn(cluster);
+  if (recorded && reached) {
+    return [figure(word, cluster.verdict ? caption : 'no record', tone, ''),
+      ...(picture && !recorded.why_empty ? pictureFigures(picture) : []),
+      figure(`${timeOfDay(cluster.time_ms)} UTC`, `as ${node} recorded it`)];
+  }
   const other = reached && cluster.other_centre && wordOn(cluster.other_centre);
   const up = cluster.nodes.filter((it) => it.state === 'live').length;
   const sound = cluster.survives_one_failure && cluster.problems.length === 0;
@@ -81,6 +93,9 @@ const reasonTable = (reasons) => (reasons.length === 0 ? sentence('None.') : tab
 
 /** @param {Picture} picture */
 function output({ figures, health }) {
+  if (!figures) {
+    return sentence('');
+  }
   /** @param {number | null} a @param {number | null} b @param {string} unit */
   const pair = (a, b, unit) => `${amount(a)} / ${amount(b, unit)}`;
   return element('div', { class: 'of-picture' },

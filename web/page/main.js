@@ -5,7 +5,7 @@ import { byId, pointLinksAt, refresh } from './dom.js';
 import { askForLogin } from './login.js';
 import { LiveMap } from './map.js';
 import { Panel } from './panel.js';
-import { showPastBanner, wantedMs } from './past_view.js';
+import { fetchPast, folderOf, offerTimes, showPastBanner, wantedMs } from './past_view.js';
 import { LoginNeeded, Source } from './source.js';
 import { blindAreasOf, showBanner } from './verdict_view.js';
 import { span } from './words.js';
@@ -37,10 +37,10 @@ const groundOf = (places, { health, time_ms }) => ({
   beacons: health.beacons.map((it, i) => ({ ...places.beacons[i], ...it })),
 });
 
-/** @param {Picture} fresh @param {number} takenAt */
-async function takePicture(fresh, takenAt) {
+/** @param {Picture} fresh @param {number} takenAt @param {string} folder */
+async function takePicture(fresh, takenAt, folder) {
   if (network?.key !== fresh.health.network_key) {
-    network = await source.get('network');
+    network = await source.get(`${folder}network`);
     if (network?.key !== fresh.health.network_key) {
       return;
     }
@@ -57,26 +57,27 @@ async function poll() {
     return;
   }
   pointLinksAt(source.origin);
-  /** @type {Overview | null} */
-  let past = wantedMs() > 0 ? await source.get(`past/${wantedMs()}`) : null;
-  // Its stations could not be placed by a later description.
-  if (past?.picture?.health.network_key !== answer.overview.picture?.health.network_key) {
-    past = null;
+  const past = wantedMs() > 0 ? await fetchPast(source, answer.overview) : null;
+  showPastBanner(past, answer.overview.cluster);
+  if (wantedMs() > 0 && !past) {
+    answeredAt = performance.now();
+    return;
   }
-  showPastBanner(past?.picture ?? null, answer.overview.cluster);
   if (isPast || past) {
-    [picture, map.scene.tracks] = [null, new Map()];
+    const stepMs = (past?.picture?.time_ms ?? 0) - (picture?.time_ms ?? 0);
+    map.scene.tracks = stepMs >= 0 && stepMs <= POLL_MS ? map.scene.tracks : new Map();
+    picture = null;
   }
   isPast = past !== null;
   overview = past ?? answer.overview;
   answeredAt = performance.now();
   const { cluster, picture: offered } = overview;
   if (offered && (!picture || answer.askedAt - offered.age_ms > pictureAt)) {
-    await takePicture(offered, answer.askedAt - offered.age_ms);
+    await takePicture(offered, answer.askedAt - offered.age_ms, folderOf(overview));
   }
   map.scene.blindAreas = blindAreasOf(cluster.verdict);
   map.scene.struckAreas = cluster.verdict?.interference.map((it) => it.area) ?? [];
-  panel.show({ cluster, picture });
+  panel.show({ cluster, picture, folder: folderOf(overview) });
   applyLayers();
   showFreshness();
 }
@@ -131,6 +132,7 @@ addEventListener('click', (event) => {
     }
   }
 });
+offerTimes(() => wake());
 setInterval(showFreshness, POLL_MS / 4);
 
 for (;;) {

@@ -4,8 +4,12 @@ import { clusterView } from './cluster_view.js';
 import { byId, element, refresh, sentence } from './dom.js';
 import { beaconList, stationList, stationView } from './station_view.js';
 import { SteadyRows } from './steady_rows.js';
+import { verdictView } from './verdict_view.js';
 
-/** @typedef {{cluster: Cluster, picture: Picture | null}} Known */
+/**
+ * `folder` is empty unless the picture comes from the recording.
+ * @typedef {{cluster: Cluster, picture: Picture | null, folder: string}} Known
+ */
 /**
  * @typedef {object} View
  * @property {Node[]} content
@@ -97,31 +101,35 @@ export class Panel {
   }
 
   /** @param {string} tab @param {string} key @param {Known} known @returns {Promise<View>} */
-  async #view(tab, key, { cluster, picture }) {
+  async #view(tab, key, { cluster, picture, folder }) {
     if (tab === 'cluster') {
-      return { content: clusterView(cluster, picture) };
+      return { content: folder ? verdictView(cluster) : clusterView(cluster, picture) };
     }
     const query = this.#search.value.trim();
     if (picture && tab === 'beacons') {
       return { content: beaconList(this.#map.scene.ground, query) };
     }
     const view = picture && await (tab === 'stations'
-      ? this.#stations(key, query)
-      : this.#aircraft(key, query, picture, cluster.verdict));
+      ? this.#stations(key, query, folder)
+      : this.#aircraft(key, query, picture, cluster.verdict, folder));
     const why = this.#source.answers ? 'knows nothing of it' : 'did not answer';
     return view ?? { content: [sentence(`This node ${why}.`)] };
   }
 
-  /** @param {string} key @param {string} query @returns {Promise<View | undefined>} */
-  async #stations(key, query) {
+  /**
+   * @param {string} key @param {string} query @param {string} folder
+   * @returns {Promise<View | undefined>}
+   */
+  async #stations(key, query, folder) {
     const { ground } = this.#map.scene;
     if (!key) {
       return { content: stationList(ground, query,
         (rows) => this.#rows.arrange(`stations/${query}`, rows, (it) => it.id)) };
     }
     const station = ground.stations.get(Number(key));
+    const samples = station && !folder ? await this.#source.get(`history/${station.id}`) : null;
     return station && {
-      content: stationView(station, await this.#source.get(`history/${station.id}`) ?? [], ground),
+      content: stationView(station, samples ?? [], ground),
       chosen: { station: station.id },
       place: station,
     };
@@ -129,12 +137,12 @@ export class Panel {
 
   /**
    * @param {string} key @param {string} query @param {Picture} picture
-   * @param {Verdict | null} verdict @returns {Promise<View | null>}
+   * @param {Verdict | null} verdict @param {string} folder @returns {Promise<View | null>}
    */
-  async #aircraft(key, query, picture, verdict) {
+  async #aircraft(key, query, picture, verdict, folder) {
     if (!key) {
       /** @type {Found | null} */
-      const found = await this.#source.get(`search/${encodeURIComponent(query)}`);
+      const found = await this.#source.get(`${folder}search/${encodeURIComponent(query)}`);
       if (!found) {
         return null;
       }
@@ -142,9 +150,9 @@ export class Panel {
       return { content: aircraftList({ ...found, aircraft }, query, picture, verdict) };
     }
     /** @type {AircraftDetail | null} */
-    const aircraft = await this.#source.get(`aircraft/${encodeURIComponent(key)}`);
+    const aircraft = await this.#source.get(`${folder}aircraft/${encodeURIComponent(key)}`);
     return aircraft && {
-      content: aircraftView(aircraft, this.#map.scene.ground, picture.time_ms),
+      content: aircraftView(aircraft, this.#map.scene.ground, picture),
       chosen: { aircraft: aircraft.name, behind: aircraft.report?.stations, at: aircraft.report },
       place: aircraft.report,
     };

@@ -12,7 +12,8 @@ const startOf = (site) =>
 
 /** @param {Station | Beacon} site @param {number} nowMs */
 const stateOf = (site, nowMs) => toned(verdictOf(site).tone, verdictOf(site).text +
-  (site.verdict === 'sound' ? '' : ` ${span(Math.max(0, nowMs - startOf(site)))}`));
+  (site.verdict === 'sound' || !site.since_ms
+    ? '' : ` ${span(Math.max(0, nowMs - startOf(site)))}`));
 
 /** @param {Station | Beacon} site */
 const harmOf = (site) => ('harm' in site ? site.harm : 0);
@@ -41,7 +42,7 @@ export const stationTable = (stations, nowMs) => element('div', { class: 'steady
 const beaconTable = (beacons, nowMs) => table(['Beacon', 'State', 'Heard by'], beacons.map((it) => [
   `${it.address} ${isolated(it.name)}` +
     (it.survey_error ? ` (${surveyError(it.survey_error)})` : ''),
-  stateOf(it, nowMs), amount(it.heard_by.length),
+  stateOf(it, nowMs), amount(it.since_ms ? it.heard_by.length : null),
 ]));
 
 /** @param {string} text */
@@ -94,6 +95,10 @@ function charts(history) {
 /** @param {Station} station @param {StationSample[]} history @param {Ground} ground */
 export function stationView(station, history, ground) {
   const { tone, meaning } = verdictOf(station);
+  if (!station.since_ms) {
+    return [element('h2', {}, `${station.id} · ${station.name}`), sentence(meaning, tone),
+      sentence('The recording has no more of it. wam explain works out its clock at that time.')];
+  }
   const { survey_error: error, heard_ms: heardMs, calibration_age_ms: calibrationAgeMs } = station;
   const nowMs = ground.time_ms;
   /** @param {string} reading @param {number | null} ageMs Null if it is current. */

@@ -62,6 +62,8 @@ export const isLost = (condition) => condition.startsWith('lost');
 /** @type {Record<string, [Tone, string]>} */
 const verdicts = {
   sound: ['good', 'No fault is known.'],
+  usable: ['good', 'It could be used.'],
+  unusable: ['bad', 'It was heard, and could not be used.'],
   disabled: ['dim', 'Its receptions are saved, and not used.'],
   silent: ['bad', 'Nothing fresh comes from it, though a backlog may.'],
   late: ['warn', 'Its link is more than 1 s behind.'],

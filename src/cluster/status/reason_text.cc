@@ -129,4 +129,15 @@ std::string interference_text(const engine::Interference& event,
                      event.stations.size());
 }
 
+ServiceStatus in_words(const engine::Verdict& verdict, const recording::Settings& settings) {
+  ServiceStatus status{verdict};
+  for (const engine::Verdict::Reason& reason : verdict.reasons) {
+    status.reasons.push_back(reason_text(reason, settings));
+  }
+  for (const engine::Interference& event : verdict.interference) {
+    status.interference.push_back(interference_text(event, settings));
+  }
+  return status;
+}
+
 }  // namespace wam::cluster

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "cluster/status/operator_protocol.h"
 #include "engine/verdict/verdict.h"
 #include "recording/settings.h"
 
@@ -14,5 +15,8 @@ namespace wam::cluster {
 
 [[nodiscard]] std::string interference_text(const engine::Interference& event,
                                             const recording::Settings& settings);
+
+[[nodiscard]] ServiceStatus in_words(const engine::Verdict& verdict,
+                                     const recording::Settings& settings);
 
 }  // namespace wam::cluster

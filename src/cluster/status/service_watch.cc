@@ -14,15 +14,6 @@ using engine::Fitness;
 
 constexpr Duration kVerdictLasts = 2s;  // One comes each second, and may be 750 ms on its way.
 
-std::vector<std::string> sentences_of(const engine::Verdict& verdict, const Mesh& mesh) {
-  std::vector<std::string> sentences;
-  sentences.reserve(verdict.reasons.size());
-  for (const engine::Verdict::Reason& reason : verdict.reasons) {
-    sentences.push_back(reason_text(reason, mesh.settings()));
-  }
-  return sentences;
-}
-
 bool says_the_same(const engine::Verdict& a, const engine::Verdict& b) {
   using Reason = engine::Verdict::Reason;
   return std::ranges::equal(a.reasons, b.reasons, {}, &Reason::cause, &Reason::cause);
@@ -102,7 +93,7 @@ void ServiceWatch::review(const NodeStatus& status) {
     mesh_.shell().log(
         now->fitness == Fitness::kFit ? Severity::kInfo : Severity::kWarning,
         fmt::format("the service is {}{}{}", name(now->fitness), now->reasons.empty() ? "" : ": ",
-                    fmt::join(sentences_of(*now, mesh_), "; ")));
+                    fmt::join(in_words(*now, mesh_.settings()).reasons, "; ")));
   }
 }
 
@@ -120,14 +111,11 @@ std::optional<engine::Verdict> ServiceWatch::verdict(const NodeStatus& status) c
 
 void ServiceWatch::complete(NodeStatus& status) const {
   if (std::optional<engine::Verdict> known = verdict(status)) {
-    status.service = {*known, sentences_of(*known, mesh_)};
+    status.service = in_words(*known, mesh_.settings());
     if (known == published_ && !known->has(engine::Cause::kNoStationYet)) {
       name_silent(silent_, mesh_.settings().network, *status.service);
     }
     name_maintenance(mesh_.settings(), status.tick_time, *status.service);
-    for (const engine::Interference& event : known->interference) {
-      status.service->interference.push_back(interference_text(event, mesh_.settings()));
-    }
   }
   if (unchecked_time_.seen_lately(status.tick_time)) {
     status.counters[kTimeUnchecked] = 1;

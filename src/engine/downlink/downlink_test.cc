@@ -181,6 +181,17 @@ TEST_F(Downlink, OneStationIsEnoughForAdsb) {
   }
 }
 
+TEST_F(Downlink, AnAircraftThatCannotBePlacedHasItsCallsign) {
+  sky.link = [](StationId id, WallTime /*sent*/) {
+    return id <= 3 ? std::optional<Duration>(30ms) : std::nullopt;
+  };
+  sky.fly(flight, 0s, 10s);
+  send(comm_b(0x20'2CC371C32CE0), 1s);
+  const std::vector<Withheld> withheld = run(10s).withheld;
+  ASSERT_FALSE(withheld.empty());
+  EXPECT_EQ(withheld.back().callsign, "KLM1023");
+}
+
 TEST_F(Downlink, AFalsePositionIsNeverCalledSoundAndSoonFalse) {
   sky.fly(flight, 0s, 30s);
   broadcast(flight, 0s, 15s);

@@ -105,7 +105,10 @@ void ModeSLane::take_data(const Context& context, std::span<const Candidate> lon
   for (const Candidate& each : long_frames) {
     std::optional<Downlink>& downlink = each.door->entry->downlink;
     if (!downlink) {
-      downlink = {AdsbReporter(each.address)};
+      downlink = {.adsb = AdsbReporter(each.address)};
+    }
+    if (raw::callsign_mask(each.reception->frame) != 0) {
+      downlink->last_callsign = each.reception->frame;
     }
     if (raw::source(each.reception->frame) == raw::kSquitter) {
       downlink->adsb.hear(context, *each.reception, output.adsb);
@@ -190,6 +193,13 @@ void ModeSLane::note_station(Entry& entry, StationId station) {
   }
 }
 
+// So that one which was never placed can be sought by its callsign.
+void ModeSLane::name_withheld(const Entry& entry, std::span<Withheld> withheld) {
+  if (!withheld.empty() && withheld.back().target.id == entry.sender.address() && entry.downlink) {
+    withheld.back().callsign = mode_s_callsign(entry.downlink->last_callsign).value_or("");
+  }
+}
+
 void ModeSLane::open_all_doors() {
   doors_.clear();
   heard_alone_.clear();
@@ -214,6 +224,7 @@ void ModeSLane::advance(const Context& context, LaneOutput& output) {
   for (Entry* entry : busy | boost::adaptors::indirected) {
     const std::size_t earlier = output.mode_s.reports.size();
     entry->queue.advance(context, entry->sender, output);
+    name_withheld(*entry, output.mode_s.withheld);
     for (Report& report : std::span(output.mode_s.reports).subspan(earlier)) {
       if (entry->downlink) {
         entry->downlink->adsb.note(report);
@@ -234,6 +245,7 @@ void ModeSLane::sweep(const Context& context, ModeSOutput& output) {
   bool changed = false;
   for (auto& [address, entry] : entries_) {
     changed = entry.sender.sweep(context, output) || changed;
+    name_withheld(entry, output.withheld);
   }
   std::erase_if(waiting_, [&](const Entry* entry) {
     return context.sites().is_beacon(entry->sender.address());

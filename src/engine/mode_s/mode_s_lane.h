@@ -46,6 +46,7 @@ class ModeSLane {
 
  private:
   struct Downlink {
+    Frame last_callsign;
     AdsbReporter adsb;
     RegisterInbox registers;
   };
@@ -69,6 +70,7 @@ class ModeSLane {
             RefusalCounts& refusals);
   Door* open_door(const Context& context, const Reception& reception, RefusalCounts& refusals);
   void note_station(Entry& entry, StationId station);
+  static void name_withheld(const Entry& entry, std::span<Withheld> withheld);
   void open_all_doors();
   void advance(const Context& context, LaneOutput& output);
   void sweep(const Context& context, ModeSOutput& output);

@@ -67,6 +67,7 @@ struct Withheld {
   WallTime due;
   Refusal reason = Refusal::kNotHeard;
   std::optional<Fault> doubted;  // With Refusal::kSiteInDoubt.
+  std::string callsign;          // The last that its address sent, or empty.
 
   bool operator==(const Withheld&) const = default;
 };

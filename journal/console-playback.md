@@ -1,0 +1,10 @@
+# Playing the past in the console
+
+**Problem.** The console remembered ten minutes, and nothing after a restart. An older incident took a shell on a node.
+
+**Chosen.** A node reads its own stored reports, 20 s at a time, on a thread of the lowest priority. They hold the aircraft, the verdict, and whether each station was usable.
+
+**Not built:** computing the ticks again, which would also give each station's clock and each missed update. It would run a second engine beside the live one, from a checkpoint up to 102 s
+earlier, and only for this release's recordings whose receptions are still kept. `wam explain` does that on any machine.
+
+A time with no ticks shows an empty map that says so. The nearest picture would hide an outage.

@@ -1,0 +1,54 @@
+#include "base/contains.h"
+#include "cluster/status/reason_text.h"
+#include "console/documents.h"
+#include "console/json_values.h"
+#include "feed/report_json.h"
+
+namespace wam::console {
+namespace {
+
+std::string_view state_of(bool enabled, bool silent, bool unusable) {
+  if (!enabled || silent) {
+    return enabled ? "silent" : "disabled";
+  }
+  return unusable ? "unusable" : "usable";
+}
+
+json::object health_of(const Network& network, const engine::NetworkCondition& condition) {
+  json::array stations;
+  for (const Station& station : network.stations) {
+    const std::string_view state =
+        state_of(station.enabled, contains(condition.silent_stations, station.id),
+                 contains(condition.unusable_stations, station.id));
+    stations.push_back({{"id", station.id}, {"verdict", state}, {"usable", state == "usable"}});
+  }
+  json::array beacons;
+  for (const Beacon& beacon : network.beacons) {
+    beacons.push_back({{"address", feed::target_name({.id = beacon.address})},
+                       {"verdict", state_of(beacon.enabled, false,
+                                            contains(condition.unusable_beacons, beacon.address))},
+                       {"heard_by", json::array()}});
+  }
+  return {{"network_key", key_of(network)},
+          {"stations", std::move(stations)},
+          {"beacons", std::move(beacons)}};
+}
+
+}  // namespace
+
+json::object recorded_overview(const RecordedMoment& moment) {
+  cluster::NodeStatus status{.tick_time = moment.time, .serving = true};
+  if (moment.settings && moment.verdict) {
+    status.service = cluster::in_words(*moment.verdict, *moment.settings);
+  }
+  return {{"recorded", {{"why_empty", moment.why_empty}}},
+          {"cluster", cluster_document(status)},
+          {"picture",
+           {{"time_ms", epoch_ms(moment.time)},
+            {"age_ms", 0},
+            {"memory_ms", to_ms(RecordedMoment::kMemory)},
+            {"health", health_of(moment.network(), moment.condition)},
+            {"plots", plots_document(moment.aircraft, moment.time)}}}};
+}
+
+}  // namespace wam::console
