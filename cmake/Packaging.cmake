@@ -36,6 +36,8 @@ endfunction()
 wam_unit(station program)
 wam_unit(feed program)
 wam_unit(node node)
+wam_unit(archive node)
+install(FILES packaging/systemd/wam-archive@.timer DESTINATION lib/systemd/system COMPONENT node)
 install(FILES packaging/systemd/wam.sysusers DESTINATION lib/sysusers.d RENAME wam.conf
         COMPONENT program)
 # Only in the package, which is what brings that etcd in.

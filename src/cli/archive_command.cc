@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/history_options.h"
+#include "cli/operator_options.h"
 #include "commands.h"
 #include "net/loop.h"
 #include "net/mounts.h"
@@ -18,6 +19,7 @@ constexpr Duration kUsualLag = 5s;  // Far more than a running node is ever behi
 struct ArchiveArguments {
   HistoryOptions history;
   recording::Path out;
+  std::optional<Duration> keep;
 };
 
 std::string stretch_text(recording::History& history, recording::TickRange ticks) {
@@ -59,6 +61,9 @@ void archive(const ArchiveArguments& arguments) {
     fmt::print("added {}\n", stretch_text(history, added));
   }
   if (!recording::real_file_system().list(arguments.out / recording::kCutsFolder).empty()) {
+    if (arguments.keep) {
+      recording::expire_archive(recording::real_file_system(), arguments.out, *arguments.keep);
+    }
     recording::History made(recording::real_file_system(), {&arguments.out, 1}, [](auto&) {});
     recording::TickNumber next = 0;
     for (const recording::TickRange stretch : made.kept()) {
@@ -85,6 +90,8 @@ void add_archive_command(CLI::App& app) {
       "archive", "Copy the hours that have ended to a folder that replays and exports by itself");
   arguments->history.add_to(*command);
   command->add_option("--out", arguments->out, "A new folder, or an archive to add to")->required();
+  add_duration_option(*command, "--keep", arguments->keep,
+                      "Then delete from the archive what is older than this, as 30d");
   command->callback([arguments] { archive(*arguments); });
 }
 

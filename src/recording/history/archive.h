@@ -16,4 +16,8 @@ namespace wam::recording {
 TickRange archive(History& history, const TimeRange& times, FileSystem& files, const Path& folder,
                   const std::function<void(const engine::Tick&)>& on_progress);
 
+// Deletes what is older than `keep` at the archive's end, as far as the rest still replays. As with
+// a node's retention, a date that jumps cannot wipe it. An interrupted run can be run again.
+void expire_archive(FileSystem& files, const Path& folder, Duration keep);
+
 }  // namespace wam::recording

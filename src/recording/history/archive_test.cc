@@ -75,6 +75,38 @@ TEST_F(Archives, OneThatIsInterruptedAtAnyMomentIsWholeAndCanBeFinished) {
   }
 }
 
+TEST_F(Archives, OneThatKeepsASetTimeLevelsOffAndIsWholeAtEveryMoment) {
+  constexpr TickNumber kKept = kSpanTicks + 20;
+  cuts = sample::chain(kSpanTicks + 100);
+  store_with_checkpoints({20, kKept, kSpanTicks + 60});
+  add({std::nullopt, at(kSpanTicks + 80)});
+  expire_archive(disk, "archive", 1h);
+  EXPECT_EQ(published()[0], 1U);
+  EXPECT_THROW(expire_archive(disk, "n1", 1s), Error);
+  const auto before = disk.snapshot();
+  bool finished = false;
+  for (int operations = 0; !finished && !HasFailure(); ++operations) {
+    disk.restore(before);
+    disk.fail_after(operations);
+    try {
+      expire_archive(disk, "archive", 1s);
+      finished = true;
+    } catch (const Error&) {
+    }
+    disk.fail_after(-1);
+    disk.lose_power();
+    EXPECT_LE(published()[0], kKept);
+    expire_archive(disk, "archive", 1s);
+    add({std::nullopt, at(kSpanTicks + 90)});
+    EXPECT_EQ(exported(open({"archive"})), receptions_of(kSpanTicks, kSpanTicks + 89));
+    EXPECT_EQ(CutStore(disk, "archive").files().spans().size(), 1U);
+    EXPECT_EQ(ReportLog(disk, "archive").files().spans().size(), 1U);
+    EXPECT_EQ(BlockStore(disk, "archive").packs().files().spans().size(), 1U);
+  }
+  EXPECT_EQ(replayed(open({"archive"}))[0], kKept + 1);
+  EXPECT_EQ(restoring_cut(open({"archive"}), {}, 1, at(9000)).floors, (Floors{kKept, kKept}));
+}
+
 TEST_F(Archives, ARangeThatCannotBeGivenIsAnError) {
   cuts = sample::chain(kSpanTicks + 50);
   store_with_checkpoints({20});
@@ -121,6 +153,16 @@ TEST_F(MissedRetention, TheArchiveGoesOnAndNamesItsHole) {
   const Floors floors{kResumes, kSpanTicks};
   EXPECT_EQ(restoring_cut(open({"archive"}), {}, 1, at(kSpanTicks + 60)).floors, floors);
   EXPECT_EQ(Recording(disk, "archive").floors(), floors);
+}
+
+TEST_F(MissedRetention, TheHoleExpiresWithTheStretchBeforeIt) {
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  add({std::nullopt, at(kSpanTicks + 30)});
+  expire_archive(disk, "archive", 1h);
+  expect_both_stretches_up_to(kSpanTicks + 29);
+  expire_archive(disk, "archive", 10s);
+  EXPECT_EQ(open({"archive"}).kept().size(), 1U);
+  EXPECT_EQ(replayed(open({"archive"}))[0], kResumes + 1);
 }
 
 TEST_F(MissedRetention, ReportsThatAreKeptForLongerHaveNoHole) {

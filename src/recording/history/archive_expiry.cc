@@ -1,0 +1,68 @@
+#include <algorithm>
+
+#include "base/error.h"
+#include "recording/history/archive.h"
+
+namespace wam::recording {
+namespace {
+
+// The first tick to keep: one with a checkpoint, or any where there are only reports.
+TickNumber first_to_keep(History& archive, Duration keep) {
+  const engine::Tick head = archive.head().tick;
+  const TickNumber fewest = keep / (engine::kTickLength * 9 / 8);
+  const TickNumber wanted =
+      head.number > fewest
+          ? std::min(archive.last_tick_before(head.time - keep) + 1, head.number - fewest)
+          : 0;
+  for (const TickRange stretch : archive.kept()) {
+    if (stretch.first <= wanted && wanted <= stretch.last) {
+      const std::vector<TickNumber> ticks = archive.checkpoint_ticks(stretch.first, wanted);
+      const auto sound = std::ranges::find_if(ticks.rbegin(), ticks.rend(), [&](TickNumber tick) {
+        return archive.checkpoint(tick).has_value();
+      });
+      return sound != ticks.rend() ? *sound : stretch.first;
+    }
+  }
+  return wanted;
+}
+
+}  // namespace
+
+// The labels go first, so that a reader never takes what is deleted for a loss.
+void expire_archive(FileSystem& files, const Path& folder, Duration keep) {
+  const std::unique_ptr<FileLock> lock = claim_folder(files, folder);
+  auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
+  if (!label || files.open(folder / kFloorsFile)) {
+    throw Error("{}: is not an archive", folder.string());
+  }
+  History archive(files, {&folder, 1}, [](const auto&) {});
+  const TickNumber first = std::max(first_to_keep(archive, keep), archive.floors().cuts());
+
+  if (std::vector<EarlierStretch> earlier = read_earlier_stretches(files, folder);
+      !earlier.empty()) {
+    std::erase_if(earlier, [&](const EarlierStretch& stretch) { return stretch.last < first; });
+    for (EarlierStretch& stretch : earlier) {
+      stretch.floors = stretch.floors.at_least({first, first});
+    }
+    replace_file(files, folder / kArchivedEarlierFile, kArchivedEarlierFormat,
+                 serial::encode(earlier));
+  }
+  ArchivedReports notes = read_archived_reports(files, folder);
+  std::erase_if(notes.awaited, [&](Span span) { return span < span_of(first); });
+  for (std::optional<TickNumber>* from : {&notes.wanted_from, &notes.held_from}) {
+    *from = *from ? std::max(*from, std::optional(first)) : std::nullopt;
+  }
+  replace_file(files, folder / kArchivedReportsFile, kArchivedReportsFormat, serial::encode(notes));
+  label->first = std::max(label->first, first);
+  replace_file(files, folder / kArchiveFile, kArchiveFormat, serial::encode(*label));
+
+  BlockStore(files, folder).packs().files().remove_before(span_of(first));
+  ReportLog(files, folder).files().remove_before(span_of(first));
+  CutStore(files, folder).files().remove_before(span_of(first));
+  CheckpointStore checkpoints(files, folder);
+  for (const TickNumber tick : checkpoints.ticks(0, first - 1)) {
+    checkpoints.remove(tick);
+  }
+}
+
+}  // namespace wam::recording
