@@ -19,6 +19,11 @@ if(MOLD)
 endif()
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+# GCC 14 reports these falsely in Eigen and the standard library.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 13)
+  add_compile_options(-Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow
+                      -Wno-stringop-overread -Wno-dangling-reference)
+endif()
 
 # Every copy of the engine must give the same bits on every processor: no fused multiply-add, and
 # no vector code that Eigen chooses by instruction set.
