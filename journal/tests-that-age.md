@@ -81,6 +81,8 @@ The last three were tuned on maps 1 to 600, and cost silence in a sound network 
 Log odds of -6 for every creep passed 65%, cost 60 small odd networks 0.7 point, and failed a test for silence. Scaling every creep's mean by 1.3, or its spread by 2, left map 240 wrong. The variants are at commit 3acb2ab0.
 
 **The gate bounds a risk, and cannot make it zero.** On maps 601 to 900, four fixes that pass are over 150 m off, which is 0.01%: one of 208 m on map 758, and three of about 160 m on map 781. Before this work it was 2.5% on the first 120.
+With a lane fed from the same 300 grids, 5 of 4,007 reports are 158 to 235 m off, on maps 714, 781 and 833, and never three in a row. Those maps give only 5 to 27 reports, so each is over the target of 0.5%.
+There the fit put the creep at 3 to 45 m, within its error, as it does for a beacon at rest. **That is open** (`KnownBug.ABeaconThatCreepsWhereTheOnlyAircraftCannotSee…`).
 
 ## Two regions
 

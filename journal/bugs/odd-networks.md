@@ -10,11 +10,11 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11001001 | cd7a1667 | 4 | 92.3% | 11001469 and 11001510: far aircraft, 4 reports each. 11001050: a squawk taken for an altitude. 11001551: one Mode S report 1.9 km off, from untested fixes that agreed on a leap. |
 | 11002001 | a875c7f4 | 2 | 91.3% | 11002062: [a fault that only another region saw](../tests-that-age.md#two-regions). 11002599: [a loose tie by aircraft](../tests-that-age.md#loose-ties). |
 | 11003001 | dd6f631d | 2 | 93.4% | 11003552: a far aircraft with a faint echo. 11003820: [the map of echoes diverged](../errors-by-station.md#what-the-next-draws-showed). |
-| 11005001 | about ecde7bbe | 2 | 91.6% | 11005940: 92 reports, as [two groups of islands drifted apart](../traffic-ties.md#islands-that-vouched-for-each-other). 11005167: a first report 1.4 km off. [A cell's clocks were 2.5 km off](../errors-by-station.md#what-the-next-draws-showed) for a second, and the one reply that could be solved fitted without a sound station. Such a fix no longer confirms a track alone. |
+| 11005001 | about ecde7bbe | 2 | 91.5% | 11005940: 92 reports, as [two groups of islands drifted apart](../traffic-ties.md#islands-that-vouched-for-each-other). 11005167: a first report 1.4 km off. [A cell's clocks were 2.5 km off](../errors-by-station.md#what-the-next-draws-showed) for a second, and the one reply that could be solved fitted without a sound station. Such a fix no longer confirms a track alone. |
 
 11001510, 11002810 and two draws with `--mode-ac-share 0.85` had [causes of their own](../errors-by-station.md), and pass now.
 
-From 11001001 on, a draw is also judged with its first 10 s. [A lone beacon that creeps under one aircraft](../tests-that-age.md#a-creep-that-passes-for-a-standing-fault) is mended
+From 11001001 on, a draw is also judged with its first 10 s. [A lone beacon that creeps under one aircraft](../tests-that-age.md#a-creep-that-passes-for-a-standing-fault) is mended on 99 maps of 100
 (`FewStations.ALoneBeaconThatCreepsUnderOneAircraftSpoilsNoFix`). These silences are open too:
 
 | kind | draws | cause |

@@ -1,5 +1,6 @@
 // One aircraft, or one beacon, must not teach calibration its own errors.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "engine/calibration/test_network.h"
 #include "engine/estimation/describe.h"
@@ -500,6 +501,12 @@ TEST(FewStations, ALoneBeaconThatCreepsUnderOneAircraftSpoilsNoFix) {
   for (const Address seed : {10, 13, 14, 15, 21, 28, 71, 115, 216, 240, 246, 266, 270, 510}) {
     EXPECT_EQ(while_a_lone_beacon_creeps(seed).wrong_share, 0) << seed;
   }
+}
+
+// As on one map in a hundred, the replies show no sign of it.
+TEST(KnownBug, ABeaconThatCreepsWhereTheOnlyAircraftCannotSeeSpoilsAFewFixes) {
+  const double wrong_share = while_a_lone_beacon_creeps(781).wrong_share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wrong_share, 0.005), "wrong_share");
 }
 
 TEST(FewStations, OneOfTwoBeaconsThatIs30mOffMovesNoClockWithNoAircraft) {
