@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cmath>
+#include <utility>
 
 #include "engine/estimation/risk.h"
 #include "engine/estimation/track_filter.h"
@@ -133,21 +134,45 @@ void ModeAcStamps::Misses::add(double by_m, WallTime heard, const Ecef& place,
   }
 }
 
-bool ModeAcStamps::is_settled(StationId station, WallTime now) const {
-  const auto found = records_.find(station);
-  return found != records_.end() && now - found->second.fitted < kRetestedAfter &&
-         found->second.misses.count == 0 && found->second.offset.weight > square(3 / kHarmlessM);
+bool ModeAcStamps::Record::is_settled(WallTime now) const {
+  return now - fitted < kRetestedAfter && misses.count == 0 &&
+         offset.weight > square(3 / kHarmlessM);
+}
+
+void ModeAcStamps::prepare(const Context& context) {
+  constexpr Duration kAhead = 250ms;
+
+  const WallTime now = context.tick().time;
+  if (std::exchange(known_revision_, context.network().revision) == context.network().revision &&
+      now <= known_until_) {
+    return;
+  }
+  known_until_ = now + kAhead;
+  known_settled_.assign(context.sites().size(), false);
+  for (const auto& [id, record] : records_) {
+    if (const std::optional<StationIndex> station = context.sites().index_of(id)) {
+      known_settled_[*station] = record.is_settled(known_until_);
+    }
+  }
+}
+
+bool ModeAcStamps::is_settled(StationIndex station, WallTime now, const Context& context) const {
+  if (is_known_settled(station, now)) {
+    return true;
+  }
+  const auto found = records_.find(context.sites()[station].id);
+  return found != records_.end() && found->second.is_settled(now);
 }
 
 void ModeAcStamps::learn(const Plot& plot, const std::optional<Forecast>& sender,
                          const Context& context) {
-  const auto id_of = [&](const Hearing& hearing) { return context.sites()[hearing.station].id; };
   // With one measurement to spare, an offset of kilometres may fit at some other place.
   const bool has_two_spare =
       sender || plot.hearings.size() + (plot.may_be_altitude ? 1 : 0) >= kFewestArrivals + 2;
   if (plot.trust == Trust::kDoubtful || !has_two_spare ||
-      std::ranges::all_of(plot.hearings,
-                          [&](const Hearing& one) { return is_settled(id_of(one), plot.time); })) {
+      std::ranges::all_of(plot.hearings, [&](const Hearing& one) {
+        return is_settled(one.station, plot.time, context);
+      })) {
     return;
   }
   const Tests tests = tests_by(plot, sender, context);
@@ -155,10 +180,10 @@ void ModeAcStamps::learn(const Plot& plot, const std::optional<Forecast>& sender
     if (!std::isfinite(tests[i].late_m)) {
       continue;
     }
-    Record& record = records_[id_of(plot.hearings[i])];
+    Record& record = records_[context.sites()[plot.hearings[i].station].id];
     record.offset.update(tests[i].late_m, tests[i].weight);
     if (tests[i].weight * square(kSharpM) > 1) {
-      record.fitted = plot.time;
+      record.fitted = std::max(record.fitted, plot.time);
       if (++record.misses.fits >= kTellingPlots) {
         record.misses = {};
       }
@@ -168,8 +193,11 @@ void ModeAcStamps::learn(const Plot& plot, const std::optional<Forecast>& sender
 
 void ModeAcStamps::learn(const Leftover& leftover, std::span<const Plot> plots,
                          const Context& context) {
-  const Site& site = context.sites()[leftover.station];
   const WallTime heard = context.to_utc(leftover.time);
+  if (is_known_settled(leftover.station, heard)) {
+    return;
+  }
+  const Site& site = context.sites()[leftover.station];
   Record& record = records_[site.id];
   if (std::chrono::abs(heard - record.misses.last_repeat) < kRepeatGap ||
       heard - record.fitted < kRetestedAfter) {
@@ -187,6 +215,9 @@ void ModeAcStamps::learn(const Leftover& leftover, std::span<const Plot> plots,
     if (const double miss_m = cue_at(plot, leftover, context).sent_m;
         std::abs(miss_m) > kLeastMissM && std::abs(miss_m) < kMostMissM) {
       record.misses.add(miss_m, heard, plot.position(), site.position_ecef_m);
+      if (is_known_settled(leftover.station, {})) {
+        known_settled_[leftover.station] = false;
+      }
       return;
     }
   }
@@ -198,15 +229,13 @@ void ModeAcStamps::add_threats(std::span<const StationId> stations, WallTime now
                                Exposure& exposure) const {
   for (std::size_t i = 0; i < stations.size(); ++i) {
     const auto add = [&](double chance, double mean_m, double sigma_m) {
-      if (std::abs(mean_m) + 3 * sigma_m > kHarmlessM) {
-        Threat threat{
-            {FaultKind::kFrameOffset, stations[i], static_cast<std::uint32_t>(SignalKind::kModeAc)},
-            chance,
-            true};
-        threat.mean_m.setZero(std::ssize(stations))[static_cast<Eigen::Index>(i)] = mean_m;
-        threat.spread_m.setZero(std::ssize(stations), 3)(static_cast<Eigen::Index>(i), 0) = sigma_m;
-        exposure.threats.push_back(threat);
-      }
+      Threat threat{
+          {FaultKind::kFrameOffset, stations[i], static_cast<std::uint32_t>(SignalKind::kModeAc)},
+          chance,
+          true};
+      threat.mean_m.setZero(std::ssize(stations))[static_cast<Eigen::Index>(i)] = mean_m;
+      threat.spread_m.setZero(std::ssize(stations), 3)(static_cast<Eigen::Index>(i), 0) = sigma_m;
+      exposure.threats.push_back(threat);
     };
     const auto found = records_.find(stations[i]);
     const Record record = found != records_.end() ? found->second : Record{};
@@ -216,6 +245,9 @@ void ModeAcStamps::add_threats(std::span<const StationId> stations, WallTime now
     const auto [mean_m, weight] = record.offset;
     for (const double sigma_m : kOffsetSigmasM) {
       const double left_m2 = 1 / (1 / square(sigma_m) + weight);
+      if (std::abs(weight * mean_m * left_m2) + 3 * std::sqrt(left_m2) <= kHarmlessM) {
+        continue;
+      }
       const double evidence = std::min(0.5 * square(weight * mean_m) * left_m2, 50.0);
       const double odds = kModeAcOffsetChance * std::sqrt(left_m2) / sigma_m * maths::exp(evidence);
       add(odds / (1 + odds), weight * mean_m * left_m2, std::sqrt(left_m2));

@@ -6,8 +6,8 @@
 // and hands what those have not ruled out to the gate on risk.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -22,6 +22,9 @@ namespace wam::engine {
 // A plain value that serial.h can encode.
 class ModeAcStamps {
  public:
+  // Makes this tick's learning cheaper, and changes no result.
+  void prepare(const Context& context);
+
   // With the place of its sender, a plot tests even a station that alone gives its range.
   void learn(const Plot& plot, const std::optional<Forecast>& sender, const Context& context);
   // A reception that is far off is left over from its reply's plot, and always by the same time.
@@ -65,11 +68,21 @@ class ModeAcStamps {
     Offset offset;
     WallTime fitted;  // When it last fitted a plot that could have exposed it.
     Misses misses;
+
+    [[nodiscard]] bool is_settled(WallTime now) const;
   };
 
-  [[nodiscard]] bool is_settled(StationId station, WallTime now) const;
+  [[nodiscard]] bool is_known_settled(StationIndex station, WallTime now) const {
+    return now <= known_until_ && station < known_settled_.size() && known_settled_[station];
+  }
+  [[nodiscard]] bool is_settled(StationIndex station, WallTime now, const Context& context) const;
 
-  std::map<StationId, Record> records_;
+  boost::container::flat_map<StationId, Record> records_;
+  // By StationIndex, some of those that are settled up to `known_until_`. Nearly every reception
+  // asks that, and a record is seldom still in the cache.
+  std::vector<bool> known_settled_;
+  WallTime known_until_;
+  std::uint32_t known_revision_ = 0;
 };
 
 }  // namespace wam::engine

@@ -1,5 +1,6 @@
 #include "engine/tiles/tile.h"
 
+#include <bitset>
 #include <utility>
 
 #include "base/contains.h"
@@ -68,11 +69,14 @@ struct Tile::State {
     std::erase_if(joined.plots, [&](const Plot& plot) {
       return plot.hearings.empty() || !std::ranges::all_of(plot.hearings, is_known);
     });
+    stamps.prepare(context);
+    std::bitset<kCodeCount> plotted;
     for (const Plot& plot : joined.plots) {
+      plotted.set(plot.code % kCodeCount);
       stamps.learn(plot, std::nullopt, context);
     }
     for (const Leftover& leftover : joined.leftovers) {
-      if (is_known(leftover)) {
+      if (plotted[leftover.code % kCodeCount] && is_known(leftover)) {
         stamps.learn(leftover, joined.plots, context);
       }
     }
