@@ -162,6 +162,21 @@ void GatedReceptions::move_to(NetworkTime from, NetworkTime to, Ear& ear) const 
   }
 }
 
+// In a quiet tile a track's stations have left the cache since it last looked.
+void GatedReceptions::prefetch_new_ears(const DetectionRates& rates) const {
+  boost::container::static_vector<StationIndex, DetectionRates::kMost> stations;
+  for (const DetectionRates::Rate& rate : rates.all()) {
+    const bool is_new = ears_[rate.station % ears_.size()].id != rate.station;
+    if (const auto station = is_new ? context_.sites().index_of(rate.station) : std::nullopt) {
+      pool_.prefetch_station(stations.emplace_back(*station));
+      context_.clocks().prefetch_station(rate.station);
+    }
+  }
+  for (const StationIndex station : stations) {
+    pool_.prefetch_newest(station);
+  }
+}
+
 // Of the stations that have heard something, those on the same time scale as the keenest.
 void GatedReceptions::list_views(const SearchGate& gate, const DetectionRates& rates) {
   views_.clear();
@@ -169,6 +184,7 @@ void GatedReceptions::list_views(const SearchGate& gate, const DetectionRates& r
   const Duration grain = gate.interrogation != nullptr ? 256us : 1ns;
   const NetworkTime from = gate.from - Duration{gate.from.ns} % grain;
   const NetworkTime to = gate.to - Duration{gate.to.ns} % grain + (grain - 1ns);
+  prefetch_new_ears(rates);
   double unheard = 1;
   bool mixed = false;
   for (const DetectionRates::Rate& rate : rates.all()) {

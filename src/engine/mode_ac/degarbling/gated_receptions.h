@@ -90,6 +90,7 @@ class GatedReceptions {
 
   [[nodiscard]] const Ear& ear_for(StationId id, NetworkTime from, NetworkTime to);
   void move_to(NetworkTime from, NetworkTime to, Ear& ear) const;
+  void prefetch_new_ears(const DetectionRates& rates) const;
   void list_views(const SearchGate& gate, const DetectionRates& rates);
   void face(const SearchGate& gate);
   [[nodiscard]] double window_for(const SearchGate& gate) const;

@@ -12,6 +12,7 @@ namespace {
 constexpr double kQuietInflowPerS = 30;
 constexpr double kPlotsClutterPerS = 100;
 constexpr float kLeastInflowPerS = 0.01F;
+constexpr Duration kOnePair = 2us;
 
 // Stations take turns to be swept. The inflow is a running mean that spans 2.5 s.
 constexpr std::size_t kSweepTicks = 16;
@@ -121,6 +122,10 @@ Pool::Inserted Pool::insert(const Leftover& leftover, NetworkTime now) {
   if (entries.size() >= kMostKept) {
     return Inserted::kNoRoom;
   }
+  if ((next != entries.end() && next->time - leftover.time < kOnePair) ||
+      (next != entries.begin() && leftover.time - std::prev(next)->time < kOnePair)) {
+    newest_pair_ = std::max(newest_pair_, leftover.time);
+  }
   entries.insert(
       next, {leftover.time, static_cast<float>(leftover.variance_ns2), leftover.calibration_age_ms,
              static_cast<std::uint16_t>(leftover.code % kCodeCount +
@@ -155,6 +160,7 @@ void Pool::write(serial::Writer& writer) const {
   const auto is_used = [](const Station& station) {
     return !station.entries.empty() || station.clutter_per_s > 0 || station.oldest_news;
   };
+  writer.put(newest_pair_);
   writer.put(static_cast<std::uint32_t>(std::ranges::count_if(stations_, is_used)));
   for (StationIndex index = 0; index < stations_.size(); ++index) {
     if (is_used(stations_[index])) {
@@ -167,6 +173,7 @@ void Pool::write(serial::Writer& writer) const {
 void Pool::read(serial::Reader& reader) {
   constexpr StationIndex kMostStations = 1 << 20;
   *this = {};
+  reader.get(newest_pair_);
   for (auto count = reader.next<std::uint32_t>(); count > 0 && reader.ok(); --count) {
     const auto index = reader.next<StationIndex>();
     if (index < stations_.size() || index >= kMostStations) {

@@ -87,6 +87,9 @@ class Pool {
   [[nodiscard]] bool has_thick_inflow() const { return thick_stations_ > 0; }
   [[nodiscard]] Clutter clutter_at(const Group& group) const;
 
+  // If not, no two entries from then on at one station are so close that they may be of one reply.
+  [[nodiscard]] bool has_pair_from(NetworkTime time) const { return newest_pair_ >= time; }
+
   // The time of the station's oldest entry that was added since the last call of mark_read().
   [[nodiscard]] std::optional<NetworkTime> oldest_news(StationIndex station) const {
     return stations_[station].oldest_news;
@@ -116,6 +119,7 @@ class Pool {
 
   std::vector<Station> stations_;  // By StationIndex.
   int thick_stations_ = 0;
+  NetworkTime newest_pair_;
 };
 
 }  // namespace wam::engine

@@ -229,7 +229,11 @@ void Track::look_for_wingman(const Detection& detection, const Group& group,
   // likely a faint reply's.
   constexpr Duration kNewCodesLast = 12s;
   const bool is_new = time() - std::max(began_, squawk_since_) < kNewCodesLast;
-  for (const Aside& part : lone_parts(detection, reading.code, rates_, scene.pool, scene.context)) {
+  const LoneParts parts =
+      is_new || scene.pool.has_pair_from(detection.sent)
+          ? lone_parts(detection, reading.code, rates_, scene.pool, scene.context)
+          : LoneParts{};
+  for (const Aside& part : parts) {
     if (is_new || part.stations > 1) {
       on_aside(part, time());
     }
