@@ -77,7 +77,8 @@ void ModeAcLane::step(const Context& context, std::span<const Reception> recepti
   thread_local std::vector<const Reception*> own;
   select(receptions, own, [](const Reception& reception) { return reception.frame.is_mode_ac(); });
   drop_trailing_frames(own);
-  for (const Reception* reception : own) {
+  // Further ones are fetched while these are worked on.
+  for (const Reception* reception : std::span(own).first(std::min<std::size_t>(own.size(), 64))) {
     context.clocks().prefetch_station(reception->station);
   }
   for (const Reception& reception : own | boost::adaptors::indirected) {

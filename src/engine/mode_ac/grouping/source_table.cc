@@ -24,9 +24,9 @@ bool SourceTable::follow(const Sites& sites) {
 }
 
 SourceTable::Key SourceTable::key_of(const Source& source) const {
-  Key key{.position_m = source.last_position_m()};
-  key.ears.fill(static_cast<StationIndex>(station_count_));
-  std::ranges::copy(source.ears(), key.ears.begin());
+  Key key{};
+  key.fill(static_cast<std::uint16_t>(station_count_));
+  std::ranges::copy(source.ears(), key.begin());
   return key;
 }
 
@@ -39,20 +39,20 @@ std::size_t SourceTable::count() const {
   return has_open_shelf() ? shelves_[open_].sources.size() : 0;
 }
 
-template <class Test>
-std::span<Source* const> SourceTable::choose(const Test& test) {
+template <class Value, class Test>
+std::span<Source* const> SourceTable::choose(std::vector<Value> Shelf::*list, const Test& test) {
   if (!has_open_shelf()) {
     return {};
   }
-  auto& [keys, sources] = shelves_[open_];
+  std::vector<Source>& sources = shelves_[open_].sources;
   thread_local std::vector<Source*> room;
   room.resize(std::max(room.size(), sources.size()));
   Source** const chosen = room.data();
   std::size_t count = 0;
-  const Key* key = keys.data();
+  const Value* value = (shelves_[open_].*list).data();
   for (Source& source : sources) {
     chosen[count] = &source;
-    count += static_cast<std::size_t>(test(*key++));
+    count += static_cast<std::size_t>(test(*value++));
   }
   for (const Source* source : std::span(chosen, count)) {
     prefetch_value(*source);
@@ -61,10 +61,10 @@ std::span<Source* const> SourceTable::choose(const Test& test) {
 }
 
 std::span<Source* const> SourceTable::heard_by(const Burst& burst) {
-  return choose([&](const Key& key) {
+  return choose(&Shelf::keys, [&](const Key& key) {
     std::size_t present = 0;
 #pragma GCC unroll 8
-    for (const StationIndex ear : key.ears) {
+    for (const StationIndex ear : key) {
       present += static_cast<std::size_t>(burst.last_at(ear) != Burst::kNowhere);
     }
     return present >= Source::kFewestAgreeing;
@@ -74,14 +74,16 @@ std::span<Source* const> SourceTable::heard_by(const Burst& burst) {
 std::span<Source* const> SourceTable::near(const Ecef& position) {
   // No source flies further, or is further misplaced, while it lasts.
   constexpr float kFarM = 10'000;
-  return choose([rough = position.cast<float>().eval()](const Key& key) {
-    return (key.position_m - rough).squaredNorm() < kFarM * kFarM;
-  });
+  return choose(&Shelf::positions_m,
+                [rough = position.cast<float>().eval()](const Eigen::Vector3f& last_m) {
+                  return (last_m - rough).squaredNorm() < kFarM * kFarM;
+                });
 }
 
 void SourceTable::refresh(const Source& source) {
-  auto& [keys, sources] = shelves_[open_];
+  auto& [keys, positions_m, sources] = shelves_[open_];
   keys[&source - sources.data()] = key_of(source);
+  positions_m[&source - sources.data()] = source.last_position_m();
 }
 
 Source* SourceTable::add() {
@@ -95,6 +97,7 @@ Source* SourceTable::add() {
   }
   ++source_count_;
   shelves_[open_].keys.push_back(key_of({}));
+  shelves_[open_].positions_m.emplace_back(Eigen::Vector3f::Zero());
   return &shelves_[open_].sources.emplace_back();
 }
 
@@ -103,15 +106,17 @@ void SourceTable::prefetch() const { engine::prefetch(std::span(codes_)); }
 // An empty shelf stays, since a lane has only some forty codes.
 void SourceTable::expire(NetworkTime now) {
   source_count_ = 0;
-  for (auto& [keys, sources] : shelves_) {
+  for (auto& [keys, positions_m, sources] : shelves_) {
     std::size_t count = 0;
     for (std::size_t i = 0; i < sources.size(); ++i) {
       if (std::chrono::abs(now - sources[i].time()) <= Source::kLasts) {
         keys[count] = keys[i];
+        positions_m[count] = positions_m[i];
         sources[count++] = sources[i];
       }
     }
     keys.resize(count);
+    positions_m.resize(count);
     sources.resize(count);
     source_count_ += count;
   }
@@ -133,11 +138,12 @@ void SourceTable::read(serial::Reader& reader) {
     return;
   }
   shelves_.resize(codes_.size());
-  for (auto& [keys, sources] : shelves_) {
+  for (auto& [keys, positions_m, sources] : shelves_) {
     reader.get(sources);
     source_count_ += sources.size();
     for (const Source& source : sources) {
       keys.push_back(key_of(source));
+      positions_m.push_back(source.last_position_m());
       if (std::ranges::any_of(source.ears(),
                               [this](StationIndex ear) { return ear >= station_count_; })) {
         reader.fail();

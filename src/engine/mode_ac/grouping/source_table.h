@@ -44,21 +44,20 @@ class SourceTable {
   void read(serial::Reader& reader);
 
  private:
-  // What a search reads of every source.
-  struct Key {
-    std::array<StationIndex, Source::kMostEars> ears{};  // Filled up with `station_count_`.
-    Eigen::Vector3f position_m;
-  };
+  // A source's ears, filled up with `station_count_`, which is at most 65,535. Every burst reads
+  // all of its code's.
+  using Key = std::array<std::uint16_t, Source::kMostEars>;
 
   // One code's, side by side.
   struct Shelf {
     std::vector<Key> keys;
+    std::vector<Eigen::Vector3f> positions_m;
     std::vector<Source> sources;
   };
 
   [[nodiscard]] Key key_of(const Source& source) const;
-  template <class Test>
-  [[nodiscard]] std::span<Source* const> choose(const Test& test);
+  template <class Value, class Test>
+  [[nodiscard]] std::span<Source* const> choose(std::vector<Value> Shelf::*list, const Test& test);
   [[nodiscard]] bool has_open_shelf() const {
     return open_ < codes_.size() && codes_[open_] == open_code_;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
 #include <tuple>
@@ -26,41 +27,79 @@ constexpr auto earlier = [](const Waiting& a, const Waiting& b) {
                                 std::tuple(b.station, b.arrival, +b.code, b.signal_centi_dbfs);
 };
 
-// Many are sorted by radix, from the lowest digit up. The keys must come by rising place.
-void sort_keys(std::span<std::uint64_t> keys) {
-  constexpr std::size_t kFewestForRadix = 250;
-  constexpr int kDigitBits = 9;
-  constexpr std::size_t kDigits = 5;
-  constexpr int kLowestBit = 64 - kDigits * kDigitBits;
-  constexpr std::size_t kBase = 1U << kDigitBits;
-  static_assert(kLowestBit <= kPlaceBits);
+// One stable pass of a radix sort.
+template <class Digit>
+void scatter(std::span<const std::uint64_t> from, std::span<std::uint32_t> starts, Digit digit,
+             std::span<std::uint64_t> to) {
+  for (const std::uint64_t key : from) {
+    to[starts[digit(key)]++] = key;
+  }
+}
+
+// Many are sorted by radix, from the lowest digit up. Nearly all are from the 33 ms before
+// `end_ns`, which takes three digits. The keys must come by rising place.
+void sort_keys(std::span<std::uint64_t> keys, std::uint64_t end_ns) {
+  constexpr std::size_t kFewestForRadix = 100;
+  constexpr std::size_t kDigits = 3;
+  constexpr std::array<int, kDigits + 1> kFirstBits{0, 8, 16, 25};
 
   if (keys.size() < kFewestForRadix) {
     boost::sort::pdqsort_branchless(keys.begin(), keys.end());
     return;
   }
-  const auto digit = [](std::uint64_t key, std::size_t which) {
-    return (key >> (kLowestBit + which * kDigitBits)) % kBase;
-  };
-  std::array<std::array<std::uint32_t, kBase>, kDigits> starts{};
-  for (const std::uint64_t key : keys) {
-#pragma GCC unroll 5
-    for (std::size_t which = 0; which < kDigits; ++which) {
-      ++starts[which][digit(key, which)];
-    }
-  }
   thread_local std::vector<std::uint64_t> room;
   room.resize(std::max(room.size(), keys.size()));
-  std::uint64_t* from = keys.data();
-  std::uint64_t* to = room.data();
-  for (std::size_t which = 0; which < kDigits; ++which) {
-    std::exclusive_scan(starts[which].begin(), starts[which].end(), starts[which].begin(), 0U);
-    for (const std::uint64_t key : std::span(from, keys.size())) {
-      to[starts[which][digit(key, which)]++] = key;
+  const std::span spare = std::span(room).first(keys.size());
+  const auto code_of = [](std::uint64_t key) { return key >> (kTimeBits + kPlaceBits); };
+  const auto time_of = [start_ns = end_ns - (1U << kFirstBits.back())](std::uint64_t key) {
+    return static_cast<std::uint32_t>((key >> kPlaceBits) - start_ns);
+  };
+  const auto digit = [&](std::size_t which) {
+    return [=](std::uint64_t key) {
+      return time_of(key) % (1U << kFirstBits[which + 1]) >> kFirstBits[which];
+    };
+  };
+
+  // A lane has only some forty codes.
+  thread_local std::array<std::uint32_t, kCodeCount> by_code{};  // All zero between calls.
+  boost::container::small_vector<Code, 128> codes;
+  std::array<std::array<std::uint32_t, 512>, kDigits> starts{};
+  std::size_t late = 0;
+  std::size_t prompt = 0;
+  for (const std::uint64_t key : keys) {
+    if (by_code[code_of(key)]++ == 0) {
+      codes.push_back(static_cast<Code>(code_of(key)));
     }
+    if (time_of(key) >> kFirstBits.back() != 0) {
+      spare[late++] = key;
+      continue;
+    }
+    keys[prompt++] = key;
+#pragma GCC unroll 3
+    for (std::size_t which = 0; which < kDigits; ++which) {
+      ++starts[which][digit(which)(key)];
+    }
+  }
+  std::ranges::sort(spare.first(late), {},
+                    [](std::uint64_t key) { return key << (64 - kTimeBits - kPlaceBits); });
+  std::span from = keys.first(prompt);
+  std::span to = spare.subspan(late);
+#pragma GCC unroll 3
+  for (std::size_t which = 0; which < kDigits; ++which) {
+    const std::span counts =
+        std::span(starts[which]).first(1U << (kFirstBits[which + 1] - kFirstBits[which]));
+    std::exclusive_scan(counts.begin(), counts.end(), counts.begin(), 0U);
+    scatter(from, counts, digit(which), to);
     std::swap(from, to);
   }
-  std::copy_n(from, keys.size(), keys.data());
+  std::ranges::sort(codes);
+  for (std::uint32_t start = 0; const Code code : codes) {
+    start += std::exchange(by_code[code], start);
+  }
+  scatter(spare, by_code, code_of, keys);
+  for (const Code code : codes) {
+    by_code[code] = 0;
+  }
 }
 
 constexpr auto is_gone = [](const Waiting& waiting) { return waiting.stage == Stage::kGone; };
@@ -162,13 +201,16 @@ void WaitingRoom::look(NetworkTime now, NetworkTime horizon, const Visitor& visi
 std::span<Waiting> WaitingRoom::take_ripe(NetworkTime oldest, NetworkTime horizon) {
   static_assert(kMostWaiting < std::size_t{1} << kPlaceBits);
   thread_local std::vector<std::uint64_t> all_keys;
+  thread_local std::vector<Waiting> all_ripe;
   thread_local std::vector<Waiting> all_sorted;
   if (all_keys.size() < fresh_.size()) {
     all_keys.resize(fresh_.size());
+    all_ripe.resize(fresh_.size());
     all_sorted.resize(fresh_.size());
   }
   const std::span<Waiting> fresh = fresh_;
   std::uint64_t* const keys = all_keys.data();
+  Waiting* const ripe = all_ripe.data();
   Waiting* const sorted = all_sorted.data();
 
   // Written without a branch on the time, which would be mispredicted.
@@ -178,24 +220,24 @@ std::span<Waiting> WaitingRoom::take_ripe(NetworkTime oldest, NetworkTime horizo
   const auto ripe_ns =
       static_cast<std::uint64_t>(std::max(horizon + kLongestFlight - oldest, 0ns).count());
   std::size_t count = 0;
-  for (std::uint32_t place = 0; place < fresh.size(); ++place) {
-    const std::uint64_t since = since_ns(fresh[place]);
-    keys[count] = (std::uint64_t{fresh[place].code} << kTimeBits | since) << kPlaceBits | place;
-    count += static_cast<std::size_t>(since < ripe_ns);
-  }
-  sort_keys({keys, count});
-  for (std::size_t i = 0; i < count; ++i) {
-    const Waiting& waiting = fresh[keys[i] % (std::uint64_t{1} << kPlaceBits)];
-    Waiting copy = waiting;
-    copy.stage = static_cast<Stage>(waiting.time <= horizon);
-    sorted[i] = copy;
-  }
   std::size_t kept = 0;
-  for (const Waiting waiting : fresh) {
+  for (const Waiting& waiting : fresh) {
+    const std::uint64_t since = since_ns(waiting);
+    keys[count] = (std::uint64_t{waiting.code} << kTimeBits | since) << kPlaceBits | count;
+    const bool is_ripe = since < ripe_ns;
+    ripe[count] = waiting;
     fresh[kept] = waiting;
-    kept += static_cast<std::size_t>(since_ns(waiting) >= ripe_ns);
+    count += static_cast<std::size_t>(is_ripe);
+    kept += static_cast<std::size_t>(!is_ripe);
   }
   fresh_.resize(kept);
+  for (Waiting& waiting : std::span(ripe, count)) {
+    waiting.stage = static_cast<Stage>(waiting.time <= horizon);
+  }
+  sort_keys({keys, count}, ripe_ns);
+  for (std::size_t i = 0; i < count; ++i) {
+    sorted[i] = ripe[keys[i] % (std::uint64_t{1} << kPlaceBits)];
+  }
   return {sorted, count};
 }
 
