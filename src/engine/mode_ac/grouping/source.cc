@@ -36,22 +36,24 @@ struct Implied {
 std::span<Implied> implied_by(const Burst& burst, std::span<const StationIndex> ears,
                               const Eigen::Vector3f& position, double slowness) {
   thread_local std::vector<Implied> room;
-  if (room.size() < burst.size() + ears.size()) {
-    room.resize(burst.size() + ears.size());
+  if (room.size() <= burst.size()) {
+    room.resize(burst.size() + 1);
   }
   Implied* const first = room.data();
   Implied* next = first;
+  // With no branch on how many each ear has, which would be mispredicted.
   for (std::uint32_t ear = 0; ear < ears.size(); ++ear) {
-    // With no branch on whether the ear has any. Few have more than one.
     const std::uint32_t last = burst.last_at(ears[ear]);
-    const bool present = last != Burst::kNowhere;
-    std::uint32_t place = present ? last : 0;
-    const double path_m = (burst.station_of(place) - position).norm() * slowness;
-    *next = {burst.at_m(place) - path_m, place, ear};
-    next += static_cast<std::size_t>(present);
-    while ((place = burst.before(place)) != Burst::kNowhere) {
-      *next++ = {burst.at_m(place) - path_m, place, ear};
-    }
+    next->place = last;
+    next->ear = ear;
+    next += static_cast<std::size_t>(last != Burst::kNowhere);
+  }
+  for (Implied* one = first; one != next; ++one) {
+    const std::uint32_t place = one->place;
+    one->sent_m = burst.at_m(place) - (burst.station_of(place) - position).norm() * slowness;
+    next->place = burst.before(place);
+    next->ear = one->ear;
+    next += static_cast<std::size_t>(burst.before(place) != Burst::kNowhere);
   }
   return {first, next};
 }
