@@ -1,6 +1,7 @@
 #include "engine/mode_ac/grouping/mode_ac_lane.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <boost/range/adaptor/indirected.hpp>
 #include <functional>
 
@@ -106,7 +107,18 @@ void ModeAcLane::group(const Context& context, ModeAcOutput& output, RefusalCoun
     grouper.group(run);
     hand_over(run, context, output.leftovers, refusals);
   };
-  room_.look(context.now(), context.now() - context.prompt_delay(), std::cref(visit), refusals);
+  const auto preview = [&](std::span<const Waiting> all) {
+    boost::container::small_vector<Code, 64> codes;
+    for (std::size_t i = 0; i + 2 < all.size(); i += 2) {
+      if (const Code code = all[i].code;
+          code == all[i + 2].code && (codes.empty() || codes.back() != code)) {
+        codes.push_back(code);
+      }
+    }
+    grouping_.sources.prefetch({codes.data(), codes.size()});
+  };
+  room_.look(context.now(), context.now() - context.prompt_delay(), std::cref(visit), refusals,
+             std::cref(preview));
 }
 
 }  // namespace wam::engine

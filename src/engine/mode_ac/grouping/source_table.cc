@@ -1,6 +1,7 @@
 #include "engine/mode_ac/grouping/source_table.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <functional>
 
 #include "engine/prefetch.h"
@@ -102,6 +103,26 @@ Source* SourceTable::add() {
 }
 
 void SourceTable::prefetch() const { engine::prefetch(std::span(codes_)); }
+
+void SourceTable::prefetch(std::span<const Code> codes) const {
+  constexpr std::size_t kMostKeys = 128;  // The processor fetches the rest of a list by itself.
+  constexpr std::size_t kMostSources = 3;
+
+  boost::container::small_vector<const Shelf*, 64> wanted;
+  auto known = codes_.begin();
+  for (const Code code : codes) {
+    known = std::find_if(known, codes_.end(), [code](Code one) { return one >= code; });
+    if (known != codes_.end() && *known == code) {
+      prefetch_value(*wanted.emplace_back(&shelves_[known - codes_.begin()]));
+    }
+  }
+  for (const Shelf* shelf : wanted) {
+    engine::prefetch(std::span(shelf->keys).first(std::min(shelf->keys.size(), kMostKeys)));
+    if (shelf->sources.size() <= kMostSources) {
+      engine::prefetch(std::span(shelf->sources));
+    }
+  }
+}
 
 // An empty shelf stays, since a lane has only some forty codes.
 void SourceTable::expire(NetworkTime now) {

@@ -37,6 +37,8 @@ class SourceTable {
 
   // Starts to fetch from memory what open() will need.
   void prefetch() const;
+  // And what heard_by() will, for each of these rising codes.
+  void prefetch(std::span<const Code> codes) const;
 
   void expire(NetworkTime now);
 

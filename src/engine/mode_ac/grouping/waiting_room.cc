@@ -174,11 +174,15 @@ std::vector<Waiting> read_list(Stage stage, serial::Reader& reader) {
 }  // namespace
 
 void WaitingRoom::look(NetworkTime now, NetworkTime horizon, const Visitor& visit,
-                       RefusalCounts& refusals) {
+                       RefusalCounts& refusals, const Preview& preview) {
   thread_local std::vector<Waiting> leftovers;
   leftovers.clear();
   NetworkTime earliest = now;
-  for (std::span<Waiting> rest = take_ripe(now - kOldestReport, horizon); !rest.empty();) {
+  std::span<Waiting> rest = take_ripe(now - kOldestReport, horizon);
+  if (preview) {
+    preview(rest);
+  }
+  while (!rest.empty()) {
     std::span<Waiting> run = first_run(rest);
     rest = rest.subspan(run.size());
     if (run.front().stage == Stage::kDue) {

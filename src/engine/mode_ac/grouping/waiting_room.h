@@ -49,6 +49,8 @@ class WaitingRoom {
   // Receptions of one code, by rising time and without repeats: some that are due, and all within
   // a reply's flight of them. The visitor marks as gone those that need not stay.
   using Visitor = std::function<void(std::span<Waiting>)>;
+  // Is shown all of a look's receptions first, by code.
+  using Preview = std::function<void(std::span<const Waiting>)>;
 
   // `station` and `time` are the reception's, calibrated. False if too many are waiting.
   bool add(const Reception& reception, StationIndex station, NetworkTime time) {
@@ -66,7 +68,8 @@ class WaitingRoom {
   }
 
   // Gives their turn to the receptions up to `horizon`, which is not after `now`.
-  void look(NetworkTime now, NetworkTime horizon, const Visitor& visit, RefusalCounts& refusals);
+  void look(NetworkTime now, NetworkTime horizon, const Visitor& visit, RefusalCounts& refusals,
+            const Preview& preview = {});
 
   // Starts to fetch from memory what add() and look() will need.
   void prefetch() const;
