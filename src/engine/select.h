@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -18,6 +20,18 @@ void select(std::span<const T> values, std::vector<const T*>& chosen, Test test)
     count += static_cast<std::size_t>(test(value));
   }
   chosen.resize(count);
+}
+
+// How many of `sorted` have a `key` under `bound`: a binary search with no such branch.
+template <class List, class Key, class Projection>
+[[gnu::always_inline]] inline std::uint32_t count_before(const List& sorted, Key bound,
+                                                         Projection key) {
+  std::size_t first = 0;
+  for (std::size_t length = sorted.size() + 1; length > 1; length -= length / 2) {
+    first += static_cast<std::size_t>(std::invoke(key, sorted[first + length / 2 - 1]) < bound) *
+             (length / 2);
+  }
+  return static_cast<std::uint32_t>(first);
 }
 
 }  // namespace wam::engine

@@ -157,8 +157,11 @@ Cues Cues::moved_by(const Eigen::Vector3d& off_m) const {
   }
   const std::span<Cue> agreed(moved.all.data(), grouped);
   const auto median = std::ranges::find_if(agreed, [&](const Cue& cue) {
-    const auto is_earlier = [&](const Cue& other) { return other.sent_m < cue.sent_m; };
-    return std::ranges::count_if(agreed, is_earlier) == (std::ssize(agreed) - 1) / 2;
+    std::size_t earlier = 0;  // Summed, since count_if() branches.
+    for (const Cue& other : agreed) {
+      earlier += static_cast<std::size_t>(other.sent_m < cue.sent_m);
+    }
+    return earlier == (agreed.size() - 1) / 2;
   });
   if (median != agreed.end()) {
     std::iter_swap(agreed.begin(), median);

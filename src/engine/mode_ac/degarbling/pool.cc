@@ -4,6 +4,7 @@
 
 #include "engine/cadence.h"
 #include "engine/mode_ac/grouping/waiting_room.h"
+#include "engine/select.h"
 
 namespace wam::engine {
 namespace {
@@ -19,15 +20,9 @@ constexpr std::size_t kSweepTicks = 16;
 constexpr float kInflowKept = 0.85F;
 constexpr float kInflowOfOnePerS = (1 - kInflowKept) / (kSweepTicks * to_seconds(kTickLength));
 
-// A binary search with no branch to mispredict.
 std::uint32_t count_before(std::span<const Pool::Entry> entries, NetworkTime time) {
-  std::size_t first = 0;
-  std::size_t length = entries.size();
-  for (; length > 1; length -= length / 2) {
-    first += entries[first + length / 2 - 1].time.ns < time.ns ? length / 2 : 0;
-  }
-  return static_cast<std::uint32_t>(
-      first + static_cast<std::size_t>(length == 1 && entries[first].time < time));
+  return engine::count_before(entries, time.ns,
+                              [](const Pool::Entry& entry) { return entry.time.ns; });
 }
 
 // The same, but sooner if few entries come after `time`.

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "engine/cadence.h"
+#include "engine/select.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -66,16 +67,8 @@ void Burst::fill(std::span<Waiting> run, const Context& context) {
   std::fill_n(&x_m_[run.size()], kQuadWidth, kOutOfReachM);
 }
 
-// A binary search with no branch to mispredict.
 std::uint32_t Burst::first_from(std::int32_t at_ns) const {
-  if (at_ns <= 0) {
-    return 0;
-  }
-  std::size_t first = 0;
-  for (std::size_t length = size() + 1; length > 1; length -= length / 2) {
-    first += at_ns_[first + length / 2 - 1] < at_ns ? length / 2 : 0;
-  }
-  return static_cast<std::uint32_t>(first);
+  return at_ns <= 0 ? 0 : count_before(std::span(at_ns_).first(size()), at_ns, std::identity{});
 }
 
 // Lists the receptions from `first` to a reply's flight after `from_ns` that pass `test`. That is

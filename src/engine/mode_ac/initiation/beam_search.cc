@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "engine/mode_ac/tracking/detection.h"
+#include "engine/select.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -38,6 +39,10 @@ struct Blip {
 struct Ear {
   Eigen::Vector3d local_m;
   std::span<Blip> blips;  // By rising way.
+
+  [[nodiscard]] auto first_from(double way_m) const {
+    return blips.begin() + static_cast<std::ptrdiff_t>(count_before(blips, way_m, &Blip::way_m));
+  }
 };
 
 struct Candidate {
@@ -101,7 +106,7 @@ class BeamSearch {
     boost::container::small_vector<Blip*, 32> own;
     for (const Ear& ear : ears_) {
       const double way_m = out_m + (local_m - ear.local_m).norm();
-      const auto blip = std::ranges::lower_bound(ear.blips, way_m - slack_m, {}, &Blip::way_m);
+      const auto blip = ear.first_from(way_m - slack_m);
       if (blip != ear.blips.end() && blip->way_m < way_m + slack_m) {
         own.push_back(&*blip);
       }
@@ -254,8 +259,7 @@ class BeamSearch {
       const double turned = 1 - first_way.dot(middle_m - ear.local_m) / (back_m[1] + 1);
       const double sigma_m = std::sqrt(square(kBlipSigmaM) + 0.5 * turned * pulse_m2);
       const double gate_m = kGateSigmas * sigma_m;
-      for (auto blip =
-               std::ranges::lower_bound(ear.blips, ways_m.minCoeff() - gate_m, {}, &Blip::way_m);
+      for (auto blip = ear.first_from(ways_m.minCoeff() - gate_m);
            blip != ear.blips.end() && blip->way_m < ways_m.maxCoeff() + gate_m; ++blip) {
         if (!blip->taken && offers_.size() < kMostOffers) {
           const bool same = std::ranges::count(blip->altitudes, altitude) > 0;

@@ -31,6 +31,9 @@ constexpr Duration kUsualFlight = 200us;
 
 // The pulse whose volley was heard within reach of `time`.
 const Pulse* pulse_near(const Sweep& sweep, NetworkTime time, Duration reach = kBurstReach) {
+  if (sweep.pulses.empty() || sweep.pulses.back().heard < time - reach) {
+    return nullptr;  // As for most, which have ended.
+  }
   const auto next = std::ranges::lower_bound(sweep.pulses, time - reach, {}, &Pulse::heard);
   return next != sweep.pulses.end() && next->heard < time + reach ? &*next : nullptr;
 }
