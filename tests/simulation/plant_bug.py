@@ -31,7 +31,7 @@ BUGS: dict[str, tuple[str, ...]] = {
     ),
     "start_an_epoch_without_all_voters": (
         "  if (without_ && std::erase(founders,",
-        """  if (std::ranges::count_if(mesh_.peers(), &Mesh::Peer::alive) >= 2) {
+        """  if (std::ranges::count_if(mesh_.peers(), &Peer::alive) >= 2) {
     std::erase_if(founders, [&](NodeId node) { return !mesh_.peer(node)->alive; });
   }
   if (without_ && std::erase(founders,""",
