@@ -11,6 +11,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Faults that begin in mid-run](faults-that-begin.md)
 - [A gate on the risk of each fix](gate-on-risk.md)
 - [What the gate missed](what-the-gate-missed.md)
+- [Each station's true error, laid beside the fix](errors-by-station.md)
 - [Letting the test of a site age](tests-that-age.md)
 - [Timing by GNSS and aircraft](time-sources.md)
 - [Telling interference from chance, and from our own error](interference.md)
@@ -63,6 +64,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [How many copies of a lane, and whether to wait for both](lane-copies.md)
 - [One way to start computing](catching-up.md)
 - [Moving work in small pieces](moving-work.md)
+- [One way to fetch by digest](fetching-by-digest.md)
 - [A crash in the engine](crash-containment.md)
 - [Links between nodes](node-links.md)
 - [Blocks sorted by lane](sorted-blocks.md)
@@ -79,6 +81,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Ten bytes a reception](recording-size.md)
 - [Encoding a reception once](encoding-once.md)
 - [What a sync costs](syncs.md)
+- [Disks that fill evenly](even-disks.md)
 - [Repair, scrub and retention as one audit](repair.md)
 - [An all-clear that can be acted on](all-clear.md)
 - [Setting tick time back](setting-time-back.md)
@@ -98,10 +101,13 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Sending everything twice, or resending when a receipt is slow](resending.md)
 - [One CSV reader for spreadsheets and for 2 million rows a second](csv.md)
 - [ASTERIX: track numbers and areas](asterix.md)
+- [ADS-B and Mode S registers for the tracker](adsb-and-registers.md)
 
 ## Speed
 
 - [Passes over the hot paths](speed.md)
+- [Making the fit cheap](cheaper-fits.md)
+- [What the gate costs](gate-cost.md)
 - [The cost of Mode A/C](mode-ac-cost.md)
 - [Refusing surplus Mode A/C receptions and replies](surplus-mode-ac.md)
 - [The cost of searching the pool](pool-search-cost.md)
@@ -120,6 +126,8 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Assessing a recording without its truth](assessment.md)
 - [Explaining from the recording](explain.md)
 - [Predicting coverage](coverage.md)
+- [A provider's own network, survey and terrain](own-network.md)
+- [Playing the past in the console](console-playback.md)
 - [Feeds that a display can trust](trusted-feeds.md)
 - [Doubts in outputs that have no flags](outputs-without-flags.md)
 - [Packaging](packaging.md)
