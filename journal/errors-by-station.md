@@ -48,3 +48,7 @@ With the damped map, seed 3 of `EchoesOnTheOnlyBeaconsPaths…` kept a wrong sto
 
 **A ghost in the paths.** In 11005167 two stations were 2.5 km off at 6 s, and less by a factor of 0.56 in each 0.2 s. I took that for clocks that were settling, but the clocks stood still.
 The factor was that of a path's running mean, which was fading from a gross residual that had ended. The fit took it for an error of the path, and moved the cell beyond. Such a mean now ends with its cause.
+
+**A fit that diverged.** 11005685 had no wrong report, so no count showed it. I noticed only that it was still running. Paths that were 20 km off for a moment threw the air to 900 times its density, and sites 10,000 km away.
+No step came back: there was no report in 294 s, for 545 s of processor time. A story with a site over 1,000 km off now starts again from nothing. The draw delivers 82% in 8 s; 0.4.0 takes 0.7 s.
+A bound on the air added nothing, and with it `AnEditThatMisplacesMostStations…` named the wrong two thirds.

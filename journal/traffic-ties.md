@@ -79,7 +79,7 @@ Every tie still claimed 40 ns. The prior that I chose above was the cause: each 
 No width of that prior is sound, since it is counted once for each reply.
 
 Now a reply has a free offset for every part, and is split into independent sums of them. Each island's neighbours are fitted together from those sums, and the covariance says which ties hold.
-One fit of all islands would be simpler, but its cost grows with their cube, inside the tick. I did not build it.
+One fit of all islands would be simpler, but its cost grows with their cube, inside the tick.
 
 | | wrong reports | delivered | 3-D p95 |
 |---|---|---|---|
@@ -90,3 +90,5 @@ One fit of all islands would be simpler, but its cost grows with their cube, ins
 | `ordinary-day` 7101 | 0, now 1 | 94.3%, now 94.5% | |
 
 The odd networks' new figures also have a change to which sites are suspect. The test is `OddNetworks.IslandsThatOnlyAircraftTieDoNotDriftApart`.
+
+One dense fit of all tied islands was built after all, as a second pass over the old pairs (b3a34ca1). It too left no wrong report in 11005940, and gained it 3 points. It gained nothing on `ordinary-day`, and stops at 256 islands, so it was not kept.

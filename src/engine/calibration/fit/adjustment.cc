@@ -51,6 +51,24 @@ std::optional<Fix> fix_of(std::span<const Timing> timings, const Height& height)
   return std::holds_alternative<Fix>(solved) ? std::optional(std::get<Fix>(solved)) : std::nullopt;
 }
 
+// Gross errors can throw a place so far that no later step brings it back.
+bool has_diverged(const Story& story) {
+  constexpr double kBeyondAnyHorizonM = 1e6;
+  return std::ranges::any_of(story.faults, [](const AdoptedFault& adopted) {
+    return adopted.fault.dimensions() == 3 && !(adopted.value_m.norm() < kBeyondAnyHorizonM);
+  });
+}
+
+Story without_estimates(Story story) {
+  story.faults.clear();
+  story.air.setZero();
+  story.weather_m.setZero();
+  for (auto& [id, station] : story.stations) {
+    station.bias_m = station.drift_m_per_s = 0;
+  }
+  return story;
+}
+
 }  // namespace
 
 void place_new_replies(Evidence& evidence, const Story& story) {
@@ -110,6 +128,11 @@ Adjustment::Adjustment(const Evidence& evidence, Story story)
     static_cast<void>(add_priors(normal, gradient));
     factors_ = Cholesky(normal);
     moved_m = take(factors_.solve(gradient));
+  }
+
+  if (has_diverged(story_)) {
+    *this = Adjustment(evidence, without_estimates(std::move(story_)));
+    return;
   }
 
   log_probability_ = add_priors(normal, gradient) - factors_.log_determinant() / 2;
