@@ -121,6 +121,19 @@ void mark_beacons(const Network& network, std::span<Reception> receptions) {
   }
 }
 
+void mark_and_deal(std::span<const Reception> receptions, const BeaconSieve& beacons,
+                   TickInput& input) {
+  for (const Reception& reception : receptions) {
+    const Route route = find_route(reception, beacons.sample_bits(), &beacons);
+    if (route.common) {
+      input.common.receptions.emplace_back(reception).from_beacon = !route.lane;
+    }
+    if (route.lane) {
+      append(reception, input.lanes[*route.lane]);
+    }
+  }
+}
+
 void deal(const Traffic& traffic, const LaneSet& lanes, TickInput& input, int sample_bits) {
   std::span<const Reception> rest = traffic.receptions;
   for (const Batch& batch : traffic.batches) {

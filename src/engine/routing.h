@@ -72,5 +72,8 @@ void mark_beacons(const Network& network, std::span<Reception> receptions);
 // Appends to the common input and to those of `lanes`. Backlog is left out.
 void deal(const Traffic& traffic, const LaneSet& lanes, TickInput& input,
           int sample_bits = kUsualSampleBits);
+// The same for all lanes, of receptions that are not yet marked. Their batch is the caller's.
+void mark_and_deal(std::span<const Reception> receptions, const BeaconSieve& beacons,
+                   TickInput& input);
 
 }  // namespace wam::engine

@@ -67,7 +67,8 @@ std::string outcome(const std::string& header, const std::string& row) {
 TEST(ReceptionCsv, TheQuickWayAgreesWithTheGeneralOneOnDamagedRows) {
   const std::string plain(kReceptionsHeader);
   const std::string widened = plain.substr(0, plain.size() - 1) + ",\n";  // So never plain.
-  const std::array<std::string, 3> rows{
+  const std::array<std::string, 4> rows{
+      "9,1800000000000000001,0177,-23.4,1800000000000000002\n",
       "12,1800000000000000001,7700,-3,1800000000000000002\n",
       "1234567,1800000000000000001,5d4CA1B2123456,-23.455,1800000000000000002\r\n",
       "3,4600000000000000001,8D4840D6202CC371C32CE0576098,0.5,1800000000000000002\n"};
@@ -77,6 +78,7 @@ TEST(ReceptionCsv, TheQuickWayAgreesWithTheGeneralOneOnDamagedRows) {
         std::string damaged = row;
         damaged[place] = sign;
         ASSERT_EQ(outcome(plain, damaged), outcome(widened, damaged)) << damaged;
+        ASSERT_EQ(outcome(plain, row + damaged), outcome(widened, row + damaged)) << damaged;
       }
     }
   }

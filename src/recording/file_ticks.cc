@@ -1,7 +1,7 @@
 #include "recording/file_ticks.h"
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <utility>
 
 #include "engine/prefetch.h"
@@ -17,34 +17,60 @@ WallTime end_of_tick_holding(WallTime time) {
   return {(time.ns + length - 1) / length * length};
 }
 
+// By rising station: gives `on_run` each run of its rows, and then `on_batch` their batch.
+template <class OnRun, class OnBatch>
+void by_station(const FileTick& tick, OnRun on_run, OnBatch on_batch) {
+  const std::span<const Reception> rows = tick.rows;
+  std::vector<std::size_t> starts;
+  std::vector<std::uint64_t> keys;  // The station, and then the place in `starts`.
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (row == 0 || rows[row].station != rows[row - 1].station) {
+      keys.push_back(std::uint64_t{rows[row].station} << 32 | starts.size());
+      starts.push_back(row);
+    }
+  }
+  starts.push_back(rows.size());
+  boost::sort::pdqsort_branchless(keys.begin(), keys.end());
+  for (auto key = keys.begin(); key != keys.end();) {
+    // From tick to tick the first row rises by at least the count, so no number is used twice.
+    engine::Batch batch{.station = static_cast<StationId>(*key >> 32),
+                        .first_number = tick.first_row};
+    for (; key != keys.end() && *key >> 32 == batch.station; ++key) {
+      const auto place = static_cast<std::uint32_t>(*key);
+      const auto run = rows.subspan(starts[place], starts[place + 1] - starts[place]);
+      on_run(run);
+      batch.count += run.size();
+      batch.last_arrival = run.back().arrival;
+      batch.last_delivered = run.back().delivered;
+    }
+    on_batch(batch);
+  }
+}
+
+// As engine::deal() would deal its traffic_of(), with one copy and one parity check less.
+void deal(const FileTick& tick, const Network& network, engine::TickInput& input) {
+  const engine::BeaconSieve beacons(network);
+  std::size_t counted = 0;
+  by_station(
+      tick, [&](std::span<const Reception> run) { engine::mark_and_deal(run, beacons, input); },
+      [&](engine::Batch batch) {
+        batch.count = input.common.receptions.size() - counted;
+        counted += batch.count;
+        input.common.batches.push_back(batch);
+      });
+}
+
 }  // namespace
 
 engine::Traffic traffic_of(const FileTick& tick, const Network& network) {
-  const std::vector<Reception>& rows = tick.rows;
-  boost::unordered_flat_map<StationId, std::uint32_t> places(1024);
-  for (const Reception& row : rows) {
-    ++places[row.station];
-  }
   engine::Traffic traffic;
-  traffic.batches.reserve(places.size());
-  for (const auto& [station, count] : places) {
-    // From tick to tick the first row rises by at least the count, so no number is used twice.
-    traffic.batches.push_back({.station = station, .first_number = tick.first_row, .count = count});
-  }
-  std::ranges::sort(traffic.batches, {}, &engine::Batch::station);
-  std::uint32_t next = 0;
-  for (const engine::Batch& batch : traffic.batches) {
-    places[batch.station] = std::exchange(next, next + batch.count);
-  }
-  traffic.receptions.resize(rows.size());
-  for (const Reception& row : rows) {
-    traffic.receptions[places[row.station]++] = row;
-  }
-  for (engine::Batch& batch : traffic.batches) {
-    const Reception& last = traffic.receptions[places[batch.station] - 1];
-    batch.last_arrival = last.arrival;
-    batch.last_delivered = last.delivered;
-  }
+  traffic.receptions.reserve(tick.rows.size());
+  by_station(
+      tick,
+      [&](std::span<const Reception> run) {
+        traffic.receptions.insert(traffic.receptions.end(), run.begin(), run.end());
+      },
+      [&](const engine::Batch& batch) { traffic.batches.push_back(batch); });
   engine::mark_beacons(network, traffic.receptions);
   return traffic;
 }
@@ -52,8 +78,7 @@ engine::Traffic traffic_of(const FileTick& tick, const Network& network) {
 TickOrder order_of(FileTick tick, const std::shared_ptr<const Network>& network) {
   TickOrder order{.tick = tick.tick, .network = network, .receptions = tick.rows.size()};
   order.deal = [network, tick = std::move(tick)](engine::TickInput& input) {
-    engine::deal(traffic_of(tick, *network), engine::LaneSet().set(), input,
-                 engine::sample_bits(*network));
+    deal(tick, *network, input);
   };
   return order;
 }
