@@ -117,6 +117,9 @@ Most of that cost was false alarms, since few aircraft take long to measure cloc
 | Try the old belief on the next replies, and restore it if they make every misfit good (commit 7fd472a5) | 71.6% | 75.4 and 97.4%. Restored clocks raised the next alarm sooner. It gained half a point under attack, and lost for its 110 lines. |
 | **Clocks that are not in use count for nothing, and the limit rises with the share of replies that misfit, those with no place included** | 77.3% | 94.1 and 99.9% |
 
+**A cost that I found late.** With 220 stations, the attacked area of seeds 37003 and 37004 delivered 84 to 95%. The fit held the replies from before the upheaval against 16 stations, and a large region is fitted only every 8 s.
+Dropping those replies took the first from 89.6 to 98.7%. Fitting soon again, since the stations were then untested, gave 99.4 and 99.8%.
+
 **What is left.** A fifth set, from 900014000, had 3 wrong reports in 83,000, of 154 to 182 m and each in another draw. It delivered 86.2%. Such reports come in the second or two before any rule can be sure, or just after an upheaval.
 The worst known is 218 m off. That is within the target of 0.1%, and three in a row.
 

@@ -269,7 +269,18 @@ bool is_troubled(const Findings& last, const Findings& now) {
       return !adopted.fault.is_of_an_aircraft() && adopted.size_m() > 2 * kWorstStampingM;
     });
   };
-  return last.evidence.replies.empty() || gross_faults(last.story) != gross_faults(now.story);
+  // So is one that has just lost the replies of many stations.
+  constexpr int kMany = 4;
+  const auto tested = [](const Findings& findings) {
+    int count = 0;
+    for (std::size_t i = 0; i < findings.stations.size(); ++i) {
+      count +=
+          findings.evidence.stations[i].own && findings.stations[i].correction.is_tested ? 1 : 0;
+    }
+    return count;
+  };
+  return last.evidence.replies.empty() || tested(now) + kMany <= tested(last) ||
+         gross_faults(last.story) != gross_faults(now.story);
 }
 
 // A gross fault that goes for want of replies has not been disproved.

@@ -202,12 +202,18 @@ std::vector<Island> OtherSources::join(std::vector<Island> by_beacons, Records& 
   publish(std::move(errors));
   for (std::size_t index = 0; index < seats_.size(); ++index) {
     StationRecord& station = records.stations[index];
-    if (!station.adjusted && !seats_[index].empty()) {
-      const auto [home, place] = seats_[index].front();
-      if (const ClockMember& member = regions_[home].members()[place];
-          tick_time - member.upset_at < kUpsetShownFor) {
-        station.watch.lost_since = member.upset_since;
-      }
+    if (seats_[index].empty()) {
+      continue;
+    }
+    const ClockRegion& home = regions_[seats_[index].front().region];
+    const ClockMember& member = home.members()[seats_[index].front().member];
+    if (!station.adjusted && tick_time - member.upset_at < kUpsetShownFor) {
+      station.watch.lost_since = member.upset_since;
+    }
+    // The replies that the fit holds against it were timed by clocks that have been replaced.
+    if (station.adjusted && station.correction.misfits && home.is_recovering() &&
+        station.steady_since < home.upheaval_at()) {
+      station.steady_since = tick_time;
     }
   }
   watch_.judge(islands, sites, tick_time, now, records);
