@@ -5,11 +5,12 @@
 
 namespace wam::engine {
 
-void measure_by_beacons(const Records& records, ClockBelief& belief) {
+void measure_by_beacons(const Records& records, std::size_t turn, ClockBelief& belief) {
   const std::vector<ClockMember>& members = belief.members;
   constexpr double kWildSigmas = 4;
   // Their errors last for some seconds, and each pair may be compared from both ends.
-  constexpr double kRepeats = 4;
+  constexpr double kRepeats = 1.5;
+  constexpr std::size_t kTurns = 3;
   const auto record_of = [&](std::size_t member) -> const StationRecord& {
     return records.stations[members[member].index];
   };
@@ -20,7 +21,7 @@ void measure_by_beacons(const Records& records, ClockBelief& belief) {
     return counts ? std::optional(record.adjusted->part) : std::nullopt;
   };
   for (std::size_t index = 0; index < members.size(); ++index) {
-    if (!part_of(index)) {
+    if ((members[index].piece && (index + turn) % kTurns != 0) || !part_of(index)) {
       continue;
     }
     const ClockMember& member = members[index];

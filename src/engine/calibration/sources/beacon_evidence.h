@@ -7,6 +7,7 @@
 namespace wam::engine {
 
 // Compares each station with the nearest that beacons tie it to, once aircraft have tested both.
-void measure_by_beacons(const Records& records, ClockBelief& belief);
+// `turn` counts the calls. A clock that is known already has one in three.
+void measure_by_beacons(const Records& records, std::size_t turn, ClockBelief& belief);
 
 }  // namespace wam::engine

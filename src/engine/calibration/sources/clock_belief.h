@@ -25,7 +25,7 @@ struct ClockBelief {
 
   // The variance of the difference between two members' clocks.
   [[nodiscard]] double apart_ns2(std::size_t one, std::size_t other) const {
-    return filter.variance_ns2(one, {&other, 1});
+    return filter.apart_ns2(one, other);
   }
 
   void admit(std::size_t member, const RegionMap& map);

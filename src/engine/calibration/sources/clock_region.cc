@@ -25,6 +25,8 @@ constexpr double kRateWanderNs2PerS3 = 100;
 // These bound the work for each station. A small region can afford more replies, and needs them.
 constexpr Duration kSampleGapForEachMember = 3ms;
 constexpr Duration kLeastSampleGap = 25ms;
+constexpr std::size_t kAircraftToChooseFrom = 30;
+constexpr int kWorthAReply = 10;
 // An aircraft repeats its errors until it has moved. Held clocks would average those for minutes.
 constexpr Duration kAircraftGap = 400ms;
 constexpr Duration kHeldAircraftGap = 4s;
@@ -129,11 +131,13 @@ void ClockRegion::adopt(std::span<const StationIndex> stations, const Sites& sur
 }
 
 void ClockRegion::follow_records(const Input& input) {
-  const auto is_astray = [&](std::size_t member) {
-    return input.records.stations[members()[member].index].gnss.is_astray() ||
-           (members()[member].source == ClockSource::kGnss &&
-            input.now - members()[member].strayed_at < kDistrustFor);
-  };
+  std::vector<bool> astray;
+  for (const ClockMember& member : members()) {
+    astray.push_back(
+        input.records.stations[member.index].gnss.is_astray() ||
+        (member.source == ClockSource::kGnss && input.now - member.strayed_at < kDistrustFor));
+  }
+  const auto is_astray = [&](std::size_t member) -> bool { return astray[member]; };
   for (std::size_t index = 0; index < members().size(); ++index) {
     ClockMember& member = belief_.members[index];
     const Site& site = input.table.sites()[member.index];
@@ -404,23 +408,33 @@ void ClockRegion::watch(std::size_t member, const Innovation& innovation, int ro
 // Those of known clocks that can be of one reply, if any of them is due a measurement.
 std::vector<Stamp> ClockRegion::wanted_stamps(const Bundle& reply, Address aircraft) {
   std::vector<Stamp> stamps;
-  const auto due_at = [&](const Stamp& stamp) {
-    const ClockMember& member = members()[stamp.station];
+  const auto gap_of = [&](const ClockMember& member) {
     const bool is_calm = member.piece && member.strikes < 1 && member.misfits == 0;
-    return member.sampled_at +
-           std::max(is_calm ? kSampleGapForEachMember * std::ssize(members()) : 0s,
+    return std::max(is_calm ? kSampleGapForEachMember * std::ssize(members()) : 0s,
                     kLeastSampleGap);
   };
+  const auto due_at = [&](const Stamp& stamp) {
+    return members()[stamp.station].sampled_at + gap_of(members()[stamp.station]);
+  };
   const auto has_clock = [&](const Stamp& stamp) { return is_known(members()[stamp.station]); };
-  if (std::ranges::none_of(reply.stamps, [&](const Stamp& stamp) {
-        return has_clock(stamp) && due_at(stamp) <= reply.came;
-      })) {
+  // Under many aircraft, a clock can wait as long again for a reply that serves others too.
+  const bool can_choose = aircraft_.size() > kAircraftToChooseFrom;
+  int wanted_by = 0;
+  for (const Stamp& stamp : reply.stamps | std::views::filter(has_clock)) {
+    const ClockMember& member = members()[stamp.station];
+    if (const Duration waited = reply.came - member.sampled_at; waited >= gap_of(member)) {
+      wanted_by += can_choose && waited < 2 * gap_of(member) ? 1 : kWorthAReply;
+    }
+  }
+  if (wanted_by < kWorthAReply) {
     return stamps;
   }
+  stamps.reserve(reply.stamps.size());
   const auto time_of = [&](const Stamp& stamp) {
     return members()[stamp.station].map.value()(stamp.arrival());
   };
   std::vector<RegionTime> times;
+  times.reserve(reply.stamps.size());
   for (const Stamp& stamp : reply.stamps | std::views::filter(has_clock)) {
     times.push_back(time_of(stamp));
   }
@@ -526,11 +540,13 @@ std::vector<Stamp> ClockRegion::step(const Input& input) {
     measure(reply, input, borne_out);
   }
   if (is_slow_turn) {
-    std::erase_if(aircraft_,
-                  [&](const auto& each) { return now - each.second.fitted_at > kHeldAircraftGap; });
+    const auto is_gone = [&](const auto& each) {
+      return now - each.second.fitted_at > kHeldAircraftGap;
+    };
+    aircraft_.erase(std::remove_if(aircraft_.begin(), aircraft_.end(), is_gone), aircraft_.end());
     finder_.forget_old(now);
     find_clocks();
-    measure_by_beacons(input.records, belief_);
+    measure_by_beacons(input.records, Duration{now.ns} / kSlowChores, belief_);
   }
   belief_.settle();
   choose_held(now);

@@ -8,8 +8,8 @@
 // A region reads nothing of any other, so each may run anywhere.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <cstddef>
-#include <map>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -83,7 +83,7 @@ class ClockRegion {
   ClockFinder finder_;
   WallTime stepped_at_;
   Duration behind_{};  // The epoch, behind the last reply.
-  std::map<Address, Seen> aircraft_;
+  boost::container::flat_map<Address, Seen> aircraft_;
   WallTime upheaval_at_;
   float misfit_share_ = 0;      // Of recent replies.
   std::uint32_t failures_ = 0;  // Replies that fitted nothing, less those that did.

@@ -2,8 +2,17 @@
 
 #include <Eigen/Cholesky>
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <cstring>
 #include <numeric>
+
+// ThreadSanitizer cannot start a program that chooses its functions while it is loaded.
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+#define WAM_ALSO_FOR_AVX2 [[gnu::target_clones("default", "avx2")]]
+#else
+#define WAM_ALSO_FOR_AVX2
+#endif
 
 namespace wam::engine {
 namespace {
@@ -12,6 +21,70 @@ namespace {
 constexpr double kLeastWeight = 1e-12;
 // The weather is wholly new after about six hours.
 constexpr double kWeatherMemoryS = 20'000;
+
+// The two loops below are most of a region's work. Each number has its own sum, in a fixed order,
+// so the width of the processor's registers changes no bit.
+constexpr int kLanes = 8;
+using Four = double __attribute__((vector_size(4 * sizeof(double))));
+
+// Sets kLanes numbers to the sum of as many from each column, times its factor.
+[[gnu::always_inline]] inline void sum_lanes(const double* from, Eigen::Index stride,
+                                             std::span<const double> factors, Four& low,
+                                             Four& high) {
+  low = high = Four{};
+  for (const double factor : factors) {
+    Four own;
+    std::memcpy(&own, from, sizeof own);
+    low += factor * own;
+    std::memcpy(&own, from + 4, sizeof own);
+    high += factor * own;
+    from += stride;
+  }
+}
+
+[[gnu::always_inline]] inline void subtract(const Four& amounts, double* from) {
+  Four own;
+  std::memcpy(&own, from, sizeof own);
+  own -= amounts;
+  std::memcpy(from, &own, sizeof own);
+}
+
+// The columns have a multiple of kLanes rows.
+WAM_ALSO_FOR_AVX2 void mix_columns(const Eigen::MatrixXd& columns, std::span<const double> factors,
+                                   double* mixed) {
+  for (Eigen::Index row = 0; row < columns.rows(); row += kLanes) {
+    Four low;
+    Four high;
+    sum_lanes(columns.data() + row, columns.rows(), factors, low, high);
+    std::memcpy(mixed + row, &low, sizeof low);
+    std::memcpy(mixed + row + 4, &high, sizeof high);
+  }
+}
+
+// Takes the products of the first `parts` columns with themselves from a lower triangle.
+WAM_ALSO_FOR_AVX2 void subtract_squares(const Eigen::MatrixXd& columns, int parts, int size,
+                                        double* triangle) {
+  const Eigen::Index stride = columns.rows();
+  const double* const all = columns.data();
+  std::array<double, kMostRows> factors{};
+  for (Eigen::Index row = 0; row < size; triangle += ++row) {
+    for (int part = 0; part < parts; ++part) {
+      factors[part] = all[part * stride + row];
+    }
+    for (Eigen::Index first = 0; first <= row; first += kLanes) {
+      Four low;
+      Four high;
+      sum_lanes(all + first, stride, std::span(factors).first(parts), low, high);
+      if (first + kLanes > row + 1) {  // The rest is of the next row.
+        const auto last = static_cast<double>(row - first);
+        low = Four{0, 1, 2, 3} <= last ? low : Four{};
+        high = Four{4, 5, 6, 7} <= last ? high : Four{};
+      }
+      subtract(low, triangle + first);
+      subtract(high, triangle + first + 4);
+    }
+  }
+}
 
 }  // namespace
 
@@ -42,8 +115,10 @@ void Innovation::leave_out(int row) {
 }
 
 JointFilter::JointFilter(std::size_t clocks)
-    : size_(offset_of(clocks)), covariance_(static_cast<std::size_t>(size_) * size_) {
-  matrix().diagonal().head<kWeatherTerms>() = usual_height_variances_m2();
+    : size_(offset_of(clocks)), covariance_(start_of(size_) + kLanes) {
+  for (int term = 0; term < kWeatherTerms; ++term) {
+    at(term, term) = usual_height_variances_m2()[term];
+  }
 }
 
 JointFilter JointFilter::rearranged(std::span<const std::optional<std::size_t>> from) const {
@@ -57,63 +132,103 @@ JointFilter JointFilter::rearranged(std::span<const std::optional<std::size_t>> 
     }
   }
   JointFilter filter(from.size());
-  filter.matrix()(anew, anew) = matrix()(old, old);
+  for (std::size_t row = 0; row < old.size(); ++row) {
+    for (std::size_t column = 0; column <= row; ++column) {
+      filter.at(anew[row], anew[column]) = between(old[row], old[column]);
+    }
+  }
   return filter;
 }
 
 void JointFilter::advance(double seconds, std::span<const Spread> wander) {
-  auto covariance = matrix();
-  covariance.diagonal().head<kWeatherTerms>() +=
-      usual_height_variances_m2() * (seconds / kWeatherMemoryS);
+  for (int term = 0; term < kWeatherTerms; ++term) {
+    at(term, term) += usual_height_variances_m2()[term] * (seconds / kWeatherMemoryS);
+  }
   for (std::size_t clock = 0; clock < wander.size(); ++clock) {
-    const int offset = offset_of(clock);
-    covariance.col(offset) += seconds * covariance.col(offset + 1);
-    covariance.row(offset) += seconds * covariance.row(offset + 1);
+    const int own = offset_of(clock);
+    double* const offset = &at(own, 0);
+    double* const rate = &at(own + 1, 0);
+    for (int term = 0; term < kWeatherTerms; ++term) {
+      offset[term] += seconds * rate[term];
+    }
+    for (int other = kWeatherTerms; other < own; other += 2) {
+      offset[other + 1] += seconds * rate[other + 1];
+      offset[other] += seconds * (rate[other] + offset[other + 1]);
+      rate[other] += seconds * rate[other + 1];
+    }
     const auto [of_offset, of_rate] = wander[clock];
-    covariance.block<2, 2>(offset, offset) +=
-        seconds *
-        Eigen::Matrix2d{{of_offset + of_rate * seconds * seconds / 3, of_rate * seconds / 2},
-                        {of_rate * seconds / 2, of_rate}};
+    offset[own] +=
+        seconds * (of_offset + 2 * rate[own] + seconds * (rate[own + 1] + of_rate * seconds / 3));
+    rate[own] += seconds * (rate[own + 1] + of_rate * seconds / 2);
+    rate[own + 1] += seconds * of_rate;
   }
 }
 
 void JointFilter::loosen(std::size_t clock, const Spread& by) {
-  matrix().diagonal().segment<2>(offset_of(clock)) +=
-      Eigen::Vector2d(by.offset_ns2, by.rate_ns2_per_s2);
+  at(offset_of(clock), offset_of(clock)) += by.offset_ns2;
+  at(rate_of(clock), rate_of(clock)) += by.rate_ns2_per_s2;
 }
 
 void JointFilter::reset(std::size_t clock, const Spread& to) {
-  matrix().middleCols<2>(offset_of(clock)).setZero();
-  matrix().middleRows<2>(offset_of(clock)).setZero();
+  for (const int own : {offset_of(clock), rate_of(clock)}) {
+    for (int other = 0; other < size_; ++other) {
+      at(std::max(own, other), std::min(own, other)) = 0;
+    }
+  }
   loosen(clock, to);
 }
 
-void JointFilter::refer_to(std::size_t clock) {
-  auto covariance = matrix();
-  const Eigen::MatrixX2d columns = covariance.middleCols<2>(offset_of(clock));
-  for (int state = kWeatherTerms; state < size_; state += 2) {
-    covariance.middleCols<2>(state) -= columns;
+void JointFilter::add_column(int state, double factor, std::span<double> sum) const {
+  std::size_t place = start_of(state);
+  for (int other = 0; other < state; ++other) {
+    sum[other] += factor * covariance_[place++];
   }
-  const Eigen::Matrix2Xd rows = covariance.middleRows<2>(offset_of(clock));
-  for (int state = kWeatherTerms; state < size_; state += 2) {
-    covariance.middleRows<2>(state) -= rows;
+  for (int other = state; other < size_; place += ++other) {
+    sum[other] += factor * covariance_[place];
+  }
+}
+
+// With d the column of the clock's offset, less half of what it has of itself, every offset's row
+// and column lose d. The same goes for rates.
+void JointFilter::refer_to(std::size_t clock) {
+  std::array<std::vector<double>, 2> losses;
+  for (int derivative = 0; derivative < 2; ++derivative) {
+    std::vector<double>& loss = losses.at(derivative);
+    loss.resize(size_);
+    add_column(offset_of(clock) + derivative, 1, loss);
+    for (int state = kWeatherTerms; state < size_; ++state) {
+      loss[state] -=
+          between(offset_of(clock) + derivative, offset_of(clock) + (state - kWeatherTerms) % 2) /
+          2;
+    }
+  }
+  for (int row = kWeatherTerms; row < size_; ++row) {
+    const std::vector<double>& loss = losses.at((row - kWeatherTerms) % 2);
+    for (int column = 0; column <= row; ++column) {
+      at(row, column) -= loss[column];
+    }
+    for (int column = kWeatherTerms; column <= row; ++column) {
+      at(row, column) -= losses[(column - kWeatherTerms) % 2][row];
+    }
   }
 }
 
 double JointFilter::variance_against(int derivative, std::size_t clock,
                                      std::span<const std::size_t> others) const {
-  const auto between = [&](std::size_t one, std::size_t other) {
-    return matrix()(offset_of(one) + derivative, offset_of(other) + derivative);
-  };
-  const double share = 1 / static_cast<double>(others.size());
-  double variance = between(clock, clock);
-  for (const std::size_t one : others) {
-    variance -= 2 * share * between(one, clock);
-    for (const std::size_t other : others) {
-      variance += share * share * between(one, other);
+  const int own = offset_of(clock) + derivative;
+  double with_own = 0;
+  double among = 0;
+  for (std::size_t i = 0; i < others.size(); ++i) {
+    const int one = offset_of(others[i]) + derivative;
+    with_own += between(one, own);
+    double with_earlier = 0;
+    for (const std::size_t other : others.first(i)) {
+      with_earlier += between(one, offset_of(other) + derivative);
     }
+    among += between(one, one) + 2 * with_earlier;
   }
-  return std::max(variance, 0.0);
+  const double share = 1 / static_cast<double>(others.size());
+  return std::max(between(own, own) + share * (share * among - 2 * with_own), 0.0);
 }
 
 Innovation JointFilter::compare(const Equations& equations) const {
@@ -121,7 +236,7 @@ Innovation JointFilter::compare(const Equations& equations) const {
   Rows<Eigen::Dynamic> expected = equations.variances.asDiagonal();
   for (const auto& one : equations.terms) {
     for (const auto& other : equations.terms) {
-      expected(other.row, one.row) += one.factor * other.factor * matrix()(other.state, one.state);
+      expected(other.row, one.row) += one.factor * other.factor * between(other.state, one.state);
     }
   }
   const Eigen::LDLT<Rows<Eigen::Dynamic>> factors(expected);
@@ -141,29 +256,26 @@ Innovation JointFilter::compare(const Equations& equations) const {
 // The weights are split into one independent measurement for each spare row, by Cholesky's method
 // with pivoting. Eigen's large products work in blocks that depend on the processor.
 Eigen::VectorXd JointFilter::update(const Equations& equations, const Innovation& innovation) {
-  auto covariance = matrix();
-  Eigen::VectorXd errors = Eigen::VectorXd::Zero(size_);
-  Eigen::MatrixXd crossed = Eigen::MatrixXd::Zero(size_, equations.residuals.size());
+  const int padded = (size_ + kLanes - 1) / kLanes * kLanes;
+  const auto count = static_cast<int>(equations.residuals.size());
+  Eigen::MatrixXd crossed = Eigen::MatrixXd::Zero(padded, count);
   for (const auto& [row, state, factor] : equations.terms) {
-    crossed.col(row) += factor * covariance.col(state);
+    add_column(state, factor, {&crossed(0, row), static_cast<std::size_t>(size_)});
   }
   Rows<Eigen::Dynamic> left = innovation.weights_;
-  Eigen::MatrixXd gains = Eigen::MatrixXd::Zero(innovation.spare(), size_);
-  for (int part = 0; part < innovation.spare(); ++part) {
-    int pivot = 0;
-    if (left.diagonal().maxCoeff(&pivot) <= kLeastWeight) {
-      break;
-    }
+  Eigen::MatrixXd gains(padded, innovation.spare());
+  Rows<1> measured(innovation.spare());
+  int parts = 0;
+  for (int pivot = 0; parts < innovation.spare() && left.diagonal().maxCoeff(&pivot) > kLeastWeight;
+       ++parts) {
     const Rows<1> mix = left.col(pivot) / std::sqrt(left(pivot, pivot));
     left -= mix.lazyProduct(mix.transpose());
-    gains.row(part) = crossed.lazyProduct(mix);
-    errors += gains.row(part) * mix.dot(innovation.residuals_);
+    mix_columns(crossed, {mix.data(), static_cast<std::size_t>(count)}, &gains(0, parts));
+    measured[parts] = mix.dot(innovation.residuals_);
   }
-  for (int one = 0; one < size_; ++one) {
-    for (int other = one; other < size_; ++other) {
-      covariance(one, other) = covariance(other, one) -= gains.col(other).dot(gains.col(one));
-    }
-  }
+  subtract_squares(gains, parts, size_, covariance_.data());
+  Eigen::VectorXd errors(padded);
+  mix_columns(gains, {measured.data(), static_cast<std::size_t>(parts)}, errors.data());
   return errors;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstddef>
 #include <optional>
@@ -81,6 +82,12 @@ class JointFilter {
   // Only differences are measured, so what all clocks share would grow without bound.
   void refer_to(std::size_t clock);
 
+  // Of the difference between two clocks' offsets.
+  [[nodiscard]] double apart_ns2(std::size_t one, std::size_t other) const {
+    const int a = offset_of(one);
+    const int b = offset_of(other);
+    return std::max(between(a, a) - 2 * between(a, b) + between(b, b), 0.0);
+  }
   // Of that clock's offset less the mean of the others'.
   [[nodiscard]] double variance_ns2(std::size_t clock, std::span<const std::size_t> others) const {
     return variance_against(0, clock, others);
@@ -99,10 +106,15 @@ class JointFilter {
   }
 
  private:
-  [[nodiscard]] Eigen::Map<Eigen::MatrixXd> matrix() { return {covariance_.data(), size_, size_}; }
-  [[nodiscard]] Eigen::Map<const Eigen::MatrixXd> matrix() const {
-    return {covariance_.data(), size_, size_};
+  // Only the lower triangle is kept, row by row.
+  [[nodiscard]] static std::size_t start_of(int row) {
+    return static_cast<std::size_t>(row) * (row + 1) / 2;
   }
+  [[nodiscard]] double& at(int row, int column) { return covariance_[start_of(row) + column]; }
+  [[nodiscard]] double between(int one, int other) const {
+    return covariance_[start_of(std::max(one, other)) + std::min(one, other)];
+  }
+  void add_column(int state, double factor, std::span<double> sum) const;
   [[nodiscard]] double variance_against(int derivative, std::size_t clock,
                                         std::span<const std::size_t> others) const;
 
