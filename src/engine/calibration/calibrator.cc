@@ -38,7 +38,10 @@ constexpr Chore kListen{100ms, 50ms};
 constexpr Chore kStudy{100ms, 25ms};
 constexpr Chore kReview{1s, 0ms};
 // Clocks are placed anew at the first listening after this, unless there is news that cannot wait.
-constexpr Duration kCalmUpdate = 150ms;
+Duration calm_update(const Records& records) {
+  constexpr std::size_t kMostAtFullPace = 4000;
+  return records.stations.size() > kMostAtFullPace ? 250ms : 150ms;
+}
 
 // A link that is this much later than most is backlogged.
 constexpr Duration kBacklogBeyondMedian = 200ms;
@@ -128,11 +131,13 @@ struct Calibrator::State {
 
   void listen(WallTime now, bool edited, bool is_shedding, Duration fit_overtime) {
     const bool urgent = timekeeper.listen(records, now);
-    const bool corrected = fit.put_in_force(records, *surveyed, now, fit_overtime);
+    const bool is_due = edited || urgent || now - updated_at >= calm_update(records);
+    const bool corrected =
+        (is_due || !is_large(records)) && fit.put_in_force(records, *surveyed, now, fit_overtime);
     if (corrected) {
       sites = corrected_sites(*surveyed, records);
     }
-    if (edited || urgent || corrected || now - updated_at >= kCalmUpdate) {
+    if (is_due || corrected) {
       find_far_stations(records, now);
       timekeeper.update(records, others, *sites, now);
       follow_paths(records, now);

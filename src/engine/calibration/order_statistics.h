@@ -7,15 +7,15 @@
 
 namespace wam::engine {
 
-template <class T>
-[[nodiscard]] T ranked(std::vector<T>& values, std::size_t rank) {
+template <class Values>
+[[nodiscard]] auto ranked(Values& values, std::size_t rank) {
   const auto nth = values.begin() + static_cast<std::ptrdiff_t>(std::min(rank, values.size() - 1));
   std::nth_element(values.begin(), nth, values.end());
   return *nth;
 }
 
-template <class T>
-[[nodiscard]] T median(std::vector<T>& values) {
+template <class Values>
+[[nodiscard]] auto median(Values& values) {
   return ranked(values, values.size() / 2);
 }
 

@@ -1,8 +1,8 @@
 // All that calibration remembers of one station and of one beacon.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -102,7 +102,7 @@ struct BeaconRecord {
   TimeMap<CellTime, NetworkTime> to_network;
   std::uint32_t generation = 0;           // Of the cell's scale that `to_network` is for.
   std::vector<std::uint32_t> neighbours;  // The nearest other beacons. Not saved.
-  std::map<StationId, PathMean> means;
+  boost::container::flat_map<StationId, PathMean> means;
   std::optional<Shift> shift;      // Its hearers' biases make up for it.
   bool sender_is_refuted = false;  // By the fit, so its cell should follow another if it has one.
   WallTime sender_since;

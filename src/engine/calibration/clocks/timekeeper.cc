@@ -275,6 +275,11 @@ bool most_clocks_wander(const Records& records) {
          std::ssize(records.stations);
 }
 
+bool is_faulty(const StationRecord& station, WallTime now) {
+  return (station.source == TimeSource::kBeacon && station.watch.in_doubt()) ||
+         station.watch.is_mixed(now);
+}
+
 void write_clock(StationRecord& station, WallTime now) {
   StationClock& clock = station.clock;
   const Measurements& measured =
@@ -305,8 +310,7 @@ void write_clock(StationRecord& station, WallTime now) {
                      (by_beacon ? station.watch.doubt_ns2() : 0) + station.discord_ns2;
   clock.growth_ns2_per_s2 = adjusted.growth_ns2_per_s2;
   clock.island = adjusted.island;
-  const bool faulty = (by_beacon && station.watch.in_doubt()) || station.watch.is_mixed(now);
-  clock.refusal = faulty ? std::optional(NoArrival::kFaultyStation) : std::nullopt;
+  clock.refusal = is_faulty(station, now) ? std::optional(NoArrival::kFaultyStation) : std::nullopt;
 }
 
 }  // namespace
@@ -392,7 +396,7 @@ void Timekeeper::apply_events(Records& records, WallTime now) {
   for (const ClockEvent& event : events_) {
     StationRecord& station = records.stations[event.station];
     station.watch.note(event, now);
-    urgent_ = urgent_ || (!station.clock.refusal && station.watch.in_doubt());
+    urgent_ = urgent_ || (!is_large(records) && !station.clock.refusal && station.watch.in_doubt());
     if (event.kind == Kind::kAccepted) {
       waiting_ += is_waiting(station, event.arrival, now) ? 1 : 0;
       station.watch.lost_since.reset();
@@ -411,7 +415,15 @@ bool Timekeeper::listen(Records& records, WallTime now) {
   }
   choose_senders(records, now, events_);
   apply_events(records, now);
-  return urgent_ || waiting_ > records.stations.size() / kOneWaitingIn;
+  if (!is_large(records)) {
+    return urgent_ || waiting_ > records.stations.size() / kOneWaitingIn;
+  }
+  for (StationRecord& station : records.stations) {
+    if (!station.clock.refusal && (!station.adjusted || is_faulty(station, now))) {
+      station.clock.refusal = NoArrival::kFaultyStation;
+    }
+  }
+  return urgent_;
 }
 
 void Timekeeper::update(Records& records, OtherSources& others, const Sites& sites, WallTime now) {
@@ -425,7 +437,8 @@ void Timekeeper::update(Records& records, OtherSources& others, const Sites& sit
       tie_by_traffic(adjustment_.adjust(records, now, present), crossings_, records, present),
       records, sites, now, present);
   in_parts_ = adjustment_.part_count() != 1;
-  urgent_ = in_parts_ || adjustment_.is_learning() || most_clocks_wander(records);
+  urgent_ = (!is_large(records) && (in_parts_ || adjustment_.is_learning())) ||
+            most_clocks_wander(records);
   steer(records, islands, present);
   tie_.update(records, islands, now);
   if (tie_.is_settled(now)) {

@@ -16,6 +16,10 @@ namespace wam::engine {
 class OtherSources;
 
 // `records` must have been reconciled with `sites`.
+// Such a network always has news somewhere, so none brings an update forward. A clock that falls
+// into doubt is still refused at once.
+[[nodiscard]] inline bool is_large(const Records& records) { return records.stations.size() > 500; }
+
 class Timekeeper {
  public:
   // Passes over the receptions that are not from beacons.

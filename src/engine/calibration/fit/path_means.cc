@@ -1,6 +1,7 @@
 #include "engine/calibration/fit/path_means.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 #include "engine/calibration/order_statistics.h"
@@ -27,24 +28,32 @@ struct Reading {
   PathMean* mean = nullptr;
 };
 
-std::vector<Reading> fresh_readings(BeaconRecord& beacon, const Records& records, WallTime now) {
-  std::erase_if(beacon.means,
-                [&](const auto& each) { return now - each.second.seen > kRemembered; });
-  std::vector<const Path*> paths;
+template <class T>
+using ByPath = boost::container::small_vector<T, 32>;
+
+// Paths and means both rise by station.
+ByPath<Reading> fresh_readings(BeaconRecord& beacon, const Records& records, WallTime now) {
+  auto& means = beacon.means;
+  const auto is_old = [&](const auto& each) { return now - each.second.seen > kRemembered; };
+  means.erase(std::remove_if(means.begin(), means.end(), is_old), means.end());
+  ByPath<std::pair<const Path*, std::size_t>> places;
+  auto mean = means.begin();
   for (const Path& path : beacon.cell.paths()) {
+    mean = std::find_if(mean, means.end(),
+                        [&](const auto& each) { return each.first >= path.station; });
+    const bool is_kept = mean != means.end() && mean->first == path.station;
     const StationRecord& station = records.stations[path.index];
     if (station.contradicted_since) {
-      beacon.means.erase(path.station);
+      mean = is_kept ? means.erase(mean) : mean;
     } else if (path.locked && path.accepted_at && now - *path.accepted_at < kMaxCalibrationAge &&
                station.adjusted) {
-      beacon.means.try_emplace(path.station);
-      paths.push_back(&path);
+      mean = is_kept ? mean : means.emplace_hint(mean, path.station, PathMean{});
+      places.emplace_back(&path, means.index_of(mean));
     }
   }
-  std::vector<Reading> readings;
-  readings.reserve(paths.size());
-  for (const Path* path : paths) {
-    readings.push_back({path, &beacon.means.at(path->station)});
+  ByPath<Reading> readings;
+  for (const auto& [path, place] : places) {
+    readings.push_back({path, &means.nth(place)->second});
   }
   return readings;
 }
@@ -61,8 +70,8 @@ bool may_have_moved(std::span<const Reading> readings, WallTime now) {
 }
 
 void follow_cell(std::span<const Reading> readings, Records& records, WallTime now) {
-  std::vector<double> all_ns;
-  std::vector<double> moves_ns;
+  ByPath<double> all_ns;
+  ByPath<double> moves_ns;
   for (const auto& [path, mean] : readings) {
     all_ns.push_back(path->bias.total_ns());
     if (mean->count > 0) {
@@ -107,6 +116,9 @@ void follow_cell(std::span<const Reading> readings, Records& records, WallTime n
 
 // What a silent path once said is of the clock before its change.
 void drop_silent_paths(Records& records, WallTime now) {
+  if (std::ranges::count(records.stations, now, &StationRecord::steady_since) == 0) {
+    return;
+  }
   for (BeaconRecord& beacon : records.beacons) {
     for (const Path& path : beacon.cell.paths()) {
       if (records.stations[path.index].steady_since == now) {
@@ -137,7 +149,8 @@ void follow_paths(Records& records, WallTime now) {
   };
   std::vector<Beacons> heard(records.stations.size());
   for (BeaconRecord& beacon : records.beacons) {
-    const std::vector<Reading> readings = fresh_readings(beacon, records, now);
+    const ByPath<Reading> fresh = fresh_readings(beacon, records, now);
+    const std::span<const Reading> readings(fresh.data(), fresh.size());
     if (readings.empty()) {
       continue;
     }

@@ -417,5 +417,28 @@ TEST(ClockFaults, AnAircraftWithABeaconsAddressDoesNoHarm) {
   }
 }
 
+// Its clocks are placed less often than it listens to beacons.
+TEST(ClockFaults, ALargeNetworkRefusesASteppedClockBetweenItsUpdates) {
+  GridNetwork grid({.columns = 26, .rows = 20});
+  grid.run(10s);
+  for (std::size_t index = 30; index < grid.stations.size(); index += 37) {
+    ASSERT_TRUE(grid.usable(index));
+    grid.stations[index].offset_ns += 5000;
+  }
+  bool between_updates = false;
+  for (int look = 0; look < 8; ++look) {
+    const std::size_t before = grid.usable_count();
+    const StationTime stamp = grid.stamp(0, 100s);
+    const auto placed = grid.context->clocks().rough_time(0, stamp);
+    grid.run(100ms);
+    between_updates = between_updates || (grid.usable_count() < before &&
+                                          grid.context->clocks().rough_time(0, stamp) == placed);
+  }
+  EXPECT_TRUE(between_updates);
+  grid.run(4s);
+  EXPECT_EQ(grid.usable_count(), grid.stations.size());
+  EXPECT_LT(grid.worst_error_ns(), 150);
+}
+
 }  // namespace
 }  // namespace wam::engine

@@ -290,7 +290,7 @@ void ClockAdjustment::find_placing_errors(const Records& records) {
       differences_[i].value =
           signs() > std::minstd_rand::max() / 2 ? scratch_ns_[i] : -scratch_ns_[i];
     }
-    const std::vector<double>& errors_ns = fit_.solve(differences_);
+    const std::vector<double>& errors_ns = fit_.solve_again(differences_);
     for (GraphFit::Node cell = 0; cell < records.beacons.size(); ++cell) {
       const std::vector<std::uint32_t>& around = records.beacons[cell].neighbours;
       // Half of the variance between two cells is each one's.

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <ranges>
 #include <span>
 #include <utility>
 #include <vector>
@@ -32,36 +33,44 @@ class GraphFit {
 
   // Numbers the distinct pairs of nodes that edges join.
   [[nodiscard]] std::size_t pair_count() const { return planned_.size(); }
-  [[nodiscard]] std::size_t pair_of(std::size_t edge) const { return slot_of_edge_[edge]; }
+  [[nodiscard]] std::size_t pair_of(std::size_t edge) const { return pair_of_edge_[edge]; }
 
   // `differences` has one entry for each planned edge. Each root gets the value 0.
   [[nodiscard]] const std::vector<double>& solve(std::span<const Difference> differences);
+  // The same, for other values with the weights of the last solve(). It is several times quicker,
+  // but rounds away an edge that is a trillion times weaker than the rest.
+  [[nodiscard]] const std::vector<double>& solve_again(std::span<const Difference> differences);
 
  private:
-  // An edge as seen from one end. `slot` holds the sums for the higher node less the lower.
-  struct Arm {
-    Node to = 0;
-    std::uint32_t slot = 0;
-  };
+  // For the node that is removed later, less the other.
   struct Sums {
     double weight = 0;
     double moment = 0;
   };
-  struct Removal {
-    Node node = 0;
-    std::vector<Arm> arms;             // By rising node.
-    std::vector<std::uint32_t> joins;  // The slot for each pair of arms.
-  };
 
-  std::uint32_t join(std::vector<std::vector<Arm>>& arms, Node a, Node b);
-  void plan_removals(std::vector<std::vector<Arm>> arms);
+  // Returns the distinct ones, and sets `pair_of_edge_`.
+  [[nodiscard]] std::vector<Edge> number_pairs(std::size_t node_count);
+  void order_removals(std::size_t node_count);
+  void plan_joins();
+  [[nodiscard]] auto arms_of(std::uint32_t turn) const {
+    return std::views::iota(first_arm_[turn], first_arm_[turn + 1]);
+  }
+  // From the values by turn.
+  [[nodiscard]] const std::vector<double>& by_node();
 
   std::vector<Edge> planned_;  // Distinct and sorted, each with its lower node first.
   std::vector<Edge> edges_;
-  std::vector<std::uint32_t> slot_of_edge_;
-  std::vector<Removal> removals_;
+  std::vector<std::uint32_t> pair_of_edge_;
+  std::vector<std::uint32_t> arm_of_pair_;
+  std::vector<std::uint32_t> turns_;  // By node: when it is removed.
   std::vector<Node> roots_;
+  // A node's arms are the edges that it has at its turn, by the rising turn of their far ends.
+  std::vector<std::uint32_t> first_arm_;  // By turn, and one more for the end.
+  std::vector<std::uint32_t> far_ends_;   // By arm, as are the sums.
   std::vector<Sums> sums_;
+  std::vector<std::uint32_t> joins_;  // For each two arms of each node, the arm between their ends.
+  std::vector<std::vector<Node>> neighbours_;  // Kept only for their memory.
+  std::vector<double> by_turn_;
   std::vector<double> values_;
 };
 

@@ -35,6 +35,13 @@ TEST(GraphFit, AgreesWithDenseLeastSquares) {
   for (GraphFit::Node node = 0; node < kNodes; ++node) {
     EXPECT_NEAR(values[node], expected[node], 1e-9);
   }
+  for (GraphFit::Difference& difference : differences) {
+    difference.value *= -2;
+  }
+  const std::vector<double>& others = fit.solve_again(differences);
+  for (GraphFit::Node node = 0; node < kNodes; ++node) {
+    EXPECT_NEAR(others[node], -2 * expected[node], 1e-9);
+  }
 }
 
 TEST(GraphFit, TheFeeblestEdgeJoinsExactlyAndNoEdgeLeavesApart) {
