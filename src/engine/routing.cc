@@ -121,8 +121,8 @@ void mark_beacons(const Network& network, std::span<Reception> receptions) {
   }
 }
 
-void mark_and_deal(std::span<const Reception> receptions, const BeaconSieve& beacons,
-                   TickInput& input) {
+[[gnu::flatten]] void mark_and_deal(std::span<const Reception> receptions,
+                                    const BeaconSieve& beacons, TickInput& input) {
   for (const Reception& reception : receptions) {
     const Route route = find_route(reception, beacons.sample_bits(), &beacons);
     if (route.common) {

@@ -9,6 +9,7 @@
 #include "cluster/compute/sections.h"
 #include "engine/calibration/context.h"
 #include "engine/lane.h"
+#include "engine/prefetch.h"
 #include "engine/tiles/tile.h"
 #include "engine/tiles/tile_input.h"
 #include "recording/sorted_block.h"
@@ -111,6 +112,9 @@ class TileStepper {
  public:
   explicit TileStepper(const UnitStep& step) : step_(step) {
     for (const SharedBytes& of_lane : step.inputs) {
+      // Another core wrote it, and each section's place follows only from the one before.
+      constexpr std::size_t kMostFetched = 8 << 10;
+      engine::prefetch(ByteView(*of_lane).first(std::min(of_lane->size(), kMostFetched)));
       each_section(*of_lane, [this](std::uint8_t reader, ByteView section) {
         sections_.at(reader).push_back(section);
       });

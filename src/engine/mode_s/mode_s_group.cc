@@ -25,6 +25,16 @@ std::int16_t in_us(Duration time) {
   return static_cast<std::int16_t>(std::clamp(time, -kWidestSpread, kWidestSpread) / 1us);
 }
 
+// Without a branch.
+int count_below(const std::array<std::int32_t, ModeSGroup::kMostMembers>& keys,
+                std::int32_t limit) {
+  int count = 0;
+  for (const std::int32_t key : keys) {
+    count += static_cast<int>(key < limit);
+  }
+  return count;
+}
+
 }  // namespace
 
 ModeSGroup::ModeSGroup(const Reception& reception, NetworkTime heard, const Site& site)
@@ -79,26 +89,29 @@ ModeSGroup::Offer ModeSGroup::offer(const Reception& reception, NetworkTime hear
 
 // Unless it is itself the one to go.
 void ModeSGroup::make_room_for(const Member& offered) {
-  std::array<Member, kMostMembers + 1> all{offered};
-  std::ranges::copy(members_, all.begin() + 1);
-  auto* const farther = all.begin() + kNearestKept;
-  std::ranges::nth_element(all, farther, {}, [](const Member& member) {
-    return std::pair(member.later_us, member.station);
-  });
-  const StationId gone =
-      std::ranges::max(std::span(farther, all.end()), {}, [](const Member& member) {
-        return hash_of(member.station);
-      }).station;
-  if (const auto place = std::ranges::find(members_, gone, &Member::station);
-      place != members_.end()) {
-    *place = offered;
+  const auto nearness = [](const Member& member) {
+    return member.later_us * 0x10000 + static_cast<std::uint16_t>(member.station);
+  };
+  std::array<std::int32_t, kMostMembers> keys{};
+  std::ranges::transform(members_, keys.begin(), nearness);
+  const auto lot = [&](const Member& member) {
+    const std::int32_t key = nearness(member);
+    const int nearer = count_below(keys, key) + static_cast<int>(nearness(offered) < key);
+    return nearer >= kNearestKept ? hash_of(member.station) : 0;
+  };
+  std::uint64_t highest = std::uint64_t{lot(offered)} << 8 | kMostMembers;
+  for (std::size_t i = 0; i < kMostMembers; ++i) {
+    highest = std::max(highest, std::uint64_t{lot(members_[i])} << 8 | i);
+  }
+  if (const std::size_t gone = highest & 0xFF; gone < kMostMembers) {
+    members_[gone] = offered;
     tried_ = 0;
   }
 }
 
 std::optional<Refusal> ModeSGroup::call(Witnesses& witnesses, const ClockTable& clocks,
                                         RefusalCounts& refusals) const {
-  // By rising station, so that the order of delivery leaves no trace. Counting does not branch.
+  // By rising station, so that the order of delivery leaves no trace.
   std::array<const Member*, kMostMembers> sorted{};
   std::array<std::int32_t, kMostMembers> keys{};
   keys.fill(std::numeric_limits<std::int32_t>::max());
@@ -107,11 +120,7 @@ std::optional<Refusal> ModeSGroup::call(Witnesses& witnesses, const ClockTable& 
     keys[i] = static_cast<std::int32_t>(members_[i].station ^ 1U << 31);
   }
   for (std::size_t i = 0; i < size(); ++i) {
-    std::int32_t rank = 0;
-    for (const std::int32_t key : keys) {
-      rank += static_cast<std::int32_t>(key < keys[i]);
-    }
-    sorted[rank] = &members_[i];
+    sorted[count_below(keys, keys[i])] = &members_[i];
   }
   for (const Member* member : std::span(sorted).first(size())) {
     if (member == nullptr) {

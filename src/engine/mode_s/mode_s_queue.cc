@@ -119,7 +119,9 @@ void ModeSQueue::advance(const Context& context, ModeSSender& sender, LaneOutput
     sender.give_up(context, group, output);
     return true;
   });
+  // Most queues are empty most of the time, and the next to fill gets memory that is in the cache.
   if (groups_.empty()) {
+    groups_.shrink_to_fit();
     return;
   }
   sketch_unsolved(context, sender, output.mode_s);

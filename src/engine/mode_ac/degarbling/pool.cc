@@ -14,6 +14,8 @@ constexpr double kQuietInflowPerS = 30;
 constexpr double kPlotsClutterPerS = 100;
 constexpr float kLeastInflowPerS = 0.01F;
 constexpr Duration kOnePair = 2us;
+// Entries are a third of a tile's memory, so their lists are kept tight.
+constexpr std::size_t kSpareEntries = 16;
 
 // Stations take turns to be swept. The inflow is a running mean that spans 2.5 s.
 constexpr std::size_t kSweepTicks = 16;
@@ -55,6 +57,9 @@ void Pool::begin_tick(std::span<const StationIndex> stations, bool long_memory,
     std::erase_if(station.entries, [kept, now = context.now()](const Entry& entry) {
       return std::chrono::abs(now - entry.time) > (entry.claimed() ? kOldestReport : kept);
     });
+    if (station.entries.capacity() > 2 * (station.entries.size() + kSpareEntries)) {
+      station.entries.shrink_to_fit();
+    }
   }
 }
 
@@ -121,10 +126,15 @@ Pool::Inserted Pool::insert(const Leftover& leftover, NetworkTime now) {
       (next != entries.begin() && leftover.time - std::prev(next)->time < kOnePair)) {
     newest_pair_ = std::max(newest_pair_, leftover.time);
   }
+  const auto row = next - entries.begin();
+  if (entries.size() == entries.capacity()) {
+    entries.reserve(entries.size() + entries.size() / 8 + kSpareEntries);
+  }
   entries.insert(
-      next, {leftover.time, static_cast<float>(leftover.variance_ns2), leftover.calibration_age_ms,
-             static_cast<std::uint16_t>(leftover.code % kCodeCount +
-                                        (leftover.ident ? Entry::kIdent : 0))});
+      entries.begin() + row,
+      {leftover.time, static_cast<float>(leftover.variance_ns2), leftover.calibration_age_ms,
+       static_cast<std::uint16_t>(leftover.code % kCodeCount +
+                                  (leftover.ident ? Entry::kIdent : 0))});
   station.oldest_news = std::min(station.oldest_news.value_or(leftover.time), leftover.time);
   return Inserted::kYes;
 }
