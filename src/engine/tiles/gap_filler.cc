@@ -71,6 +71,7 @@ void pass_on_claims(const Report& last, Duration age, Report& report) {
   report.adsb_lost = flags_last && last.adsb_lost;
   report.fine_altitude = last.fine_altitude;
   report.address_type = last.address_type;
+  report.registers.reset();
   report.former_squawk = flags_last && !report.squawk ? last.former_squawk : std::nullopt;
 }
 

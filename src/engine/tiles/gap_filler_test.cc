@@ -37,7 +37,8 @@ class Hover : public testing::Test {
                                   .pressure_alt_ft = 3000,
                                   .callsign = "RESCUE1",
                                   .accuracy = {.height_cm = 2000},
-                                  .emergency = Emergency::kMedical},
+                                  .emergency = Emergency::kMedical,
+                                  .registers = Registers{.advisory = Register{}}},
                                  {}, at(time + 50ms));
   }
 
@@ -110,6 +111,11 @@ TEST_F(Hover, AModeAReplyFillsASlotOnceItsModeSRepliesAreOverdue) {
 
   mode_a_reply(1950ms);
   EXPECT_TRUE(overdue(2s).empty());
+}
+
+TEST_F(Hover, ItDoesNotRepeatTheRegistersOfTheReportBefore) {
+  mode_a_reply(1200ms);
+  EXPECT_FALSE(overdue(1425ms).at(0).registers);
 }
 
 TEST_F(Hover, ItWaitsBrieflyForASignThatTheAircraftHasNotGone) {

@@ -59,6 +59,7 @@ std::span<const TileInput> TileDealer::deal(const LaneOutput& output, const Tili
   for (const Report& report : output.mode_s.reports) {
     bare_ = report;  // Into the same memory each time, so that no list of stations is allocated.
     bare_.stations.clear();
+    bare_.registers.reset();
     for (const TileId tile : tiling.tiles_near(ground_of(report), kTrackedMarginM)) {
       input_of(tile).mode_s_reports.push_back(bare_);
     }

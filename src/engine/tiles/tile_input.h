@@ -18,7 +18,7 @@ constexpr double kTrackedMarginM = 15'000;
 struct TileInput {
   TileId tile = 0;
   TrackerInput found;
-  std::vector<Report> mode_s_reports;  // Without their stations.
+  std::vector<Report> mode_s_reports;  // Without their stations and registers.
 
   bool operator==(const TileInput&) const = default;
 };
