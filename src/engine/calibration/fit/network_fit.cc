@@ -46,7 +46,8 @@ constexpr std::size_t kOneSurpriseIn = 10;
 // large network that takes several cores, and its first fits wait for replies instead.
 constexpr std::size_t kManyRegions = 3;
 constexpr Duration kFirstFitsWait = 1500ms;
-constexpr std::size_t kMostAtOnce = 32;
+// This bounds the cost of 10,000 stations, where some region always has a clock that has changed.
+constexpr std::size_t kMostAtOnce = 12;
 // While the cluster sheds load, a region that is dear to fit waits so many times longer.
 constexpr int kPatienceWhileShedding = 4;
 
