@@ -79,6 +79,9 @@ struct Calibrator::State {
   WallTime studied_at;
   std::shared_ptr<const NetworkHealth> health = std::make_shared<const NetworkHealth>();
 
+  std::size_t saved_bytes =
+      0;  // The last time. A buffer that grows to 100 MB copies as much again.
+
   // These follow from the rest and the network, and are null after loading.
   std::shared_ptr<const Sites> surveyed;
   std::shared_ptr<const Sites> sites;  // With the misplaced stations moved.
@@ -228,7 +231,13 @@ std::shared_ptr<const Context> Calibrator::step(const Tick& tick,
 
 FitJobs Calibrator::fits() const { return state_->fit.jobs(); }
 
-Bytes Calibrator::save() const { return pack(kSavedFormat, *state_); }
+Bytes Calibrator::save() const {
+  serial::Writer writer(state_->saved_bytes + state_->saved_bytes / 4);
+  writer.put(std::array<std::uint8_t, kEnvelopeHeaderSize>{});
+  writer.put(*state_);
+  state_->saved_bytes = writer.view().size();
+  return close_envelope(kSavedFormat, writer.take());
+}
 
 std::optional<Calibrator> Calibrator::load(ByteView saved) {
   std::optional<State> state = unpack<State>(kSavedFormat, saved);

@@ -22,9 +22,9 @@ using maths::square;
 constexpr std::size_t kStationsInARegion = 100;
 // A reply is evidence for each region that has one in so many of its stations.
 constexpr std::size_t kOneOwnIn = 3;
-// A ring some two and a half stations wide. Where 50 hear each reply it would otherwise have 300,
+// A ring some three stations wide. Where 50 hear each reply it would otherwise have 300,
 // and a fit's cost grows with the square or cube of that.
-constexpr std::size_t kWidestRim = 120;
+constexpr std::size_t kWidestRim = 170;
 
 // A fit is allowed this long, and as long again for each so many hearings. That is about ten times
 // what it takes.
