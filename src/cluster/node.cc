@@ -413,9 +413,10 @@ void Node::on_node_message(NodeId from, ByteView message) {
       node.mesh.links().on_arrival(from, *decoded->sent, node.mesh.now());
     }
     node.handle(from, decoded->message);
-    node.advance();
   }
 }
+
+void Node::advance() { parts_->advance(); }
 
 void Node::on_client_opened(ClientId client, const Identity& identity) {
   parts_->clients.emplace(client, identity);

@@ -51,8 +51,9 @@ class Node {
   SteadyTime poll();
   [[nodiscard]] SteadyTime next_seal() const;  // Uploads that come by then are in the next block.
 
-  // `message` is one whole envelope, not yet checked.
+  // `message` is one whole envelope, not yet checked. Call advance() once after all that have come.
   void on_node_message(NodeId from, ByteView message);
+  void advance();
   void on_client_opened(ClientId client, const Identity& identity);
   void on_client_message(ClientId client, ByteView message);
   void on_client_closed(ClientId client);

@@ -61,7 +61,14 @@ void RealShell::stop() {
   jobs_.stop();
 }
 
-cluster::ThreadTime RealShell::thread_time() const { return {now(), net::thread_cpu_time()}; }
+// The thread's clock takes a system call. Most units' steps are too short to have waited.
+cluster::ThreadTime RealShell::thread_time() const {
+  constexpr Duration kUnbroken = 100us;
+  thread_local cluster::ThreadTime last;
+  const Duration since = now() - last.now;
+  return last = {last.now + since, since < kUnbroken ? last.used + since
+                                                     : std::max(last.used, net::thread_cpu_time())};
+}
 
 void RealShell::log(cluster::Severity severity, const std::string& message) {
   constexpr std::array kLevels{spdlog::level::info, spdlog::level::warn, spdlog::level::err};

@@ -106,10 +106,21 @@ class RunningNode {
 
  private:
   PortHandlers handlers() {
-    return {[this](auto from, ByteView message) { node_->on_node_message(from, message); },
+    return {[this](auto from, ByteView message) { on_node_message(from, message); },
             [this](auto client, const auto& who) { node_->on_client_opened(client, who); },
             [this](auto client, ByteView message) { node_->on_client_message(client, message); },
             [this](auto client) { node_->on_client_closed(client); }};
+  }
+
+  void on_node_message(cluster::NodeId from, ByteView message) {
+    if (!std::exchange(will_advance_, true)) {
+      // Ahead of the writes that this message may cause, so that what follows from it joins them.
+      loop_.post([this] {
+        will_advance_ = false;
+        node_->advance();
+      });
+    }
+    node_->on_node_message(from, message);
   }
 
   void poll() {
@@ -163,6 +174,7 @@ class RunningNode {
 
   net::Watchdog& watchdog_;
   std::optional<net::ClusterFile> file_to_note_;
+  bool will_advance_ = false;
   net::Loop loop_;
   net::Timer poll_timer_{loop_};
   net::Timer farewell_timer_{loop_};

@@ -170,6 +170,12 @@ void Process::send_to_node(NodeId node, cluster::Channel channel, SharedBytes me
   if (peer.life != other->life_) {
     const auto take = [other, from = machine_.id](const SharedBytes& arrived) {
       other->node_->on_node_message(from, *arrived);
+      if (!std::exchange(other->will_advance_, true)) {
+        other->life_->after(20us, [other] {
+          other->will_advance_ = false;
+          other->node_->advance();
+        });
+      }
     };
     peer.life = other->life_;
     peer.stream = std::make_shared<Stream>(world_.wires, machine_.id, node,

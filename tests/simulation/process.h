@@ -79,6 +79,7 @@ class Process final : private cluster::Shell {
   SimulatedRegister register_;
   recording::Recording recording_;
   std::optional<cluster::Node> node_;
+  bool will_advance_ = false;
 
   // Declared after the node, so that they are dropped before it.
   std::map<cluster::Queue, std::deque<Job>> queues_;

@@ -8,8 +8,11 @@
 namespace wam::cluster {
 namespace {
 
-// Waking another thread pays only for about this much work.
-constexpr std::size_t kWorkPerJobUs = 600;
+// Another thread must be woken, has a cold cache, and sorts the step's inputs again. So it gets
+// this much work, which the reports then wait for. journal/hand-overs.md has the trials.
+constexpr std::size_t kWorkPerJobUs = 2500;
+// Helpers are woken several times in a tile's step.
+constexpr std::size_t kWorthHelpersUs = 1500;
 constexpr std::size_t kBytesSavedPerMicrosecond = 500;
 
 }  // namespace
@@ -60,11 +63,12 @@ void Crew::step(Order order) {
   step.basis = std::move(order.basis);
   step.inputs = std::move(order.inputs);
   step.after_unit_step = after_unit_step_;
-  step.for_each = order.in_background ? engine::one_by_one : jobs_.for_each();
   step.thread_time = [&shell = shell_] { return shell.thread_time(); };
   auto ids = ids_of(order.units);
   // The longest first, so that the threads end together.
   std::ranges::stable_sort(ids, std::greater{}, [&](UnitId id) { return members_[id].work_us; });
+  const bool has_helpers = !order.in_background && members_[ids.front()].work_us > kWorthHelpersUs;
+  step.for_each = has_helpers ? jobs_.for_each() : engine::one_by_one;
   std::size_t work_us = 0;
   step.tasks.reserve(ids.size());
   for (const UnitId id : ids) {
@@ -76,7 +80,7 @@ void Crew::step(Order order) {
   underway->in_background = order.in_background;
   if (order.in_background) {
     ++background_steps_;
-  } else {
+  } else if (work_us >= kWorkPerJobUs) {
     underway->most_jobs =
         std::min({1 + work_us / kWorkPerJobUs, jobs_.compute_threads(), ids.size()});
   }
