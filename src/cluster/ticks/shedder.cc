@@ -42,14 +42,15 @@ void Shedder::on_cut(const engine::Tick& tick, engine::TickNumber published) {
   credit_.on_tick(tick, published);
   const Duration now = credit_.end_of_newest();
   needed_at_ = tick.time == needs_its_level_ ? now : std::min(needed_at_, now);
+  if (tick.time == proposed_lagging_) {
+    lags_since_ = now - lag_has_lasted(now);
+    lagged_at_ = now;
+  }
 }
 
-Duration Shedder::note_lag(Duration now) {
-  if (!lags_since_ || now - lagged_at_ >= kBurstsApart || now < lagged_at_) {
-    lags_since_ = now;
-  }
-  lagged_at_ = now;
-  return now - *lags_since_;
+Duration Shedder::lag_has_lasted(Duration now) const {
+  const bool goes_on = lags_since_ && now - lagged_at_ < kBurstsApart && now >= lagged_at_;
+  return goes_on ? now - *lags_since_ : 0s;
 }
 
 void Shedder::decide(engine::Tick& tick, engine::TickNumber published, Pressure pressure,
@@ -61,11 +62,13 @@ void Shedder::decide(engine::Tick& tick, engine::TickNumber published, Pressure 
   const bool starved = pressure == Pressure::kStarved;
   const Credit::Reading now = credit_.read(tick, published, starved, round_trip);
   const Duration standstill = starved ? 0s : now.standstill;
-  const bool lags = now.queue > (starved && now.overdrawn ? kCalmLag : kLagOfAStall);
+  const bool gateways_ration = starved && now.overdrawn;
+  const bool lags = now.queue > (gateways_ration ? kCalmLag : kLagOfAStall);
   // By Little's law. Only whole ticks take so long, and they are steady enough to have a pace.
   const bool has_pace = now.whole && (lags || (starved && last.put_off_pct > 0));
   const bool too_late = now.lag > kLongestWait * (has_pace ? std::min(now.pace, 1.0) : 1);
-  const bool is_no_burst = lags && (note_lag(now.now) > kLongestBurst || now.queue > kLagOfAStall);
+  proposed_lagging_ = lags ? std::optional(tick.time) : std::nullopt;
+  const bool is_no_burst = lags && (lag_has_lasted(now.now) > kLongestBurst || !gateways_ration);
   // A lag that shrinks by itself is no overload, and nor is computing again what a restart lost.
   const bool begins = pressure != Pressure::kIdle && is_no_burst && now.pace < 1 &&
                       standstill < kStandsStillAfter && published >= first_tick_;

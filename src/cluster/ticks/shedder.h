@@ -20,11 +20,12 @@ class Shedder {
               Duration round_trip = {});
 
  private:
-  Duration note_lag(Duration now);  // Returns for how long there have been lags.
+  [[nodiscard]] Duration lag_has_lasted(Duration now) const;
 
   Credit credit_;
   std::optional<engine::TickNumber> first_tick_;  // Since this node started.
-  std::optional<WallTime> needs_its_level_;  // The latest proposal, unless that is merely held.
+  std::optional<WallTime> needs_its_level_;   // The latest proposal, unless that is merely held.
+  std::optional<WallTime> proposed_lagging_;  // It counts only if it is decided.
   std::optional<Duration> lags_since_;
   Duration lagged_at_{};
   Duration needed_at_{};  // When the level was last as high as it had to be.
