@@ -3,7 +3,7 @@
 **Problem.** Every node runs the same calibrator, which took 0.06 to 0.14 core on the continent. That is the largest piece of work that
 stays whole however many nodes there are.
 
-Only the first option is built. The second is estimated from [the log of each stage](tails.md), with `headroom` on twelve machines.
+The fits have [since been shared out](calibration-by-region.md). For the clocks, only the first option is built. The second is estimated from [the log of each stage](tails.md), with `headroom` on twelve machines.
 
 | | on every node (kept) | on the three voters |
 |---|---|---|
