@@ -29,6 +29,16 @@ The giant has 416,000 receptions and 400,000 batches a second, so hearing alone 
 
 Each number has its own sum, so AVX2 changes no bit.
 
+## Fits during an attack
+
+In the 10 s after spoofing began, `nation-attacked` made 54 fits, where the 10 s before had 17. Beacons' filters lag behind a drag, so stations went back and forth between them and aircraft, and each change asked for a fit.
+
+| change | fits | `gnss-attack`, seed 81: delivered, and in the area |
+|---|---|---|
+| Before | 54 | 99.48 and 97.6% |
+| A beacon takes over again once it agrees with the replies. Meanwhile its paths to such stations are not watched. | 50 | 99.73 and 98.6% |
+| **It waits until the spoofing ends, where aircraft can time the station.** The paths as above. | 41 | 99.73 and 98.6% |
+
 ## Beacons
 
 | change | the giant | other effects |

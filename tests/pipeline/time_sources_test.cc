@@ -181,6 +181,16 @@ TEST(TimeSources, AircraftOverruleGnssThatIsJammedAndThenSpoofed) {
       sources_of(reports, flight.start + 20s, flight.start + 30s).contains(TimeSource::kAircraft));
 }
 
+TEST(TimeSources, BeaconsWaitUntilADragIsOver) {
+  const Flight flight(attacked() | Settings{{"beacons.share", 1}}, 12, 50);
+  const std::vector<Report> reports = run(flight.ticks());
+  expect_delivered(flight.score(reports, sim::kInterfered), 0.97);
+  EXPECT_TRUE(
+      sources_of(reports, flight.start + 27s, flight.start + 30s).contains(TimeSource::kAircraft));
+  EXPECT_THAT(sources_of(reports, flight.start + 47s, flight.start + 50s),
+              ElementsAre(TimeSource::kBeacon));
+}
+
 // Reports fall due before any region can know of the step.
 TEST(TimeSources, FixesThatOneStepMovesDoNotBearEachOtherOut) {
   const Flight flight(all_gnss() | Settings{{"network.area_km2", 15'000},

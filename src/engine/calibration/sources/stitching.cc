@@ -74,15 +74,19 @@ bool has_seen_a_jump(const ClockMember& member, const ClockRegion& region, WallT
   return now - std::max(member.upset_at, region.upheaval_at()) < kBeaconsRecoverIn;
 }
 
-// By the replies, just now. Its beacons may have followed a part of the jump.
-bool is_contradicted(const Stitching& input, StationIndex station) {
+// By the replies, just now. Its beacons may have followed a part of a jump, and they take many
+// seconds to catch up with a drag.
+bool is_contradicted(const Stitching& input, StationIndex station, const GnssStatus& gnss) {
   if (input.seats[station].empty()) {
     return false;
   }
   const ClockRegion& region = input.regions[input.seats[station].front().region];
   const ClockMember& member = region.members()[input.seats[station].front().member];
-  return has_seen_a_jump(member, region, input.tick_time) &&
-         (member.source != ClockSource::kBeacon || !is_fresh(member, region, input.tick_time));
+  const bool is_dragged =
+      gnss.state == GnssState::kSpoofed || (gnss.is_astray() && region.is_recovering());
+  return (is_dragged && is_fresh(member, region, input.tick_time)) ||
+         (has_seen_a_jump(member, region, input.tick_time) &&
+          (member.source != ClockSource::kBeacon || !is_fresh(member, region, input.tick_time)));
 }
 
 // The first nodes are the beacons' islands, and the rest are the regions' pieces.
@@ -93,7 +97,7 @@ std::vector<Readings> read_all(const Stitching& input, const Records& records, N
     const StationRecord& station = records.stations[index];
     if (const auto& clock = station.adjusted;
         clock && station.measured.count > 0 && !station.watch.in_doubt() &&
-        !is_contradicted(input, static_cast<StationIndex>(index)) &&
+        !is_contradicted(input, static_cast<StationIndex>(index), station.gnss) &&
         input.now - clock->map(station.measured.times[0]) < kBeaconPrevailsFor) {
       Reading& reading = all[index].emplace_back(
           Reading{clock->island, clock->map, clock->offset_ns2 + station.correction.bias_ns2});
@@ -306,7 +310,7 @@ Stitched stitch(const Stitching& input, std::span<const Island> by_beacons, Reco
       }
     } else if (station.adjusted) {
       station.source = TimeSource::kBeacon;
-      station.discord_ns2 += is_contradicted(input, index) ? kContradictedNs2 : 0;
+      station.discord_ns2 += is_contradicted(input, index, station.gnss) ? kContradictedNs2 : 0;
       islands[graph.root_of(station.adjusted->island)].stations.push_back(index);
     }
   }
