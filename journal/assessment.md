@@ -28,7 +28,21 @@ Backlog is saved any time after it was heard, and is the only sign of what was d
 | `ordinary-day` | **98.02%** | 96.71% |
 | the same, Mode S alone | 97.98% | 97.91% |
 
-The aim was half a point, and the ordinary day misses it. Most of its missed Mode A/C intervals are not between two reports of one target, and many are on shared squawks.
-To find those aircraft would take a better tracker than the engine's.
+## Beyond a track's ends
+
+The aim was half a point, and the ordinary day missed it. The guess was that only a better tracker could find the missing aircraft. But of its 809 missed Mode A/C intervals, 442 lay before an aircraft's
+first report, 150 between reports and 12 after the last. Only 205 were of aircraft that were never tracked. So the search now runs on for 30 s along the line of a track's first or last 3 s.
+
+Points above the scorer, in one minute from a cold start:
+
+| beyond the ends | `ordinary-day` 7303 | `corridor-half` 7302 |
+|---|---|---|
+| no search | 1.35 | 0.04 |
+| as wide as between reports | 0.81 | -0.35 |
+| the same, for the squawk alone | 1.06 | -0.18 |
+| **a fifth of that allowance for turns** | 0.91 | -0.19 |
+
+A wide search takes a neighbour's replies for the target's, so the figure now errs low in a crowd. On new seeds: 0.36 in 150 s of `ordinary-day` (7305), -0.33 in `corridor-all` (7304), and -0.02 at `peak` (7306).
+A first minute of the ordinary day still misses the aim.
 
 On free counters, 8% of sound ADS-B is refuted too. That is not traced.

@@ -103,6 +103,16 @@ TEST_F(Assess, ItAgreesWithTheScorerOverSeveralWindowsOnAnyNumberOfThreads) {
   EXPECT_EQ(tbb::task_arena(1).execute([&] { return figures(); }), found);
 }
 
+TEST_F(Assess, AlsoWhereModeAcTracksBeginLateAndEndEarly) {
+  fly(60);
+  const double scored = record({}, [&](const engine::Report& one) {
+    return one.target.kind == engine::TargetKind::kModeS ||
+           sim::Span{start + 22s, start + 48s}.holds(one.time);
+  });
+  ASSERT_LT(scored, 96);
+  EXPECT_NEAR(number(figures(), "/delivered_pct"), scored, (100 - scored) / 4);
+}
+
 TEST_F(Assess, AlsoWhereClocksAreFreeCounters) {
   fly(50, "[clocks]\ncounter_share = 1\n");
   const double scored = record({}, [](const engine::Report& one) { return one.seq % 37 != 0; });

@@ -119,10 +119,12 @@ bool suits_clocks(std::span<const sim::SeenReport, 3> reports) {
              kFarthestM;
 }
 
-// Where and what to listen for, between two of a Mode A/C target's reports.
+// Where and what to listen for, on the line through two of a Mode A/C target's reports.
 struct Gap {
-  Gap(std::span<const sim::SeenReport> reports, std::size_t next)
-      : span{reports[next - 1].time, reports[next].time} {
+  Gap(std::span<const sim::SeenReport> reports, std::size_t before, std::size_t next)
+      : span{reports[before].time, reports[next].time},
+        from_ecef_m(to_ecef(reports[before].position)),
+        to_ecef_m(to_ecef(reports[next].position)) {
     constexpr std::size_t kAround = 3;
     std::int32_t lowest_ft = std::numeric_limits<std::int32_t>::max();
     std::int32_t highest_ft = gillham::kLowestFt;
@@ -148,15 +150,22 @@ struct Gap {
     }
   }
 
-  // It may have turned in between.
+  [[nodiscard]] Ecef place_at(WallTime time) const {
+    return from_ecef_m + (to_ecef_m - from_ecef_m) *
+                             (to_seconds(time - span.from) / to_seconds(span.to - span.from));
+  }
+
+  // It may have turned. Beyond the reports, so wide a search would find its neighbours.
   [[nodiscard]] Duration spread_at(WallTime time) const {
     constexpr double kLeastSpreadM = 200;
-    constexpr double kTurnMPerS2 = 5;
-    return light_time(kLeastSpreadM +
-                      kTurnMPerS2 * to_seconds(time - span.from) * to_seconds(span.to - time));
+    const double turn_m_per_s2 = span.holds(time) ? 5 : 1;
+    return light_time(kLeastSpreadM + turn_m_per_s2 * std::abs(to_seconds(time - span.from) *
+                                                               to_seconds(span.to - time)));
   }
 
   Span span;
+  Ecef from_ecef_m;
+  Ecef to_ecef_m;
   Few<StationId> stations;
   std::bitset<kCodeCount> codes;  // That it may send. With no squawk, that is any.
 };
@@ -201,8 +210,7 @@ Few<Candidate> candidates_in(Span step, const Gap& gap, const Ecef& place,
 
 void hear_step(Span step, const Gap& gap, const Witnesses& witnesses, Flight& flight) {
   const WallTime middle = step.from + (step.to - step.from) / 2;
-  const Few<Candidate> found =
-      candidates_in(step, gap, to_ecef(flight.track.position_at(middle)), witnesses.stations);
+  const Few<Candidate> found = candidates_in(step, gap, gap.place_at(middle), witnesses.stations);
   const Duration spread = gap.spread_at(middle);
   for (std::size_t first = 0; first + kFewestToPlace <= found.size();) {
     Reply reply{found[first].sent};
@@ -224,6 +232,7 @@ void hear_step(Span step, const Gap& gap, const Witnesses& witnesses, Flight& fl
     }
     flight.replies.insert(std::ranges::upper_bound(flight.replies, reply.time, {}, &Reply::time),
                           reply);
+    flight.first_seen = std::min(flight.first_seen, reply.time);
   }
 }
 
@@ -310,15 +319,40 @@ void hear_mode_s(HeardReply receptions, const Witnesses& witnesses, Flight& flig
 
 void hear_mode_ac(Span slice, const Witnesses& witnesses, Flight& flight) {
   constexpr Duration kStep = 500ms;
+  // A track may begin late or end early. Much further out, its line no longer says where it is.
+  constexpr Duration kBeyondTheEnds = 30s;
+  constexpr Duration kBaseline = 3s;
 
-  for (std::size_t next = 1; next < flight.reports.size(); ++next) {
-    const WallTime from = std::max(flight.reports[next - 1].time, slice.from);
-    const WallTime to = std::min(flight.reports[next].time, slice.to);
-    if (from < to && brackets(flight.track, from + 1ns, kLongestBridge)) {
-      const Gap gap(flight.reports, next);
+  const std::span<const sim::SeenReport> reports = flight.reports;
+  const auto listen = [&](Span during, std::size_t before, std::size_t next) {
+    const WallTime from = std::max(during.from, slice.from);
+    const WallTime to = std::min(during.to, slice.to);
+    if (from < to && reports[before].time < reports[next].time) {
+      const Gap gap(reports, before, next);
       for (WallTime time = from; time < to && !gap.stations.empty(); time = time + kStep) {
         hear_step({time, std::min(time + kStep, to)}, gap, witnesses, flight);
       }
+    }
+  };
+  const auto is_bridged = [&](std::size_t next) {
+    return next > 0 && next < reports.size() &&
+           reports[next].time - reports[next - 1].time <= kLongestBridge;
+  };
+  for (std::size_t i = 0; i < reports.size(); ++i) {
+    const WallTime time = reports[i].time;
+    if (std::size_t next = i; !is_bridged(i)) {
+      while (is_bridged(next + 1) && reports[next].time - time < kBaseline) {
+        ++next;
+      }
+      listen({time - kBeyondTheEnds, time}, i, next);
+    }
+    if (std::size_t before = i; !is_bridged(i + 1)) {
+      while (is_bridged(before) && time - reports[before].time < kBaseline) {
+        --before;
+      }
+      listen({time, time + kBeyondTheEnds}, before, i);
+    } else {
+      listen({time, reports[i + 1].time}, i, i + 1);
     }
   }
 }
