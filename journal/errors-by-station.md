@@ -52,3 +52,8 @@ The factor was that of a path's running mean, which was fading from a gross resi
 **A fit that diverged.** 11005685 had no wrong report, so no count showed it. I noticed only that it was still running. Paths that were 20 km off for a moment threw the air to 900 times its density, and sites 10,000 km away.
 No step came back: there was no report in 294 s, for 545 s of processor time. A story with a site over 1,000 km off now starts again from nothing. The draw delivers 82% in 8 s; 0.4.0 takes 0.7 s.
 A bound on the air added nothing, and with it `AnEditThatMisplacesMostStations…` named the wrong two thirds.
+
+**One station stopped a hundred.** So I looked at every draw that delivered under 45%. In 11005746, as with 0.4.0, four counters under one id gave a path a vote so vague that its weight vanished beside another's.
+The mean of "the others" was then 0 divided by 0, and that spread to every clock for good. Such a vote no longer agrees with anything, and the draw delivers 99%.
+
+Most other silences are doubt. In 11005107, 11005468 and 11005978, 0.4.0 delivers 83 to 100%, all right, and this engine at most 3%. Their fixes hang on one beacon, whose creep none of their aircraft could see.

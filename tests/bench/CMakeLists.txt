@@ -73,6 +73,8 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.TheMapOfEchoesDoesNotDivergeAmongSixStations 11003820)
   wam_odd_test_expecting(OddNetworks.AFitThatDivergesStartsAgain
                          "all . 1 . ([7-9][0-9]|100)[.][0-9]*% . [0-9.]*% . 0 . 0 " 11005685)
+  wam_odd_test_expecting(OddNetworks.FourCountersUnderOneIdStopNoOtherClock
+                         "all . 1 . (9[5-9]|100)[.][0-9]*% . [0-9.]*% . 0 . 0 " 11005746)
   wam_odd_test(OddNetworks.EllipsesThatWereFarTooSmallHold 9201218 9310182 10000132 10000266 11002818
                11002852)
   set_tests_properties(OddNetworks.EllipsesThatWereFarTooSmallHold

@@ -23,6 +23,8 @@ constexpr std::size_t kMostTransmissions = 256;
 constexpr double kOutlierSigmas = 4.5;
 // Beyond this a vote counts less and less, as in Cauchy's weight.
 constexpr double kFullWeightSigmas2 = 2.45 * 2.45;
+// A vaguer one agrees with anything, and its weight would vanish in the rounding of another's.
+constexpr double kVaguestVoteNs2 = 1e12;
 constexpr Duration kLivePath = 2s;
 // Time for another station to hear three transmissions at one a second, and lock on.
 constexpr Duration kFounderPatience = 2500ms;
@@ -186,7 +188,7 @@ void BeaconCell::judge(Transmission& transmission, WallTime now, ClockEvents& ev
   std::size_t agreeing = 0;
   for (Vote& vote : votes) {
     const double sigmas2 = vote.sigmas2_from(middle, votes.size());
-    if (sigmas2 < maths::square(kOutlierSigmas)) {
+    if (sigmas2 < maths::square(kOutlierSigmas) && vote.variance_ns2 < kVaguestVoteNs2) {
       vote.weight = 1 / (vote.variance_ns2 * std::max(1.0, sigmas2 / kFullWeightSigmas2));
       total += vote.weight;
       moment += vote.weight * vote.sent_ns;
