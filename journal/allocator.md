@@ -26,3 +26,19 @@ Link-time optimisation, measured the same way with `engine_bench`, saved 1% in e
 Checkpoints [held ticks up](overload.md#the-tails-of-a-cluster-that-holds-its-load) by getting their memory anew from the system. That was mended with glibc's `mallopt`, which
 does nothing under jemalloc. jemalloc gives blocks of over 8 MB back at once and others within 10 s, so it is told to keep all for 30 s. At the peak, side by side, a node's page faults fell from
 1,030 to 575 a second, for 5 MB more. On five machines a node of the continent holds 0.75 to 1.2 GB.
+
+## Two arenas
+
+A fit or a checkpoint runs on whichever thread is free, and each thread's arena then kept that peak. With the network fit, a node at the peak had grown from 216 to over 320 MB.
+Clusters of three ran side by side on a busy machine. Each figure is one run's largest node, in MB.
+
+| | with an arena for each thread, and 30 s, beside it | with this |
+|---|---|---|
+| one arena | 324 | 238 |
+| two | 351 | 265 |
+| two, and freed memory kept for 10 s; for 5 s | 329; 337 | 230; 243 |
+| two, with huge pages | 351 | 287 |
+| no spare capacity in kept messages, states and the fit's lists | 336, 325 | 329, 324 |
+
+**Chosen:** two arenas, 15 s, and the last row. `wam solve` of `continent` on 16 threads waited about as often with two arenas as with one each (6,700 and 5,900 times), in the same CPU time, and took 1.04 GB for 1.46.
+Huge pages now saved 1 to 3% of a cluster's CPU, and stay off.

@@ -1,5 +1,6 @@
 #include "base/envelope.h"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -34,6 +35,12 @@ Bytes close_envelope(Format format, Bytes bytes) {
   std::memcpy(&bytes[4], &payload_size, sizeof payload_size);
   const Digest checksum = digest(bytes);
   bytes.resize(covered + sizeof checksum);
+  // Many are kept for seconds. To copy the largest would only raise the peak.
+  constexpr std::size_t kLeastSlack = 2 << 10;
+  constexpr std::size_t kMostCopied = 4 << 20;
+  if (bytes.capacity() - covered > std::max(kLeastSlack, covered / 4) && covered < kMostCopied) {
+    bytes.shrink_to_fit();
+  }
   std::memcpy(&bytes[covered], &checksum, sizeof checksum);
   return bytes;
 }

@@ -2,11 +2,12 @@
 //
 // It keeps what is freed, of any size, for well over the 4 s between checkpoints. Each checkpoint
 // would otherwise get its tens of megabytes anew from the system, which on a virtual machine holds
-// a tick up by 100 ms. journal/allocator.md has the measurements.
+// a tick up by 100 ms. Jobs go to any thread, and each arena would keep its own peak, so there are
+// few. journal/allocator.md has the measurements.
 //
 // Huge pages (`thp:always`) save 3 to 6% of the CPU. They are off because a fault on one may wait
 // for the kernel to compact memory, and they swell an agent. Turn them on for a node that is short
 // of CPU and has its machine to itself. The same entry has the figures.
 extern "C" {
-const char* malloc_conf = "oversize_threshold:0,dirty_decay_ms:30000";
+const char* malloc_conf = "oversize_threshold:0,dirty_decay_ms:15000,narenas:2";
 }

@@ -48,7 +48,7 @@ constexpr std::size_t kReceptionsPerMicrosecond = 4;
 constexpr int kMostWaiting = 4;  // In multiples of the processor time.
 
 template <class Output>
-void finish(const UnitStep& step, Task& task, const Output& for_publisher, serial::Writer sections,
+void finish(const UnitStep& step, Task& task, const Output& for_publisher, serial::Writer& sections,
             std::size_t work_us) {
   const TickNumber tick = step.basis->tick();
   Bytes section = serial::encode(for_publisher);
@@ -56,7 +56,8 @@ void finish(const UnitStep& step, Task& task, const Output& for_publisher, seria
     step.after_unit_step(task.id, tick, section);
   }
   put_section(sections, kPublisherReader, section);
-  const SharedBytes output = share(sections.take());
+  const SharedBytes output = share(Bytes(sections.view().begin(), sections.view().end()));
+  sections.clear();
   task.saved_name = task.saves ? digest(*task.saved) : 0;
   task.result = {.unit = task.id,
                  .digests = {digest(*output), is_checkpoint_tick(tick) ? task.saved_name : 0},
@@ -79,15 +80,14 @@ class LaneStepper {
     }
     const engine::Context& context = *step_.basis->context;
     lane.step(context, heard_, output_);
-    serial::Writer sections;
     for (const engine::TileInput& input : to_tiles_.deal(output_, context.tiling())) {
       section_.clear();
       section_.put(input);
-      put_section(sections, input.tile, section_.view());
+      put_section(sections_, input.tile, section_.view());
     }
     output_.mode_ac = {};
     task.saved = task.saves ? share(lane.save()) : nullptr;
-    finish(step_, task, output_, std::move(sections), heard_.size() / kReceptionsPerMicrosecond);
+    finish(step_, task, output_, sections_, heard_.size() / kReceptionsPerMicrosecond);
   }
 
  private:
@@ -106,6 +106,7 @@ class LaneStepper {
   engine::LaneOutput output_;
   engine::TileDealer to_tiles_;
   serial::Writer section_;
+  serial::Writer sections_;
 };
 
 class TileStepper {
@@ -135,15 +136,20 @@ class TileStepper {
       in_order.push_back(&inputs_[index]);
     }
     const engine::TileOutput output = tile.step(*step_.basis->context, in_order, step_.for_each);
-    // Room that is left over is never touched.
-    task.saved = task.saves ? share(tile.save(2 * task.last_state_bytes)) : nullptr;
-    finish(step_, task, output, {}, output.work_us);
+    if (task.saves) {
+      Bytes state = tile.save(2 * task.last_state_bytes);
+      state.shrink_to_fit();
+      task.saved = share(std::move(state));
+    }
+    finish(step_, task, output, written_, output.work_us);
   }
 
  private:
   const UnitStep& step_;
   std::array<std::vector<ByteView>, Readers{}.size()> sections_;
-  std::vector<engine::TileInput> inputs_;  // Kept between tiles only for its memory.
+  // Kept between tiles only for their memory.
+  std::vector<engine::TileInput> inputs_;
+  serial::Writer written_;
 };
 
 // The counted work misjudges some lanes eightfold, and the timed work lacks what helpers did. The

@@ -218,7 +218,13 @@ void RegionDoubts::add_direct(Live fault) {
 void RegionDoubts::sort_local() {
   for (std::vector<Local>& all : local) {
     std::ranges::stable_sort(all, std::greater{}, &Local::reach_m);
+    all.shrink_to_fit();
   }
+  for (std::size_t column = 0; column < effects.size(); ++column) {
+    effects[column].shrink_to_fit();
+    reaches[column].shrink_to_fit();
+  }
+  live.shrink_to_fit();
 }
 
 void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least_m) {
