@@ -90,6 +90,10 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.ABeaconThatIsDrivenAwayUnseenSpoilsNoReports --mode-ac-share 0.85
                --seconds 90 13042763)
 
+  # 0.4.0 delivers 100%, all of it right.
+  wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell
+                         "all . 1 . [1-4]?[0-9][.][0-9]*% . [0-9.]*% . 0 . 0 " 11005107)
+
   # 0.4.0 delivers 97.2%, and 1.5 points less would do.
   add_test(NAME KnownBug.AnOrdinaryDayStartsSlowly
            COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py ordinary-day:7101@60
