@@ -38,6 +38,17 @@ recording::Settings with_vote(recording::Settings settings, NodeId node, bool vo
 
 }  // namespace
 
+// Every node keeps this, since any may be the next to propose.
+void Succession::note_failure_to_vote(const Peer& peer) {
+  const bool was_idle = idle_voters_.erase(peer.id()) > 0;
+  if (peer.member.voter && peer.responsive && !is_present(view_, log_, peer)) {
+    idle_voters_.insert(peer.id());
+  } else if (was_idle && !peer.member.voter) {
+    const Duration rest = failed_.contains(peer.id()) ? kRetryAfter : kFirstRetryAfter;
+    failed_[peer.id()] = view_.now() + rest;
+  }
+}
+
 // Time counts only while this node runs and works, or the absence might be its own.
 void Succession::poll() {
   if (view_.now() - polled_ < kPollPeriod) {
@@ -51,6 +62,7 @@ void Succession::poll() {
     } else {
       absent_for_[peer.id()] += std::min(passed, 2 * kPollPeriod);
     }
+    note_failure_to_vote(peer);
   }
 }
 
@@ -167,10 +179,6 @@ std::optional<recording::Settings> Succession::next_voters(const std::vector<Nod
       });
   if (spare.elector || !(spare.lost || replaced)) {
     return std::nullopt;
-  }
-  if (spare.lost && spare.peer->responsive) {
-    const Duration rest = failed_.contains(spare.peer->id()) ? kRetryAfter : kFirstRetryAfter;
-    failed_[spare.peer->id()] = view_.now() + rest;
   }
   return with_vote(view_.settings(), spare.peer->id(), false);
 }

@@ -13,6 +13,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/consensus/cut_log.h"
@@ -46,8 +47,11 @@ class Succession {
   [[nodiscard]] std::vector<Seat> ranked(const std::vector<NodeId>& electors) const;
   [[nodiscard]] const Peer* successor(const std::vector<Seat>& seats) const;
 
+  void note_failure_to_vote(const Peer& peer);
+
   const View& view_;
   const CutLog& log_;
+  std::set<NodeId> idle_voters_;  // They answer, and do not vote.
   SteadyTime polled_;
   std::map<NodeId, Duration> absent_for_;
   std::map<NodeId, SteadyTime> failed_;  // It could not use a vote, and rests until then.
