@@ -15,6 +15,8 @@ Seed 3200660 then showed that a node without a vote never set a lost history's *
 In seed 3205305 a node kept telling how far the lost history had published, so a lane that failed before that tick was never skipped (`PutBack.WhatALostHistoryPublishedStopsNoSkip`).
 In seed 5034 a node put a lost disk's cuts under the settings of its cluster file. Only the simulation's files can outrank a disk's settings, and now none does.
 
-**Tests.** `PutBack.AFolderThatHeldAnotherHistoryOfTheSameEpochHoldsOnlyThePresent`, `PutBack.ANodeWithoutAVoteSetsALostHistorysReportsAsideToo`.
+Later, a change of timing showed a race. A node writes its chain again after a start, and such a write could come just after the lost cuts had been set aside. A write now names the lineage of its chain, and is dropped if that has been replaced.
+
+**Tests.** `Lineage.CutsOfAReplacedHistoryAreNotWrittenAgain`, `PutBack.AFolderThatHeldAnotherHistoryOfTheSameEpochHoldsOnlyThePresent`, `PutBack.ANodeWithoutAVoteSetsALostHistorysReportsAsideToo`.
 
 **Limit.** A folder that 0.4.0 has mixed stays so. Empty it, and let it be refilled.

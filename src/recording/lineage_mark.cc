@@ -46,12 +46,29 @@ void LineageMark::apply_to_cuts() {
   }
   Mark next = followed_;
   held.unlock();
+  const std::scoped_lock alone(appending_);
   const Lineage& own = of_cuts_.lineage;
   const TickNumber common = last_common_tick(own, next.lineage);
   if (!own.empty() && own.back().first_tick > common && is_complete(next.lineage)) {
     set_aside_epochs_after(common);
   }
   of_cuts_ = std::move(next);
+}
+
+void LineageMark::append_cuts(std::span<const Cut> cuts, const Lineage& of, TickNumber reached) {
+  apply_to_cuts();
+  const std::shared_lock held(appending_);
+  if (!of.empty() && is_complete(of_cuts_.lineage)) {
+    const TickNumber common = last_common_tick(of, of_cuts_.lineage);
+    const bool is_replaced = of.back().first_tick > common &&
+                             last_surely_settled(of, reached) > common &&
+                             !of_cuts_.lineage.empty() &&
+                             std::ranges::count(of, of_cuts_.lineage.back().id, &Branch::id) == 0;
+    while (is_replaced && !cuts.empty() && cuts.back().tick.number > common) {
+      cuts = cuts.first(cuts.size() - 1);
+    }
+  }
+  stores_.cuts.append(cuts);
 }
 
 // Cuts are filed by epoch, and another history may have the same epochs, or higher ones. The one

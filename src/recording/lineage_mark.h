@@ -5,6 +5,7 @@
 
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 
 #include "recording/checkpoint_store.h"
 #include "recording/cut_store.h"
@@ -33,6 +34,8 @@ class LineageMark {
   void apply();
   // Its first step, which reads nothing unless branches have been lost.
   void apply_to_cuts();
+  void append_cuts(std::span<const Cut> cuts, const Lineage& of,
+                   TickNumber reached);  // See Recording.
   void remove_set_aside_before(TickNumber tick);
 
  private:
@@ -52,6 +55,7 @@ class LineageMark {
   std::mutex applying_;
   Mark applied_;
   std::mutex applying_to_cuts_;
+  std::shared_mutex appending_;  // Setting aside waits for those who hold it.
   Mark of_cuts_;
   std::mutex mutex_;  // Never held while waiting for the disk.
   Mark followed_;

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "recording/memory_file_system.h"
+#include "recording/recording.h"
+
 namespace wam::recording {
 namespace {
 
@@ -58,6 +61,21 @@ TEST(Lineage, KeepsItsFoundingAndItsRestoresThroughAnyNumberOfStops) {
   EXPECT_EQ(lineage.size(), 100U);
   EXPECT_EQ(lineage[0].cause, Cause::kFounded);
   EXPECT_EQ(lineage[1].cause, Cause::kRestored);
+}
+
+TEST(Lineage, CutsOfAReplacedHistoryAreNotWrittenAgain) {
+  Lineage lost;
+  add_branch(lost, 1, {}, {1}, Branch::Cause::kFounded);
+  Settings present{.since = {8, 1}};
+  add_branch(present.lineage, 2, {}, {1}, Branch::Cause::kFounded);
+  MemoryFileSystem files;
+  Recording recording(files, "/data");
+  recording.follow(present);
+  const std::vector<Cut> cuts{{.tick = {3}, .epoch = 8}};
+  recording.append_cuts(cuts, lost, 9);
+  EXPECT_FALSE(recording.head());
+  recording.append_cuts(cuts, present.lineage, 9);
+  EXPECT_TRUE(recording.head());
 }
 
 }  // namespace

@@ -211,9 +211,8 @@ std::optional<Block> Recording::read_block(BlockId id, TickNumber tick,
   return traffic ? std::optional(Block{id, std::move(traffic)}) : std::nullopt;
 }
 
-void Recording::append_cuts(std::span<const Cut> cuts) {
-  parts_->lineage.apply_to_cuts();
-  parts_->cuts.append(cuts);
+void Recording::append_cuts(std::span<const Cut> cuts, const Lineage& of, TickNumber reached) {
+  parts_->lineage.append_cuts(cuts, of, reached);
 }
 
 std::optional<Cut> Recording::head() const {

@@ -55,7 +55,9 @@ class Recording {
 
   // Synced on return. Cuts may come with gaps and more than once. Of two with one tick number the
   // higher epoch wins, then the later call; a cut also voids all later ticks of lower epochs.
-  void append_cuts(std::span<const Cut> cuts);
+  // If they are of a history that had `reached` a tick, and has been replaced, they are left out.
+  void append_cuts(std::span<const Cut> cuts, const Lineage& of = {},
+                   engine::TickNumber reached = 0);
   [[nodiscard]] std::optional<Cut> head() const;  // The cut with the highest position.
   // The cuts from `first` to `last` that are here, rising.
   [[nodiscard]] std::vector<Cut> read_cuts(engine::TickNumber first, engine::TickNumber last,

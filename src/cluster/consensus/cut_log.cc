@@ -25,6 +25,9 @@ void CutLog::learn(const SharedCut& cut, SteadyTime at) {
   }
   if (chain_.learn(cut)) {
     clock_.anchor(cut->tick.time, at);
+    if (std::exchange(settings_at_top_, mesh_.settings().since) != mesh_.settings().since) {
+      lineage_at_top_ = std::make_shared<const recording::Lineage>(mesh_.settings().lineage);
+    }
   }
 }
 
@@ -112,13 +115,14 @@ void CutLog::sync() {
   const bool is_present = last.tick.number > 1 && is_up_to_date_at(last.epoch);
   jobs_.write(
       Queue::kCutLog,
-      [links, is_present](recording::Recording& recording) {
+      [links, is_present, lineage = lineage_at_top_,
+       top = chain_.top_position().tick](recording::Recording& recording) {
         std::vector<recording::Cut> cuts;
         cuts.reserve(links.size());
         for (const Chain::Link& link : links) {
           cuts.push_back(*link.cut);
         }
-        recording.append_cuts(cuts);
+        recording.append_cuts(cuts, *lineage, top);
         if (is_present) {
           recording.set_origin(recording::Origin::kOwn);
         }

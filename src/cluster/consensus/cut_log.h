@@ -75,6 +75,10 @@ class CutLog {
   TickClock& clock_;
   DiskAlarm alarm_;
   Chain chain_;
+  // When its top came. The settings may since have become those of another history.
+  Position settings_at_top_;
+  std::shared_ptr<const recording::Lineage> lineage_at_top_ =
+      std::make_shared<const recording::Lineage>();
   std::map<NodeId, VoterWords> words_;
   TickNumber settled_ = 0;
   SteadyTime settled_at_;
