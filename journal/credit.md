@@ -35,6 +35,7 @@ The price is age. At three times the oldest report went from 751 to 1,095 ms, an
 - **Word of a queue waited in that queue,** so it came 1.4 s late.
 - **A stuttering gateway put traffic off by itself,** in 3 of 100 runs. Agents take a refusal for an answer and stay, where they would have moved on. So it takes two starved nodes, or two senders with full links.
 - **Backlog filled the links, and fresh traffic was put off** (seed 5300525). Links now count as full only half a second after the last backlog was settled. Counting from when it was taken was too short in 4 runs of 45.
+- **Half the work at an overload's onset was sent twice.** Cuts were slow but did not stop, so no gateway asked for patience. Now they do. At three times with late messages, the mean oldest report of 120 runs fell from 1,037 to 868 ms, and the late runs from 3 to 1.
 - **Forgetting full links within 1 s** made the share rise too fast: 3 runs were late at 6 Mbit/s. They are now feared while short queues remain.
 
 ## Distance

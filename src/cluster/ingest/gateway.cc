@@ -212,8 +212,17 @@ bool Gateway::waits_only_for_a_cut() const {
     return peer.member.voter && peer.responsive && !mesh_.is_silent(peer);
   };
   const std::size_t durable = sender_.durable();
-  return durable > 0 && now - std::max(settled_at_, sealed_.front().at) > kStallAfter &&
-         (durable == sealed_.size() || now - sealed_[durable].at <= kStallAfter) &&
+  if (durable == 0) {
+    return false;
+  }
+  const bool cuts_are_slow =
+      now - std::max(settled_at_, sealed_.front().at) > kStallAfter ||
+      now - sealed_.front().at > kStallAfter + kRoundTripsOfABlock * mesh_.round_trip();
+  const LoadNews& load = mesh_.mine().load;
+  const Duration storing_takes =
+      kStallAfter * (load.may_be_starved || load.pressure != Pressure::kIdle ? 2 : 1);
+  return cuts_are_slow &&
+         (durable == sealed_.size() || now - sealed_[durable].at <= storing_takes) &&
          std::cmp_greater_equal(std::ranges::count_if(mesh_.peers(), is_heard_voter),
                                 mesh_.quorum());
 }
