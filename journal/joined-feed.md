@@ -140,3 +140,17 @@ With one cluster each output has its own connections, and catches up from the cl
 
 None had a reply twice, a time that fell, a second target, a renumbered track, or a line that its centre's replay lacked. With times 300 ms apart the centres' slots are too, and the scorer fits one grid to each aircraft.
 A restart costs the 0.5 s that keeps it from repeating. [Later runs](two-layouts.md#faults-of-two-centres) cover more faults.
+
+## The rules of a dispute
+
+So an edit is tried on the centre that is not shown, until the other has it too. If the feed finds sites placed differently, a report that uses such a station is shown only where both centres put the aircraft within 150 m,
+which adds up to 150 ms to its age. With such a beacon, that holds for every report. A centre has no say once it is silent, has alone been unfit for 3 s, was the one edited, or distrusts its own place for the station.
+
+While the two put three aircraft or more over 150 m apart, the log says so, nothing is filled, and the first is not taken back. ADS-B decides which
+is wrong, or failing that it is the one last edited. ADS-B is not held against a centre that took the other's sites in the last 20 s.
+Nor does it settle which sites are right for 20 s after they came to differ, or after the feed started, unless the centre was then blind. If their sites differ too, that centre is not shown even when the other is lost. If nothing decides,
+the disputed aircraft are withheld, with all reports that use a station which the two place differently.
+
+Mode A/C targets, and aircraft that share an address, are matched between the centres all the time, by place, motion and codes. A Mode A/C target is
+withheld for 12 s after the other centre has shown what may be the same aircraft under another name, unless one centre has reported the two in turn.
+A track that ends and returns within that time has its number again.

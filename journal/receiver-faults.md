@@ -27,3 +27,13 @@ lead crept back at 1 in 4,000, so putting the clocks right did not help.
 | Compare each agent's lead with its lead by the ticks. | Chosen. A backlog at the receiver is in both, and a slow clock in only one. |
 
 With 12 of 32 agents slow by 0.2, 3 or 100 s, and free-running clocks, UTC stays within 30 ms.
+
+## Stamps that are out of line
+
+| what follows | it was | and so |
+|---|---|---|
+| Stamps in line with the earlier ones. | Garbage, or a mark for "no time". | It is dropped, however often the mark was repeated. |
+| A stamp that runs on from it, under 24 h ahead in a recording. | A pause. | Every frame is kept, with its time. |
+| A stamp that runs on from it otherwise. Going back, it must be Mode S. | A restart. | The agent follows, and goes back to the old clock if the stamps do. |
+
+Garbage can look like a message, so one within two messages of garbage counts only if its stamp is in line with others.

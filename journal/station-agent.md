@@ -54,3 +54,20 @@ That run did not show that all arrive. The benchmark allowed 90 s for draining, 
 240,000 a second set the pace. One agent sent about 43,000 a second, so it was stopped with 4.04 of 7.56 million
 saved and 76 MB still in its spool. The benchmark now waits for the spool. A second run wrote as many in a pause
 of 90 s, and all 7,605,260 were exported, each once. The whole hour has not been repeated to its end.
+
+## The sender's rules
+
+| rule | value |
+|---|---|
+| Upload once every 25 ms, to arrive just before the node reads. | A round trip and 2 ms before the moment, in each 25 ms, at which the earliest receipts come. |
+| Hold connections to two nodes, and send to one. | A keep-alive every 500 ms on an idle one. |
+| When a receipt is overdue, or the node is busy, send all that is unacknowledged, and all that is new, to both. Stay with the preferred node if it catches up, and otherwise move. | Overdue is 1.25 times the usual wait plus 40 ms, within 110 to 600 ms, or up to 400 ms past a longer link's round trip. Each alarm adds 30 ms, which fades in 10 s. |
+| Ration sending twice, so that an overloaded cluster gets no worse. | 1.5 s, refilled at a tenth of the time that passes. |
+| An empty receipt that answers no keep-alive means that the node has the receptions on two disks and waits for an election. Another node would do no better, so nothing is overdue for now. | For 110 ms. The node repeats it every 50 ms. |
+| With no ration left, just move: from a node that does not answer a keep-alive, or that saves nothing. | The latter at most every 2 s, unless the last move brought a receipt on time. Send the new one nothing that the old one has had, unless a receipt came on time in the last 1.2 s. |
+| Shun a node that failed, and connect to a third. Return once the preferred one has saved an upload that went to both. | 250 ms, doubling to 1 s if it is unreachable and 8 s if it serves badly. While a node is slow to answer, dial the next after 0.4 s, and wait four times as long for each further one; eight times that while a better node serves. |
+| Do not dial that third node together with every other station. | At a random time within 2.5 s, or 30 ms for each station of a node if that is more. At once if the node in use is silent, or nothing has been saved for 400 ms. |
+| Let slowness cause no handshakes. | Dial no stand-in for a node that still saves, however late. Hang up on spare lines at most every 30 s. |
+| Give a connection up. | No receipt for 5.5 s while one is owed, or no answer to a keep-alive in 3 s, each past the least round trip. No connection in 6 s, or no handshake in 9 s. |
+| While nothing is saved, dial a third node in place of a second that has had its chance. | After 400 ms if it is busy or silent, and otherwise 750 ms. |
+| Send old receptions as backlog on a third connection, and only while fresh ones keep up. | Older than 1.5 s. 128 may be unacknowledged at first, twice as many after each round trip in which they were saved, and half as many when fresh receipts are 200 ms slower than at best, after which it grows by quarters: 12,288 at most, and 250,000 for all of a node's stations together. After a refusal wait 250 ms, doubling to 4 s; after one of fresh receptions, 2 s and a random time as for a third node. |

@@ -74,3 +74,20 @@ founding stations would add 50 kB to a continent's settings. So an area takes it
 
 Of the versions of readsb's `decodeSbsLine` that were opened, most drop a line whose address is not six characters, and
 Debian 13's lost 9 of 61 targets so. Keeping `~` behind an option would have left aircraft missing by default.
+
+## The merger's rules
+
+- It subscribes to two voters, and passes on whichever copy of a tick comes first. It compares the
+  second copy, and warns if that differs.
+- It connects to a third when one has published nothing for 1 s, or, unless it is catching up, when one is 1 s behind the other. Each new
+  subscription asks for the next tick and `seq`. On a late link it waits at least two round trips.
+- It takes the list of voters from each welcome, so its cluster file may be out of date. A node that
+  is cut off may be out of date too. So it ignores a welcome with a lower `since` than it has seen,
+  and keeps the nodes whose ids are above all in a welcome.
+- If a node hangs up on its subscription, it tries the version before, so it can hear a centre that is not yet upgraded. It goes back to the newest as soon as a welcome has a branch that this release began.
+- With no `from_seq`, it starts after the newest tick that either publisher first shows, waiting
+  300 ms at most for the second. A publisher that lags then cannot make a restarted consumer repeat.
+- A publication whose `first_seq` is past the next one expected is never passed on. If every voter
+  says that past reports are missing, it stops with an error. One `no_such_report` is enough, once live publishers have brought nothing
+  for 1.5 s. For displays that wait alone is enough.
+- If a publisher skips only ticks with no reports, it tries the others for about 1 s, and then goes on without those ticks.

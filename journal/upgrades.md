@@ -110,3 +110,18 @@ Gone with it: relays, the hand-over by a running publisher, lone results and the
 The simulation's `upgrade` is now the stop of the guide, and allows no leap. `upgrade-in-turn` replaces `upgrade-and-fail`, as an operator's mistake that may cost silence and nothing else.
 
 `audit4/prepare_upgrade_under_a_umask` is closed beside it: the file is given to the folder's owner, where it had relied on being readable by all (`PrepareUpgrade.GivesItsFileToTheFoldersOwner`).
+
+## From 0.2.0, measured
+
+On three nodes under `peak` traffic, with 0.2.0's `wam play` and `wam feed` running throughout, on one busy,
+shared 32-core virtual machine:
+
+    bench/cold_upgrade.py --wam wam-0.2.0 --next build/wam --seed 74
+
+| figure | |
+|---|---|
+| gaps or repeats in `seq`; backdated reports; acknowledged receptions lost | 0; 0; 0 |
+| time with no report, preparing and copying included | 2.1 and 3.5 s, in two runs |
+| Mode A/C ids that came back | 296 and 295 of 304 |
+| ids or track numbers that passed to another aircraft | 0 |
+| each program's replay of its part, the stored reports, an archive's, and a wiped node's once refilled | equal to the feed |
