@@ -38,6 +38,7 @@ All but the last left the reports' bytes as they were.
 | A source's receptions are listed with no branch for each ear. | 74 ms to 56 |
 | The shelves of all a tick's codes are fetched at once. | 42 ms to 20, and 33 to about 20 on `continent` |
 | No branch for the median cue, and none of an ended sweep's pulses is searched. | 15 ms to 7 |
+| In Mode S, the lines that are fetched ahead are those that are read first, and a copy of a squitter is compared in place. | About 15 ms on `continent` |
 | Keys of 16 bytes for 44, and four passes of the sort for five. | None that I could measure. |
 | In a crowd, a look goes back only for four late links, and at most 40 tracks scout. Receptions that fit their reply are not sent as misstamped. | 9% of the corridor's tile, and 113,000 leftovers a second for 144,000 |
 
@@ -60,6 +61,7 @@ The last saves about a tenth of the lanes. But it adds 1.5 ms of age, and halves
 | also tried | result |
 |---|---|
 | Comparing a source's send times in vectors (01b1cf58) | No gain. |
+| Weighing no fix that a track bears out, as in Mode S (b10a62b9) | 76 ms to 72 on `continent`, since nearly every plot is due for a report. |
 | Three looks for each beam, not five | No gain. |
 | No look back for a track that beams serve, or fewer stacks of pulses searched | 7% of the corridor's tile each, for 0.05 and 0.15 point. |
 | A plot each 500 ms near airports | 2% fewer plots. |

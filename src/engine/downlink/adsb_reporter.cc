@@ -1,6 +1,7 @@
 #include "engine/downlink/adsb_reporter.h"
 
 #include <cmath>
+#include <cstring>
 #include <utility>
 
 #include "engine/claim_lifetimes.h"
@@ -76,8 +77,9 @@ void AdsbReporter::hear(const Context& context, const Reception& reception,
   const Duration since = context.tick().time - last_[kind].time;
   if (since < -kOldestReport) {  // Time has been set back.
     *this = AdsbReporter(frame_bits(frame, 9, 24));
-  } else if (since < kCopiesComeWithin && last_[kind].bits == register_of(frame)) {
-    return;
+  } else if (since < kCopiesComeWithin &&
+             std::memcmp(last_[kind].bits.data(), &frame.bytes[4], sizeof(RegisterBits)) == 0) {
+    return;  // Compared in place, since a copy of seven bytes stalls the processor.
   }
   const std::optional<WallTime> time = time_heard(context, reception);
   if (!time || *time <= last_[kind].time + kSameReply) {

@@ -91,7 +91,10 @@ std::span<const ModeSLane::Candidate> ModeSLane::screen(const Context& context,
   }
   for (const Candidate& each : all.first(count)) {
     context.clocks().prefetch_station(each.reception->station);
-    prefetch_line(each.door != nullptr ? each.door->entry : nullptr);
+    if (each.door != nullptr) {
+      prefetch_line(each.door->entry);
+      prefetch_line(&each.door->entry->only_from);
+    }
   }
   take_data(context, std::span(long_frames).first(long_count), output.mode_s);
   return all.first(count);
@@ -100,7 +103,10 @@ std::span<const ModeSLane::Candidate> ModeSLane::screen(const Context& context,
 void ModeSLane::take_data(const Context& context, std::span<const Candidate> long_frames,
                           ModeSOutput& output) {
   for (const Candidate& each : long_frames) {
-    prefetch_line(&each.door->entry->downlink);
+    // What it last heard comes first, and whether it exists last.
+    const auto bytes = std::as_bytes(std::span(&each.door->entry->downlink, 1));
+    prefetch(bytes.first(2 * kCacheLineBytes));
+    prefetch(bytes.last(alignof(Downlink)));
   }
   for (const Candidate& each : long_frames) {
     std::optional<Downlink>& downlink = each.door->entry->downlink;
