@@ -56,7 +56,7 @@ BUGS: dict[str, tuple[str, ...]] = {
         " && (std::ranges::all_of(mesh_.peers(), lacks_it) || true)",
     ),
     "checkpoint_past_unstored_reports": (
-        " && !reports_.waits_by(waiting_.front().checkpoint->tick.number)", ""),
+        " && !reports_.waits_by(waiting_.front().tick.number)", ""),
     "publish_a_lane_without_comparing": (
         "box.majority || need.witnesses == 1", "true"),
     "second_no_publisher": (
