@@ -100,3 +100,9 @@ error of a beacon's path, which the engine takes as 15 ns and cannot learn witho
 Each band of latitude is cut into its own whole number of columns from -180 to 180, so cells stay square up to the
 poles and none crosses longitude 180. Every cell tests every station's distance: that is about a tenth of the time for 2,200
 stations, which does not justify a spatial index.
+
+## Speed
+
+Of all the user's commands, this took longest: 5.4 s for `peak` and 6.9 s for `continent`, on one thread. The command now spreads the cells over the cores, with the same output. A node's console keeps to one thread.
+
+Reusing the result of landscapes that leave the same stations in sight, on one island whatever is lost, saved 15% of the CPU at the peak and nothing on the continent. It was not kept (`dc5c4bd4`).
