@@ -174,6 +174,20 @@ std::optional<GraphFit::Difference> compare(const Overlap& overlap, double rate)
   return GraphFit::Difference{usual_ns + moment / weight, weight};
 }
 
+// Scales that agree two by two may still not close a loop, as when a whole cell has stepped.
+void note_misclosure(Readings& readings, std::span<const Placing> placings, const GraphFit& graph) {
+  for (std::size_t i = 1; i < readings.size(); ++i) {
+    Reading& own = readings.front();
+    if (const Reading& other = readings[i]; graph.root_of(own.node) == graph.root_of(other.node)) {
+      const double apart_ns = placed_ns(own, placings[own.node], own.map.from) -
+                              placed_ns(other, placings[other.node], own.map.from);
+      own.discord_ns2 =
+          std::max(own.discord_ns2, square(apart_ns) - square(kDiscordSigmas) *
+                                                           (own.variance_ns2 + other.variance_ns2));
+    }
+  }
+}
+
 std::vector<Placing> place(std::span<Readings> all, Node nodes, GraphFit& graph) {
   std::map<GraphFit::Edge, Overlap> overlaps;
   for (Readings& readings : all) {
@@ -207,6 +221,9 @@ std::vector<Placing> place(std::span<Readings> all, Node nodes, GraphFit& graph)
   const std::vector<double>& offsets_ns = graph.solve(offsets);
   for (Node node = 0; node < nodes; ++node) {
     placings[node].ns = offsets_ns[node];
+  }
+  for (Readings& readings : all) {
+    note_misclosure(readings, placings, graph);
   }
   return placings;
 }
