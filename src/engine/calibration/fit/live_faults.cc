@@ -8,8 +8,9 @@ namespace wam::engine {
 namespace {
 
 constexpr double kLeastChance = 2e-5;
-constexpr double kLogOddsOfACreep = -7;  // Some ten times those before any reply.
-constexpr double kLogOddsIfItStirs = -5.2;
+constexpr double kLogOddsOfACreep =
+    -5;  // So that a fix is right 199 times in 200, even during one.
+constexpr double kLogOddsIfItStirs = -4.5;
 // No fix that is sharp enough to publish is moved 150 m by this.
 constexpr double kHarmlessM = 8;
 // A site is untested while its place is this uncertain, if it is wrong at all.

@@ -30,7 +30,7 @@ struct Candidate {
   // A beacon that creeps spoils a whole cell, and few replies can show it. Its odds are low mostly
   // because few of the ways that it may have gone are hidden, so the gate adds this much to them.
   [[nodiscard]] double log_benefit() const {
-    return fault.kind == FaultKind::kBeaconPlace && began_in >= 8s && began_in <= 128s ? 5 : 0;
+    return fault.kind == FaultKind::kBeaconPlace && began_in >= 8s && began_in <= 128s ? 9 : 0;
   }
   [[nodiscard]] Story applied_to(Story story) const;
 };
