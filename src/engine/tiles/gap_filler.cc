@@ -90,14 +90,15 @@ std::optional<TrackEstimate> combine(const TrackEstimate& expected, const Fix& f
 }
 
 // A track may have slipped onto a neighbour, and only a recent sighting can show that it has not.
-bool is_near(const Report& report, const Sighting& sighting) {
+// One that has been seen to stray gets no benefit from a vague sighting.
+bool is_near(const Report& report, const Sighting& sighting, bool has_strayed) {
   const TrackEstimate expected = ModeSNeighbour{.last = sighting}.predict(report.time);
   const Vertical vertical = vertical_at(expected.position_ecef_m);
   const double miss_m2 =
       (expected.position_ecef_m - vertical.height_m * vertical.up - ground_of(report))
           .squaredNorm();
   return report.time - sighting.time < kReportLasts &&
-         miss_m2 < square(kHarmlessMissM) + expected.covariance_m2.trace();
+         miss_m2 < square(kHarmlessMissM) + (has_strayed ? 0 : expected.covariance_m2.trace());
 }
 
 }  // namespace
@@ -144,10 +145,14 @@ void GapFiller::on_plot(const Plot& plot, const Sighting& sighting, const Contex
 
 void GapFiller::on_follower(Report report, const Sighting& sighting, const Context& context) {
   const Report never{.target = report.target};
-  const Last* known = last_.find(report.target);
+  Last* const known = last_.find(report.target);
   const Report& last = known != nullptr ? known->report : never;
+  const bool near = is_near(report, sighting, known != nullptr && known->follower_has_strayed);
+  if (known != nullptr) {
+    known->follower_has_strayed = !near;
+  }
   if (const auto slot = empty_slot(last, report.time, ground_of(report), context);
-      slot && !last.shared_address && is_near(report, sighting)) {
+      slot && !last.shared_address && near) {
     // Its lane may doubt the transponder's altitude, or the track may have taken a wingman's.
     const auto own_ft = altitude_at(report.time, sighting, last);
     const std::int32_t feet = report.pressure_alt_ft.value_or(0);

@@ -81,6 +81,7 @@ class GapFiller {
     Target target;
     Report report;    // Without its stations.
     WallTime mode_s;  // Of the last report from a Mode S reply.
+    bool follower_has_strayed = false;
   };
 
   TargetTable<Last> last_;

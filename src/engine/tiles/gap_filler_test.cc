@@ -56,9 +56,9 @@ class Hover : public testing::Test {
     gap_filler_.on_plot(plot, sighting(sighted), at(time + 50ms));
   }
 
-  static Sighting sighting(Duration time) {
+  Sighting sighting(Duration time) const {
     const Eigen::Vector3f at = to_ecef(place(10, 5, 900)).cast<float>();
-    return {kTarget, kStart + time, {at.x(), at.y(), at.z()}, {{0, 0, 0}}, 5, 3000};
+    return {kTarget, kStart + time, {at.x(), at.y(), at.z()}, {{0, 0, 0}}, sighting_sigma_m, 3000};
   }
 
   void follower_report(Duration time, const Target& target = kTarget, double east_km = 10) {
@@ -85,6 +85,7 @@ class Hover : public testing::Test {
   std::vector<Report> overdue(Duration time) { return gap_filler_.overdue({}, at(time)); }
 
   bool is_silent = false;
+  float sighting_sigma_m = 5;
   std::optional<std::int32_t> follower_ft;
 
  private:
@@ -185,6 +186,15 @@ TEST_F(Hover, AFollowerNeedsNoEarlierReport) {
 TEST_F(Hover, AFollowerThatHasLeftItsAircraftFillsNothing) {
   follower_report(1200ms, kTarget, 10.2);
   EXPECT_TRUE(overdue(1900ms).empty());
+}
+
+TEST_F(Hover, AVagueSightingDoesNotBringBackAFollowerThatHasLeft) {
+  follower_report(1200ms, kTarget, 10.2);
+  sighting_sigma_m = 150;
+  follower_report(1300ms, kTarget, 10.2);
+  EXPECT_TRUE(overdue(1900ms).empty());
+  follower_report(2200ms);
+  EXPECT_EQ(overdue(2525ms).size(), 1U);
 }
 
 TEST_F(Hover, AReplyFromElsewhereDoesNotMoveTheAircraft) {
