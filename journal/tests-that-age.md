@@ -82,7 +82,18 @@ Log odds of -6 for every creep passed 65%, cost 60 small odd networks 0.7 point,
 
 **The gate bounds a risk, and cannot make it zero.** On maps 601 to 900, four fixes that pass are over 150 m off, which is 0.01%: one of 208 m on map 758, and three of about 160 m on map 781. Before this work it was 2.5% on the first 120.
 With a lane fed from the same 300 grids, 5 of 4,007 reports are 158 to 235 m off, on maps 714, 781 and 833, and never three in a row. Those maps give only 5 to 27 reports, so each is over the target of 0.5%.
-There the fit put the creep at 3 to 45 m, within its error, as it does for a beacon at rest. **That is open** (`KnownBug.ABeaconThatCreepsWhereTheOnlyAircraftCannotSee…`).
+There the fit put the creep at 3 to 45 m, within its error, as it does for a beacon at rest.
+
+**So safety was bought with silence.** Such a creep cannot be found, only allowed for.
+
+| log odds of a creep; while it may be moving | wrong reports, and fixes, on those 300 maps | fixes that pass with the beacon at rest | 40 odd networks of under 25 stations deliver |
+|---|---|---|---|
+| -7; -5.2 | 5, 4 | 75% | 92.2% |
+| -5; -4.5 (chosen) | 0, 0 | 58% | 90.6% |
+| -4; -4, with less added spread | 0, 0 | 56% | 90.2% |
+
+The known draws fell from 76.3 to 73.7%. Three limits on silence were lowered for it: `ALoneBeaconThatCreepsAway…` from 40 to 33%, `OneAircraftsEchoesStop…` from 50 to 35%, and 9310678 from 95 to 90%.
+A beacon under one to five replies now counts as one that may be moving. That mended 11004900, which delivers 1% for 20%, and cost 50 draws with under six low aircraft 0.2 point.
 
 ## Two regions
 

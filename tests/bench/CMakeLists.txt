@@ -67,7 +67,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports 11000506 11000642
                12000077 12000542 12000766 12001023)
   wam_odd_test_expecting(OddNetworks.AnAltitudeThatTurnsFalseSpoilsNoReport
-                         "all . 1 . 9[5-9][^\n]*% . 0 . 0 . " 9310678)
+                         "all . 1 . 9[^\n]*% . 0 . 0 . " 9310678)
   wam_odd_test(OddNetworks.AFarAircraftIsNotReportedBehindItsTurn 11001510)
   wam_odd_test(OddNetworks.AFaintEchoDoesNotSpoilAFarAircraftsReports 11003552)
   wam_odd_test(OddNetworks.TheMapOfEchoesDoesNotDivergeAmongSixStations 11003820)
@@ -87,6 +87,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.ABeaconThatCreepsUnderModeAcAloneSpoilsNoReports 11002810)
 
   wam_odd_test(OddNetworks.IslandsThatOnlyAircraftTieDoNotDriftApart 11005940)
+  wam_odd_test(OddNetworks.ABeaconThatCreepsUnderASlowAircraftSpoilsNoReports 11004900)
   wam_odd_test(OddNetworks.ABeaconThatIsDrivenAwayUnseenSpoilsNoReports --mode-ac-share 0.85
                --seconds 90 13042763)
 

@@ -11,6 +11,7 @@ constexpr double kLeastChance = 2e-5;
 constexpr double kLogOddsOfACreep =
     -5;  // So that a fix is right 199 times in 200, even during one.
 constexpr double kLogOddsIfItStirs = -4.5;
+constexpr std::size_t kFewestToShowACreep = 6;
 // No fix that is sharp enough to publish is moved 150 m by this.
 constexpr double kHarmlessM = 8;
 // A site is untested while its place is this uncertain, if it is wrong at all.
@@ -112,10 +113,14 @@ double metres_for_each(Eigen::Index column) { return column == 0 || column == 1 
 }
 
 // A creep that has not been found has no known beginning. With the wrong one, the replies show only
-// part of its way, so it may have gone as far again. One that has been found has lost its replies.
-std::vector<Branch> with_benefit(const Candidate& candidate, const Story& story) {
+// part of its way, so it may have gone as far again. One that has been found has lost its replies,
+// and an aircraft that hardly moves leaves too few.
+std::vector<Branch> with_benefit(const Candidate& candidate, const Adjustment& adjustment) {
+  const Story& story = adjustment.story();
+  const std::size_t replies = adjustment.evidence().replies.size();
   const bool stirs =
-      candidate.fault.kind == FaultKind::kBeaconPlace && story.stirring.contains(candidate.fault);
+      candidate.fault.kind == FaultKind::kBeaconPlace &&
+      (story.stirring.contains(candidate.fault) || (replies > 0 && replies < kFewestToShowACreep));
   const double benefit =
       stirs && !candidate.began_in && !candidate.is_another_size() ? 2 : candidate.log_benefit();
   std::vector<Branch> branches = candidate.branches;
@@ -132,7 +137,7 @@ std::vector<Branch> with_benefit(const Candidate& candidate, const Story& story)
 
 void add_live(const Candidate& candidate, double all_odds, const Weighing& weighing,
               const std::vector<int>& columns, const Adjustment& adjustment, RegionDoubts& doubts) {
-  std::vector<Branch> branches = with_benefit(candidate, adjustment.story());
+  std::vector<Branch> branches = with_benefit(candidate, adjustment);
   const int weather_column = adjustment.weather_column();
   std::erase_if(branches, [&](const Branch& one) {
     return odds_of(one) < kLeastChance * all_odds ||
