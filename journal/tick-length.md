@@ -26,3 +26,14 @@ continent p99 is already the tight figure. **25 ms stays.**
 
 An agent's batch is not tied to the tick: it uploads what it has read at once, and the gateway joins
 one station's uploads when it seals, so batch length does not change the number of syncs.
+
+## Measured again, with the lease and the network fit
+
+`length_after()` was made to give 50 ms, and nothing else changed. Three nodes had the peak, with a connection for each station, side by side on eight busy cores.
+
+| tick | p50 age, ms | p99 age, ms | cores | cores on 24 nodes, in turn |
+|---|---|---|---|---|
+| 25 ms | 100, 98, 96 | 222, 181, 187 | 1.15, 1.15, 1.27 | 5.5, 5.5 |
+| 50 ms | 127, 123, 120 | 237, 245, 237 | 0.95, 0.90, 0.97 | 3.8, 4.2 |
+
+So it saves a fifth on three nodes and a quarter on 24, for 25 ms of median age. No other single change to the node saves as much. 25 ms stays, since speed may cost nothing in median age.
