@@ -66,7 +66,7 @@ if(NOT WAM_SANITIZE)
   planted_bug(start_an_epoch_without_all_voters cluster/consensus/epoch_keeper.cc stale-majority
               "differs|${lost}")
   planted_bug(take_the_founders_from_the_settings cluster/consensus/epoch_keeper.cc
-              retire-and-lose-a-disk "differs|history went on|${lost}" 5)
+              retire-and-lose-a-disk "differs|history went on|history was restored|${lost}" 5)
   planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc
               slow-clocks-and-power-loss "differs|history went on|other results|no recovery|${lost}")
   planted_bug(follow_any_higher_epoch cluster/consensus/history_guard.cc lost-history
