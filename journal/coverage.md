@@ -95,6 +95,22 @@ limits. The old model still fails it.
 With 24 networks, only 95.0% and 94.3% of reports were within the predicted error. The timing error of 25 ns had left out the lasting
 error of a beacon's path, which the engine takes as 15 ns and cannot learn without spare stations. It is now 28 ns.
 
+## When the engine began to withhold more
+
+The check failed with 49% of the losses foreseen, soon after the gate began to allow for a creeping beacon. That was the suspect, but it is
+the smaller cause. Of 16,000 slots withheld in a quarter of the runs of seeds 20101 to 20124, 22% were for a beacon's place in doubt and 41% were
+`uncertain`, most of them past the limit of 37.5 m on lasting error. The map had no such limit, and let a track average a fix of 77 m down.
+
+It now has the engine's limit. What lasts is the height's error, and the 10 ns of a clock and 15 ns of a beacon's path that the model already had. Nothing was fitted,
+and nothing else was tried.
+
+| model | seeds 1 to 24: skill; foreseen | seeds 20101 to 20124 |
+|---|---|---|
+| a limit on the whole error only | 0.19; 49% | 0.26; 50% |
+| and on its lasting part (chosen) | 0.27; 61% | 0.37; 64% |
+
+The gate on risk is still left out, since its odds follow the traffic. In the lowest band, 1.7% are lost where 0.2% are predicted.
+
 ## The grid
 
 Each band of latitude is cut into its own whole number of columns from -180 to 180, so cells stay square up to the

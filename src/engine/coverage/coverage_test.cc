@@ -95,10 +95,18 @@ TEST(Coverage, DisabledStationsAndBeaconsDoNotCount) {
   EXPECT_THAT(predict_coverage({}, {}).cells, IsEmpty());
 }
 
-TEST(Coverage, CoveredMeansWithinThePromise) {
-  const CoverageMap map = predict_coverage(cross(0), {.cell_km = 2});
+double worst_covered_m(double timing_sigma_ns) {
+  const CoverageMap map =
+      predict_coverage(cross(0), {.cell_km = 2, .hearing = {.timing_sigma_ns = timing_sigma_ns}});
   const auto error_m = [](const CoverageCell& cell) { return cell.prediction.error_m; };
-  EXPECT_NEAR(error_m(std::ranges::max(map.cells, {}, error_m)), 147, 3);
+  return error_m(std::ranges::max(map.cells, {}, error_m));
+}
+
+TEST(Coverage, CoveredMeansWithinThePromise) { EXPECT_NEAR(worst_covered_m(40), 147, 3); }
+
+// With no noise all of the error lasts, and far out it lies along a line.
+TEST(Coverage, EndsWhereTheEngineWithholdsForLastingError) {
+  EXPECT_NEAR(worst_covered_m(18), 1.96 * 37.5, 3);
 }
 
 TEST(Coverage, AStationThatIsDownLeavesItsCellsLostAndNoFurtherOneHearsForIt) {

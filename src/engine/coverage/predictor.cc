@@ -23,8 +23,12 @@ using maths::square;
 // Of a height made from the pressure altitude, once the region's offset has been learned.
 constexpr double kHeightSigmaM = 30;
 // The longer half-axis at one standard deviation. A report may have 50 m, and a track of such
-// fixes has under half their variance. A loss blinds a place only past this.
+// fixes has under half their variance.
 constexpr double kWorstFixSigmaM = 77;
+// The same for the part that no track averages away, past which describe_place() makes no report.
+constexpr double kWorstLastingM = 37.5;
+// That part of an arrival time: its clock's filter and its beacon's path, as in HearingModel.
+constexpr double kLastingNs2 = 10 * 10 + 15 * 15;
 // At the 95th percentile. A place counts as covered only within this.
 constexpr double kPromisedErrorM = 150;
 // Fading of a few decibels lets stations this far down the list be among the strongest.
@@ -35,6 +39,15 @@ double radius_95_m(const Eigen::Matrix2d& covariance_m2) {
   const double major_m = major_sigma_m(covariance_m2);
   const double ratio = std::sqrt(std::max(covariance_m2.trace() / square(major_m) - 1, 0.0));
   return major_m * (1.960 + 0.488 * ratio * ratio * ratio);
+}
+
+// `fix_m2` is of east, north, up and the send time. The error of the given height lasts whole, and
+// that of the timing in part.
+double lasting_sigma_m(const Eigen::Matrix4d& fix_m2, double timing_sigma_ns) {
+  const Eigen::Vector2d by_height_m = fix_m2.col(2).head<2>() / kHeightSigmaM;
+  const Eigen::Matrix2d by_height_m2 = by_height_m * by_height_m.transpose();
+  const double share = std::min(kLastingNs2 / square(timing_sigma_ns), 1.0);
+  return major_sigma_m(by_height_m2 + share * (fix_m2.topLeftCorner<2, 2>() - by_height_m2));
 }
 
 std::vector<Viewshed> viewsheds_of(std::span<const Station> stations, const Terrain* terrain) {
@@ -135,10 +148,12 @@ std::optional<double> CoveragePredictor::error_on_island(const Sights& sights,
   Eigen::Matrix4d information =
       of_nearest + of_others * (static_cast<double>(hearing) / static_cast<double>(others));
   information(2, 2) += 1 / square(kHeightSigmaM);
-  const Eigen::Matrix2d covariance_m2 = information.inverse().topLeftCorner<2, 2>();
+  const Eigen::Matrix4d fix_m2 = information.inverse();
+  const Eigen::Matrix2d covariance_m2 = fix_m2.topLeftCorner<2, 2>();
   // Written so that the NaN or negative variance of a singular matrix fails it.
   const bool usable = covariance_m2(0, 0) > 0 && covariance_m2(1, 1) > 0 &&
-                      major_sigma_m(covariance_m2) <= kWorstFixSigmaM;
+                      major_sigma_m(covariance_m2) <= kWorstFixSigmaM &&
+                      lasting_sigma_m(fix_m2, model_.timing_sigma_ns) <= kWorstLastingM;
   return usable ? std::optional(radius_95_m(covariance_m2)) : std::nullopt;
 }
 
