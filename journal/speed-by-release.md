@@ -116,3 +116,15 @@ over 1.5 s old.
 
 Whether 24 machines hold 1.6 times what 12 do, the target, was not measured. Mode A/C tracking then had one thread, and the voters
 of a large cluster ran no lanes.
+
+## After the fit and the gate
+
+Before any other work on speed, 1a0ec223 was timed alternately with 5c9731b on an idle machine, with a connection for each station.
+
+| | 1a0ec223 | 5c9731b |
+|---|---|---|
+| the peak on three nodes, seed 8402: cores | 2.02, 2.07, 2.06 | 1.38, 1.48, 1.51 |
+| `nation` on four, seed 8401: delivered | 85.5, 66.2, 90.0% | 99.6% each time |
+| its first node's memory | 1.8 GB | 1.2 GB |
+
+On `nation` every node made every fit, and ticks waited for them. [Sharing the fits](calibration-by-region.md) ended that.
