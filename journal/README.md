@@ -108,6 +108,12 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Passes over the hot paths](speed.md)
 - [Making the fit cheap](cheaper-fits.md)
 - [What the gate costs](gate-cost.md)
+- [Fits on two nodes, and off the reports' way](calibration-by-region.md)
+- [What the clocks cost in a large network](clocks-at-scale.md)
+- [The engine outside Mode A/C and calibration](engine-outside-mode-ac.md)
+- [What Mode A/C costs on `nation`](mode-ac-on-nation.md)
+- [Messages, and hand-overs between threads](hand-overs.md)
+- [The target on separate machines](the-target.md)
 - [The cost of Mode A/C](mode-ac-cost.md)
 - [Refusing surplus Mode A/C receptions and replies](surplus-mode-ac.md)
 - [The cost of searching the pool](pool-search-cost.md)
