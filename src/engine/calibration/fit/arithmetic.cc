@@ -21,16 +21,15 @@ void sum_rows(const Eigen::MatrixXd& matrix, std::span<const ScaledColumn> colum
   std::array<Four, sizeof...(Part)> sums{};
   for (const auto& [column, factor] : columns) {
     const double* const from = &matrix(row, column);
-    ((sums[Part] += factor * four_at(from + 4 * Part)), ...);
+    ((sums[Part] += factor * Four(from + 4 * Part)), ...);
   }
-  (put_two(sum + row + 4 * Part, sums[Part].low), ...);
-  (put_two(sum + row + 4 * Part + 2, sums[Part].high), ...);
+  (sums[Part].store(sum + row + 4 * Part), ...);
 }
 
 }  // namespace
 
-void sum_columns(const Eigen::MatrixXd& matrix, std::span<const ScaledColumn> columns,
-                 Eigen::Ref<Eigen::VectorXd> sum, Eigen::Index first_row) {
+WAM_WIDE_LOOP void sum_columns(const Eigen::MatrixXd& matrix, std::span<const ScaledColumn> columns,
+                               Eigen::Ref<Eigen::VectorXd> sum, Eigen::Index first_row) {
   Eigen::Index end = matrix.rows();
   for (; end > first_row && end >= 16; end -= 16) {
     sum_rows(matrix, columns, end - 16, sum.data(), std::make_index_sequence<4>());

@@ -19,26 +19,47 @@ using Two = double __attribute__((vector_size(2 * sizeof(double))));
 }
 inline void put_two(double* to, Two both) { std::memcpy(to, &both, sizeof both); }
 
+// Compiles a function, with all that it calls, also for processors with AVX2. That has the same
+// roundings, and half the instructions. No Four may be passed to it or from it by value.
+// ThreadSanitizer cannot run the code that picks a version.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+#define WAM_WIDE_LOOP [[gnu::flatten, gnu::target_clones("avx2", "default")]]
+#else
+#define WAM_WIDE_LOOP [[gnu::flatten]]
+#endif
+
 // Four numbers that are worked on side by side.
-struct Four {
-  Two low{};
-  Two high{};
+class Four {
+ public:
+  Four() = default;
+  Four(double first, double second, double third, double fourth)
+      : all_{first, second, third, fourth} {}
+  explicit Four(const double* from) { all_ = *reinterpret_cast<const Vector*>(from); }
 
-  [[nodiscard]] double operator[](std::size_t i) const { return i < 2 ? low[i] : high[i - 2]; }
+  void store(double* to) const { *reinterpret_cast<Vector*>(to) = all_; }
+  [[nodiscard]] double operator[](std::size_t i) const { return all_[i]; }
   [[nodiscard]] bool is_zero() const {
-    const auto differs = (low != 0) | (high != 0);
-    return (differs[0] | differs[1]) == 0;
+    return all_[0] == 0 && all_[1] == 0 && all_[2] == 0 && all_[3] == 0;
   }
-  Four& operator+=(const Four& other) { return *this = *this + other; }
+  Four& operator+=(const Four& other) {
+    all_ += other.all_;
+    return *this;
+  }
   friend Four operator+(const Four& one, const Four& other) {
-    return {one.low + other.low, one.high + other.high};
+    Four sum;
+    sum.all_ = one.all_ + other.all_;
+    return sum;
   }
-  friend Four operator*(double factor, const Four& all) {
-    return {factor * all.low, factor * all.high};
+  friend Four operator*(double factor, const Four& each) {
+    Four product;
+    product.all_ = factor * each.all_;
+    return product;
   }
-};
 
-[[nodiscard]] inline Four four_at(const double* from) { return {two_at(from), two_at(from + 2)}; }
+ private:
+  using Vector [[gnu::vector_size(4 * sizeof(double)), gnu::aligned(sizeof(double))]] = double;
+  Vector all_{};
+};
 
 using FourByFour = std::array<Four, 4>;
 

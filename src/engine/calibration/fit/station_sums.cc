@@ -41,7 +41,7 @@ void StationSums::reach_back(Duration span, Duration ramp) {
 }
 
 // The share of each reply so far rises by this part of what it lacks.
-[[gnu::flatten]] void StationSums::grow(double part) {
+WAM_WIDE_LOOP void StationSums::grow(double part) {
   const auto blend = [part](const Four& whole, Four& once, Four& twice) {
     twice = (1 - part) * twice + part * once;
     once = (1 - part) * once + part * whole;
@@ -59,13 +59,13 @@ void StationSums::reach_back(Duration span, Duration ramp) {
   }
 }
 
-[[gnu::flatten]] void StationSums::add(const Block& block, int row, double share) {
+WAM_WIDE_LOOP void StationSums::add(const Block& block, int row, double share) {
   const Sight& sight = block.sights[row];
   const std::array faults = faults_of_stamps(sight.station);
   const auto slope = [&](std::size_t i) { return slope_of(faults[i], sight).x(); };
   const Eigen::Vector3d away = slope_of({FaultKind::kStationPlace, sight.station}, sight);
-  const Four place{Two{away.x(), away.y()}, Two{away.z(), 1}};
-  const Four stamps{Two{slope(0), slope(1)}, Two{slope(2), slope(3)}};
+  const Four place{away.x(), away.y(), away.z(), 1};
+  const Four stamps{slope(0), slope(1), slope(2), slope(3)};
   const Four once = share * place;
   const Four twice = share * once;
   const auto add_times = [=](double factor, Sums<Four>& sums) {
@@ -103,7 +103,7 @@ void StationSums::reach_back(Duration span, Duration ramp) {
   return static_cast<std::uint16_t>(columns.size());
 }
 
-[[gnu::flatten]] void StationSums::tally_onset(const Pattern& pattern, Tally& tally) {
+WAM_WIDE_LOOP void StationSums::tally_onset(const Pattern& pattern, Tally& tally) {
   const auto of = [moves = pattern.moves](const auto& sums, std::size_t power) -> const auto& {
     return moves ? sums.place[power] : sums.stamps;
   };

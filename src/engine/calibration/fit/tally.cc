@@ -20,7 +20,7 @@ void Tally::clear() {
   own_ = {};
 }
 
-[[gnu::flatten]] void Tally::add(const Block& block, int row, const Four& slopes) {
+WAM_WIDE_LOOP void Tally::add(const Block& block, int row, const Four& slopes) {
   const Four trusted = block.trust * slopes;
   const double* const weights = &block.weights(0, row);
   own_.gradient += block.pulls[row] * trusted;
@@ -35,7 +35,7 @@ void Tally::add(const Parabolas& own) {
 }
 
 // Goes through one triangle of the covariance, four columns at a time.
-[[gnu::flatten]] Parabolas Tally::parabolas() {
+WAM_WIDE_LOOP Parabolas Tally::parabolas() {
   int* next = columns_.data();
   for (int column = 0; const std::uint16_t is_touched : is_touched_) {
     *next = column++;
@@ -70,8 +70,7 @@ void Tally::add(const Parabolas& own) {
   }
   Parabolas left = own_;
   for (std::size_t i = 0; i < 4; ++i) {
-    left.information[i] +=
-        -1 * (half[i] + Four{Two{half[0][i], half[1][i]}, Two{half[2][i], half[3][i]}});
+    left.information[i] += -1 * (half[i] + Four{half[0][i], half[1][i], half[2][i], half[3][i]});
   }
   return left;
 }

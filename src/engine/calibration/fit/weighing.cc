@@ -103,7 +103,7 @@ Four Weighing::Batch::slopes_of(const Sight& sight) const {
   const auto lane = [&](std::size_t i, double otherwise) {
     return i < members.size() ? slope_of(members[i].odds.fault(), sight).x() : otherwise;
   };
-  return {Two{first.x(), lane(1, first.y())}, Two{lane(2, first.z()), lane(3, 0)}};
+  return {first.x(), lane(1, first.y()), lane(2, first.z()), lane(3, 0)};
 }
 
 bool Weighing::Batch::may_begin_in(Duration span) const {
@@ -274,7 +274,7 @@ void Weighing::add_batches(std::span<const Fault> faults, std::span<const Row> p
       std::copy_n(shift.slope.data(), faults[i].dimensions(), &slopes.at(lane));
       const auto known = std::ranges::find(clocks, shift.station, &Pattern::Clock::station);
       (known != clocks.end() ? *known : clocks.emplace_back(Pattern::Clock{shift.station}))
-          .slopes += four_at(slopes.data());
+          .slopes += Four(slopes.data());
     }
   }
 }
