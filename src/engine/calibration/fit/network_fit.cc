@@ -22,6 +22,8 @@ using maths::square;
 constexpr std::size_t kStationsInARegion = 100;
 // A reply is evidence for each region that has one in so many of its stations.
 constexpr std::size_t kOneOwnIn = 3;
+// So many outvote any one fault, so a reply that has them brings no more stations into the rim.
+constexpr std::ptrdiff_t kEnoughHearings = 8;
 
 // A fit is allowed this long, and as long again for each so many hearings. That is about ten times
 // what it takes.
@@ -237,14 +239,6 @@ Evidence NetworkFit::Region::take_news(const Records& records, const Sites& surv
       is_member[*index] = true;
     }
   };
-  for (const StoredReply& reply : news.replies) {
-    std::ranges::for_each(reply.hearings, add, &StoredHearing::station);
-  }
-  for (std::size_t i = 0; i < findings->stations.size(); ++i) {
-    if (findings->stations[i].has_replies) {
-      add(findings->evidence.stations[i].id);
-    }
-  }
   const auto hears = [&](const std::vector<bool>& stations, const BeaconRecord& beacon) {
     return std::ranges::any_of(beacon.cell.paths(),
                                [&](const Path& path) { return stations[path.index]; });
@@ -252,6 +246,22 @@ Evidence NetworkFit::Region::take_news(const Records& records, const Sites& surv
   for (const BeaconRecord& beacon : records.beacons) {
     if (hears(is_own, beacon)) {
       std::ranges::for_each(std::views::keys(beacon.means), add);
+    }
+  }
+  const auto is_near = [&, near = is_member](const StoredHearing& hearing) {
+    const auto index = surveyed.index_of(hearing.station);
+    return index && near[*index];
+  };
+  for (StoredReply& reply : news.replies) {
+    if (std::ranges::count_if(reply.hearings, is_near) >= kEnoughHearings &&
+        std::ranges::max(reply.hearings, {}, &StoredHearing::part).part == 0) {
+      std::erase_if(reply.hearings, std::not_fn(std::cref(is_near)));
+    }
+    std::ranges::for_each(reply.hearings, add, &StoredHearing::station);
+  }
+  for (std::size_t i = 0; i < findings->stations.size(); ++i) {
+    if (findings->stations[i].has_replies) {
+      add(findings->evidence.stations[i].id);
     }
   }
   for (StationIndex index = 0; index < surveyed.size(); ++index) {
