@@ -22,6 +22,9 @@ using maths::square;
 constexpr std::size_t kStationsInARegion = 100;
 // A reply is evidence for each region that has one in so many of its stations.
 constexpr std::size_t kOneOwnIn = 3;
+// A ring some two and a half stations wide. Where 50 hear each reply it would otherwise have 300,
+// and a fit's cost grows with the square or cube of that.
+constexpr std::size_t kWidestRim = 120;
 
 // A fit is allowed this long, and as long again for each so many hearings. That is about ten times
 // what it takes.
@@ -142,9 +145,29 @@ void NetworkFit::adopt(const Sites& surveyed) {
     homes.push_back(static_cast<std::uint16_t>(home - regions_.begin()));
   }
   homes_ = std::make_shared<const std::vector<std::uint16_t>>(std::move(homes));
+  for (Region& region : regions_) {
+    find_near(region, surveyed);
+  }
   leans_.resize(surveyed.size());
   heights_ = std::make_shared<const HeightMap>(height_evidence_);
   share_doubts();
+}
+
+// By how much farther they are from its centre than from their own region's.
+void NetworkFit::find_near(Region& region, const Sites& surveyed) const {
+  std::vector<std::pair<double, StationIndex>> beyond_m;
+  beyond_m.reserve(surveyed.size());
+  for (StationIndex index = 0; index < surveyed.size(); ++index) {
+    const Ecef& place = surveyed[index].position_ecef_m;
+    beyond_m.emplace_back(
+        (place - region.centre).norm() - (place - regions_[(*homes_)[index]].centre).norm(), index);
+  }
+  region.near.resize(std::min(region.own.size() + kWidestRim, beyond_m.size()));
+  const auto last = beyond_m.begin() + std::ssize(region.near);
+  std::ranges::nth_element(beyond_m, last);
+  std::transform(beyond_m.begin(), last, region.near.begin(),
+                 [](const auto& one) { return one.second; });
+  std::ranges::sort(region.near);
 }
 
 void NetworkFit::hear(std::span<const ReplySample> samples, Records& records, const Sites& sites,
@@ -236,7 +259,7 @@ bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_sh
                                           is_borne_out ? kLongestCalmInterval : kLongestInterval});
 }
 
-// The rim is whatever shares a reply or a beacon with the region's own stations.
+// The rim is whatever is near, and shares a reply or a beacon with the region's own stations.
 Evidence NetworkFit::Region::take_news(const Records& records, const Sites& surveyed,
                                        WallTime now) {
   Evidence news{.time = now, .replies = std::exchange(replies, {})};
@@ -248,14 +271,20 @@ Evidence NetworkFit::Region::take_news(const Records& records, const Sites& surv
   for (const StationIndex index : own) {
     is_own[index] = true;
   }
+  std::vector<bool> is_near(surveyed.size());
+  for (const StationIndex index : near) {
+    is_near[index] = true;
+  }
   std::vector<bool> is_member = is_own;
   const auto add = [&](StationId id) {
-    if (const auto index = surveyed.index_of(id)) {
+    const std::optional<StationIndex> index = surveyed.index_of(id);
+    if (index && is_near[*index]) {
       is_member[*index] = true;
     }
+    return index && is_near[*index];
   };
-  for (const StoredReply& reply : news.replies) {
-    std::ranges::for_each(reply.hearings, add, &StoredHearing::station);
+  for (StoredReply& reply : news.replies) {
+    std::erase_if(reply.hearings, [&](const StoredHearing& one) { return !add(one.station); });
   }
   for (std::size_t i = 0; i < findings->stations.size(); ++i) {
     if (findings->stations[i].has_replies) {
@@ -271,7 +300,7 @@ Evidence NetworkFit::Region::take_news(const Records& records, const Sites& surv
       std::ranges::for_each(std::views::keys(beacon.means), add);
     }
   }
-  for (StationIndex index = 0; index < surveyed.size(); ++index) {
+  for (const StationIndex index : near) {
     const StationRecord& station = records.stations[index];
     if (is_member[index] && surveyed.network().stations[index].enabled) {
       news.stations.push_back(

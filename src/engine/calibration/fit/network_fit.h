@@ -66,8 +66,10 @@ class NetworkFit {
     bool leans = false;  // One of its stations has been late or early in several running.
     WallTime haste_paid_at;
     std::optional<Job> job;
-    Digest name = 0;                // Of its latest fit.
-    std::vector<StationIndex> own;  // Not saved.
+    Digest name = 0;  // Of its latest fit.
+    // These two are not saved. The second has all that may be in its fit, rising.
+    std::vector<StationIndex> own;
+    std::vector<StationIndex> near;
 
     template <class Self>
     static auto fields(Self& self) {
@@ -83,6 +85,7 @@ class NetworkFit {
     [[nodiscard]] Evidence take_news(const Records& records, const Sites& surveyed, WallTime now);
   };
 
+  void find_near(Region& region, const Sites& surveyed) const;
   void correct(const Region& region, Records& records, const Sites& surveyed) const;
   void pool_regions();
   void map_heights();
