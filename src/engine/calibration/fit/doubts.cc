@@ -310,8 +310,12 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
     indices.push_back(sites.index_of(id).value());
     homes.push_back((*homes_)[indices.back()]);
   }
-  std::ranges::sort(homes);
-  const RegionDoubts& region = *(*regions_)[homes[homes.size() / 2]];
+  // The region that has most of them, since its rim then has the others. Usually that is the
+  // first's.
+  const auto count_of = [&](std::uint16_t home) { return std::ranges::count(homes, home); };
+  const RegionDoubts& region = *(*regions_)[2 * count_of(homes[0]) >= std::ssize(homes)
+                                                ? homes[0]
+                                                : std::ranges::max(homes, {}, count_of)];
 
   auto& sights = faults.sights_;
   auto& dependences = faults.dependences_;
