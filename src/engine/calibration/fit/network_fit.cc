@@ -41,6 +41,10 @@ constexpr std::size_t kHearingsForAStation = 60;
 constexpr Duration kLongestInterval = 8s;
 // While each new reply bears the last fit out, another would only repeat it.
 constexpr Duration kLongestCalmInterval = 24s;
+// Its rim is this wide only where many hear each reply. Others then stand in for a station that
+// waits.
+constexpr std::size_t kStationsOfAWideRegion = 180;
+constexpr Duration kShortestIntervalIfWide = 2s;
 constexpr std::size_t kOneSurpriseIn = 10;
 // A fit with no replies rules no fault out, so each fix would weigh hundreds. With the traffic of a
 // large network that takes several cores, and its first fits wait for replies instead.
@@ -233,7 +237,8 @@ bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_sh
           (std::max(last.stations.size(), kStationsOfASmallRegion) - kStationsOfASmallRegion);
   const bool is_dear = cost > 2 * kHearingsForAnInterval;
   const Duration since = (now - last.time) / (is_shedding && is_dear ? kPatienceWhileShedding : 1);
-  if (job || since < kShortestDelay) {
+  if (job || since < (last.stations.size() > kStationsOfAWideRegion ? kShortestIntervalIfWide
+                                                                    : kShortestDelay)) {
     return false;
   }
   bool has_clocks = false;
