@@ -313,9 +313,10 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
   // The region that has most of them, since its rim then has the others. Usually that is the
   // first's.
   const auto count_of = [&](std::uint16_t home) { return std::ranges::count(homes, home); };
-  const RegionDoubts& region = *(*regions_)[2 * count_of(homes[0]) >= std::ssize(homes)
-                                                ? homes[0]
-                                                : std::ranges::max(homes, {}, count_of)];
+  const std::uint16_t first = (*homes_)[indices.at(0)];
+  const RegionDoubts& region = *(
+      *regions_)[2 * count_of(first) >= std::ssize(homes) ? first
+                                                          : std::ranges::max(homes, {}, count_of)];
 
   auto& sights = faults.sights_;
   auto& dependences = faults.dependences_;
