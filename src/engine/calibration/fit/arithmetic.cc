@@ -15,17 +15,53 @@ namespace {
 
 constexpr int kMantissaBits = 52;
 
+// A Four in one register of AVX2, with the same roundings. GCC makes slow code of it without that.
+struct WideFour {
+  using Vector [[gnu::vector_size(sizeof(Four)), gnu::aligned(sizeof(double)), gnu::may_alias]] =
+      double;
+  Vector all{};
+};
+
+void add_times(double factor, const double* from, Four& sum) { sum += factor * four_at(from); }
+void add_times(double factor, const double* from, WideFour& sum) {
+  sum.all += factor * *reinterpret_cast<const WideFour::Vector*>(from);
+}
+
+void store(const Four& sum, double* to) {
+  put_two(to, sum.low);
+  put_two(to + 2, sum.high);
+}
+void store(const WideFour& sum, double* to) { *reinterpret_cast<WideFour::Vector*>(to) = sum.all; }
+
+#ifdef __x86_64__
+template <class Loop>
+[[gnu::target("avx2"), gnu::flatten]] void run_wide(Loop loop) {
+  loop(std::type_identity<WideFour>());
+}
+#endif
+
+// The two loops that take half of a large fit. `loop` is given the type for its sums.
+template <class Loop>
+[[gnu::flatten]] void run_widest(Loop loop) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) {
+    run_wide(loop);
+    return;
+  }
+#endif
+  loop(std::type_identity<Four>());
+}
+
 // Keeps its sums in registers.
-template <std::size_t... Part>
+template <class Sum, std::size_t... Part>
 void sum_rows(const Eigen::MatrixXd& matrix, std::span<const ScaledColumn> columns,
               Eigen::Index row, double* sum, std::index_sequence<Part...> /*parts*/) {
-  std::array<Four, sizeof...(Part)> sums{};
+  std::array<Sum, sizeof...(Part)> sums{};
   for (const auto& [column, factor] : columns) {
     const double* const from = &matrix(row, column);
-    ((sums[Part] += factor * four_at(from + 4 * Part)), ...);
+    (add_times(factor, from + 4 * Part, sums[Part]), ...);
   }
-  (put_two(sum + row + 4 * Part, sums[Part].low), ...);
-  (put_two(sum + row + 4 * Part + 2, sums[Part].high), ...);
+  (store(sums[Part], sum + row + 4 * Part), ...);
 }
 
 }  // namespace
@@ -33,19 +69,57 @@ void sum_rows(const Eigen::MatrixXd& matrix, std::span<const ScaledColumn> colum
 void sum_columns(const Eigen::MatrixXd& matrix, std::span<const ScaledColumn> columns,
                  Eigen::Ref<Eigen::VectorXd> sum, Eigen::Index first_row) {
   Eigen::Index end = matrix.rows();
-  for (; end > first_row && end >= 16; end -= 16) {
-    sum_rows(matrix, columns, end - 16, sum.data(), std::make_index_sequence<4>());
-  }
-  for (; end > first_row && matrix.rows() >= 4; end -= 4) {
-    sum_rows(matrix, columns, std::max<Eigen::Index>(end - 4, 0), sum.data(),
-             std::make_index_sequence<1>());
-  }
+  run_widest([&]<class Sum>(std::type_identity<Sum> /*type*/) {
+    for (; end > first_row && end >= 24; end -= 24) {
+      sum_rows<Sum>(matrix, columns, end - 24, sum.data(), std::make_index_sequence<6>());
+    }
+    for (; end > first_row && matrix.rows() >= 8; end -= 8) {
+      sum_rows<Sum>(matrix, columns, std::max<Eigen::Index>(end - 8, 0), sum.data(),
+                    std::make_index_sequence<2>());
+    }
+  });
   while (end-- > first_row) {
     sum[end] = 0;
     for (const auto& [column, factor] : columns) {
       sum[end] += factor * matrix(end, column);
     }
   }
+}
+
+// Goes through one triangle, four columns at a time.
+FourByFour half_quadratic_form(const Eigen::MatrixXd& matrix, std::span<const int> rows,
+                               std::span<const Four> values) {
+  FourByFour half{};
+  run_widest([&]<class Sum>(std::type_identity<Sum> /*type*/) {
+    for (std::size_t first = 0; first < rows.size(); first += 4) {
+      const auto column = [&](std::size_t i) { return &matrix(0, rows[first + i]); };
+      const std::array of{column(0), column(1), column(2), column(3)};
+      std::array<Sum, 4> sums{};
+      const auto add_row = [&](int row, const Four& value) {
+        const auto* const from = reinterpret_cast<const double*>(&value);
+        add_times(of[0][row], from, sums[0]);
+        add_times(of[1][row], from, sums[1]);
+        add_times(of[2][row], from, sums[2]);
+        add_times(of[3][row], from, sums[3]);
+      };
+      for (std::size_t i = 0; i < first; ++i) {
+        add_row(rows[i], values[i]);
+      }
+      for (std::size_t i = first; i < first + 4; ++i) {
+        add_row(rows[i], 0.5 * values[i]);
+      }
+      const auto add_column = [&](std::size_t i) {
+        std::array<double, 4> sum;
+        store(sums[i], sum.data());
+        add_product(values[first + i], four_at(sum.data()), half);
+      };
+      add_column(0);
+      add_column(1);
+      add_column(2);
+      add_column(3);
+    }
+  });
+  return half;
 }
 
 Cholesky::Cholesky(Eigen::MatrixXd matrix) : root_(std::move(matrix)) {

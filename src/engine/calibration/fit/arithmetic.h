@@ -59,6 +59,12 @@ struct ScaledColumn {
 void sum_columns(const Eigen::MatrixXd& matrix, std::span<const ScaledColumn> columns,
                  Eigen::Ref<Eigen::VectorXd> sum, Eigen::Index first_row = 0);
 
+// Half of X' M X, where X has those rows of `values` and M is symmetric: add its transpose for the
+// whole. Both are padded to a multiple of four, the values with zeros.
+[[nodiscard]] FourByFour half_quadratic_form(const Eigen::MatrixXd& matrix,
+                                             std::span<const int> rows,
+                                             std::span<const Four> values);
+
 // Of a positive definite matrix, of which only the lower triangle is read. Zeros cost nothing.
 class Cholesky {
  public:

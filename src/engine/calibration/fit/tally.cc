@@ -35,7 +35,6 @@ void Tally::add(const Parabolas& own) {
   std::ranges::transform(own_.information, own.information, own_.information.begin(), std::plus{});
 }
 
-// Goes through one triangle of the covariance, four columns at a time.
 [[gnu::flatten]] Parabolas Tally::parabolas() {
   ++calls_;
   int* next = columns_.data();
@@ -48,28 +47,9 @@ void Tally::add(const Parabolas& own) {
     packed_[i] = cross_[columns_[i]];
   }
   std::fill_n(&packed_[count_], 3, Four{});
-  FourByFour half{};
-  for (std::size_t first = 0; first < count_; first += 4) {
-    const auto column = [&](std::size_t i) { return &covariance_(0, columns_[first + i]); };
-    const std::array of{column(0), column(1), column(2), column(3)};
-    FourByFour moved{};
-    const auto add_row = [&](std::size_t i, const Four& cross) {
-      moved[0] += of[0][columns_[i]] * cross;
-      moved[1] += of[1][columns_[i]] * cross;
-      moved[2] += of[2][columns_[i]] * cross;
-      moved[3] += of[3][columns_[i]] * cross;
-    };
-    for (std::size_t i = 0; i < first; ++i) {
-      add_row(i, packed_[i]);
-    }
-    for (std::size_t i = first; i < first + 4; ++i) {
-      add_row(i, 0.5 * packed_[i]);
-    }
-    add_product(packed_[first], moved[0], half);
-    add_product(packed_[first + 1], moved[1], half);
-    add_product(packed_[first + 2], moved[2], half);
-    add_product(packed_[first + 3], moved[3], half);
-  }
+  const std::size_t padded = (count_ + 3) / 4 * 4;
+  const FourByFour half =
+      half_quadratic_form(covariance_, {columns_.data(), padded}, {packed_.data(), padded});
   Parabolas left = own_;
   for (std::size_t i = 0; i < 4; ++i) {
     left.information[i] +=
