@@ -242,9 +242,10 @@ void FitExchange::make(Fit& fit) {
       [job = fit.job, is_shared, made] {
         job->findings();
         if (is_shared) {
-          const Bytes saved = job->save();
-          made->blob = share(recording::compress(saved, recording::Redundancy::kRepeatedStretches));
-          made->result = {digest(saved), digest(*made->blob)};
+          const SharedBytes saved = job->save();
+          made->blob =
+              share(recording::compress(*saved, recording::Redundancy::kRepeatedStretches));
+          made->result = {digest(*saved), digest(*made->blob)};
         }
       },
       [this, job = fit.job, made](bool succeeded) {
@@ -267,8 +268,8 @@ void FitExchange::take(Fit& fit, SharedBytes blob) {
       weak_from_this(),
       [job = fit.job, blob = std::move(blob), contents = fit.results.begin()->second.contents,
        is_sound] {
-        const std::optional<Bytes> saved = recording::expand(*blob, kLargestResultBytes);
-        *is_sound = saved && digest(*saved) == contents && job->load(*saved);
+        std::optional<Bytes> saved = recording::expand(*blob, kLargestResultBytes);
+        *is_sound = saved && digest(*saved) == contents && job->load(share(*std::move(saved)));
       },
       [this, job = fit.job, is_sound](bool succeeded) {
         finish(job, succeeded && *is_sound ? State::kDone : State::kToMake);

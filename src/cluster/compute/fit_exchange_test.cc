@@ -77,7 +77,7 @@ class FitExchangeTest : public ::testing::Test {
   }
 
   FitResult offer_another(SharedBytes& blob) {
-    const Bytes saved = job_of(1, 61)->save();
+    const Bytes saved = *job_of(1, 61)->save();
     blob = share(recording::compress(saved, recording::Redundancy::kRepeatedStretches));
     for (FittingNode& node : nodes) {
       node.mesh.blobs().offer(digest(*blob), blob);
@@ -156,7 +156,7 @@ TEST_F(FitExchangeTest, TwoNodesMakeEachLargeFitAndAllGetATurn) {
   EXPECT_EQ(count_of("fits_fetched"), 30U);
   for (const FittingNode& node : nodes) {
     EXPECT_GT(node.count_of("fits_made"), 0U);
-    EXPECT_EQ(node.job->save(), job_of(10)->save());
+    EXPECT_EQ(*node.job->save(), *job_of(10)->save());
   }
 }
 
@@ -196,7 +196,7 @@ TEST_F(FitExchangeTest, AWrongMakerMisleadsNoOther) {
   EXPECT_TRUE(all_are_ready());
   EXPECT_EQ(count_of("fits_disputed"), 3U);
   for (const FittingNode& node : nodes) {
-    EXPECT_EQ(node.job->save(), job_of(1)->save());
+    EXPECT_EQ(*node.job->save(), *job_of(1)->save());
   }
 }
 
@@ -210,7 +210,7 @@ TEST_F(FitExchangeTest, AResultThatIsNotTheOneVouchedForIsNotTaken) {
   pass(250ms);
   EXPECT_TRUE(all_are_ready());
   for (const FittingNode& node : nodes) {
-    EXPECT_EQ(node.job->save(), job_of(1)->save());
+    EXPECT_EQ(*node.job->save(), *job_of(1)->save());
   }
 }
 

@@ -2,10 +2,25 @@
 
 #include <utility>
 
-#include "base/serial.h"
 #include "engine/calibration/fit/findings.h"
 
 namespace wam::engine {
+namespace {
+
+SharedBytes saved_form(const FitOutcome& outcome) {
+  if (!outcome.saved) {
+    Bytes bytes = serial::encode(*outcome.value);
+    bytes.shrink_to_fit();
+    outcome.saved = share(std::move(bytes));
+  }
+  return outcome.saved;
+}
+
+}  // namespace
+
+void FitOutcome::write(serial::Writer& writer) const { writer.raw(*saved_form(*this)); }
+
+void FitOutcome::read(serial::Reader& reader) { *this = {reader.next<decltype(value)>()}; }
 
 FitJob::FitJob(Digest name, WallTime due, std::shared_ptr<const Findings> last,
                std::shared_ptr<const Evidence> news)
@@ -13,24 +28,28 @@ FitJob::FitJob(Digest name, WallTime due, std::shared_ptr<const Findings> last,
 
 std::size_t FitJob::stations() const { return news_->stations.size(); }
 
-std::shared_ptr<const Findings> FitJob::offer(std::shared_ptr<const Findings> result) {
+FitOutcome FitJob::offer(FitOutcome more) {
   const std::lock_guard lock(mutex_);
-  if (!result_) {
-    result_ = std::move(result);
+  if (!outcome_.value) {
+    outcome_.value = std::move(more.value);
   }
-  return result_;
+  if (!outcome_.saved) {
+    outcome_.saved = std::move(more.saved);
+  }
+  return outcome_;
 }
 
-std::shared_ptr<const Findings> FitJob::findings() {
-  const std::shared_ptr<const Findings> known = offer(nullptr);
-  return known ? known : offer(std::make_shared<const Findings>(fit_region(*last_, *news_)));
+FitOutcome FitJob::findings() {
+  const FitOutcome known = offer({});
+  return known.value ? known
+                     : offer({std::make_shared<const Findings>(fit_region(*last_, *news_))});
 }
 
-Bytes FitJob::save() { return serial::encode(*findings()); }
+SharedBytes FitJob::save() { return offer({.saved = saved_form(findings())}).saved; }
 
-bool FitJob::load(ByteView saved) {
-  std::optional<Findings> result = serial::decode<Findings>(saved);
-  return result && offer(std::make_shared<const Findings>(*std::move(result)));
+bool FitJob::load(const SharedBytes& saved) {
+  const std::optional<FitOutcome> loaded = serial::decode<FitOutcome>(*saved);
+  return loaded && offer({loaded->value, saved}).value;
 }
 
 }  // namespace wam::engine

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/serial.h"
 #include "geo/time.h"
 
 namespace wam::engine {
@@ -17,6 +18,17 @@ struct Findings;
 
 // No fit is due sooner after the tick in which it begins.
 constexpr Duration kShortestFitDelay = 200ms;
+
+// Findings are most of the calibrator's state, and last for several checkpoints. So each is encoded
+// only once.
+struct FitOutcome {
+  std::shared_ptr<const Findings> value;
+  mutable SharedBytes saved;  // Null until then.
+
+  const Findings* operator->() const { return value.get(); }
+  void write(serial::Writer& writer) const;
+  void read(serial::Reader& reader);
+};
 
 // Thread-safe.
 class FitJob {
@@ -29,21 +41,21 @@ class FitJob {
   [[nodiscard]] std::size_t stations() const;
 
   // These two make it if need be. They never wait for another thread, which may have crashed.
-  std::shared_ptr<const Findings> findings();
-  [[nodiscard]] Bytes save();
+  FitOutcome findings();
+  [[nodiscard]] SharedBytes save();
   // Takes what save() gave elsewhere. False if it is damaged.
-  [[nodiscard]] bool load(ByteView saved);
+  [[nodiscard]] bool load(const SharedBytes& saved);
 
  private:
-  // Returns the result that it then has, if any.
-  std::shared_ptr<const Findings> offer(std::shared_ptr<const Findings> result);
+  // Fills in what it lacks, and returns what it then has.
+  FitOutcome offer(FitOutcome more);
 
   Digest name_;
   WallTime due_;
   std::shared_ptr<const Findings> last_;
   std::shared_ptr<const Evidence> news_;
   std::mutex mutex_;
-  std::shared_ptr<const Findings> result_;
+  FitOutcome outcome_;
 };
 using FitJobs = std::vector<std::shared_ptr<FitJob>>;
 

@@ -226,7 +226,7 @@ Duration NetworkFit::Region::lean(float& sum, float late_sigmas, WallTime now) {
 }
 
 void NetworkFit::Region::launch() {
-  job->work = std::make_shared<FitJob>(name, job->due, findings, job->news);
+  job->work = std::make_shared<FitJob>(name, job->due, findings.value, job->news);
 }
 
 bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_shedding) const {
@@ -381,7 +381,7 @@ bool NetworkFit::put_in_force(Records& records, const Sites& surveyed, WallTime 
   }
   std::vector<const Findings*> all(regions_.size());
   std::ranges::transform(regions_, all.begin(),
-                         [](const Region& one) { return one.findings.get(); });
+                         [](const Region& one) { return one.findings.value.get(); });
   close_seams(all, air_, surveyed, records);
   if (now - mapped_at_ >= kShortestDelay * std::min<std::int64_t>(std::ssize(regions_) - 1, 5)) {
     mapped_at_ = now;
@@ -394,7 +394,7 @@ bool NetworkFit::put_in_force(Records& records, const Sites& surveyed, WallTime 
 // Most of the region's clocks stay where they are. A site that was edited meanwhile waits for the
 // next fit.
 void NetworkFit::correct(const Region& region, Records& records, const Sites& surveyed) const {
-  const Findings& findings = *region.findings;
+  const Findings& findings = *region.findings.value;
   std::map<std::uint32_t, std::vector<double>> moves_ns;
   std::vector<std::pair<StationRecord*, StationFinding>> own;
   for (std::size_t i = 0; i < findings.stations.size(); ++i) {
@@ -446,7 +446,7 @@ void NetworkFit::pool_regions() {
   Eigen::Vector2d moments = Eigen::Vector2d::Zero();
   noise_ = {};
   for (const Region& region : regions_) {
-    const Findings& findings = *region.findings;
+    const Findings& findings = *region.findings.value;
     information += findings.air_information;
     moments += findings.air_information * findings.story.air;
     for (std::size_t band = 0; band < NoiseBySignal::kBands; ++band) {
@@ -469,7 +469,7 @@ void NetworkFit::map_heights() {
 void NetworkFit::share_doubts() {
   Doubts::Regions all;
   for (const Region& region : regions_) {
-    all.emplace_back(region.findings, &region.findings->doubts);
+    all.emplace_back(region.findings.value, &region.findings->doubts);
   }
   doubts_ = {std::make_shared<const Doubts::Regions>(std::move(all)), homes_};
 }

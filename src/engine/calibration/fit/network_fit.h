@@ -60,7 +60,7 @@ class NetworkFit {
   };
   struct Region {
     Ecef centre = Ecef::Zero();  // Its own stations are nearer to this than to any other.
-    std::shared_ptr<const Findings> findings = std::make_shared<const Findings>();
+    FitOutcome findings{std::make_shared<const Findings>()};
     std::vector<StoredReply> replies;  // Since the last fit began.
     std::uint32_t surprises = 0;       // Among those.
     bool leans = false;  // One of its stations has been late or early in several running.
