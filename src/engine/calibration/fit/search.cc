@@ -152,12 +152,20 @@ class Search {
 
   // In a large region, the biases and the map of echoes take up a faint echo just as well. So that
   // is not worth a round by itself, and neither is a choice between two faint faults.
-  [[nodiscard]] bool may_wait(const Candidate& leader, const Story& story) const {
+  [[nodiscard]] bool may_wait(const Candidate& leader, const Conclusion& from) const {
+    const Story& story = from.adjustment->story();
+    const bool may_be_an_echo =
+        std::any_of(std::as_const(*from.weighing).candidates().data(), &leader + 1,
+                    [&](const Candidate& likelier) {
+                      return likelier.fault.subject == leader.fault.subject &&
+                             (likelier.fault.kind == FaultKind::kSectorEcho ||
+                              likelier.fault.kind == FaultKind::kPathEcho);
+                    });
     const Branch& best = leader.branches.front();
     return evidence_.hearing_count() > kLargeRegion &&
            best.mean_m.norm() + best.spread_m.norm() < 2 * kLeastAdoptedM &&
            (leader.instead_of ? story.find(*leader.instead_of)->size_m() < 2 * kLeastAdoptedM
-                              : leader.fault.kind == FaultKind::kPathEcho);
+                              : may_be_an_echo);
   }
 
   [[nodiscard]] std::unique_ptr<Adjustment> try_candidates(const Conclusion& from) {
@@ -165,9 +173,8 @@ class Search {
     const auto present = [&]() -> const Adjustment& { return better ? *better : *from.adjustment; };
     std::vector<const Candidate*> untried;
     const std::vector<std::vector<Candidate*>> groups = groups_of(*from.weighing);
-    if (std::ranges::all_of(groups, [&](const auto& group) {
-          return may_wait(*group.front(), present().story());
-        })) {
+    if (std::ranges::all_of(groups,
+                            [&](const auto& group) { return may_wait(*group.front(), from); })) {
       return nullptr;
     }
     for (const std::vector<Candidate*>& group : groups) {
@@ -195,12 +202,16 @@ class Search {
   std::size_t work_ = 0;
 };
 
-// A clock that is some metres off for a second or two is none.
-bool is_a_change(const Candidate& candidate) {
+// A clock that is some metres off for a second or two is none. Where a dozen hear each reply, twice
+// that does as little harm.
+bool is_a_change(const Candidate& candidate, const Evidence& evidence) {
+  constexpr std::size_t kManyHearings = 12;
+  const bool is_dense =
+      evidence.hearing_count() > std::max(kManyHearings * evidence.replies.size(), kLargeRegion);
   const Branch& best = candidate.branches.front();
   return candidate.began_in && best.log_odds > kToForget &&
          (candidate.fault.dimensions() != 1 || *candidate.began_in > end_of_band(1) ||
-          best.mean_m.norm() > kLeastAdoptedM);
+          best.mean_m.norm() > (is_dense ? 2 : 1) * kLeastAdoptedM);
 }
 
 // If the onset is true. It may not be quite, and the replies that stay will count again.
@@ -305,7 +316,8 @@ std::vector<Story> fresh_starts(const Fault& fault, const Conclusion& from) {
 Conclusion search(Evidence& evidence, Story story, const std::optional<Fault>& reconsidered) {
   Search search(evidence);
   Conclusion best = search.conclude(std::move(story));
-  if (const auto& all = best.weighing->candidates(); !all.empty() && is_a_change(all.front())) {
+  if (const auto& all = best.weighing->candidates();
+      !all.empty() && is_a_change(all.front(), evidence)) {
     best = search.conclude(forget_before(best, evidence));
   }
   search.improve(best);
