@@ -1,5 +1,6 @@
 // wam coverage: predicts accuracy and single points of failure from a network description.
 #include <spdlog/spdlog.h>
+#include <tbb/parallel_for.h>
 #include <algorithm>
 #include <map>
 #include <memory>
@@ -97,7 +98,9 @@ void add_coverage_command(CLI::App& app) {
       chosen.hearing.terrain = &terrain.emplace(read_terrain(arguments->terrain, network));
       chosen.hearing.obstructed_share *= command->count("--obstructed") > 0 ? 1 : 0;
     }
-    const engine::CoverageMap map = engine::predict_coverage(network, chosen);
+    const engine::CoverageMap map = engine::predict_coverage(
+        network, chosen,
+        [](std::size_t count, const auto& job) { tbb::parallel_for(std::size_t{0}, count, job); });
     net::OutputFile("-").write(engine::coverage_geojson(map));
     summarise(map);
   });

@@ -125,7 +125,8 @@ double CoverageCell::area_km2() const {
          maths::square(kKmPerDegree);
 }
 
-CoverageMap predict_coverage(const Network& network, const CoverageOptions& options) {
+CoverageMap predict_coverage(const Network& network, const CoverageOptions& options,
+                             const ForEach& for_each) {
   const CoveragePredictor predictor(network, options.hearing);
   std::optional<CoveragePredictor> at_present;
   if (!options.down.empty()) {
@@ -133,16 +134,18 @@ CoverageMap predict_coverage(const Network& network, const CoverageOptions& opti
   }
   const double reach_km = predictor.reach_m(options.height_m) / 1000;
   CoverageMap map{options.height_m, choose_cell_km(network, options, reach_km)};
-  for (CoverageCell& cell : cells_in_reach(network, map.cell_km, reach_km)) {
+  map.cells = cells_in_reach(network, map.cell_km, reach_km);
+  for_each(map.cells.size(), [&](std::size_t index) {
+    CoverageCell& cell = map.cells[index];
     const Geodetic centre{(cell.south_deg + cell.north_deg) / 2,
                           (cell.west_deg + cell.east_deg) / 2, options.height_m};
     if (std::optional<Prediction> prediction = predictor.at(centre)) {
       std::optional<Prediction> present = at_present ? at_present->at(centre) : prediction;
       cell.lost = !present;
       cell.prediction = std::move(present ? *present : *prediction);
-      map.cells.push_back(std::move(cell));
     }
-  }
+  });
+  std::erase_if(map.cells, [](const CoverageCell& cell) { return cell.prediction.chance == 0; });
   return map;
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/coverage/predictor.h"
+#include "engine/for_each.h"
 
 namespace wam::engine {
 
@@ -35,7 +36,8 @@ struct CoverageMap {
 };
 
 // Throws Error if `cell_km` would make more than a million cells.
-[[nodiscard]] CoverageMap predict_coverage(const Network& network, const CoverageOptions& options);
+[[nodiscard]] CoverageMap predict_coverage(const Network& network, const CoverageOptions& options,
+                                           const ForEach& for_each = one_by_one);
 
 // A FeatureCollection. It holds no names, and so no text of the user's.
 [[nodiscard]] std::string coverage_geojson(const CoverageMap& map);

@@ -175,11 +175,28 @@ std::vector<Loss> CoveragePredictor::blinding_losses(const Sights& sights,
   return losses;
 }
 
+// Whether they are on one island, whatever is lost.
+bool CoveragePredictor::stay_tied(const Sights& sights, const Islands& islands) {
+  return std::ranges::all_of(sights, [&](const Sight* sight) {
+    return islands.moves_of(sight->station).empty() &&
+           islands.of(sight->station) == islands.of(sights.front()->station);
+  });
+}
+
+CoveragePredictor::Outlook CoveragePredictor::outlook(const Sights& sights,
+                                                      const Islands& islands) const {
+  const std::optional<double> error = error_m(sights, islands);
+  return error && *error <= kPromisedErrorM ? Outlook{error, blinding_losses(sights, islands)}
+                                            : Outlook{};
+}
+
 std::optional<Prediction> CoveragePredictor::at(const Geodetic& aircraft) const {
   const std::vector<Sight> possible = within_horizon(aircraft);
   std::vector<double> errors_m;
   std::vector<std::size_t> counts;
   std::map<Loss, double> times_blinding;
+  // Most landscapes leave the same stations in sight, and differ in nothing that matters here.
+  std::map<std::pair<Sights, const Landscape*>, Outlook> outlooks;
   Sights sights;
   for (const Landscape& landscape : landscapes_) {
     const double horizon_m = radio_horizon_m(aircraft.height_m - landscape.sea_level_m);
@@ -193,10 +210,14 @@ std::optional<Prediction> CoveragePredictor::at(const Geodetic& aircraft) const 
     counts.push_back(sights.size());
     sights.resize(std::min(sights.size(), kCandidatesPerHearer * model_.stations_hearing));
     leave_out_those_down(sights);
-    const std::optional<double> error = error_m(sights, landscape.islands);
-    if (error && *error <= kPromisedErrorM) {
+    const auto [known, is_new] =
+        outlooks.try_emplace({sights, stay_tied(sights, landscape.islands) ? nullptr : &landscape});
+    if (is_new) {
+      known->second = outlook(sights, landscape.islands);
+    }
+    if (const auto& [error, losses] = known->second; error) {
       errors_m.push_back(*error);
-      for (const Loss loss : blinding_losses(sights, landscape.islands)) {
+      for (const Loss loss : losses) {
         ++times_blinding[loss];
       }
     }

@@ -63,6 +63,10 @@ class CoveragePredictor {
     Eigen::Matrix4d information;  // What its arrival time adds to a fix.
   };
   using Sights = std::vector<const Sight*>;
+  struct Outlook {
+    std::optional<double> error_m;  // Empty if there is no position.
+    std::vector<Loss> blinding;
+  };
 
   [[nodiscard]] std::vector<Sight> within_horizon(const Geodetic& aircraft) const;
   void leave_out_those_down(Sights& sights) const;
@@ -73,6 +77,8 @@ class CoveragePredictor {
                                               std::optional<Loss> loss = {}) const;
   [[nodiscard]] std::vector<Loss> blinding_losses(const Sights& sights,
                                                   const Islands& islands) const;
+  [[nodiscard]] static bool stay_tied(const Sights& sights, const Islands& islands);
+  [[nodiscard]] Outlook outlook(const Sights& sights, const Islands& islands) const;
 
   HearingModel model_;
   std::vector<Antenna> antennas_;
