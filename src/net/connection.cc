@@ -57,6 +57,13 @@ class Connection::State : public std::enable_shared_from_this<State> {
     return unsent_bytes() + (phase_ == Phase::kOpen ? socket_->unacknowledged_bytes() : 0);
   }
 
+  void set_options(const ConnectionOptions& options) {
+    options_ = options;
+    if (phase_ == Phase::kOpen) {
+      timer_.at({}, [this] { shared_from_this()->watch(); });
+    }
+  }
+
   void pause(bool paused) {
     if (std::exchange(paused_, paused) && !paused) {
       last_heard_ = steady_now();
@@ -225,8 +232,7 @@ class Connection::State : public std::enable_shared_from_this<State> {
   // Returns when to call it again. That is on a grid, so that one wake-up serves every connection.
   SteadyTime keep_alive(SteadyTime now) {
     const Duration period = options_.keep_alive;
-    const bool quiet = last_heard_ < last_sent_ && options_.quiet_keep_alive > 0s;
-    if (now - last_sent_ >= (quiet ? options_.quiet_keep_alive : period) - period / 2) {
+    if (now - last_sent_ >= period / 2) {
       static const SharedBytes empty = share(wrap(kKeepAliveFormat, {}));
       send(empty);
     }
@@ -276,6 +282,7 @@ Connection::~Connection() { state_->abandon(); }
 bool Connection::send(SharedBytes message) { return state_->send(std::move(message)); }
 std::size_t Connection::unsent_bytes() const { return state_->unsent_bytes(); }
 std::size_t Connection::undelivered_bytes() const { return state_->undelivered_bytes(); }
+void Connection::set_options(const ConnectionOptions& options) { state_->set_options(options); }
 void Connection::pause(bool paused) { state_->pause(paused); }
 void Connection::close() { state_->close(); }
 const Holder& Connection::peer() const { return state_->peer(); }

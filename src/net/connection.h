@@ -30,8 +30,6 @@ struct ConnectionOptions {
   // Sends an empty envelope about this often while it has nothing else to send.
   // Any Connection swallows it.
   Duration keep_alive{};
-  // If set, it takes the place of `keep_alive` for as long as the peer says nothing either.
-  Duration quiet_keep_alive{};
 };
 
 struct ConnectionHandlers {
@@ -59,6 +57,8 @@ class Connection {
   [[nodiscard]] std::size_t unsent_bytes() const;
   // Those, and what TCP has taken but the peer has not acknowledged.
   [[nodiscard]] std::size_t undelivered_bytes() const;
+
+  void set_options(const ConnectionOptions& options);
 
   // Stops or resumes reading, which slows the sender. Messages already read still arrive.
   void pause(bool paused);

@@ -101,6 +101,26 @@ void Port::drop_those_shut_out() {
   }
 }
 
+net::Connection* Port::live_link_from(cluster::NodeId node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() ? found->second.live : nullptr;
+}
+
+void Port::on_dialled_message(cluster::NodeId from, ByteView message) const {
+  if (nodes_.contains(from)) {
+    handlers_.on_node_message(from, message);
+  }
+}
+
+void Port::on_node_message(ClientId id, cluster::NodeId from, ByteView message) {
+  if (opens_live_link(message)) {
+    net::Connection* const live = nodes_.at(from).live = find(id)->connection.get();
+    live->set_options(live_link_options());
+  } else {
+    handlers_.on_node_message(from, message);
+  }
+}
+
 void Port::serve_stations_by(SteadyTime seal) {
   for (StationThread& thread : station_threads_) {
     thread.lines.serve_by(seal);
@@ -196,7 +216,9 @@ void Port::accept(std::unique_ptr<net::SecureSocket> socket, const net::Holder& 
     ++caller.thread->count;
   }
   by_serial_[holder.serial].insert(id);
-  if (holder.role != Role::kNode) {
+  if (holder.role == Role::kNode) {
+    ++nodes_[static_cast<cluster::NodeId>(holder.number)].count;
+  } else {
     cluster::Identity identity = identity_of(holder);
     identity.certificate = certificate_of(holder);
     handlers_.on_client_opened(id, identity);
@@ -208,8 +230,8 @@ net::ConnectionHandlers Port::handlers_for(ClientId id, const net::Holder& holde
       .on_message = [this, id](ByteView message) { handlers_.on_client_message(id, message); },
       .on_closed = std::bind_front(&Port::on_closed, this, id)};
   if (holder.role == Role::kNode) {
-    handlers.on_message = [this, from = static_cast<cluster::NodeId>(holder.number)](
-                              ByteView message) { handlers_.on_node_message(from, message); };
+    handlers.on_message = std::bind_front(&Port::on_node_message, this, id,
+                                          static_cast<cluster::NodeId>(holder.number));
   }
   return handlers;
 }
@@ -260,6 +282,14 @@ void Port::forget(ClientId id) {
   if (!caller.connection) {
     caller.thread->lines.close(id);
     --caller.thread->count;
+  }
+  if (caller.holder.role == Role::kNode) {
+    const auto calls = nodes_.find(static_cast<cluster::NodeId>(caller.holder.number));
+    if (--calls->second.count == 0) {
+      nodes_.erase(calls);
+    } else if (calls->second.live == caller.connection.get()) {
+      calls->second.live = nullptr;
+    }
   }
   const auto same = by_serial_.find(caller.holder.serial);
   same->second.erase(id);

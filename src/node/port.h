@@ -47,6 +47,11 @@ class Port {
   // Closes, and from now on refuses, revoked certificates and nodes that have been retired.
   void apply(const recording::Settings& settings);
 
+  // See PeerLinks. What comes by a link that this node dialled counts only while its sender has a
+  // connection here too, so that one place decides who is let in.
+  [[nodiscard]] net::Connection* live_link_from(cluster::NodeId node) const;
+  void on_dialled_message(cluster::NodeId from, ByteView message) const;
+
   // Stations are heard only through these three; see StationLines.
   void serve_stations_by(SteadyTime seal);
   [[nodiscard]] bool has_served_stations();
@@ -76,6 +81,12 @@ class Port {
     StationThread* thread = nullptr;              // Only for a station.
   };
 
+  struct NodeCalls {
+    std::size_t count = 0;
+    net::Connection* live = nullptr;  // The newest that has said so.
+  };
+
+  void on_node_message(cluster::ClientId id, cluster::NodeId from, ByteView message);
   void accept(std::unique_ptr<net::SecureSocket> socket, const net::Holder& holder);
   [[nodiscard]] net::ConnectionHandlers handlers_for(cluster::ClientId id,
                                                      const net::Holder& holder);
@@ -94,6 +105,7 @@ class Port {
   net::IsRevoked is_barred_;
   cluster::ClientId next_id_ = 1;
   boost::unordered_flat_map<cluster::ClientId, Caller> callers_;
+  boost::unordered_flat_map<cluster::NodeId, NodeCalls> nodes_;
   std::map<std::string, std::set<cluster::ClientId>> by_serial_;
   std::vector<cluster::ClientId> untold_;  // Dropped, and the logic has yet to hear of it.
   net::Timer teller_;

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "net/dialler.h"
+#include "net/socket.h"
 #include "net/test_cluster.h"
 #include "node/peer_links.h"
 #include "node/process.h"
@@ -222,6 +223,52 @@ TEST_F(NodePort, AClientThatDoesNotReadIsDroppedAndTheLogicIsToldLater) {
   ASSERT_TRUE(serve_until([this] { return !closed.empty(); }));
   EXPECT_EQ(closed, opened);
   EXPECT_EQ(port->unsent_bytes(opened[0]), 0U);
+}
+
+TEST_F(NodePort, TheLowerNodeAnswersOnTheLiveLinkThatTheHigherDialled) {
+  listen();
+  std::vector<cluster::NodeId> answered_by;
+  std::optional<PeerLinks> of_n2(
+      std::in_place, loop, cluster.file.credentials(Role::kNode, "n2"),
+      PeerLinkHandlers{
+          .on_message = [&](cluster::NodeId from, ByteView) { answered_by.push_back(from); }});
+  PeerLinks of_n1(
+      loop, cluster.file.credentials(Role::kNode, "n1"),
+      {.live_link_from = [&](cluster::NodeId node) { return port->live_link_from(node); }});
+  const net::Acceptor deaf(loop, "127.0.0.1", 0, [](auto, const auto&) {});
+  settings.members[1].port = deaf.port();
+  of_n1.apply(pair());
+  of_n2->apply(pair());
+  for (int life = 0; life < 2; ++life) {
+    port.reset();
+    listen();
+    ASSERT_TRUE(net::run_until(loop, [&] { return port->live_link_from(2) != nullptr; }));
+    answered_by.clear();
+    of_n1.send(2, cluster::Channel::kLive, message_of(1 << 20));
+    of_n1.send(2, cluster::Channel::kLive, message_of(1));
+    EXPECT_TRUE(net::run_until(loop, [&] { return answered_by.size() == 2; }));
+    EXPECT_THAT(answered_by, ElementsAre(1, 1));
+  }
+  EXPECT_TRUE(senders.empty());
+  of_n2.reset();
+  EXPECT_TRUE(net::run_until(loop, [&] { return port->live_link_from(2) == nullptr; }));
+}
+
+TEST_F(NodePort, ANodeIsHeardOnADialledLinkOnlyWhileItIsLetIn) {
+  listen();
+  const auto is_heard = [&] {
+    senders.clear();
+    port->on_dialled_message(2, *message_of(1));
+    return !senders.empty();
+  };
+  EXPECT_FALSE(is_heard());
+  PeerLinks links(loop, cluster.file.credentials(Role::kNode, "n2"));
+  links.apply(pair());
+  ASSERT_TRUE(hears(links, cluster::Channel::kBulk));
+  EXPECT_TRUE(is_heard());
+  settings.members.erase(settings.members.begin() + 1);
+  port->apply(settings);
+  EXPECT_FALSE(is_heard());
 }
 
 TEST_F(NodePort, BothLinksReturnWithTheNodeAndEndWithRetirement) {
