@@ -272,6 +272,7 @@ class Stories {
     const double level_m = (counts_ * mean_m.head<2>()).norm();
     const double level_m2 =
         kMinorShare * aside_m2.trace() + (1 - kMinorShare) * square(major_sigma_m(aside_m2));
+if (static const char* dr=getenv("DR"); dr && (int)fault.kind==atoi(dr)) { fprintf(stderr,"  T %x ch=%.5f ev=%.1f al=%.4f lev=%.0f+-%.0f h=%.0f+-%.0f map=%.0f+-%.0f\n",fault.subject,chance,evidence,allowed,level_m,sqrt(level_m2),mean_m[2],sqrt(spread_m2(2,2)),mean_m[3],sqrt(spread_m2(3,3))); } //DBG
     add_to(sums_[kPlace], level_m, level_m2, noise_m2_, usual_risk_);
     // The promise of a report with a height is in three dimensions, and one fault moves all three.
     add_to(sums_[kTimedHeight], maths::hypot(level_m, mean_m[2]), level_m2 + spread_m2(2, 2),

@@ -12,6 +12,7 @@
 #include "engine/calibration/fit/search.h"
 #include "geo/maths.h"
 
+#define KN(n, d) ([]{static const double v = getenv(n) ? atof(getenv(n)) : (d); return v;}()) //DBG
 namespace wam::engine {
 namespace {
 
@@ -32,6 +33,28 @@ constexpr double kRoughSigmas = 5;
 // Some place fits the replies of any one or two, with their echoes and their altimeters.
 constexpr std::size_t kFewestAircraftToName = 3;
 
+// A site has not come to rest while the biases are still drawing apart.
+void prolong_a_move(WallTime now, Story& story) {
+  constexpr double kMovingMPerS = 0.5;
+  std::vector<double> rates{};
+  for (const auto& [id, station] : story.stations) {
+    if (station.drifts_until > now) {
+      rates.push_back(station.drift_m_per_s);
+    }
+  }
+  if (rates.empty() || std::ranges::max(rates) - std::ranges::min(rates) < kMovingMPerS) {
+    return;
+  }
+  const auto prolong = [&](WallTime& until) {
+    until = until > now ? std::max(until, now + Story::kStirsFor / 6) : until;
+  };
+  std::ranges::for_each(story.stations | std::views::values, prolong, &StationStory::drifts_until);
+  std::ranges::for_each(story.stirring | std::views::values, prolong);
+  if (story.known_weather) {
+    prolong(story.known_weather->until);
+  }
+}
+
 // Without the faults that the evidence can no longer speak of.
 Story carried_over(const Findings& last, const Evidence& evidence) {
   Story story = last.story;
@@ -46,6 +69,7 @@ Story carried_over(const Findings& last, const Evidence& evidence) {
       story.stations[site.id].is_edited = (site.position - used).norm() > kFarEditM;
     }
   }
+  prolong_a_move(evidence.time, story);
   std::erase_if(story.suspects,
                 [&](const auto& each) { return each.second.until < evidence.time; });
   std::erase_if(story.stirring, [&](const auto& each) { return each.second < evidence.time; });
@@ -323,6 +347,8 @@ Findings fit_region(const Findings& last, Evidence news) {
     note_fault(adopted, *best.weighing, findings);
   }
   findings.doubts = live_faults(*best.adjustment, *best.weighing);
+#define DBGF "/work/scratch/fit/dbg_fit.h" //DBG
+# include DBGF //DBG
   note_standings(*best.weighing, findings);
   findings.doubts.datums = rival_datums(findings.story, evidence, findings.doubts.standings);
   const std::vector<Candidate>& others = best.weighing->candidates();

@@ -1,11 +1,15 @@
+#pragma GCC diagnostic ignored "-Wmisleading-indentation" //DBG
 #include "engine/calibration/fit/live_faults.h"
 
+#include <Eigen/LU> //DBG
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <map>
 
+#define KN(n, d) ([]{static const double v = getenv(n) ? atof(getenv(n)) : (d); return v;}()) //DBG
 namespace wam::engine {
 namespace {
+thread_local const Story* g_story; //DBG
 
 constexpr double kLeastChance = 2e-5;
 constexpr double kLogOddsOfACreep = -7;  // Some ten times those before any reply.
@@ -113,7 +117,9 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
               const std::vector<int>& columns, int weather_column, RegionDoubts& doubts) {
   std::vector<Branch> branches = candidate.branches;
   for (Branch& branch : branches) {
+if (KN("FL",0)) { branch.log_odds += std::clamp(KN("FL",0) - branch.log_odds, 0.0, candidate.log_benefit()>0 && branch.size && !sizes_of(candidate.fault.kind)[*branch.size].in_feet ? (candidate.began_in ? KN("BN",4) : g_story->suspects.contains(candidate.fault) ? KN("SB",0) : 0) + (candidate.began_in ? KN("NR",0)*std::log(std::pow(sizes_of(candidate.fault.kind)[*branch.size].sigma_m,2)*sizes_of(candidate.fault.kind)[*branch.size].upward_sigma_m/std::abs(branch.spread_m.determinant())) : 0) : 0); } else //DBG
     branch.log_odds += std::clamp(kLogOddsOfACreep - branch.log_odds, 0.0, candidate.log_benefit());
+if (candidate.began_in && candidate.fault.dimensions()==3) { branch.mean_m *= KN("GM",1); if (KN("K",0) && candidate.log_benefit()>0 && (KN("AL",0) || !g_story->stirring.contains(candidate.fault))) branch.spread_m *= std::sqrt(1+KN("K",0)*branch.mean_m.squaredNorm()/branch.spread_m.squaredNorm()); } //DBG
   }
   std::erase_if(branches, [&](const Branch& one) {
     return odds_of(one) < kLeastChance * all_odds ||
@@ -199,6 +205,7 @@ void add_faults_at_large(const Adjustment& adjustment, RegionDoubts& doubts) {
 }  // namespace
 
 RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing) {
+g_story=&adjustment.story(); //DBG
   RegionDoubts doubts;
   const std::vector<int> columns = kept_columns(adjustment, doubts);
   for (std::size_t one = 0; one < columns.size(); ++one) {

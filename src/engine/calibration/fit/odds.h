@@ -37,8 +37,9 @@ class Odds {
   Odds(const Fault& fault, const Evidence& evidence, const Story& story);
 
   [[nodiscard]] const Fault& fault() const { return fault_; }
+  // No change at a site puts its survey into feet.
   [[nodiscard]] double log_chance(std::size_t size) const {
-    return log_chances_[size] + log_suspicion_;
+    return log_chances_[size] + (sizes_[size].in_feet ? 0 : log_suspicion_);
   }
   [[nodiscard]] double log_suspicion() const { return log_suspicion_; }
   [[nodiscard]] FaultPrior prior(std::size_t size) const;

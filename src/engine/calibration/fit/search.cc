@@ -5,6 +5,7 @@
 #include "base/contains.h"
 #include "engine/calibration/fit/arithmetic.h"
 
+#define KN(n, d) ([]{static const double v = getenv(n) ? atof(getenv(n)) : (d); return v;}()) //DBG
 namespace wam::engine {
 namespace {
 
@@ -223,13 +224,18 @@ Story forget_before(const Conclusion& from, Evidence& evidence) {
   const Candidate& onset = from.weighing->candidates().front();
   Story story = from.adjustment->story();
   story.known_weather = weather_before(onset, from);
+if (getenv("DF")) {fprintf(stderr,"FORGET %.1f kind=%d subj=%u in %.0f rival=%d odds %.1f\n",(evidence.time.ns%1000000000000)/1e9,(int)onset.fault.kind,onset.fault.subject,to_seconds(*onset.began_in),!!onset.instead_of,onset.log_odds());} //DBG
   bool may_move = false;
+  std::vector<ClockShift> shifts;
   for (const Candidate& other : from.weighing->candidates()) {
     if (other.began_in && other.log_odds() > std::min(onset.log_odds() - kStillSuspected, 0.0)) {
       story.suspect(other.fault, evidence.time);
       story.stir(other.fault, evidence.time);
       if (other.log_odds() > onset.log_odds() - kToAdopt) {
         story.suspects[other.fault].is_chief = true;
+      }
+      if (other.log_odds() > onset.log_odds() - KN("UN",5)) {
+        shifts.insert(shifts.end(), other.shifts.begin(), other.shifts.end());
       }
       may_move = may_move || other.fault.dimensions() == 3;
     }
@@ -240,7 +246,7 @@ Story forget_before(const Conclusion& from, Evidence& evidence) {
     return onset.fault.is_of_an_aircraft() && reply.aircraft == onset.fault.subject &&
            reply.time <= changed_by;
   });
-  for (const ClockShift& shift : onset.shifts) {
+  for (const ClockShift& shift : shifts) {
     WallTime& since = evidence.stations[shift.station].steady_since;
     since = std::max(since, changed_by);
     if (may_move) {

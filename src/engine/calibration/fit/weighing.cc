@@ -79,6 +79,7 @@ double least_log_odds(const Candidate& candidate) {
 bool prune(Candidate& candidate) {
   std::erase_if(candidate.branches, [&](const Branch& branch) {
     return !(branch.log_odds > least_log_odds(candidate)) ||
+           (candidate.began_in && branch.size && sizes_of(candidate.fault.kind)[*branch.size].in_feet) ||
            (candidate.began_in && branch.log_ratio < kLeastOnsetLogRatio &&
             !is_a_creep(candidate, branch));
   });

@@ -30,6 +30,7 @@ struct Candidate {
   // A beacon that creeps spoils a whole cell, and few replies can show it. Its odds are low mostly
   // because few of the ways that it may have gone are hidden, so the gate adds this much to them.
   [[nodiscard]] double log_benefit() const {
+if (static const bool on=getenv("B8"); on && fault.kind == FaultKind::kBeaconPlace && (!began_in || began_in >= 8s)) {return 7;} //DBG
     return fault.kind == FaultKind::kBeaconPlace && began_in >= 32s ? 4 : 0;
   }
   [[nodiscard]] Story applied_to(Story story) const;
