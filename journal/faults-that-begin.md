@@ -42,4 +42,21 @@ I traced 12000077 of the first row before the prior was fixed. No draw that pass
 
 **Wrong guess.** Most wrong reports had a deviation just under the limit of 50 m, so I suspected that tracks took in too much of the fixes in doubt. Most went with no change to the gate or the tracks.
 
+## An altitude that turns false
+
+In 9310678 an altitude was right for a minute and then 1,100 m off, and nine reports in a row were some 400 m off. It took two flaws together:
+
+- **Only sites had onsets.** A standing false altitude had to pay for every earlier sound reply, so it stayed at 7%, and a change at a station won. Now an aircraft has onsets too, and one drops only its own older replies.
+- **A fix in doubt acquitted the altitude.** The track had disbelieved it for a minute. The station was then "corrected" to suit it, and three fixes cleared it, though the gate had each in doubt.
+  An altitude in doubt is now checked with the error that the gate gives the timing's height.
+
+| | wrong reports | delivered |
+|---|---|---|
+| Before | 9 | 92.2% |
+| Onsets alone | 0 | 98.1% |
+| No acquittal alone | 0 | 91.2% |
+
+**Wrong guess.** That the altitude's fault had to become a threat at the gate. The track knew more than the fit did.
+The test is `OddNetworks.AnAltitudeThatTurnsFalseSpoilsNoReport`. Where it is the only aircraft, the sites are untested again, as before.
+
 [What is left](bugs/odd-networks.md).

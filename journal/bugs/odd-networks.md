@@ -1,4 +1,4 @@
-# Open: two known odd networks still give wrong reports, and doubt gives silence
+# Open: a known odd network still gives wrong reports, and doubt gives silence
 
 **Found by** `bench/odd_networks.py`. [Accuracy](../../docs/accuracy.md#odd-networks) has the figures, and `bench/odd_networks_known.txt` the seeds.
 [The fit](../one-fit.md), [the gate](../gate-on-risk.md), [a better test for faults that begin](../faults-that-begin.md) and [tests that age](../tests-that-age.md) mended most.
@@ -10,11 +10,10 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11001001 | cd7a1667 | 4 | 92.3% | 11001469 and 11001510: far aircraft, 4 reports each. 11001050: a squawk taken for an altitude. 11001551: one Mode S report 1.9 km off, from untested fixes that agreed on a leap. |
 | 11002001 | a875c7f4 | 2 | 91.3% | 11002062: [a fault that only another region saw](../tests-that-age.md#two-regions). 11002599: [a loose tie by aircraft](../tests-that-age.md#loose-ties). |
 
-Two of the known draws miss with the present engine:
+One of the known draws misses with the present engine:
 
 | draw | what | cause, and what to try |
 |---|---|---|
-| 9310678, `KnownBug.AFalseAltitudeIsBlamedOnStations` | Nine reports in a row are some 400 m off. It passed at 3c7bc8f2. | The aircraft's altitude is 1,100 m off. The fit gives that 7%, then takes the misfit for a change at stations, drops its evidence and adopts echoes. An aircraft's fault that is not adopted is never a threat, since the gate does not know whose fix it has. It should be one, and stay suspect after a change. |
 | 11001510, `KnownBug.AFarAircraftIsWrongFourTimesRunning` | Four in a row are up to 211 m off. | No site near it is faulty. Its fixes move 4 m for each metre at a station, with a lasting deviation of 38 m. Faint echoes are the likely cause, and their present chance leaves it just at the gate's limit. A limit of 36 m on the lasting error is untried on it. |
 
 From 11001001 on, a draw is also judged with its first 10 s. On the test grid, [a lone beacon that creeps under one aircraft](../tests-that-age.md#what-each-step-gained) still spoils 0.65% of the fixes that pass the gate

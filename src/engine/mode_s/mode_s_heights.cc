@@ -288,8 +288,12 @@ void ModeSHeights::on_fix(WallTime time, const Fix& fix, std::optional<Height> a
   if (timed) {
     const double above_m = timed->value_m - altitude->value_m - regional_offset.value_m;
     has_left_ = timed->sigma_m < kSameLevelM / 2 && std::abs(above_m - above_then_m_) > kSameLevelM;
-    check_.measure(time, {above_m, maths::hypot(timed->sigma_m, altitude->sigma_m)},
-                   fix.lasting_share, regional_offset.sigma_m);
+    // A site in doubt may have been corrected to suit the false altitude, so it cannot acquit it.
+    const double site_m2 = doubt_m_ != 0 && fix.risk ? fix.risk->timed_height_m2 : 0;
+    const double own_m2 = maths::square(timed->sigma_m) + maths::square(altitude->sigma_m);
+    check_.measure(time, {above_m, std::sqrt(own_m2 + site_m2)},
+                   (fix.lasting_share * own_m2 + site_m2) / (own_m2 + site_m2),
+                   regional_offset.sigma_m);
   } else if (const Height claimed{altitude->value_m + regional_offset.value_m,
                                   regional_offset.sigma_m};
              fix.spare > 0 && allows(fix, claimed)) {

@@ -196,9 +196,14 @@ Story forget_before(std::span<const Candidate> likeliest_first, Story story, Evi
       may_move = may_move || other.fault.dimensions() == 3;
     }
   }
+  const WallTime changed_by = evidence.time - *onset.began_in / 3;
+  std::erase_if(evidence.replies, [&](const StoredReply& reply) {
+    return onset.fault.is_of_an_aircraft() && reply.aircraft == onset.fault.subject &&
+           reply.time <= changed_by;
+  });
   for (const ClockShift& shift : onset.shifts) {
     WallTime& since = evidence.stations[shift.station].steady_since;
-    since = std::max(since, evidence.time - *onset.began_in / 3);
+    since = std::max(since, changed_by);
     if (may_move) {
       story.stations[evidence.stations[shift.station].id].drifts_until =
           evidence.time + Story::kStirsFor;

@@ -445,7 +445,8 @@ void Weighing::weigh_random(const Fault& fault, std::span<const Row> rows) {
   const std::size_t oldest =
       rows.empty() ? 0 : evidence_.band_of(evidence_.replies[rows.front().block]);
   std::vector<Candidate> onsets;
-  for (std::size_t band = 0; band < oldest && fault.is_of_a_station(); ++band) {
+  onsets.reserve(oldest);
+  for (std::size_t band = 0; band < oldest; ++band) {
     onsets.push_back({fault, standing.instead_of, end_of_band(band)});
   }
 
