@@ -224,6 +224,7 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
   }
   doubted_ = fix.doubt() ? fix.doubt()->fault : doubted_;
   heights_.on_fix(reply.sent, fix, reply.timed_at_claim, regional_offset_);
+ if (getenv("DA") && strtoul(getenv("DA"),nullptr,16)==target_.id) fprintf(stderr,"FIX %.1f h=%.0f+-%.0f timed=%.0f+-%.0f chi=%.1f spare=%d out=%d sig=%.0f doubt=%d disb=%d own=%d reg=%.0f+-%.0f\n",(reply.sent.ns%1000000000000)/1e9,fix.height.value_m,fix.height.sigma_m,fix.timed_height.value_or(Height{}).value_m,fix.timed_height.value_or(Height{}).sigma_m,fix.chi_square,fix.spare,fix.left_out,major_sigma_m(fix.covariance_m2),fix.doubt()?(int)fix.doubt()->fault.kind:-1,heights_.disbelieves(),fix.height_is_own,regional_offset_.value_m,regional_offset_.sigma_m); //DBG
   const bool was_on_ground = claims_.on_ground(reply.sent);
   claims_.hear(reply.frame, reply.sent);
   if (!was_on_ground && claims_.on_ground(reply.sent)) {

@@ -7,6 +7,7 @@
 #include "engine/mode_s/mode_s_solving.h"
 #include "engine/solving/witnesses.h"
 
+#define KN(n, d) ([]{static const double v = getenv(n) ? atof(getenv(n)) : (d); return v;}()) //DBG
 namespace wam::engine {
 namespace {
 
@@ -239,6 +240,7 @@ Fixes run_solving(GridNetwork& grid, Duration duration) {
     if (Fix* own = std::get_if<Fix>(&fix)) {
       witnesses.weigh(SignalKind::kShort, *own);
       const auto height_m = stated_height_m(*grid.context, *own, sender, heights[sender.height_m]);
+if (getenv("DF")) fprintf(stderr,"FIX %.1f off=%.0f chi=%.1f sig=%.0f doubt=%d %s\n",(grid.context->tick().time.ns%1000000000000)/1e9,aside_m(*own,sender),own->chi_square,major_sigma_m(own->covariance_m2),own->doubt()?(int)own->doubt()->fault.kind:-1, !own->doubt()&&aside_m(*own,sender)>150?"WRONG":""); //DBG
       if (!own->doubt()) {
         misses_m.push_back(aside_m(*own, sender));
         if (height_m) {
@@ -479,7 +481,7 @@ Fixes while_a_lone_beacon_creeps(Address seed) {
   grid.flights = {circling(seed, 6000, 0.6)};
   grid.run(120s);
   grid.on_tick = [&](const Tick& /*tick*/, const auto& /*network*/, const auto& /*input*/) {
-    grid.beacons[0].position.lat_deg += 2 * to_seconds(kTickLength) * kDegreesPerMetre;
+    grid.beacons[0].position.lat_deg += KN("V",2) * to_seconds(kTickLength) * kDegreesPerMetre;
   };
   return run_solving(grid, 200s);
 }
@@ -496,6 +498,7 @@ TEST(FewStations, ALoneBeaconThatCreepsAwayIsNoticedByOneAircraft) {
   EXPECT_GT(mean.good_share, 0.4);
 }
 
+TEST(Dbg, Creep) { int a=atoi(getenv("A")), b=atoi(getenv("B")); for (int s=a;s<=b;++s) { auto f=while_a_lone_beacon_creeps(s); printf("SEED %d %.4f %.3f %.4f\n",s,f.wrong_share,f.good_share,f.in_3d.wrong_share);} } //DBG
 // As on four of the first twenty maps.
 TEST(KnownBug, ALoneBeaconThatCreepsUnderOneAircraftSpoilsAFewFixes) {
   const double wrong_share = while_a_lone_beacon_creeps(10).wrong_share;

@@ -12,6 +12,7 @@
 #include "engine/calibration/fit/search.h"
 #include "geo/maths.h"
 
+#define KN(n, d) ([]{static const double v = getenv(n) ? atof(getenv(n)) : (d); return v;}()) //DBG
 namespace wam::engine {
 namespace {
 
@@ -81,13 +82,13 @@ void suspect_changed_paths(const Evidence& last, const Evidence& evidence, Story
 }
 
 // Of a station's stamps, it matters only whose they are.
-bool is_certain(const Fault& fault, const Weighing& weighing) {
+bool is_certain(const Fault& fault, const Weighing& weighing, double lim = kLogOddsOfADoubt) {
   return std::ranges::none_of(weighing.candidates(), [&](const Candidate& other) {
     return other.instead_of == fault && !other.began_in &&
            std::ranges::any_of(other.branches, [&](const Branch& branch) {
              const bool is_alike = fault.dimensions() == 3 ? other.fault == fault
                                                            : other.fault.subject == fault.subject;
-             return (!is_alike || !branch.size) && branch.log_odds > kLogOddsOfADoubt;
+             return (!is_alike || !branch.size) && branch.log_odds > lim;
            });
   });
 }
@@ -255,6 +256,20 @@ void suspect_the_unproven(const Story& before, const Evidence& evidence, Story& 
   }
 }
 
+// Once one site is found to have moved, the others that the same change put under suspicion are not.
+void clear_the_innocent(const Weighing& weighing, Story& story) {
+  for (const AdoptedFault& adopted : story.faults) {
+    const auto own = story.suspects.find(adopted.fault);
+    if (!KN("CL",0) || own == story.suspects.end() || !story.stirring.contains(adopted.fault) || !is_certain(adopted.fault, weighing, KN("CL",0))) continue;
+    const WallTime until = own->second;
+    std::erase_if(story.suspects, [&](const auto& each) {
+      const bool is_clear = each.second == until && story.find(each.first) == nullptr && each.first.kind != FaultKind::kBeaconPlace;
+      if (is_clear) story.stirring.erase(each.first);
+      return is_clear;
+    });
+  }
+}
+
 // Each is in turn, whenever an eighth of the replies are new.
 std::optional<Fault> next_to_reconsider(Findings& findings, const Story& story) {
   constexpr std::size_t kOneNewIn = 8;
@@ -290,12 +305,15 @@ Findings fit_region(const Findings& last, Evidence news) {
   findings.hearings = evidence.hearing_count();
   findings.story = best.adjustment->story();
   suspect_the_unproven(start, evidence, findings.story);
+  clear_the_innocent(*best.weighing, findings.story);
   findings.heights.add(read_remainder(*best.adjustment, findings.story));
   note_stations(best, findings);
   for (const AdoptedFault& adopted : findings.story.faults) {
     note_fault(adopted, *best.weighing, findings);
   }
   findings.doubts = live_faults(*best.adjustment, *best.weighing);
+#define DBGF "/work/scratch/fit/dbg_fit.h" //DBG
+# include DBGF //DBG
   note_standings(*best.weighing, findings);
   findings.doubts.datums = rival_datums(findings.story, evidence, findings.doubts.standings);
   const std::vector<Candidate>& others = best.weighing->candidates();

@@ -6,6 +6,7 @@
 #include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
 
+#define KN(n, d) ([]{static const double v = getenv(n) ? atof(getenv(n)) : (d); return v;}()) //DBG
 namespace wam::engine {
 namespace {
 
@@ -103,7 +104,7 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
               const std::vector<int>& columns, int weather_column, RegionDoubts& doubts) {
   std::vector<Branch> branches = candidate.branches;
   for (Branch& branch : branches) {
-    branch.log_odds += std::clamp(kLogOddsOfACreep - branch.log_odds, 0.0, candidate.log_benefit());
+    branch.log_odds += std::clamp(KN("FL",kLogOddsOfACreep) - branch.log_odds, 0.0, candidate.log_benefit());
   }
   std::erase_if(branches, [&](const Branch& one) {
     return odds_of(one) < kLeastChance * all_odds ||

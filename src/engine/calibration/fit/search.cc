@@ -4,6 +4,7 @@
 
 #include "base/contains.h"
 
+#define KN(n, d) ([]{static const double v = getenv(n) ? atof(getenv(n)) : (d); return v;}()) //DBG
 namespace wam::engine {
 namespace {
 
@@ -179,7 +180,7 @@ class Search {
 // A clock that is some metres off for a second or two is none.
 bool is_a_change(const Candidate& candidate) {
   const Branch& best = candidate.branches.front();
-  return candidate.began_in && best.log_odds > kToForget &&
+  return candidate.began_in && best.log_odds > (candidate.instead_of && !candidate.fault.is_random() ? KN("FG",3) : kToForget) &&
          (candidate.fault.dimensions() != 1 || *candidate.began_in > end_of_band(1) ||
           best.mean_m.norm() > kLeastAdoptedM);
 }
@@ -242,6 +243,12 @@ Conclusion search(Evidence& evidence, Story story, const std::optional<Fault>& r
   Conclusion best = search.conclude(std::move(story));
   if (const auto& all = best.weighing->candidates(); !all.empty() && is_a_change(all.front())) {
     best = search.conclude(forget_before(all, best.adjustment->story(), evidence));
+  }
+  if (KN("ST",0)) {
+    const auto& all = best.weighing->candidates();
+    Story s = best.adjustment->story(); bool any=false;
+    for (auto& c : all) if (c.began_in && c.fault.dimensions()==3 && !s.stirring.contains(c.fault) && c.log_odds() > std::max(all.front().log_odds()-8, KN("ST",0))) { s.stir(c.fault, evidence.time); any=true; }
+    if (any) best = search.conclude(s);
   }
   search.improve(best);
   if (!reconsidered || best.adjustment->story().find(*reconsidered) == nullptr) {

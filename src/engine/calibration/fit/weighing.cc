@@ -10,6 +10,7 @@
 
 #include "geo/maths.h"
 
+#define KN(n, d) ([]{static const double v = getenv(n) ? atof(getenv(n)) : (d); return v;}()) //DBG
 namespace wam::engine {
 namespace {
 
@@ -332,7 +333,7 @@ void Weighing::weigh_standing(const Fault& fault) {
   Candidate candidate{fault};
   parabola = less_the_unknowns(parabola, candidate);
   candidate.branches = branches_of(fault, parabola, 0);
-  weigh_rivals(candidate, parabola);
+  weigh_rivals(candidate, parabola, 0);
   keep(std::move(candidate));
 }
 
@@ -349,7 +350,7 @@ Eigen::Matrix3d Weighing::on_adopted(const Adopted& adopted, const Candidate& ca
 }
 
 // A rival explains much of the same evidence as a fault that was adopted.
-void Weighing::weigh_rivals(const Candidate& candidate, const Parabola& parabola) {
+void Weighing::weigh_rivals(const Candidate& candidate, const Parabola& parabola, double log_share) {
   const auto best = [](const std::vector<Branch>& branches) {
     return std::ranges::max(branches, {}, &Branch::log_odds).log_odds;
   };
@@ -361,10 +362,10 @@ void Weighing::weigh_rivals(const Candidate& candidate, const Parabola& parabola
     }
     const Parabola without{parabola.information + moved.transpose() * adopted.information * moved,
                            parabola.gradient + pull};
-    std::vector<Branch> branches = branches_of(candidate.fault, without, -adopted.log_odds);
+    std::vector<Branch> branches = branches_of(candidate.fault, without, log_share - adopted.log_odds);
     if (best(branches) - best(candidate.branches) > -adopted.log_odds / 2) {
-      keep({candidate.fault, adopted.fault, std::nullopt, std::move(branches), candidate.columns,
-            candidate.cross});
+      keep({candidate.fault, adopted.fault, candidate.began_in, std::move(branches), candidate.columns,
+            candidate.cross, candidate.shifts});
     }
   }
 }
@@ -428,7 +429,11 @@ void Weighing::weigh_onset(const Fault& fault, std::span<const Row> paths) {
     }
     if (moves || next != entries_.begin()) {
       Candidate candidate{.fault = fault, .began_in = span, .shifts = shifts};
-      candidate.branches = branches_of(fault, less_the_unknowns(lately, candidate), log_share);
+      const Parabola parabola = less_the_unknowns(lately, candidate);
+      candidate.branches = branches_of(fault, parabola, log_share);
+      if (KN("RV",0) && (KN("RV",0)==1 || !fault.is_of_a_station()) && moves && span >= kShortestCreep) {
+        weigh_rivals(candidate, parabola, log_share);
+      }
       keep(std::move(candidate));
     }
   }
@@ -445,8 +450,7 @@ void Weighing::weigh_random(const Fault& fault, std::span<const Row> rows) {
   const std::size_t oldest =
       rows.empty() ? 0 : evidence_.band_of(evidence_.replies[rows.front().block]);
   std::vector<Candidate> onsets;
-  onsets.reserve(oldest);
-  for (std::size_t band = 0; band < oldest; ++band) {
+  for (std::size_t band = 0; band < oldest && (KN("AO",1) || fault.is_of_a_station()); ++band) {
     onsets.push_back({fault, standing.instead_of, end_of_band(band)});
   }
 

@@ -99,7 +99,7 @@ class Weighing {
   [[nodiscard]] Parabola less_the_unknowns(Parabola parabola, Candidate& candidate) const;
   void weigh_standing(const Fault& fault);
   void weigh_echo(const Fault& fault, std::span<const Row> rows, std::size_t station);
-  void weigh_rivals(const Candidate& candidate, const Parabola& parabola);
+  void weigh_rivals(const Candidate& candidate, const Parabola& parabola, double log_share);
   [[nodiscard]] std::vector<ClockShift> shifts_of(const Fault& fault,
                                                   std::span<const Row> paths) const;
   void weigh_onset(const Fault& fault, std::span<const Row> paths);
