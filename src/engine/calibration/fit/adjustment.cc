@@ -367,6 +367,12 @@ double Adjustment::add_priors(Eigen::MatrixXd& normal, Eigen::VectorXd& gradient
   for (int term = 0; term < Story::kWeatherTerms; ++term) {
     hold(weather_column() + term, story_.weather_m[term], usual_height_variances_m2()[term]);
   }
+  if (story_.weather_until > evidence_->time) {
+    const Weather off = story_.weather_m - story_.weather_was_m;
+    normal.block<7, 7>(weather_column(), weather_column()) += story_.weather_information;
+    gradient.segment<7>(weather_column()) -= story_.weather_information * off;
+    log_density -= 0.5 * off.dot(story_.weather_information * off);
+  }
   for (int part = 0; part < 2; ++part) {
     hold(air_column() + part, story_.air[part],
          square(kAirSigmas.at(part)) + story_.air.squaredNorm() / 2);

@@ -197,7 +197,7 @@ Story forget_before(std::span<const Candidate> likeliest_first, Story story, Evi
       may_move = may_move || other.fault.dimensions() == 3;
     }
   }
-  const WallTime changed_by = evidence.time - *onset.began_in / 3;
+  const WallTime changed_by = evidence.time - *onset.began_in * 10 / (onset.fault.dimensions()==3 ? (int)KN("KP",30) : 30);
   std::erase_if(evidence.replies, [&](const StoredReply& reply) {
     return onset.fault.is_of_an_aircraft() && reply.aircraft == onset.fault.subject &&
            reply.time <= changed_by;
@@ -242,7 +242,17 @@ Conclusion search(Evidence& evidence, Story story, const std::optional<Fault>& r
   Search search(evidence);
   Conclusion best = search.conclude(std::move(story));
   if (const auto& all = best.weighing->candidates(); !all.empty() && is_a_change(all.front())) {
-    best = search.conclude(forget_before(all, best.adjustment->story(), evidence));
+    Story s = best.adjustment->story();
+    if (KN("WX",0)) {
+      const int w = best.adjustment->weather_column();
+      const Effect e = best.weighing->effect_of(all.front());
+      const Eigen::Matrix<double,7,1> d = e.offset.segment<7>(w) + e.slopes.middleRows<7>(w) * all.front().branches.front().mean_m;
+      s.weather_was_m = s.weather_m + d;
+      s.weather_until = evidence.time + Story::kStirsFor;
+      const Eigen::Matrix<double,7,7> c = KN("WX",0) * (best.weighing->covariance().block<7,7>(w,w) + d*d.transpose());
+      s.weather_information = c.ldlt().solve(Eigen::Matrix<double,7,7>::Identity());
+    }
+    best = search.conclude(forget_before(all, s, evidence));
   }
   if (KN("ST",0)) {
     const auto& all = best.weighing->candidates();

@@ -42,6 +42,9 @@ struct Story {
   std::vector<AdoptedFault> faults;
   std::map<StationId, StationStory> stations;
   Eigen::Matrix<double, kWeatherTerms, 1> weather_m = decltype(weather_m)::Zero();
+  WallTime weather_until;
+  Eigen::Matrix<double, kWeatherTerms, 1> weather_was_m = decltype(weather_m)::Zero();
+  Eigen::Matrix<double, kWeatherTerms, kWeatherTerms> weather_information = decltype(weather_information)::Zero();
   // The two parts of Air less the reference atmosphere's, in its refractivity at sea level.
   Eigen::Vector2d air = Eigen::Vector2d::Zero();
   NoiseBySignal noise;
