@@ -23,18 +23,26 @@ std::int16_t to_centi(double dbfs) {
   return static_cast<std::int16_t>(100 * dbfs + (dbfs < 0 ? -0.5 : 0.5));
 }
 
+std::uint64_t word_at(const char* text) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, text, sizeof word);
+  return word;
+}
+
 // Takes the fields of a row as programs write it. It checks no bounds, so it needs room to overrun.
 class PlainRow {
  public:
+  using TimeHead = ReceptionReader::TimeHead;
+
   static constexpr std::size_t kRoom = 112;
 
   explicit PlainRow(const char* text) : first_(text), next_(text) {}
 
   // False for anything unusual, right or wrong, which is left to the general reader.
-  bool parse(Reception& reception) {
-    return station(reception.station) && time(reception.arrival.ns) && pass(',') &&
+  [[gnu::flatten]] bool parse(Reception& reception, TimeHead& arrival, TimeHead& delivered) {
+    return station(reception.station) && time(reception.arrival.ns, arrival) && pass(',') &&
            frame(reception.frame) && signal(reception.signal_centi_dbfs) &&
-           time(reception.delivered.ns) && (pass('\n') || (pass('\r') && pass('\n')));
+           time(reception.delivered.ns, delivered) && (pass('\n') || (pass('\r') && pass('\n')));
   }
 
   [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(next_ - first_); }
@@ -50,9 +58,7 @@ class PlainRow {
   // A field of up to seven characters, and its comma. Empty if it is longer.
   std::string_view short_field() {
     constexpr std::uint64_t kEachByte = 0x0101010101010101;
-    std::uint64_t word = 0;
-    std::memcpy(&word, next_, sizeof word);
-    word ^= ',' * kEachByte;
+    const std::uint64_t word = word_at(next_) ^ ',' * kEachByte;
     const std::size_t size =
         std::countr_zero((word - kEachByte) & ~word & 0x80 * kEachByte) / 8 % 8;
     return {std::exchange(next_, next_ + size + 1), size};
@@ -66,19 +72,44 @@ class PlainRow {
     return faults == 0 && id != 0;
   }
 
-  bool time(std::int64_t& ns) {
-    return parse_integer({std::exchange(next_, next_ + kTimeDigits), kTimeDigits}, ns) && ns >= 0 &&
-           ns < kLatestTimeNs;
+  bool time(std::int64_t& ns, TimeHead& head) {
+    constexpr std::int64_t kHeadUnit = 100'000'000;
+    const char* const text = std::exchange(next_, next_ + kTimeDigits);
+    std::uint64_t faults = 0;
+    const auto tail = static_cast<std::int64_t>(first_digits(text + 11, 8, faults));
+    if (((word_at(text) ^ head.text[0]) | (word_at(text + 3) ^ head.text[1])) != 0) {
+      if (!parse_integer({text, kTimeDigits}, ns) || ns <= 0) {
+        return false;
+      }
+      head = {{word_at(text), word_at(text + 3)}, ns - ns % kHeadUnit};
+    }
+    ns = head.ns + (head.ns < kLatestTimeNs ? tail : 0);
+    return faults == 0 && ns < kLatestTimeNs;
   }
 
-  // The lengths come in no order, so they are told apart without a branch.
   bool frame(Frame& frame) {
+    const std::uint64_t code = word_at(next_) ^ word_at("0000,   ");
+    if ((code & 0xFF'F8F8F8F8) == 0) {
+      const std::uint64_t pairs = code << 4 | code >> 8;
+      frame = {2, {static_cast<std::uint8_t>(pairs), static_cast<std::uint8_t>(pairs >> 16)}};
+      next_ += 5;
+      return true;
+    }
+    // The other lengths come in no order, so they are told apart without a branch.
     const auto not_code = static_cast<std::size_t>(next_[4] != ',');
     const std::size_t size = 4 + not_code * (10 + 14 * static_cast<std::size_t>(next_[14] != ','));
     return parse_padded_frame(std::exchange(next_, next_ + size), size, frame) && pass(',');
   }
 
   bool signal(std::int16_t& centi_dbfs) {
+    const std::uint64_t usual = word_at(next_) ^ word_at("-00.0,  ");
+    if (((usual | (usual + 0x06'00'06'06'00)) & 0xFF'F0'FF'F0'F0'FF) == 0) {
+      const auto digit = [=](int place) { return static_cast<int>(usual >> 8 * place & 0xF); };
+      centi_dbfs = static_cast<std::int16_t>(-1000 * digit(1) - 100 * digit(2) - 10 * digit(4));
+      has_point_ = true;
+      next_ += 6;
+      return true;
+    }
     const std::string_view field = short_field();
     double dbfs = 0;
     if (!parse_short_decimal(field, dbfs) || std::abs(dbfs) > kLargestSignalDb) {
@@ -126,7 +157,7 @@ ReceptionReader::ReceptionReader(const std::filesystem::path& path)
 bool ReceptionReader::next(Reception& reception) {
   reception.from_beacon = false;
   if (const std::string_view text = rows_.plain_text(); text.size() >= PlainRow::kRoom) {
-    if (PlainRow row(text.data()); row.parse(reception)) {
+    if (PlainRow row(text.data()); row.parse(reception, arrival_, delivered_)) {
       rows_.pass_plain_row(row.size(), row.has_point());
       return true;
     }

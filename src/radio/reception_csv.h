@@ -1,6 +1,7 @@
 // receptions.csv: station,arrival_ns,frame,signal_dbfs,delivered_ns.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -15,6 +16,12 @@ namespace wam {
 // stations exist: a caller that cares calls fail(). Throws Error naming file, line and cause.
 class ReceptionReader {
  public:
+  // The first 11 digits of a time, which the next rows' mostly share.
+  struct TimeHead {
+    std::array<std::uint64_t, 2> text{};
+    std::int64_t ns = kLatestTimeNs;
+  };
+
   explicit ReceptionReader(const std::filesystem::path& path);
 
   // False at the end of the file. `from_beacon` comes out false.
@@ -27,6 +34,8 @@ class ReceptionReader {
 
  private:
   CsvReader rows_;
+  TimeHead arrival_;
+  TimeHead delivered_;
 };
 
 constexpr std::string_view kReceptionsHeader =

@@ -1,7 +1,7 @@
 #include "recording/file_ticks.h"
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <utility>
 
 #include "engine/prefetch.h"
@@ -17,34 +17,65 @@ WallTime end_of_tick_holding(WallTime time) {
   return {(time.ns + length - 1) / length * length};
 }
 
+// By rising station: gives `on_row` each of its rows, and then `on_batch` their batch. A station's
+// rows come in runs, so only those are sorted.
+template <class OnRow, class OnBatch>
+void by_station(const FileTick& tick, OnRow on_row, OnBatch on_batch) {
+  const std::vector<Reception>& rows = tick.rows;
+  std::vector<std::uint64_t> runs;  // The station, and then the first row.
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (row == 0 || rows[row].station != rows[row - 1].station) {
+      runs.push_back(std::uint64_t{rows[row].station} << 32 | row);
+    }
+  }
+  boost::sort::pdqsort_branchless(runs.begin(), runs.end());
+  for (auto run = runs.begin(); run != runs.end();) {
+    // From tick to tick the first row rises by at least the count, so no number is used twice.
+    engine::Batch batch{.station = static_cast<StationId>(*run >> 32), .first_number = tick.first_row};
+    std::size_t row = 0;
+    for (; run != runs.end() && *run >> 32 == batch.station; ++run) {
+      for (row = static_cast<std::uint32_t>(*run); row < rows.size() && rows[row].station == batch.station; ++row) {
+        on_row(rows[row]);
+        ++batch.count;
+      }
+    }
+    batch.last_arrival = rows[row - 1].arrival;
+    batch.last_delivered = rows[row - 1].delivered;
+    on_batch(batch);
+  }
+}
+
+// As engine::deal() would deal its traffic_of(), with one copy and one parity check less.
+void deal(const FileTick& tick, const Network& network, engine::TickInput& input) {
+  const engine::BeaconSieve beacons(network);
+  std::uint32_t common = 0;
+  by_station(
+      tick,
+      [&](const Reception& row) {
+        const engine::Route route = engine::route_of(row, &beacons);
+        if (route.common) {
+          input.common.receptions.emplace_back(row).from_beacon = !route.lane;
+          ++common;
+        }
+        if (route.lane) {
+          std::vector<Reception>& lane = input.lanes[*route.lane];
+          lane.push_back(row);
+          engine::prefetch_line(lane.data() + std::min(lane.size() + 4, lane.capacity()));
+        }
+      },
+      [&](const engine::Batch& batch) {
+        input.common.batches.emplace_back(batch).count = std::exchange(common, 0);
+      });
+}
+
 }  // namespace
 
 engine::Traffic traffic_of(const FileTick& tick, const Network& network) {
-  const std::vector<Reception>& rows = tick.rows;
-  boost::unordered_flat_map<StationId, std::uint32_t> places(1024);
-  for (const Reception& row : rows) {
-    ++places[row.station];
-  }
   engine::Traffic traffic;
-  traffic.batches.reserve(places.size());
-  for (const auto& [station, count] : places) {
-    // From tick to tick the first row rises by at least the count, so no number is used twice.
-    traffic.batches.push_back({.station = station, .first_number = tick.first_row, .count = count});
-  }
-  std::ranges::sort(traffic.batches, {}, &engine::Batch::station);
-  std::uint32_t next = 0;
-  for (const engine::Batch& batch : traffic.batches) {
-    places[batch.station] = std::exchange(next, next + batch.count);
-  }
-  traffic.receptions.resize(rows.size());
-  for (const Reception& row : rows) {
-    traffic.receptions[places[row.station]++] = row;
-  }
-  for (engine::Batch& batch : traffic.batches) {
-    const Reception& last = traffic.receptions[places[batch.station] - 1];
-    batch.last_arrival = last.arrival;
-    batch.last_delivered = last.delivered;
-  }
+  traffic.receptions.reserve(tick.rows.size());
+  by_station(
+      tick, [&](const Reception& row) { traffic.receptions.push_back(row); },
+      [&](const engine::Batch& batch) { traffic.batches.push_back(batch); });
   engine::mark_beacons(network, traffic.receptions);
   return traffic;
 }
@@ -52,8 +83,7 @@ engine::Traffic traffic_of(const FileTick& tick, const Network& network) {
 TickOrder order_of(FileTick tick, const std::shared_ptr<const Network>& network) {
   TickOrder order{.tick = tick.tick, .network = network, .receptions = tick.rows.size()};
   order.deal = [network, tick = std::move(tick)](engine::TickInput& input) {
-    engine::deal(traffic_of(tick, *network), engine::LaneSet().set(), input,
-                 engine::sample_bits(*network));
+    deal(tick, *network, input);
   };
   return order;
 }
