@@ -71,3 +71,12 @@ Crystals wander faster than that lets the rate follow. The line runs through the
 | 30 | 97, 95, 98% | 83% |
 
 I chose 15.
+
+## Groups that drift apart
+
+In odd network 11005940, two groups of tied islands drifted 400 m apart in 10 s, while every pair between them read next to nothing. 92 reports were wrong.
+The 40 ns that a crossing allows the other parts was the cause. An island was in effect measured against the rest of its own group, and the result was filed against the other group.
+
+After the pairs, three or more islands are now fitted together from the same replies, with every offset free to 100 ns. A pair that is then still vaguer than 100 ns is not tied.
+That draw has no wrong report, and 94% in the ellipse for 82%. Six other draws with ties deliver the same as before, with up to 3 points more in the ellipse. The rule that unties changed none of the seven.
+A group of over 256 islands is left to its pairs, since the fit is dense.

@@ -10,6 +10,7 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11001001 | cd7a1667 | 4 | 92.3% | 11001469 and 11001510: far aircraft, 4 reports each. 11001050: a squawk taken for an altitude. 11001551: one Mode S report 1.9 km off, from untested fixes that agreed on a leap. |
 | 11002001 | a875c7f4 | 2 | 91.3% | 11002062: [a fault that only another region saw](../tests-that-age.md#two-regions). 11002599: [a loose tie by aircraft](../tests-that-age.md#loose-ties). |
 | 11003001 | dd6f631d | 2 | 93.4% | 11003552: a far aircraft with a faint echo. 11003820: [the map of echoes diverged](../errors-by-station.md#what-the-next-draws-showed). |
+| 11005001 | a27ea1f1 | 2 | 91.6% | 11005167: [a ghost in the paths](../errors-by-station.md#what-the-next-draws-showed). 11005940: [tied islands drifted apart](../traffic-ties.md#groups-that-drift-apart). |
 
 11001510, 11002810 and two draws with `--mode-ac-share 0.85` had [causes of their own](../errors-by-station.md), and pass now.
 

@@ -31,10 +31,12 @@ void by_station(const FileTick& tick, OnRow on_row, OnBatch on_batch) {
   boost::sort::pdqsort_branchless(runs.begin(), runs.end());
   for (auto run = runs.begin(); run != runs.end();) {
     // From tick to tick the first row rises by at least the count, so no number is used twice.
-    engine::Batch batch{.station = static_cast<StationId>(*run >> 32), .first_number = tick.first_row};
+    engine::Batch batch{.station = static_cast<StationId>(*run >> 32),
+                        .first_number = tick.first_row};
     std::size_t row = 0;
     for (; run != runs.end() && *run >> 32 == batch.station; ++run) {
-      for (row = static_cast<std::uint32_t>(*run); row < rows.size() && rows[row].station == batch.station; ++row) {
+      for (row = static_cast<std::uint32_t>(*run);
+           row < rows.size() && rows[row].station == batch.station; ++row) {
         on_row(rows[row]);
         ++batch.count;
       }

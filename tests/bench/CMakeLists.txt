@@ -71,6 +71,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.AFarAircraftIsNotReportedBehindItsTurn 11001510)
   wam_odd_test(OddNetworks.AFaintEchoDoesNotSpoilAFarAircraftsReports 11003552)
   wam_odd_test(OddNetworks.TheMapOfEchoesDoesNotDivergeAmongSixStations 11003820)
+  wam_odd_test(OddNetworks.TwoGroupsOfTiedIslandsDoNotDriftApart 11005940)
   wam_odd_test(OddNetworks.EllipsesThatWereFarTooSmallHold 9201218 9310182 10000132 10000266 11002818
                11002852)
   set_tests_properties(OddNetworks.EllipsesThatWereFarTooSmallHold

@@ -93,7 +93,7 @@ struct Calibrator::State {
     surveyed = std::make_shared<const Sites>(network);
     const bool edited = std::exchange(revision, network->revision) != network->revision;
     if (edited) {
-      timekeeper.crossings().clear();
+      timekeeper.crossings() = {};
       garbling.restart(*surveyed);
     }
     tiling = std::make_shared<const Tiling>(*network);

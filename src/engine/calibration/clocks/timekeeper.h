@@ -23,7 +23,7 @@ class Timekeeper {
             WallTime now);
 
   // For the next updates to tie islands by. They name stations by index, so an edit voids them.
-  [[nodiscard]] std::vector<Crossing>& crossings() { return crossings_; }
+  [[nodiscard]] Crossings& crossings() { return crossings_; }
 
   // Judges the transmissions that are complete. Returns whether update() should follow at once.
   [[nodiscard]] bool listen(Records& records, WallTime now);
@@ -57,7 +57,7 @@ class Timekeeper {
 
   UtcTie tie_;
   std::uint64_t sightings_ = 0;
-  std::vector<Crossing> crossings_;
+  Crossings crossings_;
   bool in_parts_ = true;
   bool urgent_ = true;
   std::uint32_t waiting_ = 0;  // Measurements since the last update that would let a station in.

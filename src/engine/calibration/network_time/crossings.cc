@@ -158,6 +158,22 @@ void add_crossings(const Solved& reply, std::vector<Crossing>& crossings) {
   }
 }
 
+SharedReply shared_reply(const Solved& reply) {
+  SharedReply shared;
+  shared.rows.reserve(reply.check.rows.size());
+  for (const CrossCheck::Row& row : reply.check.rows) {
+    shared.rows.push_back(
+        {std::nullopt, row.slope.cast<float>(), row.residual_m, static_cast<float>(row.weight)});
+  }
+  for (std::size_t i = 0; i < reply.members.size(); ++i) {
+    const Member& member = reply.members[i];
+    shared.rows[i].end = {member.arrival.station(), member.stamp};
+    shared.rows[i].residual_m -=
+        kLightMetresPerNs * to_ns(member.arrival.time() - reply.members.front().arrival.time());
+  }
+  return shared;
+}
+
 bool spans_parts(std::span<const ReplySample> reply, const Records& records, const Sites& sites) {
   std::optional<PartId> part;
   return std::ranges::any_of(reply, [&](const ReplySample& sample) {
@@ -174,7 +190,7 @@ bool spans_parts(std::span<const ReplySample> reply, const Records& records, con
 
 void find_crossings(std::span<const ReplySample> samples, const Records& records,
                     const ClockTable& table, const HeightMap& heights, Air air,
-                    std::vector<Crossing>& crossings) {
+                    Crossings& crossings) {
   each_reply(samples, kReplySpreadOverIslands, [&](std::span<const ReplySample> reply) {
     if (!spans_parts(reply, records, table.sites())) {
       return;
@@ -188,7 +204,8 @@ void find_crossings(std::span<const ReplySample> samples, const Records& records
         put_commonest_first(members, [](const Member& one) { return one.arrival.island(); });
     put_commonest_first(members.first(solved.home), [](const Member& one) { return one.part; });
     if (solve_at_home(solved, reply.front().altitude_ft * kMetresPerFoot, table, heights, air)) {
-      add_crossings(solved, crossings);
+      add_crossings(solved, crossings.pairs);
+      crossings.replies.push_back(shared_reply(solved));
     }
   });
 }

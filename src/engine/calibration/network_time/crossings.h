@@ -23,6 +23,12 @@ struct Crossing {
   struct End {
     StationIndex station = 0;
     StationTime stamp;
+
+    // By the station's present clock, which it must have.
+    [[nodiscard]] double ns_after(NetworkTime now, const Records& records) const {
+      const StationRecord& own = records.stations[station];
+      return own.adjusted->map.ns_after(now, stamp) - own.correction.bias_ns;
+    }
   };
   End from;
   End to;
@@ -30,9 +36,25 @@ struct Crossing {
   float variance_ns2 = 0;
 };
 
+// A reply that several parts have heard, linearised.
+struct SharedReply {
+  struct Row {
+    std::optional<Crossing::End> end;  // Empty for the height, which is last.
+    Eigen::Vector4f slope = Eigen::Vector4f::Zero();
+    double residual_m = 0;  // Less the way of light from the first row's time to its own.
+    float weight = 0;
+  };
+  std::vector<Row> rows;
+};
+
+struct Crossings {
+  std::vector<Crossing> pairs;
+  std::vector<SharedReply> replies;
+};
+
 // Appends those of `samples`, which are from ReplySampler. `table` is the one made from `records`.
 void find_crossings(std::span<const ReplySample> samples, const Records& records,
                     const ClockTable& table, const HeightMap& heights, Air air,
-                    std::vector<Crossing>& crossings);
+                    Crossings& crossings);
 
 }  // namespace wam::engine

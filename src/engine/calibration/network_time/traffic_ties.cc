@@ -7,6 +7,7 @@
 
 #include "engine/calibration/median_line.h"
 #include "engine/calibration/network_time/graph_fit.h"
+#include "engine/calibration/network_time/joint_tie.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -23,6 +24,7 @@ constexpr std::size_t kFewestToHold = 2;
 constexpr std::size_t kFewestToJoin = 6;
 constexpr double kAnyRateNsPerS = 1e6;
 constexpr std::size_t kMostToSearch = 16;
+constexpr std::size_t kMostFittedJointly = 256;  // The work goes by the cube.
 
 // By how much one island was late against another, some time ago.
 struct Point {
@@ -73,10 +75,7 @@ std::optional<Line> fit(std::span<const Point> points) {
 // For each pair of islands, how late the second is. Drops the crossings that are of no more use.
 std::map<GraphFit::Edge, std::vector<Point>> points_of(std::vector<Crossing>& crossings,
                                                        const Records& records, NetworkTime now) {
-  const auto time_ns = [&](const Crossing::End& end) {
-    const StationRecord& station = records.stations[end.station];
-    return station.adjusted->map.ns_after(now, end.stamp) - station.correction.bias_ns;
-  };
+  const auto time_ns = [&](const Crossing::End& end) { return end.ns_after(now, records); };
   std::erase_if(crossings, [&](const Crossing& crossing) {
     return !records.stations[crossing.from.station].adjusted ||
            !records.stations[crossing.to.station].adjusted ||
@@ -125,15 +124,33 @@ std::vector<Tie> choose_ties(const std::map<GraphFit::Edge, std::vector<Point>>&
   return chosen;
 }
 
+// Moves the islands of one `group` to where they fit together, and drops those of its `edges` that
+// the replies do not bear out.
+void check_jointly(std::span<const IslandId> group, std::span<const Island> islands,
+                   std::span<const SharedReply> replies, Records& records, NetworkTime now,
+                   std::vector<GraphFit::Edge>& edges) {
+  const JointTie joint = fit_jointly(group, replies, records, now);
+  for (Eigen::Index i = 1; i < std::ssize(group); ++i) {
+    shift(records, islands[group[i]], now, joint.late_ns[0] - joint.late_ns[i], 0);
+  }
+  const auto place = [&](IslandId id) {
+    return std::ranges::lower_bound(group, id) - group.begin();
+  };
+  std::erase_if(edges, [&](const GraphFit::Edge& edge) {
+    return std::ranges::binary_search(group, edge.first) &&
+           !joint.holds(place(edge.first), place(edge.second));
+  });
+}
+
 }  // namespace
 
-std::vector<Island> tie_by_traffic(std::span<const Island> islands,
-                                   std::vector<Crossing>& crossings, Records& records,
-                                   NetworkTime now) {
+std::vector<Island> tie_by_traffic(std::span<const Island> islands, Crossings& crossings,
+                                   Records& records, NetworkTime now) {
   std::vector<GraphFit::Edge> edges;
   std::vector<GraphFit::Difference> offsets;
   std::vector<GraphFit::Difference> rates;
-  for (const auto& [edge, line] : choose_ties(points_of(crossings, records, now), islands.size())) {
+  for (const auto& [edge, line] :
+       choose_ties(points_of(crossings.pairs, records, now), islands.size())) {
     edges.push_back(edge);
     offsets.push_back({line.late_ns, 1 / line.variance_ns2});
     rates.push_back({line.ns_per_s * 1e-9, 1 / line.variance_ns2});
@@ -144,14 +161,30 @@ std::vector<Island> tie_by_traffic(std::span<const Island> islands,
   const std::vector<double>& fast = graph.solve(rates);
 
   // The largest of those that are tied together comes first, and stays where it is.
+  std::map<GraphFit::Node, std::vector<IslandId>> groups;
+  for (GraphFit::Node id = 0; id < islands.size(); ++id) {
+    std::vector<IslandId>& group = groups[graph.root_of(id)];
+    group.push_back(id);
+    if (const IslandId leader = group.front(); leader != id) {
+      shift(records, islands[id], now, late_ns[leader] - late_ns[id], fast[leader] - fast[id]);
+    }
+  }
+  std::erase_if(crossings.replies, [&](const SharedReply& reply) {
+    const auto first = reply.rows.empty() ? std::nullopt : reply.rows.front().end;
+    return !first || !records.stations[first->station].adjusted ||
+           std::abs(first->ns_after(now, records)) >= to_ns(kOldestTie);
+  });
+  for (const auto& [root, group] : groups) {
+    if (group.size() > 2 && group.size() <= kMostFittedJointly) {
+      check_jointly(group, islands, crossings.replies, records, now, edges);
+    }
+  }
+
+  graph.plan(islands.size(), edges);
   std::vector<Island> tied(islands.size());
   std::map<GraphFit::Node, GraphFit::Node> leaders;
   for (GraphFit::Node id = 0; id < islands.size(); ++id) {
-    const GraphFit::Node leader = leaders.try_emplace(graph.root_of(id), id).first->second;
-    if (leader != id) {
-      shift(records, islands[id], now, late_ns[leader] - late_ns[id], fast[leader] - fast[id]);
-    }
-    tied[leader].take_in(islands[id]);
+    tied[leaders.try_emplace(graph.root_of(id), id).first->second].take_in(islands[id]);
   }
   std::erase_if(tied, [](const Island& island) { return island.stations.empty(); });
   number_islands(tied, records);

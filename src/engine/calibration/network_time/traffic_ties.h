@@ -14,7 +14,7 @@ namespace wam::engine {
 // Shifts each of `islands` that `crossings` tie to another, and returns the islands that are left,
 // largest first. Drops the crossings that are too old.
 [[nodiscard]] std::vector<Island> tie_by_traffic(std::span<const Island> islands,
-                                                 std::vector<Crossing>& crossings, Records& records,
+                                                 Crossings& crossings, Records& records,
                                                  NetworkTime now);
 
 }  // namespace wam::engine
