@@ -13,11 +13,11 @@ namespace wam::engine {
 
 class Clearance {
  public:
-  // `track` has just taken `fix`.
-  void on_fix(const TrackFilter& track, const Fix& fix);
+  // `track` has just taken `fix`, which the gate has weighed.
+  void on_fix(WallTime sent, const TrackEstimate& track, const Fix& fix);
 
-  // For a fix that `track` has yet to take. Empty if the gate must weigh it.
-  [[nodiscard]] std::optional<Risk> risk_of(const TrackFilter& track, WallTime sent,
+  // For a fix that the track has yet to take. Empty if the gate must weigh it.
+  [[nodiscard]] std::optional<Risk> risk_of(const Ecef& expected, WallTime sent,
                                             const Fix& fix) const;
 
   template <class Self>

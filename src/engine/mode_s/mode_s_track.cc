@@ -204,7 +204,9 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
     filter_.doubt(kDraggedM, kDraggedMPerS);
   }
   filter_.update(reply.sent, reply.fix);
-  clearance_.on_fix(filter_, reply.fix);
+  if (reply.fix.risk && reply.fix.risk->was_weighed) {
+    clearance_.on_fix(filter_.time(), filter_.estimate(), reply.fix);
+  }
   if (seconds >= 0 && filter_.fixes() > kYoungFixes &&
       level_m(filter_.position_at(reply.sent), expected) > reach_m) {
     jumped_at_ = reply.sent;

@@ -56,7 +56,8 @@ class ModeSTrack {
 
   // The risk of a fix that the track bears out, and that will give no report.
   [[nodiscard]] std::optional<Risk> vouch_for(WallTime sent, const Fix& fix) const {
-    return cadence_.due(sent, airspace_) ? std::nullopt : clearance_.risk_of(filter_, sent, fix);
+    return cadence_.due(sent, airspace_) ? std::nullopt
+                                         : clearance_.risk_of(filter_.position_at(sent), sent, fix);
   }
 
   // The distance from the prediction to the fix, as a share of what the aircraft could have flown.
