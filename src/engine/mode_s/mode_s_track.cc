@@ -60,6 +60,17 @@ double level_m(const Ecef& a, const Ecef& b) {
   return std::sqrt(std::max(0.0, apart_m.squaredNorm() - vertical_m2));
 }
 
+// A drag of the clocks has gone into a track's velocity by the time that it shows.
+bool clocks_changed_since(WallTime time, const Context& context, const SolvedReply& reply) {
+  const ClockErrors* const errors = context.clock_errors();
+  if (errors == nullptr || errors->upheavals.empty()) {
+    return false;
+  }
+  Report report;
+  reply.witnesses.describe(reply.fix, report);
+  return errors->discredits(time, report.stations);
+}
+
 }  // namespace
 
 std::array<float, 3> floats(const Eigen::Vector3d& vector) {
@@ -187,7 +198,11 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
   const double seconds = to_seconds(reply.sent - filter_.time());
   const double reach_m = kJumpM + seconds * std::sqrt(filter_.velocity_variance()) +
                          0.5 * kSteepTurnMPerS2 * maths::square(seconds);
-  filter_.update(reply.sent, reply.fix);
+  if (seconds > 0 && clocks_changed_since(filter_.time(), context, reply)) {
+    filter_ = {reply.sent, reply.fix};
+  } else {
+    filter_.update(reply.sent, reply.fix);
+  }
   if (seconds >= 0 && filter_.fixes() > kYoungFixes &&
       level_m(filter_.position_at(reply.sent), expected) > reach_m) {
     jumped_at_ = reply.sent;

@@ -49,6 +49,13 @@ bool ClockErrors::can_step_together(std::span<const StationId> stations) const {
   return count_among(stations, on_gnss) > 1;
 }
 
+bool ClockErrors::discredits(WallTime time, std::span<const StationId> stations) const {
+  return std::ranges::any_of(stations, [&](StationId station) {
+    const auto upheaval = upheavals.find(station);
+    return upheaval != upheavals.end() && time < upheaval->second;
+  });
+}
+
 void ClockErrors::add_to(Exposure& exposure, const Fix& fix, std::span<const StationId> stations,
                          const Sites& sites) const {
   if ((misfits_by_more_than_one(fix) && can_step_together(stations)) ||

@@ -2,6 +2,7 @@
 // are few, what is left of them is just the pattern that moves a fix and leaves no residual.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -28,8 +29,12 @@ struct ClockErrors {
   // Both rise. The first are those that one spoofer can step, whatever times them now.
   std::vector<StationId> on_gnss;
   std::vector<StationId> may_have_stepped;
+  // When the stations' clocks were last measured anew, if that is recent.
+  std::map<StationId, WallTime> upheavals;
 
   [[nodiscard]] bool can_step_together(std::span<const StationId> stations) const;
+  // Whether fixes from before `time` may be by clocks that have been found wrong since.
+  [[nodiscard]] bool discredits(WallTime time, std::span<const StationId> stations) const;
   // `exposure` has a row for each of `stations`, from which `fix` was solved.
   void add_to(Exposure& exposure, const Fix& fix, std::span<const StationId> stations,
               const Sites& sites) const;

@@ -340,6 +340,12 @@ void ClockRegion::count_jolts() {
   }
 }
 
+bool ClockRegion::was_dragged() const {
+  return is_recovering() && std::ranges::any_of(members(), [&](const ClockMember& each) {
+    return each.strayed_at <= upheaval_at_ && upheaval_at_ - each.strayed_at < kHeldTogether;
+  });
+}
+
 bool ClockRegion::may_have_stepped(std::size_t member) const {
   return stepped_at_ - upheaval_at_ < kStepLingersFor && !members()[member].piece;
 }

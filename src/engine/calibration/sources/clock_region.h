@@ -39,6 +39,9 @@ class ClockRegion {
   [[nodiscard]] RegionTime epoch() const { return belief_.epoch; }
   // When it last had to measure all its clocks anew.
   [[nodiscard]] WallTime upheaval_at() const { return upheaval_at_; }
+  [[nodiscard]] bool is_recovering() const { return stepped_at_ - upheaval_at_ < 10s; }
+  // Its clocks had been off for long enough before that to mislead tracks.
+  [[nodiscard]] bool was_dragged() const;
   // Clocks here have just stepped, and that one has not been measured since.
   [[nodiscard]] bool may_have_stepped(std::size_t member) const;
   [[nodiscard]] double apart_ns2(std::size_t one, std::size_t other) const {

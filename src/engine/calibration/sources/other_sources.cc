@@ -165,6 +165,7 @@ void OtherSources::study(Records& records, const ClockTable& table, Air air, Wal
 void OtherSources::publish(ClockErrors errors) {
   errors.on_gnss.clear();
   errors.may_have_stepped.clear();
+  errors.upheavals.clear();
   for (const Seats& seats : seats_) {
     if (seats.empty()) {
       continue;
@@ -174,6 +175,9 @@ void OtherSources::publish(ClockErrors errors) {
       continue;
     }
     errors.on_gnss.push_back(member.id);
+    if (const ClockRegion& home = regions_[seats.front().region]; home.was_dragged()) {
+      errors.upheavals[member.id] = home.upheaval_at();
+    }
     if (regions_[seats.front().region].may_have_stepped(seats.front().member)) {
       errors.may_have_stepped.push_back(member.id);
     }

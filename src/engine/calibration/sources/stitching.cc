@@ -237,10 +237,9 @@ float with_margin_m2(double ns2) {
   return static_cast<float>(kClockErrorMargin * ns2 * square(kLightMetresPerNs));
 }
 
-ClockErrors::Piece errors_of(const ClockRegion& region, std::uint16_t piece, WallTime now) {
+ClockErrors::Piece errors_of(const ClockRegion& region, std::uint16_t piece) {
   // The first replies after an upheaval were placed by clocks that were far off.
-  constexpr Duration kRoughFor = 10s;
-  const double roughness = now - region.upheaval_at() < kRoughFor ? 2 : 1;
+  const double roughness = region.is_recovering() ? 2 : 1;
   ClockErrors::Piece errors;
   std::vector<std::size_t> members;
   for (std::size_t member = 0; member < region.members().size(); ++member) {
@@ -304,7 +303,7 @@ Stitched stitch(const Stitching& input, std::span<const Island> by_beacons, Reco
       islands[graph.root_of(reading.node)].stations.push_back(index);
       errors.homes.push_back({station.id, reading.node, with_margin_m2(member->offset_ns2)});
       if (ClockErrors::Piece& piece = errors.pieces[reading.node]; piece.stations.empty()) {
-        piece = errors_of(*reading.region, member->piece.value(), input.tick_time);
+        piece = errors_of(*reading.region, member->piece.value());
       }
     } else if (station.adjusted) {
       station.source = TimeSource::kBeacon;
