@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
+#include <cmath>
+#include <ranges>
 
+#include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -13,6 +16,25 @@ using Piece = std::vector<std::size_t>;  // Rising.
 
 // Clocks are of one piece if their difference is known to this.
 constexpr double kLinkNs = 70;
+
+// A timing receiver strays 25 ns in 300 s. A hobby crystal's rate strays 7 ns/s in 1 s, and ages.
+constexpr double kOffsetWanderNs2PerS = 2;
+constexpr double kRateWanderNs2PerS3 = 100;
+
+// The region's time measures ranges, and 10 ppm is 1 m in 100 km. The maps are anchored at the
+// epoch.
+void keep_the_median_rate(std::span<ClockMember> members) {
+  constexpr double kFarOffRate = 2e-6;
+  std::vector<double> rates;
+  for (const ClockMember& member : members | std::views::filter(&ClockMember::is_known)) {
+    rates.push_back(member.map.value().rate);
+  }
+  if (const double usual = median(rates); std::abs(usual) > kFarOffRate) {
+    for (ClockMember& member : members | std::views::filter(&ClockMember::is_known)) {
+      member.map.value().rate = (member.map.value().rate - usual) / (1 + usual);
+    }
+  }
+}
 
 // Largest first.
 std::vector<Piece> pieces_of(const ClockBelief& belief) {
@@ -55,6 +77,20 @@ void ClockBelief::loosen(std::size_t member, const JointFilter::Spread& by) {
     own.measured = {};
     own.borne_out_at = {};
   }
+}
+
+void ClockBelief::advance(Duration step) {
+  epoch = epoch + step;
+  std::vector<JointFilter::Spread> wander;
+  for (ClockMember& member : members) {
+    wander.push_back({member.map ? kOffsetWanderNs2PerS : 0,
+                      member.map && !member.is_held ? kRateWanderNs2PerS3 : 0});
+    if (std::optional<RegionMap>& map = member.map) {
+      map->anchor_at(map->from - round_ns(map->ns_after(epoch, map->from) / (1 + map->rate)));
+    }
+  }
+  filter.advance(to_seconds(step), wander);
+  keep_the_median_rate(members);
 }
 
 void ClockBelief::admit(std::size_t member, const RegionMap& map) {

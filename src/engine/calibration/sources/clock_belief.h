@@ -28,6 +28,7 @@ struct ClockBelief {
     return filter.variance_ns2(one, {&other, 1});
   }
 
+  void advance(Duration step);
   void admit(std::size_t member, const RegionMap& map);
   void loosen(std::size_t member, const JointFilter::Spread& by);
 

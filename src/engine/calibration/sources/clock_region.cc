@@ -18,9 +18,6 @@ using Spread = JointFilter::Spread;
 
 // A cable of up to 1 µs, which nobody has measured.
 constexpr Spread kCable{600 * 600, 0};
-// A timing receiver strays 25 ns in 300 s. A hobby crystal's rate strays 7 ns/s in 1 s, and ages.
-constexpr double kOffsetWanderNs2PerS = 2;
-constexpr double kRateWanderNs2PerS3 = 100;
 
 // These bound the work for each station. A small region can afford more replies, and needs them.
 constexpr Duration kSampleGapForEachMember = 3ms;
@@ -43,7 +40,6 @@ constexpr Duration kDistrustFor = 20s;
 constexpr float kLeanGain = 1.0F / 8;
 constexpr float kMostLean = 1.5;
 constexpr double kMostCountedSigmas = 4;
-constexpr double kMostFittingSigmas = 3;
 constexpr float kMostScatter = 4;
 constexpr float kNoiseMemory = 500;
 constexpr double kLeastNoiseNs = 15;
@@ -61,29 +57,18 @@ constexpr Duration kHeldTogether = 10s;
 // A station or an aircraft counts for two at most, so no one of them is enough.
 constexpr int kMostJoltsOfOne = 2;
 constexpr int kJoltsForAnUpheaval = 3;
+// Where echoes spoil so many of the replies, it takes one more.
+constexpr float kMisfitShareForAJolt = 0.08F;
+constexpr float kMisfitMemory = 300;
 constexpr Duration kJoltCountsFor = 3s;
 constexpr Spread kAnyAttack{kJustFound.offset_ns2, 1000 * 1000};
 // By then no beacon's measurement from before a step is in use.
 constexpr Duration kStepLingersFor = 3s;
 constexpr Duration kRoughFor = 10s;
+// By the first, a drag has grown past doubt.
+constexpr Duration kShortestRetrial = 2s;
+constexpr Duration kLongestRetrial = 20s;
 constexpr std::uint32_t kMostFailures = 200;
-
-bool is_known(const ClockMember& member) { return member.map.has_value(); }
-
-// The region's time measures ranges, and 10 ppm is 1 m in 100 km. The maps are anchored at the
-// epoch.
-void keep_the_median_rate(std::span<ClockMember> members) {
-  constexpr double kFarOffRate = 2e-6;
-  std::vector<double> rates;
-  for (const ClockMember& member : members | std::views::filter(is_known)) {
-    rates.push_back(member.map.value().rate);
-  }
-  if (const double usual = median(rates); std::abs(usual) > kFarOffRate) {
-    for (ClockMember& member : members | std::views::filter(is_known)) {
-      member.map.value().rate = (member.map.value().rate - usual) / (1 + usual);
-    }
-  }
-}
 
 void note_aircraft(ClockMember& member, Address aircraft, WallTime now) {
   std::erase_if(member.aircraft, [&](const auto& each) { return each.first == aircraft; });
@@ -150,22 +135,11 @@ void ClockRegion::follow_records(const Input& input) {
 // The epoch keeps up with the replies, however the region's time runs against the ticks'.
 void ClockRegion::advance(WallTime now) {
   const Duration elapsed = now - std::exchange(stepped_at_, now);
-  if (std::ranges::none_of(members(), is_known)) {
+  if (std::ranges::none_of(members(), &ClockMember::is_known)) {
     belief_.epoch = RegionTime{now.ns};
     return;
   }
-  const Duration step = elapsed + std::clamp(std::exchange(behind_, {}) / 4, -elapsed, elapsed);
-  belief_.epoch = belief_.epoch + step;
-  std::vector<Spread> wander;
-  for (ClockMember& member : belief_.members) {
-    wander.push_back({member.map ? kOffsetWanderNs2PerS : 0,
-                      member.map && !member.is_held ? kRateWanderNs2PerS3 : 0});
-    if (std::optional<RegionMap>& map = member.map) {
-      map->anchor_at(map->from - round_ns(map->ns_after(epoch(), map->from) / (1 + map->rate)));
-    }
-  }
-  belief_.filter.advance(to_seconds(step), wander);
-  keep_the_median_rate(belief_.members);
+  belief_.advance(elapsed + std::clamp(std::exchange(behind_, {}) / 4, -elapsed, elapsed));
 }
 
 void ClockRegion::start_by_gnss(WallTime now) {
@@ -295,7 +269,7 @@ void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial, 
   const WallTime now = stepped_at_;
   for (std::size_t row = 0; row < stamps.size(); ++row) {
     ClockMember& own = belief_.members[stamps[row].station];
-    if (trial.jolted[row] && own.source == ClockSource::kGnss &&
+    if (trial.jolted[row] && own.piece && own.source == ClockSource::kGnss &&
         now - own.borne_out_at < kLongSound && now - own.upset_at > kLongSound) {
       own.jolts = own.jolts > 0 && own.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor)
                       ? kMostJoltsOfOne
@@ -340,9 +314,48 @@ void ClockRegion::count_jolts() {
     jolts += std::max(each.drifted_at > since ? kMostJoltsOfOne : 0,
                       each.jolted_at > since ? int{each.jolts} : 0);
   }
-  if (jolts >= kJoltsForAnUpheaval) {
+  if (jolts >= kJoltsForAnUpheaval + static_cast<int>(misfit_share_ / kMisfitShareForAJolt)) {
+    if (is_mostly_held() && std::ranges::max(members(), {}, &ClockMember::drifted_at).drifted_at <= since) {
+      begin_retrial(since);
+    }
     measure_all_anew();
   }
+}
+
+void ClockRegion::begin_retrial(WallTime since) {
+  retrial_ = {belief_};
+  for (const auto& [address, seen] : aircraft_) {
+    if (seen.misfits > 0) {
+      retrial_->misfits.insert({address, std::nullopt});
+    }
+  }
+  for (std::uint32_t index = 0; index < members().size(); ++index) {
+    ClockMember& member = retrial_->belief.members[index];
+    if (std::exchange(member.jolts, 0) > 0 && member.jolted_at > since) {
+      retrial_->misfits.insert({member.jolted_by, index});
+    }
+  }
+}
+
+void ClockRegion::retry(const Input& input) {
+  const Duration since = input.now - upheaval_at_;
+  if (!retrial_ || since > kLongestRetrial || !retrial_->follow(belief_)) {
+    retrial_.reset();
+    return;
+  }
+  for (const Bundle& reply : input.replies) {
+    retrial_->hear(reply, input.table, input.air);
+  }
+  if (since >= kShortestRetrial && retrial_->misfits.empty()) {
+    belief_ = std::move(retrial_->belief);
+    retrial_.reset();
+    upheaval_at_ = {};
+  }
+}
+
+bool ClockRegion::is_mostly_held() const {
+  return 2 * std::ranges::count_if(members(), &ClockMember::is_held) >
+         std::ranges::count_if(members(), [](const ClockMember& each) { return each.piece.has_value(); });
 }
 
 bool ClockRegion::is_recovering() const { return stepped_at_ - upheaval_at_ < kRoughFor; }
@@ -350,11 +363,8 @@ bool ClockRegion::is_recovering() const { return stepped_at_ - upheaval_at_ < kR
 // The first replies after an upheaval are placed by clocks that are far off. And clocks that follow
 // a few aircraft take on the errors that those repeat.
 double ClockRegion::roughness() const {
-  const auto in_use = std::ranges::count_if(
-      members(), [](const ClockMember& each) { return each.piece.has_value(); });
-  const bool is_held = 2 * std::ranges::count_if(members(), &ClockMember::is_held) > in_use;
   const double by_few =
-      is_held ? 1 : kAircraftToFollowBy / std::max(static_cast<double>(aircraft_.size()), 1.0);
+      is_mostly_held() ? 1 : kAircraftToFollowBy / std::max(static_cast<double>(aircraft_.size()), 1.0);
   return std::max<double>(by_few, is_recovering() ? 2 : 1);
 }
 
@@ -407,7 +417,7 @@ std::vector<Stamp> ClockRegion::wanted_stamps(const Bundle& reply, Address aircr
            std::max(is_calm ? kSampleGapForEachMember * std::ssize(members()) : 0s,
                     kLeastSampleGap);
   };
-  const auto has_clock = [&](const Stamp& stamp) { return is_known(members()[stamp.station]); };
+  const auto has_clock = [&](const Stamp& stamp) { return members()[stamp.station].is_known(); };
   if (std::ranges::none_of(reply.stamps, [&](const Stamp& stamp) {
         return has_clock(stamp) && due_at(stamp) <= reply.came;
       })) {
@@ -466,6 +476,9 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
   for (const Stamp& stamp : stamps) {
     belief_.members[stamp.station].sampled_at = reply.came;
   }
+  const float misfit = trial == nullptr || trial->jolted.any() ? 1 : 0;
+  if (aircraft_.contains(aircraft) && reply.came - aircraft_[aircraft].fitted_at < kTogether && (trial || std::get<NoTrial>(tried) != NoTrial::kSaysNothing))
+  misfit_share_ += (misfit - misfit_share_) / kMisfitMemory;
   if (trial == nullptr) {
     note_no_place(stamps, std::get<NoTrial>(tried), aircraft, reply.came);
     return;
@@ -512,7 +525,8 @@ std::vector<Stamp> ClockRegion::step(const Input& input) {
       Duration{now.ns} / kSlowChores != Duration{stepped_at_.ns} / kSlowChores;
   follow_records(input);
   advance(now);
-  if (failures_ > kMostFailures || std::ranges::count_if(members(), is_known) < 2) {
+  retry(input);
+  if (failures_ > kMostFailures || std::ranges::count_if(members(), &ClockMember::is_known) < 2) {
     start_by_gnss(now);
   }
   std::vector<Stamp> borne_out;

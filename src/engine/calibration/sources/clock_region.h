@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "engine/calibration/sources/clock_finder.h"
-#include "engine/calibration/sources/reply_trial.h"
+#include "engine/calibration/sources/retrial.h"
 
 namespace wam::engine {
 
@@ -51,7 +51,7 @@ class ClockRegion {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.belief_, self.finder_, self.stepped_at_, self.behind_, self.aircraft_,
-                    self.upheaval_at_, self.failures_);
+                    self.upheaval_at_, self.failures_, self.retrial_, self.misfit_share_);
   }
 
  private:
@@ -61,6 +61,7 @@ class ClockRegion {
     std::uint8_t misfits = 0;  // Its replies since, that fitted no place on GNSS clocks.
   };
 
+  [[nodiscard]] bool is_mostly_held() const;
   void follow_records(const Input& input);
   void advance(WallTime now);
   void start_by_gnss(WallTime now);
@@ -78,6 +79,8 @@ class ClockRegion {
                      WallTime came);
   void count_jolts();
   void measure_all_anew();
+  void begin_retrial(WallTime since);
+  void retry(const Input& input);
 
   ClockBelief belief_;
   ClockFinder finder_;
@@ -85,6 +88,8 @@ class ClockRegion {
   Duration behind_{};  // The epoch, behind the last reply.
   std::map<Address, Seen> aircraft_;
   WallTime upheaval_at_;
+  std::optional<Retrial> retrial_;
+  float misfit_share_ = 0;  // Of the replies of aircraft that fit otherwise.
   std::uint32_t failures_ = 0;  // Replies that fitted nothing, less those that did.
 };
 

@@ -70,7 +70,8 @@ class JointFilter {
     double rate_ns2_per_s2 = 0;
   };
 
-  explicit JointFilter(std::size_t clocks = 0);
+  JointFilter() : JointFilter(0) {}
+  explicit JointFilter(std::size_t clocks);
   // For other clocks. `from` gives the present place of each that is here already.
   [[nodiscard]] JointFilter rearranged(std::span<const std::optional<std::size_t>> from) const;
 

@@ -57,10 +57,15 @@ struct ClockMember {
   double height_m = 0;
   std::vector<std::size_t> nearest;  // All other members.
 
+  [[nodiscard]] bool is_known() const { return map.has_value(); }
   [[nodiscard]] bool trusts_gnss(WallTime now) const {
     return source == ClockSource::kGnss && now >= distrusted_until;
   }
 
+  template <class Self>
+  static auto unsaved(Self& self) {
+    return std::tie(self.index, self.source, self.height_m, self.nearest);
+  }
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.id, self.position, self.map, self.is_held, self.noise_ns2,

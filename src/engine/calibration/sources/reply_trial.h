@@ -12,6 +12,8 @@
 
 namespace wam::engine {
 
+constexpr double kMostFittingSigmas = 3;
+
 // A row for each stamp, and then one for the altitude.
 struct Trial {
   Equations equations;
