@@ -8,6 +8,7 @@
 #include "engine/calibration/order_statistics.h"
 #include "engine/calibration/reply_sampler.h"
 #include "engine/calibration/sources/beacon_evidence.h"
+#include "engine/dbg.h" //DBG
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -209,7 +210,7 @@ void ClockRegion::choose_held(WallTime now) {
     ClockMember& member = belief_.members[index];
     if (!member.map || !member.trusts_gnss(now)) {
       if (std::exchange(member.is_held, false)) {
-        belief_.loosen(index, kUnseenDrag);
+        belief_.loosen(index, {kUnseenDrag.offset_ns2, square(TUNE("UD", 300))});
       }
       continue;
     }
@@ -219,6 +220,7 @@ void ClockRegion::choose_held(WallTime now) {
       member.is_held = false;
       continue;
     }
+    if (TUNE("RATE", 1000) && to_seconds(now - upheaval_at_) < TUNE("FREE", 20)) continue;
     const auto held = std::ranges::find_if(members(), &ClockMember::is_held);
     if (!member.is_held && held != members().end()) {
       Equations equations =
@@ -265,16 +267,19 @@ void ClockRegion::strike(std::size_t member, std::span<const Stamp> among, Addre
 void ClockRegion::upset(std::size_t member, const Spread& by) {
   const WallTime now = stepped_at_;
   ClockMember& own = belief_.members[member];
+  DBG(now, "UPSET %u by %.0f held %d", own.id, sqrt(by.offset_ns2), own.is_held); //DBG
   if (now - std::exchange(own.upset_at, now) > kLongSound) {
     own.upset_since = now;
     own.strayed_at = now - own.borne_out_at < kLongSound ? now : own.strayed_at;
   }
   own.distrusted_until = now + kDistrustFor;
-  own.is_held = false;
+  const bool was_held = std::exchange(own.is_held, false);
   belief_.loosen(member, by);
   if (std::ranges::count_if(members(), [&](const ClockMember& each) {
-        return each.strayed_at > std::max(upheaval_at_, now - kTogether);
-      }) >= kUpsetsForAnUpheaval) {
+        return each.strayed_at > std::max(upheaval_at_, now - (was_held ? 1s*(int)TUNE("TG", 10) : kTogether));
+      }) >= kUpsetsForAnUpheaval || std::ranges::count_if(members(), [&](const ClockMember& each) {
+        return each.upset_at > std::max(upheaval_at_, now - kTogether);
+      }) >= TUNE("ANY", 3)) {
     measure_all_anew(by.rate_ns2_per_s2);
   }
 }
@@ -287,17 +292,22 @@ void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial) 
     ClockMember& own = belief_.members[stamps[row].station];
     if (trial.jolted[row] && own.source == ClockSource::kGnss &&
         now - own.borne_out_at < kLongSound && now - own.upset_at > kLongSound) {
-      own.jolts = own.jolts > 0 && own.jolted_at > upheaval_at_ ? 2 : 1;
+      own.jolts = std::min((own.jolted_at > upheaval_at_ ? own.jolts : 0) + 1, 2.F);
       own.jolted_at = now;
     }
   }
-  int jolts = 0;
-  for (const ClockMember& each : members()) {
-    jolts += each.jolted_at > std::max(upheaval_at_, now - kJoltCountsFor) ? each.jolts : 0;
-  }
-  if (jolts >= kJoltsForAnUpheaval) {
+  if (jolts() >= TUNE("JA", 2.2) + TUNE("JU", 12) * usual_jolts_) {
     measure_all_anew(square(kUnseenDragNsPerS));
   }
+}
+
+float ClockRegion::jolts() const {
+  float jolts = 0;
+  for (auto& [a, seen] : aircraft_) jolts += std::max(seen.jolts - TUNE("SK", 1), 0.0);
+  for (const ClockMember& each : members()) {
+    jolts += each.jolted_at > std::max(upheaval_at_, stepped_at_ - kJoltCountsFor) ? each.jolts : 0;
+  }
+  return jolts;
 }
 
 bool ClockRegion::may_have_stepped(std::size_t member) const {
@@ -306,10 +316,13 @@ bool ClockRegion::may_have_stepped(std::size_t member) const {
 
 void ClockRegion::measure_all_anew(double rate_ns2_per_s2) {
   upheaval_at_ = stepped_at_;
+  DBG(stepped_at_, "UPHEAVAL %.2f", usual_jolts_); //DBG
   for (auto& [address, seen] : aircraft_) {
     seen.counted_at = {};
+    seen.jolts = 0;
   }
   for (std::size_t each = 0; each < members().size(); ++each) {
+    if (TUNE("RATE", 1000)) { rate_ns2_per_s2 = square(TUNE("RATE", 1000)); belief_.members[each].is_held = false; }
     belief_.loosen(each, {kJustFound.offset_ns2, members()[each].is_held ? 0 : rate_ns2_per_s2});
   }
 }
@@ -404,6 +417,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
   for (const Stamp& stamp : stamps) {
     belief_.members[stamp.station].sampled_at = reply.came;
   }
+  if (TUNE("DBG",0)) { std::string t; for (int r = 0; r < std::ssize(stamps); ++r) { auto& m = members()[stamps[r].station]; char b[99]; snprintf(b, 99, " %u%s%s:%.1f/%.0f", m.id, m.is_held?"h":"", m.piece?"":"?", trial? (trial->wild[r]?99:trial->plain.sigmas(r)):0., trial?std::min(9999.,sqrt(trial->plain.variance(r))):0.); t += b; } DBG(reply.came, "%06X %d%s", aircraft, trial?-1:(int)std::get<NoTrial>(tried), t.c_str()); } //DBG
   if (trial == nullptr) {
     // An altitude that has only just become false is as likely to be a clock that has.
     const NoTrial reason = std::get<NoTrial>(tried);
@@ -411,6 +425,11 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
         (reason == NoTrial::kFalseAltitude &&
          reply.came - aircraft_[aircraft].fitted_at < kTogether)) {
       ++failures_;
+      if (TUNE("UNEX", 1) && reply.came - aircraft_[aircraft].fitted_at < kTogether && 3*std::ranges::count_if(stamps, [&](const Stamp& s) { return members()[s.station].piece.has_value() && members()[s.station].source == ClockSource::kGnss; }) >= 2*std::ssize(stamps)) {
+        Seen& seen = aircraft_[aircraft];
+        seen.jolts = std::min<int>(seen.jolts + 1, 2 + TUNE("SK", 1));
+        note_jolts({}, {});
+      }
       for (const Stamp& stamp : stamps) {
         strike(stamp.station, stamps, aircraft, members()[stamp.station].piece ? 0.5F : 0);
       }
@@ -419,6 +438,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
   }
   failures_ -= std::min(failures_, 2U);
   aircraft_[aircraft].fitted_at = reply.came;
+  aircraft_[aircraft].jolts = 0;
   if (is_news(stamps, aircraft, reply.came)) {
     belief_.learn(trial->equations, trial->innovation);
   }
@@ -433,7 +453,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
     } else if (trial->plain.variance(row) < square(kTellingNs) + 2 * member.noise_ns2) {
       member.strikes = std::max(member.strikes - kForgivenByAFit, 0.0F);
       member.misfits = 0;
-      member.jolts = 0;
+      member.jolts *= TUNE("JF", .6);
       member.borne_out_at = input.now;
       member.measured.note(stamp.arrival());
       borne_out.push_back(stamp);
@@ -443,6 +463,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
       watch(stamp.station, trial->plain, row);
     }
   }
+  usual_jolts_ += ((trial->jolted.any() ? 1 : 0) - usual_jolts_) / 200;
   if (trial->jolted.any()) {
     note_jolts(stamps, *trial);
   }
@@ -472,6 +493,7 @@ std::vector<Stamp> ClockRegion::step(const Input& input) {
   }
   belief_.settle();
   choose_held(now);
+  if (TUNE("DBG",0) && is_slow_turn) { std::string t; for (auto& m : members()) if (m.piece) { char b[99]; snprintf(b, 99, " %u%s:%.0f~%.0f,%.0f~%.0f,n%.0f", m.id, m.is_held?"h":"", -m.map->ns_after(epoch(), StationTime{epoch().ns}), sqrt(m.offset_ns2), -m.map->rate*1e9, sqrt(m.rate_ns2_per_s2), sqrt(m.noise_ns2)); t += b; } DBG(now, "ST%s", t.c_str()); } //DBG
   return borne_out;
 }
 

@@ -55,6 +55,7 @@ class ClockRegion {
   struct Seen {
     WallTime fitted_at;
     WallTime counted_at;  // When it last went into the filter.
+    std::uint8_t jolts = 0;
   };
 
   void follow_records(const Input& input);
@@ -70,6 +71,7 @@ class ClockRegion {
   void strike(std::size_t member, std::span<const Stamp> among, Address aircraft, float weight);
   void upset(std::size_t member, const JointFilter::Spread& by);
   void note_jolts(std::span<const Stamp> stamps, const Trial& trial);
+  [[nodiscard]] float jolts() const;
   void measure_all_anew(double rate_ns2_per_s2);
 
   ClockBelief belief_;
@@ -78,6 +80,7 @@ class ClockRegion {
   Duration behind_{};  // The epoch, behind the last reply.
   std::map<Address, Seen> aircraft_;
   WallTime upheaval_at_;
+  float usual_jolts_ = 0.1;
   std::uint32_t failures_ = 0;  // Replies that fitted nothing, less those that did.
 };
 

@@ -46,7 +46,7 @@ struct ClockMember {
   float strikes = 0;
   Address struck_by = 0;
   std::uint8_t misfits = 0;  // Replies in a row that it may have spoilt.
-  std::uint8_t jolts = 0;    // Those of them that no noise explains, after it had long been sound.
+  float jolts = 0;    // Those of them that no noise explains, after it had long been sound.
   WallTime jolted_at;
 
   // These follow from the network, and are not saved.

@@ -5,6 +5,7 @@
 
 #include "engine/solving/limits.h"
 #include "engine/solving/solver.h"
+#include "engine/dbg.h" //DBG
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -40,7 +41,7 @@ int worst_row(const Innovation& innovation, int rows) {
 std::bitset<kMostRows> jolted_rows(Innovation rest, int rows) {
   std::bitset<kMostRows> jolted;
   for (int row = worst_row(rest, rows);
-       rest.spare() > 0 && std::abs(rest.sigmas(row)) > kJoltSigmas; row = worst_row(rest, rows)) {
+       rest.spare() > 0 && std::abs(rest.sigmas(row)) > TUNE("JS", kJoltSigmas); row = worst_row(rest, rows)) {
     rest.leave_out(row);
     jolted.set(row);
   }
@@ -122,7 +123,7 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
                                flight_time_ns(range_m, member.height_m, vertical.height_m, air);
     // The last is what a straight line misses of the range, if the place is off.
     equations.variances[row] =
-        member.noise_ns2 + square(echo.sigma_ns) + square(place_m2 / range_m / kLightMetresPerNs);
+        member.noise_ns2 + square(echo.sigma_ns) + square(TUNE("NL",1) * place_m2 / range_m / kLightMetresPerNs);
     equations.own.row(row) << 1, away_m.transpose() / (range_m * kLightMetresPerNs);
   }
   const HeightTerms weather = weather_at(fix.position_ecef_m);

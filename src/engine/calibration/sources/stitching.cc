@@ -8,6 +8,7 @@
 #include "engine/calibration/network_time/crossings.h"
 #include "engine/calibration/network_time/graph_fit.h"
 #include "engine/calibration/order_statistics.h"
+#include "engine/dbg.h" //DBG
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -301,6 +302,7 @@ Stitched stitch(const Stitching& input, std::span<const Island> by_beacons, Reco
       errors.homes.push_back({station.id, reading.node, with_margin_m2(member->offset_ns2)});
       if (ClockErrors::Piece& piece = errors.pieces[reading.node]; piece.stations.empty()) {
         piece = errors_of(*reading.region, member->piece.value());
+        if (input.tick_time - reading.region->upheaval_at() < 10s) for (float& d : piece.differences_m2) d *= TUNE("MG", 1);
       }
     } else if (station.adjusted) {
       station.source = TimeSource::kBeacon;
