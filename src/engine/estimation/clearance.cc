@@ -23,9 +23,9 @@ constexpr double kMostCoarserHeight = 1.5;
 // The next fix may well do better, and should not take that on.
 constexpr double kDoubtfulHeightM = 140;
 
-bool is_on_course(const TrackFilter& track, WallTime sent, const Fix& fix) {
+bool is_on_course(const Ecef& expected, const Fix& fix) {
   const Eigen::Vector3d& place = fix.position_ecef_m;
-  const Eigen::Vector3d apart_m = place - track.position_at(sent);
+  const Eigen::Vector3d apart_m = place - expected;
   return apart_m.squaredNorm() - square(apart_m.dot(place)) / place.squaredNorm() <
          square(kOnCourseM);
 }
@@ -39,16 +39,27 @@ Eigen::Matrix2d root_of(const Eigen::Matrix2d& covariance_m2) {
 }  // namespace
 
 void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
+  if (fix.risk && fix.risk->was_weighed) {
+    on_fix(track.estimate(), track.time(), fix);
+  }
+}
+
+std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
+                                       const Fix& fix) const {
+  return risk_of(track.position_at(sent), sent, fix);
+}
+
+void Clearance::on_fix(const TrackEstimate& track, WallTime sent, const Fix& fix) {
   if (!fix.risk || !fix.risk->was_weighed) {
     return;
   }
   if (fix.doubt() || fix.risk->timed_height_m2 > square(kDoubtfulHeightM) ||
-      !is_on_course(track, track.time(), fix) ||
-      !(track.estimate().covariance_m2.trace() < square(kSharpM))) {
+      !is_on_course(track.position_ecef_m, fix) ||
+      !(track.covariance_m2.trace() < square(kSharpM))) {
     *this = {};
     return;
   }
-  until_ = track.time() + kLasts;
+  until_ = sent + kLasts;
   const Eigen::Matrix2d per_m = root_of(fix.covariance_m2).inverse();
   lasting_ = (per_m * fix.risk->lasting_m2 * per_m).cast<float>();
   variance_m2_ = static_cast<float>(fix.covariance_m2.trace());
@@ -57,13 +68,12 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
   mapped_height_m2_ = static_cast<float>(fix.risk->mapped_height_m2);
 }
 
-std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
-                                       const Fix& fix) const {
+std::optional<Risk> Clearance::risk_of(const Ecef& expected, WallTime sent, const Fix& fix) const {
   const bool is_quiet = fix.spare >= kFewestSpare && fix.left_out == 0 && !fix.rival &&
                         fix.chi_square < chi_square_limit(fix.spare);
   const double timed_sigma_m = fix.timed_height.value_or(Height{}).sigma_m;
   if (sent >= until_ || !is_quiet || fix.height_is_own ||
-      timed_sigma_m > kMostCoarserHeight * timed_sigma_m_ || !is_on_course(track, sent, fix)) {
+      timed_sigma_m > kMostCoarserHeight * timed_sigma_m_ || !is_on_course(expected, fix)) {
     return std::nullopt;
   }
   const Eigen::Matrix2d root_m = root_of(fix.covariance_m2);

@@ -20,6 +20,11 @@ class Clearance {
   [[nodiscard]] std::optional<Risk> risk_of(const TrackFilter& track, WallTime sent,
                                             const Fix& fix) const;
 
+  // The same for another kind of track, by where it is at `sent`.
+  void on_fix(const TrackEstimate& track, WallTime sent, const Fix& fix);
+  [[nodiscard]] std::optional<Risk> risk_of(const Ecef& expected, WallTime sent,
+                                            const Fix& fix) const;
+
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.until_, self.lasting_, self.variance_m2_, self.timed_sigma_m_,

@@ -144,8 +144,10 @@ void Track::update(const Assignment& reply, const Scene& scene) {
     return;
   }
   const double seconds = std::max(0.0, to_seconds(sent - time()));
+  const Forecast expected = motion_.predict(sent);
+  const bool is_wanted = correlation_.mode_s || due(sent);
   const double expected_sigma_m =
-      std::sqrt(0.5 * motion_.predict(sent).level_m2() + kTurn.spread_m2(seconds).x());
+      std::sqrt(0.5 * expected.level_m2() + kTurn.spread_m2(seconds).x());
   motion_.update(std::max(sent, time()), detection.cues_at(reply.about, context), reply.other_odds);
   score_.on_reply(time(), reply.gain);
 
@@ -160,13 +162,19 @@ void Track::update(const Assignment& reply, const Scene& scene) {
       reply.members, position, Height{height_m, 2 * height_sigma_m + offset.sigma_m}, context);
   if (fix) {
     fix->height_is_own = !heights_.altitude(sent);
-    weigh(group, detection.sent, context, *fix, &scene.surroundings.stamps);
+    fix->risk = is_wanted ? std::nullopt : clearance_.risk_of(expected.position, sent, *fix);
+    if (!fix->risk) {
+      weigh(group, detection.sent, context, *fix, &scene.surroundings.stamps);
+    }
     // A dated pulse gives a range, which the fix lacks.
     turns_.on_fix(sent, detection.interrogation == nullptr
                             ? fix->covariance_m2
                             : motion_.overall().covariance.topLeftCorner<2, 2>().eval());
     lasting_.on_full_fix(
         *fix, (rough_axes(position).topRows<2>() * (fix->position_ecef_m - position)).norm());
+    clearance_.on_fix(
+        {position, lasting_.whole_m2(motion_.overall().covariance.topLeftCorner<2, 2>())}, sent,
+        *fix);
   }
   watch_roots(reply, fix, expected_sigma_m, context);
   CodeReading reading = reply.reading;
@@ -207,7 +215,7 @@ void Track::update(const Assignment& reply, const Scene& scene) {
                              detection.plot == nullptr && reply.has_close_neighbour;
   if (fix && !fix->doubt() && !may_have_gone && !turns_.is_blind() &&
       score_.at(sent) >= TrackScore::kConfirming && sent - began_ >= kLeastAge && timely &&
-      !slot_has_draft && (correlation_.mode_s || due(sent)) && is_sure_of(reply, *fix, context)) {
+      !slot_has_draft && is_wanted && is_sure_of(reply, *fix, context)) {
     draft(reply, *fix, offset, context);
   }
 }

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "engine/cadence.h"
+#include "engine/estimation/clearance.h"
 #include "engine/estimation/height_filter.h"
 #include "engine/estimation/lasting_error.h"
 #include "engine/estimation/root_watch.h"
@@ -126,7 +127,8 @@ class Track {
                     self.ident_at_, self.clean_at_, self.clean_gap_s_, self.clean_share_,
                     self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
                     self.run_code_, self.run_, self.replies_, self.en_route_, self.dropped_,
-                    self.altitude_watch_, self.other_level_, self.standing_misfit_, self.turns_);
+                    self.altitude_watch_, self.other_level_, self.standing_misfit_, self.turns_,
+                    self.clearance_);
   }
 
  private:
@@ -165,6 +167,7 @@ class Track {
   LastingError lasting_;
   RootWatch roots_;
   TurnWatch turns_;
+  Clearance clearance_;
   CodeFilter codes_;
   Corroboration corroboration_;
   StandingMisfit standing_misfit_;
