@@ -9,6 +9,10 @@
 #include "engine/mode_ac/grouping/trailing_frames.h"
 #include "engine/select.h"
 
+// A trial, for one thread only. K1: a floor in -dBFS. K2: slices of 2^K2 ns. K3: the km around
+// pooled stations that are spared.
+static double knob(const char* name) { return getenv(name) ? atof(getenv(name)) : 0; }
+static double CNT[2], KNOB[]{0, knob("K1"), knob("K2"), knob("K3")};
 namespace wam::engine {
 namespace {
 
@@ -77,6 +81,28 @@ void ModeAcLane::step(const Context& context, std::span<const Reception> recepti
   const NetworkTime now = context.now();
   thread_local std::vector<const Reception*> own;
   select(receptions, own, [](const Reception& reception) { return reception.frame.is_mode_ac(); });
+  static std::vector<char> ex;
+  static TickNumber at = -1;
+  if (at != context.tick().number / 40) {
+    at = context.tick().number / 40;
+    ex.assign(70000, 0);
+    auto A = context.sites().all();
+    for (size_t i = 0; i < A.size(); ++i)
+      if (context.is_pooled(i))
+        for (auto& s : A)
+          ex[s.id] |= (s.position_ecef_m - A[i].position_ecef_m).norm() <= KNOB[3] * 1e3;
+  }
+  {
+    size_t n = 0;
+    int fl = KNOB[1] ? -100 * KNOB[1] : -30000;
+    for (auto* r : own) {
+      own[n] = r;
+      n += ex[r->station] | (r->signal_centi_dbfs > fl);
+    }
+    CNT[0] += own.size();
+    CNT[1] += n;
+    own.resize(n);
+  }
   drop_trailing_frames(own);
   // Further ones are fetched while these are worked on.
   for (const Reception* reception : std::span(own).first(std::min<std::size_t>(own.size(), 64))) {
@@ -92,6 +118,7 @@ void ModeAcLane::step(const Context& context, std::span<const Reception> recepti
       ++refusals[unknown ? Refusal::kUnknownStation : Refusal::kStaleCalibration];
     } else if (std::chrono::abs(now - arrival->time()) > kOldestReport) {
       ++refusals[Refusal::kTooLate];
+    } else if (KNOB[2] && !ex[reception.station] && (arrival->time().ns >> int(KNOB[2]) & 1)) {
     } else if (!room_.add(reception, arrival->station(), arrival->time())) {
       ++refusals[Refusal::kOverflow];
     }
