@@ -17,6 +17,10 @@ constexpr std::size_t kLooksInJob = 12;
 constexpr Duration kBetweenLooks = 125ms;
 // One that looks at every tick looks back only for a link that is later than this.
 constexpr Duration kLateLink = 100ms;
+// Some link of a crowd is nearly always late. A look goes back for them only if so many are.
+constexpr std::size_t kLateStations = 4;
+// Seven date a sweep, and only some are in the beam.
+constexpr std::size_t kMostScouts = 40;
 // Where a track is placed no better than this, some neighbour is too likely to fit.
 constexpr double kVaguestM = 300;
 
@@ -33,12 +37,19 @@ WallTime look_back_to(const Track& track, bool starved, WallTime to, const Scene
     return to;
   }
   const Context& context = scene.context;
-  NetworkTime oldest = context.to_network(to);
+  boost::container::static_vector<NetworkTime, DetectionRates::kMost + kLateStations> news(
+      kLateStations, context.to_network(to));
   for (const DetectionRates::Rate& rate : track.rates().all()) {
-    if (const std::optional<StationIndex> station = context.sites().index_of(rate.station)) {
-      oldest = std::min(oldest, scene.pool.oldest_news(*station).value_or(oldest));
+    const std::optional<StationIndex> station = context.sites().index_of(rate.station);
+    if (const auto time = station ? scene.pool.oldest_news(*station) : std::nullopt) {
+      news.push_back(*time);
     }
   }
+  std::ranges::partial_sort(news, news.begin() + kLateStations);
+  const NetworkTime oldest = track.is_in_crowd()
+                                 ? std::clamp(context.to_network(to - kBetweenLooks), news.front(),
+                                              news[kLateStations - 1])
+                                 : news.front();
   // A reply is sent before it is heard, and the last look ended within a tick of its news.
   const WallTime first = context.to_utc(oldest) - kTickLength;
   const bool seen = starved && to - first - kBetweenLooks < kLateLink;
@@ -99,14 +110,36 @@ bool is_searching(const Track& track, WallTime time, const Scene& scene) {
   return !track.dropped() && (followed == nullptr || followed->is_faint(time));
 }
 
+// `tick` is the look that a track would have for this tick alone.
+void plan_look(const Look& tick, std::span<const ScoutingArea> areas, const Scene& scene,
+               std::vector<Look>& looks, std::vector<Look>& of_scouts) {
+  const Track& track = scene.table.tracks()[tick.row];
+  const WallTime to = tick.to;
+  const bool looks_back = is_time_to_look_back(tick.from, to);
+  const bool starved = !track.correlation().mode_s && track.starved(to);
+  if (!looks_back && !starved) {
+    return;
+  }
+  const bool beamed = relies_on_beams(track, scene);
+  WallTime wanted = starved && (!beamed || is_scout(track, areas, to)) ? tick.from : to;
+  // Some of its replies answer pulses that were never dated.
+  if (looks_back && (!beamed || track.was_reported())) {
+    wanted = std::min(wanted, look_back_to(track, starved && !beamed, to, scene));
+  }
+  const WallTime oldest = scene.context.tick().time - kOldestReport;
+  if (const WallTime first = std::max({wanted, oldest, track.time() + kDeadTime}); first < to) {
+    (beamed && wanted == tick.from ? of_scouts : looks).push_back({tick.row, first, to});
+  }
+}
+
 std::vector<Look> plan_looks(WallTime from, WallTime to, const Scene& scene) {
   const bool looks_back = is_time_to_look_back(from, to);
   if (!looks_back && !scene.table.may_have_crowd()) {
     return {};
   }
-  const WallTime oldest = scene.context.tick().time - kOldestReport;
   std::vector<Look> looks;
   std::vector<std::uint32_t> in_crowds;
+  std::vector<Look> of_scouts;
   const std::vector<ScoutingArea> areas =
       scene.sweeps.scouting_areas(scene.context.to_network(from), scene.context.to_network(to));
   for (std::uint32_t row = 0; row < scene.table.tracks().size(); ++row) {
@@ -115,22 +148,13 @@ std::vector<Look> plan_looks(WallTime from, WallTime to, const Scene& scene) {
         !is_searching(track, to, scene)) {
       continue;
     }
-    const bool starved = !track.correlation().mode_s && track.starved(to);
     if (track.is_in_crowd()) {
       in_crowds.push_back(row);
     }
-    if (!looks_back && !starved) {
-      continue;
-    }
-    const bool beamed = relies_on_beams(track, scene);
-    WallTime wanted = starved && (!beamed || is_scout(track, areas, to)) ? from : to;
-    // Some of its replies answer pulses that were never dated.
-    if (looks_back && (!beamed || track.was_reported())) {
-      wanted = std::min(wanted, look_back_to(track, starved && !beamed, to, scene));
-    }
-    if (const WallTime first = std::max({wanted, oldest, track.time() + kDeadTime}); first < to) {
-      looks.push_back({row, first, to});
-    }
+    plan_look({row, from, to}, areas, scene, looks, of_scouts);
+  }
+  for (std::size_t i = 0; i < std::min(of_scouts.size(), kMostScouts); ++i) {
+    looks.push_back(of_scouts[std::max(i, i * of_scouts.size() / kMostScouts)]);
   }
   for (const auto& [row, pulse] : looks_in_beams(in_crowds, scene)) {
     const WallTime time = scene.context.to_utc(pulse->heard);

@@ -271,7 +271,7 @@ void BurstGrouper::accept(const Reply& reply, double chance, Source* source) {
                    std::clamp(reply.spacing_m / 50, kResidualWindowM, 500.0)};
   const std::span<const std::uint32_t> others = burst_.gather_rest(rest, reply.members);
   if (reply.members.size() < kMostHearings) {
-    pass_on_misstamped(others);
+    pass_on_misstamped(others, rest);
   }
   take(others, reply.members.size());
   if (plot.firm()) {
@@ -281,8 +281,11 @@ void BurstGrouper::accept(const Reply& reply, double chance, Source* source) {
 
 // A receiver that stamps a little late or early is as near as an echo, and is taken with the reply.
 // The tiles must still learn of it.
-void BurstGrouper::pass_on_misstamped(std::span<const std::uint32_t> unused) {
+void BurstGrouper::pass_on_misstamped(std::span<const std::uint32_t> unused, const Guess& reply) {
   for (const std::uint32_t place : unused) {
+    if (burst_.miss_m(place, reply) < kResidualWindowM) {
+      continue;
+    }
     if (std::optional<Leftover> leftover = leftover_of(*burst_[place].waiting, context_.clocks())) {
       leftover->stands_for = 0;
       leftovers_.push_back(*leftover);

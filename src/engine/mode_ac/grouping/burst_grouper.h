@@ -51,7 +51,7 @@ class BurstGrouper {
   [[nodiscard]] bool crowded(std::size_t size) const;
   [[nodiscard]] Trust trust_in(const Reply& reply, double chance) const;
   void accept(const Reply& reply, double chance, Source* source);
-  void pass_on_misstamped(std::span<const std::uint32_t> unused);
+  void pass_on_misstamped(std::span<const std::uint32_t> unused, const Guess& reply);
   void take(std::span<const std::uint32_t> group, std::size_t also_taken = 0);
   void remember(const Reply& reply, Source* source);
   [[nodiscard]] Source* source_near(NetworkTime time, const Ecef& position, double height_sigma_m);
