@@ -57,6 +57,9 @@ void BurstGrouper::group(std::span<Waiting> run) {
   }
   if (state_.budget > 0) {
     state_.sources.open(run.front().code);
+    if (state_.sources.count() == 0 && run.size() < fewest_found_blind(run.front().code, false)) {
+      return;
+    }
     burst_.fill(run, context_);
     try_sources();
     search_rest();
@@ -124,8 +127,11 @@ void BurstGrouper::try_source(std::uint32_t seed, Source& source) {
 // A group is sought from its first two receptions. From a later one it would seldom be found if
 // they had failed, and most garbled receptions have too few companions after them.
 void BurstGrouper::search_rest() {
-  const std::size_t fewest_in_use = fewest_found_blind(true);
-  const std::size_t fewest_unused = fewest_found_blind(false);
+  if (burst_.free_count() < kFewestMembers) {
+    return;
+  }
+  const std::size_t fewest_in_use = fewest_found_blind(burst_.code(), true);
+  const std::size_t fewest_unused = fewest_found_blind(burst_.code(), false);
   const std::size_t fewest_anywhere = rivals_.empty() ? fewest_unused : fewest_in_use;
   for (std::uint32_t seed = 0; state_.budget > 0 && seed + fewest_anywhere <= burst_.size() + 1 &&
                                burst_.free_count() >= fewest_anywhere;
@@ -197,8 +203,8 @@ bool BurstGrouper::try_guess(const Guess& guess, std::uint32_t seed, std::size_t
 }
 
 // Nine in ten fragments are garbled copies, unless their code is an altitude or is in use nearby.
-std::size_t BurstGrouper::fewest_found_blind(bool in_use) const {
-  if (altitude_in_use_ft(burst_.code())) {
+std::size_t BurstGrouper::fewest_found_blind(Code code, bool in_use) const {
+  if (altitude_in_use_ft(code)) {
     return kFewestMembers;
   }
   const float share = in_use ? kFragmentShare / 2 : kFragmentShare;

@@ -46,7 +46,7 @@ class BurstGrouper {
   [[nodiscard]] bool skip_served(const Guess& guess, std::uint32_t seed);
 
   [[nodiscard]] std::variant<Reply, NoFix> solve(const Members& members, const Hint& hint);
-  [[nodiscard]] std::size_t fewest_found_blind(bool in_use) const;
+  [[nodiscard]] std::size_t fewest_found_blind(Code code, bool in_use) const;
   [[nodiscard]] bool is_in_use_near(std::uint32_t seed) const;
   [[nodiscard]] bool crowded(std::size_t size) const;
   [[nodiscard]] Trust trust_in(const Reply& reply, double chance) const;

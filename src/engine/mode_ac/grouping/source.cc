@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -58,9 +59,47 @@ std::span<Implied> implied_by(const Burst& burst, std::span<const StationIndex> 
   return {first, next};
 }
 
+// Moves to the front those that may be in a cluster. Each is compared with all the others at once,
+// in steps of 8 m that count round and round.
+template <std::size_t kVectors>
+std::span<Implied> with_company(std::span<Implied> all, double window_m) {
+  using Steps = std::uint16_t __attribute__((vector_size(16)));
+  constexpr std::size_t kWidth = sizeof(Steps) / sizeof(std::uint16_t);
+  constexpr double kStepsPerM = 0.125;
+
+  std::array<std::uint16_t, kVectors * kWidth> times{};
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    // Half a turn, so that the burst's first reply is not among the unused places.
+    times[i] =
+        static_cast<std::uint16_t>(static_cast<std::int64_t>(all[i].sent_m * kStepsPerM) + 0x8000);
+  }
+  const auto others = std::bit_cast<std::array<Steps, kVectors>>(times);
+  const auto reach = static_cast<std::uint16_t>(window_m * kStepsPerM + 1);
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const auto from = static_cast<std::uint16_t>(times[i] - reach);
+    decltype(Steps{} < 1) near{};
+#pragma GCC unroll 8
+    for (const Steps& some : others) {
+      near -= some - from <= static_cast<std::uint16_t>(2 * reach);
+    }
+    const auto [low, high] = std::bit_cast<std::array<std::uint64_t, 2>>(near);
+    all[kept] = all[i];
+    kept += static_cast<std::size_t>((low + high) * 0x0001'0001'0001'0001 >> 48 >=
+                                     Source::kFewestAgreeing);
+  }
+  return all.first(kept);
+}
+
 // Sorts those of `all` that may be in a cluster. Valid until the next call.
 std::span<const Implied> clustered(std::span<Implied> all, double window_m) {
   constexpr std::size_t kMostComparedInPairs = 12;
+  if (all.size() <= 48) {
+    all = all.size() <= 16 ? with_company<2>(all, window_m) : with_company<6>(all, window_m);
+  }
+  if (all.size() < Source::kFewestAgreeing) {
+    return {};
+  }
   if (all.size() > kMostComparedInPairs) {
     thread_local std::vector<Implied> some;
     list_clustered(all, window_m, Source::kFewestAgreeing, some);
@@ -69,19 +108,14 @@ std::span<const Implied> clustered(std::span<Implied> all, double window_m) {
   // Each one's rank is the number before it, which needs no branch.
   thread_local std::array<Implied, kMostComparedInPairs> sorted;
   std::array<std::uint8_t, kMostComparedInPairs> ranks{};
-  std::size_t close_pairs = 0;
   for (std::size_t i = 1; i < all.size(); ++i) {
     std::uint8_t rank = 0;
     for (std::size_t j = 0; j < i; ++j) {
       const double apart_m = all[i].sent_m - all[j].sent_m;
-      close_pairs += static_cast<std::size_t>(std::abs(apart_m) < window_m);
       rank += static_cast<std::uint8_t>(!(apart_m < 0));
       ranks[j] += static_cast<std::uint8_t>(apart_m < 0);
     }
     ranks[i] = rank;
-  }
-  if (close_pairs < Source::kFewestAgreeing) {
-    return {};
   }
   for (std::size_t i = 0; i < all.size(); ++i) {
     sorted[ranks[i]] = all[i];
