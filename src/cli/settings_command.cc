@@ -35,7 +35,7 @@ struct Choices {
     add_duration_option(command, "--least-report-retention", least_report_retention,
                         "The same for reports");
     command.add_option("--lane-copies", lane_copies,
-                       "How many nodes run each lane, if more than three");
+                       "How many nodes run each lane; with 2, a third stands by");
     command
         .add_option("--receptions-per-second", receptions_per_s,
                     "The traffic to size the disks for (default: 680 for each station)")

@@ -22,7 +22,7 @@ void add_up_command(CLI::App& app) {
   add_duration_option(*command, "--retention", options->retention,
                       "How long to keep the recording (default: 30d, or what fits)");
   command->add_option("--lane-copies", options->lane_copies,
-                      "How many nodes run each lane, if more than three");
+                      "How many nodes run each lane; with 2, a third stands by");
   command->callback([options] { node::run_local_cluster(*options); });
 }
 

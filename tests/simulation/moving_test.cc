@@ -12,7 +12,32 @@ namespace wam::simulation {
 namespace {
 
 struct Moving {
-  Moving(std::uint64_t seed, int nodes) : world(seed, nodes) { world.timeline.run_for(6s); }
+  Moving(std::uint64_t seed, int nodes, std::uint8_t running_copies = 2) : world(seed, nodes) {
+    for (const auto& [id, machine] : world.machines) {
+      machine->cluster_file.lane_copies =
+          std::max(machine->cluster_file.lane_copies, running_copies);
+    }
+    world.timeline.run_for(6s);
+  }
+
+  // Of each unit, over the next second.
+  double copies_running() {
+    const std::uint64_t before = counted("unit_ticks_computed");
+    world.timeline.run_for(1s);
+    return static_cast<double>(counted("unit_ticks_computed") - before) / cluster::kUnitCount / 40;
+  }
+
+  std::int64_t longest_wait_ms(Duration within) {
+    Duration last = world.timeline.now();
+    world.timeline.run_for(within);
+    Duration longest{};
+    for (const auto& [number, sighting] : world.witness.ticks()) {
+      if (sighting.at > last) {
+        longest = std::max(longest, sighting.at - std::exchange(last, sighting.at));
+      }
+    }
+    return to_ms(std::max(longest, world.timeline.now() - last));
+  }
 
   // Of the nodes that run.
   std::uint64_t counted(const std::string& name) {
@@ -55,7 +80,7 @@ struct Moving {
 };
 
 TEST(Moving, ALostVotersUnitsAreCopiedAsTheyAreAndItsVotePassesWithoutMore) {
-  Moving run(1, 12);
+  Moving run(1, 12, 3);
   run.world.machines.at(1)->kill();
   const std::uint64_t from_checkpoints = run.counted("catch_ups_started");
   ASSERT_TRUE(run.regains_all_copies(3s));
@@ -147,8 +172,8 @@ TEST(Moving, ATileThatDiffersTwiceIsJudgedByANodeThatDidNotRunIt) {
 }
 
 // The tile starts again from the checkpoint, and needs results that went with the restarts.
-TEST(Moving, ATileThatCrashesIsSkippedEvenWhenTheLanesHaveJustMoved) {
-  Moving run(5, 5);
+void crash_a_tile_after_moves(std::uint8_t running_copies) {
+  Moving run(5, 5, running_copies);
   World& world = run.world;
   ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > 330; }, 4s));
   for (const NodeId node : {4, 5}) {
@@ -160,9 +185,66 @@ TEST(Moving, ATileThatCrashesIsSkippedEvenWhenTheLanesHaveJustMoved) {
   ASSERT_LT(tick, 480U);
   world.engine_faults.push_back({tick, run.used_tile()});
   ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > tick; }, 4s));
-  EXPECT_EQ(run.counted("engine_failures"), 3U);
+  EXPECT_GE(run.counted("engine_failures"), running_copies);
+  EXPECT_LE(run.counted("engine_failures"), 3U);
   EXPECT_GT(run.counted("units_started_again"), 0U);
   run.expect_reports_and_a_sound_history(tick + 200);
+}
+
+TEST(Moving, ATileThatCrashesIsSkippedEvenWhenTheLanesHaveJustMoved) {
+  crash_a_tile_after_moves(3);
+  crash_a_tile_after_moves(2);
+}
+
+TEST(Standbys, SaveAThirdOfTheWorkAndStandInAtOnce) {
+  for (const int nodes : {4, 12}) {
+    Moving run(7, nodes);
+    EXPECT_NEAR(run.copies_running(), 2, 0.1);
+    run.world.machines.at(1)->kill();
+    const std::uint64_t from_checkpoints = run.counted("catch_ups_started");
+    EXPECT_LE(run.longest_wait_ms(1s), 200);
+    EXPECT_GT(run.counted("standbys_woken"), 0U);
+    ASSERT_TRUE(run.regains_all_copies(2s));
+    EXPECT_NEAR(run.copies_running(), 2, 0.1);
+    EXPECT_EQ(run.counted("catch_ups_started"), from_checkpoints);
+    run.expect_reports_and_a_sound_history(0);
+  }
+}
+
+TEST(Standbys, RunForAsLongAsANodeIsSlowOrALinkIsCut) {
+  Moving run(8, 5);
+  for (const bool slow : {true, false}) {
+    const auto hinder = [&](int times) {
+      run.world.machines.at(4)->extra_compute_time = slow ? times * 60ms : 0s;
+      run.world.wires.path(4, 2).cuts = slow ? 0 : times;
+    };
+    hinder(1);
+    EXPECT_LE(run.longest_wait_ms(1s), 350) << slow;
+    EXPECT_LE(run.longest_wait_ms(4s), 150) << slow;
+    hinder(0);
+    run.world.timeline.run_for(8s);
+    EXPECT_NEAR(run.copies_running(), 2, 0.1) << slow;
+  }
+}
+
+TEST(Standbys, JudgeBetweenTwoCopiesThatDiffer) {
+  Moving run(9, 4);
+  const engine::TickNumber tick = run.world.witness.last_tick() + 10;
+  run.world.engine_faults = {{tick, 0, 4}, {tick, 1, 4}, {tick, 2, 4}, {tick, 3, 4}};
+  EXPECT_LE(run.longest_wait_ms(2s), 200);
+  EXPECT_EQ(run.status().members.back().state, cluster::NodeState::kOutOfService);
+  run.expect_reports_and_a_sound_history(tick + 100);
+}
+
+TEST(Standbys, AreNotUsedBetweenDistantSites) {
+  Moving run(10, 5);
+  run.world.wires.distances.fill(15ms);
+  run.world.timeline.run_for(8s);
+  EXPECT_NEAR(run.copies_running(), 3, 0.9);
+  run.world.machines.at(5)->kill();
+  const std::uint64_t woken = run.counted("standbys_woken");
+  run.world.timeline.run_for(1s);
+  EXPECT_EQ(run.counted("standbys_woken"), woken);
 }
 
 }  // namespace

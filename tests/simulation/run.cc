@@ -35,6 +35,9 @@ class Run {
     if (plan.faults.empty() && world_.machines.size() > 1) {
       draw_links();
     }
+    if (world_.machines.size() > 3) {
+      draw_sharing_of_work();
+    }
   }
 
   void play() {
@@ -80,6 +83,17 @@ class Run {
         world_.wires.inlets[id] = {mbit * 1e6, weigh};
       }
       result_.summary += fmt::format(" ({} Mbit/s)", mbit);
+    }
+  }
+
+  void draw_sharing_of_work() {
+    Chance own(~plan_.seed * 7);
+    if (own.percent(15)) {
+      world_.first_settings.lane_copies = 3;
+      for (const auto& [id, machine] : world_.machines) {
+        machine->cluster_file.lane_copies = 3;
+      }
+      result_.summary += " (three running copies)";
     }
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
+
 namespace wam::cluster {
 namespace {
 
@@ -66,7 +68,7 @@ std::vector<Ballots::Dissent> Ballots::add(NodeId node, const Results& results, 
     }
     Box& box = boxes[result.unit];
     box.opened = box.votes.empty() ? now : box.opened;
-    const Vote vote{node, result.digests, result.work_us};
+    const Vote vote{node, result.digests, result.work_us, result.state_bytes};
     if (const Parcel* held = box.parcel_for(vote, results.readers);
         result.output && (held == nullptr || (results.readers & ~held->readers).any())) {
       box.parcels.push_back({result.digests.output, results.readers, *result.output});
@@ -126,6 +128,7 @@ Ballots::Count Ballots::count(const Need& need) const {
     const Box& box = boxes->second[unit];
     const Vote& leading = *box.leading();
     Taken& taken = count.taken.emplace_back(Taken{parcels[unit]->sections, leading.digests.state});
+    taken.state_bytes = leading.state_bytes;
     for (const Vote& vote : box.votes) {
       if (vote.digests == leading.digests) {
         taken.witnesses.push_back(vote.node);
@@ -136,7 +139,8 @@ Ballots::Count Ballots::count(const Need& need) const {
   return count;
 }
 
-Ballots::Lack Ballots::lack(const Need& need, SteadyTime now) const {
+Ballots::Lack Ballots::lack(const Need& need, SteadyTime now,
+                            std::span<const NodeId> silent) const {
   const auto boxes = boxes_.find(need.tick);
   if (boxes == boxes_.end()) {
     return {~UnitSet{} >> (kUnitCount - need.units())};
@@ -152,10 +156,29 @@ Ballots::Lack Ballots::lack(const Need& need, SteadyTime now) const {
     if (vote != nullptr && !supplied &&
         (box.majority || now - box.opened >= kOutputOverdue ||
          was_unseconded_before(need.tick, unit, now))) {
-      lack.unsupplied[vote->node].set(unit);
+      const auto heard = std::ranges::find_if(box.votes, [&](const Vote& each) {
+        return each.digests == vote->digests && !contains(silent, each.node);
+      });
+      lack.unsupplied[contains(silent, vote->node) && heard != box.votes.end() ? heard->node
+                                                                               : vote->node]
+          .set(unit);
     }
   }
   return lack;
+}
+
+Ballots::Turnout Ballots::turnout(TickNumber first, SteadyTime then) const {
+  Turnout turnout;
+  for (auto tick = boxes_.rbegin(); tick != boxes_.rend() && tick->first >= first; ++tick) {
+    for (const UnitId unit : ids_of(~turnout.polled)) {
+      const Box& box = tick->second[unit];
+      for (const Vote& vote : box.votes) {
+        turnout.in_time[vote.node].set(unit);
+      }
+      turnout.polled[unit] = !box.votes.empty() && box.opened <= then;
+    }
+  }
+  return turnout;
 }
 
 UnitSet Ballots::disputed() const {

@@ -44,6 +44,7 @@ class Ballots {
     Digest state = 0;
     boost::container::small_vector<NodeId, 3> witnesses;
     boost::container::small_vector<std::uint32_t, 3> work_us;  // Of each witness.
+    std::uint32_t state_bytes = 0;
   };
 
   struct Count {
@@ -61,7 +62,15 @@ class Ballots {
   std::vector<Dissent> add(NodeId node, const Results& results, SteadyTime now);
 
   [[nodiscard]] Count count(const Need& need) const;
-  [[nodiscard]] Lack lack(const Need& need, SteadyTime now) const;
+  // It names a `silent` node only if there is no other.
+  [[nodiscard]] Lack lack(const Need& need, SteadyTime now,
+                          std::span<const NodeId> silent = {}) const;
+  // For each unit, the nodes that have come as far as any had by `then`, from tick `first` on.
+  struct Turnout {
+    UnitSet polled;
+    std::map<NodeId, UnitSet> in_time;
+  };
+  [[nodiscard]] Turnout turnout(TickNumber first, SteadyTime then) const;
 
   [[nodiscard]] UnitSet disputed() const;
   void forget_before(TickNumber tick);
@@ -71,6 +80,7 @@ class Ballots {
     NodeId node = 0;
     ResultDigests digests;
     std::uint32_t work_us = 0;
+    std::uint32_t state_bytes = 0;
   };
   struct Parcel {
     Digest whole = 0;

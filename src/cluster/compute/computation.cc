@@ -19,6 +19,8 @@ using recording::Skip;
 constexpr TickNumber kTooFarBehind = 120;
 // A node takes on more only while all that it has is this near the newest tick.
 constexpr TickNumber kKeepsUpWithinTicks = 6;
+// Where only two copies run, reports wait for whatever a move costs.
+constexpr Duration kBetweenMovesOnABusyNode = 250ms;
 // A voter that is too slow for all its units must still come to publish.
 constexpr Duration kUnitsComeFirstFor = 4s;
 constexpr Duration kStuckAfter = 1s;
@@ -108,6 +110,28 @@ TickNumber Computation::front() const {
   return std::min(mesh_.best_published().value_or(log_.settled()), log_.settled());
 }
 
+// Of the publishers that keep up. The best may be the one that has just failed.
+TickNumber Computation::published_by_all() const {
+  const TickNumber best = front();
+  TickNumber least = best;
+  for (const Peer& peer : mesh_.peers()) {
+    if (const auto published = peer.news.engine.published;
+        peer.responsive && published && *published + kTicksStillCompared > best) {
+      least = std::min(least, *published);
+    }
+  }
+  return least;
+}
+
+// Of the one that is furthest behind, if any runs.
+std::optional<TickNumber> Computation::next_tick_of(const UnitSet& units) const {
+  std::optional<TickNumber> least;
+  for (const UnitId unit : ids_of(units & crew_->running())) {
+    least = std::min(crew_->member(unit).next_tick, least.value_or(~TickNumber{0}));
+  }
+  return least;
+}
+
 UnitSet Computation::behind(TickNumber tick, TickNumber by) const {
   return crew_->running_where(
       [=](const Crew::Member& member) { return member.next_tick + by <= tick; });
@@ -156,6 +180,7 @@ void Computation::review() {
     lost_traffic_.review();
     withdraw_failures();
     watch_progress();
+    review_standbys();
     stop_what_is_lost();
     stop_units();
     if (publishing_) {
@@ -200,6 +225,17 @@ void Computation::watch_progress() {
     furthest_ = {best, mesh_.now()};
     mesh_.note_published(best);
   }
+}
+
+void Computation::review_standbys() {
+  const Chain::Link* top = log_.chain().top();
+  const UnitSet at_risk = watch_.review(mesh_.now() - published_.second,
+                                        top != nullptr && top->cut->tick.put_off_pct > 0);
+  const UnitSet woken =
+      (duty_.standby | (duty_.assigned & news_.ready)) & (at_risk | duty_.disputed);
+  duty_.assigned |= woken;
+  duty_.relieved &= ~woken;
+  duty_.covered &= ~woken;
 }
 
 // They lack something, though this node has got past their tick. It may be results that were made
@@ -340,13 +376,17 @@ void Computation::start_what_is_missing() {
     stages.push_back(kCalibratorStage);
   }
   UnitSet to_copy;
+  UnitSet to_take_over;
   for (const UnitId unit : ids_of(duty_.assigned & ~crew_->running())) {
     if (has_failed(unit)) {
       continue;
     }
-    if (duty_.covered[unit] && !duty_.disputed[unit] && !from_the_past_[unit] &&
-        !publishers_are_stuck_for(kThirdOpinionTakes)) {
+    const bool needs_no_past =
+        !from_the_past_[unit] && !publishers_are_stuck_for(kThirdOpinionTakes);
+    if (needs_no_past && duty_.covered[unit] && !duty_.disputed[unit]) {
       to_copy.set(unit);
+    } else if (needs_no_past && news_.ready[unit] && calibration_) {
+      to_take_over.set(unit);
     } else {
       stages.push_back(unit);
     }
@@ -355,6 +395,7 @@ void Computation::start_what_is_missing() {
       !publisher_comes_later(to_copy) && reports_.safe_through() >= checkpoints_.newest_known()) {
     stages.push_back(kPublisherStage);
   }
+  take_over(to_take_over);
   start_from_checkpoint(stages);
   copy_units(stages.empty() ? to_copy : UnitSet{});
 }
@@ -376,8 +417,7 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
       publishing_ = std::make_shared<Publishing>(mesh_, jobs_, checkpoints_, planner_, seconded_,
                                                  state, sink_, after_step_);
     } else {
-      crew_->start(state);
-      newcomers_.set(state.stage);
+      start_unit(state);
     }
   }
   if (!states.empty()) {
@@ -386,9 +426,24 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
   }
 }
 
+void Computation::start_unit(const SavedState& state) {
+  crew_->start(state);
+  newcomers_.set(state.stage);
+}
+
+void Computation::take_over(const UnitSet& units) {
+  for (const SavedState& state : snapshots_.take_over(units, published_by_all())) {
+    if (state.tick + 1 >= calibration_->first_kept()) {
+      start_unit(state);
+      from_snapshots_.set(state.stage);
+      mesh_.count("standbys_woken");
+    }
+  }
+}
+
 void Computation::copy_units(const UnitSet& units) {
   if (const TickNumber newest = log_.settled();
-      units.any() && calibration_keeps_up() &&
+      units.any() && mesh_.now() >= move_at_ && calibration_keeps_up() &&
       (behind(newest, kKeepsUpWithinTicks) & all_lanes()).none() &&
       behind(newest, kLiveWithinTicks).none()) {
     // Where all lanes are to run, a tile that came before them would draw their outputs in vain.
@@ -398,9 +453,12 @@ void Computation::copy_units(const UnitSet& units) {
   }
   for (const SavedState& state : snapshots_.take_moved(units)) {
     if (state.tick + 1 >= calibration_->first_kept()) {
-      crew_->start(state);
-      newcomers_.set(state.stage);
+      start_unit(state);
+      from_snapshots_.set(state.stage);
       mesh_.count("units_copied");
+      if (duty_.standby.any() && mesh_.mine().load.pressure != Pressure::kIdle) {
+        move_at_ = mesh_.now() + kBetweenMovesOnABusyNode;
+      }
     }
   }
 }
@@ -410,17 +468,15 @@ void Computation::forget_the_past() {
   const TickNumber oldest = back_from(front(), kMostTicksKept);
   const TickNumber first_result = std::max(back_from(checkpoint, kCheckpointTicks), oldest);
   outbox_.forget_before(first_result);
-  const TickNumber first_snapshot = back_from(front(), 2 * kSnapshotTicks);
+  const TickNumber first_snapshot = back_from(front(), kSnapshotsKeptTicks);
   keeper_.forget_before(first_result, first_snapshot);
   snapshots_.forget_before(first_snapshot);
-  TickNumber first_input = front();
-  for (const UnitId unit : ids_of(crew_->running())) {
-    first_input = std::min(first_input, crew_->member(unit).next_tick);
-  }
+  TickNumber first_input = std::min(front(), next_tick_of(~UnitSet{}).value_or(front()));
   if (publishing_) {
     first_input = std::min(first_input, publishing_->next_tick());
   }
-  first_input = back_from(first_input, kTicksStillCompared);
+  first_input = std::min(back_from(first_input, kTicksStillCompared),
+                         duty_.standby.any() ? first_snapshot : first_input);
   inbox_.keep(first_input, log_.settled() + kMostTicksAhead);
   if (calibration_) {
     calibration_->forget_before(std::min(std::max(checkpoint + 1, oldest), first_input));
@@ -442,21 +498,35 @@ void Computation::note_failure(TickNumber tick, StageId stage) {
 
 void Computation::tell() {
   EngineNews& news = news_;
-  const auto before = std::tuple(news.wanted, news.live, news.disputed);
-  news.wanted = duty_.assigned | crew_->running();
+  const auto before = std::tuple(news.wanted, news.live, news.disputed, news.late);
+  news.wanted = duty_.assigned | duty_.standby | crew_->running();
+  news.standby = duty_.standby;
+  news.late = late_nodes(mesh_, planner_, inbox_.ballots());
+  news.threads = static_cast<std::uint16_t>(jobs_.compute_threads());
   news.leaving = crew_->running() & ~duty_.assigned;
   news.disputed = inbox_.disputed();
   news.live = crew_->running_where([front = front()](const Crew::Member& member) {
     return member.next_tick + kLiveWithinTicks > front &&
            member.next_tick > member.started_after + 1;
   });
+  // The copy that it replaces lets go once it is live, and reports then wait for it.
+  for (const UnitSet& kind : {all_lanes(), ~all_lanes()}) {
+    if (const std::optional<TickNumber> others = next_tick_of(kind & ~from_snapshots_)) {
+      news.live &= ~(kind & from_snapshots_ & behind(*others, 1));
+    }
+  }
+  from_snapshots_ &= crew_->running() & ~news.live;
+  // A standby that is to run stays ready until it does.
+  news.ready = calibration_ && calibration_->next_tick() + kTicksStillCompared > front()
+                   ? snapshots_.at_hand(duty_.standby | (news.ready & news.starting()), front())
+                   : UnitSet{};
   newcomers_ &= ~news.live;
   news.computed = calibration_ ? calibration_->next_tick() - 1 : 0;
   news.fitted_until = fits_->ready_until();
   news.published = publishing_ ? std::optional(publishing_->next_tick() - 1) : std::nullopt;
   news_.publisher_disputed =
       publisher_disputed_at_ && mesh_.now() - *publisher_disputed_at_ < kDisputeShownFor;
-  if (before != std::tuple(news.wanted, news.live, news.disputed)) {
+  if (before != std::tuple(news.wanted, news.live, news.disputed, news.late)) {
     mesh_.announce();
   }
 }
@@ -474,7 +544,7 @@ std::shared_ptr<const engine::Context> Computation::newest_calibration() const {
   return basis ? basis->context : nullptr;
 }
 
-bool Computation::is_catching_up() const { return news_.live != news_.wanted; }
+bool Computation::is_catching_up() const { return news_.starting().any(); }
 
 void Computation::add_problems(std::vector<std::string>& problems) const {
   for (const Skip& failure : news_.failures) {

@@ -13,6 +13,7 @@
 #include "cluster/compute/fit_exchange.h"
 #include "cluster/compute/result_outbox.h"
 #include "cluster/compute/snapshot_supply.h"
+#include "cluster/compute/standby_watch.h"
 #include "cluster/compute/state_keeper.h"
 #include "cluster/compute/state_supply.h"
 #include "cluster/consensus/cut_log.h"
@@ -48,6 +49,8 @@ class Computation {
 
  private:
   [[nodiscard]] TickNumber front() const;
+  [[nodiscard]] TickNumber published_by_all() const;
+  [[nodiscard]] std::optional<TickNumber> next_tick_of(const UnitSet& units) const;
   [[nodiscard]] UnitSet behind(TickNumber tick, TickNumber by) const;
   [[nodiscard]] UnitSet about_to_compute(TickNumber tick) const;
   [[nodiscard]] bool has_work() const;
@@ -60,12 +63,15 @@ class Computation {
 
   void withdraw_failures();
   void watch_progress();
+  void review_standbys();
   void stop_computing();
   void stop_all();
   void stop_what_is_lost();
   void stop_units();
   void start_what_is_missing();
   void start_from_checkpoint(const std::vector<StageId>& stages);
+  void take_over(const UnitSet& units);
+  void start_unit(const SavedState& state);
   void copy_units(const UnitSet& units);
   void forget_the_past();
 
@@ -77,7 +83,9 @@ class Computation {
   [[nodiscard]] bool awaits_stragglers(TickNumber tick, const UnitSet& units) const;
   void heed_skips();
   void step_calibration();
-  void step_units(TickNumber tick, const UnitSet& units);
+  [[nodiscard]] Crew::Order order_for(TickNumber tick, const UnitSet& units, bool in_background);
+  void add_later_ticks(std::vector<Crew::Order>& orders);
+  void step_units(TickNumber tick, const UnitSet& kind);
   void on_yield(const Crew::Yield& yield);
   void note_failure(TickNumber tick, StageId stage);
   void tell();
@@ -106,9 +114,11 @@ class Computation {
   StateSupply state_supply_{mesh_, checkpoints_};
   LostTraffic lost_traffic_{mesh_, news_, log_.chain(), supply_};
 
+  StandbyWatch watch_{mesh_};
   Duty duty_;
-  UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.
-  UnitSet newcomers_;      // They have not yet been live here.
+  UnitSet from_the_past_;   // The publishers wait for results that no copy has kept.
+  UnitSet from_snapshots_;  // And they have not yet joined the others.
+  UnitSet newcomers_;       // They have not yet been live here.
   SteadyTime calibration_began_;
   // When a node last asked for results from before the unit started here.
   std::array<SteadyTime, kUnitCount> past_wanted_at_{};
@@ -118,6 +128,7 @@ class Computation {
   recording::Skip last_failure_;
   TickNumber retries_ = 0;  // Since a checkpoint last passed it.
   SteadyTime rest_until_;
+  SteadyTime move_at_;
   SteadyTime prefetch_at_;
   std::optional<SteadyTime> disputed_since_;
   std::optional<SteadyTime> publisher_disputed_at_;

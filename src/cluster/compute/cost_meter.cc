@@ -39,6 +39,9 @@ void CostMeter::add(std::span<const Ballots::Taken> of_tick, std::span<const Exp
   }
   for (std::size_t unit = 0; unit < of_tick.size(); ++unit) {
     const Ballots::Taken& taken = of_tick[unit];
+    if (taken.state_bytes > 0) {
+      state_bytes_.at(unit) = taken.state_bytes;
+    }
     const std::size_t copies = taken.witnesses.size();
     const double mean_us = std::reduce(taken.work_us.begin(), taken.work_us.end(), 0.0) /
                            static_cast<double>(std::max<std::size_t>(copies, 1));

@@ -24,6 +24,7 @@ class CostMeter {
   [[nodiscard]] const Costs& costs() const { return costs_; }
   // The time that the node takes, over the mean of its own and its partners' for the same units.
   // Results that come too late bring no times, so it also rises while many are late.
+  [[nodiscard]] const Costs& state_bytes() const { return state_bytes_; }
   [[nodiscard]] double slowness_of(NodeId node) const;
 
  private:
@@ -34,6 +35,7 @@ class CostMeter {
   };
 
   Costs costs_{};
+  Costs state_bytes_{};
   std::map<NodeId, Compared> compared_;
   std::size_t ticks_ = 0;
 };

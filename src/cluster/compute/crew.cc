@@ -14,6 +14,8 @@ constexpr std::size_t kWorkPerJobUs = 2500;
 // Helpers are woken several times in a tile's step.
 constexpr std::size_t kWorthHelpersUs = 1500;
 constexpr std::size_t kBytesSavedPerMicrosecond = 500;
+// A unit that has not yet been stepped here shows its cost only by the size of its state.
+constexpr std::size_t kBytesPerCatchUp = 200'000;
 
 }  // namespace
 
@@ -56,9 +58,8 @@ void Crew::stop(const UnitSet& units) {
   stop_waiting(units);
 }
 
-void Crew::step(Order order) {
-  stop_waiting(order.units);
-  const auto underway = std::make_shared<Underway>();
+std::shared_ptr<Crew::Underway> Crew::prepare(Order order) {
+  auto underway = std::make_shared<Underway>();
   UnitStep& step = underway->step;
   step.basis = std::move(order.basis);
   step.inputs = std::move(order.inputs);
@@ -78,13 +79,78 @@ void Crew::step(Order order) {
     work_us += member.work_us + (saves ? member.state_bytes / kBytesSavedPerMicrosecond : 0);
   }
   underway->in_background = order.in_background;
-  if (order.in_background) {
-    ++background_steps_;
-  } else if (work_us >= kWorkPerJobUs) {
+  if (!order.in_background && work_us >= kWorkPerJobUs) {
     underway->most_jobs =
         std::min({1 + work_us / kWorkPerJobUs, jobs_.compute_threads(), ids.size()});
   }
-  run_jobs(underway);
+  return underway;
+}
+
+void Crew::step(Order order) {
+  stop_waiting(order.units);
+  background_steps_ += order.in_background ? 1 : 0;
+  run_jobs(prepare(std::move(order)));
+}
+
+void Crew::catch_up(const std::vector<Order>& orders) {
+  const Order& last = orders.back();
+  auto ids = ids_of(last.units);
+  std::ranges::stable_sort(ids, std::greater{},
+                           [&](UnitId id) { return members_[id].state_bytes; });
+  std::size_t bytes = 0;
+  for (const UnitId id : ids) {
+    bytes += members_[id].state_bytes;
+  }
+  std::vector<UnitSet> shares(last.in_background ? 1
+                                                 : std::min({1 + bytes / kBytesPerCatchUp,
+                                                             jobs_.compute_threads(), ids.size()}));
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    shares[index % shares.size()].set(ids[index]);
+  }
+  stop_waiting(last.units);
+  for (const UnitSet& share : shares) {
+    std::vector<std::shared_ptr<Underway>> steps;
+    for (Order order : orders) {
+      order.units &= share;
+      if (order.units.any()) {
+        steps.push_back(prepare(std::move(order)));
+      }
+    }
+    background_steps_ += last.in_background ? 1 : 0;
+    jobs_.compute(
+        weak_from_this(),
+        [steps] {
+          for (const auto& underway : steps) {
+            underway->step.work();
+          }
+        },
+        [this, steps](bool /*succeeded*/) { finish_catch_up(steps); });
+  }
+}
+
+// After a failure, the step in which it came goes on as any other, and the later ones are dropped.
+void Crew::finish_catch_up(const std::vector<std::shared_ptr<Underway>>& steps) {
+  const auto units_in = [this](const Underway& underway) {
+    UnitSet units;
+    for (const UnitStep::Task& task : underway.step.tasks) {
+      units[task.id] = members_[task.id].unit == task.unit;
+    }
+    return units;
+  };
+  background_steps_ -= steps.back()->in_background ? 1 : 0;
+  for (const UnitId id : ids_of(units_in(*steps.back()))) {
+    waiting_[members_[id].next_tick].set(id);
+  }
+  for (const auto& underway : steps) {
+    stop_waiting(units_in(*underway));
+    underway->in_background = false;
+    const bool is_done = std::ranges::all_of(
+        underway->step.tasks, [](const UnitStep::Task& task) { return task.result.has_value(); });
+    run_jobs(underway);
+    if (!is_done) {
+      return;
+    }
+  }
 }
 
 // A job that fails leaves its unit without a result, and further jobs take the units after it.

@@ -60,10 +60,15 @@ class Crew : public std::enable_shared_from_this<Crew> {
   void start(const SavedState& state);
   void stop(const UnitSet& units);  // At any time. What a step under way yields for them is lost.
   void step(Order order);
+  // Consecutive ticks, each with the units of the one before. Threads share out the units, and wait
+  // for nothing between ticks.
+  void catch_up(const std::vector<Order>& orders);
 
  private:
   struct Underway;
 
+  [[nodiscard]] std::shared_ptr<Underway> prepare(Order order);
+  void finish_catch_up(const std::vector<std::shared_ptr<Underway>>& steps);
   void run_jobs(const std::shared_ptr<Underway>& underway);
   void finish(const Underway& underway);
   void stop_waiting(const UnitSet& units);

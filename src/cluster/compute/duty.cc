@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "cluster/compute/state_keeper.h"
+
 namespace wam::cluster {
 namespace {
 
@@ -12,14 +14,21 @@ constexpr Duration kBetweenRevisions = 50ms;
 constexpr Duration kBetweenEvenings = 1s;
 // Longer than a heartbeat takes to show that a plan has arrived.
 constexpr Duration kPassOnAfter = 150ms;
+// With 100 ms to notice a failure, reports that are usually 150 ms old stay well under 750 ms.
+constexpr Duration kLongestTakeOver = 200ms;
+// Two copies also make every tick wait for the farthest node, so 10 ms apart three run.
+constexpr int kRoundTripsOfATakeOver = 20;
+// On three nodes, standbys would save a tenth of the processor time, but only while all are up.
+// They would add no capacity, and a wait to each failure. See journal/standbys.md.
+constexpr std::size_t kFewestNodesForStandbys = 4;
 
 PlanRevision revision_of(const Plan& plan) {
-  return {plan.number, digest(serial::encode(plan.units))};
+  return {plan.number, digest(serial::encode(std::tie(plan.units, plan.standby)))};
 }
 
-UnitSet units_for(const Plan& plan, NodeId node) {
-  const auto found = plan.units.find(node);
-  return found != plan.units.end() ? found->second : UnitSet{};
+UnitSet units_for(const std::map<NodeId, UnitSet>& by_node, NodeId node) {
+  const auto found = by_node.find(node);
+  return found != by_node.end() ? found->second : UnitSet{};
 }
 
 }  // namespace
@@ -43,8 +52,8 @@ void Planner::on_results(std::span<const Ballots::Taken> of_tick) {
     if (!peer.responsive || news.computed == 0) {
       settled_in_.erase(peer.id());
     } else if (settled_in_.contains(peer.id())) {
-      expected.push_back({peer.id(), units_for(plan_, peer.id())});
-    } else if (news.live.any() && news.live == news.wanted) {
+      expected.push_back({peer.id(), to_run_on(peer.id())});
+    } else if (news.live.any() && news.starting().none()) {
       settled_in_.insert(peer.id());
     }
   }
@@ -90,6 +99,22 @@ UnitSet Planner::disputed() const {
   return disputed;
 }
 
+UnitSet Planner::to_run_on(NodeId node) const {
+  return units_for(plan_.units, node) & ~units_for(plan_.standby, node);
+}
+
+std::optional<TakeOver> Planner::take_over() const {
+  if (mesh_.settings().lane_copies > 2 || mesh_.peers().size() < kFewestNodesForStandbys) {
+    return std::nullopt;
+  }
+  Duration farthest{};
+  for (const Peer& peer : mesh_.peers()) {
+    farthest = std::max(farthest, peer.responsive ? mesh_.links().round_trip(peer.id()) : 0s);
+  }
+  return TakeOver{kLongestTakeOver - kRoundTripsOfATakeOver * farthest, kStandbyTicks + 5,
+                  meter_.state_bytes(), mesh_.blobs().link_us_per_byte()};
+}
+
 void Planner::revise() {
   std::vector<Seat> seats;
   for (const Peer& peer : mesh_.peers()) {
@@ -98,23 +123,30 @@ void Planner::revise() {
     const bool able = peer.introduced ? !news.out_of_service
                                       : plan_.number == 0 || plan_.units.contains(peer.id());
     seats.push_back({{&peer.member, peer.alive && able},
-                     units_for(plan_, peer.id()),
+                     units_for(plan_.units, peer.id()),
                      news.live,
-                     meter_.slowness_of(peer.id())});
+                     meter_.slowness_of(peer.id()),
+                     std::max<std::size_t>(news.threads, 1),
+                     to_run_on(peer.id())});
   }
   const UnitSet in_dispute = disputed();
   place_units(seats, meter_.costs(), copies_of_units(mesh_.settings()), in_dispute);
-  if (mesh_.now() >= even_out_at_ && meter_.has_measured() && in_dispute.none()) {
+  const bool evens = mesh_.now() >= even_out_at_ && meter_.has_measured() && in_dispute.none();
+  if (evens) {
     even_out_at_ = mesh_.now() + kBetweenEvenings;
     even_out(seats, meter_.costs());
+  }
+  if (const auto terms = take_over()) {
+    choose_standbys(seats, meter_.costs(), *terms, evens);
   }
   Plan plan{plan_.number + 1};
   for (const Seat& seat : seats) {
     if (seat.units.any()) {
       plan.units[seat.node.member->id] = seat.units;
+      plan.standby[seat.node.member->id] = seat.standby;
     }
   }
-  if (plan.units != plan_.units) {
+  if (plan.units != plan_.units || plan.standby != plan_.standby) {
     adopt(std::move(plan));
     mesh_.send(mesh_.others(), plan_);
     mesh_.count("plans_made");
@@ -139,22 +171,29 @@ void Planner::review() {
 }
 
 Duty Planner::duty() const {
-  Duty duty{.assigned = units_for(plan_, mesh_.self()), .disputed = disputed()};
+  Duty duty{.assigned = to_run_on(mesh_.self()), .disputed = disputed()};
   UnitSet placed;
-  UnitSet awaited;
+  UnitSet awaited = duty.assigned;
   UnitSet live_elsewhere;
+  UnitSet ready_elsewhere;
   for (const Peer& peer : mesh_.peers()) {
     const EngineNews& news = peer.news.engine;
-    const UnitSet assigned = units_for(plan_, peer.id());
-    const bool counts = peer.responsive && peer.id() != mesh_.self();
-    const UnitSet live = counts ? news.live : UnitSet{};
-    placed |= assigned;
+    const UnitSet planned = units_for(plan_.units, peer.id());
+    const UnitSet standby = units_for(plan_.standby, peer.id());
+    placed |= planned;
     // Under another plan it might be about to let go, in the belief that this node stays.
-    awaited |= news.plan == followed_ ? assigned & ~live : assigned;
-    duty.covered |= live_elsewhere & live;
-    live_elsewhere |= live;
+    awaited |= peer.responsive && news.plan == followed_
+                   ? (planned & ~standby & ~news.live) | (standby & ~news.ready)
+                   : planned;
+    if (peer.responsive && peer.id() != mesh_.self()) {
+      duty.covered |= (live_elsewhere & (news.live | news.ready)) | (ready_elsewhere & news.live);
+      live_elsewhere |= news.live;
+      ready_elsewhere |= news.ready;
+    }
   }
   duty.relieved = placed & ~awaited;
+  duty.standby = units_for(plan_.standby, mesh_.self()) |
+                 (mesh_.mine().engine.standby & ~duty.relieved & ~duty.assigned);
   return duty;
 }
 
@@ -163,7 +202,7 @@ std::size_t fewest_live_copies(const Mesh& mesh) {
   for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
     fewest = std::min(fewest, std::ranges::count_if(mesh.peers(), [&](const Peer& peer) {
                         const EngineNews& news = peer.news.engine;
-                        return peer.responsive && news.live[unit];
+                        return peer.responsive && (news.live[unit] || news.ready[unit]);
                       }));
   }
   return static_cast<std::size_t>(fewest);

@@ -14,9 +14,10 @@
 namespace wam::cluster {
 
 struct Duty {
-  UnitSet assigned;
-  UnitSet relieved;  // Not assigned here, and live on all the nodes that they are assigned to.
-  UnitSet covered;   // Live on two other nodes, so that no report waits for this one.
+  UnitSet assigned;  // To be run here.
+  UnitSet standby;   // To be run here only while their other copies fail.
+  UnitSet relieved;  // Not assigned here, and every planned node runs them or stands by.
+  UnitSet covered;   // Two other nodes run them, or one does and another is ready to.
   UnitSet disputed;
 };
 
@@ -28,10 +29,12 @@ class Planner {
   void on_results(std::span<const Ballots::Taken> of_tick);
   void review();
   [[nodiscard]] Duty duty() const;
+  [[nodiscard]] UnitSet to_run_on(NodeId node) const;
 
  private:
   [[nodiscard]] bool is_mine_to_make() const;
   [[nodiscard]] UnitSet disputed() const;
+  [[nodiscard]] std::optional<TakeOver> take_over() const;  // None if all copies are to run.
   void revise();
   void adopt(Plan plan);
 
@@ -45,7 +48,7 @@ class Planner {
   SteadyTime pass_on_at_;
 };
 
-// The least number of responsive nodes that compute any one lane or tile.
+// The least number of responsive nodes that compute any one lane or tile, or are ready to.
 [[nodiscard]] std::size_t fewest_live_copies(const Mesh& mesh);
 
 }  // namespace wam::cluster

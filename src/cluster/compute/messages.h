@@ -16,6 +16,7 @@ namespace wam::cluster {
 struct Plan {
   std::uint64_t number = 0;
   std::map<NodeId, UnitSet> units;
+  std::map<NodeId, UnitSet> standby;  // Of each node's units.
 };
 
 struct ResultDigests {
@@ -29,6 +30,7 @@ struct UnitResult {
   ResultDigests digests;
   std::uint32_t work_us = 0;
   std::optional<SharedBytes> output;  // See compute/sections.h.
+  std::uint32_t state_bytes = 0;      // In a checkpoint's tick.
 };
 // Which of the skips in the cuts a node has heeded. Results are compared only if they rest on the
 // same.

@@ -37,7 +37,11 @@ struct EngineNews {
   UnitSet wanted;   // Send it these units' input.
   UnitSet live;     // It computes these, less than kLiveWithinTicks behind the publishers.
   UnitSet leaving;  // It may let go of these at any moment.
+  UnitSet standby;  // Of `wanted`. It runs these only while their other copies fail.
+  UnitSet ready;    // It could take these over at once.
   UnitSet disputed;
+  std::vector<NodeId> late;  // Their results are, at this node.
+  std::uint16_t threads = 0;
   TickNumber computed = 0;               // By its calibrator.
   std::optional<WallTime> fitted_until;  // See FitExchange::ready_until().
   std::optional<TickNumber> published;   // None if it runs no publisher.
@@ -46,6 +50,8 @@ struct EngineNews {
   // No later cut may skip a stage for these failures, since the node then tries it again.
   TickNumber failures_stand_until = 0;
   std::optional<TickNumber> on_no_disk;  // The first that it seeks, and every member says it lacks.
+
+  [[nodiscard]] UnitSet starting() const { return wanted & ~standby & ~live; }
 };
 
 // On a node's processors, of late. For the whole cluster, on its links too.

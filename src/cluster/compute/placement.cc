@@ -20,6 +20,10 @@ constexpr double kVoteShare = 1.0 / 16;
 constexpr double kUneven = 0.25;
 constexpr double kEven = 0.08;
 
+constexpr double kLoadingUsPerByte = 0.002;
+// A copy stops only with this much of the limit to spare, so that it does not soon start again.
+constexpr double kShareOfLimitToStop = 0.7;
+
 using Chosen = std::vector<std::size_t>;  // Indexes of nodes.
 
 // Of the available nodes that are not yet chosen: one that stays, then one of a new zone, then the
@@ -79,7 +83,7 @@ class Table {
 
   // The unit that would leave the two most alike, among those that lose no zone by the move.
   [[nodiscard]] std::optional<UnitId> best_to_move(std::size_t from, std::size_t to) const {
-    UnitSet movable = seats_[from].units & ~seats_[to].units;
+    UnitSet movable = seats_[from].units & ~seats_[to].units & ~seats_[to].barred;
     for (const Seat& other : seats_) {
       if (same_zone(*other.node.member, *seats_[to].node.member) &&
           !same_zone(*other.node.member, *seats_[from].node.member)) {
@@ -121,6 +125,69 @@ class Table {
   double vote_ = 0;
   std::vector<double> loads_;
 };
+
+Chosen seats_with(std::span<const Seat> seats, UnitId unit) {
+  Chosen chosen;
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    if (seats[seat].units[unit]) {
+      chosen.push_back(seat);
+    }
+  }
+  return chosen;
+}
+
+// The seats again, each with only the units that it should run.
+std::vector<Seat> without_third_copies(std::span<const Seat> seats, const Costs& costs,
+                                       const TakeOver& take_over) {
+  std::vector<Seat> running(seats.begin(), seats.end());
+  for (Seat& seat : running) {
+    seat.barred = ~seat.units;
+  }
+  Table table(running, costs);
+  auto units = ids_of(~UnitSet{});
+  std::ranges::stable_sort(units, std::greater{}, [&](UnitId unit) { return table.cost(unit); });
+  for (const UnitId unit : units) {
+    if (const Chosen three = seats_with(seats, unit);
+        three.size() == 3 &&
+        costs[unit] * static_cast<double>(take_over.ticks) < 1e6 * to_seconds(take_over.limit)) {
+      table.set(std::ranges::min(three, {},
+                                 [&](std::size_t seat) {
+                                   return std::tuple(seats[seat].ran[unit], seats[seat].live[unit],
+                                                     -table.load(seat));
+                                 }),
+                unit, false);
+    }
+  }
+  return running;
+}
+
+// One unit catches up on one thread. Many share all threads, and their snapshots' ages average out.
+void keep_take_overs_short(std::span<Seat> seats, const Costs& costs, const TakeOver& take_over) {
+  const auto ticks = static_cast<double>(take_over.ticks);
+  for (Seat& heir : seats) {
+    const auto time_us = [&](UnitId unit) {
+      const double bytes = take_over.state_bytes[unit];
+      return bytes * take_over.link_us_per_byte +
+             (bytes * kLoadingUsPerByte + costs[unit] * ticks * 2 / 3) /
+                 static_cast<double>(heir.threads);
+    };
+    auto units = ids_of(heir.standby);
+    std::ranges::stable_sort(
+        units, {}, [&](UnitId unit) { return std::pair(heir.ran.test(unit), time_us(unit)); });
+    std::vector<double> from_us(seats.size());
+    for (const UnitId unit : units) {
+      Chosen runners = seats_with(seats, unit);
+      std::erase_if(runners, [&](std::size_t seat) { return &seats[seat] == &heir; });
+      const double total_us = std::max(from_us[runners[0]], from_us[runners[1]]) + time_us(unit);
+      const double limit_us =
+          1e6 * to_seconds(take_over.limit) * (heir.ran[unit] ? kShareOfLimitToStop : 1);
+      heir.standby[unit] = std::max(total_us, costs[unit] * ticks) < limit_us;
+      for (const std::size_t runner : runners) {
+        from_us[runner] += heir.standby[unit] ? time_us(unit) : 0;
+      }
+    }
+  }
+}
 
 }  // namespace
 
@@ -172,6 +239,18 @@ void even_out(std::span<Seat> seats, const Costs& costs) {
   for (double least = kUneven * mean; table.move_one(takers, least);) {
     least = kEven * mean;
   }
+}
+
+void choose_standbys(std::span<Seat> seats, const Costs& costs, const TakeOver& take_over,
+                     bool may_swap) {
+  std::vector<Seat> running = without_third_copies(seats, costs, take_over);
+  if (may_swap) {
+    even_out(running, costs);
+  }
+  for (std::size_t seat = 0; seat < seats.size(); ++seat) {
+    seats[seat].standby = seats[seat].units & ~running[seat].units;
+  }
+  keep_take_overs_short(seats, costs, take_over);
 }
 
 std::vector<NodeId> spread_over_zones(std::span<const Candidate> candidates, std::size_t count) {

@@ -21,7 +21,7 @@ struct Candidate {
 
 [[nodiscard]] bool same_zone(const recording::Member& a, const recording::Member& b);
 
-// How many nodes should run each unit. Two must agree on every result, also after a failure.
+// How many nodes should have each unit. Two must agree on every result, also after a failure.
 [[nodiscard]] inline std::size_t copies_of_units(const recording::Settings& settings) {
   return std::min(std::max<std::size_t>(settings.lane_copies, 3), settings.members.size());
 }
@@ -34,6 +34,10 @@ struct Seat {
   UnitSet units;
   UnitSet live;
   double slowness = 1;  // What a cost is multiplied by here.
+  std::size_t threads = 1;
+  UnitSet ran;      // By the last plan.
+  UnitSet standby;  // Of `units`.
+  UnitSet barred;   // These may not move here.
 };
 
 // Gives each unit `copies` available nodes (one more if it is `disputed`), in different zones where
@@ -43,6 +47,19 @@ void place_units(std::span<Seat> seats, const Costs& costs, std::size_t copies,
 
 // Moves units from loaded nodes to idle ones, if they differ much. A vote is never the reason.
 void even_out(std::span<Seat> seats, const Costs& costs);
+
+// How long a standby may take to catch up, and what it has to do for that.
+struct TakeOver {
+  Duration limit{};
+  TickNumber ticks = 0;  // To compute again, at most.
+  Costs state_bytes{};
+  double link_us_per_byte = 0;
+};
+
+// Makes one of each unit's three nodes a standby, as far as each node could take over in time from
+// any other. A copy that runs goes on running, unless `may_swap` and the loads differ much.
+void choose_standbys(std::span<Seat> seats, const Costs& costs, const TakeOver& take_over,
+                     bool may_swap);
 
 // Up to `count` of the available nodes, in their order, but those of zones not yet used first.
 [[nodiscard]] std::vector<NodeId> spread_over_zones(std::span<const Candidate> candidates,

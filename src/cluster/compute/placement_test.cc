@@ -156,5 +156,38 @@ TEST(Placement, GivesADisputedUnitAThirdNode) {
   EXPECT_TRUE(cluster.has_each_in_two_zones());
 }
 
+TEST(Standbys, LeaveEvenLoadsAndNoUnitThatCouldNotCatchUp) {
+  std::vector<recording::Member> members(5);
+  std::vector<Seat> seats;
+  for (recording::Member& member : members) {
+    member.id = static_cast<NodeId>(seats.size() + 1);
+    seats.push_back({.node = {&member, true}, .threads = 4});
+  }
+  Costs costs;
+  costs.fill(100);
+  costs[7] = 5000;
+  place_units(seats, costs, 3, {});
+  const auto standbys = [&](const TakeOver& take_over) {
+    choose_standbys(seats, costs, take_over, true);
+    UnitSet all;
+    for (const Seat& seat : seats) {
+      EXPECT_TRUE((all & seat.standby).none());
+      EXPECT_TRUE((seat.standby & ~seat.units).none());
+      all |= seat.standby;
+    }
+    return all;
+  };
+  TakeOver take_over{200ms, 45};
+  EXPECT_EQ(standbys(take_over), ~UnitSet{}.set(7));
+  for (const Seat& seat : seats) {
+    EXPECT_NEAR(
+        static_cast<double>((seat.units & ~seat.standby).count()) + (seat.units[7] ? 41 : 0), 101,
+        15);
+  }
+  take_over.state_bytes.fill(50'000);
+  take_over.link_us_per_byte = 0.8;  // 10 Mbit/s.
+  EXPECT_LT(standbys(take_over).count(), kUnitCount / 4);
+}
+
 }  // namespace
 }  // namespace wam::cluster

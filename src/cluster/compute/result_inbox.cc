@@ -75,7 +75,13 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
     });
     return now - asked.at > (may_be_queued ? kLongestInQueue : kPatience);
   });
-  const Ballots::Lack lack = ballots_.lack(need, now);
+  std::vector<NodeId> silent;
+  for (const Peer& peer : mesh_.peers()) {
+    if (mesh_.is_silent(peer)) {
+      silent.push_back(peer.id());
+    }
+  }
+  const Ballots::Lack lack = ballots_.lack(need, now, silent);
   FetchResults fetch{need.tick, need.tick + kTicksPerFetch - 1, lack.open, need.readers,
                      past ? Channel::kBulk : Channel::kLive};
   // A node that is behind because its link is full must not ask for what it is about to make.
@@ -108,7 +114,8 @@ UnitSet ResultInbox::supplied_by_others_than(NodeId node) const {
   for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
     boost::container::small_vector<NodeId, 4> copies;
     for (const Peer& peer : mesh_.peers()) {
-      if (peer.id() != mesh_.self() && peer.responsive && peer.news.engine.live[unit]) {
+      if (peer.id() != mesh_.self() && peer.responsive && !mesh_.is_silent(peer) &&
+          peer.news.engine.live[unit]) {
         copies.push_back(peer.id());
       }
     }

@@ -26,6 +26,7 @@ class ResultInbox {
   [[nodiscard]] Ballots::Count gather(Ballots::Need need, bool past);
 
   [[nodiscard]] UnitSet disputed() const { return ballots_.disputed(); }
+  [[nodiscard]] const Ballots& ballots() const { return ballots_; }
   // Results outside these ticks are forgotten, and refused.
   void keep(TickNumber first, TickNumber last);
   void clear() { ballots_ = {}; }

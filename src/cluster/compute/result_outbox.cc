@@ -21,10 +21,27 @@ Readers ResultOutbox::readers_on(const Peer& peer, TickNumber tick, bool of_lane
   return readers;
 }
 
+ResultOutbox::LiveCopies ResultOutbox::live_copies_of(
+    const std::vector<UnitResult>& results) const {
+  LiveCopies copies(results.size());
+  std::ranges::transform(results, copies.begin(), [](const UnitResult& result) {
+    return LiveCopies::value_type{result.unit, {}};
+  });
+  for (const Peer& peer : mesh_.peers()) {
+    if (peer.responsive && !mesh_.is_silent(peer)) {
+      for (auto& [unit, nodes] : copies) {
+        if (peer.news.engine.live[unit]) {
+          nodes.push_back(peer.id());
+        }
+      }
+    }
+  }
+  return copies;
+}
+
 // The reader's own copy supplies it, or else the live copies take turns. Where their views differ
 // and none does, the reader asks.
-UnitSet ResultOutbox::owed_to(const Peer& reader, TickNumber tick,
-                              const std::vector<UnitResult>& results) const {
+UnitSet ResultOutbox::owed_to(const Peer& reader, TickNumber tick, const LiveCopies& copies) const {
   if (reader.id() == mesh_.self()) {
     return ~UnitSet{};
   }
@@ -34,28 +51,27 @@ UnitSet ResultOutbox::owed_to(const Peer& reader, TickNumber tick,
       owed |= fetch.units;
     }
   }
-  boost::container::small_vector<const Peer*, 24> heard;
-  for (const Peer& peer : mesh_.peers()) {
-    if (peer.responsive && !mesh_.is_silent(peer) && contains(reader.news.hears, peer.id())) {
-      heard.push_back(&peer);
-    }
-  }
   // One whose calibration is behind could not use an output any sooner than it can make it. Nor
   // could one that starts every unit before its publisher.
   const EngineNews& news = reader.news.engine;
-  const bool makes_it_first =
-      news.computed + kLiveWithinTicks <= tick || (!news.published && news.wanted.all());
-  const UnitSet own = (makes_it_first ? news.wanted : news.live) & ~news.leaving;
-  for (const UnitResult& result : results) {
-    boost::container::small_vector<NodeId, 4> copies;
-    for (const Peer* peer : heard) {
-      if (peer->news.engine.live[result.unit]) {
-        copies.push_back(peer->id());
-      }
+  const bool makes_it_first = news.computed + kLiveWithinTicks <= tick ||
+                              (!news.published && (news.wanted & ~news.standby).all());
+  const UnitSet own = (news.live | (makes_it_first ? news.starting() : UnitSet{})) & ~news.leaving;
+  const bool hears_all = reader.news.hears.size() + 1 >= mesh_.peers().size();
+  for (const auto& [unit, all] : copies) {
+    if (own[unit]) {
+      continue;
     }
-    if (!own[result.unit] &&
-        (copies.empty() || copies[(result.unit + reader.id()) % copies.size()] == mesh_.self())) {
-      owed.set(result.unit);
+    auto heard = all;
+    if (!hears_all) {
+      heard.erase(std::ranges::remove_if(
+                      heard, [&](NodeId node) { return !contains(reader.news.hears, node); })
+                      .begin(),
+                  heard.end());
+    }
+    heard.erase(std::ranges::remove(heard, reader.id()).begin(), heard.end());
+    if (heard.empty() || heard[(unit + reader.id()) % heard.size()] == mesh_.self()) {
+      owed.set(unit);
     }
   }
   return owed;
@@ -77,10 +93,7 @@ void ResultOutbox::send_to(NodeId node, Results message, const UnitSet& with_out
   mesh_.send(node, std::move(message), channel);
 }
 
-void ResultOutbox::send(TickNumber tick, const std::vector<UnitResult>& results) {
-  if (results.empty()) {
-    return;
-  }
+void ResultOutbox::keep(TickNumber tick, const std::vector<UnitResult>& results) {
   UnitSet units;
   for (const UnitResult& result : results) {
     units.set(result.unit);
@@ -88,16 +101,24 @@ void ResultOutbox::send(TickNumber tick, const std::vector<UnitResult>& results)
   std::vector<UnitResult>& kept = kept_[tick];
   std::erase_if(kept, [&](const UnitResult& earlier) { return units[earlier.unit]; });
   kept.insert(kept.end(), results.begin(), results.end());
+}
+
+void ResultOutbox::send(TickNumber tick, const std::vector<UnitResult>& results) {
+  if (results.empty()) {
+    return;
+  }
+  keep(tick, results);
   std::erase_if(standing_,
                 [&](const auto& order) { return order.second.last + kTicksStillCompared < tick; });
 
+  const LiveCopies copies = live_copies_of(results);
   for (const Peer& peer : mesh_.peers()) {
     if (!peer.responsive) {
       continue;
     }
     if (const Readers readers = readers_on(peer, tick, is_lane(results.front().unit));
         readers.any()) {
-      send_to(peer.id(), {tick, readers, results}, owed_to(peer, tick, results), Channel::kLive);
+      send_to(peer.id(), {tick, readers, results}, owed_to(peer, tick, copies), Channel::kLive);
     }
   }
 }

@@ -14,15 +14,19 @@ class ResultOutbox {
   ResultOutbox(Mesh& mesh, const SkipsHeeded& skips) : mesh_(mesh), skips_(skips) {}
 
   void send(TickNumber tick, const std::vector<UnitResult>& results);
+  void keep(TickNumber tick, const std::vector<UnitResult>& results);  // Without sending them.
   void on_fetch(NodeId asker, const FetchResults& fetch);
 
   void forget_before(TickNumber tick) { kept_.erase(kept_.begin(), kept_.lower_bound(tick)); }
   void clear() { kept_.clear(); }
 
  private:
+  using LiveCopies = std::vector<std::pair<UnitId, boost::container::small_vector<NodeId, 4>>>;
+
+  [[nodiscard]] LiveCopies live_copies_of(const std::vector<UnitResult>& results) const;
   [[nodiscard]] Readers readers_on(const Peer& peer, TickNumber tick, bool of_lanes) const;
   [[nodiscard]] UnitSet owed_to(const Peer& reader, TickNumber tick,
-                                const std::vector<UnitResult>& results) const;
+                                const LiveCopies& copies) const;
   void send_to(NodeId node, Results message, const UnitSet& with_output, Channel channel);
 
   Mesh& mesh_;

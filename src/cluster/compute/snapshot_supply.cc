@@ -10,6 +10,8 @@ namespace {
 // A sixth of a core. The taker sees whether it keeps up with that before it asks for more.
 constexpr std::uint32_t kMovedWorkUs = 4000;
 constexpr std::size_t kMostMisses = 2;
+constexpr Blobs::Pace kUrgently{
+    .slice_bytes = 2 << 20, .holders_at_once = kUnitCount, .patience = 200ms};
 
 }  // namespace
 
@@ -30,14 +32,29 @@ void SnapshotSupply::on_snapshots(NodeId node, const Snapshots& saved) {
   }
 }
 
-const SnapshotSupply::Snapshot* SnapshotSupply::newest_agreed(UnitId unit) const {
-  const Snapshot* newest = nullptr;
+const SnapshotSupply::Snapshot* SnapshotSupply::best_agreed(UnitId unit,
+                                                            TickNumber rather_by) const {
+  const auto distance = [rather_by](const Snapshot& each) {
+    return std::pair(each.tick > rather_by,
+                     std::max(each.tick, rather_by) - std::min(each.tick, rather_by));
+  };
+  const Snapshot* best = nullptr;
   for (const Snapshot& each : known_[unit]) {
-    if (each.witnesses.size() >= 2 && (newest == nullptr || each.tick > newest->tick)) {
-      newest = &each;
+    if (each.witnesses.size() >= 2 && (best == nullptr || distance(each) < distance(*best)) &&
+        !mesh_.in_reach(each.witnesses).empty()) {
+      best = &each;
     }
   }
-  return newest;
+  return best;
+}
+
+UnitSet SnapshotSupply::at_hand(const UnitSet& units, TickNumber by) const {
+  UnitSet found;
+  for (const UnitId unit : ids_of(units)) {
+    const Snapshot* snapshot = best_agreed(unit, by);
+    found[unit] = (snapshot != nullptr && snapshot->tick <= by) || taking_over_.contains(unit);
+  }
+  return found;
 }
 
 void SnapshotSupply::begin_move(const UnitSet& units, TickNumber since) {
@@ -46,7 +63,7 @@ void SnapshotSupply::begin_move(const UnitSet& units, TickNumber since) {
   }
   std::uint32_t work_us = 0;
   for (const UnitId unit : ids_of(units)) {
-    const Snapshot* snapshot = newest_agreed(unit);
+    const Snapshot* snapshot = best_agreed(unit, ~TickNumber{0});
     if (snapshot != nullptr && snapshot->tick > since) {  // Those of one tick are stepped together.
       since = snapshot->tick;
       moving_.clear();
@@ -60,23 +77,42 @@ void SnapshotSupply::begin_move(const UnitSet& units, TickNumber since) {
 }
 
 std::vector<SavedState> SnapshotSupply::take_moved(const UnitSet& units) {
+  return take(moving_, units, BlobUse::kMove, {});
+}
+
+std::vector<SavedState> SnapshotSupply::take_over(const UnitSet& units, TickNumber rather_by) {
+  for (const UnitId unit : ids_of(units)) {
+    if (const Snapshot* snapshot = best_agreed(unit, rather_by)) {
+      taking_over_.try_emplace(unit, *snapshot);
+    }
+  }
+  return take(taking_over_, units, BlobUse::kTakeOver, kUrgently);
+}
+
+std::vector<SavedState> SnapshotSupply::take(Fetching& fetching, const UnitSet& units, BlobUse use,
+                                             const Blobs::Pace& pace) {
   Blobs& blobs = mesh_.blobs();
-  const bool is_in_vain = blobs.misses(BlobUse::kMove) > kMostMisses;
+  const bool is_in_vain = blobs.misses(use) > kMostMisses;
   std::vector<SavedState> states;
   std::vector<Blobs::Wanted> wanted;
-  std::erase_if(moving_, [&](const auto& entry) {
+  std::erase_if(fetching, [&](const auto& entry) {
     const auto& [unit, snapshot] = entry;
     const SharedBytes saved = blobs.find(snapshot.name);
-    const Blobs::Holders holders = mesh_.in_reach(snapshot.witnesses);
+    Blobs::Holders holders = mesh_.in_reach(snapshot.witnesses);
+    if (holders.size() > 1 && mesh_.is_silent(*mesh_.peer(holders.front()))) {
+      holders.erase(holders.begin());
+    }
     if (units[unit] && saved) {
       states.push_back({unit, snapshot.tick, saved, snapshot.name});
     } else if (units[unit] && !is_in_vain && !holders.empty()) {
       wanted.push_back({snapshot.name, holders});
       return false;
+    } else if (units[unit]) {
+      known_[unit].clear();
     }
     return true;
   });
-  blobs.seek(BlobUse::kMove, wanted, {});
+  blobs.seek(use, wanted, pace);
   return states;
 }
 

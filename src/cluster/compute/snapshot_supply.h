@@ -21,6 +21,11 @@ class SnapshotSupply {
   // Those of `units` that have come. Any others are no longer fetched.
   [[nodiscard]] std::vector<SavedState> take_moved(const UnitSet& units);
 
+  // The same, but all at once. Each is the newest up to `rather_by`, or else the oldest.
+  [[nodiscard]] std::vector<SavedState> take_over(const UnitSet& units, TickNumber rather_by);
+  // Those of `units` that have one up to this tick, on a node within reach.
+  [[nodiscard]] UnitSet at_hand(const UnitSet& units, TickNumber by) const;
+
   void forget_before(TickNumber tick);
   void clear();
 
@@ -32,11 +37,16 @@ class SnapshotSupply {
     Blobs::Holders witnesses;
   };
 
-  [[nodiscard]] const Snapshot* newest_agreed(UnitId unit) const;
+  using Fetching = std::map<UnitId, Snapshot>;
+
+  [[nodiscard]] const Snapshot* best_agreed(UnitId unit, TickNumber rather_by) const;
+  [[nodiscard]] std::vector<SavedState> take(Fetching& fetching, const UnitSet& units, BlobUse use,
+                                             const Blobs::Pace& pace);
 
   Mesh& mesh_;
   std::array<std::vector<Snapshot>, kUnitCount> known_;
-  std::map<UnitId, Snapshot> moving_;
+  Fetching moving_;
+  Fetching taking_over_;
 };
 
 }  // namespace wam::cluster

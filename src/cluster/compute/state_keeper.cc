@@ -12,15 +12,16 @@ namespace {
 // average.
 constexpr std::size_t kTurns = 4;
 
+template <TickNumber kPeriod>
 UnitSet whose_turn(TickNumber tick) {
   static const auto kByTick = [] {
-    std::array<UnitSet, kSnapshotTicks> by_tick;
+    std::array<UnitSet, kPeriod> by_tick;
     for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
-      by_tick.at(unit % kTurns * kSnapshotTicks / kTurns).set(unit);
+      by_tick.at(unit % kTurns * kPeriod / kTurns).set(unit);
     }
     return by_tick;
   }();
-  return kByTick.at(tick % kSnapshotTicks);
+  return kByTick.at(tick % kPeriod);
 }
 
 }  // namespace
@@ -30,7 +31,8 @@ UnitSet StateKeeper::due_to(const Peer& peer, TickNumber tick) const {
   if (!peer.responsive || peer.id() == mesh_.self() || news.computed + kSnapshotTicks < tick) {
     return {};
   }
-  return news.wanted & ~news.live & whose_turn(tick);
+  return (news.starting() & whose_turn<kSnapshotTicks>(tick)) |
+         (news.standby & whose_turn<kStandbyTicks>(tick));
 }
 
 UnitSet StateKeeper::snapshots_due(TickNumber tick) const {

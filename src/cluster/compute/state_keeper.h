@@ -1,5 +1,5 @@
 // Keeps the states that this node's units have saved, for others to fetch. Besides its part of each
-// checkpoint, a unit saves a *snapshot* twice a second while another node may need to start it.
+// checkpoint, a unit saves a *snapshot* now and then, while another node may need to start it.
 #pragma once
 
 #include <map>
@@ -10,7 +10,10 @@
 
 namespace wam::cluster {
 
-constexpr TickNumber kSnapshotTicks = 20;
+constexpr TickNumber kSnapshotTicks = 20;  // While it moves.
+constexpr TickNumber kStandbyTicks = 40;   // While it has a standby.
+// Before the last tick that was published: snapshots, and the input since.
+constexpr TickNumber kSnapshotsKeptTicks = kStandbyTicks + kLiveWithinTicks;
 
 class StateKeeper {
  public:

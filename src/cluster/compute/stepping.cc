@@ -93,8 +93,8 @@ void Computation::advance() {
   const boost::container::small_vector<std::pair<TickNumber, UnitSet>, 4> waiting(
       crew_->waiting().begin(), crew_->waiting().end());
   for (const auto& [tick, units] : waiting) {
-    step_units(tick, units & ~all_lanes());
-    step_units(tick, units & all_lanes());
+    step_units(tick, ~all_lanes());
+    step_units(tick, all_lanes());
   }
   if (publishing_) {
     const TickNumber tick = publishing_->next_tick();
@@ -191,13 +191,11 @@ bool Computation::awaits_stragglers(TickNumber tick, const UnitSet& units) const
   return work_us && *work_us <= kLongestWaitForStragglersUs;
 }
 
-void Computation::step_units(TickNumber tick, const UnitSet& units) {
-  Crew::Order order{units.any() ? calibration_->at(tick) : nullptr};
-  // No report waits for these, so they must not take the threads from those that one does.
-  order.in_background = (units & ~(newcomers_ & duty_.covered & ~duty_.disputed)).none();
-  if (!order.basis || (order.in_background && crew_->is_busy_in_background()) ||
-      awaits_stragglers(tick, units)) {
-    return;
+// It has only those of the units whose input is here.
+Crew::Order Computation::order_for(TickNumber tick, const UnitSet& units, bool in_background) {
+  Crew::Order order{.basis = calibration_->at(tick), .in_background = in_background};
+  if (!order.basis) {
+    return order;
   }
   if ((units & all_lanes()).none()) {
     Ballots::Count count =
@@ -213,7 +211,7 @@ void Computation::step_units(TickNumber tick, const UnitSet& units) {
     order.inputs = std::move(traffic->blocks);
   }
   if (order.units.none()) {
-    return;
+    return order;
   }
   for (const StageId stage : skipped_in(tick)) {
     if (stage < kUnitCount) {
@@ -221,7 +219,54 @@ void Computation::step_units(TickNumber tick, const UnitSet& units) {
     }
   }
   order.saving = keeper_.snapshots_due(tick);
-  crew_->step(std::move(order));
+  return order;
+}
+
+// Units that have just started from a snapshot go on to where the others are, and pick up on the
+// way those whose snapshots are newer.
+void Computation::add_later_ticks(std::vector<Crew::Order>& orders) {
+  UnitSet units = orders.back().units;
+  TickNumber tick = orders.back().basis->tick();
+  if ((units & ~from_snapshots_).any()) {
+    return;
+  }
+  const UnitSet kind = (units & all_lanes()).any() ? all_lanes() : ~all_lanes();
+  const TickNumber end = std::min(tick + 2 * kSnapshotsKeptTicks,
+                                  next_tick_of(kind & ~from_snapshots_).value_or(front() + 1));
+  while (++tick < end) {
+    if (const auto waiting = crew_->waiting().find(tick); waiting != crew_->waiting().end()) {
+      units |= waiting->second & kind & from_snapshots_ &
+               (orders.back().in_background ? duty_.covered : ~UnitSet{});
+    }
+    Crew::Order next = order_for(tick, units, orders.back().in_background);
+    if (next.units != units) {
+      return;
+    }
+    orders.push_back(std::move(next));
+  }
+}
+
+void Computation::step_units(TickNumber tick, const UnitSet& kind) {
+  const auto waiting = crew_->waiting().find(tick);
+  const UnitSet units = waiting != crew_->waiting().end() ? waiting->second & kind : UnitSet{};
+  // No report waits for these, so they must not take the threads from those that one does.
+  const bool in_background = (units & ~(newcomers_ & duty_.covered & ~duty_.disputed)).none();
+  if (units.none() || !calibration_->at(tick) ||
+      (in_background && crew_->is_busy_in_background()) || awaits_stragglers(tick, units)) {
+    return;
+  }
+  Crew::Order first = order_for(tick, units, in_background);
+  if (first.units.none()) {
+    return;
+  }
+  std::vector<Crew::Order> orders;
+  orders.push_back(std::move(first));
+  add_later_ticks(orders);
+  if (orders.size() > 1) {
+    crew_->catch_up(orders);
+  } else {
+    crew_->step(std::move(orders.front()));
+  }
 }
 
 void Computation::on_yield(const Crew::Yield& yield) {
@@ -231,7 +276,15 @@ void Computation::on_yield(const Crew::Yield& yield) {
     }
   }
   mesh_.count("unit_ticks_computed", yield.results.size());
-  outbox_.send(yield.tick, yield.results);
+  // No report waits for what a standby computes again.
+  if (!yield.results.empty() && yield.tick <= published_by_all() &&
+      std::ranges::all_of(yield.results, [&](const UnitResult& each) {
+        return from_snapshots_[each.unit] && duty_.standby[each.unit];
+      })) {
+    outbox_.keep(yield.tick, yield.results);
+  } else {
+    outbox_.send(yield.tick, yield.results);
+  }
   keeper_.on_yield(yield);
 }
 

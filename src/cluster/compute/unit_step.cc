@@ -59,10 +59,12 @@ void finish(const UnitStep& step, Task& task, const Output& for_publisher, seria
   const SharedBytes output = share(Bytes(sections.view().begin(), sections.view().end()));
   sections.clear();
   task.saved_name = task.saves ? digest(*task.saved) : 0;
-  task.result = {.unit = task.id,
-                 .digests = {digest(*output), is_checkpoint_tick(tick) ? task.saved_name : 0},
-                 .work_us = static_cast<std::uint32_t>(work_us),
-                 .output = output};
+  task.result = {
+      .unit = task.id,
+      .digests = {digest(*output), is_checkpoint_tick(tick) ? task.saved_name : 0},
+      .work_us = static_cast<std::uint32_t>(work_us),
+      .output = output,
+      .state_bytes = static_cast<std::uint32_t>(is_checkpoint_tick(tick) ? task.saved->size() : 0)};
 }
 
 class LaneStepper {

@@ -9,6 +9,7 @@ namespace wam::cluster {
 namespace {
 
 constexpr Duration kRestAfterAllMissed = 100ms;
+constexpr std::size_t kAnswersTimed = 8;
 constexpr Duration kLoanLasts = 4s;  // The longest patience.
 
 }  // namespace
@@ -50,6 +51,10 @@ std::size_t Blobs::misses(BlobUse use) const {
   return most;
 }
 
+double Blobs::link_us_per_byte() const {
+  return us_per_byte_.empty() ? 0 : std::ranges::min(us_per_byte_);
+}
+
 void Blobs::note_miss(Sought& sought) const {
   if (++sought.misses % std::max<std::size_t>(sought.holders.size(), 1) == 0) {
     sought.rest_until = shell_.now() + kRestAfterAllMissed;
@@ -83,7 +88,7 @@ void Blobs::ask(BlobUse use, Search& search) {
     const NodeId holder = sought.holders[sought.misses % sought.holders.size()];
     if (search.requests.size() < search.pace.holders_at_once && !search.requests.contains(holder)) {
       const int times = 1 << std::min<std::size_t>(sought.misses, 2);
-      search.requests[holder] = {++last_id_, now + times * search.pace.patience};
+      search.requests[holder] = {++last_id_, now, now + times * search.pace.patience};
       fetches[holder] = {use, last_id_, search.pace.slice_bytes};
     }
     if (const auto fetch = fetches.find(holder); fetch != fetches.end()) {
@@ -144,7 +149,9 @@ void Blobs::add(Sought& sought, const BlobSlices::Piece& piece) {
 
 void Blobs::on_slices(NodeId holder, const BlobSlices& slices) {
   Search& search = searches_[slices.use];
+  std::size_t bytes = 0;
   for (const BlobSlices::Piece& piece : slices.pieces) {
+    bytes += piece.bytes->size();
     search.paid_at = std::max(search.paid_at, shell_.now()) +
                      search.pace.per_megabyte * std::ssize(*piece.bytes) / 1'000'000;
     if (const auto sought = search.sought.find(piece.from.name); sought != search.sought.end()) {
@@ -155,6 +162,11 @@ void Blobs::on_slices(NodeId holder, const BlobSlices& slices) {
   const auto request = search.requests.find(holder);
   if (request == search.requests.end() || request->second.id != slices.id) {
     return;
+  }
+  if (slices.use == BlobUse::kCheckpoint && bytes > 0) {  // Those come regularly, and are large.
+    us_per_byte_.push_front(1e6 * to_seconds(shell_.now() - request->second.at) /
+                            static_cast<double>(bytes));
+    us_per_byte_.resize(std::min(us_per_byte_.size(), kAnswersTimed));
   }
   search.requests.erase(request);
   for (auto& [name, sought] : search.sought) {

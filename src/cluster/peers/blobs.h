@@ -5,6 +5,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -17,7 +18,7 @@
 namespace wam::cluster {
 
 // Each has its own requests and pace, and waits for no other.
-enum class BlobUse : std::uint8_t { kDescription, kStart, kMove, kCheckpoint, kFit };
+enum class BlobUse : std::uint8_t { kDescription, kStart, kMove, kTakeOver, kCheckpoint, kFit };
 
 struct FetchBlobs {
   struct From {
@@ -71,6 +72,8 @@ class Blobs {
   void forget(BlobUse use) { searches_.erase(use); }
   // The most times that any which is missing has been asked for in vain.
   [[nodiscard]] std::size_t misses(BlobUse use) const;
+  // The least that the last few answers took, or 0.
+  [[nodiscard]] double link_us_per_byte() const;
 
   void on_fetch(NodeId asker, const FetchBlobs& fetch);
   void on_slices(NodeId holder, const BlobSlices& slices);
@@ -87,6 +90,7 @@ class Blobs {
   };
   struct Request {
     std::uint32_t id = 0;
+    SteadyTime at;
     SteadyTime overdue_at;
   };
   struct Search {
@@ -110,6 +114,7 @@ class Blobs {
   boost::unordered_flat_map<Digest, std::weak_ptr<const Bytes>> here_;
   std::map<BlobUse, Search> searches_;
   std::map<std::pair<NodeId, BlobUse>, Loan> loans_;
+  std::deque<double> us_per_byte_;
   std::uint32_t last_id_ = 0;
   SteadyTime tidy_at_;
 };

@@ -25,7 +25,7 @@ NodeState state_of(const Peer& peer, TickNumber settled) {
   }
   // One that is taking over further lanes, because another node has failed, is still live.
   const bool caught_up = news.computed > 0 && news.computed + kCaughtUpWithinTicks >= settled &&
-                         (news.live.any() || news.wanted.none()) &&
+                         (news.live.any() || news.starting().none()) &&
                          (peer.news.feed.live || !peer.member.voter);
   return caught_up ? NodeState::kLive : NodeState::kCatchingUp;
 }
@@ -76,7 +76,7 @@ void add_problems_of(const MemberStatus& node, const Mesh& mesh, NodeStatus& sta
 
 bool lanes_are_moving(const Mesh& mesh) {
   return std::ranges::any_of(mesh.peers(), [](const Peer& peer) {
-    return peer.news.engine.live != peer.news.engine.wanted;
+    return (peer.news.engine.live | peer.news.engine.ready) != peer.news.engine.wanted;
   });
 }
 

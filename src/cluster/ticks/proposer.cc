@@ -25,6 +25,7 @@ constexpr Duration kRankDelay = 40ms;  // A commit and its delivery, on busy mac
 constexpr Duration kLongestWaitForOffers = 10ms;
 constexpr Duration kPatienceWithPartner = 30ms;
 constexpr Duration kPatienceWithLastPartner = 300ms;
+constexpr Duration kTakeOverFeltFor = 800ms;
 constexpr Duration kRetryGap = 10ms;
 constexpr Duration kProbePeriod = 800ms;  // Each costs the three members 3 ms of CPU.
 
@@ -42,7 +43,20 @@ TickNumber heard_by_all_consumers(const Mesh& mesh) {
   return reached.size() > 2 && reached[1] + kMostTicksBehind >= best ? reached[1] : best;
 }
 
-Pressure pressure_in(const Mesh& mesh) {
+bool standbys_are_taking_over(const View& view) {
+  return std::ranges::any_of(view.peers(),
+                             [](const Peer& peer) { return peer.news.engine.standby.any(); }) &&
+         std::ranges::any_of(view.peers(), [&](const Peer& peer) {
+           const Duration silence = view.now() - peer.heard;
+           return peer.id() != view.self() && silence > 3 * kHeartbeatPeriod &&
+                  silence < kTakeOverFeltFor;
+         });
+}
+
+Pressure pressure_in(const Mesh& mesh, const engine::Tick& last) {
+  if (last.put_off_pct == 0 && standbys_are_taking_over(mesh)) {
+    return Pressure::kIdle;  // That lag ends by itself.
+  }
   if (mesh.fresh_traffic_fills_links()) {
     return Pressure::kStarved;
   }
@@ -336,7 +350,8 @@ recording::Cut Proposer::next_cut() {
   cut.gateways = offers_.reaches(mesh_.settings().members, last.gateways, mesh_.now());
   std::ranges::copy(next_skips(cut), std::back_inserter(cut.skips));
   clock_.stamp(cut, last, mesh_.now());
-  shedder_.decide(cut.tick, heard_by_all_consumers(mesh_), pressure_in(mesh_), mesh_.round_trip());
+  shedder_.decide(cut.tick, heard_by_all_consumers(mesh_), pressure_in(mesh_, last.tick),
+                  mesh_.round_trip());
   cut.tick.faults = faults_of_cluster(mesh_, cut.tick.time);
   cut.fit_overtime = fit_overtime(mesh_, cut.tick.time);
   cut.floors =

@@ -38,6 +38,7 @@ Weakness weakness_without(const recording::Member& lost, const View& view) {
   std::size_t stores = 0;
   bool publisher = false;
   UnitSet once;
+  UnitSet ready;
   UnitSet twice;
   for (const Peer& peer : view.peers()) {
     if (same_zone(peer.member, lost)) {
@@ -47,8 +48,10 @@ Weakness weakness_without(const recording::Member& lost, const View& view) {
     stores += peer.news.storing ? 1 : 0;
     if (!peer.news.engine.out_of_service) {
       publisher = publisher || (peer.member.voter && peer.news.feed.live);
-      twice |= once & peer.news.engine.live;
-      once |= peer.news.engine.live;
+      const EngineNews& news = peer.news.engine;
+      twice |= (once & (news.live | news.ready)) | (ready & news.live);
+      once |= news.live;
+      ready |= news.ready;
     }
   }
   if (voters < 2) {
