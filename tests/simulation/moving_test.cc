@@ -247,5 +247,35 @@ TEST(Standbys, AreNotUsedBetweenDistantSites) {
   EXPECT_EQ(run.counted("standbys_woken"), woken);
 }
 
+TEST(LargeCheckpoints, ServeARestartBeforeAnyVoterHasThemAndStillReachTheDisks) {
+  Moving run(11, 12);
+  run.world.large_checkpoints = true;
+  run.world.timeline.run_for(17s);
+  run.world.machines.at(1)->kill();
+  run.world.machines.at(1)->start();
+  run.world.timeline.run_for(500ms);
+  EXPECT_TRUE(
+      run.world.timeline.run_until([&] { return run.status().members.front().publishing; }, 10s));
+  EXPECT_GT(run.counted("checkpoints_used_incomplete"), 0U);
+  run.world.timeline.run_for(42s - run.world.timeline.now());
+  run.expect_reports_and_a_sound_history(0);
+  const recording::Recording disk(run.world.machines.at(2)->disk, kDataFolder);
+  EXPECT_GE(disk.newest_checkpoint().value().tick.number, recording::kSaveEveryTicks);
+}
+
+TEST(LargeCheckpoints, AreTakenBackIfEveryCopyOfAStateIsLost) {
+  Moving run(12, 12);
+  run.world.large_checkpoints = true;
+  run.world.timeline.run_for(6s);
+  for (NodeId node = 4; node <= 12; ++node) {
+    run.world.machines.at(node)->kill();
+    run.world.machines.at(node)->start();
+  }
+  const engine::TickNumber last = run.world.witness.last_tick();
+  run.world.timeline.run_for(5s);
+  EXPECT_GT(run.counted("checkpoints_taken_back"), 0U);
+  run.expect_reports_and_a_sound_history(last + 200);
+}
+
 }  // namespace
 }  // namespace wam::simulation

@@ -22,6 +22,21 @@ constexpr std::size_t kMostWaitingBytes = 256 << 10;
 // The longest that the node's own thread waits for a slow processor.
 constexpr Duration kTimeSlice = 20ms;
 
+// 290 MB at 30 MB/s.
+constexpr std::size_t kLargeStatesInAnAnswer = 4;
+constexpr Duration kTimeForLargeStates = 200ms;
+
+// Null unless the message carries parts of a checkpoint to a voter.
+SharedBytes first_of_large_states(ByteView message) {
+  auto decoded = unpack<cluster::FromNode>(cluster::kNodeFormat, message);
+  auto* slices = decoded ? std::get_if<cluster::BlobSlices>(&decoded->message) : nullptr;
+  if (slices == nullptr || slices->use != cluster::BlobUse::kCheckpoint) {
+    return nullptr;
+  }
+  slices->pieces.resize(std::min(slices->pieces.size(), kLargeStatesInAnAnswer));
+  return share(pack(cluster::kNodeFormat, *decoded));
+}
+
 // Two bad machines do not go wrong in the same way.
 bool spoil(Bytes& output, NodeId machine, const EngineFault& fault, WallTime now) {
   if (fault.unit == recording::kPublisherStage) {
@@ -162,6 +177,16 @@ void Process::send_to_node(NodeId node, cluster::Channel channel, SharedBytes me
   if (machine_.slow_processor) {
     charge_for(message);
   }
+  if (world_.large_checkpoints && channel == cluster::Channel::kBulk) {
+    if (SharedBytes slice = first_of_large_states(*message)) {
+      life_->after(kTimeForLargeStates, [=, this] { carry_to_node(node, channel, slice); });
+      return;
+    }
+  }
+  carry_to_node(node, channel, std::move(message));
+}
+
+void Process::carry_to_node(NodeId node, cluster::Channel channel, SharedBytes message) {
   Process* other = world_.process(node);
   if (other == nullptr || std::ranges::count(known_nodes_, node) == 0) {
     return;

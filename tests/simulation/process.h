@@ -66,6 +66,7 @@ class Process final : private cluster::Shell {
   [[nodiscard]] cluster::NodeOptions options();
   void poll_after(Duration delay);
   void start_job(cluster::Queue queue);
+  void carry_to_node(NodeId node, cluster::Channel channel, SharedBytes message);
   void charge_for(const SharedBytes& message);
   [[nodiscard]] Duration time_to_compute();
   void forget_client(cluster::ClientId client);

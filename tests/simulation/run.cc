@@ -95,6 +95,10 @@ class Run {
       }
       result_.summary += " (three running copies)";
     }
+    if (own.percent(25)) {
+      world_.large_checkpoints = true;
+      result_.summary += " (large checkpoints)";
+    }
   }
 
   [[nodiscard]] Duration round_trip() const { return 2 * std::ranges::max(world_.wires.distances); }

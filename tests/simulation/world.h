@@ -47,6 +47,7 @@ struct World {
   std::uint32_t engine_version = engine::kEngineVersion;  // Of machines that are added.
   std::set<NodeId> retired;                               // Of the first members.
   std::set<std::uint64_t> lost_branches;                  // Of other histories.
+  bool large_checkpoints = false;  // They take as long to fetch as those of 32M receptions/s.
   bool single_fault = false;
   cluster::ClientId next_client = 1;
   bool disk_lost = false;    // One disk has lost what it had synced. The promises allow no second.

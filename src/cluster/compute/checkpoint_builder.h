@@ -1,8 +1,10 @@
 // Puts a whole checkpoint together from a publisher's own stages and the units' states, which it
-// fetches from the nodes whose results it took.
+// fetches from the nodes whose results it took. One that takes long is used meanwhile, by its
+// digests.
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "cluster/compute/ballots.h"
@@ -25,9 +27,15 @@ class CheckpointBuilder {
     CheckpointParts checkpoint;
     SteadyTime began;
     std::vector<Blobs::Holders> witnesses;  // By unit.
+    std::map<NodeId, std::uint64_t> lives;
+    std::int64_t bytes = 0;
+    bool is_in_use = false;
   };
 
+  // None if some part is on no node within reach.
+  [[nodiscard]] std::optional<std::vector<Blobs::Wanted>> missing_from(Building& building);
   [[nodiscard]] bool fetch_more(Building& building);  // False if that is in vain.
+  void use_those_that_are_slow();
 
   Mesh& mesh_;
   Checkpoints& checkpoints_;

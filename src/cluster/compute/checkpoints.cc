@@ -38,6 +38,7 @@ void Checkpoints::discard() { hold_empty_state(0); }
 void Checkpoints::hold_empty_state(TickNumber tick) {
   hold(CheckpointParts::of({.tick = {tick}, .engine_version = mesh_.mine().engine.version}));
   waiting_.clear();
+  completed_.reset();
   stored_ = tick;
   saved_tick_ = 0;
 }
@@ -45,10 +46,16 @@ void Checkpoints::hold_empty_state(TickNumber tick) {
 void Checkpoints::hold(const CheckpointParts& checkpoint) {
   own_ = checkpoint;
   manifest_ = share(serial::encode(own_.manifest));
-  news_ = {own_tick(), own_.cut, own_.epoch, own_.engine_version, digest(*manifest_)};
+  news_ = {own_tick(),          own_.cut,           own_.epoch,
+           own_.engine_version, digest(*manifest_), own_.is_whole()};
   mesh_.blobs().offer(news_.manifest, manifest_);
   for (std::size_t part = 0; part < own_.parts.size(); ++part) {
-    mesh_.blobs().offer(own_.manifest[part], own_.parts[part]);
+    if (own_.parts[part]) {
+      mesh_.blobs().offer(own_.manifest[part], own_.parts[part]);
+    }
+  }
+  if (news_.is_whole) {
+    last_whole_ = own_;
   }
 }
 
@@ -126,10 +133,11 @@ std::optional<Checkpoints::Source> Checkpoints::source_of_newest() const {
         news.tick != newest || is_in_history(news) != true) {
       continue;
     }
-    if (!source || peer.id() == mesh_.self()) {
-      source = {newest, news.manifest};
+    if (!source ||
+        (news.is_whole == source->is_whole ? peer.id() == mesh_.self() : news.is_whole)) {
+      source = {newest, news.manifest, {}, news.is_whole};
     }
-    if (news.manifest == source->manifest) {
+    if (news.manifest == source->manifest && news.is_whole == source->is_whole) {
       source->holders.push_back(peer.id());
     }
   }
@@ -154,6 +162,35 @@ void Checkpoints::on_made(const CheckpointParts& checkpoint) {
   }
 }
 
+void Checkpoints::on_whole(const CheckpointParts& checkpoint) {
+  const TickNumber tick = checkpoint.tick.number;
+  if (tick > own_tick() && (waiting_.empty() || tick > waiting_.back().tick.number)) {
+    on_made(checkpoint);
+    return;
+  }
+  for (CheckpointParts& waiting : waiting_) {
+    if (waiting.tick.number == tick) {
+      waiting = checkpoint;
+    }
+  }
+  if (last_whole_.tick.number < tick && tick <= own_tick()) {
+    completed_ = last_whole_ = checkpoint;
+    if (tick == own_tick()) {
+      hold(checkpoint);
+    }
+  }
+}
+
+void Checkpoints::drop_incomplete(TickNumber through) {
+  std::erase_if(waiting_, [through](const CheckpointParts& waiting) {
+    return waiting.tick.number <= through && !waiting.is_whole();
+  });
+  if (!news_.is_whole && own_tick() <= through) {
+    mesh_.count("checkpoints_taken_back");
+    hold(last_whole_);
+  }
+}
+
 void Checkpoints::adopt_what_is_covered() {
   while (!waiting_.empty() && !reports_.waits_by(waiting_.front().tick.number)) {
     const CheckpointParts made = std::move(waiting_.front());
@@ -164,10 +201,11 @@ void Checkpoints::adopt_what_is_covered() {
     }
     if (tick > stored_) {
       stored_ = tick;
-      if (saved_tick_ == 0 || last_turn_by(tick) > saved_tick_) {
-        save(made);
-      }
+      save_if_due(made);
     }
+  }
+  if (completed_ && completed_->tick.number <= stored_) {
+    save_if_due(*std::exchange(completed_, std::nullopt));
   }
 }
 
@@ -187,8 +225,9 @@ TickNumber Checkpoints::last_turn_by(TickNumber tick) const {
   return turn;
 }
 
-void Checkpoints::save(const CheckpointParts& checkpoint) {
-  if (std::exchange(saving_, true)) {
+void Checkpoints::save_if_due(const CheckpointParts& checkpoint) {
+  const bool is_due = saved_tick_ == 0 || last_turn_by(checkpoint.tick.number) > saved_tick_;
+  if (!is_due || !checkpoint.is_whole() || std::exchange(saving_, true)) {
     return;
   }
   // Packing it takes a core for a second, which must not be one that ticks wait for.
@@ -211,7 +250,7 @@ bool Checkpoints::is_odd() const {
   for (const Peer& peer : mesh_.peers()) {
     const CheckpointNews& theirs = peer.news.checkpoint;
     if (peer.responsive && peer.member.voter && theirs.tick == own.tick && theirs.cut == own.cut &&
-        theirs.engine_version == own.engine_version && theirs != own &&
+        theirs.engine_version == own.engine_version && theirs.manifest != own.manifest &&
         ++others[theirs.manifest] == 2) {
       return true;
     }

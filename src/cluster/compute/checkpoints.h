@@ -1,5 +1,9 @@
 // This node's newest checkpoint, and who has a newer one. Only publishers make them.
 //
+// A large one is used before any voter has all its parts: the voter holds the digests, and the
+// units' nodes the states. If one of those is lost, the voter falls back on the last that it has
+// whole.
+//
 // A disk may hold a checkpoint of a history that a restore has replaced. So one counts only if the
 // chain of cuts does not contradict it, and is loaded only once the chain bears it out.
 #pragma once
@@ -28,6 +32,7 @@ class Checkpoints {
     TickNumber tick = 0;
     Digest manifest = 0;
     Blobs::Holders holders;
+    bool is_whole = true;  // On each of them.
   };
 
   Checkpoints(Mesh& mesh, Jobs& jobs, const Chain& chain, const ReportQueue& reports,
@@ -51,6 +56,8 @@ class Checkpoints {
 
   // It is not saved until the reports before it are on a disk, nor announced unless they are stuck.
   void on_made(const CheckpointParts& checkpoint);
+  void on_whole(const CheckpointParts& checkpoint);  // It has been made before, without some parts.
+  void drop_incomplete(TickNumber through);
 
   // Whether two other nodes agree on this tick's checkpoint, and this node's differs.
   [[nodiscard]] bool is_odd() const;
@@ -68,7 +75,7 @@ class Checkpoints {
   void hold(const CheckpointParts& checkpoint);
   void hold_empty_state(TickNumber tick);
   [[nodiscard]] TickNumber last_turn_by(TickNumber tick) const;  // To save one.
-  void save(const CheckpointParts& checkpoint);
+  void save_if_due(const CheckpointParts& checkpoint);
 
   Mesh& mesh_;
   CheckpointNews& news_ = mesh_.claim(&Heartbeat::checkpoint);
@@ -79,7 +86,9 @@ class Checkpoints {
   DiskAlarm alarm_;
   CheckpointParts own_;
   SharedBytes manifest_;
-  std::vector<CheckpointParts> waiting_;  // For their reports: the oldest, and the newest.
+  CheckpointParts last_whole_;
+  std::optional<CheckpointParts> completed_;  // Until its reports are on a disk.
+  std::vector<CheckpointParts> waiting_;      // For their reports: the oldest, and the newest.
   TickNumber saved_tick_ = 0;
   bool saving_ = false;
   TickNumber last_known_ = 0;

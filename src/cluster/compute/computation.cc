@@ -153,7 +153,6 @@ void Computation::stop_computing() {
   fits_->stop();
   crew_->stop(~UnitSet{});
   outbox_.clear();
-  keeper_.clear();
   snapshots_.clear();
   state_supply_.clear();
   disputed_since_.reset();
@@ -189,6 +188,9 @@ void Computation::review() {
   } else {
     stop_all();
     duty_ = {};
+  }
+  if (!publishing_) {
+    checkpoints_.drop_incomplete(std::numeric_limits<TickNumber>::max());
   }
   tell();
   start_what_is_missing();
@@ -469,7 +471,9 @@ void Computation::forget_the_past() {
   const TickNumber first_result = std::max(back_from(checkpoint, kCheckpointTicks), oldest);
   outbox_.forget_before(first_result);
   const TickNumber first_snapshot = back_from(front(), kSnapshotsKeptTicks);
-  keeper_.forget_before(first_result, first_snapshot);
+  const bool voters_still_fetch = std::ranges::any_of(
+      mesh_.peers(), [](const Peer& peer) { return peer.alive && !peer.news.checkpoint.is_whole; });
+  keeper_.forget_before(voters_still_fetch ? oldest : first_result, first_snapshot);
   snapshots_.forget_before(first_snapshot);
   TickNumber first_input = std::min(front(), next_tick_of(~UnitSet{}).value_or(front()));
   if (publishing_) {

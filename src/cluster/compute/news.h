@@ -17,6 +17,7 @@ struct CheckpointNews {
   std::uint32_t epoch = 0;
   std::uint32_t engine_version = 0;  // Just after an upgrade it is not the node's.
   Digest manifest = 0;
+  bool is_whole = true;  // Or else the units' nodes have some of its parts.
 
   bool operator==(const CheckpointNews&) const = default;
 };

@@ -82,7 +82,9 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
     }
   }
   const Ballots::Lack lack = ballots_.lack(need, now, silent);
-  FetchResults fetch{need.tick, need.tick + kTicksPerFetch - 1, lack.open, need.readers,
+  // All units' stretches end together, or each would cost a wait of its own.
+  const TickNumber last = (need.tick + kTicksPerFetch - 1) / kTicksPerFetch * kTicksPerFetch;
+  FetchResults fetch{need.tick, last, lack.open, need.readers,
                      past ? Channel::kBulk : Channel::kLive};
   // A node that is behind because its link is full must not ask for what it is about to make.
   const UnitSet made_here = made_here_(need.tick);
@@ -100,6 +102,7 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
   if (past) {
     return;
   }
+  fetch.last = need.tick + kTicksPerFetch - 1;
   fetch.also_as_they_come = true;
   fetch.digests_only.reset();
   for (const auto& [node, units] : lack.unsupplied) {

@@ -23,7 +23,6 @@ class StateKeeper {
   void on_yield(const Crew::Yield& yield);
 
   void forget_before(TickNumber of_checkpoints, TickNumber of_snapshots);
-  void clear() { kept_.clear(); }
 
  private:
   [[nodiscard]] UnitSet due_to(const Peer& peer, TickNumber tick) const;

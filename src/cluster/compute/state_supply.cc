@@ -12,7 +12,17 @@ bool StateSupply::is_worth_fetching(const Checkpoints::Source& source) const {
   const std::size_t tries_of_each = source.tick == newest ? 4 : 1;
   return source.tick <= newest && newest <= source.tick + kCheckpointTicks &&
          mesh_.blobs().misses(BlobUse::kStart) <
-             tries_of_each * mesh_.in_reach(source.holders).size();
+             tries_of_each *
+                 (source.is_whole ? mesh_.in_reach(source.holders).size() : mesh_.peers().size());
+}
+
+// A unit that has moved has left its states behind, so any node may. Those that run it come first.
+Blobs::Holders StateSupply::may_hold(UnitId unit) const {
+  const std::vector<NodeId> others = mesh_.others();
+  Blobs::Holders nodes = mesh_.in_reach({others.begin(), others.end()});
+  std::ranges::stable_partition(
+      nodes, [&](NodeId node) { return mesh_.peer(node)->news.engine.live[unit]; });
+  return nodes;
 }
 
 std::vector<SavedState> StateSupply::from_checkpoint(const std::vector<StageId>& stages) {
@@ -33,7 +43,8 @@ std::vector<SavedState> StateSupply::from_checkpoint(const std::vector<StageId>&
   if (manifest) {
     for (const StageId stage : stages) {
       for (const Digest name : parts_for(stage, *manifest)) {
-        wanted.push_back({name, holders});
+        wanted.push_back(
+            {name, source_->is_whole || stage >= kUnitCount ? holders : may_hold(stage)});
       }
     }
   }

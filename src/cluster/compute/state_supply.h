@@ -21,6 +21,7 @@ class StateSupply {
 
  private:
   [[nodiscard]] bool is_worth_fetching(const Checkpoints::Source& source) const;
+  [[nodiscard]] Blobs::Holders may_hold(UnitId unit) const;
 
   Mesh& mesh_;
   const Checkpoints& checkpoints_;
