@@ -431,13 +431,13 @@ void Computation::start_from_checkpoint(const std::vector<StageId>& stages) {
 void Computation::start_unit(const SavedState& state) {
   crew_->start(state);
   newcomers_.set(state.stage);
+  joining_[state.stage] = news_.live.any() || calibration_keeps_up();
 }
 
 void Computation::take_over(const UnitSet& units) {
   for (const SavedState& state : snapshots_.take_over(units, published_by_all())) {
     if (state.tick + 1 >= calibration_->first_kept()) {
       start_unit(state);
-      from_snapshots_.set(state.stage);
       mesh_.count("standbys_woken");
     }
   }
@@ -456,7 +456,6 @@ void Computation::copy_units(const UnitSet& units) {
   for (const SavedState& state : snapshots_.take_moved(units)) {
     if (state.tick + 1 >= calibration_->first_kept()) {
       start_unit(state);
-      from_snapshots_.set(state.stage);
       mesh_.count("units_copied");
       if (duty_.standby.any() && mesh_.mine().load.pressure != Pressure::kIdle) {
         move_at_ = mesh_.now() + kBetweenMovesOnABusyNode;
@@ -515,11 +514,11 @@ void Computation::tell() {
   });
   // The copy that it replaces lets go once it is live, and reports then wait for it.
   for (const UnitSet& kind : {all_lanes(), ~all_lanes()}) {
-    if (const std::optional<TickNumber> others = next_tick_of(kind & ~from_snapshots_)) {
-      news.live &= ~(kind & from_snapshots_ & behind(*others, 1));
+    if (const std::optional<TickNumber> others = next_tick_of(kind & ~joining_)) {
+      news.live &= ~(kind & joining_ & behind(*others, 1));
     }
   }
-  from_snapshots_ &= crew_->running() & ~news.live;
+  joining_ &= crew_->running() & ~news.live;
   // A standby that is to run stays ready until it does.
   news.ready = calibration_ && calibration_->next_tick() + kTicksStillCompared > front()
                    ? snapshots_.at_hand(duty_.standby | (news.ready & news.starting()), front())

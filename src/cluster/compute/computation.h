@@ -116,9 +116,9 @@ class Computation {
 
   StandbyWatch watch_{mesh_};
   Duty duty_;
-  UnitSet from_the_past_;   // The publishers wait for results that no copy has kept.
-  UnitSet from_snapshots_;  // And they have not yet joined the others.
-  UnitSet newcomers_;       // They have not yet been live here.
+  UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.
+  UnitSet joining_;        // And they have not yet joined the others.
+  UnitSet newcomers_;      // They have not yet been live here.
   SteadyTime calibration_began_;
   // When a node last asked for results from before the unit started here.
   std::array<SteadyTime, kUnitCount> past_wanted_at_{};

@@ -222,20 +222,20 @@ Crew::Order Computation::order_for(TickNumber tick, const UnitSet& units, bool i
   return order;
 }
 
-// Units that have just started from a snapshot go on to where the others are, and pick up on the
+// Units that have just started go on to where the others are, and pick up on the
 // way those whose snapshots are newer.
 void Computation::add_later_ticks(std::vector<Crew::Order>& orders) {
   UnitSet units = orders.back().units;
   TickNumber tick = orders.back().basis->tick();
-  if ((units & ~from_snapshots_).any()) {
+  if ((units & ~joining_).any()) {
     return;
   }
   const UnitSet kind = (units & all_lanes()).any() ? all_lanes() : ~all_lanes();
   const TickNumber end = std::min(tick + 2 * kSnapshotsKeptTicks,
-                                  next_tick_of(kind & ~from_snapshots_).value_or(front() + 1));
+                                  next_tick_of(kind & ~joining_).value_or(front() + 1));
   while (++tick < end) {
     if (const auto waiting = crew_->waiting().find(tick); waiting != crew_->waiting().end()) {
-      units |= waiting->second & kind & from_snapshots_ &
+      units |= waiting->second & kind & joining_ &
                (orders.back().in_background ? duty_.covered : ~UnitSet{});
     }
     Crew::Order next = order_for(tick, units, orders.back().in_background);
@@ -279,7 +279,7 @@ void Computation::on_yield(const Crew::Yield& yield) {
   // No report waits for what a standby computes again.
   if (!yield.results.empty() && yield.tick <= published_by_all() &&
       std::ranges::all_of(yield.results, [&](const UnitResult& each) {
-        return from_snapshots_[each.unit] && duty_.standby[each.unit];
+        return joining_[each.unit] && duty_.standby[each.unit];
       })) {
     outbox_.keep(yield.tick, yield.results);
   } else {
