@@ -393,6 +393,10 @@ void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable
   if (unavailable.past_reports_missing && next_seq_ && !break_at(node)) {
     lacking_[node] = unavailable.reason;
     refused_from_[node] = source.asked_from;
+    if (wait_ && source.condition && source.condition->live &&
+        switchboard_.now() - wait_->to < kLongestWait) {
+      wait_->to = switchboard_.now();
+    }
     if (lacking_.size() >= publishers_ || (unavailable.no_such_report && has_waited())) {
       throw BrokenFeed(
           "no publisher has report {}: {}. It has expired, is of another history, or was skipped "
