@@ -39,12 +39,23 @@ I had expected far more of the first. With 24 nodes a turn of the loop reads onl
 A simulated retirement at 90% load then put traffic off for one tick. Without the first change it did so on 3 of 80 seeds, and with it on 1, so the change had only moved the dice.
 In three of the four, a burst's lag passed 375 ms before the gateways had had their time to end it. Starved gateways now get the whole 200 ms, and all 80 passed. In the fourth the burst lasted longer than that, which can still happen.
 
+## One live connection for each pair
+
+Each direction has its own connection, so no acknowledgement can ride with a message, and each receiver sends ten keep-alives a second. I expected sharing one to halve the packets, and save 7% on 24 nodes.
+Commit cfb5a641 has it. Each row is one pair of runs, side by side.
+
+| | packets a second | with it | cores | with it |
+|---|---|---|---|---|
+| 24 nodes, idle | 74,000 | 56,000 | 2.87 | 2.70 |
+| 12 nodes, the peak, stations' packets included | 37,000 | 32,000 | 2.81 | 2.78 |
+
+**It lost.** That is 1% under load, and a node's live messages would depend on another's dialling. It passed the port's tests, and was not put through the fault suite.
+
 ## Weighed, and not built
 
 | | at most | why not |
 |---|---|---|
 | Records encrypted by the bare cipher, after OpenSSL's handshake | 5% at the peak; 9% on 24 nodes | It is our own TLS record layer, with key updates and alerts. Over half of that share is in libcrypto, which would still be called. |
-| One connection for both directions, so that acknowledgements and keep-alives ride along | about 7% on 24 nodes (estimated) | Half of the packets would go. But a node that could be called and could not call would seem sound while its bulk messages failed. |
 | The console's picture only for a viewer | 1.3% | The metrics count missed reports from the same table of aircraft. |
 | Slower heartbeats in etcd | 3% at the peak | They set how long an election takes. |
 | Nodes that do not vote sync cuts less often | 3% on 24 nodes | How far a node has synced is also how others judge its links. |
