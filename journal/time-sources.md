@@ -123,6 +123,17 @@ Dropping those replies took the first from 89.6 to 98.7%. Fitting soon again, si
 **What is left.** A fifth set, from 900014000, had 3 wrong reports in 83,000, of 154 to 182 m and each in another draw. It delivered 86.2%. Such reports come in the second or two before any rule can be sure, or just after an upheaval.
 The worst known is 218 m off. That is within the target of 0.1%, and three in a row.
 
+## When beacons take over again
+
+**Problem.** In `nation-attacked`, seed 91, one report of 184,000 was 209 m off, 3.3 s after the area stepped back by 2 µs. Stations that beacons timed again were 1,000 ns from their neighbours on aircraft, and each claimed 20 ns.
+Thirty smaller attacks gave no wrong report, so I compared the clocks of neighbours with their stated errors. That is `TimeSources.BeaconsThatTakeOverAfterAnAttackStateTheirError`.
+
+| change | seeds with a clock over 300 ns beyond five standard deviations | mean delivered in 12 such attacks |
+|---|---|---|
+| Before | 1 of 6 by 7,000 ns, and one by about 300 | 99.54% |
+| Scales were compared only two by two, and a loop of them that did not close was spread over all. What is left after placing them now goes into the variance. | 3 of 6, by 900 to 4,700 ns. Seed 91 had no wrong report. | 99.63% |
+| A contradicted GNSS station fell back on its beacons, with 300 ns more. The fit did not know of that, and adopted biases of up to 6 µs. It now has no clock until aircraft or 5 s clear it. | 0 of 12 | 99.79% |
+
 ## Real arrival times
 
 The first build filled 79.1% of the slots, with a p95 of 74 m. Stations there hear three or four aircraft at a time, so GNSS holds nearly all. After the steps for safety it was 77.7%. From there, each by itself:

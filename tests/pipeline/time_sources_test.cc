@@ -191,6 +191,70 @@ TEST(TimeSources, BeaconsWaitUntilADragIsOver) {
               ElementsAre(TimeSource::kBeacon));
 }
 
+// The most by which two neighbours' clocks differ from those of `right`, beyond their stated error.
+double unstated_error_ns(const engine::ClockTable& table, const engine::ClockTable& right,
+                         StationTime at) {
+  struct Error {
+    engine::Arrival arrival;
+    double ns;
+  };
+  std::vector<Error> errors;
+  double most_ns = 0;
+  for (const engine::Site& site : table.sites().all()) {
+    const auto calibrated = table.calibrate(site.id, at, -2000);
+    const auto* const arrival = std::get_if<engine::Arrival>(&calibrated);
+    if (arrival == nullptr || right.refuses(arrival->station())) {
+      continue;
+    }
+    const auto ns = static_cast<double>(
+        (arrival->time() - right.rough_time(arrival->station(), at).value()).count());
+    for (const auto& [other, other_ns] : errors) {
+      if (other.island() == arrival->island() &&
+          right.island_of(other.station()) == right.island_of(arrival->station()) &&
+          (table.sites()[other.station()].position_ecef_m - site.position_ecef_m).norm() < 80e3) {
+        most_ns = std::max(most_ns, std::abs(ns - other_ns) - 5 * std::sqrt(arrival->lasting_ns2() +
+                                                                            other.lasting_ns2()));
+      }
+    }
+    errors.push_back({*arrival, ns});
+  }
+  return most_ns;
+}
+
+// Whole cells step back together, so beacons and regions agree two by two, but close no loop.
+TEST(TimeSources, BeaconsThatTakeOverAfterAnAttackStateTheirError) {
+  const Flight flight(all_gnss() | Settings{{"network.area_km2", 260'000},
+                                            {"network.stations", 150},
+                                            {"network.airports", 8},
+                                            {"traffic.aircraft", 400},
+                                            {"traffic.mode_ac_share", 0},
+                                            {"beacons.share", 1},
+                                            {"faults_per_minute.clock_step", 0},
+                                            {"faults_per_minute.reboot", 0},
+                                            {"interference.station_share", 0.45},
+                                            {"interference.spoof_from_s", 6},
+                                            {"interference.spoof_until_s", 14},
+                                            {"interference.drag_ns_per_s", 250}},
+                      3, 28);
+  const std::vector<TickOrder> orders = flight.ticks();
+  std::vector<std::pair<StationTime, engine::ClockTable>> tables;
+  auto next = orders.begin();
+  Pipeline().run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+                 [&](const TickResult& result) {
+                   const engine::Tick& tick = result.context.tick();
+                   if (tick.time > flight.start + 16s && tick.time < flight.start + 28s &&
+                       tick.number % 4 == 0) {
+                     tables.emplace_back(StationTime{tick.time.ns}, result.context.clocks());
+                   }
+                 },
+                 1);
+  double most_ns = 0;
+  for (const auto& [at, table] : tables) {
+    most_ns = std::max(most_ns, unstated_error_ns(table, tables.back().second, at));
+  }
+  EXPECT_LT(most_ns, 300);
+}
+
 // Reports fall due before any region can know of the step.
 TEST(TimeSources, FixesThatOneStepMovesDoNotBearEachOtherOut) {
   const Flight flight(all_gnss() | Settings{{"network.area_km2", 15'000},

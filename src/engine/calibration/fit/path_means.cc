@@ -45,9 +45,8 @@ ByPath<Reading> fresh_readings(BeaconRecord& beacon, const Records& records, Wal
     const StationRecord& station = records.stations[path.index];
     if (station.contradicted_since) {
       mean = is_kept ? means.erase(mean) : mean;
-    } else if (station.source == TimeSource::kAircraft && station.gnss.is_astray() &&
-               now - path.heard_at < kMaxCalibrationAge) {
-      // Its path lags behind the attack, and times nothing meanwhile.
+    } else if (station.source != TimeSource::kBeacon && now - path.heard_at < kMaxCalibrationAge) {
+      // Its path lags behind an attack or a jump, and times nothing meanwhile.
       if (is_kept) {
         mean->second.seen = mean->second.since = now;
       }

@@ -89,6 +89,11 @@ bool is_contradicted(const Stitching& input, StationIndex station, const GnssSta
           (member.source != ClockSource::kBeacon || !is_fresh(member, region, input.tick_time)));
 }
 
+bool has_gnss(const Stitching& input, StationIndex station) {
+  const auto [home, place] = input.seats[station].front();
+  return input.regions[home].members()[place].source == ClockSource::kGnss;
+}
+
 // The first nodes are the beacons' islands, and the rest are the regions' pieces.
 std::vector<Readings> read_all(const Stitching& input, const Records& records, Node& nodes) {
   std::vector<Readings> all(records.stations.size());
@@ -325,6 +330,10 @@ Stitched stitch(const Stitching& input, std::span<const Island> by_beacons, Reco
       if (ClockErrors::Piece& piece = errors.pieces[reading.node]; piece.stations.empty()) {
         piece = errors_of(*reading.region, member->piece.value());
       }
+    } else if (is_contradicted(input, index, station.gnss) && has_gnss(input, index)) {
+      // Its beacons may be microseconds off, which the fit would take for a fault of the site.
+      station.adjusted.reset();
+      station.source = TimeSource::kAircraft;
     } else if (station.adjusted) {
       station.source = TimeSource::kBeacon;
       station.discord_ns2 += is_contradicted(input, index, station.gnss) ? kContradictedNs2 : 0;
