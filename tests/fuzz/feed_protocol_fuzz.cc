@@ -24,6 +24,16 @@ std::vector<Bytes> seeds() {
   engine::Publication second{
       {2, first.tick.time + 25ms}, 82, {}, {{feed::test_report().target, 4095}}};
   first.first_seq = 81;
+  first.reports[0].registers = feed::test_registers();
+  const engine::Register any{{0x99, 0x44, 0x09, 0x94, 0x08, 0x38, 0x17}};
+  first.adsb = {{.time = first.tick.time,
+                 .position = any.bits,
+                 .velocity = any,
+                 .identification = any,
+                 .status = any,
+                 .advisory = any,
+                 .target_state = any,
+                 .operational_status = any}};
   const Network network{.stations = {{1, "A", {-33, -70}}, {300, "B"}}, .beacons = {{3}}};
   return {
       serial::encode(Messages{
@@ -45,7 +55,8 @@ void try_input(ByteView input) {
   for (const feed::OutputFormat format : {kJson, kCsv, kSbs, kGeoJson}) {
     outputs.add(feed::make_writer({format}, [](std::string_view) {}));
   }
-  outputs.add(feed::make_writer({kAsterix}, check_block));
+  outputs.add(feed::make_writer({.format = kAsterix, .adsb_source = feed::asterix::SourceId{0, 2}},
+                                check_block));
   feed::Merger merger(wires, {net::TestSwitchboard::members(3), 81}, outputs);
   wires.caller = &merger;
   wires.on_sent = [&](net::Line line, const Bytes&) {

@@ -778,5 +778,31 @@ TEST_F(Joining, KeepsItsPromisesThroughSeededFaults) {
   }
 }
 
+TEST(JoinedAdsb, ComesFromThePreferredCentreAndOutlivesIt) {
+  std::vector<Address> from;
+  Joiner joiner(
+      [&](const Joined& joined) {
+        for (const engine::AdsbReport& report : joined.publication.adsb) {
+          from.push_back(report.address);
+        }
+      },
+      SteadyTime{} + 1h);
+  for (const CentreIndex centre : {0, 1}) {
+    joiner.on_welcome(centre, {});
+  }
+  for (Duration now = 1h; now < 1h + 4s; now += engine::kTickLength) {
+    for (CentreIndex centre = now < 1h + 2s ? 0 : 1; centre < 2; ++centre) {
+      const engine::AdsbReport report{.address = static_cast<Address>(centre),
+                                      .time = WallTime{} + now};
+      joiner.on_publication(centre, {.tick = {.time = report.time}, .adsb = {report}},
+                            SteadyTime{} + now);
+    }
+    joiner.review(SteadyTime{} + now);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(from));
+  EXPECT_GT(std::ranges::count(from, 0U), 40);
+  EXPECT_GE(std::ranges::count(from, 1U), 2s / engine::kTickLength);
+}
+
 }  // namespace
 }  // namespace wam::feed::joining
