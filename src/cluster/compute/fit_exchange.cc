@@ -215,7 +215,7 @@ void FitExchange::fetch_results() {
 void FitExchange::advance() {
   std::erase_if(requests_, [&](const Request& request) { return try_to_answer(request); });
   fetch_results();
-  while (making_ < std::max<std::size_t>(jobs_.compute_threads() / 2, 1)) {
+  while (making_ < std::max<std::size_t>(jobs_.compute_threads() / 4, 1)) {
     Fit* first = nullptr;
     for (Fit& fit : std::views::values(fits_)) {
       if (fit.state == State::kToMake && (first == nullptr || fit.job->due() < first->job->due())) {
