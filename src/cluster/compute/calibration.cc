@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "cluster/compute/checkpoint_parts.h"
 #include "cluster/compute/fit_exchange.h"
 #include "engine/calibration/calibrator.h"
 #include "recording/sorted_block.h"
@@ -14,31 +15,21 @@ namespace {
 // Lanes that are further behind open the blocks again.
 constexpr std::size_t kOpenTicks = 16;
 
-struct Start {
-  recording::Settings settings;
-  Bytes calibrator;  // Empty before the engine's first tick.
-};
-
 }  // namespace
-
-Bytes calibration_state(ByteView settings, const Bytes& calibrator) {
-  const auto decoded = serial::decode<recording::Settings>(settings).value();
-  return serial::encode(std::tie(decoded, calibrator));
-}
 
 // While a job runs, nothing else touches this.
 struct Calibration::Stage {
-  SharedBytes start;  // Until the first step has loaded it.
+  std::optional<SavedState> start;  // Until the first step has loaded it.
   std::shared_ptr<const recording::Settings> settings;
   engine::Calibrator calibrator;
   engine::CommonInput common;  // Kept between steps only for its memory.
   std::deque<std::vector<std::shared_ptr<const recording::BlockDealer>>> dealers;  // By tick.
 
   void load() {
-    Start saved = serial::decode<Start>(*std::exchange(start, nullptr)).value();
-    settings = std::make_shared<const recording::Settings>(std::move(saved.settings));
-    if (!saved.calibrator.empty()) {
-      calibrator = engine::Calibrator::load(saved.calibrator).value();
+    const SavedState state = *std::exchange(start, std::nullopt);
+    settings = serial::decode<decltype(settings)>(*state.saved).value();
+    if (!state.further_parts.empty()) {
+      calibrator = engine::Calibrator::load_parts(state.further_parts).value();
     }
   }
 
@@ -67,7 +58,7 @@ struct Calibration::Stage {
             input.cut_hash,
             settings,
             std::move(context),
-            input.saves ? std::optional<SharedBytes>(nullptr) : std::nullopt,
+            input.saves ? decltype(Basis::calibrator)(nullptr) : std::nullopt,
             {opened.begin(), opened.end()}};
   }
 };
@@ -79,7 +70,7 @@ Calibration::Calibration(Jobs& jobs, FitExchange& fits, const SavedState& start,
       after_save_(std::move(after_save)),
       stage_(std::make_shared<Stage>()),
       next_tick_(start.tick + 1) {
-  stage_->start = start.saved;
+  stage_->start = start;
 }
 
 void Calibration::step(Input input) {
@@ -104,15 +95,17 @@ void Calibration::step(Input input) {
 
 void Calibration::save(TickNumber tick) {
   busy_ = true;
-  const auto saved = std::make_shared<SharedBytes>();
+  const auto saved = std::make_shared<CalibratorParts>();
   jobs_.compute(
       weak_from_this(),
       [stage = stage_, saved, tick, after_save = after_save_] {
-        Bytes state = stage->calibrator.save();
+        std::vector<SharedBytes> parts = stage->calibrator.save_parts();
         if (after_save) {
-          after_save(recording::kCalibratorStage, tick, state);
+          Bytes first = *parts.front();
+          after_save(recording::kCalibratorStage, tick, first);
+          parts.front() = share(std::move(first));
         }
-        *saved = share(std::move(state));
+        *saved = CalibratorParts::of(std::move(parts));
       },
       [this, tick, saved](bool succeeded) {
         busy_ = false;
@@ -121,7 +114,7 @@ void Calibration::save(TickNumber tick) {
           next_tick_ = tick;
         } else if (const auto basis = bases_.find(tick); basis != bases_.end()) {
           auto with_state = std::make_shared<Basis>(*basis->second);
-          with_state->calibrator = *saved;
+          with_state->calibrator = saved;
           basis->second = std::move(with_state);
         }
       });

@@ -21,6 +21,7 @@ class BlockDealer;
 
 namespace wam::cluster {
 
+struct CalibratorParts;
 class FitExchange;
 
 // For tests, which may spoil what a stage has made.
@@ -34,16 +35,13 @@ struct Basis {
   std::shared_ptr<const engine::Context> context;
   // Its state, if that was asked for. It is saved while the lanes already work, and is null until
   // then.
-  std::optional<SharedBytes> calibrator;
+  std::optional<std::shared_ptr<const CalibratorParts>> calibrator;
   // Of its blocks, for a few ticks: opening a block costs as much as dealing a third of it.
   std::vector<std::weak_ptr<const recording::BlockDealer>> dealers;
 
   [[nodiscard]] TickNumber tick() const { return cut->tick.number; }
 };
 using SharedBasis = std::shared_ptr<const Basis>;
-
-// The state that a Calibration starts from, out of two parts of a checkpoint.
-[[nodiscard]] Bytes calibration_state(ByteView settings, const Bytes& calibrator);
 
 class Calibration : public std::enable_shared_from_this<Calibration> {
  public:

@@ -17,12 +17,13 @@ constexpr std::int64_t kBytesPerTick = 750'000;
 
 }  // namespace
 
-void CheckpointBuilder::begin(recording::Checkpoint without_units,
+void CheckpointBuilder::begin(recording::Checkpoint the_rest, const CalibratorParts& calibrator,
                               std::span<const Ballots::Taken> results) {
   // The one under way is finished first, or a slow link would never finish any.
   queue_.resize(std::min<std::size_t>(queue_.size(), 1));
   Building& building =
-      queue_.emplace_back(Building{CheckpointParts::of(std::move(without_units)), mesh_.now()});
+      queue_.emplace_back(Building{CheckpointParts::of(std::move(the_rest)), mesh_.now()});
+  building.checkpoint.add(calibrator);
   for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
     building.checkpoint.manifest[unit] = results[unit].state;
     building.checkpoint.parts[unit] = mesh_.blobs().find(results[unit].state);

@@ -16,7 +16,8 @@ class CheckpointBuilder {
       : mesh_(mesh), checkpoints_(checkpoints) {}
 
   // A checkpoint for which some state cannot be had is left for the next.
-  void begin(recording::Checkpoint without_units, std::span<const Ballots::Taken> results);
+  void begin(recording::Checkpoint the_rest, const CalibratorParts& calibrator,
+             std::span<const Ballots::Taken> results);
   void poll();
 
  private:

@@ -4,29 +4,58 @@
 #include <utility>
 
 namespace wam::cluster {
+namespace {
+
+Manifest names_of(const std::vector<SharedBytes>& parts) {
+  Manifest names(parts.size());
+  std::ranges::transform(parts, names.begin(), [](const SharedBytes& one) { return digest(*one); });
+  return names;
+}
+
+}  // namespace
+
+std::span<const Digest> parts_for(StageId stage, const Manifest& manifest) {
+  return stage == recording::kCalibratorStage
+             ? std::span(manifest).subspan(kSettingsPart)
+             : std::span(manifest).subspan(stage < kUnitCount ? stage : kPublisherPart, 1);
+}
+
+CalibratorParts CalibratorParts::of(std::vector<SharedBytes> parts) {
+  Manifest names = names_of(parts);
+  return {std::move(parts), std::move(names)};
+}
 
 CheckpointParts CheckpointParts::of(recording::Checkpoint checkpoint) {
   CheckpointParts split{checkpoint.tick, checkpoint.cut, checkpoint.settings.since.epoch,
                         checkpoint.engine_version};
-  split.parts.fill(share({}));
+  split.parts.assign(kFirstCalibratorPart, share({}));
   std::ranges::copy(checkpoint.tiles, std::ranges::copy(checkpoint.lanes, split.parts.begin()).out);
-  split.parts[kCalibratorPart] = share(std::move(checkpoint.calibrator));
   split.parts[kPublisherPart] = share(std::move(checkpoint.publisher));
   split.parts[kSettingsPart] = share(serial::encode(checkpoint.settings));
-  std::ranges::transform(split.parts, split.manifest.begin(),
-                         [](const SharedBytes& part) { return digest(*part); });
+  split.manifest = names_of(split.parts);
+  if (!checkpoint.calibrator.empty()) {
+    // If it is malformed, the calibrator fails to start.
+    auto parts = serial::decode<std::vector<SharedBytes>>(checkpoint.calibrator);
+    split.add(CalibratorParts::of(std::move(parts).value_or(std::vector{share({})})));
+  }
   return split;
+}
+
+void CheckpointParts::add(const CalibratorParts& calibrator) {
+  parts.insert(parts.end(), calibrator.parts.begin(), calibrator.parts.end());
+  manifest.insert(manifest.end(), calibrator.names.begin(), calibrator.names.end());
 }
 
 bool CheckpointParts::is_whole() const { return std::ranges::count(parts, SharedBytes{}) == 0; }
 
 recording::Checkpoint CheckpointParts::joined() const {
-  const auto* const tiles = parts.begin() + engine::kLaneCount;
+  const std::vector calibrator(parts.begin() + kFirstCalibratorPart, parts.end());
+  const auto tiles = parts.begin() + engine::kLaneCount;
   return {.tick = tick,
           .cut = cut,
           .engine_version = engine_version,
           .settings = serial::decode<recording::Settings>(*parts[kSettingsPart]).value(),
-          .calibrator = *parts[kCalibratorPart],
+          .calibrator = calibrator.empty() ? Bytes{} : serial::encode(calibrator),
           .lanes = {parts.begin(), tiles},
           .publisher = *parts[kPublisherPart],
           .tiles = {tiles, tiles + engine::kTileCount}};

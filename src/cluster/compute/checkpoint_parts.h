@@ -1,38 +1,42 @@
 // A checkpoint as nodes hold it: a row of blobs, and a *manifest* that lists their digests.
 #pragma once
 
-#include <array>
+#include <span>
+#include <vector>
 
 #include "cluster/compute/units.h"
 #include "recording/checkpoint.h"
 
 namespace wam::cluster {
 
-// The units come first, by their ids.
-constexpr std::size_t kCalibratorPart = kUnitCount;
-constexpr std::size_t kPublisherPart = kUnitCount + 1;
-constexpr std::size_t kSettingsPart = kUnitCount + 2;
-constexpr std::size_t kPartCount = kUnitCount + 3;
+// The units come first, by their ids. The calibrator has the rest, or none before its first tick.
+constexpr std::size_t kPublisherPart = kUnitCount;
+constexpr std::size_t kSettingsPart = kUnitCount + 1;
+constexpr std::size_t kFirstCalibratorPart = kUnitCount + 2;
 
-[[nodiscard]] constexpr std::size_t part_of(StageId stage) {
-  if (stage < kUnitCount) {
-    return stage;
-  }
-  return stage == recording::kCalibratorStage ? kCalibratorPart : kPublisherPart;
-}
+using Manifest = std::vector<Digest>;
 
-using Manifest = std::array<Digest, kPartCount>;
+// Those that a stage starts from. The calibrator's begin with the settings.
+[[nodiscard]] std::span<const Digest> parts_for(StageId stage, const Manifest& manifest);
+
+struct CalibratorParts {
+  std::vector<SharedBytes> parts;
+  Manifest names;
+
+  [[nodiscard]] static CalibratorParts of(std::vector<SharedBytes> parts);
+};
 
 struct CheckpointParts {
   engine::Tick tick;
   Digest cut = 0;  // 0 if it is an engine's empty start.
   std::uint32_t epoch = 0;
   std::uint32_t engine_version = 0;
-  Manifest manifest{};
-  std::array<SharedBytes, kPartCount> parts;  // Null where only the digest is here.
+  Manifest manifest;
+  std::vector<SharedBytes> parts;  // Null where only the digest is here.
 
   // Units that it lacks are empty.
   [[nodiscard]] static CheckpointParts of(recording::Checkpoint checkpoint);
+  void add(const CalibratorParts& calibrator);  // If it has none.
   [[nodiscard]] bool is_whole() const;
   [[nodiscard]] recording::Checkpoint joined() const;  // Once it is whole.
 };

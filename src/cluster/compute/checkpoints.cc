@@ -47,7 +47,7 @@ void Checkpoints::hold(const CheckpointParts& checkpoint) {
   manifest_ = share(serial::encode(own_.manifest));
   news_ = {own_tick(), own_.cut, own_.epoch, own_.engine_version, digest(*manifest_)};
   mesh_.blobs().offer(news_.manifest, manifest_);
-  for (std::size_t part = 0; part < kPartCount; ++part) {
+  for (std::size_t part = 0; part < own_.parts.size(); ++part) {
     mesh_.blobs().offer(own_.manifest[part], own_.parts[part]);
   }
 }

@@ -25,8 +25,6 @@ constexpr Duration kPatience = 8s;
 constexpr Duration kPatienceOfATick = 300ms;
 // A node that starts goes through the ticks since a checkpoint.
 constexpr Duration kKeptFor = 12s;
-// The calibrator looks for those that are due this often.
-constexpr Duration kLateAfter = 100ms;
 constexpr std::size_t kLargestResultBytes = 256 << 20;
 constexpr std::size_t kHoldersAtOnce = 3;
 
@@ -64,7 +62,7 @@ void FitExchange::follow(const engine::Tick& tick, const engine::FitJobs& jobs) 
       kept->second.used = mesh_.now();
     }
   }
-  if (std::ranges::any_of(jobs, [&](const auto& job) { return time_ - job->due() > kLateAfter; })) {
+  if (demanded_ && *demanded_ < time_) {
     mesh_.count("ticks_with_late_fits");
   }
   advance();
@@ -104,6 +102,7 @@ std::optional<WallTime> FitExchange::ready_until() const {
 }
 
 bool FitExchange::demand(WallTime due) {
+  demanded_ = due;
   bool has_all = true;
   for (Fit& fit : std::views::values(fits_)) {
     fit.is_demanded = fit.state != State::kDone && fit.job->due() <= due;

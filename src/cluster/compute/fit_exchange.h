@@ -75,6 +75,7 @@ class FitExchange : public std::enable_shared_from_this<FitExchange> {
   Jobs& jobs_;
   TickNumber tick_ = 0;  // 0 while it follows no calibrator.
   WallTime time_;
+  std::optional<WallTime> demanded_;
   SteadyTime reviewed_;
   std::size_t making_ = 0;
   std::map<Digest, Fit> fits_;

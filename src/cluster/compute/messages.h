@@ -63,6 +63,7 @@ struct SavedState {
   TickNumber tick = 0;
   SharedBytes saved;
   Digest name = 0;  // Of `saved`.
+  std::vector<SharedBytes> further_parts;
 };
 
 // To a node that wants these units and does not run them: their states after this tick can be

@@ -32,9 +32,8 @@ std::vector<SavedState> StateSupply::from_checkpoint(const std::vector<StageId>&
   const auto manifest = listed ? serial::decode<Manifest>(*listed) : std::nullopt;
   if (manifest) {
     for (const StageId stage : stages) {
-      wanted.push_back({manifest->at(part_of(stage)), holders});
-      if (stage == recording::kCalibratorStage) {
-        wanted.push_back({manifest->at(kSettingsPart), holders});
+      for (const Digest name : parts_for(stage, *manifest)) {
+        wanted.push_back({name, holders});
       }
     }
   }
@@ -46,11 +45,11 @@ std::vector<SavedState> StateSupply::from_checkpoint(const std::vector<StageId>&
   }
   std::vector<SavedState> states;
   for (const StageId stage : stages) {
-    SharedBytes saved = blobs.find(manifest->at(part_of(stage)));
-    if (stage == recording::kCalibratorStage) {
-      saved = share(calibration_state(*blobs.find(manifest->at(kSettingsPart)), *saved));
+    const std::span<const Digest> names = parts_for(stage, *manifest);
+    states.push_back({stage, source_->tick, blobs.find(names.front())});
+    for (const Digest name : names.subspan(1)) {
+      states.back().further_parts.push_back(blobs.find(name));
     }
-    states.push_back({stage, source_->tick, std::move(saved)});
   }
   clear();
   return states;

@@ -87,7 +87,7 @@ struct Publishing::Step {
       saved = publisher.save();
       // So no checkpoint is made of states that only this node has.
       contents = digest(
-          serial::encode(std::array{contents, digest(saved), digest(*basis->calibrator.value())}));
+          serial::encode(std::tuple(contents, digest(saved), basis->calibrator.value()->names)));
     }
   }
 };
@@ -199,9 +199,8 @@ void Publishing::finish(Step& step) {
                     .cut = basis.cut_hash,
                     .engine_version = mesh_.mine().engine.version,
                     .settings = *basis.settings,
-                    .calibrator = **basis.calibrator,
                     .publisher = std::move(step.saved)},
-                   step.results);
+                   **basis.calibrator, step.results);
   }
   builder_.poll();
 }

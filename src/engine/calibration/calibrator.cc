@@ -79,8 +79,7 @@ struct Calibrator::State {
   WallTime studied_at;
   std::shared_ptr<const NetworkHealth> health = std::make_shared<const NetworkHealth>();
 
-  std::size_t saved_bytes =
-      0;  // The last time. A buffer that grows to 100 MB copies as much again.
+  std::size_t saved_bytes = 0;  // The last time. A buffer that grows to 30 MB copies as much again.
 
   // These follow from the rest and the network, and are null after loading.
   std::shared_ptr<const Sites> surveyed;
@@ -231,17 +230,27 @@ std::shared_ptr<const Context> Calibrator::step(const Tick& tick,
 
 FitJobs Calibrator::fits() const { return state_->fit.jobs(); }
 
-Bytes Calibrator::save() const {
+Bytes Calibrator::save() const { return serial::encode(save_parts()); }
+
+std::optional<Calibrator> Calibrator::load(ByteView saved) {
+  const auto parts = serial::decode<std::vector<SharedBytes>>(saved);
+  return parts ? load_parts(*parts) : std::nullopt;
+}
+
+std::vector<SharedBytes> Calibrator::save_parts() const {
   serial::Writer writer(state_->saved_bytes + state_->saved_bytes / 4);
   writer.put(std::array<std::uint8_t, kEnvelopeHeaderSize>{});
   writer.put(*state_);
   state_->saved_bytes = writer.view().size();
-  return close_envelope(kSavedFormat, writer.take());
+  std::vector parts{share(close_envelope(kSavedFormat, writer.take()))};
+  state_->fit.save_findings(parts);
+  return parts;
 }
 
-std::optional<Calibrator> Calibrator::load(ByteView saved) {
-  std::optional<State> state = unpack<State>(kSavedFormat, saved);
-  if (!state) {
+std::optional<Calibrator> Calibrator::load_parts(std::span<const SharedBytes> parts) {
+  std::optional<State> state =
+      parts.empty() ? std::nullopt : unpack<State>(kSavedFormat, *parts.front());
+  if (!state || !state->fit.load_findings(parts.subspan(1))) {
     return std::nullopt;
   }
   Calibrator calibrator;

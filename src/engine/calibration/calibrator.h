@@ -3,6 +3,8 @@
 
 #include <memory>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "engine/calibration/fit/fit_job.h"
@@ -32,6 +34,10 @@ class Calibrator {
   // Equal histories give equal bytes, and a loaded copy goes on exactly as the original does.
   [[nodiscard]] Bytes save() const;
   [[nodiscard]] static std::optional<Calibrator> load(ByteView saved);
+  // Those bytes are the encoding of this list. All but the first part are the regions' findings,
+  // which most checkpoints share with the one before.
+  [[nodiscard]] std::vector<SharedBytes> save_parts() const;
+  [[nodiscard]] static std::optional<Calibrator> load_parts(std::span<const SharedBytes> parts);
 
  private:
   struct State;

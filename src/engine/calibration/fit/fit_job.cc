@@ -2,25 +2,29 @@
 
 #include <utility>
 
+#include "base/envelope.h"
 #include "engine/calibration/fit/findings.h"
 
 namespace wam::engine {
 namespace {
 
-SharedBytes saved_form(const FitOutcome& outcome) {
-  if (!outcome.saved) {
-    Bytes bytes = serial::encode(*outcome.value);
-    bytes.shrink_to_fit();
-    outcome.saved = share(std::move(bytes));
-  }
-  return outcome.saved;
-}
+constexpr Format kSavedFormat{{'F', 'I', 'T'}, 1};
 
 }  // namespace
 
-void FitOutcome::write(serial::Writer& writer) const { writer.raw(*saved_form(*this)); }
+SharedBytes FitOutcome::save() const {
+  if (!saved) {
+    Bytes bytes = pack(kSavedFormat, *value);
+    bytes.shrink_to_fit();
+    saved = share(std::move(bytes));
+  }
+  return saved;
+}
 
-void FitOutcome::read(serial::Reader& reader) { *this = {reader.next<decltype(value)>()}; }
+std::optional<FitOutcome> FitOutcome::load(const SharedBytes& saved) {
+  const auto loaded = unpack<decltype(value)>(kSavedFormat, *saved);
+  return loaded ? std::optional(FitOutcome{*loaded, saved}) : std::nullopt;
+}
 
 FitJob::FitJob(Digest name, WallTime due, std::shared_ptr<const Findings> last,
                std::shared_ptr<const Evidence> news)
@@ -45,11 +49,11 @@ FitOutcome FitJob::findings() {
                      : offer({std::make_shared<const Findings>(fit_region(*last_, *news_))});
 }
 
-SharedBytes FitJob::save() { return offer({.saved = saved_form(findings())}).saved; }
+SharedBytes FitJob::save() { return offer({.saved = findings().save()}).saved; }
 
 bool FitJob::load(const SharedBytes& saved) {
-  const std::optional<FitOutcome> loaded = serial::decode<FitOutcome>(*saved);
-  return loaded && offer({loaded->value, saved}).value;
+  const std::optional<FitOutcome> loaded = FitOutcome::load(saved);
+  return loaded && offer(*loaded).value;
 }
 
 }  // namespace wam::engine

@@ -5,10 +5,10 @@
 #include <cstddef>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/serial.h"
 #include "geo/time.h"
 
 namespace wam::engine {
@@ -26,8 +26,8 @@ struct FitOutcome {
   mutable SharedBytes saved;  // Null until then.
 
   const Findings* operator->() const { return value.get(); }
-  void write(serial::Writer& writer) const;
-  void read(serial::Reader& reader);
+  [[nodiscard]] SharedBytes save() const;
+  [[nodiscard]] static std::optional<FitOutcome> load(const SharedBytes& saved);
 };
 
 // Thread-safe.

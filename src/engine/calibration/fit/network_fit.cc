@@ -348,6 +348,23 @@ void NetworkFit::start(const Records& records, const Sites& surveyed, WallTime n
   }
 }
 
+void NetworkFit::save_findings(std::vector<SharedBytes>& parts) const {
+  for (const Region& region : regions_) {
+    parts.push_back(region.findings.save());
+  }
+}
+
+bool NetworkFit::load_findings(std::span<const SharedBytes> parts) {
+  for (std::size_t i = 0; i < std::min(parts.size(), regions_.size()); ++i) {
+    const std::optional<FitOutcome> loaded = FitOutcome::load(parts[i]);
+    if (!loaded) {
+      return false;
+    }
+    regions_[i].findings = *loaded;
+  }
+  return parts.size() == regions_.size();
+}
+
 FitJobs NetworkFit::jobs() const {
   FitJobs jobs;
   for (const Region& region : regions_) {

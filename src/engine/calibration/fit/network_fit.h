@@ -41,6 +41,10 @@ class NetworkFit {
   [[nodiscard]] Air air() const { return air_of(air_); }
   [[nodiscard]] const NoiseBySignal& noise_by_signal() const { return noise_; }
 
+  // Each region's findings are saved apart from the fields.
+  void save_findings(std::vector<SharedBytes>& parts) const;
+  [[nodiscard]] bool load_findings(std::span<const SharedBytes> parts);
+
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.regions_, self.air_, self.noise_, self.height_evidence_, self.mapped_at_,
@@ -73,8 +77,8 @@ class NetworkFit {
 
     template <class Self>
     static auto fields(Self& self) {
-      return std::tie(self.centre, self.findings, self.replies, self.surprises, self.leans,
-                      self.haste_paid_at, self.job, self.name);
+      return std::tie(self.centre, self.replies, self.surprises, self.leans, self.haste_paid_at,
+                      self.job, self.name);
     }
     void launch();
     // Adds a residual to its station's sum. Returns how much sooner its next reply is wanted.
