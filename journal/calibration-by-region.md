@@ -59,3 +59,11 @@ On 30 s of `nation`, seed 8302, from a cold start. Each row but the first two ha
 The fourth and last rows also have some minutes of other changes to the engine. AVX2, which is in the last four, gave 6 to 16% side by side.
 
 **Wrong guess.** I took the many fits of `nation` for a matter of pace. But one in ten drops its evidence for a step of some 20 m in a beacon path that the simulator lists no fault for, and the fits that follow are the dear ones. I did not trace those steps.
+
+## The findings in checkpoints
+
+On a live cluster a voter copied and hashed the calibrator's whole state on its own thread, every 4 s. Each region's findings are now a blob of their own, which checkpoints share and only the writer joins.
+On `bench/scenarios/quiet-giant.toml` (seed 83, 40 s, four nodes), that and fewer fits at once on a node took a voter from 2.6 to 1.8 GB.
+
+`wam solve` delivers 99.98% of that run. The cluster delivered 72% before and 93% after, since it put traffic off. But it had six and then eight cores that other work shared, so that says little.
+**10,000 stations have not been shown to hold on a live cluster.**
