@@ -16,12 +16,20 @@ A starved node fell silent for up to 21 s. With 10,000 stations and dense radio 
 Lanes go by address, so every node needs every region's doubts in any design, and those are three quarters of a result. Units would save only the other quarter, and the intake of replies, which is an eighth of the calibrator's tick.
 For that they would need placement, ballots, states and skips of their own. A fit is a pure function, so sharing its result is a cache, and cannot change a report.
 
+Both built designs, with the same fit: six nodes, 1,000 stations and 3,000 aircraft, 40 s from a cold start, seeds 91 to 93. They ran side by side, on four cores each of a busy machine.
+
+| | fits, cores | all, cores | delivered | median age |
+|---|---|---|---|---|
+| everywhere | 0.46, 0.49, 0.48 | 2.45, 2.44, 2.37 | 99.96% at least | 88, 98, 107 ms |
+| shared | 0.18, 0.20, 0.18 | 2.13, 2.12, 2.01 | 99.96% at least | 87, 103, 115 ms |
+
 **The clocks stay on every node,** for [the old reasons](calibration-everywhere.md): their table is as large as their input, and would put one more hop before each report.
 
 ## Overtime
 
 A fixed delay must be long enough for the slowest machine, or ticks wait. So each node says up to which due time it has every fit, and the proposer writes the shortfall into the cut.
 A node that lags vouches only for 200 ms past its last tick, since it may yet come to a fit that is due then.
+At first the slowest node decided. One that hung could then keep every fit back for 24 s, while a site crept, so one node now gets only 2 s.
 
 The overload drill (`faulty-sites`, seed 7102) leaves each node a half or a third of what it has just used. Each row is one run on a busy machine:
 
@@ -58,7 +66,10 @@ On 30 s of `nation`, seed 8302, from a cold start. Each row but the first two ha
 
 The fourth and last rows also have some minutes of other changes to the engine. AVX2, which is in the last four, gave 6 to 16% side by side.
 
-**Wrong guess.** I took the many fits of `nation` for a matter of pace. But one in ten drops its evidence for a step of some 20 m in a beacon path that the simulator lists no fault for, and the fits that follow are the dear ones. I did not trace those steps.
+Regions of 250 stations gained nothing: 20.1 s for 18.4 on `nation`, and 1.11 for 1.16 at the peak, each pair side by side.
+
+**Wrong guess.** I took the many fits of `nation` for a matter of pace. But at first one in ten drops its evidence for a step of 20 m or more in a beacon path, though the simulator lists no fault.
+In 100 s of seed 81 all 16 came in the first 25 s, so the clocks were probably still settling. Each leaves its region at the pace of 8 s for three minutes, and one copy of the fits then takes 0.3 core.
 
 ## The findings in checkpoints
 

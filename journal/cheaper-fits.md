@@ -49,4 +49,4 @@ On `nation` a region of 100 stations has a rim of 200 to 330, and the last three
 **Wrong guesses.** I expected the first row to gain twenty times. But an onset moves some seven clocks, so each hearing was still visited 22 times, mostly from outside the cache.
 And I expected a bound by leverage to screen most onsets. On paper it passes only the spans with under 40% of a station's replies, which are the cheap ones, so it was not built.
 
-**Not tried.** Regions of 200 stations would halve the rim's share. A trial could start from the blocks of its parent, and redo only those that it touches.
+**Not tried.** A trial could start from the blocks of its parent, and redo only those that it touches.

@@ -19,6 +19,10 @@ constexpr std::size_t kMakers = 2;
 // A node that is further behind this one would keep it waiting.
 constexpr TickNumber kMakerWithinTicks = 40;
 
+// A site that creeps goes unseen meanwhile. So no more than this is allowed for one node that the
+// others can do without, or where few stations hear each reply.
+constexpr Duration kBriefOvertime = 2s;
+
 // No request is repeated. After the first of these a node makes the fit itself, and after the
 // second if a tick is waiting for it.
 constexpr Duration kPatience = 8s;
@@ -37,14 +41,18 @@ Digest rank_of(Digest subject, NodeId node) {
 }  // namespace
 
 Duration fit_overtime(const View& view, WallTime time) {
-  Duration overtime{};
+  std::vector<Duration> wishes(2);
   for (const Peer& peer : view.peers()) {
     const EngineNews& news = peer.news.engine;
     if (peer.responsive && news.fitted_until && (news.live.any() || news.published)) {
-      overtime = std::max(overtime, time - *news.fitted_until);
+      wishes.push_back(time - *news.fitted_until);
     }
   }
-  return std::min(overtime, kMostFitOvertime);
+  std::ranges::partial_sort(wishes, wishes.begin() + 2, std::greater{});
+  const bool is_large = view.settings().network.stations.size() >= kFewestStationsToShare;
+  const bool can_spare_one = std::ranges::count_if(view.peers(), &Peer::responsive) > 2;
+  return std::max(std::min(wishes[0], kBriefOvertime),
+                  is_large ? std::min(wishes[can_spare_one ? 1 : 0], kMostFitOvertime) : 0s);
 }
 
 void FitExchange::follow(const engine::Tick& tick, const engine::FitJobs& jobs) {

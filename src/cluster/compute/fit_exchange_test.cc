@@ -25,10 +25,17 @@ std::shared_ptr<engine::FitJob> job_of(Digest name, StationId stations = 60) {
                                           std::make_shared<engine::Evidence>(news));
 }
 
+recording::Settings large_network() {
+  recording::Settings settings = TestMesh::settings_of(kNodes);
+  for (StationId id = TestMesh::kStations + 1; id <= 60; ++id) {
+    settings.network.stations.push_back({.id = id});
+  }
+  return settings;
+}
+
 class FittingNode : public TestShell {
  public:
-  explicit FittingNode(NodeId id)
-      : mesh(*this, id, TestMesh::settings_of(kNodes), engine::kEngineVersion) {}
+  explicit FittingNode(NodeId id) : mesh(*this, id, large_network(), engine::kEngineVersion) {}
 
   void send_to_node(NodeId node, Channel /*channel*/, SharedBytes message) override {
     sent.emplace_back(node, unpack<FromNode>(kNodeFormat, *message).value().message);
@@ -223,6 +230,25 @@ TEST_F(FitExchangeTest, LostAnswersCostOnlyOvertime) {
   pass(8s);
   EXPECT_TRUE(all_are_ready());
   EXPECT_EQ(fit_overtime(nodes[0].mesh, kDue + 5s), 0s);
+}
+
+TEST_F(FitExchangeTest, OneStuckNodeHoldsFitsUpOnlyBriefly) {
+  nodes[1].computes = false;
+  begin_all(1, 30);
+  pass(1s);
+  EXPECT_EQ(fit_overtime(nodes[0].mesh, kDue + 9s), 2s);
+}
+
+TEST(FitOvertime, IsShortInASmallNetwork) {
+  TestMesh node(3, 1);
+  for (const NodeId other : node.mesh.others()) {
+    node.mesh.on_heartbeat(
+        other,
+        {.hears = {1},
+         .engine = {.version = engine::kEngineVersion, .live = UnitSet{1}, .fitted_until = kDue}});
+  }
+  EXPECT_EQ(fit_overtime(node.mesh, kDue + 1s), 1s);
+  EXPECT_EQ(fit_overtime(node.mesh, kDue + 9s), 2s);
 }
 
 TEST_F(FitExchangeTest, ATickThatWaitsForALostAnswerSoonMakesTheFitItself) {
