@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <numbers>
 #include <optional>
@@ -253,7 +254,7 @@ class Stories {
     }
     // Several faults may be true at once. They compete for what the residuals add to their odds,
     // and one that explains those takes nothing else from the rest.
-    const double ratio = maths::exp(std::max(evidence - (evidence > 0 ? log_unit_ : 0), -100.0));
+    const double ratio = quick_exp(std::max(evidence - (evidence > 0 ? log_unit_ : 0), -100.0));
     const double kept = evidence > 0 ? chance : chance * ratio;
     const double gained = evidence > 0 ? chance * std::max(ratio - one_, 0.0) : 0;
     odds_ += gained;
@@ -378,7 +379,7 @@ class Weighed {
                 size.untested ? kWorstUntestedRisk : kWorstRisk, error);
     if (size.chance > FeltFaults::kLikely) {
       // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
-      const double chance = size.chance * maths::exp(std::clamp(evidence, -100.0, 0.0));
+      const double chance = size.chance * quick_exp(std::clamp(evidence, -100.0, 0.0));
       if (chance > FeltFaults::kLikely) {
         lasting_m2 += chance * (error.mean_m * error.mean_m.transpose() + error.spread_m2);
       }
@@ -518,9 +519,13 @@ struct Scales {
         lateness.rows.push_back({row, late_m});
       }
     }
-    const RegionDoubts::Size size{static_cast<float>(threat.chance), threat.untested,
-                                  Eigen::Vector3f::Zero(), Eigen::Matrix3f::Identity()};
-    add(threat.fault, {&size, 1}, lateness);
+    boost::container::small_vector<RegionDoubts::Size, 8> sizes;
+    const FaultSize itself{.chance = threat.chance, .sigma_m = 1};
+    for (const FaultSize& size : threat.sizes.empty() ? std::span(&itself, 1) : threat.sizes) {
+      sizes.push_back({static_cast<float>(size.chance), threat.untested, Eigen::Vector3f::Zero(),
+                       static_cast<float>(size.sigma_m) * Eigen::Matrix3f::Identity()});
+    }
+    add(threat.fault, {sizes.data(), sizes.size()}, lateness);
   }
 
   void add(Exposure& exposure) const {

@@ -114,9 +114,7 @@ TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
     region->stations = bounded.stations;
     region->standings.resize(count, {0, true, true});
     region->covariance.resize((count + 2) * (count + 3) / 2);
-    region->local.resize(count);
-    region->effects.resize(count + 2);
-    region->reaches.resize(count + 2);
+    region->unknowns.resize(count + 2);
     draw_fault(random,
                {1, std::nullopt, away_m.normalized(),
                 sector_of(sites[0].east_north * away_m.cast<float>()), SignalKind::kShort},

@@ -92,8 +92,8 @@ Columns fetch_columns(const RegionDoubts& region, std::span<const StationId> sta
   Columns columns;
   for (const StationId id : stations) {
     if (const auto column = columns.emplace_back(column_of(region.stations, id))) {
-      prefetch_line(&region.local[*column]);
-      prefetch_line(&region.reaches[*column]);
+      prefetch_line(&region.unknowns[*column].local);
+      prefetch_line(&region.unknowns[*column].reaches);
       prefetch_line(&region.standings[*column]);
       prefetch_line(&region.covariance[*column * (*column + 3) / 2]);
     }
@@ -151,10 +151,11 @@ void add_unweighed_beacon(const Standings& standings, std::span<const Sight> sig
   if (!is_unweighed || !fault) {
     return;
   }
-  for (const FaultSize& size : sizes_of(FaultKind::kBeaconPlace)) {
-    threats.push_back(
-        {*fault, size.chance, true, ByStation<1>::Zero(slopes.rows()), size.sigma_m * slopes});
-  }
+  threats.push_back({.fault = *fault,
+                     .untested = true,
+                     .mean_m = ByStation<1>::Zero(slopes.rows()),
+                     .spread_m = slopes,
+                     .sizes = sizes_of(FaultKind::kBeaconPlace)});
 }
 
 // The fit leaves a tie by aircraft free, and one that rests on a few takes on their errors.
@@ -192,20 +193,22 @@ void RegionDoubts::add(Live fault, std::span<const std::uint32_t> columns,
   fault.moves_map = weather_reach != 0;
   if (columns.size() == 1 && columns[0] < stations.size() && fault.fault.dimensions() < 3 &&
       !fault.moves_map) {
-    add_local(fault, all[0], is_direct(columns[0]), local[columns[0]]);
+    add_local(fault, all[0], is_direct(columns[0]), unknowns[columns[0]].local);
     return;
   }
+  weather_reach = std::ranges::any_of(fault.sizes, is_likely) ? kEndless : weather_reach;
   for (std::size_t i = 0; i < columns.size(); ++i) {
-    const auto& [offset, slope] = effects[columns[i]].emplace_back(all[i]);
+    const auto& [offset, slope] = all[i];
     Reach reach{.live = static_cast<std::uint32_t>(live.size()),
-                .effect = reach_of<1>({slope.x(), slope.y(), slope.z(), offset}, fault)};
+                .of_effect = reach_of<1>({slope.x(), slope.y(), slope.z(), offset}, fault),
+                .of_weather = weather_reach,
+                .effect = all[i]};
     if (is_direct(columns[i])) {
       reach.sectors = sectors_of(fault.fault);
       reach.direct_m = reach_of<3>(Eigen::Matrix<float, 3, 4>::Identity(), fault);
     }
-    reaches[columns[i]].push_back(reach);
+    unknowns[columns[i]].reaches.push_back(reach);
   }
-  weather_reaches.push_back(std::ranges::any_of(fault.sizes, is_likely) ? kEndless : weather_reach);
   live.push_back(std::move(fault));
 }
 
@@ -216,13 +219,10 @@ void RegionDoubts::add_direct(Live fault) {
 }
 
 void RegionDoubts::sort_local() {
-  for (std::vector<Local>& all : local) {
-    std::ranges::stable_sort(all, std::greater{}, &Local::reach_m);
-    all.shrink_to_fit();
-  }
-  for (std::size_t column = 0; column < effects.size(); ++column) {
-    effects[column].shrink_to_fit();
-    reaches[column].shrink_to_fit();
+  for (auto& [local, reaches] : unknowns) {
+    std::ranges::stable_sort(local, std::greater{}, &Local::reach_m);
+    local.shrink_to_fit();
+    reaches.shrink_to_fit();
   }
   live.shrink_to_fit();
 }
@@ -234,7 +234,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
   }
   std::size_t most_touches = 1;
   for (const Dependence& dependence : dependences_) {
-    most_touches += region_->reaches[dependence.column].size();
+    most_touches += region_->unknowns[dependence.column].reaches.size();
   }
   touches_.resize(std::max(touches_.size(), most_touches));
   touched_.resize(touches_.size());
@@ -245,24 +245,28 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
     const auto [row, column, factor] = dependences_[index];
     const auto gain = static_cast<float>(gains[row] * std::abs(factor));
     const std::size_t sector = sights_[row].sector;
-    for (std::uint32_t effect = 0; const RegionDoubts::Reach& reach : region_->reaches[column]) {
+    for (const RegionDoubts::Reach& reach : region_->unknowns[column].reaches) {
       Sum& sum = sums_[reach.live];
       touched_[touched] = reach.live;
       touched += sum.touch == 0 ? 1 : 0;
-      touches_[++touch] = {effect++, index, sum.touch};
+      touches_[++touch] = {&reach, index, sum.touch};
       sum.touch = touch;
-      sum.reach_m +=
-          gain * (reach.effect + reach.direct_m * static_cast<float>(reach.sectors >> sector & 1U));
+      sum.reach_m += gain * (reach.of_effect +
+                             reach.direct_m * static_cast<float>(reach.sectors >> sector & 1U));
     }
   }
   const double weather_gain = map_gain * weather_.norm();
   for (const std::uint32_t live : std::span(touched_).first(touched)) {
     const Sum sum = std::exchange(sums_[live], {});
-    if (!(sum.reach_m + weather_gain * region_->weather_reaches[live] < least_m)) {
+    const float of_weather = touches_[sum.touch].reach->of_weather;
+    if (!(sum.reach_m + weather_gain * of_weather < least_m)) {
       selected_.emplace_back(live, sum.touch);
-      const Touch& last = touches_[sum.touch];
-      prefetch_line(&region_->live[live].sizes);
-      prefetch_line(&region_->effects[dependences_[last.dependence].column][last.effect]);
+      const RegionDoubts::Live& fault = region_->live[live];
+      prefetch_line(&fault);
+      prefetch_line(&fault.moves_map);
+      if (of_weather != 0) {
+        prefetch_value(fault.weather);
+      }
     }
   }
   for (const auto& [live, last] : selected_) {
@@ -286,7 +290,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
         lateness.rows.back().late_m.head<3>() = slope_of(live.fault, sights_[row]);
       }
     }
-    const RegionDoubts::Effect& effect = region_->effects[column][touches_[touch].effect];
+    const RegionDoubts::Effect& effect = touches_[touch].reach->effect;
     lateness.rows.back().late_m.head<3>() += factor * effect.slope.cast<double>();
     lateness.rows.back().late_m[3] += factor * effect.offset;
   }
@@ -346,9 +350,9 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
     auto& local = faults.local_.at(row) = {{}, 1U << sights.back().sector | bit_of(kind)};
     if (const auto column = columns[row]) {
       depend(*column, 1);
-      local.first = region.local[*column];
+      local.first = region.unknowns[*column].local;
       prefetch_line(local.first.data());
-      prefetch_line(region.reaches[*column].data());
+      prefetch_line(region.unknowns[*column].reaches.data());
       standings[row] = region.standings[*column];
       exposure.own_m2[row] = standings[row].own_m2;
     }
@@ -363,7 +367,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
     air_m(row, 0) = range_m * mean_refractivity(range_m * range_m, site.height_m, height_m);
     air_m(row, 1) = range_m * refractivity(0.0);
     for (std::uint32_t part = 0; part < 2 && air > 0; ++part) {
-      if (!region.effects[air + part].empty()) {
+      if (!region.unknowns[air + part].reaches.empty()) {
         dependences.push_back({row, air + part, air_m(row, part)});
       }
     }

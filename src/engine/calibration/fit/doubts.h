@@ -37,6 +37,8 @@ struct Threat {
   ByStation<3> spread_m;
   // The same for the map of heights, which was learned from that timing: the spread, then the mean.
   Eigen::RowVector4d map_m = Eigen::RowVector4d::Zero();
+  // With any, it stands for one threat of each: of that chance, and the spread times that sigma.
+  std::span<const FaultSize> sizes;
 };
 
 // That the whole picture is off by so much. No fix's residuals can tell.
@@ -70,12 +72,14 @@ struct RegionDoubts {
     float offset = 0;
     Eigen::Vector3f slope;
   };
-  // Bounds on the mean plus two deviations, over all the sizes of a live fault.
+  // An effect, and bounds on the mean plus two deviations over all the sizes of its live fault.
   struct Reach {
     std::uint32_t live = 0;
     std::uint32_t sectors = 0;  // A bit for each from which it delays this unknown's station.
     float direct_m = 0;         // Of that delay.
-    float effect = 0;
+    float of_effect = 0;
+    float of_weather = 0;  // Of its terms together, or infinity if a size is kLikely.
+    Effect effect;
   };
   // One size of a fault that makes only one station late, which nine in ten do.
   struct Local {
@@ -86,6 +90,11 @@ struct RegionDoubts {
     float chance = 0;
     bool untested = false;
     Fault fault;
+  };
+  // All that a fix reads of one unknown is side by side, since none of it is in the cache.
+  struct Unknown {
+    std::vector<Local> local;  // By falling reach.
+    std::vector<Reach> reaches;
   };
   struct Standing {
     float own_m2 = 0;
@@ -101,12 +110,8 @@ struct RegionDoubts {
   Ecef centre = Ecef::Zero();      // Of the weather's terms.
   Eigen::Matrix<double, HeightEvidence::kTerms, HeightEvidence::kTerms> weather_m2 =
       decltype(weather_m2)::Zero();
-  std::vector<std::vector<Local>> local;     // By station, and then by falling reach.
-  std::vector<Live> live;                    // All other faults.
-  std::vector<std::vector<Effect>> effects;  // By unknown.
-  std::vector<std::vector<Reach>> reaches;   // One for each effect.
-  // By live fault: such a bound on the weather's terms, or infinity if a size is kLikely.
-  std::vector<float> weather_reaches;
+  std::vector<Unknown> unknowns;
+  std::vector<Live> live;  // The faults that are not local.
   std::vector<RivalDatum> datums;
   std::vector<Address> false_altitudes;
 
@@ -167,7 +172,7 @@ class FeltFaults {
 
   // The effects of one fault on this fix form a list, in which 0 is the end.
   struct Touch {
-    std::uint32_t effect = 0;
+    const RegionDoubts::Reach* reach = nullptr;
     std::uint32_t dependence = 0;
     std::uint32_t next = 0;
   };

@@ -234,9 +234,7 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
   doubts.centre = adjustment.centre();
   doubts.weather_m2 =
       weighing.covariance().block<Story::kWeatherTerms, Story::kWeatherTerms>(weather, weather);
-  doubts.effects.resize(columns.size());
-  doubts.reaches.resize(columns.size());
-  doubts.local.resize(doubts.stations.size());
+  doubts.unknowns.resize(columns.size());
 
   add_faults_at_large(adjustment, doubts);
 
