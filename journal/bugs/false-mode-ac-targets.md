@@ -98,3 +98,6 @@ Two weaker rules failed on those flights. Any reply of the neighbour's track doe
 
 **A track that outlives its aircraft by 1.7 s.** In `dense-900` 420049, at c93e2774, six garbled receptions fitted an aircraft on 7000 that had gone, and were on time for the radar too. None read its code, and almost any hold its pulses.
 So where no station reads a code of its own, the wait for a second reply now begins after 1 s of silence, not 5 (`CloseAircraft.NorAfterAShortOne…`). That costs 0.5 point of Mode A/C delivery in `dense-900` (7300051, 7300052), and none in the corridor or formations above.
+
+**A false velocity hid a held place.** In `formations` 2500134, at eea5dd99, a new track had hopped between wingmen, and so had half their speed. The place of a target shown 9 s before was brought forward by the mean of both velocities, and fell 700 m short.
+Its own line now counts too (`OnProbation.WhateverTheVelocity…`), for 0.05 point of Mode A/C delivery on that seed.

@@ -20,6 +20,7 @@ class OnProbation : public testing::Test {
     std::optional<std::uint16_t> squawk = 04321;
     std::optional<std::int32_t> altitude_ft = 5000;
     bool squawk_in_doubt = false;
+    Velocity velocity;
   };
 
   // What is published of `seen` in the next second.
@@ -61,7 +62,7 @@ class OnProbation : public testing::Test {
             .pressure_alt_ft = seen.altitude_ft,
             .squawk = seen.squawk,
             .stations = {1, 2, 3, 4},
-            .velocity = Velocity{},
+            .velocity = seen.velocity,
             .accuracy = {.major_cm = 1200}};
   }
 
@@ -167,6 +168,17 @@ TEST_F(OnProbation, APlaceIsHeldForAsLongAsADisplayShowsItsTarget) {
     EXPECT_FALSE(next(other)) << second;
   }
   EXPECT_TRUE(next(other));
+}
+
+// A track that has just hopped from a wingman has a false velocity.
+TEST_F(OnProbation, WhateverTheVelocityOfTheOneThatComesToIt) {
+  Seen other{.target = {TargetKind::kModeAc, 3}, .north_km = 3, .squawk = std::nullopt};
+  ASSERT_TRUE(next(other));
+  establish();
+  fall_silent(7s);
+  other.north_km = 0.2;
+  other.velocity = {16'000, 0};
+  EXPECT_FALSE(next(other));
 }
 
 TEST_F(OnProbation, AnEmergencyNeverWaits) {

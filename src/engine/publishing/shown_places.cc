@@ -39,6 +39,15 @@ bool are_told_apart(const TrackState& shown, const TrackState& own) {
              kOneLevelFt + kSteepFtPerS * std::abs(to_seconds(own.time - shown.time));
 }
 
+// The report's velocity allows for a turn since, but may come from a hop between aircraft.
+double least_distance_m(const TrackState& shown, const TrackState& own) {
+  TrackState place = own;
+  place.has_velocity = false;
+  place.velocity_ecef_m_per_s.setZero();
+  const double by_both_m = distance_m(shown, own);
+  return shown.has_velocity ? std::min(by_both_m, distance_m(shown, place)) : by_both_m;
+}
+
 }  // namespace
 
 TrackState ShownPlaces::Place::state() const {
@@ -94,19 +103,20 @@ bool ShownPlaces::any_around(const Report& report, Test test) const {
 
 bool ShownPlaces::has_neighbour(const Report& report) const {
   return any_around(report, [](const TrackState& other, const TrackState& own) {
-    return distance_m(other, own) < (own.squawk && own.pressure_alt_ft ? kMixedM : kAsideM);
+    return least_distance_m(other, own) < (own.squawk && own.pressure_alt_ft ? kMixedM : kAsideM);
   });
 }
 
 bool ShownPlaces::has_close_neighbour(const Report& report) const {
   return any_around(report, [](const TrackState& other, const TrackState& own) {
-    return distance_m(other, own) < kMixedM;
+    return least_distance_m(other, own) < kMixedM;
   });
 }
 
 bool ShownPlaces::has_lost_neighbour(const Report& report, WallTime since) const {
   return any_around(report, [since](const TrackState& other, const TrackState& own) {
-    return other.time < since && !are_told_apart(other, own) && distance_m(other, own) < kMixedM;
+    return other.time < since && !are_told_apart(other, own) &&
+           least_distance_m(other, own) < kMixedM;
   });
 }
 
@@ -118,7 +128,8 @@ bool ShownPlaces::has_alike(const Report& report, double within_m) const {
   return any_around(report, [within_m](const TrackState& other, const TrackState& own) {
     const double drift = own.has_velocity || other.has_velocity ? kDriftMPerS : kUnknownDriftMPerS;
     return !are_told_apart(other, own) &&
-           distance_m(other, own) < within_m + drift * std::abs(to_seconds(own.time - other.time));
+           least_distance_m(other, own) <
+               within_m + drift * std::abs(to_seconds(own.time - other.time));
   });
 }
 
