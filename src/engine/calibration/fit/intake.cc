@@ -20,12 +20,23 @@ using Members = boost::container::static_vector<Member, kMostArrivals>;
 // None if a station has heard the frame twice, so that it may be of two replies.
 Members members_of(std::span<const ReplySample> samples, const Records& records,
                    const Sites& sites) {
-  Members members;
+  Members all;
   for (const ReplySample& sample : samples.first(std::min(samples.size(), kMostArrivals))) {
-    const std::optional<StationIndex> index = sites.index_of(sample.station);
-    const StationRecord* const station = index ? &records.stations[*index] : nullptr;
-    if (station == nullptr || station->clock.refusal || !station->adjusted ||
-        !station->clock.age_at(sample.arrival) || station->is_unsettled()) {
+    if (const std::optional<StationIndex> index = sites.index_of(sample.station)) {
+      const StationRecord& station = records.stations[*index];
+      prefetch_line(&station.clock);
+      prefetch_value(station.adjusted);
+      prefetch_line(&station.correction);
+      prefetch_line(&station.correction.is_tested);
+      prefetch_line(&station.unsettled_at);
+      all.push_back({&sample, &station});
+    }
+  }
+  Members members;
+  for (const auto& [own, station] : all) {
+    const ReplySample& sample = *own;
+    if (station->clock.refusal || !station->adjusted || !station->clock.age_at(sample.arrival) ||
+        station->is_unsettled()) {
       continue;
     }
     const auto earlier = std::ranges::find(members, station, &Member::station);
@@ -53,9 +64,12 @@ bool is_wanted(const Members& members, WallTime now) {
 // Where a reply reaches too many, those that have waited longest stay.
 void keep_one_island(Members& members) {
   const auto island_of = [](const Member& member) { return member.station->adjusted->island; };
-  const IslandId largest = island_of(std::ranges::max(members, {}, [&](const Member& member) {
+  const auto size_of = [&](const Member& member) {
     return std::ranges::count(members, island_of(member), island_of);
-  }));
+  };
+  const IslandId largest = island_of(2 * size_of(members.front()) > std::ssize(members)
+                                         ? members.front()
+                                         : std::ranges::max(members, {}, size_of));
   members.erase(
       std::ranges::remove_if(members, [&](const Member& one) { return island_of(one) != largest; })
           .begin(),

@@ -65,7 +65,8 @@ void GraphFit::order_removals(std::size_t node_count) {
   constexpr std::uint32_t kNotYet = ~0U;
   turns_.assign(node_count, kNotYet);
   std::vector<Node> order;
-  std::vector<Node> joined(node_count);
+  std::vector<std::uint32_t> joined_in(node_count,
+                                       kNotYet);  // The last turn that it was a neighbour in.
   while (order.size() < node_count) {
     const std::uint64_t entry = by_degree.top();
     const auto node = static_cast<Node>(entry);
@@ -79,13 +80,24 @@ void GraphFit::order_removals(std::size_t node_count) {
     }
     turns_[node] = static_cast<std::uint32_t>(order.size());
     order.push_back(node);
-    for (const Node neighbour : neighbours_[node]) {
+    const std::vector<Node>& own = neighbours_[node];
+    const std::uint32_t turn = joined_in[node] = turns_[node];
+    for (const Node neighbour : own) {
+      joined_in[neighbour] = turn;
+    }
+    for (std::size_t i = 0; i < own.size(); ++i) {
+      const Node neighbour = own[i];
       std::vector<Node>& theirs = neighbours_[neighbour];
       const std::size_t degree = theirs.size();
-      const auto end = std::ranges::set_union(theirs, neighbours_[node], joined.begin()).out;
-      theirs.assign(joined.begin(), std::remove_if(joined.begin(), end, [&](Node each) {
-                      return each == node || each == neighbour;
-                    }));
+      std::size_t kept = 0;
+      for (const Node each : theirs) {  // With no branch, since it would be a toss-up.
+        theirs[kept] = each;
+        kept += static_cast<std::size_t>(joined_in[each] != turn);
+      }
+      theirs.resize(kept);
+      theirs.insert(theirs.end(), own.begin(), own.end());
+      theirs[kept + i] = theirs.back();
+      theirs.pop_back();
       if (theirs.size() < degree) {
         by_degree.push(entry_of(neighbour));
       }

@@ -138,6 +138,7 @@ void ClockRegion::follow_records(const Input& input) {
         (member.source == ClockSource::kGnss && input.now - member.strayed_at < kDistrustFor));
   }
   const auto is_astray = [&](std::size_t member) -> bool { return astray[member]; };
+  const bool are_several_astray = std::ranges::count(astray, true) > 1;
   for (std::size_t index = 0; index < members().size(); ++index) {
     ClockMember& member = belief_.members[index];
     const Site& site = input.table.sites()[member.index];
@@ -148,7 +149,9 @@ void ClockRegion::follow_records(const Input& input) {
     member.position = site.position_ecef_m;
     member.height_m = site.height_m;
     if (is_astray(index) ||
-        std::ranges::count_if(member.nearest | std::views::take(kNearestStations), is_astray) > 1) {
+        (are_several_astray &&
+         std::ranges::count_if(member.nearest | std::views::take(kNearestStations), is_astray) >
+             1)) {
       member.distrusted_until = std::max(member.distrusted_until, input.now + 1s);
     }
   }

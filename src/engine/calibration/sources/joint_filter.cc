@@ -1,6 +1,5 @@
 #include "engine/calibration/sources/joint_filter.h"
 
-#include <Eigen/Cholesky>
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -239,14 +238,20 @@ Innovation JointFilter::compare(const Equations& equations) const {
       expected(other.row, one.row) += one.factor * other.factor * between(other.state, one.state);
     }
   }
-  const Eigen::LDLT<Rows<Eigen::Dynamic>> factors(expected);
   Innovation innovation;
   innovation.residuals_ = equations.residuals;
   innovation.spare_ = static_cast<int>(rows - equations.own.cols());
-  innovation.weights_.resize(rows, rows);
-  for (Eigen::Index row = 0; row < rows; ++row) {
-    innovation.weights_.col(row) = factors.solve(Rows<1>::Unit(rows, row).eval()).eval();
+  // The sweep operator inverts a positive definite matrix in place, but for its sign.
+  for (Eigen::Index pivot = 0; pivot < rows; ++pivot) {
+    const Rows<1> column = expected.col(pivot);
+    const double inverse = 1 / std::max(column[pivot], equations.variances[pivot]);
+    for (Eigen::Index other = 0; other < rows; ++other) {
+      expected.col(other) -= column * column[other] * inverse;
+    }
+    expected.row(pivot) = expected.col(pivot) = column * inverse;
+    expected(pivot, pivot) = -inverse;
   }
+  innovation.weights_ = -expected;
   for (const auto& direction : equations.own.colwise()) {
     innovation.eliminate(direction, 0);
   }

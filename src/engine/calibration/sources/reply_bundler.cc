@@ -11,9 +11,14 @@ namespace {
 // Prompt links differ by less than this, and no report waits for the others.
 constexpr Duration kOpenFor = 200ms;
 constexpr std::uint16_t kMostHeldForAStation = 128;
+constexpr std::size_t kUsualStamps = 32;
 constexpr std::size_t kMostStamps = 128;
 
 }  // namespace
+
+std::size_t ReplyBundler::Hash::operator()(const Frame& frame) const {
+  return boost::hash_range(frame.bytes.begin(), frame.bytes.end());
+}
 
 void ReplyBundler::hear(const Reception& reception, const Sites& sites, WallTime now) {
   held_.resize(sites.size());
@@ -21,11 +26,19 @@ void ReplyBundler::hear(const Reception& reception, const Sites& sites, WallTime
   if (!station || held_[*station] == kMostHeldForAStation) {
     return;
   }
-  Open& open = open_.try_emplace(reception.frame, Open{now}).first->second;
+  for (std::size_t place = places_.size(); place < open_.size(); ++place) {
+    places_[open_[place].bundle.frame] = place;
+  }
+  const auto [place, is_new] = places_.try_emplace(reception.frame, open_.size());
+  if (is_new) {
+    open_.push_back({{reception.frame, now}});
+    open_.back().bundle.stamps.reserve(kUsualStamps);
+  }
+  auto& [open, is_repeated] = open_[place->second];
   const auto earlier = std::ranges::find(open.stamps, *station, &Stamp::station);
   if (earlier != open.stamps.end()) {
-    open.is_repeated = open.is_repeated ||
-                       std::chrono::abs(reception.arrival - earlier->arrival()) > kSameTransmission;
+    is_repeated =
+        is_repeated || std::chrono::abs(reception.arrival - earlier->arrival()) > kSameTransmission;
   } else if (open.stamps.size() < kMostStamps) {
     open.stamps.push_back(
         {*station, {reception.arrival, reception.delivered, now - reception.delivered}});
@@ -35,21 +48,18 @@ void ReplyBundler::hear(const Reception& reception, const Sites& sites, WallTime
 
 std::vector<Bundle> ReplyBundler::take(WallTime now) {
   std::vector<Bundle> complete;
-  for (auto each = open_.begin(); each != open_.end();) {
-    Open& open = each->second;
-    if (now - open.came < kOpenFor) {
-      ++each;
-      continue;
-    }
+  for (; !open_.empty() && now - open_.front().bundle.came >= kOpenFor; open_.pop_front()) {
+    auto& [open, is_repeated] = open_.front();
     for (const Stamp& stamp : open.stamps) {
       --held_[stamp.station];
     }
-    if (!open.is_repeated && open.stamps.size() > 1) {
-      complete.push_back({each->first, open.came, std::move(open.stamps)});
+    if (!is_repeated && open.stamps.size() > 1) {
+      complete.push_back(std::move(open));
     }
-    each = open_.erase(each);
   }
-  std::ranges::stable_sort(complete, {}, &Bundle::came);
+  places_.clear();
+  std::ranges::sort(complete, {},
+                    [](const Bundle& each) { return std::tie(each.came, each.frame); });
   return complete;
 }
 

@@ -2,8 +2,9 @@
 // in.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <map>
+#include <deque>
 #include <tuple>
 #include <vector>
 
@@ -39,13 +40,17 @@ class ReplyBundler {
 
  private:
   struct Open {
-    WallTime came;
-    std::vector<Stamp> stamps;
+    Bundle bundle;
     bool is_repeated = false;
   };
 
-  std::map<Frame, Open> open_;
-  std::vector<std::uint16_t> held_;  // By station.
+  struct Hash {
+    std::size_t operator()(const Frame& frame) const;
+  };
+
+  std::deque<Open> open_;                                       // Oldest first.
+  std::vector<std::uint16_t> held_;                             // By station.
+  boost::unordered_flat_map<Frame, std::size_t, Hash> places_;  // In `open_`. Made anew when empty.
 };
 
 }  // namespace wam::engine
