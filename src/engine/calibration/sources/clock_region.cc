@@ -71,6 +71,8 @@ constexpr Spread kAnyAttack{kJustFound.offset_ns2, 1000 * 1000};
 // By then no beacon's measurement from before a step is in use.
 constexpr Duration kStepLingersFor = 3s;
 constexpr Duration kRoughFor = 10s;
+constexpr float kUnrestGain = 0.2F;
+constexpr double kUnrestOfEchoes = 2;
 constexpr std::uint32_t kMostFailures = 200;
 
 bool is_known(const ClockMember& member) { return member.map.has_value(); }
@@ -325,6 +327,9 @@ void ClockRegion::note_no_place(std::span<const Stamp> stamps, NoTrial reason, A
   if (reason == NoTrial::kSaysNothing || (reason == NoTrial::kFalseAltitude && !has_just_fitted)) {
     return;
   }
+  if (has_just_fitted) {
+    note_unrest(square(kMostFittingSigmas));
+  }
   const auto in_use_on_gnss = [&](const Stamp& stamp) {
     const ClockMember& member = members()[stamp.station];
     return member.piece && member.source == ClockSource::kGnss;
@@ -339,6 +344,11 @@ void ClockRegion::note_no_place(std::span<const Stamp> stamps, NoTrial reason, A
   for (const Stamp& stamp : stamps) {
     strike(stamp.station, stamps, aircraft, members()[stamp.station].piece ? 0.5F : 0);
   }
+}
+
+void ClockRegion::note_unrest(double mean_square) {
+  unrest_ += kUnrestGain *
+             (static_cast<float>(std::min(mean_square, square(kMostFittingSigmas))) - unrest_);
 }
 
 void ClockRegion::count_jolts() {
@@ -359,14 +369,16 @@ void ClockRegion::count_jolts() {
 bool ClockRegion::is_recovering() const { return stepped_at_ - upheaval_at_ < kRoughFor; }
 
 // The first replies after an upheaval are placed by clocks that are far off. And clocks that follow
-// a few aircraft take on the errors that those repeat.
+// a few aircraft take on the errors that those repeat. Misfits show only the smaller part of an
+// error.
 double ClockRegion::roughness() const {
   const auto in_use = std::ranges::count_if(
       members(), [](const ClockMember& each) { return each.piece.has_value(); });
   const bool is_held = 2 * std::ranges::count_if(members(), &ClockMember::is_held) > in_use;
   const double by_few =
       is_held ? 1 : kAircraftToFollowBy / std::max(static_cast<double>(aircraft_.size()), 1.0);
-  return std::max<double>(by_few, is_recovering() ? 2 : 1);
+  return std::max<double>(by_few, is_recovering() ? 2 : 1) *
+         square(std::max(unrest_ / kUnrestOfEchoes, 1.0));
 }
 
 bool ClockRegion::may_have_stepped(std::size_t member) const {
@@ -494,6 +506,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
   failures_ -= std::min(failures_, 2U);
   aircraft_[aircraft].fitted_at = reply.came;
   aircraft_[aircraft].misfits = 0;
+  note_unrest(trial->plain.mean_square());
   misfit_share_ += (static_cast<float>(trial->jolted.any()) - misfit_share_) / kMisfitMemory;
   if (is_news(stamps, aircraft, reply.came)) {
     belief_.learn(trial->equations, trial->innovation);

@@ -51,7 +51,7 @@ class ClockRegion {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.belief_, self.finder_, self.stepped_at_, self.behind_, self.aircraft_,
-                    self.upheaval_at_, self.failures_, self.misfit_share_);
+                    self.upheaval_at_, self.failures_, self.misfit_share_, self.unrest_);
   }
 
  private:
@@ -76,6 +76,7 @@ class ClockRegion {
   void note_jolts(std::span<const Stamp> stamps, const Trial& trial, Address aircraft);
   void note_no_place(std::span<const Stamp> stamps, NoTrial reason, Address aircraft,
                      WallTime came);
+  void note_unrest(double mean_square);
   void count_jolts();
   void measure_all_anew();
 
@@ -85,7 +86,8 @@ class ClockRegion {
   Duration behind_{};  // The epoch, behind the last reply.
   boost::container::flat_map<Address, Seen> aircraft_;
   WallTime upheaval_at_;
-  float misfit_share_ = 0;      // Of recent replies.
+  float misfit_share_ = 0;  // Of recent replies.
+  float unrest_ = 0;        // The mean square of the last few's misfits, in standard deviations.
   std::uint32_t failures_ = 0;  // Replies that fitted nothing, less those that did.
 };
 

@@ -95,6 +95,10 @@ double Innovation::sigmas(int row) const {
   return weights_(row, row) > kLeastWeight ? pull(row) * std::sqrt(variance(row)) : 0;
 }
 
+double Innovation::mean_square() const {
+  return residuals_.dot(weights_.lazyProduct(residuals_)) / std::max(spare_, 1);
+}
+
 // For an error along `direction`, of which `information` is known.
 void Innovation::eliminate(const Rows<1>& direction, double information) {
   const Rows<1> along = weights_.lazyProduct(direction);

@@ -42,6 +42,8 @@ class Innovation {
   [[nodiscard]] double misfit(int row) const { return pull(row) * variance(row); }
   [[nodiscard]] double variance(int row) const;
   [[nodiscard]] double sigmas(int row) const;
+  // Chi-square for each spare row.
+  [[nodiscard]] double mean_square() const;
 
   void widen(int row, double variance);
   void leave_out(int row);
