@@ -381,6 +381,18 @@ double ClockRegion::roughness() const {
          square(std::max(unrest_ / kUnrestOfEchoes, 1.0));
 }
 
+// A receiver that steps keeps its rate. One that runs away is seldom the only one.
+bool ClockRegion::has_a_runaway() const {
+  constexpr double kSigmas = 6;
+  const auto held = std::ranges::find_if(members(), &ClockMember::is_held);
+  return held != members().end() && std::ranges::any_of(members(), [&](const ClockMember& each) {
+           return each.piece && each.source == ClockSource::kGnss &&
+                  each.strayed_at > std::max(upheaval_at_, stepped_at_ - kHeldTogether) &&
+                  square((each.map.value().rate - held->map.value().rate) * 1e9) >
+                      square(kSigmas) * each.rate_ns2_per_s2;
+         });
+}
+
 bool ClockRegion::may_have_stepped(std::size_t member) const {
   return stepped_at_ - upheaval_at_ < kStepLingersFor && !members()[member].piece;
 }
@@ -565,6 +577,9 @@ std::vector<Stamp> ClockRegion::step(const Input& input) {
     measure_by_beacons(input.records, Duration{now.ns} / kSlowChores, belief_);
   }
   belief_.settle();
+  if (has_a_runaway()) {
+    measure_all_anew();
+  }
   choose_held(now);
   return borne_out;
 }

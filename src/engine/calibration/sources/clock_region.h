@@ -61,6 +61,7 @@ class ClockRegion {
     std::uint8_t misfits = 0;  // Its replies since, that fitted no place on GNSS clocks.
   };
 
+  [[nodiscard]] bool has_a_runaway() const;
   void follow_records(const Input& input);
   void advance(WallTime now);
   void start_by_gnss(WallTime now);
