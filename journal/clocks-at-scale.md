@@ -25,6 +25,8 @@ The giant has 416,000 receptions and 400,000 batches a second, so hearing alone 
 | Under many aircraft, wait for a reply that ten clocks want | 153 | 13 ms |
 | A flat table of aircraft, and one look at each station's record | Within the noise | |
 
+Later, a hash table of open replies and a plain inverse in place of Eigen's LDLT took a tenth off what was left, measured against the fits' time in the same three runs. That leaves about 100.
+
 **What failed.** Plain arrays for the eight numbers: the compiler added them in vectors, and then stored them one by one. That gave 241 for 318.
 
 Each number has its own sum, so AVX2 changes no bit.
@@ -38,6 +40,7 @@ In the 10 s after spoofing began, `nation-attacked` made 54 fits, where the 10 s
 | Before | 54 | 99.48 and 97.6% |
 | A beacon takes over again once it agrees with the replies. Meanwhile its paths to such stations are not watched. | 50 | 99.73 and 98.6% |
 | **It waits until the spoofing ends, where aircraft can time the station.** The paths as above. | 41 | 99.73 and 98.6% |
+| [No clock from its beacons while it is contradicted](time-sources.md#when-beacons-take-over-again) | 27, with other changes to the fit | Not run |
 
 ## Beacons
 
@@ -46,7 +49,9 @@ In the 10 s after spoofing began, `nation-attacked` made 54 fits, where the 10 s
 | Plan the graph of cells in flat arrays, and keep the paths' means beside each other | 769 to 651 | The same to rounding. |
 | Over 500 stations, place the clocks every 200 ms, and over 4,000 every 300 ms | Placing took about 300 and now takes 130, in runs that were not side by side | On `continent`, Mode A/C delivers 99.34% for 99.39 at either pace. The p95 rises by 0.1 m at most. |
 | The six made-up draws of the cells' errors use the last elimination again | 3.4 to 1.6 ms a time, with the first row | The same to rounding. |
+| Fetch a reply's stations ahead, and order the cells without merging | A twentieth, to about 400 | The same bytes. |
 
+The aim was 300. The profile is now flat, and most of it is misses of the cache in records of a kilobyte for each station.
 A large network always had news that brought the next update forward, so it ran every 100 ms. The only news that cannot wait is a clock in doubt, and that needs a refusal and no update.
 
 ## Why regions are not units of the cluster

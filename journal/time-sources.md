@@ -123,6 +123,16 @@ Dropping those replies took the first from 89.6 to 98.7%. Fitting soon again, si
 **What is left.** A fifth set, from 900014000, had 3 wrong reports in 83,000, of 154 to 182 m and each in another draw. It delivered 86.2%. Such reports come in the second or two before any rule can be sure, or just after an upheaval.
 The worst known is 218 m off. That is within the target of 0.1%, and three in a row.
 
+Two more sets, from 900015000 and 900016000, had 6 and 8 wrong reports, and three draws in them missed the target.
+
+| draw | cause | change |
+|---|---|---|
+| 15036, four wrong of up to 332 m; 15126 | A step of 11 µs made the filter diverge. Its replies misfitted plainly, but gave no new upheaval for 2 s. | The gate's variance grows with the square of the last five replies' chi-square. On 16 hard draws that took 9 wrong reports to 2, and delivered as much. |
+| 10034, 337 m | One clock was measured at 760 ns/s, and its neighbours stayed held. | A clock that runs away starts an upheaval. |
+| 16221, four in a row | A drag of 43 ns/s upset one clock when it began, and the same one 11 s later. | Under few aircraft, so does any upset within 30 s of a drift. |
+
+Draws 10034, 16007 and 16080 keep four reports of 151 to 201 m, all before their drag was seen. The first row should have come first: it is graded, so a false alarm costs almost nothing.
+
 ## When beacons take over again
 
 **Problem.** In `nation-attacked`, seed 91, one report of 184,000 was 209 m off, 3.3 s after the area stepped back by 2 µs. Stations that beacons timed again were 1,000 ns from their neighbours on aircraft, and each claimed 20 ns.

@@ -52,12 +52,16 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(OddNetworks.AFastDragOfGnssSpoilsNoReport "all . 2 . [^\n]*% . 0 . 0 . "
                          900003146 900003260)
   wam_odd_test_expecting(OddNetworks.DragsOfGnssUnderThinSkiesSpoilNoReport
-                         "all . 6 . [^\n]*% . 0 . 0 . " --attack drag
-                         900010055 900010073 900010291 900012165 900013041 900013193)
+                         "all . 9 . [^\n]*% . 0 . 0 . " --attack drag
+                         900010055 900010073 900010291 900012165 900013041 900013193
+                         900015036 900015126 900016221)
   # Of 1,500 draws, with 460,000 reports, these are among the worst. Each has one wrong.
   wam_odd_test_expecting(OddNetworks.ADragOfGnssSpoilsFewReportsBeforeItShows
                          "all . 4 . [^\n]*% . [0-4] . [0-4] . "
                          --attack drag 900010020 900011284 900012262 900013070)
+  # It had two wrong reports.
+  wam_odd_test_expecting(OddNetworks.AGnssClockThatRunsAwaySpoilsNoLaterReport
+                         "all . 1 . [^\n]*% . 0 . [01] . " --attack drag 900010034)
   wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                          "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387

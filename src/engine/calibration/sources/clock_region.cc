@@ -60,6 +60,8 @@ constexpr Duration kLongSound = 10s;
 constexpr Duration kTogether = 2s;
 // Where clocks are held, aircraft are too few to show them all up at once.
 constexpr Duration kHeldTogether = 10s;
+// And a slow drag may show only once more, when it ends.
+constexpr Duration kSlowDragTogether = 30s;
 // A station or an aircraft counts for two at most, so no one of them is enough.
 constexpr int kMostJoltsOfOne = 2;
 constexpr int kJoltsForAnUpheaval = 3;
@@ -295,7 +297,9 @@ void ClockRegion::upset(std::size_t member, const Spread& by) {
     return std::ranges::count_if(
         members(), [&](WallTime at) { return at > std::max(upheaval_at_, now - time); }, event);
   };
-  if (count_within(together, &ClockMember::strayed_at) >= kStraysForAnUpheaval ||
+  const bool follows_a_drift = own.strayed_at == now && aircraft_.size() <= kAircraftToFollowBy &&
+                               count_within(kSlowDragTogether, &ClockMember::drifted_at) > 0;
+  if (follows_a_drift || count_within(together, &ClockMember::strayed_at) >= kStraysForAnUpheaval ||
       count_within(kTogether, &ClockMember::upset_at) >= kUpsetsForAnUpheaval) {
     measure_all_anew();
   }
