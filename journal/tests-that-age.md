@@ -92,7 +92,7 @@ There the fit put the creep at 3 to 45 m, within its error, as it does for a bea
 | -5; -4.5 (chosen) | 0, 0 | 58% | 90.6% |
 | -4; -4, with less added spread | 0, 0 | 56% | 90.2% |
 
-The known draws fell from 76.3 to 73.7%. Three limits on silence were lowered for it: `ALoneBeaconThatCreepsAway…` from 40 to 33%, `OneAircraftsEchoesStop…` from 50 to 35%, and 9310678 from 95 to 90%.
+Maps 901 to 1,200, which nothing was tuned on, then gave no wrong fix, and no wrong report among 3,676. The known draws fell from 76.3 to 73.7%. Three limits on silence were lowered for it: `ALoneBeaconThatCreepsAway…` from 40 to 33%, `OneAircraftsEchoesStop…` from 50 to 35%, and 9310678 from 95 to 90%.
 A beacon under one to five replies now counts as one that may be moving. That mended 11004900, which delivers 1% for 20%, and cost 50 draws with under six low aircraft 0.2 point.
 
 ## Two regions
