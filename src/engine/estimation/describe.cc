@@ -46,7 +46,7 @@ bool describe_place(const TrackEstimate& estimate, std::optional<Height> height,
   report.lat_e6 = rounded<std::int32_t>(place.lat_deg * 1e6);
   report.lon_e6 = rounded<std::int32_t>(place.lon_deg * 1e6);
   report.accuracy = ellipse_of(estimate.covariance_m2);
-  if (height && maths::hypot(height->sigma_m, major_m) <= kWorstSpatialSigmaM) {
+  if (height && maths::hypot(height->sigma_m, major_m) <= kWorstHorizontalSigmaM) {
     report.height_dm = rounded<std::int32_t>(10 * height->value_m);
     report.accuracy.height_cm = rounded<std::uint32_t>(100 * height->sigma_m);
   } else {

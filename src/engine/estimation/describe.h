@@ -11,7 +11,6 @@ namespace wam::engine {
 // The promised 150 m is about three of these standard deviations. Two would do for errors that were
 // independent, but an aircraft near the limit repeats its error in report after report.
 constexpr double kWorstHorizontalSigmaM = 50;
-constexpr double kWorstSpatialSigmaM = 55;
 
 // With no error of the height.
 [[nodiscard]] Accuracy ellipse_of(const Eigen::Matrix2d& covariance_m2);

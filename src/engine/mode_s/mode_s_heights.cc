@@ -55,6 +55,7 @@ constexpr double kHighestHoverM = 150;
 // up to 106 m from the ellipsoid. So a height this near to it is within 150 m of the truth.
 constexpr double kGeometricSigmaM = 23;
 constexpr double kConfirmingM = 44;
+constexpr double kWidestForBothM = 55;  // A deviation that has been widened to cover it too.
 constexpr Duration kGeometricEvery = 2500ms;
 constexpr Duration kGeometricLasts = 7s;
 
@@ -182,7 +183,7 @@ void ModeSHeights::check_by_geometric(Height regional_offset, Report& report) co
   // The bound must hold whichever is right.
   const double sigma_m = maths::hypot(miss_m / 2, kGeometricSigmaM);
   if (!report.height_dm ||
-      maths::hypot(sigma_m, 0.01 * report.accuracy.major_cm) > kWorstSpatialSigmaM) {
+      maths::hypot(sigma_m, 0.01 * report.accuracy.major_cm) > kWidestForBothM) {
     drop_height(report);
     return;
   }
