@@ -42,7 +42,7 @@ seed 7001 gave 98.6%, against 0.4.0's 99.0%. The prototype may have had the same
 
 ## The first minute of `ordinary-day`
 
-Seed 7101 delivers 94.5% in 60 s, where 0.4.0 gave 97.2%, and 1.5 points were allowed. **It is a slow start, and it is not mended.** The same seed for 150 s gives 97.6% for 98.7%.
+Seed 7101 delivers 94.5% in 60 s, where 0.4.0 gave 97.2%, and 1.5 points were allowed. It was a slow start. The same seed for 150 s gives 97.6% for 98.7%.
 
 | missed intervals | 10 to 25 s | 25 to 60 s | 60 to 150 s |
 |---|---|---|---|
@@ -64,9 +64,23 @@ The first three together gain 1.7, so about 0.8 is not traced.
 
 Paths also move as cells first join. That made some 25 sound sites of each region suspect for a day. Now only a tested station's change does, which gains 0.3 point.
 
-**What to try.** From 12 to 18 s, the fit's deviation between the stations of one fix reaches 37 m in a twentieth of fixes, from 19 m just before. My reading is that cells join into long chains then, and the fit adds up each path's filter variance along them.
+**A wrong lead.** From 12 to 18 s, the fit's deviation between the stations of one fix reaches 37 m in a twentieth of fixes, from 19 m just before. My reading is that cells join into long chains then, and the fit adds up each path's filter variance along them.
 The clocks' own variance has that noise already, and it errs high: the median fix has a chi-square of 0.1 to 0.3 for each spare station. A tenth of the paths' variance in `add_paths` gained 0.8 point at the same p95.
 That is a tuned factor, which would also make sound paths look faulty, and it was run on no faulty network. The sound form would count a path's noise only around loops.
+
+**The cause was too few replies.** I had looked for a rule to relax, but all the strictness for untested sites together costs only 0.85 point. Islands are tied and sites are tested by sampled frames, and 220 stations sampled one in 16.
+
+| frames sampled | `ordinary-day` 7101 | processor time of `peak`, three runs on a busy machine |
+|---|---|---|
+| One in 16 | 94.3% | 6.7, 7.1 and 8.2 s |
+| One in 8 | 95.5% | 7.5, 8.0 and 9.1 s |
+| One in 8, and 0.4 of the paths' variance | 95.6% | |
+| One in 4, as where stations have no beacons (chosen) | 96.5% | 8.2, 9.4 and 10.3 s |
+
+So there is one rule for all networks, and those of over 800 stations are as before. The first 36 odd networks of over 24 stations from 14020001 deliver 91.8% in 60 s, for 89.4%.
+
+One of them, 14020002, then had a 3-D p95 of 154 m. A low aircraft's height was about 140 m off either way, and its deviation had fallen just under the limit of 55 m. That limit is now the horizontal one, 50 m, which gives 125 m.
+It takes `ordinary-day` from 95.8 to 93.6% with a height. 48 m gave 65 m, and 92.0%.
 
 ## The ellipse
 

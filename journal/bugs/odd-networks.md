@@ -19,15 +19,11 @@ A follower that has been seen to stray now has to come back within 100 m (`Hover
 11001510, 11002810 and two draws with `--mode-ac-share 0.85` had [causes of their own](../errors-by-station.md), and pass now.
 
 From 11001001 on, a draw is also judged with its first 10 s. [A lone beacon that creeps under one aircraft](../tests-that-age.md#a-creep-that-passes-for-a-standing-fault) is mended
-(`FewStations.ALoneBeaconThatCreepsUnderOneAircraftSpoilsNoFix`). These silences are open too:
-
-| kind | draws | cause |
-|---|---|---|
-| `ordinary-day` is 2.8 points below 0.4.0 in the first minute of seed 7101. | | [A slow start](../gate-on-risk.md#the-first-minute-of-ordinary-day), at no one site. |
+(`FewStations.ALoneBeaconThatCreepsUnderOneAircraftSpoilsNoFix`). That costs thin skies much silence. [The slow start of `ordinary-day`](../gate-on-risk.md#the-first-minute-of-ordinary-day) is mended.
 
 **What failed.** Refusing every Mode S fix until aircraft have borne its stations out took 40 ordinary draws from 90 to 71% delivered. A doubt for each cell, from how far its beacon's paths disagree,
 removed none of the wrong reports in the first 1,000 draws' failures, and cost them 3.6 points.
 
 0.4.0 gave over 10 points fewer reports than 0.3.0 in draws 12, 313, 349, 351, 381, 554, 578, 654, 731, 796, 862, 876 and 914, counted from 1,000,000. The last now delivers 91%, for 0.3.0's 97%. The others were not compared again.
 
-**Tests.** `KnownSeed.OddNetworks`, `OddNetworks.GiveNoWrongReports`, `OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports`, `OddNetworks.ASiteThatCreepsUnderModeAcTrafficSpoilsNoReports`, `OddNetworks.AFarAircraftIsNotReportedBehindItsTurn`, `KnownBug.AnOrdinaryDayStartsSlowly`.
+**Tests.** `KnownSeed.OddNetworks`, `OddNetworks.GiveNoWrongReports`, `OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports`, `OddNetworks.ASiteThatCreepsUnderModeAcTrafficSpoilsNoReports`, `OddNetworks.AFarAircraftIsNotReportedBehindItsTurn`, `KnownSeed.AnOrdinaryDayStartsQuickly`.

@@ -14,8 +14,6 @@ namespace {
 
 // A network of up to this many stations can afford to sample every frame.
 constexpr std::size_t kMostSampledInFull = 100;
-// Among so few, a fix seldom shows a fault by itself, and the fit must see one begin.
-constexpr std::size_t kMostThatNeedEveryFrame = 24;
 
 // The processor cannot follow 96 lists that grow at once, and would wait for each new cache line.
 constexpr std::size_t kFetchedAhead = 4;
@@ -85,11 +83,7 @@ void TickInput::clear() {
 }
 
 int sample_bits(const Network& network) {
-  const bool by_beacons = std::ranges::all_of(network.stations, [](const Station& station) {
-    return station.clock == ClockSource::kBeacon;
-  });
-  const std::size_t in_full = by_beacons ? kMostThatNeedEveryFrame : kMostSampledInFull;
-  const auto bits = std::bit_width((network.stations.size() - 1) / in_full);
+  const auto bits = std::bit_width((network.stations.size() - 1) / kMostSampledInFull);
   return std::min(static_cast<int>(bits), kUsualSampleBits);
 }
 

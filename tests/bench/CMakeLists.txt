@@ -92,6 +92,7 @@ if(NOT WAM_SANITIZE)
 
   wam_odd_test(OddNetworks.IslandsThatOnlyAircraftTieDoNotDriftApart 11005940)
   wam_odd_test(OddNetworks.ABeaconThatCreepsUnderASlowAircraftSpoilsNoReports 11004900)
+  wam_odd_test(OddNetworks.ALastingErrorOfHeightStaysWithinThePromise --seconds 60 14020002)
   wam_odd_test(OddNetworks.ABeaconThatIsDrivenAwayUnseenSpoilsNoReports --mode-ac-share 0.85
                --seconds 90 13042763)
 
@@ -100,9 +101,9 @@ if(NOT WAM_SANITIZE)
                          "all . 1 . [1-4]?[0-9][.][0-9]*% . [0-9.]*% . 0 . 0 " 11005107)
 
   # 0.4.0 delivers 97.2%, and 1.5 points less would do.
-  add_test(NAME KnownBug.AnOrdinaryDayStartsSlowly
+  add_test(NAME KnownSeed.AnOrdinaryDayStartsQuickly
            COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py ordinary-day:7101@60
                    --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
-  set_tests_properties(KnownBug.AnOrdinaryDayStartsSlowly PROPERTIES LABELS unit TIMEOUT 900
-                       PASS_REGULAR_EXPRESSION "7101: delivered 9(4[.]|5[.][0-6])")
+  set_tests_properties(KnownSeed.AnOrdinaryDayStartsQuickly PROPERTIES LABELS unit TIMEOUT 900
+                       PASS_REGULAR_EXPRESSION "7101: delivered 9(5[.][7-9]|[6-9])")
 endif()
