@@ -25,4 +25,5 @@ Choosing which of 21 stations leaves a full group by counting, not by `nth_eleme
 
 - **The whole engine for AVX2** (`-march=x86-64-v3 -mno-fma`) gave the same bytes in 90.4 s, against 88.8 s beside it.
 - **Giving freed memory back after 0.3 s,** not 30 s, took the largest size only from 573 to 561 MB, and the run was slower.
+- **Letting a Mode A/C track bear out its fixes** (c189c23c) spared the gate 6% of them on `nation`, since nearly each gives a draft. A third of them are of tracks that follow a Mode S aircraft. Weighing those only when a slot is empty is untried.
 - **Tiles' input read in place** was not built. On one live node with `dense-radio`, coding it was under 1% of the computing threads' time. Walking the lanes' sections took 2.0%, in cache misses, and takes 0.8% now that they are fetched first.

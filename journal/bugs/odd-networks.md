@@ -12,6 +12,7 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11003001 | dd6f631d | 2 | 93.4% | 11003552: a far aircraft with a faint echo. 11003820: [the map of echoes diverged](../errors-by-station.md#what-the-next-draws-showed). |
 | 11005001 | about ecde7bbe | 2 | 91.5% | 11005940: 92 reports, as [two groups of islands drifted apart](../traffic-ties.md#islands-that-vouched-for-each-other). 11005167: a first report 1.4 km off. [A cell's clocks were 2.5 km off](../errors-by-station.md#what-the-next-draws-showed) for a second, and the one reply that could be solved fitted without a sound station. Such a fix no longer confirms a track alone. |
 | 11004001 | 8388ae07 | 1 | 91.3% | 11004900: three reports of up to 194 m. The only aircraft was so slow that it left one reply, so no creep was weighed. Ten draws held under 85% in the ellipse, and two kinds pooled just over 98%. |
+| 11007001 | 97f8b126 | 0 | 90.8% | None. 15 reports were wrong in all. 11007664 is silent for its lone beacon, where 0.4.0 delivers all. |
 
 9310103 missed again once more of its fixes were in doubt. Its sightings grew vague, and that widened the tolerance for a Mode A/C track that fills its gaps. So a neighbour 190 m away went out under its address.
 A follower that has been seen to stray now has to come back within 100 m (`Hover.AVagueSightingDoesNotBringBack…`).

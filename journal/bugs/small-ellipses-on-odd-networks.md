@@ -14,5 +14,6 @@ Both have about one path a station, so aircraft probably tie their cells. I had 
 Seven kinds then pooled to over 98%, so less of each clock's variance is counted. Of the 19 draws that had been under 92%, six then held under 85%.
 
 Then 11 of 1,000 from 11002001 held under 85%. [Three more causes](../errors-by-station.md) were a tie that lagged, air that took up a beacon's height, and faint echoes among few stations.
+Three new sets of 1,000 then had 6, 6 and 8 such draws. In the last, disciplined clocks pooled to 98.2%, just over the limit.
 
 **Tests.** `OddNetworks.PooledEllipsesHold`, `OddNetworks.EllipsesThatWereFarTooSmallHold`.
