@@ -36,12 +36,27 @@ CPU seconds in the gate's functions, by `perf`, for `wam solve` from a cold star
   On 200 new draws from seed 21000001: no miss, 8 wrong for 8, 94.10% delivered both ways, 96.7% in the ellipse for 96.9%, and 47.3% with a height for 47.7%.
 - **Both small losses were mine.** I had scaled the lasting error with each fix's whole variance, and carried a doubt of the height on to better fixes. A sharper fix now takes the root of that ratio, and a height in doubt clears nothing.
   On 40 of those draws the ellipse went from 95.6 to 96.3%, and heights from 51.9 to 52.4%.
+- **One record for each unknown** (67fd2145), with a cheaper exponential, took the gate on `continent` from 12.7 to 11.2 s, side by side, with the same reports.
+
+## An overload that fed itself
+
+On machines of four cores, `nation-attacked` shed load from its cold start, and the gate kept 35% of the computing for 30 s. While load is shed a large region waits four times as long for a fit.
+So the first fit, which rules little out, stayed in force, and the gate's cost kept the overload going. A region now does not wait while its replies have grown by half and it has few for each station.
+
+`wam solve --shed surplus 30 --shed reports 10` on 30 s of `nation`, in CPU seconds. The rows ran in pairs, side by side.
+
+| it waits from | the gate | in all |
+|---|---|---|
+| the first fit | 16.0 | 54.7 |
+| 24 hearings for each of its own stations | 10.1, 9.0 | 47.2, 42.5 |
+| **24 for each, the rim included** | 6.0 | 41.6 |
 
 ## Weighed, and not built
 
 | | why not |
 |---|---|
 | One bound for a station, as in RAIM | It would pass most places. But the gains for the timed height sum to 20, so most fixes would fail it for the height, and need the full sum anyway. |
+| A clearance of 5 s, which would span an en-route slot | It would spare up to a sixth of the fixes that are still weighed. But a track follows each fix after a gap, so steps of 30 m could add up to 100. |
 | Stopping once a fix is in doubt | Only 18% of the second second's fixes are, and the size of the doubt needs the likeliest fault of all. |
 | Using a verdict again for the same stations | Stations miss replies, so I expect the same set to come seldom. That was not counted. |
 

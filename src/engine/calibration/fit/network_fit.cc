@@ -50,6 +50,7 @@ constexpr Duration kFirstFitsWait = 1500ms;
 constexpr std::size_t kMostAtOnce = 12;
 // While the cluster sheds load, a region that is dear to fit waits so many times longer.
 constexpr int kPatienceWhileShedding = 4;
+constexpr std::size_t kHearingsToTestAStation = 24;
 
 // A smaller region is fitted each second anyway, and its residuals do not tell whose they are.
 constexpr std::size_t kFewestToLean = 12;
@@ -232,7 +233,12 @@ bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_sh
       findings->hearings +
       kHearingsForAStation *
           (std::max(last.stations.size(), kStationsOfASmallRegion) - kStationsOfASmallRegion);
-  const bool is_dear = cost > 2 * kHearingsForAnInterval;
+  // One with few replies rules few faults out, and weighing those at each fix costs more than a
+  // fit.
+  const bool is_learning =
+      2 * replies.size() > last.replies.size() &&
+      findings->hearings < kHearingsToTestAStation * std::max(own.size(), last.stations.size());
+  const bool is_dear = cost > 2 * kHearingsForAnInterval && !is_learning;
   const Duration since = (now - last.time) / (is_shedding && is_dear ? kPatienceWhileShedding : 1);
   if (job || since < kShortestDelay) {
     return false;

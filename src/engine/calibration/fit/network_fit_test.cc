@@ -225,6 +225,19 @@ TEST(NetworkFit, ALargeRegionIsFittedLessOftenWhileTheClusterShedsLoad) {
   EXPECT_LT(2 * count(true), count(false));
 }
 
+TEST(NetworkFit, AColdStartThatShedsLoadIsNotLeftWithItsFirstFits) {
+  GridNetwork grid({.columns = 10, .rows = 10, .replies_per_tick = 1});
+  grid.run(engine::kTickLength);
+  Calibrator shedding = Calibrator::load(grid.calibrator.save()).value();
+  std::set<double> fits;
+  grid.on_tick = [&](Tick tick, const auto& network, const CommonInput& input) {
+    tick.shedding = Shedding::kSurplus;
+    fits.insert(shedding.step(tick, network, input)->air().layered);
+  };
+  grid.run(8s);
+  EXPECT_GE(fits.size(), 4U);
+}
+
 TEST(NetworkFit, OnlyReflectorsAtSeveralStationsCastDoubtOnTheRest) {
   // Of a corner station, in a direction that no aircraft has come from.
   const auto doubt_ns = [](std::size_t reflectors) {
