@@ -71,6 +71,10 @@ Regions of 250 stations gained nothing: 20.1 s for 18.4 on `nation`, and 1.11 fo
 **Wrong guess.** I took the many fits of `nation` for a matter of pace. But at first one in ten drops its evidence for a step of 20 m or more in a beacon path, though the simulator lists no fault.
 In 100 s of seed 81 all 16 came in the first 25 s, so the clocks were probably still settling. Each leaves its region at the pace of 8 s for three minutes, and one copy of the fits then takes 0.3 core.
 
+**A slower pace where a dozen hear each reply.** Faint echoes keep some station of such a region leaning, so it never reached the calm pace. With 16 s for 8, and 3 s at least unless the replies grow by half,
+90 s of `nation-attacked` (seed 71) took 165 fits and 23 CPU seconds, for about 240 and 34. On ten flights of 220 stations with 14 to 40 hearing each reply and twelve mid-run faults each (seeds 201 to 210, 130 s),
+neither pace gave a wrong report, and both delivered over 99.9%. The mean 3-D p95 rose from 28.5 to 29.2 m.
+
 ## The findings in checkpoints
 
 On a live cluster a voter copied and hashed the calibrator's whole state on its own thread, every 4 s. Each region's findings are now a blob of their own, which checkpoints share and only the writer joins.

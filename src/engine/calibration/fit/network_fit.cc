@@ -41,6 +41,11 @@ constexpr std::size_t kHearingsForAStation = 60;
 constexpr Duration kLongestInterval = 8s;
 // While each new reply bears the last fit out, another would only repeat it.
 constexpr Duration kLongestCalmInterval = 24s;
+// Where so many hear each reply, they outvote a station that leans or has lately changed, and a
+// fault of many comes as a surprise. Such a fit is also the dearest.
+constexpr std::size_t kHearingsOfADenseReply = 12;
+constexpr Duration kShortestDenseInterval = 3s;
+constexpr Duration kLongestDenseInterval = 16s;
 constexpr std::size_t kOneSurpriseIn = 10;
 // A fit with no replies rules no fault out, so each fix would weigh hundreds. With the traffic of a
 // large network that takes several cores, and its first fits wait for replies instead.
@@ -90,6 +95,15 @@ void find_centres(std::span<Ecef> places, std::size_t regions, std::vector<Ecef>
   const std::size_t first = places.size() * (regions / 2) / regions;
   find_centres(places.first(first), regions / 2, centres);
   find_centres(places.subspan(first), regions - regions / 2, centres);
+}
+
+bool is_densely_heard(const Findings& findings) {
+  return findings.evidence.stations.size() > 2 * kStationsOfASmallRegion &&
+         findings.hearings > kHearingsOfADenseReply * findings.evidence.replies.size();
+}
+
+bool has_changed(const StationRecord& station, WallTime since) {
+  return station.adjusted && (station.is_unsettled() || station.steady_since > since);
 }
 
 void add_paths(const BeaconRecord& beacon, Evidence& evidence) {
@@ -243,14 +257,18 @@ bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_sh
   if (job || since < kShortestDelay) {
     return false;
   }
-  bool has_clocks = false;
-  for (const StationIndex index : own) {
-    const StationRecord& station = records.stations[index];
-    if (station.adjusted && (station.is_unsettled() || station.steady_since > last.time)) {
-      return true;
-    }
-    has_clocks = has_clocks || station.adjusted;
+  const bool is_dense =
+      is_densely_heard(*findings.value) && 2 * replies.size() < last.replies.size();
+  if (is_dense && now - last.time < kShortestDenseInterval) {
+    return false;
   }
+  if (std::ranges::any_of(own, [&](StationIndex index) {
+        return has_changed(records.stations[index], last.time);
+      })) {
+    return true;
+  }
+  const bool has_clocks = std::ranges::any_of(
+      own, [&](StationIndex index) { return records.stations[index].adjusted.has_value(); });
   const Duration usual = kShortestInterval * static_cast<std::int64_t>(std::max<std::size_t>(
                                                  1 + cost / kHearingsForAnInterval, 2));
   const bool is_surprised = ((leans || findings->is_undecided) && !is_shedding && may_hurry(now)) ||
@@ -262,8 +280,9 @@ bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_sh
                kShortestInterval);
   const bool is_borne_out = own.size() >= kFewestToLean && !leans && !findings->is_undecided &&
                             findings->story.stirring.empty();
+  const Duration if_wary = is_dense ? kLongestDenseInterval : kLongestInterval;
   return has_clocks && since >= std::min({replies.empty() ? kLongestInterval : usual, calm,
-                                          is_borne_out ? kLongestCalmInterval : kLongestInterval});
+                                          is_borne_out ? kLongestCalmInterval : if_wary});
 }
 
 // The rim is whatever is near, and shares a reply or a beacon with the region's own stations.
