@@ -131,7 +131,10 @@ Two more sets, from 900015000 and 900016000, had 6 and 8 wrong reports, and thre
 | 10034, 337 m | One clock was measured at 760 ns/s, and its neighbours stayed held. | A clock that runs away starts an upheaval. |
 | 16221, four in a row | A drag of 43 ns/s upset one clock when it began, and the same one 11 s later. | Under few aircraft, so does any upset within 30 s of a drift. |
 
-Draws 10034, 16007 and 16080 keep four reports of 151 to 201 m, all before their drag was seen. The first row should have come first: it is graded, so a false alarm costs almost nothing.
+The set from 900017000 had two wrong reports, both in draw 17081. A lagging beacon had made the fit move a station, since the attack gave no upheaval. Now one follows when trust ends around a clock that has just drifted, or when any trusted clock runs away (draw 16007).
+In that set, draw 17124 also had a Mode A/C report 163 m off, 2 s after the cold start and long before the attack. It is not traced.
+
+**The set from 900018000 then had no wrong report,** and delivered 86.8%. Draw 10034 keeps one of 157 m, and 16080 had one of 200 m when last run. Each is from about a second into its drag. The first row should have come first: it is graded, so a false alarm costs almost nothing.
 
 ## When beacons take over again
 
@@ -157,6 +160,8 @@ The first build filled 79.1% of the slots, with a p95 of 74 m. Stations there he
 
 Both choices were made on the half hour that they are scored on. **It then fell to 77.5%, which misses 80%.** The gate has since become stricter, and fixes in doubt rose from about 100 to 840. Over half of the doubts are that a station's
 stamps of short frames are untested. The trial's only short frames are DF11, which has no altitude and was never sampled. The steps against drags left it at 77.3%. Taking DF11 for tested gave 80.1%, as a bound. Sampling it, at the altitude of the aircraft's last second, gave **79.6%,** with a p95 of 72 m.
+Two mends then took it to **72.0%:** commit a27ea1f1, which among other things allows for a turn in a gap, cost 4.9 points, and the watch for unseen turns 2.5. One false upheaval costs 8 more, since cables take minutes to learn there, and small changes make or prevent one.
+Trying the old cables again, once GNSS is trusted again, should win that back. It is not built.
 
 ## Cost
 

@@ -52,9 +52,9 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(OddNetworks.AFastDragOfGnssSpoilsNoReport "all . 2 . [^\n]*% . 0 . 0 . "
                          900003146 900003260)
   wam_odd_test_expecting(OddNetworks.DragsOfGnssUnderThinSkiesSpoilNoReport
-                         "all . 9 . [^\n]*% . 0 . 0 . " --attack drag
+                         "all . 11 . [^\n]*% . 0 . 0 . " --attack drag
                          900010055 900010073 900010291 900012165 900013041 900013193
-                         900015036 900015126 900016221)
+                         900015036 900015126 900016007 900016221 900017081)
   # Of 1,500 draws, with 460,000 reports, these are among the worst. Each has one wrong.
   wam_odd_test_expecting(OddNetworks.ADragOfGnssSpoilsFewReportsBeforeItShows
                          "all . 4 . [^\n]*% . [0-4] . [0-4] . "

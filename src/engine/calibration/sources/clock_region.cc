@@ -224,11 +224,13 @@ void ClockRegion::find_clocks() {
 
 void ClockRegion::choose_held(WallTime now) {
   constexpr double kSameRateNsPerS = 0.01;
+  bool has_spread = false;
   for (std::size_t index = 0; index < members().size(); ++index) {
     ClockMember& member = belief_.members[index];
     if (!member.map || !member.trusts_gnss(now)) {
       if (std::exchange(member.is_held, false)) {
         belief_.loosen(index, kUnseenDrag);
+        has_spread = true;
       }
       continue;
     }
@@ -257,6 +259,12 @@ void ClockRegion::choose_held(WallTime now) {
       belief_.learn(equations, innovation);
     }
     member.is_held = true;
+  }
+  // So a clock that has just drifted off was not alone.
+  if (has_spread && std::ranges::any_of(members(), [&](const ClockMember& each) {
+        return each.drifted_at > std::max(upheaval_at_, now - kJoltCountsFor);
+      })) {
+    measure_all_anew();
   }
 }
 
@@ -387,11 +395,12 @@ double ClockRegion::roughness() const {
 
 // A receiver that steps keeps its rate. One that runs away is seldom the only one.
 bool ClockRegion::has_a_runaway() const {
-  constexpr double kSigmas = 6;
+  constexpr double kSigmas = 4.5;
   const auto held = std::ranges::find_if(members(), &ClockMember::is_held);
   return held != members().end() && std::ranges::any_of(members(), [&](const ClockMember& each) {
-           return each.piece && each.source == ClockSource::kGnss &&
-                  each.strayed_at > std::max(upheaval_at_, stepped_at_ - kHeldTogether) &&
+           return each.piece && !each.is_held && each.source == ClockSource::kGnss &&
+                  (each.trusts_gnss(stepped_at_) ||
+                   each.strayed_at > std::max(upheaval_at_, stepped_at_ - kHeldTogether)) &&
                   square((each.map.value().rate - held->map.value().rate) * 1e9) >
                       square(kSigmas) * each.rate_ns2_per_s2;
          });
