@@ -41,4 +41,5 @@ Clusters of three ran side by side on a busy machine. Each figure is one run's l
 | no spare capacity in kept messages, states and the fit's lists | 336, 325 | 329, 324 |
 
 **Chosen:** two arenas, 15 s, and the last row. `wam solve` of `continent` on 16 threads waited about as often with two arenas as with one each (6,700 and 5,900 times), in the same CPU time, and took 1.04 GB for 1.46.
-Huge pages now saved 1 to 3% of a cluster's CPU, and stay off.
+Huge pages now saved 1 to 3% of a cluster's CPU at the peak. `wam solve` of `nation` took 78.6, 76.9 and 72.3 s with them, beside 81.1, 84.0 and 75.6, with a sixth of the page faults and 3% more memory.
+They stay off, since a wait for compaction is still untested.

@@ -1,7 +1,7 @@
 # Messages, and hand-overs between threads
 
 **Problem.** Half of the CPU at the peak does not depend on the traffic, and 24 nodes with no traffic took 3 cores. The aim was 0.65 of 0.4.0's CPU at the peak on three nodes.
-**It was missed.** Side by side, the ratio was 1.25 before this work, and 1.18, 1.19 and 1.23 after it. The median age was 4 to 6 ms above 0.4.0's. The extra CPU is the engine's.
+**It was missed.** Side by side, the ratio was 1.25 before this work, and 1.18, 1.19 and 1.23 after it. At f330762a it was 1.17 in each of three runs, with a median age 2 to 3 ms above 0.4.0's. The extra CPU is the engine's.
 
 All runs shared eight cores of a busy virtual machine. CPU is that of all nodes and etcd, from the twelfth second on, with a connection for each station on three nodes.
 
@@ -59,3 +59,8 @@ Commit cfb5a641 has it. Each row is one pair of runs, side by side.
 | The console's picture only for a viewer | 1.3% | The metrics count missed reports from the same table of aircraft. |
 | Slower heartbeats in etcd | 3% at the peak | They set how long an election takes. |
 | Nodes that do not vote sync cuts less often | 3% on 24 nodes | How far a node has synced is also how others judge its links. |
+
+## Idle cores while load is shed
+
+Nodes of four cores left 15% idle while they put traffic off. Here, three nodes with `continent` made half of the reports on 3.7 of eight shared cores. **It is not traced.**
+My reading is the [window of credit](credit.md): one late tick drops the share to 4%, and while a node computes over half the time it reopens by about 12% a second. A log of each tick's share beside each node's CPU would tell.
