@@ -95,6 +95,12 @@ There the fit put the creep at 3 to 45 m, within its error, as it does for a bea
 Maps 901 to 1,200, which nothing was tuned on, then gave no wrong fix, and no wrong report among 3,676. The known draws fell from 76.3 to 73.7%. Three limits on silence were lowered for it: `ALoneBeaconThatCreepsAway…` from 40 to 33%, `OneAircraftsEchoesStop…` from 50 to 35%, and 9310678 from 95 to 90%.
 A beacon under one to five replies now counts as one that may be moving. That mended 11004900, which delivers 1% for 20%, and cost 50 draws with under six low aircraft 0.2 point.
 
+## A reflector that passes for a path's echo
+
+In 11006153 an echo of 237 m began over part of one station's horizon. The fit dropped the older replies and adopted an echo of that size on its beacon's path, which corrects every direction.
+Then 20 reports were up to 461 m off. A new reflector had been allowed for only where it passed for a move. Now it is for any fault of a station that has changed, and for as long as that is the chief suspect.
+Three reports of 157 to 176 m are left, all in the echo's first 4 s. It costs 30 small draws with a new echo or cable step 0.3 point.
+
 ## Two regions
 
 In 11002062 two stations were swapped, 269 km apart. The region where one really stood found its fault, but only a station's own region corrects it, and that had none of its replies.

@@ -75,11 +75,8 @@ struct Story {
            find({FaultKind::kAltitude, aircraft}) != nullptr;
   }
   [[nodiscard]] double log_suspicion(const Fault& fault) const;
-  [[nodiscard]] bool has_stirred(StationId station) const {
-    return std::ranges::any_of(stirring, [&](const auto& each) {
-      return each.first.is_of_a_station() && each.first.subject == station;
-    });
-  }
+  // Whether it may be changing, or was the chief suspect of a change.
+  [[nodiscard]] bool has_changed(StationId station) const;
   void suspect(const Fault& fault, WallTime now) { suspects[fault].until = now + kSuspectedFor; }
   void stir(const Fault& fault, WallTime now) { stirring[fault] = now + kStirsFor; }
   void drop(const Fault& fault) {
