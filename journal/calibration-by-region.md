@@ -39,6 +39,7 @@ The overload drill (`faulty-sites`, seed 7102) leaves each node a half or a thir
 | A fit seven times cheaper | 1.4 s | 5 |
 | Overtime of up to 8 s, fits at the ticks' priority (the machine was busier) | 4.7 s | 113 |
 | Up to 24 s, and low priority (chosen) | under 1.5 s | 22, the oldest 1.66 s |
+| 72c59f20, with other work on the engine and the cluster | 0.7 s | none, and every other promise was kept |
 
 Fits of under 20 stations are left to the tick. With a job for each, four simulated overloads missed their limits, one by 90 ms, since the simulation charges for every job. Such a fit takes about a millisecond.
 

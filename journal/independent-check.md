@@ -45,6 +45,7 @@ They had eight shared cores of a machine whose load was 40 to 150 on 32. So they
 | `b201433` | `overload`, 7105 | as before | 4 | Eight silences of up to 3.4 s, and 213 late reports. |
 | `74a4e00` | `overload`, 7105 | as before | 4 | Nothing. The longest silence was 0.9 s. |
 | `74a4e00` | `overload`, 7102 | `faulty-sites` | 6 | Six silences of up to 21 s, and 88 late reports. |
+| `72c59f2` | `overload`, 7102, run by the author of the mends | `faulty-sites` | 6 | Nothing. The longest silence was 0.7 s. [Three runs between](calibration-by-region.md#overtime) failed. |
 | `5f900fd` | `slip-and-loss`, 7208 | `modest` | 5 | The standby, restarted in the second of the edit, showed 107 reports 500 m off. The steady feed showed none. |
 
 A paused centre counts as three faults. In every run each export was exactly what had been sent, and each replay was the feed.
