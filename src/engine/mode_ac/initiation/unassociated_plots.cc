@@ -124,7 +124,39 @@ bool is_within(const Reach& reach, const Plot& earlier, const Plot& later) {
 
 bool is_certain(const Plot& plot) { return plot.trust == Trust::kCertain; }
 
-Run best_run(std::vector<const Plot*> near, const Plot& last) {
+// Whether two aircraft sent them, with one code and in one pass.
+bool are_twins(const Plot& plot, const Plot& other) {
+  // Any closer, and a line through three passes holds both as well.
+  constexpr double kApartM = 250;
+  constexpr double kApartVariances = 4;
+
+  return plot.code == other.code && plot.firm() && other.firm() &&
+         std::chrono::abs(plot.time - other.time) < kBeamPass &&
+         level_distance_m2(plot.position(), other.position()) >
+             square(kApartM) +
+                 kApartVariances * (plot.covariance_m2() + other.covariance_m2()).trace();
+}
+
+// Any two passes lie on a line. If either has twins, only a third tells which belong together.
+bool is_a_guess(const Run& run, std::span<const Plot* const> others) {
+  // After a shorter gap, a track that began with the wrong one cannot turn to reach either.
+  constexpr Duration kSlowRadar = 3s;
+
+  const Plot& first = *run.front();
+  const Plot& last = *run.back();
+  const auto is_between = [&](const Plot* plot) {
+    return std::min(plot->time - first.time, last.time - plot->time) > kBeamPass;
+  };
+  const auto is_rival = [&](const Plot* plot) {
+    return (are_twins(*plot, first) && is_within(kUsualReach, *plot, last)) ||
+           (are_twins(*plot, last) && is_within(kUsualReach, first, *plot));
+  };
+  return last.time - first.time > kSlowRadar && std::ranges::none_of(run, is_between) &&
+         std::ranges::any_of(others, is_rival);
+}
+
+Run best_run(std::vector<const Plot*> near, const Plot& last,
+             std::span<const Plot* const> of_tick) {
   std::ranges::stable_sort(near, {}, &Plot::time);
   near.erase(near.begin(),
              near.end() - static_cast<std::ptrdiff_t>(std::min(near.size(), kMostCompared)));
@@ -155,7 +187,7 @@ Run best_run(std::vector<const Plot*> near, const Plot& last) {
     std::ranges::copy_if(near, std::back_inserter(run),
                          [&](const Plot* plot) { return line.gain(*plot) > 0; });
   }
-  return run;
+  return run.empty() || is_a_guess(run, near) || is_a_guess(run, of_tick) ? Run{} : run;
 }
 
 }  // namespace
@@ -179,7 +211,7 @@ bool UnassociatedPlots::add(const Plot& plot) {
   return true;
 }
 
-Run UnassociatedPlots::find_run() const {
+Run UnassociatedPlots::find_run(std::span<const Plot* const> of_tick) const {
   const Plot& last = plots_.back();
   std::vector<const Plot*> near;
   grid_.near(ground_below(last.position()), [&](std::uint32_t row) {
@@ -188,7 +220,7 @@ Run UnassociatedPlots::find_run() const {
       near.push_back(&plots_[row]);
     }
   });
-  return best_run(std::move(near), last);
+  return best_run(std::move(near), last, of_tick);
 }
 
 Run UnassociatedPlots::find_long_run() const {
@@ -202,7 +234,7 @@ Run UnassociatedPlots::find_long_run() const {
       near.push_back(&plots_[row]);
     }
   });
-  Run run = best_run(std::move(near), last);
+  Run run = best_run(std::move(near), last, {});
   return run.empty() || is_within(kUsualReach, *run.front(), last) ? Run{} : run;
 }
 

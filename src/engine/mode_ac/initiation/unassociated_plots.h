@@ -40,7 +40,8 @@ class UnassociatedPlots {
   }
 
   // The best run that ends in the plot last added. It may be empty, and proves nothing.
-  [[nodiscard]] Run find_run() const;
+  // `of_tick` are all unexplained plots of this tick, added or not.
+  [[nodiscard]] Run find_run(std::span<const Plot* const> of_tick) const;
   // The same for the fastest aircraft under the slowest radar. So wide a search would find any
   // line among doubtful plots, and takes only certain ones. Empty if find_run() could reach it.
   [[nodiscard]] Run find_long_run() const;

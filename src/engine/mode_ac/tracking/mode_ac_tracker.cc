@@ -278,7 +278,7 @@ class ModeAcTracker::Step {
         continue;
       }
       const bool thick = pool_.clutter_at(group_of(*plot, context_)).worth_searching();
-      if (!begin_from(*plot, thick) && thick) {
+      if (!begin_from(*plot, thick, unassociated) && thick) {
         seeds.push_back(plot);
       }
     }
@@ -329,7 +329,7 @@ class ModeAcTracker::Step {
   }
 
   // Amid thick clutter a doubtful plot is only a seed, since such plots lie on every line.
-  bool begin_from(const Plot& plot, bool thick) {
+  bool begin_from(const Plot& plot, bool thick, std::span<const Plot* const> of_tick) {
     if (thick && !plot.firm()) {
       ++refusals_[Refusal::kUnconfirmed];
       return false;
@@ -338,7 +338,7 @@ class ModeAcTracker::Step {
       ++refusals_[Refusal::kOverflow];
       return false;
     }
-    Run run = tracker_.unassociated_.find_run();
+    Run run = tracker_.unassociated_.find_run(of_tick);
     std::optional<Track> track = track_from(run, scene_);
     if (!track) {
       run = tracker_.unassociated_.find_long_run();

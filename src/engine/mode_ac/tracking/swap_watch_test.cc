@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
@@ -76,6 +77,69 @@ TEST(SwapWatch, AReportWaitsForTheBeamToReachTheNeighbour) {
   for (const auto& [target, reports] : targets) {
     EXPECT_THAT(reports, SizeIs(Ge(kPasses - 5)));
   }
+}
+
+struct Ids {
+  std::size_t all = 0;
+  std::size_t hopping = 0;
+};
+
+// Of two aircraft in straight flight with the same codes. The second misses the first `late`
+// passes.
+Ids ids_of_pair(Duration period, double behind_m, double aside_m, int late = 0) {
+  constexpr int kFlown = 10;
+  std::array aircraft{straight({2, 0, 3048}, {0.12, 0, 0}),
+                      straight({2 - behind_m / 1000, aside_m / 1000, 3048}, {0.12, 0, 0})};
+  aircraft[1].answers = [=](WallTime asked) { return asked > kStart + late * period; };
+  Sky sky = calm_sky();
+  interrogate(sky, aircraft, 100ms, kFlown * period, period);
+  const auto is_leaders = [&](const Report& report) {
+    return error_m(report, aircraft[0].flight) < error_m(report, aircraft[1].flight);
+  };
+  Ids ids;
+  for (const auto& [target, reports] : publish(sky, kFlown * period).by_target()) {
+    ++ids.all;
+    ids.hopping += std::ranges::count_if(reports, is_leaders) % std::ssize(reports) != 0 ? 1 : 0;
+  }
+  return ids;
+}
+
+TEST(LikeAircraft, EachKeepsItsOwnIdUnderOneSlowRadar) {
+  for (const int period_ms : {4800, 6000, 8000}) {
+    for (const auto& [behind_m, aside_m] :
+         {std::pair{0, 400}, {0, 500}, {0, 600}, {0, 800}, {800, 0}}) {
+      SCOPED_TRACE(testing::Message()
+                   << period_ms << " ms, " << behind_m << " m behind, " << aside_m << " m aside");
+      const Ids ids = ids_of_pair(period_ms * 1ms, behind_m, aside_m);
+      EXPECT_EQ(ids.all, 2U);
+      EXPECT_EQ(ids.hopping, 0U);
+    }
+  }
+}
+
+TEST(LikeAircraft, NoIdHopsIfOneIsFirstHeardAPassLater) {
+  for (const Duration period : {6s, 8s}) {
+    const Ids ids = ids_of_pair(period, 0, 300, 1);
+    EXPECT_GT(ids.all, 0U);
+    EXPECT_EQ(ids.hopping, 0U);
+  }
+}
+
+// These three are in journal/bugs/hopping-ids.md.
+TEST(KnownBug, AnIdHopsBetweenLikeAircraftInCloseTrail) {
+  const std::size_t hopping = ids_of_pair(4800ms, 200, 0).hopping + ids_of_pair(8s, 200, 0).hopping;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopping, 0U), "hopping");
+}
+
+TEST(KnownBug, AnIdHopsBetweenLikeAircraftUnderOneEnRouteRadar) {
+  const Ids ids = ids_of_pair(12s, 0, 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids.hopping, 0U), "hopping");
+}
+
+TEST(KnownBug, ALikeAircraftThatAppearsAbreastOfATargetIsNotReported) {
+  const Ids ids = ids_of_pair(8s, 0, 500, 3);
+  ASSERT_EQ(ids.hopping, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ids.all, 2U), "all");
 }
 
 }  // namespace
