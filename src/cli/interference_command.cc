@@ -6,11 +6,11 @@
 
 #include "base/table_text.h"
 #include "cli/history_options.h"
-#include "cluster/status/reason_text.h"
 #include "commands.h"
 #include "console/verdict_document.h"
 #include "engine/verdict/interference.h"
 #include "net/output_file.h"
+#include "protocol/reason_text.h"
 #include "recording/history/replay.h"
 #include "recording/history/time_text.h"
 

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <memory>
 
+#include "admin/administration.h"
+#include "admin/set_up.h"
 #include "base/error.h"
 #include "base/table_text.h"
 #include "cli/centre_options.h"
@@ -12,8 +14,6 @@
 #include "net/keys.h"
 #include "net/members.h"
 #include "net/operator_client.h"
-#include "node/operator/administration.h"
-#include "node/operator/set_up.h"
 
 namespace wam::cli {
 namespace {
@@ -55,7 +55,7 @@ std::string date_text(WallTime time) {
 // A node may found a cluster from its bundle, so that gets the settings of the present.
 void issue_at(const net::ClusterFile& file, const KeyOptions& options,
               const std::filesystem::path& out) {
-  node::Administration cluster(file.path);
+  admin::Administration cluster(file.path);
   if (options.parsed_role() == net::Role::kNode) {
     try {
       cluster.refresh();
@@ -64,8 +64,8 @@ void issue_at(const net::ClusterFile& file, const KeyOptions& options,
     }
   }
   const net::Holder holder =
-      node::issue_bundle(cluster.file(), options.parsed_role(), options.name, out,
-                         options.lifetime.value_or(net::kCertificateLifetime));
+      admin::issue_bundle(cluster.file(), options.parsed_role(), options.name, out,
+                          options.lifetime.value_or(net::kCertificateLifetime));
   fmt::print("Wrote the bundle of {} {} to {}: certificate {}, valid until {}\n", options.role,
              holder.name, out.string(), holder.serial, date_text(holder.expires));
 }
@@ -74,8 +74,8 @@ void issue(const KeyOptions& options) {
   const std::vector<net::ClusterFile> centres = options.centres();
   // Or centres that are given in the wrong order would both end up in one place.
   for (std::size_t index = 0; index < centres.size(); ++index) {
-    node::check_bundle_folder(centres[index], options.parsed_role(), options.name,
-                              net::bundle_of_centre(options.out, index));
+    admin::check_bundle_folder(centres[index], options.parsed_role(), options.name,
+                               net::bundle_of_centre(options.out, index));
   }
   at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
     issue_at(file, options, net::bundle_of_centre(options.out, index));
@@ -104,7 +104,7 @@ void revoke_serial(const KeyOptions& options) {
   }
   at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
     if (has_it(file)) {
-      node::Administration(file.path).revoke_certificates({serial});
+      admin::Administration(file.path).revoke_certificates({serial});
       fmt::print("{}Revoked {}\n", centre_prefix(centres, index), serial);
     }
   });
@@ -126,14 +126,14 @@ void revoke_holder(const KeyOptions& options) {
   }
   const std::vector<net::ClusterFile> centres = options.centres();
   bool is_known = std::ranges::any_of(centres, [&](const net::ClusterFile& file) {
-    return !node::Administration(file.path).serials_of(role, options.name).empty();
+    return !admin::Administration(file.path).serials_of(role, options.name).empty();
   });
   at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
     is_known = is_known || (role == net::Role::kStation && is_a_station(file, options.name));
     if (!is_known && (!options.unlisted || role == net::Role::kNode)) {
       refuse_unlisted();
     }
-    node::Administration(file.path).revoke_holder(role, options.name);
+    admin::Administration(file.path).revoke_holder(role, options.name);
     fmt::print("{}Revoked every certificate of {} {}\n", centre_prefix(centres, index),
                options.role, options.name);
   });

@@ -2,10 +2,10 @@
 #include <fmt/core.h>
 #include <memory>
 
+#include "admin/administration.h"
 #include "cli/operator_options.h"
 #include "commands.h"
 #include "net/members.h"
-#include "node/operator/administration.h"
 
 namespace wam::cli {
 namespace {
@@ -25,12 +25,12 @@ void say_how_to_start(const recording::Member& member, const std::string& bundle
 
 void add(const MembershipOptions& options) {
   const recording::Member member = net::parse_member(options.node);
-  node::Administration(options.cluster).add(member, options.out);
+  admin::Administration(options.cluster).add(member, options.out);
   say_how_to_start(member, options.out);
 }
 
 void replace(const MembershipOptions& options) {
-  node::Administration cluster(options.cluster);
+  admin::Administration cluster(options.cluster);
   cluster.refresh();
   const std::size_t equals = options.node.find('=');
   const recording::Member old = cluster.file().member_named(options.node.substr(0, equals));
@@ -43,12 +43,12 @@ void replace(const MembershipOptions& options) {
 }
 
 void retire(const MembershipOptions& options) {
-  node::Administration(options.cluster).retire(options.node, !options.no_wait);
+  admin::Administration(options.cluster).retire(options.node, !options.no_wait);
   fmt::print("{} {}\n", options.node, options.no_wait ? "is leaving" : "has left the cluster");
 }
 
 void go_on_without(const MembershipOptions& options) {
-  node::Administration cluster(options.cluster);
+  admin::Administration cluster(options.cluster);
   cluster.refresh();
   cluster.go_on_without(options.node);
   fmt::print("The other voters go on without {}\n", options.node);

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <memory>
 
+#include "admin/administration.h"
+#include "admin/network_edit.h"
+#include "admin/two_centres.h"
 #include "base/error.h"
 #include "cli/centre_options.h"
 #include "cli/writer_options.h"
@@ -13,9 +16,6 @@
 #include "net/keys.h"
 #include "net/loop.h"
 #include "net/operator_client.h"
-#include "node/operator/administration.h"
-#include "node/operator/network_edit.h"
-#include "node/operator/two_centres.h"
 #include "recording/history/time_text.h"
 
 namespace wam::cli {
@@ -24,7 +24,7 @@ namespace {
 struct Arguments {
   std::filesystem::path folder;
   std::vector<std::filesystem::path> clusters;
-  node::Consent consent;
+  admin::Consent consent;
   feed::asterix::SourceId first_source;
   std::optional<std::uint32_t> tracks;
   std::filesystem::path areas;
@@ -61,22 +61,22 @@ void check(const Arguments& arguments) {
 // Returns the revision that is then in force.
 std::uint32_t apply_to(const net::ClusterFile& file, const Network& network,
                        const Arguments& arguments, const std::string& prefix) {
-  node::Administration cluster(file.path);
-  const auto edited_from = node::revision_of(arguments.folder, cluster.file().settings.cluster);
+  admin::Administration cluster(file.path);
+  const auto edited_from = admin::revision_of(arguments.folder, cluster.file().settings.cluster);
   std::vector<std::string> made;
   recording::Settings in_force;
   cluster.change([&](recording::Settings& settings) {
     if (auto changes = network_changes(settings.network, network); !changes.empty()) {
       made = std::move(changes);
     }
-    node::edit_network(settings, network, edited_from, arguments.consent);
+    admin::edit_network(settings, network, edited_from, arguments.consent);
     in_force = settings;
   });
   print_lines(made, prefix);
   fmt::print("{}{}revision {} is in force\n", prefix, made.empty() ? "nothing to change: " : "",
              in_force.network.revision);
   try {
-    node::note_revision(arguments.folder, in_force);
+    admin::note_revision(arguments.folder, in_force);
   } catch (const Error& error) {
     spdlog::warn("the folder cannot remember its revision: {}", error.what());
   }
@@ -94,7 +94,7 @@ void apply(const Arguments& arguments) {
         throw Error("it waits for centre 1");
       }
       static_cast<void>(std::fflush(stdout));
-      node::await_fit_first_centre(centres, *at_first);
+      admin::await_fit_first_centre(centres, *at_first);
     }
     at_first = apply_to(file, network, arguments, centre_prefix(centres, index));
   });
@@ -114,7 +114,7 @@ void save(const Arguments& arguments) {
   }
   write_network(arguments.folder, network, EnabledColumn::kAlways);
   for (const recording::Settings& settings : all) {
-    node::note_revision(arguments.folder, settings);
+    admin::note_revision(arguments.folder, settings);
   }
   spdlog::info("wrote revision {} to {}", network.revision, arguments.folder.string());
 }
@@ -123,7 +123,7 @@ void change_station(const Arguments& arguments, std::string_view state,
                     const std::function<void(recording::Settings&)>& edit) {
   const std::vector<net::ClusterFile> centres = net::read_centres(arguments.clusters);
   at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
-    node::Administration(file.path).change(edit);
+    admin::Administration(file.path).change(edit);
     fmt::print("{}station {} is {}\n", centre_prefix(centres, index), arguments.station, state);
   });
 }
@@ -138,13 +138,13 @@ void disable(const Arguments& arguments) {
   const recording::Maintenance work{net::station_named(arguments.station), arguments.reason,
                                     *until};
   change_station(arguments, "disabled, and is due back by " + recording::time_text(*until),
-                 [&](recording::Settings& settings) { node::disable_station(settings, work); });
+                 [&](recording::Settings& settings) { admin::disable_station(settings, work); });
 }
 
 void enable(const Arguments& arguments) {
   const StationId station = net::station_named(arguments.station);
   change_station(arguments, "enabled",
-                 [&](recording::Settings& settings) { node::enable_station(settings, station); });
+                 [&](recording::Settings& settings) { admin::enable_station(settings, station); });
 }
 
 void propose_areas(const Arguments& arguments) {

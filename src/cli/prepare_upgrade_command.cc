@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "admin/prepare_upgrade.h"
 #include "commands.h"
-#include "node/operator/prepare_upgrade.h"
 
 namespace wam::cli {
 
@@ -21,7 +21,7 @@ void add_prepare_upgrade_command(CLI::App& app) {
       ->required()
       ->check(CLI::ExistingFile);
   command->callback([arguments] {
-    const auto done = node::prepare_upgrade(arguments->old_program, arguments->folders);
+    const auto done = admin::prepare_upgrade(arguments->old_program, arguments->folders);
     if (done.after_the_start) {
       fmt::print("stored {} reports of ticks {} to {}; start the node again\n", done.reports,
                  done.ticks.first, done.ticks.last);

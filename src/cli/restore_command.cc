@@ -2,11 +2,11 @@
 #include <fmt/format.h>
 #include <memory>
 
+#include "admin/restoration.h"
 #include "cli/history_options.h"
 #include "cli/operator_options.h"
 #include "commands.h"
 #include "net/members.h"
-#include "node/operator/restoration.h"
 #include "recording/history/time_text.h"
 
 namespace wam::cli {
@@ -21,7 +21,7 @@ struct RestoreOptions {
 void restore(const RestoreOptions& options) {
   net::ClusterFile file = net::read_cluster_file(options.cluster);
   recording::History history = options.history.open();
-  const node::Restoration done = node::restore_cluster(file, history, options.nodes);
+  const admin::Restoration done = admin::restore_cluster(file, history, options.nodes);
   const recording::Settings& settings = file.settings;
   fmt::print("History goes on after {} (tick {}), with network revision {}.\n",
              recording::time_text(history.head().tick.time), done.cut.tick.number - 1,

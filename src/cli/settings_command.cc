@@ -2,18 +2,18 @@
 #include <fmt/core.h>
 #include <memory>
 
+#include "admin/administration.h"
+#include "admin/changes.h"
+#include "admin/disk_plan.h"
+#include "admin/health.h"
+#include "admin/retention_change.h"
+#include "admin/set_up.h"
 #include "base/error.h"
 #include "cli/operator_options.h"
 #include "cluster/consensus/membership.h"
 #include "commands.h"
 #include "geo/network_csv.h"
 #include "net/members.h"
-#include "node/operator/administration.h"
-#include "node/operator/changes.h"
-#include "node/operator/disk_plan.h"
-#include "node/operator/health.h"
-#include "node/operator/retention_change.h"
-#include "node/operator/set_up.h"
 
 namespace wam::cli {
 namespace {
@@ -52,14 +52,14 @@ struct Choices {
       throw Error("{}", *objection);
     }
     if (lane_copies) {
-      node::set_lane_copies(settings, *lane_copies);
+      admin::set_lane_copies(settings, *lane_copies);
     }
   }
 
   void require_fit(const recording::Settings& settings, std::uint64_t disk_bytes) const {
-    node::require_fit({disk_bytes, node::sharing_of(settings),
-                       receptions_per_s.value_or(node::usual_receptions_per_s(settings.network))},
-                      settings.retention);
+    admin::require_fit({disk_bytes, admin::sharing_of(settings),
+                        receptions_per_s.value_or(admin::usual_receptions_per_s(settings.network))},
+                       settings.retention);
   }
 };
 
@@ -79,14 +79,14 @@ void init(const InitOptions& options) {
   options.choices.apply(settings);
   options.choices.require_fit(settings, static_cast<std::uint64_t>(options.disk_gb * 1e9));
 
-  const net::ClusterFile file = node::create_cluster(options.folder, settings);
+  const net::ClusterFile file = admin::create_cluster(options.folder, settings);
   fmt::print(
       "Wrote {}. Keep its folder private: it holds the cluster's authority.\n"
       "Copy each bundle to its machine, and run the node in it:\n",
       file.path.string());
   for (const recording::Member& member : settings.members) {
     const std::filesystem::path bundle = options.folder / "bundles" / member.name;
-    node::copy_node_bundle(file, member.name, bundle);
+    admin::copy_node_bundle(file, member.name, bundle);
     fmt::print("  {} to {}: wam node --cluster cluster.toml --name {} --data data\n",
                bundle.string(), member.host, member.name);
   }
@@ -94,7 +94,7 @@ void init(const InitOptions& options) {
 
 std::uint64_t smallest_disk_bytes(const net::ClusterFile& file) {
   std::uint64_t smallest = std::numeric_limits<std::uint64_t>::max();
-  for (const node::NodeHealth& member : node::check_health(file, 2s).nodes) {
+  for (const admin::NodeHealth& member : admin::check_health(file, 2s).nodes) {
     if (member.own) {
       smallest = std::min(smallest, member.own->disk.used_bytes + member.own->disk.free_bytes);
     }
@@ -109,12 +109,12 @@ struct SetOptions {
 };
 
 void set(const SetOptions& options) {
-  node::Administration cluster(options.cluster);
+  admin::Administration cluster(options.cluster);
   const auto edit = [&](recording::Settings& settings) {
     const recording::Settings old = settings;
     options.choices.apply(settings);
     if (!options.delete_history) {
-      node::refuse_deletion(cluster.file(), old, settings.retention);
+      admin::refuse_deletion(cluster.file(), old, settings.retention);
     }
     if (old.retention.falls_below(settings.retention)) {
       options.choices.require_fit(settings, smallest_disk_bytes(cluster.file()));

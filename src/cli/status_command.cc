@@ -2,9 +2,9 @@
 #include <fmt/core.h>
 #include <memory>
 
+#include "admin/two_centres.h"
 #include "cli/centre_options.h"
 #include "commands.h"
-#include "node/operator/two_centres.h"
 
 namespace wam::cli {
 namespace {
@@ -20,16 +20,16 @@ constexpr Duration kTimeout = 1500ms;
 // Whether all is well.
 bool show_status(const StatusOptions& options) {
   const std::vector<net::ClusterFile> centres = net::read_centres(options.clusters);
-  const node::Scope scope = options.nodes ? node::Scope::kNodes : node::Scope::kService;
+  const admin::Scope scope = options.nodes ? admin::Scope::kNodes : admin::Scope::kService;
   if (centres.size() > 1) {
-    const node::TwoCentres both = node::check_centres(centres, kTimeout, scope);
+    const admin::TwoCentres both = admin::check_centres(centres, kTimeout, scope);
     fmt::print("{}",
-               options.json ? node::centres_json(both) + '\n' : node::centres_text(both, scope));
+               options.json ? admin::centres_json(both) + '\n' : admin::centres_text(both, scope));
     return both.is_well(scope);
   }
-  const node::Health health = node::check_health(centres[0], kTimeout);
+  const admin::Health health = admin::check_health(centres[0], kTimeout);
   fmt::print("{}",
-             options.json ? node::health_json(health) + '\n' : node::health_text(health, scope));
+             options.json ? admin::health_json(health) + '\n' : admin::health_text(health, scope));
   return options.nodes ? health.nodes_healthy() : health.healthy();
 }
 

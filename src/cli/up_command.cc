@@ -1,15 +1,17 @@
 // wam up: runs a whole cluster on this machine.
 #include <memory>
 
+#include "admin/local_cluster.h"
 #include "cli/operator_options.h"
 #include "commands.h"
 #include "net/members.h"
-#include "node/operator/local_cluster.h"
+#include "node/etcd/program.h"
 
 namespace wam::cli {
 
 void add_up_command(CLI::App& app) {
-  const auto options = std::make_shared<node::LocalClusterOptions>();
+  const auto options = std::make_shared<admin::LocalClusterOptions>();
+  options->require_etcd = node::require_etcd;
   CLI::App* command = app.add_subcommand("up", "Run a cluster on this machine until interrupted");
   command->add_option("--network", options->network, "The folder that has stations.csv")
       ->required();
@@ -23,7 +25,7 @@ void add_up_command(CLI::App& app) {
                       "How long to keep the recording (default: 30d, or what fits)");
   command->add_option("--lane-copies", options->lane_copies,
                       "How many nodes run each lane, if more than three");
-  command->callback([options] { node::run_local_cluster(*options); });
+  command->callback([options] { admin::run_local_cluster(*options); });
 }
 
 }  // namespace wam::cli

@@ -1,7 +1,7 @@
 // What an Inquiry shares with the programs around a node.
 #pragma once
 
-#include "cluster/ingest/station_protocol.h"
+#include "protocol/station_protocol.h"
 
 namespace wam::cluster {
 

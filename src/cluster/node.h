@@ -8,11 +8,11 @@
 #include <optional>
 
 #include "cluster/bundle_note.h"
-#include "cluster/identity.h"
 #include "cluster/publish/published.h"
 #include "cluster/shell.h"
-#include "cluster/status/operator_protocol.h"
 #include "engine/report.h"
+#include "protocol/identity.h"
+#include "protocol/operator_protocol.h"
 #include "recording/recording.h"
 
 namespace wam::cluster {

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "cluster/publish/published.h"
-#include "cluster/status/operator_protocol.h"
 #include "console/options.h"
+#include "protocol/operator_protocol.h"
 
 namespace wam::console {
 

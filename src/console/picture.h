@@ -11,11 +11,11 @@
 #include <vector>
 
 #include "cluster/publish/published.h"
-#include "cluster/status/operator_protocol.h"
 #include "console/aircraft_table.h"
 #include "console/other_centre.h"
 #include "engine/calibration/context.h"
 #include "engine/verdict/blind_areas.h"
+#include "protocol/operator_protocol.h"
 
 namespace wam::console {
 

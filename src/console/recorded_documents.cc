@@ -1,8 +1,8 @@
 #include "base/contains.h"
-#include "cluster/status/reason_text.h"
 #include "console/documents.h"
 #include "console/json_values.h"
 #include "feed/report_json.h"
+#include "protocol/reason_text.h"
 
 namespace wam::console {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <boost/json/object.hpp>
 
-#include "cluster/status/operator_protocol.h"
+#include "protocol/operator_protocol.h"
 
 namespace wam::console {
 

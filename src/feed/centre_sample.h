@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/publish/feed_protocol.h"
 #include "net/cluster_file.h"
+#include "protocol/feed_protocol.h"
 
 namespace wam::feed {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <string_view>
 
-#include "cluster/publish/feed_protocol.h"
+#include "protocol/feed_protocol.h"
 
 namespace wam::feed {
 

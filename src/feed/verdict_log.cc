@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <utility>
 
-#include "cluster/status/reason_text.h"
+#include "protocol/reason_text.h"
 
 namespace wam::feed {
 

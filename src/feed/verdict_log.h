@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/status/unchecked_time.h"
 #include "feed/consumer.h"
+#include "protocol/unchecked_time.h"
 
 namespace wam::feed {
 

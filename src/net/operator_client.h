@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/status/operator_protocol.h"
 #include "net/cluster_file.h"
+#include "protocol/operator_protocol.h"
 
 namespace wam::net {
 

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "net/certificate.h"
 #include "net/members.h"
-#include "node/certificate.h"
 #include "node/peer_links.h"
 
 namespace wam::node {
@@ -198,7 +198,7 @@ void Port::accept(std::unique_ptr<net::SecureSocket> socket, const net::Holder& 
   by_serial_[holder.serial].insert(id);
   if (holder.role != Role::kNode) {
     cluster::Identity identity = identity_of(holder);
-    identity.certificate = certificate_of(holder);
+    identity.certificate = net::certificate_of(holder);
     handlers_.on_client_opened(id, identity);
   }
 }

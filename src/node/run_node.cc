@@ -5,19 +5,19 @@
 #include <optional>
 #include <thread>
 
+#include "admin/history_note.h"
+#include "admin/network_edit.h"
+#include "admin/restoration.h"
 #include "base/error.h"
 #include "console/console.h"
+#include "net/certificate.h"
 #include "net/cluster_file.h"
 #include "net/loop.h"
 #include "net/members.h"
 #include "net/openssl.h"
 #include "net/watchdog.h"
-#include "node/certificate.h"
 #include "node/etcd/program.h"
 #include "node/node_log.h"
-#include "node/operator/history_note.h"
-#include "node/operator/network_edit.h"
-#include "node/operator/restoration.h"
 #include "node/process.h"
 #include "node/real_shell.h"
 #include "recording/history/restore.h"
@@ -50,7 +50,7 @@ void patiently(Attempt attempt) {
 
 void prepare_recording(recording::Recording& recording, const net::ClusterFile& file,
                        const recording::Member& self) {
-  if (const auto cut = restoring_cut_of(file)) {
+  if (const auto cut = admin::restoring_cut_of(file)) {
     if (!recording.head()) {
       spdlog::warn("the data folder is empty, so the restored history must be on another node");
     }
@@ -161,7 +161,7 @@ class RunningNode {
       shell_->run(
           cluster::Queue::kUpkeep,
           [file = *std::exchange(file_to_note_, std::nullopt), seen = status]() mutable {
-            mark_break(file, seen);
+            admin::mark_break(file, seen);
           },
           [] {});
     }
@@ -194,19 +194,19 @@ void run_node(const NodeCommand& command, cluster::NodeOptions hooks) {
   const recording::Member& self = file.member_named(command.name);
   // Wrong keys are refused before anything is written.
   const net::Holder holder = own_credentials(file, self).holder();
-  hooks.certificate = certificate_of(holder);
+  hooks.certificate = net::certificate_of(holder);
   if (file.settings.members.size() > 1) {
     require_etcd();  // Any node may be made a voter.
     static_cast<void>(net::read_private_key(file.etcd_keys(self.name).key));
   }
   hooks.self = self.id;
   hooks.settings = file.settings;
-  hooks.settings.network = read_revision(file.network_folder, file.settings.cluster);
+  hooks.settings.network = admin::read_revision(file.network_folder, file.settings.cluster);
 
-  if (has_seen_history(file)) {
+  if (admin::has_seen_history(file)) {
     hooks.settings.lineage = {recording::Branch{}};
   }
-  hooks.note = bundle_note(file);
+  hooks.note = admin::bundle_note(file);
   hooks.note.is_old = net::wall_now() - holder.issued > 1min;
 
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // Whoever read the log may have gone.

@@ -10,9 +10,9 @@
 
 #include "base/contains.h"
 #include "base/error.h"
-#include "cluster/ingest/station_protocol.h"
 #include "engine/tick.h"
 #include "net/framing.h"
+#include "protocol/station_protocol.h"
 
 namespace wam::node {
 namespace {

@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "cluster/ingest/station_protocol.h"
+#include "protocol/station_protocol.h"
 
 namespace wam::station {
 

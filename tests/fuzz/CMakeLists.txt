@@ -3,7 +3,7 @@
 option(WAM_LIBFUZZER "Link the fuzz targets with libFuzzer" OFF)
 
 add_library(fuzz_driver OBJECT $<IF:$<BOOL:${WAM_LIBFUZZER}>,libfuzzer_driver.cc,seeded_driver.cc>)
-target_link_libraries(fuzz_driver PUBLIC wam_station wam_feed)
+target_link_libraries(fuzz_driver PUBLIC wam_cluster wam_station wam_feed)
 
 file(GLOB sources CONFIGURE_DEPENDS *_fuzz.cc)
 foreach(source IN LISTS sources)

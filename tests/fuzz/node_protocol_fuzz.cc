@@ -1,8 +1,8 @@
 // Any bytes as an envelope, as a message between nodes, or as one to or from an operator.
 #include "cluster/peers/node_protocol.h"
-#include "cluster/status/operator_protocol.h"
 #include "fuzz_target.h"
 #include "net/test_switchboard.h"
+#include "protocol/operator_protocol.h"
 #include "recording/sample_data.h"
 
 namespace wam::fuzz {

@@ -3,11 +3,11 @@
 #include <fstream>
 
 #include "../faults/sabotage.h"
+#include "admin/administration.h"
 #include "net/keys.h"
 #include "net/loop.h"
 #include "net/members.h"
 #include "net/operator_client.h"
-#include "node/operator/administration.h"
 #include "workbench.h"
 
 namespace wam::operations {
@@ -44,7 +44,7 @@ TEST_F(Keys, ANodeRefusesAKeyForEtcdThatOthersCanRead) {
 
 TEST_F(Keys, ASlowCommandLeavesALaterRevocationInTheClusterFile) {
   up("--nodes 1");
-  node::Administration slow(path("d/cluster.toml"));
+  admin::Administration slow(path("d/cluster.toml"));
   must("revoke consumer first");
   slow.change([&](recording::Settings& /*settings*/) { must("revoke concentrator first"); });
   EXPECT_EQ(file().settings.revoked_holders.size(), 2U);

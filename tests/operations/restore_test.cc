@@ -5,11 +5,11 @@
 #include <csignal>
 #include <sstream>
 
+#include "admin/restoration.h"
 #include "geo/network_csv.h"
 #include "net/loop.h"
 #include "net/members.h"
 #include "net/operator_client.h"
-#include "node/operator/restoration.h"
 #include "recording/history/restore.h"
 #include "recording/recording.h"
 #include "recording/sample_data.h"
@@ -279,7 +279,7 @@ TEST_F(Restore, ThatIsRepeatedNamesTheWayBackToTheLastNodesThatRan) {
   copy("d/n1", "started");
   {
     recording::Recording recording(recording::real_file_system(), path("started"));
-    recording::add_restoring_cut(recording, node::restoring_cut_of(file()).value());
+    recording::add_restoring_cut(recording, admin::restoring_cut_of(file()).value());
   }
   EXPECT_EQ(restore_and_read_way_back("started d/n2 d/n3"), new_nodes);
 }

@@ -5,11 +5,11 @@
 #include <array>
 #include <csignal>
 
-#include "cluster/ingest/station_protocol.h"
-#include "cluster/publish/feed_protocol.h"
 #include "net/openssl.h"
 #include "net/operator_client.h"
 #include "net/test_cluster.h"
+#include "protocol/feed_protocol.h"
+#include "protocol/station_protocol.h"
 #include "workbench.h"
 
 namespace wam::operations {

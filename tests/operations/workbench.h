@@ -5,9 +5,9 @@
 #include <functional>
 #include <string>
 
+#include "admin/node_processes.h"
 #include "base/scratch_folder.h"
 #include "net/cluster_file.h"
-#include "node/operator/node_processes.h"
 
 namespace wam::operations {
 
@@ -49,7 +49,7 @@ class Workbench : public testing::Test {
   [[nodiscard]] std::string shell_line(const std::string& arguments) const;
 
   int base_port_;
-  node::NodeProcesses background_;
+  admin::NodeProcesses background_;
 };
 
 }  // namespace wam::operations

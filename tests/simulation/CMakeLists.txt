@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
 add_library(simulation STATIC ${sources})
-target_link_libraries(simulation PUBLIC wam_station wam_feed)
+target_link_libraries(simulation PUBLIC wam_cluster wam_station wam_feed)
 
 add_library(simulation_main OBJECT main.cc)
 target_link_libraries(simulation_main PUBLIC simulation CLI11::CLI11)

@@ -1,8 +1,8 @@
 #include "peak_weight.h"
 
 #include "base/overloaded.h"
-#include "cluster/ingest/station_protocol.h"
 #include "cluster/peers/node_protocol.h"
+#include "protocol/station_protocol.h"
 
 namespace wam::simulation {
 namespace {

@@ -4,8 +4,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
-#include "cluster/identity.h"
-#include "cluster/ingest/station_protocol.h"
+#include "protocol/identity.h"
+#include "protocol/station_protocol.h"
 
 namespace wam::cluster {
 

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "cluster/ids.h"
-#include "cluster/ingest/station_protocol.h"
 #include "cluster/shell.h"
+#include "protocol/station_protocol.h"
 #include "recording/block.h"
 
 namespace wam::cluster {

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "cluster/ingest/station_protocol.h"
 #include "cluster/shell.h"
+#include "protocol/station_protocol.h"
 #include "recording/block_sorter.h"
 
 namespace wam::cluster {

@@ -10,9 +10,9 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/ingest/station_protocol.h"
 #include "cluster/ticks/credit.h"
 #include "engine/routing.h"
+#include "protocol/station_protocol.h"
 
 namespace wam::engine {
 class Context;

@@ -1,7 +1,7 @@
 // Reads an uploaded run as serial::Reader::get() does, at about half the cost.
 #pragma once
 
-#include "cluster/ingest/station_protocol.h"
+#include "protocol/station_protocol.h"
 
 namespace wam::cluster {
 

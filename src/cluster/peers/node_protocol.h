@@ -14,7 +14,7 @@
 #include "cluster/peers/blobs.h"
 #include "cluster/peers/heartbeat.h"
 #include "cluster/publish/messages.h"
-#include "cluster/status/operator_protocol.h"
+#include "protocol/operator_protocol.h"
 
 namespace wam::cluster {
 

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <variant>
 
-#include "cluster/publish/feed_protocol.h"
 #include "engine/unconditional.h"
+#include "protocol/feed_protocol.h"
 
 namespace wam::cluster {
 

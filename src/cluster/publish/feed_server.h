@@ -10,10 +10,10 @@
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
 #include "cluster/publish/catch_up_pace.h"
-#include "cluster/publish/feed_protocol.h"
 #include "cluster/publish/publisher_check.h"
 #include "cluster/publish/report_queue.h"
 #include "cluster/ticks/tick_clock.h"
+#include "protocol/feed_protocol.h"
 
 namespace wam::cluster {
 

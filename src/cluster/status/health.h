@@ -3,7 +3,7 @@
 
 #include "cluster/consensus/cut_log.h"
 #include "cluster/peers/mesh.h"
-#include "cluster/status/operator_protocol.h"
+#include "protocol/operator_protocol.h"
 
 namespace wam::cluster {
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cluster/status/operator_protocol.h"
+#include "protocol/operator_protocol.h"
 
 namespace wam::cluster {
 

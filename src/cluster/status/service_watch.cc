@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/status/reason_text.h"
+#include "protocol/reason_text.h"
 #include "recording/history/time_text.h"
 
 namespace wam::cluster {

@@ -6,11 +6,11 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/identity.h"
 #include "cluster/peers/mesh.h"
-#include "cluster/status/operator_protocol.h"
-#include "cluster/status/unchecked_time.h"
 #include "engine/report.h"
+#include "protocol/identity.h"
+#include "protocol/operator_protocol.h"
+#include "protocol/unchecked_time.h"
 
 namespace wam::cluster {
 

@@ -11,9 +11,9 @@
 #include "cluster/consensus/inquiry.h"
 #include "cluster/consensus/membership.h"
 #include "cluster/consensus/pairing.h"
-#include "cluster/publish/feed_protocol.h"
 #include "cluster/status/faults.h"
 #include "cluster/ticks/lost_traffic.h"
+#include "protocol/feed_protocol.h"
 #include "recording/lineage.h"
 #include "recording/settings_log.h"
 

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "cluster/consensus/cut_log.h"
-#include "cluster/identity.h"
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
 #include "cluster/status/disk_alarm.h"
+#include "protocol/identity.h"
 
 namespace wam::cluster {
 

@@ -5,10 +5,10 @@
 #include <utility>
 
 #include "base/overloaded.h"
-#include "cluster/status/operator_protocol.h"
 #include "cluster/upkeep/doubt.h"
 #include "cluster/upkeep/repairs.h"
 #include "cluster/upkeep/retention.h"
+#include "protocol/operator_protocol.h"
 
 namespace wam::cluster {
 namespace {

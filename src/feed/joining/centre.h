@@ -7,8 +7,8 @@
 #include <optional>
 #include <span>
 
-#include "cluster/publish/feed_protocol.h"
 #include "engine/cadence.h"
+#include "protocol/feed_protocol.h"
 
 namespace wam::feed::joining {
 

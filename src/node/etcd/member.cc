@@ -335,9 +335,9 @@ Task<void> Member::ask_status() {
 }
 
 void Member::start_process(const Roster& roster, Entry entry) {
-  const ChildProcess child =
-      start_child(program_, member_arguments(options_, self_, token_, roster, entry),
-                  member_environment(), sockets_);
+  const net::ChildProcess child =
+      net::start_child(program_, member_arguments(options_, self_, token_, roster, entry),
+                       member_environment(), sockets_);
   pid_ = child.pid;
   run(follow_output(child.output));
 }

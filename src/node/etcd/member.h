@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "node/etcd/child_process.h"
+#include "net/child_process.h"
 #include "node/etcd/client.h"
 #include "node/etcd/etcd_register.h"
 #include "node/etcd/member_options.h"

@@ -9,8 +9,8 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "net/child_process.h"
 #include "net/descriptor.h"
-#include "node/etcd/child_process.h"
 #include "node/etcd/member_options.h"
 
 namespace wam::node {
@@ -38,8 +38,8 @@ Release release_in(const std::string& version) {
 }
 
 std::string version_of(const std::filesystem::path& program) {
-  const etcd::ChildProcess child =
-      etcd::start_child(program, {"--version"}, etcd::member_environment());
+  const net::ChildProcess child =
+      net::start_child(program, {"--version"}, etcd::member_environment());
   const net::Descriptor output(child.output);
   std::string text;
   std::array<char, 256> buffer{};

@@ -1,0 +1,109 @@
+#include "admin/kept_network.h"
+
+#include <fmt/core.h>
+
+#include "admin/network_edit.h"
+#include "net/keys.h"
+#include "recording/lineage.h"
+#include "recording/whole_file.h"
+
+namespace wam::admin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kInForce = "network";
+constexpr const char* kLineageFile = "lineage";
+constexpr Format kLineageFormat{{'W', 'K', 'L'}, 1};
+
+// A point in some history. 0.4.0 kept no lineage.
+struct Moment {
+  recording::Position at;
+  recording::Lineage lineage;
+};
+
+struct Kept {
+  Revision revision;
+  Moment moment;
+};
+
+enum class Answer : std::uint8_t { kNo, kPerhaps, kYes };
+
+Answer leads_to(const Moment& from, const Moment& to) {
+  if (from.at > to.at) {
+    return Answer::kNo;
+  }
+  if (from.lineage.empty() || to.lineage.empty() || !recording::is_complete(to.lineage)) {
+    return from.at.epoch == to.at.epoch ? Answer::kYes : Answer::kPerhaps;
+  }
+  return recording::last_common_tick(from.lineage, to.lineage) >= from.at.tick ? Answer::kYes
+                                                                               : Answer::kNo;
+}
+
+// Not file.network_folder, which may be the user's own survey, and stays.
+fs::path shelf_of(const net::ClusterFile& file) { return file.keys_folder / "authority"; }
+
+std::optional<Kept> kept_in(const fs::path& folder, std::uint64_t cluster) {
+  const std::optional<Revision> revision = revision_of(folder, cluster);
+  if (!revision) {
+    return std::nullopt;
+  }
+  const auto lineage = recording::read_value<recording::Lineage>(
+      recording::real_file_system(), folder / kLineageFile, kLineageFormat);
+  return Kept{*revision,
+              {revision->in_force_at.value_or(recording::Position{}),
+               lineage.value_or(recording::Lineage{})}};
+}
+
+}  // namespace
+
+void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings) {
+  if (!net::has_authority(file)) {
+    return;
+  }
+  const fs::path folder = shelf_of(file) / kInForce;
+  const std::optional<Kept> kept = kept_in(folder, settings.cluster);
+  const Moment now{settings.since, settings.lineage};
+  if (kept ? kept->revision.is_of(settings.network) || leads_to(now, kept->moment) != Answer::kNo
+           : settings.network.revision == 1) {
+    return;
+  }
+  if (kept && leads_to(kept->moment, now) != Answer::kYes) {
+    const fs::path aside = shelf_of(file) / fmt::format("{}-{}-{}", kInForce, kept->moment.at.epoch,
+                                                        kept->moment.at.tick);
+    fs::remove_all(aside);  // The same, from before that history was last in force.
+    fs::rename(folder, aside);
+  }
+  write_revision(folder, settings);
+  recording::replace_file(recording::real_file_system(), folder / kLineageFile, kLineageFormat,
+                          serial::encode(settings.lineage));
+  recording::real_file_system().sync_folder(shelf_of(file));
+}
+
+Network newest_network(const net::ClusterFile& file) {
+  const std::uint64_t cluster = file.settings.cluster;
+  const fs::path folder = shelf_of(file) / kInForce;
+  return read_revision(revision_of(folder, cluster) ? folder : file.network_folder, cluster);
+}
+
+Network newer_network(const net::ClusterFile& file, const recording::Settings& of_copy) {
+  const Moment copy{of_copy.since, of_copy.lineage};
+  std::optional<fs::path> best;
+  std::pair best_rank(Answer::kPerhaps, recording::Position{});
+  for (const fs::directory_entry& entry : fs::directory_iterator(shelf_of(file))) {
+    const std::optional<Kept> kept = kept_in(entry.path(), of_copy.cluster);
+    if (!kept || kept->revision.number <= of_copy.network.revision) {
+      continue;
+    }
+    const std::pair rank(
+        kept->revision.in_force_at ? leads_to(copy, kept->moment) : Answer::kPerhaps,
+        kept->moment.at);
+    if (rank >= best_rank) {
+      best = entry.path();
+      best_rank = rank;
+    }
+  }
+  return best ? read_revision(*best, of_copy.cluster) : of_copy.network;
+}
+
+}  // namespace wam::admin

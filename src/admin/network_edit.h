@@ -1,0 +1,49 @@
+// Puts an edited network description in force, without undoing anybody's newer edit. A folder
+// remembers, in a small file, which revision it was saved from or last applied as. Everything
+// throws Error.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "base/bytes.h"
+#include "net/cluster_file.h"
+
+namespace wam::admin {
+
+// Numbers are used again after a break in history, so the rest tells revisions apart. 0.3.0 noted
+// only the number.
+struct Revision {
+  std::uint32_t number = 0;
+  std::optional<Digest> contents;
+  std::optional<recording::Position> in_force_at;
+
+  [[nodiscard]] bool is_of(const Network& network) const;  // Surely.
+};
+
+// None if the folder does not say, or speaks of another cluster.
+[[nodiscard]] std::optional<Revision> revision_of(const std::filesystem::path& folder,
+                                                  std::uint64_t cluster);
+void note_revision(const std::filesystem::path& folder, const recording::Settings& settings);
+// The description, and that note.
+void write_revision(const std::filesystem::path& folder, const recording::Settings& settings);
+
+// The folder's description, at the revision that it has noted.
+[[nodiscard]] Network read_revision(const std::filesystem::path& folder, std::uint64_t cluster);
+
+struct Consent {
+  bool remove = false;
+  bool undo = false;
+};
+
+// `edited_from` is revision_of() the folder that `wanted` came from.
+void edit_network(recording::Settings& settings, Network wanted,
+                  const std::optional<Revision>& edited_from, Consent consent);
+
+void disable_station(recording::Settings& settings, const recording::Maintenance& work);
+void enable_station(recording::Settings& settings, StationId station);
+// Also of those that were removed.
+void end_maintenance_of_enabled(recording::Settings& settings);
+
+}  // namespace wam::admin
