@@ -73,6 +73,21 @@ TEST_F(NodeJobs, AFailingComputationFailsOnlyItself) {
   }
 }
 
+TEST_F(NodeJobs, ACrashAsideFailsOnlyItsOwnJob) {
+  for (const bool crashes : {true, false}) {
+    std::optional<bool> outcome;
+    jobs.compute_aside(
+        [crashes] {
+          if (crashes) {
+            std::abort();
+          }
+        },
+        [&](bool succeeded) { outcome = succeeded; });
+    ASSERT_TRUE(net::run_until(loop, [&] { return outcome.has_value(); }));
+    EXPECT_EQ(outcome, !crashes);
+  }
+}
+
 TEST_F(NodeJobs, ACrashedJobIsNeverDestroyedAndOthersAre) {
   const auto held = std::make_shared<int>();
   EXPECT_FALSE(computes([held] { throw std::runtime_error("planted"); }));
