@@ -5,7 +5,7 @@ import json
 import re
 import zlib
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, Iterator
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -25,6 +25,8 @@ from verdict import Verdict, culprits, examples, none_of
 Line = dict[str, Any]
 BEAST_MESSAGE = re.compile(rb"\x1a([^\x1a])((?:[^\x1a]|\x1a\x1a)*)")
 BEAST_HEAD_BYTES = 7  # The stamp and the level.
+GNSS_LOCK_BITS = 0x16  # In a Radarcape's status.
+LOST_LOCK = b"\xffNOLOCK"
 WITNESSES = 15
 SLOWEST_LINK_NS = 100 * layout.MILLISECOND_NS  # The simulator's, with its batching.
 LASTING_SHARE = 0.99
@@ -36,13 +38,23 @@ def read_lines(path: Path) -> list[Line]:
         return [line for line in map(parse, file) if line]
 
 
+def frames_of(stream: bytes) -> Iterator[bytes]:
+    """After a status that says that the lock is lost, the agent adds a frame to the next."""
+    lock_lost = False
+    for kind, body in BEAST_MESSAGE.findall(stream):
+        frame = body.replace(b"\x1a\x1a", b"\x1a")[BEAST_HEAD_BYTES:]
+        if kind == b"4":
+            lock_lost = frame[2] & GNSS_LOCK_BITS != GNSS_LOCK_BITS
+        elif kind in b"123" and any(body):  # A keep-alive is all zeros.
+            yield from (frame, LOST_LOCK) if lock_lost else (frame,)
+            lock_lost = False
+
+
 def frames_sent(record: Path) -> Digest:
     """By station, since only an agent turns stamps into times."""
     sent = Digest()
     for path in record.glob(layout.BEAST_STREAMS):
-        frames = [body.replace(b"\x1a\x1a", b"\x1a")[BEAST_HEAD_BYTES:].hex().upper().encode()
-                  for kind, body in BEAST_MESSAGE.findall(path.read_bytes())
-                  if kind in b"123" and any(body)]  # A keep-alive is all zeros.
+        frames = [frame.hex().upper().encode() for frame in frames_of(path.read_bytes())]
         sent.add(int(path.stem.rpartition("-")[2]), len(frames), sum(map(zlib.crc32, frames)))
     return sent
 

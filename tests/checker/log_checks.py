@@ -7,7 +7,8 @@ import layout
 from verdict import Verdict, examples
 
 OF_A_NODE = re.compile(r"^time=\S+ level=\w+ node=")
-BREAKDOWN = re.compile("computation failed|failed in tick|(?<!ADS-B )disagree|differs from")
+BREAKDOWN = re.compile("computation failed|failed in tick|(?<!ADS-B )disagree|differs from"
+                       "|nodes differ|published different")
 
 
 def no_breakdown(record: Path) -> Verdict:

@@ -53,6 +53,15 @@ class Centres(RecordTest):
         shutil.copy(second / layout.FRAMES, layout.named(second, layout.EXPORTS, "a"))
         self.assert_breaks("saved_by_both", "same_export")
 
+    def test_a_lost_lock_is_saved_if_and_only_if_the_receiver_told_of_it(self) -> None:
+        for centre in layout.CENTRES:
+            self.export(centre, [*EXPORT, b"7,1,FF4E4F4C4F434B,0,1\n"])
+        stream = layout.named(self.record, layout.BEAST_STREAMS, "7")
+        stream.write_bytes(bytes.fromhex("1a34 000000000000 00 10009f") + BEAST)
+        self.assert_breaks("saved_by_both")
+        stream.write_bytes(bytes.fromhex("1a34 000000000000 00 100089") + BEAST)
+        self.assert_breaks()
+
     def test_a_line_that_its_centre_did_not_make(self) -> None:
         self.second[0]["lat"] += 1e-6
         self.show()

@@ -59,6 +59,10 @@ class StreamTest(RecordTest):
             'time=2027-01-05T16:38:20.083Z level=error node=n3 msg="lane 4 failed in tick 9675"\n')
         self.assert_breaks("no_breakdown")
 
+    def test_a_fit_that_two_nodes_made_differently(self) -> None:
+        layout.named(self.record, layout.LOGS, "b").write_text("two nodes differ on a region's fit")
+        self.assert_breaks("no_breakdown")
+
     def test_a_replay_that_differs_in_one_digit(self) -> None:
         self.reports[300]["lat"] += 1e-6
         replay = digest.of_reports(lines_of(self.reports))
