@@ -5,6 +5,68 @@ The scorer and the fault suite were written with the system, so they may share i
 the other tests; only the later checks of two centres were written with sight of them. Its README defines each check. Each run below was made once, at `peak-corridor`
 unless it names another load.
 
+## Before the release of 0.5.0
+
+### What is promised besides
+
+These came after the list of the halfway check, or were not tried there.
+
+| promise | source | check |
+|---|---|---|
+| GNSS that is jammed or spoofed spoils no position, while machines or a centre fail and sites are faulty. | time-sources | `seldom_wrong` and `honest_errors`, on `faulty-time-sources` |
+| A receiver's word that it has lost its lock is saved once at each centre. | station-protocol | `saved_by_both` |
+| Two nodes that make a region's fit get the same. | calibration | `no_breakdown`, `replay` |
+| Nothing is published, and no unit moves, on one node's word. | computing | `no_breakdown`, `replay`; the rule itself only by reading |
+
+Still not checked: what the halfway check left out; CAT021, CAT023 and registers; the new roles; named areas of interference; the age of a clock that no beacon times.
+
+### The runs
+
+Two runs at a time shared six cores, on a machine whose load was 10 to 40. Each lasted 150 to 200 s. Age and silence leave out multiple failures.
+
+| commit | drill, seed | load | broken |
+|---|---|---|---|
+| `24c1e58` | `single`, 8101 | `faulty-time-sources` | Nothing. The oldest report was 1,181 ms old, and the worst 5 s had 88.6%. |
+| `24c1e58` | `multiple`, 8102 | `time-sources` | Nothing. 841 ms and 98.8%. |
+| `24c1e58` | `amid-fits`, 8103 | `faulty-sites` | Nothing. 946 ms and 98.8%. |
+| `24c1e58` | `overload`, 8104 | `faulty-time-sources` | Nothing. |
+| `24c1e58` | `flicker`, 8105 | `faulty-time-sources` | **`real_reply`: 3,927 of 33,467 reports were dated over 10 ms off.** |
+| `24c1e58` | `lose-centre`, 8201 | `faulty-time-sources` | Nothing. 1,213 ms and 93.4%, beside 93.9% with no fault. |
+| `24c1e58` | `flap`, 8203 | `time-sources` | Nothing. 1,092 ms and 96.8%. |
+| `24c1e58` | `slip-and-loss`, 7208 | `modest` | Nothing. Neither feed showed a wrong report, where one had at the halfway check. |
+
+**Late times after a stop.** After three stops of a few seconds, reports were dated 14 to 31 ms late, mostly without `time_unchecked`, and came back at 1 ms a second.
+That is 8 m for an airliner, and no report was over 150 m off. By reading `utc_tie.cc`, the first islands after a stop are dated by hand-overs, and the tie to UTC follows them at once.
+When the stamps of GNSS count again, an error under 50 ms is only slewed, and the stated doubt leaves out what is still to be slewed.
+
+**My mistake.** `saved_by_both` first failed in 8201 and 8203, with 30 lines too many at each jammed station. They were the documented frames that tell of a lost lock.
+The check now works them out from the receiver's status frames, and the same records match to the line.
+
+### Second readings
+
+| changed test or scorer | verdict |
+|---|---|
+| Three deleted tests of `Ballots` | As strict. They went with the rule for a result and its own copy. A state now moves only if two nodes made it, and a checkpoint's states are part of the vote. |
+| `AFivefoldOverloadThatBeginsAmidABacklog…` searches 40 seeds | As strict. The first four still run, and each further one must meet the same bounds. |
+| `FitExchangeTest.ACrashInAFit…` for `NodeJobs.ACrashInTheBackground…` | Weaker, since its crash is pretended. `NodeJobs.ACrashAsideFailsOnlyItsOwnJob` now aborts on the fits' real threads. |
+| The simulation advances a node 20 µs after its messages | As strict. The real node also advances once for all that it has read, and no limit changed. |
+| The weights of messages at the peak | As strict. The constants are the same, and more messages count as states. |
+| `wam score` | As strict or stricter. Only a joined feed's `seq` may skip. `inaccurate_reports` is horizontal only. |
+| `no_breakdown` | It rightly passes over the verdict on ADS-B. It missed two nodes that differ on a fit, and now sees that. |
+| `beacon_heard` | Unchanged for networks timed by beacons. For other stations the age is only the report's word. |
+| Three limits on silence, from 40, 50 and 95% to 33, 35 and 90% | **Eased.** The product gives 35.6, 37.0 and 93.4%, so they cannot be restored. None was in 0.4.0, and none concerns wrong answers. |
+
+| claim of two worlds, at `24c1e58` | verdict |
+|---|---|
+| `time_unchecked`, and the empty time in SBS | It holds. The receptions are equal, and every output has the flag, wider errors or no time. |
+| A disk that nothing foretold | It holds. |
+| Snapshots | The inputs are equal. But if the stations in reach vouch for the snapshot, `seq` is used again with no warning, even after a long stop. |
+| The sum of two squawks | The inputs are equal, now also at 40 to 80 m. **Only JSON takes the safe side.** CAT020 calls the code validated, and CSV, GeoJSON and SBS have no mark. |
+| One wrong report as a drag of GNSS begins | **No two worlds.** No test shows equal inputs, and the report is neither withheld nor marked. |
+| An error that is taken for spoofing | Not shown by a test, and not seen in any run. It is a limit of the verdict. |
+
+One `KnownBug` test had no line among the known issues, three were listed as having no test, and four listed faults had been mended. Nothing that is listed as a silence is a loss or a wrong answer.
+
 ## Halfway to 0.5.0
 
 ### What is newly promised
