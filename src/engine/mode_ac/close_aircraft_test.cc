@@ -47,10 +47,10 @@ void merge_at_stations(Sky& sky) {
   sky.receptions = merged;
 }
 
-Sky sky_of(const std::vector<OldAircraft>& aircraft) {
+Sky sky_of(const std::vector<OldAircraft>& aircraft, Duration period = 700ms) {
   Sky sky;
   sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
-  interrogate(sky, aircraft, 100ms, kLength);
+  interrogate(sky, aircraft, 100ms, kLength, period);
   merge_at_stations(sky);
   return sky;
 }
@@ -89,6 +89,42 @@ TEST(CloseAircraft, SoIsTheSumOfTwoAltitudes) {
     EXPECT_THAT(reports, SizeIs(Ge(10)));
     EXPECT_EQ(std::ranges::count(reports, 9500, &Report::pressure_alt_ft), 0) << seed;
   }
+}
+
+OldAircraft at_level(double feet, Code squawk = 07000, double aside_m = 0) {
+  return outbound(squawk, 0, aside_m, feet * kMetresPerFoot);
+}
+
+// It misses the first Mode C interrogation of every fifth pass.
+OldAircraft silent_in_mode_c(OldAircraft aircraft) {
+  aircraft.answers = [](WallTime asked) { return (asked - kStart) % 3500ms != 804ms; };
+  return aircraft;
+}
+
+// 3,300 and 3,500 ft read as 3,400 ft together, so either alone looks like a single step.
+TEST(CloseAircraft, AnAltitudeThatStepsToAndFroWithinAPassShowsTwoAircraft) {
+  Sky sky = sky_of({silent_in_mode_c(at_level(3300, kLeader)), at_level(3500, kWingman)});
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  EXPECT_THAT(reports, SizeIs(Ge(25)));
+  EXPECT_EQ(std::ranges::count(reports, 3400, &Report::pressure_alt_ft), 0);
+  EXPECT_EQ(std::ranges::count(reports, kLeader | kWingman, &Report::squawk), 0);
+}
+
+TEST(CloseAircraft, APairAtOneLevelKeepsItsAltitude) {
+  Sky sky = sky_of({sometimes_silent(at_level(10'000, kLeader), 1),
+                    sometimes_silent(at_level(10'000, kWingman, 30), 2)});
+  EXPECT_EQ(publish(sky, kLength).reports.back().pressure_alt_ft, 10'000);
+}
+
+// 17,900 and 17,700 ft read as 17,600 ft together, and one aircraft can descend so far in a turn of
+// the radar. See journal/bugs/wrong-mode-ac-codes.md.
+TEST(KnownBug, TheSumOfTwoAltitudesPassesForADescentUnderASlowRadar) {
+  OldAircraft wingman = at_level(17'700);
+  wingman.answers = [](WallTime asked) { return asked > kStart + 15s; };
+  Sky sky = sky_of({at_level(17'900), wingman}, 4s);
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(std::ranges::count(reports, 17'600, &Report::pressure_alt_ft), 0), "17");
 }
 
 TEST(CloseAircraft, OneStationThatHearsTheLeaderFarLouderIsEnough) {

@@ -122,13 +122,15 @@ CodeReading read_code(std::span<const Leftover> receptions, double clutter_per_s
   constexpr int kUsualStations = 5;
 
   Code common = kCodeCount - 1;
+  Code all_but_one = 0;
   for (const Leftover& one : receptions) {
+    all_but_one = static_cast<Code>((all_but_one & one.code) | (common & ~one.code));
     common &= one.code;
   }
   if (std::ranges::count(receptions, common, &Leftover::code) < 2) {
     common = majority_code(receptions).value_or(common);
   }
-  CodeReading reading{.code = common, .variants = 0};
+  CodeReading reading{.code = common, .variants = 0, .all_but_one = all_but_one};
   double chance =
       std::min<double>(kLeastGarbling + clutter_per_s / kGarblingClutterPerS, kMostGarbling);
   std::size_t idents = 0;

@@ -45,6 +45,7 @@ struct CodeReading {
   bool ident = false;         // Most have the ident pulse.
   TimingSays timing = TimingSays::kNothing;
   float garbling_chance = 0;  // That all of them gained the same pulses.
+  Code all_but_one = 0;       // The pulses that just one reception lacks.
   // What its sender's neighbours may have done to it. See overlap.h.
   boost::container::static_vector<Overlap, 12> overlaps;
 

@@ -45,10 +45,11 @@ void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_p
   if (is_clean && reading.overlaps.empty()) {
     return;
   }
-  // One stranger's reception among them takes a pulse away, and so may feign a step.
+  // One stranger's reception among them takes a pulse away, and so may feign a step or hide one.
   const auto may_have_sent = [&](Code sent) {
-    return is_clean ? reading.overlap_chance(sent, Mode::kC) > 0
-                    : holds(code_, sent) || (sent == last && !reading.legible());
+    return is_clean
+               ? reading.overlap_chance(sent, Mode::kC) > 0
+               : holds(code_ | reading.all_but_one, sent) || (sent == last && !reading.legible());
   };
   for (std::int32_t feet = read_ft - kReachFt; feet <= read_ft + kReachFt;
        feet += gillham::kStepFt) {

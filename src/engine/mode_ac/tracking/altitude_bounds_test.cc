@@ -30,6 +30,20 @@ TEST(AltitudeBounds, TwoReceptionsDoNotBearOutALeap) {
   EXPECT_EQ(bounds.safe_ft(2300, kStart + 1s, kUsualFtPerS), 2300);
 }
 
+// All but the last hold 8,500 ft. That one is a stranger's, and leaves 8,700 ft in common.
+TEST(AltitudeBounds, OneStrangersReceptionDoesNotHideADescent) {
+  std::vector<Leftover> receptions;
+  for (const Code code : std::array<Code, 5>{06666, 07270, 06761, 06363, 06750}) {
+    receptions.push_back({.code = code});
+  }
+  const CodeReading reading = read_code(receptions, 400);
+  ASSERT_EQ(reading.code, gillham_code(8700));
+  AltitudeBounds bounds;
+  bounds.hear(read_by(3, 8700), kStart, 25);
+  bounds.hear(reading, kStart + 5s, 25);
+  EXPECT_FALSE(bounds.safe_ft(8700, kStart + 9s, 25));
+}
+
 // 23,300 and 23,500 ft read as 23,400 ft together.
 TEST(AltitudeBounds, ACleanReadingMayHaveANeighboursPulse) {
   CodeReading sum = read_by(6, 23'400);

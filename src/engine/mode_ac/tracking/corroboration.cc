@@ -17,6 +17,9 @@ constexpr Duration kPartLasts = 20s;
 // One that climbs or descends leaves its neighbour's level sooner.
 constexpr Duration kOtherLevelLasts = 10s;
 
+// Approach radars, the quickest, turn in 4 to 5 s. Two passes closer than this are of two radars.
+constexpr Duration kQuickestTurn = 3500ms;
+
 // A lane needs so many to believe a code.
 constexpr int kCleanStations = 5;
 
@@ -48,6 +51,15 @@ bool may_be_garbled_level(Code code, const OwnCodes& own) {
          });
 }
 
+// Of its own altitude and a wingman's.
+bool is_sum_of_levels(Code code, const OwnCodes& own) {
+  const std::optional<std::int32_t> feet = gillham_altitude_ft(own.altitude.value_or(0));
+  return feet && std::ranges::any_of(std::array{-4, -3, -2, 2, 3, 4}, [&](int steps) {
+           return code == (own.altitude.value_or(0) |
+                           gillham_code(*feet + steps * gillham::kStepFt).value_or(0));
+         });
+}
+
 }  // namespace
 
 double Corroboration::Read::receptions_at(WallTime now) const {
@@ -56,9 +68,6 @@ double Corroboration::Read::receptions_at(WallTime now) const {
 
 void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_alone,
                          const OwnCodes& own) {
-  // Approach radars, the quickest, turn in 4 to 5 s. Two passes closer than this are of two radars.
-  constexpr Duration kQuickestTurn = 3500ms;
-
   if (reading.intact == 0) {
     return;
   }
@@ -90,14 +99,43 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
   if (own.squawk && !holds(reading.code, *own.squawk) && !may_be_garbled_level(reading.code, own)) {
     note(Aside{reading.code, reading.intact, true}, time, own);
   }
-  if (reading.intact >= kCleanStations && reading.variants == 1 &&
-      (reading.timing == TimingSays::kNoAltitude || !is_own_level(reading.code, own))) {
-    const Duration since = time - std::exchange(read->clean, time);
-    read->clean_again = since > kBeamPass && since < kQuickestTurn ? time : read->clean_again;
-    if (reading.code != own.squawk && steps_apart(reading.code, own.altitude) &&
-        is_part_of(own.altitude.value_or(0), reading.code)) {
+  if (reading.intact >= kCleanStations && reading.variants == 1) {
+    note_clean(reading, time, own, *read);
+  }
+}
+
+void Corroboration::note_clean(const CodeReading& reading, WallTime time, const OwnCodes& own,
+                               Read& read) {
+  if (const std::optional<std::int32_t> feet = gillham_altitude_ft(reading.code);
+      feet && reading.code != own.squawk && is_own_level(reading.code, own)) {
+    note_step(*feet, time);
+  }
+  if ((reading.timing == TimingSays::kNoAltitude || !is_own_level(reading.code, own))) {
+    const Duration since = time - std::exchange(read.clean, time);
+    read.clean_again = since > kBeamPass && since < kQuickestTurn ? time : read.clean_again;
+    const bool is_part = steps_apart(reading.code, own.altitude) &&
+                         is_part_of(own.altitude.value_or(0), reading.code);
+    if (reading.code != own.squawk && (is_part || is_sum_of_levels(reading.code, own))) {
       level_doubted_until_ = time + kPartLasts;
     }
+  }
+}
+
+// Altitudes two steps apart may add up to the one between, so a pair can read as single steps. But
+// one aircraft seldom steps within a pass, and then does not also turn back.
+void Corroboration::note_step(std::int32_t feet, WallTime time) {
+  if (feet == level_.feet) {
+    level_.time = time;
+    return;
+  }
+  const int steps = (feet - level_.feet) / gillham::kStepFt;
+  const int way = std::abs(steps) <= 2 ? steps : 0;
+  const Level last = std::exchange(
+      level_, {feet, time, time, static_cast<std::int8_t>(way), time - level_.time < kBeamPass});
+  if (way * last.way < 0 && (level_.within_a_pass || last.within_a_pass) &&
+      time - last.since < kOtherLevelLasts) {
+    level_doubted_until_ = time + kPartLasts;
+    note_misfit(time);
   }
 }
 
@@ -187,8 +225,7 @@ bool Corroboration::bears_out(Code squawk) const {
          (read->stood_alone || (read->two_radars && !read->disputed));
 }
 
-bool Corroboration::has_rival(Code squawk, WallTime now) const {
-  constexpr double kOutweighing = 4;
+bool Corroboration::has_wingman(Code squawk, WallTime now) const {
   constexpr Duration kSumLasts = 10s;
 
   int parts = 0;
@@ -199,6 +236,17 @@ bool Corroboration::has_rival(Code squawk, WallTime now) const {
     return stranger.code != squawk && stranger.receptions == Aside::kTellingStations &&
            now - stranger.at_its_place < kPartLasts;
   };
+  // Only a wingman adds the same pulses at every station, from wherever the two are asked.
+  const auto is_sum = [&](const Read& other) {
+    return is_part_of(other.code, squawk) && now - other.clean_again < kSumLasts;
+  };
+  return parts >= Aside::kTellingStations || std::ranges::any_of(read_, is_sum) ||
+         std::ranges::any_of(strangers_, contradicts);
+}
+
+bool Corroboration::has_rival(Code squawk, WallTime now) const {
+  constexpr double kOutweighing = 4;
+
   // In a crowd, some stranger's reception with a common squawk now and then fits a reply. The true
   // squawk, if it holds those pulses, then passes for that one garbled.
   const auto* const read = std::ranges::find(read_, squawk, &Read::code);
@@ -206,15 +254,15 @@ bool Corroboration::has_rival(Code squawk, WallTime now) const {
     return is_part_of(other.code, squawk) && other.code != kCodeCount - 1 && other.two_radars &&
            other.receptions_at(now) > kOutweighing * (1 + read->receptions_at(now));
   };
-  // Only a wingman adds the same pulses at every station, from wherever the two are asked.
-  const auto is_sum = [&](const Read& other) {
-    return is_part_of(other.code, squawk) && now - other.clean_again < kSumLasts;
-  };
-  return !is_emergency(squawk) &&
-         (read == read_.end() || std::ranges::any_of(read_, outweighs) ||
-          std::ranges::any_of(read_, is_sum) || std::ranges::any_of(strangers_, contradicts) ||
-          parts >= Aside::kTellingStations || has_doubtful_pulse(squawk, now) ||
-          (is_discrete(squawk) && now < misfits_until_));
+  return !is_emergency(squawk) && (read == read_.end() || std::ranges::any_of(read_, outweighs) ||
+                                   has_wingman(squawk, now) || has_doubtful_pulse(squawk, now) ||
+                                   (is_discrete(squawk) && now < misfits_until_));
+}
+
+// Beside a wingman, what looks like a step may be its altitude, or the sum of both.
+bool Corroboration::has_rival_level(const OwnCodes& own, WallTime now) const {
+  return now < level_doubted_until_ ||
+         (own.squawk && now - level_.since < kOtherLevelLasts && has_wingman(*own.squawk, now));
 }
 
 // One that was sent is in every reception. A neighbour's is missing from a few.

@@ -52,12 +52,12 @@ class Corroboration {
   [[nodiscard]] bool bears_out(Code squawk) const;
   // Whether it may be a neighbour's, or the sum of two.
   [[nodiscard]] bool has_rival(Code squawk, WallTime now) const;
-  [[nodiscard]] bool has_rival_level(WallTime now) const { return now < level_doubted_until_; }
+  [[nodiscard]] bool has_rival_level(const OwnCodes& own, WallTime now) const;
 
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.read_, self.strangers_, self.census_, self.chi_square_, self.spare_,
-                    self.misfits_until_, self.level_doubted_until_);
+                    self.misfits_until_, self.level_doubted_until_, self.level_);
   }
 
  private:
@@ -89,6 +89,19 @@ class Corroboration {
     std::array<float, 12> lacking{};  // By pulse.
   };
 
+  // The last altitude that was read cleanly.
+  struct Level {
+    std::int32_t feet = 0;
+    WallTime time;
+    WallTime since;
+    std::int8_t way = 0;         // Steps above the one before, or 0 after a leap.
+    bool within_a_pass = false;  // Of that one.
+  };
+
+  // Whether the codes show a second aircraft at its place.
+  [[nodiscard]] bool has_wingman(Code squawk, WallTime now) const;
+  void note_clean(const CodeReading& reading, WallTime time, const OwnCodes& own, Read& read);
+  void note_step(std::int32_t feet, WallTime time);
   [[nodiscard]] bool has_doubtful_pulse(Code squawk, WallTime now) const;
   void note_level(Code code, bool at_its_place, WallTime time, const OwnCodes& own);
 
@@ -99,6 +112,7 @@ class Corroboration {
   float spare_ = 0;
   WallTime misfits_until_;
   WallTime level_doubted_until_;
+  Level level_;
 };
 
 }  // namespace wam::engine

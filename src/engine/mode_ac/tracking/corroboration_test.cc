@@ -65,7 +65,7 @@ TEST(CorroborationTest, ACleanReplyOfItsOwnWithAPartOfTheAltitudeIsARivalAtAnyLe
   Corroboration codes;
   codes.note({.code = gillham_code(8000).value(), .intact = 8}, kStart, true,
              {kSquawk, gillham_code(9500)});
-  EXPECT_TRUE(codes.has_rival_level(kStart + 1s));
+  EXPECT_TRUE(codes.has_rival_level({}, kStart + 1s));
 }
 
 TEST(CorroborationTest, ASumThatEveryStationReadsUnderTwoRadarsShowsAWingman) {
@@ -84,9 +84,9 @@ TEST(CorroborationTest, APartOfTheAltitudeIsARivalOnlyWithinALevel) {
   Corroboration codes;
   ASSERT_TRUE(is_part_of(own.altitude.value(), gillham_code(7000).value()));
   codes.note(Aside{gillham_code(7000).value(), 6}, kStart, own);
-  EXPECT_FALSE(codes.has_rival_level(kStart + 1s));
+  EXPECT_FALSE(codes.has_rival_level(own, kStart + 1s));
   codes.note(Aside{gillham_code(9000).value(), 6}, kStart, {kSquawk, gillham_code(9500)});
-  EXPECT_TRUE(codes.has_rival_level(kStart + 1s));
+  EXPECT_TRUE(codes.has_rival_level(own, kStart + 1s));
 }
 
 TEST(CorroborationTest, TheSquawkOutlastsAnyNumberOfOtherCodes) {
@@ -97,6 +97,31 @@ TEST(CorroborationTest, TheSquawkOutlastsAnyNumberOfOtherCodes) {
     EXPECT_FALSE(codes.bears_out(other));
   }
   EXPECT_TRUE(codes.bears_out(kSquawk));
+}
+
+TEST(CorroborationTest, AStepInAltitudeIsInDoubtOnlyBesideAWingman) {
+  for (const bool has_wingman : {false, true}) {
+    Corroboration codes;
+    OwnCodes own{kSquawk, gillham_code(25'300)};
+    codes.note({.code = own.altitude.value(), .intact = 8}, kStart, true, own);
+    if (has_wingman) {
+      codes.note(Aside{kSquawk + 1, 8, true}, kStart + 11s, own);
+    }
+    EXPECT_FALSE(codes.has_rival_level(own, kStart + 11s));
+    own.altitude = gillham_code(25'400);
+    codes.note({.code = own.altitude.value(), .intact = 8}, kStart + 12s, true, own);
+    EXPECT_EQ(codes.has_rival_level(own, kStart + 12s), has_wingman);
+  }
+}
+
+TEST(CorroborationTest, AnAltitudeIsInDoubtOnceAllStationsReadItsSumWithANearOne) {
+  Corroboration codes;
+  const OwnCodes own{kSquawk, gillham_code(21'100)};
+  const auto sum = static_cast<Code>(own.altitude.value() | gillham_code(20'900).value());
+  codes.note({.code = sum, .intact = 3, .variants = 4}, kStart, false, own);
+  EXPECT_FALSE(codes.has_rival_level(own, kStart));
+  codes.note({.code = sum, .intact = 8}, kStart + 1s, true, own);
+  EXPECT_TRUE(codes.has_rival_level(own, kStart + 2s));
 }
 
 }  // namespace

@@ -482,7 +482,7 @@ void Track::describe_codes(Draft& draft) const {
         altitude_bounds_.safe_ft(*report.pressure_alt_ft, time(), steepest_ft_per_s());
     report.pressure_alt_ft = safe_ft.value_or(*report.pressure_alt_ft);
     draft.altitude_in_doubt =
-        !safe_ft || corroboration_.has_rival_level(time()) || may_be_squawk(draft);
+        !safe_ft || corroboration_.has_rival_level(own_codes(), time()) || may_be_squawk(draft);
   }
 }
 
