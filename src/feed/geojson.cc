@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "engine/unconditional.h"
 #include "feed/decimal.h"
 #include "feed/report_json.h"
 
@@ -62,6 +63,7 @@ void GeoJsonTracks::add(const engine::Report& report) {
                                   {"on_ground_ms", report.on_ground},
                                   {"alert_ms", report.alert},
                                   {"height_unchecked_ms", report.height_unchecked},
+                                  {"codes_unchecked_ms", engine::are_codes_unchecked(report)},
                                   {"time_unchecked_ms", report.time_unchecked},
                                   {"altitude_stale_ms", report.altitude_stale},
                                   {"adsb_sound_ms", report.adsb == engine::AdsbVerdict::kSound},

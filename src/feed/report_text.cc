@@ -80,7 +80,7 @@ std::string csv_header(bool live, bool joined) {
       "seq,target,time_ns,published_ns,lat,lon,height_m,pressure_alt_ft,squawk,stations,"
       "calibration_age_ms,track,callsign,east_m_per_s,north_m_per_s,up_m_per_s,error_major_m,"
       "error_minor_m,error_bearing_deg,{}ident,on_ground,alert,emergency,non_icao_address,"
-      "adsb,time_unchecked,altitude_stale,height_unchecked{}\n",
+      "adsb,time_unchecked,altitude_stale,height_unchecked,codes_unchecked{}\n",
       live ? "received_ns," : "", joined ? ",centre,centre_target,centre_track" : "");
 }
 
@@ -108,10 +108,11 @@ void append_csv(const engine::Report& report, std::string& out, std::optional<Wa
   if (received) {
     put(out, received->ns);
   }
-  out += fmt::format(",{:d},{:d},{:d},{},{:d},{},{:d},{:d},{:d}", report.ident, report.on_ground,
-                     report.alert, emergency_name(report),
+  out += fmt::format(",{:d},{:d},{:d},{},{:d},{},{:d},{:d},{:d},{:d}", report.ident,
+                     report.on_ground, report.alert, emergency_name(report),
                      report.address_type == engine::AddressType::kNonIcao, adsb_name(report),
-                     report.time_unchecked, report.altitude_stale, report.height_unchecked);
+                     report.time_unchecked, report.altitude_stale, report.height_unchecked,
+                     engine::are_codes_unchecked(report));
   if (origin != nullptr) {
     out += fmt::format(",{},{},{}", origin->centre, target_name(origin->target), origin->track);
   }

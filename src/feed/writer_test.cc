@@ -39,12 +39,12 @@ TEST(Writer, CsvHasAFieldForEachColumn) {
   const std::string text = written(
       {.format = OutputFormat::kCsv, .clock = [] { return WallTime{7}; }}, {test_report(), kBare});
   const std::size_t rows = text.find('\n') + 1;
-  EXPECT_EQ(std::count(text.begin(), text.begin() + static_cast<std::ptrdiff_t>(rows), ','), 28);
+  EXPECT_EQ(std::count(text.begin(), text.begin() + static_cast<std::ptrdiff_t>(rows), ','), 29);
   EXPECT_EQ(
       text.substr(rows),
       "81,ABCDEF,1797163200000000000,1797163200125000000,-33.500000,-70.250000,10800.0,35000,"
-      "7700,1 2 9 20,310,4095,WAM12,-100.00,200.00,5.08,49.0,24.5,90,7,0,0,0,general,0,,0,0,0\n"
-      "0,~00001A,0,0,0.000000,0.000000,,,,,0,0,,,,,0.0,0.0,0,7,0,0,0,,0,,0,0,0\n");
+      "7700,1 2 9 20,310,4095,WAM12,-100.00,200.00,5.08,49.0,24.5,90,7,0,0,0,general,0,,0,0,0,0\n"
+      "0,~00001A,0,0,0.000000,0.000000,,,,,0,0,,,,,0.0,0.0,0,7,0,0,0,,0,,0,0,0,0\n");
 }
 
 TEST(Writer, AJoinedLineSaysWhereItComesFrom) {
@@ -80,7 +80,7 @@ TEST(Writer, EveryFormatCarriesWhatATransponderFlags) {
               HasSubstr(R"("ident":true,"on_ground":true,"alert":true,"emergency":"minimum_fuel",)"
                         R"("non_icao_address":true)"));
   EXPECT_THAT(written({OutputFormat::kCsv}, {report}),
-              EndsWith(",90,1,1,1,minimum_fuel,1,,0,0,0\n"));
+              EndsWith(",90,1,1,1,minimum_fuel,1,,0,0,0,0\n"));
   EXPECT_THAT(written({OutputFormat::kSbs}, {report}),
               AllOf(HasSubstr(",B00FFF,"), EndsWith(",1200,-1,-1,-1,-1\r\n")));
 
@@ -114,19 +114,24 @@ TEST(Writer, EveryFormatThatCanHoldThemHasTheStateOfAdsbAndTheFlags) {
   using ::testing::HasSubstr;
   using Case = std::tuple<engine::Report, const char*, const char*, const char*, char>;
   for (auto [report, json, csv, geojson, asterix] : std::initializer_list<Case>{
-           {{.adsb = kSound}, R"("adsb":"sound")", ",sound,0,0,0\n", "adsb_sound_ms", '\x40'},
-           {{.adsb = kFalse}, R"("adsb":"false")", ",false,0,0,0\n", "adsb_false_ms", '\x80'},
-           {{.adsb_lost = true}, R"("adsb_lost":true)", ",lost,0,0,0\n", "adsb_lost_ms", '\xC0'},
+           {{.adsb = kSound}, R"("adsb":"sound")", ",sound,0,0,0,0\n", "adsb_sound_ms", '\x40'},
+           {{.adsb = kFalse}, R"("adsb":"false")", ",false,0,0,0,0\n", "adsb_false_ms", '\x80'},
+           {{.adsb_lost = true}, R"("adsb_lost":true)", ",lost,0,0,0,0\n", "adsb_lost_ms", '\xC0'},
            {{.time_unchecked = true},
             R"("time_unchecked":true)",
-            ",,1,0,0\n",
+            ",,1,0,0,0\n",
             "time_unchecked_ms",
             '\x20'},
            {{.altitude_stale = true},
             R"("altitude_stale":true)",
-            ",,0,1,0\n",
+            ",,0,1,0,0\n",
             "altitude_stale_ms",
-            '\x10'}}) {
+            '\x10'},
+           {{.target = {engine::TargetKind::kModeAc, 1}, .squawk = 02453},
+            R"("codes_unchecked":true)",
+            ",,0,0,0,1\n",
+            "codes_unchecked_ms",
+            '\x08'}}) {
     report.track = 1;
     report.time = report.published = test_report().time;
     EXPECT_THAT(written({OutputFormat::kJson}, {report}), HasSubstr(json));
@@ -185,8 +190,9 @@ TEST(Writer, EveryFormatWithAHeightSaysThatItIsUnchecked) {
   engine::Report report = test_report();
   report.height_unchecked = true;
   EXPECT_THAT(written({OutputFormat::kJson}, {report}), HasSubstr(R"("height_unchecked":true)"));
-  EXPECT_THAT(written({OutputFormat::kCsv}, {report}),
-              AllOf(HasSubstr(",height_unchecked\n"), ::testing::EndsWith(",1\n")));
+  EXPECT_THAT(
+      written({OutputFormat::kCsv}, {report}),
+      AllOf(HasSubstr(",height_unchecked,codes_unchecked\n"), ::testing::EndsWith(",1,0\n")));
   EXPECT_THAT(written({OutputFormat::kGeoJson}, {report}),
               HasSubstr(R"("height_unchecked_ms":[1797163200000])"));
 }

@@ -210,9 +210,11 @@ void put_special_purpose(Record& record, std::size_t item, const engine::Report&
   constexpr int kAdsbLost = 3;
   constexpr int kTimeUnchecked = 0x20;
   constexpr int kAltitudeStale = 0x10;
+  constexpr int kCodesUnchecked = 0x08;
   const int bits = (report.adsb_lost ? kAdsbLost : static_cast<int>(report.adsb)) << 6 |
                    (report.time_unchecked ? kTimeUnchecked : 0) |
-                   (report.altitude_stale ? kAltitudeStale : 0);
+                   (report.altitude_stale ? kAltitudeStale : 0) |
+                   (engine::are_codes_unchecked(report) ? kCodesUnchecked : 0);
   if (bits != 0) {
     record.item(item).put(kLength).put(bits);
   }
