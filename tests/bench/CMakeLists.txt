@@ -94,7 +94,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.ABeaconThatCreepsUnderASlowAircraftSpoilsNoReports 11004900)
   wam_odd_test(OddNetworks.ALastingErrorOfHeightStaysWithinThePromise --seconds 60 14020002)
   wam_odd_test(OddNetworks.AReflectorThatPassesForAPathsEchoIsStillAllowedFor 11006153)
-  wam_odd_test_expecting(KnownBug.AnUnseenStepInACableSpoilsHeights "over 150 m: 11006678" 11006678)
+  wam_odd_test(OddNetworks.AnUnseenErrorAtOneStationSpoilsNoHeights 11006678)
   wam_odd_test(OddNetworks.ABeaconThatIsDrivenAwayUnseenSpoilsNoReports --mode-ac-share 0.85
                --seconds 90 13042763)
 

@@ -55,6 +55,9 @@ constexpr double kOwnShare = 0.45;
 // Faint echoes show in no clock, and in aircraft's residuals only as far as stations are to spare.
 // This is each station's variance by them, times that number.
 constexpr double kFaintEchoesM2 = 9;
+// The weather takes up an echo of up to 18 m at the station that a height leans on most. A height
+// is given while three deviations are within the promise, so with this one no such echo spoils it.
+constexpr double kUnseenEchoSigmaM = 6;
 // The air on one path is not quite that of the whole network.
 constexpr double kLocalAir = 20e-6;
 // Clocks share their beacons, so their errors average away over no more stations than this.
@@ -617,6 +620,7 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   // For the ellipse only, since the stories have them as threats.
   const auto aside = linear.gain.leftCols<2>();
   level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * aside.transpose().lazyProduct(aside);
+  lasting_m2(2, 2) += square(kUnseenEchoSigmaM) * linear.gain.col(2).cwiseAbs2().maxCoeff();
   Scales{linear, stories, lasting_m2}.add(exposure);
   if (!mode_ac && fix.chi_square > kQuietChiSquare) {
     const Residuals& used = linear.used;

@@ -217,7 +217,7 @@ TEST(Risk, TheLastingErrorIsWhatCalibrationsErrorWouldMoveTheFixBy) {
   const Fix moved = heard.fix();
   EXPECT_NEAR(std::sqrt((risk.lasting_m2 - sound.risk->lasting_m2).trace()),
               test_sky::horizontal_m(moved.position_ecef_m, sound.position_ecef_m), 0.2);
-  EXPECT_NEAR(std::sqrt(risk.timed_height_m2),
+  EXPECT_NEAR(std::sqrt(risk.timed_height_m2 - sound.risk->timed_height_m2),
               std::abs(moved.height.value_m - sound.height.value_m), 0.5);
 }
 
