@@ -18,29 +18,12 @@ using maths::square;
 // high on purpose, since replies are few. The trials are in journal/faults-that-begin.md.
 const double kLogOnsetShare = maths::log(3e-2);
 const double kLogStirringShare = maths::log(1.5);  // For a site that has shown signs of moving.
-// An onset that the replies tell for by less is left to the gate's glitches, unless it is a creep.
-constexpr double kLeastOnsetLogRatio = 1;
 // Each span is twice the one before.
 constexpr Duration kShortestOnset = 1s;
 constexpr Duration kLongestOnset = 1024s;
-// At a few metres a second, a site does no harm in less than the first, and has arrived after the
-// second.
-constexpr Duration kShortestCreep = 8s;
-constexpr Duration kLongestCreep = 128s;
 
 // Once the newest replies tell against a fault by this much, older ones are not asked.
 constexpr double kHopeless = -25;
-
-// Whether it is of the size that a few metres a second give in its span.
-bool is_a_creep(const Candidate& onset, const Branch& branch) {
-  if (onset.fault.dimensions() < 3) {
-    return false;
-  }
-  const double sigma_m = sizes_of(onset.fault.kind)[*branch.size].sigma_m;
-  return (sigma_m == 100 && *onset.began_in >= kShortestCreep &&
-          *onset.began_in <= kLongestCreep / 2) ||
-         (sigma_m == 300 && *onset.began_in >= 4 * kShortestCreep);
-}
 
 std::vector<int> stations_beside(std::span<const Weighing::Row> rows, const Evidence& evidence) {
   std::vector<bool> is_beside(evidence.stations.size());
@@ -71,34 +54,7 @@ Parabola part_of(const Parabolas& all, const Fault& fault, std::size_t lane) {
   return own;
 }
 
-double least_log_odds(const Candidate& candidate) {
-  return Weighing::kLeastLogOdds - candidate.log_benefit();
-}
-
-// Returns whether any branch is left.
-bool prune(Candidate& candidate) {
-  std::erase_if(candidate.branches, [&](const Branch& branch) {
-    return !(branch.log_odds > least_log_odds(candidate)) ||
-           (candidate.began_in && branch.size &&
-            sizes_of(candidate.fault.kind)[*branch.size].in_feet) ||
-           (candidate.began_in && branch.log_ratio < kLeastOnsetLogRatio &&
-            !is_a_creep(candidate, branch));
-  });
-  return !candidate.branches.empty();
-}
-
 }  // namespace
-
-Story Candidate::applied_to(Story story) const {
-  const AdoptedFault* const before = story.find(fault);
-  const Eigen::Vector3d value_m = before != nullptr ? before->value_m : Eigen::Vector3d::Zero();
-  story.drop(fault);
-  story.drop(instead_of.value_or(fault));
-  if (const auto size = branches.front().size) {
-    story.faults.push_back({fault, *size, value_m});
-  }
-  return story;
-}
 
 Four Weighing::Batch::slopes_of(const Sight& sight) const {
   const Eigen::Vector3d first = slope_of(members.front().odds.fault(), sight);
@@ -517,7 +473,7 @@ void Weighing::weigh_onsets(const Batch& batch, Duration span) {
       if (batch.pattern.moves && span >= kShortestCreep && span <= kLongestCreep) {
         weigh_rivals(member.odds, parabola, lane, span, log_share, member.shifts);
       }
-      onset.branches = member.odds.branches(parabola, log_share, least_log_odds(onset));
+      onset.branches = member.odds.branches(parabola, log_share, onset.least_log_odds());
       keep_tallied(std::move(onset), lane, member.shifts);
     }
   }

@@ -10,30 +10,12 @@
 #include <vector>
 
 #include "engine/calibration/fit/adjustment.h"
+#include "engine/calibration/fit/candidate.h"
 #include "engine/calibration/fit/clock_shifts.h"
 #include "engine/calibration/fit/odds.h"
 #include "engine/calibration/fit/station_sums.h"
 
 namespace wam::engine {
-
-struct Candidate {
-  Fault fault;
-  std::optional<Fault> instead_of;     // Itself, for another size.
-  std::optional<Duration> began_in;    // The last so long. Older evidence does not show it.
-  std::vector<Branch> branches;        // The likeliest first.
-  std::vector<int> columns;            // The unknowns that share a measurement with it, rising.
-  std::vector<Eigen::Vector3d> cross;  // With those, in the normal equations.
-  std::vector<ClockShift> shifts;      // If it has only begun: the stations that it touches.
-
-  [[nodiscard]] double log_odds() const { return branches.front().log_odds; }
-  [[nodiscard]] bool is_another_size() const { return instead_of == fault && !began_in; }
-  // A beacon that creeps spoils a whole cell, and few replies can show it. Its odds are low mostly
-  // because few of the ways that it may have gone are hidden, so the gate adds this much to them.
-  [[nodiscard]] double log_benefit() const {
-    return fault.kind == FaultKind::kBeaconPlace && began_in >= 8s && began_in <= 128s ? 9 : 0;
-  }
-  [[nodiscard]] Story applied_to(Story story) const;
-};
 
 // If a candidate is true, the unknowns exceed their estimates by offset + slopes * value.
 struct Effect {
@@ -43,9 +25,6 @@ struct Effect {
 
 class Weighing {
  public:
-  // Odds of 60,000 to one are left out.
-  static constexpr double kLeastLogOdds = -11;
-
   // `adjustment` must outlive this.
   explicit Weighing(const Adjustment& adjustment);
   Weighing(const Weighing&) = delete;

@@ -1,0 +1,54 @@
+// A fix as a linear function of its arrivals: how an error in each moves it, and how much of that
+// error its residuals show.
+#pragma once
+
+#include <Eigen/Core>
+#include <optional>
+#include <span>
+
+#include "engine/calibration/fit/doubts.h"
+#include "engine/solving/solver.h"
+
+namespace wam::engine {
+
+// A fix that is coarser than this counts for little in any height that is reported.
+constexpr double kCoarseHeightM = 300;
+// That a station which the solver left out had a glitch of just that size.
+constexpr double kLogChanceOfLeavingOut = -7;
+
+// What the residuals of a fix can show, for one choice of weights. All is linear about the fix.
+struct Residuals {
+  ByStation<1> weight;       // Per square metre.
+  double height_weight = 0;  // Of the height that was given.
+  double height_pull = 0;
+  ByStation<1> pull;   // Each residual times its weight.
+  ByStation<4> slope;  // By east, north, up and the send time, times the weight.
+  Eigen::Matrix4d covariance_m2 = Eigen::Matrix4d::Zero();
+  double chi_square = 0;  // But for a constant.
+
+  // Moves the fix to where these weights put it.
+  void fit(const ByStation<4>& rows, const ByStation<1>& late_m);
+};
+
+struct LinearFix {
+  Residuals used;
+  std::optional<Residuals> all;  // If the solver left stations out.
+  double timed_weight = 0;
+  double least_timed_weight = 0;  // Without the station that tells most.
+  Eigen::Vector2d by_height_m;  // What an error of one standard deviation in the given height does.
+  // Metres east and north, and in the height by timing alone, for each metre of lateness.
+  ByStation<3> gain;
+  Eigen::Vector3d height_gain;  // The same for the height that was given.
+  bool will_be_sampled;
+  double suspicion = 1;  // A factor on the chance of each untested place.
+  int left_out;
+
+  // The log of the odds that no station needed leaving out.
+  [[nodiscard]] double evidence_for_all() const {
+    return 0.5 * (used.chi_square - all.value().chi_square) - left_out * kLogChanceOfLeavingOut;
+  }
+
+  LinearFix(const Fix& fix, std::span<const Timing> timings, bool mode_ac, double map_m2);
+};
+
+}  // namespace wam::engine
