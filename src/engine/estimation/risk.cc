@@ -120,7 +120,10 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   // For the ellipse only, since the stories have them as threats.
   const auto aside = linear.gain.leftCols<2>();
   level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * aside.transpose().lazyProduct(aside);
-  lasting_m2(2, 2) += square(kUnseenEchoSigmaM) * linear.gain.col(2).cwiseAbs2().maxCoeff();
+  // A Mode A/C track tells its altitude from its squawk by this height, and would start later.
+  if (!mode_ac) {
+    lasting_m2(2, 2) += square(kUnseenEchoSigmaM) * linear.gain.col(2).cwiseAbs2().maxCoeff();
+  }
   weigh_faults(exposure, linear, stories, lasting_m2);
   if (!mode_ac && fix.chi_square > kQuietChiSquare) {
     const Residuals& used = linear.used;
