@@ -55,13 +55,11 @@ if(NOT WAM_SANITIZE)
                          "all . 11 . [^\n]*% . 0 . 0 . " --attack drag
                          900010055 900010073 900010291 900012165 900013041 900013193
                          900015036 900015126 900016007 900016221 900017081)
-  # Of 1,500 draws, with 460,000 reports, these are among the worst. Each has one wrong.
-  wam_odd_test_expecting(OddNetworks.ADragOfGnssSpoilsFewReportsBeforeItShows
-                         "all . 4 . [^\n]*% . [0-4] . [0-4] . "
-                         --attack drag 900010020 900011284 900012262 900013070)
-  # It had two wrong reports.
-  wam_odd_test_expecting(OddNetworks.AGnssClockThatRunsAwaySpoilsNoLaterReport
-                         "all . 1 . [^\n]*% . 0 . [01] . " --attack drag 900010034)
+  wam_odd_test_expecting(OddNetworks.ADragOfGnssSpoilsNoReportBeforeItShows
+                         "all . 9 . [^\n]*% . 0 . 0 . " --attack drag
+                         900010020 900010034 900011284 900012262 900013070 900016080
+                         900020257 900020436 900020524)
+  wam_odd_test(OddNetworks.ANewModeAcTrackWaitsForRoughClocks --attack drag 900017124)
   wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                          "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387

@@ -61,6 +61,11 @@ Eigen::Matrix2d trusted_m2(const Fix& fix) {
 
 }  // namespace
 
+bool is_premature(Duration age, const Eigen::Matrix2d& covariance_m2, double lasting_m) {
+  return age < kNewTrack &&
+         (major_sigma_m(covariance_m2) > kWorstSigmaIfNewM || lasting_m > kWorstLastingIfNewM);
+}
+
 Eigen::Matrix3d rough_axes(const Eigen::Vector3d& position_ecef_m) {
   const double x = position_ecef_m.x();
   const double y = position_ecef_m.y();
@@ -293,9 +298,13 @@ TrackEstimate TrackFilter::estimate() const {
   const double lasting_m = major_sigma_m(lasting_.covariance_m2());
   return {.position_ecef_m = position_ecef_m_,
           .covariance_m2 = whole,
-          .premature = time_ - born_ < kNewTrack && (major_sigma_m(whole) > kWorstSigmaIfNewM ||
-                                                     lasting_m > kWorstLastingIfNewM),
+          .premature = is_premature(time_ - born_, whole, lasting_m),
           .lasting_m = lasting_m};
+}
+
+Course TrackFilter::course() const {
+  return {time_, position_ecef_m_.cast<float>(), velocity_ecef_m_per_s_,
+          static_cast<float>(velocity_variance())};
 }
 
 std::optional<Eigen::Vector2d> TrackFilter::velocity_m_per_s() const {

@@ -10,6 +10,7 @@
 #include <optional>
 #include <tuple>
 
+#include "engine/estimation/course_watch.h"
 #include "engine/estimation/lasting_error.h"
 #include "engine/estimation/turn_watch.h"
 #include "engine/solving/solver.h"
@@ -25,6 +26,10 @@ struct TrackEstimate {
   bool premature = false;
   double lasting_m = 0;  // The longer half-axis of the error that the next reports repeat.
 };
+
+// As TrackEstimate::premature, for a track of that age.
+[[nodiscard]] bool is_premature(Duration age, const Eigen::Matrix2d& covariance_m2,
+                                double lasting_m);
 
 // east_north_up() to within 10 microradians for an aircraft, in a third of the time.
 [[nodiscard]] Eigen::Matrix3d rough_axes(const Eigen::Vector3d& position_ecef_m);
@@ -54,6 +59,7 @@ class TrackFilter {
 
   // At the last fix. The covariance includes the errors that averaging does not remove.
   [[nodiscard]] TrackEstimate estimate() const;
+  [[nodiscard]] Course course() const;
   // East and north. Empty until it is known to within a few metres a second.
   [[nodiscard]] std::optional<Eigen::Vector2d> velocity_m_per_s() const;
   // Of both axes together.

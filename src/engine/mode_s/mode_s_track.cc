@@ -25,10 +25,6 @@ constexpr Duration kUnbrokenHearing = 3s;
 constexpr double kSteepTurnMPerS2 = 10;
 constexpr double kSteepestClimbMPerS = 100;
 constexpr double kHardTurnMPerS2 = 30;
-// When GNSS clocks step together, the next fixes all jump alike, and so do not bear each other out.
-// A track that jumps on such clocks waits until other aircraft's replies have checked them.
-constexpr double kJumpM = 60;
-constexpr Duration kClocksAreCheckedIn = 700ms;
 constexpr double kDraggedM = 200;
 constexpr double kDraggedMPerS = 30;
 // Twice what the deepest low or the hottest air puts between height and pressure altitude.
@@ -196,18 +192,13 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
     adsb_.note_listening(last_fix(), std::min(reply.sent - last_fix(), kUnbrokenHearing));
   }
   roots_.on_fix(reply.fix, reply.fix.rival ? filter_.prior_at(reply.sent).sigma_m : 0);
-  const Ecef expected = filter_.position_at(reply.sent);
-  const double seconds = to_seconds(reply.sent - filter_.time());
-  const double reach_m = kJumpM + seconds * std::sqrt(filter_.velocity_variance()) +
-                         0.5 * kSteepTurnMPerS2 * maths::square(seconds);
-  if (seconds > 0 && clocks_changed_since(filter_.time(), context, reply)) {
+  if (reply.sent > filter_.time() && clocks_changed_since(filter_.time(), context, reply)) {
     filter_.doubt(kDraggedM, kDraggedMPerS);
   }
   filter_.update(reply.sent, reply.fix);
   clearance_.on_fix(filter_, reply.fix);
-  if (seconds >= 0 && filter_.fixes() > kYoungFixes &&
-      level_m(filter_.position_at(reply.sent), expected) > reach_m) {
-    jumped_at_ = reply.sent;
+  if (filter_.fixes() >= kYoungFixes) {
+    course_.follow(filter_.course());
   }
   take_in(context, reply);
 }
@@ -287,9 +278,7 @@ std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedRe
   adsb_.describe(report);
   heights_.check_by_geometric(regional_offset_, report);
   reply.witnesses.describe(reply.fix, report);
-  if (const ClockErrors* const errors = context.clock_errors();
-      reply.sent - jumped_at_ < kClocksAreCheckedIn && errors != nullptr &&
-      errors->can_step_together(report.stations)) {
+  if (course_.may_be_dragged(report.stations, context)) {
     return Refusal::kOffTrack;
   }
   if (!allow_for_dating(context, report)) {

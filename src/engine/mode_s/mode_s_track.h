@@ -114,7 +114,7 @@ class ModeSTrack {
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
                     self.spot_ecef_m_, self.filter_, self.clearance_, self.roots_, self.ground_,
                     self.heights_, self.claims_, self.adsb_, self.doubted_, self.reported_,
-                    self.jumped_at_);
+                    self.course_);
   }
 
  private:
@@ -148,7 +148,7 @@ class ModeSTrack {
   AdsbCheck adsb_;
   Fault doubted_;                   // What last put a fix in doubt.
   std::optional<Course> reported_;  // By the last report that had a velocity.
-  WallTime jumped_at_;              // When a fix last moved the track as no aircraft moves.
+  CourseWatch course_;
 };
 
 }  // namespace wam::engine

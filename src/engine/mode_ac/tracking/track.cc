@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/contains.h"
+#include "engine/calibration/sources/clock_errors.h"
 #include "engine/estimation/describe.h"
 #include "engine/mode_ac/degarbling/overlap.h"
 #include "engine/mode_ac/tracking/lone_parts.h"
@@ -66,6 +67,14 @@ Kinematics motion_of(const Forecast& expected) {
   motion.covariance.diagonal().segment<3>(3).setConstant(square(kSpeedSigmaMPerS));
   motion.covariance.diagonal().tail<2>().setConstant(square(kAccelerationSigmaMPerS2));
   return motion;
+}
+
+Course course_of(const MotionMixture& motion) {
+  const Kinematics& overall = motion.overall();
+  const Ecef& position = motion.position();
+  return {motion.time(), position.cast<float>(),
+          (rough_axes(position).transpose() * overall.mean.segment<3>(3)).cast<float>(),
+          static_cast<float>(overall.covariance(3, 3) + overall.covariance(4, 4))};
 }
 
 struct AsAltitude {
@@ -168,6 +177,7 @@ void Track::update(const Assignment& reply, const Scene& scene) {
     lasting_.on_full_fix(
         *fix, (rough_axes(position).topRows<2>() * (fix->position_ecef_m - position)).norm());
   }
+  course_.follow(course_of(motion_));
   watch_roots(reply, fix, expected_sigma_m, context);
   CodeReading reading = reply.reading;
   const AsAltitude tried = fix ? try_as_altitude(reply, *fix, context) : AsAltitude{};
@@ -287,6 +297,14 @@ void Track::watch_roots(const Assignment& reply, const std::optional<Fix>& fix,
 // Of a tick's replies the one with the surest stations is reported. Among equals that is the last,
 // since a radar asks for the altitude just after the code.
 void Track::draft(const Assignment& reply, const Fix& fix, Height offset, const Context& context) {
+  // Aircraft take seconds to teach clocks. And a track with no velocity yet rests on its last
+  // fixes, so it has their lasting error, however good its first ones were.
+  if (const ClockErrors* const errors = context.clock_errors();
+      errors != nullptr && !errors->homes.empty() &&
+      is_premature(time() - began_, motion_.overall().covariance.topLeftCorner<2, 2>(),
+                   major_sigma_m(fix.risk.value().lasting_m2))) {
+    return;
+  }
   const Detection& detection = *reply.detection;
   Cues cues = detection.cues_at(motion_.position(), context);
   // A plot's worths allow for echoes too, but a station that had an echo did hear the reply. What
@@ -302,7 +320,8 @@ void Track::draft(const Assignment& reply, const Fix& fix, Height offset, const 
     return;
   }
   if (std::optional<Draft> draft =
-          describe(detection.group(sure->members), offset, context.sites())) {
+          describe(detection.group(sure->members), offset, context.sites());
+      draft && !course_.may_be_dragged(draft->report.stations, context)) {
     draft_ = std::move(draft);
     draft_doubt_ = sure->doubt;
   }

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "engine/cadence.h"
+#include "engine/estimation/course_watch.h"
 #include "engine/estimation/height_filter.h"
 #include "engine/estimation/lasting_error.h"
 #include "engine/estimation/root_watch.h"
@@ -119,14 +120,14 @@ class Track {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.id_, self.began_, self.motion_, self.lasting_, self.roots_, self.codes_,
-                    self.corroboration_, self.score_, self.heights_, self.timed_heights_,
-                    self.level_m_, self.altitude_bounds_, self.rates_, self.answers_,
-                    self.correlation_, self.cadence_, self.footprint_, self.squawk_since_,
-                    self.ident_at_, self.clean_at_, self.clean_gap_s_, self.clean_share_,
-                    self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
-                    self.run_code_, self.run_, self.replies_, self.en_route_, self.dropped_,
-                    self.altitude_watch_, self.other_level_, self.standing_misfit_, self.turns_);
+    return std::tie(
+        self.id_, self.began_, self.motion_, self.lasting_, self.roots_, self.codes_,
+        self.corroboration_, self.score_, self.heights_, self.timed_heights_, self.level_m_,
+        self.altitude_bounds_, self.rates_, self.answers_, self.correlation_, self.cadence_,
+        self.footprint_, self.squawk_since_, self.ident_at_, self.clean_at_, self.clean_gap_s_,
+        self.clean_share_, self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
+        self.run_code_, self.run_, self.replies_, self.en_route_, self.dropped_,
+        self.altitude_watch_, self.other_level_, self.standing_misfit_, self.turns_, self.course_);
   }
 
  private:
@@ -165,6 +166,7 @@ class Track {
   LastingError lasting_;
   RootWatch roots_;
   TurnWatch turns_;
+  CourseWatch course_;
   CodeFilter codes_;
   Corroboration corroboration_;
   StandingMisfit standing_misfit_;

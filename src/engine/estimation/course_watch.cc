@@ -1,0 +1,50 @@
+#include "engine/estimation/course_watch.h"
+
+#include <cmath>
+#include <utility>
+
+#include "engine/calibration/sources/clock_errors.h"
+#include "geo/maths.h"
+
+namespace wam::engine {
+namespace {
+
+using maths::square;
+
+// A drag moves each fix only a little from the last, so the course is one from this long ago.
+// The trials are in journal/time-sources.md.
+constexpr Duration kCourseSpacing = 700ms;
+constexpr Duration kClocksAreCheckedIn = 700ms;
+constexpr double kOffCourseM = 60;
+// At 45 degrees of bank.
+constexpr double kSteepTurnMPerS2 = 10;
+
+bool has_left(const Course& old, const Course& now) {
+  const auto seconds = static_cast<float>(to_seconds(now.time - old.time));
+  const Eigen::Vector3f off_m = now.position_m - old.position_m - seconds * old.velocity_m_per_s;
+  const double level_m2 =
+      off_m.squaredNorm() - square(off_m.dot(now.position_m)) / now.position_m.squaredNorm();
+  return old.time.ns != 0 &&
+         level_m2 > square(kOffCourseM + seconds * std::sqrt(old.velocity_variance) +
+                           0.5 * kSteepTurnMPerS2 * square(seconds));
+}
+
+}  // namespace
+
+void CourseWatch::follow(const Course& course) {
+  if (course.time - newer_.time >= kCourseSpacing) {
+    older_ = std::exchange(newer_, course);
+  }
+  if (has_left(older_, course) || has_left(newer_, course)) {
+    left_at_ = course.time;
+  }
+  has_just_left_ = course.time - left_at_ < kClocksAreCheckedIn;
+}
+
+bool CourseWatch::may_be_dragged(std::span<const StationId> stations,
+                                 const Context& context) const {
+  const ClockErrors* const errors = context.clock_errors();
+  return has_just_left_ && errors != nullptr && errors->can_step_together(stations);
+}
+
+}  // namespace wam::engine
