@@ -20,6 +20,9 @@ constexpr Duration kOtherLevelLasts = 10s;
 // Approach radars, the quickest, turn in 4 to 5 s. Two passes closer than this are of two radars.
 constexpr Duration kQuickestTurn = 3500ms;
 
+// An aircraft a whole level away is ordinary traffic, and a sum lies nearer to one of its parts.
+constexpr std::int32_t kStepsBetweenLevels = 10;
+
 // A lane needs so many to believe a code.
 constexpr int kCleanStations = 5;
 
@@ -58,6 +61,16 @@ bool is_sum_of_levels(Code code, const OwnCodes& own) {
            return code == (own.altitude.value_or(0) |
                            gillham_code(*feet + steps * gillham::kStepFt).value_or(0));
          });
+}
+
+// No altitude has both outer pulses of the hundreds, so a sum that has passes for a squawk.
+bool may_be_two_levels(Code squawk, std::optional<Code> altitude) {
+  constexpr Code kOuterPulses = 00050;
+  constexpr Code kMiddlePulse = 00020;
+  const auto level = static_cast<Code>((squawk & ~kOuterPulses) | kMiddlePulse);
+  return holds(squawk, kOuterPulses) &&
+         steps_apart(level, altitude.value_or(level)).value_or(kStepsBetweenLevels) <
+             kStepsBetweenLevels;
 }
 
 }  // namespace
@@ -109,6 +122,12 @@ void Corroboration::note_clean(const CodeReading& reading, WallTime time, const 
   if (const std::optional<std::int32_t> feet = gillham_altitude_ft(reading.code);
       feet && reading.code != own.squawk && is_own_level(reading.code, own)) {
     note_step(*feet, time);
+  }
+  // By its second pass, one aircraft would have sent an altitude too.
+  const bool is_first_pass = read.clean.ns == 0 || time - read.clean < kBeamPass;
+  if (reading.code == own.squawk && (own.altitude || !is_first_pass) &&
+      may_be_two_levels(reading.code, own.altitude)) {
+    note_misfit(time);
   }
   if ((reading.timing == TimingSays::kNoAltitude || !is_own_level(reading.code, own))) {
     const Duration since = time - std::exchange(read.clean, time);
@@ -205,8 +224,6 @@ void Corroboration::note(const Aside& reply, WallTime time, const OwnCodes& own)
 // Altimeters that fly side by side differ by a few steps, and so does their sum from either.
 void Corroboration::note_level(Code code, bool at_its_place, WallTime time, const OwnCodes& own) {
   constexpr std::int32_t kMostStepsInFormation = 5;
-  // An aircraft a whole level away is ordinary traffic, and a sum lies nearer to one of its parts.
-  constexpr std::int32_t kStepsBetweenLevels = 10;
 
   const std::int32_t steps = steps_apart(code, own.altitude).value_or(0);
   if (steps < 2 || steps >= kStepsBetweenLevels || code == own.squawk) {

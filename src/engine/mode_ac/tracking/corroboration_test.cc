@@ -124,5 +124,19 @@ TEST(CorroborationTest, AnAltitudeIsInDoubtOnceAllStationsReadItsSumWithANearOne
   EXPECT_TRUE(codes.has_rival_level(own, kStart + 2s));
 }
 
+// 2,400 and 2,600 ft read as 0170 together.
+TEST(CorroborationTest, TheSumOfTwoNearAltitudesIsNotTakenForASquawk) {
+  for (const std::int32_t feet : {2400, 9000}) {
+    Corroboration codes;
+    codes.note({.code = 00170, .intact = 8}, kStart, true, {00170, gillham_code(feet)});
+    EXPECT_EQ(codes.has_rival(00170, kStart + 1s), feet == 2400);
+  }
+  Corroboration codes;
+  for (const Duration since : {0s, 1s}) {
+    codes.note({.code = 00170, .intact = 8}, kStart + since, true, {00170});
+    EXPECT_EQ(codes.has_rival(00170, kStart + since), since > 0s);
+  }
+}
+
 }  // namespace
 }  // namespace wam::engine
