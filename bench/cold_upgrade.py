@@ -32,7 +32,8 @@ FASTEST_M_PER_S = 400
 TRACK_REST_NS = 60 * 10**9
 # What an earlier release may not print.
 LATER_FIELDS = {"ident", "on_ground", "alert", "emergency", "non_icao_address", "adsb_lost",
-                "timing", "height_unchecked", "time_unchecked", "altitude_stale"}
+                "timing", "height_unchecked", "time_unchecked", "altitude_stale", "codes_unchecked",
+                "squawk_stale"}
 
 
 def status_of(cluster: LocalCluster) -> Status:

@@ -17,7 +17,8 @@ from pathlib import Path
 from typing import Any
 
 import harness
-from two_centres_trial import FAULT_AT_S, FAULTS, PAIRS, RENEWAL_S, RENEWALS, Trial
+from two_centres_trial import FAULT_AT_S, FAULTS, OUTAGES, PAIRS, RENEWAL_S, RENEWALS, TURN_S
+from two_centres_trial import Series, Trial
 
 Report = dict[str, Any]
 Faults = collections.Counter[str]
@@ -161,6 +162,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--live", action="store_true", help="simulate with no file of receptions")
     parser.add_argument("--players", type=int, default=1, help="processes that share the stations")
     parser.add_argument("--connections-per-station", action="store_true", help="for wam play")
+    in_turn = f"kills, pauses and cuts share one run, {TURN_S} s apart, which sets its length"
+    parser.add_argument("--in-turn", action="store_true", help=in_turn)
     parser.add_argument("--no-replay", action="store_true", help="leave out the slowest check")
     least = "delivered in the worst 5 s; after the fault `none`, also at most 0.5 below that"
     parser.add_argument("--least-pct", type=float, default=99, help=least)
@@ -173,7 +176,20 @@ def parse_options() -> argparse.Namespace:
         parser.error(f"{', '.join(RENEWALS)} need --seconds {FAULT_AT_S + RENEWAL_S + 5}")
     if PAIRS.keys() & options.faults and options.nodes != 3:
         parser.error("pairs need --nodes 3")
+    if options.in_turn:
+        if set(options.faults) - set(OUTAGES):
+            parser.error("only kills, pauses and cuts can come --in-turn")
+        options.seconds = FAULT_AT_S + TURN_S * len(options.faults)
     return options
+
+
+def trials(options: argparse.Namespace, run: Path) -> Iterator[Trial]:
+    if options.in_turn:
+        yield Series(options, run, options.faults)
+        return
+    for fault in options.faults:
+        harness.progress((FAULTS | PAIRS)[fault])
+        yield Trial(options, run, fault)
 
 
 def main() -> int:
@@ -183,9 +199,7 @@ def main() -> int:
         run = folder / "run"
         seconds = 0 if options.live else options.seconds
         harness.simulate(options.judge, options.scenario, options.seed, seconds, run)
-        for fault in options.faults:
-            harness.progress((FAULTS | PAIRS)[fault])
-            trial = Trial(options, run, fault)
+        for trial in trials(options, run):
             trial.fly()
             results.append(judge(trial))
             if not options.keep:

@@ -5,6 +5,7 @@ import contextlib
 import csv
 import itertools
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -21,6 +22,7 @@ from local_cluster import LocalCluster, Meter, Process, start, stop
 FAULT_AT_S = 15  # After the 10 s that scoring leaves out.
 PAUSE_S = 8
 RENEWAL_S = 30  # Then the second centre is killed, so that the renewed one must serve.
+TURN_S = 18  # From one fault to the next, where they share a run.
 RETURN_S = 15  # Before the end.
 CATCH_UP_S = 3600
 SKEW_NS = 300_000_000
@@ -59,6 +61,7 @@ PAIRS = {
     for verb, done in (("kill", "killed"), ("pause", "paused"))
     for one, other in itertools.combinations(MACHINES, 2)
 }
+OUTAGES = [name for name in FAULTS | PAIRS if name.startswith(("kill", "pause", "cut"))]
 
 Schedule = list[tuple[float, Callable[[], None]]]
 
@@ -83,6 +86,7 @@ class Trial:
         self.to_both = [word for centre in self.centres for word in ("--cluster", centre.file)]
         self.histories = [(i + 1, centre.file.parent) for i, centre in enumerate(self.centres)]
         self.skew_ns = {"ahead": SKEW_NS, "behind": -SKEW_NS}.get(fault, 0)
+        self.plays_apart = bool(self.skew_ns) or fault.startswith(("cut", "halves", "rebuild"))
         self.start_ns = self.shift_ns = 0
         self.cores = self.load = 0.0  # Before the fault: of all nodes, and of the whole machine.
         self.stall_s = 0.0
@@ -137,7 +141,7 @@ class Trial:
     def start_players(self) -> None:
         self.start_ns = time.time_ns() + LEAD_NS * (3 if self.options.live else 1)
         self.shift_ns = 0 if self.options.live else shift_to_start_at(self.run, self.start_ns)
-        if self.skew_ns or self.fault.startswith(("cut", "halves", "rebuild")):
+        if self.plays_apart:
             for i, centre in enumerate(self.centres):
                 half = i if self.fault == "halves" else None
                 self.play("--cluster", centre.file, skew_ns=i * self.skew_ns, half=half)
@@ -176,14 +180,15 @@ class Trial:
     def ask_status(self) -> None:
         self.start("status", *self.to_both)
 
-    def victims(self) -> tuple[list[int], list[int]]:
-        """The process groups to kill, and those to pause."""
-        is_plain_kill = self.fault in ("ahead", "behind", "restart", "away")
-        verb, *whom = ["kill"] if is_plain_kill else self.fault.split("-")
+    def victims(self, fault: str, first: int = 0) -> tuple[list[int], list[int]]:
+        """The process groups to kill, and those to pause, if centre `first` counts as the first."""
+        is_plain_kill = fault in ("ahead", "behind", "restart", "away")
+        verb, *whom = ["kill"] if is_plain_kill else fault.split("-")
         groups = [list(centre.groups.values()) for centre in self.centres]
-        index = int("second" in whom)
+        index = first ^ ("second" in whom)
         node = groups[1 - index][: int("node" in whom)]
-        named = [group for name, group in zip(MACHINES, groups[0] + groups[1]) if name in whom]
+        in_order = groups[first] + groups[1 - first]
+        named = [group for name, group in zip(MACHINES, in_order) if name in whom]
         machines = named or groups[index] + node
         if verb == "cut":
             count = self.options.players
@@ -191,7 +196,7 @@ class Trial:
         return machines * (verb == "kill"), machines * (verb == "pause")
 
     def schedule(self) -> Schedule:
-        killed, paused = self.victims()
+        killed, paused = self.victims(self.fault)
         steps: Schedule = [
             (0, partial(send, signal.SIGKILL, killed)),
             (0, partial(send, signal.SIGSTOP, paused)),
@@ -254,3 +259,34 @@ class Trial:
         if self.options.live:
             truth = ("--out", self.run, "--no-receptions")
             harness.run(self.options.judge, *self.simulation(self.start_ns), *truth)
+
+
+class Series(Trial):
+    """Outages in turn, each of which ends after 8 s. The centre being shown counts as the first."""
+
+    def __init__(self, options: argparse.Namespace, run: Path, faults: list[str]) -> None:
+        super().__init__(options, run, f"{faults[0]}..{faults[-1]}")
+        self.faults = faults
+        self.plays_apart = any(fault.startswith("cut") for fault in faults)
+        self.killed: list[int] = []
+        self.paused: list[int] = []
+
+    def begin(self, fault: str) -> None:
+        shown = ["1", *re.findall(r"now comes from centre (\d)", self.log.read_text())][-1]
+        self.killed, self.paused = self.victims(fault, int(shown) - 1)
+        send(signal.SIGKILL, self.killed)
+        send(signal.SIGSTOP, self.paused)
+
+    def end(self) -> None:
+        send(signal.SIGCONT, self.paused)
+        for centre in self.centres:
+            for name in centre.folders:
+                if centre.groups[name] in self.killed:
+                    centre.restart(name)
+
+    def schedule(self) -> Schedule:
+        steps: Schedule = []
+        for turn, fault in enumerate(self.faults):
+            at_s = turn * TURN_S
+            steps += [(at_s, partial(self.begin, fault)), (at_s + PAUSE_S, self.end)]
+        return steps
