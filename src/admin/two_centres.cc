@@ -21,15 +21,9 @@ constexpr Duration kAskFor = 1500ms;
 
 CentreState check_centre(const net::ClusterFile& file, Duration timeout, Scope scope) {
   // Both samples begin at once, so that they cover the same time.
-  const std::stop_source stop;
   auto sample = std::async(std::launch::async, feed::sample_centre, file, net::Role::kOperator,
-                           scope == Scope::kService, stop.get_token());
-  CentreState centre{check_health(file, timeout)};
-  if (centre.health.cluster) {
-    centre.sample = sample.get();
-  }
-  stop.request_stop();
-  return centre;
+                           scope == Scope::kService, std::stop_token());
+  return {check_health(file, timeout), sample.get()};
 }
 
 std::string headline(const TwoCentres& both, Scope scope) {
@@ -54,9 +48,23 @@ std::string headline(const TwoCentres& both, Scope scope) {
                      both.differences.empty() ? "not all is well" : "they differ");
 }
 
+std::string centre_text(const CentreState& centre, Scope scope) {
+  if (const auto verdict = centre.sample.verdict(); verdict && !centre.health.cluster) {
+    return fmt::format(
+        "its feed says that it is {}, but no node gives its status\n"
+        "  if it runs another release, ask it with the program of that release\n",
+        name(verdict->fitness));
+  }
+  return health_text(centre.health, scope);
+}
+
 }  // namespace
 
+// Nodes of another release answer no operator, but they do serve the feed.
 bool CentreState::could_take_over() const {
+  if (const auto verdict = sample.verdict(); verdict && !health.cluster) {
+    return verdict->fitness != engine::Fitness::kUnfit;
+  }
   return health.serving() && health.service.verdict.fitness != engine::Fitness::kUnfit;
 }
 
@@ -131,7 +139,7 @@ std::string centres_text(const TwoCentres& both, Scope scope) {
     text += fmt::format("  difference in {}\n", difference);
   }
   for (int number = 1; const CentreState& centre : both.centres) {
-    text += fmt::format("\ncentre {}: {}", number++, health_text(centre.health, scope));
+    text += fmt::format("\ncentre {}: {}", number++, centre_text(centre, scope));
   }
   return text;
 }

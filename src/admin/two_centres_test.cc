@@ -66,5 +66,17 @@ TEST(TwoCentres, OneThatIsDegradedCouldTakeOverAndOneThatIsUnfitOrSilentCouldNot
   EXPECT_THAT(text_of({}, other), StartsWith("UNFIT"));
 }
 
+TEST(TwoCentres, OneOfAnotherReleaseIsJudgedByItsFeed) {
+  CentreState old{.sample = fit_centre().sample};
+  old.sample.welcome.value().release.clear();
+  old.sample.ticks[20].verdict = engine::Verdict{engine::Fitness::kFit};
+  EXPECT_THAT(text_of(old, fit_centre()),
+              StartsWith("ATTENTION: either centre could take over, but they differ\n"
+                         "  difference in release: centre 1 runs 0.4.0"));
+  EXPECT_THAT(text_of(old, fit_centre()), HasSubstr("centre 1: its feed says that it is fit"));
+  old.sample.ticks[60].verdict = engine::Verdict{engine::Fitness::kUnfit};
+  EXPECT_THAT(text_of(old, fit_centre()), StartsWith("DEGRADED: centre 1 could not take over"));
+}
+
 }  // namespace
 }  // namespace wam::admin

@@ -25,10 +25,7 @@ std::optional<feed::CentreSample> look_at(const std::filesystem::path& cluster_f
 }  // namespace
 
 OtherCentre judge_other_centre(const feed::CentreSample& own, const feed::CentreSample& other) {
-  OtherCentre judged{.why_silent = other.why_silent};
-  for (const engine::Publication& tick : other.ticks) {
-    judged.verdict = tick.verdict ? tick.verdict : judged.verdict;
-  }
+  OtherCentre judged{.verdict = other.verdict(), .why_silent = other.why_silent};
   if (own.welcome && other.welcome) {
     judged.differences = feed::compare_centres(own, other, {"this centre", "the other"});
   }

@@ -107,6 +107,14 @@ std::string release_of(const cluster::Welcome& welcome) {
 
 }  // namespace
 
+std::optional<engine::Verdict> CentreSample::verdict() const {
+  std::optional<engine::Verdict> latest;
+  for (const engine::Publication& tick : ticks) {
+    latest = tick.verdict ? tick.verdict : latest;
+  }
+  return latest;
+}
+
 CentreSample sample_centre(const net::ClusterFile& file, net::Role role, bool wants_ticks,
                            const std::stop_token& stop) {
   net::Loop loop;

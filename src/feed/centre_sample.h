@@ -19,6 +19,8 @@ struct CentreSample {
   std::optional<cluster::Welcome> welcome;  // None if no node has answered.
   std::vector<engine::Publication> ticks;
   std::string why_silent;  // If there are none.
+
+  [[nodiscard]] std::optional<engine::Verdict> verdict() const;  // The latest in the ticks.
 };
 
 // Ends at the welcome unless it `wants_ticks`. Throws Error if that role's keys cannot be used.
