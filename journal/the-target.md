@@ -15,3 +15,8 @@ once each held 56 million unacknowledged receptions. So its last half measures t
 
 A node got about 2.6 cores. The tunnels between these machines took 0.35, and about a seventh of the time was idle even while load was shed, which is not traced.
 The gate took about a third of the computing threads for the first 30 s. After the attack and the loss, fits took 0.8 core on a survivor.
+
+## Questions for 0.5.0
+
+1. Does 24c1e586 hold the target, and if not, how many 4-core machines does a centre need? Two centres of six and their senders take over 80 cores.
+2. Does one cluster hold `nation` on 3 such machines, `headroom` on 6 and `dense-giant` on 24, with and without the lasting loss of a voter?
