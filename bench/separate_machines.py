@@ -16,6 +16,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.request
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
@@ -23,6 +24,7 @@ import harness
 from local_cluster import LocalCluster, Meter, start, stop
 
 LINGER_S = 8  # For the last acknowledgements.
+METRICS_URL = "http://127.0.0.1:7403/metrics"
 
 
 @dataclass
@@ -81,6 +83,17 @@ def prepare(options: argparse.Namespace) -> None:
         harness.run(kit.wam, "issue", role, "bench", *clusters, "--out", kit.folder / role)
 
 
+def stolen_s() -> float:
+    """The processor time that this machine's host has kept from it, if it is virtual."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def receptions_put_off() -> int:
+    with urllib.request.urlopen(METRICS_URL, timeout=LINGER_S) as answer:
+        counter = re.search(r'"receptions_put_off"} (\d+)', answer.read().decode())
+    return int(counter[1]) if counter else 0
+
+
 def serve(kit: Kit, options: argparse.Namespace, centre: int, name: str) -> None:
     """Runs one node, and prints what it used before the loss and after it."""
     bundle = kit.bundle(f"centre{centre}/bundles/{name}", options.data)
@@ -90,13 +103,14 @@ def serve(kit: Kit, options: argparse.Namespace, centre: int, name: str) -> None
     cluster.groups[name] = node.pid
     time.sleep(max(0, options.start - time.time()))
     for begin_s, end_s in ((0, options.lose_at), (options.lose_at, kit.plan.seconds)):
-        meter = Meter(cluster)
+        meter, stolen_before_s = Meter(cluster), stolen_s()
         while time.time() < options.start + end_s:
             time.sleep(max(0, min(1, options.start + end_s - time.time())))
             meter.sample()
         cores = sum(use.cpu_s for use in meter.use.values()) / (end_s - begin_s)
         memory_mb = sum(use.peak_bytes for use in meter.use.values()) / 1e6
-        print(f"{begin_s} to {end_s} s: {cores:.2f} cores, {memory_mb:.0f} MB")
+        stolen = (stolen_s() - stolen_before_s) / (end_s - begin_s)
+        print(f"{begin_s} to {end_s} s: {cores:.2f} cores, {memory_mb:.0f} MB; {stolen:.2f} stolen")
         if options.host in options.lose.split(","):
             # Frozen first, since a machine that dies closes no connection.
             os.killpg(node.pid, signal.SIGSTOP)
@@ -104,7 +118,10 @@ def serve(kit: Kit, options: argparse.Namespace, centre: int, name: str) -> None
             os.killpg(node.pid, signal.SIGKILL)
             return
     time.sleep(LINGER_S)
-    stop(node)
+    try:
+        print(f"{receptions_put_off()} receptions put off")
+    finally:
+        stop(node)
 
 
 def send(kit: Kit, options: argparse.Namespace) -> None:
@@ -118,7 +135,9 @@ def send(kit: Kit, options: argparse.Namespace) -> None:
         sim.wait(options.start + kit.plan.seconds + LINGER_S - time.time())
     stop(sim)
     used = resource.getrusage(resource.RUSAGE_CHILDREN)
-    print(*log.read_text().splitlines()[-2:], sep="\n")
+    counts = [line for line in log.read_text().splitlines() if "handed over" in line]
+    centres = len(kit.plan.centres)
+    print(*counts[-centres:], sep="\n")
     print(f"{(used.ru_utime + used.ru_stime) / kit.plan.seconds:.2f} cores")
     sys.exit(sim.returncode)
 
