@@ -506,6 +506,23 @@ TEST_F(Joining, AnAircraftThatGotANewNameInAStallDoesNotGoBackToItsOld) {
   EXPECT_EQ(renamings(sky), 1);
 }
 
+TEST(JoiningAlone, NeighboursThatBothCentresWithheldKeepTheirNames) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    TestSky sky(seed, 9);
+    // They cross at 15 s.
+    sky.aircraft.push_back({false, 0, 07000, 2000, -150, -35'000, 100, 0.1});
+    sky.aircraft.push_back({false, 0, 07000, 2000, 150, -35'000, 100, -0.1});
+    sky.run_for(12s);
+    sky.faults[0].doubts = sky.faults[1].doubts = {9, 10};
+    sky.run_for(4s);
+    sky.faults = {};
+    sky.run_for(8s);
+    EXPECT_EQ(renamings(sky), 0);
+    expect_promises(sky);
+  }
+}
+
 TEST_F(Joining, TwoAircraftOnOneAddressKeepTheirNames) {
   const std::size_t first = add(true, 9000);
   const std::size_t second = add(true, 14'000);

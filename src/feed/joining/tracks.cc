@@ -213,9 +213,11 @@ std::vector<Tracks::Key> Tracks::around(const Cell& cell) const {
 }
 
 // Among the tracks that this centre does not follow, the one that the other last had there.
+// It must be far likelier than the partner that `own` has, which may only have been withheld.
 std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::Report& report,
-                                              const View& view) const {
+                                              const Track& own) const {
   const CentreIndex other = other_than(centre);
+  const View& view = *own.views[centre];
   std::vector<Key> keys;
   if (is_mode_ac(view.target)) {
     keys = around(cell_of(view));
@@ -229,6 +231,9 @@ std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::
   }
   std::optional<Key> best;
   double best_odds = kOneAircraftLogOdds;
+  if (const std::optional<View>& present = own.views[other]; present && !present->ended) {
+    best_odds += std::max(0.0, log_odds(report, view, *present));
+  }
   for (const Key key : keys) {
     const Track& track = memory_.tracks.at(key);
     const std::optional<View>& theirs = track.views[other];
@@ -276,7 +281,7 @@ Track& Tracks::follow(CentreIndex centre, const Centre& from, const engine::Repo
   Key key = entry->second;
   memory_.tracks[key].views[centre] = view;
   if (!is_followed(memory_.tracks[key], other)) {
-    if (const std::optional<Key> partner = partner_of(centre, report, view)) {
+    if (const std::optional<Key> partner = partner_of(centre, report, memory_.tracks[key])) {
       key = merge(key, *partner, centre);
     }
   }

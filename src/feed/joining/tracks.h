@@ -125,7 +125,7 @@ class Tracks {
   [[nodiscard]] bool is_over(const Track& track) const;
   [[nodiscard]] std::vector<Key> around(const Cell& cell) const;
   [[nodiscard]] std::optional<Key> partner_of(CentreIndex centre, const engine::Report& report,
-                                              const View& view) const;
+                                              const Track& own) const;
   [[nodiscard]] std::vector<Key> rivals_of(const Track& track, CentreIndex centre) const;
   void end(Track& track);
   Key merge(Key first, Key second, CentreIndex centre_of_first);
