@@ -58,6 +58,16 @@ The centre that was away had caught up 209 s after its return. Each export then 
 In the first run with halves one Mode S address was never shown, and in the second none ([the cause](joined-feed.md#what-may-be-filled)). With times apart the worst 5 s was 97.99 and 98.81% before [slots were paired](joined-feed.md#two-grids-of-slots), though with six nodes.
 The benchmark has since gained a column for the machine's own longest stall.
 
+## Six nodes at the peak, on cores of their own
+
+**At about 53231f74.** These were written down some hours later, without their logs or seeds. Each was one run.
+
+| run | result |
+|---|---|
+| An upgrade from 0.4.0, one centre at a time | No gap. The worst 5 s were 99.86%, and the oldest report 447 ms. |
+| `bench/cold_upgrade.py` on an aged cluster of 0.4.0 | Sound. |
+| All 30 pairs, `--in-turn` | The worst 5 s were 99.71%, against 99.82% with no fault. The oldest report was **802 ms**. Five Mode A/C ids changed. |
+
 ## The guide
 
 The blocks of `docs/centres.md` were run as written, after those of the operations guide, with six nodes, an agent and a feed. Each machine was a folder, and a script in place of systemd ran the units' own command lines, as root.
