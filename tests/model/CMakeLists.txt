@@ -1,4 +1,4 @@
-# model_test(NAME [lease] holds|breaks NODES CUTS EPOCHS [DEFINITION...]); docs/consensus.md has larger ones.
+# model_test(NAME [lease] holds|breaks NODES CUTS EPOCHS [DEFINITION...]); journal/earlier-figures.md has larger ones.
 function(model_test name)
   add_test(NAME Model.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${ARGN})
 endfunction()
