@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, what failed, and the
 choice. Figures here are as they were measured at the time; the current ones are in `docs/`.
 
-[`bugs/`](bugs) has one file for each bug that was found in 0.3.0 or since. [Missed targets](misses.md) lists what 0.3.0 set out to reach and did not.
+[`bugs/`](bugs) has one file for each bug that was found in 0.3.0 or since. [Missed targets](misses.md) lists what 0.5.0 set out to reach and did not, and [an older list](misses-0.3.0.md) does so for 0.3.0.
 
 ## The engine
 
@@ -48,6 +48,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Judging codes by all the replies from a track's place](replies-from-one-place.md)
 - [Stations that did not hear the reply](sure-receptions.md)
 - [Height in a storm](height-in-a-storm.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [What the second generator's horizontal errors are made of](error-budget.md)
 
 ## The cluster
@@ -123,6 +124,10 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [The allocator](allocator.md)
 - [The baseline, and the first release against it](baseline.md)
 - [Speed, release by release](speed-by-release.md)
+- [The roofline of 0.5.0](roofline.md)
+- [Two running copies and a standby](standbys.md)
+- [Checkpoints that stay with the units](large-checkpoints.md)
+- [What each command costs](command-times.md)
 
 ## Operating
 
