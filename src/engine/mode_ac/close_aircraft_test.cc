@@ -1,6 +1,5 @@
 // Aircraft so close that their replies merge at the stations.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/contains.h"
@@ -117,14 +116,15 @@ TEST(CloseAircraft, APairAtOneLevelKeepsItsAltitude) {
 }
 
 // 17,900 and 17,700 ft read as 17,600 ft together, and one aircraft can descend so far in a turn of
-// the radar. See journal/bugs/wrong-mode-ac-codes.md.
-TEST(KnownBug, TheSumOfTwoAltitudesPassesForADescentUnderASlowRadar) {
+// the radar.
+TEST(CloseAircraft, TheSumOfTwoAltitudesDoesNotPassForADescentUnderASlowRadar) {
   OldAircraft wingman = at_level(17'700);
   wingman.answers = [](WallTime asked) { return asked > kStart + 15s; };
   Sky sky = sky_of({at_level(17'900), wingman}, 4s);
   const std::vector<Report> reports = publish(sky, kLength).reports;
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(std::ranges::count(reports, 17'600, &Report::pressure_alt_ft), 0), "17");
+  EXPECT_GT(std::ranges::count(reports, 17'900, &Report::pressure_alt_ft), 0);
+  EXPECT_GT(reports.back().time, kStart + 25s);
+  EXPECT_EQ(std::ranges::count(reports, 17'600, &Report::pressure_alt_ft), 0);
 }
 
 TEST(CloseAircraft, OneStationThatHearsTheLeaderFarLouderIsEnough) {

@@ -1,6 +1,7 @@
 #include "engine/mode_ac/tracking/altitude_bounds.h"
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <utility>
 
@@ -12,12 +13,35 @@ constexpr int kTellingReceptions = 3;
 
 }  // namespace
 
+bool is_sum_of_levels(Code code, Code altitude) {
+  const std::optional<std::int32_t> feet = gillham_altitude_ft(altitude);
+  return feet && std::ranges::any_of(std::array{-4, -3, -2, 2, 3, 4}, [&](int steps) {
+           return code == (altitude | gillham_code(*feet + steps * gillham::kStepFt).value_or(0));
+         });
+}
+
 // A filter's rate is unknown in just the steepest climbs.
 void AltitudeBounds::note_climb(std::int32_t read_ft, WallTime time) {
   constexpr Duration kSpan = 2s;
   if (time - since_ >= kSpan) {
     seen_ft_per_s_ = static_cast<float>(std::abs(read_ft - std::exchange(since_ft_, read_ft)) /
                                         to_seconds(time - std::exchange(since_, time)));
+  }
+}
+
+// A wingman that nobody tracks adds its pulses at every station, for as long as it stays. So a code
+// that skips a step, and only gains pulses, does not show that the aircraft has left its level. No
+// cruising level is such a sum.
+void AltitudeBounds::allow_for_wingman(bool is_clean) {
+  const std::int32_t read_ft = last_read_ft().value_or(0);
+  const std::int32_t clean_ft = gillham_altitude_ft(clean_).value_or(read_ft);
+  if (std::abs(read_ft - clean_ft) > gillham::kStepFt && is_sum_of_levels(code_, clean_)) {
+    lowest_ft_ = std::min(lowest_ft_, clean_ft);
+    highest_ft_ = std::max(highest_ft_, clean_ft);
+  } else if (is_clean) {
+    clean_ = code_;
+  } else if (!holds(code_, clean_)) {
+    clean_ = 0;
   }
 }
 
@@ -42,6 +66,7 @@ void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_p
   const Code last = std::exchange(code_, reading.code);
   lowest_ft_ = highest_ft_ = read_ft;
   const bool is_clean = reading.legible() && receptions >= kTellingReceptions;
+  allow_for_wingman(is_clean);
   if (is_clean && reading.overlaps.empty()) {
     return;
   }

@@ -11,6 +11,9 @@
 
 namespace wam::engine {
 
+// Whether `code` is what `altitude` reads as when a wingman's, 200 to 400 ft away, falls on it.
+[[nodiscard]] bool is_sum_of_levels(Code code, Code altitude);
+
 class AltitudeBounds {
  public:
   // `reading` is believed to be its altitude. `ft_per_s` is the fastest that it may climb or
@@ -30,11 +33,12 @@ class AltitudeBounds {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.time_, self.code_, self.receptions_, self.lowest_ft_, self.highest_ft_,
-                    self.support_, self.since_, self.since_ft_, self.seen_ft_per_s_);
+                    self.support_, self.since_, self.since_ft_, self.seen_ft_per_s_, self.clean_);
   }
 
  private:
   void note_climb(std::int32_t read_ft, WallTime time);
+  void allow_for_wingman(bool is_clean);
   [[nodiscard]] double farthest_ft(std::int32_t from_ft, WallTime time, double ft_per_s) const;
 
   WallTime time_;
@@ -47,6 +51,7 @@ class AltitudeBounds {
   float seen_ft_per_s_ = 0;
   WallTime since_;
   std::int32_t since_ft_ = 0;
+  Code clean_ = 0;  // The last that was read clearly and is no sum, while all since have held it.
 };
 
 }  // namespace wam::engine

@@ -55,5 +55,34 @@ TEST(AltitudeBounds, ACleanReadingMayHaveANeighboursPulse) {
   EXPECT_FALSE(bounds.safe_ft(23'400, kStart + 2s, kUsualFtPerS));
 }
 
+// Every pair of levels 200 to 400 ft apart, either of which the track may have had.
+TEST(AltitudeBounds, NoSumWithAWingmansLevelIsStatedOver100FeetOffHoweverLongItLasts) {
+  for (std::int32_t feet = 0; feet <= 50'000; feet += 100) {
+    for (const std::int32_t apart_ft : {-400, -300, -200, 200, 300, 400}) {
+      const std::optional<std::int32_t> sum_ft = gillham_altitude_ft(
+          static_cast<Code>(gillham_code(feet).value() | gillham_code(feet + apart_ft).value()));
+      AltitudeBounds bounds;
+      bounds.hear(read_by(8, feet), kStart, kUsualFtPerS);
+      for (Duration since = 4s; sum_ft && since < 60s; since += 4s) {
+        bounds.hear(read_by(8, *sum_ft), kStart + since, kUsualFtPerS);
+        ASSERT_NEAR(bounds.safe_ft(*sum_ft, kStart + since, kUsualFtPerS).value_or(feet), feet, 100)
+            << apart_ft;
+      }
+    }
+  }
+}
+
+TEST(AltitudeBounds, ADescentIsStatedAgainAtItsNextLevelAndAtEveryCruisingLevel) {
+  for (std::int32_t feet = 0; feet <= 50'000; feet += 500) {
+    for (std::int32_t step_ft = -400; step_ft <= 400; step_ft += 100) {
+      AltitudeBounds bounds;
+      for (int pass = -2; pass <= 0; ++pass) {
+        bounds.hear(read_by(8, feet + pass * step_ft), kStart + pass * 4s, kUsualFtPerS);
+      }
+      ASSERT_EQ(bounds.safe_ft(feet, kStart, kUsualFtPerS), feet) << step_ft;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace wam::engine

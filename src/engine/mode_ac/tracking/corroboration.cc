@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "engine/mode_ac/degarbling/search_gate.h"
+#include "engine/mode_ac/tracking/altitude_bounds.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -51,15 +52,6 @@ bool may_be_garbled_level(Code code, const OwnCodes& own) {
   return feet && std::ranges::any_of(std::array{-1, 0, 1}, [&](int steps) {
            return holds(code,
                         gillham_code(*feet + steps * gillham::kStepFt).value_or(kCodeCount - 1));
-         });
-}
-
-// Of its own altitude and a wingman's.
-bool is_sum_of_levels(Code code, const OwnCodes& own) {
-  const std::optional<std::int32_t> feet = gillham_altitude_ft(own.altitude.value_or(0));
-  return feet && std::ranges::any_of(std::array{-4, -3, -2, 2, 3, 4}, [&](int steps) {
-           return code == (own.altitude.value_or(0) |
-                           gillham_code(*feet + steps * gillham::kStepFt).value_or(0));
          });
 }
 
@@ -134,7 +126,8 @@ void Corroboration::note_clean(const CodeReading& reading, WallTime time, const 
     read.clean_again = since > kBeamPass && since < kQuickestTurn ? time : read.clean_again;
     const bool is_part = steps_apart(reading.code, own.altitude) &&
                          is_part_of(own.altitude.value_or(0), reading.code);
-    if (reading.code != own.squawk && (is_part || is_sum_of_levels(reading.code, own))) {
+    if (reading.code != own.squawk &&
+        (is_part || is_sum_of_levels(reading.code, own.altitude.value_or(0)))) {
       level_doubted_until_ = time + kPartLasts;
     }
   }
