@@ -135,6 +135,7 @@ interface StationHealth extends StationFigures {
 interface BeaconHealth {
   address: string;
   verdict: string;
+  usable?: boolean; // Only in a recorded moment.
   since_ms: number;
   heard_by: number[];
   survey_error: SurveyError | null;

@@ -51,15 +51,17 @@ void replay(const ReplayArguments& arguments) {
     recording::read_published(history, arguments.history.times, sink);
     spdlog::info("{} reports, as published", reports);
   } else {
-    const auto receptions =
+    const auto [in_range, leading_up] =
         recording::replay(history, arguments.history.times, arguments.threads,
                           [&](const auto& settings, const engine::Publication& publication) {
                             stored.check(publication);
                             sink(settings, publication);
                           });
-    spdlog::info("{} reports from {} receptions in {:.2f} s: {:.0f} receptions/s", reports,
-                 receptions, progress.seconds(),
-                 static_cast<double>(receptions) / progress.seconds());
+    spdlog::info(
+        "{} reports from {} receptions, after {} that led up to them, in {:.2f} s: {:.0f} "
+        "receptions/s",
+        reports, in_range, leading_up, progress.seconds(),
+        static_cast<double>(in_range + leading_up) / progress.seconds());
   }
   writer->finish();
   if (const auto difference = stored.difference()) {

@@ -17,6 +17,7 @@ constexpr std::size_t kMostReels = 4;  // Two who play at once, each with the ne
 constexpr Duration kReelLasts = 1min;  // Repair may fill a hole, and retention make one.
 constexpr Duration kStoredWithin = 2s;
 constexpr Duration kVerdictLasts = 2500ms;
+constexpr Duration kStop = 1s;  // After so long with no tick, a feed says NOGO.
 
 Reel read_reel(const std::filesystem::path& data, Reel reel) {
   constexpr int kLowestPriority = 19;  // On Linux it is the thread's own.
@@ -41,10 +42,12 @@ Reel read_reel(const std::filesystem::path& data, Reel reel) {
 
 RecordedMoment moment_of(const Reel& reel, WallTime time) {
   RecordedMoment moment{time};
+  int recent_ticks = 0;
   for (const auto& [settings, publication] : reel.ticks) {
     if (publication.tick.time > time) {
       break;
     }
+    recent_ticks += time - publication.tick.time < kStop ? 1 : 0;
     for (const engine::Report& report : publication.reports) {
       if (time - report.time <= RecordedMoment::kMemory) {
         moment.aircraft.on_report(report);
@@ -59,7 +62,8 @@ RecordedMoment moment_of(const Reel& reel, WallTime time) {
       moment.verdict = publication.verdict;
     }
   }
-  if (!moment.settings) {
+  // A lone tick was proposed amid a stop, and published only after it.
+  if (!moment.settings || recent_ticks < 2) {
     return {.time = time,
             .why_empty = "This node has nothing that was published then. " + reel.failure};
   }

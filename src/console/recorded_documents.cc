@@ -24,9 +24,11 @@ json::object health_of(const Network& network, const engine::NetworkCondition& c
   }
   json::array beacons;
   for (const Beacon& beacon : network.beacons) {
+    const std::string_view state =
+        state_of(beacon.enabled, false, contains(condition.unusable_beacons, beacon.address));
     beacons.push_back({{"address", feed::target_name({.id = beacon.address})},
-                       {"verdict", state_of(beacon.enabled, false,
-                                            contains(condition.unusable_beacons, beacon.address))},
+                       {"verdict", state},
+                       {"usable", state == "usable"},
                        {"heard_by", json::array()}});
   }
   return {{"network_key", key_of(network)},

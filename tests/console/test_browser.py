@@ -297,6 +297,7 @@ class Visit(unittest.TestCase):
         self.look_back_to(early)
         self.page.await_text("#summary", "recorded it")
         self.page.await_text("#panel tr:nth-child(2)", "usable")
+        self.assertIn("Beacons out of use: 0.", self.page.text("#panel"))
         self.page.click("nav a[href='#aircraft']")
         self.page.await_text("#panel tr:nth-child(2)", "EMERGENCY")
         self.page.click("#panel a")

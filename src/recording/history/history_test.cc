@@ -130,6 +130,52 @@ TEST_F(Folders, ReplayStartsAtTheNearestCheckpoint) {
   EXPECT_THAT([&] { replayed(open()); }, ThrowsMessage<Error>(HasSubstr("ticks 1 to 40")));
 }
 
+TEST_F(Folders, ReplayCountsTheReceptionsOfItsRangeApartFromThoseThatLeadUpToIt) {
+  store("n1", cuts);
+  store_checkpoint("n1", cuts[49]);
+  History history = open();
+  const auto counted = replay(history, {at(60), at(80)}, 2, [](const auto&, const auto&) {});
+  EXPECT_EQ(counted.in_range, receptions_of(60, 79).size());
+  EXPECT_EQ(counted.leading_up, receptions_of(51, 59).size());
+}
+
+TEST_F(Folders, StoredReportsWithNoCheckpointBeforeThemHaveTheNetworkOfTheirTime) {
+  constexpr TickNumber kFirstEdit = 2 * kSpanTicks + 100;
+  constexpr TickNumber kSecondEdit = 5 * kSpanTicks;
+  cuts = sample::chain(1);
+  Settings settings;
+  while (cuts.size() < kSecondEdit + 10) {
+    Cut& cut = cuts.emplace_back(sample::cut_after(&cuts.back()));
+    if (cut.tick.number == kFirstEdit || cut.tick.number == kSecondEdit) {
+      settings.since = cut.position();
+      ++settings.network.revision;
+      settings.log.changes.push_back({.time = cut.tick.time - 3s});
+      cut.settings = settings;
+    }
+  }
+  store("n1", cuts);
+  Recording(disk, "n1").save_settings(settings);
+  const auto edits_by = [&](TickNumber tick) {
+    History history = open({"n1"});
+    std::uint32_t revision = 0;
+    read_published(history, {at(tick), at(tick + 1)},
+                   [&](const auto& then, const auto&) { revision = then->network.revision; });
+    return revision - Network{}.revision;
+  };
+  for (const TickNumber tick : {TickNumber{1}, TickNumber{2}, kFirstEdit - 1}) {
+    EXPECT_EQ(edits_by(tick), 0) << tick;
+  }
+  for (const TickNumber tick : {kFirstEdit, kFirstEdit + 1, kSecondEdit - 1}) {
+    EXPECT_EQ(edits_by(tick), 1) << tick;
+  }
+  EXPECT_EQ(edits_by(kSecondEdit + 1), 2);
+  EXPECT_EQ(notes, "");
+
+  Recording(disk, "n1").delete_below({3 * kSpanTicks, 3 * kSpanTicks});
+  EXPECT_EQ(edits_by(kSecondEdit - 1), 2);
+  EXPECT_THAT(notes, HasSubstr("so those of tick 20480 stand in"));
+}
+
 TEST_F(Folders, WhatRetentionLeavesReplaysAndWhatItTookIsNamed) {
   cuts = sample::chain(kSpanTicks + 50);
   store("n1", cuts);

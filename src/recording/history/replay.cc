@@ -77,34 +77,73 @@ std::optional<TickNumber> switch_after_warm_up(History& history, TickRange range
   return std::nullopt;
 }
 
-// Those in force just before `first`, as far as can be told.
-std::shared_ptr<const Settings> settings_before(History& history, TickNumber first) {
-  const std::vector<TickNumber> ticks = history.checkpoint_ticks(0, first - 1);
-  for (const TickNumber tick : std::views::reverse(ticks)) {
-    if (std::optional<Checkpoint> checkpoint = history.checkpoint(tick)) {
-      for (Cut& cut : history.available_cuts(tick + 1, first - 1)) {
-        if (cut.settings) {
-          checkpoint->settings = std::move(*cut.settings);
-        }
-      }
-      return std::make_shared<const Settings>(std::move(checkpoint->settings));
+std::optional<Settings> last_settings_in(History& history, TickNumber first, TickNumber last) {
+  std::vector<Cut> cuts = history.available_cuts(first, last);
+  for (Cut& cut : std::views::reverse(cuts)) {
+    if (cut.settings) {
+      return std::move(cut.settings);
     }
   }
-  return std::make_shared<const Settings>(history.newest_settings());
+  return std::nullopt;
+}
+
+// Cuts may outlast checkpoints by weeks, which is too many to search. The log of changes says where
+// to look, though only by a node's wall clock.
+std::optional<Settings> settings_from_cuts(History& history, TickNumber first) {
+  const auto span_before = [](TickNumber tick) { return tick - std::min(tick - 1, kSpanTicks); };
+  const std::vector<Cut> earlier = history.available_cuts(span_before(first), span_before(first));
+  std::optional<Settings> found = last_settings_in(history, span_before(first), first - 1);
+  if (found || earlier.empty()) {
+    return found;
+  }
+  WallTime changed;
+  for (const Change& change : history.newest_settings().log.changes) {
+    changed = change.time < earlier.front().tick.time ? change.time : changed;
+  }
+  const TickNumber near = history.last_tick_before(changed) + 1;
+  return last_settings_in(history, span_before(near), std::min(near + kSpanTicks, first - 1));
+}
+
+Settings oldest_settings_from(History& history, TickNumber first) {
+  for (const TickNumber tick : history.checkpoint_ticks(first, history.head().tick.number)) {
+    if (std::optional<Checkpoint> checkpoint = history.checkpoint(tick)) {
+      return std::move(checkpoint->settings);
+    }
+  }
+  return history.newest_settings();
+}
+
+// Those in force just before `first`, unless its own cut replaces them.
+Settings settings_before(History& history, TickNumber first) {
+  if (std::optional<Checkpoint> checkpoint = checkpoint_before(history, first)) {
+    return last_settings_in(history, checkpoint->tick.number + 1, first - 1)
+        .value_or(checkpoint->settings);
+  }
+  Settings later = oldest_settings_from(history, first);
+  if (later.since.tick <= first || last_settings_in(history, first, first)) {
+    return later;
+  }
+  if (std::optional<Settings> found = settings_from_cuts(history, first)) {
+    return std::move(*found);
+  }
+  history.notify(fmt::format(
+      "the settings and network description of tick {} are not here, so those of tick {} stand in",
+      first, later.since.tick));
+  return later;
 }
 
 // Turns cuts into the pipeline's orders. The pipeline takes orders and gives results on different
 // threads.
 class Orders {
  public:
-  Orders(History& history, TickRange range, const std::optional<Checkpoint>& start,
-         std::uint32_t version)
+  Orders(History& history, const StartingPoint& start, TickRange shown, std::uint32_t version)
       : history_(history),
-        cuts_(history, range),
-        skips_(history.skips_in(range)),
+        cuts_(history, {start.first, shown.last}),
+        skips_(history.skips_in({start.first, shown.last})),
+        first_shown_(shown.first),
         version_(version) {
-    if (start) {
-      change_settings(0, start->settings);
+    if (start.checkpoint) {
+      change_settings(0, start.checkpoint->settings);
     }
   }
 
@@ -141,7 +180,7 @@ class Orders {
     return settings_.erase(settings_.begin(), std::prev(settings_.upper_bound(tick)))->second;
   }
 
-  std::uint64_t receptions() const { return receptions_; }
+  ReplayedReceptions receptions() const { return {in_range_, leading_up_}; }
 
  private:
   void add_traffic(FoundBlocks found, TickOrder& order) {
@@ -149,7 +188,8 @@ class Orders {
     for (const FoundBlock& block : found.blocks) {
       order.receptions += block.about_how_many();
     }
-    order.deal = [this, blocks = std::move(found.blocks)](engine::TickInput& input) mutable {
+    auto& count = order.tick.number < first_shown_ ? leading_up_ : in_range_;
+    order.deal = [&count, blocks = std::move(found.blocks)](engine::TickInput& input) mutable {
       for (FoundBlock& block : blocks) {
         const SharedBytes bytes = block.take();
         const BlockDealer dealer(bytes ? ByteView(*bytes) : ByteView{});
@@ -159,7 +199,7 @@ class Orders {
               "another order, to take another copy",
               block.id.source, block.id.number);
         }
-        receptions_ += dealer.receptions();
+        count += dealer.receptions();
       }
     };
   }
@@ -174,10 +214,12 @@ class Orders {
   History& history_;
   CutReader cuts_;
   std::vector<Skip> skips_;
+  TickNumber first_shown_;
   std::uint32_t version_;
   std::shared_ptr<const Network> network_;
   std::size_t strand_ = 0;
-  std::atomic<std::uint64_t> receptions_ = 0;
+  std::atomic<std::uint64_t> in_range_ = 0;
+  std::atomic<std::uint64_t> leading_up_ = 0;
   std::mutex mutex_;
   std::map<TickNumber, std::shared_ptr<const Settings>> settings_;
 };
@@ -240,11 +282,11 @@ StartingPoint starting_point(History& history, TickRange& range, bool open_start
 namespace {
 
 template <class Sink>
-std::uint64_t recompute_part(History& history, TickRange shown, bool open_start, int threads,
-                             std::uint32_t engine_version, const Sink& sink) {
+ReplayedReceptions recompute_part(History& history, TickRange shown, bool open_start, int threads,
+                                  std::uint32_t engine_version, const Sink& sink) {
   StartingPoint start = starting_point(history, shown, open_start);
   if (shown.empty()) {
-    return 0;
+    return {};
   }
   require_engine(history, shown, engine_version);
   if (start.checkpoint) {
@@ -257,7 +299,7 @@ std::uint64_t recompute_part(History& history, TickRange shown, bool open_start,
                 start.first - 1);
   }
 
-  Orders orders(history, {start.first, shown.last}, start.checkpoint, engine_version);
+  Orders orders(history, start, shown, engine_version);
   const auto pass_on = [&](const TickResult& result) {
     const TickNumber tick = result.publication.tick.number;
     if (tick >= shown.first) {
@@ -272,19 +314,21 @@ std::uint64_t recompute_part(History& history, TickRange shown, bool open_start,
 }
 
 template <class Sink>
-std::uint64_t recompute(History& history, const TimeRange& times, int threads,
-                        std::uint32_t engine_version, const Sink& sink) {
-  std::uint64_t receptions = 0;
+ReplayedReceptions recompute(History& history, const TimeRange& times, int threads,
+                             std::uint32_t engine_version, const Sink& sink) {
+  ReplayedReceptions receptions;
   for (const TickRange part : history.parts_of(times, &Floors::receptions)) {
-    receptions += recompute_part(history, part, !times.from, threads, engine_version, sink);
+    const auto more = recompute_part(history, part, !times.from, threads, engine_version, sink);
+    receptions.in_range += more.in_range;
+    receptions.leading_up += more.leading_up;
   }
   return receptions;
 }
 
 }  // namespace
 
-std::uint64_t replay(History& history, const TimeRange& times, int threads, const ReplaySink& sink,
-                     std::uint32_t engine_version) {
+ReplayedReceptions replay(History& history, const TimeRange& times, int threads,
+                          const ReplaySink& sink, std::uint32_t engine_version) {
   return recompute(
       history, times, threads, engine_version,
       [&](const auto& settings, const TickResult& result) { sink(settings, result.publication); });
@@ -306,7 +350,7 @@ namespace {
 
 void read_published_part(History& history, TickRange range, const ReplaySink& sink) {
   constexpr TickNumber kBatchTicks = 256;
-  auto settings = settings_before(history, range.first);
+  auto settings = std::make_shared<const Settings>(settings_before(history, range.first));
   for (TickNumber tick = range.first; tick <= range.last;) {
     const TickNumber last = std::min(range.last, tick + kBatchTicks - 1);
     const std::vector<Cut> cuts = history.available_cuts(tick, last);

@@ -15,11 +15,18 @@ struct TickResult;
 using ReplaySink =
     std::function<void(const std::shared_ptr<const Settings>&, const engine::Publication&)>;
 
-// Starts from the nearest checkpoint, and returns how many receptions it read. Throws Error before
+// As they were saved, so with backlog and repeats.
+struct ReplayedReceptions {
+  std::uint64_t in_range = 0;
+  std::uint64_t leading_up = 0;  // From where the engine started.
+};
+
+// Starts from the nearest checkpoint. Throws Error before
 // the first tick if a cut is missing or is for another version of the engine. 0 threads is one per
 // core. Tests of upgrades pose as another `engine_version`.
-std::uint64_t replay(History& history, const TimeRange& times, int threads, const ReplaySink& sink,
-                     std::uint32_t engine_version = engine::kEngineVersion);
+ReplayedReceptions replay(History& history, const TimeRange& times, int threads,
+                          const ReplaySink& sink,
+                          std::uint32_t engine_version = engine::kEngineVersion);
 
 void replay_ticks(History& history, TickRange range,
                   const std::function<void(const engine::Publication&)>& sink);
@@ -28,8 +35,8 @@ void replay_ticks(History& history, TickRange range,
 void replay_stages(History& history, const TimeRange& times, int threads,
                    const std::function<void(const TickResult&)>& sink);
 
-// Works on the recording of any version of the engine. Where cuts and checkpoints have expired, the
-// newest settings stand in for those of the time.
+// Works on the recording of any version of the engine. Where the cut with the settings of the time
+// has expired, later ones stand in, with a notice.
 void read_published(History& history, const TimeRange& times, const ReplaySink& sink);
 
 // The tick at which stored reports go on, if `first` lacks them because the old engine's publishers
