@@ -45,4 +45,42 @@ Points above the scorer, in one minute from a cold start:
 A wide search takes a neighbour's replies for the target's, so the figure now errs low in a crowd. On new seeds: 0.36 in 150 s of `ordinary-day` (7305), -0.33 in `corridor-all` (7304), and -0.02 at `peak` (7306).
 A first minute of the ordinary day still misses the aim.
 
+## Seven new seeds
+
+With the engine of 6236e080, for 60 s from a cold start:
+
+| run | assessed | scored | above | Mode S alone | Mode A/C alone |
+|---|---|---|---|---|---|
+| `ordinary-day` 27101 | 99.10% | 98.33% | **0.76** | 0.00 | 5.6 |
+| 27102 | 98.97% | 98.45% | **0.52** | -0.04 | 4.1 |
+| 27103 | 99.10% | 98.53% | **0.57** | -0.03 | 4.6 |
+| 27104 | 98.75% | 98.20% | **0.55** | -0.05 | 4.6 |
+| 27105 | 99.06% | 98.69% | 0.37 | 0.01 | 2.6 |
+| `peak` 27106 | 99.93% | 99.93% | 0.00 | 0.00 | 0.0 |
+| `corridor-half` 27107 | 99.89% | 99.92% | -0.03 | 0.00 | -0.3 |
+
+A longer run, 240 s of `ordinary-day` (27108), is 0.41 above. So the first miss was no bad luck, and the start is only part of it.
+
+Each Mode A/C interval that the scorer missed in the five ordinary days was then sought among the assessment's. A report counted as an aircraft's if it lay within 60 m and 150 ft.
+
+| the interval lay | missed | not seen by the assessment |
+|---|---|---|
+| in an aircraft that had no report | 984 | 984 |
+| between its reports | 728 | 334 |
+| before its first | 1,039 | 415 |
+| after its last | 41 | 25 |
+
+The longest runs in the second row are wingmen, who only seem to have reports because their leader's lie so near. So up to three quarters of the gap is aircraft with no track of their own.
+The rest is beyond the search of 30 s along a line, and widening that was tried above.
+
+**Not mended.** To find an aircraft that the engine never found takes a second Mode A/C tracker, and a better one, or it would count garbling as aircraft. A correction fitted to these runs would
+be no evidence. The summary now gives Mode S apart, and says that its Mode A/C figure is of those that had a track.
+
+## Time
+
+An hour of the peak should take under a minute. Ten minutes (seed 7307) took 18 to 23 s on four shared cores, which makes about 2 minutes. One minute (27106) now took 2.7 to 3.1 s, and 4.7 to 5.0 s of CPU, on six cores of a
+machine with a load of 60. No whole hour was run, nor any on an idle machine, and nothing was tried for speed.
+
+## Open
+
 On free counters, 8% of sound ADS-B is refuted too. That is not traced.

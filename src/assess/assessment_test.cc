@@ -2,6 +2,7 @@
 #include "assess/assessment.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <tbb/task_arena.h>
 #include <boost/json.hpp>
 
@@ -111,6 +112,18 @@ TEST_F(Assess, AlsoWhereModeAcTracksBeginLateAndEndEarly) {
   });
   ASSERT_LT(scored, 96);
   EXPECT_NEAR(number(figures(), "/delivered_pct"), scored, (100 - scored) / 4);
+}
+
+using KnownBug = Assess;
+
+TEST_F(KnownBug, ModeAcAircraftThatHadNoTrackAreMissingFromAnAssessment) {
+  fly(40);
+  const double scored = record(
+      {}, [](const engine::Report& one) { return one.target.kind == engine::TargetKind::kModeS; });
+  const json::value found = figures();
+  ASSERT_LT(scored, 96);
+  ASSERT_THAT(tables_of(found), testing::ContainsRegex("Mode A/C that had a track, % +-"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(number(found, "/delivered_pct"), scored, 0.5), "scored");
 }
 
 TEST_F(Assess, AlsoWhereClocksAreFreeCounters) {

@@ -50,7 +50,9 @@ Section summary(const json::value& figures) {
                    {"Outages", std::to_string(figures.at("outages").as_array().size())},
                    {"Time with a degraded verdict, %", text("degraded_pct")},
                    {"Due intervals", text("due_intervals")},
-                   {"Delivered, %", text("delivered_pct")}}};
+                   {"Delivered, %", text("delivered_pct")},
+                   {"Delivered of Mode S, %", text("delivered_mode_s_pct")},
+                   {"Delivered of Mode A/C that had a track, %", text("delivered_mode_ac_pct")}}};
   for (const json::value& span : figures.at("unrecorded").as_array()) {
     section.note += fmt::format(" NOT RECORDED, and so not judged: {} to {}.",
                                 text_of(span.at("from")), text_of(span.at("to")));
