@@ -31,3 +31,27 @@ through five restarts of nodes, one of them on an emptied disk. Of its 5,428 lin
   switches engines.
 - The full disks were three 1 GiB memory file systems on one machine.
 - No real receiver, and no browser with the imported certificate: `curl` stood in for it.
+
+## From a surveyor's sheet to an acceptance report
+
+The guide was followed again for 0.5.0, by a model, on one machine. The sheets were made up: 16 sites, 4 beacons and 2 airports at the Strait of Gibraltar, with a title row, semicolons, decimal commas,
+degrees, minutes and seconds, and heights above sea level. They loaded unedited. Steps 2 to 8 followed, and then the guide's sections on a full disk, a bad station, an incident and replacing a machine. Two nodes were paused for 7 s on the way.
+The assessment's page and the console, with its login, coverage and playback, were looked at in headless Chromium.
+
+Every command worked, and the assessment found the pause. Seven bad inputs, to the survey, the terrain and the assessment, each got an error that named its place. These were wrong:
+
+| what showed | cause | change |
+|---|---|---|
+| Playback showed a station as disabled 24 s before it was. The assessment gave 70% availability to one that was added later and never heard. | With no checkpoint before a range, the newest settings stood in. That is so at the start of history, and wherever reports outlast receptions. | The log of changes says where to find them in the cuts: `Folders.StoredReportsWithNoCheckpoint…`. If that cut has expired too, commands warn. |
+| Playback said "Fit" 3 s into the pause. | A verdict was shown for 2.5 s after its tick, and one tick that was proposed amid the pause carries "fit". | A moment needs two ticks in the second before: `RecordedStop.IsNotShownAsFit…`. |
+| Playback called every beacon out of use. | The page did not know the recorded word for a sound one. | `RecordedStop.SaysWhichBeacons…`. |
+| Replay said "729 reports from 249,587 receptions", where export had 94,626. | The count was exact, but took in all since the checkpoint. | It gives the two apart: `Folders.ReplayCounts…`. |
+| Step 8 gave an availability of 85% to a service that had not failed. | The wait for the first station is an outage. | The step gives `--from`. |
+| Step 2 said to add `--network survey` if the sites were "in that folder", having named only `network`. | | Rewritten. |
+| The map grew from 33,165 to 33,565 km² when a central station was disabled. | The model has eight stations hear, so a further one takes its place, with a better geometry. | The guide points to the station's risks instead. The model is unchanged. |
+| `wam console-login --help` said that nodes read the file only at their start. | Stale. | Corrected. Every option of every command's `--help` is named in the manual. |
+
+That lone tick still has its "fit" in the recording, so the unfit verdict after it dates from that tick and not from the stop. The assessment goes by the ticks, and has the whole outage.
+
+**Not as written.** No package was installed and systemd was not used: each unit's command ran by hand, with its folders elsewhere, on three ports of loopback. `wam play` stood in for the agents.
+The browser was told to accept the certificate, and `curl` checked it and stood in for Prometheus. The terrain was made up. Upgrading, restoring and two centres were not part of this walk.
