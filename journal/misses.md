@@ -24,6 +24,16 @@ Ratios are to 5c9731b, at 24c1e586.
 | 10,000 stations and 32M receptions/s on 24 machines | Not measured | 26 sending machines could not simulate that load. |
 | Every command timed, and the worst mended | [Three were not timed](command-times.md), and none was mended | |
 
+## The provider's tools
+
+| target | figure | cause |
+|---|---|---|
+| `wam assess` within 0.5 point of the scorer | 0.37 to 0.76 over on five new seeds of `ordinary-day`. Met at the peak, in the corridor and for Mode S. | Up to three quarters is [Mode A/C aircraft that never had a track](assessment.md#seven-new-seeds), which only a second tracker could find. |
+| An hour of the peak assessed in a minute | About 2 minutes, scaled from 10 minutes on four shared cores | It reads every reception. No whole hour was run. |
+| The guide followed word for word | [Followed](guide-check.md) from the survey to the acceptance report, but with no packages, systemd or real agents | |
+| Install anywhere | The container recipe was not built, the archive's timer did not run under systemd, and the whole tests did not run on Debian 13. | No container engine was at hand. |
+| Terrain | Tried only on made-up files | |
+
 ## The code and its tests
 
 | target | figure | cause |
