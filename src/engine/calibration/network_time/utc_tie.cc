@@ -42,6 +42,10 @@ constexpr Duration kFarOff = 50ms;
 // No change of mind between stamps and agents is so large: it is the clocks that have stepped.
 constexpr Duration kStepped = 400ms;
 constexpr Duration kIslandFarOff = 10ms;
+// Slewing is for the jitter of hand-overs, which stamps do not have.
+constexpr Duration kFarOffStamps = 5ms;
+// A crystal that is 100 ppm off strays 3 ms in this time.
+constexpr Duration kCoastsFor = 30s;
 constexpr int kSlewOneIn = 1000;
 
 // From an agent to a tick, by their two clocks. The median of all agents.
@@ -77,6 +81,7 @@ Duration fast_together(const Records& records, const Island& island, Duration us
 struct Votes {
   std::vector<StationIndex> stations;
   std::vector<double> stamps_ns;
+  std::vector<double> gnss_ns;  // Those of `stamps_ns` that are declared to be by GNSS.
   std::vector<double> recent_ns;
   std::vector<double> remembered_ns;
   std::vector<double> ticks_ns;  // The tick that holds a reception comes after it too.
@@ -104,6 +109,9 @@ Votes votes_of(const Records& records, const Island& island, Duration transit) {
     const Duration fast = std::max(-to_tick, Duration{});
     votes.ticks_ns.push_back(-map.ns_after(NetworkTime{recent.at.ns} + to_tick, recent.heard));
     votes.stamps_ns.push_back(-map.ns_after(NetworkTime{map.from.ns}, map.from));
+    if (station.gnss.state != GnssState::kUnknown) {
+      votes.gnss_ns.push_back(votes.stamps_ns.back());
+    }
     const HandOver& quickest = recent.lead() < remembered.lead() + kBorneOut ? remembered : recent;
     votes.recent_ns.push_back(
         -map.ns_after(NetworkTime{quickest.at.ns} + (slow - fast), quickest.heard));
@@ -169,6 +177,8 @@ struct Opinion {
   double latest_ns = 0;             // By the hand-overs.
   double held_up_ns = 0;            // Of that, what the links are known to have added.
   std::optional<double> agreed_ns;  // By the stamps, if they agree.
+  // If they do not: by those that are declared to follow GNSS, or as stamps lately had it.
+  std::optional<double> hint_ns;
   // The most by which they lie before the hand-overs that slow stamps and late links both explain.
   double either_ns = 0;
   bool is_checked = false;  // The stamps would show a delay that every link has always had.
@@ -179,6 +189,20 @@ struct Opinion {
 
   [[nodiscard]] bool is_by_stamps(double chosen_ns) const {
     return agreed_ns && std::abs(chosen_ns - *agreed_ns) < to_ns(1ms);
+  }
+
+  // A hint checks nothing, so it takes out only what a prompt link explains.
+  void take_hint(double ns) {
+    hint_ns = ns;
+    own_ns -= believed_ns(latest_ns - ns, kCrystalsMostBehindNs);
+  }
+
+  // How far it may be from `chosen_ns` and still be slewed, or left alone.
+  [[nodiscard]] Duration tolerance(double chosen_ns, bool is_largest) const {
+    if (is_by_stamps(chosen_ns) || (hint_ns && std::abs(chosen_ns - *hint_ns) < to_ns(1ms))) {
+      return kFarOffStamps;
+    }
+    return is_largest ? kFarOff : kIslandFarOff;
   }
 
   // Whether the stamps have always lain so far back that nothing of them is believed. No path takes
@@ -192,11 +216,12 @@ struct Opinion {
     const double from_stamps_ns = chosen_ns - agreed_ns.value_or(chosen_ns);
     const double doubt_ns =
         std::min(either_ns, std::max(from_stamps_ns, latest_ns - kPromptNs - chosen_ns));
-    return std::max(doubt_ns, is_by_stamps(chosen_ns) ? 0 : kPromptNs + held_up_ns);
+    return std::max({doubt_ns, is_by_stamps(chosen_ns) ? 0 : kPromptNs + held_up_ns,
+                     hint_ns ? latest_ns - chosen_ns : 0});
   }
 };
 
-Opinion opinion_of(Votes votes) {
+Opinion opinion_of(Votes votes, const UtcTie& tie, WallTime tick_time) {
   Opinion opinion{votes.stamps_ns.size()};
   if (opinion.count < kFewestClocks) {
     return opinion;
@@ -208,6 +233,14 @@ Opinion opinion_of(Votes votes) {
   const double deviation_ns = median_deviation(votes.stamps_ns);
   if (kMedianErrorPerDeviation * deviation_ns >=
       kWorstStampErrorNs * std::sqrt(static_cast<double>(opinion.count))) {
+    // As in the pieces that a mixed network is in after a stop.
+    const double coasted_ns = to_ns(tie.utc_less_network);
+    if (!votes.gnss_ns.empty()) {
+      opinion.take_hint(median(votes.gnss_ns));
+    } else if (tie.all_stamped_at && tick_time - *tie.all_stamped_at < kCoastsFor &&
+               latest_ns - coasted_ns < kCrystalsMostBehindNs) {
+      opinion.take_hint(coasted_ns);
+    }
     return opinion;
   }
   opinion.disciplined = median_deviation(votes.rates) < kDisciplinedRate;
@@ -249,6 +282,25 @@ Duration estimate(const Opinion& own, std::span<const Opinion> all) {
   return round_ns(own.stamps_ns && 2 * vouching > count ? *own.stamps_ns : own.own_ns);
 }
 
+bool are_all_stamped(std::span<const Opinion> all) {
+  return !all.empty() && all[0].bears_out_stamps() &&
+         std::ranges::all_of(
+             all, [](const Opinion& each) { return each.count < kFewestClocks || each.agreed_ns; });
+}
+
+// Returns how much of the largest island's `error` it has taken out.
+Duration follow(UtcTie& tie, Duration error, Duration tolerance, WallTime tick_time) {
+  const Duration most = (tick_time - tie.estimated_at) / kSlewOneIn;
+  const bool at_once = !tie.is_settled(tick_time) || std::chrono::abs(error) > tolerance;
+  const Duration step = at_once ? error : std::clamp(error, -most, most);
+  if (!tie.is_tied(tick_time)) {
+    tie.first_estimate_at = tick_time;
+  }
+  tie.utc_less_network += step;
+  tie.estimated_at = tick_time;
+  return step;
+}
+
 }  // namespace
 
 bool UtcTie::is_settled(WallTime tick_time) const {
@@ -264,7 +316,10 @@ void UtcTie::update(Records& records, std::span<const Island> islands, WallTime 
     if (settled) {
       drop_early_minority(votes, records, *this);
     }
-    opinions.push_back(opinion_of(std::move(votes)));
+    opinions.push_back(opinion_of(std::move(votes), *this, tick_time));
+  }
+  if (are_all_stamped(opinions)) {
+    all_stamped_at = tick_time;
   }
   for (std::size_t index = 0; index < islands.size(); ++index) {
     if (opinions[index].count < kFewestClocks) {
@@ -279,27 +334,22 @@ void UtcTie::update(Records& records, std::span<const Island> islands, WallTime 
     // Links that were seen to fall behind are no mere possibility.
     const bool is_unchecked =
         (set_aside || !opinions[index].is_checked) && opinions[index].held_up_ns <= 0;
-    const Duration doubt =
-        round_ns(std::min(opinions[index].doubt_ns(to_ns(chosen)), kLongestLagNs));
-    for (const StationIndex station : island.stations) {
-      records.stations[station].clock.utc_doubt_ms = static_cast<std::uint16_t>(to_ms(doubt));
-      records.stations[station].clock.utc_unchecked = is_unchecked;
-    }
+    const Duration tolerance = opinions[index].tolerance(to_ns(chosen), largest);
     Duration error = chosen - utc_less_network;
-    if (std::chrono::abs(error) > (largest ? kStepped : kIslandFarOff)) {
+    if (std::chrono::abs(error) > (largest ? kStepped : tolerance)) {
       shift(records, island, to_network(tick_time), to_ns(std::exchange(error, {})), 0);
     }
-    if (!largest) {
-      continue;
+    const Duration doubt =
+        round_ns(std::min(opinions[index].doubt_ns(to_ns(chosen)), kLongestLagNs));
+    if (largest) {
+      error -= follow(*this, error, tolerance, tick_time);
+      in_doubt = set_aside || doubt > kMostDoubt;
     }
-    if (!is_tied(tick_time)) {
-      first_estimate_at = tick_time;
+    for (const StationIndex station : island.stations) {
+      StationClock& clock = records.stations[station].clock;
+      clock.utc_doubt_ms = static_cast<std::uint16_t>(to_ms(doubt + std::chrono::abs(error)));
+      clock.utc_unchecked = is_unchecked;
     }
-    const Duration most = (tick_time - estimated_at) / kSlewOneIn;
-    const bool at_once = !settled || std::chrono::abs(error) > kFarOff;
-    utc_less_network += at_once ? error : std::clamp(error, -most, most);
-    estimated_at = tick_time;
-    in_doubt = set_aside || doubt > kMostDoubt;
   }
 }
 

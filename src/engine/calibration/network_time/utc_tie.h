@@ -21,6 +21,7 @@ struct UtcTie {
   Duration utc_less_network{};
   std::optional<WallTime> first_estimate_at;
   WallTime estimated_at;
+  std::optional<WallTime> all_stamped_at;  // When every island last had stamps that agree.
   bool in_doubt = false;  // The largest island is, by too much for an airliner's position.
 
   // Follows the largest island, and moves any that has stepped, or strayed from it.

@@ -504,6 +504,73 @@ TEST(UtcTie, WallClocksThatWereAllSlowAreFollowedOnceTheyAreRight) {
   EXPECT_TRUE(all_keep_utc(grid, kPromptLink));
 }
 
+// Twelve stations, of which one in `every` has GNSS stamps, or has a counter.
+GridNetwork mixed(std::size_t every, bool has_gnss) {
+  GridNetwork grid({.columns = 4, .rows = 3, .beacon_range_km = 150});
+  for (std::size_t index = 0; index < grid.stations.size(); ++index) {
+    grid.stations[index].link_delay = 20ms + 2ms * index;
+    grid.stations[index].start =
+        (index % every == 0) == has_gnss ? 0s : Duration{-1h * (index + 1)};
+  }
+  return grid;
+}
+
+GridNetwork with_only_counters_left() {
+  GridNetwork grid = mixed(3, false);
+  grid.run(6s);
+  for (GridStation& station : grid.stations) {
+    station.on = station.start != 0s;
+  }
+  return grid;
+}
+
+TEST(UtcTie, CountersKeepTheTimeThatStampsHaveJustGivenThem) {
+  GridNetwork grid = with_only_counters_left();
+  EXPECT_LT(run_watching_utc(grid, 25s), 2ms);
+  EXPECT_TRUE(grid.usable(0));
+}
+
+TEST(UtcTie, StampsThatComeBackPutReportTimeRightAtOnce) {
+  GridNetwork grid = with_only_counters_left();
+  grid.run(55s);
+  ASSERT_TRUE(grid.context->clocks().is_utc_unchecked(0));
+  ASSERT_GT(grid.utc_error(0), 15ms);
+  for (GridStation& station : grid.stations) {
+    station.on = true;
+  }
+  for (Duration time{}; time < 3s; time += kTickLength) {
+    grid.run(kTickLength);
+    if (!grid.context->clocks().is_utc_unchecked(0)) {
+      ASSERT_LT(grid.utc_error(0), 2ms);
+    }
+  }
+  EXPECT_FALSE(grid.context->clocks().is_utc_unchecked(0));
+}
+
+TEST(UtcTie, AMinorityDeclaredGnssTakesOutOnlyTheDelayOfAPromptLink) {
+  for (const Duration slow : {0ms, 200ms, -200ms}) {
+    GridNetwork grid = mixed(4, true);
+    for (std::size_t index = 0; index < grid.stations.size(); index += 4) {
+      grid.described.stations[index].clock = ClockSource::kGnss;
+      grid.stations[index].start -= slow;
+    }
+    grid.run(8s);
+    EXPECT_LT(grid.utc_error(1), slow == 0s ? 2ms : doubt(grid)) << to_ms(slow);
+  }
+}
+
+TEST(UtcTie, WhatIsStillToBeSlewedIsInTheDoubt) {
+  GridNetwork grid({.columns = 4, .rows = 2, .free_running = true});
+  for (const Duration link : {65ms, 25ms}) {
+    for (GridStation& station : grid.stations) {
+      station.link_delay = link;
+    }
+    grid.run(6s);
+  }
+  EXPECT_GT(misdating(grid), 50ms);
+  EXPECT_LT(misdating(grid), doubt(grid));
+}
+
 TEST(UtcTie, ReceptionsThatWaitedThroughAPauseFreshenNoClock) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     GridNetwork grid({.wander_ns2_per_s3 = 80, .free_running = true, .seed = seed});
