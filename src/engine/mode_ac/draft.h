@@ -11,7 +11,8 @@ struct Draft {
   Report report;  // Complete but for `seq`, `track` and `published`.
   bool squawk_in_doubt = false;
   bool altitude_in_doubt = false;
-  bool needs_new_id = false;  // It may be on another aircraft's line, and must not take that id.
+  bool needs_new_id = false;   // It may be on another aircraft's line, and must not take that id.
+  bool has_lookalike = false;  // As in Lookalikes::may_be_confused().
 
   bool operator==(const Draft&) const = default;
 };

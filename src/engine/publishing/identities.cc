@@ -52,7 +52,7 @@ std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Con
     known = nullptr;
   }
   if (known == nullptr) {
-    const auto found = associate(state, tile, draft.needs_new_id, context, next_id);
+    const auto found = associate(state, tile, draft, context, next_id);
     if (const auto* refusal = std::get_if<Refusal>(&found)) {
       return *refusal;
     }
@@ -75,6 +75,7 @@ std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Con
   }
   known->last = state;
   known->last_from = track;
+  known->has_lookalike = draft.has_lookalike;
   known->interval = slot_length(airspace_at(state.ground(), context.sites()));
   report.target = known->target;
   return std::nullopt;
@@ -99,7 +100,7 @@ bool Identities::fits_another_better(const Known& own, const TrackState& state, 
 // is another aircraft, and a current one nearby that it does not follow must be accounted for
 // before any further target is shown, whether under a new id or a former one.
 std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState& state,
-                                                                TileId tile, bool needs_new_id,
+                                                                TileId tile, const Draft& draft,
                                                                 const Context& context,
                                                                 std::uint32_t& next_id) {
   struct Best {
@@ -120,7 +121,11 @@ std::variant<Identities::Known*, Refusal> Identities::associate(const TrackState
       continue;
     }
     Best& best = known.is_current(state.time) ? current : former;
-    const bool may_join = !needs_new_id || (&best == &current && known.last_from.first != tile);
+    // Where two aircraft send the same codes, a new track may be of either. After a reset no track
+    // has lost its aircraft, and the nearer is taken.
+    const bool has_lookalike = draft.has_lookalike || known.has_lookalike;
+    const bool is_a_guess = draft.needs_new_id || (has_lookalike && known.last_from != TileTrack{});
+    const bool may_join = !is_a_guess || (&best == &current && known.last_from.first != tile);
     if (const double log_odds = match_log_odds(known.last, state);
         may_join && log_odds > best.log_odds) {
       best = {&known, log_odds};

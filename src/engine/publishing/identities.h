@@ -58,6 +58,7 @@ class Identities {
     TileTrack last_from;
     Duration interval = slot_length(Airspace::kEnRoute);
     boost::container::small_vector<Feeder, 2> feeders;
+    bool has_lookalike = false;  // As in its last draft.
 
     [[nodiscard]] bool is_current(WallTime now) const;
     [[nodiscard]] bool is_followed_by(TileId tile, WallTime now) const;
@@ -67,7 +68,7 @@ class Identities {
                                          const Context& context) const;
   [[nodiscard]] Known* fed_by(const TileTrack& track);
   [[nodiscard]] std::variant<Known*, Refusal> associate(const TrackState& state, TileId tile,
-                                                        bool needs_new_id, const Context& context,
+                                                        const Draft& draft, const Context& context,
                                                         std::uint32_t& next_id);
   void detach(Known& known, TileId tile);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "engine/mode_ac/tracking/crossing.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -101,7 +102,8 @@ void BurstGrouper::try_source(std::uint32_t seed, Source& source) {
   const double spacing_m = burst_.spacing_m(gathered);
   const double odds = spacing_m / (2 * guess.tolerance_m);
   if (heard.time() < source.served_until() &&
-      rivals * chance_of(gathered.size() - 1, kMostHearings, odds) < kFirmChance) {
+      rivals * chance_of(gathered.size() - 1, kMostHearings, odds) < kFirmChance &&
+      !is_beside(source, guess, gathered)) {
     take(gathered);
     return;
   }
@@ -221,12 +223,23 @@ bool BurstGrouper::skip_served(const Guess& guess, std::uint32_t seed) {
   if (source == nullptr || heard.time() >= source->served_until()) {
     return false;
   }
-  const std::span<const std::uint32_t> gathered =
-      burst_.gather(source->guess(heard, context_.air()));
-  if (gathered.size() >= kAmpleStations) {
-    take(gathered);
+  const Guess own = source->guess(heard, context_.air());
+  const std::span<const std::uint32_t> gathered = burst_.gather(own);
+  if (gathered.size() < kAmpleStations || is_beside(*source, own, gathered)) {
+    return false;
   }
-  return gathered.size() >= kAmpleStations;
+  take(gathered);
+  return true;
+}
+
+// Whether a source that is just found has gathered the reply of a close neighbour.
+bool BurstGrouper::is_beside(const Source& source, const Guess& guess,
+                             std::span<const std::uint32_t> gathered) const {
+  const auto misses = [&](std::uint32_t place) {
+    return burst_.miss_m(place, guess) > kResidualWindowM;
+  };
+  return source.is_just_found(burst_[gathered.front()].time()) &&
+         3 * std::ranges::count_if(gathered, misses) > std::ssize(gathered);
 }
 
 std::variant<Reply, NoFix> BurstGrouper::solve(const Members& members, const Hint& hint) {
@@ -306,6 +319,10 @@ void BurstGrouper::remember(const Reply& reply, Source* source) {
   const Fix& fix = reply.fix;
   const NetworkTime sent = sent_time(fix, burst_.epoch());
   source = source != nullptr ? source : source_near(sent, fix.position_ecef_m, fix.height.sigma_m);
+  if (source != nullptr && source->is_just_found(sent) &&
+      level_offset_m(source->position_at(sent), fix.position_ecef_m).norm() > kOneTargetM) {
+    return;
+  }
   if (source == nullptr) {
     source = state_.sources.add();
   }

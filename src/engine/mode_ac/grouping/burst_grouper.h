@@ -53,6 +53,8 @@ class BurstGrouper {
   void accept(const Reply& reply, double chance, Source* source);
   void pass_on_misstamped(std::span<const std::uint32_t> unused, const Guess& reply);
   void take(std::span<const std::uint32_t> group, std::size_t also_taken = 0);
+  [[nodiscard]] bool is_beside(const Source& source, const Guess& guess,
+                               std::span<const std::uint32_t> gathered) const;
   void remember(const Reply& reply, Source* source);
   [[nodiscard]] Source* source_near(NetworkTime time, const Ecef& position, double height_sigma_m);
   [[nodiscard]] NetworkTime served_until(NetworkTime sent, const Reply& reply) const;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "engine/mode_ac/grouping/clustering.h"
+#include "engine/mode_ac/tracking/crossing.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -116,6 +117,7 @@ void Source::update(NetworkTime time, const Fix& fix, const Group& group) {
     velocity_m_per_s_ += (gain * miss_m).cast<float>();
     speed_sigma_m_per_s_ = static_cast<float>(std::sqrt(variance * (1 - gain * seconds)));
   }
+  found_ = time - time_ > kShortestCrossing ? time : found_;
   time_ = time;
   position_m_ = fix.position_ecef_m.cast<float>();
   sigma_m_ = static_cast<float>(sigma_m);
@@ -133,6 +135,8 @@ void Source::update(NetworkTime time, const Fix& fix, const Group& group) {
     }
   }
 }
+
+bool Source::is_just_found(NetworkTime time) const { return time - found_ < kBeamPass; }
 
 Ecef Source::position_at(NetworkTime time) const {
   return position_m_.cast<double>() + to_seconds(time - time_) * velocity_m_per_s_.cast<double>();

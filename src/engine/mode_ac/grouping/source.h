@@ -48,10 +48,13 @@ class Source {
   // Replies before this time add nothing that a report needs.
   [[nodiscard]] NetworkTime served_until() const { return served_until_; }
   void serve_until(NetworkTime time) { served_until_ = time; }
+  // In its first pass after a silence. It may then have come upon a neighbour with the same code,
+  // and so may the aircraft's track, which needs the plots of both.
+  [[nodiscard]] bool is_just_found(NetworkTime time) const;
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.ears_, self.time_, self.served_until_, self.position_m_,
+    return std::tie(self.ears_, self.time_, self.found_, self.served_until_, self.position_m_,
                     self.velocity_m_per_s_, self.speed_sigma_m_per_s_, self.sigma_m_,
                     self.height_m_, self.height_sigma_m_);
   }
@@ -59,6 +62,7 @@ class Source {
  private:
   boost::container::static_vector<StationIndex, kMostEars> ears_;  // Stations that heard it lately.
   NetworkTime time_;
+  NetworkTime found_;
   NetworkTime served_until_;
   Eigen::Vector3f position_m_ = Eigen::Vector3f::Zero();
   Eigen::Vector3f velocity_m_per_s_ = Eigen::Vector3f::Zero();  // Level.

@@ -2,11 +2,13 @@
 
 #include <Eigen/LU>
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <ranges>
 
 #include "engine/mode_ac/tracking/code_filter.h"
 #include "engine/mode_ac/tracking/neighbour.h"
+#include "engine/mode_ac/two_places.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -98,10 +100,30 @@ class Line {
                              maths::log(spread_m2.determinant() / square(square(kScatterM))));
   }
 
-  [[nodiscard]] double gain(std::span<const Plot* const> plots) const {
-    double sum = 0;
+  // Those of `plots` that are on the line, and their gain. Of two places in one pass only the
+  // better counts, or a line between two aircraft would beat that of either. `plots` are by rising
+  // time.
+  double follow(std::span<const Plot* const> plots, Run& run) const {
+    boost::container::small_vector<std::pair<double, const Plot*>, 32> on_line;
     for (const Plot* plot : plots) {
-      sum += gain(*plot);
+      if (const double earned = gain(*plot); earned > 0) {
+        on_line.emplace_back(earned, plot);
+      }
+    }
+    run.clear();
+    double sum = 0;
+    for (auto next = on_line.begin(); next != on_line.end();) {
+      const auto end = std::find_if(next, on_line.end(), [&](const auto& one) {
+        return one.second->time - next->second->time > kBeamPass;
+      });
+      const Plot* best =
+          std::ranges::max_element(next, end, {}, &std::pair<double, const Plot*>::first)->second;
+      for (; next != end; ++next) {
+        if (next->second == best || !are_from_two_places(*next->second, *best)) {
+          sum += next->first;
+          run.push_back(next->second);
+        }
+      }
     }
     return sum;
   }
@@ -126,15 +148,7 @@ bool is_certain(const Plot& plot) { return plot.trust == Trust::kCertain; }
 
 // Whether two aircraft sent them, with one code and in one pass.
 bool are_twins(const Plot& plot, const Plot& other) {
-  // Any closer, and a line through three passes holds both as well.
-  constexpr double kApartM = 250;
-  constexpr double kApartVariances = 4;
-
-  return plot.code == other.code && plot.firm() && other.firm() &&
-         std::chrono::abs(plot.time - other.time) < kBeamPass &&
-         level_distance_m2(plot.position(), other.position()) >
-             square(kApartM) +
-                 kApartVariances * (plot.covariance_m2() + other.covariance_m2()).trace();
+  return plot.code == other.code && are_from_two_places(plot, other);
 }
 
 // Any two passes lie on a line. If either has twins, only a third tells which belong together.
@@ -167,7 +181,8 @@ Run best_run(std::vector<const Plot*> near, const Plot& last,
     return {};
   }
   const Eigen::Matrix<double, 2, 3> level = east_north_up(last.position()).topRows<2>();
-  const Plot* best_first = nullptr;
+  Run run;
+  Run tried;
   double best_gain = 0;
   int lines = 0;
   for (const Plot* first : near | std::views::reverse) {
@@ -175,17 +190,11 @@ Run best_run(std::vector<const Plot*> near, const Plot& last,
     if (last.time - first->time < kShortestRun || unlike || ++lines > kMostLines) {
       continue;
     }
-    const double gain = Line(*first, last, level).gain(near) - code_cost(*first, last);
+    const double gain = Line(*first, last, level).follow(near, tried) - code_cost(*first, last);
     if (gain > best_gain) {
       best_gain = gain;
-      best_first = first;
+      run.swap(tried);
     }
-  }
-  Run run;
-  if (best_first != nullptr) {
-    const Line line(*best_first, last, level);
-    std::ranges::copy_if(near, std::back_inserter(run),
-                         [&](const Plot* plot) { return line.gain(*plot) > 0; });
   }
   return run.empty() || is_a_guess(run, near) || is_a_guess(run, of_tick) ? Run{} : run;
 }

@@ -363,6 +363,9 @@ std::optional<Decision> Contest::decide() const {
     if (entry.sender.kind == Contender::Kind::kNewTrack) {
       return Answers::Match::kNone;
     }
+    if (entry.elsewhere) {
+      return Answers::Match::kOther;
+    }
     return (entry.sender.kind == Contender::Kind::kModeS
                 ? table.mode_s()[entry.sender.row].answers
                 : table.tracks()[entry.sender.row].answers())

@@ -45,6 +45,15 @@ class Contest {
 
   void enter(const Track& new_track);
 
+  // Leaves out each track for whose row `is_elsewhere` holds.
+  template <class Test>
+  void leave_out(Test is_elsewhere) {
+    for (Entry& entry : entries_) {
+      entry.elsewhere =
+          entry.sender.kind == Contender::Kind::kTrack && is_elsewhere(entry.sender.row);
+    }
+  }
+
   [[nodiscard]] double best_odds() const;
   // Leaves out the aircraft that have since been given another answer to that interrogation. Empty
   // if an unknown aircraft or clutter is likelier than any of the rest.
@@ -66,6 +75,7 @@ class Contest {
     Ecef about = Ecef::Zero();
     double apart_m2 = 0;
     double sigma_m = 0;  // Of where it was expected.
+    bool elsewhere = false;
   };
 
   void enter(Contender contender, const Forecast& expected);

@@ -1,6 +1,7 @@
 #include "engine/mode_ac/tracking/mode_ac_tracker.h"
 
 #include <algorithm>
+#include <bit>
 #include <boost/container/vector.hpp>
 #include <map>
 #include <numeric>
@@ -9,6 +10,7 @@
 #include "engine/mode_ac/degarbling/pool_search.h"
 #include "engine/mode_ac/initiation/local_traffic.h"
 #include "engine/mode_ac/tracking/correlation.h"
+#include "engine/mode_ac/two_places.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -40,6 +42,14 @@ bool is_sound(const Plot& plot, const Context& context) {
          });
 }
 
+bool look_alike(const CodeFilter& a, const CodeFilter& b) {
+  const auto agree = [](std::optional<Code> one, std::optional<Code> other) {
+    return !one || !other || one == other;
+  };
+  return agree(a.likeliest_squawk(), b.likeliest_squawk()) &&
+         agree(a.likeliest_altitude(), b.likeliest_altitude());
+}
+
 }  // namespace
 
 // The work of one tick. Whatever only reads runs in parallel, and is committed in a fixed order.
@@ -65,9 +75,10 @@ class ModeAcTracker::Step {
     for (const auto& [row, replies] : assigned_) {
       Track& track = table_.tracks()[row];
       table_.on_updated(track);
-      if (track.has_draft()) {
-        track.correlation().swaps.on_sure_reply(track.time(), track.motion().predict(track.time()));
-      }
+      watch(track, track.has_draft());
+    }
+    for (std::size_t i = 0; i < plots.size(); ++i) {
+      tell_lookalikes(*plots[i], offers_[i]);
     }
     for (const auto& [row, replies] : assigned_) {
       report(row);
@@ -79,6 +90,7 @@ class ModeAcTracker::Step {
   struct Offer {
     Detection detection;
     std::optional<Contest> contest;
+    std::optional<Contender> sender;  // If nearly all of its receptions fit that one.
   };
 
   void for_each(std::size_t count, const std::function<void(std::size_t)>& work) const {
@@ -150,10 +162,17 @@ class ModeAcTracker::Step {
     std::ranges::sort(order);
     std::vector<const Plot*> unassociated;
     for (const auto& [odds, i] : order) {
+      const Plot& plot = *plots[i];
+      offers_[i].contest->leave_out([&](std::uint32_t row) { return is_elsewhere(row, plot); });
       const std::optional<Decision> decision = offers_[i].contest->decide();
       tell_those_beside(*offers_[i].contest, decision);
       if (decision) {
         commit(*decision);
+        if (!decision->repeated &&
+            std::cmp_greater_equal(std::popcount(decision->assignment.members) + 1,
+                                   offers_[i].detection.grouped)) {
+          offers_[i].sender = decision->sender;
+        }
       } else if (offers_[i].detection.grouped > kFewestArrivals) {
         unassociated.push_back(plots[i]);
       }
@@ -162,9 +181,59 @@ class ModeAcTracker::Step {
     return unassociated;
   }
 
+  // After a silence a track is vague enough to fit two aircraft. It gets the likelier one's plots.
+  [[nodiscard]] bool is_elsewhere(std::uint32_t row, const Plot& plot) const {
+    const auto taken = assigned_.find(row);
+    return taken != assigned_.end() &&
+           std::ranges::any_of(taken->second, [&](const Assignment& reply) {
+             const Plot* own = reply.detection->plot;
+             return own != nullptr && are_from_two_places(*own, plot);
+           });
+  }
+
   void tell_those_beside(const Contest& contest, const std::optional<Decision>& decision) {
     for (const auto& [row, reply] : contest.asides(decision)) {
       table_.tracks()[row].on_aside(reply, context_.tick().time);
+    }
+  }
+
+  static void watch(Track& track, bool is_sure) {
+    const Forecast place = track.motion().predict(track.time());
+    track.correlation().lookalikes.on_reply(track.time(), place);
+    if (is_sure) {
+      track.correlation().swaps.on_sure_reply(track.time(), place);
+    }
+  }
+
+  void tell_lookalikes(const Plot& plot, const Offer& offer) {
+    if (!plot.firm() || (offer.sender && offer.sender->kind != Contender::Kind::kTrack)) {
+      return;
+    }
+    const Track* sender = offer.sender ? &table_.tracks()[offer.sender->row] : nullptr;
+    table_.tracks_near(ground_below(plot.position()), [&](const Track& track, std::uint32_t row) {
+      if (sender != nullptr && !look_alike(sender->codes(), track.codes())) {
+        table_.tracks()[row].correlation().lookalikes.on_unlike_reply(sender->time(),
+                                                                      sender->motion().position());
+      } else if (level_distance_m2(track.motion().position(), plot.position()) >
+                 maths::square(kOnCourseM)) {
+        // Even its sender, which is given a close neighbour's plots too, and keeps its place.
+        tell_lookalike(plot, table_.tracks()[row]);
+      }
+    });
+  }
+
+  // A plot's own place may be that of a wrong height.
+  void tell_lookalike(const Plot& plot, Track& track) const {
+    constexpr double kSameLevelM = 60;
+
+    if (!plot.firm() || (plot.code != track.codes().likeliest_squawk() &&
+                         plot.code != track.codes().likeliest_altitude())) {
+      return;
+    }
+    const Height level{vertical_at(track.motion().position()).height_m, kSameLevelM};
+    if (const auto fix = solve_group(group_of(plot, context_), context_.to_network(plot.time),
+                                     plot.position(), level, context_)) {
+      track.correlation().lookalikes.on_other_reply(plot.time, fix->position_ecef_m);
     }
   }
 
@@ -363,6 +432,8 @@ class ModeAcTracker::Step {
       if (level_distance_m2(track.motion().predict(plot.time).position, plot.position()) <
           maths::square(Aside::kMergingM)) {
         track.on_aside({plot.code, plot.hearings.size()}, context_.tick().time);
+      } else {
+        tell_lookalike(plot, track);
       }
     });
     track.set_id(next_id_++);
@@ -372,12 +443,17 @@ class ModeAcTracker::Step {
   void report(std::uint32_t row) {
     Track& track = table_.tracks()[row];
     std::optional<Draft> draft = track.take_draft();
-    const bool in_doubt = draft && may_have_crossed(track);
+    bool in_doubt = draft && may_have_crossed(track);
     const bool confirmed = track.score().at(track.time()) >= TrackScore::kConfirming;
     if (track.dropped() || (confirmed && !draft)) {
       return;
     }
+    const Target before_merging = track.target();
     const Identity identity = correlate(row, draft.has_value(), table_, context_);
+    if (!track.dropped() && track.target() != before_merging) {
+      watch(track, draft.has_value());
+      in_doubt = draft && may_have_crossed(track);
+    }
     const Correlation& correlation = track.correlation();
     if (correlation.mode_s && correlation.sure && track.was_reported()) {
       yield_.ended.push_back(track.target());  // Or displays would coast it beside the address.
@@ -407,19 +483,25 @@ class ModeAcTracker::Step {
     }
     draft.report.target = track.target();
     draft.needs_new_id = track.correlation().lost_its_id;
+    draft.has_lookalike = track.correlation().lookalikes.may_be_confused();
     track.on_reported(draft.report.time, context_);
     yield_.drafts.push_back(std::move(draft));
   }
 
   bool may_have_crossed(Track& track) {
-    const SwapWatch::Verdict verdict = track.correlation().swaps.judge(track, table_);
-    if (verdict == SwapWatch::Verdict::kUnresolved) {
+    Correlation& known = track.correlation();
+    if (!track.was_reported()) {
+      known.lookalikes.forgive();
+    }
+    const CrossingDoubt verdict = std::max(known.swaps.judge(track, table_),
+                                           known.lookalikes.judge(tracker_.searched_until_));
+    if (verdict == CrossingDoubt::kUnresolved) {
       yield_.ended.push_back(track.target());
       track.on_ended();
       track.set_id(next_id_++);
       track.correlation().lost_its_id = true;
     }
-    return verdict != SwapWatch::Verdict::kNone;
+    return verdict != CrossingDoubt::kNone;
   }
 
   // False if it must wait on.

@@ -12,16 +12,7 @@ namespace {
 
 using maths::square;
 
-// A neighbour that can come in less is within the place that the publisher holds for it.
-constexpr Duration kShortestSilence = 2s;
 constexpr double kHardestTurnMPerS2 = 30;
-constexpr double kOnItsLineM = 50;
-// By then no display shows the neighbour.
-constexpr Duration kLongestWait = 11s;
-
-Eigen::Vector2f level_offset_m(const Ecef& from, const Ecef& to) {
-  return (rough_axes(from).topRows<2>() * (to - from)).cast<float>();
-}
 
 // Only by a code that the track had before, and has heard since.
 bool codes_tell_apart(const Track& track, const Track& other, WallTime since) {
@@ -51,17 +42,13 @@ bool codes_tell_apart(const Track& track, const Track& other, WallTime since) {
 
 }  // namespace
 
-Ecef SwapWatch::Line::at(WallTime then) const {
-  return position_ecef_m.cast<double>() + to_seconds(then - time) * velocity_m_per_s.cast<double>();
-}
-
 void SwapWatch::on_sure_reply(WallTime sent, const Forecast& place) {
-  if (last_.time.ns != 0 && sent - last_.time > kShortestSilence) {
+  if (last_.time.ns != 0 && sent - last_.time > kShortestCrossing) {
     before_silence_ = last_;
     found_ = sent;
     is_new_ = true;
   }
-  last_ = {sent, place.position.cast<float>(), place.velocity_m_per_s.cast<float>()};
+  last_ = StraightFlight::of(sent, place);
 }
 
 void SwapWatch::add(const Rival& rival) {
@@ -74,11 +61,12 @@ void SwapWatch::find_rivals(const Track& track, TrackTable& table) {
   const Ecef place = last_.at(found_);
   table.tracks_near(ground_below(place), [&](const Track& other, std::uint32_t row) {
     SwapWatch& its = table.tracks()[row].correlation().swaps;
-    const Line& line = found_ - its.found_ < kShortestSilence ? its.before_silence_ : its.last_;
+    const StraightFlight& line =
+        found_ - its.found_ < kShortestCrossing ? its.before_silence_ : its.last_;
     const Duration unheard = found_ - std::max(before_silence_.time, line.time);
-    const double reach_m = kOnItsLineM + kHardestTurnMPerS2 * square(to_seconds(unheard)) / 2;
-    if (&other != &track && other.was_reported() && unheard > kShortestSilence &&
-        before_silence_.time - other.correlation().shown.last < kLongestWait &&
+    const double reach_m = off_course_m(unheard, kHardestTurnMPerS2);
+    if (&other != &track && other.was_reported() && unheard > kShortestCrossing &&
+        before_silence_.time - other.correlation().shown.last < kLongestCrossingDoubt &&
         level_distance_m2(line.at(found_), place) < square(reach_m)) {
       const Eigen::Vector2f side_m = level_offset_m(before_silence_.at(found_), line.at(found_));
       add({other.target(), found_, side_m});
@@ -94,17 +82,17 @@ bool SwapWatch::is_accounted_for(const Rival& rival, const SwapWatch& its) const
 
   const WallTime now = std::max(last_.time, its.last_.time);
   const Eigen::Vector2f side_m = level_offset_m(last_.at(now), its.last_.at(now));
-  return found_ - its.last_.time < kShortestSilence &&
-         ((side_m - rival.side_m).norm() < kOnItsLineM ||
+  return found_ - its.last_.time < kShortestCrossing &&
+         ((side_m - rival.side_m).norm() < kOnCourseM ||
           side_m.dot(rival.side_m) > kLeastShareKept * rival.side_m.squaredNorm());
 }
 
-SwapWatch::Verdict SwapWatch::judge(const Track& track, TrackTable& table) {
+CrossingDoubt SwapWatch::judge(const Track& track, TrackTable& table) {
   if (std::exchange(is_new_, false) && track.was_reported()) {
     find_rivals(track, table);
   }
   if (rivals_.empty()) {
-    return Verdict::kNone;
+    return CrossingDoubt::kNone;
   }
   table.tracks_near(ground_below(track.motion().position()), [&](const Track& other,
                                                                  std::uint32_t row) {
@@ -115,20 +103,20 @@ SwapWatch::Verdict SwapWatch::judge(const Track& track, TrackTable& table) {
     }
     if (const bool both = is_accounted_for(*rival, its);
         both || codes_tell_apart(track, other, rival->since)) {
-      if (both || its.last_.time < rival->since - kShortestSilence) {
+      if (both || its.last_.time < rival->since - kShortestCrossing) {
         std::erase_if(its.rivals_, [&](const Rival& one) { return one.target == track.target(); });
       }
       rivals_.erase(rival);
     }
   });
   if (rivals_.empty()) {
-    return Verdict::kNone;
+    return CrossingDoubt::kNone;
   }
-  if (track.time() - rivals_.front().since < kLongestWait) {
-    return Verdict::kPossible;
+  if (track.time() - rivals_.front().since < kLongestCrossingDoubt) {
+    return CrossingDoubt::kPossible;
   }
   rivals_.clear();
-  return Verdict::kUnresolved;
+  return CrossingDoubt::kUnresolved;
 }
 
 }  // namespace wam::engine

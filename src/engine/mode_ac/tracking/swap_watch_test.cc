@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
@@ -84,24 +83,36 @@ struct Ids {
   std::size_t hopping = 0;
 };
 
-// Of two aircraft in straight flight with the same codes. The second misses the first `late`
-// passes.
-Ids ids_of_pair(Duration period, double behind_m, double aside_m, int late = 0) {
-  constexpr int kFlown = 10;
-  std::array aircraft{straight({2, 0, 3048}, {0.12, 0, 0}),
-                      straight({2 - behind_m / 1000, aside_m / 1000, 3048}, {0.12, 0, 0})};
-  aircraft[1].answers = [=](WallTime asked) { return asked > kStart + late * period; };
+// The beam reaches the second `later` after the first.
+Ids ids_of(const std::array<OldAircraft, 2>& aircraft, Duration period, int passes,
+           Duration later = 0s) {
   Sky sky = calm_sky();
-  interrogate(sky, aircraft, 100ms, kFlown * period, period);
+  if (later == 0s) {
+    interrogate(sky, aircraft, 100ms, passes * period, period);
+  } else {
+    interrogate(sky, std::span(aircraft).first(1), 100ms, passes * period, period);
+    interrogate(sky, std::span(aircraft).last(1), 100ms + later, passes * period, period);
+  }
   const auto is_leaders = [&](const Report& report) {
     return error_m(report, aircraft[0].flight) < error_m(report, aircraft[1].flight);
   };
   Ids ids;
-  for (const auto& [target, reports] : publish(sky, kFlown * period).by_target()) {
+  for (const auto& [target, reports] : publish(sky, passes * period).by_target()) {
     ++ids.all;
     ids.hopping += std::ranges::count_if(reports, is_leaders) % std::ssize(reports) != 0 ? 1 : 0;
   }
   return ids;
+}
+
+// Of two aircraft in straight flight with the same codes. The second misses the first `late`
+// passes.
+Ids ids_of_pair(Duration period, double behind_m, double aside_m, int late = 0,
+                Duration later = 0s) {
+  constexpr int kFlown = 10;
+  std::array aircraft{straight({2, 0, 3048}, {0.12, 0, 0}),
+                      straight({2 - behind_m / 1000, aside_m / 1000, 3048}, {0.12, 0, 0})};
+  aircraft[1].answers = [=](WallTime asked) { return asked > kStart + late * period; };
+  return ids_of(aircraft, period, kFlown, later);
 }
 
 TEST(LikeAircraft, EachKeepsItsOwnIdUnderOneSlowRadar) {
@@ -125,21 +136,36 @@ TEST(LikeAircraft, NoIdHopsIfOneIsFirstHeardAPassLater) {
   }
 }
 
-// These three are in journal/bugs/hopping-ids.md.
-TEST(KnownBug, AnIdHopsBetweenLikeAircraftInCloseTrail) {
-  const std::size_t hopping = ids_of_pair(4800ms, 200, 0).hopping + ids_of_pair(8s, 200, 0).hopping;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopping, 0U), "hopping");
+void expect_both_and_no_hop(const Ids& ids) {
+  EXPECT_GE(ids.all, 2U);
+  EXPECT_EQ(ids.hopping, 0U);
 }
 
-TEST(KnownBug, AnIdHopsBetweenLikeAircraftUnderOneEnRouteRadar) {
-  const Ids ids = ids_of_pair(12s, 0, 300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids.hopping, 0U), "hopping");
+TEST(LikeAircraft, NoIdHopsInCloseTrail) {
+  expect_both_and_no_hop(ids_of_pair(4800ms, 200, 0));
+  expect_both_and_no_hop(ids_of_pair(8s, 200, 0));
 }
 
-TEST(KnownBug, ALikeAircraftThatAppearsAbreastOfATargetIsNotReported) {
-  const Ids ids = ids_of_pair(8s, 0, 500, 3);
-  ASSERT_EQ(ids.hopping, 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ids.all, 2U), "all");
+TEST(LikeAircraft, NoIdHopsUnderOneEnRouteRadar) {
+  expect_both_and_no_hop(ids_of_pair(12s, 0, 300));
+}
+
+TEST(LikeAircraft, OneThatAppearsAbreastOfATargetIsReported) {
+  expect_both_and_no_hop(ids_of_pair(8s, 0, 500, 3));
+}
+
+TEST(LikeAircraft, NoIdHopsToANewcomerThatTheBeamReachesFirst) {
+  expect_both_and_no_hop(ids_of_pair(12s, 0, 300, 3, -28ms));
+  expect_both_and_no_hop(ids_of_pair(10s, 150, 150, 3, -4ms));
+}
+
+TEST(LikeAircraft, NoIdHopsInASidestepOfOver3G) {
+  for (const auto& [period, apart_m] : {std::pair{4000ms, 300}, {4800ms, 400}, {6000ms, 600}}) {
+    SCOPED_TRACE(apart_m);
+    expect_both_and_no_hop(ids_of(
+        {sidestepping(07000, 0, apart_m, period), sidestepping(07000, apart_m, apart_m, period)},
+        period, kPasses));
+  }
 }
 
 }  // namespace

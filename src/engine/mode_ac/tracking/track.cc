@@ -566,6 +566,7 @@ void Track::swap_identity(Track& other) {
   std::swap(id_, other.id_);
   std::swap(cadence_, other.cadence_);
   std::swap(correlation_.swaps, other.correlation_.swaps);
+  std::swap(correlation_.lookalikes, other.correlation_.lookalikes);
 }
 
 bool Track::has_ended(WallTime now) const {

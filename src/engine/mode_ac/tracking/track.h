@@ -18,6 +18,7 @@
 #include "engine/mode_ac/tracking/code_filter.h"
 #include "engine/mode_ac/tracking/corroboration.h"
 #include "engine/mode_ac/tracking/detection.h"
+#include "engine/mode_ac/tracking/lookalikes.h"
 #include "engine/mode_ac/tracking/motion_mixture.h"
 #include "engine/mode_ac/tracking/neighbour.h"
 #include "engine/mode_ac/tracking/standing_misfit.h"
@@ -57,6 +58,7 @@ struct Correlation {
   WallTime accompanied;
   Substance substance;
   SwapWatch swaps;
+  Lookalikes lookalikes;
   bool lost_its_id = false;  // To such a doubt.
   Span shown;                // Of the replies that could be reported under its id.
 };

@@ -1,0 +1,189 @@
+#include "engine/mode_ac/tracking/lookalikes.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace wam::engine {
+namespace {
+
+// A track that is vaguer may lie between two aircraft.
+constexpr double kSharpM = 70;
+// Between passes a side may swing by this share of its length, and stretch by less.
+constexpr float kMostSwing = 0.35F;
+constexpr float kMostStretch = 0.05F;
+// Five turns of an en-route radar.
+constexpr Duration kSideLasts = 60s;
+constexpr std::size_t kMostKept = 32;
+
+// After so many on one side it is no passer-by, and no ghost.
+constexpr std::uint8_t kPassesOfWingman = 2;
+// A fighter's limit.
+constexpr double kHardestTurnMPerS2 = 90;
+// Where several radars pass, a track is seldom unheard for so long.
+constexpr Duration kSlowRadar = 3500ms;
+
+bool is_same_side(const Eigen::Vector2f& known_m, const Eigen::Vector2f& heard_m) {
+  return (known_m - heard_m).norm() < kMostSwing * heard_m.norm() &&
+         std::abs(known_m.norm() - heard_m.norm()) < kOnCourseM + kMostStretch * heard_m.norm();
+}
+
+}  // namespace
+
+bool Lookalikes::Silence::is_in_reach(const Eigen::Vector2f& offset_m) const {
+  return offset_m.norm() < off_course_m(ended - began, kHardestTurnMPerS2);
+}
+
+bool Lookalikes::Silence::may_have_swerved_to(const Eigen::Vector2f& offset_m) const {
+  // The rest of the way may have been a turn of both aircraft.
+  constexpr double kLeastShare = 0.15;
+  return doubt_m > std::max(kOnCourseM, kLeastShare * offset_m.norm()) && is_in_reach(offset_m);
+}
+
+// Whether the next swerve is that of the same turn.
+bool Lookalikes::Silence::goes_on(const Eigen::Vector2f& next_m, Duration unheard) const {
+  constexpr float kMostChange = 0.75F;
+  const auto scale = static_cast<float>(
+      maths::square(to_seconds(unheard) / to_seconds(std::max(ended - began, kBeamPass))));
+  return (next_m - scale * swerve_m).norm() < kMostChange * next_m.norm();
+}
+
+// An aircraft that has turned goes on leaving its old course. A neighbour flies along it.
+void Lookalikes::follow_leap() {
+  if (!leap_) {
+    return;
+  }
+  const double length_m = leap_->swerve_m.norm();
+  const double least_gain_m = length_m * to_seconds(last_.time - leap_->found) /
+                              to_seconds(leap_->found - leap_->left.time);
+  if (least_gain_m > kOnCourseM) {
+    const Eigen::Vector2f off_m = level_offset_m(leap_->left.at(last_.time), last_.at(last_.time));
+    is_lost_ |= off_m.dot(leap_->swerve_m) / length_m < length_m + least_gain_m / 2;
+    leap_.reset();
+  }
+}
+
+void Lookalikes::note(WallTime sent, const Eigen::Vector2f& offset_m) {
+  if (offset_m.norm() < kOneTargetM) {
+    return;
+  }
+  const auto miss_m = [&](const Side& side) { return (side.offset_m - offset_m).norm(); };
+  if (const auto known = std::ranges::min_element(sides_, {}, miss_m);
+      known != sides_.end() && is_same_side(known->offset_m, offset_m)) {
+    known->passes += sent - known->heard > kBeamPass && known->passes < kPassesOfWingman ? 1 : 0;
+    known->heard = std::max(known->heard, sent);
+    if (last_.time - sent < kShortestCrossing) {
+      known->offset_m = offset_m;
+      known->awaited_since.reset();
+    }
+    return;
+  }
+  if (sides_.size() == kMostKept) {
+    sides_.erase(
+        std::ranges::max_element(sides_, {}, [](const Side& one) { return one.offset_m.norm(); }));
+  }
+  sides_.push_back({offset_m, sent});
+  is_lost_ |= sent - silence_.ended < kBeamPass && silence_.may_have_swerved_to(offset_m);
+}
+
+void Lookalikes::on_other_reply(WallTime sent, const Ecef& position) {
+  if (std::chrono::abs(sent - last_.time) < kShortestCrossing) {
+    note(sent, level_offset_m(last_.at(sent), position));
+    return;
+  }
+  if (unplaced_.size() == kMostKept) {
+    unplaced_.erase(unplaced_.begin());
+  }
+  unplaced_.push_back({sent, position.cast<float>()});
+}
+
+void Lookalikes::on_unlike_reply(WallTime sent, const Ecef& position) {
+  std::erase_if(sides_, [&](const Side& side) {
+    return (side.offset_m - level_offset_m(last_.at(sent), position)).norm() < kOnCourseM;
+  });
+}
+
+void Lookalikes::end_silence(const StraightFlight& before) {
+  const Eigen::Vector2f swerve_m = level_offset_m(before.at(last_.time), last_.at(last_.time));
+  const bool has_settled = before.time - silence_.ended > kShortestCrossing;
+  // A new track's course may be the line between two aircraft.
+  const bool is_unproved = !has_settled && silence_.began == silence_.ended;
+  const bool is_a_turn =
+      !has_settled && !was_lately_lost() && silence_.goes_on(swerve_m, last_.time - before.time);
+  if (!leap_ && !is_a_turn && swerve_m.norm() > (is_unproved ? kOnCourseM : kOneTargetM)) {
+    leap_ = {before, last_.time, swerve_m};
+    is_lost_ |= is_unproved;  // Any aircraft goes on leaving a false course.
+  }
+  silence_ = {before.time, last_.time, swerve_m,
+              std::max(swerve_m.norm(), has_settled ? 0 : silence_.swerve_m.norm())};
+  for (Side& side : sides_) {
+    const bool is_wingman = (is_unproved || side.passes == kPassesOfWingman) &&
+                            before.time - side.heard < kShortestCrossing;
+    if (is_wingman ? silence_.is_in_reach(side.offset_m)
+                   : silence_.may_have_swerved_to(side.offset_m)) {
+      side.awaited_since = side.awaited_since.value_or(last_.time);
+    }
+  }
+}
+
+void Lookalikes::on_reply(WallTime sent, const Forecast& place) {
+  if (place.level_m2() > maths::square(kSharpM) || sent <= last_.time) {
+    return;
+  }
+  const StraightFlight now = StraightFlight::of(sent, place);
+  const StraightFlight before = last_.time.ns != 0 ? last_ : now;
+  const Duration unheard = sent - before.time;
+  last_ = now;
+  std::erase_if(sides_, [&](const Side& side) {
+    return !side.awaited_since && before.time - side.heard > kSideLasts;
+  });
+  if (unheard == 0s) {
+    silence_ = {sent, sent};
+  } else if (unheard > kSlowRadar) {
+    end_silence(before);
+  }
+  follow_leap();
+  // The track is taken to have come at a steady acceleration.
+  const Eigen::Vector3d bend_m = before.at(before.time) - now.at(before.time);
+  for (const StraightFlight& other : std::exchange(unplaced_, {})) {
+    const double part = to_seconds(sent - other.time) / to_seconds(std::max(unheard, kBeamPass));
+    note(other.time,
+         level_offset_m(now.at(other.time) + part * part * bend_m, other.at(other.time)));
+  }
+}
+
+CrossingDoubt Lookalikes::judge(WallTime now) {
+  // The beam may have yet to reach the track's own aircraft.
+  bool waits = leap_ || (silence_.doubt_m > kOnCourseM && now - silence_.ended < kBeamPass);
+  // A track that has crossed swings from one aircraft to the other for some passes.
+  waits |= was_lately_lost() && silence_.swerve_m.norm() > kOneTargetM &&
+           last_.time - silence_.ended < kShortestCrossing;
+  for (const Side& side : sides_) {
+    waits |= side.awaited_since.has_value();
+    is_lost_ |= last_.time - side.awaited_since.value_or(last_.time) >= kLongestCrossingDoubt;
+  }
+  if (is_lost_) {
+    lost_ = last_.time;
+    // They may have been mixed receptions, and would cost an id at every turn.
+    std::erase_if(sides_, [](const Side& side) { return side.awaited_since && side.passes == 1; });
+    forgive();
+    return CrossingDoubt::kUnresolved;
+  }
+  return waits ? CrossingDoubt::kPossible : CrossingDoubt::kNone;
+}
+
+void Lookalikes::forgive() {
+  is_lost_ = false;
+  silence_.doubt_m = 0;
+  leap_.reset();
+  for (Side& side : sides_) {
+    side.awaited_since.reset();
+  }
+}
+
+bool Lookalikes::was_lately_lost() const { return last_.time - lost_ < kSideLasts; }
+
+bool Lookalikes::may_be_confused() const {
+  return (!sides_.empty() || was_lately_lost()) && last_.time - silence_.ended < kShortestCrossing;
+}
+
+}  // namespace wam::engine
