@@ -316,6 +316,7 @@ void merge(Track& track, Track& other) {
   if (!kept.correlation().mode_s) {
     kept.correlation().mode_s = dropped.correlation().mode_s;
   }
+  kept.on_merged(dropped);
   dropped.drop();
 }
 

@@ -88,8 +88,9 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
   read->two_radars = read->two_radars || (gap > kBeamPass && gap < kQuickestTurn);
   read->receptions = static_cast<float>(read->receptions_at(time) + reading.intact);
   read->time = time;
-  const bool may_be_squawk =
-      reading.legible() ? !is_own_level(reading.code, own) : !gillham_altitude_ft(reading.code);
+  const bool is_no_level = !own.altitude && reading.timing == TimingSays::kNoAltitude;
+  const bool may_be_squawk = reading.legible() ? is_no_level || !is_own_level(reading.code, own)
+                                               : !gillham_altitude_ft(reading.code);
   for (Read& other : read_) {
     if (may_be_squawk && is_part_of(other.code, read->code)) {
       other.disputed = true;
@@ -124,10 +125,14 @@ void Corroboration::note_clean(const CodeReading& reading, WallTime time, const 
   if ((reading.timing == TimingSays::kNoAltitude || !is_own_level(reading.code, own))) {
     const Duration since = time - std::exchange(read.clean, time);
     read.clean_again = since > kBeamPass && since < kQuickestTurn ? time : read.clean_again;
+    // What it takes for its altitude may be a wingman's squawk, and this the true one.
+    const bool is_second_level = reading.timing != TimingSays::kNoAltitude &&
+                                 steps_apart(reading.code, own.altitude) &&
+                                 is_part_of(own.squawk.value_or(0), own.altitude.value_or(0));
     const bool is_part = steps_apart(reading.code, own.altitude) &&
                          is_part_of(own.altitude.value_or(0), reading.code);
     if (reading.code != own.squawk &&
-        (is_part || is_sum_of_levels(reading.code, own.altitude.value_or(0)))) {
+        (is_second_level || is_part || is_sum_of_levels(reading.code, own.altitude.value_or(0)))) {
       level_doubted_until_ = time + kPartLasts;
     }
   }
@@ -207,7 +212,7 @@ void Corroboration::note(const Aside& reply, WallTime time, const OwnCodes& own)
   const std::size_t earlier = time - stranger->time < kPartLasts ? stranger->receptions : 0;
   stranger->receptions = static_cast<std::uint8_t>(
       std::min<std::size_t>(earlier + reply.stations, Aside::kTellingStations));
-  stranger->time = time;
+  stranger->time = std::max(stranger->time, time);
   stranger->at_its_place = reply.at_its_place ? time : stranger->at_its_place;
   if (stranger->receptions == Aside::kTellingStations) {
     note_level(reply.code, reply.at_its_place, time, own);
@@ -226,6 +231,20 @@ void Corroboration::note_level(Code code, bool at_its_place, WallTime time, cons
     level_doubted_until_ = time + kPartLasts;
   } else if (at_its_place && steps <= kMostStepsInFormation) {
     level_doubted_until_ = std::max(level_doubted_until_, time + kOtherLevelLasts);
+  }
+}
+
+void Corroboration::take_parts(const Corroboration& other, WallTime now, const OwnCodes& own) {
+  const auto take = [&](Code code, std::size_t receptions, WallTime time) {
+    if (now - time < kPartLasts && is_part_of(own.squawk.value_or(0), code)) {
+      note(Aside{code, receptions}, time, own);
+    }
+  };
+  for (const Read& read : other.read_) {
+    take(read.code, static_cast<std::size_t>(read.receptions), read.time);
+  }
+  for (const Stranger& stranger : other.strangers_) {
+    take(stranger.code, stranger.receptions, stranger.time);
   }
 }
 

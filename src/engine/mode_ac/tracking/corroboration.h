@@ -47,6 +47,8 @@ class Corroboration {
   void note_misfit(WallTime time);
   // Of each of its own replies.
   void note_pulses(std::span<const Code> receptions, WallTime time, const OwnCodes& own);
+  // Of its squawk, that a track which is merged into it has heard.
+  void take_parts(const Corroboration& other, WallTime now, const OwnCodes& own);
 
   // Whether the track's own replies do.
   [[nodiscard]] bool bears_out(Code squawk) const;

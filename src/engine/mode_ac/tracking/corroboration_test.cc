@@ -138,5 +138,40 @@ TEST(CorroborationTest, TheSumOfTwoNearAltitudesIsNotTakenForASquawk) {
   }
 }
 
+TEST(CorroborationTest, APartOfTheSquawkOutlivesTheTrackThatHeardIt) {
+  Corroboration given;
+  given.note({.code = 05054, .intact = 12}, kStart, true, {05054});
+  Corroboration overheard;
+  overheard.note(Aside{05054, 12}, kStart, {05055});
+  for (const Corroboration& merged : {given, overheard}) {
+    Corroboration codes;
+    codes.note({.code = 05055, .intact = 9}, kStart + 2s, true, {05055});
+    codes.take_parts(merged, kStart + 2s, {05055});
+    EXPECT_TRUE(codes.has_rival(05055, kStart + 3s));
+    EXPECT_FALSE(codes.has_rival(05055, kStart + 21s));
+  }
+}
+
+// 3626 reads as 80,000 ft.
+TEST(CorroborationTest, APartOfTheSquawkCountsBeforeTheAltitudeIsKnownIfItCannotBeThat) {
+  for (const TimingSays timing : {TimingSays::kNothing, TimingSays::kNoAltitude}) {
+    Corroboration codes;
+    codes.note({.code = 03627, .intact = 8}, kStart, true, {03627});
+    codes.note({.code = 03626, .intact = 5, .timing = timing}, kStart + 1s, true, {03627});
+    codes.note({.code = 03627, .intact = 8}, kStart + 2s, true, {03627});
+    EXPECT_EQ(codes.bears_out(03627), timing == TimingSays::kNothing);
+  }
+}
+
+// A formation at 9,600 ft squawks 6630 and 6631, and the first reads as 8,100 ft.
+TEST(CorroborationTest, AnAltitudeThatIsAPartOfTheSquawkIsInDoubtOnceAnotherFitsToo) {
+  for (const Code squawk : std::array<Code, 2>{06631, 01234}) {
+    const OwnCodes own{squawk, 06630};
+    Corroboration codes;
+    codes.note({.code = gillham_code(9600).value(), .intact = 12}, kStart, true, own);
+    EXPECT_EQ(codes.has_rival_level(own, kStart + 5s), squawk == 06631);
+  }
+}
+
 }  // namespace
 }  // namespace wam::engine
