@@ -86,7 +86,8 @@ Probation::Probation(const Ledger& ledger) {
   }
 }
 
-bool Probation::passes(const Report& report, History& history) const {
+bool Probation::passes(const Draft& draft, History& history) const {
+  const Report& report = draft.report;
   // With no squawk, one that has come just once may be any neighbours' codes, garbled.
   const bool has_altitude = report.pressure_alt_ft && (report.squawk || history.level);
   if (history.reports == 0) {
@@ -99,10 +100,16 @@ bool Probation::passes(const Report& report, History& history) const {
   if (history.reports < kNeededReports) {
     return !places_.has_neighbour(report);
   }
-  const bool definite = has_altitude || report.accuracy.major_cm < kVagueCm;
-  const bool distinct = report.squawk || report.accuracy.major_cm < kSharpCm;
+  const bool definite =
+      has_altitude || report.accuracy.major_cm < (report.squawk ? kVagueCm : kSharpCm);
+  // A squawk in doubt may be that of the very target which it would tell this one from.
+  Report shown = report;
+  if (draft.squawk_in_doubt) {
+    shown.squawk.reset();
+  }
+  const bool distinct = shown.squawk || report.accuracy.major_cm < kSharpCm;
   return (steady || definite || !places_.has_close_neighbour(report)) &&
-         (steady || distinct || !places_.may_be_taken(report)) &&
+         (steady || distinct || !places_.may_be_taken(shown)) &&
          !places_.has_lost_neighbour(report, history.began);
 }
 
@@ -110,7 +117,7 @@ std::optional<Refusal> Probation::admit(Draft& draft) {
   Report& report = draft.report;
   History& history = histories_.find_or_add(report.target);
   history.passed =
-      history.passed || is_emergency(report.squawk.value_or(0)) || passes(report, history);
+      history.passed || is_emergency(report.squawk.value_or(0)) || passes(draft, history);
   const WallTime last = std::exchange(history.time, report.time);
   history.squawk_is_fresh |= report.squawk && !report.squawk_stale;
   if (!history.repeats_squawk(report)) {

@@ -63,7 +63,7 @@ class Probation {
     bool repeats_altitude(const Report& report);
   };
 
-  [[nodiscard]] bool passes(const Report& report, History& history) const;
+  [[nodiscard]] bool passes(const Draft& draft, History& history) const;
 
   ShownPlaces places_;
   TargetTable<History> histories_;

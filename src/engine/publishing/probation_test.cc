@@ -21,6 +21,7 @@ class OnProbation : public testing::Test {
     std::optional<std::int32_t> altitude_ft = 5000;
     bool squawk_in_doubt = false;
     Velocity velocity;
+    std::uint32_t major_cm = 1200;
   };
 
   // What is published of `seen` in the next second.
@@ -63,7 +64,7 @@ class OnProbation : public testing::Test {
             .squawk = seen.squawk,
             .stations = {1, 2, 3, 4},
             .velocity = seen.velocity,
-            .accuracy = {.major_cm = 1200}};
+            .accuracy = {.major_cm = seen.major_cm}};
   }
 
   std::shared_ptr<const Sites> sites_ = std::make_shared<const Sites>(
@@ -90,6 +91,16 @@ TEST_F(OnProbation, AndForGoodIfItHasNoSquawkEither) {
   }
 }
 
+TEST_F(OnProbation, UnlessItsPlaceIsSharpTo4Metres) {
+  Seen codeless{
+      .north_km = 0.3, .squawk = std::nullopt, .altitude_ft = std::nullopt, .major_cm = 500};
+  for (int report = 0; report < 30; ++report) {
+    EXPECT_FALSE(next(codeless));
+  }
+  codeless.major_cm = 300;
+  EXPECT_TRUE(next(codeless));
+}
+
 TEST_F(OnProbation, NorDoesAnAltitudeThatComesJustOnceEndThatWait) {
   for (int report = 0; report < 30; ++report) {
     const auto altitude_ft = report == 15 ? std::optional(3900) : std::nullopt;
@@ -103,6 +114,14 @@ TEST_F(OnProbation, OrIfItHasNoSquawkAndIsWithin200Metres) {
     EXPECT_FALSE(next(nameless)) << report;
   }
   EXPECT_TRUE(next(nameless));
+}
+
+TEST_F(OnProbation, AndASquawkInDoubtCountsAsNone) {
+  const Seen doubted{.north_km = 0.15, .squawk_in_doubt = true};
+  for (int report = 1; report < 9; ++report) {
+    EXPECT_FALSE(next(doubted)) << report;
+  }
+  EXPECT_TRUE(next(doubted));
 }
 
 TEST_F(OnProbation, OrForANeighbourThatFellSilentBeforeItCame) {
