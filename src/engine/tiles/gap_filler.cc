@@ -160,6 +160,11 @@ void GapFiller::on_follower(Report report, const Sighting& sighting, const Conte
         std::abs(feet - own_ft.value_or(sighting.pressure_alt_ft.value_or(feet))) > kSameLevelFt) {
       report.pressure_alt_ft.reset();
     }
+    // The squawk may be a wingman's too, and no output would say so of a Mode S target.
+    if (report.squawk != sighting.squawk && !is_emergency(report.squawk.value_or(0))) {
+      report.squawk.reset();
+      report.squawk_stale = false;
+    }
     if (last.time.ns != 0 && !(last.pressure_alt_ft && last.height_dm)) {
       drop_height(report);
     }

@@ -58,7 +58,10 @@ class Hover : public testing::Test {
 
   Sighting sighting(Duration time) const {
     const Eigen::Vector3f at = to_ecef(place(10, 5, 900)).cast<float>();
-    return {kTarget, kStart + time, {at.x(), at.y(), at.z()}, {{0, 0, 0}}, sighting_sigma_m, 3000};
+    Sighting seen{kTarget,     kStart + time,    {at.x(), at.y(), at.z()},
+                  {{0, 0, 0}}, sighting_sigma_m, 3000};
+    seen.squawk = own_squawk;
+    return seen;
   }
 
   void follower_report(Duration time, const Target& target = kTarget, double east_km = 10) {
@@ -69,7 +72,8 @@ class Hover : public testing::Test {
                              .lat_e6 = static_cast<std::int32_t>(position.lat_deg * 1e6),
                              .lon_e6 = static_cast<std::int32_t>(position.lon_deg * 1e6),
                              .height_dm = 9000,
-                             .pressure_alt_ft = follower_ft},
+                             .pressure_alt_ft = follower_ft,
+                             .squawk = follower_squawk},
                             sighting(time - 1s), at(time + 50ms));
   }
 
@@ -87,6 +91,8 @@ class Hover : public testing::Test {
   bool is_silent = false;
   float sighting_sigma_m = 5;
   std::optional<std::int32_t> follower_ft;
+  std::optional<Code> own_squawk;
+  std::optional<Code> follower_squawk;
 
  private:
   std::shared_ptr<const Sites> sites_;
@@ -175,6 +181,16 @@ TEST_F(Hover, AFollowerDoesNotGiveItAWingmansAltitude) {
   follower_ft = 3200;
   follower_report(2200ms);
   EXPECT_FALSE(overdue(2525ms).at(0).pressure_alt_ft);
+}
+
+TEST_F(Hover, NorItsSquawkUnlessThatIsAnEmergency) {
+  own_squawk = 06474;
+  for (Duration time = 1200ms; const Code heard : std::array<Code, 3>{06474, 06473, 07700}) {
+    follower_squawk = heard;
+    follower_report(time);
+    EXPECT_EQ(overdue(time + 325ms).at(0).squawk, heard == 06473 ? std::nullopt : follower_squawk);
+    time += 1s;
+  }
 }
 
 TEST_F(Hover, AFollowerNeedsNoEarlierReport) {
