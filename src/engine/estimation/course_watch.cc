@@ -14,7 +14,7 @@ using maths::square;
 // A drag moves each fix only a little from the last, so the course is one from this long ago.
 // The trials are in journal/time-sources.md.
 constexpr Duration kCourseSpacing = 700ms;
-constexpr Duration kClocksAreCheckedIn = 700ms;
+constexpr Duration kClocksAreCheckedIn = 1500ms;
 constexpr double kOffCourseM = 60;
 // At 45 degrees of bank.
 constexpr double kSteepTurnMPerS2 = 10;

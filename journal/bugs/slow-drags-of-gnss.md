@@ -1,0 +1,11 @@
+# A drag of GNSS that a few aircraft cannot see spoils reports
+
+**Open.** Found by `bench/odd_networks.py --attack drag`, in 3,000 draws from 900030000. Nine draws have 12 reports that are 150 to 200 m off, at most three in a row.
+
+**Cause.** In seven of them the drag is 44 to 102 ns/s. That moves a fix by under 40 m a second, which a gentle manoeuvre does too, so no track is held.
+The replies of a few aircraft, or of low ones, take up nearly all of it in their places, so the region sees it late. In draw 900030850, under four low aircraft, the clocks were still trusted after 14 s.
+The other two are single reports, 3 s into a drag of 290 ns/s and 7 s after a step back. Their cause was not traced further.
+
+**Tried.** [The journal](../time-sources.md#tracks-that-leave-their-course) has the trials. Withholding every fix on GNSS that no other aircraft could check would close it. That is not built, and would silence the thin skies in which GNSS is most needed.
+
+**Test.** `KnownBug.ADragOfGnssThatAFewAircraftCannotSeeSpoilsReports`.
