@@ -5,6 +5,54 @@ The scorer and the fault suite were written with the system, so they may share i
 the other tests; only the later checks of two centres were written with sight of them. Its README defines each check. Each run below was made once, at `peak-corridor`
 unless it names another load.
 
+## Release 0.5.0
+
+### Before the last fixes
+
+| commit | drill, seed | load | broken |
+|---|---|---|---|
+| `6236e08` | `flicker`, 8105 | `faulty-time-sources` | **`real_reply` again: 370 of 31,876 reports.** This is the control for [the mend](bugs/late-times-after-a-stop.md). |
+| `6236e08` | `lose-centre`, 9001, for 100 s | `faulty-time-sources` | Nothing. The oldest report was 405 ms old, and the worst 5 s had 97.6%. |
+| `47e7ec9` | `flicker`, 8105 | `faulty-time-sources` | Nothing. None of 31,803 reports was dated over 10 ms off. |
+| `47e7ec9` | `multiple`, 9002 | `faulty-time-sources` | Nothing. 246 ms and 99.0%. |
+
+**Wrong positions just after a stop.** In the third run, four Mode S reports were 218 to 397 m off, in ellipses of 33 to 66 m. All came within 0.2 s of the end of a stop of 6.6 s, as the jamming ended.
+`seldom_wrong` allows that. I suspected the mend, wrongly. With the receptions that were delivered from 63.4 to 70 s cut out of that seed, `wam solve` has three such reports at both commits. Of six other places for the stop, one gave one at both, and one gave one only with the mend.
+
+### The customer's scripts
+
+147 of 151 pass. 133 had passed earlier, and were not run again. The other 14 passed at `6236e08`:
+
+- Ten have ASTERIX decoders that lack the special purpose field. They ran from a copy whose decoders skip it by its length, with nothing else changed.
+- Four need a build of 0.2.0.
+
+Three were not run, since they test what was removed: the rolling upgrade, and etcd's revocation list.
+
+**`field/coarse_stamps` fails.** Its stamps come in steps of 417 ns, and it wants 95% delivered. The ellipses hold 97 to 98%, and no clock is said to have jumped.
+
+| delivered | seed 1 | 2 | 3 | new seeds, 11 to 20 |
+|---|---|---|---|---|
+| 0.4.0 | 97.6% | 100% | 100% | 99.7%, and 97.9% at least |
+| `6236e08` | **94.1%** | 99.6% | 95.9% | 98.2%, and 95.3% at least |
+
+In seed 1 about 80 of the 102 missed intervals are of two aircraft just outside the stations, which the gate on risk withholds. Seed 3 loses Mode A/C.
+
+### Second readings
+
+| changed test | verdict |
+|---|---|
+| `Risk.TheLastingErrorIs…` subtracts a sound fix's variance | As strict for calibration's error: scaled terms move both forms alike. **Weaker** in that nothing bounded the sound fix any more, so that an allowance of five times passed. |
+| Three `KnownBug` tests became `LikeAircraft.*` | Stricter: the same skies, and both aircraft must now have an id. In 540 new skies no id hopped, and five had one aircraft unreported. |
+| `CloseAircraft.TheSumOfTwoAltitudesDoesNotPass…` | Stricter. |
+
+| claim among the limits | verdict |
+|---|---|
+| The codes of a close pair | It holds, and every output but SBS now has the mark. |
+| Slow stamps; unchecked heights; unread damage; a disk that nothing foretold | They hold, as before. |
+| Snapshots | It holds, now that it names the case in which stations vouch. |
+| An error that is taken for spoofing | Still shown by no test. It says what the verdict does, and not that it must. |
+| A report as a drag of GNSS begins | **No two worlds.** `0e0aa99` mended nine such draws. |
+
 ## Before the release of 0.5.0
 
 ### What is promised besides
