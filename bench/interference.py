@@ -95,14 +95,25 @@ def judge_aircraft(misses: Misses, reports: list[Any], start_ns: int) -> Counter
     return counts
 
 
+def solve(wam: Path, folder: Path, out: Path) -> str:
+    """Returns the summary, which lists the events."""
+    with out.open("w") as file:
+        return subprocess.run([wam, "solve", folder, "--threads", "1"], check=True,
+                              stdout=file, stderr=subprocess.PIPE, text=True).stderr
+
+
+def overlaps(disc: Any, radius_km: str, lat: str, lon: str) -> bool:
+    centre = disc["centre"]["lat"], disc["centre"]["lon"]
+    reach_m: float = disc["radius_m"] + 1000 * int(radius_km)
+    return apart_m((float(lat), float(lon)), centre) < reach_m
+
+
 def fly(options: argparse.Namespace, stations: int, seed: int, attacked: bool) -> Counter[str]:
     with harness.scratch_folder(options) as name:
         scenario, folder, out = Path(name, "scenario.toml"), Path(name, "run"), Path(name, "out")
         scenario.write_text(SIZES[stations] + (ATTACK + HOW[seed % 2] if attacked else ""))
         harness.simulate(options.judge, str(scenario), seed, options.seconds, folder)
-        with out.open("w") as file:
-            summary = subprocess.run([options.wam, "solve", folder, "--threads", "1"], check=True,
-                                     stdout=file, stderr=subprocess.PIPE, text=True).stderr
+        summary = solve(options.wam, folder, out)
         reports = defaultdict(list)
         for report in map(json.loads, out.read_text().splitlines()):
             reports[report["target"]].append(report)
@@ -112,10 +123,9 @@ def fly(options: argparse.Namespace, stations: int, seed: int, attacked: bool) -
             counts.update(judge_aircraft(misses, reports[address], world["start_ns"]))
         delivered_pct = harness.score(options.judge, folder, out)["overall"]["delivered_pct"]
     counts["delivered_ppm"] = round(1e4 * delivered_pct)
-    for kind, from_s, radius_km, lat, lon in reversed(EVENT.findall(summary)):
+    for kind, from_s, *area in reversed(EVENT.findall(summary)):
         disc = world.get("interference") if attacked and kind == "spoofing" else None
-        if disc and int(from_s) >= FROM_S and disc["radius_m"] + 1000 * int(radius_km) > apart_m(
-                (float(lat), float(lon)), (disc["centre"]["lat"], disc["centre"]["lon"])):
+        if disc and int(from_s) >= FROM_S and overlaps(disc, *area):
             counts["named"], counts["named_s"] = 1, int(from_s) - FROM_S
         else:
             counts["false_events"] += 1

@@ -6,18 +6,23 @@ docs/time-sources.md.
 """
 
 import argparse
+import json
+import math
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
 import harness
+import interference
 from harness import Score
 
 Settings = dict[str, float]
 
 MOST_WRONG_SHARE = 0.001
 MOST_IN_A_ROW = 3
+JAM_FROM_S = 15
+NAMED_WITHIN_S = 15
 
 GNSS: Settings = {
     "traffic.false_adsb_share": 0.125,
@@ -29,7 +34,7 @@ GNSS: Settings = {
 }
 ATTACKED = GNSS | {
     "interference.station_share": 0.143,
-    "interference.jam_from_s": 15,
+    "interference.jam_from_s": JAM_FROM_S,
     "interference.jam_until_s": 30,
     "interference.spoof_from_s": 30,
     "interference.spoof_until_s": 50,
@@ -64,8 +69,15 @@ def measure(options: argparse.Namespace, settings: Settings, seed: int) -> Score
         scenario, run = Path(name) / "scenario.toml", Path(name) / "run"
         scenario.write_text("".join(f"{key} = {value}\n" for key, value in settings.items()))
         harness.simulate(options.judge, str(scenario), seed, options.seconds, run)
-        harness.run(options.wam, "solve", run, "--threads", 1, out=run / "reports")
-        return harness.score(options.judge, run, run / "reports")
+        summary = interference.solve(options.wam, run, run / "reports")
+        score = harness.score(options.judge, run, run / "reports")
+        disc = json.loads((run / "scenario.json").read_text()).get("interference")
+    if disc and options.seconds >= JAM_FROM_S + NAMED_WITHIN_S:
+        delays_s = (int(from_s) - JAM_FROM_S
+                    for kind, from_s, *area in interference.EVENT.findall(summary)
+                    if kind != "false_transmitter" and interference.overlaps(disc, *area))
+        score["named_s"] = min((each for each in delays_s if each >= 0), default=math.inf)
+    return score
 
 
 def summarise(scores: list[Score], least_pct: float) -> tuple[list[str], bool]:
@@ -76,16 +88,20 @@ def summarise(scores: list[Score], least_pct: float) -> tuple[list[str], bool]:
     in_area = min((pct for pct in areas if pct is not None), default=None)
     wrong = max(each["inaccurate_reports"] / max(each["reports"], 1) for each in overall)
     in_a_row = max(each["inaccurate_in_a_row"] for each in overall)
+    named_s = [score["named_s"] for score in scores if "named_s" in score]
+    in_time = sum(each <= NAMED_WITHIN_S for each in named_s)
     return [
         f"{delivered:.2f}%",
         "" if in_area is None else f"{in_area:.2f}%",
         f"{max(each['horizontal_p95_m'] or 0 for each in overall)} m",
         f"{100 * wrong:.3f}%",
         str(in_a_row),
+        f"{in_time} of {len(named_s)}; the slowest {max(named_s)} s" if named_s else "",
     ], (
         min(delivered, 100 if in_area is None else in_area) >= least_pct
         and wrong <= MOST_WRONG_SHARE
         and in_a_row <= MOST_IN_A_ROW
+        and in_time == len(named_s)
     )
 
 
@@ -107,7 +123,8 @@ def main() -> int:
             figures, met = summarise(list(scores), CASES[case][1])
             rows.append([case, str(size), *figures])
             passed &= met
-    headings = ["network", "stations", "delivered", "in the area", "p95", "over 150 m", "in a row"]
+    headings = ["network", "stations", "delivered", "in the area", "p95", "over 150 m", "in a row",
+                f"area named in {NAMED_WITHIN_S} s"]
     harness.print_table(headings, rows)
     return int(not passed)
 
