@@ -66,8 +66,6 @@ A drag of 3 ns/s for 450 s, under three aircraft, gave no wrong report in six se
 **Wrong guesses.** That the wrong fixes had no station to spare: many had two to five spare measurements, and fitted well. That the gate should doubt a neighbourhood at three misfits, before the upheaval (commit ecbae0f5): it prevented
 no wrong report. That only a track with a known velocity can be seen to jump: in draw 3124 that let a report through 622 m off.
 
-Mode A/C tracks do not wait after a jump, and none of these draws showed that they must.
-
 ## A drag of many clocks
 
 **Problem.** Draw 3260 had a report 163 m off, 3 s into a drag of 211 ns/s. Draw 3124, of six stations, had four of up to 172 m after they stepped back. To see the whole kind, 300 odd networks were flown for 55 s, with 6 to 60 stations and 3 to 30 aircraft.
@@ -136,6 +134,33 @@ In that set, draw 17124 also had a Mode A/C report 163 m off, 2 s after the cold
 
 **The set from 900018000 then had no wrong report,** and delivered 86.8%. Draw 10034 keeps one of 157 m, and 16080 had one of 200 m when last run. Each is from about a second into its drag. The first row should have come first: it is graded, so a false alarm costs almost nothing.
 
+## Tracks that leave their course
+
+**Problem.** Draws 10034, 16080, 20257, 20436 and 20524 each still had one wrong report, of up to 381 m, from before any region knew of the drag. The wait after a jump compared each fix with the last, from which a drag moves it only a little.
+Mode A/C tracks had no such wait. And draw 17124's report came from a new Mode A/C track that stated the lasting error of its first fixes, though it rested on coarser ones.
+
+**Change** (commit 0e0aa997). Tracks of both kinds compare with their course of 0.7 to 1.4 s ago. While aircraft time the clocks, a new Mode A/C track has the limits of a new Mode S one. The two were not measured apart.
+
+| | without it | with it |
+|---|---|---|
+| Those six draws | 6 wrong | 0 |
+| 1,500 drags from 900030000, counted from the cold start | 28 wrong in 16 draws, 84.62% delivered | 12 in 8 draws, 84.51% |
+
+**Wrong guess.** That this closed the kind. All 3,000 draws of that set had 17 wrong reports in 1,026,000, in 13 draws, and the worst was 248 m off. Each of these was then tried by itself:
+
+| change | wrong, of those 17 | delivered on the 13 | on 200 drags from 900040000 | worst of four seeds on sound GNSS, and in an attacked area, at 20 stations |
+|---|---|---|---|---|
+| None | 17 | 68.7% | 83.92% | 99.93 and 98.86% |
+| **Wait 1.5 s, not 0.7** | 14, up to 212 m | 68.2% | 83.72% | 99.78 and 98.61% |
+| Wait 2.5 s, or 4 | 14 | 67.3 and 65.9% | | |
+| Wait 1.5 s, and from 40 m off course, not 60 | 12 | 67.8% | 83.31% | 99.56 and 97.51% |
+| Wait 2.5 s, from 40 m | 10 | 66.6% | | |
+| After an upheaval, Mode S tracks have the limits of new ones | 17 | 67.1% | | |
+| After an upheaval, those with no velocity wait 2 s | 17 | 67.7% | | |
+
+The last two gained nothing: I took reports with no velocity for ones after an upheaval, and those that I traced came just before it. The limit of 40 m lost because it holds tracks in ordinary turns, and leaves the attacked area little above its target.
+Twelve of the 14 are [still open as a bug](bugs/slow-drags-of-gnss.md). The other two came before the attack, and are not traced: 212 m in a turn under five stations (31880), and 178 m a second after the cold start (32327).
+
 ## When beacons take over again
 
 **Problem.** In `nation-attacked`, seed 91, one report of 184,000 was 209 m off, 3.3 s after the area stepped back by 2 µs. Stations that beacons timed again were 1,000 ns from their neighbours on aircraft, and each claimed 20 ns.
@@ -162,6 +187,9 @@ Both choices were made on the half hour that they are scored on. **It then fell 
 stamps of short frames are untested. The trial's only short frames are DF11, which has no altitude and was never sampled. The steps against drags left it at 77.3%. Taking DF11 for tested gave 80.1%, as a bound. Sampling it, at the altitude of the aircraft's last second, gave **79.6%,** with a p95 of 72 m.
 Two mends then took it to **72.0%:** commit a27ea1f1, which among other things allows for a turn in a gap, cost 4.9 points, and the watch for unseen turns 2.5. One false upheaval costs 8 more, since cables take minutes to learn there, and small changes make or prevent one.
 Trying the old cables again, once GNSS is trusted again, should win that back. It is not built.
+
+The release fills **71.8%,** with a p95 of 64 m, and has no upheaval there. Nearly all fixes that are refused as `off_track` are refused by the watch for unseen turns: they have standard deviations of 60 to 400 m, and five aircraft give most of them.
+With that watch off, most are refused as `uncertain` instead, and 74.1% are filled, with a p95 of 69 m. So no one rule stands between this and 80%, and none was eased.
 
 ## Cost
 
