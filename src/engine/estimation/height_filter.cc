@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "engine/calibration/atmosphere/timed_height.h"
+#include "engine/estimation/describe.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -151,23 +152,25 @@ void HeightFilter::on_fix(WallTime time, const Fix& fix, Height regional_offset,
   // Aircraft that fly in step are mixed the same way again and again.
   const double mixed = square(mixed_sigmas * regional_offset.sigma_m);
   const double doubt = fix.risk ? fix.risk->timed_height_m2 : 0;
+  const double echo = fix.risk ? fix.risk->unseen_echo_m2 : 0;
   const Estimate timed{fix.timed_height->value_m, own + mixed + doubt};
   if (altitude_.recent(time)) {
     const Height by_altitude{altitude_.at(time).value_m + regional_offset.value_m,
                              regional_offset.sigma_m};
     if (timing_tells_height(fix, fix.timed_height->sigma_m, by_altitude)) {
-      learn_offset(time, timed, kStandingShare * fix.lasting_share * own + mixed + doubt,
+      learn_offset(time, timed, kStandingShare * fix.lasting_share * own + mixed + doubt, echo,
                    regional_offset);
     }
   } else if (time >= timed_.time) {
     const double gain = timed_.update(time, timed);
     const double lasting = fix.lasting_share * (own + mixed) + doubt;
     timed_lasting_variance_ += static_cast<float>(gain * (lasting - timed_lasting_variance_));
+    timed_echo_variance_ += static_cast<float>(gain * (echo - timed_echo_variance_));
   }
 }
 
 void HeightFilter::learn_offset(WallTime time, Estimate timed, double lasting_variance,
-                                Height regional_offset) {
+                                double echo_variance, Height regional_offset) {
   const Estimate altitude = altitude_.at(time);
   const double miss_m =
       timed.value_m - altitude.value_m - regional_offset.value_m - offset_.value_m;
@@ -192,6 +195,7 @@ void HeightFilter::learn_offset(WallTime time, Estimate timed, double lasting_va
              toward(offset_.value_m, offset_.value_m + miss_m),
              static_cast<float>(kept + square(gain) * variance),
              toward(offset_.lasting_variance, lasting_variance),
+             toward(offset_.echo_variance, echo_variance),
              toward(offset_.altitude_m, altitude.value_m),
              static_cast<float>(square(regional_offset.sigma_m))};
   const double aged = std::min(std::abs(to_seconds(time - before.time)) / kSteadyForS, 1.0);
@@ -210,11 +214,12 @@ std::optional<Height> HeightFilter::altitude(WallTime time) const {
 }
 
 std::optional<Height> HeightFilter::hint(WallTime time, Height regional_offset) const {
-  return by_altitude(time, regional_offset, 0);
+  return by_altitude(time, regional_offset, 0, 0);
 }
 
 std::optional<Height> HeightFilter::by_altitude(WallTime time, Height regional_offset,
-                                                double least_map_variance) const {
+                                                double least_map_variance,
+                                                double echo_variance) const {
   if (!altitude_.recent(time)) {
     return std::nullopt;
   }
@@ -222,8 +227,8 @@ std::optional<Height> HeightFilter::by_altitude(WallTime time, Height regional_o
   double offset_m = regional_offset.value_m;
   double variance = std::max(square(regional_offset.sigma_m), least_map_variance);
   if (offset_.time.ns != 0) {
-    double own =
-        offset_variance(time, altitude.value_m, regional_offset) + offset_.lasting_variance;
+    double own = offset_variance(time, altitude.value_m, regional_offset) +
+                 offset_.lasting_variance + echo_variance;
     // Where the two disagree, the vaguer is the likelier to be off: the timing by a standing echo,
     // or else this aircraft's altimeter or the map.
     const double unexplained = square(offset_.value_m / kAgreeingSigmas) - own - variance;
@@ -245,7 +250,8 @@ std::optional<Height> HeightFilter::guide(WallTime time, Height regional_offset)
 
 std::optional<Height> HeightFilter::height(WallTime time, Height regional_offset) const {
   if (altitude_.recent(time) || !timed_.recent(time)) {
-    std::optional<Height> height = by_altitude(time, regional_offset, map_variance_);
+    std::optional<Height> height =
+        by_altitude(time, regional_offset, map_variance_, offset_.echo_variance);
     if (height && offset_.time.ns != 0) {
       const double moved_m = offset_.value_m + regional_offset.value_m - offset_.earlier_m;
       const double unexplained =
@@ -259,7 +265,13 @@ std::optional<Height> HeightFilter::height(WallTime time, Height regional_offset
 }
 
 bool HeightFilter::may_be_an_echo(WallTime time) const {
-  return !altitude_.recent(time) && time - aloft_at_ > kLevelLasts;
+  if (altitude_.recent(time)) {
+    return false;
+  }
+  return time - aloft_at_ > kLevelLasts ||
+         (timed_echo_variance_ > 0 &&
+          timed_.at(time).variance + timed_lasting_variance_ + timed_echo_variance_ >
+              square(kWorstHorizontalSigmaM));
 }
 
 bool HeightFilter::is_checked(WallTime time, Height regional_offset) const {
@@ -268,8 +280,8 @@ bool HeightFilter::is_checked(WallTime time, Height regional_offset) const {
     return !altitude_.recent(time);
   }
   const double timed_m = altitude_.at(time).value_m + regional_offset.value_m + offset_.value_m;
-  const double variance =
-      offset_variance(time, altitude_.value_m, regional_offset) + offset_.lasting_variance;
+  const double variance = offset_variance(time, altitude_.value_m, regional_offset) +
+                          offset_.lasting_variance + offset_.echo_variance;
   return std::abs(timed_m - hint(time, regional_offset)->value_m) + 2 * std::sqrt(variance) <
          kPromisedM;
 }

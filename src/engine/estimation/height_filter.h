@@ -40,7 +40,7 @@ class HeightFilter {
   [[nodiscard]] std::optional<Height> guide(WallTime time, Height regional_offset) const;
   // The best that is known, from altitude and timing together. For the report.
   [[nodiscard]] std::optional<Height> height(WallTime time, Height regional_offset) const;
-  // Whether height() is from timing alone, and one station's echo could have made it.
+  // Whether height() is from timing alone, and one station's echo could have made or spoilt it.
   [[nodiscard]] bool may_be_an_echo(WallTime time) const;
   // Whether height() would be within 150 m even if the altitude were false.
   [[nodiscard]] bool is_checked(WallTime time, Height regional_offset) const;
@@ -55,8 +55,9 @@ class HeightFilter {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.altitude_, self.timed_, self.timed_lasting_variance_, self.offset_,
-                    self.map_variance_, self.aloft_at_, self.fine_steps_);
+    return std::tie(self.altitude_, self.timed_, self.timed_lasting_variance_,
+                    self.timed_echo_variance_, self.offset_, self.map_variance_, self.aloft_at_,
+                    self.fine_steps_);
   }
 
  private:
@@ -87,6 +88,7 @@ class HeightFilter {
     float value_m = 0;
     float noise_variance = 0;     // What more fixes would average away.
     float lasting_variance = 0;   // What they would not.
+    float echo_variance = 0;      // Their Risk::unseen_echo_m2, which hint() leaves out.
     float altitude_m = 0;         // The mean at which it was learned.
     float regional_variance = 0;  // Of the offset that it was last measured from.
     float earlier_m = 0;          // The sum of the two offsets, a little while ago.
@@ -97,13 +99,16 @@ class HeightFilter {
                                        Height regional_offset) const;
 
   [[nodiscard]] std::optional<Height> by_altitude(WallTime time, Height regional_offset,
-                                                  double least_map_variance) const;
+                                                  double least_map_variance,
+                                                  double echo_variance) const;
 
-  void learn_offset(WallTime time, Estimate timed, double lasting_variance, Height regional_offset);
+  void learn_offset(WallTime time, Estimate timed, double lasting_variance, double echo_variance,
+                    Height regional_offset);
 
   Level altitude_;
   Level timed_;                       // Of height, and fed only while there is no altitude.
   float timed_lasting_variance_ = 0;  // Of recent fixes that fed it.
+  float timed_echo_variance_ = 0;     // Their Risk::unseen_echo_m2, for may_be_an_echo() alone.
   Offset offset_;
   float map_variance_ = 0;  // As the gate has it for recent fixes.
   WallTime aloft_at_;

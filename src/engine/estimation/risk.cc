@@ -120,10 +120,8 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   // For the ellipse only, since the stories have them as threats.
   const auto aside = linear.gain.leftCols<2>();
   level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * aside.transpose().lazyProduct(aside);
-  // A Mode A/C track tells its altitude from its squawk by this height, and would start later.
-  if (!mode_ac) {
-    lasting_m2(2, 2) += square(kUnseenEchoSigmaM) * linear.gain.col(2).cwiseAbs2().maxCoeff();
-  }
+  const double echo_m2 = square(kUnseenEchoSigmaM) * linear.gain.col(2).cwiseAbs2().maxCoeff();
+  lasting_m2(2, 2) += mode_ac ? 0 : echo_m2;
   weigh_faults(exposure, linear, stories, lasting_m2);
   if (!mode_ac && fix.chi_square > kQuietChiSquare) {
     const Residuals& used = linear.used;
@@ -151,6 +149,7 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   risk.timed_height_m2 =
       (std::max(lasting_m2(2, 2), 0.0) + stories.doubt_m2(Stories::kTimedHeight)) /
       square(std::max(counted, 0.01));
+  risk.unseen_echo_m2 = mode_ac ? echo_m2 / square(std::max(counted, 0.01)) : 0;
   risk.mapped_height_m2 = lasting_m2(3, 3) + stories.doubt_m2(Stories::kMap);
   // Ranges go by the square of the height, so its slope here overstates the way down twofold.
   risk.is_aloft = fix.timed_height && 0.5 * (fix.timed_height->value_m - fix.level_m) *

@@ -219,6 +219,7 @@ TEST(Risk, TheLastingErrorIsWhatCalibrationsErrorWouldMoveTheFixBy) {
               test_sky::horizontal_m(moved.position_ecef_m, sound.position_ecef_m), 0.2);
   EXPECT_NEAR(std::sqrt(risk.timed_height_m2 - sound.risk->timed_height_m2),
               std::abs(moved.height.value_m - sound.height.value_m), 0.5);
+  EXPECT_NEAR(std::sqrt(sound.risk->timed_height_m2), 9.1, 0.5);  // By an unseen echo.
 }
 
 TEST(Risk, ALikelyFaultThatIsTooSmallToSpoilTheFixWidensItsError) {

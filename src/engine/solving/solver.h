@@ -87,8 +87,11 @@ struct Doubt {
 
 // What the gate in estimation/risk.h has made of a fix.
 struct Risk {
-  Eigen::Matrix2d lasting_m2;     // East and north: the error that the next fixes repeat.
-  double timed_height_m2 = 0;     // What that height may be off by for long, beyond its own error.
+  Eigen::Matrix2d lasting_m2;  // East and north: the error that the next fixes repeat.
+  double timed_height_m2 = 0;  // What that height may be off by for long, beyond its own error.
+  // A further part of that, kept apart for Mode A/C. It counts only in what is reported, since a
+  // track that follows a vaguer height takes longer to start.
+  double unseen_echo_m2 = 0;
   double mapped_height_m2 = 0;    // What the map of heights may be off by here.
   bool is_aloft = true;           // The timing shows that, even without any one station.
   bool was_weighed = true;        // Else its track has borne it out.
