@@ -157,6 +157,24 @@ TEST_F(Gateways, WithNoBudgetLeftAMoveThatProvedGoodDoesNotDelayTheNext) {
   EXPECT_NE(sender->gateway(), failing);
 }
 
+// Seed 5707720. A gateway that flaps wins contests until the budget is spent, and then trickles.
+TEST_F(Gateways, WithNoBudgetLeftOneThatFallsBehindIsLeftForARivalThatOvertookIt) {
+  run(1s);
+  for (Duration down = 130ms; down < 270ms; down += 30ms) {
+    cut_off = {1};
+    run(down);
+    cut_off.clear();
+    run(100ms);
+  }
+  ASSERT_EQ(sender->gateway(), 1);
+  for (int step = 0; step < 150; ++step) {
+    slower_by[1] += 10ms;
+    run(20ms);
+  }
+  expect_all_saved();
+  EXPECT_LE(to_ms(longest), 400);
+}
+
 TEST_F(Gateways, APausedGatewayCostsUnder200Ms) {
   run(1s);
   wires.frozen = {1};

@@ -196,6 +196,9 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
   }
   if (took && saved > 0) {
     quickest_receipt_.note(*took, now);
+    if (gateway_ && node != gateway_ && open_.at(*gateway_).gauge.lag(now) > *took + kGrace) {
+      overtaker_ = node;
+    }
   }
   if (took && saved > 0 && node == gateway_) {
     if (*took < overdue_after()) {
@@ -282,16 +285,19 @@ void Steering::consider_contest(SteadyTime now) {
 }
 
 // With no budget for a contest. A gateway that is silent, or saves nothing, is not merely
-// overloaded.
+// overloaded. One that flaps saves just enough to win each contest, but its rival overtakes it,
+// which neither a stalled cluster nor a queue on the station's own link allows.
 void Steering::consider_moving(NodeId other, SteadyTime now) {
   const bool saves_nothing = open_.at(*gateway_).last_saved < now - 2 * overdue_after();
   const bool may_guess = now - last_moved_ > kMoveBlindlyEvery ||
                          last_prompt_receipt_ > last_moved_ ||
                          (is_spent(*gateway_, now) && !open_.at(other).used);
-  if (!is_silent(other, now) && (is_silent(*gateway_, now) || (saves_nothing && may_guess))) {
+  if (!is_silent(other, now) &&
+      (is_silent(*gateway_, now) || other == overtaker_ || (saves_nothing && may_guess))) {
     shortlist_.shun(*gateway_);
     gateway_ = other;
     last_moved_ = now;
+    overtaker_.reset();
   }
 }
 

@@ -91,6 +91,8 @@ class Steering {
   std::map<NodeId, Health> open_;
   std::optional<NodeId> gateway_;
   std::optional<Contest> contest_;
+  // Since the last move, it has saved while the gateway still owed receipts for earlier uploads.
+  std::optional<NodeId> overtaker_;
   Duration usual_receipt_;
   RecentLeast quickest_receipt_;
   RecentLeast link_length_;  // By keep-alives, which wait for no disk.

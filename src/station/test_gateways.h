@@ -91,6 +91,7 @@ class Gateways : public ::testing::Test {
 
   bool stalled = false;
   Duration saving_takes = 25ms;
+  std::map<NodeId, Duration> slower_by;
   std::set<NodeId> cut_off;  // They answer keep-alives, and save nothing.
   std::map<net::Line, cluster::Refusal> refusing;
   std::set<std::uint64_t> durable;
@@ -135,8 +136,8 @@ class Gateways : public ::testing::Test {
       if (taken.call != wires.call_on(taken.line)) {
         return true;
       }
-      if (wires.now() - taken.at < saving_takes || cut_off.contains(taken.line.node) ||
-          wires.frozen.contains(taken.line.node)) {
+      if (wires.now() - taken.at < saving_takes + slower_by[taken.line.node] ||
+          cut_off.contains(taken.line.node) || wires.frozen.contains(taken.line.node)) {
         return false;
       }
       durable.insert(taken.range.first_number);

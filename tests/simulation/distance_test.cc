@@ -1,7 +1,9 @@
 // One cluster over three sites.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "process.h"
+#include "run.h"
 #include "scene.h"
 
 namespace wam::simulation {
@@ -63,6 +65,27 @@ TEST_P(ThreeSites, WaitForNoElectionWhenEtcdsLeaderIsLost) {
     EXPECT_LE(to_ms(consumer.take_longest_silence()), 100 + 5 * GetParam()) << loss;
     world.timeline.run_for(6s);
   }
+}
+
+// In about one run of fifty. The limit is that of the seeded runs.
+TEST(KnownBug, AFlappingGatewayBetweenDistantSitesCanHoldUpReceipts) {
+  const Duration limit = kLongestDelay + 5 * 40ms;
+  Duration longest{};
+  for (int seed = 1; seed <= 300 && longest <= limit; ++seed) {
+    Scene scene(seed, 3);
+    scene.world.wires.distances.fill(20ms);
+    scene.world.timeline.run_for(6s);
+    Agent& agent = scene.outsiders.agents.front();
+    Agent& other = scene.outsiders.agents.back();
+    ASSERT_TRUE(scene.world.timeline.run_until(
+        [&] { return agent.is_saved_through(5s) && other.is_saved_through(5s); }, 30s));
+    agent.take_longest_wait();
+    other.take_longest_wait();
+    scene.strike("flap", 1 + seed % 3, 15s);
+    scene.world.timeline.run_for(18s);
+    longest = std::max(agent.take_longest_wait(), other.take_longest_wait());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(limit)), "longest");
 }
 
 // Wherever the leader is, in some runs it is the nearest site to both others.
