@@ -44,3 +44,38 @@ The last row shows how little the engine leaves: 0.45 point and 26 ms, for the n
 ## One cluster
 
 **Question.** Does one cluster hold `nation` on 3 machines of 4 cores and `headroom` on 6, with and without the lasting loss of a voter? If not, on how many? Twelve such machines and their senders do not fit in 32 cores.
+
+**None of the sizes holds either load.** [Performance](../docs/performance.md#sizing) has the worst 5 s and the oldest reports. These are the other figures of those runs: commit 6236e080, seed 9701 for `nation` and 9702 for `headroom`.
+The first voter was frozen for good at 35 s. Each cell gives the run with no fault, then that with the loss.
+
+| load, machines | senders | delivered, % | median age, ms | longest gap in the feed, ms | cores a node | stolen: mean, most | largest node, MB | exported, millions |
+|---|---|---|---|---|---|---|---|---|
+| `nation`, 3 | 7 | 78.7, 76.3 | 373, 336 | 298, **5,476** | 2.2, 2.2 | 0.3, 0.9 | 1,347 | 91, 117 of 380 |
+| `nation`, 6 | 7 | 99.81, 99.23 | 194, 261 | 190, 545 | 2.1, 2.1 | 0.4, 1.2 | 1,262 | all, 356 |
+| `nation`, 9 | 3 | 99.86, 99.85 | 137, 155 | 179, 153 | 1.6, 1.6 | 0.4, 2.0 | 1,047 | all, all |
+| `nation`, 12 | 7 | 99.88, 99.71 | 149, 157 | 113, 248 | 1.4, 1.3 | 0.5, 2.1 | 988 | all, all |
+| `headroom`, 6 | 18 | 83.0, 63.9 | 366, 364 | 453, 475 | 2.1, 2.0 | 0.3, 1.0 | 2,425 | 278, 141 of 975 |
+| `headroom`, 12 | 16 | 91.0, 92.9 | 341, 332 | 332, 311 | 1.7, 1.8 | 0.4, 1.9 | 2,123 | 447, 496 |
+
+No report was false, and in all twelve runs replay gave what was published. Where every reception was acknowledged, export gave exactly the number sent.
+Elsewhere it gave more than were acknowledged, and the senders still held the rest when they were stopped, 8 s after the run. Only the counts were compared.
+
+- **Three machines went silent for 5.5 s as the voter was lost,** and 2,364 reports were over 1.5 s old, up to 6.1 s. They were storing under a third of the load, so this is about where the promise for overload ends.
+  Status said unfit meanwhile. An earlier run was silent for 2.0 s at the same point. The cause was not traced. The other runs broke no promise that the scorer checks.
+- **Every size sheds at a cold start,** so none can be held, whatever the failure costs. In those first 10 s, which are not scored, reports of `nation` were up to 2.4 s old on three machines and 1.1 s on more. On `headroom` and six machines they were up to 2.6 s old.
+- **Twelve did no better than nine.** Three of the twelve lost 0.9 to 2 cores to their hosts in the run with the loss. Single runs cannot tell that from a cost of size.
+- **`headroom` on twelve is worse than with 0.3.0,** which [delivered 99.3% in the worst 5 s](speed-by-release.md#large-loads-through-a-failure), on other machines and another seed.
+
+### Were the senders the limit?
+
+Not on `nation`. Each kept up with the clock and had 0.4 core idle in its busiest 5 s, or 0.16 with nine machines. Only on three machines with no fault did two fill their memory, which cost the last 0.5% of the traffic.
+
+On `headroom` they were in part, so its shares may be too low. On twelve machines one or two of the 16 fell behind, while their hosts stole over a core. On six, with the loss, one of 18 did, and the last 2% of the traffic was never offered.
+That does not change the answer: the nodes put traffic off from the second second to the end, and on six with no fault every sender kept up.
+
+### What went wrong in measuring
+
+- Three senders were tried first for `nation`. One takes about 1.7 cores for a million receptions a second, and holds at most 56 million that are unacknowledged.
+  On three machines they offered only 70% of the load, and 43 and 47% were delivered. On six, one lagged in the run with no fault, which delivered 74%; the run with the loss gave 89.9% in the worst 5 s and 1,188 ms. Those four runs were made again with seven.
+- A new virtual machine pays about 3 s for the first use of each gigabyte. The runs with the loss came first, and on nine and twelve machines their cold start shed until 12 to 14 s, against 6 to 8 s in the next run. So their worst 5 s may be the start's, and not the loss's.
+  Before the runs of `headroom`, each machine touched 6 GB.
