@@ -1,4 +1,4 @@
-# Odd networks gave wrong reports. Open: one still gives wrong heights, and doubt gives silence
+# Odd networks gave wrong reports. Open: doubt gives silence
 
 **Found by** `bench/odd_networks.py`. [Accuracy](../../docs/accuracy.md#odd-networks) has the figures, and `bench/odd_networks_known.txt` the seeds.
 [The fit](../one-fit.md), [the gate](../gate-on-risk.md), [a better test for faults that begin](../faults-that-begin.md) and [tests that age](../tests-that-age.md) mended most.
@@ -12,12 +12,9 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11003001 | dd6f631d | 2 | 93.4% | 11003552: a far aircraft with a faint echo. 11003820: [the map of echoes diverged](../errors-by-station.md#what-the-next-draws-showed). |
 | 11005001 | about ecde7bbe | 2 | 91.5% | 11005940: 92 reports, as [two groups of islands drifted apart](../traffic-ties.md#islands-that-vouched-for-each-other). 11005167: a first report 1.4 km off. [A cell's clocks were 2.5 km off](../errors-by-station.md#what-the-next-draws-showed) for a second, and the one reply that could be solved fitted without a sound station. Such a fix no longer confirms a track alone. |
 | 11004001 | 8388ae07 | 1 | 91.3% | 11004900: three reports of up to 194 m. The only aircraft was so slow that it left one reply, so no creep was weighed. Ten draws held under 85% in the ellipse, and two kinds pooled just over 98%. |
-| 11006001, stopped after 728 for want of processors | about 48e0f5a1 | 2 | 91.6% | 11006153: [a reflector that passed for a path's echo](../tests-that-age.md#a-reflector-that-passes-for-a-paths-echo). 11006678 is open. |
+| 11006001, stopped after 728 for want of processors | about 48e0f5a1 | 2 | 91.6% | 11006153: [a reflector that passed for a path's echo](../tests-that-age.md#a-reflector-that-passes-for-a-paths-echo). 11006678: [an echo that no residual shows](../unseen-echoes.md). |
 | 11007001 | 97f8b126 | 0 | 90.8% | None. 15 reports were wrong in all. 11007664 is silent for its lone beacon, where 0.4.0 delivers all. |
-
-**Open: 11006678** (`KnownBug.AnUnseenStepInACableSpoilsHeights`). On a coast of eight stations, one aircraft's height is 150 to 192 m low for some 40 s, with a stated bound of 64 to 95 m.
-A cable had stepped by 34 m three minutes before, and the fit never finds that. The likely cause is that the weather took the step up; I did not confirm it.
-A step that the replies do not speak for is never a threat, as a creep is. That is the thing to try.
+| 11008001 | about 115e12ec | 0 | not kept | None. 11 draws held under 85% in the ellipse, where 10 are allowed. |
 
 9310103 missed again once more of its fixes were in doubt. Its sightings grew vague, and that widened the tolerance for a Mode A/C track that fills its gaps. So a neighbour 190 m away went out under its address.
 A follower that has been seen to stray now has to come back within 100 m (`Hover.AVagueSightingDoesNotBringBack…`).
