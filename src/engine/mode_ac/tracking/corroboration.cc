@@ -248,6 +248,14 @@ void Corroboration::take_parts(const Corroboration& other, WallTime now, const O
   }
 }
 
+// Either may be a phantom of the other's garbled replies.
+void Corroboration::note_merged_level(Code altitude, WallTime now, const OwnCodes& own) {
+  constexpr std::int32_t kMostStepsOfOne = 2;
+  if (steps_apart(altitude, own.altitude) > kMostStepsOfOne) {
+    level_doubted_until_ = now + kPartLasts;
+  }
+}
+
 bool Corroboration::bears_out(Code squawk) const {
   const auto* const read = std::ranges::find(read_, squawk, &Read::code);
   return read != read_.end() && (read->time > read->doubted_until || is_emergency(squawk)) &&

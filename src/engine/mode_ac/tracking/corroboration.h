@@ -49,6 +49,7 @@ class Corroboration {
   void note_pulses(std::span<const Code> receptions, WallTime time, const OwnCodes& own);
   // Of its squawk, that a track which is merged into it has heard.
   void take_parts(const Corroboration& other, WallTime now, const OwnCodes& own);
+  void note_merged_level(Code altitude, WallTime now, const OwnCodes& own);  // That track's.
 
   // Whether the track's own replies do.
   [[nodiscard]] bool bears_out(Code squawk) const;

@@ -152,6 +152,15 @@ TEST(CorroborationTest, APartOfTheSquawkOutlivesTheTrackThatHeardIt) {
   }
 }
 
+TEST(CorroborationTest, TracksThatMergeAtDifferentLevelsLeaveTheAltitudeInDoubt) {
+  const OwnCodes own{kSquawk, gillham_code(1300)};
+  for (const std::int32_t feet : {300, 1100}) {
+    Corroboration codes;
+    codes.note_merged_level(gillham_code(feet).value(), kStart, own);
+    EXPECT_EQ(codes.has_rival_level(own, kStart + 10s), feet == 300);
+  }
+}
+
 // 3626 reads as 80,000 ft.
 TEST(CorroborationTest, APartOfTheSquawkCountsBeforeTheAltitudeIsKnownIfItCannotBeThat) {
   for (const TimingSays timing : {TimingSays::kNothing, TimingSays::kNoAltitude}) {

@@ -562,6 +562,13 @@ void Track::on_reported(WallTime sent, const Context& context) {
   en_route_ = !context.sites().near_airport(motion_.position(), kFlightBetweenReportsM);
 }
 
+void Track::on_merged(const Track& other) {
+  corroboration_.take_parts(other.corroboration_, time(), own_codes());
+  if (const auto altitude = other.codes_.altitude(); altitude && altitude->probability > kStated) {
+    corroboration_.note_merged_level(altitude->heard.code, time(), own_codes());
+  }
+}
+
 void Track::swap_identity(Track& other) {
   std::swap(id_, other.id_);
   std::swap(cadence_, other.cadence_);

@@ -73,9 +73,7 @@ class Track {
   // A reply from before the last is ignored.
   void update(const Assignment& reply, const Scene& scene);
   void on_aside(const Aside& reply, WallTime now) { corroboration_.note(reply, now, own_codes()); }
-  void on_merged(const Track& other) {
-    corroboration_.take_parts(other.corroboration_, time(), own_codes());
-  }
+  void on_merged(const Track& other);  // Which is dropped.
   // The report that this tick's replies allow, if the track is confirmed and is sure of one of
   // them. Take it in the same tick.
   [[nodiscard]] std::optional<Draft> take_draft() { return std::exchange(draft_, std::nullopt); }
