@@ -180,6 +180,26 @@ TEST_P(NarrowLinks, ABacklogThatFillsThemPutsNoFreshTrafficOff) {
   }
 }
 
+// In two runs of five. At the 100 Mbit/s above, it is one of a hundred.
+TEST(KnownBug, ABacklogOnNarrowLinksCanPutFreshTrafficOff) {
+  std::uint64_t put_off = 0;
+  for (int seed = 1; seed <= 30 && put_off == 0; ++seed) {
+    Scene scene(seed, 3);
+    scene.world.timeline.run_for(5s);
+    for (const NodeId node : {1, 2, 3}) {
+      scene.world.wires.inlets[node] = {50e6, weigh};
+    }
+    for (int time = 0; time < 4; ++time) {
+      scene.strike("backlog", 1);
+    }
+    scene.world.timeline.run_for(15s);
+    for (const NodeId node : {1, 2, 3}) {
+      put_off += scene.world.process(node)->node().status().counters["receptions_put_off"];
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(put_off, 0U), "put_off");
+}
+
 // Its queue grows to 1.3 s, so gently that neither end is ever silent.
 TEST_P(NarrowLinks, OneThatIsCongestedBetweenTwoNodesIsBypassed) {
   for (const NodeId node : {1, 2, 3}) {
