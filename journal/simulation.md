@@ -138,6 +138,11 @@ Of 2,000 seeds at 5d5de1a, 721203 then held up receipts for 753 ms. An agent had
 to a sound gateway. When that was cut off 1.3 s later, it waited out the 2 s between blind moves. A move that has proved good now lifts that limit.
 The 12,500 seeds from 800000 pass, on three later builds.
 
+## 10,000 seeds before 0.5.0
+
+Of the seeds from 5700001 at 24e9d07d, one failed, and it lost nothing: in 5707720 [an agent stayed with a flapping gateway](bugs/agent-stayed-with-a-flapping-gateway.md).
+That looked rare only because its conditions are seldom drawn together. A scene that always has them failed a third of its runs. With the mend, the 500 seeds from 5800001 pass.
+
 ## Open: one node with a full disk
 
 A cluster of one node drops the reports that it cannot store while its disk is full, and has no peer to repair them from. A consumer

@@ -2,7 +2,7 @@
 
 **The question.** Both outlast the loss of a building. What does each cost on the same traffic, and do two centres really survive any two failures?
 
-Every run here shared eight cores of a 32-core machine whose load was 40 to 135. Each was made once, unless said. They must be repeated on an idle machine before a miss or a pass is taken as final.
+The runs of the first two sections shared eight cores of a 32-core machine whose load was 40 to 135. Each was made once, unless said. [Later runs](#six-nodes-at-the-peak-on-cores-of-their-own) had cores of their own, and replace them.
 
 ## The same traffic
 
@@ -67,6 +67,43 @@ The benchmark has since gained a column for the machine's own longest stall.
 | An upgrade from 0.4.0, one centre at a time | No gap. The worst 5 s were 99.86%, and the oldest report 447 ms. |
 | `bench/cold_upgrade.py` on an aged cluster of 0.4.0 | Sound. |
 | All 30 pairs, `--in-turn` | The worst 5 s were 99.71%, against 99.82% with no fault. The oldest report was **802 ms**. Five Mode A/C ids changed. |
+
+**At 6236e080,** with ten cores for the nodes, the players and the feed. Other work kept the other 22 cores busy, and shared the disk. Each row is one run with a connection for each station.
+None had a reply twice, a time that fell, a second target, a renumbered track, a broken promise of the scorer, or a line that its centre's replay lacked.
+
+| seed | fault | worst 5 s | age max | Mode A/C id changes |
+|---|---|---|---|---|
+| 9101 | none | 99.80% | 269 ms | 0 |
+| | the first centre killed, paused, cut off; each with a machine of the second | 99.88%, 99.80%, 99.88% | 409, 493, 406 ms | 0, 0, 1 |
+| | likewise the second, with a machine of the first | 99.92%, 99.88%, 99.96% | 249, 280, 304 ms | 0 |
+| 9103 | none | 99.88% | 311 ms | 0 |
+| | the second's times 300 ms ahead, or behind; the first killed | **99.05%, 99.20%** | 516, 703 ms | 0 |
+| | the first killed, and then the feed | 89.86%, for the 0.5 s of a restart | 447 ms | 0 |
+| | half of the stations each; every Mode S address of either was shown | 99.50% | 444 ms | 0 |
+| | a tenth of the first's stations misplaced; all moved in the run; all from the start | 99.46%, 99.77%, 99.87% | 420, 246, 250 ms | 0 |
+| 9104 | the first upgraded from 5c9731b, or rebuilt; then the second killed | 99.89%, 99.91% | 403, 409 ms | 0 |
+| 9106 | the first away for 60 s | 99.86% | 499 ms | 0 |
+
+With times apart the benchmark exits 1, since the worst 5 s are 0.8 and 0.7 point under the run with no fault. The starved runs had the same 99.1%, so it is no want of CPU.
+The scorer fits one grid of slots to each aircraft, and the two centres' grids differ, but I did not check that this is all of it.
+Status named the difference in description or release in each run that had one, when asked 4 s after an edit, or 11 to 15 s into the run.
+The centre that was away had caught up 17 s after its return, and each export had all 13,100,144 receptions. Ten minutes were not tried again.
+
+The layouts, with seed 9107 and 60 ms between sites:
+
+| layout | worst 5 s | age p50, p99, max (ms) | between sites | nodes' cores |
+|---|---|---|---|---|
+| one site | 99.93% | 78, 136, 254 | | 1.4 |
+| three sites | 99.91% | 348, 453, 615 | 34.4 Mbit/s | 1.3 |
+| two centres | 99.98% | 84, 155, 316 | 6.2 Mbit/s | 2.9 |
+
+So the 94% above was indeed the want of cores. `bench/links.py --seed 9105` lost each of three sites in turn: no report was late, the oldest was 761 ms, the longest silence 324 ms, and nothing was shed with no fault.
+
+**At 93888d38,** which [changes how agents leave a gateway](bugs/agent-stayed-with-a-flapping-gateway.md), with `--in-turn`:
+
+| seed | faults | worst 5 s | age max | Mode A/C id changes |
+|---|---|---|---|---|
+| 9108 | three of a whole centre, and three pairs | 99.79% | 519 ms | 0 |
 
 ## The guide
 
