@@ -101,6 +101,12 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.ABeaconThatIsDrivenAwayUnseenSpoilsNoReports --mode-ac-share 0.85
                --seconds 90 13042763)
 
+  # Both are in journal/bugs/odd-networks.md. They have 45 wrong reports, and one.
+  wam_odd_test_expecting(KnownBug.FiveSoundStationsMisplaceAnAircraftOutsideThem
+                         "all . 1 . [^\n]*% . 1 . ([4-9]|[1-3][0-9]|4[0-5]) . " --seconds 430 11009333)
+  wam_odd_test_expecting(KnownBug.ANewEchoOnABeaconsPathSpoilsOneReport
+                         "all . 1 . [^\n]*% . 1 . 1 . " 11009303)
+
   # 0.4.0 delivers 100%, all of it right.
   wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell
                          "all . 1 . [1-4]?[0-9][.][0-9]*% . [0-9.]*% . 0 . 0 " 11005107)
