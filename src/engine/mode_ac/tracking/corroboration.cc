@@ -73,6 +73,12 @@ double Corroboration::Read::receptions_at(WallTime now) const {
 
 void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_alone,
                          const OwnCodes& own) {
+  // Thick garbling may leave only the squawk legible. If that reads as a near level, the timing
+  // bears it out as the altitude, and only the pulses that the other replies share say otherwise.
+  if (!own.squawk && !may_be_garbled_level(reading.code, own) &&
+      steps_apart(reading.code, own.altitude).value_or(kStepsBetweenLevels) < kStepsBetweenLevels) {
+    level_doubted_until_ = std::max(level_doubted_until_, time + kOtherLevelLasts);
+  }
   if (reading.intact == 0) {
     return;
   }

@@ -161,6 +161,18 @@ TEST(CorroborationTest, TracksThatMergeAtDifferentLevelsLeaveTheAltitudeInDoubt)
   }
 }
 
+// An aircraft at 6,000 ft squawks 4640, which reads as 5,700 ft.
+TEST(CorroborationTest, WithNoSquawkAnIllegibleReplyAtANearLevelLeavesTheAltitudeInDoubt) {
+  for (const OwnCodes& own : {OwnCodes{{}, 04640}, OwnCodes{kSquawk, 04640}}) {
+    Corroboration codes;
+    codes.note({.code = 04660, .intact = 0, .variants = 7}, kStart, false, own);
+    EXPECT_FALSE(codes.has_rival_level(own, kStart + 1s));
+    codes.note({.code = gillham_code(6000).value(), .intact = 0, .variants = 7}, kStart + 1s, false,
+               own);
+    EXPECT_EQ(codes.has_rival_level(own, kStart + 6s), !own.squawk);
+  }
+}
+
 // 3626 reads as 80,000 ft.
 TEST(CorroborationTest, APartOfTheSquawkCountsBeforeTheAltitudeIsKnownIfItCannotBeThat) {
   for (const TimingSays timing : {TimingSays::kNothing, TimingSays::kNoAltitude}) {
