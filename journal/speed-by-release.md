@@ -316,3 +316,12 @@ Commit c8c1f47f and 5c9731b ran alternately, three times each, on an idle machin
 | median age, ms | 79, 80, 80 | 77, 76, 77 | |
 
 Neither broke a promise. **On this healthy traffic the baseline is better in every row but the age.** The runs are mostly a cold start, and have none of the faults that the later checks were added for.
+
+## `nation` as 0.5.0 was finished
+
+Each commit ran alternately with 5c9731b on an idle machine of 32 cores: four nodes, a connection for each station, and 25 s from a cold start.
+
+| commit, seed | cores | 5c9731b | ratio of medians | median age, ms | 5c9731b |
+|---|---|---|---|---|---|
+| 24c1e586, 9501 | 12.9, 14.2, 13.6 | 10.5, 10.1, 9.7 | 1.35 | up to 126 | up to 88 |
+| 763290ff, 9801 | 12.9, 13.5, 12.8 | 9.9, 10.1, 9.9 | 1.31 | 82 to 85 | 79 to 83 |

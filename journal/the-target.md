@@ -71,7 +71,7 @@ Elsewhere it gave more than were acknowledged, and the senders still held the re
 Not on `nation`. Each kept up with the clock and had 0.4 core idle in its busiest 5 s, or 0.16 with nine machines. Only on three machines with no fault did two fill their memory, which cost the last 0.5% of the traffic.
 
 On `headroom` they were in part, so its shares may be too low. On twelve machines one or two of the 16 fell behind, while their hosts stole over a core. On six, with the loss, one of 18 did, and the last 2% of the traffic was never offered.
-That does not change the answer: the nodes put traffic off from the second second to the end, and on six with no fault every sender kept up.
+That does not change the answer: the nodes put traffic off from 2 s to the end, and on six with no fault every sender kept up.
 
 ### What went wrong in measuring
 
@@ -79,3 +79,8 @@ That does not change the answer: the nodes put traffic off from the second secon
   On three machines they offered only 70% of the load, and 43 and 47% were delivered. On six, one lagged in the run with no fault, which delivered 74%; the run with the loss gave 89.9% in the worst 5 s and 1,188 ms. Those four runs were made again with seven.
 - A new virtual machine pays about 3 s for the first use of each gigabyte. The runs with the loss came first, and on nine and twelve machines their cold start shed until 12 to 14 s, against 6 to 8 s in the next run. So their worst 5 s may be the start's, and not the loss's.
   Before the runs of `headroom`, each machine touched 6 GB.
+
+## The final code
+
+**Question.** Does the released code hold the target on nine machines a centre, the size that came nearest above? The near centre is lost, so the feed is left with the one 60 ms away.
+The run with no fault comes first, so that the loss meets machines that have been used.
