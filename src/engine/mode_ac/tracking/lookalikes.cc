@@ -13,6 +13,8 @@ constexpr float kMostSwing = 0.35F;
 constexpr float kMostStretch = 0.05F;
 // Five turns of an en-route radar.
 constexpr Duration kSideLasts = 60s;
+// Rather than stay unseen for longer, an aircraft is reported under a new id each time.
+constexpr Duration kLongestHiding = 24s;
 constexpr std::size_t kMostKept = 32;
 
 // After so many on one side it is no passer-by, and no ghost.
@@ -44,7 +46,8 @@ bool Lookalikes::Silence::goes_on(const Eigen::Vector2f& next_m, Duration unhear
   constexpr float kMostChange = 0.75F;
   const auto scale = static_cast<float>(
       maths::square(to_seconds(unheard) / to_seconds(std::max(ended - began, kBeamPass))));
-  return (next_m - scale * swerve_m).norm() < kMostChange * next_m.norm();
+  return swerve_m.norm() > kOnCourseM &&
+         (next_m - scale * swerve_m).norm() < kMostChange * next_m.norm();
 }
 
 // An aircraft that has turned goes on leaving its old course. A neighbour flies along it.
@@ -105,14 +108,13 @@ void Lookalikes::on_unlike_reply(WallTime sent, const Ecef& position) {
 void Lookalikes::end_silence(const StraightFlight& before) {
   const Eigen::Vector2f swerve_m = level_offset_m(before.at(last_.time), last_.at(last_.time));
   const bool has_settled = before.time - silence_.ended > kShortestCrossing;
-  // A new track's course may be the line between two aircraft.
-  const bool is_unproved = !has_settled && silence_.began == silence_.ended;
-  const bool is_a_turn =
-      !has_settled && !was_lately_lost() && silence_.goes_on(swerve_m, last_.time - before.time);
+  const bool is_unproved = !has_settled && !is_proved_;
+  const bool is_a_turn = !has_settled && silence_.goes_on(swerve_m, last_.time - before.time);
   if (!leap_ && !is_a_turn && swerve_m.norm() > (is_unproved ? kOnCourseM : kOneTargetM)) {
     leap_ = {before, last_.time, swerve_m};
     is_lost_ |= is_unproved;  // Any aircraft goes on leaving a false course.
   }
+  is_proved_ = !is_unproved || is_a_turn || swerve_m.norm() < kOnCourseM;
   silence_ = {before.time, last_.time, swerve_m,
               std::max(swerve_m.norm(), has_settled ? 0 : silence_.swerve_m.norm())};
   for (Side& side : sides_) {
@@ -123,6 +125,14 @@ void Lookalikes::end_silence(const StraightFlight& before) {
       side.awaited_since = side.awaited_since.value_or(last_.time);
     }
   }
+  // It is still swinging, and no side can tell which aircraft it is on.
+  is_lost_ |= !is_a_turn && !has_settled && was_lately_lost() && silence_.doubt_m > kOneTargetM &&
+              !awaits_a_side();
+}
+
+bool Lookalikes::awaits_a_side() const {
+  return std::ranges::any_of(sides_,
+                             [](const Side& side) { return side.awaited_since.has_value(); });
 }
 
 void Lookalikes::on_reply(WallTime sent, const Forecast& place) {
@@ -140,6 +150,11 @@ void Lookalikes::on_reply(WallTime sent, const Forecast& place) {
     silence_ = {sent, sent};
   } else if (unheard > kSlowRadar) {
     end_silence(before);
+  } else if (sent - silence_.ended < kBeamPass) {
+    // Still vague, it may be drawn to a neighbour by the later replies of the pass.
+    const Eigen::Vector2f jump_m = level_offset_m(before.at(sent), place.position);
+    is_lost_ |= std::ranges::any_of(
+        sides_, [&](const Side& side) { return is_same_side(side.offset_m, jump_m); });
   }
   follow_leap();
   // The track is taken to have come at a steady acceleration.
@@ -153,31 +168,30 @@ void Lookalikes::on_reply(WallTime sent, const Forecast& place) {
 
 CrossingDoubt Lookalikes::judge(WallTime now) {
   // The beam may have yet to reach the track's own aircraft.
-  bool waits = leap_ || (silence_.doubt_m > kOnCourseM && now - silence_.ended < kBeamPass);
+  bool waits = leap_ || awaits_a_side() ||
+               (silence_.doubt_m > kOnCourseM && now - silence_.ended < kBeamPass);
   // A track that has crossed swings from one aircraft to the other for some passes.
   waits |= was_lately_lost() && silence_.swerve_m.norm() > kOneTargetM &&
-           last_.time - silence_.ended < kShortestCrossing;
+           last_.time - silence_.ended < kShortestCrossing &&
+           last_.time - cleared_ < kLongestHiding;
   for (const Side& side : sides_) {
-    waits |= side.awaited_since.has_value();
     is_lost_ |= last_.time - side.awaited_since.value_or(last_.time) >= kLongestCrossingDoubt;
   }
   if (is_lost_) {
-    lost_ = last_.time;
-    // They may have been mixed receptions, and would cost an id at every turn.
-    std::erase_if(sides_, [](const Side& side) { return side.awaited_since && side.passes == 1; });
     forgive();
     return CrossingDoubt::kUnresolved;
   }
+  cleared_ = waits ? cleared_ : last_.time;
   return waits ? CrossingDoubt::kPossible : CrossingDoubt::kNone;
 }
 
 void Lookalikes::forgive() {
+  lost_ = is_lost_ || awaits_a_side() ? last_.time : lost_;
+  // Such sides may be another aircraft's, and would then vouch for a crossing back to it.
+  std::erase_if(sides_, [](const Side& side) { return side.awaited_since.has_value(); });
   is_lost_ = false;
   silence_.doubt_m = 0;
   leap_.reset();
-  for (Side& side : sides_) {
-    side.awaited_since.reset();
-  }
 }
 
 bool Lookalikes::was_lately_lost() const { return last_.time - lost_ < kSideLasts; }

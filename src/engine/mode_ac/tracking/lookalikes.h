@@ -32,8 +32,8 @@ class Lookalikes {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.last_, self.silence_, self.leap_, self.is_lost_, self.lost_, self.sides_,
-                    self.unplaced_);
+    return std::tie(self.last_, self.silence_, self.leap_, self.is_proved_, self.is_lost_,
+                    self.lost_, self.cleared_, self.sides_, self.unplaced_);
   }
 
  private:
@@ -67,13 +67,17 @@ class Lookalikes {
   void note(WallTime sent, const Eigen::Vector2f& offset_m);
   void end_silence(const StraightFlight& before);
   void follow_leap();
+  [[nodiscard]] bool awaits_a_side() const;
   [[nodiscard]] bool was_lately_lost() const;
 
   StraightFlight last_;
   Silence silence_;
   std::optional<Leap> leap_;
+  // Until it has once been flown on, a new track's course may be the line between two aircraft.
+  bool is_proved_ = false;
   bool is_lost_ = false;
-  WallTime lost_;  // When it last gave kUnresolved.
+  WallTime lost_;     // When it last may have crossed, with an id or without.
+  WallTime cleared_;  // When it last gave kNone.
   std::vector<Side> sides_;
   std::vector<StraightFlight> unplaced_;  // Heard while the track was not.
 };

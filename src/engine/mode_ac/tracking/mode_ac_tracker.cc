@@ -50,6 +50,15 @@ bool look_alike(const CodeFilter& a, const CodeFilter& b) {
          agree(a.likeliest_altitude(), b.likeliest_altitude());
 }
 
+// A vague track can take one aircraft's reply, and be moved to another's by the next.
+bool has_left(const Track& track, const Report& report) {
+  const Ecef place =
+      StraightFlight::of(track.time(), track.motion().predict(track.time())).at(report.time);
+  const Ecef reported =
+      to_ecef({1e-6 * report.lat_e6, 1e-6 * report.lon_e6, vertical_at(place).height_m});
+  return level_offset_m(place, reported).norm() > kOneTargetM;
+}
+
 }  // namespace
 
 // The work of one tick. Whatever only reads runs in parallel, and is committed in a fixed order.
@@ -464,7 +473,7 @@ class ModeAcTracker::Step {
     } else if (correlation.mode_s && correlation.sure && !track.dropped()) {
       offer_to_gaps(*table_.find(*correlation.mode_s), std::move(draft->report),
                     track.clutter_per_s());
-    } else if (identity != Identity::kOwn) {
+    } else if (identity != Identity::kOwn || has_left(track, draft->report)) {
       ++refusals_[Refusal::kAmbiguous];
     } else if (in_doubt && !is_emergency(draft->report.squawk.value_or(0))) {
       draft->report.target = track.target();
