@@ -65,6 +65,7 @@ KNOWN = [
     f"{OWN_SCENARIOS}/formations.toml:2600017,2600041,2600088,2600114@120",
     f"{OWN_SCENARIOS}/formations.toml:2600199,2600214,2600230@120",
     f"{OWN_SCENARIOS}/formations.toml:3300039@120",
+    f"{OWN_SCENARIOS}/formations.toml:8100013,8100026,8100033@100",
     "ordinary-day:2601192",
     "second-world/corridor_half:2,3,4,91001@40",
     "second-world/corridor_half:860001@40",
