@@ -101,3 +101,5 @@ So where no station reads a code of its own, the wait for a second reply now beg
 
 **A false velocity hid a held place.** In `formations` 2500134, at eea5dd99, a new track had hopped between wingmen, and so had half their speed. The place of a target shown 9 s before was brought forward by the mean of both velocities, and fell 700 m short.
 Its own line now counts too (`OnProbation.WhateverTheVelocity…`), for 0.05 point of Mode A/C delivery on that seed.
+
+**A squawk in doubt, or no code at all,** let three more young tracks of `formations` pass probation. [Both now wait](../sums-and-merges.md#what-new-seeds-showed).

@@ -67,7 +67,7 @@ I expected other aircraft to measure what calibration leaves. Their residuals at
 
 **Two worlds** remain. A wingman just beyond its leader, or with a longer delay, gives exactly the receptions of one aircraft with the sum of their codes (`TwoThatAlwaysAnswerTogether…`). So does one 40 to 80 m abeam, if that aircraft's stations are off by less than
 calibration states (`APairGivesTheReceptionsOfOneAircraft…`), and at 20 m noise alone hides it (`TwoThatAre20MetresApart…`). Every squawk of two pulses or more is such a sum, so to null it in both worlds would be to state none.
-It is therefore withdrawn at the first evidence above, and until then the report says `codes_unchecked`. That is so of every Mode A/C squawk, since nothing received can clear it. Other outputs have only the kind of the target to say so.
+It is therefore withdrawn at the first evidence above, and until then the report says `codes_unchecked`. That is so of every Mode A/C squawk, since nothing received can clear it. SBS has only the kind of the target to say so.
 In the simulator, whose transponders miss 8% of interrogations, 510,000 reports of formations had no sum. One ordinary day had one, after single stations had read different parts (`OrIfThreeStations…`).
 
 Likewise a track between two aircraft 30 m apart has the codes of one, and may be scored against the other.
@@ -91,3 +91,5 @@ The other 13 runs with a wrong code had those two kinds again, and five more. Ea
 
 They cost no delivery. Mode A/C reports with an altitude fall by 3.6 points in formations, 1 in corridors, 0.4 on an ordinary day and none at the peak.
 Any change to the engine moves this tail, so new runs will show other cases. Nine new runs had one wrong Mode A/C squawk, in `dense-900`, which the next build did not repeat.
+
+**Sums of altitudes, and evidence that a merge lost,** are [a later entry](../sums-and-merges.md), which has the present rate.
