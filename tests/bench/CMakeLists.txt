@@ -101,9 +101,9 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.ABeaconThatIsDrivenAwayUnseenSpoilsNoReports --mode-ac-share 0.85
                --seconds 90 13042763)
 
-  # Both are in journal/bugs/odd-networks.md. They have 45 wrong reports, and one.
-  wam_odd_test_expecting(KnownBug.FiveSoundStationsMisplaceAnAircraftOutsideThem
-                         "all . 1 . [^\n]*% . 1 . ([4-9]|[1-3][0-9]|4[0-5]) . " --seconds 430 11009333)
+  wam_odd_test(OddNetworks.AnAdoptedEchoThatTheMapLeavesInSpoilsNoReports --seconds 430 11009333)
+
+  # One report of 172 is wrong: journal/bugs/odd-networks.md.
   wam_odd_test_expecting(KnownBug.ANewEchoOnABeaconsPathSpoilsOneReport
                          "all . 1 . [^\n]*% . 1 . 1 . " 11009303)
 

@@ -132,6 +132,20 @@ double share_of_step(const std::vector<SectorSample>& samples) {
              : std::clamp(kOverRelaxation * sum / static_cast<double>(samples.size()), kLeast, 1.0);
 }
 
+// The story counts an echo that it has adopted as taken off, but fixes go by the map. Where few
+// stations test it, the map may take off less.
+double left_of_adopted_m(const Story& story, StationId station, std::size_t sector,
+                         double taken_m) {
+  double adopted_m = 0;
+  for (const AdoptedFault& each : story.faults) {
+    if (each.fault.kind == FaultKind::kSectorEcho && each.fault.subject == station &&
+        echo_covers(each.fault.detail, sector)) {
+      adopted_m += each.value_m.x();
+    }
+  }
+  return adopted_m > 0 ? std::max(adopted_m - taken_m, 0.0) : 0;
+}
+
 void map_echoes(const Evidence& evidence, const std::vector<Sectors>& samples, Story& story) {
   std::vector<std::array<SectorDelay, kSectorCount>> all;
   std::vector<double> by_station_m2(samples.size());
@@ -145,14 +159,16 @@ void map_echoes(const Evidence& evidence, const std::vector<Sectors>& samples, S
   }
   story.roughness_m2 = static_cast<float>(roughness_m2(by_station_m2, sampled));
   for (std::size_t station = 0; station < samples.size(); ++station) {
-    Echoes& echoes = story.stations[evidence.stations[station].id].echoes;
+    const StationId id = evidence.stations[station].id;
+    Echoes& echoes = story.stations[id].echoes;
     for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
       const auto [late_m, variance_m2, ratio, chance] = all[station].at(sector);
       const double short_m = (1 - share_of_step(samples[station].at(sector))) *
                              (chance * late_m - echoes.at(sector).late_ns * kLightMetresPerNs);
-      const double left_m2 = square(short_m) +
-                             chance * (variance_m2 + (1 - chance) * square(late_m)) +
-                             std::min(ratio, 1 / ratio) * story.roughness_m2;
+      const double left_m2 =
+          std::max(square(short_m) + chance * (variance_m2 + (1 - chance) * square(late_m)) +
+                       std::min(ratio, 1 / ratio) * story.roughness_m2,
+                   square(left_of_adopted_m(story, id, sector, chance * late_m - short_m)));
       echoes.at(sector) = {static_cast<std::int16_t>(std::clamp(chance * late_m - short_m,
                                                                 -kLongestEchoM, kLongestEchoM) /
                                                      kLightMetresPerNs),
