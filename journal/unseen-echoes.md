@@ -33,5 +33,22 @@ Odd networks show this rarely. These are 200 draws of at most 120 s from seed 13
 
 **Not covered.** An echo of over 18 m that the fit does not see, and faint ones at several stations that add up.
 
-**Tests.** `OddNetworks.AnUnseenErrorAtOneStationSpoilsNoHeights` and `UnseenEcho.*`. `Risk.TheLastingErrorIs…` had to subtract a sound fix's variance from the height's.
+## An echo that the story had, and the map did not
+
+Draw 11009333 has five stations and no fault. An airliner 25 km outside them was 153 to 209 m off for 45 reports, with a stated error of 50 to 90 m.
+Timing the raw receptions by one beacon showed one station 14 m late in that direction. It stands 8 km from another, so the gain was about 14.
+
+The fit had adopted that echo 10 s before the first wrong report, and so no longer doubted it. But fixes are corrected by the map of echoes, which is learned apart and is slow where few stations are to spare.
+Each sector's error is now at least what the map leaves in of an adopted echo.
+
+| | before | after |
+|---|---|---|
+| Wrong reports in the first 430 s of 11009333 | 45 | 0 |
+| Delivered there | 86% | 89% |
+| `bad-weather` 8700101, delivered | 99.92% | 99.93% |
+| `ordinary-day` 8700101, delivered | 97.15% | 97.14% |
+
+That draw's ellipses still hold only 73% in those 430 s.
+
+**Tests.** `OddNetworks.AnAdoptedEchoThatTheMapLeavesInSpoilsNoReports`, `OddNetworks.AnUnseenErrorAtOneStationSpoilsNoHeights` and `UnseenEcho.*`. `Risk.TheLastingErrorIs…` had to subtract a sound fix's variance from the height's.
 A second model checked that by mutation, and found that nothing then bounded that variance. The test now does.
