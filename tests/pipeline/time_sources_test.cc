@@ -1,5 +1,6 @@
 // Networks that GNSS and aircraft time, judged by the scorer.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <functional>
 #include <map>
@@ -361,6 +362,35 @@ TEST(TimeSources, FreeClocksComeBackAfterEveryStationHasBeenSilent) {
     }
   }));
   expect_delivered(flight.score(reports), 8.0 / 50);
+}
+
+// tests/checker/faulty-time-sources.toml, with a stop that ends as the jamming does.
+TEST(KnownBug, SomeOfTheFirstReportsAfterAStopAreWrong) {
+  const Flight flight({{"network.area_km2", 130'000},
+                       {"network.stations", 72},
+                       {"network.airports", 4},
+                       {"traffic.aircraft", 600},
+                       {"faults_per_minute.link_stall", 30},
+                       {"faults_per_minute.backhaul_stall", 1},
+                       {"faults_per_minute.dropout", 1},
+                       {"clocks.gnss_share", 0.7},
+                       {"clocks.counter_share", 0.3},
+                       {"clocks.declare", 1},
+                       {"beacons.share", 0.2},
+                       {"interference.station_share", 0.25},
+                       {"interference.jam_from_s", 40},
+                       {"interference.jam_until_s", 70},
+                       {"standing_faults.misplaced_station", 1}},
+                      8105, 80);
+  std::optional<WallTime> first;
+  const sim::Tally tally = flight.score(run(flight.ticks([&](FileTick& tick, Network&) {
+    std::erase_if(tick.rows, [&](const Reception& row) {
+      first = first.value_or(row.delivered);
+      return row.delivered > *first + 63400ms && row.delivered < *first + 70s;
+    });
+  })));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tally.inaccurate.value(), 0), "inaccurate");
+  EXPECT_LT(tally.inaccurate.value(), 0.0005);
 }
 
 TEST(TimeSources, StampsThatAreNonsenseOrMillisecondsOffGnssDoNoHarm) {
