@@ -104,6 +104,12 @@ So the 94% above was indeed the want of cores. `bench/links.py --seed 9105` lost
 | seed | faults | worst 5 s | age max | Mode A/C id changes |
 |---|---|---|---|---|
 | 9108 | three of a whole centre, and three pairs | 99.79% | 519 ms | 0 |
+| 9109 | the ten pair faults from `kill-a1-a2` | 99.84% | 514 ms | 0 |
+| | the ten from `kill-a2-a3` | **98.93%** | 390 ms | 0 |
+| | the same again, to find the cause; not checked against the replays | 99.84% | 453 ms | 0 |
+| | the ten from `kill-a3-b2` | 99.86% | 367 ms | 1 |
+
+The 98.93% is a miss by about 0.4 point, and is not traced: that run's files were not kept, and the repeat did not show it. No report was late in it, and the machine's longest stall was 57 ms.
 
 ## The guide
 
