@@ -161,6 +161,8 @@ Mode A/C tracks had no such wait. And draw 17124's report came from a new Mode A
 The last two gained nothing: I took reports with no velocity for ones after an upheaval, and those that I traced came just before it. The limit of 40 m lost because it holds tracks in ordinary turns, and leaves the attacked area little above its target.
 Twelve of the 14 are [still open as a bug](bugs/slow-drags-of-gnss.md). The other two came before the attack, and are not traced: 212 m in a turn under five stations (31880), and 178 m a second after the cold start (32327).
 
+With the wait of 1.5 s, 3,000 new drags from 900050000 had 8 wrong reports in 1,017,000, in five draws, and delivered 84.4%. Three are of [one false Mode A/C target](bugs/mode-ac-target-off-a-coast.md). The other five are under 1 km off, and the three that I looked at 156 to 185 m.
+
 ## When beacons take over again
 
 **Problem.** In `nation-attacked`, seed 91, one report of 184,000 was 209 m off, 3.3 s after the area stepped back by 2 µs. Stations that beacons timed again were 1,000 ns from their neighbours on aircraft, and each claimed 20 ns.
