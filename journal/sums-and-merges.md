@@ -25,7 +25,7 @@ I expected that to be too dear without a time limit. But a multiple of 500 ft ha
 
 ## What new seeds showed
 
-About 1.8 million Mode A/C reports, on seeds from 8100001 and each build in turn, gave these. The costs are of each rule alone, on the runs that it was tried on.
+About 1.7 million Mode A/C reports, on seeds from 8100001 and each build in turn, gave these. The costs are of each rule alone, on the runs that it was tried on.
 
 | run | wrong | cause | rule | cost, in points |
 |---|---|---|---|---|
