@@ -41,9 +41,10 @@ In seed 1 about 80 of the 102 missed intervals are of two aircraft just outside 
 
 | changed test | verdict |
 |---|---|
-| `Risk.TheLastingErrorIs…` subtracts a sound fix's variance | As strict for calibration's error: scaled terms move both forms alike. **Weaker** in that nothing bounded the sound fix any more, so that an allowance of five times passed. |
+| `Risk.TheLastingErrorIs…` subtracts a sound fix's variance | As strict for calibration's error: scaled terms move both forms alike. **Weaker** in that nothing bounded the sound fix any more, so that an allowance of five times passed. `046efed` restored that bound. |
 | Three `KnownBug` tests became `LikeAircraft.*` | Stricter: the same skies, and both aircraft must now have an id. In 540 new skies no id hopped, and five had one aircraft unreported. |
 | `CloseAircraft.TheSumOfTwoAltitudesDoesNotPass…` | Stricter. |
+| `Lookalikes.ALoneAircraft…` allows 1.15 ids for each aircraft, for 1.05 | **Eased,** by `6e67d27`, which trades ids that hop for new ids in turns. The test was never in a release. |
 
 | claim among the limits | verdict |
 |---|---|
