@@ -21,8 +21,20 @@ Ratios are to 5c9731b, at 24c1e586.
 | Calibration no longer on every node | Only the fits moved | [Every node keeps every clock](calibration-everywhere.md). |
 | Checkpoints stay with the units | Not built | [Voters still fetch them](large-checkpoints.md). |
 | No cost in median age, and 5% of p95 | 3 to 10 ms more, and 38 in one contended run; 6% on `nation` | The dearer engine. The p95 is not traced. |
+| `nation` held on 3 machines of 4 cores | Not on 3, 6, 9 or 12. Three deliver 24% in the worst 5 s of a voter's loss. Nine come nearest: 98.8%, and 778 ms. | Each of three machines runs a whole copy of the engine, every size sheds at a cold start, and the hosts stole processor time. [The runs](the-target.md#one-cluster). |
+| `headroom` held on 6 | Not on 6 or 12: 47% in the worst 5 s, with traffic put off throughout. **0.3.0 gave 99.3% on 12.** | The engine costs about twice what it did then. Some senders lagged too. |
 | 10,000 stations and 32M receptions/s on 24 machines | Not measured | 26 sending machines could not simulate that load. |
 | Every command timed, and the worst mended | [Three were not timed](command-times.md), and none was mended | |
+
+## Two centres, and one cluster
+
+| target | figure | cause |
+|---|---|---|
+| Any two machines fail: the worst 5 s within 0.5 point, and no report over 750 ms old | Of five runs, one had 98.93% against 99.8%, and another a report 802 ms old. | [Not traced](two-layouts.md#six-nodes-at-the-peak-on-cores-of-their-own). A repeat of the first did not show it. |
+| The same when the centres' times differ by 300 ms | 99.05 and 99.20%, against 99.88% | Probably their two grids of slots. Not checked. |
+| A centre is away for ten minutes | Shown with one node at each centre. With three, only for 60 s. | The longer run was not repeated. |
+| The table of faults on `nation` | Only the target's run | |
+| No late report on full links, or up to a threefold overload | Met in the simulation. Real nodes have given reports 1.7 s old, and so have links with a third of the room. | What is taken in [before an overload shows](credit.md#on-real-processes) must still be computed. |
 
 ## The provider's tools
 
