@@ -23,6 +23,18 @@ The last was an expected failure, since one aircraft can descend so far in a tur
 I expected that to be too dear without a time limit. But a multiple of 500 ft has only the middle pulse of the hundreds, so no cruising level is such a sum, and a true descent soon leaves the code.
 `AltitudeBounds.NoSumWith…` tries every pair of levels up to 50,000 ft. A sum one step away is still stated, and is right to 200 ft.
 
+Each rule was switched off alone, on `formations` 8300001 and 8300002, the corridor 8300101, the ordinary day 8300201 and `dense-900` 8300301. None changed delivery by over 0.02 point.
+The 37,821 reports had the same one wrong altitude with and without each, so what a rule gains is shown only by its test.
+
+| rule | points of altitudes lost: formations, corridor, ordinary day, dense | of squawks |
+|---|---|---|
+| Steps to and fro | 2.7, 0, 0.6, 1.5 | 1.5, 0, 0.1, 0.4 |
+| A clean sum | 1.0, 0, 0.2, 0 | none |
+| A new level beside a wingman | 3.9, 0, 0.3, 0.5 | none |
+| A pulse that one reception lacks | 0.3, 3.5, 0.1, 5.3 | none |
+| Both outer pulses | 0.5, 0, 0, 0 | 0.7, 0, 0.2, 0 |
+| A skipped step | 0, 0.1, 0, 0 | none |
+
 ## What new seeds showed
 
 About 1.7 million Mode A/C reports, on seeds from 8100001 and each build in turn, gave these. The costs are of each rule alone, on the runs that it was tried on.
@@ -34,11 +46,12 @@ About 1.7 million Mode A/C reports, on seeds from 8100001 and each build in turn
 | 8100015 | 1 altitude | A wingman's squawk, 6630, was taken for 8,100 ft, though 9,600 had just been read. | An altitude that is a part of the squawk is in doubt once another fits. | 0.03 of altitudes |
 | 8100015, later build | 2 altitudes | On an apron a phantom at 1,300 ft won a merge with the true track at 300 ft. | Tracks that merge at different levels leave the altitude in doubt. | 0.02 of altitudes |
 | `dense-900` 8100436 | 2 altitudes | Only the squawk 4640 was ever legible. It reads as 5,700 ft, which the timing cannot tell from 6,000. | With no squawk, an illegible reply at a near level counts. | 0.6 of altitudes there, 0.2 in the corridor |
-| `formations` 8100064 | 1 squawk, of a **Mode S** target | The track that filled its slots had passed to a wingman 30 m away. | Such a report has only the squawk that Mode S gave, or an emergency code. | see below |
+| `formations` 8100064 | 1 squawk, of a **Mode S** target | The track that filled its slots had passed to a wingman 30 m away. | Such a report has only the squawk that Mode S gave, or an emergency code. | none of Mode S squawks, in five runs |
 | 8100026, 8100033 | 2 second targets | A young track passed probation on a squawk that was then withheld as in doubt. | Within 200 m of a target, such a squawk counts as none. | 0.17 of delivery, and 0.13 on the ordinary day |
 | 8100013 | 1 second target | A phantom of standing aircraft had no code, and an error of 6.4 m. | With no code, the error must be under 4 m, not 7. | 0.03 of delivery |
 
 The Mode S target's was the worst, since no output flags its codes.
+On the five runs above, which are new to them, these rules together (less the fourth and fifth) cost 0.5 point of Mode A/C delivery in formations and in `dense-900`, and none elsewhere. The ordinary day lost 0.6 point of each code.
 
 **Tried and dropped.**
 
