@@ -7,6 +7,22 @@ unless it names another load.
 
 ## Release 0.5.0
 
+### After the last fixes
+
+All are of `6889bb1`, the release's code. Two runs at a time shared ten cores, on a machine whose load was 20 to 70. Age and share leave out multiple failures.
+No promise is new since the list below.
+
+| drill, seed | load | seconds | broken | oldest report | worst 5 s |
+|---|---|---|---|---|---|
+| `flicker`, 8105 | `faulty-time-sources` | 150 | Nothing. None of 32,894 reports was dated over 10 ms off. | 240 ms | 99.8% |
+| `single`, 9101 | `faulty-time-sources` | 150 | Nothing. | 292 ms | 98.0% |
+| `multiple`, 9102 | `time-sources` | 150 | Nothing. | 308 ms | 97.5% |
+| `lose-centre`, 9201 | `faulty-time-sources` | 150 | Nothing. | 398 ms | 95.3%, beside 98.3% with no fault |
+
+In `lose-centre`, one centre lost all its stations for 20 s and the other a machine, as the jamming began. That missed the goal for the share. At the end a whole centre was killed, and later got every reception.
+
+No drill puts snapshots back. So I ran the product's own `Receivers.SnapshotsPutBack` at the peak, which does that to every node twice, under real agents. Each of 15,027 numbers named one report, and the feed named both breaks.
+
 ### Before the last fixes
 
 | commit | drill, seed | load | broken |
@@ -17,7 +33,7 @@ unless it names another load.
 | `47e7ec9` | `multiple`, 9002 | `faulty-time-sources` | Nothing. 246 ms and 99.0%. |
 
 **Wrong positions just after a stop.** In the third run, four Mode S reports were 218 to 397 m off, in ellipses of 33 to 66 m. All came within 0.2 s of the end of a stop of 6.6 s, as the jamming ended.
-`seldom_wrong` allows that. I suspected the mend, wrongly. With the receptions that were delivered from 63.4 to 70 s cut out of that seed, `wam solve` has three such reports at both commits. Of six other places for the stop, one gave one at both, and one gave one only with the mend.
+`seldom_wrong` allows that. I suspected the mend, wrongly. With the receptions that were delivered from 63.4 to 70 s cut out of that seed, `wam solve` has three such reports at both commits. Of six other places for the stop, one gave one at both, and one gave one only with the mend. [It is still open](bugs/first-reports-after-a-stop.md).
 
 ### The customer's scripts
 
