@@ -68,6 +68,6 @@ Its ids rose from 1.01 to 1.07 with the later rules, so the limit of `Lookalikes
 | A like aircraft is first heard during a turn, mostly in a pass that the target's own aircraft misses. | One aircraft that turns harder gives the same receptions. The safe side would be a new id at each pass of every turn, and is not taken. | `AnIdHopsToALikeAircraftThatIsFirstHeardInATurn` |
 | A hop just after the first reports. | A false course leads to the neighbour with no swerve (8532). A track drifts across 120 m in steps under 50 m (11459). The publisher gives an ended id to a new track, if neither knew of a like aircraft (16781). | `AnIdHopsBetweenLikeAircraftJustAfterTheirFirstReports` |
 | 48 of 78,899 reports, in 33 skies, are 60 to 520 m off, at over twice their stated error. Seeds 16719 and 17372 keep such targets for most of a minute, and did before. | Probably groups that mix both aircraft's receptions. It is not traced. Real replies so close would often garble, and these do not. | `MixedReceptionsOfLikeAircraftGiveAFalsePlace` |
-| In `formations` 2600088 (120 s) an id's first report is of one aircraft. The rest, from 15 s later, are of its wingman 125 to 150 m away. That scores as one second target. | Not traced. The seed was clean before 6e67d27d, so `bench/accuracy.py --known` now fails on it. The 20 other known runs of `formations` at 120 s are clean. | none |
+| In `formations` 2600088 (120 s) an id's first report is of one aircraft. The rest, from 15 s later, are of its wingman 125 to 150 m away. That scores as one second target. | Not traced. The seed was clean before 6e67d27d, so `bench/accuracy.py --known` now fails on it. The 20 other known runs of `formations` at 120 s are clean. | `AnIdHopsToAWingmanAfterItsFirstReport` |
 
 `formations` 42123 (60 s) had a second target: the only report of its id, with no code, 5 m from an aircraft. It went with the second row above, and also, without that, with the [changes of the same day](../sums-and-merges.md). Its cause was not traced.

@@ -30,6 +30,13 @@ if(NOT WAM_SANITIZE)
                      --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
     set_tests_properties(KnownSeed.Formations${seed} PROPERTIES LABELS unit TIMEOUT 600)
   endforeach()
+  # journal/bugs/hopping-ids.md
+  add_test(NAME KnownBug.AnIdHopsToAWingmanAfterItsFirstReport
+           COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py
+                   ${PROJECT_SOURCE_DIR}/bench/scenarios/formations.toml:2600088@120
+                   --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
+  set_tests_properties(KnownBug.AnIdHopsToAWingmanAfterItsFirstReport PROPERTIES LABELS unit
+                       TIMEOUT 600 PASS_REGULAR_EXPRESSION "all . 1 . [0-9,]+ . [0-9,]+ . 1 . 0 . 0 . ")
 
   function(wam_odd_test name)
     add_test(NAME ${name}
