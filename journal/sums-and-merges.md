@@ -58,6 +58,27 @@ On the five runs above, which are new to them, these rules together (less the fo
 - Doubting the altitude at any clean reply of another level that fits the timing. It mended 8100015 too, for 3.0 points of altitudes in formations and 3.6 on the ordinary day.
 - Showing no id without a code beside another, however sharp. Two aircraft 150 m apart on one code then waited 7 s longer (`ModeAc.TwoInFormationOnOneCodeAndLevel…`).
 
+## On new seeds
+
+Commit 6889bb11 for 0.4.0, on the same receptions, pooled. No rule was chosen on these seeds. Runs last 60 s, but 120 s in `formations`, and no scenario is cut down. Counts and shares are of Mode A/C reports.
+The shares hold all changes since 0.4.0, and not only these.
+
+| scenario, first seed, runs | reports | wrong squawks | wrong altitudes | false | with a squawk | with an altitude | delivered |
+|---|---|---|---|---|---|---|---|
+| `peak`, 8200201, 5 | 27,911 | 0 for 0 | 0 for 0 | 0 for 0 | 96.2% for 98.7% | 98.2% for 99.6% | 99.2% for 99.3% |
+| `corridor-half`, 8200301, 5 | 58,007 | 0 for 0 | 0 for 2 | 0 for 0 | 92.3% for 94.0% | 93.9% for 98.9% | 98.8% for 99.2% |
+| `corridor-all`, 8200401, 6 | 101,738 | 0 for 0 | 0 for 2 | 0 for 0 | 89.3% for 90.5% | 88.3% for 97.4% | 98.6% for 99.0% |
+| `ordinary-day`, 8200101, 10 | 68,900 | 0 for 23 | 0 for 4 | 0 for 0 | 88.5% for 90.6% | 87.9% for 92.7% | 90.9% for 91.9% |
+| `formations`, 8200001, 30 | 234,976 | 1 for 109 | 0 for 154 | 0 for 1 | 65.3% for 82.3% | 67.7% for 91.0% | 72.0% for 74.1% |
+| `dense-900`, 8200501, 8 | 28,820 | 0 for 0 | 1 for 14 | 0 for 0 | 70.4% for 75.5% | 72.6% for 90.3% | 93.9% for 95.3% |
+| `dense-radio`, 8200601, 1 | 6,427 | 0 for 0 | 0 for 0 | 0 for 0 | 83.7% for 88.5% | 82.6% for 94.6% | 93.7% for 94.7% |
+| all | 526,779 | 1 for 132 | 1 for 176 | 0 for 1 | | | |
+
+With Mode S those are 3,094,685 reports, so under 10 in 10 million are false, with 95% confidence. The aim of one is not shown to be met.
+
+**The tail moves with any change.** At c64a49bd, two changes to tracking earlier, the same runs had one wrong squawk and five wrong altitudes. Neither change was aimed at them, so take the rate as about one in 100,000,
+and one in 10,000 altitudes with dense radio.
+
 ## What is left
 
 | run | wrong | cause |
@@ -65,7 +86,12 @@ On the five runs above, which are new to them, these rules together (less the fo
 | `formations` 8100171 | 7200, from 7000 and 1200, 57 m apart | Neither had yet answered alone. One did 3 ms later, and the squawk was withdrawn. |
 | 8100016 | 7700, on a wingman 98 m from its sender | An emergency code is stated despite any doubt. |
 | 8100134, corridor 8100307 | a neighbour's squawk; a neighbour's altitude | The report lay between two aircraft, 135 and 139 m from the one whose code it had. |
+| 8200012 | 7145, on an aircraft 91 m from its sender | On an apron the track took one altitude reply of the neighbour, and kept its own squawk. |
+| 8200002, at c64a49bd | 205 ft behind a steep climb | The altitude had been read 1.2 s before. |
+| `dense-900` 8200503, at c64a49bd | 9,500 for 7,000 ft | The first holds every pulse of the second, and the timing gave 8,200 ± 750 ft. |
+| `dense-radio` 8200601, at c64a49bd | 400 for 5,000 ft | The squawk 0230 reads as the mirror height. The two stood at even odds, until one reply failed to fit the true one. |
+| `dense-900` 8200506, `formations` 8300002 | 210 to 230 ft off | Not traced. |
 
-The first is [the two worlds](bugs/wrong-mode-ac-codes.md) that no rule can part. So `codes_unchecked` is now in CSV, GeoJSON and CAT020 too (03f1d819). CAT020's V bit is for exceptional cases, and this flag is on
+None of the last five rows is mended or has a test. The first row is [the two worlds](bugs/wrong-mode-ac-codes.md) that no rule can part. So `codes_unchecked` is now in CSV, GeoJSON and CAT020 too (03f1d819). CAT020's V bit is for exceptional cases, and this flag is on
 every Mode A/C report with a code, so it is in the special purpose field. SBS has no field for it. On the recording of format 4, each of 266 rows of CSV begins with the very 24 columns that 0.4.0 writes,
 all four formats flag the same number of reports, 14, and tshark finds no malformed record.
