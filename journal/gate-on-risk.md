@@ -106,3 +106,20 @@ A floor of 1 m on each axis gave 93.2 and 92.1%, and would also widen the odd ne
 ## Cost
 
 A fix weighs about 330 sizes of faults in the first 10 s at the peak, and 13 after 40 s. The gate and its look-up were over half of a 30 s run's time. [What the gate costs](gate-cost.md) has what was done about it.
+
+## At the release
+
+[Accuracy](../docs/accuracy.md#the-price-in-silence) sets the silence of 6889bb11 beside its limits. It is met for all aircraft together in each scenario.
+It is missed by 0.1 point for Mode A/C in the corridors and on `nation`. I did not split that between the gate and the rules against false Mode A/C targets.
+
+On the odd networks it is missed, at 3.8 points for 3. The loss is 13 points with five to seven stations, 10 under one to three aircraft, and 19 in the draws of over an hour, which have both few stations and few aircraft.
+With 30 aircraft or more it is 1.4. That fits [the doubt of a lone beacon's creep](tests-that-age.md), but I did not undo that rule on these draws to confirm it.
+
+Calibration was to end smaller, and grew. These count `src/engine/calibration` without tests and their helpers, and each line that defines a `constexpr` named `k…`.
+
+| | 5c9731b | 177ff49b | without `sources/`, which is new |
+|---|---|---|---|
+| lines | 11,565 | 17,206 | 14,183 |
+| constants | 427 | 534 | 421 |
+
+The gate is in `src/engine/estimation`, and is not counted.

@@ -17,7 +17,7 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11008001 | about 115e12ec | 0 | not kept | None. 11 draws held under 85% in the ellipse, where 10 are allowed. |
 | 11009001 | 046efeda | 2 | 90.2% | 11009333: 45 reports in a row, by [an adopted echo that the map left in](../unseen-echoes.md#an-echo-that-the-story-had-and-the-map-did-not). 11009303 is open. 0.4.0 misses in 40 of these draws, and delivers 94.0%. |
 
-No set was drawn after 11009333 was mended.
+No set was drawn after 11009333 was mended. At 6889bb11 none of the 135 draws of `--known` misses.
 
 **Open: 11009303** (`KnownBug.ANewEchoOnABeaconsPathSpoilsOneReport`). One report of 172 is 187 m off, with a stated error of 78 m. That is over 0.5% of so few.
 It comes 11 s after an echo of 219 m began on the path from a beacon to station 50. The track's two reports before it used that station, and this one did not. I did not trace it further, and tried nothing.
