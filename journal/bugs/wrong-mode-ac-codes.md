@@ -93,3 +93,6 @@ They cost no delivery. Mode A/C reports with an altitude fall by 3.6 points in f
 Any change to the engine moves this tail, so new runs will show other cases. Nine new runs had one wrong Mode A/C squawk, in `dense-900`, which the next build did not repeat.
 
 **Sums of altitudes, and evidence that a merge lost,** are [a later entry](../sums-and-merges.md), which has the present rate.
+
+**Open: a false altitude is stated as the squawk.** In `transponder-faults` 8700002, at 6889bb11, a lone aircraft at 38,000 ft sent 40,600 ft (7264), and its squawk 1530 reads as 27,400 ft. The timing ruled out both as altitudes, so nothing told them apart.
+Two reports had the squawk 7264. `CodeFilter::may_be_swapped` asks only whether the other code fits as the altitude. It should also hold where both are legal altitudes and neither fits. That is not tried, and there is no test.
