@@ -84,3 +84,18 @@ That does not change the answer: the nodes put traffic off from 2 s to the end, 
 
 **Question.** Does the released code hold the target on nine machines a centre, the size that came nearest above? The near centre is lost, so the feed is left with the one 60 ms away.
 The run with no fault comes first, so that the loss meets machines that have been used.
+
+**It does not.** This is 6889bb11 on `nation-attacked`, seed 9803, for 90 s, one run each. The near centre and the far one's first voter were frozen at 35 s.
+
+| | delivered, % | worst 5 s, % | age p50, p99, oldest, ms | longest gap in the feed, ms | exported near and far, millions of 382 |
+|---|---|---|---|---|---|
+| no fault | 99.39 | **98.8** | 290, 617, **1,114** | 363 | 365, 381 |
+| the loss | 86.2 | **65.5** | 368, 1,042, **1,704** | 943 | 140 until it was lost, 143 |
+
+**With the loss, 54 reports were over 1.5 s old, which breaks a promise.** No report was false. In both runs, each centre's replay gave what it had published, and its export had more than it had acknowledged.
+The twelve senders offered every reception, and each had at least a quarter of a core idle in its busiest 5 s.
+
+In that run the far centre shed from the start to the end. The hosts stole 1.9 to 2.5 cores from three of its nine machines, one of them a voter that survived, while three others had over 2 cores idle.
+So starved machines probably set the whole centre's pace. That was not traced. The near centre hid it until the loss.
+
+The run is far worse than the 99.2% of 24c1e586. The code, the seed, the hosts and perhaps the centre that was lost all differ, and one run cannot tell them apart. It was not repeated.
