@@ -18,10 +18,22 @@ No promise is new since the list below.
 | `single`, 9101 | `faulty-time-sources` | 150 | Nothing. | 292 ms | 98.0% |
 | `multiple`, 9102 | `time-sources` | 150 | Nothing. | 308 ms | 97.5% |
 | `lose-centre`, 9201 | `faulty-time-sources` | 150 | Nothing. | 398 ms | 95.3%, beside 98.3% with no fault |
+| `single`, 9103, alone | `peak-corridor` | 110 | Nothing. All 16,360,776 receptions were saved once. | 359 ms | 99.6% |
+| `overload`, 9104 | `faulty-time-sources` | 150 | Nothing, but one report of 39,153 was 403 m off. | 952 ms | 97.9% outside the overloads |
+| `amid-fits`, 9105 | `faulty-sites` | 150 | Nothing. | 252 ms | 99.9% |
+| `tangle`, 9106 | `modest` | 150 | Nothing. | 230 ms | 99.8% |
+| `flap`, 9202 | `time-sources` | 130 | Nothing. | 352 ms | 95.6% |
+
+There was no time for `slip-and-loss` and `mixed`.
+
+**The report that was 403 m off** (seq 18106) was of Mode S, on four stations timed by aircraft, in an ellipse of 66 m. It followed no stop of a second or more, and came as the jamming ended, as the four below did.
+So a stop may not be needed for those. I did not trace it.
 
 In `lose-centre`, one centre lost all its stations for 20 s and the other a machine, as the jamming began. That missed the goal for the share. At the end a whole centre was killed, and later got every reception.
 
 No drill puts snapshots back. So I ran the product's own `Receivers.SnapshotsPutBack` at the peak, which does that to every node twice, under real agents. Each of 15,027 numbers named one report, and the feed named both breaks.
+
+The simulation passed every new seed that was run: 1,500 from 7700000 at `e0b97ab`, 5,000 from 7710000 at `3ef0dd6`, and 5,750 from 7730000 at `6889bb1`.
 
 ### Before the last fixes
 
