@@ -19,14 +19,14 @@ No promise is new since the list below.
 | `multiple`, 9102 | `time-sources` | 150 | Nothing. | 308 ms | 97.5% |
 | `lose-centre`, 9201 | `faulty-time-sources` | 150 | Nothing. | 398 ms | 95.3%, beside 98.3% with no fault |
 | `single`, 9103, alone | `peak-corridor` | 110 | Nothing. All 16,360,776 receptions were saved once. | 359 ms | 99.6% |
-| `overload`, 9104 | `faulty-time-sources` | 150 | Nothing, but one report of 39,153 was 403 m off. | 952 ms | 97.9% outside the overloads |
+| `overload`, 9104 | `faulty-time-sources` | 150 | Nothing, but one report of 39,153 was 403 m off. | 952 ms | 97.9%, and 82.7% in an overload |
 | `amid-fits`, 9105 | `faulty-sites` | 150 | Nothing. | 252 ms | 99.9% |
 | `tangle`, 9106 | `modest` | 150 | Nothing. | 230 ms | 99.8% |
-| `flap`, 9202 | `time-sources` | 130 | Nothing. | 352 ms | 95.6% |
+| `flap`, 9202 | `time-sources` | 130 | Nothing. | 352 ms | 95.6%, beside 96.9% with no fault |
 
 There was no time for `slip-and-loss` and `mixed`.
 
-**The report that was 403 m off** (seq 18106) was of Mode S, on four stations timed by aircraft, in an ellipse of 66 m. It followed no stop of a second or more, and came as the jamming ended, as the four below did.
+**The report that was 403 m off** (seq 18106) was of Mode S, on four stations timed by aircraft, in an ellipse of 66 m. It followed no stop of a second or more, but came amid an overload, on a track with no velocity yet. The jamming was just ending, as for the four below.
 So a stop may not be needed for those. I did not trace it.
 
 In `lose-centre`, one centre lost all its stations for 20 s and the other a machine, as the jamming began. That missed the goal for the share. At the end a whole centre was killed, and later got every reception.
