@@ -13,6 +13,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [What the gate missed](what-the-gate-missed.md)
 - [Each station's true error, laid beside the fix](errors-by-station.md)
 - [Letting the test of a site age](tests-that-age.md)
+- [Echoes that nothing has seen](unseen-echoes.md)
 - [Timing by GNSS and aircraft](time-sources.md)
 - [Telling interference from chance, and from our own error](interference.md)
 - [Keeping the clocks](calibration.md)
@@ -46,9 +47,11 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Wrong squawks and altitudes](wrong-codes.md)
 - [A garbled code is judged pulse by pulse](codes-by-pulses.md)
 - [Judging codes by all the replies from a track's place](replies-from-one-place.md)
+- [Sums of codes, and merged tracks](sums-and-merges.md)
 - [Stations that did not hear the reply](sure-receptions.md)
 - [Height in a storm](height-in-a-storm.md)
 - [Figures of earlier releases](earlier-figures.md)
+- [Accuracy before 0.5.0's last changes](earlier-accuracy.md)
 - [What the second generator's horizontal errors are made of](error-budget.md)
 
 ## The cluster

@@ -57,5 +57,5 @@ Against 3c7bc8f2. These seeds were new to the first version, which had nine wron
 | `dense-900`, 6101301, 4 | 0, 0 for 0, 1 | 72.9% for 74.6% | 82.7% for 90.7% |
 | `formations`, 6101001, 4 | 0, 0 for 0, 1 | 68.1% for 73.0% | 78.9% for 83.0% |
 
-[Further new seeds](../docs/accuracy.md#mode-ac) had no wrong squawk in 99,717 reports, and 21 wrong altitudes. Nineteen were one track of `dense-900` 6103303, wrong before too: garbling feigned two steps
+[Further new seeds](earlier-accuracy.md#mode-ac) had no wrong squawk in 99,717 reports, and 21 wrong altitudes. Nineteen were one track of `dense-900` 6103303, wrong before too: garbling feigned two steps
 of its squawk, which proved that to be the altitude. The second step must now be read by two stations, for 1.5 points of squawks there. The other two, in `corridor-all` 6103213 and `formations` 6103001, are not traced.

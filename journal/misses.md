@@ -3,24 +3,43 @@
 The release set out to close every known loss and wrong answer, to serve from two centres, to time stations by GNSS and aircraft, to equip a provider, and to halve its CPU.
 This is each target of those that was missed or not shown. The methods are in [accuracy](../docs/accuracy.md), [performance](../docs/performance.md) and the entries named. [0.3.0's list](misses-0.3.0.md) is apart.
 
-## Speed and scale
-
-Speed work was to start once no wrong answer was known, and that time never came. What was done only won back part of what the fit and the gate cost.
-Ratios are to 5c9731b, at 24c1e586.
+## The target
 
 | target | figure | cause |
 |---|---|---|
-| CPU of `nation` on four nodes, 0.5 | 1.35 | The engine still runs three times, and the fit and the gate add to it. [The profile](roofline.md) is flat. |
+| `nation` under attack, held as a centre and a machine of the other are lost | On nine machines a centre, 65.5% in the worst 5 s, and 54 reports over 1.5 s old. With no fault, 98.8% and 1,114 ms. The best earlier run had 99.2% and 1,076 ms. | The engine is too dear for these machines, and [the hosts starved three of them](the-target.md#the-final-code). Not traced further. |
+
+## Lost data and wrong answers
+
+| target | figure | cause |
+|---|---|---|
+| No known wrong answer | [The README](../README.md#known-issues) lists those that are open. | Each has an entry in [`bugs/`](bugs). |
+| A set of 1,000 odd networks with no miss | The last had 2, where 0.4.0 has 40. | [Each set has shown a new kind](bugs/odd-networks.md). |
+| Silence of at most 0.3 point for Mode A/C | 0.41 to 0.43 in the corridors and on `nation` | [The gate](gate-on-risk.md#at-the-release), and the rules against false targets. |
+| Silence of at most 3 points on odd networks | 3.84 | Most of it is with few stations or few aircraft. |
+| One faulty site leaves half of the updates that the sound stations allow | Not shown. 40 of 735 such draws deliver under half of all due updates. | What the sound stations allow was not computed. |
+| Calibration has fewer lines and constants | 17,206 and 534, for 11,565 and 427 | The sources of time, and rules beside the fit. |
+| 10,000 new seeds of the simulation with none failing | 9,999 at 24e9d07d. 5,750 of 5,750 at 6889bb11. | [The one](bugs/agent-stayed-with-a-flapping-gateway.md) lost nothing. |
+| The earlier testers' scripts pass | 147 of 151. Three test what was removed. | [`field/coarse_stamps`](bugs/coarse-stamps.md) gets 94.1% delivered, and wants 95. |
+
+## Speed and scale
+
+Speed work was to start once no wrong answer was known, and that time never came. What was done only won back part of what the fit and the gate cost.
+Ratios are to 5c9731b, at 24c1e586, or at 6889bb11 for live `nation`.
+
+| target | figure | cause |
+|---|---|---|
+| CPU of `nation` on four nodes, 0.5 | 1.37 | The engine still runs three times, and the fit and the gate add to it. [The profile](roofline.md) is flat. |
 | `continent` on five nodes, 0.5 | 1.52 | The same. |
 | `continent` on 24 nodes, 0.35 | 1.05 | The same, and messages grow as the square of the nodes. |
 | The peak, 0.65 | 1.23 | The same. About half was fixed for each tick in 0.4.0. |
 | Replay of `nation`, 0.7 | 1.47 | The fit and the gate. |
-| Memory, 0.75 | 1.03 on `nation`, 1.21 on `continent` | Not profiled. |
+| Memory, 0.75 | 0.95 on `nation`, 1.21 on `continent` | Not profiled. |
 | A million receptions a CPU second | 300,000 on `nation`, 140,000 on `continent` | 3.8 and 8.3 times [the floor](roofline.md). |
 | Two running copies and a standby | Not in the product | [A trial](standbys.md) gave 0.82 to 0.87 of the CPU, with a worse age through a kill. It was kept out while wrong answers were open. |
 | Calibration no longer on every node | Only the fits moved | [Every node keeps every clock](calibration-everywhere.md). |
 | Checkpoints stay with the units | Not built | [Voters still fetch them](large-checkpoints.md). |
-| No cost in median age, and 5% of p95 | 3 to 10 ms more, and 38 in one contended run; 6% on `nation` | The dearer engine. The p95 is not traced. |
+| No cost in median age, and 5% of p95 | 3 to 10 ms more, and 38 in one contended run; 7% on `nation` | The dearer engine. The p95 is not traced. |
 | `nation` held on 3 machines of 4 cores | Not on 3, 6, 9 or 12. Three deliver 24% in the worst 5 s of a voter's loss. Nine come nearest: 98.8%, and 778 ms. | Each of three machines runs a whole copy of the engine, every size sheds at a cold start, and the hosts stole processor time. [The runs](the-target.md#one-cluster). |
 | `headroom` held on 6 | Not on 6 or 12: 47% in the worst 5 s, with traffic put off throughout. **0.3.0 gave 99.3% on 12.** | The engine costs about twice what it did then. Some senders lagged too. |
 | 10,000 stations and 32M receptions/s on 24 machines | Not measured | 26 sending machines could not simulate that load. |
@@ -58,7 +77,7 @@ Ratios are to 5c9731b, at 24c1e586.
 | target | figure | cause |
 |---|---|---|
 | The whole CI in 30 minutes, with no check dropped | About 38 minutes. Three long flights run only in the release build. | [The fit makes every flight dearer](quick-gate.md), most under the sanitizers. |
-| No test is eased | Three limits on silence were: the product gives 35.6% where one asked 40, 37 and 46% for 50, and 93.4% for 95. [Others changed with the fit](tests-after-the-fit.md). | The gate withholds more. The limits on wrong answers stand. |
+| No test is eased | Three limits on silence were: the product gives 35.6% where one asked 40, 37 and 46% for 50, and 93.4% for 95. [Others changed with the fit](tests-after-the-fit.md). | The gate withholds more. The limits on wrong answers stand. A lone Mode A/C aircraft may also have [1.15 ids, for 1.05](bugs/hopping-ids.md). |
 | The source ends no larger, apart from new features | 29% larger, and the engine 31% | Doubts that the fit does not model each gained a rule of their own. |
 
 Lines of C++ in `src`, without tests:

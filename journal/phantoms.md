@@ -108,7 +108,7 @@ changes cost under 0.05 on the ordinary day and up to 0.5 in `formations`.
 
 ## What is left
 
-[A second campaign](../docs/accuracy.md#false-reports) had 13 false reports in 12.7 million. It cannot be set against the first. That one had 17.9 million reports, none false,
+[A second campaign](earlier-accuracy.md#false-reports) had 13 false reports in 12.7 million. It cannot be set against the first. That one had 17.9 million reports, none false,
 from `peak`, `late-links`, `clock-faults`, `bad-weather` and `transponder-faults`. And the scorer has since come to count a second target in gaps of up to 11 s near airports too. On 9c977bb, with the older scorer, 4.3 million
 reports of the second mix had none. But the ordinary day's reports of no aircraft are 3 in 3.8 million, and were 3 in 3.3. **So the changes mended their seeds, and have not been shown to lower the rate.**
 
