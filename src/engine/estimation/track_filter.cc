@@ -258,6 +258,7 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
   const bool borne_out = fix.spare >= 2 && (surprised_ || t > kLongGapS);
   surprised_ = surprise > kSurprise;
   in_doubt_ = surprised_ && !borne_out && innovation.squaredNorm() > square(kDoubtfulMissM);
+  in_doubt_ = in_doubt_ || (t > kUnwatchedS && fix.spare < 3);
 
   const Eigen::Matrix<double, 6, 2> gain = p.leftCols<2>() * spread.inverse();
   state += gain * innovation;
