@@ -363,6 +363,34 @@ TEST(TimeSources, FreeClocksComeBackAfterEveryStationHasBeenSilent) {
   expect_delivered(flight.score(reports), 8.0 / 50);
 }
 
+// tests/checker/faulty-time-sources.toml, with a stop that ends as the jamming does.
+TEST(TimeSources, TheFirstReportsAfterAStopAreRight) {
+  const Flight flight({{"network.area_km2", 130'000},
+                       {"network.stations", 72},
+                       {"network.airports", 4},
+                       {"traffic.aircraft", 600},
+                       {"faults_per_minute.link_stall", 30},
+                       {"faults_per_minute.backhaul_stall", 1},
+                       {"faults_per_minute.dropout", 1},
+                       {"clocks.gnss_share", 0.7},
+                       {"clocks.counter_share", 0.3},
+                       {"clocks.declare", 1},
+                       {"beacons.share", 0.2},
+                       {"interference.station_share", 0.25},
+                       {"interference.jam_from_s", 40},
+                       {"interference.jam_until_s", 70},
+                       {"standing_faults.misplaced_station", 1}},
+                      8105, 80);
+  std::optional<WallTime> first;
+  const sim::Tally tally = flight.score(run(flight.ticks([&](FileTick& tick, Network&) {
+    std::erase_if(tick.rows, [&](const Reception& row) {
+      first = first.value_or(row.delivered);
+      return row.delivered > *first + 63400ms && row.delivered < *first + 70s;
+    });
+  })));
+  EXPECT_EQ(tally.inaccurate.value(), 0);
+}
+
 TEST(TimeSources, StampsThatAreNonsenseOrMillisecondsOffGnssDoNoHarm) {
   const Flight flight(all_gnss(), 20, 20);
   std::mt19937_64 random(flight.start.ns);

@@ -46,13 +46,26 @@ struct Placing {
   double rate = 0;
 };
 
+// After a stop all clocks have coasted, and the places of the first replies take up their errors.
+bool has_just_resumed(const Measurements& measured) {
+  constexpr Duration kSilence = 3s;
+  constexpr int kRepliesToResume = 3;
+  static_assert(kRepliesToResume <= StationClock::kRemembered);
+  for (int i = 1; i < std::min<int>(measured.count, kRepliesToResume); ++i) {
+    if (measured.times.at(i - 1) - measured.times.at(i) > kSilence) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool is_fresh(const ClockMember& member, const ClockRegion& region, WallTime now) {
   if (!member.piece || member.misfits >= ClockMember::kMisfitsToStop) {
     return false;
   }
   const Duration age = now - member.borne_out_at;
   if (!member.trusts_gnss(now)) {
-    return age < kOldestTie;
+    return age < kOldestTie && !has_just_resumed(member.measured);
   }
   const auto vouches = [&](std::size_t other) {
     return now - region.members()[other].borne_out_at < kOldestTie;
