@@ -66,18 +66,24 @@ bool may_be_altitude(const CodeFilter::Heard& heard) {
   return heard.timing != TimingSays::kNoAltitude && gillham_altitude_ft(heard.code);
 }
 
-std::int8_t trend_after(const CodeFilter::Heard& last, Code heard) {
-  if (last.trend == kSteadyTrend || heard == last.code) {
+// A leap may be to the squawk's code, so a climb before it says nothing of the code after it.
+std::int8_t trend_after(const CodeFilter::Heard& last, const CodeFilter::Heard& heard) {
+  if (heard.code == last.code) {
     return last.trend;
   }
-  const std::int8_t way = gillham_altitude_ft(heard) > gillham_altitude_ft(last.code) ? 1 : -1;
-  return way == last.trend ? kSteadyTrend : way;
+  const std::int32_t from_ft = gillham_altitude_ft(last.code).value_or(0);
+  const std::optional<std::int32_t> to_ft = gillham_altitude_ft(heard.code);
+  if (!to_ft || is_leap(from_ft, *to_ft, to_seconds(heard.time - last.time))) {
+    return 0;
+  }
+  const std::int8_t way = *to_ft > from_ft ? 1 : -1;
+  return last.trend == way || last.trend == kSteadyTrend ? kSteadyTrend : way;
 }
 
 // The altitude `heard`, with what is known of those before it.
 CodeFilter::Heard carried_on(const CodeFilter::Heard& last, CodeFilter::Heard heard,
                              const CodeReading& reading) {
-  heard.trend = trend_after(last, heard.code);
+  heard.trend = trend_after(last, heard);
   if (!reading.legible()) {  // It was not put to the timing, and garbling can feign a step.
     return {heard.code, heard.time, last.timing, last.refuted,
             heard.trend == kSteadyTrend ? last.trend : heard.trend};
@@ -142,6 +148,11 @@ double level_change_chance(double from_ft, std::int32_t to_ft, double seconds) {
            long_tailed(to_ft - from_ft, kRoundingFt + ft_per_s * std::abs(seconds));
   };
   return chance(kUsualFtPerS) + kSteepShare * chance(kSteepFtPerS) + kLeapChance;
+}
+
+bool is_leap(std::int32_t from_ft, std::int32_t to_ft, double seconds) {
+  constexpr double kLeastFlownChance = 1e-4;
+  return level_change_chance(from_ft, to_ft, seconds) < kLeastFlownChance;
 }
 
 // A code that it has not been heard to send is believed only if it is legible.
@@ -442,7 +453,8 @@ bool CodeFilter::may_be_swapped() const {
   // Range is curved in height, so a timed height that is vaguer than this leans towards the height
   // that the track stands at. A reply that is solved again at the other still rules that out.
   constexpr double kLinearSigmaM = 500;
-  const double telling_odds = timed_sigma_m_ > kLinearSigmaM ? 10'000 : 100;
+  constexpr double kTellingOdds = 100;
+  const double telling_odds = timed_sigma_m_ > kLinearSigmaM ? square(kTellingOdds) : kTellingOdds;
 
   const Hypothesis& best = hypotheses_.front();
   if (!best.altitude || !feet_of(best.squawk)) {
@@ -455,9 +467,11 @@ bool CodeFilter::may_be_swapped() const {
   }
   const double own = true_altitude_factor(best);
   const double swapped = true_altitude_factor({.squawk = best.altitude, .altitude = best.squawk});
-  return own < kFalseAltitudeChance
-             ? swapped > 1
-             : best.altitude->trend != kSteadyTrend && own < telling_odds * swapped;
+  if (best.altitude->trend == kSteadyTrend) {
+    return own < kFalseAltitudeChance && swapped > 1;
+  }
+  // However badly the squawk fits as an altitude, it may be a false one.
+  return own < telling_odds * swapped + kTellingOdds * kFalseAltitudeChance;
 }
 
 bool CodeFilter::shows_altitude() const {

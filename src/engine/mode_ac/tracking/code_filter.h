@@ -15,6 +15,8 @@ namespace wam::engine {
 
 // The chance that an aircraft which was at `from_ft` is at `to_ft` so many seconds later.
 [[nodiscard]] double level_change_chance(double from_ft, std::int32_t to_ft, double seconds);
+// Whether that is too unlikely to have been flown.
+[[nodiscard]] bool is_leap(std::int32_t from_ft, std::int32_t to_ft, double seconds);
 
 class CodeFilter {
  public:

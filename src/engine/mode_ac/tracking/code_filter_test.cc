@@ -98,6 +98,17 @@ TEST_F(CodeFilterTest, ASiteMonitorsFalseAltitudeIsNeitherItsSquawkNorItsAltitud
   EXPECT_EQ(altitude(), std::nullopt);
 }
 
+TEST_F(CodeFilterTest, OnlyAClimbTellsWhichOfTwoFalseAltitudesIsTheSquawk) {
+  timing_says(38'000, 60);
+  passes(10, {at_ft(27'400), at_ft(44'000)});
+  EXPECT_TRUE(filter.may_be_swapped());
+  for (std::int32_t feet = 44'100; feet <= 44'300; feet += 100) {
+    passes(3, {at_ft(27'400), at_ft(feet)});
+  }
+  EXPECT_FALSE(filter.may_be_swapped());
+  EXPECT_EQ(squawk(), at_ft(27'400));
+}
+
 TEST_F(CodeFilterTest, ASquawkMayBeTheAltitudeIfOnlyItFitsTheTiming) {
   timing_says(60000, 300);
   for (std::int32_t feet = 60000; feet <= 60500; feet += 100) {

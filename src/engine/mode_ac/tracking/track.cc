@@ -418,8 +418,6 @@ void Track::learn_codes(const CodeReading& reading, const std::optional<Fix>& fi
 }
 
 void Track::learn_altitude(const CodeReading& reading, Height offset) {
-  constexpr double kLeapChance = 0.01;
-
   const auto altitude = codes_.altitude();
   if (!altitude || altitude->probability < 1 - kBelieved) {
     heights_ = {};
@@ -428,7 +426,7 @@ void Track::learn_altitude(const CodeReading& reading, Height offset) {
     const std::int32_t feet = *gillham_altitude_ft(altitude->heard.code);
     const std::optional<std::int32_t> last_ft = altitude_bounds_.last_read_ft();
     const double seconds = to_seconds(altitude->heard.time - heights_.last_altitude());
-    if (last_ft && level_change_chance(*last_ft, feet, seconds) < square(kLeapChance)) {
+    if (last_ft && is_leap(*last_ft, feet, seconds)) {
       heights_ = {};
     }
     if (altitude->heard.code != reading.code) {

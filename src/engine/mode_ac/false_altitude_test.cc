@@ -1,0 +1,71 @@
+// A Mode A/C aircraft whose encoder sends an altitude that is not its own.
+#include <gtest/gtest.h>
+
+#include "engine/mode_ac/test_mode_ac.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+Code at_ft(std::int32_t feet) { return gillham_code(feet).value(); }
+
+// How often each squawk is stated in 60 s of level flight. The transponder misses one interrogation
+// in three.
+std::map<Code, int> stated_squawks(double true_ft, Code squawk,
+                                   const std::function<std::int32_t(double)>& sent_ft,
+                                   std::uint64_t seed = 1) {
+  const Flight flight = straight({-5, 4, true_ft * kMetresPerFoot}, {0.15, 0, 0}).flight;
+  std::mt19937_64 random(seed);
+  Sky sky;
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  for (Duration pass = 100ms; pass < 60s; pass += 300ms + static_cast<int>(random() % 2500) * 1ms) {
+    for (int pulse = 0; pulse < 4; ++pulse) {
+      const WallTime time = kStart + pass + pulse * 4ms;
+      const Code code = pulse % 2 == 0 ? squawk : at_ft(sent_ft(to_seconds(pass)));
+      if (random() % 3 != 0) {
+        sky.send(mode_ac_frame(code), flight.at(time), time);
+      }
+    }
+  }
+  const std::vector<Report> reports = publish(sky, 60s).reports;
+  EXPECT_GE(reports.size(), 6U);
+  std::map<Code, int> stated;
+  for (const Report& report : reports) {
+    if (report.squawk) {
+      ++stated[*report.squawk];
+    }
+  }
+  return stated;
+}
+
+TEST(FalseAltitude, IsNotStatedAsTheSquawkIfThatReadsAsAFalseOneToo) {
+  std::uint64_t seed = 0;
+  for (const std::int32_t true_ft : {15'000, 38'000}) {
+    for (const std::int32_t squawk_ft : {6000, 27'400, 60'000, 110'000}) {
+      for (const std::int32_t off_ft : {-12'000, -2600, 1500, 2600, 12'000}) {
+        for (const double from_s : {0, 2, 4, 6, 15}) {
+          const auto sent_ft = [=](double s) {
+            const int climb_ft = seed % 2 == 0 ? 0 : 100 * std::min(0, static_cast<int>(s / 2) - 3);
+            return true_ft + (s < from_s ? climb_ft : off_ft);
+          };
+          std::map<Code, int> stated = stated_squawks(true_ft, at_ft(squawk_ft), sent_ft, ++seed);
+          stated.erase(at_ft(squawk_ft));
+          EXPECT_TRUE(stated.empty())
+              << true_ft << " " << squawk_ft << " " << off_ft << " " << from_s;
+        }
+      }
+    }
+  }
+}
+
+TEST(FalseAltitude, LeavesASquawkThatIsNoAltitude) {
+  for (const Code squawk : {07500, 07600, 07700, 07777, 07000, 02451}) {
+    for (const std::int32_t false_ft : {3000, 60'000}) {
+      std::map<Code, int> stated = stated_squawks(15'000, squawk, [=](double) { return false_ft; });
+      EXPECT_GE(stated[squawk], 5) << std::oct << squawk;
+      EXPECT_EQ(stated.size(), 1U) << std::oct << squawk;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights
