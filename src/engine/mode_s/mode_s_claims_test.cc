@@ -549,6 +549,31 @@ TEST(ModeSClaims, ASecondEncoderThatReadsOtherwiseDoesNotTakeOver) {
   }
 }
 
+// It flies through the level at which one of its two encoders has stuck.
+TEST(ModeSClaims, AStepFromOneEncoderToTheOtherIsNotBroughtForwardAsAClimb) {
+  constexpr double kStuckM = 3000;
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 400; ++trial) {
+    const double climb_m_per_s = (trial % 2 == 0 ? 1 : -1) * (4 + trial % 5 * 4);
+    const auto true_m = [=](double s) { return kStuckM + climb_m_per_s * (s - 15); };
+    const Flown flown(at_height(true_m(0), climb_m_per_s), [&](double s, int) {
+      const bool by_adsb = random() % 2 == 0;
+      const double sent_m = by_adsb == (trial % 4 < 2) ? kStuckM : true_m(s);
+      if (random() % (1 + trial % 7) != 0) {
+        return all_call(kAddress);
+      }
+      return by_adsb ? altitude_squitter(sent_m) : altitude_reply(kAddress, sent_m);
+    });
+    for (const Report& report : flown.reports) {
+      if (report.pressure_alt_ft && !report.altitude_stale &&
+          std::abs(*report.pressure_alt_ft - sent_ft(kStuckM)) > 200) {
+        EXPECT_NEAR(*report.pressure_alt_ft, sent_ft(true_m(to_seconds(report.time - kStart))), 200)
+            << trial;
+      }
+    }
+  }
+}
+
 TEST(ModeSClaims, ADescentEndsAtTouchdown) {
   const Flight flight{.path = [](double s) {
     return Eigen::Vector3d{0.06 * s - 2, 2, 15 + 4 * std::max(20 - s, 0.0)};

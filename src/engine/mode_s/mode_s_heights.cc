@@ -212,6 +212,16 @@ std::int32_t ModeSHeights::stated_ft(WallTime time) const {
          sent_.step_ft * static_cast<int>(std::lround(climbed_m / kMetresPerFoot / sent_.step_ft));
 }
 
+// A step from one encoder's altitude to the other's passes for a steep climb or descent, which
+// would carry the altitude to where neither puts the aircraft.
+bool ModeSHeights::may_overshoot(WallTime time) const {
+  constexpr std::int32_t kHarmlessFt = 100;
+  const bool has_both = time - std::min(sources_[0].heard, sources_[1].heard) < kSourceLasts;
+  const bool is_steady = claimed_.climb_m_per_s() && time - swerved_at_ >= kSourceLasts &&
+                         time - claimed_.last_altitude() <= kStale;
+  return has_both && !is_steady && std::abs(stated_ft(time) - sent_.ft) > kHarmlessFt;
+}
+
 void ModeSHeights::accept(const PressureAltitude& altitude, WallTime time) {
   if (claimed_.on_altitude(time, altitude.ft)) {
     sent_ = altitude;
@@ -361,7 +371,7 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
   const bool is_outrun =
       age > kFresh / 2 && (time - swerved_at_ < kSourceLasts ||
                            check_.misfit(time, 0) > kSuspicious || (has_left_ && age > kFresh));
-  if (is_outrun) {
+  if (is_outrun || may_overshoot(time)) {
     report.pressure_alt_ft.reset();
     return describe_place(place, std::nullopt, report);
   }

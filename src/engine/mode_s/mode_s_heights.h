@@ -70,6 +70,7 @@ class ModeSHeights {
   [[nodiscard]] double reach_m(const Source& source, const Source& other, WallTime time) const;
   // As sent, and the whole steps that it has climbed since. There must be a recent altitude.
   [[nodiscard]] std::int32_t stated_ft(WallTime time) const;
+  [[nodiscard]] bool may_overshoot(WallTime time) const;
 
   void hear_altitude(const Frame& frame, WallTime time);
   void hear_velocity(const Frame& frame, WallTime time);
