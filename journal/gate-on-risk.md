@@ -103,6 +103,34 @@ On 59 small draws of 90 s from seed 13010001 it took the pooled share from 98.4 
 Clocks share beacons, so their errors do not average away over thirty stations. They now count as ten at most, which with the fit of ba6dcb19 gives 93.3 and 95.4%.
 A floor of 1 m on each axis gave 93.2 and 92.1%, and would also widen the odd networks' ellipses.
 
+## A track that coasts through doubt
+
+In odd network 11009303 one report was 187 m off, 11 s after an echo of 219 m began on a beacon's path. **Wrong guess:** that the fit or the gate had let a wrong fix through then. That fix was sound, and 52 m off.
+
+Five seconds earlier a fix 134 m off had passed, since a glitch at a second station hid the echo. The track took that step for speed. Nine of the next ten fixes were in doubt, so they hardly steered it,
+and it flew on to 240 m off while it stated a deviation of 24 m. A gap of 3 s allows for a manoeuvre, but fixes in doubt counted as ending the gap. So the sound fix, with a deviation of 54 m, got a quarter of the weight.
+
+A true turn does the same with no wrong fix at all. `TrackFilter.FixesInDoubtDoNotVouchForStraightFlight` flies turns of 0.2 to 2 g through up to 20 s of doubt, and then gives sound fixes of 30 to 60 m.
+
+| | worst report of 11009303 | of those turns |
+|---|---|---|
+| Before | 187 m | 223 m |
+| The watch for turns takes a fix in doubt as a coarse one | 187 m | 223 m |
+| It ignores such fixes | 187 m | 178 m |
+| And a sound fix's gap counts from the last sound one, up to 6 s (chosen) | 133 m | 154 m |
+| Up to 4, 8 or 12 s | 132 to 133 m | 154 m |
+
+A fix in doubt gets no such allowance, or it would steer the track after all. Mode A/C tracks take in every fix in full, and are unchanged.
+
+| delivered, on new seeds | before | after |
+|---|---|---|
+| 200 odd networks of up to 120 s, from 15100001; none misses either way | 90.61% | 90.59% |
+| 300 drags of GNSS from 900070000; 900070224 has one wrong report either way | 86.48% | 86.46% |
+| `ordinary-day` 8810001 and 8810002, 90 s | 98.39 and 98.43% | 98.40 and 98.44% |
+| `peak` 8810001, 60 s | 99.975% | 99.971% |
+
+**Not covered.** The 154 m needs no doubt. It is the filter's lag when a turn of 2 g begins just as its fixes coarsen from 5 to 60 m.
+
 ## Cost
 
 A fix weighs about 330 sizes of faults in the first 10 s at the peak, and 13 after 40 s. The gate and its look-up were over half of a 30 s run's time. [What the gate costs](gate-cost.md) has what was done about it.

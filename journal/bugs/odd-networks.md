@@ -1,4 +1,4 @@
-# Odd networks gave wrong reports. Open: one still has a wrong report, and doubt gives silence
+# Odd networks gave wrong reports. Open: doubt gives silence
 
 **Found by** `bench/odd_networks.py`. [Accuracy](../../docs/accuracy.md#odd-networks) has the figures, and `bench/odd_networks_known.txt` the seeds.
 [The fit](../one-fit.md), [the gate](../gate-on-risk.md), [a better test for faults that begin](../faults-that-begin.md) and [tests that age](../tests-that-age.md) mended most.
@@ -15,12 +15,9 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11006001, stopped after 728 for want of processors | about 48e0f5a1 | 2 | 91.6% | 11006153: [a reflector that passed for a path's echo](../tests-that-age.md#a-reflector-that-passes-for-a-paths-echo). 11006678: [an echo that no residual shows](../unseen-echoes.md). |
 | 11007001 | 97f8b126 | 0 | 90.8% | None. 15 reports were wrong in all. 11007664 is silent for its lone beacon, where 0.4.0 delivers all. |
 | 11008001 | about 115e12ec | 0 | not kept | None. 11 draws held under 85% in the ellipse, where 10 are allowed. |
-| 11009001 | 046efeda | 2 | 90.2% | 11009333: 45 reports in a row, by [an adopted echo that the map left in](../unseen-echoes.md#an-echo-that-the-story-had-and-the-map-did-not). 11009303 is open. 0.4.0 misses in 40 of these draws, and delivers 94.0%. |
+| 11009001 | 046efeda | 2 | 90.2% | 11009333: 45 reports in a row, by [an adopted echo that the map left in](../unseen-echoes.md#an-echo-that-the-story-had-and-the-map-did-not). 11009303: one report 187 m off, by [a track that coasted through fixes in doubt](../gate-on-risk.md#a-track-that-coasts-through-doubt). 0.4.0 misses in 40 of these draws, and delivers 94.0%. |
 
 No set was drawn after 11009333 was mended. At 6889bb11 none of the 135 draws of `--known` misses.
-
-**Open: 11009303** (`KnownBug.ANewEchoOnABeaconsPathSpoilsOneReport`). One report of 172 is 187 m off, with a stated error of 78 m. That is over 0.5% of so few.
-It comes 11 s after an echo of 219 m began on the path from a beacon to station 50. The track's two reports before it used that station, and this one did not. I did not trace it further, and tried nothing.
 
 9310103 missed again once more of its fixes were in doubt. Its sightings grew vague, and that widened the tolerance for a Mode A/C track that fills its gaps. So a neighbour 190 m away went out under its address.
 A follower that has been seen to stray now has to come back within 100 m (`Hover.AVagueSightingDoesNotBringBack…`).

@@ -6,6 +6,15 @@
 The replies of a few aircraft, or of low ones, take up nearly all of it in their places, so the region sees it late. In draw 900030850, under four low aircraft, the clocks were still trusted after 14 s.
 The other two are single reports, 3 s into a drag of 290 ns/s and 7 s after a step back. Their cause was not traced further.
 
+Each station's true error, [laid beside the fixes](../errors-by-station.md) of five of the Mode S cases, shows two kinds:
+
+| draws | what the stations showed |
+|---|---|
+| 900030405, 900030939, 900032663 | 3 to 6 s into the drag, clocks are only 30 to 80 m apart, and the geometry multiplies that. Chi-square stays about 1 for each spare station, or less. |
+| 900030176, 900030903 | 10 to 12 s into it, clocks are 220 to 280 m apart, yet each is stated to 30 m or better. Fixes with two to five to spare have a chi-square under 2, so no test of one fix could find them. |
+
+[Allowing for a turn after fixes in doubt](../gate-on-risk.md#a-track-that-coasts-through-doubt) leaves 12.
+
 **Tried.** [The journal](../time-sources.md#tracks-that-leave-their-course) has the trials. Withholding every fix on GNSS that no other aircraft could check would close it. That is not built, and would silence the thin skies in which GNSS is most needed.
 
 **Test.** `KnownBug.ADragOfGnssThatAFewAircraftCannotSeeSpoilsReports`.

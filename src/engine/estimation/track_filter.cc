@@ -34,6 +34,8 @@ constexpr double kDoubtfulMissM = 120;
 constexpr double kLongGapS = 1;
 // Longer than between the fixes that a track asks for.
 constexpr double kUnwatchedS = 3;
+// A manoeuvre of this length already leaves the place to any fix that could be reported.
+constexpr double kLongestCoastS = 6;
 // An acceleration says nothing about the time beyond this.
 constexpr double kAccelerationLastsS = 6;
 
@@ -232,9 +234,13 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
   const Eigen::Vector2d innovation = -state.head<2>();
 
   Covariance p = covariance_after(t);
-  if (t > kUnwatchedS) {
+  // Fixes in doubt have hardly steered the track, so a sound one after them also ends a gap.
+  const double since_sound_s = to_seconds(time - std::max(turns_.time(), born_));
+  const double gap_s = fix.doubt() ? t : std::max(t, std::min(since_sound_s, kLongestCoastS));
+  if (gap_s > kUnwatchedS) {
     // A coarse fix would not show a turn that began meanwhile.
-    const Eigen::Vector3d turn = kSuddenAccelerationMPerS2 * Eigen::Vector3d{0.5 * t * t, t, 1};
+    const Eigen::Vector3d turn =
+        kSuddenAccelerationMPerS2 * Eigen::Vector3d{0.5 * gap_s * gap_s, gap_s, 1};
     for (const int axis : {0, 1}) {
       p(Eigen::seqN(axis, 3, 2), Eigen::seqN(axis, 3, 2)) += turn * turn.transpose();
     }
@@ -269,7 +275,9 @@ void TrackFilter::update(WallTime time, const Fix& fix) {
   const double say = std::min(lasting_.fix_variance_m2() / fix_m2.trace(), 1.0);
   const Eigen::Vector2d whitened = innovation.cwiseQuotient(spread.diagonal().cwiseSqrt());
   lean_ += (kLeanGain * (std::sqrt(say) * whitened - say * lean_.cast<double>())).cast<float>();
-  turns_.on_fix(time, fix.covariance_m2);
+  if (!fix.doubt()) {
+    turns_.on_fix(time, fix.covariance_m2);
+  }
   lasting_.on_fix(fix, fix_m2, 0.5 * (gain(0, 0) + gain(1, 1)));
 
   position_ecef_m_ = fix.position_ecef_m + level.transpose() * state.head<2>();

@@ -7,6 +7,7 @@
 #include <random>
 #include <vector>
 
+#include "engine/estimation/describe.h"
 #include "engine/solving/test_sky.h"
 
 namespace wam::engine {
@@ -128,6 +129,50 @@ TEST(TrackFilter, ACoarseFixAfterAGapDoesNotVouchForStraightFlight) {
   coarse.covariance_m2(0, 0) = 350 * 350;
   filter.update(kStart + 36s, coarse);
   EXPECT_GT(major_sigma_m(filter.estimate().covariance_m2), 60);
+}
+
+// Sharp fixes for 20 s, then fixes in doubt for `spell`, then sound ones of `sigma_m`. None is off.
+double worst_reported_m(const Path& path, Duration spell, double doubt_m, double sigma_m) {
+  const Ecef origin = to_ecef({45, 10, 5000});
+  const auto place_at = [&](Duration time) -> Ecef {
+    return origin + east_north_up(origin).topRows<2>().transpose() * path(to_seconds(time));
+  };
+  TrackFilter filter(kStart, fix_at(place_at(0s)));
+  double worst_m = 0;
+  int reports = 0;
+  for (Duration time = 250ms; time < 25s + spell; time += 250ms) {
+    Fix fix = fix_at(place_at(time));
+    if (time > 20s + spell) {
+      fix.covariance_m2 = sigma_m * sigma_m * Eigen::Matrix2d::Identity();
+    } else if (time > 20s) {
+      fix.risk = {.lasting_m2 = Eigen::Matrix2d::Zero(), .of_place = Doubt{.off_m = doubt_m}};
+    }
+    filter.update(kStart + time, fix);
+    Report report;
+    if (!fix.doubt() && !filter.in_doubt() && describe_place(filter.estimate(), {}, report)) {
+      reports += time > 20s ? 1 : 0;
+      worst_m = std::max(worst_m,
+                         test_sky::horizontal_m(filter.estimate().position_ecef_m, place_at(time)));
+    }
+  }
+  EXPECT_GT(reports, 0);
+  return worst_m;
+}
+
+TEST(TrackFilter, FixesInDoubtDoNotVouchForStraightFlight) {
+  for (const double radians_per_s : {0.01, 0.025, 0.05, 0.1}) {
+    const Path path = turn(200, radians_per_s);
+    for (const double sigma_m : {30, 45, 60}) {
+      // At 2 g the coarsest fixes leave a lag of 154 m, even with none in doubt.
+      const double limit_m = radians_per_s == 0.1 && sigma_m == 60 ? 155 : 150;
+      for (Duration spell = 0s; spell <= 20s; spell += 1s) {
+        for (const double doubt_m : {150, 400}) {
+          EXPECT_LT(worst_reported_m(path, spell, doubt_m, sigma_m), limit_m)
+              << radians_per_s << " rad/s, " << sigma_m << " m, " << to_seconds(spell) << " s";
+        }
+      }
+    }
+  }
 }
 
 TEST(TrackFilter, ANewTrackWaitsWhileItMayBeFarOff) {

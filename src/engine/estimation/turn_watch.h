@@ -15,6 +15,7 @@ class TurnWatch {
   void on_fix(WallTime time, const Eigen::Matrix2d& covariance_m2);
   // As of the last fix. The track is then not to be reported.
   [[nodiscard]] bool is_blind() const;
+  [[nodiscard]] WallTime time() const { return time_; }  // Of the last fix.
 
   template <class Self>
   static auto fields(Self& self) {
