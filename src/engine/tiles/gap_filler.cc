@@ -58,6 +58,17 @@ std::optional<std::int32_t> altitude_at(WallTime time, const Sighting& sighting,
   return *sighting.pressure_alt_ft + 25 * static_cast<std::int32_t>(std::round(climbed_ft / 25));
 }
 
+// A sighting's altitude is smoothed, and has itself been brought forward by some seconds. From
+// steps of 100 ft, that leaves it 200 ft behind a descent that turns into a climb.
+bool may_lag(WallTime time, const Sighting& sighting, const Report& last) {
+  constexpr Duration kAltitudeLasts = 3s;
+  constexpr std::int32_t kLevelFlightCmPerS = 200;
+
+  const std::int32_t up_cm_per_s = last.velocity.value_or(Velocity{}).up_cm_per_s.value_or(0);
+  return time - sighting.time > kAltitudeLasts ||
+         (!last.fine_altitude && std::abs(up_cm_per_s) > kLevelFlightCmPerS);
+}
+
 // What only Mode S replies say, for as long as it lasts. The last of them was `age` ago.
 void pass_on_claims(const Report& last, Duration age, Report& report) {
   const bool flags_last = age < kFlagLasts;
@@ -263,7 +274,8 @@ std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Report& 
     return std::nullopt;
   }
   report.time = plot.time;
-  report.pressure_alt_ft = altitude_at(plot.time, sighting, last);
+  report.pressure_alt_ft =
+      may_lag(plot.time, sighting, last) ? std::nullopt : altitude_at(plot.time, sighting, last);
   report.squawk = sighting.squawk;
   report.squawk_stale =
       report.squawk && plot.code != report.squawk && sighting.squawk_time <= last.time;

@@ -31,15 +31,17 @@ class Hover : public testing::Test {
   Context at(Duration time) const { return Context(ideal_parts(sites_, {1, kStart + time})); }
 
   std::optional<Report> mode_s_report(Duration time, bool has_height = true) {
-    return gap_filler_.on_report({.target = kTarget,
-                                  .time = kStart + time,
-                                  .height_dm = has_height ? std::optional(9000) : std::nullopt,
-                                  .pressure_alt_ft = 3000,
-                                  .callsign = "RESCUE1",
-                                  .accuracy = {.height_cm = 2000},
-                                  .emergency = Emergency::kMedical,
-                                  .registers = Registers{.advisory = Register{}}},
-                                 {}, at(time + 50ms));
+    return gap_filler_.on_report(
+        {.target = kTarget,
+         .time = kStart + time,
+         .height_dm = has_height ? std::optional(9000) : std::nullopt,
+         .pressure_alt_ft = 3000,
+         .callsign = "RESCUE1",
+         .velocity = climb_cm_per_s ? std::optional(Velocity{0, 0, climb_cm_per_s}) : std::nullopt,
+         .accuracy = {.height_cm = 2000},
+         .emergency = Emergency::kMedical,
+         .registers = Registers{.advisory = Register{}}},
+        {}, at(time + 50ms));
   }
 
   void mode_a_reply(Duration time, double east_km = 10, Duration sighted = 100ms) {
@@ -90,6 +92,7 @@ class Hover : public testing::Test {
 
   bool is_silent = false;
   float sighting_sigma_m = 5;
+  std::optional<std::int32_t> climb_cm_per_s;
   std::optional<std::int32_t> follower_ft;
   std::optional<Code> own_squawk;
   std::optional<Code> follower_squawk;
@@ -118,6 +121,15 @@ TEST_F(Hover, AModeAReplyFillsASlotOnceItsModeSRepliesAreOverdue) {
 
   mode_a_reply(1950ms);
   EXPECT_TRUE(overdue(2s).empty());
+}
+
+TEST_F(Hover, ItDoesNotBringAnOldAltitudeForward) {
+  climb_cm_per_s = -400;
+  EXPECT_FALSE(mode_s_report(200ms));
+  mode_a_reply(2200ms);
+  EXPECT_EQ(overdue(2425ms).at(0).pressure_alt_ft, 2975);
+  mode_a_reply(4200ms);
+  EXPECT_EQ(overdue(4425ms).at(0).pressure_alt_ft, std::nullopt);
 }
 
 TEST_F(Hover, ItDoesNotRepeatTheRegistersOfTheReportBefore) {
