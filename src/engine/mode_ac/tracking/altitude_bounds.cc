@@ -65,7 +65,10 @@ void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_p
   time_ = time;
   const Code last = std::exchange(code_, reading.code);
   lowest_ft_ = highest_ft_ = read_ft;
-  const bool is_clean = reading.legible() && receptions >= kTellingReceptions;
+  // What garbled most of the receptions may have added a pulse to all of them, pass after pass.
+  const bool may_feign_step = reading.variants - 1 > reading.intact && clean_ != 0 &&
+                              code_ != clean_ && holds(code_, clean_);
+  const bool is_clean = reading.legible() && receptions >= kTellingReceptions && !may_feign_step;
   allow_for_wingman(is_clean);
   if (is_clean && reading.overlaps.empty()) {
     return;

@@ -44,6 +44,19 @@ TEST(AltitudeBounds, OneStrangersReceptionDoesNotHideADescent) {
   EXPECT_FALSE(bounds.safe_ft(8700, kStart + 9s, 25));
 }
 
+// 8,100 ft is 8,000 ft with one more pulse, and a descent from there would soon be 200 ft below it.
+TEST(AltitudeBounds, AStepThatOnlyGainsAPulseIsInDoubtWhileMostReceptionsAreGarbled) {
+  CodeReading garbled = read_by(2, 8100);
+  garbled.variants = 6;
+  AltitudeBounds bounds;
+  bounds.hear(read_by(6, 8000), kStart, 25);
+  bounds.hear(garbled, kStart + 2s, 25);
+  bounds.hear(garbled, kStart + 5s, 25);
+  EXPECT_FALSE(bounds.safe_ft(8100, kStart + 10s, 25));
+  bounds.hear(read_by(6, 8100), kStart + 10s, 25);
+  EXPECT_EQ(bounds.safe_ft(8100, kStart + 15s, 25), 8100);
+}
+
 // 23,300 and 23,500 ft read as 23,400 ft together.
 TEST(AltitudeBounds, ACleanReadingMayHaveANeighboursPulse) {
   CodeReading sum = read_by(6, 23'400);
