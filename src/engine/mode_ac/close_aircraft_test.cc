@@ -1,5 +1,6 @@
 // Aircraft so close that their replies merge at the stations.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/contains.h"
@@ -157,6 +158,16 @@ TEST(CloseAircraft, TwoThatAlwaysAnswerTogetherAreHeardAsOneWithTheSumOfTheirSqu
     EXPECT_LT(error_m(report, outbound(kLeader).flight), 50);
     EXPECT_TRUE(!report.squawk || are_codes_unchecked(report));
   }
+}
+
+// journal/sums-and-merges.md
+TEST(KnownBug, TwoThatHaveNotYetAnsweredAloneAreGivenTheSumOfTheirSquawks) {
+  Sky sky = sky_of({outbound(kLeader), outbound(kWingman, 0, 20)});
+  merge_at_stations(sky);
+  const auto sums = std::ranges::count_if(publish(sky, kLength).reports, [](const Report& report) {
+    return report.squawk == (kLeader | kWingman);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sums, 0), "sums");
 }
 
 // In these, both answer every interrogation, so neither squawk is ever heard alone.

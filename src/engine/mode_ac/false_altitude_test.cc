@@ -1,4 +1,5 @@
 // A Mode A/C aircraft whose encoder sends an altitude that is not its own.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
@@ -65,6 +66,14 @@ TEST(FalseAltitude, LeavesASquawkThatIsNoAltitude) {
       EXPECT_EQ(stated.size(), 1U) << std::oct << squawk;
     }
   }
+}
+
+// A sound aircraft with the two codes the other way round sends the same replies:
+// journal/bugs/wrong-mode-ac-codes.md.
+TEST(KnownBug, AFalseAltitudeIsStatedAsTheSquawkIfThatReadsAsTheTrueOne) {
+  const int swapped =
+      stated_squawks(7200, at_ft(7300), [](double) { return 16'900; })[at_ft(16'900)];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(swapped, 0), "swapped");
 }
 
 }  // namespace
