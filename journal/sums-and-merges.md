@@ -90,8 +90,12 @@ and one in 10,000 altitudes with dense radio.
 | 8200002, at c64a49bd | 205 ft behind a steep climb | The altitude had been read 1.2 s before. |
 | `dense-900` 8200503, at c64a49bd | 9,500 for 7,000 ft | The first holds every pulse of the second, and the timing gave 8,200 ± 750 ft. |
 | `dense-radio` 8200601, at c64a49bd | 400 for 5,000 ft | The squawk 0230 reads as the mirror height. The two stood at even odds, until one reply failed to fit the true one. |
-| `dense-900` 8200506, `formations` 8300002 | 210 to 230 ft off | Not traced. |
+| `formations` 8300002 | 5,600 for 5,824 ft | The track lay 74 m from that aircraft, and followed the 5,700 ft of its wingman. Five stations read that with one more pulse. |
 
-None of the last five rows is mended or has a test. The first row is [the two worlds](bugs/wrong-mode-ac-codes.md) that no rule can part. So `codes_unchecked` is now in CSV, GeoJSON and CAT020 too (03f1d819). CAT020's V bit is for exceptional cases, and this flag is on
+`dense-900` 8200506 had 8,100 for 7,891 ft, and is mended. Garbling made 8,000 ft read as 8,100, and readings of two receptions or so added up to a clean one. The aircraft then descended unread.
+A step that only gains pulses is now not clean while most receptions are garbled (`AltitudeBounds.AStepThatOnlyGainsAPulse…`). That costs no delivery, 0.7 point of altitudes there, 0.2 in `corridor-half` and none at the peak.
+Doubting every such reading, step or not, cost 8.5 points there, and was dropped.
+
+None of the last five rows is mended or has a test. The first row is [the two worlds](bugs/wrong-mode-ac-codes.md) that no rule can part (`KnownBug.TwoThatHaveNotYetAnsweredAlone…`). So `codes_unchecked` is now in CSV, GeoJSON and CAT020 too (03f1d819). CAT020's V bit is for exceptional cases, and this flag is on
 every Mode A/C report with a code, so it is in the special purpose field. SBS has no field for it. On the recording of format 4, each of 266 rows of CSV begins with the very 24 columns that 0.4.0 writes,
 all four formats flag the same number of reports, 14, and tshark finds no malformed record.

@@ -94,5 +94,31 @@ Any change to the engine moves this tail, so new runs will show other cases. Nin
 
 **Sums of altitudes, and evidence that a merge lost,** are [a later entry](../sums-and-merges.md), which has the present rate.
 
-**Open: a false altitude is stated as the squawk.** In `transponder-faults` 8700002, at 6889bb11, a lone aircraft at 38,000 ft sent 40,600 ft (7264), and its squawk 1530 reads as 27,400 ft. The timing ruled out both as altitudes, so nothing told them apart.
-Two reports had the squawk 7264. `CodeFilter::may_be_swapped` asks only whether the other code fits as the altitude. It should also hold where both are legal altitudes and neither fits. That is not tried, and there is no test.
+## Faulty encoders
+
+**A false altitude was stated as the squawk.** In `transponder-faults` 8700002 a lone aircraft at 38,000 ft sent 40,600 ft (7264), and its squawk 1530 reads as 27,400 ft. The timing ruled out both as altitudes, so nothing told them apart.
+Yet the weights stood at ten million to one the wrong way, and two reports had the squawk 7264. `CodeFilter::may_be_swapped` asked only whether the other code fits as the altitude.
+It now allows that either may be a false one. A climb still tells them apart, but not one from before a leap, which may be to the squawk's code. Emergency codes and 7777 are no altitudes, so they are shown as before.
+
+`FalseAltitude.IsNotStatedAsTheSquawk…` failed in 5 of its 200 flights. My first 80 flights all passed: those that fail turn false in the track's first 6 s.
+
+**Two encoders feigned a dive.** In the same run a Mode S report had 16,625 ft for 17,061. Its replies were stuck at 16,950 ft, and its ADS-B descended towards that level. One filter took both,
+and the step from one to the other was brought forward as a steep descent. With both sources heard, an unsteady rate now brings an altitude forward by 100 ft at most, or else it is null (`ModeSClaims.AStepFromOneEncoder…`).
+Taking only a swerve as unsteady left 8 wrong reports in 1,500 such flights. With an unknown rate and an old altitude too, none is left that is not `altitude_stale`. A rate for each source would be better, and was not built:
+`up_m_per_s` can still be the feigned one.
+
+**A filled slot lagged.** `peak` 8810003 had 20,500 ft for 20,709 in a slot that a Mode A/C reply filled. Its altitude came from a sighting, which is smoothed and was itself brought forward by 1.9 s, in a descent that had turned into a climb.
+It is now null if a coarse encoder climbs or descends, or the sighting is over 3 s old (`Hover.ItGivesACoarseAltitude…`, `ItDoesNotBringAnOldAltitudeForward`). I guessed the age first, and that alone did not mend the run.
+
+Each rule nulls a different field, or was measured by itself. Runs last 60 s. "Faults" has 900 aircraft, 60% of them Mode A/C only, with `wrong_altitude` 0.5, and `stuck_altitude` and `wild_altitude` 0.15.
+
+| rule | runs | cost, in points |
+|---|---|---|
+| Either may be false | 3 each of `peak` from 8810001 and `ordinary-day` from 8830001 | none |
+| | 7 of faults | 0.007 of delivery, and 0.14 of Mode A/C squawks |
+| Two encoders | `peak` 8810003, `transponder-faults` 8700002 | 0.01 of Mode S altitudes |
+| A filled slot | the latter | 0.03 of Mode S altitudes |
+
+**Open: the squawk fits as the altitude, and the altitude does not.** Those seven runs still have 38 wrong squawks and 40 wrong altitudes in 69,845 Mode A/C reports, all of three aircraft. One at 6,500 ft sent 16,900, and its squawk reads as 7,300.
+The others' squawks read 1,300 and 2,400 ft too low, near the ground, where the timing could not tell. A sound aircraft with the two codes the other way round sends the same replies,
+so to null these would null every steady squawk that reads as an altitude (`KnownBug.AFalseAltitudeIsStatedAsTheSquawkIfThatReadsAsTheTrueOne`).

@@ -31,17 +31,18 @@ class Hover : public testing::Test {
   Context at(Duration time) const { return Context(ideal_parts(sites_, {1, kStart + time})); }
 
   std::optional<Report> mode_s_report(Duration time, bool has_height = true) {
-    return gap_filler_.on_report(
-        {.target = kTarget,
-         .time = kStart + time,
-         .height_dm = has_height ? std::optional(9000) : std::nullopt,
-         .pressure_alt_ft = 3000,
-         .callsign = "RESCUE1",
-         .velocity = climb_cm_per_s ? std::optional(Velocity{0, 0, climb_cm_per_s}) : std::nullopt,
-         .accuracy = {.height_cm = 2000},
-         .emergency = Emergency::kMedical,
-         .registers = Registers{.advisory = Register{}}},
-        {}, at(time + 50ms));
+    Report report{
+        .target = kTarget,
+        .time = kStart + time,
+        .height_dm = has_height ? std::optional(9000) : std::nullopt,
+        .pressure_alt_ft = 3000,
+        .callsign = "RESCUE1",
+        .velocity = climb_cm_per_s ? std::optional(Velocity{0, 0, climb_cm_per_s}) : std::nullopt,
+        .accuracy = {.height_cm = 2000},
+        .emergency = Emergency::kMedical,
+        .registers = Registers{.advisory = Register{}}};
+    report.fine_altitude = fine_altitude;
+    return gap_filler_.on_report(report, {}, at(time + 50ms));
   }
 
   void mode_a_reply(Duration time, double east_km = 10, Duration sighted = 100ms) {
@@ -91,6 +92,7 @@ class Hover : public testing::Test {
   std::vector<Report> overdue(Duration time) { return gap_filler_.overdue({}, at(time)); }
 
   bool is_silent = false;
+  bool fine_altitude = true;
   float sighting_sigma_m = 5;
   std::optional<std::int32_t> climb_cm_per_s;
   std::optional<std::int32_t> follower_ft;
@@ -130,6 +132,16 @@ TEST_F(Hover, ItDoesNotBringAnOldAltitudeForward) {
   EXPECT_EQ(overdue(2425ms).at(0).pressure_alt_ft, 2975);
   mode_a_reply(4200ms);
   EXPECT_EQ(overdue(4425ms).at(0).pressure_alt_ft, std::nullopt);
+}
+
+TEST_F(Hover, ItGivesACoarseAltitudeOnlyInLevelFlight) {
+  fine_altitude = false;
+  for (const auto& [from, climb] : {std::pair{0s, 0}, {2s, -400}}) {
+    climb_cm_per_s = climb;
+    EXPECT_FALSE(mode_s_report(from + 200ms));
+    mode_a_reply(from + 1200ms, 10, from + 500ms);
+    EXPECT_EQ(overdue(from + 1425ms).at(0).pressure_alt_ft.has_value(), climb == 0);
+  }
 }
 
 TEST_F(Hover, ItDoesNotRepeatTheRegistersOfTheReportBefore) {
