@@ -209,6 +209,16 @@ double Burst::spacing_m(std::span<const std::uint32_t> group) const {
   return 2 * kAroundM * static_cast<double>(group.size()) / (others + 1);
 }
 
+bool Burst::has_twin(std::uint32_t place, double within_m) const {
+  for (std::uint32_t other = last_at_[stations_[place]];
+       other != kNowhere && at_m(other) > at_m(place) - within_m; other = before_[other]) {
+    if (other != place && !taken(other) && at_m(other) < at_m(place) + within_m) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void Burst::take(std::span<const std::uint32_t> group) {
   for (const std::uint32_t member : group) {
     taken_count_ += static_cast<std::size_t>(!taken(member));

@@ -103,6 +103,9 @@ class Burst {
   // The mean distance between other free receptions at a station, around those given.
   [[nodiscard]] double spacing_m(std::span<const std::uint32_t> group) const;
 
+  // Whether its station has another free reception so near in time.
+  [[nodiscard]] bool has_twin(std::uint32_t place, double within_m) const;
+
   // Marks them as gone from the waiting room.
   void take(std::span<const std::uint32_t> group);
   [[nodiscard]] std::size_t free_count() const { return size() - taken_count_; }

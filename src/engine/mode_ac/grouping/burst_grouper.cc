@@ -270,7 +270,58 @@ Trust BurstGrouper::trust_in(const Reply& reply, double chance) const {
   return reply.stands_in_crowd() ? Trust::kLikely : Trust::kDoubtful;
 }
 
-void BurstGrouper::accept(const Reply& reply, double chance, Source* source) {
+// Whether most of its stations heard the code twice at once, and it has left out a station that
+// heard it then.
+bool BurstGrouper::may_be_mixed(const Reply& reply) {
+  constexpr double kInterleavedM = 3000;
+
+  const std::size_t size = reply.members.size();
+  if (size == kMostHearings || burst_.free_count() < size + kFewestMembers) {
+    return false;
+  }
+  const auto has_twin = [&](std::uint32_t member) {
+    return burst_.has_twin(member, kInterleavedM);
+  };
+  if (2 * std::ranges::count_if(reply.members, has_twin) <= std::ssize(reply.members)) {
+    return false;
+  }
+  const Fix& fix = reply.fix;
+  const Guess around{fix.position_ecef_m, fix.height.value_m, fix.sent_ns * kLightMetresPerNs,
+                     kInterleavedM};
+  return burst_.gather(around).size() > size;
+}
+
+// Two neighbours that answer one pulse give each station two receptions. Of the many ways to choose
+// among them, some fit a false place at five or six stations, and do so at every pass. Each true
+// reply fits at more.
+std::optional<Reply> BurstGrouper::unmixed(const Reply& reply) {
+  const std::uint32_t seed = reply.members.front();
+  blind_.start(burst_, seed);
+  state_.budget -= static_cast<std::int64_t>(blind_.scanned_count() / 8 + 3 * blind_.offer_count());
+  std::optional<Reply> best;
+  std::size_t most = reply.members.size();
+  while (most < blind_.station_count()) {
+    const std::optional<Guess> guess = blind_.next_guess(state_.budget);
+    if (!guess) {
+      break;
+    }
+    const Members members = burst_.choose_members(burst_.gather(*guess), seed);
+    if (members.size() <= most) {
+      continue;
+    }
+    const auto solved = solve(members, {.prior = Prior{guess->position}});
+    if (const auto* other = std::get_if<Reply>(&solved);
+        other != nullptr && other->members.size() > most) {
+      most = other->members.size();
+      best = *other;
+    }
+  }
+  return best;
+}
+
+void BurstGrouper::accept(const Reply& found, double chance, Source* source) {
+  const std::optional<Reply> larger = may_be_mixed(found) ? unmixed(found) : std::nullopt;
+  const Reply& reply = larger ? *larger : found;
   const Fix& fix = reply.fix;
   Plot& plot = plots_.emplace_back(plot_of(reply.group, fix, burst_.epoch(), context_));
   plot.code = burst_.code();

@@ -50,7 +50,9 @@ class BurstGrouper {
   [[nodiscard]] bool is_in_use_near(std::uint32_t seed) const;
   [[nodiscard]] bool crowded(std::size_t size) const;
   [[nodiscard]] Trust trust_in(const Reply& reply, double chance) const;
-  void accept(const Reply& reply, double chance, Source* source);
+  [[nodiscard]] bool may_be_mixed(const Reply& reply);
+  [[nodiscard]] std::optional<Reply> unmixed(const Reply& reply);
+  void accept(const Reply& found, double chance, Source* source);
   void pass_on_misstamped(std::span<const std::uint32_t> unused, const Guess& reply);
   void take(std::span<const std::uint32_t> group, std::size_t also_taken = 0);
   [[nodiscard]] bool is_beside(const Source& source, const Guess& guess,
