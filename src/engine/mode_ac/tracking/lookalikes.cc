@@ -84,8 +84,18 @@ void Lookalikes::note(WallTime sent, const Eigen::Vector2f& offset_m) {
     sides_.erase(
         std::ranges::max_element(sides_, {}, [](const Side& one) { return one.offset_m.norm(); }));
   }
+  if (sent - silence_.ended < kBeamPass) {
+    is_lost_ |= silence_.may_have_swerved_to(offset_m) ||
+                (silence_.was_guessed && silence_.is_in_reach(offset_m));
+    // A track that has crossed in small steps hears its own aircraft opposite the other's old side.
+    for (Side& side : sides_) {
+      if (side.heard < silence_.ended - kShortestCrossing &&
+          (side.offset_m + offset_m).norm() < kOnCourseM + kMostSwing * offset_m.norm()) {
+        side.awaited_since = side.awaited_since.value_or(last_.time);
+      }
+    }
+  }
   sides_.push_back({offset_m, sent});
-  is_lost_ |= sent - silence_.ended < kBeamPass && silence_.may_have_swerved_to(offset_m);
 }
 
 void Lookalikes::on_other_reply(WallTime sent, const Ecef& position) {
@@ -116,7 +126,8 @@ void Lookalikes::end_silence(const StraightFlight& before) {
   }
   is_proved_ = !is_unproved || is_a_turn || swerve_m.norm() < kOnCourseM;
   silence_ = {before.time, last_.time, swerve_m,
-              std::max(swerve_m.norm(), has_settled ? 0 : silence_.swerve_m.norm())};
+              std::max(swerve_m.norm(), has_settled ? 0 : silence_.swerve_m.norm()),
+              is_unproved && !sides_.empty()};
   for (Side& side : sides_) {
     const bool is_wingman = (is_unproved || side.passes == kPassesOfWingman) &&
                             before.time - side.heard < kShortestCrossing;

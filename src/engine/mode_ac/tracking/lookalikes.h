@@ -51,6 +51,9 @@ class Lookalikes {
     Eigen::Vector2f swerve_m = Eigen::Vector2f::Zero();
     // That, or the swerve before if it is more. After a crossing the course itself is false.
     float doubt_m = 0;
+    // The course was unproved and drawn among like aircraft, so it may lead straight to any of
+    // them.
+    bool was_guessed = false;
 
     [[nodiscard]] bool is_in_reach(const Eigen::Vector2f& offset_m) const;
     [[nodiscard]] bool may_have_swerved_to(const Eigen::Vector2f& offset_m) const;

@@ -70,18 +70,17 @@ TEST(Lookalikes, ASideFromBeforeACrossingDoesNotVouchForACrossingBack) {
 
 TEST(Lookalikes, NoIdHopsWithinOnePass) { EXPECT_EQ(hopping_skies({14520, 18086, 20747}), 0U); }
 
-// These three are in journal/bugs/hopping-ids.md.
+// journal/bugs/hopping-ids.md.
 TEST(KnownBug, AnIdHopsToALikeAircraftThatIsFirstHeardInATurn) {
   const std::size_t hopping = hopping_skies({1746, 5092, 9519, 9780, 10495, 13925});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopping, 0U), "hopping");
 }
 
-TEST(KnownBug, AnIdHopsBetweenLikeAircraftJustAfterTheirFirstReports) {
-  const std::size_t hopping = hopping_skies({8532, 11459, 16781});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopping, 0U), "hopping");
+TEST(Lookalikes, NoIdHopsJustAfterTheFirstReports) {
+  EXPECT_EQ(hopping_skies({8532, 11459, 16781}), 0U);
 }
 
-TEST(KnownBug, MixedReceptionsOfLikeAircraftGiveAFalsePlace) {
+TEST(Lookalikes, MixedReceptionsGiveNoFalsePlace) {
   std::ptrdiff_t misplaced = 0;
   for (const std::uint64_t seed : {16719, 17372}) {
     LikeSky sky(seed);
@@ -89,7 +88,7 @@ TEST(KnownBug, MixedReceptionsOfLikeAircraftGiveAFalsePlace) {
       return error_m(report, sky.aircraft[sky.nearest_to(report)].flight) > 100;
     });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
+  EXPECT_EQ(misplaced, 0);
 }
 
 // The figures of journal/bugs/hopping-ids.md. It takes ten minutes.

@@ -445,6 +445,15 @@ class ModeAcTracker::Step {
         tell_lookalike(plot, track);
       }
     });
+    // Those plots lack the ones that other tracks have taken in this pass.
+    table_.tracks_near(
+        ground_below(track.motion().position()), [&](const Track& other, std::uint32_t /*row*/) {
+          if (std::chrono::abs(track.time() - other.time()) < kShortestCrossing &&
+              other.correlation().lookalikes.may_be_confused() &&
+              look_alike(track.codes(), other.codes())) {
+            track.correlation().lookalikes.on_other_reply(other.time(), other.motion().position());
+          }
+        });
     track.set_id(next_id_++);
     assigned_[table_.add(std::move(track))];
   }
