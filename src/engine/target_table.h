@@ -44,6 +44,16 @@ class TargetTable {
     return rows_[place->second];
   }
 
+  // No row may have the target `to`.
+  void rename(Target from, const Target& to) {
+    if (const auto found = places_.find(key_of(from)); found != places_.end()) {
+      const std::uint32_t place = found->second;
+      places_.erase(found);
+      places_[key_of(to)] = place;
+      rows_[place].target = to;
+    }
+  }
+
   template <class Predicate>
   void erase_if(Predicate unwanted) {
     for (std::size_t i = rows_.size(); i-- > 0;) {

@@ -11,6 +11,13 @@ namespace {
 constexpr double kJoiningLogOdds = 3;
 constexpr double kPartingLogOdds = 0;
 
+bool codes_differ(const TrackState& a, const TrackState& b) {
+  constexpr std::int32_t kOneLevelFt = 300;
+  return (a.squawk && b.squawk && a.squawk != b.squawk) ||
+         (a.pressure_alt_ft && b.pressure_alt_ft &&
+          std::abs(*a.pressure_alt_ft - *b.pressure_alt_ft) > kOneLevelFt);
+}
+
 }  // namespace
 
 // Two slots can pass between reports with neither of them empty.
@@ -40,7 +47,7 @@ Identities::Identities(const Ledger& ledger) {
 }
 
 std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Context& context,
-                                            std::uint32_t& next_id) {
+                                            std::uint32_t& next_id, const OnRenamed& on_renamed) {
   Report& report = draft.report;
   const TileTrack track{tile, report.target.id};
   const TrackState state = state_of(report);
@@ -73,12 +80,58 @@ std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Con
   if (known->last_from != track && !cadence.due(report.time, Airspace::kTerminal)) {
     return Refusal::kDuplicate;
   }
+  if (known->last.time.ns == 0) {
+    known->began = report.time;
+  } else if (may_have_crossed(*known, state)) {
+    const Target from = known->target;
+    rename(*known, {TargetKind::kModeAc, next_id++});
+    if (on_renamed) {
+      on_renamed(from, known->target);
+    }
+  }
   known->last = state;
   known->last_from = track;
   known->has_lookalike = draft.has_lookalike;
   known->interval = slot_length(airspace_at(state.ground(), context.sites()));
   report.target = known->target;
   return std::nullopt;
+}
+
+// Amid garbling a formation's tracks go unreported for seconds, and come back on any member. No
+// tile need see that: the member's own track may have ended, and its replies may give no clean
+// plot.
+bool Identities::may_have_crossed(Known& own, const TrackState& state) {
+  constexpr double kLeastLeapM = 80;  // Aircraft that are closer may be one target.
+  constexpr double kWingmanM = 400;
+  constexpr double kShareOfRoom = 0.4;
+  constexpr Duration kWingmanLasts = 30s;
+
+  const double leap_m = distance_m(own.last, state);
+  if (leap_m < kLeastLeapM || (!own.last.has_velocity && !state.has_velocity)) {
+    return false;
+  }
+  const auto is_wingman = [&](const Known& other) {
+    // One that ended before this began may be the same aircraft.
+    if (&other == &own || other.last.time < std::max(own.began, own.last.time - kWingmanLasts) ||
+        !is_within_flight(other.last, state)) {
+      return false;
+    }
+    const double room_m = std::min(distance_m(other.last, own.last), distance_m(other.last, state));
+    return room_m < std::min(kWingmanM, leap_m / kShareOfRoom) &&
+           !(codes_differ(other.last, own.last) && codes_differ(other.last, state));
+  };
+  // After a turn, the last report of a wingman no longer says where it is.
+  if (std::ranges::any_of(known_.rows(), is_wingman)) {
+    own.accompanied = state.time;
+  }
+  return own.last.time - own.accompanied < kWingmanLasts;
+}
+
+void Identities::rename(Known& known, const Target& to) {
+  known_.rename(known.target, to);
+  for (const Feeder& feeder : known.feeders) {
+    targets_[feeder.track] = to;
+  }
 }
 
 // A tile keeps its own tracks apart, but one of them may have come upon an aircraft that the tile

@@ -5,6 +5,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -27,10 +28,13 @@ class Identities {
   // Knows the ledger's targets by their last reports, and no tile's tracks.
   explicit Identities(const Ledger& ledger);
 
+  using OnRenamed = std::function<void(const Target& from, const Target& to)>;
+
   // Replaces the tile's id in `draft` by the lasting one, unless it must not be published. New
-  // targets take their ids from `next_id`.
+  // targets take their ids from `next_id`. So does one that may have passed to its wingman.
   [[nodiscard]] std::optional<Refusal> identify(Draft& draft, TileId tile, const Context& context,
-                                                std::uint32_t& next_id);
+                                                std::uint32_t& next_id,
+                                                const OnRenamed& on_renamed = {});
 
   // A tile's track has ended. Gives its target, if no other track feeds that.
   [[nodiscard]] std::optional<Target> end(TileId tile, std::uint32_t id);
@@ -55,6 +59,8 @@ class Identities {
   struct Known {
     Target target;
     TrackState last;  // As published.
+    WallTime began;
+    WallTime accompanied;  // When it was last found to have a like wingman.
     TileTrack last_from;
     Duration interval = slot_length(Airspace::kEnRoute);
     boost::container::small_vector<Feeder, 2> feeders;
@@ -70,6 +76,8 @@ class Identities {
   [[nodiscard]] std::variant<Known*, Refusal> associate(const TrackState& state, TileId tile,
                                                         const Draft& draft, const Context& context,
                                                         std::uint32_t& next_id);
+  [[nodiscard]] bool may_have_crossed(Known& own, const TrackState& state);
+  void rename(Known& known, const Target& to);
   void detach(Known& known, TileId tile);
 
   TargetTable<Known> known_;

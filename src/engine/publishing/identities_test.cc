@@ -129,6 +129,28 @@ TEST_F(Border, AnAircraftThatIsFoundAgainGetsItsIdBack) {
             Outcome(1U));
 }
 
+TEST_F(Border, ATargetThatComesBackInItsWingmansPlaceTakesANewId) {
+  const Seen leader{.tile = west, .start_east_km = -20};
+  Seen wingman{.tile = west, .track = 2, .start_east_km = -20, .north_km = 0.14};
+  EXPECT_EQ(report(leader, 100ms), Outcome(1U));
+  EXPECT_EQ(report(wingman, 200ms), Outcome(2U));
+  EXPECT_TRUE(identities.end(west, 2));
+  EXPECT_EQ(report(leader, 8s), Outcome(1U));
+  wingman.track = leader.track;
+  EXPECT_EQ(report(wingman, 20s), Outcome(3U));
+  EXPECT_EQ(report(wingman, 21s), Outcome(3U));
+  EXPECT_EQ(identities.end(west, 1).value().id, 3U);
+}
+
+TEST_F(Border, ATargetThatSwervesOverAnotherKeepsItsId) {
+  Seen upper{.tile = west, .start_east_km = -20, .altitude_ft = 6000};
+  EXPECT_EQ(report(upper, 100ms), Outcome(1U));
+  EXPECT_EQ(report({.tile = west, .track = 2, .start_east_km = -20, .north_km = 0.14}, 200ms),
+            Outcome(2U));
+  upper.north_km = 0.14;
+  EXPECT_EQ(report(upper, 8s), Outcome(1U));
+}
+
 TEST_F(Border, ATileThatBeginsAgainMayReuseItsIdsForOtherAircraft) {
   EXPECT_EQ(report({.tile = west, .start_east_km = -20}, 100ms), Outcome(1U));
   identities.forget(west);

@@ -161,6 +161,11 @@ void Probation::on_published(const Report& report) {
   history.squawk_is_fresh = false;
 }
 
+void Probation::rename(const Target& from, const Target& to) {
+  histories_.rename(from, to);
+  places_.rename(from, to);
+}
+
 void Probation::sweep(WallTime now) {
   places_.sweep(now);
   histories_.erase_if([now](const History& history) {

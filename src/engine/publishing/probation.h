@@ -30,6 +30,8 @@ class Probation {
   // For a report that was admitted: whether it is the first of its slot.
   [[nodiscard]] bool is_due(const Report& report, Airspace airspace) const;
   void on_published(const Report& report);  // Of any target.
+  // The new id takes over the history and the place of the old, which must be ended.
+  void rename(const Target& from, const Target& to);
 
   void sweep(WallTime now);  // Call it about once a second.
 

@@ -82,10 +82,14 @@ struct Publisher::State {
     if (output.began) {
       identities.forget(tile);
     }
+    const Identities::OnRenamed on_renamed = [&](const Target& from, const Target& to) {
+      ledger.end(from, publication.tick.time, publication.ended);
+      probation.rename(from, to);
+    };
     for (Draft draft : output.drafts) {
       Report& report = draft.report;
       std::optional<Refusal> refusal =
-          identities.identify(draft, tile, context, ledger.next_mode_ac_id());
+          identities.identify(draft, tile, context, ledger.next_mode_ac_id(), on_renamed);
       refusal = refusal ? refusal : probation.admit(draft);
       if (!refusal && !allow_for_dating(context, report)) {
         refusal = Refusal::kTimeInDoubt;

@@ -74,6 +74,12 @@ void ShownPlaces::add(const Report& report, const Codes& codes) {
                                        report.lon_e6, report.velocity, codes};
 }
 
+void ShownPlaces::rename(const Target& from, const Target& to) {
+  for (auto& [band, places] : bands_) {
+    places.rename(from, to);
+  }
+}
+
 bool ShownPlaces::has_swerved(const Report& report) const {
   // Without its new velocity, which would account for the turn.
   const TrackState now =

@@ -24,6 +24,7 @@ class ShownPlaces {
   };
 
   void add(const Report& report, const Codes& codes);
+  void rename(const Target& from, const Target& to);
 
   // Whether `report` is well off the line on which its own target was last shown.
   [[nodiscard]] bool has_swerved(const Report& report) const;
