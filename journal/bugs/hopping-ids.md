@@ -1,4 +1,4 @@
-# One Mode A/C id hopped between two aircraft (2 skies in 4,000 remain)
+# One Mode A/C id hopped between two aircraft (about one sky in 1,000 remains)
 
 **How it showed.** Like aircraft have one squawk and one level. Under one radar that takes 4 to 12 s to turn, an id's reports were of either by turns. Each place was right.
 
@@ -61,13 +61,59 @@ Each row adds to the last that was kept. A row's skies were new when it was meas
 A lone aircraft pays too. Its swerve and a newcomer's first pass give the same receptions, so it loses a report as it begins a turn, and its id if that is just after its first report.
 Its ids rose from 1.01 to 1.07 with the later rules, so the limit of `Lookalikes.ALoneAircraft…` was eased from 1.05 to 1.15. Its 60 skies gave 1.12.
 
+## Later mends
+
+**False places.** Two neighbours that answer one pulse give each of eight stations two receptions. A lane took the first choice among them that fitted, and six mixed receptions can fit a place 160 to 350 m off, at every pass.
+The rest then fit a second false place. Now, if most of a group's stations heard the code twice and it leaves a station out, the lane searches again and takes the largest group.
+
+**Hops just after the first reports** had three causes.
+
+| sky | cause | rule |
+|---|---|---|
+| 8532 | A false first course led to the neighbour with no swerve. | A new side in the pass that would prove a course ends the id, if the track knew of like aircraft. |
+| 11459 | A track crossed 120 m in two small steps. | A new side opposite an old one makes the track wait for the old one. |
+| 16781 | A new track knew of no like aircraft, since another track had taken that one's plots. So it was given an ended id. | It learns its sides from tracks too. |
+
+**`formations` 2600088.** Three aircraft fly 140 m apart and garble each other. In a hard turn the middle one's track crossed to a wingman within 3 s, and no watch in the tile ended its id.
+The same flight had two more hops that scored nothing, one of them by the publisher's giving an id to another track. So 6e67d27d probably only made one of many hops visible.
+Now the publisher gives a new id to a target that turns up 80 m off its line, if a like target has been within 400 m in the last 30 s. The new id takes over the old one's probation, so no report is withheld.
+
+Each rule alone, on skies 200001 to 201500:
+
+| | skies with a hop | reports over 60 m off | passes reported | ids for each aircraft |
+|---|---|---|---|---|
+| none | 4 | 17 | 53.8% | 1.57 |
+| all | 2 | 1 | 54.0% | 1.62 |
+| without the second search | 2 | 16 | 53.4% | 1.63 |
+| without the rule of 8532 | 4 | 1 | 54.3% | 1.58 |
+| without that of 11459 | 2 | 1 | 54.0% | 1.62 |
+| without that of 16781 | 2 | 1 | 54.0% | 1.62 |
+
+On the new skies 300001 to 304000, reports over 60 m off fell from 30 to 1, and those over 100 m from 17 to none. **Skies with a hop stayed at five:** two went, and two came.
+Passes reported rose from 54.5% to 54.7%. A lone aircraft's figures did not change in 1,000 skies.
+
+These runs last 60 s, on new seeds from 7720001, and none broke a promise. Forty odd networks deliver 88.91% before and after. `wam solve` of 2600088 takes the same CPU, on a busy machine.
+
+| scenario | runs | delivered | of Mode A/C | id changes for each aircraft-hour |
+|---|---|---|---|---|
+| `peak` | 3 | 99.95%, unchanged | 99.53%, unchanged | 0.08, unchanged |
+| `corridor-half` | 3 | 99.875% to 99.873% | 99.00% to 98.99% | 0.10 to 0.16 |
+| `corridor-all` | 3 | 99.84% to 99.82% | 98.87% to 98.77% | 0.29 to 0.77 |
+| `ordinary-day` | 8 | 97.744% to 97.738% | 89.72% to 89.67% | 0.31 to 0.45 |
+| `formations` | 12 | 92.013% to 92.008% | 67.80% to 67.77% | 2.26 to 4.60 |
+
+What failed:
+
+- Without the 30 s memory of a wingman, 2600088 scored clean but still hopped. After a turn the wingman's last report no longer says where it is.
+- Adding a quarter or a half of the change in velocity, times the gap, to the leap. In four runs of `formations` it left 39 hops of 40, and raised id changes from 229 to 266 or 293.
+- Making a new source for the larger group. It moved the sources that the lane was still going through, and crashed.
+
 ## What remains
 
 | case | cause | test in `KnownBug` |
 |---|---|---|
 | A like aircraft is first heard during a turn, mostly in a pass that the target's own aircraft misses. | One aircraft that turns harder gives the same receptions. The safe side would be a new id at each pass of every turn, and is not taken. | `AnIdHopsToALikeAircraftThatIsFirstHeardInATurn` |
-| A hop just after the first reports. | A false course leads to the neighbour with no swerve (8532). A track drifts across 120 m in steps under 50 m (11459). The publisher gives an ended id to a new track, if neither knew of a like aircraft (16781). | `AnIdHopsBetweenLikeAircraftJustAfterTheirFirstReports` |
-| 48 of 78,899 reports, in 33 skies, are 60 to 520 m off, at over twice their stated error. Seeds 16719 and 17372 keep such targets for most of a minute, and did before. | Probably groups that mix both aircraft's receptions. It is not traced. Real replies so close would often garble, and these do not. | `MixedReceptionsOfLikeAircraftGiveAFalsePlace` |
-| In `formations` 2600088 (120 s) an id's first report is of one aircraft. The rest, from 15 s later, are of its wingman 125 to 150 m away. That scores as one second target. | Not traced. The seed was clean before 6e67d27d, so `bench/accuracy.py --known` now fails on it. The 20 other known runs of `formations` at 120 s are clean. | `AnIdHopsToAWingmanAfterItsFirstReport` |
+| A like aircraft is first heard in a pass that the other misses, in nearly straight flight (200675, 303624). Or an id passes to one after its own aircraft has fallen silent (301484, 303813) or missed passes (303387). | Not traced. 301484 and 303813 had no hop before the later mends. | none |
+| In `formations` a target still passes between wingmen, up to 300 m apart: 35 times in 32,000 reports of four runs, from 57. | Not traced singly. One run has 30, mostly between aircraft 110 to 130 m apart. The rule on leaps needs the wingman to have had a target. The scorer sees a hop only if it makes a second target. | none |
 
 `formations` 42123 (60 s) had a second target: the only report of its id, with no code, 5 m from an aircraft. It went with the second row above, and also, without that, with the [changes of the same day](../sums-and-merges.md). Its cause was not traced.
