@@ -1,2 +1,2 @@
 add_executable(measure_recording EXCLUDE_FROM_ALL measure_recording.cc)
-target_link_libraries(measure_recording PRIVATE wam_station)
+target_link_libraries(measure_recording PRIVATE wam_cluster wam_station)
