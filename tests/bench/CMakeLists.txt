@@ -112,9 +112,8 @@ if(NOT WAM_SANITIZE)
 
   wam_odd_test(OddNetworks.AnAdoptedEchoThatTheMapLeavesInSpoilsNoReports --seconds 430 11009333)
 
-  # One report of 172 is wrong: journal/bugs/odd-networks.md.
-  wam_odd_test_expecting(KnownBug.ANewEchoOnABeaconsPathSpoilsOneReport
-                         "all . 1 . [^\n]*% . 1 . 1 . " 11009303)
+  wam_odd_test_expecting(OddNetworks.ATrackThatCoastsThroughDoubtSpoilsNoReport
+                         "all . 1 . [^\n]*% . 0 . 0 . " 11009303)
 
   # 0.4.0 delivers 100%, all of it right.
   wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell

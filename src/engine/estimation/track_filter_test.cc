@@ -163,7 +163,7 @@ TEST(TrackFilter, FixesInDoubtDoNotVouchForStraightFlight) {
   for (const double radians_per_s : {0.01, 0.025, 0.05, 0.1}) {
     const Path path = turn(200, radians_per_s);
     for (const double sigma_m : {30, 45, 60}) {
-      // At 2 g the coarsest fixes leave a lag of 154 m, even with none in doubt.
+      // The known bug below needs no fix in doubt.
       const double limit_m = radians_per_s == 0.1 && sigma_m == 60 ? 155 : 150;
       for (Duration spell = 0s; spell <= 20s; spell += 1s) {
         for (const double doubt_m : {150, 400}) {
@@ -173,6 +173,11 @@ TEST(TrackFilter, FixesInDoubtDoNotVouchForStraightFlight) {
       }
     }
   }
+}
+
+// journal/gate-on-risk.md
+TEST(KnownBug, ATrackLagsAHardTurnThatBeginsAsItsFixesCoarsen) {
+  EXPECT_GT(worst_reported_m(turn(200, 0.1), 0s, 0, 60), 150) << "This bug is mended.";
 }
 
 TEST(TrackFilter, ANewTrackWaitsWhileItMayBeFarOff) {
