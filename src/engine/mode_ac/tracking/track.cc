@@ -40,6 +40,7 @@ constexpr float kFillingPerS = 2 * Clutter::kThickPerS;
 
 constexpr double kKnownVelocityMPerS = 12;
 constexpr double kEllipseSigmas = 2.448;
+constexpr double kOtherLevelM = 500;
 
 // A running mean of about ten replies, which is three passes.
 void count_in(float& mean, double value) { mean += (static_cast<float>(value) - mean) / 10; }
@@ -85,13 +86,12 @@ struct AsAltitude {
 // Range is so curved in height that a fix near the ground says little of small errors in it, and
 // yet rules out a great one. Only solving again at that height shows so.
 AsAltitude try_as_altitude(const Assignment& reply, const Fix& fix, const Context& context) {
-  constexpr double kFarM = 500;
   constexpr double kLowM = 3500;
 
   const CodeReading& reading = reply.reading;
   const std::optional<Height> coded =
       reading.legible() ? height_of(reading.code, fix.position_ecef_m, context) : std::nullopt;
-  if (!coded || std::abs(coded->value_m - fix.height.value_m) < kFarM) {
+  if (!coded || std::abs(coded->value_m - fix.height.value_m) < kOtherLevelM) {
     return {};
   }
   const auto there = reply.detection->solve(reply.members, fix.position_ecef_m, coded, context);
@@ -183,12 +183,7 @@ void Track::update(const Assignment& reply, const Scene& scene) {
   const AsAltitude tried = fix ? try_as_altitude(reply, *fix, context) : AsAltitude{};
   reading.timing = tried.says;
   if (fix && tried.elsewhere) {
-    const Eigen::Vector3d shift_m =
-        rough_axes(position) * (*tried.elsewhere - fix->position_ecef_m);
-    if (sent - other_level_.time > kSquawkLasts / 2 ||
-        shift_m.head<2>().norm() > other_level_.shift_m.norm() / 2) {
-      other_level_ = {sent, shift_m.head<2>().cast<float>()};
-    }
+    note_other_level(*tried.elsewhere - fix->position_ecef_m);
   }
   note_garbling(reading);
   codes_.doubt_squawk(seconds * (kSwapsPerS * reply.confusable + kStrayingPerS * strange_share_));
@@ -282,8 +277,10 @@ void Track::watch_roots(const Assignment& reply, const std::optional<Fix>& fix,
                         double expected_sigma_m, const Context& context) {
   const Detection& detection = *reply.detection;
   const Ecef& position = motion_.position();
-  const std::optional<Height> height = heights_.hint(
-      time(), context.heights().at(position, vertical_at(position).height_m).of_one_aircraft());
+  const Height offset =
+      context.heights().at(position, vertical_at(position).height_m).of_one_aircraft();
+  const std::optional<Height> height =
+      may_stand_on_squawk() ? std::nullopt : heights_.hint(time(), offset);
   const MemberMask members =
       reply.members | (detection.plot != nullptr ? detection.all_grouped() : 0);
   const std::optional<Fix> unbiased = height && members == reply.members
@@ -291,6 +288,21 @@ void Track::watch_roots(const Assignment& reply, const std::optional<Fix>& fix,
                                           : detection.solve(members, position, height, context);
   if (unbiased) {
     roots_.on_fix(*unbiased, expected_sigma_m);
+  }
+  // Every track begins with one code, and most soon have the other.
+  if (unbiased && may_stand_on_squawk() && time() - began_ >= kLeastAge &&
+      std::abs(unbiased->height.value_m - vertical_at(position).height_m) >
+          std::max(kOtherLevelM, 2 * unbiased->height.sigma_m)) {
+    note_other_level(unbiased->position_ecef_m - position);
+  }
+}
+
+void Track::note_other_level(const Ecef& apart_m) {
+  const Eigen::Vector2f shift_m =
+      (rough_axes(motion_.position()).topRows<2>() * apart_m).cast<float>();
+  if (time() - other_level_.time >= kSquawkLasts ||
+      shift_m.norm() > other_level_.shift_m.norm() / 2) {
+    other_level_ = {time(), shift_m};
   }
 }
 
@@ -475,6 +487,33 @@ bool Track::may_be_squawk(const Draft& draft) const {
                  : !has_squawk && !codes_.shows_altitude();
 }
 
+// A code that reads as an altitude puts the track at that height. Unless it has stepped, or the
+// track has a second code, it may be the squawk of an aircraft at any height.
+bool Track::may_stand_on_squawk() const {
+  const Code squawk = codes_.likeliest_squawk().value_or(0);
+  const auto altitude = codes_.altitude();
+  if (!altitude) {
+    return gillham_altitude_ft(squawk).has_value();
+  }
+  if (altitude->heard.trend > 1) {
+    return false;
+  }
+  // Of two such codes, the true altitude's replies may have left for a track at their own height.
+  return squawk == 0 || squawk == altitude->heard.code ||
+         (gillham_altitude_ft(squawk) &&
+          time() - std::min(altitude->heard.time, codes_.squawk().value().heard.time) >=
+              kSquawkLasts);
+}
+
+// How far the timing alone lets the track's height be off, beyond the track's own error.
+double Track::untimed_height_m2(Height offset) const {
+  const double height_m = vertical_at(motion_.position()).height_m;
+  const Height timed =
+      timed_heights_.height(time(), offset).value_or(Height{height_m, kLooseHeightSigmaM});
+  return std::max(0.0, square(timed.sigma_m) + square(timed.value_m - height_m) -
+                           motion_.overall().covariance(2, 2));
+}
+
 void Track::describe_codes(Draft& draft) const {
   Report& report = draft.report;
   report.ident = ident_at_.ns != 0 && time() - ident_at_ < kSquawkLasts;
@@ -511,13 +550,16 @@ std::optional<Draft> Track::describe(const Group& used, Height offset, const Sit
   const bool believed = report.pressure_alt_ft && !may_be_squawk(draft);
   Eigen::Matrix2d covariance_m2 =
       lasting_.whole_m2(motion.covariance.topLeftCorner<2, 2>()) + roots_.doubt_m2();
-  // Until it is known which code is the altitude, the ellipse holds the place at either height.
-  if (!believed && time() - other_level_.time < kSquawkLasts) {
+  // Until it is known which code is an altitude, the ellipse holds the place at either height.
+  if ((!believed || may_stand_on_squawk()) && time() - other_level_.time < kSquawkLasts) {
     const Eigen::Vector2d sigma_m = other_level_.shift_m.cast<double>() / kEllipseSigmas;
     covariance_m2 += sigma_m * sigma_m.transpose();
   }
   const Eigen::Vector2d aside = motion.covariance.col(2).head<2>() / motion.covariance(2, 2);
   covariance_m2 += altitude_watch_.drift_m2(time()) * aside * aside.transpose();
+  if (may_stand_on_squawk()) {
+    covariance_m2 += untimed_height_m2(offset) * aside * aside.transpose();
+  }
   const HeightFilter& heights = believed ? heights_ : timed_heights_;
   std::optional<Height> height =
       believed ? altitude_watch_.height(time(), heights_, timed_heights_, offset)

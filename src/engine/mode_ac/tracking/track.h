@@ -134,7 +134,7 @@ class Track {
   }
 
  private:
-  // One of its codes last fitted as a far altitude then, and would move it so far east and north.
+  // A far height last fitted then, and would move it so far east and north.
   struct OtherLevel {
     WallTime time;
     Eigen::Vector2f shift_m = Eigen::Vector2f::Zero();
@@ -148,6 +148,7 @@ class Track {
   void draft(const Assignment& reply, const Fix& fix, Height offset, const Context& context);
   void watch_roots(const Assignment& reply, const std::optional<Fix>& fix, double expected_sigma_m,
                    const Context& context);
+  void note_other_level(const Ecef& apart_m);
   void note_garbling(CodeReading& reading);
   void learn_codes(const CodeReading& reading, const std::optional<Fix>& fix,
                    const Assignment& reply, Height offset);
@@ -159,6 +160,8 @@ class Track {
   void count_pulses(const Detection& detection, const Group& group, const Scene& scene);
   [[nodiscard]] double steepest_ft_per_s() const;
   [[nodiscard]] bool may_be_squawk(const Draft& draft) const;
+  [[nodiscard]] bool may_stand_on_squawk() const;
+  [[nodiscard]] double untimed_height_m2(Height offset) const;
   void describe_codes(Draft& draft) const;
   [[nodiscard]] std::optional<Draft> describe(const Group& used, Height offset,
                                               const Sites& sites) const;
