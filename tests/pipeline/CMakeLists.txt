@@ -8,3 +8,15 @@ target_link_libraries(engine_bench PRIVATE wam_cluster)
 
 add_executable(solver_bench solver_bench.cc)
 target_link_libraries(solver_bench PRIVATE wam_engine)
+
+# journal/bugs/first-reports-after-a-stop.md
+if(NOT WAM_SANITIZE)
+  function(wam_stops_test name seed wrong)
+    add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/stops.py $<TARGET_FILE:wam> ${seed})
+    set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600
+                         PASS_REGULAR_EXPRESSION "wrong reports: ${wrong}[.]")
+  endfunction()
+  wam_stops_test(Stops.ACoarseFixDoesNotBearOutAJump 8618 0)
+  wam_stops_test(Stops.TwoClocksThatStepSpoilNoReport 8622 0)
+  wam_stops_test(KnownBug.AFixAndItsPredictionAreWrongAlikeAfterAStop 8606 1)
+endif()

@@ -1,6 +1,5 @@
 // Networks that GNSS and aircraft time, judged by the scorer.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <functional>
 #include <map>
@@ -365,7 +364,7 @@ TEST(TimeSources, FreeClocksComeBackAfterEveryStationHasBeenSilent) {
 }
 
 // tests/checker/faulty-time-sources.toml, with a stop that ends as the jamming does.
-TEST(KnownBug, SomeOfTheFirstReportsAfterAStopAreWrong) {
+TEST(TimeSources, TheFirstReportsAfterAStopAreRight) {
   const Flight flight({{"network.area_km2", 130'000},
                        {"network.stations", 72},
                        {"network.airports", 4},
@@ -389,8 +388,8 @@ TEST(KnownBug, SomeOfTheFirstReportsAfterAStopAreWrong) {
       return row.delivered > *first + 63400ms && row.delivered < *first + 70s;
     });
   })));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tally.inaccurate.value(), 0), "inaccurate");
-  EXPECT_LT(tally.inaccurate.value(), 0.0005);
+  EXPECT_EQ(tally.inaccurate.value(), 0);
+  expect_delivered(tally, 0.92);
 }
 
 TEST(TimeSources, StampsThatAreNonsenseOrMillisecondsOffGnssDoNoHarm) {

@@ -69,6 +69,12 @@ bool clocks_changed_since(WallTime time, const Context& context, const SolvedRep
   return errors->discredits(time, report.stations);
 }
 
+// They step whenever jamming ends.
+bool has_gnss_clocks(const Context& context) {
+  const ClockErrors* const errors = context.clock_errors();
+  return errors != nullptr && !errors->on_gnss.empty();
+}
+
 }  // namespace
 
 std::array<float, 3> floats(const Eigen::Vector3d& vector) {
@@ -87,6 +93,7 @@ ModeSTrack::ModeSTrack(Address address, const Context& context, const SolvedRepl
       spot_ecef_m_(first.fix.position_ecef_m.cast<float>()),
       filter_(first.sent, first.fix) {
   roots_.on_fix(first.fix, 0);
+  jumps_.on_first_fix(first.sent, first.fix, first.witnesses.timings(), has_gnss_clocks(context));
   take_in(context, first);
 }
 
@@ -195,7 +202,11 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
   if (reply.sent > filter_.time() && clocks_changed_since(filter_.time(), context, reply)) {
     filter_.doubt(kDraggedM, kDraggedMPerS);
   }
+  const Ecef expected = filter_.position_at(reply.sent);
   filter_.update(reply.sent, reply.fix);
+  const Ecef place = filter_.position_at(reply.sent);
+  jumps_.on_fix(reply.sent, reply.fix, reply.witnesses.timings(), level_m(place, expected),
+                level_m(place, reply.fix.position_ecef_m), has_gnss_clocks(context));
   clearance_.on_fix(filter_, reply.fix);
   if (filter_.fixes() >= kYoungFixes) {
     course_.follow(filter_.course());
@@ -278,7 +289,7 @@ std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedRe
   adsb_.describe(report);
   heights_.check_by_geometric(regional_offset_, report);
   reply.witnesses.describe(reply.fix, report);
-  if (course_.may_be_dragged(report.stations, context)) {
+  if (jumps_.in_doubt() || course_.may_be_dragged(report.stations, context)) {
     return Refusal::kOffTrack;
   }
   if (!allow_for_dating(context, report)) {
@@ -311,6 +322,7 @@ std::optional<Sighting> ModeSTrack::sight() {
                     heights.pressure_alt_ft(time),
                     claims_.squawk(time),
                     claims_.squawk_time()};
+  sighting.has_jumped = jumps_.in_doubt();
   if (const auto level = filter_.velocity_m_per_s()) {
     const Eigen::Vector3d local{level->x(), level->y(), heights.climb_m_per_s().value_or(0)};
     sighting.velocity_ecef_m_per_s =

@@ -9,6 +9,7 @@
 #include "engine/cadence.h"
 #include "engine/calibration/context.h"
 #include "engine/estimation/clearance.h"
+#include "engine/estimation/jump_watch.h"
 #include "engine/estimation/root_watch.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/lane_output.h"
@@ -114,7 +115,7 @@ class ModeSTrack {
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
                     self.spot_ecef_m_, self.filter_, self.clearance_, self.roots_, self.ground_,
                     self.heights_, self.claims_, self.adsb_, self.doubted_, self.reported_,
-                    self.course_);
+                    self.course_, self.jumps_);
   }
 
  private:
@@ -149,6 +150,7 @@ class ModeSTrack {
   Fault doubted_;                   // What last put a fix in doubt.
   std::optional<Course> reported_;  // By the last report that had a velocity.
   CourseWatch course_;
+  JumpWatch jumps_;
 };
 
 }  // namespace wam::engine

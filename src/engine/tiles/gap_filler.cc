@@ -145,7 +145,7 @@ void GapFiller::on_plot(const Plot& plot, const Sighting& sighting, const Contex
   const Last* known = last_.find(sighting.target);
   const Report* last = known != nullptr ? &known->report : nullptr;
   if (last == nullptr || last->shared_address || !sighting.velocity_ecef_m_per_s ||
-      plot.time - last->time > kReportLasts) {
+      sighting.has_jumped || plot.time - last->time > kReportLasts) {
     return;
   }
   if (const std::optional<Slot> slot = empty_slot(*last, plot.time, plot.position(), context)) {

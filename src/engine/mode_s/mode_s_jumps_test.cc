@@ -1,0 +1,83 @@
+// One station is wrong just when no prediction can show it.
+#include <gtest/gtest.h>
+
+#include "engine/calibration/sources/clock_errors.h"
+#include "engine/mode_s/test_flights.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+constexpr Duration kReturn = 16s;
+
+// Of an aircraft that four stations hear from kReturn on. For `lasts`, one of them is `late`.
+std::vector<Report> reports_on_return(const Flight& flight, bool is_known, StationId station,
+                                      Duration late, Duration lasts) {
+  // The last two lie the same way, so they test only each other.
+  using test_sky::place;
+  Sky sky({place(-40, -30, 20), place(-35, 41, 700), place(48, 5, 90), place(90, 8, 5)});
+  const auto errors = std::make_shared<const ClockErrors>(ClockErrors{.on_gnss = {station}});
+  sky.adjust = [&, map = calm_weather()](Context::Parts& parts) {
+    parts.heights = map;
+    parts.clock_errors = errors;
+  };
+  if (is_known) {
+    sky.fly(flight, 0s, 9s);
+  }
+  for (WallTime time = kStart + kReturn; time < kStart + kReturn + 3s; time = time + 200ms) {
+    const bool has_altitude = (time - kStart) % 400ms == 0s;
+    sky.send(has_altitude ? altitude_reply(flight.address, 3000) : all_call(flight.address),
+             flight.at(time), time);
+  }
+  for (Reception& row : sky.receptions) {
+    const Duration since{row.arrival.ns - (kStart + kReturn).ns};
+    if (row.station == station && since >= 0s && since < lasts) {
+      row.arrival = row.arrival + late;
+    }
+  }
+  std::vector<Report> reports = sky.run(kReturn + 3s).mode_s.reports;
+  std::erase_if(reports, [](const Report& report) { return report.time < kStart + kReturn - 1s; });
+  return reports;
+}
+
+void expect_right_reports(bool is_known, Duration lasts) {
+  int wrong = 0;
+  for (const double east_km : {-25, -10, 0, 20}) {
+    const Flight flight{.path = [=](double s) {
+      return Eigen::Vector3d{east_km + 0.15 * s, 4, 3000};
+    }};
+    for (StationId station = 1; station <= 4; ++station) {
+      for (const Duration late : {1000ns, 1500ns, 2500ns}) {
+        const auto reports = reports_on_return(flight, is_known, station, late, lasts);
+        EXPECT_FALSE(reports.empty());
+        for (const Report& report : reports) {
+          wrong += static_cast<int>(error_m(report, flight) > 150);
+        }
+      }
+    }
+  }
+  EXPECT_EQ(wrong, 0);
+}
+
+TEST(ModeSJumps, AnEchoAfterAGapSpoilsNoReport) { expect_right_reports(true, 100ms); }
+
+TEST(ModeSJumps, AClockThatStepsInAGapSpoilsNoReport) { expect_right_reports(true, 300ms); }
+
+TEST(ModeSJumps, AClockThatStepsAsATrackBeginsSpoilsNoReport) {
+  expect_right_reports(false, 300ms);
+}
+
+TEST(ModeSJumps, ATurnInAGapIsReportedAtOnceIfStationsAreToSpare) {
+  Sky sky;
+  const Flight flight{.path = [](double s) {
+    const double turned_s = std::max(s - 9, 0.0);
+    return Eigen::Vector3d{-10 + 0.15 * s, 4 + 0.003 * turned_s * turned_s, 3000};
+  }};
+  sky.fly(flight, 0s, 9s);
+  sky.fly(flight, kReturn, kReturn + 1ms);
+  const Report last = sky.run(kReturn + 1s).mode_s.reports.back();
+  EXPECT_GT(last.time, kStart + kReturn - 1s);
+  EXPECT_LT(error_m(last, flight), 30);
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights
