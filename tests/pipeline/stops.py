@@ -10,7 +10,7 @@ from pathlib import Path
 SCENARIO = Path(__file__).resolve().parents[1] / "checker/faulty-time-sources.toml"
 
 
-def cut_out(stops, receptions):
+def cut_out(stops: list[tuple[float, int]], receptions: Path) -> None:
     whole = receptions.rename(receptions.with_suffix(".whole"))
     first_ns = None
     with whole.open() as rows, receptions.open("w") as kept:
@@ -23,7 +23,7 @@ def cut_out(stops, receptions):
                 kept.write(row)
 
 
-def main(wam, seed):
+def main(wam: str, seed: str) -> None:
     draw = random.Random(int(seed))
     # One ends at 70 s, as the jamming does.
     stops = [(end - draw.uniform(3, 7), end) for end in range(26, 82, 11)]
