@@ -71,8 +71,8 @@ if(NOT WAM_SANITIZE)
                          "all . 9 . [^\n]*% . [0-9] . ([1-9]|1[0-2]) . " --attack drag
                          900030176 900030405 900030850 900030903 900030906 900030939
                          900031117 900031689 900032663)
-  wam_odd_test_expecting(KnownBug.AModeAcTargetOffACoastIsReportedKilometresAway
-                         "all . 1 . [^\n]*% . 1 . [1-3] . " --attack drag 900052482)
+  wam_odd_test_expecting(OddNetworks.ASquawkThatReadsAsAnAltitudeMakesNoTargetOffACoast
+                         "all . 1 . [^\n]*% . 0 . 0 . " --attack drag 900052482)
   wam_odd_test(OddNetworks.ANewModeAcTrackWaitsForRoughClocks --attack drag 900017124)
   wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                          "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
