@@ -23,20 +23,13 @@ set_tests_properties(Benchmark.AnExpectedFailureMayNotGrow PROPERTIES LABELS uni
 
 # Of `bench/accuracy.py --known`, one run for each kind of second target that formations have shown.
 if(NOT WAM_SANITIZE)
-  foreach(seed 2400017 2500021 2500034 2500141)
+  foreach(seed 2400017 2500021 2500034 2500141 2600088)
     add_test(NAME KnownSeed.Formations${seed}
              COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py
                      ${PROJECT_SOURCE_DIR}/bench/scenarios/formations.toml:${seed}@120
                      --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
     set_tests_properties(KnownSeed.Formations${seed} PROPERTIES LABELS unit TIMEOUT 600)
   endforeach()
-  # journal/bugs/hopping-ids.md
-  add_test(NAME KnownBug.AnIdHopsToAWingmanAfterItsFirstReport
-           COMMAND ${PROJECT_SOURCE_DIR}/bench/accuracy.py
-                   ${PROJECT_SOURCE_DIR}/bench/scenarios/formations.toml:2600088@120
-                   --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
-  set_tests_properties(KnownBug.AnIdHopsToAWingmanAfterItsFirstReport PROPERTIES LABELS unit
-                       TIMEOUT 600 PASS_REGULAR_EXPRESSION "all . 1 . [0-9,]+ . [0-9,]+ . 1 . 0 . 0 . ")
 
   function(wam_odd_test name)
     add_test(NAME ${name}
@@ -114,6 +107,10 @@ if(NOT WAM_SANITIZE)
 
   wam_odd_test_expecting(OddNetworks.ATrackThatCoastsThroughDoubtSpoilsNoReport
                          "all . 1 . [^\n]*% . 0 . 0 . " 11009303)
+
+  # Four reports in a row are wrong: journal/bugs/odd-networks.md.
+  wam_odd_test_expecting(KnownBug.ANewEchoInOneSectorSpoilsReports
+                         "all . 1 . [^\n]*% . 1 . [4-9] . " 15330137)
 
   # 0.4.0 delivers 100%, all of it right.
   wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell
