@@ -45,7 +45,7 @@ The simulation passed every new seed that was run: 1,500 from 7700000 at `e0b97a
 | `47e7ec9` | `multiple`, 9002 | `faulty-time-sources` | Nothing. 246 ms and 99.0%. |
 
 **Wrong positions just after a stop.** In the third run, four Mode S reports were 218 to 397 m off, in ellipses of 33 to 66 m. All came within 0.2 s of the end of a stop of 6.6 s, as the jamming ended.
-`seldom_wrong` allows that. I suspected the mend, wrongly. With the receptions that were delivered from 63.4 to 70 s cut out of that seed, `wam solve` has three such reports at both commits. Of six other places for the stop, one gave one at both, and one gave one only with the mend. [It has since been mended.](bugs/first-reports-after-a-stop.md).
+`seldom_wrong` allows that. I suspected the mend, wrongly. With the receptions that were delivered from 63.4 to 70 s cut out of that seed, `wam solve` has three such reports at both commits. Of six other places for the stop, one gave one at both, and one gave one only with the mend. [It has since been mended](bugs/first-reports-after-a-stop.md).
 
 ### The customer's scripts
 
