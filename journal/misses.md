@@ -59,7 +59,7 @@ Ratios are to 5c9731b, at 24c1e586, or at 6889bb11 for live `nation`.
 
 | target | figure | cause |
 |---|---|---|
-| Real arrival times: 80% of slots | 72%, with a p95 of 64 m | The gate refuses coarse fixes. Without the watch for unseen turns it is still only 74%. |
+| Real arrival times: 80% of slots | 71%, with a p95 of 64 m | The gate refuses coarse fixes. Without the watch for unseen turns it is still only 74%. |
 | An attacked area is named within 15 s | Within 3 s at 220 stations. At 20, three seeds of ten took up to 18 s, and an area of spoofed ADS-B was named in five of ten. | Not traced. A seventh is three stations there, the fewest that make an area. |
 
 ## The provider's tools
