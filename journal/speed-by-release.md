@@ -326,6 +326,16 @@ Each commit ran alternately with 5c9731b on an idle machine of 32 cores: four no
 | 24c1e586, 9501 | 12.9, 14.2, 13.6 | 10.5, 10.1, 9.7 | 1.35 | up to 126 | up to 88 |
 | 763290ff, 9801 | 12.9, 13.5, 12.8 | 9.9, 10.1, 9.9 | 1.31 | 82 to 85 | 79 to 83 |
 | 6889bb11, 9802 | 13.4, 13.4, 13.3 | 9.8, 10.2, 9.8 | 1.37 | 83 to 86 | 80 to 82 |
+| 0206dd97, 9812 | 13.3, 14.0, 14.5 | did not run | none | 85 to 87 | |
 
-The last row is a second try, on the same seed, because the first was void. After the first run the host kept the machine waiting for 244 to 513 processor seconds a run, against under 5 before, and 25 s of traffic took 52 to 78 s to play.
+The row of 6889bb11 is a second try, on the same seed, because the first was void. After the first run the host kept the machine waiting for 244 to 513 processor seconds a run, against under 5 before, and 25 s of traffic took 52 to 78 s to play.
 5c9731b then delivered 98.3 and 92.1%, and 6889bb11 delivered 97.3%, 98.3% and **once nothing at all.** That run's logs were not kept, so its cause is unknown.
+
+**0206dd97 has no comparison.** 5c9731b has no built-in `nation`, so `--scenario nation` failed at once in all three of its turns. It needs the path of a later `scenarios/nation.toml`.
+The median of 14.0 cores is 5% above 6889bb11's, but on another seed and machine. No run broke a promise.
+
+| cores | largest node, MB | delivered, % | of Mode A/C, % | error p95, m | age p50, p99, maximum, ms |
+|---|---|---|---|---|---|
+| 13.32 | 1,303 | 99.66 | 96.2 | 8.3 | 86.5, 252, 353 |
+| 14.04 | 1,320 | 99.73 | 97.1 | 8.5 | 85.3, 252, 398 |
+| 14.47 | 1,371 | 99.69 | 96.5 | 8.4 | 85.1, 251, 354 |
