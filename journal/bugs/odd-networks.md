@@ -1,8 +1,8 @@
-# Odd networks gave wrong reports. Open: doubt gives silence
+# Odd networks gave wrong reports. Open: a new echo in one sector, and doubt gives silence
 
 **Found by** `bench/odd_networks.py`. [Accuracy](../../docs/accuracy.md#odd-networks) has the figures, and `bench/odd_networks_known.txt` the seeds.
 [The fit](../one-fit.md), [the gate](../gate-on-risk.md), [a better test for faults that begin](../faults-that-begin.md) and [tests that age](../tests-that-age.md) mended most.
-Each new set has found more, so the next may too. These are all the sets of 1,000 since the fit, as drawn:
+Most new sets have found more, so the next may too. These are all the sets of 1,000 since the fit, as drawn:
 
 | from | commit | miss | delivered | the misses |
 |---|---|---|---|---|
@@ -16,8 +16,12 @@ Each new set has found more, so the next may too. These are all the sets of 1,00
 | 11007001 | 97f8b126 | 0 | 90.8% | None. 15 reports were wrong in all. 11007664 is silent for its lone beacon, where 0.4.0 delivers all. |
 | 11008001 | about 115e12ec | 0 | not kept | None. 11 draws held under 85% in the ellipse, where 10 are allowed. |
 | 11009001 | 046efeda | 2 | 90.2% | 11009333: 45 reports in a row, by [an adopted echo that the map left in](../unseen-echoes.md#an-echo-that-the-story-had-and-the-map-did-not). 11009303: one report 187 m off, by [a track that coasted through fixes in doubt](../gate-on-risk.md#a-track-that-coasts-through-doubt). 0.4.0 misses in 40 of these draws, and delivers 94.0%. |
+| 11010001 | 0206dd97 | 0 | 90.6% | None. Of 2,665,685 reports, four were wrong: one each in 11010395, 11010551, 11010685 and 11010920. The first 10 s add one each in 11010062, 11010336 and 11010592. Ten draws held under 85% in the ellipse, the most allowed. 58 delivered under half, 45 of them among the 723 with a faulty site. 0.4.0 was not run. |
 
-No set was drawn after 11009333 was mended. At 6889bb11 none of the 135 draws of `--known` misses.
+At 0206dd97 none of the 137 draws of `--known` misses. They include 11009303 and 11009333.
+
+**Open, and not traced: 15330137.** It was found in 200 draws that were made to measure another change. It has seven stations and 238 aircraft, and at 22 s a `sector_echo` of 59 m begins at one station.
+From 6 s later, 9 of its 8,826 reports are 150 to 173 m off. They are of two Mode S aircraft, and four are in a row. It is not in `--known`. `KnownBug.ANewEchoInOneSectorSpoilsReports` expects the miss.
 
 9310103 missed again once more of its fixes were in doubt. Its sightings grew vague, and that widened the tolerance for a Mode A/C track that fills its gaps. So a neighbour 190 m away went out under its address.
 A follower that has been seen to stray now has to come back within 100 m (`Hover.AVagueSightingDoesNotBringBack…`).
