@@ -137,8 +137,8 @@ A fix weighs about 330 sizes of faults in the first 10 s at the peak, and 13 aft
 
 ## At the release
 
-[Accuracy](../docs/accuracy.md#the-price-in-silence) sets the silence of 6889bb11 beside its limits. It is met for all aircraft together in each scenario.
-It is missed by 0.1 point for Mode A/C in the corridors and on `nation`. I did not split that between the gate and the rules against false Mode A/C targets.
+[Accuracy](../docs/accuracy.md#the-price-in-silence) sets the silence of 0206dd97 beside its limits. It is met for all aircraft together in each scenario.
+It is missed by 0.1 to 0.3 point for Mode A/C in the corridors and on `nation`. I did not split that between the gate and the rules against false Mode A/C targets.
 
 On the odd networks it is missed, at 3.8 points for 3. The loss is 13 points with five to seven stations, 10 under one to three aircraft, and 19 in the draws of over an hour, which have both few stations and few aircraft.
 With 30 aircraft or more it is 1.4. That fits [the doubt of a lone beacon's creep](tests-that-age.md), but I did not undo that rule on these draws to confirm it.

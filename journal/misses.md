@@ -14,12 +14,12 @@ This is each target of those that was missed or not shown. The methods are in [a
 | target | figure | cause |
 |---|---|---|
 | No known wrong answer | [The README](../README.md#known-issues) lists those that are open. | Each has an entry in [`bugs/`](bugs). |
-| A set of 1,000 odd networks with no miss | The last had 2, where 0.4.0 has 40. | [Each set has shown a new kind](bugs/odd-networks.md). |
-| Silence of at most 0.3 point for Mode A/C | 0.41 to 0.43 in the corridors and on `nation` | [The gate](gate-on-risk.md#at-the-release), and the rules against false targets. |
-| Silence of at most 3 points on odd networks | 3.84 | Most of it is with few stations or few aircraft. |
-| One faulty site leaves half of the updates that the sound stations allow | Not shown. 40 of 735 such draws deliver under half of all due updates. | What the sound stations allow was not computed. |
+| No odd network is known to fail | The last set of 1,000 had no miss, but draw 15330137 misses. | [Not traced](bugs/odd-networks.md). |
+| Silence of at most 0.3 point for Mode A/C | 0.41 to 0.64 in the corridors and on `nation` | [The gate](gate-on-risk.md#at-the-release), and the rules against false targets. |
+| Silence of at most 3 points on odd networks | 3.84, at 046efeda | Most of it is with few stations or few aircraft. |
+| One faulty site leaves half of the updates that the sound stations allow | Not shown. 45 of 723 such draws deliver under half of all due updates. | What the sound stations allow was not computed. |
 | Calibration has fewer lines and constants | 17,206 and 534, for 11,565 and 427 | The sources of time, and rules beside the fit. |
-| 10,000 new seeds of the simulation with none failing | 9,999 at 24e9d07d. 5,750 of 5,750 at 6889bb11. | [The one](bugs/agent-stayed-with-a-flapping-gateway.md) lost nothing. |
+| 10,000 new seeds of the simulation with none failing | 9,999 at 0206dd97 | [A backlog took 33 s to be saved](bugs/slow-backlog-after-a-stop.md), for 30. Nothing was lost. |
 | The earlier testers' scripts pass | 147 of 151. Three test what was removed. | [`field/coarse_stamps`](bugs/coarse-stamps.md) gets 94.1% delivered, and wants 95. |
 
 ## Speed and scale
@@ -78,27 +78,27 @@ Ratios are to 5c9731b, at 24c1e586, or at 6889bb11 for live `nation`.
 |---|---|---|
 | The whole CI in 30 minutes, with no check dropped | About 38 minutes. Three long flights run only in the release build. | [The fit makes every flight dearer](quick-gate.md), most under the sanitizers. |
 | No test is eased | Three limits on silence were: the product gives 35.6% where one asked 40, 37 and 46% for 50, and 93.4% for 95. [Others changed with the fit](tests-after-the-fit.md). | The gate withholds more. The limits on wrong answers stand. A lone Mode A/C aircraft may also have [1.15 ids, for 1.05](bugs/hopping-ids.md). |
-| The source ends no larger, apart from new features | 29% larger, and the engine 31% | Doubts that the fit does not model each gained a rule of their own. |
+| The source ends no larger, apart from new features | 30% larger, and the engine 34% | Doubts that the fit does not model each gained a rule of their own. |
 
 Lines of C++ in `src`, without tests:
 
 | folder | 5c9731b | 0.5.0 |
 |---|---|---|
-| `engine` | 36,311 | 47,591 |
+| `engine` | 36,311 | 48,818 |
 | `cluster` | 16,461 | 18,643 |
-| `recording` | 10,055 | 10,564 |
+| `recording` | 10,055 | 10,615 |
 | `feed` | 4,066 | 8,416 |
 | `sim` | 7,523 | 8,305 |
-| `station` | 4,316 | 6,295 |
+| `station` | 4,316 | 6,304 |
 | `net` | 4,691 | 5,037 |
 | `node` | 6,340 | 4,027 |
-| `assess` |  | 3,557 |
-| `console` | 2,454 | 3,141 |
+| `assess` |  | 3,559 |
+| `console` | 2,454 | 3,147 |
 | `admin` |  | 2,960 |
-| `cli` | 2,348 | 2,866 |
+| `cli` | 2,348 | 2,868 |
 | `geo` | 1,340 | 1,899 |
 | `radio` | 989 | 1,288 |
 | `explain` | 1,035 | 1,126 |
 | `base` | 824 | 848 |
 | `protocol` |  | 539 |
-| all | 98,753 | 127,102 |
+| all | 98,753 | 128,399 |

@@ -141,6 +141,7 @@ The 12,500 seeds from 800000 pass, on three later builds.
 ## 10,000 seeds before 0.5.0
 
 Of the seeds from 5700001 at 24e9d07d, one failed, and it lost nothing: in 5707720 [an agent stayed with a flapping gateway](bugs/agent-stayed-with-a-flapping-gateway.md).
+So did one of 10,000 from 7800000 at 0206dd97: in 7801133 [a backlog drained slowly](bugs/slow-backlog-after-a-stop.md).
 That looked rare only because its conditions are seldom drawn together. A scene that always has them failed a third of its runs. With the mend, the 500 seeds from 5800001 pass.
 
 ## Open: one node with a full disk

@@ -122,3 +122,4 @@ Each rule nulls a different field, or was measured by itself. Runs last 60 s. "F
 **Open: the squawk fits as the altitude, and the altitude does not.** Those seven runs still have 38 wrong squawks and 40 wrong altitudes in 69,845 Mode A/C reports, all of three aircraft. One at 6,500 ft sent 16,900, and its squawk reads as 7,300.
 The others' squawks read 1,300 and 2,400 ft too low, near the ground, where the timing could not tell. A sound aircraft with the two codes the other way round sends the same replies,
 so to null these would null every steady squawk that reads as an altitude (`KnownBug.AFalseAltitudeIsStatedAsTheSquawkIfThatReadsAsTheTrueOne`).
+A second reader (a model) found that these two worlds hold only for a lone aircraft. Those in one beam answer the same interrogations, so a known neighbour would show each reply's mode. That is not built.

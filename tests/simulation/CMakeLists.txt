@@ -92,3 +92,9 @@ if(NOT WAM_SANITIZE)
   set_tests_properties(PlantedBug.need_expired_cuts PROPERTIES PASS_REGULAR_EXPRESSION
                                                                "1 FAILED TEST")
 endif()
+
+# journal/bugs/slow-backlog-after-a-stop.md
+add_test(NAME KnownBug.ABacklogDrainsSlowlyAfterAStopBetweenDistantSites
+         COMMAND simulate --seed 7801133)
+set_tests_properties(KnownBug.ABacklogDrainsSlowlyAfterAStopBetweenDistantSites PROPERTIES
+                     LABELS unit TIMEOUT 600 PASS_REGULAR_EXPRESSION "waits for acknowledgements")
