@@ -9,8 +9,49 @@ unless it names another load.
 
 ### After the last fixes
 
-All are of `6889bb1`, the release's code. Two runs at a time shared ten cores, on a machine whose load was 20 to 70. Age and share leave out multiple failures.
-No promise is new since the list below.
+All are of `0206dd9`, the release's code, on new seeds. Two runs at a time shared twelve cores, on a machine that also ran CI. Age and share leave out multiple failures.
+No promise is new since the list below. Twelve runs kept every check, and `overload` broke two. None lost an acknowledged reception, repeated a report or replayed differently.
+
+| drill, seed | load | seconds | machine's load | broken | oldest report | worst 5 s |
+|---|---|---|---|---|---|---|
+| `slip-and-loss`, 9401 | `modest` | 150 | 7 to 87 | Nothing. Neither feed showed a wrong place. | 239 ms | 99.6% |
+| `mixed`, 9301 | `modest` | 200 | 7 to 87 | Nothing. | 311 ms | 99.4% |
+| `lose-centre`, 9402 | `faulty-time-sources` | 150 | 51 to 68 | Nothing. | 585 ms | 96.4%, beside 97.9% with no fault |
+| `overload`, 9302 | `faulty-time-sources` | 150 | 54 to 68 | **`no_gap`: one silence of 1,646 ms. `honest_status`: one answer of 459 did not say `serving`.** | 1,437 ms | 99.1%, and 22.9% in an overload |
+| `multiple`, 9305 | `time-sources` | 180 | 49 to 55 | Nothing, but **four reports of 36,019 were 161 to 196 m off.** | 302 ms | 97.0%, beside 98.9% |
+| `flicker`, 9303 | `faulty-time-sources` | 150 | 45 to 55 | Nothing, but one report of 35,097 was 209 m off. | 327 ms | 98.6% |
+| `single`, 9304, alone | `peak-corridor` | 110 | 24 to 45 | Nothing. All 15,773,098 receptions were saved once. | 345 ms | 99.9% |
+| `in-turn`, 9403 | `time-sources` | 150 | 14 to 36 | Nothing. | 533 ms | 96.3%, beside 97.9% |
+| `amid-fits`, 9306 | `faulty-sites` | 150 | 24 to 36 | Nothing. | 358 ms | 99.7% |
+| `tangle`, 9307 | `modest` | 150 | 8 to 27 | Nothing. | 233 ms | 99.8% |
+| `slip`, 9404 | `modest` | 150 | 5 to 14 | Nothing. | 412 ms | 77.5%, beside 99.4% |
+| `wipe-in-turn`, 9308 | `modest` | 130 | 4 to 9 | Nothing, in 18 wipes. | 252 ms | 99.6% |
+| `flap`, 9405 | `time-sources` | 130 | 4 to 34 | Nothing. | 381 ms | 98.9% |
+
+**The silence** came as the first overload began, which was threefold. That answer of status fell within it, and was true. [Promises](../docs/promises.md#reports-within-15-s) admits such a silence.
+The drill pins each node to one core, which other work shared, so the overload was probably deeper than it was meant to be. I did not measure that.
+As a control, the code of `6889bb1` kept every check on that seed, with a longest silence of 735 ms. But the load was then only 23 to 48, so that neither shows a regression nor rules one out.
+
+**The four wrong reports** were of Mode S, on seven or eight stations, in ellipses of 17 to 52 m. All came within 0.3 s of the reports' return, after every station had been away for 20 s. The spoofing of GNSS had begun meanwhile.
+`seldom_wrong` allows that, but [the mend for the first reports after a stop](bugs/first-reports-after-a-stop.md) leaves more open than its one case of 151 m. On that seed the code of `6889bb1` gave one such report, 197 m off; its stop ended 0.7 s later. I traced none of them.
+The one in `flicker` was of Mode A/C, in an ellipse of 82 m, with no velocity yet. It came 1 s after a stop of 3 s.
+
+In `slip` the feed was silent for up to 1.2 s. Its worst share came when the sound centre paused 1.2 s after the other's sites were all moved. In `flicker` eleven Mode S squawks were over 10 s out of date, and each had `squawk_stale`.
+
+The simulation passed 1,200 new seeds from 7750000. Snapshots put back, and the customer's scripts, were not run again.
+
+**No scorer and no older test's limit was eased** from `7a9b1ce` to `0206dd9`. The scorer, the generator, the checker, the fault suite and the simulation are unchanged.
+
+| changed test | verdict |
+|---|---|
+| Six `KnownBug` tests became ordinary ones. | Stricter, on the same seeds. |
+| Five `KnownBug` tests are new. | Each records a wrong answer. None replaces a test that passed. |
+| The new `TrackFilter.FixesInDoubt…` allows 155 m in one turn, and `SquawkHeight.*` counts a report as wrong from 200 m. | Both are looser than 150 m. The first has its `KnownBug`. |
+| The recording of format 5 was made again, with new sums: 246 reports for 251. | As strict from now on. The engine's version stayed 5, so recordings by earlier builds of 0.5.0 need not replay to the same reports. |
+
+### Before the last mends of the engine
+
+All are of `6889bb1`. Two runs at a time shared ten cores, on a machine whose load was 20 to 70.
 
 | drill, seed | load | seconds | broken | oldest report | worst 5 s |
 |---|---|---|---|---|---|
@@ -24,7 +65,7 @@ No promise is new since the list below.
 | `tangle`, 9106 | `modest` | 150 | Nothing. | 230 ms | 99.8% |
 | `flap`, 9202 | `time-sources` | 130 | Nothing. | 352 ms | 95.6%, beside 96.9% with no fault |
 
-There was no time for `slip-and-loss` and `mixed`.
+`mixed` was not run. `slip-and-loss` (9300, `modest`, 150 s) was run later on the same code, and broke nothing.
 
 **The report that was 403 m off** (seq 18106) was of Mode S, on four stations timed by aircraft, in an ellipse of 66 m. It followed no stop of a second or more, but came amid an overload, on a track with no velocity yet. The jamming was just ending, as for the four below.
 So a stop may not be needed for those. I did not trace it.
@@ -35,7 +76,7 @@ No drill puts snapshots back. So I ran the product's own `Receivers.SnapshotsPut
 
 The simulation passed every new seed that was run: 1,500 from 7700000 at `e0b97ab`, 5,000 from 7710000 at `3ef0dd6`, and 5,750 from 7730000 at `6889bb1`.
 
-### Before the last fixes
+### Earlier runs
 
 | commit | drill, seed | load | broken |
 |---|---|---|---|
@@ -45,7 +86,7 @@ The simulation passed every new seed that was run: 1,500 from 7700000 at `e0b97a
 | `47e7ec9` | `multiple`, 9002 | `faulty-time-sources` | Nothing. 246 ms and 99.0%. |
 
 **Wrong positions just after a stop.** In the third run, four Mode S reports were 218 to 397 m off, in ellipses of 33 to 66 m. All came within 0.2 s of the end of a stop of 6.6 s, as the jamming ended.
-`seldom_wrong` allows that. I suspected the mend, wrongly. With the receptions that were delivered from 63.4 to 70 s cut out of that seed, `wam solve` has three such reports at both commits. Of six other places for the stop, one gave one at both, and one gave one only with the mend. [It has since been mended](bugs/first-reports-after-a-stop.md).
+`seldom_wrong` allows that. I suspected the mend, wrongly. With the receptions that were delivered from 63.4 to 70 s cut out of that seed, `wam solve` has three such reports at both commits. Of six other places for the stop, one gave one at both, and one gave one only with the mend. [It has since been mended in part](bugs/first-reports-after-a-stop.md).
 
 ### The customer's scripts
 
