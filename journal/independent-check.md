@@ -38,7 +38,7 @@ The one in `flicker` was of Mode A/C, in an ellipse of 82 m, with no velocity ye
 
 In `slip` the feed was silent for up to 1.2 s. Its worst share came when the sound centre paused 1.2 s after the other's sites were all moved. In `flicker` eleven Mode S squawks were over 10 s out of date, and each had `squawk_stale`.
 
-The simulation passed 1,200 new seeds from 7750000. Snapshots put back, and the customer's scripts, were not run again.
+The simulation passed 1,200 new seeds from 7750000. A larger run, not part of this check, had [one failure](bugs/slow-backlog-after-a-stop.md). Snapshots put back, and the customer's scripts, were not run again.
 
 **No scorer and no older test's limit was eased** from `7a9b1ce` to `0206dd9`. The scorer, the generator, the checker, the fault suite and the simulation are unchanged.
 
