@@ -327,11 +327,13 @@ Each commit ran alternately with 5c9731b on an idle machine of 32 cores: four no
 | 763290ff, 9801 | 12.9, 13.5, 12.8 | 9.9, 10.1, 9.9 | 1.31 | 82 to 85 | 79 to 83 |
 | 6889bb11, 9802 | 13.4, 13.4, 13.3 | 9.8, 10.2, 9.8 | 1.37 | 83 to 86 | 80 to 82 |
 | 0206dd97, 9812 | 13.3, 14.0, 14.5 | did not run | none | 85 to 87 | |
+| 0206dd97, 9812, again | 13.6, 15.3, 14.4 | 10.4, 10.6, 10.2 | 1.39 | 86 to 89 | 82 to 83 |
 
 The row of 6889bb11 is a second try, on the same seed, because the first was void. After the first run the host kept the machine waiting for 244 to 513 processor seconds a run, against under 5 before, and 25 s of traffic took 52 to 78 s to play.
 5c9731b then delivered 98.3 and 92.1%, and 6889bb11 delivered 97.3%, 98.3% and **once nothing at all.** That run's logs were not kept, so its cause is unknown.
+In the second try its largest node took 1,354, 1,354 and 1,387 MB, against 1,452, 1,377 and 1,429 (0.95), and its p95 error was 7% larger.
 
-**0206dd97 has no comparison.** 5c9731b has no built-in `nation`, so `--scenario nation` failed at once in all three of its turns. It needs the path of a later `scenarios/nation.toml`.
+**The first try of 0206dd97 had no comparison.** 5c9731b has no built-in `nation`, so `--scenario nation` failed at once in all three of its turns. It needs the path of a later `scenarios/nation.toml`.
 The median of 14.0 cores is 5% above 6889bb11's, but on another seed and machine. No run broke a promise.
 
 | cores | largest node, MB | delivered, % | of Mode A/C, % | error p95, m | age p50, p99, maximum, ms |
@@ -339,3 +341,19 @@ The median of 14.0 cores is 5% above 6889bb11's, but on another seed and machine
 | 13.32 | 1,303 | 99.66 | 96.2 | 8.3 | 86.5, 252, 353 |
 | 14.04 | 1,320 | 99.73 | 97.1 | 8.5 | 85.3, 252, 398 |
 | 14.47 | 1,371 | 99.69 | 96.5 | 8.4 | 85.1, 251, 354 |
+
+The second try gave both the path of 0206dd97's file. These are all its runs, in order. None broke a promise, and the host kept the machine waiting for at most 6.1 processor seconds a run.
+
+    bench/live_cluster.py --scenario PATH/scenarios/nation.toml --nodes 4 --seed 9812 --seconds 25 --connections-per-station
+
+| commit | cores | largest node, MB | delivered, % | worst 5 s, % | of Mode A/C, % | error p95, m | age p50, p99, maximum, ms |
+|---|---|---|---|---|---|---|---|
+| 5c9731b | 10.41 | 1,322 | 99.75 | 99.66 | 97.1 | 7.6 | 83.2, 249, 668 |
+| 0206dd97 | 13.60 | 1,308 | 99.68 | 99.57 | 96.5 | 8.2 | 87.2, 254, 333 |
+| 5c9731b | 10.60 | 1,390 | 99.76 | 99.71 | 97.3 | 7.6 | 82.7, 249, 607 |
+| 0206dd97 | 15.33 | 1,362 | 99.67 | 99.61 | 96.3 | 8.3 | 88.5, 257, 351 |
+| 5c9731b | 10.21 | 1,341 | 99.73 | 99.64 | 96.9 | 7.6 | 82.3, 248, 754 |
+| 0206dd97 | 14.44 | 1,360 | 99.69 | 99.61 | 96.5 | 8.2 | 85.5, 252, 491 |
+
+The ratios of medians are **1.39** for CPU (target 0.5), **1.01** for memory (0.75; the ranges overlap) and **1.08** for the p95 error (1.05).
+Of the 4.0 further cores, the compute threads take about 2.2 and the fits' threads 1.6. Each commit used its own simulator and scorer.
