@@ -7,7 +7,7 @@ This is each target of those that was missed or not shown. The methods are in [a
 
 | target | figure | cause |
 |---|---|---|
-| `nation` under attack, held as a centre and a machine of the other are lost | On nine machines a centre, 65.5% in the worst 5 s, and 54 reports over 1.5 s old. With no fault, 98.8% and 1,114 ms. The best earlier run had 99.2% and 1,076 ms. | The engine is too dear for these machines, and [the hosts starved three of them](the-target.md#the-final-code). Not traced further. |
+| `nation` under attack, held as a centre and a machine of the other are lost | At 6889bb11, on nine machines a centre, 65.5% in the worst 5 s, and 54 reports over 1.5 s old. With no fault, 98.8% and 1,114 ms. The best earlier run had 99.2% and 1,076 ms. | The engine is too dear for these machines, and [the hosts starved three of them](the-target.md#the-final-code). Not traced further. |
 
 ## Lost data and wrong answers
 
@@ -19,27 +19,28 @@ This is each target of those that was missed or not shown. The methods are in [a
 | Silence of at most 3 points on odd networks | 3.84, at 046efeda | Most of it is with few stations or few aircraft. |
 | One faulty site leaves half of the updates that the sound stations allow | Not shown. 45 of 723 such draws deliver under half of all due updates. | What the sound stations allow was not computed. |
 | Calibration has fewer lines and constants | 17,206 and 534, for 11,565 and 427 | The sources of time, and rules beside the fit. |
+| The independent check finds no broken promise | 12 of 13 drills. One had a silence of 1,646 ms as an overload began. | [Not traced](independent-check.md). The machine was busy, but a regression is not ruled out. |
 | 10,000 new seeds of the simulation with none failing | 9,999 at 0206dd97 | [A backlog took 33 s to be saved](bugs/slow-backlog-after-a-stop.md), for 30. Nothing was lost. |
 | The earlier testers' scripts pass | 147 of 151. Three test what was removed. | [`field/coarse_stamps`](bugs/coarse-stamps.md) gets 94.1% delivered, and wants 95. |
 
 ## Speed and scale
 
 Speed work was to start once no wrong answer was known, and that time never came. What was done only won back part of what the fit and the gate cost.
-Ratios are to 5c9731b, at 24c1e586, or at 6889bb11 for live `nation`.
+Ratios are to 5c9731b, at 24c1e586, or at 0206dd97 for live `nation`.
 
 | target | figure | cause |
 |---|---|---|
-| CPU of `nation` on four nodes, 0.5 | 1.37 | The engine still runs three times, and the fit and the gate add to it. [The profile](roofline.md) is flat. |
+| CPU of `nation` on four nodes, 0.5 | 1.39 | The engine still runs three times, and the fit and the gate add to it. [The profile](roofline.md) is flat. |
 | `continent` on five nodes, 0.5 | 1.52 | The same. |
 | `continent` on 24 nodes, 0.35 | 1.05 | The same, and messages grow as the square of the nodes. |
 | The peak, 0.65 | 1.23 | The same. About half was fixed for each tick in 0.4.0. |
 | Replay of `nation`, 0.7 | 1.47 | The fit and the gate. |
-| Memory, 0.75 | 0.95 on `nation`, 1.21 on `continent` | Not profiled. |
-| A million receptions a CPU second | 300,000 on `nation`, 140,000 on `continent` | 3.8 and 8.3 times [the floor](roofline.md). |
+| Memory, 0.75 | 1.01 on `nation`, 1.21 on `continent` | Not profiled. |
+| A million receptions a CPU second | 290,000 on `nation`, 140,000 on `continent` | 4.1 and 8.3 times [the floor](roofline.md). |
 | Two running copies and a standby | Not in the product | [A trial](standbys.md) gave 0.82 to 0.87 of the CPU, with a worse age through a kill. It was kept out while wrong answers were open. |
 | Calibration no longer on every node | Only the fits moved | [Every node keeps every clock](calibration-everywhere.md). |
 | Checkpoints stay with the units | Not built | [Voters still fetch them](large-checkpoints.md). |
-| No cost in median age, and 5% of p95 | 3 to 10 ms more, and 38 in one contended run; 7% on `nation` | The dearer engine. The p95 is not traced. |
+| No cost in median age, and 5% of p95 | 3 to 10 ms more, and 38 in one contended run; 8% on `nation` | The dearer engine. The p95 is not traced. |
 | `nation` held on 3 machines of 4 cores | Not on 3, 6, 9 or 12. Three deliver 24% in the worst 5 s of a voter's loss. Nine come nearest: 98.8%, and 778 ms. | Each of three machines runs a whole copy of the engine, every size sheds at a cold start, and the hosts stole processor time. [The runs](the-target.md#one-cluster). |
 | `headroom` held on 6 | Not on 6 or 12: 47% in the worst 5 s, with traffic put off throughout. **0.3.0 gave 99.3% on 12.** | The engine costs about twice what it did then. Some senders lagged too. |
 | 10,000 stations and 32M receptions/s on 24 machines | Not measured | 26 sending machines could not simulate that load. |

@@ -1,6 +1,6 @@
-# Some of the first reports after a stop were wrong
+# Some of the first reports after a stop are wrong
 
-**Mended, but for one case.** Found by an independent checker (a model), in the drill `flicker` on `faulty-time-sources.toml`: four reports were 218 to 397 m off, in ellipses of 33 to 66 m, just after a stop of 6.6 s.
+**Partly mended.** Found by an independent checker (a model), in the drill `flicker` on `faulty-time-sources.toml`: four reports were 218 to 397 m off, in ellipses of 33 to 66 m, just after a stop of 6.6 s.
 
 **Cause.** I laid [each station's true error](../errors-by-station.md) beside ten wrong fixes. One station was 60 to 420 m off, or sometimes two, where the others could hardly test it.
 Most of the smaller errors were gone by the next reply, as an echo's are. The largest came as the jamming ended, and two aircraft shared one for 0.2 s, so I take those for steps of GNSS clocks.
@@ -28,5 +28,6 @@ Before the last step, `ordinary-day` lost 0.02 and 0.07 point on seeds 41003 and
 Five patterns of `--shed` on its seed did not reproduce it. With no GNSS clocks, the very next fix bears out a first one: the wait cost `ATrackDoesNotFollowItsImageInALineOfStations` a report that it needs.
 
 **Open.** In seed 8606 one report is 151 m off, on nine stations. Its prediction was only 38 m from that fix, so nothing jumped. One station was still 80 m late 2 s afterwards.
+[The drills after the mend](../independent-check.md) found more. `multiple` 9305 had four Mode S reports 161 to 196 m off, after a stop of 20 s amid spoofing, where 6889bb11 gave one. `flicker` 9303 had a Mode A/C report 209 m off. Neither is traced or has a test.
 
 **Tests.** `TimeSources.TheFirstReportsAfterAStopAreRight`, `ModeSJumps.*`, `Stops.*` and `KnownBug.AFixAndItsPredictionAreWrongAlikeAfterAStop`.
