@@ -21,6 +21,7 @@ constexpr Duration kLongestAstray = 24h;
 constexpr Duration kCableMemory = 300s;
 // The clocks still settle for this long after they are first of use.
 constexpr Duration kLearningFor = 3s;
+constexpr std::size_t kFewestVotes = 3;
 
 // Oscillators that hold over part from each other, and a spoofer keeps its stations together.
 constexpr double kTogetherNs = 100;
@@ -94,6 +95,7 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
                         Records& records) {
   std::vector<std::pair<StationRecord*, double>> aheads_ns;
   std::map<StationId, std::vector<double>> sound_ns;  // By origin.
+  std::map<StationId, std::vector<double>> untroubled_ns;
   bool are_all_new = true;
   for (const StationIndex index : island.stations) {
     StationRecord& station = records.stations[index];
@@ -107,10 +109,14 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
     const Watched& watched = found->second;
     are_all_new = are_all_new && !watched.origin;
     if (watched.origin && !station.gnss.is_astray()) {
-      sound_ns[*watched.origin].push_back(ahead_ns - watched.cable_ns);
+      const StationId origin = *watched.origin;
+      sound_ns[origin].push_back(ahead_ns - watched.cable_ns);
+      if (tick_time - std::max(watched.strayed_at, watched.unlocked_at) >= kVerdictLasts) {
+        untroubled_ns[origin].push_back(sound_ns[origin].back());
+      }
     }
   }
-  if (aheads_ns.size() < 3 || (sound_ns.empty() && !are_all_new)) {
+  if (aheads_ns.size() < kFewestVotes || (sound_ns.empty() && !are_all_new)) {
     return;
   }
   if (are_all_new) {
@@ -118,7 +124,9 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
   }
   auto& [origin, votes_ns] =
       *std::ranges::max_element(sound_ns, {}, [](const auto& each) { return each.second.size(); });
-  const double usual_ns = median(votes_ns);
+  // A spoofer jams first, so a lock that has just come back may be on its signal.
+  std::vector<double>& surer_ns = untroubled_ns[origin];
+  const double usual_ns = median(surer_ns.size() >= kFewestVotes ? surer_ns : votes_ns);
   for (const auto& [station, ahead_ns] : aheads_ns) {
     stations_.at(station->id).compare(ahead_ns - usual_ns, origin, tick_time, *station);
   }
