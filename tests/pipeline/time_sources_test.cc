@@ -75,6 +75,11 @@ class Flight {
     const sim::World world(sim::parse_scenario(scenario, "test"), seed, seconds);
     start = {world.default_start_ns()};
     network = world.network();
+    for (const sim::Site& site : world.sites) {
+      if (world.interfered.holds(site.place.point)) {
+        struck.insert(site.id);
+      }
+    }
     sim::RunFiles files(folder_.path(), world, start, sim::RunFiles::Contents::kEverything);
     sim::Simulation simulation(world, start, seconds);
     for (sim::Slice slice; simulation.next(slice);) {
@@ -116,6 +121,7 @@ class Flight {
 
   WallTime start;
   Network network;
+  std::set<StationId> struck;
 
  private:
   ScratchFolder folder_;
@@ -179,6 +185,42 @@ TEST(TimeSources, AircraftOverruleGnssThatIsJammedAndThenSpoofed) {
   expect_delivered(flight.score(reports, sim::kInterfered), 0.97);
   EXPECT_TRUE(
       sources_of(reports, flight.start + 20s, flight.start + 30s).contains(TimeSource::kAircraft));
+}
+
+// Half of the network is jammed, and then spoofed.
+bool names_only_spoofed_stations(std::uint64_t seed) {
+  const Settings half = attacked() | Settings{{"beacons.share", 1},
+                                              {"interference.station_share", 0.5},
+                                              {"interference.jam_until_s", 20},
+                                              {"interference.spoof_from_s", 20}};
+  const Flight flight(half, seed, 30);
+  const std::vector<TickOrder> orders = flight.ticks();
+  std::set<StationId> named;
+  auto next = orders.begin();
+  Pipeline pipeline;
+  pipeline.run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+               [&](const TickResult& result) {
+                 const auto verdict = result.publication.verdict.value_or(engine::Verdict{});
+                 for (const engine::Interference& event : verdict.interference) {
+                   if (event.kind == engine::InterferenceKind::kSpoofing) {
+                     named.insert(event.stations.begin(), event.stations.end());
+                   }
+                 }
+               },
+               1);
+  EXPECT_GT(named.size(), 2U);
+  return std::ranges::includes(flight.struck, named);
+}
+
+TEST(TimeSources, TheSoundHalfOfANetworkIsNotNamedAsSpoofed) {
+  for (const std::uint64_t seed : {47, 48, 71}) {
+    EXPECT_TRUE(names_only_spoofed_stations(seed)) << seed;
+  }
+}
+
+// journal/bugs/sound-half-named-as-spoofed.md
+TEST(KnownBug, SpoofingOfHalfANetworkCanBeBlamedOnTheOtherHalf) {
+  EXPECT_FALSE(names_only_spoofed_stations(52)) << "This bug is mended.";
 }
 
 TEST(TimeSources, BeaconsWaitUntilADragIsOver) {

@@ -84,6 +84,7 @@ void GnssWatch::Watched::compare(double ahead_ns, StationId against, WallTime no
   const double clock_ns = kClockSigmas * std::sqrt(station.adjusted.value().offset_ns2);
   if (!is_learning && std::abs(off_ns) > (strayed ? kBackNs : kAstrayNs) + clock_ns) {
     strayed_at = now;
+    long_astray_at = now - agreed_at >= kBackAfter ? now : long_astray_at;
   } else {
     agreed_at = now;
     cable_ns += off_ns * to_seconds(elapsed) / to_seconds(is_learning ? 1s : kCableMemory);
@@ -109,11 +110,11 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
     const Watched& watched = found->second;
     are_all_new = are_all_new && !watched.origin;
     if (watched.origin && !station.gnss.is_astray()) {
-      const StationId origin = *watched.origin;
-      sound_ns[origin].push_back(ahead_ns - watched.cable_ns);
-      if (tick_time - std::max(watched.strayed_at, watched.unlocked_at) >= kVerdictLasts) {
-        untroubled_ns[origin].push_back(sound_ns[origin].back());
-      }
+      sound_ns[*watched.origin].push_back(ahead_ns - watched.cable_ns);
+    }
+    if (watched.origin &&
+        tick_time - std::max(watched.long_astray_at, watched.unlocked_at) >= kVerdictLasts) {
+      untroubled_ns[*watched.origin].push_back(ahead_ns - watched.cable_ns);
     }
   }
   if (aheads_ns.size() < kFewestVotes || (sound_ns.empty() && !are_all_new)) {
@@ -124,7 +125,8 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
   }
   auto& [origin, votes_ns] =
       *std::ranges::max_element(sound_ns, {}, [](const auto& each) { return each.second.size(); });
-  // A spoofer jams first, so a lock that has just come back may be on its signal.
+  // A step upsets all clocks for a moment, which must not leave the vote to a chance few. But a
+  // spoofer jams first, so a station that comes back from a longer spell may be on its signal.
   std::vector<double>& surer_ns = untroubled_ns[origin];
   const double usual_ns = median(surer_ns.size() >= kFewestVotes ? surer_ns : votes_ns);
   for (const auto& [station, ahead_ns] : aheads_ns) {

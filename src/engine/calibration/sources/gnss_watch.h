@@ -34,6 +34,7 @@ class GnssWatch {
     WallTime learned_at;
     WallTime compared_at;
     WallTime strayed_at;
+    WallTime long_astray_at;
     WallTime agreed_at;
     WallTime unlocked_at;
 
