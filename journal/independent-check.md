@@ -9,7 +9,7 @@ unless it names another load.
 
 ### After the last fixes
 
-All are of `0206dd9`, the release's code, on new seeds. Two runs at a time shared twelve cores, on a machine that also ran CI. Age and share leave out multiple failures.
+All are of `0206dd9`, on new seeds. The release has [one later mend](bugs/sound-half-named-as-spoofed.md), after which they were not repeated. Two runs at a time shared twelve cores, on a machine that also ran CI. Age and share leave out multiple failures.
 No promise is new since the list below. Twelve runs kept every check, and `overload` broke two. None lost an acknowledged reception, repeated a report or replayed differently.
 
 | drill, seed | load | seconds | machine's load | broken | oldest report | worst 5 s |

@@ -220,7 +220,7 @@ TEST(TimeSources, TheSoundHalfOfANetworkIsNotNamedAsSpoofed) {
 
 // journal/bugs/sound-half-named-as-spoofed.md
 TEST(KnownBug, SpoofingOfHalfANetworkCanBeBlamedOnTheOtherHalf) {
-  EXPECT_FALSE(names_only_spoofed_stations(52)) << "This bug is mended.";
+  EXPECT_FALSE(names_only_spoofed_stations(118)) << "This bug is mended.";
 }
 
 TEST(TimeSources, BeaconsWaitUntilADragIsOver) {

@@ -128,7 +128,9 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
   // A step upsets all clocks for a moment, which must not leave the vote to a chance few. But a
   // spoofer jams first, so a station that comes back from a longer spell may be on its signal.
   std::vector<double>& surer_ns = untroubled_ns[origin];
-  const double usual_ns = median(surer_ns.size() >= kFewestVotes ? surer_ns : votes_ns);
+  const bool most_are_sound = 2 * votes_ns.size() > aheads_ns.size();
+  const double usual_ns =
+      median(most_are_sound || surer_ns.size() < kFewestVotes ? votes_ns : surer_ns);
   for (const auto& [station, ahead_ns] : aheads_ns) {
     stations_.at(station->id).compare(ahead_ns - usual_ns, origin, tick_time, *station);
   }

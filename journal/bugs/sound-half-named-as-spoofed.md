@@ -1,0 +1,20 @@
+# Spoofing of half a network was blamed on the other half
+
+**Partly mended.** Found by `Console.interference`, which failed once after many passes. Its traffic, played 64 times to single nodes, named the sound half in 13.
+
+**Cause.** `GnssWatch` took the median of the stations that were sound at that moment for the true time. The spoofer's first step upset every clock for about a second, so most stations seemed astray.
+The three that were left were spoofed ones. They then judged all the others, for good.
+
+| who votes | plays that name a sound station | of 300 seeds | verdict |
+|---|---|---|---|
+| Those that are sound now | 13 of 64 | 20 | Before |
+| Of those, the ones that have not strayed for 60 s (ddd4e9f1) | 10 of 64 | | A wrong guess: I took it for a tie with stations back from jamming. |
+| All that have had no spell of 2.5 s astray, nor lost their lock, for 60 s (443be889) | 0 of 128 | 14 | Odd network 900001060 then had four wrong reports. That was not traced. |
+| The same, but only when no more than half are sound | 0 of 128 | 9 | Chosen. Six more seeds name no station within 10 s. |
+
+The seeds are 1 to 300 of the tests' flight, and were the same for each row. In 200 drags from 900080000, delivery went from 85.19 to 85.23%, with no wrong report.
+This is the only change to the engine after 0206dd97, on which the figures and the independent check were made. It touches only stations declared `gnss`.
+
+**Open.** The nine seeds were not traced. If no station strays while it is jammed, the halves tie, and stamps alone cannot say which has moved. The event should then name neither, or go by where ADS-B is false. Neither is built.
+
+**Tests.** `TimeSources.TheSoundHalfOfANetworkIsNotNamedAsSpoofed` and `KnownBug.SpoofingOfHalfANetworkCanBeBlamedOnTheOtherHalf`.
