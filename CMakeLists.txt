@@ -34,6 +34,7 @@ add_subdirectory(src/cli)
 include(cmake/Packaging.cmake)
 
 if(WAM_TESTS)
+  include(cmake/Ports.cmake)
   file(GLOB test_suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
   foreach(suite IN LISTS test_suites)
     cmake_path(GET suite PARENT_PATH folder)

@@ -9,7 +9,8 @@ endfunction()
 wam_small_benchmark(engine_rate unit --scenario small --repeats 1)
 wam_small_benchmark(accuracy unit small --seeds 2)
 wam_small_benchmark(time_sources unit --stations 20 --seeds 1)
-wam_small_benchmark(live_cluster processes --scenario small --check --base-port 21900)
+wam_ports(port)
+wam_small_benchmark(live_cluster processes --scenario small --check --base-port ${port})
 
 file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/worse.jsonl
      [[{"scenario": "second-world/dense_radio", "seed": 860001, "seconds": 40, ]]

@@ -1,4 +1,4 @@
-"""A small cluster with traffic, for tests of its console. It takes 20 ports from BASE_PORT."""
+"""A small cluster with traffic, for tests of its console. Its ports begin at BASE_PORT."""
 
 import contextlib
 import csv

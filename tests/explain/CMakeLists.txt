@@ -1,5 +1,6 @@
+wam_ports(port)
 add_test(NAME Explain.OnTheRecordingOfARealCluster
          COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
-                 WAM=$<TARGET_FILE:wam> BASE_PORT=25900
+                 WAM=$<TARGET_FILE:wam> BASE_PORT=${port}
                  python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_explain.py)
 set_tests_properties(Explain.OnTheRecordingOfARealCluster PROPERTIES LABELS processes TIMEOUT 300)

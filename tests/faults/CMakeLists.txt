@@ -4,20 +4,22 @@ add_executable(sabotaged_node sabotaged_node.cc)
 target_link_libraries(sabotaged_node PRIVATE wam_node)
 
 # The short form: a small world, and no timing targets, since the machine may be busy.
-function(fault_test name port)
+function(fault_test name)
+  wam_ports(port)
   add_test(NAME Faults.${name}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>
                    --scenario small --seconds 30 --correctness-only --base-port ${port} ${name})
   set_tests_properties(Faults.${name} PROPERTIES LABELS processes TIMEOUT 400 SKIP_RETURN_CODE 77)
 endfunction()
 
-fault_test(kill 28100)
-fault_test(cut-off 28120)
-fault_test(all-power-loss-and-a-disk 28140)
-fault_test(crash-lane 28160)
-fault_test(hang-lane 28180)
+fault_test(kill)
+fault_test(cut-off)
+fault_test(all-power-loss-and-a-disk)
+fault_test(crash-lane)
+fault_test(hang-lane)
 
+wam_ports(port)
 add_test(NAME Faults.wipe-in-turn
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/wipe-in-turn --wam $<TARGET_FILE:wam>
-                 --judge $<TARGET_FILE:wam> --seconds 24 --wipes 4 --base-port 28900)
+                 --judge $<TARGET_FILE:wam> --seconds 24 --wipes 4 --base-port ${port})
 set_tests_properties(Faults.wipe-in-turn PROPERTIES LABELS processes TIMEOUT 400)

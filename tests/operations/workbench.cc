@@ -14,9 +14,9 @@
 namespace wam::operations {
 namespace {
 
-constexpr int kLowestPort = 26100;
+constexpr int kLowestPort = LOWEST_PORT;
 constexpr int kPortsPerTest = 6 * net::kPortsPerNode;
-constexpr int kRanges = 36;
+constexpr int kRanges = PORT_COUNT / kPortsPerTest;
 
 // Claims a range of ports until this process ends, by listening on the last of them.
 int claim_ports() {

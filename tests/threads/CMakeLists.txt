@@ -16,7 +16,8 @@ if(WAM_SANITIZE_THREADS)
   endforeach()
   threads_test(recording recording_test --gtest_filter=*OtherThreads*)
   threads_test(node node_test --gtest_filter=NodePort.*:NodeLog.*:*AQueueKeeps*:*EveryComputeThread*)
-  threads_test(cluster ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
+  wam_ports(port)
+  threads_test(cluster ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench BASE_PORT=${port}
                WAM=$<TARGET_FILE:wam> python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_cluster.py)
 
   list(TRANSFORM layers APPEND _test)

@@ -14,7 +14,7 @@ import harness
 from local_cluster import LocalCluster, start, stop
 
 WAM = Path(os.environ["WAM"])
-BASE_PORT = 26200
+BASE_PORT = int(os.environ["BASE_PORT"])
 BEAST_PORT = BASE_PORT + 20
 LOCAL = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
