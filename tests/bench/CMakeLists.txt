@@ -47,29 +47,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(KnownSeed.OddNetworks 209 586 615 899 934 1000550 9200032 9200128 9310293 9310633
                10000518 11000576 11000814)
   wam_odd_test(KnownSeed.AModeAcTrackAtItsSquawksHeight 11001050)
-  wam_odd_test(KnownSeed.OddNetworksWithGnss 900000087 900000133 900000157 900000280 900001060)
-  wam_odd_test_expecting(OddNetworks.AStepOfManyGnssClocksSpoilsNoReport "all . 3 . [^\n]*% . 0 . 0 . "
-                         900001071 900003017 900003251)
-  wam_odd_test_expecting(OddNetworks.AFastDragOfGnssSpoilsNoReport "all . 2 . [^\n]*% . 0 . 0 . "
-                         900003146 900003260)
-  wam_odd_test_expecting(OddNetworks.DragsOfGnssUnderThinSkiesSpoilNoReport
-                         "all . 11 . [^\n]*% . 0 . 0 . " --attack drag
-                         900010055 900010073 900010291 900012165 900013041 900013193
-                         900015036 900015126 900016007 900016221 900017081)
-  wam_odd_test_expecting(OddNetworks.ADragOfGnssSpoilsNoReportBeforeItShows
-                         "all . 11 . [^\n]*% . 0 . 0 . " --attack drag
-                         900010020 900010034 900011284 900012262 900013070 900016080
-                         900020257 900020436 900020524 900031386 900032492)
-  # Of 3,000 draws, these have 12 wrong reports: journal/bugs/slow-drags-of-gnss.md.
-  wam_odd_test_expecting(KnownBug.ADragOfGnssThatAFewAircraftCannotSeeSpoilsReports
-                         "all . 9 . [^\n]*% . [0-9] . ([1-9]|1[0-2]) . " --attack drag
-                         900030176 900030405 900030850 900030903 900030906 900030939
-                         900031117 900031689 900032663)
-  wam_odd_test_expecting(OddNetworks.ASquawkThatReadsAsAnAltitudeMakesNoTargetOffACoast
-                         "all . 1 . [^\n]*% . 0 . 0 . " --attack drag 900052482)
-  wam_odd_test(OddNetworks.ANewModeAcTrackWaitsForRoughClocks --attack drag 900017124)
-  wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
-                         "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
+  include(gnss.cmake)
   wam_odd_test(OddNetworks.AFaultySiteSpoilsNoReportOfTheFirstSeconds --seconds 15 10000361 13002387
                13002691 13005907 13006383 13006447 11005167)
   wam_odd_test(OddNetworks.PooledEllipsesHold --seed 2000001 --draws 30 --seconds 60)
