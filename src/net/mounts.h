@@ -1,4 +1,7 @@
 // Tells a disk from the empty folder that it is mounted on.
+//
+// A disk is any mount that changes what a folder shows. A folder that is bound onto itself, as in
+// the sandbox of a systemd unit, is none. Symbolic links are followed, also those that dangle.
 #pragma once
 
 #include <filesystem>
@@ -6,11 +9,11 @@
 
 namespace wam::net {
 
-// All are in the format of fstab(5), and may be absent.
+// Any may be absent.
 struct MountTables {
-  std::filesystem::path noted;  // Where earlier runs found a disk.
+  std::filesystem::path noted;  // Where earlier runs found a disk, in the format of fstab(5).
   std::filesystem::path planned = "/etc/fstab";
-  std::filesystem::path present = "/proc/self/mounts";
+  std::filesystem::path present = "/proc/self/mountinfo";
 };
 
 // The mount point under which `path` lies, or would. Throws Error if a disk is noted or planned on
@@ -22,7 +25,8 @@ struct MountTables {
 [[nodiscard]] std::set<std::filesystem::path> noted_over(const std::filesystem::path& mount_point,
                                                          const MountTables& tables);
 
-// It lasts through a loss of power. False if the table cannot be written.
-bool note_mount(const std::filesystem::path& mount_point, const MountTables& tables);
+// Notes the disk of `path`, and those of the links that lead there. It lasts through a loss of
+// power. False if the table cannot be written.
+bool note_mount(const std::filesystem::path& path, const MountTables& tables);
 
 }  // namespace wam::net

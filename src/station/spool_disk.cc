@@ -37,7 +37,7 @@ void SpoolDisk::note(const std::shared_ptr<const HeldFolder>& folder) {
     remove(tables_.noted, told_below);
   }
   create_directories(refuge(), told_below);
-  if (!net::note_mount(found_, tables_)) {
+  if (!net::note_mount(folder->name(), tables_)) {
     trouble_ = fmt::format(
         "{} cannot be written, so an agent that starts without the spool's disk may not notice; "
         "name another folder with --refuge",

@@ -302,7 +302,10 @@ TEST_F(SpoolingOnDisk, AFolderThatGetsItsNameBackLosesNothing) {
 class SpoolingWithMounts : public SpoolingOnDisk {
  protected:
   void list_in(const recording::Path& table) const {
-    std::ofstream(table) << "/dev/sdb1 " << canonical(folder).string() << " ext4 nofail 0 2\n";
+    const std::string point = canonical(folder);
+    std::ofstream(table) << (table == tables.planned
+                                 ? fmt::format("/dev/sdb1 {} ext4 nofail 0 2\n", point)
+                                 : fmt::format("2 1 8:17 / {} rw - ext4 /dev/sdb1 rw\n", point));
   }
   void mount_and_list() {
     mount();
