@@ -442,10 +442,16 @@ bool Joiner::admits(const Track& track, CentreIndex centre, const engine::Report
     return false;  // It may be the same reply.
   }
   const engine::Airspace airspace = track.views[centre]->airspace;
-  const Duration overdue = by_others_slots(centre, report.time, airspace) -
-                           end_of_slot(report.target, last.time, airspace);
+  const auto overdue_in = [&](engine::Airspace slots) {
+    return by_others_slots(centre, report.time, slots) -
+           end_of_slot(report.target, last.time, slots);
+  };
+  const Duration overdue = overdue_in(airspace);
   if (centre != preferred_) {
     return overdue >= 0s;
+  }
+  if (overdue_in(engine::Airspace::kTerminal) < 0s) {  // No airspace has shorter slots.
+    return false;
   }
   // An aircraft stays with the centre that fills for it, until that misses a slot or is not needed.
   return overdue >= engine::slot_length(airspace) || is_silent(last.centre) ||

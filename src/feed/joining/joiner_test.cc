@@ -160,6 +160,20 @@ TEST(JoiningAlone, ALostCentreCostsNoSlotThoughItGotItsReceptionsLater) {
   expect_promises(sky);
 }
 
+TEST(JoiningAlone, AChangeOfCentreServesNoSlotTwice) {
+  for (const Duration skew : {-300ms, 300ms}) {
+    TestSky sky(3, 240);
+    sky.faults[1] = {.skew = skew, .shed_share = 0.3};  // So that they report different replies.
+    sky.run_for(12400ms);
+    sky.faults[0].is_dead = true;
+    sky.run_for(6s);
+    std::set<std::pair<std::size_t, WallTime>> slots;
+    for (const Line& line : sky.lines) {
+      EXPECT_TRUE(slots.emplace(line.aircraft, line.next_due).second || line.origin.centre == 1);
+    }
+  }
+}
+
 TEST_F(Joining, ACentreThatIsCutFromItsStationsIsFilledAtOnce) {
   sky.run_for(12s);
   sky.faults[0].cut = kWest;
