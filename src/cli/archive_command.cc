@@ -1,6 +1,7 @@
 // wam archive: copies closed hours from data folders to a folder that replays by itself.
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <memory>
 
 #include "cli/history_options.h"
@@ -28,16 +29,27 @@ std::string stretch_text(recording::History& history, recording::TickRange ticks
       recording::time_text(history.cut(ticks.last).tick.time), ticks.first, ticks.last);
 }
 
+// Of the file system on which `path` lies, or would. One may be mounted in several places.
+dev_t device_of(const recording::Path& path) {
+  struct stat found {};
+  for (recording::Path near = absolute(path);
+       ::stat(near.c_str(), &found) != 0 && near.has_relative_path();) {
+    near = near.parent_path();
+  }
+  return found.st_dev;
+}
+
 // Without its disk, a backup would land on the machine that it is to outlive.
 void check_disk(const ArchiveArguments& arguments) {
   const recording::Path& source = arguments.history.folders.front();
   const net::MountTables tables{.noted = source / "archive-disks"};
-  const recording::Path disk = net::require_mounted(arguments.out, tables);
-  if (disk != "/" && disk != net::require_mounted(source, {.planned = {}})) {
-    net::note_mount(disk, tables);
+  static_cast<void>(net::require_mounted(arguments.out, tables));
+  const bool is_the_machines = device_of(arguments.out) == device_of("/");
+  if (!is_the_machines && device_of(arguments.out) != device_of(source)) {
+    net::note_mount(arguments.out, tables);
   } else if (!arguments.history.times.from) {
     spdlog::warn("{} is on {} own disk, so it is no backup of that; is the right one mounted?",
-                 arguments.out.string(), disk == "/" ? "this machine's" : "the recording's");
+                 arguments.out.string(), is_the_machines ? "this machine's" : "the recording's");
   }
 }
 
@@ -52,18 +64,15 @@ void archive(const ArchiveArguments& arguments) {
     times.to = hour;
   }
   TickProgress progress;
-  const recording::TickRange added =
-      recording::archive(history, times, recording::real_file_system(), arguments.out,
-                         [&](const engine::Tick& tick) { progress.reached(tick); });
+  const recording::TickRange added = recording::archive(
+      history, times, recording::real_file_system(), arguments.out,
+      [&](const engine::Tick& tick) { progress.reached(tick); }, arguments.keep);
   if (added.empty()) {
     fmt::print("nothing to add; an hour is copied once it has ended, or with --to\n");
   } else {
     fmt::print("added {}\n", stretch_text(history, added));
   }
   if (!recording::real_file_system().list(arguments.out / recording::kCutsFolder).empty()) {
-    if (arguments.keep) {
-      recording::expire_archive(recording::real_file_system(), arguments.out, *arguments.keep);
-    }
     recording::History made(recording::real_file_system(), {&arguments.out, 1}, [](auto&) {});
     recording::TickNumber next = 0;
     for (const recording::TickRange stretch : made.kept()) {

@@ -19,6 +19,12 @@ constexpr TickNumber kStepTicks = 8 * kPackTicks;
 
 using Progress = std::function<void(const engine::Tick&)>;
 
+// No room would mend it.
+class BadRange : public Error {
+ public:
+  using Error::Error;
+};
+
 // Calls `visit` with the pieces of `range` that lie between multiples of `ticks`.
 template <class Visit>
 void in_pieces(TickRange range, TickNumber ticks, Visit visit) {
@@ -87,6 +93,23 @@ class Archive {
       fail_other_history();
     }
     return tick - 1;
+  }
+
+  // As far as one step of copying goes. It may throw Error in place of saying no.
+  [[nodiscard]] bool can_read_what_follows() const {
+    if (is_new()) {
+      return false;
+    }
+    const TickNumber last = has_missed_the_retention() ? last_tick_before_hole() : last_tick();
+    const TickNumber first = std::max(last + 1, history_.floors().receptions);
+    const TickRange step{first, std::min(first + kStepTicks, history_.head().tick.number)};
+    CutReader reader(history_, step);
+    while (const std::optional<Cut> cut = reader.next()) {
+      for (const BlockId id : cut->blocks()) {
+        static_cast<void>(history_.block(id, *cut));
+      }
+    }
+    return !step.empty();
   }
 
   void require_same(const Cut& cut) const {
@@ -240,7 +263,7 @@ class Archive {
   }
 
   // No hash leads across the hole, so the lineage must show that history goes on from here.
-  void end_the_stretch() {
+  [[nodiscard]] TickNumber last_tick_before_hole() const {
     const Cut head = cuts_.head().value();
     const Settings held =
         read_value<Settings>(files_, folder_ / kSettingsFile, kSettingsFormat).value_or(Settings{});
@@ -250,6 +273,12 @@ class Archive {
     if (held.cluster != present.cluster || last + 1 < head.tick.number) {
       fail_other_history();
     }
+    return last;
+  }
+
+  void end_the_stretch() {
+    const Cut head = cuts_.head().value();
+    const TickNumber last = last_tick_before_hole();
     if (earlier_.empty() || earlier_.back().last < last) {
       Floors floors = floors_of(label_, notes_);
       floors.reports += reports_.sound_ticks(floors.reports, floors.reports).empty() ? 1 : 0;
@@ -396,26 +425,18 @@ class Archive {
 };
 
 TickRange widen(Archive& out, History& history, const TimeRange& times, TickRange range,
-                const Progress& on_progress) {
+                bool expires, const Progress& on_progress) {
   const TickRange held{out.first_tick(), out.last_tick()};
   if (out.has_holes()) {
     range.first = std::max(range.first, held.first + 1);
   } else if (times.from && range.first < history.floors().receptions) {
     // Where that time has expired, only the archive can tell its tick.
     range.first = std::max(range.first, out.last_tick_before(*times.from) + 1);
-    if (range.first <= held.first && held.first > 1 && held.first <= history.floors().receptions) {
+    if (range.first <= held.first && held.first > 1 &&
+        (expires || held.first <= history.floors().receptions)) {
       history.notify("what lies before the archive's start has expired, and is not added");
       range.first = held.first + 1;
     }
-  }
-  TickRange added{held.last + 1, range.last};
-  // Its first tick is only the checkpoint's, unless history began there.
-  const bool earlier = times.from ? range.first <= held.first : range.last < held.first;
-  if (earlier && !out.has_holes() && held.first > 1 &&
-      range.first + (times.from ? 0 : 1) <= held.first) {
-    out.require_same(history.cut(held.first));
-    added = {out.begin_with({range.first, held.first}, !times.from, on_progress),
-             range.last > held.last ? range.last : held.first - 1};
   }
   // An earlier release may have left out the reports of its last half second.
   const TickNumber last_span = held.last - std::min(held.last, kSpanTicks);
@@ -426,40 +447,87 @@ TickRange widen(Archive& out, History& history, const TimeRange& times, TickRang
   if (range.last > held.last) {
     out.copy({held.last + 1, range.last}, on_progress);
   }
+  // This comes last, so that a past which cannot be had does not stop the backup.
+  TickRange added{held.last + 1, range.last};
+  // Its first tick is only the checkpoint's, unless history began there.
+  const bool earlier = times.from ? range.first <= held.first : range.last < held.first;
+  if (earlier && !out.has_holes() && held.first > 1 &&
+      range.first + (times.from ? 0 : 1) <= held.first) {
+    out.require_same(history.cut(held.first));
+    added = {out.begin_with({range.first, held.first}, !times.from, on_progress),
+             range.last > held.last ? range.last : held.first - 1};
+  }
   return added;
 }
 
-}  // namespace
-
-TickRange archive(History& history, const TimeRange& times, FileSystem& files, const Path& folder,
-                  const Progress& on_progress) {
+TickRange add(History& history, const TimeRange& times, FileSystem& files, const Path& folder,
+              const Progress& on_progress, std::optional<Duration> keep) {
   const WallTime head_time = history.head().tick.time;
   const WallTime to = times.to.value_or(head_time - Duration(head_time.ns) % 1h);
-  Archive out(history, files, (folder / "").parent_path());
-  if (!times.to && times.from && to <= *times.from) {
-    throw Error("no hour has ended since that time; give --to as well");
+  Archive out(history, files, folder);
+  if (times.from && to <= *times.from) {
+    throw BadRange("{}", times.to ? "the time range ends before it starts"
+                                  : "no hour has ended since that time; give --to as well");
   }
   if (!times.to && history.last_tick_before(to) < history.floors().receptions) {
     if (out.has_missed_the_retention()) {
-      throw Error("all that came before the last whole hour has expired; give --to");
+      throw BadRange("all that came before the last whole hour has expired; give --to");
     }
     return {};
   }
-  const TickRange range = history.ticks_of({times.from, to}, history.floors().receptions);
+  TickRange range = history.ticks_of({times.from, to}, history.floors().receptions);
   if (range.empty()) {
-    throw Error("these folders hold nothing of that time range");
+    throw BadRange("these folders hold nothing of that time range");
+  }
+  if (keep && range.last >= history.floors().receptions) {
+    const TickNumber first = first_tick_within(history, *keep, history.cut(range.last).tick);
+    if (out.is_new() ? !history.checkpoint_ticks(history.floors().receptions, first).empty()
+                     : times.from.has_value()) {
+      range.first = std::clamp(first + 1, range.first, range.last);
+    }
   }
   TickRange added = range;
   if (out.has_missed_the_retention()) {
     added.first = out.begin_with({history.floors().receptions, range.last}, true, on_progress);
   } else if (out.is_new()) {
-    added.first = out.begin_with(range, !times.from, on_progress);
+    added.first = out.begin_with(range, !times.from && range.first == history.floors().receptions,
+                                 on_progress);
   } else {
-    added = widen(out, history, times, range, on_progress);
+    added = widen(out, history, times, range, keep.has_value(), on_progress);
   }
   out.add_older_reports();
   out.tell_of_reports();
   return added;
+}
+
+bool has_a_sound_source(History& history, FileSystem& files, const Path& folder) try {
+  return Archive(history, files, folder).can_read_what_follows();
+} catch (const Error&) {
+  return false;
+}
+
+}  // namespace
+
+TickRange archive(History& history, const TimeRange& times, FileSystem& files, const Path& folder,
+                  const Progress& on_progress, std::optional<Duration> keep) {
+  const Path out = (folder / "").parent_path();
+  std::optional<TickRange> added;
+  while (!added) {
+    try {
+      added = add(history, times, files, out, on_progress, keep);
+    } catch (const BadRange&) {
+      throw;
+    } catch (const Error& error) {
+      if (!keep || !has_a_sound_source(history, files, out) || !expire_archive(files, out, *keep)) {
+        throw;
+      }
+      history.notify(fmt::format("{}; trying again, now that --keep has made room", error.what()));
+    }
+  }
+  if (keep && !files.list(out / kCutsFolder).empty()) {
+    expire_archive(files, out, *keep);
+  }
+  return *added;
 }
 
 }  // namespace wam::recording

@@ -8,12 +8,7 @@ namespace {
 
 // The first tick to keep: one with a checkpoint, or any where there are only reports.
 TickNumber first_to_keep(History& archive, Duration keep) {
-  const engine::Tick head = archive.head().tick;
-  const TickNumber fewest = keep / (engine::kTickLength * 9 / 8);
-  const TickNumber wanted =
-      head.number > fewest
-          ? std::min(archive.last_tick_before(head.time - keep) + 1, head.number - fewest)
-          : 0;
+  const TickNumber wanted = first_tick_within(archive, keep, archive.head().tick);
   for (const TickRange stretch : archive.kept()) {
     if (stretch.first <= wanted && wanted <= stretch.last) {
       const std::vector<TickNumber> ticks = archive.checkpoint_ticks(stretch.first, wanted);
@@ -26,18 +21,7 @@ TickNumber first_to_keep(History& archive, Duration keep) {
   return wanted;
 }
 
-}  // namespace
-
-// The labels go first, so that a reader never takes what is deleted for a loss.
-void expire_archive(FileSystem& files, const Path& folder, Duration keep) {
-  const std::unique_ptr<FileLock> lock = claim_folder(files, folder);
-  auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
-  if (!label || files.open(folder / kFloorsFile)) {
-    throw Error("{}: is not an archive", folder.string());
-  }
-  History archive(files, {&folder, 1}, [](const auto&) {});
-  const TickNumber first = std::max(first_to_keep(archive, keep), archive.floors().cuts());
-
+void raise_labels(FileSystem& files, const Path& folder, ArchiveLabel label, TickNumber first) {
   if (std::vector<EarlierStretch> earlier = read_earlier_stretches(files, folder);
       !earlier.empty()) {
     std::erase_if(earlier, [&](const EarlierStretch& stretch) { return stretch.last < first; });
@@ -53,16 +37,52 @@ void expire_archive(FileSystem& files, const Path& folder, Duration keep) {
     *from = *from ? std::max(*from, std::optional(first)) : std::nullopt;
   }
   replace_file(files, folder / kArchivedReportsFile, kArchivedReportsFormat, serial::encode(notes));
-  label->first = std::max(label->first, first);
-  replace_file(files, folder / kArchiveFile, kArchiveFormat, serial::encode(*label));
+  label.first = std::max(label.first, first);
+  replace_file(files, folder / kArchiveFile, kArchiveFormat, serial::encode(label));
+}
 
-  BlockStore(files, folder).packs().files().remove_before(span_of(first));
-  ReportLog(files, folder).files().remove_before(span_of(first));
+}  // namespace
+
+TickNumber first_tick_within(History& history, Duration keep, const engine::Tick& end) {
+  const TickNumber fewest = keep / (engine::kTickLength * 9 / 8);
+  return end.number > fewest
+             ? std::min(history.last_tick_before(end.time - keep) + 1, end.number - fewest)
+             : 0;
+}
+
+// The labels go first, so that a reader never takes what is deleted for a loss. But a full disk has
+// no room even for them. The cuts and checkpoints go last, since the next run finds its way by
+// them.
+bool expire_archive(FileSystem& files, const Path& folder, Duration keep) {
+  const std::unique_ptr<FileLock> lock = claim_folder(files, folder);
+  auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
+  if (!label || files.open(folder / kFloorsFile)) {
+    throw Error("{}: is not an archive", folder.string());
+  }
+  History archive(files, {&folder, 1}, [](const auto&) {});
+  const TickNumber first = std::max(first_to_keep(archive, keep), archive.floors().cuts());
+
+  BlockStore blocks(files, folder);
+  ReportLog reports(files, folder);
+  const auto bulk = [&] { return blocks.packs().files().bytes() + reports.files().bytes(); };
+  const auto remove_bulk = [&] {
+    blocks.packs().files().remove_before(span_of(first));
+    reports.files().remove_before(span_of(first));
+  };
+  const std::uint64_t before = bulk();
+  try {
+    raise_labels(files, folder, *label, first);
+  } catch (const Error&) {
+    remove_bulk();
+    raise_labels(files, folder, *label, first);
+  }
+  remove_bulk();
   CutStore(files, folder).files().remove_before(span_of(first));
   CheckpointStore checkpoints(files, folder);
   for (const TickNumber tick : checkpoints.ticks(0, first - 1)) {
     checkpoints.remove(tick);
   }
+  return bulk() < before;
 }
 
 }  // namespace wam::recording

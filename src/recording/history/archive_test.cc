@@ -107,6 +107,62 @@ TEST_F(Archives, OneThatKeepsASetTimeLevelsOffAndIsWholeAtEveryMoment) {
   EXPECT_EQ(restoring_cut(open({"archive"}), {}, 1, at(9000)).floors, (Floors{kKept, kKept}));
 }
 
+// Three spans, of which a short time to keep leaves only the last.
+class KeptArchives : public Archives {
+ protected:
+  static constexpr TickNumber kLast = 2 * kSpanTicks;
+
+  KeptArchives() {
+    cuts = sample::chain(kLast + 200);
+    store_with_checkpoints({20, kSpanTicks + 20, kLast + 20});
+  }
+
+  TickRange add_and_keep(const TimeRange& times, Duration keep) {
+    History history = open();
+    steps = 0;
+    return archive(
+        history, times, disk, "archive", [&](const engine::Tick&) { ++steps; }, keep);
+  }
+
+  void expect_only_the_last_span_up_to(TickNumber last) {
+    EXPECT_EQ(CutStore(disk, "archive").files().spans().size(), 1U);
+    EXPECT_EQ(replayed(open({"archive"})), (std::array{kLast + 21, last, last - kLast - 20}));
+    EXPECT_NO_THROW(static_cast<void>(restoring_cut(open({"archive"}), {}, 1, at(9000))));
+  }
+
+  int steps = 0;
+};
+
+TEST_F(KeptArchives, ATimerWithAStartAddsOnlyWhatIsNewThoughThatStartExpires) {
+  add_and_keep({at(30), at(kLast + 100)}, 1s);
+  EXPECT_EQ(steps, 1);
+  add_and_keep({at(30), at(kLast + 110)}, 1s);
+  EXPECT_EQ(steps, 1);
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  EXPECT_EQ(add_and_keep({at(30), at(kLast + 120)}, 1s).first, kLast + 110);
+  EXPECT_EQ(add_and_keep({at(30), at(kLast + 130)}, 1h).first, kLast + 120);
+  EXPECT_THROW(add({at(30), at(kLast + 140)}), Error);
+  expect_only_the_last_span_up_to(kLast + 139);
+}
+
+TEST_F(KeptArchives, AShorterTimeFreesADiskThatHasNoByteLeft) {
+  add_and_keep({std::nullopt, at(kLast + 100)}, 1h);
+  disk.set_capacity(disk.used_bytes() + 2000);
+  EXPECT_THROW(add_and_keep({std::nullopt, at(kLast + 190)}, 1h), Error);
+  disk.set_capacity(disk.used_bytes());
+  add_and_keep({std::nullopt, at(kLast + 190)}, 1s);
+  expect_only_the_last_span_up_to(kLast + 189);
+}
+
+TEST_F(KeptArchives, NoRoomIsMadeForAWrongRangeOrASourceThatCannotBeRead) {
+  add_and_keep({std::nullopt, at(kLast + 100)}, 1h);
+  disk.set_capacity(disk.used_bytes());
+  EXPECT_THROW(add_and_keep({at(50), at(40)}, 1s), Error);
+  disk.fail_reads("n1/blocks");
+  EXPECT_THROW(add_and_keep({std::nullopt, at(kLast + 190)}, 1s), Error);
+  EXPECT_EQ(exported(open({"archive"})), receptions_of(1, kLast + 99));
+}
+
 TEST_F(Archives, ARangeThatCannotBeGivenIsAnError) {
   cuts = sample::chain(kSpanTicks + 50);
   store_with_checkpoints({20});
