@@ -20,6 +20,14 @@ struct Origin {
 };
 using Origins = std::map<std::uint64_t, Origin>;  // By seq.
 
+// Between two ticks that a consumer got. It may lack anything that was published in that time.
+struct Gap {
+  WallTime from;
+  WallTime to;
+
+  bool operator==(const Gap&) const = default;
+};
+
 class Consumer {
  public:
   virtual ~Consumer() = default;
@@ -32,6 +40,8 @@ class Consumer {
   // Tick time was `time` at some instant in the last `within`. A new line would bound it no
   // better than to a `round_trip`.
   virtual void on_time(WallTime /*time*/, Duration /*within*/, Duration /*round_trip*/) {}
+  // Before the publication that ends it.
+  virtual void on_gap(Gap /*gap*/) {}
   // What follows does not go on from what came before. Track numbers may be other aircraft's.
   virtual void on_break() {}
   // Once a second while a live feed brings nothing current.

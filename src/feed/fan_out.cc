@@ -51,12 +51,31 @@ void FanOut::on_publication(const engine::Publication& publication) {
   if (publication.tick.time > tick_time()) {
     set_tick_time(publication.tick.time);
   }
+  if (const auto from = std::exchange(gap_from_, std::nullopt)) {
+    on_gap({*from, publication.tick.time});
+  }
+  if (wants_ == Wants::kEverything) {
+    passed_on_ = clock_();
+  } else {
+    note_lateness(publication.tick.time);
+  }
   if (wants_ == Wants::kOnlyCurrent) {
     pass_on_current(publication);
   } else {
     pass_on(publication);
-    passed_on_ = clock_();
   }
+}
+
+void FanOut::note_lateness(WallTime tick) {
+  const Duration late_by = *tick_time() - tick;
+  if (late_by > kCurrentFor) {
+    stale_since_ = stale_since_.value_or(clock_());
+  } else {
+    passed_on_ = clock_();
+    stale_since_.reset();
+  }
+  is_far_behind_ =
+      late_by > kFarBehindAfter || (stale_since_ && clock_() - *stale_since_ > kLongestCatchUp);
 }
 
 void FanOut::pass_on(const engine::Publication& publication) {
@@ -67,7 +86,7 @@ void FanOut::pass_on(const engine::Publication& publication) {
 
 // The end of a track is news however late it comes.
 void FanOut::pass_on_current(engine::Publication publication) {
-  const WallTime cutoff = *tick_time() - (kStaleAfter - kAllowedForLinks);
+  const WallTime cutoff = *tick_time() - kCurrentFor;
   const auto keep_current = [&](auto& reports) {
     std::erase_if(reports, [&](const auto& report) { return report.time < cutoff; });
     for (const auto& report : reports) {
@@ -77,13 +96,7 @@ void FanOut::pass_on_current(engine::Publication publication) {
   };
   if (publication.tick.time < cutoff) {
     publication = {.tick = publication.tick, .ended = publication.ended};
-    stale_since_ = stale_since_.value_or(clock_());
-  } else {
-    passed_on_ = clock_();
-    stale_since_.reset();
   }
-  is_far_behind_ = *tick_time() - publication.tick.time > kFarBehindAfter ||
-                   (stale_since_ && clock_() - *stale_since_ > kLongestCatchUp);
   keep_current(publication.reports);
   keep_current(publication.adsb);
   pass_on(publication);
@@ -95,7 +108,13 @@ void FanOut::on_time(WallTime time, Duration within, Duration round_trip) {
   const WallTime latest = time + within;
   const WallTime now = std::clamp(tick_time().value_or(latest), time, latest);
   set_tick_time(now);
-  doubts_the_time_ = wants_ == Wants::kOnlyCurrent && now - time > kDoubtAfter + round_trip;
+  doubts_the_time_ = wants_ != Wants::kEverything && now - time > kDoubtAfter + round_trip;
+}
+
+void FanOut::on_gap(Gap gap) {
+  for (const auto& output : outputs_) {
+    output->on_gap(gap);
+  }
 }
 
 void FanOut::on_break() {

@@ -1,6 +1,7 @@
 // Hands a live feed to outputs that keep one pace, and keeps what is stale from displays.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -12,18 +13,26 @@ namespace wam::feed {
 
 class FanOut final : public Consumer {
  public:
-  enum class Wants : bool { kEverything, kOnlyCurrent };
+  enum class Wants : std::uint8_t {
+    kEverything,
+    kToKeepUp,     // All that comes, however old. But it would rather skip than stay behind.
+    kOnlyCurrent,  // As that, less what is stale.
+  };
 
   // By then an en-route aircraft is due its next report, and this one would only mislead.
   static constexpr Duration kStaleAfter = 5s;
   // Of that, what is left for the way from the cluster and the way to the display.
   static constexpr Duration kAllowedForLinks = 500ms;
+  static constexpr Duration kCurrentFor = kStaleAfter - kAllowedForLinks;
 
   FanOut(std::function<SteadyTime()> clock, Wants wants);
 
   void add(std::unique_ptr<Consumer> output);
 
   [[nodiscard]] Wants wants() const { return wants_; }
+
+  // The next publication ends a gap that began then, if at all.
+  void set_gap_from(std::optional<WallTime> from) { gap_from_ = from; }
 
   // Call it several times a second. `wall_clock` serves until the cluster's time is known.
   void watch_for_silence(WallTime wall_clock);
@@ -37,13 +46,15 @@ class FanOut final : public Consumer {
   // The cluster's last word on the time was well behind ours. Either it waited on the way or tick
   // time has gone back, and only a prompt answer can tell which.
   [[nodiscard]] bool doubts_the_time() const { return doubts_the_time_; }
-  // For displays: it would be quicker to start afresh at the present than to catch up.
+  // Unless it wants everything: it would be quicker to start afresh at the present than to catch
+  // up.
   [[nodiscard]] bool is_far_behind() const { return is_far_behind_; }
 
   void on_welcome(const cluster::Welcome& welcome) override;
   void on_origins(const Origins& origins) override;
   void on_publication(const engine::Publication& publication) override;
   void on_time(WallTime time, Duration within, Duration round_trip) override;
+  void on_gap(Gap gap) override;
   void on_break() override;
   void finish() override;
 
@@ -51,6 +62,7 @@ class FanOut final : public Consumer {
   [[nodiscard]] std::optional<WallTime> tick_time() const;
   void set_tick_time(WallTime time);
   void pass_on(const engine::Publication& publication);
+  void note_lateness(WallTime tick);
   void pass_on_current(engine::Publication publication);
 
   std::function<SteadyTime()> clock_;
@@ -58,6 +70,7 @@ class FanOut final : public Consumer {
   std::vector<std::unique_ptr<Consumer>> outputs_;
   // Tick time less this machine's steady clock. Its wall clock may be anything.
   std::optional<std::int64_t> offset_ns_;
+  std::optional<WallTime> gap_from_;
   bool doubts_the_time_ = false;
   bool is_far_behind_ = false;
   std::optional<SteadyTime> stale_since_;  // Every publication since then has been.

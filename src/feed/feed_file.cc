@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 using recording::real_file_system;
 
-constexpr Format kBookmarkFormat{{'W', 'B', 'M'}, 3, Versions::kEditions};
+constexpr Format kBookmarkFormat{{'W', 'B', 'M'}, 4, Versions::kEditions};
 constexpr std::size_t kEndingBytes = 128;       // Enough to hold a time.
 constexpr std::size_t kLongestTail = 16 << 20;  // More than is written between two saves.
 constexpr std::uint64_t kFinished = 0;  // As an inode: nothing follows the mark in any file.
@@ -87,10 +87,12 @@ FeedFile::FeedFile(const fs::path& path, std::string boot)
   const bool is_the_same = !synced.ending.empty() && status.inode == synced.inode;
   if (is_file_of(path, synced) && (is_the_same || is_file_of(path, last))) {
     written_ = synced;
+    gaps_ = synced.gaps;
     whole_ = is_file_of(path, last) ? last : synced;
     has_tail_ = status.size > written_->size;
   } else {
     written_ = {last.feed, status.inode, status.size};
+    gaps_ = last.gaps;
     const auto tail = tail_of_moved_file(fs::absolute(path).parent_path(), last);
     in_moved_file_ = tail.value_or("");
     may_repeat_ = !same_boot && !tail && last.inode != kFinished;
@@ -119,7 +121,10 @@ void FeedFile::begin(const Bookmark& origin) {
 }
 
 void FeedFile::accept_tail(const std::function<void(ByteView)>& keep) {
-  written_ = whole_.value_or(*written_);
+  if (whole_) {
+    written_ = whole_;
+    gaps_ = whole_->gaps;
+  }
   written_->boot = boot_;
   in_moved_file_.clear();
   const auto file = std::exchange(has_tail_, false) ? real_file_system().open(path_) : nullptr;
@@ -154,10 +159,12 @@ void FeedFile::write(const std::optional<Bookmark>& reached) {
   const net::OutputFile::Status before = file_.status();
   try {
     file_.write(bytes);
+    std::ranges::copy(std::exchange(unwritten_gaps_, {}), std::back_inserter(gaps_));
     if (written_ && reached) {
       std::string ending = (before.size == written_->size ? written_->ending : "") + bytes;
       ending.erase(0, ending.size() - std::min(ending.size(), kEndingBytes));
-      const FileMark mark{*reached, before.inode, before.size + bytes.size(), {}, ending, boot_};
+      const FileMark mark{*reached, before.inode, before.size + bytes.size(), {}, ending, boot_,
+                          {},       gaps_};
       if (!bytes.empty()) {
         marks_->append(pack(kBookmarkFormat, mark));
       }
@@ -174,6 +181,21 @@ void FeedFile::write(const std::optional<Bookmark>& reached) {
 
 void FeedFile::save() {
   if (!std::exchange(saved_, true)) {
+    replace_marks();
+  }
+}
+
+void FeedFile::hand_over_gaps(const std::function<void(Gap)>& take) {
+  // Those that it was opened with may be of a mark that was never synced.
+  if (gaps_.empty() || (written_ && !marks_)) {
+    return;
+  }
+  if (written_) {  // Or a loss of power could bring back the bookmark before.
+    real_file_system().sync_folder(fs::absolute(path_).parent_path());
+  }
+  std::ranges::for_each(gaps_, take);
+  gaps_.clear();
+  if (written_) {
     replace_marks();
   }
 }
@@ -215,6 +237,7 @@ void FeedFile::replace_marks() {
   sync();
   const fs::path draft = bookmark_path(path_).string() + ".new";
   auto marks = real_file_system().create(draft);
+  written_->gaps = gaps_;
   marks->append(pack(kBookmarkFormat, *written_));
   marks->sync();
   real_file_system().rename(draft, bookmark_path(path_));

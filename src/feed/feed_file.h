@@ -11,8 +11,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "feed/merger.h"
+#include "feed/bookmark.h"
+#include "feed/consumer.h"
 #include "net/output_file.h"
 #include "recording/file_system.h"
 
@@ -25,6 +27,8 @@ struct FileMark {
   serial::Edition<3> edition_3;
   std::string ending;  // The last bytes before `size`. Another file may have been put in its place.
   std::string boot;    // What was not synced can be trusted only until the machine starts again.
+  serial::Edition<4> edition_4;
+  std::vector<Gap> gaps;  // Before `feed`, and not yet handed over.
 };
 
 // Differs after each start of the machine. Empty if it is not known.
@@ -49,11 +53,15 @@ class FeedFile {
   // known to be whole. Any more bytes are given to `keep`, and then cut off.
   void accept_tail(const std::function<void(ByteView)>& keep);
   void add(std::string_view block);
+  // It is kept with the bookmark that passes it, so that both last or neither does.
+  void add(Gap gap) { unwritten_gaps_.push_back(gap); }
   // Writes what has been added, which is all that comes before `reached`.
   void write(const std::optional<Bookmark>& reached);
   // Makes that last through a loss of power, and moves the bookmark there. If it cannot, the file
   // goes back to the bookmark.
   void save();
+  // Call it after save(). A failure in its midst makes the next one give the very same gaps again.
+  void hand_over_gaps(const std::function<void(Gap)>& take);
   // Saves the file, gives it its last name, and goes on in a new one. Whatever then happens to the
   // machine or to the finished file, the next has nothing of it. False while it cannot be finished.
   bool rotate(const std::filesystem::path& finished);
@@ -72,6 +80,8 @@ class FeedFile {
   net::OutputFile file_;
   std::unique_ptr<recording::WritableFile> marks_;  // Null until they have been replaced.
   std::string unwritten_;
+  std::vector<Gap> unwritten_gaps_;
+  std::vector<Gap> gaps_;      // Written, and not yet handed over.
   std::string in_moved_file_;  // Past the bookmark, and not yet fetched again.
   std::optional<FileMark> written_;
   std::optional<FileMark> synced_;  // The first of `marks_`.

@@ -101,8 +101,9 @@ TEST_F(KilledFeed, ATornMarkIsIgnoredAndOneOfVersion2IsRead) {
   EXPECT_EQ(FeedFile(path).bookmark()->next_seq, 3U);
 
   const std::uint64_t inode = net::OutputFile(path, net::OutputFile::Mode::kAppend).status().inode;
-  recording::real_file_system().create(marks)->append(pack(
-      Format{{'W', 'B', 'M'}, 2}, std::pair(Bookmark{2, 1}, std::pair(inode, std::uint64_t{1}))));
+  recording::real_file_system().create(marks)->append(
+      pack(Format{{'W', 'B', 'M'}, 2, Versions::kEditions},
+           std::pair(Bookmark{2, 1}, std::pair(inode, std::uint64_t{1}))));
   FeedFile file(path);
   write(file, "B", 2);
   EXPECT_EQ(held(), "aB");

@@ -6,9 +6,12 @@
 #include <cstdlib>
 #include <future>
 #include <list>
+#include <set>
 #include <thread>
 
 #include "base/error.h"
+#include "feed/file_recorder.h"
+#include "feed/joining/gap_fetcher.h"
 #include "feed/joining/inlets.h"
 #include "feed/outlet.h"
 #include "feed/subscription.h"
@@ -151,13 +154,57 @@ void reload(const std::vector<std::filesystem::path>& clusters,
     throw Error("only a feed that has two centres, and keeps two, can do so; restart it");
   }
   for (const joining::CentreIndex centre : {0, 1}) {
-    if (joined->bundle(centre).set(centres[centre])) {
-      std::ranges::for_each(tasks[centre], &Minder::stop);
-      spdlog::info("reloaded {}", centres[centre].path.string());
+    try {
+      if (joined->bundle(centre).set(centres[centre])) {
+        std::ranges::for_each(tasks[centre], &Minder::stop);
+        spdlog::info("reloaded {}", centres[centre].path.string());
+      }
+    } catch (const Error& error) {
+      spdlog::error("cannot reload centre {}: {}", centre + 1, error.what());
     }
   }
 } catch (const Error& error) {
   spdlog::error("cannot reload: {}", error.what());
+}
+
+// One centre is enough for a picture. Throws Error.
+void require_usable_keys(const std::vector<net::ClusterFile>& centres) {
+  std::vector<std::string> faults;
+  for (const net::ClusterFile& centre : centres) {
+    try {
+      static_cast<void>(centre.credentials(net::Role::kConsumer));
+      return;
+    } catch (const Error& error) {
+      faults.emplace_back(error.what());
+    }
+  }
+  throw Error("{}", fmt::join(faults, "; "));
+}
+
+// Throws Error.
+void require_own_files(const LiveFeedOptions& options) {
+  std::set<std::filesystem::path> taken;
+  const auto take = [&](const std::filesystem::path& path) {
+    std::error_code told_by_writing;
+    const auto real = weakly_canonical(absolute(path), told_by_writing);
+    if (!told_by_writing && !is_other(real, told_by_writing) && !taken.insert(real).second) {
+      throw Error("{}: two options would write this file", path.string());
+    }
+  };
+  for (const auto& [path, format] : options.files()) {
+    take(path);
+    take(FeedFile::bookmark_path(path));
+    require_format(path, format);
+  }
+  if (!options.state_file.empty()) {
+    take(options.state_file);
+  }
+}
+
+// The one that is left of two keeps its number, as long as it stays in its folder.
+joining::CentreIndex index_of_sole(const net::ClusterFile& centre) {
+  const std::filesystem::path folder = absolute(centre.path).parent_path();
+  return folder == net::bundle_of_centre(folder.parent_path(), 1) ? 1 : 0;
 }
 
 }  // namespace
@@ -172,9 +219,8 @@ std::vector<std::pair<std::filesystem::path, OutputFormat>> LiveFeedOptions::fil
 void run_live_feed(const std::vector<std::filesystem::path>& clusters,
                    const std::vector<net::ClusterFile>& centres, LiveFeedOptions options) {
   net::Watchdog watchdog;
-  for (const net::ClusterFile& centre : centres) {
-    static_cast<void>(centre.credentials(net::Role::kConsumer));  // Wrong keys end all at once.
-  }
+  require_usable_keys(centres);
+  require_own_files(options);
   net::Loop loop;
   bool stopped = false;
   loop.on_stop_signal([&] { stopped = true; });
@@ -184,8 +230,8 @@ void run_live_feed(const std::vector<std::filesystem::path>& clusters,
   }
   options.writer.is_joined = centres.size() > 1;
   std::optional<joining::Inlets> joined;
-  KnownMembers members(centres.front().settings.members);
-  MakeSupply supply = subscriber_to(centres.front(), members);
+  const joining::CentreBundle sole(centres.front());
+  MakeSupply supply = subscriber_to(centres.front(), sole.get()->members);
   if (options.writer.is_joined) {
     supply = joined.emplace(centres, options).supply();
   }
@@ -201,6 +247,10 @@ void run_live_feed(const std::vector<std::filesystem::path>& clusters,
       }
     }
     savers.emplace_back(joined->saver());
+  } else {
+    for (auto& task : make_gap_fetchers(options, index_of_sole(centres.front()), sole)) {
+      inlets.emplace_back(std::move(task));
+    }
   }
   loop.on_reload_signal([&] { reload(clusters, joined, of_centre); });
 

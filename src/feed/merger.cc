@@ -96,11 +96,13 @@ Merger::Merger(net::Switchboard& switchboard, const MergerOptions& options, Cons
     next_seq_ = options.bookmark->next_seq;
     last_tick_ = options.bookmark->last_tick;
     lineage_ = options.bookmark->lineage;
+    last_time_ = options.bookmark->time;
   }
 }
 
 std::optional<Bookmark> Merger::bookmark() const {
-  return next_seq_ ? std::optional(Bookmark{*next_seq_, last_tick_, lineage_}) : std::nullopt;
+  return next_seq_ ? std::optional(Bookmark{*next_seq_, last_tick_, lineage_, {}, last_time_})
+                   : std::nullopt;
 }
 
 std::string Merger::why_silent() const {
@@ -254,6 +256,7 @@ void Merger::on_publication(NodeId node, engine::Publication& publication, Diges
   } else if (!next_seq_) {
     present_ = {present_ ? present_->since : now, seq_after(publication)};
     last_tick_ = tick;
+    last_time_ = publication.tick.time;
     lineage_ = sources_.at(node).lineage;
   } else if (publication.first_seq > *next_seq_) {
     drop(node, fmt::format("it skipped from report {} to {}", *next_seq_, publication.first_seq));
@@ -292,7 +295,8 @@ void Merger::pass_on(NodeId node, engine::Publication& publication, Digest copy)
   last_time_ = publication.tick.time;
   lineage_ = sources_.at(node).lineage;
   if (!origin_) {
-    origin_ = {publication.first_seq, last_tick_ - 1, lineage_};
+    origin_ = {
+        publication.first_seq, last_tick_ - 1, lineage_, {}, last_time_ - engine::kTickLength};
   }
   const SteadyTime now = switchboard_.now();
   if (now - std::exchange(advanced_, now) > kAllStalledAfter) {

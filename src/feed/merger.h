@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "feed/bookmark.h"
 #include "feed/consumer.h"
 #include "feed/line_length.h"
 #include "net/shortlist.h"
@@ -17,13 +18,6 @@
 namespace wam::feed {
 
 using recording::NodeId;
-
-// How far a consumer has got, and in which history.
-struct Bookmark {
-  std::uint64_t next_seq = 0;
-  engine::TickNumber last_tick = 0;
-  recording::Lineage lineage;
-};
 
 // The cluster cannot go on from the last report: no publisher has the next, or history has been
 // restored or has begun again.

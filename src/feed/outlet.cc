@@ -4,32 +4,15 @@
 #include <list>
 #include <utility>
 
-#include "feed/feed_file.h"
-#include "feed/joining/gaps.h"
-#include "feed/joining/picture.h"
+#include "feed/file_recorder.h"
 #include "feed/line_server.h"
 #include "feed/verdict_log.h"
+#include "recording/history/time_text.h"
 
 namespace wam::feed {
 namespace {
 
 constexpr Duration kSaveEvery = 1s;
-
-FanOut fan_out_for(const OutletOptions& options, FanOut::Wants wants) {
-  FanOut outputs(net::steady_now, wants);
-  if (options.logs_verdict) {
-    outputs.add(std::make_unique<VerdictLog>());
-  }
-  return outputs;
-}
-
-std::unique_ptr<Consumer> live_writer(const OutletOptions& options, OutputFormat format,
-                                      Sink sink) {
-  WriterOptions writer = options.feed.writer;
-  writer.format = format;
-  writer.clock = net::wall_now;
-  return make_writer(writer, std::move(sink));
-}
 
 class Displays final : public Outlet {
  public:
@@ -60,7 +43,9 @@ class Displays final : public Outlet {
   [[nodiscard]] std::string name() const override { return "displays"; }
 
   void run(Signals& signals) override {
-    follow_the_present(*options_.supply(loop_, name(), outputs_), outputs_, name(), signals);
+    const std::unique_ptr<Supply> supply = options_.supply(loop_, name(), outputs_);
+    supply->start(std::nullopt);
+    follow_the_present(*supply, outputs_, name(), signals);
   }
 
  private:
@@ -76,16 +61,15 @@ class Displays final : public Outlet {
   FanOut outputs_;
 };
 
-class TickWatcher final : public Consumer {
+class GapWatcher final : public Consumer {
  public:
-  explicit TickWatcher(std::function<void(WallTime)> on_tick) : on_tick_(std::move(on_tick)) {}
+  explicit GapWatcher(std::function<void(Gap)> on_gap) : on_gap_(std::move(on_gap)) {}
 
-  void on_publication(const engine::Publication& publication) override {
-    on_tick_(publication.tick.time);
-  }
+  void on_publication(const engine::Publication& /*publication*/) override {}
+  void on_gap(Gap gap) override { on_gap_(gap); }
 
  private:
-  std::function<void(WallTime)> on_tick_;
+  std::function<void(Gap)> on_gap_;
 };
 
 class File final : public Outlet {
@@ -113,44 +97,10 @@ class File final : public Outlet {
   }
 
  private:
-  void begin(FeedFile& file, Supply& supply) {
-    gap_from_.reset();
-    const auto bookmark = file.bookmark();
-    if (!bookmark) {
-      supply.start(options_.feed.from_seq);
-    } else if (!supply.resume(*bookmark)) {
-      const auto ends_at = [&] { return joining::Picture::time_of(*file.bookmark()); };
-      file.accept_tail([&](ByteView tail) { gaps_.keep_tail(ends_at(), tail); });
-      if (!supply.resume(*file.bookmark())) {
-        gap_from_ = ends_at();
-      }
-    } else if (!options_.feed.writer.is_joined) {
-      spdlog::info("{} goes on from its bookmark, at report {}", name(), bookmark->next_seq);
-      if (file.may_repeat()) {
-        spdlog::warn(
-            "{} was taken away after the machine stopped, so the old file may also hold up to 1 s "
-            "of the reports from there on. With --rotate-every, only finished files need be taken.",
-            name());
-      }
-    }
-  }
-
-  // The gap is on the disk before the bookmark passes it.
-  void end_gap(FeedFile& file, WallTime time) {
-    if (const auto from = std::exchange(gap_from_, std::nullopt)) {
-      gaps_.add({*from, time});
-      spdlog::warn("{} goes on after a gap of {:.1f} s, which is fetched from both centres", name(),
-                   to_seconds(time - *from));
-      if (format_ == OutputFormat::kJson) {
-        file.add(fmt::format("{{\"gap_from_ns\":{},\"gap_to_ns\":{}}}\n", from->ns, time.ns));
-      }
-    }
-  }
-
-  void rotate_if_due(FeedFile& file) {
+  void rotate_if_due(FileRecorder& file) {
     const std::optional<Duration> every = options_.feed.rotate_every;
     const Duration now = net::wall_now() - WallTime{};
-    if (every && now / *every != rotated_ / *every &&
+    if (every && now / *every != *rotated_ / *every &&
         file.rotate(name() + "." + time_in_name(WallTime{} + now))) {
       rotated_ = now;
     }
@@ -158,66 +108,29 @@ class File final : public Outlet {
 
   // Until told to stop, or until the file is taken away.
   void record(Signals& signals) {
-    FeedFile file(path_);
-    if (reached_) {
-      file.begin(*reached_);
+    FileRecorder file(options_, path_, format_, reached_);
+    if (!rotated_) {  // One may have fallen due while no feed ran.
+      rotated_ = (file.bookmark() ? time_of(*file.bookmark()) : net::wall_now()) - WallTime{};
     }
-    FanOut outputs = fan_out_for(options_, FanOut::Wants::kEverything);
-    outputs.add(std::make_unique<TickWatcher>([&](WallTime time) { end_gap(file, time); }));
-    outputs.add(live_writer(options_, format_, [&](std::string_view block) { file.add(block); }));
-    net::Loop loop;
-    const std::unique_ptr<Supply> supply = options_.supply(loop, name(), outputs);
-    begin(file, *supply);
-    const auto write = [&] {
-      // So a number that no publisher has never becomes a bookmark.
-      if (const auto origin = supply->origin()) {
-        file.begin(*origin);
+    for (SteadyTime saved = net::steady_now(); goes_on(signals);) {
+      if (!file.step()) {
+        return;
       }
-      file.write(supply->bookmark());
       reached_ = file.bookmark();
-      signals.works = supply->origin().has_value();
-    };
-    try {
-      for (SteadyTime saved = net::steady_now(); goes_on(signals);) {
-        supply->step();
-        if (file.is_taken()) {
-          spdlog::warn(
-              "{} was moved, deleted or cut short, so a new one begins. If it was copied first, "
-              "the copy may lack its last reports.",
-              name());
-          file.save();
-          return;
-        }
-        write();
-        if (net::steady_now() - saved >= kSaveEvery) {
-          file.save();
-          rotate_if_due(file);
-          saved = net::steady_now();
-        }
+      signals.works = file.has_got_further();
+      if (net::steady_now() - saved >= kSaveEvery) {
+        file.save();
+        rotate_if_due(file);
+        saved = net::steady_now();
       }
-    } catch (const BrokenFeed&) {
-      if (!file.is_taken()) {
-        write();
-      }
-      file.save();
-      throw;
     }
-    supply->finish();
-    if (!file.is_taken()) {
-      write();
-    }
-    file.save();
-    if (const auto bookmark = file.bookmark(); bookmark && !options_.feed.writer.is_joined) {
-      spdlog::info("{} will go on from report {}", name(), bookmark->next_seq);
-    }
+    file.finish();
   }
 
   OutletOptions options_;
   std::filesystem::path path_;
   OutputFormat format_;
-  joining::GapFolder gaps_{path_};
-  std::optional<WallTime> gap_from_;
-  Duration rotated_ = net::wall_now() - WallTime{};
+  std::optional<Duration> rotated_;
   std::optional<Bookmark> reached_;  // In case the bookmark goes with the file.
 };
 
@@ -233,6 +146,8 @@ class StandardOutput final : public Outlet {
     FanOut outputs = fan_out_for(options_, FanOut::Wants::kEverything);
     outputs.add(live_writer(options_, options_.feed.writer.format,
                             [&](std::string_view text) { file.write(text); }));
+    outputs.add(
+        gap_watcher([&](Gap gap) { spdlog::warn("{} goes on after {}", name(), gap_text(gap)); }));
     net::Loop loop;
     const std::unique_ptr<Supply> supply = options_.supply(loop, name(), outputs);
     supply->start(options_.feed.from_seq);
@@ -257,6 +172,31 @@ class StandardOutput final : public Outlet {
 
 }  // namespace
 
+FanOut fan_out_for(const OutletOptions& options, FanOut::Wants wants) {
+  FanOut outputs(net::steady_now, wants);
+  if (options.logs_verdict) {
+    outputs.add(std::make_unique<VerdictLog>());
+  }
+  return outputs;
+}
+
+std::unique_ptr<Consumer> live_writer(const OutletOptions& options, OutputFormat format,
+                                      Sink sink) {
+  WriterOptions writer = options.feed.writer;
+  writer.format = format;
+  writer.clock = net::wall_now;
+  return make_writer(writer, std::move(sink));
+}
+
+std::unique_ptr<Consumer> gap_watcher(std::function<void(Gap)> on_gap) {
+  return std::make_unique<GapWatcher>(std::move(on_gap));
+}
+
+std::string gap_text(Gap gap) {
+  return fmt::format("a gap of {:.1f} s, from {} to {}", to_seconds(gap.to - gap.from),
+                     recording::time_text(gap.from), recording::time_text(gap.to));
+}
+
 bool goes_on(Outlet::Signals& signals) {
   signals.idle_rounds = 0;
   return !signals.stop;
@@ -264,7 +204,6 @@ bool goes_on(Outlet::Signals& signals) {
 
 void follow_the_present(Supply& supply, FanOut& outputs, const std::string& name,
                         Outlet::Signals& signals) {
-  supply.start(std::nullopt);
   const auto skip_to_present = [&](std::string_view why) {
     spdlog::warn("{}: {}. Displays go on from the present.", name, why);
     outputs.on_break();

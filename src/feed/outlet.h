@@ -36,15 +36,23 @@ struct OutletOptions {
   bool logs_verdict = false;
 };
 
+// Parts of an outlet.
+[[nodiscard]] FanOut fan_out_for(const OutletOptions& options, FanOut::Wants wants);
+[[nodiscard]] std::unique_ptr<Consumer> live_writer(const OutletOptions& options,
+                                                    OutputFormat format, Sink sink);
+[[nodiscard]] std::unique_ptr<Consumer> gap_watcher(std::function<void(Gap)> on_gap);
+[[nodiscard]] std::string gap_text(Gap gap);  // For the log.
+
 // Call it at each step of an outlet.
 [[nodiscard]] bool goes_on(Outlet::Signals& signals);
-// Until told to stop. It goes on from the present after a break, and from far behind.
+// Runs a supply that has started, until told to stop. It goes on from the present after a break,
+// and from far behind.
 void follow_the_present(Supply& supply, FanOut& outputs, const std::string& name,
                         Outlet::Signals& signals);
 
 // UDP and SBS. They get only what is current, and go on across a break in history. Throws Error.
 [[nodiscard]] std::unique_ptr<Outlet> make_displays(const OutletOptions& options);
-// These get every report, or fail.
+// These get every report, or name the gap, or fail.
 [[nodiscard]] std::unique_ptr<Outlet> make_file(const OutletOptions& options,
                                                 const std::filesystem::path& path,
                                                 OutputFormat format);

@@ -33,8 +33,18 @@ Subscription::Subscription(net::Loop& loop, const net::ClusterFile& cluster, Kno
 void Subscription::start(std::optional<std::uint64_t> from_seq) { connect({.from_seq = from_seq}); }
 
 bool Subscription::resume(const Bookmark& bookmark) {
-  connect({.bookmark = bookmark});
-  return true;
+  if (!is_in_a_picture(bookmark)) {
+    connect({.bookmark = bookmark});
+    return true;
+  }
+  start(std::nullopt);
+  in_picture_ = bookmark;
+  outputs_.set_gap_from(time_of(bookmark));
+  return false;
+}
+
+std::optional<Bookmark> Subscription::bookmark() const {
+  return in_picture_ && !origin() ? in_picture_ : merger_->bookmark();
 }
 
 void Subscription::rewind(const Bookmark& present, engine::TickNumber tick) {
@@ -42,6 +52,8 @@ void Subscription::rewind(const Bookmark& present, engine::TickNumber tick) {
 }
 
 void Subscription::connect(MergerOptions options) {
+  in_picture_.reset();
+  outputs_.set_gap_from(std::nullopt);
   options.members = members_ = known_.get();
   options.waits = outputs_.wants() == FanOut::Wants::kEverything;
   options.seed = std::random_device{}();

@@ -38,7 +38,7 @@ class Subscription final : public Supply {
   // In place of those: from an earlier tick of that history, or a later one if no publisher has it.
   void rewind(const Bookmark& present, engine::TickNumber tick);
   void step() override;
-  [[nodiscard]] std::optional<Bookmark> bookmark() const override { return merger_->bookmark(); }
+  [[nodiscard]] std::optional<Bookmark> bookmark() const override;
   [[nodiscard]] std::optional<Bookmark> origin() const override { return merger_->origin(); }
   void finish() override;
 
@@ -55,6 +55,7 @@ class Subscription final : public Supply {
   std::optional<net::Credentials> credentials_;
   std::optional<net::TlsSwitchboard> switchboard_;
   std::optional<Merger> merger_;
+  std::optional<Bookmark> in_picture_;  // What it resumed from, if that was no cluster's.
   SteadyTime asked_the_time_;
   std::optional<SteadyTime> explained_;  // In the present silence.
 };

@@ -20,7 +20,7 @@ class Supply {
 
   // Call one of them first, and again after an exception.
   virtual void start(std::optional<std::uint64_t> from_seq) = 0;
-  // False if what follows `bookmark` is gone for good, so that it starts later.
+  // False if what follows `bookmark` is gone for good, so that it starts later, after a gap.
   [[nodiscard]] virtual bool resume(const Bookmark& bookmark) = 0;
 
   // Runs the loop for a moment. Throws BrokenFeed, and whatever an output throws.

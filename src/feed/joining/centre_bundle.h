@@ -1,4 +1,4 @@
-// How a joined feed reaches one centre. A reload can put another centre in its place. Thread-safe.
+// How a feed reaches one centre. A reload can put another centre in its place. Thread-safe.
 #pragma once
 
 #include <memory>
@@ -12,11 +12,7 @@ namespace wam::feed::joining {
 class CentreBundle {
  public:
   struct Contents {
-    // Throws Error if the keys cannot be used.
-    explicit Contents(net::ClusterFile cluster)
-        : file(std::move(cluster)),
-          key(fmt::format("{} {}", serial::lasting_digest(file.settings),
-                          file.credentials(net::Role::kConsumer).holder().serial)) {}
+    explicit Contents(net::ClusterFile cluster) : file(std::move(cluster)), key(key_of(file)) {}
 
     const net::ClusterFile file;
     const std::string key;
@@ -31,8 +27,9 @@ class CentreBundle {
     return contents_;
   }
 
-  // Whether it differs. Throws Error.
+  // Whether it differs. Throws Error if its keys cannot be used.
   [[nodiscard]] bool set(const net::ClusterFile& file) {
+    static_cast<void>(file.credentials(net::Role::kConsumer));
     auto fresh = std::make_shared<Contents>(file);
     const std::scoped_lock held(mutex_);
     if (fresh->key == contents_->key) {
@@ -43,6 +40,14 @@ class CentreBundle {
   }
 
  private:
+  // Empty if the keys cannot be used. Each try to connect reads them again, and says why not.
+  static std::string key_of(const net::ClusterFile& file) try {
+    return fmt::format("{} {}", serial::lasting_digest(file.settings),
+                       file.credentials(net::Role::kConsumer).holder().serial);
+  } catch (const Error&) {
+    return {};
+  }
+
   mutable std::mutex mutex_;
   std::shared_ptr<Contents> contents_;
 };

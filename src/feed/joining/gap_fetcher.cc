@@ -160,9 +160,16 @@ class GapFetcher final : public Outlet {
 
 }  // namespace
 
-std::unique_ptr<Outlet> make_gap_fetcher(const std::filesystem::path& file, WriterOptions writer,
-                                         CentreIndex centre, const CentreBundle& bundle) {
-  return std::make_unique<GapFetcher>(file, std::move(writer), centre, bundle);
+std::vector<std::unique_ptr<Outlet>> make_gap_fetchers(const LiveFeedOptions& options,
+                                                       CentreIndex centre,
+                                                       const CentreBundle& bundle) {
+  std::vector<std::unique_ptr<Outlet>> fetchers;
+  for (const auto& [path, format] : options.files()) {
+    WriterOptions writer = options.writer;
+    writer.format = format;
+    fetchers.push_back(std::make_unique<GapFetcher>(path, writer, centre, bundle));
+  }
+  return fetchers;
 }
 
 }  // namespace wam::feed::joining

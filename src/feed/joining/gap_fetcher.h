@@ -7,9 +7,9 @@
 
 namespace wam::feed::joining {
 
-// It is run as an outlet is. `bundle` must outlive it.
-[[nodiscard]] std::unique_ptr<Outlet> make_gap_fetcher(const std::filesystem::path& file,
-                                                       WriterOptions writer, CentreIndex centre,
-                                                       const CentreBundle& bundle);
+// One for each file. They are run as outlets are. `bundle` must outlive them.
+[[nodiscard]] std::vector<std::unique_ptr<Outlet>> make_gap_fetchers(const LiveFeedOptions& options,
+                                                                     CentreIndex centre,
+                                                                     const CentreBundle& bundle);
 
 }  // namespace wam::feed::joining

@@ -1,22 +1,16 @@
-// The times that a file of the joined picture lacks. What was shown then depended on the instant at
-// which each tick came, so no cluster can send it again. But it is among what the centres
-// published, and all of that is fetched into the folder FILE.gaps, whose names say what is still to
-// do.
+// The times that a file lacks, and that no cluster can send again as they were: the joined picture
+// depends on the instant at which each tick came. But it is among what the centres published, and
+// all of that is fetched into the folder FILE.gaps, whose names say what is still to do.
 #pragma once
 
 #include <filesystem>
 #include <functional>
 #include <optional>
 
+#include "feed/consumer.h"
 #include "feed/joining/centre.h"
 
 namespace wam::feed::joining {
-
-// Between two ticks of the picture.
-struct Gap {
-  WallTime from;
-  WallTime to;
-};
 
 // All throw Error.
 class GapFolder {
@@ -27,6 +21,8 @@ class GapFolder {
   };
 
   explicit GapFolder(const std::filesystem::path& file) : folder_(file.string() + ".gaps") {}
+
+  [[nodiscard]] const std::filesystem::path& path() const { return folder_; }
 
   // Both last through a loss of power.
   void add(Gap gap) const;

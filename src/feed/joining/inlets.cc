@@ -13,26 +13,36 @@ constexpr Duration kSaveEvery = 2s;
 class Hearing final : public Outlet {
  public:
   Hearing(Picture& picture, CentreIndex centre, const CentreBundle& bundle)
-      : picture_(picture), centre_(centre), bundle_(bundle) {}
+      : centre_(centre), bundle_(bundle) {
+    feed_.add(picture.input(centre, feed_));
+    feed_.add(std::make_unique<VerdictLog>(name() + ": "));
+  }
 
   [[nodiscard]] std::string name() const override { return fmt::format("centre {}", centre_ + 1); }
   [[nodiscard]] bool can_resume() const override { return true; }
 
   void run(Signals& signals) override {
-    FanOut feed(net::steady_now, FanOut::Wants::kOnlyCurrent);
-    feed.add(picture_.input(centre_, feed));
-    feed.add(std::make_unique<VerdictLog>(name() + ": "));
     net::Loop loop;
     const auto centre = bundle_.get();
-    Subscription subscription(loop, centre->file, centre->members, name(), feed);
+    Subscription subscription(loop, centre->file, centre->members, name(), feed_);
+    if (reached_ && cluster_ == centre->file.settings.cluster) {
+      subscription.resume(*reached_);
+    } else {
+      subscription.start(std::nullopt);
+    }
     signals.works = true;
-    follow_the_present(subscription, feed, name(), signals);
+    follow_the_present(subscription, feed_, name(), signals);
+    cluster_ = centre->file.settings.cluster;
+    reached_ = subscription.bookmark();
   }
 
  private:
-  Picture& picture_;
   CentreIndex centre_;
   const CentreBundle& bundle_;
+  FanOut feed_{net::steady_now, FanOut::Wants::kToKeepUp};
+  // Of the run before a reload.
+  std::uint64_t cluster_ = 0;
+  std::optional<Bookmark> reached_;
 };
 
 class Saving final : public Outlet {
@@ -78,13 +88,8 @@ MakeSupply Inlets::supply() {
 }
 
 std::vector<std::unique_ptr<Outlet>> Inlets::tasks(CentreIndex centre) {
-  std::vector<std::unique_ptr<Outlet>> tasks;
+  auto tasks = make_gap_fetchers(options_, centre, bundles_[centre]);
   tasks.push_back(std::make_unique<Hearing>(picture_, centre, bundles_[centre]));
-  for (const auto& [path, format] : options_.files()) {
-    WriterOptions writer = options_.writer;
-    writer.format = format;
-    tasks.push_back(make_gap_fetcher(path, writer, centre, bundles_[centre]));
-  }
   return tasks;
 }
 

@@ -39,6 +39,10 @@ std::array<engine::TrackState, 2> states_of(const Track& track, Duration second_
   return states;
 }
 
+std::optional<Joined::Lead> lead_if(bool is_preferred, Joined::Lead lead) {
+  return is_preferred ? std::optional(lead) : std::nullopt;
+}
+
 }  // namespace
 
 // A feed before this one may have shown any earlier reply, by either centre's time.
@@ -370,6 +374,7 @@ void Joiner::join(CentreIndex centre, const engine::Publication& publication, St
         std::max(publication.tick.shedding, engine::Shedding::kSurplus);
   }
   joined.made = made_;
+  joined.lead = lead_if(is_preferred, {centre, publication.tick.number, made});
   sink_(std::move(joined));
 }
 

@@ -19,10 +19,17 @@ namespace wam::feed::joining {
 
 // What one tick of one centre adds to the picture.
 struct Joined {
+  struct Lead {
+    CentreIndex centre = 0;
+    engine::TickNumber tick = 0;  // That centre's own.
+    SteadyTime made;
+  };
+
   std::shared_ptr<const cluster::Welcome> welcome;  // The same object until it changes.
   engine::Publication publication;                  // Its `seq` are the centre's.
   Origins origins;
-  SteadyTime made;  // When the picture's time was that of the tick.
+  SteadyTime made;           // When the picture's time was that of the tick.
+  std::optional<Lead> lead;  // Unless it only fills in.
 };
 
 class Joiner {

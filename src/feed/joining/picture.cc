@@ -27,8 +27,16 @@ class Picture::Input final : public Consumer {
 
   void on_publication(const engine::Publication& publication) override {
     const std::scoped_lock held(picture_.mutex_);
-    picture_.joiner_.on_publication(centre_, publication, feed_.when(publication.tick.time));
-    picture_.joiner_.review(net::steady_now());
+    const SteadyTime made = feed_.when(publication.tick.time);
+    // The picture has long gone on without these reports, but the end of a track is always news.
+    const bool is_overtaken = made + FanOut::kCurrentFor < picture_.coverage_.reached();
+    picture_.coverage_.on_publication(centre_, publication, made);
+    picture_.joiner_.on_publication(
+        centre_,
+        is_overtaken ? engine::Publication{.tick = publication.tick, .ended = publication.ended}
+                     : publication,
+        made);
+    picture_.joiner_.review(picture_.clock_());
   }
 
  private:
@@ -58,16 +66,8 @@ class Picture::Tap final : public Supply {
   }
 
   void step() override {
-    for (const auto& joined : take()) {
-      if (std::exchange(welcome_, joined->welcome) != joined->welcome) {
-        outputs_.on_welcome(*welcome_);
-      }
-      outputs_.on_time(joined->publication.tick.time + (net::steady_now() - joined->made), {}, {});
-      outputs_.on_origins(joined->origins);
-      outputs_.on_publication(joined->publication);
-      origin_ = origin_.value_or(reached_.value_or(before(next_, *joined)));
-      reached_ = before(++next_, *joined);
-      has_gap_ = false;
+    for (const auto& entry : take()) {
+      pass_on(*entry);
     }
     loop_.run_ready();
     outputs_.watch_for_silence(net::wall_now());
@@ -84,11 +84,26 @@ class Picture::Tap final : public Supply {
   }
 
  private:
-  [[nodiscard]] Bookmark before(engine::TickNumber tick, const Joined& nearest) const {
-    return {tick, tick - 1, {{.id = picture_.run_, .after = nearest.publication.tick.time}}};
+  void pass_on(const Entry& entry) {
+    const WallTime time = entry.publication.tick.time;
+    if (std::exchange(welcome_, entry.welcome) != entry.welcome) {
+      outputs_.on_welcome(*welcome_);
+    }
+    const Bookmark before = reached_.value_or(bookmark_in_picture(picture_.run_, next_ - 1, time));
+    WallTime whole_through = entry.step ? entry.step->whole_through : time_of(before);
+    if (reached_ && (has_gap_ || (entry.step && entry.step->follows_a_hole))) {
+      outputs_.on_gap({time_of(before), time});
+      whole_through = time;
+    }
+    outputs_.on_time(time + (picture_.clock_() - entry.made), {}, {});
+    outputs_.on_origins(entry.origins);
+    outputs_.on_publication(entry.publication);
+    origin_ = origin_.value_or(before);
+    reached_ = bookmark_in_picture(picture_.run_, next_++, whole_through);
+    has_gap_ = false;
   }
 
-  std::vector<std::shared_ptr<const Joined>> take() {
+  std::vector<std::shared_ptr<const Entry>> take() {
     std::unique_lock held(picture_.mutex_);
     const auto& ticks = picture_.ticks_;
     picture_.grown_.wait_for(held, kStep, [&] { return next_ < picture_.first_unready(); });
@@ -114,11 +129,11 @@ class Picture::Tap final : public Supply {
   engine::TickNumber next_ = 1;
 };
 
-Picture::Picture(TrackMemory memory, Duration patience)
+Picture::Picture(TrackMemory memory, Duration patience, std::function<SteadyTime()> clock)
     : run_(random_id()),
       patience_(patience),
-      joiner_([this](Joined joined) { add(std::move(joined)); }, net::steady_now(),
-              std::move(memory)) {}
+      clock_(std::move(clock)),
+      joiner_([this](Joined joined) { add(std::move(joined)); }, clock_(), std::move(memory)) {}
 
 std::unique_ptr<Consumer> Picture::input(CentreIndex centre, const FanOut& feed) {
   return std::make_unique<Input>(*this, centre, feed);
@@ -128,13 +143,9 @@ std::unique_ptr<Supply> Picture::supply(net::Loop& loop, FanOut& outputs) {
   return std::make_unique<Tap>(*this, loop, outputs);
 }
 
-WallTime Picture::time_of(const Bookmark& bookmark) {
-  return bookmark.lineage.empty() ? WallTime{} : bookmark.lineage.back().after;
-}
-
 void Picture::review() {
   const std::scoped_lock held(mutex_);
-  joiner_.review(net::steady_now());
+  joiner_.review(clock_());
 }
 
 TrackMemory Picture::to_save() {
@@ -173,7 +184,7 @@ void Picture::on_news_written() {
 
 engine::TickNumber Picture::first_unready() const {
   for (const std::optional<Hold>& hold : {for_taken_news_, for_news_}) {
-    if (hold && net::steady_now() < hold->until) {
+    if (hold && clock_() < hold->until) {
       return hold->from;
     }
   }
@@ -190,9 +201,10 @@ void Picture::add(Joined joined) {
     ticks_.pop_front();
   }
   if (!for_news_ && joiner_.has_news()) {
-    for_news_ = {first_tick_ + ticks_.size(), net::steady_now() + patience_};
+    for_news_ = {first_tick_ + ticks_.size(), clock_() + patience_};
   }
-  ticks_.push_back(std::make_shared<const Joined>(std::move(joined)));
+  const auto step = coverage_.add(joined);
+  ticks_.push_back(std::make_shared<const Entry>(Entry{std::move(joined), step}));
   grown_.notify_all();
 }
 

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "feed/joining/coverage.h"
 #include "feed/joining/joiner.h"
 #include "feed/supply.h"
 
@@ -20,14 +21,12 @@ class Picture {
 
   // A tick with a new track waits until that has been written, or for `patience`. So a disk that
   // stalls costs the outputs only that, and not at each tick.
-  explicit Picture(TrackMemory memory, Duration patience = 30ms);
+  explicit Picture(TrackMemory memory, Duration patience = 30ms,
+                   std::function<SteadyTime()> clock = net::steady_now);
 
   // These must not outlive the picture. `feed` is that of the centre, which the result is added to.
   [[nodiscard]] std::unique_ptr<Consumer> input(CentreIndex centre, const FanOut& feed);
   [[nodiscard]] std::unique_ptr<Supply> supply(net::Loop& loop, FanOut& outputs);
-
-  // Of the last tick before a bookmark of any picture's.
-  [[nodiscard]] static WallTime time_of(const Bookmark& bookmark);
 
   // Call it several times a second.
   void review();
@@ -42,6 +41,10 @@ class Picture {
   class Input;
   class Tap;
 
+  struct Entry : Joined {
+    std::optional<Coverage::Step> step;
+  };
+
   struct Hold {
     engine::TickNumber from = 0;
     SteadyTime until;
@@ -53,12 +56,14 @@ class Picture {
 
   const std::uint64_t run_;  // Random. A bookmark is good only in the process that made it.
   const Duration patience_;
+  const std::function<SteadyTime()> clock_;
   mutable std::mutex mutex_;
   std::condition_variable grown_;
   std::optional<Hold> for_news_;
   std::optional<Hold> for_taken_news_;
   Joiner joiner_;
-  std::deque<std::shared_ptr<const Joined>> ticks_;
+  Coverage coverage_;
+  std::deque<std::shared_ptr<const Entry>> ticks_;
   engine::TickNumber first_tick_ = 1;
 };
 

@@ -1,0 +1,27 @@
+// How far a consumer has got, and in which history or joined picture.
+#pragma once
+
+#include <cstdint>
+
+#include "engine/tick.h"
+#include "recording/settings.h"
+
+namespace wam::feed {
+
+struct Bookmark {
+  std::uint64_t next_seq = 0;
+  engine::TickNumber last_tick = 0;
+  recording::Lineage lineage;
+  serial::Edition<4> edition_4;
+  WallTime time;  // Of the last tick. Use time_of(), since older bookmarks lack it.
+};
+
+// Each run of a joined feed has a picture of its own, and counts its ticks afresh.
+[[nodiscard]] Bookmark bookmark_in_picture(std::uint64_t run, engine::TickNumber last_tick,
+                                           WallTime time);
+[[nodiscard]] bool is_in_a_picture(const Bookmark& bookmark);
+
+// For an older bookmark of a cluster, it is the earliest that the last tick can have been.
+[[nodiscard]] WallTime time_of(const Bookmark& bookmark);
+
+}  // namespace wam::feed
