@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "base/error.h"
@@ -26,6 +27,7 @@ constexpr std::size_t kTicksCompared = 2400;  // A minute.
 // For TCP, TLS and a subscription.
 constexpr Duration kLongestDial = 3 * LineLength::kLongestRoundTrip;
 constexpr Duration kPollEvery = 100ms;
+constexpr std::uint64_t kPastEverySeq = std::numeric_limits<std::int64_t>::max();
 
 std::size_t count_voters(const std::vector<recording::Member>& members) {
   return static_cast<std::size_t>(std::ranges::count(members, true, &recording::Member::voter));
@@ -158,6 +160,10 @@ void Merger::on_open(net::Line line) {
   if (next_seq_ && last_tick_ > 0) {
     subscribe.from_tick = last_tick_ + 1;
   }
+  if (auto refusal = leapt_.extract(line.node)) {
+    sources_[line.node].leapt = std::move(refusal.mapped());
+    subscribe.from_seq = kPastEverySeq;
+  }
   std::uint8_t& version = sources_[line.node].version;
   version -= maybe_older_.erase(line.node);
   switchboard_.send(line, pack(cluster::kSubscribeFormat.at(version), subscribe));
@@ -258,6 +264,12 @@ void Merger::on_publication(NodeId node, engine::Publication& publication, Diges
     last_tick_ = tick;
     last_time_ = publication.tick.time;
     lineage_ = sources_.at(node).lineage;
+  } else if (const auto refusal = std::exchange(sources_.at(node).leapt, std::nullopt)) {
+    if (tick == last_tick_ + 1 && publication.first_seq >= *next_seq_) {
+      pass_on(node, publication, copy);
+    } else {
+      note_lack(node, *refusal);
+    }
   } else if (publication.first_seq > *next_seq_) {
     drop(node, fmt::format("it skipped from report {} to {}", *next_seq_, publication.first_seq));
   } else if (last_tick_ > 0 && tick > last_tick_ + 1 && !gives_up_on_gap(node)) {
@@ -285,6 +297,14 @@ bool Merger::gives_up_on_gap(NodeId node) {
 
 void Merger::pass_on(NodeId node, engine::Publication& publication, Digest copy) {
   if (std::exchange(rewinds_, false)) {
+    next_seq_ = publication.first_seq;
+  } else if (publication.first_seq > *next_seq_) {
+    switchboard_.warn(
+        fmt::format("seq leaps from {} to {}, and the feed goes on with the next tick", *next_seq_,
+                    publication.first_seq));
+    origin_ = origin_ ? origin_ : bookmark();
+    // Others may have had reports in between, which history has lost.
+    consumer_.on_gap({time_of(*bookmark()), publication.tick.time});
     next_seq_ = publication.first_seq;
   }
   const std::uint64_t end_seq = seq_after(publication);
@@ -394,9 +414,25 @@ void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable
     ask_again(node);
     return;
   }
+  if (unavailable.no_such_report && next_seq_ && last_tick_ > 0 && !break_at(node) &&
+      !source.leapt) {
+    leapt_[node] = unavailable;
+    ask_again(node);
+    return;
+  }
+  note_lack(node, unavailable);
+}
+
+void Merger::note_lack(NodeId node, const cluster::Unavailable& unavailable) {
+  const Source& source = sources_.at(node);
   if (unavailable.past_reports_missing && next_seq_ && !break_at(node)) {
     lacking_[node] = unavailable.reason;
     refused_from_[node] = source.asked_from;
+    // A live publisher's refusal counts as one more condition.
+    if (wait_ && source.condition && source.condition->live &&
+        switchboard_.now() - wait_->to < kLongestWait) {
+      wait_->to = switchboard_.now();
+    }
     if (lacking_.size() >= publishers_ || (unavailable.no_such_report && has_waited())) {
       throw BrokenFeed(
           "no publisher has report {}: {}. It has expired, is of another history, or was skipped "

@@ -1,5 +1,6 @@
 // The consumer's side of docs/feed-protocol.md: listens to two publishers and yields each report
-// once, in order, with no gap. It does no I/O of its own. Not thread-safe.
+// once, in order, with no gap but where `seq` leaps after a tick that it had. It does no I/O of its
+// own. Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -74,6 +75,8 @@ class Merger final : public net::Caller {
     std::uint8_t version = cluster::kFeedFormat.version;
     // By the tick from which each holds. The last is of the present.
     std::map<engine::TickNumber, cluster::Welcome> welcomes;
+    // Its refusal, after which it was asked for the next tick. Kept until it sends a new one.
+    std::optional<cluster::Unavailable> leapt;
   };
 
   // The newest tick seen while looking for the present.
@@ -105,6 +108,7 @@ class Merger final : public net::Caller {
   [[nodiscard]] bool has_waited() const;
   void on_condition(NodeId node, const cluster::ClusterCondition& condition);
   void on_unavailable(NodeId node, const cluster::Unavailable& unavailable);
+  void note_lack(NodeId node, const cluster::Unavailable& unavailable);
   void drop(NodeId node, const std::string& reason);
   void ask_again(NodeId node);
   void start_at_present_if_known();
@@ -125,6 +129,9 @@ class Merger final : public net::Caller {
   std::size_t publishers_ = 0;
   std::optional<recording::Position> described_since_;  // Of the consumer's last welcome.
   std::set<NodeId> maybe_older_;  // Hung up on our version, so the next line tries the one before.
+  // Said that there is no such report as the next, and why, so the next line asks for the next
+  // tick.
+  std::map<NodeId, cluster::Unavailable> leapt_;
 
   std::optional<Present> present_;
   std::optional<std::uint64_t> next_seq_;

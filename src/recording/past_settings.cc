@@ -6,27 +6,30 @@
 
 namespace wam::recording {
 
-std::vector<Settings> settings_between(const Recording& recording, engine::TickNumber first,
-                                       engine::TickNumber last) {
+void each_settings_between(const Recording& recording, engine::TickNumber first,
+                           engine::TickNumber last, const std::function<bool(Settings)>& visit) {
   constexpr engine::TickNumber kTicksPerRead = 1024;
-  std::vector<Settings> found;
   for (; first <= last; first += kTicksPerRead) {
     std::string failure;  // What could be read will do.
     for (Cut& cut :
          recording.read_cuts(first, std::min(last, first + kTicksPerRead - 1), &failure)) {
-      if (cut.settings) {
-        found.push_back(std::move(*cut.settings));
+      if (cut.settings && !visit(std::move(*cut.settings))) {
+        return;
       }
     }
   }
-  return found;
 }
 
 std::optional<Settings> settings_at(const Recording& recording, engine::TickNumber tick) {
   const engine::TickNumber start =
       std::max(recording.replayable_span_start_by(tick), recording.first_tick());
-  if (auto changes = settings_between(recording, start, tick); !changes.empty()) {
-    return std::move(changes.back());
+  std::optional<Settings> newest;
+  each_settings_between(recording, start, tick, [&](Settings settings) {
+    newest = std::move(settings);
+    return true;
+  });
+  if (newest) {
+    return newest;
   }
   auto checkpoint = recording.checkpoint_between(
       start, start > tick ? std::numeric_limits<engine::TickNumber>::max() : tick);

@@ -1,6 +1,7 @@
 """A feed's files while its centres and keys change, and the files that it must not write."""
 
 import json
+import shutil
 import signal
 import subprocess
 import time
@@ -80,6 +81,27 @@ class FeedFiles(OnCluster):
         numbers = [json.loads(line).get("seq") for line in self.lines(shown)]
         self.assertNotIn(None, numbers, "it has a gap")
         self.assertEqual(wam("feed", "--cluster", self.bundle / "cluster.toml").returncode, 2)
+
+    def test_every_output_follows_a_leap_that_its_last_tick_survived(self) -> None:
+        out = self.folder / "out.jsonl"
+        self.start(WAM, "play", self.flight, *self.to_cluster)
+        feed = self.start(WAM, "feed", *self.to_cluster, "--asterix-file", self.file,
+                          "--from-seq", 1, out=out)
+        self.await_more_reports()
+        self.cluster.stop()
+        data = self.cluster.file.parent
+        shutil.copytree(data.rename(self.folder / "copy"), data)
+        data.with_suffix(".log").unlink()
+        self.cluster.up(self.flight, BASE_PORT)
+        eventually(lambda: list(self.folder.glob("feed.ast.gaps/*.centre-1.incomplete")), 60)
+        self.await_more_reports()
+        stop(feed)
+        self.assertEqual(feed.returncode, 0)
+        self.cluster.stop()
+        numbers = [json.loads(line)["seq"] for line in self.lines(out)]
+        stored = wam("replay", "--published", *self.cluster.folders.values()).stdout.splitlines()
+        self.assertEqual(numbers, [json.loads(line)["seq"] for line in stored[:len(numbers)]])
+        self.assertGreater(numbers[-1], 10**15)
 
     def test_a_file_is_finished_if_that_fell_due_while_no_feed_ran(self) -> None:
         self.start(WAM, "play", self.flight, *self.to_cluster)

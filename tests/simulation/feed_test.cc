@@ -1,6 +1,7 @@
 // A consumer goes on exactly where it was, or is told why it cannot.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <list>
 
 #include "scene.h"
 
@@ -24,10 +25,16 @@ class Listener final : private feed::Consumer, private net::Caller {
   std::vector<engine::TickNumber> ticks;
   std::vector<std::uint32_t> revisions;  // Of the network, as it was described for each tick.
   std::string error;
+  int gaps = 0;
+  std::size_t most_past_welcomes_in_a_row = 0;  // On one line.
 
  private:
   void on_open(net::Line line) override { merger->on_open(line); }
   void on_message(net::Line line, ByteView message) override {
+    const auto told = unpack<cluster::FeedMessage>(cluster::kFeedFormat, message).value();
+    std::size_t& row = past_welcomes_[line.node];
+    row = std::holds_alternative<cluster::PastWelcome>(told) ? row + 1 : 0;
+    most_past_welcomes_in_a_row = std::max(most_past_welcomes_in_a_row, row);
     try {
       merger->on_message(line, message);
     } catch (const feed::BrokenFeed& broken) {
@@ -43,11 +50,13 @@ class Listener final : private feed::Consumer, private net::Caller {
     ticks.push_back(publication.tick.number);
     revisions.push_back(revision_);
   }
+  void on_gap(feed::Gap /*gap*/) override { ++gaps; }
   void on_welcome(const cluster::Welcome& welcome) override {
     revision_ = welcome.network.revision;
   }
 
   std::uint32_t revision_ = 0;
+  std::map<recording::NodeId, std::size_t> past_welcomes_;
 };
 
 TEST(Feed, BringsEveryTickFromDiskAndAcrossBrokenLines) {
@@ -96,6 +105,8 @@ TEST(Feed, AFeedThatCatchesUpAcrossAnEditHasEachTicksOwnDescription) {
   world.timeline.run_for(20s);
   for (const Listener* listener : {&live, &recent, &stored, &resumed}) {
     expect_own(*listener);
+    // Each may be 1 MB, and a node hangs up on a consumer for which too much waits.
+    EXPECT_LE(listener->most_past_welcomes_in_a_row, 1U);
   }
 }
 
@@ -108,7 +119,23 @@ TEST(Feed, ASeqInTheFutureIsAnErrorThoughAVoterIsDown) {
   EXPECT_THAT(listener.error, HasSubstr("the next report will be"));
 }
 
-TEST(Feed, ALeapIsToldAtOnceThoughAVoterIsDown) {
+TEST(Feed, ASeqInTheFutureIsAnErrorWheneverInTheSecondItIsAskedFor) {
+  Scene scene(1, 3);
+  scene.world.timeline.run_for(5s);
+  scene.machine(3).kill();
+  scene.world.timeline.run_for(3s);
+  std::list<Listener> listeners;
+  for (int tenth = 0; tenth < 10; ++tenth) {
+    listeners.emplace_back(scene.world, feed::MergerOptions{.from_seq = 1'000'000});
+    scene.world.timeline.run_for(100ms);
+  }
+  scene.world.timeline.run_for(2500ms);
+  for (const Listener& listener : listeners) {
+    EXPECT_THAT(listener.error, HasSubstr("the next report will be"));
+  }
+}
+
+TEST(Feed, ALeapIsFollowedOrToldAtOnceThoughAVoterIsDown) {
   Scene scene(1, 3);
   World& world = scene.world;
   world.witness.seq_may_leap = true;
@@ -128,7 +155,14 @@ TEST(Feed, ALeapIsToldAtOnceThoughAVoterIsDown) {
   ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.next_seq() > 1'000'000; }, 30s));
   const Listener bare(world, {.from_seq = bookmark.next_seq + 1});
   world.timeline.run_for(2s);
-  EXPECT_THAT(before.error, HasSubstr("seq leaps over it"));
+  const auto expect_followed = [&](const Listener& listener) {
+    EXPECT_EQ(listener.error, "");
+    EXPECT_EQ(listener.gaps, 1);
+    ASSERT_GT(listener.merger->next_seq(), 1'000'000U);
+    EXPECT_LE(listener.ticks.front(), bookmark.last_tick + 1);
+    EXPECT_EQ(listener.ticks.back() - listener.ticks.front() + 1, listener.ticks.size());
+  };
+  expect_followed(before);
   EXPECT_THAT(bare.error, HasSubstr("no publisher has report"));
   EXPECT_TRUE(bare.ticks.empty());
   scene.machine(3).kill();
@@ -138,7 +172,8 @@ TEST(Feed, ALeapIsToldAtOnceThoughAVoterIsDown) {
     const Listener display(world, {.bookmark = bookmark, .waits = false});
     world.timeline.run_for(4s);
     for (const Listener* listener : {&file, &display}) {
-      EXPECT_THAT(listener->error, HasSubstr("seq leaps over it")) << leap_is;
+      SCOPED_TRACE(leap_is);
+      expect_followed(*listener);
     }
     world.timeline.run_for(10s);
   }

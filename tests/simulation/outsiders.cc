@@ -134,12 +134,23 @@ void Consumer::start(std::optional<std::uint64_t> from_seq) {
       static_cast<feed::Consumer&>(*this));
 }
 
-// The feed client ends with an error at a leap in `seq`, and its user starts it again.
+bool Consumer::allows_one_more_break() {
+  return world_.witness.seq_may_leap || ++breaks_ <= world_.witness.may_leap_at.size();
+}
+
+void Consumer::on_gap(feed::Gap /*gap*/) {
+  if (!allows_one_more_break()) {
+    throw Violation("seq leaps, so no publisher has report {}", next_seq());
+  }
+  rules_.allow_gap();
+}
+
+// The feed client ends with an error where its next tick is lost, and its user starts it again.
 void Consumer::on_message(net::Line line, ByteView message) {
   try {
     merger_->on_message(line, message);
   } catch (const Error& error) {
-    if (!world_.witness.seq_may_leap && ++breaks_ > world_.witness.may_leap_at.size()) {
+    if (!allows_one_more_break()) {
       throw;
     }
     client_.warn(error.what());

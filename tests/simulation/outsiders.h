@@ -64,6 +64,8 @@ class Consumer final : private feed::Consumer, private net::Caller {
   }
   SteadyTime poll() override { return merger_->poll(); }
   void on_publication(const engine::Publication& publication) override;
+  void on_gap(feed::Gap gap) override;
+  [[nodiscard]] bool allows_one_more_break();
 
   World& world_;
   Client client_;

@@ -18,6 +18,7 @@ constexpr Duration kCaughtUpAfter = 2s;
 constexpr std::size_t kRecentTicks = 400;
 constexpr std::size_t kTicksPerRead = 80;
 constexpr TickNumber kTicksDescribedAtOnce = 2400;
+constexpr std::size_t kMostWelcomeBytes = 16 << 20;  // That wait for one consumer.
 constexpr std::uint8_t kFirstVersionWithPastWelcomes = 4;
 constexpr std::size_t kMostUnsentBytes = 1 << 20;  // A consumer this far behind waits on the disk.
 
@@ -239,6 +240,14 @@ void FeedServer::serve(ClientId client, Subscriber& subscriber) {
 
 // Whether the subscriber has the tick's own welcome. If not, it is served again once it has.
 bool FeedServer::describe(ClientId client, Subscriber& subscriber, TickNumber tick) {
+  SharedBytes due;
+  for (Messages& past = subscriber.past_welcomes; !past.empty() && past.front().first <= tick;
+       past.pop_front()) {
+    due = past.front().second;
+  }
+  if (due) {
+    send(client, subscriber, due);
+  }
   const TickNumber present_from = mesh_.settings().since.tick;
   if (tick >= present_from || subscriber.version < kFirstVersionWithPastWelcomes) {
     // New settings are known, and told, a few ticks before they are published.
@@ -251,26 +260,49 @@ bool FeedServer::describe(ClientId client, Subscriber& subscriber, TickNumber ti
   const TickNumber last = std::min(tick + kTicksDescribedAtOnce, present_from - 1);
   jobs_.try_to_read(
       Queue::kReads,
-      [tick, last, known = subscriber.described_through](const recording::Recording& recording) {
-        auto found = recording::settings_between(recording, (known > 0 ? known : tick) + 1, last);
-        if (auto first = known > 0 ? std::nullopt : recording::settings_at(recording, tick)) {
-          found.insert(found.begin(), std::move(*first));
-        }
-        return found;
+      [tick, last, known = subscriber.described_through,
+       version = subscriber.version](const recording::Recording& recording) {
+        return read_welcomes(recording, known, tick, last, version);
       },
       // If the disk fails, reports matter more than their description.
-      [this, client, last](const std::optional<std::vector<recording::Settings>>& past) {
+      [this, client, last](const std::optional<Described>& past) {
         if (const auto found = subscribers_.find(client); found != subscribers_.end()) {
-          for (const auto& settings : past.value_or(std::vector<recording::Settings>{})) {
-            send(client, found->second,
-                 message_of(PastWelcome{welcome_for(settings)}, found->second.version));
-          }
-          found->second.described_through = last;
+          found->second.past_welcomes = past ? past->welcomes : Messages{};
+          found->second.described_through = past ? past->through : last;
           found->second.reading = false;
           serve(client, found->second);
         }
       });
   return false;
+}
+
+// Of the ticks after `known`, or if that is 0 from `tick`. It may stop short of `last`.
+FeedServer::Described FeedServer::read_welcomes(const recording::Recording& recording,
+                                                TickNumber known, TickNumber tick, TickNumber last,
+                                                std::uint8_t version) {
+  Described found{.through = last};
+  std::size_t bytes = 0;
+  std::optional<Digest> gist;
+  const auto add = [&](TickNumber due, const recording::Settings& settings) {
+    Welcome welcome = welcome_for(settings);
+    welcome.since = {};
+    // Most changes of the settings are of nothing that a consumer is told.
+    if (const Digest own = digest(serial::encode(welcome)); std::exchange(gist, own) != own) {
+      welcome.since = settings.since;
+      found.welcomes.emplace_back(due, message_of(PastWelcome{std::move(welcome)}, version));
+      bytes += found.welcomes.back().second->size();
+    }
+  };
+  if (const auto first = known > 0 ? std::nullopt : recording::settings_at(recording, tick)) {
+    add(tick, *first);
+  }
+  each_settings_between(recording, (known > 0 ? known : tick) + 1, last,
+                        [&](const recording::Settings& settings) {
+                          add(settings.since.tick, settings);
+                          found.through = bytes < kMostWelcomeBytes ? last : settings.since.tick;
+                          return bytes < kMostWelcomeBytes;
+                        });
+  return found;
 }
 
 void FeedServer::send(ClientId client, Subscriber& subscriber, const SharedBytes& message) {

@@ -48,8 +48,9 @@ class FeedServer {
   struct Subscriber : Place {
     std::uint8_t version = kFeedFormat.version;
     bool reading = false;
-    Messages stored;  // Read from the disk and not yet sent. Its place is after them.
-    TickNumber described_through = 0;  // It has had a welcome for each tick up to this.
+    Messages stored;         // Read from the disk and not yet sent. Its place is after them.
+    Messages past_welcomes;  // The same, each with the tick that it is due before.
+    TickNumber described_through = 0;  // With those, it has a welcome for each tick up to this.
     CatchUpPace pace;
     SteadyTime subscribed;
     std::optional<Position> welcomed_with;
@@ -59,6 +60,14 @@ class FeedServer {
     Place after;
     std::optional<engine::Publication> leap;  // Comes next, if there are no messages.
   };
+
+  struct Described {
+    Messages welcomes;
+    TickNumber through = 0;
+  };
+
+  static Described read_welcomes(const recording::Recording& recording, TickNumber known,
+                                 TickNumber tick, TickNumber last, std::uint8_t version);
 
   void serve_all();
   void welcome(ClientId client, Subscriber& subscriber);

@@ -19,6 +19,7 @@ class Coverage {
 
   // Of every tick that is heard, before the joiner has it.
   void on_publication(CentreIndex centre, const engine::Publication& publication, SteadyTime made);
+  void on_leap(CentreIndex centre) { is_in_a_hole_ |= last_ && last_->centre == centre; }
   // None for a tick that only fills in, or lies within a hole.
   [[nodiscard]] std::optional<Step> add(const Joined& joined);
 

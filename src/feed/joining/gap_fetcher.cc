@@ -32,11 +32,13 @@ class Window final : public Consumer {
       writer_->on_publication(publication);
     }
   }
+  void on_gap(Gap gap) override { leaps.push_back(gap); }
   void on_break() override { writer_->on_break(); }
 
   std::optional<Gap> span;
   std::optional<engine::Tick> first;
   engine::Tick last;
+  std::vector<Gap> leaps;
 
  private:
   std::unique_ptr<Consumer> writer_;
@@ -71,7 +73,9 @@ class PastReader {
         while (window_->last.time <= span.to) {
           step();
         }
-        return is_whole;
+        return is_whole && std::ranges::none_of(window_->leaps, [&](Gap leap) {
+                 return leap.from < span.to && span.from < leap.to;
+               });
       } catch (const BrokenFeed&) {
         is_whole = false;
         outputs_.on_break();

@@ -25,6 +25,11 @@ class Picture::Input final : public Consumer {
     picture_.joiner_.on_welcome(centre_, welcome);
   }
 
+  void on_gap(Gap /*gap*/) override {
+    const std::scoped_lock held(picture_.mutex_);
+    picture_.coverage_.on_leap(centre_);
+  }
+
   void on_publication(const engine::Publication& publication) override {
     const std::scoped_lock held(picture_.mutex_);
     const SteadyTime made = feed_.when(publication.tick.time);
