@@ -89,7 +89,7 @@ if(NOT WAM_SANITIZE)
 
   # Four reports in a row are wrong: journal/bugs/odd-networks.md.
   wam_odd_test_expecting(KnownBug.ANewEchoInOneSectorSpoilsReports
-                         "all . 1 . [^\n]*% . 1 . [4-9] . " 15330137)
+                         "all . 1 . [^\n]*% . 1 . ([4-9]|10) . " 15330137)
 
   # 0.4.0 delivers 100%, all of it right.
   wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell

@@ -123,12 +123,13 @@ struct Calibrator::State {
   }
 
   void study(WallTime now) {
-    const std::vector<ReplySample> samples = sampler.take(timekeeper.tie().to_network(now));
+    const auto [first, grown] = sampler.take(timekeeper.tie().to_network(now));
     if (timekeeper.is_in_parts()) {
-      find_crossings(samples, records, *table, *fit.heights(), fit.air(), timekeeper.crossings());
+      find_crossings(first, records, *table, *fit.heights(), fit.air(), timekeeper.crossings());
     }
     others.study(records, *table, fit.air(), now);
-    fit.hear(samples, records, *sites, now);
+    fit.hear(first, records, *sites, now);
+    fit.hear(grown, records, *sites, now);
   }
 
   void listen(WallTime now, bool edited, bool is_shedding, Duration fit_overtime) {

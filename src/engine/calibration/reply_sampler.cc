@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "engine/cadence.h"
 #include "radio/mode_s.h"
 
 namespace wam::engine {
@@ -35,6 +36,10 @@ constexpr auto kIsBefore = [](const ReplySample& one, const ReplySample& other) 
                                             std::pair(other.station, other.signal_centi_dbfs);
 };
 
+std::tuple<std::uint32_t, StationId, StationTime> identity_of(const ReplySample& sample) {
+  return {sample.frame_key, sample.station, sample.arrival};
+}
+
 // A counting sort on the keys' first bits leaves little for comparisons to do. Drops repeats.
 std::vector<ReplySample> by_frame_and_time(const std::vector<ReplySample>& samples) {
   const int bits = std::max(1, static_cast<int>(std::bit_width(samples.size() / 2)));
@@ -55,9 +60,7 @@ std::vector<ReplySample> by_frame_and_time(const std::vector<ReplySample>& sampl
     }
     begin = end;
   }
-  const auto repeats = std::ranges::unique(sorted, {}, [](const ReplySample& sample) {
-    return std::tuple(sample.frame_key, sample.station, sample.arrival);
-  });
+  const auto repeats = std::ranges::unique(sorted, {}, identity_of);
   sorted.erase(repeats.begin(), repeats.end());
   return sorted;
 }
@@ -67,17 +70,21 @@ std::vector<ReplySample> by_frame_and_time(const std::vector<ReplySample>& sampl
 // Far from any radar, the only short frames may be all-call replies, which have no altitude. Where
 // no beacon tests a station's stamps of short frames, those must.
 std::optional<std::int32_t> ReplySampler::own_or_borrowed_ft(const Frame& frame, Address aircraft,
-                                                             NetworkTime now) {
+                                                             NetworkTime heard) {
   if (const auto altitude = mode_s_altitude(frame)) {
     if (levels_.size() < kMostLevels || levels_.contains(aircraft)) {
       Level& level = levels_[aircraft];
-      level = {altitude->ft, now, kind_of(frame) == SignalKind::kShort ? now : level.heard_short};
+      if (heard > level.heard) {
+        level = {altitude->ft, heard,
+                 kind_of(frame) == SignalKind::kShort ? heard : level.heard_short};
+      }
     }
     return altitude->ft;
   }
   const auto known = levels_.find(aircraft);
-  return known != levels_.end() && now - known->second.heard < kOldestBorrowed &&
-                 now - known->second.heard_short > kLevelKeptFor
+  return known != levels_.end() &&
+                 std::chrono::abs(heard - known->second.heard) < kOldestBorrowed &&
+                 heard - known->second.heard_short > kLevelKeptFor
              ? std::optional(known->second.ft)
              : std::nullopt;
 }
@@ -86,7 +93,7 @@ void ReplySampler::hear(const Reception& reception, const ClockTable& table, Net
   const auto station = table.sites().index_of(reception.station);
   const auto roughly = station ? table.rough_time(*station, reception.arrival) : std::nullopt;
   const auto sender = mode_s_sender(reception.frame);
-  if (!roughly || !sender || *roughly <= now - wait_ || *roughly >= now + wait_ ||
+  if (!roughly || !sender || *roughly < now - kOldestReport || *roughly >= now + wait_ ||
       waiting_.size() >= kMostWaitingPerStation * table.sites().size()) {
     return;
   }
@@ -103,17 +110,53 @@ void ReplySampler::hear(const Reception& reception, const ClockTable& table, Net
   }
 }
 
-std::vector<ReplySample> ReplySampler::take(NetworkTime now) {
-  std::erase_if(levels_, [&](const auto& each) { return now - each.second.heard > kLevelKeptFor; });
+std::vector<ReplySample> ReplySampler::taken_of(const ReplySample& of_reply) const {
+  std::vector<ReplySample> samples;
+  for (const Taken& taken : taken_) {
+    if (taken.at < of_reply.roughly) {
+      continue;
+    }
+    std::ranges::copy_if(
+        std::ranges::equal_range(taken.samples, of_reply.frame_key, {}, &ReplySample::frame_key),
+        std::back_inserter(samples), [&](const ReplySample& sample) {
+          return std::chrono::abs(sample.roughly - of_reply.roughly) <= kReplySpread;
+        });
+  }
+  return samples;
+}
+
+SampledReplies ReplySampler::take(NetworkTime now) {
+  std::erase_if(levels_, [&](const auto& each) {
+    return std::chrono::abs(now - each.second.heard) > kLevelKeptFor;
+  });
   const std::vector<ReplySample> all = by_frame_and_time(std::exchange(waiting_, {}));
-  std::vector<ReplySample> complete;
-  complete.reserve(all.size());
+  SampledReplies replies;
+  Taken taken{now};
+  replies.first.reserve(all.size());
+  taken.samples.reserve(all.size());
   waiting_.reserve(all.size());
   each_reply(all, kReplySpreadOverIslands, [&](std::span<const ReplySample> reply) {
-    auto& to = std::chrono::abs(now - reply.front().roughly) < wait_ ? waiting_ : complete;
-    to.insert(to.end(), reply.begin(), reply.end());
+    const auto add_to = [&](auto& to) { to.insert(to.end(), reply.begin(), reply.end()); };
+    if (std::chrono::abs(now - reply.front().roughly) < wait_) {
+      add_to(waiting_);
+      return;
+    }
+    const std::vector<ReplySample> earlier = taken_of(reply.front());
+    const auto is_a_repeat = [&](const ReplySample& sample) {
+      return std::ranges::count(earlier, identity_of(sample), identity_of) > 0;
+    };
+    if (std::ranges::all_of(reply, is_a_repeat)) {
+      return;
+    }
+    replies.grown.insert(replies.grown.end(), earlier.begin(), earlier.end());
+    add_to(earlier.empty() ? replies.first : replies.grown);
+    add_to(taken.samples);
   });
-  return complete;
+  replies.grown = by_frame_and_time(replies.grown);
+  std::erase_if(taken_,
+                [&](const Taken& old) { return std::chrono::abs(now - old.at) > kOldestReport; });
+  taken_.push_back(std::move(taken));
+  return replies;
 }
 
 }  // namespace wam::engine

@@ -1,4 +1,5 @@
-// Gathers the sampled Mode S receptions into replies, once the links have had time to deliver.
+// Gathers the sampled Mode S receptions into replies, once the prompt links have had time to
+// deliver, and again whenever a slower link adds one that a report could still use.
 #pragma once
 
 #include <algorithm>
@@ -41,17 +42,22 @@ void each_reply(std::span<const ReplySample> samples, Duration spread, Visit vis
   }
 }
 
+// Both are by frame and then by time.
+struct SampledReplies {
+  std::vector<ReplySample> first;  // Of replies that are handed over for the first time.
+  std::vector<ReplySample> grown;  // All receptions of those that have gained some since.
+};
+
 class ReplySampler {
  public:
   void hear(const Reception& reception, const ClockTable& table, NetworkTime now);
   void wait_for(Duration link_delay) { wait_ = link_delay; }
 
-  // Hands over the receptions of the replies that are complete, by frame and then by time.
-  [[nodiscard]] std::vector<ReplySample> take(NetworkTime now);
+  [[nodiscard]] SampledReplies take(NetworkTime now);
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.wait_, self.waiting_, self.levels_);
+    return std::tie(self.wait_, self.waiting_, self.taken_, self.levels_);
   }
 
  private:
@@ -60,12 +66,20 @@ class ReplySampler {
     NetworkTime heard;
     NetworkTime heard_short;
   };
+  // The receptions that one call of take() was the first to hand over.
+  struct Taken {
+    NetworkTime at;
+    std::vector<ReplySample> samples;
+  };
 
   [[nodiscard]] std::optional<std::int32_t> own_or_borrowed_ft(const Frame& frame, Address aircraft,
-                                                               NetworkTime now);
+                                                               NetworkTime heard);
+  // The receptions of that reply which have been handed over.
+  [[nodiscard]] std::vector<ReplySample> taken_of(const ReplySample& of_reply) const;
 
-  Duration wait_ = 140ms;  // Later receptions are not worth waiting for here.
+  Duration wait_ = 140ms;  // For the prompt links.
   std::vector<ReplySample> waiting_;
+  std::vector<Taken> taken_;
   std::map<Address, Level> levels_;
 };
 

@@ -119,7 +119,7 @@ TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
                {1, std::nullopt, away_m.normalized(),
                 sector_of(sites[0].east_north * away_m.cast<float>()), SignalKind::kShort},
                *region, in_full);
-    Doubts(std::make_shared<Doubts::Regions>(1, region),
+    Doubts(std::make_shared<Doubts::Regions>(1, Doubts::Region{region}),
            std::make_shared<std::vector<std::uint16_t>>(count))
         .expose(sites, bounded.stations, bounded.aircraft, SignalKind::kShort, bounded.exposure);
 

@@ -181,6 +181,28 @@ void add_loose_ties(const Standings& standings, std::span<const Sight> sights,
   }
 }
 
+// Either region may be the one that has yet to see the fault.
+void add_disagreements(std::span<const Disagreement> all, std::span<const Sight> sights,
+                       std::vector<Threat>& threats) {
+  constexpr double kChance = 0.5;
+  ByStation<1> late_m = ByStation<1>::Zero(std::ssize(sights));
+  std::pair<double, StationId> worst;
+  for (const Disagreement& each : all) {
+    if (const auto sight = std::ranges::find(sights, each.station, &Sight::station);
+        sight != sights.end()) {
+      const double own_m = each.late_m - sight->towards.dot(each.shift_ecef_m);
+      late_m[sight - sights.begin()] = own_m;
+      worst = std::max(worst, {std::abs(own_m), each.station});
+    }
+  }
+  if (worst.first > 0) {
+    threats.push_back({.fault = {FaultKind::kDelay, worst.second},
+                       .chance = kChance,
+                       .mean_m = late_m,
+                       .spread_m = ByStation<3>::Zero(late_m.rows(), 3)});
+  }
+}
+
 }  // namespace
 
 void RegionDoubts::add(Live fault, std::span<const std::uint32_t> columns,
@@ -324,9 +346,10 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
   // first's.
   const auto count_of = [&](std::uint16_t home) { return std::ranges::count(homes, home); };
   const std::uint16_t first = (*homes_)[indices.at(0)];
-  const RegionDoubts& region = *(
-      *regions_)[2 * count_of(first) >= std::ssize(homes) ? first
-                                                          : std::ranges::max(homes, {}, count_of)];
+  const Region& chosen =
+      (*regions_)[2 * count_of(first) >= std::ssize(homes) ? first
+                                                           : std::ranges::max(homes, {}, count_of)];
+  const RegionDoubts& region = *chosen.doubts;
 
   auto& sights = faults.sights_;
   auto& dependences = faults.dependences_;
@@ -372,6 +395,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
       }
     }
   }
+  add_disagreements(chosen.disagreements, sights, exposure.threats);
   add_loose_ties(standings, sights, exposure.threats);
   add_unweighed_beacon(standings, sights, exposure.threats);
   if (region.stations.empty()) {
@@ -388,7 +412,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
 
 bool Doubts::has_false_altitude(Address aircraft) const {
   return regions_ && std::ranges::any_of(*regions_, [&](const auto& region) {
-           return contains(region->false_altitudes, aircraft);
+           return contains(region.doubts->false_altitudes, aircraft);
          });
 }
 

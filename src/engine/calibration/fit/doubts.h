@@ -124,6 +124,14 @@ struct RegionDoubts {
   void sort_local();
 };
 
+// A station of a region's rim is corrected by its own region. If the first is right instead, the
+// station's arrivals are still late by so much, and it stands so far from where they are solved.
+struct Disagreement {
+  StationId station = 0;
+  double late_m = 0;
+  Eigen::Vector3d shift_ecef_m = Eigen::Vector3d::Zero();
+};
+
 // What one fault does to a fix: three slopes by the fault's value, and then an offset.
 struct Lateness {
   struct Row {
@@ -205,7 +213,11 @@ struct Exposure {
 // Immutable. One that is made empty doubts nothing.
 class Doubts {
  public:
-  using Regions = std::vector<std::shared_ptr<const RegionDoubts>>;
+  struct Region {
+    std::shared_ptr<const RegionDoubts> doubts;
+    std::vector<Disagreement> disagreements;
+  };
+  using Regions = std::vector<Region>;
 
   Doubts() = default;
   // `homes` has each station's region, by StationIndex.

@@ -6,13 +6,18 @@
 #include <map>
 #include <ranges>
 
+#include "engine/cadence.h"
+#include "engine/calibration/reply_sampler.h"
 #include "engine/solving/solver.h"
 
 namespace wam::engine {
 namespace {
 
-// The weather moves on. But in a quiet sky old replies are all that tests a site, so some stay.
+// The weather moves on. But in a quiet sky old replies are all that tests a site, so each station
+// keeps its last ones. A fresh one counts for more, or a busy station's would never be enough.
 constexpr Duration kLongestKept = 30min;
+constexpr std::size_t kKeptForGood = 120;
+constexpr std::size_t kFreshCountsAs = 2;
 // An aircraft that has hardly moved repeats its errors, and one that taxis has reflectors all
 // round.
 constexpr double kSamePlaceM = 75;
@@ -55,6 +60,36 @@ void drop_repeats(std::vector<StoredReply>& replies) {
     before = &reply;
   }
   std::erase_if(replies, [](const StoredReply& reply) { return reply.hearings.empty(); });
+}
+
+void clear_superseded(std::vector<StoredReply>& replies) {
+  boost::unordered_flat_map<Address, std::vector<const StoredReply*>> later;
+  for (StoredReply& reply : std::views::reverse(replies)) {
+    std::vector<const StoredReply*>& others = later[reply.aircraft];
+    std::erase_if(others,
+                  [&](const auto* other) { return other->time - reply.time > 2 * kOldestReport; });
+    if (std::ranges::any_of(others, [&](const auto* other) {
+          return std::chrono::abs(other->heard - reply.heard) <= kReplySpread;
+        })) {
+      reply.hearings.clear();
+    }
+    others.push_back(&reply);
+  }
+}
+
+void clear_expired(Evidence& evidence) {
+  std::vector<std::size_t> newer(evidence.stations.size());
+  for (StoredReply& reply : std::views::reverse(evidence.replies)) {
+    const bool is_fresh = evidence.time - reply.time < kLongestKept;
+    if (!is_fresh && std::ranges::all_of(reply.hearings, [&](const StoredHearing& hearing) {
+          return newer[hearing.index] >= kKeptForGood;
+        })) {
+      reply.hearings.clear();
+    }
+    for (const StoredHearing& hearing : reply.hearings) {
+      newer[hearing.index] += is_fresh ? kFreshCountsAs : 1;
+    }
+  }
 }
 
 // The older of a band stay, or none would ever reach the next.
@@ -153,9 +188,9 @@ void Evidence::drop_outdated() {
   for (const SurveyedSite& station : stations) {
     indices.emplace(station.id, indices.size());
   }
-  std::size_t left = replies.size();
+  clear_superseded(replies);
   for (StoredReply& reply : replies) {
-    bool stands = left-- <= kLeastRoom || time - reply.time < kLongestKept;
+    bool stands = true;
     for (StoredHearing& hearing : reply.hearings) {
       const auto at = indices.find(hearing.station);
       hearing.index = at != indices.end() ? at->second : 0;
@@ -173,6 +208,7 @@ void Evidence::drop_outdated() {
       reply.hearings.clear();
     }
   }
+  clear_expired(*this);
   std::erase_if(replies, [](const StoredReply& reply) { return reply.hearings.empty(); });
 }
 

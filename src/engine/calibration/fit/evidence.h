@@ -48,6 +48,7 @@ struct StoredReply {
   Address aircraft = 0;
   SignalKind kind = SignalKind::kShort;
   float altitude_m = 0;
+  NetworkTime heard;  // Roughly. It comes again if a slow link adds to it.
   std::vector<StoredHearing> hearings;
   Ecef position = Ecef::Zero();  // Where the last fit put it. Zero until it is first placed.
   std::uint16_t alike = 0;       // Replies of that aircraft, which share its altimeter.
@@ -91,7 +92,8 @@ struct Evidence {
   [[nodiscard]] std::size_t band_of(const StoredReply& reply) const;
   [[nodiscard]] std::size_t hearing_count() const;
 
-  // Drops the replies that are too old or from before a change, and sets StoredHearing::index.
+  // Drops the replies that are too old, are from before a change or have come again, and sets
+  // StoredHearing::index.
   void drop_outdated();
   // For replies that have all been placed. Keeps those that tell most: one for each place that an
   // aircraft has been, and a few of each age from each direction of each station.

@@ -92,7 +92,7 @@ std::optional<StoredReply> take_in(std::span<const ReplySample> samples, const R
   keep_one_island(members);
   const ReplySample& first = *members.front().sample;
   StoredReply reply{now, first.aircraft, first.kind,
-                    static_cast<float>(first.altitude_ft * kMetresPerFoot)};
+                    static_cast<float>(first.altitude_ft * kMetresPerFoot), first.roughly};
   std::vector<PartId> parts;
   for (const auto& [sample, station] : members) {
     const AdjustedClock& clock = *station->adjusted;

@@ -198,12 +198,15 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
 }
 
 // Whether it may delay a fix in spite of the story. Nobody knows where a reflector ends, and a new
-// one passes for any fault of its station. A station of the rim is corrected by its own region,
-// which may have none of the replies that show the fault.
+// one passes for any fault of its station. Only its own region can leave a station of the rim out
+// for its stamps.
 bool may_be_at_large(const Fault& fault, const Adjustment& adjustment) {
+  const bool is_of_stamps = fault.kind == FaultKind::kFrameOffset ||
+                            fault.kind == FaultKind::kLevelSlope ||
+                            fault.kind == FaultKind::kScatter;
   return fault.kind == FaultKind::kSectorEcho ||
-         (fault.is_of_a_station() && (adjustment.story().has_changed(fault.subject) ||
-                                      !adjustment.evidence().site_of(fault)->own));
+         (fault.is_of_a_station() && adjustment.story().has_changed(fault.subject)) ||
+         (is_of_stamps && !adjustment.evidence().site_of(fault)->own);
 }
 
 void add_faults_at_large(const Adjustment& adjustment, RegionDoubts& doubts) {

@@ -3,7 +3,7 @@
 #include <Eigen/Geometry>
 #include <Eigen/LU>
 #include <algorithm>
-#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <map>
 #include <ranges>
 
@@ -20,8 +20,6 @@ namespace {
 using maths::square;
 
 constexpr std::size_t kStationsInARegion = 100;
-// A reply is evidence for each region that has one in so many of its stations.
-constexpr std::size_t kOneOwnIn = 3;
 // A ring some three stations wide. Where 50 hear each reply it would otherwise have 300,
 // and a fit's cost grows with the square or cube of that.
 constexpr std::size_t kWidestRim = 170;
@@ -100,10 +98,6 @@ void find_centres(std::span<Ecef> places, std::size_t regions, std::vector<Ecef>
 bool is_densely_heard(const Findings& findings) {
   return findings.evidence.stations.size() > 2 * kStationsOfASmallRegion &&
          findings.hearings > kHearingsOfADenseReply * findings.evidence.replies.size();
-}
-
-bool has_changed(const StationRecord& station, WallTime since) {
-  return station.adjusted && (station.is_unsettled() || station.steady_since > since);
 }
 
 void add_paths(const BeaconRecord& beacon, Evidence& evidence) {
@@ -194,20 +188,19 @@ void NetworkFit::hear(std::span<const ReplySample> samples, Records& records, co
       return;
     }
     const auto [surprises, late_sigmas] = first_look(*reply, records, sites, air());
-    boost::container::small_flat_map<std::uint16_t, std::size_t, 4> counts;
+    boost::container::small_flat_set<std::uint16_t, 4> homes;
     for (std::size_t row = 0; row < reply->hearings.size(); ++row) {
       const StationIndex index = sites.index_of(reply->hearings[row].station).value();
-      ++counts[(*homes_)[index]];
+      homes.insert((*homes_)[index]);
       const Duration haste =
           regions_[(*homes_)[index]].lean(leans_[index], late_sigmas.at(row), now);
       // The next reply is then wanted so much sooner.
       records.stations[index].sampled_at = now - std::max(haste, kSampleGap * (surprises ? 1 : 0));
     }
-    for (const auto& [home, count] : counts) {
-      if (count * kOneOwnIn >= reply->hearings.size()) {
-        regions_[home].replies.push_back(*reply);
-        regions_[home].surprises += surprises ? 1 : 0;
-      }
+    // Only its own region corrects a station, so that needs all the replies that test it.
+    for (const std::uint16_t home : homes) {
+      regions_[home].replies.push_back(*reply);
+      regions_[home].surprises += surprises ? 1 : 0;
     }
   });
 }
@@ -241,6 +234,18 @@ void NetworkFit::Region::launch() {
   job->work = std::make_shared<FitJob>(name, job->due, findings.value, job->news);
 }
 
+// The gate goes by this region's tests of its rim too.
+bool NetworkFit::Region::has_changed(const Records& records) const {
+  const Evidence& last = findings->evidence;
+  return std::ranges::any_of(near, [&](StationIndex index) {
+    const StationRecord& station = records.stations[index];
+    const bool is_new = station.steady_since > last.time;
+    return station.adjusted && (is_new || station.is_unsettled()) &&
+           (std::ranges::binary_search(own, index) ||
+            (is_new && Evidence::find(last.stations, station.id)));
+  });
+}
+
 bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_shedding) const {
   const Evidence& last = findings->evidence;
   const std::size_t cost =
@@ -262,9 +267,7 @@ bool NetworkFit::Region::is_due(const Records& records, WallTime now, bool is_sh
   if (is_dense && now - last.time < kShortestDenseInterval) {
     return false;
   }
-  if (std::ranges::any_of(own, [&](StationIndex index) {
-        return has_changed(records.stations[index], last.time);
-      })) {
+  if (has_changed(records)) {
     return true;
   }
   const bool has_clocks = std::ranges::any_of(
@@ -421,12 +424,26 @@ bool NetworkFit::put_in_force(Records& records, const Sites& surveyed, WallTime 
   std::ranges::transform(regions_, all.begin(),
                          [](const Region& one) { return one.findings.value.get(); });
   close_seams(all, air_, surveyed, records);
+  for (Region& region : regions_) {
+    region.disagreements = disagreements_of(*region.findings.value, air_, surveyed, records);
+  }
   if (now - mapped_at_ >= kShortestDelay * std::min<std::int64_t>(std::ssize(regions_) - 1, 5)) {
     mapped_at_ = now;
     map_heights();
   }
   share_doubts();
   return true;
+}
+
+// The region that has most of its hearers, wherever the beacon itself stands.
+const NetworkFit::Region* NetworkFit::home_of(const BeaconRecord& beacon) const {
+  std::map<std::uint16_t, int> counts;
+  for (const Path& path : beacon.cell.paths()) {
+    ++counts[(*homes_)[path.index]];
+  }
+  const auto most =
+      std::ranges::max_element(counts, {}, [](const auto& each) { return each.second; });
+  return most != counts.end() ? &regions_[most->first] : nullptr;
 }
 
 // Most of the region's clocks stay where they are. A site that was edited meanwhile waits for the
@@ -460,10 +477,8 @@ void NetworkFit::correct(const Region& region, Records& records, const Sites& su
   }
   for (const SurveyedSite& site : findings.evidence.beacons) {
     const std::optional<std::size_t> index = surveyed.beacon_index_of(site.id);
-    const auto home = std::ranges::min_element(regions_, {}, [&](const Region& each) {
-      return (each.centre - site.position).squaredNorm();
-    });
-    if (!index || &*home != &region || to_ecef(records.beacons[*index].position) != site.position ||
+    if (!index || home_of(records.beacons[*index]) != &region ||
+        to_ecef(records.beacons[*index].position) != site.position ||
         !surveyed.network().beacons[*index].enabled) {
       continue;
     }
@@ -507,7 +522,7 @@ void NetworkFit::map_heights() {
 void NetworkFit::share_doubts() {
   Doubts::Regions all;
   for (const Region& region : regions_) {
-    all.emplace_back(region.findings.value, &region.findings->doubts);
+    all.push_back({{region.findings.value, &region.findings->doubts}, region.disagreements});
   }
   doubts_ = {std::make_shared<const Doubts::Regions>(std::move(all)), homes_};
 }

@@ -71,6 +71,7 @@ class NetworkFit {
     WallTime haste_paid_at;
     std::optional<Job> job;
     Digest name = 0;  // Of its latest fit.
+    std::vector<Disagreement> disagreements;
     // These two are not saved. The second has all that may be in its fit, rising.
     std::vector<StationIndex> own;
     std::vector<StationIndex> near;
@@ -78,18 +79,20 @@ class NetworkFit {
     template <class Self>
     static auto fields(Self& self) {
       return std::tie(self.centre, self.replies, self.surprises, self.leans, self.haste_paid_at,
-                      self.job, self.name);
+                      self.job, self.name, self.disagreements);
     }
     void launch();
     // Adds a residual to its station's sum. Returns how much sooner its next reply is wanted.
     [[nodiscard]] Duration lean(float& sum, float late_sigmas, WallTime now);
     [[nodiscard]] Duration price_of_haste() const;
     [[nodiscard]] bool may_hurry(WallTime now) const;
+    [[nodiscard]] bool has_changed(const Records& records) const;
     [[nodiscard]] bool is_due(const Records& records, WallTime now, bool is_shedding) const;
     [[nodiscard]] Evidence take_news(const Records& records, const Sites& surveyed, WallTime now);
   };
 
   void find_near(Region& region, const Sites& surveyed) const;
+  [[nodiscard]] const Region* home_of(const BeaconRecord& beacon) const;
   void correct(const Region& region, Records& records, const Sites& surveyed) const;
   void pool_regions();
   void map_heights();

@@ -106,4 +106,37 @@ void close_seams(std::span<const Findings* const> regions, const Eigen::Vector2d
   }
 }
 
+std::vector<Disagreement> disagreements_of(const Findings& region, const Eigen::Vector2d& air,
+                                           const Sites& surveyed, const Records& records) {
+  // The fit adopts no smaller fault, and its doubts cover those.
+  constexpr double kLeastM = 15;
+  std::vector<std::pair<std::uint32_t, Disagreement>> rim;
+  boost::container::flat_map<std::uint32_t, std::vector<double>> by_component_m;
+  for (std::size_t i = 0; i < region.stations.size(); ++i) {
+    const SurveyedSite& site = region.evidence.stations[i];
+    const std::optional<StationIndex> index = unedited_station(site, surveyed);
+    if (!index) {
+      continue;
+    }
+    const Correction& in_force = records.stations[*index].correction;
+    const StationFinding& found = region.stations[i];
+    const double late_m = (region.bias_ns(i, air) - in_force.bias_ns) * kLightMetresPerNs;
+    by_component_m[found.component].push_back(late_m);
+    if (!site.own) {
+      rim.push_back({found.component,
+                     {site.id, late_m,
+                      found.correction.shift.value_or(Shift{}).ecef_m -
+                          in_force.shift.value_or(Shift{}).ecef_m}});
+    }
+  }
+  std::vector<Disagreement> all;
+  for (auto& [component, each] : rim) {
+    each.late_m -= median(by_component_m[component]);
+    if (std::abs(each.late_m) + each.shift_ecef_m.norm() > kLeastM) {
+      all.push_back(each);
+    }
+  }
+  return all;
+}
+
 }  // namespace wam::engine

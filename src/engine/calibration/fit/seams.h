@@ -19,4 +19,10 @@ namespace wam::engine {
 void close_seams(std::span<const Findings* const> regions, const Eigen::Vector2d& air,
                  const Sites& surveyed, Records& records);
 
+// Where the corrections in force differ from those that `region` found.
+[[nodiscard]] std::vector<Disagreement> disagreements_of(const Findings& region,
+                                                         const Eigen::Vector2d& air,
+                                                         const Sites& surveyed,
+                                                         const Records& records);
+
 }  // namespace wam::engine
