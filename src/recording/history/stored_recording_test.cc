@@ -141,7 +141,7 @@ TEST(StoredRecording, Format5ExportsWholeAndGivesItsReports) {
 // If this fails, the same ticks now give other reports. Raise kEngineVersion, and make a new
 // folder.
 TEST(StoredRecording, TheNewestReplaysToItsStoredReports) {
-  History history = stored("format-5");
+  History history = stored("format-6");
   std::vector<engine::Report> stored_reports;
   std::vector<engine::Report> replayed;
   const auto into = [](std::vector<engine::Report>& all) {
