@@ -13,7 +13,7 @@ namespace {
 
 using recording::Branch;
 
-constexpr Format kNoteFormat{{'W', 'H', 'N'}, 2, Versions::kEditions};
+constexpr Format kNoteFormat{{'W', 'H', 'N'}, 5, Versions::kEditions};
 constexpr engine::TickNumber kTicksBetweenNotes = 2s / engine::kTickLength;
 
 struct Note {
@@ -23,6 +23,8 @@ struct Note {
   std::optional<Branch> newest_break;
   serial::Edition<2> edition_2;
   bool was_left_open = false;
+  serial::Edition<5> edition_5;
+  std::uint64_t seq_clock = 0;
 
   [[nodiscard]] bool left_open() const { return was_left_open || (seen != 0 && lineage.empty()); }
 };
@@ -84,7 +86,8 @@ void mark_break(const net::ClusterFile& file, cluster::NodeStatus& status) {
             .lineage = lineage,
             .seen = status.settled.tick,
             .newest_break = found ? found : note.newest_break,
-            .was_left_open = note.left_open()};
+            .was_left_open = note.left_open(),
+            .seq_clock = std::max(note.seq_clock, status.seq_clock)};
     write_note(file, note);
     write_note_in_first_bundles(file, note);
   }
@@ -109,7 +112,9 @@ bool has_seen_branch(const net::ClusterFile& file, const Branch& branch) {
 
 cluster::BundleNote bundle_note(const net::ClusterFile& file) {
   const Note note = read_note(file);
-  return {{note.lineage.empty() ? 0 : note.lineage.back().id, note.seen}, note.left_open()};
+  return {.seen = {note.lineage.empty() ? 0 : note.lineage.back().id, note.seen},
+          .left_open = note.left_open(),
+          .seq_clock = note.seq_clock};
 }
 
 void leave_history_open(const net::ClusterFile& file) {

@@ -1,5 +1,5 @@
 // Nodes whose disks have all been put back, or emptied, cannot know it. So `wam status` notes,
-// beside the cluster file, how far it has seen history go. A node does so at each start.
+// beside the cluster file, how far it has seen history go. A node does so each minute.
 #pragma once
 
 #include "cluster/bundle_note.h"

@@ -8,8 +8,9 @@ namespace wam::cluster {
 // What is noted beside a node's cluster file, which may outlast its data folder.
 struct BundleNote {
   HistoryMark seen;
-  bool left_open = false;  // When it was issued, there may already have been a history.
-  bool is_old = false;     // There has been time for one since.
+  bool left_open = false;       // When it was issued, there may already have been a history.
+  bool is_old = false;          // There has been time for one since.
+  std::uint64_t seq_clock = 0;  // Its highest reading so far. See recording/seq_leap.h.
 };
 
 // A counter: the first tick after the last start that no stations vouched for.

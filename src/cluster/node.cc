@@ -270,7 +270,7 @@ void Node::Parts::on_published(const SharedPublished& published) {
   timekeeper.on_publication(*published->publication);
   if (const recording::Lineage& lineage = mesh.settings().lineage;
       !published->publication->reports.empty() && !lineage.empty() &&
-      Inquiry(mesh, lineage, published->publication->tick.number).goes_on_unvouched()) {
+      Inquiry(mesh, lineage, {.tick = published->publication->tick}).goes_on_unvouched()) {
     mesh.shell().log(Severity::kWarning, kUnvouchedText);
     unvouched_tick = lineage.back().first_tick;
   }

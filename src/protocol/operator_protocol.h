@@ -80,6 +80,7 @@ struct NodeStatus {
   std::vector<Certificate> certificates;
   std::string weakness;  // Why it would not survive one more failure.
   recording::Lineage lineage;
+  std::uint64_t seq_clock = 0;  // See recording/seq_leap.h.
 };
 
 struct AskStatus {};

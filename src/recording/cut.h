@@ -102,6 +102,9 @@ struct Cut {
   serial::Edition<4> edition_4;
   // Fits wait this long past their due time, since the nodes do not have them yet.
   Duration fit_overtime{};
+  serial::Edition<5> edition_5;
+  Duration seq_lead{};        // Of the seq clock over tick time. See seq_leap.h.
+  std::uint64_t leap_to = 0;  // The least `seq` of this tick.
 
   bool operator==(const Cut&) const = default;
 

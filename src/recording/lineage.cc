@@ -15,6 +15,7 @@ using Cause = Branch::Cause;
 
 // About 3 kB. Whoever has been away for more stops than this is told of a break.
 constexpr std::size_t kMostBranches = 100;
+constexpr std::chrono::sys_days kFixedDay = std::chrono::January / 1 / 2025;
 
 // In each lineage, the place after the newest branch that they share. Zeros if there is none.
 std::pair<std::size_t, std::size_t> after_common_branch(const Lineage& one, const Lineage& other) {
@@ -118,9 +119,12 @@ bool has_lost_unnoticed(const Lineage& lineage, engine::TickNumber last, std::ui
 }
 
 std::uint32_t epoch_by_clock(WallTime now) {
-  constexpr std::chrono::sys_days kFixedDay = std::chrono::January / 1 / 2025;
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(
       (Duration{now.ns} - kFixedDay.time_since_epoch()) / 1s, 0, std::numeric_limits<int>::max()));
+}
+
+WallTime time_of_epoch(std::uint32_t epoch) {
+  return WallTime{} + Duration{kFixedDay.time_since_epoch()} + std::int64_t{epoch} * 1s;
 }
 
 std::string branch_text(const Branch& branch) {

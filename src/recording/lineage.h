@@ -59,6 +59,7 @@ void mark_as_break(Branch& branch);
 // that returns from those must not pass for the newer. No cluster begins an epoch each second, so
 // the seconds since a fixed day are past them all.
 [[nodiscard]] std::uint32_t epoch_by_clock(WallTime now);
+[[nodiscard]] WallTime time_of_epoch(std::uint32_t epoch);
 
 // As "history began again at 2027-01-15T08:00:00.008Z".
 [[nodiscard]] std::string branch_text(const Branch& branch);

@@ -103,10 +103,9 @@ TEST(FailedJob, InATickThatWasPublishedBeforeAllRestartedIsNotSkipped) {
   }
 }
 
-TEST(FailedJob, InATickThatWasPublishedAndNeverStoredMakesSeqLeap) {
-  Scene scene(1, 3);
-  World& world = scene.world;
-  ASSERT_TRUE(world.timeline.run_until(
+// All restart before a published tick is stored, and the publisher then fails there on two nodes.
+engine::TickNumber fail_in_an_unstored_tick(World& world, int times) {
+  EXPECT_TRUE(world.timeline.run_until(
       [&] { return world.witness.last_tick() > cluster::kCheckpointTicks + 100; }, 20s));
   for (const auto& [id, machine] : world.machines) {
     ++machine->report_writes_fail;
@@ -119,8 +118,21 @@ TEST(FailedJob, InATickThatWasPublishedAndNeverStoredMakesSeqLeap) {
     machine->start();
   }
   for (const NodeId node : {1, 3}) {
-    world.engine_faults.push_back({unstored, recording::kPublisherStage, node, false, 1});
+    world.engine_faults.push_back({unstored, recording::kPublisherStage, node, false, times});
   }
+  return unstored;
+}
+
+TEST(FailedJob, InATickThatWasPublishedAndNeverStoredIsTriedAgain) {
+  Scene scene(1, 3);
+  fail_in_an_unstored_tick(scene.world, 1);
+  expect_reports_past(scene.world, scene.world.witness.last_tick(), 15s);
+}
+
+TEST(FailedJob, ThatFailsAgainInSuchATickMakesSeqLeap) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  const engine::TickNumber unstored = fail_in_an_unstored_tick(world, 2);
   const engine::TickNumber published = world.witness.last_tick();
   world.witness.seq_may_leap = true;
   world.witness.may_differ_after_a_leap = true;  // Under a used number it is a violation.

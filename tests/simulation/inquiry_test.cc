@@ -4,6 +4,7 @@
 #include "outsiders.h"
 #include "process.h"
 #include "recording/lineage.h"
+#include "recording/seq_leap.h"
 
 namespace wam::simulation {
 namespace {
@@ -55,11 +56,13 @@ struct Past {
 
 // The nodes start on those disks, with no stations yet.
 struct Present {
-  Present(const Past& past, Duration at, cluster::BundleNote note = {}) : world(1, past.nodes) {
+  Present(const Past& past, Duration at, cluster::BundleNote note = {}, Duration clock_error = {})
+      : world(1, past.nodes) {
     stop_all(world);
     world.timeline.run_for(at);
     for (const auto& [id, machine] : world.machines) {
       machine->disk.restore(past.disks.at(id));
+      machine->wall_clock_error = clock_error;
     }
     world.machines.at(1)->note = note;
     started = world.timeline.true_time();
@@ -136,6 +139,83 @@ TEST_P(Inquiry, AFeedThatAsksToGoOnFromBeyondTheEndIsAWitnessToo) {
                    cluster::Subscribe{.from_seq = past.next_seq, .from_tick = past.last_mark.tick});
   };
   EXPECT_GE(present.first_new_seq(), past.next_seq);
+}
+
+void put_clocks_right(World& world) {
+  world.timeline.run_for(4s);
+  for (const auto& [id, machine] : world.machines) {
+    machine->wall_clock_error = {};
+  }
+}
+
+TEST_P(Inquiry, SlowClocksHideNoBundlesNote) {
+  Present present(past, 20s, {past.last_mark}, -10min);
+  put_clocks_right(present.world);
+  present.connect(all_stations()).client().alter_sent = drop_mark;
+  EXPECT_GE(present.first_new_seq(), past.next_seq);
+}
+
+// That history was begun with a leap, under clocks that were an hour fast.
+TEST_P(Inquiry, ALeapPassesTheHistoryOfAMarkThatIsAheadOfTheClocks) {
+  Present present(past, 20s);
+  const WallTime ahead = present.started + 1h;
+  present.connect({6}, {recording::branch_id(recording::epoch_by_clock(ahead), 0), 1});
+  present.connect({1, 2, 3, 4, 5});
+  EXPECT_GT(present.first_new_seq(), recording::seq_at_break(ahead + 1h));
+}
+
+TEST_P(Inquiry, SoDoesALeapThatWasMadeBeforeThatMarkWasShown) {
+  Present present(past, 20s, {past.last_mark});
+  present.world.timeline.run_for(4s);
+  ASSERT_EQ(present.cause(), Cause::kRestored);
+  const WallTime ahead = present.started + 1h;
+  present.connect(all_stations(), {recording::branch_id(recording::epoch_by_clock(ahead), 0), 1});
+  EXPECT_GT(present.first_new_seq(), recording::seq_at_break(ahead + 1h));
+}
+
+TEST_P(Inquiry, ALeapPassesWhatABundleSawOfSeq) {
+  const std::uint64_t seen = recording::seq_at_break(Timeline::kStart + 100 * 24h);
+  Present present(past, 20s, {.seen = past.last_mark, .seq_clock = seen});
+  present.connect(all_stations());
+  EXPECT_GT(present.first_new_seq(), seen);
+}
+
+TEST_P(Inquiry, TwoLeapsFromOneCopyUnderSlowClocksLandFarApart) {
+  const auto landing = [&](Duration at) {
+    Present present(past, at, {{past.mark_at_the_stop.branch, past.mark_at_the_stop.tick + 9}},
+                    -1h);
+    for (auto draws = at / 1s; draws > 0; --draws) {
+      present.world.timeline.chance.bits();
+    }
+    put_clocks_right(present.world);
+    present.connect(all_stations());
+    return static_cast<std::int64_t>(present.first_new_seq());
+  };
+  EXPECT_GT(std::abs(landing(20s) - landing(30s)), 100'000'000);
+}
+
+TEST_P(Inquiry, AnAgentWhoseReceiverIsDownIsAWitnessToo) {
+  Present present(past, 20s);
+  present.connect({6}, past.last_mark).client().alter_sent = [](Bytes& message) {
+    if (auto upload = unpack<cluster::Upload>(cluster::kUploadFormat, message)) {
+      std::erase_if(upload->runs,
+                    [](const auto& run) { return run.station != cluster::kMarkStation; });
+      message = pack(cluster::kUploadFormat, *upload);
+    }
+  };
+  present.connect({1, 2, 3, 4, 5});
+  EXPECT_GE(present.first_new_seq(), past.next_seq);
+}
+
+TEST_P(Inquiry, ALeapUnderFastClocksDoesNotKeepTickTimeAhead) {
+  Present present(past, 20s, {past.last_mark}, 1h);
+  put_clocks_right(present.world);
+  ASSERT_EQ(present.cause(), Cause::kRestored);
+  present.connect(all_stations());
+  present.world.timeline.run_for(3s);
+  const std::uint64_t landing = present.first_new_seq();
+  EXPECT_GT(landing, recording::seq_at_break(present.started + 1h));
+  EXPECT_GT(present.world.process(1)->node().status().seq_clock, present.world.witness.next_seq());
 }
 
 TEST_P(Inquiry, ALongStopThatNoStationSawBeginMakesSeqLeap) {

@@ -430,6 +430,7 @@ void Computation::forget_the_past() {
 void Computation::note_failure(TickNumber tick, StageId stage) {
   const Skip failure{tick, stage, news_.version};
   news_.failures.push_back(failure);
+  news_.has_retried = retries_ > 0;
   news_.failures_stand_until =
       std::max(news_.failures_stand_until, log_.settled() + kCheckpointTicks * (1 + retries_));
   if (std::exchange(last_failure_, failure) == failure) {

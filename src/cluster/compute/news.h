@@ -45,6 +45,7 @@ struct EngineNews {
   std::vector<recording::Skip> failures;
   // No later cut may skip a stage for these failures, since the node then tries it again.
   TickNumber failures_stand_until = 0;
+  bool has_retried = false;              // They came although it had tried again.
   std::optional<TickNumber> on_no_disk;  // The first that it seeks, and every member says it lacks.
 };
 

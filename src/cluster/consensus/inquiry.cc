@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "recording/lineage.h"
+#include "recording/seq_leap.h"
 
 namespace wam::cluster {
 namespace {
@@ -22,18 +23,26 @@ constexpr Duration kShortStop = 10min;
 // A leap stops the feeds that promise every report. Once those have settled in, no one station
 // may do that.
 constexpr TickNumber kOneIsHeardFor = 10min / engine::kTickLength;
+// The year 2112. A higher number is no `seq`, and would leave too few that are exact in a double.
+constexpr std::uint64_t kHighestBelieved = std::uint64_t{1} << 52U;
+
+std::uint64_t believed(std::uint64_t seen) { return seen <= kHighestBelieved ? seen : 0; }
 
 }  // namespace
 
-Inquiry::Inquiry(const View& view, const recording::Lineage& lineage, TickNumber last)
-    : view_(view), lineage_(lineage), last_(last) {
-  WallTime now;  // A start by clocks that were ahead made no stop long.
+Inquiry::Inquiry(const View& view, const recording::Lineage& lineage, const recording::Cut& last)
+    : view_(view), lineage_(lineage), last_(last.tick.number) {
   bool may_have_had_history = false;
   for (const Peer& peer : view.peers()) {
     const PastNews& news = peer.news.past;
     newest_report_ = std::max(newest_report_, news.newest_report);
-    now = std::max(now, peer.news.wall_clock);
+    now_ = std::max(now_, peer.news.wall_clock);
     may_have_had_history |= news.note.left_open || news.note.is_old;
+  }
+  for (const Branch& branch : lineage) {
+    if (recording::is_break(branch) && newest_report_ <= branch.after) {
+      landing_ = recording::landing_by_clock(last, branch);
+    }
   }
   for (const Branch& branch : std::views::reverse(lineage)) {
     const bool is_first = branch.first_tick <= 1;
@@ -41,8 +50,9 @@ Inquiry::Inquiry(const View& view, const recording::Lineage& lineage, TickNumber
         (is_first && !may_have_had_history)) {
       break;
     }
-    is_waiting_ = last + 1 < branch.first_tick + kTicksToConnect;
-    if (is_waiting_ || (!is_first && std::min(branch.began, now) - branch.after > kShortStop)) {
+    is_waiting_ = last_ + 1 < branch.first_tick + kTicksToConnect;
+    // A start by clocks that were ahead made no stop long.
+    if (is_waiting_ || (!is_first && std::min(branch.began, now_) - branch.after > kShortStop)) {
       open_stop_ = branch.first_tick;
       break;
     }
@@ -50,7 +60,52 @@ Inquiry::Inquiry(const View& view, const recording::Lineage& lineage, TickNumber
 }
 
 bool Inquiry::is_lost(const HistoryMark& mark) const {
-  return mark.branch != 0 && recording::has_lost_unnoticed(lineage_, last_, mark.branch, mark.tick);
+  return mark.branch != 0 &&
+         (recording::has_lost_unnoticed(lineage_, last_, mark.branch, mark.tick) ||
+          outruns_leap(seen_by(mark)));
+}
+
+bool Inquiry::lacks(const HistoryMark& mark) const {
+  const auto branch = std::ranges::find(lineage_, mark.branch, &Branch::id);
+  return mark.branch != 0 && mark.branch != lineage_.back().id &&
+         (branch == lineage_.end() || mark.tick >= std::next(branch)->first_tick);
+}
+
+// An epoch is not behind its founders' clocks, and no tick is shorter than the usual.
+std::uint64_t Inquiry::seen_by(const HistoryMark& mark) const {
+  if (!lacks(mark)) {
+    return 0;
+  }
+  const Branch& present = lineage_.back();
+  const TickNumber beyond = mark.tick - std::min(mark.tick, present.first_tick);
+  return believed(std::max(
+      recording::seq_at_break(recording::time_of_epoch(recording::epoch_of_branch(mark.branch))),
+      recording::seq_at_break(present.after) + beyond * (engine::kTickLength / 1us)));
+}
+
+std::uint64_t Inquiry::seen_at(const Peer& peer) const {
+  const BundleNote& note = peer.news.past.note;
+  const FeedNews& feed = peer.news.feed;
+  return std::max({seen_by(note.seen), lacks(note.seen) ? note.seq_clock : 0,
+                   seen_by(peer.news.gateway.lost_mark),
+                   feed.consumed > last_ ? believed(feed.consumed_seq) : 0});
+}
+
+bool Inquiry::outruns_leap(std::uint64_t seen) const { return landing_ && seen >= *landing_; }
+
+std::uint64_t Inquiry::highest_seen(std::span<const StationMark> marks,
+                                    const recording::Cut& cut) const {
+  std::uint64_t seen = recording::seq_clock_before_last(lineage_);
+  if (now_ < lineage_.back().after) {  // Such clocks do not tell how long the stop was.
+    seen = std::max(seen, recording::seq_clock(cut));
+  }
+  for (const Peer& peer : view_.peers()) {
+    seen = std::max(seen, seen_at(peer));
+  }
+  for (const StationMark& shown : marks) {
+    seen = std::max(seen, seen_by(shown.mark));
+  }
+  return seen;
 }
 
 // It was in touch when the disks end, and heard of nothing later.
@@ -82,12 +137,10 @@ bool Inquiry::hears_one_alone() const {
          last_ < lineage_.back().first_tick + kOneIsHeardFor;
 }
 
-// It must be from before the last start.
+// It must be from before the last start, and of a branch that there can have been.
 bool Inquiry::is_believed_alone(const HistoryMark& mark) const {
-  const std::uint64_t present = lineage_.back().id;
-  return hears_one_alone() && is_lost(mark) && mark.branch != present &&
-         (recording::epoch_of_branch(mark.branch) <= recording::epoch_of_branch(present) ||
-          std::ranges::count(lineage_, mark.branch, &Branch::id) != 0);
+  return hears_one_alone() && is_lost(mark) && mark.branch != lineage_.back().id &&
+         (seen_by(mark) != 0 || std::ranges::count(lineage_, mark.branch, &Branch::id) != 0);
 }
 
 // A consumer names no branch, so the stop must have had time for its tick.
@@ -102,6 +155,7 @@ Inquiry::Finding Inquiry::weigh(std::span<const StationMark> marks) const {
   bool may_be_founded_again = false;
   for (const Peer& peer : view_.peers()) {
     if (is_believed_alone(peer.news.past.note.seen) ||
+        is_believed_alone(peer.news.gateway.lost_mark) || outruns_leap(seen_at(peer)) ||
         was_lost_in_last_stop(peer.news.feed.consumed)) {
       return Finding::kBreak;
     }

@@ -9,6 +9,7 @@
 
 #include "cluster/ingest/messages.h"
 #include "cluster/peers/view.h"
+#include "recording/cut.h"
 
 namespace wam::cluster {
 
@@ -24,13 +25,17 @@ class Inquiry {
     kBreak,  // They have been.
   };
 
-  // Into the history that `lineage` leads to tick `last`. It must not be empty, and outlive this.
-  Inquiry(const View& view, const recording::Lineage& lineage, TickNumber last);
+  // Into the history that `lineage` leads to `last`. It must not be empty, and outlive this.
+  Inquiry(const View& view, const recording::Lineage& lineage, const recording::Cut& last);
 
   [[nodiscard]] Finding weigh(std::span<const StationMark> marks) const;
+  // What a leap in `cut` must pass: the highest reading of the seq clock that anybody shows.
+  [[nodiscard]] std::uint64_t highest_seen(std::span<const StationMark> marks,
+                                           const recording::Cut& cut) const;
 
-  // History lacks its tick, and `seq` has not leapt since.
+  // History lacks its tick, and `seq` has not leapt past it.
   [[nodiscard]] bool is_lost(const HistoryMark& mark) const;
+  [[nodiscard]] bool is_believed_alone(const HistoryMark& mark) const;
   // Whether a station may have the present mark for this one. It then loses no evidence, and gains
   // no say about a stop that it did not see.
   [[nodiscard]] bool may_replace(const HistoryMark& mark) const;
@@ -42,13 +47,18 @@ class Inquiry {
 
  private:
   [[nodiscard]] bool vouches(const HistoryMark& mark, TickNumber first_after) const;
-  [[nodiscard]] bool is_believed_alone(const HistoryMark& mark) const;
+  [[nodiscard]] bool lacks(const HistoryMark& mark) const;
+  [[nodiscard]] std::uint64_t seen_by(const HistoryMark& mark) const;
+  [[nodiscard]] std::uint64_t seen_at(const Peer& peer) const;
+  [[nodiscard]] bool outruns_leap(std::uint64_t seen) const;
   [[nodiscard]] bool was_lost_in_last_stop(TickNumber consumed) const;
 
   const View& view_;
   const recording::Lineage& lineage_;
   TickNumber last_;
+  WallTime now_;  // By the clock that is furthest ahead.
   std::optional<WallTime> newest_report_;
+  std::optional<std::uint64_t> landing_;  // Of a leap that no report has followed yet.
   bool is_waiting_ = false;
   std::optional<TickNumber> open_stop_;  // The first tick after it.
 };

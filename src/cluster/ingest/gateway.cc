@@ -294,8 +294,9 @@ void Gateway::on_settled(const recording::Cut& cut,
       !settings.lineage.empty() && settings.since.epoch == cut.epoch &&
       settings.since.tick <= cut.tick.number) {
     marks_.on_settled({settings.lineage.back().id, cut.tick.number},
-                      Inquiry(mesh_, settings.lineage, cut.tick.number));
+                      Inquiry(mesh_, settings.lineage, cut));
     news_.vouching = static_cast<std::uint8_t>(marks_.vouching());
+    news_.lost_mark = marks_.highest_lost();
   }
   std::size_t saved = sender_.take_settled(cut);
   answer(saved,

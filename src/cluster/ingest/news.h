@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "geo/time.h"
+#include "protocol/station_protocol.h"
 
 namespace wam::cluster {
 
@@ -16,6 +17,7 @@ struct BlockCounts {
 struct GatewayNews {
   bool holds_backlog = false;  // A block does that has waited within the last half second.
   std::uint8_t vouching = 0;   // Its stations that saw the last stop begin, up to kWitnesses.
+  HistoryMark lost_mark;       // The highest that a connected station shows and history lacks.
 };
 
 // What the clocks of the agents that talk to its gateway read a moment ago.

@@ -52,8 +52,12 @@ void StationMarks::on_settled(const HistoryMark& present, const Inquiry& inquiry
   }
   present_ = present;
   all_may_follow_ = inquiry.may_replace({});
+  highest_lost_ = {};
   for (auto& [client, line] : lines_) {
     if (!line.follows) {
+      if (line.shown > highest_lost_ && inquiry.is_believed_alone(line.shown)) {
+        highest_lost_ = line.shown;
+      }
       line = {line.shown, inquiry.may_replace(line.shown), inquiry.saw_last_stop(line.shown)};
     }
   }

@@ -25,6 +25,8 @@ class StationMarks {
   void add_mark(ClientId client, Receipt& receipt) const;
   [[nodiscard]] std::vector<StationMark> to_offer() const;
   [[nodiscard]] std::size_t vouching() const { return vouching_.size(); }
+  // A station that sends no receptions is a witness too.
+  [[nodiscard]] const HistoryMark& highest_lost() const { return highest_lost_; }
   void add_problems(std::vector<std::string>& problems) const;
 
  private:
@@ -43,6 +45,7 @@ class StationMarks {
   std::vector<StationId> vouching_;
   std::vector<StationId> silent_;
   HistoryMark present_;
+  HistoryMark highest_lost_;
   bool all_may_follow_ = false;
   std::optional<StationId> unheeded_;
 };

@@ -29,7 +29,7 @@ struct Marks : testing::Test, TestMesh {
 
 TEST_F(Marks, OneStationThatComesLongAfterTheStartIsNamedAndMakesNoLeap) {
   mesh.claim(&Heartbeat::past).newest_report = kStop + 2h;
-  const Inquiry inquiry(mesh, after, 100'000);
+  const Inquiry inquiry(mesh, after, {.tick = {100'000}});
   marks.on_shown(1, {kFirst, 2000});
   marks.on_run(1, 7);
   marks.on_settled({kSecond, 100'000}, inquiry);
@@ -46,10 +46,10 @@ TEST_F(Marks, AGatewayVouchesForAgentsWithoutMarksOnlyIfItSawTheStopBegin) {
   mesh.claim(&Heartbeat::past).newest_report = kStop;
   for (const TickNumber seen : {999, 500}) {
     marks = {};
-    marks.on_settled({kFirst, seen}, {mesh, before, seen});
+    marks.on_settled({kFirst, seen}, {mesh, before, {.tick = {seen}}});
     marks.on_run(1, 7);
     marks.on_run(1, 8);
-    const Inquiry inquiry(mesh, after, 1100);
+    const Inquiry inquiry(mesh, after, {.tick = {1100}});
     marks.on_settled({kSecond, 1100}, inquiry);
     EXPECT_EQ(inquiry.weigh(marks.to_offer()), seen == 999 ? Finding::kGoOn : Finding::kDoubt);
   }

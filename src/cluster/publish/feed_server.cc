@@ -123,8 +123,10 @@ void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe, std::
     turn_away(client,
               {"it has not heard from two voters, and so cannot tell whose keys are revoked"});
   } else if (is_new) {
-    TickNumber& consumed = news_.consumed;
-    consumed = std::max(consumed + 1, subscriber.next_tick.value_or(0)) - 1;
+    if (subscriber.next_tick > news_.consumed + 1) {
+      news_.consumed = *subscriber.next_tick - 1;
+      news_.consumed_seq = *subscriber.next_seq - 1;
+    }
     welcome(client, added->second);
     condition_.now = clock_.read(mesh_.now());
     condition_.live = live();

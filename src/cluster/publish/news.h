@@ -6,8 +6,9 @@
 namespace wam::cluster {
 
 struct FeedNews {
-  bool live = false;        // Its publisher keeps up with the clock.
-  TickNumber consumed = 0;  // The last that any of its consumers says it has had.
+  bool live = false;               // Its publisher keeps up with the clock.
+  TickNumber consumed = 0;         // The last that any of its consumers says it has had.
+  std::uint64_t consumed_seq = 0;  // That consumer's last report.
 };
 
 }  // namespace wam::cluster

@@ -7,6 +7,7 @@
 #include "cluster/compute/duty.h"
 #include "cluster/compute/placement.h"
 #include "cluster/upkeep/margin.h"
+#include "recording/seq_leap.h"
 
 namespace wam::cluster {
 namespace {
@@ -109,6 +110,7 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
   const Chain::Link* top = log.chain().top();
   if (top != nullptr) {
     status.settled = {top->cut->epoch, log.settled()};
+    status.seq_clock = recording::seq_clock(*top->cut);
     status.shedding = top->cut->tick.shedding;
     status.engine_version = top->cut->engine_version;
     if (const auto& upgrade = top->cut->upgrade) {

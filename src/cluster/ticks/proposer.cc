@@ -15,6 +15,7 @@
 #include "cluster/ticks/lost_traffic.h"
 #include "protocol/feed_protocol.h"
 #include "recording/lineage.h"
+#include "recording/seq_leap.h"
 #include "recording/settings_log.h"
 
 namespace wam::cluster {
@@ -91,6 +92,13 @@ bool cannot_be_published(const Mesh& mesh, const recording::Skip& failure, TickN
     }
   }
   return failed >= mesh.quorum() && others < 2;
+}
+
+// A tick that was published can be computed, so its failure should pass.
+bool fails_for_good(const Mesh& mesh, const recording::Skip& failure, TickNumber cut) {
+  return std::ranges::all_of(mesh.peers(), [&](const Peer& peer) {
+    return !has_failed_for(peer, failure, cut) || peer.news.engine.has_retried;
+  });
 }
 
 // A tick beyond the newest cut is of a history that has been replaced.
@@ -336,6 +344,7 @@ recording::Cut Proposer::next_cut() {
   cut.gateways = offers_.reaches(mesh_.settings().members, last.gateways, mesh_.now());
   std::ranges::copy(next_skips(cut), std::back_inserter(cut.skips));
   clock_.stamp(cut, last, mesh_.now());
+  recording::carry_seq_clock_on(last, cut);
   shedder_.decide(cut.tick, heard_by_all_consumers(mesh_), pressure_in(mesh_), mesh_.round_trip());
   cut.tick.faults = faults_of_cluster(mesh_, cut.tick.time);
   cut.fit_overtime = fit_overtime(mesh_, cut.tick.time);
@@ -375,6 +384,15 @@ void Proposer::begin_branch(recording::Cut& cut, const recording::Cut& last) {
       lineage, recording::branch_id(cut.epoch, mesh_.shell().random()), last.tick, cut.tick,
       owes_leap || mesh_.mine().voter.epoch.on_copies ? Cause::kRestored : Cause::kResumed);
   lineage = inquire(lineage, cut, last).value_or(lineage);
+  if (recording::is_break(lineage.back())) {
+    leap(cut, last);
+  }
+}
+
+void Proposer::leap(recording::Cut& cut, const recording::Cut& last) {
+  const recording::Lineage& lineage = cut.settings->lineage;
+  const Inquiry inquiry(mesh_, lineage, last);
+  recording::leap_past(inquiry.highest_seen(offers_.marks(mesh_.now()), cut), cut, lineage.back());
 }
 
 // Returns the lineage with a break in it, if `seq` must leap.
@@ -382,9 +400,9 @@ std::optional<recording::Lineage> Proposer::inquire(const recording::Lineage& li
                                                     recording::Cut& cut,
                                                     const recording::Cut& last) const {
   using Finding = Inquiry::Finding;
-  const Finding finding =
-      lineage.empty() ? Finding::kGoOn
-                      : Inquiry(mesh_, lineage, last.tick.number).weigh(offers_.marks(mesh_.now()));
+  const Finding finding = lineage.empty()
+                              ? Finding::kGoOn
+                              : Inquiry(mesh_, lineage, last).weigh(offers_.marks(mesh_.now()));
   if (finding == Finding::kWait) {
     take_no_blocks(cut, last);
   }
@@ -418,6 +436,7 @@ void Proposer::add_change(recording::Cut& cut, const recording::Cut& last) {
   }
   if (broken) {
     cut.settings.emplace(current).lineage = *broken;
+    leap(cut, last);
   } else if (auto electors = succession_.next_electors(cut.electorate.present)) {
     cut.electorate.next = std::move(*electors);
   } else if (auto change = std::exchange(change_, std::nullopt);
@@ -443,16 +462,19 @@ std::vector<recording::Skip> Proposer::next_skips(const recording::Cut& cut) con
   std::vector<recording::Skip> skips;
   for (const recording::Skip& failure : failures) {
     const auto recorded = log_.chain().skips_up_to(log_.chain().top_position().tick);
-    const bool agreed = failure.stage == recording::kTrafficStage
-                            ? all_have_given_up(mesh_, failure)
-                            : cannot_be_published(mesh_, failure, cut.tick.number) &&
-                                  !was_published(mesh_, failure, cut.tick.number);
+    const recording::Lineage& lineage = mesh_.settings().lineage;
+    const bool is_from_before = mesh_.settings().since.epoch != cut.epoch ||
+                                (!lineage.empty() && failure.tick < lineage.back().first_tick);
+    const bool agreed =
+        failure.stage == recording::kTrafficStage
+            ? all_have_given_up(mesh_, failure)
+            : cannot_be_published(mesh_, failure, cut.tick.number) &&
+                  !was_published(mesh_, failure, cut.tick.number) &&
+                  (!is_from_before || fails_for_good(mesh_, failure, cut.tick.number));
     if (agreed && failure.tick > mesh_.best_published().value_or(0) &&
         !contains(recorded, failure)) {
       skips.push_back(failure);
-      const recording::Lineage& lineage = mesh_.settings().lineage;
-      if (mesh_.settings().since.epoch != cut.epoch ||
-          (!lineage.empty() && failure.tick < lineage.back().first_tick)) {
+      if (is_from_before) {
         skips.push_back({failure.tick, recording::kNumberingStage});
       }
     }

@@ -46,6 +46,7 @@ class Proposer {
   [[nodiscard]] std::optional<recording::Lineage> inquire(const recording::Lineage& lineage,
                                                           recording::Cut& cut,
                                                           const recording::Cut& last) const;
+  void leap(recording::Cut& cut, const recording::Cut& last);
   void take_no_blocks(recording::Cut& cut, const recording::Cut& last) const;
   void add_change(recording::Cut& cut, const recording::Cut& last);
   [[nodiscard]] std::vector<recording::Skip> next_skips(const recording::Cut& cut) const;

@@ -24,17 +24,20 @@ std::optional<WallTime> time_of_first_with(std::uint64_t seq, TickNumber from, T
   return std::nullopt;
 }
 
+// A gap in `seq` is a leap if no tick is missing, or only those that an upgrade passed over.
+bool leaps_after(TickNumber tick, const recording::Recording& recording) {
+  return !recording.publications_between(tick + 1, tick + 1).empty() ||
+         std::ranges::any_of(recording.read_cuts(tick + 1, tick + recording::kMostUnstoredTicks),
+                             &recording::Cut::switches_engine);
+}
+
 // Zero if there never was one. If it has expired or is missing here, the best bound on the disk.
 std::optional<WallTime> time_of_report_before(std::uint64_t seq, TickNumber published,
                                               const recording::Recording& recording) {
   while (seq > 1) {
     const std::optional<engine::Publication> last = recording.publication_before(seq);
     const TickNumber tick = last ? last->tick.number : recording.floors().reports;
-    // Unless `seq` leapt at an upgrade, a gap means that reports are missing.
-    if (!last ||
-        (last->first_seq + last->reports.size() != seq &&
-         std::ranges::none_of(recording.read_cuts(tick + 1, tick + recording::kMostUnstoredTicks),
-                              &recording::Cut::switches_engine))) {
+    if (!last || (last->first_seq + last->reports.size() != seq && !leaps_after(tick, recording))) {
       return time_of_first_with(seq, tick, published, recording);
     }
     if (!last->reports.empty()) {

@@ -47,12 +47,13 @@ bool none_sent_after(TickNumber seen, TickNumber switch_at, const Mesh& mesh, co
 }
 
 // Past whatever the ticks after `seen` may have used.
-engine::Ledger leapt(engine::Ledger ledger, TickNumber seen, const engine::Tick& tick) {
+engine::Ledger leapt(engine::Ledger ledger, TickNumber seen, const recording::Cut& last) {
+  const engine::Tick& tick = last.tick;
   // Mode A/C ids: a whole sky at once, and then 40 a second.
   constexpr std::uint32_t kIdsAtOnce = 4096;
   ledger.next_mode_ac_id() +=
       kIdsAtOnce + static_cast<std::uint32_t>(tick.number - std::min(tick.number, seen));
-  ledger.leap(recording::seq_at_break(tick.time), tick.time);
+  ledger.leap(recording::seq_clock(last), tick.time);
   return ledger;
 }
 
@@ -82,7 +83,7 @@ void choose_ledger(Mesh& mesh, const Chain& chain, Handovers handovers, const re
                                                 : kLedgerPatienceTicks)) {
     const engine::Ledger after =
         leapt(unpack<engine::Ledger>(engine::kLedgerFormat, ledger).value_or(engine::Ledger()),
-              seen, last.tick);
+              seen, last);
     upgrade.ledger = pack(engine::kLedgerFormat, after);
     mesh.shell().log(
         Severity::kWarning,
@@ -108,7 +109,7 @@ void carry_upgrade_on(Mesh& mesh, const Chain& chain, const Handovers& handovers
 
 void start_engine_afresh(const recording::Cut& last, recording::Cut& cut) {
   if (!cut.upgrade) {
-    const engine::Ledger ledger = leapt({}, 0, {cut.tick.number, last.tick.time});
+    const engine::Ledger ledger = leapt({}, 0, last);
     cut.upgrade = {cut.engine_version, cut.engine_version, cut.tick.number, cut.tick.number,
                    pack(engine::kLedgerFormat, ledger)};
   }

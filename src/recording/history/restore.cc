@@ -7,6 +7,7 @@
 #include "recording/history/replay.h"
 #include "recording/history/time_text.h"
 #include "recording/lineage.h"
+#include "recording/seq_leap.h"
 
 namespace wam::recording {
 namespace {
@@ -48,7 +49,8 @@ Settings settings_to_restore(History& history) {
   return settings;
 }
 
-Cut restoring_cut(const History& history, Settings settings, std::uint64_t branch, WallTime now) {
+Cut restoring_cut(const History& history, Settings settings, std::uint64_t branch, WallTime now,
+                  std::uint64_t seen) {
   const Cut& last = history.head();
   Cut cut{.tick = {last.tick.number + 1, last.tick.time + 1ms},
           .epoch = epoch_after(std::max(last.epoch, settings.since.epoch), now),
@@ -57,10 +59,13 @@ Cut restoring_cut(const History& history, Settings settings, std::uint64_t branc
           .upgrade = last.upgrade && !last.upgrade->ledger ? last.upgrade : std::nullopt,
           .floors = last.floors.at_least({history.kept(&Floors::receptions).back().first,
                                           history.kept(&Floors::reports).back().first}),
-          .rising_since = last.rising_since};
+          .rising_since = last.rising_since,
+          .seq_lead = last.seq_lead};
   settings.since = cut.position();
   add_branch(settings.lineage, branch_id(cut.epoch, branch), last.tick, {cut.tick.number, now},
              Branch::Cause::kRestored);
+  leap_past(std::max({seen, seq_clock(last), seq_clock_before_last(settings.lineage)}), cut,
+            settings.lineage.back());
   cut.settings = std::move(settings);
   return cut;
 }

@@ -13,9 +13,9 @@ namespace wam::recording {
 // takes a checkpoint and every cut and block after it.
 [[nodiscard]] Settings settings_to_restore(History& history);
 
-// `branch` is random.
+// `branch` is random. `seen` is the highest reading of the seq clock that is known besides.
 [[nodiscard]] Cut restoring_cut(const History& history, Settings settings, std::uint64_t branch,
-                                WallTime now);
+                                WallTime now, std::uint64_t seen = 0);
 
 // Does nothing if the folder already has it. Throws Error if that would void later history.
 void add_restoring_cut(Recording& recording, const Cut& cut);
