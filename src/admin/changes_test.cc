@@ -67,6 +67,17 @@ class RevisionsAcrossABreak : public testing::Test {
   recording::Settings present;
 };
 
+Network kept_network(const net::ClusterFile& file) {
+  recording::Settings settings = file.settings;
+  read_revision(newest_network(file), settings);
+  return settings.network;
+}
+
+Network newer_network(const net::ClusterFile& file, recording::Settings of_copy) {
+  take_newer_network(file, of_copy);
+  return of_copy.network;
+}
+
 TEST_F(RevisionsAcrossABreak, BundlesAndRestoresGetTheOneThatWasInForceLater) {
   const net::ClusterFile file = create_cluster(folder.path(), first);
   keep_network_in_force(file, lost_3);
@@ -74,7 +85,7 @@ TEST_F(RevisionsAcrossABreak, BundlesAndRestoresGetTheOneThatWasInForceLater) {
   EXPECT_EQ(newer_network(file, lost_2), lost_3.network);
   EXPECT_EQ(newer_network(file, present), present.network);
   keep_network_in_force(file, present);
-  EXPECT_EQ(newest_network(file), present.network);
+  EXPECT_EQ(kept_network(file), present.network);
   EXPECT_EQ(newer_network(file, first), present.network);
 }
 
@@ -106,9 +117,9 @@ TEST_F(RevisionsAcrossABreak, AnEditOfALostOneNeedsUndo) {
 TEST_F(RevisionsAcrossABreak, OneIsKeptForEachHistory) {
   const net::ClusterFile file = create_cluster(folder.path(), first);
   keep_network_in_force(file, lost_3);
-  ASSERT_EQ(newest_network(file), lost_3.network);
+  ASSERT_EQ(kept_network(file), lost_3.network);
   keep_network_in_force(file, present);
-  EXPECT_EQ(newest_network(file), present.network);
+  EXPECT_EQ(kept_network(file), present.network);
   EXPECT_EQ(newer_network(file, lost_2), lost_3.network);
 }
 
@@ -127,7 +138,7 @@ TEST_F(RevisionsAcrossABreak, ARestoreTakesOnlyEditsThatFollowedItsCopy) {
   recording::Settings by_slow_clocks = edited(first, 2, {3, 10}, 105);
   by_slow_clocks.lineage = {{.id = 4, .first_tick = 1}};
   keep_network_in_force(file, by_slow_clocks);
-  EXPECT_EQ(newest_network(file), by_slow_clocks.network);
+  EXPECT_EQ(kept_network(file), by_slow_clocks.network);
   EXPECT_EQ(newer_network(file, by_slow_clocks), by_slow_clocks.network);
   EXPECT_EQ(newer_network(file, present), present_9.network);
 }

@@ -5,6 +5,7 @@
 #include "admin/network_edit.h"
 #include "net/keys.h"
 #include "recording/lineage.h"
+#include "recording/reference_point.h"
 #include "recording/whole_file.h"
 
 namespace wam::admin {
@@ -15,6 +16,8 @@ namespace fs = std::filesystem;
 constexpr const char* kInForce = "network";
 constexpr const char* kLineageFile = "lineage";
 constexpr Format kLineageFormat{{'W', 'K', 'L'}, 1};
+constexpr const char* kMaintenanceFile = "maintenance";
+constexpr Format kMaintenanceFormat{{'W', 'K', 'M'}, 1};
 
 // A point in some history. 0.4.0 kept no lineage.
 struct Moment {
@@ -55,6 +58,11 @@ std::optional<Kept> kept_in(const fs::path& folder, std::uint64_t cluster) {
                lineage.value_or(recording::Lineage{})}};
 }
 
+std::optional<std::vector<recording::Maintenance>> maintenance_in(const fs::path& folder) {
+  return recording::read_value<std::vector<recording::Maintenance>>(
+      recording::real_file_system(), folder / kMaintenanceFile, kMaintenanceFormat);
+}
+
 }  // namespace
 
 void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings) {
@@ -64,7 +72,9 @@ void keep_network_in_force(const net::ClusterFile& file, const recording::Settin
   const fs::path folder = shelf_of(file) / kInForce;
   const std::optional<Kept> kept = kept_in(folder, settings.cluster);
   const Moment now{settings.since, settings.lineage};
-  if (kept ? kept->revision.is_of(settings.network) || leads_to(now, kept->moment) != Answer::kNo
+  const bool is_kept = kept && kept->revision.is_of(settings.network) &&
+                       maintenance_in(folder) == settings.maintenance;
+  if (kept ? is_kept || leads_to(now, kept->moment) != Answer::kNo
            : settings.network.revision == 1) {
     return;
   }
@@ -77,16 +87,17 @@ void keep_network_in_force(const net::ClusterFile& file, const recording::Settin
   write_revision(folder, settings);
   recording::replace_file(recording::real_file_system(), folder / kLineageFile, kLineageFormat,
                           serial::encode(settings.lineage));
+  recording::replace_file(recording::real_file_system(), folder / kMaintenanceFile,
+                          kMaintenanceFormat, serial::encode(settings.maintenance));
   recording::real_file_system().sync_folder(shelf_of(file));
 }
 
-Network newest_network(const net::ClusterFile& file) {
-  const std::uint64_t cluster = file.settings.cluster;
+fs::path newest_network(const net::ClusterFile& file) {
   const fs::path folder = shelf_of(file) / kInForce;
-  return read_revision(revision_of(folder, cluster) ? folder : file.network_folder, cluster);
+  return revision_of(folder, file.settings.cluster) ? folder : file.network_folder;
 }
 
-Network newer_network(const net::ClusterFile& file, const recording::Settings& of_copy) {
+void take_newer_network(const net::ClusterFile& file, recording::Settings& of_copy) {
   const Moment copy{of_copy.since, of_copy.lineage};
   std::optional<fs::path> best;
   std::pair best_rank(Answer::kPerhaps, recording::Position{});
@@ -103,7 +114,13 @@ Network newer_network(const net::ClusterFile& file, const recording::Settings& o
       best_rank = rank;
     }
   }
-  return best ? read_revision(*best, of_copy.cluster) : of_copy.network;
+  if (best) {
+    const std::optional<Geodetic> point = recording::reference_point(of_copy);
+    read_revision(*best, of_copy);
+    of_copy.reference_point = point;
+    of_copy.maintenance = maintenance_in(*best).value_or(of_copy.maintenance);
+    end_maintenance_of_enabled(of_copy);
+  }
 }
 
 }  // namespace wam::admin

@@ -9,10 +9,10 @@ namespace wam::admin {
 
 // Ignores settings from earlier in the same history, as from a node that is behind.
 void keep_network_in_force(const net::ClusterFile& file, const recording::Settings& settings);
-// The one that was last seen in force, or else the first.
-[[nodiscard]] Network newest_network(const net::ClusterFile& file);
-// The last edit that followed a copy of the cluster's data, or else the copy's own.
-[[nodiscard]] Network newer_network(const net::ClusterFile& file,
-                                    const recording::Settings& of_copy);
+// The folder of the one that was last seen in force, or else of the first.
+[[nodiscard]] std::filesystem::path newest_network(const net::ClusterFile& file);
+// Gives the settings of a copy of the cluster's data the last edit that followed it, if there was
+// one, with the maintenance of its stations.
+void take_newer_network(const net::ClusterFile& file, recording::Settings& of_copy);
 
 }  // namespace wam::admin

@@ -88,7 +88,7 @@ void take_up(const LocalClusterOptions& options, const Network& network, Adminis
 net::ClusterFile create(const LocalClusterOptions& options, const Network& network) {
   Settings settings = net::new_cluster(net::loopback_members(
       options.nodes.value_or(kDefaultNodes), options.base_port.value_or(net::kDefaultPort)));
-  settings.network = network;
+  read_revision(options.network, settings);
   require_free_ports(settings);
   const std::size_t nodes = settings.members.size();
   const DiskPlan plan{.disk_bytes = free_bytes_at(options.data) / nodes,

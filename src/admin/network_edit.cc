@@ -12,6 +12,7 @@
 #include "geo/network_csv.h"
 #include "geo/network_review.h"
 #include "net/files.h"
+#include "recording/reference_point.h"
 #include "recording/settings_log.h"
 #include "recording/whole_file.h"
 
@@ -19,6 +20,7 @@ namespace wam::admin {
 namespace {
 
 constexpr const char* kRevisionFile = "revision.txt";
+constexpr const char* kReferenceFile = "reference.csv";
 
 Digest digest_of(const Network& network) { return digest(serial::encode(network)); }
 
@@ -106,16 +108,34 @@ void note_revision(const std::filesystem::path& folder, const recording::Setting
 
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings) {
   replace_network(folder, settings.network);
+  write_reference_point(folder, settings);
   net::sync_tree(folder);
   note_revision(folder, settings);
 }
 
-Network read_revision(const std::filesystem::path& folder, std::uint64_t cluster) {
-  Network network = read_network(folder);
-  if (const auto revision = revision_of(folder, cluster)) {
-    network.revision = revision->number;
+void write_reference_point(const std::filesystem::path& folder,
+                           const recording::Settings& settings) {
+  if (const std::optional<Geodetic> point = recording::reference_point(settings)) {
+    recording::replace_file(folder / kReferenceFile,
+                            fmt::format("lat,lon\n{},{}\n", point->lat_deg, point->lon_deg));
   }
-  return network;
+}
+
+void read_revision(const std::filesystem::path& folder, recording::Settings& settings) {
+  settings.network = read_network(folder);
+  if (const auto revision = revision_of(folder, settings.cluster)) {
+    settings.network.revision = revision->number;
+  }
+  if (std::filesystem::exists(folder / kReferenceFile)) {
+    CsvReader row(folder / kReferenceFile, {"lat", "lon"});
+    if (!row.next_row()) {
+      row.fail("has no reference point");
+    }
+    settings.reference_point = Geodetic{row.number(0, -90, 90), row.number(1, -180, 180)};
+    if (row.next_row()) {
+      row.fail("is a second reference point");
+    }
+  }
 }
 
 void edit_network(recording::Settings& settings, Network wanted,
@@ -131,6 +151,7 @@ void edit_network(recording::Settings& settings, Network wanted,
     refuse_removals(changes);
   }
   wanted.revision = settings.network.revision + 1;
+  settings.reference_point = recording::reference_point(settings);
   settings.network = std::move(wanted);
   end_maintenance_of_enabled(settings);
 }

@@ -26,11 +26,15 @@ struct Revision {
 [[nodiscard]] std::optional<Revision> revision_of(const std::filesystem::path& folder,
                                                   std::uint64_t cluster);
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings);
-// The description, and that note.
+// The description, its reference point, and that note.
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings);
 
-// The folder's description, at the revision that it has noted.
-[[nodiscard]] Network read_revision(const std::filesystem::path& folder, std::uint64_t cluster);
+void write_reference_point(const std::filesystem::path& folder,
+                           const recording::Settings& settings);
+
+// Gives `settings` the folder's description, at the revision that it has noted, and its reference
+// point if it has one.
+void read_revision(const std::filesystem::path& folder, recording::Settings& settings);
 
 struct Consent {
   bool remove = false;

@@ -17,6 +17,7 @@
 #include "net/operator_client.h"
 #include "recording/history/restore.h"
 #include "recording/history/time_text.h"
+#include "recording/seq_leap.h"
 #include "recording/settings_log.h"
 #include "recording/whole_file.h"
 
@@ -90,8 +91,7 @@ void add_what_is_known_here(Settings& settings, const net::ClusterFile& file) {
   settings.next_node_id = std::max(settings.next_node_id, file.settings.next_node_id);
   settings.retention = settings.retention.at_least(file.settings.retention);
   settings.least_retention = settings.least_retention.at_least(file.settings.least_retention);
-  settings.network = newer_network(file, settings);
-  end_maintenance_of_enabled(settings);
+  take_newer_network(file, settings);
 }
 
 void save_cut(const fs::path& folder, const recording::Cut& cut) {
@@ -112,6 +112,13 @@ std::optional<std::string> earlier_way_back(const net::ClusterFile& file, const 
   } catch (const Error&) {
     return std::nullopt;  // This run replaces both files.
   }
+}
+
+// The nodes of the last restore may have run without a word to this folder.
+std::uint64_t highest_seq_seen(const net::ClusterFile& file) {
+  const auto earlier = recording::read_value<recording::Cut>(
+      recording::real_file_system(), file.path.parent_path() / kRestoreFile, recording::kCutFormat);
+  return std::max(bundle_note(file).seq_clock, earlier ? recording::seq_clock(*earlier) : 0);
 }
 
 }  // namespace
@@ -138,10 +145,14 @@ Restoration restore_cluster(net::ClusterFile& file, recording::History& history,
   require_stopped(file, known);
 
   const WallTime now = net::wall_now();
+  for (const Member& member : known) {  // This folder may be a backup, and lack later keys.
+    revoke_all_of(settings, net::Role::kNode, member.name, now);
+  }
   recording::log_change(before, settings, now, "wam restore");
   std::random_device random;
   recording::Cut cut = recording::restoring_cut(
-      history, settings, std::uniform_int_distribution<std::uint64_t>()(random), now);
+      history, settings, std::uniform_int_distribution<std::uint64_t>()(random), now,
+      highest_seq_seen(file));
 
   const fs::path folder = file.path.parent_path();
   const std::string as_found = fmt::format("cluster-before-{}.toml", recording::time_text(now));

@@ -27,8 +27,9 @@ net::ClusterFile bundle_in(const fs::path& folder, const net::ClusterFile& file,
 
 void finish_bundle(const net::ClusterFile& file, const net::ClusterFile& bundle, net::Role role) {
   if (role == net::Role::kNode) {
-    write_revision(bundle.network_folder,
-                   {.cluster = file.settings.cluster, .network = newest_network(file)});
+    recording::Settings described{.cluster = file.settings.cluster};
+    read_revision(newest_network(file), described);
+    write_revision(bundle.network_folder, described);
     copy_history_note(file, bundle);
     net::sync_tree(bundle.keys_folder);
   }
@@ -62,6 +63,9 @@ net::ClusterFile create_cluster(const fs::path& folder, recording::Settings sett
     write_network(file.network_folder, file.settings.network);
   } else if (read_network(file.network_folder) != file.settings.network) {
     throw Error("{} holds another network description", file.network_folder.string());
+  }
+  if (file.settings.reference_point) {
+    write_reference_point(file.network_folder, file.settings);
   }
   net::sync_tree(file.network_folder);  // No node starts without it.
   net::make_keys(file);

@@ -113,6 +113,7 @@ void save(const Arguments& arguments) {
         changes.front());
   }
   write_network(arguments.folder, network, EnabledColumn::kAlways);
+  admin::write_reference_point(arguments.folder, all.front());
   for (const recording::Settings& settings : all) {
     admin::note_revision(arguments.folder, settings);
   }

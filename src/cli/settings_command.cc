@@ -6,13 +6,13 @@
 #include "admin/changes.h"
 #include "admin/disk_plan.h"
 #include "admin/health.h"
+#include "admin/network_edit.h"
 #include "admin/retention_change.h"
 #include "admin/set_up.h"
 #include "base/error.h"
 #include "cli/operator_options.h"
 #include "cluster/consensus/membership.h"
 #include "commands.h"
-#include "geo/network_csv.h"
 #include "net/members.h"
 
 namespace wam::cli {
@@ -75,7 +75,7 @@ void init(const InitOptions& options) {
   std::vector<recording::Member> members;
   std::ranges::transform(options.nodes, std::back_inserter(members), net::parse_member);
   recording::Settings settings = net::new_cluster(members);
-  settings.network = read_network(options.network);
+  admin::read_revision(options.network, settings);
   options.choices.apply(settings);
   options.choices.require_fit(settings, static_cast<std::uint64_t>(options.disk_gb * 1e9));
 

@@ -152,6 +152,14 @@ std::vector<Difference> compare_centres(const CentreSample& first, const CentreS
       found.push_back({description, fmt::format("to match {}, {} would have to {}", names[0],
                                                 names[1], fmt::join(changes, "; "))});
     }
+    if (const auto &one = first.welcome->reference_point, &other = second.welcome->reference_point;
+        one && other && one != other) {
+      found.push_back(
+          {description, fmt::format("ASTERIX's reference point is {},{} at {}, and {},{} at {}; "
+                                    "rebuild one from the other's `wam network save`",
+                                    one->lat_deg, one->lon_deg, names[0], other->lat_deg,
+                                    other->lon_deg, names[1])});
+    }
     if (first.welcome->release != second.welcome->release) {
       found.push_back(
           {release, fmt::format("{} runs {}, and {} runs {}", names[0], release_of(*first.welcome),

@@ -69,7 +69,7 @@ void prepare_recording(recording::Recording& recording, const net::ClusterFile& 
 class RunningNode {
  public:
   RunningNode(const NodeCommand& command, const net::ClusterFile& file, net::Watchdog& watchdog)
-      : watchdog_(watchdog), file_to_note_(file) {
+      : watchdog_(watchdog), bundle_(file) {
     loop_.on_stop_signal([this] { loop_.stop(); });
     // The recording locks the folder, so a second node on it fails before it can touch anything.
     patiently([&] { recording_.emplace(recording::real_file_system(), command.data); });
@@ -147,7 +147,7 @@ class RunningNode {
   void tell_console() {
     const cluster::NodeStatus status = node_->status();
     console_->on_status(status);
-    note_that_history_began(status);
+    note_history(status);
     // A job that waits for ever, as on a lock that a crashed one held, takes a restart.
     if (!shell_->jobs().is_stuck_for(30s, console::Console::kBetweenStatuses)) {
       watchdog_.reassure();
@@ -156,14 +156,12 @@ class RunningNode {
   }
 
   // A later start from this bundle must not use `seq` again, and old or empty disks cannot say so.
-  void note_that_history_began(const cluster::NodeStatus& status) {
-    if (status.serving && file_to_note_) {
+  void note_history(const cluster::NodeStatus& status) {
+    if (status.serving && status.seq_clock >= next_note_) {
+      next_note_ = status.seq_clock + 1min / 1us;
       shell_->run(
           cluster::Queue::kUpkeep,
-          [file = *std::exchange(file_to_note_, std::nullopt), seen = status]() mutable {
-            admin::mark_break(file, seen);
-          },
-          [] {});
+          [file = bundle_, seen = status]() mutable { admin::mark_break(file, seen); }, [] {});
     }
   }
 
@@ -173,7 +171,8 @@ class RunningNode {
   }
 
   net::Watchdog& watchdog_;
-  std::optional<net::ClusterFile> file_to_note_;
+  net::ClusterFile bundle_;
+  std::uint64_t next_note_ = 0;  // By the seq clock, so a long leap is noted at once.
   bool will_advance_ = false;
   net::Loop loop_;
   net::Timer poll_timer_{loop_};
@@ -201,7 +200,7 @@ void run_node(const NodeCommand& command, cluster::NodeOptions hooks) {
   }
   hooks.self = self.id;
   hooks.settings = file.settings;
-  hooks.settings.network = admin::read_revision(file.network_folder, file.settings.cluster);
+  admin::read_revision(file.network_folder, hooks.settings);
 
   if (admin::has_seen_history(file)) {
     hooks.settings.lineage = {recording::Branch{}};

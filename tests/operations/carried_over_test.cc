@@ -1,0 +1,87 @@
+// What goes with the network description into a restored cluster, or a new centre.
+#include <csignal>
+#include <thread>
+
+#include "admin/restoration.h"
+#include "geo/network_csv.h"
+#include "net/loop.h"
+#include "net/members.h"
+#include "net/operator_client.h"
+#include "recording/reference_point.h"
+#include "workbench.h"
+
+namespace wam::operations {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Its archive ends before its first change, which moves the middle of its stations by a degree.
+class EditedCluster : public Workbench {
+ protected:
+  void SetUp() override {
+    up_ = up("--nodes 1");
+    point = recording::reference_point(net::current_settings(file()));
+    ASSERT_EQ(wam(fmt::format("archive d/n1 --to {} --out archive", net::wall_now().ns)).code, 0);
+    Network network = read_network(path("net"));
+    network.stations.push_back({6, "north", {38, -5.4, 50}});
+    network.stations.push_back({7, "cape", {38, -5.2, 50}});
+    ASSERT_NE(recording::centre_of(network.stations), point);
+    write_network(path("edited"), network);
+    must("network apply edited");
+  }
+
+  void stop() {
+    ::kill(up_, SIGTERM);
+    ASSERT_EQ(ending_of_one(), "up exited with code 0");
+  }
+
+  recording::Settings restored() {
+    stop();
+    must("restore archive");
+    return admin::restoring_cut_of(file()).value().settings.value();
+  }
+
+  std::optional<Geodetic> point;
+
+ private:
+  pid_t up_ = 0;
+};
+
+TEST_F(EditedCluster, KeepsItsReferencePointThroughARestore) {
+  EXPECT_EQ(recording::reference_point(restored()), point);
+}
+
+TEST_F(EditedCluster, GivesItsReferencePointToACentreThatIsMadeFromItsDescription) {
+  must("network save saved");
+  stop();
+  fs::remove_all(path("d"));
+  fs::remove_all(path("net"));
+  fs::rename(path("saved"), path("net"));
+  up("--nodes 1");
+  EXPECT_EQ(recording::reference_point(net::current_settings(file())), point);
+}
+
+TEST_F(EditedCluster, KeepsWhyAStationIsDisabledThroughARestore) {
+  must("network disable 3 --reason antenna --until 1h");
+  const auto maintenance = net::current_settings(file()).maintenance;
+  ASSERT_EQ(maintenance.size(), 1U);
+  EXPECT_EQ(restored().maintenance, maintenance);
+}
+
+TEST_F(EditedCluster, ARestoreShutsOutNodesKeysOfWhichTheAdminFolderHasNoRecord) {
+  fs::copy(path("d/keys"), path("backup"), fs::copy_options::recursive);
+  must("issue node n1 --out renewed");
+  fs::remove_all(path("d/keys"));
+  fs::rename(path("backup"), path("d/keys"));
+  std::this_thread::sleep_for(1s);  // A certificate's time is in whole seconds.
+  const recording::Settings settings = restored();
+  const auto holder = [&](const std::string& bundle) {
+    return net::read_holder(
+        net::KeyFiles::in(file(bundle).folder_of(net::Role::kNode, "n1")).certificate);
+  };
+  EXPECT_TRUE(net::is_shut_out(settings, holder("renewed")));
+  EXPECT_FALSE(net::is_shut_out(settings, holder("d/bundles/n1")));
+}
+
+}  // namespace
+}  // namespace wam::operations
