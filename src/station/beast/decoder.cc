@@ -11,6 +11,8 @@ namespace wam::station::beast {
 namespace {
 
 constexpr StampPoints kBeastPoints{64us, 64us, 20'300ns};
+constexpr Duration kStatusWithin = 1500ms;  // One comes each second.
+constexpr std::size_t kMostAwaiting = 50'000;
 
 // All zeros and all ones stand for no time. Decoders' other marks are 0xFF00, "MLA" and any byte.
 bool is_synthetic(std::uint64_t stamp) {
@@ -58,9 +60,23 @@ void Decoder::decode(ByteView bytes, SteadyTime now, WallTime wall,
     } else {
       ++stamps_;
       clock_.read(message, now, wall, timed_);
+      first_frame_at_ = first_frame_at_.value_or(now);
+    }
+    if (!awaits_status(now)) {
       pass_on(wall, receptions);
     }
   }
+  if (!awaits_status(now)) {
+    pass_on(wall, receptions);
+  }
+}
+
+// Only a status says what GPS stamps mean. A relay may pass none on.
+bool Decoder::awaits_status(SteadyTime now) const {
+  return receiver_.stamps == StampKind::kGps && !has_status_ && counters_.receptions == 0 &&
+         !timed_.empty() && now - *first_frame_at_ < kStatusWithin &&
+         timed_.back().stamped - timed_.front().stamped < kStatusWithin &&
+         timed_.size() < kMostAwaiting;
 }
 
 void Decoder::finish(WallTime wall, std::vector<Reception>& receptions) {
@@ -101,6 +117,7 @@ void Decoder::on_status(const Frame& status) {
   if (const StampKind kind = gps ? StampKind::kGps : StampKind::kCounter; kind != clock_.kind()) {
     clock_ = StampClock(kind, pace_);
   }
+  has_status_ = true;
   gps_ahead_ = gps && !true_utc ? 1s : 0s;
   // It tracks satellites, has enough of them, and is in step. Two more bits are of the antenna and
   // UTC.
@@ -124,7 +141,7 @@ void Decoder::restart_stream() {
 
 Decoder::Counters Decoder::counters() const {
   Counters counters = counters_;
-  counters.bad_stamps = stamps_ - counters_.receptions;
+  counters.bad_stamps = stamps_ - counters_.receptions - timed_.size();
   counters.garbage_bytes += parser_.garbage_bytes();
   return counters;
 }

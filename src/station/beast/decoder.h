@@ -60,7 +60,7 @@ class Decoder {
   // Appends the receptions that `bytes` complete, which arrived at this time. Safe on any bytes.
   void decode(ByteView bytes, SteadyTime now, WallTime wall, std::vector<Reception>& receptions);
 
-  // At the end of the stream: appends the receptions that were waiting for the next stamp.
+  // At the end of the stream: appends the receptions that were waiting for a stamp or a status.
   void finish(WallTime wall, std::vector<Reception>& receptions);
 
   // Drops a message that was cut short by the end of a connection.
@@ -70,6 +70,7 @@ class Decoder {
 
  private:
   void on_status(const Frame& status);
+  [[nodiscard]] bool awaits_status(SteadyTime now) const;
   void pass_on(WallTime wall, std::vector<Reception>& receptions);
   [[nodiscard]] Duration stamped_after(const Frame& frame) const;
 
@@ -78,6 +79,8 @@ class Decoder {
   Pace pace_;
   Parser parser_;
   StampClock clock_;
+  std::optional<SteadyTime> first_frame_at_;
+  bool has_status_ = false;
   Duration gps_ahead_{};
   bool tells_of_lock_ = false;  // Some firmware leaves those bits clear.
   bool lost_lock_is_news_ = false;

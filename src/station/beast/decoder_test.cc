@@ -31,7 +31,11 @@ Message status(bool gps_time, bool true_utc) {
 
 struct Receiving {
   explicit Receiving(const std::string& kind, Pace pace = Pace::kLive)
-      : decoder(7, known_receivers().at(kind), pace) {}
+      : decoder(7, known_receivers().at(kind), pace) {
+    if (kind == "radarcape") {
+      read({status(true, true)});
+    }
+  }
 
   // Arrival times, from midnight, of messages read at `when`.
   std::vector<Duration> read(const std::vector<Message>& messages, Duration when = 0s) {
@@ -230,6 +234,21 @@ TEST(BeastDecoder, ARadarcapesStatusSaysWhatItsStampsMean) {
   EXPECT_THAT(receiver.read({status(true, true), at(gps(2, 64'000))}), ElementsAre(2s));
   EXPECT_THAT(receiver.read({status(false, true), at(50, kLong), at(62, kLong)}),
               ElementsAre(-64us, -63us));
+}
+
+TEST(BeastDecoder, ARadarcapesFirstFramesWaitForItsStatus) {
+  Receiving receiver("radarcape");
+  receiver.decoder = Decoder(7, known_receivers().at("radarcape"));
+  EXPECT_THAT(receiver.read({at(gps(2, 64'000))}), IsEmpty());
+  EXPECT_THAT(receiver.read({status(true, false)}, 900ms), ElementsAre(1s));
+}
+
+TEST(BeastDecoder, TheyDoNotWaitLongWhereNoStatusComes) {
+  Receiving receiver("radarcape");
+  receiver.decoder = Decoder(7, known_receivers().at("radarcape"));
+  EXPECT_THAT(receiver.read({at(gps(2, 64'000))}), IsEmpty());
+  EXPECT_THAT(receiver.read({}, 1500ms), ElementsAre(2s));
+  EXPECT_THAT(receiver.read({at(gps(4, 64'000))}, 2s), ElementsAre(4s));
 }
 
 TEST(BeastDecoder, ARadarcapesLostLockIsPassedOnOnceForEachStatus) {

@@ -128,7 +128,7 @@ void StampClock::follow_jump(const Reading& newest, WallTime wall,
 
 void StampClock::finish(WallTime wall, std::vector<TimedMessage>& timed) {
   for (const Held& held : std::exchange(held_, {})) {
-    if (held.message.is_near_garbage) {
+    if (!scale_ || held.message.is_near_garbage) {
       continue;
     }
     if (const auto units = pause(scale_->last, held.reading)) {
