@@ -53,3 +53,6 @@ A track's first reports may still be kilometres off in height. So may those of a
 **Tests.** `AnAltitudeNearTheGround…`, `ModeSClaims.AHeightThatAFalseAltitudeCouldSpoil…`, `AnAltitudeThatWasAlwaysOff…` and `AGeometricHeight…`; `Writer.EveryFormatWithAHeight…`; `Asterix.AnUncheckedHeight…`; `FeedPacking.*`.
 
 **Heights above the geoid.** A geometric height confirmed one within 55 m, but the geoid is up to 106 m from the ellipsoid. It now confirms within 44 m (`AGeometricHeightConfirmsNothingThat…`).
+
+**The null was taken after all,** from 0.6.0. It is safe in both worlds, and the flight level stays. The publisher drops the height, since the stages before it need one to tell aircraft apart
+(`Publisher.AHeightThatNothingHasBorneOutIsNull…`). The flag remains in the formats, for the stored reports of 0.5.0.

@@ -37,3 +37,8 @@ The limit is where the stamps had always ceased to be believed: two hops by sate
 **Cost.** Airliners get no reports in either world from about 550 to 875 ms, even where the likelier choice was right.
 
 **Not taken.** Counting the whole way as one standard deviation, under the usual limit on the ellipse, would have silenced airliners from 230 ms.
+
+**Stamps are no longer set aside.** The brief asks for nothing rather than a guess, and a flag does not make a position right. From 0.6.0 a report that the doubt could put 150 m off is withheld however long the delay is.
+The test's cases of 900 ms and more had demanded the flagged report, and now demand that it is withheld.
+The cost is that receivers whose stamps are all a second slow give no reports of airliners: `field/gps_time_a_second_slow` and `audit/clocks_behind_utc` fail again. They have the input of links that are a second late.
+An agent that measured a short round trip to its receiver could tell the two apart. That is not built.

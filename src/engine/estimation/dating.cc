@@ -59,8 +59,7 @@ bool allow_for_dating(Duration doubt, Report& report) {
   }
   const Way way = way_in(doubt, report.velocity);
   const double farthest_m = major_sigma_m(way.level_m2) + 0.02 * report.accuracy.major_cm;
-  // The other world of an unchecked time is not credible, so it only widens the errors.
-  if (farthest_m > kPromisedM && !report.time_unchecked) {
+  if (farthest_m > kPromisedM) {
     return false;
   }
   const double height_sigma_m = 0.01 * report.accuracy.height_cm.value_or(0);

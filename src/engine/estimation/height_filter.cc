@@ -18,6 +18,8 @@ constexpr Duration kLevelLasts = 25s;
 constexpr double kWorstAltitudeSigmaM = 30;
 
 constexpr double kUsualClimbMPerS = 8;
+// A climb of 3,000 ft a minute that begins or ends unseen makes 100 m in this time.
+constexpr Duration kLongestCoast = 6500ms;
 // A miss shows how much the climb may have changed: in a second, by up to 4 g.
 constexpr double kShortestPullS = 1;
 constexpr double kHardestPullMPerS = 40;
@@ -274,8 +276,15 @@ bool HeightFilter::may_be_an_echo(WallTime time) const {
               square(kWorstHorizontalSigmaM));
 }
 
+bool HeightFilter::has_coasted_too_long(WallTime time) const {
+  return time - (altitude_.recent(time) ? altitude_ : timed_).time > kLongestCoast;
+}
+
 bool HeightFilter::is_checked(WallTime time, Height regional_offset) const {
   constexpr double kPromisedM = 150;
+  if (has_coasted_too_long(time)) {
+    return false;
+  }
   if (!altitude_.recent(time) || offset_.time.ns == 0) {
     return !altitude_.recent(time);
   }

@@ -42,6 +42,8 @@ class HeightFilter {
   [[nodiscard]] std::optional<Height> height(WallTime time, Height regional_offset) const;
   // Whether height() is from timing alone, and one station's echo could have made or spoilt it.
   [[nodiscard]] bool may_be_an_echo(WallTime time) const;
+  // Whether a climb that began or ended since the last measurement could have spoilt height().
+  [[nodiscard]] bool has_coasted_too_long(WallTime time) const;
   // Whether height() would be within 150 m even if the altitude were false.
   [[nodiscard]] bool is_checked(WallTime time, Height regional_offset) const;
   // Brought forward to `time` at the rate of climb. Empty if there is no recent one.

@@ -110,6 +110,32 @@ std::int32_t sent_ft(double altitude_m) {
   return mode_s_altitude(altitude_reply(kAddress, altitude_m)).value().ft;
 }
 
+TEST(ModeSClaims, AClimbIsNotCarriedThroughAStop) {
+  for (const double climb_m_per_s : {-15.0, 15.0}) {
+    const auto height_m = [=](double s) { return 4000 + climb_m_per_s * std::min(s, 20.0); };
+    const Flight flight{.path = [=](double s) {
+      return Eigen::Vector3d{0.06 * s - 2, 2, height_m(s)};
+    }};
+    Sky sky;
+    sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+    for (Duration time = 0s; time < 40s; time += 170ms) {
+      if (time < 20s || time > 32s) {
+        const bool has_altitude = time < 20s || time > 34s;
+        sky.send(has_altitude ? altitude_reply(kAddress, height_m(to_seconds(time)))
+                              : all_call(kAddress),
+                 flight.at(kStart + time), kStart + time);
+      }
+    }
+    const std::vector<Report> reports = sky.run(40s).mode_s.reports;
+    for (const Report& report : reports) {
+      const double true_m = height_m(to_seconds(report.time - kStart));
+      EXPECT_NEAR(report.height_dm ? *report.height_dm / 10.0 : true_m, true_m, 100);
+      EXPECT_NEAR(report.pressure_alt_ft.value_or(sent_ft(true_m)), sent_ft(true_m), 300);
+    }
+    EXPECT_TRUE(reports.size() > 24 && reports.back().height_dm);
+  }
+}
+
 TEST(ModeSClaims, AnAltitudeThatJumpsIsNullUntilItJumpsBack) {
   for (const double height_m : {400.0, 9000.0}) {
     for (const double error_m : {-300.0, 300.0, 1200.0, 5000.0}) {

@@ -357,10 +357,14 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
     return false;
   }
   const std::optional<Height> altitude = believed(time).altitude(time);
-  if (!altitude) {
-    if (timed_share_ >= kLeastTimedShare) {
+  // An old altitude is stated as stale, but not one that an old rate of climb has made up.
+  const bool has_coasted = believed(time).has_coasted_too_long(time) &&
+                           std::abs(believed(time).climb_m_per_s().value_or(0)) > kLevelFlightMPerS;
+  if (!altitude || has_coasted) {
+    if (timed_share_ >= kLeastTimedShare && !has_coasted) {
       return true;
     }
+    report.pressure_alt_ft.reset();
     if (report.velocity) {
       report.velocity->up_cm_per_s.reset();
     }

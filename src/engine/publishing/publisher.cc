@@ -6,6 +6,7 @@
 #include "engine/cadence.h"
 #include "engine/calibration/context.h"
 #include "engine/estimation/dating.h"
+#include "engine/estimation/describe.h"
 #include "engine/publishing/identities.h"
 #include "engine/publishing/ledger.h"
 #include "engine/publishing/probation.h"
@@ -166,6 +167,9 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
   }
   for (Report& report : publication.reports) {
     report.timing = context.clocks().source_of(report.stations);
+    if (report.height_unchecked) {  // The stages before need it, to tell aircraft apart.
+      drop_height(report);
+    }
   }
   if (const std::int64_t second = Duration{context.tick().time.ns} / 1s; second != state.second) {
     if (second > std::exchange(state.second, second) + 2) {

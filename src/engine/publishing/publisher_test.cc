@@ -27,6 +27,24 @@ TEST(Publisher, DropsOldReportsOnlyWhileShedding) {
   EXPECT_FALSE(publishes(800ms, Shedding::kSurplus));
 }
 
+TEST(Publisher, AHeightThatNothingHasBorneOutIsNullAndTheFlightLevelStays) {
+  const auto sites = std::make_shared<const Sites>(std::make_shared<const Network>());
+  for (const bool unchecked : {true, false}) {
+    Report report{.target = {.id = 1}, .time = kNoon, .stations = {1, 2, 3, 4}};
+    report.height_dm = 30'000;
+    report.accuracy.height_cm = 2000;
+    report.pressure_alt_ft = 9500;
+    report.height_unchecked = unchecked;
+    LaneOutput lane;
+    lane.mode_s.reports = {report};
+    const Context context(ideal_parts(sites, {.number = 1, .time = kNoon}));
+    report = Publisher().step(context, {&lane, 1}, {}).reports.at(0);
+    EXPECT_EQ(report.height_dm.has_value(), !unchecked);
+    EXPECT_EQ(report.accuracy.height_cm.has_value(), !unchecked);
+    EXPECT_EQ(report.pressure_alt_ft, 9500);
+  }
+}
+
 TEST(Publisher, ASlotThatAGapFillerHasServedNeedsNoModeSReport) {
   const auto sites = std::make_shared<const Sites>(std::make_shared<const Network>());
   Publisher publisher;

@@ -205,12 +205,6 @@ struct Opinion {
     return is_largest ? kFarOff : kIslandFarOff;
   }
 
-  // Whether the stamps have always lain so far back that nothing of them is believed. No path takes
-  // that long, even by two satellite hops, and queues do not stand on every link for good.
-  [[nodiscard]] bool sets_stamps_aside(double chosen_ns) const {
-    return either_ns > kDisciplinedMostBehindNs + kLongestFadeNs && !is_by_stamps(chosen_ns);
-  }
-
   // From `chosen_ns` to the farthest time that the same receptions allow.
   [[nodiscard]] double doubt_ns(double chosen_ns) const {
     const double from_stamps_ns = chosen_ns - agreed_ns.value_or(chosen_ns);
@@ -249,7 +243,8 @@ Opinion opinion_of(Votes votes, const UtcTie& tie, WallTime tick_time) {
   const double ahead_ns = stamps_ns - latest_ns;
   const bool have_stepped = 2 * votes.stepped_back > opinion.count;
   const bool links_explain = !have_stepped && ahead_ns > -kLongestLagNs;
-  opinion.is_checked = links_explain;
+  // An agent sets a counter by a hand-over, so stamps that follow no common source check nothing.
+  opinion.is_checked = opinion.disciplined && links_explain && ahead_ns < kGpsMostAheadNs;
   opinion.agreed_ns = stamps_ns;
   opinion.either_ns = links_explain ? median(votes.least_leads_ns) : 0;
   // Disciplined clocks do not drift, so they are as right as they were before their links fell
@@ -328,12 +323,6 @@ void UtcTie::update(Records& records, std::span<const Island> islands, WallTime 
     const Island& island = islands[index];
     const bool largest = index == 0;
     const Duration chosen = estimate(opinions[index], opinions);
-    // One island may well be behind one late link.
-    const bool set_aside = opinions[index].sets_stamps_aside(to_ns(chosen)) &&
-                           opinions[0].sets_stamps_aside(opinions[0].own_ns);
-    // Links that were seen to fall behind are no mere possibility.
-    const bool is_unchecked =
-        (set_aside || !opinions[index].is_checked) && opinions[index].held_up_ns <= 0;
     const Duration tolerance = opinions[index].tolerance(to_ns(chosen), largest);
     Duration error = chosen - utc_less_network;
     if (std::chrono::abs(error) > (largest ? kStepped : tolerance)) {
@@ -343,12 +332,12 @@ void UtcTie::update(Records& records, std::span<const Island> islands, WallTime 
         round_ns(std::min(opinions[index].doubt_ns(to_ns(chosen)), kLongestLagNs));
     if (largest) {
       error -= follow(*this, error, tolerance, tick_time);
-      in_doubt = set_aside || doubt > kMostDoubt;
+      in_doubt = doubt > kMostDoubt;
     }
     for (const StationIndex station : island.stations) {
       StationClock& clock = records.stations[station].clock;
       clock.utc_doubt_ms = static_cast<std::uint16_t>(to_ms(doubt + std::chrono::abs(error)));
-      clock.utc_unchecked = is_unchecked;
+      clock.utc_unchecked = !opinions[index].is_checked;
     }
   }
 }

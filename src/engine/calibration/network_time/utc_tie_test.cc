@@ -277,11 +277,10 @@ Duration doubt(const GridNetwork& grid) {
 }
 
 // Two worlds: late links, or prompt links and slow stamps, with all that is sent as much later. The
-// calibrator gets the same bytes in both. Where so long a delay is not credible, reports are only
-// flagged and widened.
+// calibrator gets the same bytes in both.
 void expect_doubt_holds_both(
     const std::function<GridNetwork(std::function<void(GridStation&)>)>& make, Duration by,
-    bool is_flagged = false) {
+    bool by_crystals = false) {
   SCOPED_TRACE(to_ms(by));
   for (const bool links_are_late : {true, false}) {
     GridNetwork grid = make([&](GridStation& station) {
@@ -292,14 +291,10 @@ void expect_doubt_holds_both(
     Report report{.stations = {GridNetwork::id_of(grid.stations.size() - 1)},
                   .velocity = Velocity{}};
     EXPECT_TRUE(allow_for_dating(*grid.context, report));
-    EXPECT_EQ(report.time_unchecked, is_flagged) << links_are_late;
+    EXPECT_EQ(report.time_unchecked, by_crystals) << links_are_late;
     EXPECT_LT(misdating(grid), doubt(grid) + kPromptLink) << links_are_late;
-    if (is_flagged) {
-      EXPECT_FALSE(grid.context->health().tied_to_utc);
-      report.velocity->east_cm_per_s = 25'000;
-      EXPECT_TRUE(allow_for_dating(*grid.context, report));
-      EXPECT_GT(2.448 * report.accuracy.major_cm, 25'000 * to_seconds(misdating(grid)));
-    }
+    report.velocity->east_cm_per_s = 25'000;
+    EXPECT_EQ(allow_for_dating(*grid.context, report), by < 600ms) << links_are_late;
     EXPECT_LT(doubt(grid), by + kPromptLink);
   }
 }
@@ -317,7 +312,7 @@ TEST(UtcTie, TheDoubtHoldsBothSlowStampsAndLinksThatHaveAlwaysBeenLate) {
             }
             return grid;
           },
-          by, by > 875ms);
+          by, crystals_ppm > 0);
     }
     expect_doubt_holds_both([](const auto& change) { return two_regions({.columns = 10}, change); },
                             by);
