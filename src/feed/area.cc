@@ -35,6 +35,12 @@ Geodetic Area::nearest_to(const Geodetic& position) const {
   return nearest;
 }
 
+Geodetic position_of(const engine::Report& report) {
+  const double altitude_m = report.pressure_alt_ft.value_or(0) * kMetresPerFoot;
+  return {report.lat_e6 / 1e6, report.lon_e6 / 1e6,
+          report.height_dm ? *report.height_dm / 10.0 : altitude_m};
+}
+
 Area parse_area(std::string_view text) {
   std::string spaced(text);
   std::ranges::replace(spaced, ',', ' ');

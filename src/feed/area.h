@@ -27,10 +27,8 @@ struct Area {
 // "SOUTH,WEST,NORTH,EAST" in degrees. Throws Error.
 [[nodiscard]] Area parse_area(std::string_view text);
 
-// On the ellipsoid if the height is not known.
-[[nodiscard]] inline Geodetic position_of(const engine::Report& report) {
-  return {report.lat_e6 / 1e6, report.lon_e6 / 1e6, report.height_dm.value_or(0) / 10.0};
-}
+// With no height it is at the pressure altitude, or else on the ellipsoid.
+[[nodiscard]] Geodetic position_of(const engine::Report& report);
 [[nodiscard]] inline Geodetic position_of(const engine::AdsbReport& report) {
   return {report.lat_e6 / 1e6, report.lon_e6 / 1e6, 0};
 }

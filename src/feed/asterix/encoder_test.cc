@@ -148,6 +148,17 @@ TEST_F(Asterix, AnUncheckedHeightHasAnErrorThatCoversAFalseAltitude) {
   EXPECT_THAT(decode({"020_500_SDH_VALUE"})["020_500_SDH_VALUE"], ElementsAre(30, 10'000));
 }
 
+TEST_F(Asterix, ThePlaceInThePlaneDoesNotLeapWhenTheHeightIsNull) {
+  std::vector reports{aircraft(1), aircraft(2)};
+  reports[1].lat_e6 = reports[0].lat_e6 += 2'500'000;
+  reports[1].lon_e6 = reports[0].lon_e6;
+  reports[0].height_dm = 108'000;
+  reports[1].height_dm.reset();
+  publish(reports);
+  const auto north_m = decode({"020_042_Y"})["020_042_Y"];
+  EXPECT_NEAR(north_m.at(0), north_m.at(1), 15);
+}
+
 TEST_F(Asterix, AStaleAltitudeIsNotValidated) {
   std::vector reports{aircraft(1), aircraft(2), aircraft(3)};
   reports[1].altitude_stale = reports[2].altitude_stale = true;
