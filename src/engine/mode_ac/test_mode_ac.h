@@ -74,6 +74,7 @@ inline bool are_heard_alike(std::span<const Reception> one, std::span<const Rece
 }
 
 struct Published {
+  std::vector<Report> drafts;  // As the tiles made them, with heights that nothing has checked.
   std::vector<Report> reports;
   std::vector<TrackEnd> ended;
 
@@ -96,8 +97,11 @@ inline Published publish(
   Published all;
   sky.each_tick(length, [&](const Context& context, std::span<const Reception> receptions) {
     const LaneOutput output = lane.step(context, receptions);
-    const Publication publication =
-        publisher.step(context, {&output, 1}, tiles.step(context, {&output, 1}));
+    const auto& by_tiles = tiles.step(context, {&output, 1});
+    for (const TileOutput& tile : by_tiles) {
+      std::ranges::transform(tile.drafts, std::back_inserter(all.drafts), &Draft::report);
+    }
+    const Publication publication = publisher.step(context, {&output, 1}, by_tiles);
     std::ranges::copy(publication.reports, std::back_inserter(all.reports));
     std::ranges::copy(publication.ended, std::back_inserter(all.ended));
     if (between) {

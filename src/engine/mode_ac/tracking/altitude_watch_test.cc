@@ -19,7 +19,7 @@ std::vector<Report> reports_of(const Flight& flight,
                sent);
     }
   }
-  return publish(sky, kLength).reports;
+  return publish(sky, kLength).drafts;
 }
 
 std::ptrdiff_t wrong_heights(const std::vector<Report>& reports, const Flight& flight) {
