@@ -1,6 +1,6 @@
 # Heights were coasted through a stop
 
-**Found by** an independent tester (a model): `heights_coast_through_a_stop`.
+**Found by** an independent tester (a model): `heights_coast_through_a_stop`, and by another: `altitude_is_coasted_through_a_gap`.
 
 **How it showed.** Airliners levelled off during a stop of 13.5 s. Their first reports carried the old climb on, and were up to 229 m off, with a bound of 85 m.
 

@@ -110,6 +110,36 @@ std::int32_t sent_ft(double altitude_m) {
   return mode_s_altitude(altitude_reply(kAddress, altitude_m)).value().ft;
 }
 
+TEST(ModeSClaims, TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther) {
+  const std::array flights{
+      at_height(3000, 0, 0.06), Flight{.path = [](double s) {
+        return Eigen::Vector3d{0.06 * s - 2 + 1e-4 * std::pow(s - 30, 3), 2, 3610};
+      }}};
+  const std::array squawks{kSquawk1200, kSquawk2000};
+  Sky sky;
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  int number = 0;
+  for (Duration time = 0s; time < 60s; time += 85ms, ++number) {
+    const Flight& flight = flights.at(number % 2);
+    sky.send(number % 4 < 2 ? altitude_reply(kAddress, flight.path(0).z())
+                            : identity_reply(squawks.at(number % 2)),
+             flight.at(kStart + time), kStart + time);
+  }
+  std::map<Target, Report> first;
+  int count = 0;
+  const LaneOutput output = sky.run(60s);
+  for (const Report& report : output.mode_s.reports) {
+    if (report.squawk && report.pressure_alt_ft) {
+      const Report& own = first.try_emplace(report.target, report).first->second;
+      EXPECT_EQ(report.squawk, own.squawk);
+      EXPECT_EQ(report.pressure_alt_ft, own.pressure_alt_ft);
+      ++count;
+    }
+  }
+  EXPECT_EQ(first.size(), 2U);
+  EXPECT_GT(count, 100);
+}
+
 TEST(ModeSClaims, AClimbIsNotCarriedThroughAStop) {
   for (const double climb_m_per_s : {-15.0, 15.0}) {
     const auto height_m = [=](double s) { return 4000 + climb_m_per_s * std::min(s, 20.0); };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "engine/mode_s/mode_s_solving.h"
 #include "radio/mode_s.h"
@@ -106,6 +107,9 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       }
       const SolvedReply reply{group.frame(), witnesses, *fix, sent,
                               try_claim(aircraft.track, witnesses, *fix)};
+      if (may_be_eithers(reply)) {
+        return Refusal::kAmbiguous;
+      }
       if (nearest(reply) == &aircraft) {
         follow(context, aircraft, reply, output);
         return std::nullopt;
@@ -126,6 +130,9 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
   Fix& fix = std::get<Fix>(result);
   witnesses.weigh(kind_of(group.frame()), fix);
   const SolvedReply reply{group.frame(), witnesses, fix, witnesses.sent(fix)};
+  if (may_be_eithers(reply)) {
+    return Refusal::kAmbiguous;
+  }
   if (Aircraft* aircraft = nearest(reply)) {
     if (!is_tested(fix) && aircraft->track.belies_height(reply)) {
       return Refusal::kImplausible;
@@ -142,14 +149,36 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
   return std::nullopt;
 }
 
+// One aircraft is passing over another.
+bool ModeSSender::fits_two_levels(const SolvedReply& reply) const {
+  const auto fits = [&](const Aircraft& each) {
+    return each.track.confirmed() && each.track.miss(reply) < 1;
+  };
+  return aircraft_.size() > 1 && std::ranges::any_of(aircraft_, [&](const Aircraft& one) {
+           return fits(one) && std::ranges::any_of(aircraft_, [&](const Aircraft& other) {
+                    return one.track.is_at_another_level(other.track) && fits(other);
+                  });
+         });
+}
+
+bool ModeSSender::may_be_eithers(const SolvedReply& reply) const {
+  return fits_two_levels(reply) && !mode_s_altitude(reply.frame);
+}
+
 // A confirmed track has the first claim, so that a stray candidate beside it starves.
 ModeSSender::Aircraft* ModeSSender::nearest(const SolvedReply& reply) {
   Aircraft* best = nullptr;
-  double least = 2;
+  std::pair<bool, double> least;
+  const auto claim = fits_two_levels(reply) ? mode_s_altitude(reply.frame) : std::nullopt;
   for (Aircraft& aircraft : aircraft_) {
     const double miss = aircraft.track.miss(reply);
-    const double rank = aircraft.track.confirmed() ? miss : miss + 1;
-    if (miss < 1 && rank < least) {
+    std::pair rank(!aircraft.track.confirmed(), miss);
+    if (claim) {
+      const auto level_ft =
+          aircraft.track.heights().believed(reply.sent).pressure_alt_ft(reply.sent);
+      rank.second += level_ft ? std::abs(*level_ft - claim->ft) : HUGE_VAL;
+    }
+    if (miss < 1 && (best == nullptr || rank < least)) {
       best = &aircraft;
       least = rank;
     }

@@ -69,6 +69,8 @@ class ModeSSender {
   }
 
   [[nodiscard]] Aircraft* nearest(const SolvedReply& reply);
+  [[nodiscard]] bool fits_two_levels(const SolvedReply& reply) const;
+  [[nodiscard]] bool may_be_eithers(const SolvedReply& reply) const;
   void follow(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
               LaneOutput& output);
   void weigh(const Context& context, Aircraft& aircraft, const SolvedReply& reply,

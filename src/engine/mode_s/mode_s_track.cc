@@ -132,11 +132,16 @@ bool ModeSTrack::belies_height(const SolvedReply& reply) const {
              kWildHeightM + kGateSigmas * (reply.fix.height.sigma_m + expected->sigma_m);
 }
 
-bool ModeSTrack::resembles(const ModeSTrack& other) const {
+bool ModeSTrack::is_at_another_level(const ModeSTrack& other) const {
   const WallTime time = std::max(last_fix(), other.last_fix());
   const auto own_ft = heights_.believed(time).pressure_alt_ft(time);
   const auto other_ft = other.heights_.believed(time).pressure_alt_ft(time);
-  if ((own_ft && other_ft && std::abs(*own_ft - *other_ft) > kOtherLevelFt) ||
+  return own_ft && other_ft && std::abs(*own_ft - *other_ft) > kOtherLevelFt;
+}
+
+bool ModeSTrack::resembles(const ModeSTrack& other) const {
+  const WallTime time = std::max(last_fix(), other.last_fix());
+  if (is_at_another_level(other) ||
       claims_.has_icao_address() != other.claims_.has_icao_address()) {
     return false;
   }

@@ -69,6 +69,7 @@ class ModeSTrack {
   // Whether the two could be one aircraft, misplaced: they are near, and neither their altitudes
   // nor the kinds of their addresses part them.
   [[nodiscard]] bool resembles(const ModeSTrack& other) const;
+  [[nodiscard]] bool is_at_another_level(const ModeSTrack& other) const;
 
   // Whether their altitudes are too far apart for one aircraft to have had both.
   [[nodiscard]] bool is_beyond_climb_of(const ModeSTrack& other) const;

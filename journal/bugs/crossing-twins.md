@@ -1,0 +1,13 @@
+# Two aircraft on one address took each other's codes as they crossed
+
+**Found by** an independent tester (a model): `crossing_twins_swap_squawks`.
+
+**How it showed.** They passed within 200 m on the map, 2,000 ft apart. In six worlds, 80 reports had the other's squawk, and 20 its altitude.
+
+**Cause.** A reply went to the track that was nearest on the map.
+
+**Fix.** Where a reply fits two tracks at different levels, its own altitude decides. One with no altitude may be either's, and is declined.
+
+**Cost.** While they are that close, only replies with an altitude give reports, and a change of squawk waits.
+
+**Test.** `ModeSClaims.TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther`.
