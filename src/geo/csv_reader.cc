@@ -184,6 +184,9 @@ bool CsvReader::next_row() {
       return true;
     }
   }
+  if (!mark_is_sure_ && !doubt_.empty()) {
+    throw Error("{}", doubt_);
+  }
   return false;
 }
 
@@ -273,7 +276,22 @@ double CsvReader::number(std::size_t column, double least, double most) {
   if (!(value >= least && value <= most)) {  // NOLINT(readability-simplify-boolean-expr): NaN.
     fail(column, fmt::format("is not between {} and {}", least, most));
   }
+  if (mark != 0 && !mark_is_sure_) [[unlikely]] {
+    weigh_mark(column, std::abs(value) >= 1 && value * 1000 >= least && value * 1000 <= most);
+  }
   return value;
+}
+
+void CsvReader::weigh_mark(std::size_t column, bool thousands_in_range) {
+  const std::string_view field = text(column);
+  const std::size_t mark = field.find(decimal_mark_);
+  mark_is_sure_ = !thousands_in_range || field.size() - mark != 4;
+  const bool as_programs_write = separator_ == ',' && decimal_mark_ == '.' && !points_in_doubt_;
+  if (!mark_is_sure_ && !as_programs_write && doubt_.empty()) {
+    doubt_ = fmt::format("{}:{}: {} {:?} may have a thousands separator; write {}{} or {}0", path_,
+                         line_, names_[column], field, field.substr(0, mark),
+                         field.substr(mark + 1), field);
+  }
 }
 
 void CsvReader::fail(std::string_view cause) const {

@@ -33,7 +33,11 @@ class CsvReader {
   }
   [[nodiscard]] std::int64_t integer(std::size_t column, std::int64_t least,
                                      std::int64_t most) const;
+  // If both readings of 1,234 are in range, next_row() fails at the end of a file in which no other
+  // number shows what the mark means.
   [[nodiscard]] double number(std::size_t column, double least, double most);
+  // Between commas 1.234 is taken as programs write it, until this says that a person did.
+  void doubt_points() { points_in_doubt_ = true; }
 
   // For a caller with a quicker way through the commonest rows: some of the text that follows, if
   // the file has commas, points and just the named columns in their order. It may end anywhere.
@@ -59,6 +63,7 @@ class CsvReader {
   bool next_line(std::string_view& line);
   void find_header(std::size_t required);
   std::size_t match_header(std::size_t required);
+  void weigh_mark(std::size_t column, bool thousands_in_range);
   void split_plain(std::string_view line);
   void split_quoted(std::string_view line, bool may_continue);
 
@@ -74,6 +79,9 @@ class CsvReader {
   char separator_ = ',';
   bool plain_ = false;
   char decimal_mark_ = 0;  // Set by the first number that has one.
+  bool mark_is_sure_ = false;
+  bool points_in_doubt_ = false;
+  std::string doubt_;  // The failure, unless the mark becomes sure.
 
   std::vector<std::string> names_;
   std::vector<std::size_t> places_;  // For each name, its index among fields_.

@@ -53,8 +53,14 @@ std::string read_name(const CsvReader& row) {
 
 double read_angle_deg(CsvReader& row, Column column) {
   if (!is_angle_text(row.text(column))) {
-    return column == kLat ? row.number(kLat, -90, 90) : row.number(kLon, -360, 360);
+    const double most = column == kLat ? 90 : 360;
+    const double degrees = row.number(column, -most, most);
+    if (has_run_on_degrees(row.text(column))) {
+      row.fail(column, "has too many digits for degrees; put a space before any minutes");
+    }
+    return degrees;
   }
+  row.doubt_points();
   const auto degrees = parse_angle_deg(row.text(column), column == kLat ? "NS" : "EW");
   if (!degrees) {
     row.fail(column, column == kLat ? "is not a latitude, as 35.9034 or 35 54 12.3 N"

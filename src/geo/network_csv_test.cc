@@ -60,6 +60,41 @@ TEST(NetworkCsv, ReadsASurveyorsSheet) {
   }
 }
 
+TEST(NetworkCsv, TypographicDashesAndSpacesPartAnAngleAsPlainOnesDo) {
+  for (const char* sign :
+       {"\u2010", "\u2011", "\u2012", "\u2013", "\u2014", "\u2212", "\u00A0", "\u2009", "\u202F"}) {
+    const Geodetic got =
+        read(kStationsHeader + fmt::format("7,,36{0}04{0}12N,1{0}36.3{1},0", sign, "\u00A0W"))
+            .stations.at(0)
+            .position;
+    EXPECT_NEAR(got.lat_deg, 36.07, 1e-9) << sign;
+    EXPECT_NEAR(got.lon_deg, -1.605, 1e-9) << sign;
+  }
+}
+
+TEST(NetworkCsv, AnAngleWhosePartsAreInDoubtIsRefused) {
+  for (const char* lon : {"00136.205W", "0136.205W", "-00136.205", "000136W", "1\u200B36.205W",
+                          "5\u279636W", "\u20135 36 W", "\u27965 36 W", "5°.6034"}) {
+    EXPECT_THAT([&] { read(fmt::format("{}7,Cape,0,{},0", kStationsHeader, lon)); },
+                ThrowsMessage<Error>(HasSubstr("stations.csv:2: lon")))
+        << lon;
+  }
+}
+
+TEST(NetworkCsv, AMarkThatMayPartThousandsNeedsAnotherNumberToSettleIt) {
+  for (const char* row : {"1,,47 07 12.3 N,11 0 0 E,\"1,234\"", "1,,47 07 12 N,11 0 0 E,1.234",
+                          "1,,\"47 07 12,3 N\",11 0 0 E,1.234", "1,,47,11,\"1,234\""}) {
+    EXPECT_THAT([&] { read(kStationsHeader + row + "\n2,,47,11,845"); },
+                ThrowsMessage<Error>(::testing::AllOf(HasSubstr("stations.csv:2: height_m"),
+                                                      HasSubstr("thousands"))))
+        << row;
+  }
+  for (const char* rows :
+       {"1,,47 07 12 N,11,1.234\n2,,47,11,845.125", "1,,47 07 12 N,11,1.2340", "1,,47,11,1.234"}) {
+    EXPECT_EQ(read(kStationsHeader + rows).stations.at(0).position.height_m, 1.234) << rows;
+  }
+}
+
 TEST(NetworkCsv, LongitudesPast180AreTheSamePlaces) {
   const Network network =
       read(kStationsHeader + "1,A,0,180.5,0\n2,B,0,354.75,0\n3,C,0,-181,0\n4,D,0,180,0");
