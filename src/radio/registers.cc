@@ -86,14 +86,36 @@ std::optional<HeadingAndSpeed> heading_and_speed(const RegisterBits& bits) {
   return fields.if_sound(values);
 }
 
+bool may_be_registration(const RegisterBits& bits) {
+  constexpr int kAirlineStatus = 44;
+  bool ended = false;
+  for (int first = 2; first < kAirlineStatus; first += 6) {
+    const int sign = register_field(bits, first, 6);  // The low six bits of ASCII.
+    const bool is_written =
+        (sign >= 1 && sign <= 26) || (sign >= '0' && sign <= '9') || (first > 2 && sign == '-');
+    if (first > 2 && (sign == ' ' || sign == 0)) {
+      ended = true;
+    } else if (ended || !is_written) {
+      return false;
+    }
+  }
+  return register_field(bits, 1, 1) != 0 && (register_field(bits, kAirlineStatus, 1) != 0 ||
+                                             register_field(bits, kAirlineStatus + 1, 12) == 0);
+}
+
 std::optional<Advisory> advisory(const RegisterBits& bits) {
+  constexpr int kAcasX = 1;  // TCAS II has format 0, and no other has a layout.
   constexpr int kThreatByAddress = 1;
   constexpr int kNotAssigned = 3;
-  const int threat_type = register_field(bits, 29, 2);
+  const int format = register_field(bits, 21, 2);
+  // In ACAS X, bit 29 says that a further message follows.
+  const int threat_type =
+      format == kAcasX ? register_field(bits, 30, 1) : register_field(bits, 29, 2);
   Advisory values{register_field(bits, 9, 14), register_field(bits, 23, 4),
                   register_field(bits, 27, 1) != 0, register_field(bits, 28, 1) != 0};
-  if ((bits[0] != kAdvisoryRegister && bits[0] != kAdsbAdvisory) || values.active == 0 ||
-      threat_type == kNotAssigned) {
+  const bool issued = register_field(bits, 9, 1) != 0 || values.several_threats;
+  if ((bits[0] != kAdvisoryRegister && bits[0] != kAdsbAdvisory) || !issued || values.active == 0 ||
+      format > kAcasX || threat_type == kNotAssigned) {
     return std::nullopt;
   }
   if (threat_type == kThreatByAddress) {

@@ -45,13 +45,16 @@ struct HeadingAndSpeed {  // 6,0
 };
 [[nodiscard]] std::optional<HeadingAndSpeed> heading_and_speed(const RegisterBits& bits);
 
+// Whether the bits obey the rules of 2,1, the aircraft's registration.
+[[nodiscard]] bool may_be_registration(const RegisterBits& bits);
+
 // The first byte of register 3,0, and of the ADS-B message that repeats it.
 constexpr std::uint8_t kAdvisoryRegister = 0x30;
 constexpr std::uint8_t kAdsbAdvisory = 28 << 3 | 2;
 
 // An ACAS resolution advisory (ICAO Annex 10, volume IV).
 struct Advisory {
-  int active = 0;       // ARA, 14 bits.
+  int active = 0;       // ARA, 14 bits. The last two are 0 in TCAS II, and 1 in ACAS X.
   int complements = 0;  // RAC, 4 bits.
   bool terminated = false;
   bool several_threats = false;

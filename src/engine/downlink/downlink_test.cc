@@ -75,10 +75,10 @@ class Downlink : public ::testing::Test {
     return output.mode_s;
   }
 
-  std::vector<Registers> registers() {
-    sky.fly(flight, 0s, 15s);
+  std::vector<Registers> registers(Duration length = 15s) {
+    sky.fly(flight, 0s, length);
     std::vector<Registers> all;
-    for (const Report& report : run(15s).reports) {
+    for (const Report& report : run(length).reports) {
       if (report.registers) {
         all.push_back(*report.registers);
       }
@@ -141,6 +141,107 @@ TEST_F(Downlink, AnAdvisoryComesByRadarByAcasOrByAdsb) {
     terminated.push_back(values.terminated);
   }
   EXPECT_EQ(terminated, (std::vector{false, false, true}));
+}
+
+TEST_F(Downlink, ARegisterWaitsForItsSecondStationAndIsReportedOnce) {
+  sky.link = [](StationId id, WallTime /*sent*/) {
+    return id == 1 ? 10ms : 250ms + id % 3 * 200ms;
+  };
+  std::vector<RegisterBits> sent;
+  for (std::uint64_t i = 0; i < 20; ++i) {
+    const Frame frame = comm_b(field(300 + 25 * i, 2, 13) | field(2132, 28, 39));
+    send(frame, 5s + static_cast<int>(i) * 2050ms);
+    sent.push_back(register_of(frame));
+  }
+  std::vector<RegisterBits> reported;
+  for (const Registers& each : registers(50s)) {
+    reported.push_back(each.vertical_intention.value().bits);
+  }
+  EXPECT_EQ(reported, sent);
+}
+
+TEST_F(Downlink, OneFastLinkLeavesNoGapInAnAdvisory) {
+  sky.link = [](StationId id, WallTime /*sent*/) { return id == 1 ? 10ms : 600ms; };
+  for (Duration time = 20ms; time < 40s; time += 700ms) {
+    send(comm_b(kClimb), time);
+  }
+  sky.fly(flight, 0s, 40s);
+  const std::vector<Report> reports = run(40s).reports;
+  ASSERT_GT(reports.size(), 35U);
+  for (std::size_t i = 3; i < reports.size(); ++i) {
+    if (reports[i].time - reports[i - 1].time > 800ms) {
+      EXPECT_TRUE(reports[i].registers.value_or(Registers{}).advisory) << i;
+    }
+  }
+}
+
+TEST_F(Downlink, LaterRepliesPushNoRegisterOut) {
+  send(comm_b(kIntention), 10'300ms);
+  for (std::uint64_t i = 0; i < 40; ++i) {
+    send(comm_b(kTurn + i), 10'301ms + static_cast<int>(i) * 500us);
+  }
+  EXPECT_TRUE(registers().at(0).vertical_intention);
+}
+
+TEST_F(Downlink, ACoordinationReplyKeepsTheThreatOfItsEncounter) {
+  constexpr std::uint64_t kNoThreat = kClimb >> 28 << 28;
+  constexpr std::uint64_t kIncrease = 1ULL << 44;
+  const auto coordinate = [&](std::uint64_t message, Duration time) {
+    send(long_frame(short_frame(16, 0, 0), message, kAddress), time);
+  };
+  send(comm_b(kClimb), 6300ms);
+  coordinate(kNoThreat | kIncrease, 6305ms);
+  send(comm_b(kClimb | kTerminated), 10'300ms);
+  coordinate(kNoThreat, 10'305ms);
+  const std::vector<Registers> all = registers();
+  ASSERT_EQ(all.size(), 2U);
+  EXPECT_EQ(all[0].advisory.value().bits, register_of(comm_b(kClimb | kIncrease)));
+  EXPECT_EQ(all[1].advisory.value().bits, register_of(comm_b(kNoThreat)));
+}
+
+TEST_F(Downlink, AnEmptyRegisterHidesNoAdvisoryThatWasBroadcast) {
+  send(squitter(kClimb ^ 0xD2ULL << 48), 6300ms);
+  send(comm_b(0x30ULL << 48), 6305ms);
+  EXPECT_EQ(registers().size(), 1U);
+}
+
+TEST(Advisory, IsReadInTheFormatThatItNames) {
+  constexpr std::uint64_t kAcasX = 1ULL << 34;
+  constexpr std::uint64_t kSeveralThreats = 1ULL << 28;
+  constexpr std::uint64_t kContinued = 1ULL << 27;
+  constexpr std::uint64_t kUpward = 0x30'40ULL << 40;
+  const auto read = [](std::uint64_t message) { return advisory(register_of(comm_b(message))); };
+  EXPECT_FALSE(read(0x30ULL << 48 | kAcasX));
+  EXPECT_FALSE(read(kUpward));
+  EXPECT_TRUE(read(kUpward | kSeveralThreats));
+  EXPECT_FALSE(read(kClimb | kContinued));
+  EXPECT_FALSE(read(kClimb | 3 * kAcasX));
+  EXPECT_EQ(read(kClimb | kAcasX | kContinued).value().threat, 0xABCDEF);
+  EXPECT_FALSE(read((kClimb ^ kContinued >> 1) | kAcasX | kContinued).value().threat);
+}
+
+TEST(RegisterChoice, ARegistrationIsNoSelectedAltitude) {
+  for (const std::string_view end : {"XA ", "5U ", "78 ", "670"}) {
+    for (int number = 100; number < 1000; ++number) {
+      std::uint64_t message = 1;
+      for (const char sign : "N" + std::to_string(number) + std::string(end)) {
+        message = message << 6 | (sign & 0x3F);
+      }
+      ASSERT_NE(choose_register({register_of(comm_b(message << 13))}, {}),
+                &Registers::vertical_intention)
+          << number << end;
+    }
+  }
+}
+
+TEST(RegisterChoice, AnAltitudeThatBothPanelsHoldIsNoRegistration) {
+  const Report report{.pressure_alt_ft = 26'000, .velocity = Velocity{16'000, 16'000}};
+  for (std::uint64_t feet = 1000; feet <= 45'000; feet += 1000) {
+    const std::uint64_t steps = (feet + 8) / 16;
+    const Frame frame = comm_b(field(steps, 2, 13) | field(steps, 15, 26) | field(2132, 28, 39));
+    EXPECT_EQ(choose_register({register_of(frame)}, report), &Registers::vertical_intention)
+        << feet;
+  }
 }
 
 TEST(RegisterChoice, BitsThatCouldBeEitherNeedTheFlight) {

@@ -115,7 +115,11 @@ RegisterPlace choose_register(const Register& heard, const Report& report) {
     possible += fits == Fit::kNo ? 0 : 1;
     chosen = fits == Fit::kYes ? place : chosen;
   }
-  return possible == 1 ? chosen : nullptr;
+  // The flight does not bear out 4,0. Its own two altitudes do, if they agree.
+  const bool in_doubt = chosen == &Registers::vertical_intention &&
+                        intention.value().selected_alt_ft != intention.value().fms_alt_ft &&
+                        may_be_registration(heard.bits);
+  return possible == 1 && !in_doubt ? chosen : nullptr;
 }
 
 }  // namespace wam::engine

@@ -13,6 +13,10 @@ namespace {
 
 constexpr std::uint8_t kCallsignRegister = 0x20;
 constexpr Duration kOldestRegister = slot_length(Airspace::kEnRoute);
+// Real aircraft under many radars have sent up to 33 different frames in that time.
+constexpr std::size_t kMostReplies = 128;
+constexpr std::array kPlaces{&Registers::advisory, &Registers::vertical_intention,
+                             &Registers::track_and_turn, &Registers::heading_and_speed};
 
 // Data parity can put another aircraft's reply under this address.
 bool is_anothers(const Frame& frame, const Report& report, Duration age) {
@@ -26,6 +30,18 @@ bool is_anothers(const Frame& frame, const Report& report, Duration age) {
   return squawk && report.squawk && squawk != report.squawk;
 }
 
+// A coordination reply ends before the fields that name the threat.
+void keep_threat(const RegisterBits& earlier, RegisterBits& coordination) {
+  const Advisory before = advisory(earlier).value();
+  const Advisory now = advisory(coordination).value();
+  const bool same_encounter =
+      now.several_threats == before.several_threats && (now.terminated || !before.terminated);
+  if (same_encounter && register_field(coordination, 29, 28) == 0) {
+    coordination[3] |= earlier[3] & 0x0F;
+    std::copy(earlier.begin() + 4, earlier.end(), coordination.begin() + 4);
+  }
+}
+
 }  // namespace
 
 void RegisterInbox::hear(const Context& context, const Reception& reception) {
@@ -33,58 +49,86 @@ void RegisterInbox::hear(const Context& context, const Reception& reception) {
   const bool is_comm_b = may_have_data_parity(frame);
   const bool is_squitter = !is_comm_b && downlink_format(frame) != 16;
   if (frame.bytes[4] == (is_squitter ? kAdsbAdvisory : kAdvisoryRegister)) {
-    keep(context, reception, advisories_);
+    if (advisory(register_of(frame))) {
+      keep(context, reception, advisories_);
+    }
   } else if (is_comm_b && frame.bytes[4] != kCallsignRegister) {
     keep(context, reception, replies_);
   }
 }
 
 void RegisterInbox::keep(const Context& context, const Reception& reception,
-                         std::span<Reply> among) const {
-  Reply reply{.only_from = reception.station, .frame = reception.frame};
-  auto place = std::ranges::find(among, reception.frame, &Reply::frame);
-  if (place == among.end()) {
-    place = std::ranges::min_element(among, {}, &Reply::heard);
-  } else {
-    reply.only_from = place->only_from =
-        place->only_from == reception.station ? reception.station : 0;
-    if (std::chrono::abs(context.tick().time - place->heard) < kCopiesComeWithin) {
+                         std::vector<Reply>& among) {
+  const auto same = std::ranges::find(among, reception.frame, &Reply::frame);
+  if (same != among.end()) {
+    if (same->first_from != reception.station) {
+      same->confirmed = same->heard;
+    }
+    if (std::chrono::abs(context.tick().time - same->heard) < kCopiesComeWithin) {
       return;
     }
   }
-  if (const auto heard = time_heard(context, reception);
-      heard > place->heard && (heard > taken_ + kSameReply || context.tick().time < taken_)) {
-    reply.heard = *heard;
-    *place = reply;
+  const std::optional<WallTime> heard = time_heard(context, reception);
+  if (!heard) {
+    return;
   }
+  const auto is_outdated = [&](const Reply& reply) {
+    return std::chrono::abs(*heard - reply.heard) > kOldestRegister + kOldestReport;
+  };
+  if (same != among.end() && !is_outdated(*same)) {
+    if (*heard > same->heard + kSameReply) {
+      same->heard = *heard;
+      same->first_from = reception.station;
+    }
+    return;
+  }
+  std::erase_if(among, is_outdated);
+  if (among.size() >= kMostReplies) {
+    among.erase(std::ranges::min_element(among, {}, &Reply::heard));
+  }
+  among.push_back({.heard = *heard, .first_from = reception.station, .frame = reception.frame});
 }
 
 void RegisterInbox::empty_into(Report& report) {
   Registers found;
   const auto is_usable = [&](const Reply& reply) {
-    const Duration age = report.time - reply.heard;
-    return reply.only_from == 0 && std::chrono::abs(age) <= kOldestRegister &&
-           !is_anothers(reply.frame, report, age);
+    const Duration age = report.time - reply.confirmed;
+    return std::chrono::abs(age) <= kOldestRegister && !is_anothers(reply.frame, report, age);
+  };
+  const auto take = [&](RegisterPlace place, const Register& heard, WallTime time) {
+    WallTime& last = reported_.at(std::ranges::find(kPlaces, place) - kPlaces.begin());
+    const bool time_was_set_back = last - time > kOldestRegister;
+    if (time > last + kSameReply || found.*place || time_was_set_back) {
+      found.*place = heard;
+      last = time;
+    }
   };
   std::ranges::sort(replies_);
   std::ranges::sort(advisories_);
   for (const Reply& reply : replies_ | std::views::filter(is_usable)) {
-    const Register heard = aged(register_of(reply.frame), report.time - reply.heard);
+    const Register heard = aged(register_of(reply.frame), report.time - reply.confirmed);
     if (const RegisterPlace place = choose_register(heard, report)) {
-      found.*place = heard;
+      take(place, heard, reply.confirmed);
     }
   }
   for (const Reply& reply : advisories_ | std::views::filter(is_usable)) {
-    Register heard = aged(register_of(reply.frame), report.time - reply.heard);
+    // ACAS gives no advisory on the ground, where a surface position may begin with the same byte.
+    if (report.on_ground && may_have_data_parity(reply.frame)) {
+      continue;
+    }
+    Register heard = aged(register_of(reply.frame), report.time - reply.confirmed);
     heard.bits[0] = kAdvisoryRegister;
-    found.advisory = advisory(heard.bits) ? std::optional(heard) : std::nullopt;
+    if (found.advisory && downlink_format(reply.frame) == 16) {
+      keep_threat(found.advisory->bits, heard.bits);
+    }
+    take(&Registers::advisory, heard, reply.confirmed);
   }
   if (found != Registers{}) {
     report.registers = found;
   }
-  taken_ = std::max(replies_.back().heard, advisories_.back().heard);
-  replies_ = {};
-  advisories_ = {};
+  const auto is_settled = [](const Reply& reply) { return reply.confirmed == reply.heard; };
+  std::erase_if(replies_, is_settled);
+  std::erase_if(advisories_, is_settled);
 }
 
 }  // namespace wam::engine

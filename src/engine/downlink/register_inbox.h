@@ -4,6 +4,7 @@
 
 #include <array>
 #include <tuple>
+#include <vector>
 
 #include "engine/calibration/context.h"
 
@@ -13,28 +14,31 @@ class RegisterInbox {
  public:
   // Any long frame. It keeps DF20 and 21, and advisories in any format.
   void hear(const Context& context, const Reception& reception);
-  // Hands them over to a report that is otherwise complete.
+  // Hands them over to a report that is otherwise complete. What only one station has heard so
+  // far stays for the next.
   void empty_into(Report& report);
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.replies_, self.advisories_, self.taken_);
+    return std::tie(self.replies_, self.advisories_, self.reported_);
   }
 
  private:
   struct Reply {
-    WallTime heard;           // Zero for none.
-    StationId only_from = 0;  // Zero once a second station has heard the same bits.
+    WallTime confirmed;  // What `heard` was when a second station last had these bits, or zero.
+    WallTime heard;      // When they were last sent.
+    StationId first_from = 0;
     Frame frame;
 
     auto operator<=>(const Reply&) const = default;
   };
 
-  void keep(const Context& context, const Reception& reception, std::span<Reply> among) const;
+  static void keep(const Context& context, const Reception& reception, std::vector<Reply>& among);
 
-  std::array<Reply, 6> replies_;     // Enough for two radars' questions.
-  std::array<Reply, 3> advisories_;  // To a radar, to the threat, and in ADS-B.
-  WallTime taken_;                   // Of the newest that the last report took.
+  std::vector<Reply> replies_;
+  std::vector<Reply> advisories_;
+  // For each register, when the last that went into a report was heard. Slow links bring it again.
+  std::array<WallTime, 4> reported_{};
 };
 
 }  // namespace wam::engine
