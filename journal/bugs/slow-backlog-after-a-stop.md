@@ -1,10 +1,15 @@
-# A backlog drains slowly after a stop, between distant sites
+# A backlog drained slowly after a stop, between distant sites
 
-**Open.** Found by the simulation: seed 7801133, the one failure of 10,000 from 7800000 at 0206dd97. It fails at 6889bb11 too.
+**Found by** the simulation: seed 7801133, the one failure of 10,000 from 7800000.
 
-**How it shows.** Five nodes, 43 ms apart, stop for 14 s in an upgrade. An agent's backlog is then saved after about 33 s, where the limit is 30. Nothing is lost, and the service is fit after 6 s.
+**How it showed.** Five nodes, 43 ms apart, stopped for 14 s in an upgrade. An agent's backlog was then saved after about 33 s, where the limit is 30.
 
-**Cause.** A trace showed the gateways taking about one reception a tick, which is the floor of `BacklogPace`. It takes a delay for a queue if that is two ticks over the calmest of the last 20 seconds.
-The steady delay here was three ticks. Seconds in the stop, with no block on the way or a far larger allowance for the links, probably set that least delay to none. No mend was tried.
+**Cause,** by a trace. `BacklogPace` takes a delay for a queue if it is well over the calmest of the last 20 seconds. It measured the delay by counting unsettled blocks.
+The gateway had had no station for some seconds, and so no block. The agent's ordinary two blocks then looked like a queue, and the pace stayed at its floor for 20 s.
 
-**Test.** `KnownBug.ABacklogDrainsSlowlyAfterAStopBetweenDistantSites`.
+**Fix.** The delay is the time that the last block took, or the oldest has taken, which does not depend on how many there are. A delay that outlasts 3 s at the least pace is not of the backlog's making, and becomes the new base.
+The allowance for round trips went, since the base includes them.
+
+**Cost.** As for [slow disks](slow-disks-starved-the-backlog.md).
+
+**Tests.** `Simulation.ABacklogDrainsAfterAStopBetweenDistantSites`, which is that seed.

@@ -9,10 +9,17 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/error.h"
 
 namespace wam::recording {
 
 using Path = std::filesystem::path;
+
+// The disk has no bytes, inodes or quota left.
+class DiskFull : public Error {
+ public:
+  using Error::Error;
+};
 
 // Stays readable after its name is removed or replaced.
 class ReadableFile {

@@ -55,7 +55,7 @@ class MemoryFileSystem::Handle final : public ReadableFile, public WritableFile 
     const ByteView fitting = bytes.first(std::min(room + over_old, bytes.size()));
     content_->bytes.insert(content_->bytes.end(), fitting.begin(), fitting.end());
     if (fitting.size() < bytes.size()) {
-      throw Error("{}: cannot write: No space left on device", path_.string());
+      throw DiskFull("{}: cannot write: No space left on device", path_.string());
     }
   }
 

@@ -14,7 +14,11 @@ namespace wam::recording {
 namespace {
 
 [[noreturn]] void fail(const char* action, const Path& path, std::error_code cause) {
-  throw Error("{}: cannot {}: {}", path.string(), action, cause.message());
+  const std::string text = fmt::format("{}: cannot {}: {}", path.string(), action, cause.message());
+  if (cause.value() == ENOSPC || cause.value() == EDQUOT) {
+    throw DiskFull("{}", text);
+  }
+  throw Error("{}", text);
 }
 
 // Runs a system call until no signal interrupts it.

@@ -27,8 +27,22 @@ constexpr Duration kFirstWarning = 500ms;  // Of a spool that cannot be used.
 constexpr Duration kWarnEvery = 10s;
 constexpr Duration kReportEvery = 60s;
 
-std::string for_centre(const CentreLinks::Centre& centre) {
+struct Served : CentreLinks::Centre {
+  bool is_absent = false;
+};
+
+std::string for_centre(const Served& centre) {
+  if (centre.is_absent) {
+    return " for the centre that is not given";
+  }
   return centre.number ? fmt::format(" for centre {}", *centre.number) : "";
+}
+
+std::string centre_field(const Served& centre) {
+  if (centre.is_absent) {
+    return "centre=absent ";
+  }
+  return centre.number ? fmt::format("centre={} ", *centre.number) : "";
 }
 
 class Agent {
@@ -86,6 +100,19 @@ class Agent {
     }
   }
 
+  [[nodiscard]] std::vector<Served> served() const {
+    std::vector<Served> centres;
+    for (const CentreLinks::Centre& centre : links_.centres()) {
+      centres.push_back({centre});
+    }
+    // Just after a reload, the spool's word is out of date.
+    if (const auto absent = dispatcher_.absent_centre();
+        absent && centres.size() == 1 && centres.front().id != absent) {
+      centres.push_back({{.id = *absent}, true});
+    }
+    return centres;
+  }
+
   void tend() {
     disk_ = spool_.health();
     dispatcher_.tend();
@@ -93,8 +120,12 @@ class Agent {
   }
 
   void finish() {
+    if (!std::exchange(ended_, true)) {
+      receptions_.clear();
+      decoder_.finish(net::wall_now(), receptions_);
+      upload();
+    }
     // So that the next start has nothing to repeat.
-    ended_ = true;
     dispatcher_.flush();
     for (const SteadyTime end = net::steady_now() + kLastReceipts;
          dispatcher_.is_waiting_for_receipts() && net::steady_now() < end;) {
@@ -114,9 +145,9 @@ class Agent {
   }
 
   void fail_if_any_was_lost() const {
-    for (const CentreLinks::Centre& centre : links_.centres()) {
+    for (const Served& centre : served()) {
       const Losses losses = dispatcher_.tally(centre.id).losses;
-      if (dispatcher_.route(centre.id) == nullptr) {
+      if (!centre.is_absent && dispatcher_.route(centre.id) == nullptr) {
         throw Error("the input has ended, and waits in the spool{}: {}", for_centre(centre),
                     centre.trouble);
       }
@@ -191,7 +222,7 @@ class Agent {
     const DiskErrors& errors = dispatcher_.disk_errors();
     const std::uint64_t error_count = errors.count + disk_.sync_errors.count;
     const bool failing = error_count > std::exchange(warned_errors_, error_count);
-    for (const CentreLinks::Centre& centre : links_.centres()) {
+    for (const Served& centre : served()) {
       const Losses losses = dispatcher_.tally(centre.id).losses;
       const Losses before = std::exchange(warned_losses_[centre.id], losses);
       if (losses.overflowed > before.overflowed) {
@@ -208,7 +239,8 @@ class Agent {
                       for_centre(centre), centre.trouble);
       }
     }
-    if (!std::exchange(warned_of_absence_, dispatcher_.misses_a_centre()) && warned_of_absence_) {
+    if (!std::exchange(warned_of_absence_, dispatcher_.absent_centre().has_value()) &&
+        warned_of_absence_) {
       spdlog::warn(
           "only one of two centres is given, so the spool keeps all that it can for the other; if "
           "that is gone for good, delete {} and send SIGHUP",
@@ -237,15 +269,14 @@ class Agent {
 
   void report() const {
     const beast::Decoder::Counters read = decoder_.counters();
-    for (const CentreLinks::Centre& centre : links_.centres()) {
+    for (const Served& centre : served()) {
       const Dispatcher::Tally tally = dispatcher_.tally(centre.id);
       spdlog::info(
           "{}receptions={} acknowledged={} rejected={} waiting={} spool_bytes={} overflowed={} "
           "lost={} synthetic={} bad_stamps={} garbage_bytes={}",
-          centre.number ? fmt::format("centre={} ", *centre.number) : "", read.receptions,
-          tally.saved, tally.rejected, tally.waiting, dispatcher_.spool_bytes(),
-          tally.losses.overflowed, tally.losses.lost, read.synthetic, read.bad_stamps,
-          read.garbage_bytes);
+          centre_field(centre), read.receptions, tally.saved, tally.rejected, tally.waiting,
+          dispatcher_.spool_bytes(), tally.losses.overflowed, tally.losses.lost, read.synthetic,
+          read.bad_stamps, read.garbage_bytes);
     }
   }
 

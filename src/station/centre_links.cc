@@ -50,7 +50,7 @@ CentreNote& CentreLinks::note_of(const net::ClusterFile& file) {
 }
 
 void CentreLinks::follow(const std::vector<net::ClusterFile>& files) {
-  update_notes();
+  update_notes(files);
   connect(files);
   files_ = files;
 }
@@ -97,26 +97,33 @@ void CentreLinks::connect(const std::vector<net::ClusterFile>& files) {
   centres_ = std::move(centres);
 }
 
-// True if an earlier agent's were found. They replace ours, since a mark that is out of date does
-// no harm, and one that is lost could hide that history was set back.
-bool CentreLinks::update_notes() {
+// True if an earlier agent's were found, and told of anything new.
+bool CentreLinks::update_notes(const std::vector<net::ClusterFile>& files) {
   for (auto& [id, note] : notes_) {
     if (Route* route = dispatcher_.route(id)) {
       note.mark = route->sender().mark();
     }
   }
-  std::vector<CentreNote> found = spool_.take_found_notes();
-  for (CentreNote& note : found) {
-    notes_[note.centre] = std::move(note);
+  bool has_news = false;
+  for (const CentreNote& found : spool_.take_found_notes()) {
+    CentreNote& ours = notes_.try_emplace(found.centre, found).first->second;
+    const auto file = std::ranges::find(
+        files, found.centre, [](const net::ClusterFile& given) { return given.settings.cluster; });
+    const Digest given =
+        file != files.end() ? serial::lasting_digest(file->settings) : ours.cluster_file;
+    Route* route = dispatcher_.route(found.centre);
+    const auto centre = std::ranges::find(centres_, found.centre, &Centre::id);
+    if (take_news(ours, found, given, route != nullptr && route->sender().is_connected()) &&
+        centre != centres_.end()) {
+      centre->bundle.clear();
+      has_news = true;
+    }
   }
-  for (Centre& centre : centres_) {
-    centre.bundle = found.empty() ? centre.bundle : "";
-  }
-  return !found.empty();
+  return has_news;
 }
 
 void CentreLinks::keep_notes() {
-  if (update_notes()) {
+  if (update_notes(files_)) {
     try {
       connect(files_);  // A mark is shown only on a new connection.
     } catch (const Error& error) {

@@ -35,7 +35,7 @@ class CentreLinks {
 
  private:
   void connect(const std::vector<net::ClusterFile>& files);
-  bool update_notes();
+  bool update_notes(const std::vector<net::ClusterFile>& files);
   [[nodiscard]] CentreNote& note_of(const net::ClusterFile& file);
 
   net::Loop& loop_;

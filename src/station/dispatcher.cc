@@ -120,12 +120,12 @@ void Dispatcher::tend() {
   }
   SpoolDesk::News news = desk_.exchange(hungry);
   spool_bytes_ = news.bytes;
-  misses_a_centre_ = news.misses_a_centre;
+  losses_ = std::move(news.losses);
+  absent_centre_ = news.absent_centre;
   disk_errors_ = std::move(news.errors);
   for (auto& [id, centre] : centres_) {
     SpoolDesk::OutletNews& own = news.outlets.at(centre.outlet);
     centre.spool_has_more = own.has_more;
-    centre.tally.losses = own.losses;
     if (!own.loaded.empty()) {
       centre.route->send_backlog(std::move(own.loaded));
     }
@@ -150,10 +150,16 @@ bool Dispatcher::is_done() const {
 }
 
 Dispatcher::Tally Dispatcher::tally(ClusterId centre) const {
-  const Centre& found = centres_.at(centre);
-  Tally tally = found.tally;
-  tally.waiting = receptions_in(found.gathered) +
-                  (found.route ? found.route->sender().outbox().receptions() : 0);
+  Tally tally;
+  if (centres_.contains(centre)) {
+    const Centre& found = centres_.at(centre);
+    tally = found.tally;
+    tally.waiting = receptions_in(found.gathered) +
+                    (found.route ? found.route->sender().outbox().receptions() : 0);
+  }
+  if (losses_.contains(centre)) {
+    tally.losses = losses_.at(centre);
+  }
   return tally;
 }
 

@@ -37,7 +37,7 @@ class Dispatcher {
     std::uint64_t saved = 0;
     std::uint64_t rejected = 0;
     std::uint64_t waiting = 0;  // In memory.
-    Losses losses;
+    Losses losses;              // Since the centre was first given or missed.
   };
 
   // `desk` must outlive this.
@@ -59,10 +59,10 @@ class Dispatcher {
   [[nodiscard]] bool is_waiting_for_receipts() const;
   [[nodiscard]] bool is_done() const;
 
-  [[nodiscard]] Tally tally(ClusterId centre) const;
+  [[nodiscard]] Tally tally(ClusterId centre) const;   // Also of the absent one.
   [[nodiscard]] Route* route(ClusterId centre) const;  // Null if it has none.
   [[nodiscard]] std::uint64_t spool_bytes() const { return spool_bytes_; }
-  [[nodiscard]] bool misses_a_centre() const { return misses_a_centre_; }
+  [[nodiscard]] std::optional<ClusterId> absent_centre() const { return absent_centre_; }
   [[nodiscard]] const DiskErrors& disk_errors() const { return disk_errors_; }
 
  private:
@@ -85,7 +85,8 @@ class Dispatcher {
   std::map<ClusterId, Centre> centres_;
   Outlet last_outlet_ = 0;
   std::uint64_t spool_bytes_ = 0;
-  bool misses_a_centre_ = false;
+  std::map<ClusterId, Losses> losses_;
+  std::optional<ClusterId> absent_centre_;
   DiskErrors disk_errors_;
 };
 

@@ -24,6 +24,10 @@ void settle(TestCentres& world, Duration limit = 2min) {
   EXPECT_TRUE(world.dispatcher->is_done());
 }
 
+std::uint64_t spooled_bytes(TestCentres& world) {
+  return world.disk.used_bytes() - world.disk.open("/spool/for-two-centres")->size();
+}
+
 std::size_t missing(const TestCentres& world, ClusterId id) {
   return world.heard.size() - std::ranges::count(world.centres.at(id).saved, true);
 }
@@ -43,7 +47,7 @@ TEST(TwoCentres, OneInTroubleNeverDelaysTheOtherAndCatchesUpAfterwards) {
     EXPECT_EQ(missing(world, 0) + missing(world, 1), 0U);
     EXPECT_LE(to_ms(world.centres[1].longest_wait), kUsualWaitMs);
     EXPECT_EQ(world.centres[1].repeats, 0);
-    EXPECT_EQ(world.disk.used_bytes(), 0U);
+    EXPECT_EQ(spooled_bytes(world), 0U);
   }
 }
 
@@ -123,7 +127,7 @@ class AnyFaults {
       }
     }
     settle(world_);
-    count_losses({0, 1});
+    count_losses();
     check();
   }
 
@@ -145,7 +149,6 @@ class AnyFaults {
         return mend_disk();
       case 4:
         mend_disk();
-        count_losses({id});
         return world_.set_centres({{id, true}, {1 - id, false}});
       default:
         world_.set_state(id, world_.centres.at(id).state == State::kWell
@@ -162,7 +165,7 @@ class AnyFaults {
 
   void crash(bool with_power) {
     mend_disk();
-    count_losses({0, 1});
+    count_losses();
     const Duration unsafe = engine::kTickLength + SpoolWorker::kWriteEvery +
                             (with_power ? SpoolWorker::kSyncEvery : 0s);
     excused_.resize(world_.heard.size());
@@ -177,10 +180,10 @@ class AnyFaults {
     world_.start_agent();
   }
 
-  // A route's counts end with it. The spool has just been served, so they are whole.
-  void count_losses(std::initializer_list<ClusterId> centres) {
+  // An agent's counts end with it. The spool has just been served, so they are whole.
+  void count_losses() {
     world_.run(100ms - (world_.wires.now() - SteadyTime{}) % 100ms, 0);
-    for (const ClusterId id : centres) {
+    for (const ClusterId id : {0, 1}) {
       const Losses losses = world_.dispatcher->tally(id).losses;
       counted_.at(id) += losses.overflowed + losses.lost;
     }
@@ -203,7 +206,7 @@ class AnyFaults {
       }
       EXPECT_LE(to_ms(world_.centres.at(id).longest_wait), kUsualWaitMs) << "centre " << id;
     }
-    EXPECT_EQ(world_.disk.used_bytes(), 0U);
+    EXPECT_EQ(spooled_bytes(world_), 0U);
   }
 
   std::mt19937_64 random_;

@@ -9,18 +9,21 @@
 namespace wam::station {
 
 HeldFolder::HeldFolder(std::filesystem::path name)
-    : name_(std::move(name)), descriptor_(::open(name_.c_str(), O_PATH | O_CLOEXEC)) {}
+    : name_(std::move(name)), descriptor_(::open(name_.c_str(), O_PATH | O_CLOEXEC)) {
+  if (struct stat held{}; ::fstat(descriptor_.get(), &held) == 0) {
+    identity_ = {held.st_dev, held.st_ino};
+  }
+}
 
 bool HeldFolder::has_lost_its_name() const {
-  struct stat held {};
   struct stat named {};
-  if (::fstat(descriptor_.get(), &held) != 0) {
+  if (!identity_) {
     return false;
   }
   if (::stat(name_.c_str(), &named) != 0) {
     return errno == ENOENT;
   }
-  return named.st_dev != held.st_dev || named.st_ino != held.st_ino;
+  return std::pair(named.st_dev, named.st_ino) != identity_;
 }
 
 std::filesystem::path HeldFolder::path() const {

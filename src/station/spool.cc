@@ -13,6 +13,8 @@ constexpr std::size_t kMostTidied = 200;
 constexpr std::size_t kMostBroughtHome = 8;
 // A centre that is up has saved a segment by this long after it was opened in memory.
 constexpr Duration kSavedWithin = 5s;
+// And it saves something this often, also while it loses a node.
+constexpr Duration kAnsweredWithin = 1500ms;
 
 }  // namespace
 
@@ -47,49 +49,94 @@ Spool::Spool(recording::FileSystem& disk, recording::Path folder, std::uint64_t 
 }
 
 void Spool::look() {
-  std::optional<std::vector<SegmentFile>> found = folder_.look(now_);
-  if (!found) {
-    return;
-  }
-  close_segment();
-  for (const auto& [number, segment] : segments_) {
-    astray_.insert(number);
-  }
-  for (SegmentFile& file : *found) {
-    const Number number = file.number;
-    if (segments_.contains(number)) {
-      continue;  // A copy of ours, perhaps of only a part.
+  std::optional<std::vector<SegmentCopy>> found = folder_.look(now_);
+  if (found) {
+    close_segment();
+    for (SegmentCopy& copy : *found) {
+      adopt(std::move(copy));
     }
-    for (auto& [outlet, account] : accounts_) {
-      if (file.label != account.centre) {
-        account.owed.insert(number);
+    astray_.clear();
+    for (const auto& [number, segment] : segments_) {
+      if (!folder_.is_home(segment.file)) {
+        astray_.insert(number);
       }
     }
-    if (!folder_.is_home(file)) {
-      astray_.insert(number);
-    }
-    bytes_ += file.bytes;
-    segments_[number] = {std::move(file)};
-    untidy_.insert(number);
+    bring_home_at_ = now_;
   }
+  review_accounts();
+}
+
+// A second copy may hold what the first lacked, so it is owed like any other file.
+void Spool::adopt(SegmentCopy copy) {
+  const Number number = copy.number;
+  const std::optional<ClusterId> label = copy.label;
+  const auto [entry, is_new] = segments_.try_emplace(number, Segment{{.number = number}});
+  Segment& segment = entry->second;
+  const std::uint64_t bytes_before = segment.file.bytes;
+  if ((!is_new && segment.file.is_in_memory()) || !segment.file.add(std::move(copy))) {
+    return;
+  }
+  bytes_ += segment.file.bytes - bytes_before;
+  segment.receptions.reset();
+  for (auto& [centre, account] : accounts_) {
+    account.forget_unreadable(number);
+    if (label != centre) {
+      account.owed.insert(number);
+    }
+  }
+  untidy_.insert(number);
 }
 
 void Spool::set_outlets(const Outlets& outlets) {
-  folder_.note_centres(outlets.size());
-  std::erase_if(accounts_, [&](const auto& entry) { return !outlets.contains(entry.first); });
+  outlets_ = outlets;
+  std::set<ClusterId> given;
   for (const auto& [outlet, centre] : outlets) {
-    const auto [account, is_new] = accounts_.try_emplace(outlet, Account{centre});
-    for (const auto& [number, segment] : segments_) {
-      if (is_new && segment.file.label != centre) {
-        account->second.owed.insert(number);
+    given.insert(centre);
+  }
+  folder_.note_centres(std::move(given));
+  review_accounts();
+}
+
+void Spool::review_accounts() {
+  std::map<ClusterId, std::optional<Outlet>> wanted;
+  if (const auto absent = absent_centre()) {
+    wanted.try_emplace(*absent);
+  }
+  for (const auto& [outlet, centre] : outlets_) {
+    wanted[centre] = outlet;
+  }
+  const auto unknown = accounts_.find(kUnknownCentre);  // A new centre may be that one.
+  const Losses so_far =
+      unknown != accounts_.end() && !unknown->second.outlet ? unknown->second.losses : Losses{};
+  bool has_changed = std::erase_if(accounts_, [&](const auto& entry) {
+                       return !wanted.contains(entry.first);
+                     }) > 0;
+  for (const auto& [centre, outlet] : wanted) {
+    const auto [entry, is_new] = accounts_.try_emplace(centre, Account{.losses = so_far});
+    Account& account = entry->second;
+    if (is_new) {
+      has_changed = true;
+      for (const auto& [number, segment] : segments_) {
+        if (segment.file.label != centre) {
+          account.owed.insert(number);
+        }
       }
+    }
+    if (std::exchange(account.outlet, outlet) != outlet) {
+      for (const auto& [number, count] : std::exchange(account.lent, {})) {
+        account.owed.insert(number);
+      }
+    }
+  }
+  if (has_changed) {
+    for (const auto& [number, segment] : segments_) {
       untidy_.insert(number);
     }
   }
 }
 
 std::uint64_t Spool::receptions_in_open() const {
-  return open_ ? segments_.at(*open_).end_number - segments_.at(*open_).first_number : 0;
+  return open_ ? segments_.at(*open_).receptions.value_or(0) : 0;
 }
 
 void Spool::append(const std::vector<Run>& runs, SteadyTime now) {
@@ -108,7 +155,8 @@ void Spool::append(const std::vector<Run>& runs, SteadyTime now) {
   }
   if (open_) {
     const Segment& open = segments_.at(*open_);
-    if (now - open.opened >= (open.file.folder ? kSegmentLength : SpoolFolder::kRetryAfter)) {
+    if (now - open.opened >=
+        (open.file.is_in_memory() ? SpoolFolder::kRetryAfter : kSegmentLength)) {
       close_segment();
     }
   }
@@ -118,7 +166,7 @@ void Spool::open_segment(bool on_disk) {
   close_segment();
   SegmentFile file = folder_.open(on_disk);
   open_ = file.number;
-  if (!file.folder) {
+  if (file.is_in_memory()) {
     astray_.insert(file.number);
   }
   segments_[*open_] = {std::move(file), now_};
@@ -134,10 +182,16 @@ void Spool::write(const std::vector<Run>& runs) {
   }
   Segment& segment = segments_.at(open_.value());
   bytes_ += record.size();
-  bytes_in_memory_ += segment.file.folder ? 0 : record.size();
+  bytes_in_memory_ += segment.file.is_in_memory() ? record.size() : 0;
+  segment.receptions = receptions_in_open() + receptions_in(runs);
+  unanswered_since_ = unanswered_since_.value_or(now_);
   std::ranges::for_each(runs, [&](const Run& run) { segment.note(run); });
-  for (auto& [outlet, account] : accounts_) {
-    account.lent[segment.file.number] += receptions_in(runs);
+  for (auto& [centre, account] : accounts_) {
+    if (account.outlet) {
+      account.lent[segment.file.number] += receptions_in(runs);
+    } else {
+      account.owed.insert(segment.file.number);
+    }
   }
 }
 
@@ -150,18 +204,22 @@ void Spool::close_segment() {
 }
 
 void Spool::close() {
+  is_closing_ = true;
   close_segment();
   tidy_up(untidy_.size());
   bring_home(std::numeric_limits<std::size_t>::max());
   for (const Number number : std::set(astray_)) {
-    if (!segments_.at(number).file.folder) {
+    if (segments_.at(number).file.is_in_memory()) {
       drop(number, &Losses::lost);
     }
   }
 }
 
 void Spool::settle(Outlet outlet, const cluster::ReceptionRange& run, Outcome outcome) {
-  Account& account = accounts_.at(outlet);
+  Account& account = accounts_.at(outlets_.at(outlet));
+  if (outcome == Outcome::kSaved) {
+    unanswered_since_.reset();
+  }
   const auto lent = std::ranges::find_if(account.lent, [&](const auto& entry) {
     const Segment& segment = segments_.at(entry.first);
     return segment.stream == run.stream && segment.first_number <= run.first_number &&
@@ -181,18 +239,25 @@ void Spool::settle(Outlet outlet, const cluster::ReceptionRange& run, Outcome ou
 }
 
 bool Spool::has_more_for(Outlet outlet) const {
-  const Account& account = accounts_.at(outlet);
+  const Account& account = accounts_.at(outlets_.at(outlet));
   return std::ranges::any_of(account.owed,
                              [&](Number number) { return account.is_due(number, now_); });
 }
 
+std::map<ClusterId, Losses> Spool::losses() const {
+  std::map<ClusterId, Losses> losses;
+  for (const auto& [centre, account] : accounts_) {
+    losses[centre] = account.losses;
+  }
+  return losses;
+}
+
 Spool::Loaded Spool::read(const Segment& segment) {
-  const std::uint64_t errors_before = errors().count;
-  auto [runs, sound_bytes] = read_segment(folder_.read(segment.file));
+  const auto [bytes, failed] = folder_.read(segment.file);
+  auto [runs, sound_bytes] = read_segment(bytes);
   const std::uint64_t each =
       runs.empty() ? kUsualReceptionBytes : sound_bytes / receptions_in(runs);
   const std::uint64_t lost = (segment.file.bytes - sound_bytes + each - 1) / each;
-  const bool failed = errors().count > errors_before;
   if (lost > 0 && !failed) {
     folder_.note_damage(segment.file);
   }
@@ -200,7 +265,7 @@ Spool::Loaded Spool::read(const Segment& segment) {
 }
 
 std::vector<Run> Spool::load(Outlet outlet) {
-  Account& account = accounts_.at(outlet);
+  Account& account = accounts_.at(outlets_.at(outlet));
   const auto oldest = std::ranges::find_if(account.owed, [&](Number number) {
     return number != open_ && !account.lent.contains(number) && account.is_due(number, now_);
   });
@@ -217,6 +282,7 @@ std::vector<Run> Spool::load(Outlet outlet) {
     return {};
   }
   account.owed.erase(oldest);
+  segment.receptions = receptions_in(loaded.runs) + loaded.lost;
   untidy_.insert(number);
   for (const Run& run : loaded.runs) {
     segment.note(run);
@@ -227,6 +293,10 @@ std::vector<Run> Spool::load(Outlet outlet) {
 
 void Spool::tend() {
   tidy_up(kMostTidied);
+  if (open_ && astray_.contains(*open_) && is_nothing_being_saved() && spare_segment()) {
+    close_segment();
+    bring_home_at_ = now_;
+  }
   if (now_ >= bring_home_at_) {
     bring_home(kMostBroughtHome);
   }
@@ -243,11 +313,11 @@ void Spool::tidy_up(std::size_t most) {
       continue;
     }
     SegmentFile& file = segments_.at(number).file;
-    if (std::ranges::none_of(accounts_, needs) && !misses_a_centre()) {
+    if (std::ranges::none_of(accounts_, needs)) {
       remove(number);
       --most;
-    } else if (file.label != content->second.centre) {
-      folder_.label(file, content->second.centre);
+    } else if (file.label != content->first) {
+      folder_.label(file, content->first);
       --most;
     }
   }
@@ -264,8 +334,9 @@ bool Spool::is_in_use(Number segment) const {
          });
 }
 
-// First what no centre has.
+// First what no centre has. Room that was made for that is not for the others.
 void Spool::bring_home(std::size_t most) {
+  bool has_made_room = false;
   for (const bool saved : {false, true}) {
     for (auto next = astray_.begin(); next != astray_.end() && most > 0;) {
       if (*next == open_ || is_saved_somewhere(*next) != saved) {
@@ -274,7 +345,7 @@ void Spool::bring_home(std::size_t most) {
       }
       SegmentFile& file = segments_.at(*next).file;
       const std::uint64_t in_memory = file.memory.size();
-      if (folder_.bring_home(file)) {
+      if (!(saved && has_made_room) && folder_.bring_home(file)) {
         bytes_in_memory_ -= in_memory;
         next = astray_.erase(next);
         --most;
@@ -282,26 +353,39 @@ void Spool::bring_home(std::size_t most) {
         bring_home_at_ = now_ + SpoolFolder::kRetryAfter;
         return;
       } else {
+        has_made_room = true;
         --most;
       }
     }
   }
 }
 
+bool Spool::is_nothing_being_saved() const {
+  return is_closing_ || (unanswered_since_ && now_ - *unanswered_since_ >= kAnsweredWithin);
+}
+
+// The oldest on a full disk that some centre has.
+std::optional<Spool::Number> Spool::spare_segment() const {
+  if (folder_.is_full()) {
+    for (const auto& [number, segment] : segments_) {
+      if (is_saved_somewhere(number) && !astray_.contains(number) &&
+          folder_.takes_room_here(segment.file) && (is_closing_ || !is_in_use(number))) {
+        return number;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 // A disk that one centre's backlog has filled must not cost the other its own.
 bool Spool::make_room_for(Number segment) {
-  if (now_ - segments_.at(segment).opened < kSavedWithin || !folder_.is_full()) {
-    return false;
+  const bool may_soon_be_saved =
+      !is_nothing_being_saved() && now_ - segments_.at(segment).opened < kSavedWithin;
+  const std::optional<Number> spare = may_soon_be_saved ? std::nullopt : spare_segment();
+  if (spare) {
+    drop(*spare, &Losses::overflowed);
   }
-  const auto spare = std::ranges::find_if(segments_, [&](const auto& entry) {
-    return !astray_.contains(entry.first) && !is_in_use(entry.first) &&
-           is_saved_somewhere(entry.first);
-  });
-  if (spare == segments_.end()) {
-    return false;
-  }
-  drop(spare->first, &Losses::overflowed);
-  return true;
+  return spare.has_value();
 }
 
 // First what some centre has, and the oldest of either kind.
@@ -312,7 +396,7 @@ void Spool::keep_bounds() {
     for (auto next = segments_.begin();
          next != segments_.end() && !accounts_.empty() && (is_over() || is_memory_over());) {
       const auto& [number, segment] = *next++;
-      if ((is_over() || !segment.file.folder) && !is_in_use(number) &&
+      if ((is_over() || segment.file.is_in_memory()) && !is_in_use(number) &&
           (!only_saved || is_saved_somewhere(number))) {
         drop(number, is_over() ? &Losses::overflowed : &Losses::lost);
       }
@@ -322,12 +406,12 @@ void Spool::keep_bounds() {
 
 void Spool::drop(Number segment, std::uint64_t Losses::*count) {
   const Segment& dropped = segments_.at(segment);
-  std::uint64_t all = dropped.end_number - dropped.first_number;
-  if (all == 0) {
+  std::uint64_t all = dropped.receptions.value_or(0);
+  if (!dropped.receptions) {
     const Loaded loaded = read(dropped);
     all = receptions_in(loaded.runs) + loaded.lost;
   }
-  for (auto& [outlet, account] : accounts_) {
+  for (auto& [centre, account] : accounts_) {
     account.forget_unreadable(segment);
     const auto lent = account.lent.extract(segment);
     const std::uint64_t with_sender = lent ? lent.mapped() : 0;

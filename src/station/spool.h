@@ -43,8 +43,8 @@ class Spool {
   Spool(recording::FileSystem& disk, recording::Path folder, std::uint64_t most_bytes,
         std::optional<net::MountTables> mounts = {});
 
-  // A new outlet needs all that is here, unless its centre is known to have it. Nothing is
-  // deleted until there is one.
+  // A new centre needs all that is here, unless it is known to have it. Nothing is deleted until
+  // there is an outlet.
   void set_outlets(const Outlets& outlets);
 
   // For runs that every outlet has just been given, in the order of their numbers. Call it often,
@@ -62,12 +62,11 @@ class Spool {
   [[nodiscard]] Unsynced take_unsynced() { return folder_.take_unsynced(); }
 
   [[nodiscard]] bool has_more_for(Outlet outlet) const;
-  [[nodiscard]] const Losses& losses(Outlet outlet) const { return accounts_.at(outlet).losses; }
+  [[nodiscard]] std::map<ClusterId, Losses> losses() const;  // Also for an absent centre.
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
-  // It has served two, and now has one. That may be a slip, so segments go only to make room.
-  [[nodiscard]] bool misses_a_centre() const {
-    return accounts_.size() == 1 && folder_.is_for_two();
-  }
+  // It has served two, and now has one. That may be a slip, so the other counts as a dead one.
+  [[nodiscard]] std::optional<ClusterId> absent_centre() const { return folder_.absent_centre(); }
+  [[nodiscard]] bool is_in_refuge() const { return folder_.is_in_refuge(); }
   [[nodiscard]] const DiskErrors& errors() const { return folder_.errors(); }
 
  private:
@@ -80,6 +79,7 @@ class Spool {
     std::uint64_t stream = 0;
     std::uint64_t first_number = 0;
     std::uint64_t end_number = 0;
+    std::optional<std::uint64_t> receptions;
 
     void note(const Run& run);
   };
@@ -90,7 +90,7 @@ class Spool {
   };
 
   struct Account {
-    ClusterId centre = 0;
+    std::optional<Outlet> outlet;          // An absent centre has none.
     std::map<Number, std::uint64_t> lent;  // How many of its receptions the sender holds.
     std::set<Number> owed;                 // The sender lacks a part that is not settled.
     std::map<Number, Unreadable> unreadable;
@@ -108,6 +108,8 @@ class Spool {
   };
 
   void look();
+  void adopt(SegmentCopy copy);
+  void review_accounts();
   void write(const std::vector<Run>& runs);
   void open_segment(bool on_disk);
   [[nodiscard]] std::uint64_t receptions_in_open() const;
@@ -116,6 +118,8 @@ class Spool {
   [[nodiscard]] bool is_in_use(Number segment) const;
   void tidy_up(std::size_t most);
   void bring_home(std::size_t most);
+  [[nodiscard]] bool is_nothing_being_saved() const;
+  [[nodiscard]] std::optional<Number> spare_segment() const;
   [[nodiscard]] bool make_room_for(Number segment);
   void keep_bounds();
   void drop(Number segment, std::uint64_t Losses::*count);
@@ -124,11 +128,14 @@ class Spool {
   SpoolFolder folder_;
   std::uint64_t most_bytes_;
   SteadyTime now_;  // Of the last append().
-  std::map<Outlet, Account> accounts_;
+  Outlets outlets_;
+  std::map<ClusterId, Account> accounts_;
+  std::optional<SteadyTime> unanswered_since_;  // The first write since a centre saved anything.
+  bool is_closing_ = false;
   std::map<Number, Segment> segments_;
   std::optional<Number> open_;
   std::set<Number> untidy_;  // They may be settled, at one centre or at all.
-  std::set<Number> astray_;  // In memory, or in an earlier folder.
+  std::set<Number> astray_;  // In memory, or under a mount.
   SteadyTime bring_home_at_;
   std::uint64_t bytes_ = 0;
   std::uint64_t bytes_in_memory_ = 0;

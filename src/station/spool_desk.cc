@@ -14,6 +14,7 @@ constexpr std::size_t kMostWaiting = 20'000;
 void SpoolDesk::set_outlets(const Outlets& outlets) {
   const std::scoped_lock lock(mutex_);
   work_.push_back({outlets});
+  outlets_ = outlets;
   std::erase_if(news_.outlets, [&](const auto& entry) { return !outlets.contains(entry.first); });
   for (const auto& [outlet, centre] : outlets) {
     news_.outlets.try_emplace(outlet);
@@ -47,22 +48,30 @@ void SpoolDesk::forget_if_all_have_settled(const cluster::ReceptionRange& run) {
   work.runs.erase(waiting);
   for (const Settled& settled : work.settled) {
     if (is_it(settled.run) && settled.outcome == Outcome::kReleased) {
-      unspooled_[settled.outlet] += run.count;
+      unspooled_[outlets_.at(settled.outlet)] += run.count;
     }
+  }
+  if (news_.absent_centre && outlets_.size() == 1) {
+    unspooled_[*news_.absent_centre] += run.count;
   }
   std::erase_if(work.settled, [&](const Settled& settled) { return is_it(settled.run); });
 }
 
 SpoolDesk::News SpoolDesk::exchange(const std::set<Outlet>& hungry) {
   const std::scoped_lock lock(mutex_);
-  News news{.bytes = news_.bytes, .misses_a_centre = news_.misses_a_centre, .errors = news_.errors};
+  News news{.bytes = news_.bytes,
+            .losses = news_.losses,
+            .absent_centre = news_.absent_centre,
+            .errors = news_.errors};
+  for (const auto& [centre, count] : unspooled_) {
+    news.losses[centre].lost += count;
+  }
   hungry_ = hungry;
   for (auto& [outlet, own] : news_.outlets) {
     if (!own.loaded.empty()) {
       hungry_.erase(outlet);
     }
-    news.outlets[outlet] = {std::exchange(own.loaded, {}), own.has_more, own.losses};
-    news.outlets[outlet].losses.lost += unspooled_[outlet];
+    news.outlets[outlet] = {std::exchange(own.loaded, {}), own.has_more};
   }
   return news;
 }
@@ -96,19 +105,18 @@ void SpoolDesk::serve(Spool& spool, SteadyTime now, bool last) {
   last ? spool.close() : spool.tend();
   std::map<Outlet, OutletNews> results;
   for (const auto& [outlet, load] : loading) {
-    results[outlet] = {load ? spool.load(outlet) : std::vector<Run>{}, spool.has_more_for(outlet),
-                       spool.losses(outlet)};
+    results[outlet] = {load ? spool.load(outlet) : std::vector<Run>{}, spool.has_more_for(outlet)};
   }
 
   lock.lock();
   news_.bytes = spool.bytes();
-  news_.misses_a_centre = spool.misses_a_centre();
+  news_.losses = spool.losses();
+  news_.absent_centre = spool.absent_centre();
   news_.errors = spool.errors();
   for (auto& [outlet, result] : results) {
     if (const auto news = news_.outlets.find(outlet); news != news_.outlets.end()) {
       std::ranges::move(result.loaded, std::back_inserter(news->second.loaded));
       news->second.has_more = result.has_more || is_release_waiting(outlet);
-      news->second.losses = result.losses;
     }
   }
 }

@@ -17,13 +17,13 @@ class SpoolDesk {
   struct OutletNews {
     std::vector<Run> loaded;  // For its sender.
     bool has_more = true;     // There may be runs for it that only the spool has.
-    Losses losses;
   };
 
   struct News {
     std::map<Outlet, OutletNews> outlets;
     std::uint64_t bytes = 0;
-    bool misses_a_centre = false;
+    std::map<ClusterId, Losses> losses;
+    std::optional<ClusterId> absent_centre;
     DiskErrors errors;
   };
 
@@ -55,9 +55,10 @@ class SpoolDesk {
 
   std::mutex mutex_;
   std::deque<Work> work_{1};
+  Outlets outlets_;
   std::set<Outlet> hungry_;
   News news_;
-  std::map<Outlet, std::uint64_t> unspooled_;  // Receptions lost while the disk hung.
+  std::map<ClusterId, std::uint64_t> unspooled_;  // Receptions lost while the disk hung.
 };
 
 }  // namespace wam::station

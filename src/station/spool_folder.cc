@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <charconv>
-#include <exception>
 #include <map>
 
 #include "base/error.h"
@@ -13,15 +12,9 @@ namespace wam::station {
 namespace {
 
 constexpr std::uint64_t kSectorBytes = 512;
-constexpr std::uint64_t kFullBelowBytes = 1 << 20;
 // An agent that was killed may have left these unsynced.
 constexpr std::size_t kNewestSyncedAgain = 8;
-
-std::string name_of(const SegmentFile& file) { return fmt::format("{:012}.spool", file.number); }
-
-std::string label_name(std::uint64_t number, ClusterId centre) {
-  return fmt::format("{:012}.saved-by-{:016x}", number, centre);
-}
+constexpr std::uint64_t kLongestSkip = std::uint64_t{1} << 32;  // Of numbers.
 
 // 0 if it does not start with one.
 std::uint64_t number_in(std::string_view text, int base) {
@@ -30,74 +23,17 @@ std::uint64_t number_in(std::string_view text, int base) {
   return number;
 }
 
-bool is_sendable(const Run& run) {
-  return !run.receptions.empty() && run.receptions.size() <= kLongestRun;
-}
-
 }  // namespace
-
-SegmentContents read_segment(ByteView bytes) {
-  SegmentContents contents;
-  while (bytes.size() >= kEnvelopeOverhead) {
-    const EnvelopeHeader header = read_envelope_header(bytes);
-    auto runs = header.format == kSpoolFormat ? unpack<std::vector<Run>>(kSpoolFormat, bytes)
-                                              : std::nullopt;
-    if (runs && std::ranges::all_of(*runs, is_sendable)) {
-      std::ranges::move(*runs, std::back_inserter(contents.runs));
-      contents.sound_bytes += header.total_size;
-    }
-    // Damage costs only the record that it touches.
-    bytes = bytes.subspan(runs ? header.total_size : 1);
-  }
-  return contents;
-}
-
-recording::Path SegmentFile::path() const { return folder->path() / name_of(*this); }
-
-void SegmentFile::remove_from(recording::FileSystem& disk) const {
-  disk.remove(path());
-  if (label) {
-    disk.remove(folder->path() / label_name(number, *label));
-  }
-}
-
-void Unsynced::add(Unsynced more) {
-  files.merge(more.files);
-  folder = more.folder ? more.folder : folder;
-  std::ranges::move(more.originals, std::back_inserter(originals));
-}
-
-void Unsynced::sync(recording::FileSystem& disk) const {
-  std::exception_ptr failure;
-  for (const recording::Path& file : files) {
-    try {
-      disk.sync_file(file);
-    } catch (const Error&) {
-      if (disk.open(file)) {  // Otherwise it has been acknowledged meanwhile.
-        failure = std::current_exception();
-      }
-    }
-  }
-  if (folder) {
-    disk.sync_folder(*folder);
-  }
-  if (failure) {
-    std::rethrow_exception(failure);
-  }
-  for (const auto& [original, is_in_refuge] : originals) {
-    if (is_in_refuge || original.folder->has_lost_its_name()) {
-      original.remove_from(disk);
-    }
-  }
-}
 
 // A disk with a backlog may yet be mounted on the folder. No number of ours must be one of its.
 SpoolFolder::SpoolFolder(recording::FileSystem& disk, recording::Path name,
                          std::optional<net::MountTables> mounts)
     : disk_(disk),
       own_name_(std::move(name)),
-      name_(own_name_),
       own_disk_(std::move(mounts)),
+      refuge_(own_disk_ ? own_disk_->refuge() : ""),
+      name_(own_name_),
+      pair_(disk, refuge_),
       next_number_(
           static_cast<std::uint64_t>(std::max<std::int64_t>(net::wall_now().ns / 1000, 1))) {}
 
@@ -113,19 +49,29 @@ bool SpoolFolder::attempt(Action action) {
   }
 }
 
-std::optional<std::vector<SegmentFile>> SpoolFolder::look(SteadyTime now) {
-  std::optional<std::vector<SegmentFile>> found;
+template <class Action>
+bool SpoolFolder::attempt_write(Action action) {
+  return attempt([&] {
+    try {
+      action();
+    } catch (const Error& error) {
+      is_full_ = dynamic_cast<const recording::DiskFull*>(&error) != nullptr;
+      throw;
+    }
+  });
+}
+
+SpoolFolder::Found SpoolFolder::look(SteadyTime now) {
+  Found found;
   const bool is_replaced = folder_ && folder_->has_lost_its_name();
   if (!is_replaced && now < retry_at_) {
     return found;
   }
   retry_at_ = now + kRetryAfter;
-  const recording::Path name =
-      !own_disk_ || own_disk_->look_under(own_name_) ? own_name_ : own_disk_->refuge();
+  const recording::Path name = !own_disk_ || own_disk_->look_under(own_name_) ? own_name_ : refuge_;
   if (std::exchange(name_, name) != name || is_replaced) {
     folder_.reset();
     lock_.reset();
-    says_for_two_ = false;
     found.emplace();
   }
   if (!lock_) {
@@ -137,19 +83,37 @@ std::optional<std::vector<SegmentFile>> SpoolFolder::look(SteadyTime now) {
     }
     errors_.standing = own_disk_->trouble();
     errors_.may_hide_files = own_disk_->may_hide_files();
+    list_other_folder(found);
+  }
+  if (found || pair_.is_due()) {
+    review_pair();
   }
   return found;
 }
 
-void SpoolFolder::take_folder(std::optional<std::vector<SegmentFile>>& found) {
-  std::shared_ptr<const HeldFolder> folder = folder_;
+// A folder is held only once, so that a file which is listed again is known for the same.
+SpoolFolder::Folder SpoolFolder::hold(const recording::Path& name) {
+  std::erase_if(held_, [](const auto& folder) { return folder.expired(); });
+  for (const auto& held : held_) {
+    if (Folder folder = held.lock();
+        folder && folder->name() == name && !folder->has_lost_its_name()) {
+      return folder;
+    }
+  }
+  auto folder = std::make_shared<const HeldFolder>(name);
+  held_.push_back(folder);
+  return folder;
+}
+
+void SpoolFolder::take_folder(Found& found) {
+  Folder folder = folder_;
   std::unique_ptr<recording::FileLock> lock;
   const bool asked = attempt([&] {
     if (!folder) {
       if (disk_.list(name_).empty()) {
         disk_.make_folder(name_);
       }
-      folder = std::make_shared<const HeldFolder>(name_);
+      folder = hold(name_);
     }
     lock = disk_.lock(name_ / "lock");
   });
@@ -157,203 +121,222 @@ void SpoolFolder::take_folder(std::optional<std::vector<SegmentFile>>& found) {
     throw Error("{}: another agent is using this spool", name_.string());
   }
   // Also without the lock, since a disk that has gone read-only may hold a backlog.
-  if (folder_ || (folder && attempt([&] { found = list_with_refuge(folder); }))) {
+  if (folder_ || (folder && attempt([&] { list(folder, found); }))) {
     folder_ = folder;
     lock_ = std::move(lock);
   }
 }
 
-std::vector<SegmentFile> SpoolFolder::list_with_refuge(
-    const std::shared_ptr<const HeldFolder>& folder) {
-  std::vector<SegmentFile> files = list(folder);
-  if (std::error_code none;
-      own_disk_ && !is_in_refuge() && is_directory(own_disk_->refuge(), none)) {
-    attempt([&] {
-      std::ranges::move(list(std::make_shared<const HeldFolder>(own_disk_->refuge())),
-                        std::back_inserter(files));
-    });
+// Whichever of the spool's own and the refuge is not in use.
+void SpoolFolder::list_other_folder(Found& found) {
+  const recording::Path& other = is_in_refuge() ? own_name_ : refuge_;
+  if (std::error_code none; !has_listed_other_ && is_directory(other, none)) {
+    has_listed_other_ = attempt([&] { list(hold(other), found); });
   }
-  return files;
 }
 
-std::vector<SegmentFile> SpoolFolder::list(const std::shared_ptr<const HeldFolder>& folder) {
-  std::vector<SegmentFile> files;
-  std::map<std::uint64_t, ClusterId> labels;
-  const recording::Path& name = folder->name();
-  for (const recording::FolderEntry& entry : disk_.list(name)) {
-    const SegmentFile file{
-        .number = number_in(entry.name, 10), .bytes = entry.size, .folder = folder};
+void SpoolFolder::list(const Folder& folder, Found& found) {
+  std::vector<SegmentCopy> copies;
+  std::multimap<std::uint64_t, ClusterId> labels;
+  for (const recording::FolderEntry& entry : disk_.list(folder->name())) {
+    const SegmentCopy copy{folder, number_in(entry.name, 10), entry.size};
     const ClusterId centre = number_in(entry.name.substr(entry.name.rfind('-') + 1), 16);
-    if (entry.name == name_of(file)) {
-      files.push_back(file);
-      next_number_ = std::max(next_number_, file.number + 1);
-    } else if (entry.name == label_name(file.number, centre)) {
-      labels.emplace(file.number, centre);
-    } else if (entry.name == kForTwoFile) {
-      for_two_ = says_for_two_ = true;
-      unsynced_.folder = name_;
+    if (entry.name == copy.name()) {
+      copies.push_back(copy);
+    } else if (entry.name == copy.label_name(centre)) {
+      labels.emplace(copy.number, centre);
     }
   }
-  for (SegmentFile& file : files) {
-    if (const auto label = labels.extract(file.number)) {
-      file.label = label.mapped();
+  if (folder->has_lost_its_name()) {
+    throw Error("{}: was replaced while it was being listed", folder->name().string());
+  }
+  for (SegmentCopy& copy : copies) {
+    if (const auto label = labels.extract(copy.number)) {
+      copy.label = label.mapped();
+    }
+    if (copy.number >= next_number_) {
+      // The clock is behind. The numbers just after this may be on a disk that is away.
+      next_number_ = copy.number + 1 + new_stream() % kLongestSkip;
     }
   }
   for (const auto& label : labels) {
-    attempt([&] { disk_.remove(name / label_name(label.first, label.second)); });
+    const SegmentCopy gone{.number = label.first};
+    attempt([&] { disk_.remove(folder->path() / gone.label_name(label.second)); });
   }
-  for (std::size_t i = files.size() - std::min(files.size(), kNewestSyncedAgain); i < files.size();
-       ++i) {
-    unsynced_.files.insert(name / name_of(files[i]));
-    unsynced_.folder = name_;
+  for (std::size_t i = copies.size() - std::min(copies.size(), kNewestSyncedAgain);
+       i < copies.size(); ++i) {
+    unsynced_.files.emplace(folder, copies[i].name());
+    unsynced_.folders.insert(folder);
   }
-  if (folder->has_lost_its_name()) {
-    throw Error("{}: was replaced while it was being listed", name.string());
-  }
-  return files;
+  std::ranges::move(copies, std::back_inserter(found ? *found : found.emplace()));
 }
 
-void SpoolFolder::note_centres(std::size_t centres) {
-  if (folder_ && says_for_two_) {
-    attempt(
-        [&] { for_two_ = says_for_two_ = disk_.open(folder_->path() / kForTwoFile) != nullptr; });
-  }
-  for_two_ |= centres > 1;
+void SpoolFolder::note_centres(std::set<ClusterId> given) {
+  pair_.set_given(std::move(given));
+  review_pair();
+}
+
+// Only the file's name is synced. Without its bytes, the absent centre is owed everything.
+void SpoolFolder::review_pair() {
+  attempt([&] { pair_.review(is_in_refuge() ? nullptr : folder_.get()); });
   if (lock_) {
-    attempt([&] { write_for_two(); });
-  }
-}
-
-void SpoolFolder::write_for_two() {
-  if (for_two_ && !says_for_two_ && !is_in_refuge()) {
-    static_cast<void>(disk_.create(folder_->path() / kForTwoFile));
-    says_for_two_ = true;
-    unsynced_.folder = name_;
+    unsynced_.folders.insert(folder_);
   }
 }
 
 // In the present folder.
-std::unique_ptr<recording::WritableFile> SpoolFolder::create(const SegmentFile& file) {
-  write_for_two();
-  const recording::Path path = name_ / name_of(file);
+std::unique_ptr<recording::WritableFile> SpoolFolder::create(const SegmentCopy& copy) {
+  const recording::Path path = name_ / copy.name();
+  const auto require_name = [&] {
+    if (folder_->has_lost_its_name()) {
+      throw Error("{}: was replaced while a file was being made", name_.string());
+    }
+  };
+  require_name();  // The folder that has it now may hold the original.
   auto created = disk_.create(path);
-  if (folder_->has_lost_its_name()) {
-    disk_.remove(path);
-    throw Error("{}: was replaced while a file was being made", name_.string());
-  }
-  unsynced_.files.insert(path);
-  unsynced_.folder = name_;
+  require_name();
+  unsynced_.files.emplace(folder_, copy.name());
+  unsynced_.folders.insert(folder_);
   return created;
 }
 
 SegmentFile SpoolFolder::open(bool on_disk) {
   SegmentFile file{.number = next_number_++};
-  if (on_disk && lock_ && attempt([&] { open_ = create(file); })) {
-    file.folder = folder_;
+  const SegmentCopy copy{folder_, file.number};
+  if (on_disk && lock_ && attempt_write([&] { open_ = create(copy); })) {
+    file.add(copy);
   }
   return file;
 }
 
 bool SpoolFolder::append(SegmentFile& open, ByteView record) {
-  if (!open.folder) {
+  if (open.is_in_memory()) {
     open.memory.insert(open.memory.end(), record.begin(), record.end());
-  } else if (attempt([&] { open_->append(record); })) {
-    unsynced_.files.insert(name_ / name_of(open));
+  } else if (SegmentCopy& copy = open.copies.front();
+             attempt_write([&] { open_->append(record); })) {
+    copy.bytes += record.size();
+    unsynced_.files.emplace(copy.folder, copy.name());
   } else {
+    attempt([&] { open_->truncate(copy.bytes); });  // The next agent would count a torn record.
     return false;
   }
   open.bytes += record.size();
   return true;
 }
 
-Bytes SpoolFolder::read(const SegmentFile& file) {
-  if (!file.folder) {
-    return file.memory;
+SpoolFolder::Read SpoolFolder::read(const SegmentFile& file) {
+  const std::uint64_t errors_at_first = errors_.count;
+  const auto sound_bytes = [](ByteView bytes) { return read_segment(bytes).sound_bytes; };
+  Bytes best = file.memory;
+  bool has_read_one_whole = false;
+  for (auto copy = file.copies.rbegin();
+       copy != file.copies.rend() && sound_bytes(best) < file.bytes; ++copy) {
+    const std::uint64_t errors = errors_.count;
+    Bytes bytes = read(*copy);
+    has_read_one_whole |= errors_.count == errors && bytes.size() == file.bytes;
+    if (best.empty() || sound_bytes(bytes) > sound_bytes(best)) {
+      best = std::move(bytes);
+    }
   }
+  return {std::move(best), errors_.count > errors_at_first && !has_read_one_whole};
+}
+
+Bytes SpoolFolder::read(const SegmentCopy& copy) {
   Bytes all;
   std::unique_ptr<recording::ReadableFile> opened;
   const auto open = [&] {
     // Twice, in case a mount came between finding its path and using that.
     for (int tries = 0; tries < 2 && !opened; ++tries) {
-      opened = disk_.open(file.path());
+      opened = disk_.open(copy.path());
     }
   };
-  if (!attempt(open) || !opened || attempt([&] { all = opened->read(0, file.bytes); })) {
+  if (!attempt(open) || !opened || attempt([&] { all = opened->read(0, copy.bytes); })) {
     return all;
   }
-  all.resize(file.bytes);
-  for (std::uint64_t at = 0; at < file.bytes; at += kSectorBytes) {
+  all.resize(copy.bytes);
+  for (std::uint64_t at = 0; at < copy.bytes; at += kSectorBytes) {
     attempt([&] {
-      std::ranges::copy(opened->read(at, std::min(kSectorBytes, file.bytes - at)), &all[at]);
+      std::ranges::copy(opened->read(at, std::min(kSectorBytes, copy.bytes - at)), &all[at]);
     });
   }
   return all;
 }
 
 void SpoolFolder::label(SegmentFile& file, ClusterId centre) {
-  const std::optional<ClusterId> before = std::exchange(file.label, centre);
-  if (file.folder && lock_) {
-    if (before) {
-      attempt([&] { disk_.remove(file.folder->path() / label_name(file.number, *before)); });
-    }
-    write_label(file);
+  file.label = centre;
+  for (SegmentCopy& copy : file.copies) {
+    label(copy, centre);
   }
 }
 
 // If it is lost with the power, the centre is only sent some repeats.
-void SpoolFolder::write_label(const SegmentFile& file) {
-  if (file.label) {
-    attempt([&] {
-      static_cast<void>(disk_.create(file.folder->path() / label_name(file.number, *file.label)));
-    });
-    unsynced_.folder = name_;
+void SpoolFolder::label(SegmentCopy& copy, ClusterId centre) {
+  if (!lock_ || copy.label == centre) {
+    return;
   }
+  attempt([&] {
+    if (const std::optional<ClusterId> before = std::exchange(copy.label, centre)) {
+      disk_.remove(copy.folder->path() / copy.label_name(*before));
+    }
+    static_cast<void>(disk_.create(copy.folder->path() / copy.label_name(centre)));
+    unsynced_.folders.insert(copy.folder);
+  });
 }
 
 void SpoolFolder::remove(const SegmentFile& file) {
-  if (file.folder && lock_) {
-    attempt([&] { file.remove_from(disk_); });
+  for (const SegmentCopy& copy : file.copies) {
+    if (lock_) {
+      attempt([&] { copy.remove_from(disk_); });
+    }
   }
 }
 
-// Files never move into the refuge, so one that has left it can be deleted there at any time.
+// What is on a disk that is away returns with it.
 bool SpoolFolder::is_home(const SegmentFile& file) const {
-  return file.folder && (file.folder == folder_ || is_in_refuge() ||
-                         (file.folder->name() == name_ && !file.folder->has_lost_its_name()));
+  return std::ranges::any_of(file.copies, [&](const SegmentCopy& copy) {
+    return is_in_refuge() ||
+           (copy.bytes == file.bytes && (copy.folder == folder_ || copy.folder->name() == refuge_));
+  });
 }
 
 bool SpoolFolder::bring_home(SegmentFile& file) {
   if (!lock_) {
     return false;
   }
-  if (is_home(file)) {
+  const Read whole = read(file);
+  if (whole.failed || whole.bytes.size() != file.bytes) {
     return true;
   }
-  const std::uint64_t errors = errors_.count;
-  const Bytes bytes = read(file);
-  if (errors_.count > errors || bytes.size() != file.bytes) {
-    return true;
+  const SegmentCopy copy{folder_, file.number, file.bytes};
+  // Its label must go too, since that speaks only of the part.
+  if (const auto part = std::ranges::find(file.copies, folder_, &SegmentCopy::folder);
+      part != file.copies.end()) {
+    if (!attempt_write([&] { part->remove_from(disk_); })) {
+      return false;
+    }
+    file.copies.erase(part);
   }
-  if (!attempt([&] { create(file)->append(bytes); })) {
-    attempt([&] { disk_.remove(name_ / name_of(file)); });
+  if (!attempt_write([&] { create(copy)->append(whole.bytes); })) {
+    attempt([&] { copy.remove_from(disk_); });
     return false;
   }
-  if (file.folder) {
-    unsynced_.originals.push_back({file, file.folder->name() != name_});
-  }
-  file.folder = folder_;
+  std::ranges::move(file.copies, std::back_inserter(unsynced_.originals));
+  file.copies = {copy};
   file.memory = Bytes();
-  write_label(file);
+  if (file.label) {
+    label(file, *file.label);
+  }
   return true;
 }
 
-bool SpoolFolder::is_full() {
-  bool full = false;
-  return lock_ && attempt([&] { full = disk_.space(name_).free_bytes < kFullBelowBytes; }) && full;
+bool SpoolFolder::takes_room_here(const SegmentFile& file) const {
+  return std::ranges::find(file.copies, folder_, &SegmentCopy::folder) != file.copies.end();
 }
 
 void SpoolFolder::note_damage(const SegmentFile& file) {
-  errors_.last = fmt::format("{} is damaged", (name_ / name_of(file)).string());
+  if (!file.is_in_memory()) {
+    errors_.last = fmt::format("{} is damaged", file.copies.back().path().string());
+  }
 }
 
 }  // namespace wam::station

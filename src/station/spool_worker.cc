@@ -4,30 +4,8 @@
 
 #include "base/error.h"
 #include "net/loop.h"
-#include "recording/whole_file.h"
 
 namespace wam::station {
-namespace {
-
-constexpr Format kNotesFormat{{'W', 'S', 'C'}, 1, Versions::kEditions};
-
-// Agents kept this in place of notes while they knew of only one centre.
-constexpr Format kNodesFileFormat{{'W', 'S', 'N'}, 1, Versions::kEditions};
-struct NodesFile {
-  Digest cluster_file = 0;
-  cluster::NodeList nodes;
-};
-
-std::vector<CentreNote> read_notes(recording::FileSystem& disk, const recording::Path& folder) {
-  using Notes = std::vector<CentreNote>;
-  if (auto notes = recording::read_value<Notes>(disk, folder / "centres", kNotesFormat)) {
-    return std::move(*notes);
-  }
-  const auto old = recording::read_value<NodesFile>(disk, folder / "nodes", kNodesFileFormat);
-  return old ? Notes{{.cluster_file = old->cluster_file, .nodes = old->nodes}} : Notes{};
-}
-
-}  // namespace
 
 SpoolWorker::SpoolWorker(recording::FileSystem& disk, recording::Path folder,
                          std::uint64_t most_bytes, std::optional<net::MountTables> mounts)
@@ -100,6 +78,7 @@ void SpoolWorker::write_rounds(const std::stop_token& stop, Spool& spool) {
     desk_.serve(spool, net::steady_now(), last);
     lock.lock();
     unsynced_.add(spool.take_unsynced());
+    is_in_refuge_ = spool.is_in_refuge();
   }
 }
 
@@ -116,24 +95,42 @@ bool SpoolWorker::attempt(Action action) {
   }
 }
 
-// Without the mutex. `known` is what was last read, and `offered` what may have replaced it.
-void SpoolWorker::look_for_notes(Bytes& known, const Bytes& offered) {
+// Without the mutex.
+void SpoolWorker::look_for_notes(NotesFile& file) {
   std::vector<CentreNote> notes;
-  if (!attempt([&] { notes = read_notes(disk_, folder_); })) {
-    return;
-  }
-  const Bytes read = serial::encode(notes);
-  if (std::exchange(known, read) != read && read != offered && !notes.empty()) {
+  if (attempt([&] { notes = file.look(); }) && !notes.empty()) {
     const std::scoped_lock lock(mutex_);
-    found_notes_ = std::move(notes);
+    std::ranges::move(notes, std::back_inserter(found_notes_));
     notes_to_keep_.reset();
   }
 }
 
+// Without the mutex. The refuge always has the members, for an agent that starts without the disk.
+// It may be on flash memory, so it gets each second's marks only while it is in use.
+void SpoolWorker::tend_notes(NotesFile& own, std::optional<NotesFile>& in_refuge) {
+  std::unique_lock lock(mutex_);
+  NotesFile& in_use = is_in_refuge_ && in_refuge ? *in_refuge : own;
+  lock.unlock();
+  look_for_notes(in_use);
+  lock.lock();
+  const std::optional<std::vector<CentreNote>> notes = notes_to_keep_;
+  lock.unlock();
+  if (!notes) {
+    return;
+  }
+  attempt([&] { in_use.keep(*notes); });
+  if (in_refuge && &in_use == &own) {
+    attempt([&] { in_refuge->keep_members(*notes); });
+  }
+}
+
 void SpoolWorker::sync(const std::stop_token& stop) {
-  Bytes known;
-  Bytes offered;
-  look_for_notes(known, offered);
+  NotesFile own(disk_, folder_);
+  std::optional<NotesFile> in_refuge;
+  if (mounts_) {
+    look_for_notes(in_refuge.emplace(disk_, SpoolDisk(*mounts_).refuge()));
+  }
+  look_for_notes(own);
   std::unique_lock lock(mutex_);
   --starting_;
   started_.notify_one();
@@ -148,14 +145,7 @@ void SpoolWorker::sync(const std::stop_token& stop) {
     lock.unlock();
 
     attempt([&] { unsynced.sync(disk_); });
-    look_for_notes(known, offered);
-    lock.lock();
-    const Bytes wanted = notes_to_keep_ ? serial::encode(*notes_to_keep_) : known;
-    lock.unlock();
-    if (wanted != known) {
-      attempt([&] { recording::replace_file(disk_, folder_ / "centres", kNotesFormat, wanted); });
-    }
-    offered = wanted;
+    tend_notes(own, in_refuge);
     lock.lock();
   }
 }

@@ -10,19 +10,10 @@
 #include <thread>
 #include <vector>
 
+#include "station/centre_notes.h"
 #include "station/spool_desk.h"
 
 namespace wam::station {
-
-// What an agent has learned from a centre, for the next agent.
-struct CentreNote {
-  ClusterId centre = 0;
-  cluster::HistoryMark mark;
-  // The members as it last named them, by when every node of its cluster file may have been
-  // replaced. A new cluster file starts afresh.
-  Digest cluster_file = 0;
-  cluster::NodeList nodes;
-};
 
 class SpoolWorker {
  public:
@@ -54,7 +45,8 @@ class SpoolWorker {
   [[nodiscard]] bool finish_within(Duration patience);
 
   // An earlier agent's, each time that they are found: at the start, or when a slow or late disk
-  // comes. Nothing is written over them until they have been taken, and notes given since.
+  // comes. Those of the refuge come first. Nothing is written over them until they have been taken,
+  // and notes given since.
   [[nodiscard]] std::vector<CentreNote> take_found_notes();
   void keep_notes(std::vector<CentreNote> notes);
 
@@ -62,7 +54,8 @@ class SpoolWorker {
   void write(const std::stop_token& stop, std::uint64_t most_bytes);
   void write_rounds(const std::stop_token& stop, Spool& spool);
   void sync(const std::stop_token& stop);
-  void look_for_notes(Bytes& known, const Bytes& offered);
+  void look_for_notes(NotesFile& file);
+  void tend_notes(NotesFile& own, std::optional<NotesFile>& in_refuge);
   template <class Action>
   bool attempt(Action action);
 
@@ -78,6 +71,7 @@ class SpoolWorker {
   std::future<void> finished_;
   std::exception_ptr failure_;
   Unsynced unsynced_;
+  bool is_in_refuge_ = false;
   std::vector<CentreNote> found_notes_;
   std::optional<std::vector<CentreNote>> notes_to_keep_;
   DiskErrors sync_errors_;
