@@ -141,7 +141,9 @@ With one cluster each output has its own connections, and catches up from the cl
 None had a reply twice, a time that fell, a second target, a renumbered track, or a line that its centre's replay lacked. With times 300 ms apart the centres' slots are too, and the scorer fits one grid to each aircraft.
 A restart costs the 0.5 s that keeps it from repeating. [Later runs](two-layouts.md#faults-of-two-centres) cover more faults.
 
-## The rules of a dispute
+## The rules of a dispute in 0.5.0
+
+[Later ones](bugs/the-wrong-centre-was-shown.md) replace them.
 
 So an edit is tried on the centre that is not shown, until the other has it too. If the feed finds sites placed differently, a report that uses such a station is shown only where both centres put the aircraft within 150 m,
 which adds up to 150 ms to its age. With such a beacon, that holds for every report. A centre has no say once it is silent, has alone been unfit for 3 s, was the one edited, or distrusts its own place for the station.

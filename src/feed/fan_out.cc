@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kSilenceAfter = 1s;
 constexpr Duration kDoubtAfter = 1s;
+// A centre whose time is further off than this for so long could be taken for late.
+constexpr Duration kCloseWithin = 100ms;
+constexpr Duration kOffFor = 4s;
 constexpr Duration kFarBehindAfter = 30s;  // A display has dropped its tracks by then.
 constexpr Duration kLongestCatchUp =
     2s;  // It is dark meanwhile, and fetches reports only to drop them.
@@ -108,7 +111,12 @@ void FanOut::on_time(WallTime time, Duration within, Duration round_trip) {
   const WallTime latest = time + within;
   const WallTime now = std::clamp(tick_time().value_or(latest), time, latest);
   set_tick_time(now);
-  doubts_the_time_ = wants_ != Wants::kEverything && now - time > kDoubtAfter + round_trip;
+  is_vague_ = wants_ == Wants::kToKeepUp && now - time > 2 * kCloseWithin;
+  const Duration unexplained = now - time - round_trip;
+  off_since_ =
+      unexplained > kCloseWithin ? off_since_.value_or(clock_()) : std::optional<SteadyTime>();
+  doubts_the_time_ = (wants_ != Wants::kEverything && unexplained > kDoubtAfter) ||
+                     (wants_ == Wants::kToKeepUp && off_since_ && clock_() - *off_since_ > kOffFor);
 }
 
 void FanOut::on_gap(Gap gap) {

@@ -46,6 +46,8 @@ class FanOut final : public Consumer {
   // The cluster's last word on the time was well behind ours. Either it waited on the way or tick
   // time has gone back, and only a prompt answer can tell which.
   [[nodiscard]] bool doubts_the_time() const { return doubts_the_time_; }
+  // The same, by no more than its line once took. That may have been slow only towards the cluster.
+  [[nodiscard]] bool is_vague() const { return is_vague_; }
   // Unless it wants everything: it would be quicker to start afresh at the present than to catch
   // up.
   [[nodiscard]] bool is_far_behind() const { return is_far_behind_; }
@@ -72,6 +74,8 @@ class FanOut final : public Consumer {
   std::optional<std::int64_t> offset_ns_;
   std::optional<WallTime> gap_from_;
   bool doubts_the_time_ = false;
+  std::optional<SteadyTime> off_since_;  // Every word on the time since then has been behind ours.
+  bool is_vague_ = false;
   bool is_far_behind_ = false;
   std::optional<SteadyTime> stale_since_;  // Every publication since then has been.
   std::optional<SteadyTime> deadline_;

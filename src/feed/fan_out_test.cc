@@ -121,6 +121,27 @@ TEST(KnownBug, ADisplayOnALinkThatIs2SLateEachWayMissesCurrentReports) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(display.ages, ElementsAre(2600ms)), "display.ages");
 }
 
+TEST(FanOut, OneOfTwoCentresIsAskedTheTimeOnceThatHasGoneBackByLessThanASecond) {
+  Rig centre(FanOut::Wants::kToKeepUp);
+  centre.now = centre.now + 1min;
+  centre.set_back = 300ms;
+  for (int second = 0; second <= 5; ++second, centre.now = centre.now + 1s) {
+    EXPECT_FALSE(centre.fan_out.doubts_the_time());  // A stall costs no connection.
+    centre.receive(0s);
+  }
+  EXPECT_TRUE(centre.fan_out.doubts_the_time());
+  centre.fan_out.on_time(centre.tick_time(), 10ms, 10ms);
+  EXPECT_FALSE(centre.fan_out.doubts_the_time());
+  EXPECT_EQ(centre.now - centre.fan_out.when(centre.tick_time()), 10ms);
+}
+
+TEST(FanOut, OneOfTwoCentresHasAVagueTimeUntilAnAnswerComesPromptly) {
+  Rig centre(FanOut::Wants::kToKeepUp, 400ms);
+  EXPECT_TRUE(centre.fan_out.is_vague());
+  centre.fan_out.on_time(centre.tick_time(), 10ms, 10ms);
+  EXPECT_FALSE(centre.fan_out.is_vague());
+}
+
 TEST(FanOut, FollowsTickTimeBackOnlyOnAPromptAnswer) {
   Rig display(kOnlyCurrent);
   display.now = display.now + 2h;

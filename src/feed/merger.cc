@@ -127,6 +127,13 @@ std::string Merger::why_silent() const {
   return causes.empty() ? "no node has answered" : fmt::format("{}", fmt::join(causes, "; "));
 }
 
+bool Merger::has_a_spare() const {
+  return std::ranges::count_if(sources_, [](const auto& entry) {
+           const Source& source = entry.second;
+           return source.tick > 0 && source.condition && source.condition->live;
+         }) > 1;
+}
+
 void Merger::ask_the_time() {
   const auto oldest = std::ranges::min_element(sources_, {}, [](const auto& entry) {
     const Source& source = entry.second;

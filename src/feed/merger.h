@@ -59,6 +59,7 @@ class Merger final : public net::Caller {
   // Connects afresh to a live publisher, whose first answer gives the time to within a round trip.
   // It does nothing while the last such answer is awaited.
   void ask_the_time();
+  [[nodiscard]] bool has_a_spare() const;  // Another would serve meanwhile.
   // Ticks whose second copy differed from the first.
   [[nodiscard]] std::uint64_t disagreements() const { return disagreements_; }
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kStep = 50ms;
 constexpr Duration kAskTheTimeEvery = 3s;
+constexpr Duration kRefineTheTimeEvery = 20s;
 constexpr Duration kExplainAfter = 3s;
 constexpr Duration kExplainEvery = 10s;
 
@@ -77,7 +78,9 @@ void Subscription::step() {
     known_.set(members_);
   }
   outputs_.watch_for_silence(net::wall_now());
-  if (outputs_.doubts_the_time() && net::steady_now() - asked_the_time_ > kAskTheTimeEvery) {
+  const Duration since_asked = net::steady_now() - asked_the_time_;
+  if ((outputs_.doubts_the_time() && since_asked > kAskTheTimeEvery) ||
+      (outputs_.is_vague() && since_asked > kRefineTheTimeEvery && merger_->has_a_spare())) {
     asked_the_time_ = net::steady_now();
     merger_->ask_the_time();
     switchboard_->poll();

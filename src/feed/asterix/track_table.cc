@@ -22,7 +22,9 @@ TrackTable::Track* TrackTable::start(const engine::Target& target, std::uint32_t
   for (std::uint32_t tried = 0; tried < kTrackNumbers && full_at_ != now; ++tried) {
     const auto number = static_cast<TrackNumber>((engine_track + tried) % kTrackNumbers);
     Slot& slot = slots_[number];
-    if (slot.track.live || (slot.ended && now - *slot.ended < kRest)) {
+    // Whoever passed its own number on has let it rest, though the end came late or never.
+    const bool is_passed_on = slot.track.engine_track == engine_track;
+    if (!is_passed_on && (slot.track.live || (slot.ended && now - *slot.ended < kRest))) {
       continue;
     }
     if (const auto old = numbers_.find(slot.track.target);

@@ -11,6 +11,14 @@ namespace {
 constexpr Duration kTracksReturnWithin = 6s;
 // Centres that both get a station back may note that one look apart.
 constexpr Duration kOneLook = 1500ms;
+// Two centres' reports of one slot, whose times may differ.
+constexpr Duration kOneReplyWithin = 750ms;
+// With that, longer than centres that start together differ in finding their clocks.
+constexpr Duration kMuteAfter = 2500ms;
+constexpr Duration kAdsbLasts = 7s;  // A report repeats a comparison for so long.
+// Two positions that are over 150 m apart cannot both be borne out.
+constexpr std::uint32_t kBorneOutWithinDm = 750;
+constexpr std::uint32_t kRefutedFromDm = 1500;
 
 // In a list by rising key.
 template <class Row>
@@ -20,23 +28,30 @@ const Row* find_in(const std::vector<Row>& rows, StationId id, StationId Row::*k
 }
 
 template <class Site>
-bool has_moved(const std::vector<Site>& ours, const std::vector<Site>& theirs,
-               StationId Site::*key) {
-  return std::ranges::any_of(ours, [&](const Site& site) {
+std::vector<StationId> moved(const std::vector<Site>& ours, const std::vector<Site>& theirs,
+                             StationId Site::*key) {
+  std::vector<StationId> ids;
+  for (const Site& site : ours) {
     const Site* same = find_in(theirs, site.*key, key);
-    return same != nullptr && same->position != site.position;
-  });
+    if (same != nullptr && same->position != site.position) {
+      ids.push_back(site.*key);
+    }
+  }
+  return ids;
 }
 
 }  // namespace
 
 bool has_moved_beacons(const Network& first, const Network& second) {
-  return has_moved(first.beacons, second.beacons, &Beacon::address);
+  return !moved(first.beacons, second.beacons, &Beacon::address).empty();
+}
+
+std::vector<StationId> moved_stations(const Network& first, const Network& second) {
+  return moved(first.stations, second.stations, &Station::id);
 }
 
 bool has_moved_sites(const Network& first, const Network& second) {
-  return has_moved(first.stations, second.stations, &Station::id) ||
-         has_moved_beacons(first, second);
+  return !moved_stations(first, second).empty() || has_moved_beacons(first, second);
 }
 
 void Centre::on_welcome(const cluster::Welcome& welcome) {
@@ -45,10 +60,34 @@ void Centre::on_welcome(const cluster::Welcome& welcome) {
       std::shared_ptr<const Network>(welcome_, &welcome_->network));
 }
 
+void Centre::on_edit() {
+  stale_adsb_for_ = kAdsbLasts;
+  unbroken_since_ = time_;
+}
+
 void Centre::on_publication(const engine::Publication& publication, SteadyTime made) {
+  is_heard_ = true;
+  unheard_for_ = {};
+  for (const engine::Report& report : publication.reports) {
+    reported_ = made;
+    unanswered_.reset();
+    if (report.adsb != engine::AdsbVerdict::kNotHeard) {
+      is_refuted_ = report.adsb == engine::AdsbVerdict::kFalse;
+    }
+  }
+  if (std::chrono::abs(publication.tick.time - time_) > kLateAfter) {
+    unbroken_since_ = publication.tick.time;
+  }
+  stale_adsb_for_ -=
+      std::min(stale_adsb_for_, std::clamp<Duration>(made - reached_, 0s, kLateAfter));
   reached_ = made;
   time_ = publication.tick.time;
   lacks_ = publication.lacks;
+  for (const engine::Lack& lack : lacks_) {
+    if (time_ - lack.heard_through > engine::kOldestReport) {
+      outages_[lack.station] = {lack.heard_through, time_};
+    }
+  }
   sheds_ =
       publication.tick.shedding >= engine::Shedding::kSurplus || publication.tick.put_off_pct > 0;
   if (!publication.condition) {
@@ -70,6 +109,24 @@ void Centre::on_publication(const engine::Publication& publication, SteadyTime m
   std::erase_if(absent_, [&](const auto& it) { return made - it.second > kTracksReturnWithin; });
 }
 
+void Centre::on_others_publication(const engine::Publication& publication, SteadyTime made,
+                                   Duration after) {
+  unheard_for_ += std::min(after, kLateAfter / 2);
+  if (publication.reports.empty() || made - reported_ < kOneReplyWithin) {
+    return;
+  }
+  if (!unanswered_) {
+    unanswered_.emplace(made, made);
+  } else if (unanswered_->second - unanswered_->first < kMuteAfter) {
+    unanswered_->second = made;
+  }
+}
+
+bool Centre::is_mute() const {
+  return unanswered_ && unanswered_->second - unanswered_->first >= kMuteAfter &&
+         reached_ - unanswered_->second > kOneReplyWithin;
+}
+
 std::uint64_t Centre::branch() const {
   return welcome_ && !welcome_->lineage.empty() ? welcome_->lineage.back().id : 0;
 }
@@ -80,11 +137,13 @@ bool Centre::is_contradicted_by_adsb() const {
   return verdict_ && verdict_->has(engine::Cause::kAdsbDisagrees);
 }
 
-bool Centre::has_yet_to_see() const {
-  return verdict_ &&
-         (verdict_->has(engine::Cause::kNoStationYet) ||
-          verdict_->has(engine::Cause::kMostlyBlind)) &&
-         !is_contradicted_by_adsb();
+engine::AdsbVerdict Centre::adsb_on(const engine::Report& report) const {
+  using enum engine::AdsbVerdict;
+  if (report.adsb == kFalse || report.adsb_distance_dm > kRefutedFromDm) {
+    return kFalse;
+  }
+  return report.adsb_distance_dm > kBorneOutWithinDm || stale_adsb_for_ > 0s ? kNotHeard
+                                                                             : report.adsb;
 }
 
 engine::Airspace Centre::airspace_of(const engine::Report& report) const {
@@ -119,19 +178,37 @@ bool Centre::contests(std::span<const StationId> stations, const Centre& other) 
       stations, [&](StationId id) { return places_elsewhere(id, other) && !doubts(id); });
 }
 
-// Where the descriptions differ, doubt of our own place for a station speaks for the other's, and
-// trust in it against.
+bool Centre::was_out(StationId id, WallTime sent) const {
+  const auto outage = outages_.find(id);
+  return outage != outages_.end() && outage->second.first < sent &&
+         sent <= outage->second.second + engine::kTickLength;
+}
+
+bool Centre::has_lost(StationId id, const Centre& other) const {
+  return absent_until(id) > other.absent_until(id) + kOneLook || station(id) == nullptr;
+}
+
+bool Centre::is_short_of(std::span<const StationId> stations, const Centre& other) const {
+  return lacked(stations, time_, other);
+}
+
+bool Centre::has_lost_most_of(std::span<const StationId> stations, const Centre& other) const {
+  const auto is_lost = [&](StationId id) { return has_lost(id, other) && calls_silent(id); };
+  return 2 * std::ranges::count_if(stations, is_lost) > std::ssize(stations);
+}
+
+// Where the descriptions differ, doubt of our own place for a station speaks for the other's.
 bool Centre::accepts(std::span<const StationId> stations, const Centre& other) const {
   return std::ranges::all_of(
-      stations, [&](StationId id) { return doubts(id) == places_elsewhere(id, other); });
+      stations, [&](StationId id) { return !doubts(id) || places_elsewhere(id, other); });
 }
 
 bool Centre::lacked(std::span<const StationId> stations, WallTime sent, const Centre& other) const {
-  return sheds_ || std::ranges::any_of(stations, [&](StationId id) {
+  return sheds_ || sent < unbroken_since_ || std::ranges::any_of(stations, [&](StationId id) {
            const engine::Lack* lack = find_in(lacks_, id, &engine::Lack::station);
            return (lack != nullptr ? lack->heard_through < sent : calls_silent(id)) ||
-                  absent_until(id) > other.absent_until(id) + kOneLook || station(id) == nullptr ||
-                  places_elsewhere(id, other);
+                  was_out(id, sent) || has_lost(id, other) ||
+                  (doubts(id) && places_elsewhere(id, other));
          });
 }
 

@@ -1,61 +1,98 @@
 #include "feed/joining/dispute.h"
 
+#include <algorithm>
+#include <utility>
+
 namespace wam::feed::joining {
 namespace {
 
-constexpr double kPromisedM = 150;
-constexpr double kDeviations = 3;
-constexpr Duration kLongestApart = 1s;   // Over more, a turn could part them.
-constexpr Duration kWitnessLasts = 11s;  // Two slots en route.
-
-bool are_comparable(const std::array<engine::TrackState, 2>& states) {
-  return std::chrono::abs(states[0].time - states[1].time) <=
-         (states[0].has_velocity ? kLongestApart : engine::kLeastSpacing);
-}
+// An agreement takes one from a station's doubt, so that grows while over a third differ.
+constexpr int kDoubtOfADifference = 2;
+constexpr int kDisputedFrom = 6;  // One stray report is compared twice, and must not reach this.
+constexpr int kMostDoubt = 9;
+constexpr int kDecidingLean = 2;  // An honest position may lag, and lie by a wrong one by chance.
+constexpr int kMostLean = 8;
+constexpr int kClearedAfter = 3;
+constexpr int kAgreementLastsS = 11;  // Two slots en route.
 
 }  // namespace
 
-bool agree(const std::array<engine::TrackState, 2>& states) {
-  return are_comparable(states) && engine::distance_m(states[0], states[1]) <= kPromisedM;
+void Dispute::set_doubt(Trial& trial, int doubt) {
+  disputed_ -= trial.doubt >= kDisputedFrom ? 1 : 0;
+  trial = {std::clamp(doubt, 0, kMostDoubt)};
+  disputed_ += trial.doubt >= kDisputedFrom ? 1 : 0;
+  has_tried_lately_ = true;
 }
 
-void Dispute::add(const engine::Target& target, const std::array<engine::TrackState, 2>& states,
-                  const std::array<engine::AdsbVerdict, 2>& adsb, SteadyTime now) {
-  using enum engine::AdsbVerdict;
-  if (!are_comparable(states)) {
+void Dispute::on_agreement(Stations stations) {
+  for (const StationId id : stations) {
+    Trial& trial = tried_[id];
+    set_doubt(trial, trial.doubt - 1);
+  }
+  if (!stands()) {
+    lean_ = 0;
+    borne_out_ = {};
+  }
+}
+
+void Dispute::on_difference(Stations stations, bool is_expected,
+                            std::optional<CentreIndex> against) {
+  for (const StationId id : stations) {
+    const auto [entry, is_first] = tried_.try_emplace(id);
+    set_doubt(entry->second,
+              is_first && is_expected ? kDisputedFrom : entry->second.doubt + kDoubtOfADifference);
+    borne_out_[0].erase(id);
+    borne_out_[1].erase(id);
+  }
+  if (against) {
+    lean_ = std::clamp(lean_ + (*against == 1 ? 1 : -1), -kMostLean, kMostLean);
+  }
+}
+
+void Dispute::on_adsb(CentreIndex centre, Stations stations, engine::AdsbVerdict verdict) {
+  if (!stands() || verdict == engine::AdsbVerdict::kNotHeard) {
     return;
   }
-  forget(target);
-  if (engine::distance_m(states[0], states[1]) >
-      kPromisedM + kDeviations * (states[0].sigma_m + states[1].sigma_m)) {
-    Witness& witness = aircraft_[target] = {now};
-    for (const CentreIndex centre : {0, 1}) {
-      if (adsb[centre] == kFalse && adsb[other_than(centre)] == kSound) {
-        witness.against = centre;
-        ++against_[centre];
-      }
-    }
-  }
-  if (now - swept_ > 1s) {
-    swept_ = now;
-    for (auto next = aircraft_.begin(); next != aircraft_.end();) {
-      if (const auto [old, witness] = *next++; now - witness.time > kWitnessLasts) {
-        forget(old);
-      }
-    }
+  for (const StationId id : stations) {
+    int& run = borne_out_[centre][id];
+    run = verdict == engine::AdsbVerdict::kSound ? std::min(run + 1, kClearedAfter) : 0;
   }
 }
 
-void Dispute::renew(SteadyTime now) {
-  for (auto& [target, witness] : aircraft_) {
-    witness.time = now;
+void Dispute::age() {
+  if (!std::exchange(has_tried_lately_, false)) {
+    return;
   }
+  for (auto& [id, trial] : tried_) {
+    trial.age += trial.doubt < kDisputedFrom ? 1 : 0;
+  }
+  std::erase_if(tried_, [](const auto& it) { return it.second.age > kAgreementLastsS; });
 }
 
-void Dispute::forget(const engine::Target& target) {
-  if (const auto known = aircraft_.extract(target); known && known.mapped().against) {
-    --against_[*known.mapped().against];
+void Dispute::forget_agreement() {
+  std::erase_if(tried_, [](const auto& it) { return it.second.doubt < kDisputedFrom; });
+  borne_out_ = {};
+}
+
+bool Dispute::covers(CentreIndex centre, Stations stations) const {
+  return stands() && std::ranges::any_of(stations, [&](StationId id) {
+           const auto trial = tried_.find(id);
+           const auto run = borne_out_[centre].find(id);
+           return (trial != tried_.end() ? trial->second.doubt >= kDisputedFrom : is_general()) &&
+                  (run == borne_out_[centre].end() || run->second < kClearedAfter);
+         });
+}
+
+bool Dispute::is_agreed(StationId station) const {
+  const auto trial = tried_.find(station);
+  return trial != tried_.end() && trial->second.doubt == 0;
+}
+
+std::optional<CentreIndex> Dispute::loser() const {
+  if (!stands() || std::abs(lean_) < kDecidingLean) {
+    return std::nullopt;
   }
+  return lean_ > 0 ? 1 : 0;
 }
 
 }  // namespace wam::feed::joining

@@ -1,63 +1,65 @@
-// Whether two centres put the same aircraft at different places, and which of them ADS-B bears out.
-// A description that is wrong as a whole gives a centre no cause to doubt its own positions.
+// On which stations two centres put the same aircraft at different places, and which centre ADS-B
+// bears out. A description that is wrong as a whole gives a centre no cause to doubt its positions.
+//
+// Only evidence on a station ends the dispute over it, so that outlasts any silence of a centre. A
+// plain value that serial.h can encode. It is stored.
 #pragma once
 
 #include <array>
 #include <map>
 #include <optional>
+#include <span>
 #include <tuple>
 
-#include "engine/publishing/track_match.h"
 #include "feed/joining/centre.h"
 
 namespace wam::feed::joining {
 
-// Whether each centre's last report of one aircraft, on one scale of time, bears out the other's.
-[[nodiscard]] bool agree(const std::array<engine::TrackState, 2>& states);
-
 class Dispute {
  public:
-  // Each centre's last report of one Mode S aircraft, on one scale of time. Evidence ages only by
-  // these calls, so it stands while a centre is silent.
-  void add(const engine::Target& target, const std::array<engine::TrackState, 2>& states,
-           const std::array<engine::AdsbVerdict, 2>& adsb, SteadyTime now);
+  using Stations = std::span<const StationId>;
 
-  [[nodiscard]] bool stands() const { return aircraft_.size() >= kFewestWitnesses; }
-  [[nodiscard]] bool is_about(const engine::Target& target) const {
-    return aircraft_.contains(target);
-  }
-  [[nodiscard]] bool is_lost_by(CentreIndex centre) const {
-    return against_[centre] >= kFewestWitnesses + 2 * against_[other_than(centre)];
-  }
+  // For a report made with `stations`, which the other centre's bears out or contradicts.
+  void on_agreement(Stations stations);
+  // It `is_expected` where the centres place a site differently. ADS-B may speak `against` one.
+  void on_difference(Stations stations, bool is_expected, std::optional<CentreIndex> against);
+  void on_adsb(CentreIndex centre, Stations stations, engine::AdsbVerdict verdict);
+  void age();               // Call it about once a second.
+  void forget_agreement();  // A site has been moved.
 
-  void renew(SteadyTime now);  // For a process with another steady clock.
+  [[nodiscard]] bool stands() const { return disputed_ > 0; }
+  // Over most of the stations that have been tried. It then covers the untried too.
+  [[nodiscard]] bool is_general() const { return 2 * disputed_ > tried_.size(); }
+  // Over any of `stations` on which ADS-B has not since borne out `centre`.
+  [[nodiscard]] bool covers(CentreIndex centre, Stations stations) const;
+  [[nodiscard]] bool is_agreed(StationId station) const;
+  [[nodiscard]] std::optional<CentreIndex> loser() const;  // By ADS-B.
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.aircraft_, self.against_);
+    return std::tie(self.tried_, self.disputed_, self.lean_);
   }
 
  private:
-  // Either centre may be wrong about one or two aircraft by chance.
-  static constexpr std::size_t kFewestWitnesses = 3;
-
-  struct Witness {
-    SteadyTime time;
-    std::optional<CentreIndex> against;
+  struct Trial {
+    int doubt = 0;
+    int age = 0;  // In seconds in which only other stations were tried.
   };
 
-  void forget(const engine::Target& target);
+  void set_doubt(Trial& trial, int doubt);
 
-  std::map<engine::Target, Witness> aircraft_;
-  std::array<std::size_t, 2> against_{};
-  SteadyTime swept_;
+  std::map<StationId, Trial> tried_;
+  std::size_t disputed_ = 0;  // Of those.
+  int lean_ = 0;  // ADS-B's votes against the second centre, less those against the first.
+  bool has_tried_lately_ = false;
+  std::array<std::map<StationId, int>, 2> borne_out_;  // Reports in a row, during a dispute.
 };
 
-// What a feed has found of two descriptions that place sites differently. Once a centre is lost,
-// the next feed could not find it again.
+// What a feed has found of two centres. Once one is lost, the next feed could not find it again.
 struct Judgement {
-  std::vector<Network> networks;  // Each centre's, or none if they agree.
-  std::optional<CentreIndex> edited;
+  std::vector<Network> networks;      // Each centre's, or none.
+  std::optional<CentreIndex> edited;  // Its edit alone may have parted the pictures.
+  std::array<bool, 2> is_untried{};   // Each has been edited since the pictures last differed.
   Dispute dispute;
 };
 

@@ -56,6 +56,30 @@ void make_up(const engine::Verdict& other, engine::Verdict& joined) {
   });
 }
 
+void put(const Reason& reason, std::vector<Reason>& reasons) {
+  std::erase_if(reasons, [&](const Reason& it) { return it.cause == reason.cause; });
+  reasons.insert(std::ranges::lower_bound(reasons, reason.cause, {}, &Reason::cause), reason);
+}
+
+Duration longest_wait(engine::Airspace airspace) {
+  return engine::slot_length(airspace) + engine::kOldestReport;
+}
+
+// One whose reports are believed may just have left a terminal area.
+bool is_in_picture(const Track& track, SteadyTime now) {
+  return track.shown && std::ranges::any_of(track.views, [&](const std::optional<View>& view) {
+           return view && now - track.shown->at < longest_wait(view->ruling == Ruling::kBelieved
+                                                                   ? engine::Airspace::kEnRoute
+                                                                   : view->airspace);
+         });
+}
+
+// An aircraft's first report may only be waiting for the other centre's.
+bool is_kept_out(const View& view, SteadyTime now) {
+  return view.ruling != Ruling::kBelieved &&
+         (now - view.seen) + (view.state.time - view.since) > engine::kOldestReport;
+}
+
 }  // namespace
 
 std::vector<recording::Member> centres_as_members() {
@@ -63,22 +87,57 @@ std::vector<recording::Member> centres_as_members() {
           {.id = 2, .name = "centre 2", .voter = true}};
 }
 
-void put_status(const Centre& preferred, CentreIndex index, const Centre* other,
+// A centre that is wrong has Mode A/C targets that match none of the other's. So no more aircraft
+// count as withheld than the picture has fewer than a centre.
+Census take_census(const Tracks& tracks, const Arbiter& arbiter) {
+  Census census;
+  std::array<std::size_t, 2> reported{};
+  std::array<std::size_t, 2> disputed{};
+  for (const auto& [key, track] : tracks.all()) {
+    bool is_barred = false;
+    for (const CentreIndex centre : {0, 1}) {
+      if (const std::optional<View>& view = track.views[centre];
+          view && tracks.now() - view->seen < longest_wait(view->airspace)) {
+        ++reported[centre];
+        disputed[centre] += view->ruling == Ruling::kDisputed ? 1 : 0;
+        is_barred = is_barred || is_kept_out(*view, tracks.now());
+      }
+    }
+    if (is_in_picture(track, tracks.now())) {
+      ++census.shown;
+    } else if (is_barred) {
+      ++census.withheld;
+    }
+  }
+  census.withheld =
+      std::min(census.withheld, std::max({reported[0], reported[1], census.shown}) - census.shown);
+  for (const CentreIndex centre : {0, 1}) {
+    census.is_shut_out[centre] =
+        reported[centre] > 0 ? 2 * disputed[centre] > reported[centre] : arbiter.is_wrong(centre);
+  }
+  return census;
+}
+
+void put_status(const Centres& centres, CentreIndex preferred, const Census& census,
                 engine::Publication& joined) {
-  joined.condition = preferred.condition();
-  joined.verdict = preferred.verdict();
+  joined.condition = centres[preferred].condition();
+  joined.verdict = centres[preferred].verdict();
   if (!joined.verdict) {
     return;
   }
-  if (other != nullptr && other->verdict()) {
-    make_up(*other->condition(), *joined.condition);
-    make_up(*other->verdict(), *joined.verdict);
+  const auto can_serve = [&](CentreIndex centre) {
+    return centres[preferred].reached() - centres[centre].reached() < 1s &&
+           !centres[centre].is_mute() && !census.is_shut_out[centre];
+  };
+  if (const Centre& other = centres[other_than(preferred)];
+      can_serve(other_than(preferred)) && other.verdict()) {
+    make_up(*other.condition(), *joined.condition);
+    make_up(*other.verdict(), *joined.verdict);
   }
   // As a cluster that has lost a node is degraded, so is a service that has lost a centre.
   Reason lost{Cause::kNodeDown};
   for (const CentreIndex centre : {0, 1}) {
-    const Centre* each = centre == index ? &preferred : other;
-    if (each == nullptr || each->is_unfit()) {
+    if (!can_serve(centre) || centres[centre].is_unfit()) {
       lost.ids.push_back(static_cast<std::uint32_t>(centre + 1));
     }
   }
@@ -89,8 +148,15 @@ void put_status(const Centre& preferred, CentreIndex index, const Centre* other,
     }
   }
   if (!lost.ids.empty()) {
-    std::erase_if(reasons, [](const Reason& reason) { return reason.cause == Cause::kNodeDown; });
-    reasons.insert(std::ranges::lower_bound(reasons, lost.cause, {}, &Reason::cause), lost);
+    put(lost, reasons);
+  }
+  // One or two among many may be withheld by chance.
+  if (const std::size_t all = census.shown + census.withheld;
+      census.withheld > 2 || 10 * census.withheld > all) {
+    put({.cause = census.withheld >= census.shown ? Cause::kNoReports : Cause::kAircraftUnreported,
+         .count = static_cast<std::uint32_t>(census.withheld),
+         .of = static_cast<std::uint32_t>(all)},
+        reasons);
   }
   joined.verdict->fitness = engine::Fitness::kFit;
   for (const Reason& reason : reasons) {

@@ -482,9 +482,10 @@ TEST(JoiningAlone, ASurvivorGivesItsPictureThoughSitesDiffer) {
 TEST_F(Joining, OfTwoPicturesThatDifferAdsbChoosesAtOnce) {
   sky.has_adsb = true;
   sky.faults[0].north_m = 500;
+  let_aircraft_come(sky);
   sky.run_for(40s);
-  EXPECT_THAT(centres_shown(sky, 1500ms), ElementsAre(2));
-  sky.lines.clear();  // Those of the first second were wrong.
+  EXPECT_THAT(centres_shown(sky, 0s), ElementsAre(2));
+  EXPECT_EQ(missed_slots(sky, 1, 0s), 0);
 }
 
 TEST_F(Joining, ACentreThatAloneContradictsAdsbIsLeft) {
@@ -695,7 +696,7 @@ TEST_F(Joining, AFeedThatIsStoppedLeavesItsReserveToTheNext) {
   }
 }
 
-TEST_F(Joining, ADiskThatHangsCostsNoTrackWhileReservedNumbersLast) {
+TEST_F(Joining, ADiskThatHangsCostsNoTrack) {
   const auto aircraft = std::exchange(sky.aircraft, {});
   sky.run_for(3s);
   sky.disk_hangs = true;
@@ -703,11 +704,8 @@ TEST_F(Joining, ADiskThatHangsCostsNoTrackWhileReservedNumbersLast) {
   sky.run_for(70s);
   EXPECT_EQ(missed_slots(sky, 0, 1s), 0);
   sky.start_feed();
-  sky.run_for(59s);
-  EXPECT_THAT(centres_shown(sky, 73s), IsEmpty());  // Any number might be another aircraft's.
-  EXPECT_EQ(sky.status.tick.shedding, engine::Shedding::kSurplus);
-  sky.run_for(15s);
-  EXPECT_EQ(missed_slots(sky, 0, 135s), 0);
+  sky.run_for(74s);  // Any number in the reserve might be another aircraft's.
+  EXPECT_EQ(missed_slots(sky, 0, 74s), 0);
   EXPECT_EQ(sky.status.tick.shedding, engine::Shedding::kNothing);
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kSlowestMPerS = 50;    // 10 m of error is then 200 ms.
 constexpr double kLongestFlownS = 0.5;  // Over more, the error of the velocity would tell.
+constexpr double kWidestM = 100;        // Across the track. Beyond, one of the centres is wrong.
 constexpr std::size_t kFewestSamples = 9;
 constexpr std::size_t kMostSamples = 49;
 // In interquartile ranges over the root of the count: about five standard errors of a median.
@@ -23,8 +24,9 @@ void Skew::add(const engine::TrackState& first, const engine::TrackState& second
   if (!first.has_velocity || !second.has_velocity || velocity.norm() < kSlowestMPerS) {
     return;
   }
-  const double flown_s = (second.ground() - first.ground()).dot(velocity) / velocity.squaredNorm();
-  if (std::abs(flown_s) > kLongestFlownS) {
+  const Eigen::Vector3d between_m = second.ground() - first.ground();
+  const double flown_s = between_m.dot(velocity) / velocity.squaredNorm();
+  if (std::abs(flown_s) > kLongestFlownS || (between_m - flown_s * velocity).norm() > kWidestM) {
     return;
   }
   const Duration between = second.time - first.time;

@@ -13,13 +13,80 @@ namespace {
 
 using recording::real_file_system;
 
-constexpr Format kStateFormat{{'W', 'J', 'S'}, 1};
+constexpr Format kStateFormat{{'W', 'J', 'S'}, 4, Versions::kEditions};
 
 // The steady clock begins again with the machine.
 struct Stored {
   WallTime time;  // Of the last tick in `memory`.
   TrackMemory memory;
 };
+
+// As 0.5.0 wrote it, with values of edition 4. Its disputes were over aircraft, not stations.
+struct StoredAsVersion1 {
+  struct Judged {
+    std::vector<Network> networks;
+    std::optional<CentreIndex> edited;
+    std::map<engine::Target, std::pair<SteadyTime, std::optional<CentreIndex>>> disputed;
+    std::array<std::size_t, 2> against{};
+  };
+
+  Stored stored;
+  std::optional<Judged> judged;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    auto& it = self.stored.memory;
+    return std::tie(self.stored.time, it.now, it.tracks, it.names, it.numbers, it.spare_ids,
+                    it.preferred, it.reserved, it.usable, self.judged);
+  }
+};
+
+Judgement judgement_of(const StoredAsVersion1::Judged& old) {
+  Judgement judgement{old.networks, old.edited};
+  if (!old.networks.empty() && old.disputed.size() >= 3) {
+    std::vector<StationId> all(old.networks[0].stations.size());
+    std::ranges::transform(old.networks[0].stations, all.begin(), &Station::id);
+    for (const auto& [target, witness] : old.disputed) {
+      judgement.dispute.on_difference(all, true, witness.second);
+    }
+  }
+  return judgement;
+}
+
+// Up to the first that is torn.
+std::vector<Stored> parts_of(ByteView bytes) {
+  std::vector<Stored> parts;
+  for (;;) {
+    const auto payload = unwrap({kStateFormat.tag, 1}, bytes);
+    const auto* view = std::get_if<ByteView>(&payload);
+    auto old = view != nullptr ? serial::decode<StoredAsVersion1>(*view, 4) : std::nullopt;
+    if (!old) {
+      return parts.empty() ? unpack_all<Stored>(kStateFormat, bytes) : parts;
+    }
+    if (old->judged) {
+      old->stored.memory.judgement = judgement_of(*old->judged);
+    }
+    parts.push_back(std::move(old->stored));
+    bytes = bytes.subspan(read_envelope_header(bytes).total_size);
+  }
+}
+
+// A loss of power may leave a draft empty, or as zeros.
+void require_own(const std::filesystem::path& path, bool is_draft) {
+  std::error_code unknown;
+  const auto status = std::filesystem::status(path, unknown);
+  if (!exists(status)) {
+    return;
+  }
+  if (const auto file = is_regular_file(status) ? real_file_system().open(path) : nullptr) {
+    const Bytes start = file->read(0, std::min<std::size_t>(file->size(), kStateFormat.tag.size()));
+    if (std::equal(start.begin(), start.end(), kStateFormat.tag.begin()) ||
+        (is_draft && start == Bytes(start.size()))) {
+      return;
+    }
+  }
+  throw Error("{} is not a feed's state file, and would be written over", path.string());
+}
 
 Bytes envelope_of(TrackMemory memory) {
   const WallTime time = net::wall_now() - (net::steady_now() - memory.now);
@@ -37,6 +104,11 @@ StateFile::StateFile(std::filesystem::path path, const std::filesystem::path& fo
     } else if (number > 1) {
       throw Error("{}: another feed is using it", path_.string());
     }
+    if (std::error_code unknown; is_symlink(path_, unknown) && exists(path_, unknown)) {
+      path_ = canonical(path_);
+    }
+    require_own(path_, false);
+    require_own(draft_path(), true);
     lock_ = real_file_system().lock(path_.string() + ".lock");
   }
 } catch (const Error& error) {
@@ -46,9 +118,20 @@ StateFile::StateFile(std::filesystem::path path, const std::filesystem::path& fo
 TrackMemory StateFile::load() const {
   const auto file = real_file_system().open(path_);
   const Bytes bytes = file ? file->read(0, file->size()) : Bytes{};
-  std::vector<Stored> parts = unpack_all<Stored>(kStateFormat, bytes);
-  if (parts.empty()) {
+  if (bytes.empty()) {
     spdlog::info("{} has no track numbers to go on from", path_.string());
+    return {};
+  }
+  std::vector<Stored> parts = parts_of(bytes);
+  if (parts.empty()) {
+    const auto age = std::filesystem::file_time_type::clock::now() - last_write_time(path_);
+    if (std::chrono::abs(age) < Numbers::kLapsesAfter) {
+      throw Error(
+          "{} is damaged, so track numbers could pass to other aircraft. Start the feed again in "
+          "{} s, when they have rested",
+          path_.string(), (Numbers::kLapsesAfter - age) / 1s + 1);
+    }
+    spdlog::error("{} is damaged, so aircraft get new names and track numbers", path_.string());
     return {};
   }
   TrackMemory memory = std::move(parts.front().memory);

@@ -14,11 +14,12 @@ namespace wam::feed::joining {
 
 class StateFile {
  public:
-  // With no `path`, it is the first in `folder` that no running feed has. Throws Error.
+  // With no `path`, it is the first in `folder` that no running feed has. Throws Error, also
+  // if the file is there and is something else.
   StateFile(std::filesystem::path path, const std::filesystem::path& folder);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-  // Empty if there is none, or it is damaged.
+  // Empty if there is none. One that is damaged throws Error until its numbers have rested.
   [[nodiscard]] TrackMemory load() const;
   // All throw Error. News follows a save, and outlasts a kill but not a loss of power.
   void save(TrackMemory memory);

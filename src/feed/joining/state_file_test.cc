@@ -49,9 +49,36 @@ TEST(StateFile, TwoFeedsNeverShareOne) {
   EXPECT_THROW(StateFile(first.path(), {}), Error);
 }
 
-TEST(StateFile, OneThatIsDamagedIsEmpty) {
+TEST(StateFile, NoOtherFileIsWrittenOver) {
   ScratchFolder folder;
-  EXPECT_TRUE(StateFile(folder.write("state", "rubbish"), {}).load().tracks.empty());
+  EXPECT_THROW(StateFile(folder.write("shown.jsonl", "{}\n"), {}), Error);
+  folder.write("notes.new", "text");
+  EXPECT_THROW(StateFile(folder.path() / "notes", {}), Error);
+  std::filesystem::create_directory(folder.path() / "folder");
+  EXPECT_THROW(StateFile(folder.path() / "folder", {}), Error);
+  EXPECT_TRUE(StateFile(folder.write("empty", ""), {}).load().tracks.empty());
+}
+
+TEST(StateFile, OneThatIsDamagedIsRefusedUntilItsNumbersHaveRested) {
+  const ScratchFolder folder;
+  StateFile file({}, folder.path());
+  file.save(with_track(1));
+  std::filesystem::resize_file(file.path(), std::filesystem::file_size(file.path()) - 1);
+  EXPECT_THROW(static_cast<void>(file.load()), Error);
+  last_write_time(file.path(), last_write_time(file.path()) - 63s);
+  EXPECT_TRUE(file.load().tracks.empty());
+}
+
+// 0.5.0 wrote it for 12 aircraft, after the first centre's sites had been moved by 500 m.
+TEST(StateFile, OneOfTheReleaseBeforeOpensWhole) {
+  const ScratchFolder folder;
+  copy(std::filesystem::path(WAM_SOURCE_DIR) / "tests/receivers/feed-0.5.0.state",
+       folder.path() / "feed-1.state");
+  const TrackMemory memory = StateFile({}, folder.path()).load();
+  EXPECT_EQ(memory.numbers.held.size(), 13U);  // One is news.
+  EXPECT_EQ(memory.preferred, 1);
+  EXPECT_EQ(memory.judgement.value().edited, 0U);
+  EXPECT_TRUE(memory.judgement.value().dispute.is_general());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <deque>
 #include <numbers>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "base/serial.h"
@@ -37,6 +38,7 @@ class TestSky {
     bool is_paused = false;  // It then sends all that it owes.
     bool is_unfit = false;
     bool contradicts_adsb = false;
+    Duration late{};  // Its line to the feed.
     Duration skew{};
     Duration delay{};       // Of its receptions. Its ticks have only the rest of the skew.
     double north_m = 0;     // Of all its positions.
@@ -53,7 +55,13 @@ class TestSky {
     std::size_t aircraft = 0;
     Duration sent{};    // Since the start, which names the reply.
     WallTime next_due;  // Names the slot.
+    Duration shown{};   // Or, of a centre's own, when a feed got it. 0 if none did.
+    double off_m = 0;
+  };
+
+  struct Status {
     Duration shown{};
+    engine::Fitness fitness{};
   };
 
   TestSky(std::uint64_t seed, std::size_t count) : random_(seed) {
@@ -86,18 +94,35 @@ class TestSky {
     joiner.emplace(sink(), steady(now),
                    serial::decode<TrackMemory>(serial::encode(memory)).value());
     for (const CentreIndex centre : {0, 1}) {
-      if (!faults[centre].is_dead || !own_networks[other_than(centre)]) {
+      told_[centre].reset();
+      if (!edited_[centre] && (!faults[centre].is_dead || !own_networks[other_than(centre)])) {
         welcome(centre);
       }
       // A centre that lags has a present of its own.
       auto& owed = centres_[centre].on_the_way;
-      std::erase_if(owed, [&](const auto& tick) { return now - tick.first > 200ms; });
+      std::erase_if(
+          owed, [&](const auto& tick) { return now - tick.made > 200ms + faults[centre].late; });
     }
   }
 
   void stop_feed() {
     saved_ = joiner->last_to_save();
     joiner.reset();
+  }
+
+  // Its description, and so its picture. A feed learns of that with its next tick.
+  void move_sites(CentreIndex centre, double north_m) {
+    Network moved = network;
+    for (Station& station : moved.stations) {
+      station.position.lat_deg += north_m / 111'000;
+    }
+    faults[centre].north_m = north_m;
+    edited_[centre] = std::make_shared<const Network>(std::move(moved));
+  }
+
+  static std::set<StationId> stations(StationId first, StationId last) {
+    const auto ids = std::views::iota(first, last + 1);
+    return {ids.begin(), ids.end()};
   }
 
   // With new ids and numbers.
@@ -139,6 +164,7 @@ class TestSky {
 
   std::vector<Aircraft> aircraft;
   bool has_adsb = false;
+  double adsb_east_m = 0;  // It is spoofed.
   bool feed_stalls = false;
   bool disk_hangs = false;  // The feed's.
   Network network;
@@ -152,12 +178,14 @@ class TestSky {
   std::array<std::vector<Line>, 2> published;  // By each centre alone.
   std::vector<engine::TrackEnd> ends;
   engine::Publication status;
+  std::vector<Status> statuses;
   int changes = 0;
 
  private:
   static constexpr Duration kStep = 5ms;
   static constexpr Duration kToSolve = 60ms;
   static constexpr double kMetresPerE6 = 0.111;
+  static constexpr double kFalseAdsbM = 225;
 
   struct Reply {
     Duration sent;
@@ -168,6 +196,11 @@ class TestSky {
     engine::Target target;
     engine::Cadence cadence;
   };
+  struct Tick {
+    Duration made;
+    engine::Publication publication;
+    std::shared_ptr<const Network> edited;
+  };
   struct TestCentre {
     engine::Ledger ledger;
     std::uint64_t branch = 0;
@@ -177,7 +210,8 @@ class TestSky {
     std::vector<engine::TrackEnd> ended;
     std::vector<StationId> silent;  // At its last look.
     Duration solved_through{};
-    std::deque<std::pair<Duration, engine::Publication>> on_the_way;  // With when it was made.
+    std::deque<Tick> on_the_way;
+    double compared_north_m = 0;  // Its error when it last compared ADS-B.
   };
 
   [[nodiscard]] WallTime time_at(CentreIndex centre, Duration time) const {
@@ -222,6 +256,10 @@ class TestSky {
     }
   }
 
+  [[nodiscard]] double adsb_distance_m(CentreIndex centre) const {
+    return has_adsb ? std::hypot(adsb_east_m, centres_[centre].compared_north_m) : 0;
+  }
+
   engine::Report report_of(CentreIndex centre, const Reply& reply) {
     const Aircraft& it = reply.state;
     const auto e6 = [&](double m) { return static_cast<int>((m + uniform(-8, 8)) / kMetresPerE6); };
@@ -236,8 +274,10 @@ class TestSky {
                                                        cm(it.speed_m_per_s * std::cos(it.heading))},
                           .accuracy = {800, 500}};
     if (has_adsb && it.has_mode_s) {
+      const double distance_m = adsb_distance_m(centre);
       report.adsb =
-          faults[centre].north_m == 0 ? engine::AdsbVerdict::kSound : engine::AdsbVerdict::kFalse;
+          distance_m < kFalseAdsbM ? engine::AdsbVerdict::kSound : engine::AdsbVerdict::kFalse;
+      report.adsb_distance_dm = static_cast<std::uint32_t>(10 * distance_m);
     }
     const StationId first = it.east_m < 0 ? 1 : 11;
     for (StationId id = first; id < first + 10; ++id) {
@@ -297,8 +337,13 @@ class TestSky {
     if (tracked.cadence.due(report.time, airspace) && !own.ledger.admit(report)) {
       tracked.cadence.reported(report.time);
       by_seq_[centre][report.seq] = published[centre].size();
-      published[centre].push_back(
-          {report, {}, reply.aircraft, reply.sent, tracked.cadence.next_due(airspace)});
+      published[centre].push_back({report,
+                                   {},
+                                   reply.aircraft,
+                                   reply.sent,
+                                   tracked.cadence.next_due(airspace),
+                                   {},
+                                   faults[centre].north_m});
       publication.reports.push_back(std::move(report));
     }
   }
@@ -327,6 +372,9 @@ class TestSky {
       }
     }
     std::ranges::sort(publication.lacks, {}, &engine::Lack::station);
+    if (now % 2s < engine::kTickLength) {
+      own.compared_north_m = wrong.north_m;
+    }
     const Duration heard = now - wrong.delay;
     for (const Reply& reply : replies_) {
       if (reply.sent > std::max(own.solved_through, heard - 200ms) &&
@@ -339,14 +387,16 @@ class TestSky {
       own.ledger.sweep(publication.tick.time, publication.ended);
       condition.unusable_stations.assign(wrong.distrusted.begin(), wrong.distrusted.end());
       own.silent = condition.silent_stations;
-      publication.verdict = verdict_of(wrong, condition.silent_stations);
+      publication.verdict = verdict_of(centre, condition.silent_stations);
       publication.condition = std::move(condition);
     }
-    own.on_the_way.emplace_back(now, std::move(publication));
+    own.on_the_way.push_back({now, std::move(publication), edited_[centre]});
   }
 
-  static engine::Verdict verdict_of(const Faults& wrong, const std::vector<StationId>& blind) {
+  [[nodiscard]] engine::Verdict verdict_of(CentreIndex centre,
+                                           const std::vector<StationId>& blind) const {
     using engine::Cause;
+    const Faults& wrong = faults[centre];
     engine::Verdict verdict{engine::Fitness::kFit};
     const auto add = [&](bool holds, Cause cause) {
       if (holds) {
@@ -357,16 +407,24 @@ class TestSky {
     add(wrong.is_unfit, Cause::kNotSaving);
     add(engine::is_mostly_blind(blind.size(), 20), Cause::kMostlyBlind);
     add(!blind.empty(), Cause::kBlindArea);
-    add(wrong.contradicts_adsb, Cause::kAdsbDisagrees);
+    add(wrong.contradicts_adsb || (blind.size() < 20 && adsb_distance_m(centre) > kFalseAdsbM),
+        Cause::kAdsbDisagrees);
     return verdict;
   }
 
   void deliver(CentreIndex centre) {
     auto& queue = centres_[centre].on_the_way;
     while (!queue.empty() && !faults[centre].is_paused && !feed_stalls &&
-           to_seconds(now - queue.front().first) > uniform(0.02, 0.08)) {
-      if (joiner && now - queue.front().first < 4s) {
-        joiner->on_publication(centre, queue.front().second, steady(queue.front().first));
+           to_seconds(now - queue.front().made - faults[centre].late) > uniform(0.02, 0.08)) {
+      if (const Tick& tick = queue.front(); joiner && now - tick.made < 4s) {
+        if (std::exchange(told_[centre], tick.edited) != tick.edited) {
+          joiner->on_welcome(centre,
+                             {.network = *tick.edited, .lineage = {{centres_[centre].branch}}});
+        }
+        for (const engine::Report& report : tick.publication.reports) {
+          published[centre][by_seq_[centre].at(report.seq)].shown = now;
+        }
+        joiner->on_publication(centre, tick.publication, steady(tick.made));
       }
       queue.pop_front();
     }
@@ -376,16 +434,21 @@ class TestSky {
     for (const engine::Report& report : joined.publication.reports) {
       const Origin& origin = joined.origins.at(report.seq);
       const Line& own = published[origin.centre - 1][by_seq_[origin.centre - 1].at(report.seq)];
-      lines.push_back({report, origin, own.aircraft, own.sent, own.next_due, now});
+      lines.push_back({report, origin, own.aircraft, own.sent, own.next_due, now, own.off_m});
     }
     ends.insert(ends.end(), joined.publication.ended.begin(), joined.publication.ended.end());
-    status = joined.publication.condition ? joined.publication : status;
+    if (joined.publication.verdict) {
+      status = joined.publication;
+      statuses.push_back({now, status.verdict->fitness});
+    }
   }
 
   std::mt19937_64 random_;
   std::deque<Reply> replies_;
   std::array<TestCentre, 2> centres_;
   std::array<std::map<std::uint64_t, std::size_t>, 2> by_seq_;
+  std::array<std::shared_ptr<const Network>, 2> edited_;
+  std::array<std::shared_ptr<const Network>, 2> told_;  // To this feed.
   TrackMemory saved_;
 };
 

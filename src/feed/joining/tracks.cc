@@ -7,7 +7,6 @@
 
 #include "engine/publishing/ledger.h"
 #include "engine/publishing/shown_places.h"
-#include "feed/asterix/site.h"
 #include "radio/mode_ac.h"
 
 namespace wam::feed::joining {
@@ -17,26 +16,32 @@ using engine::Ledger;
 using engine::Target;
 
 constexpr double kOneAircraftLogOdds = 3;  // 20 to 1. Below evens, two are parted again.
-// An address that neither centre finds shared is one aircraft, unless it is heard far apart. So a
-// centre that is wrong makes no twin.
+// An address that neither centre finds shared is one aircraft, unless centres with the same sites
+// hear it far apart at one time. So neither an absence nor a centre that is wrong makes a twin.
 constexpr double kOneAddressWithinM = 20'000;
 constexpr float kPoorSigmaM = 75;  // A report may be 150 m off, whatever it states.
 constexpr Duration kOnDisplayFor = engine::ShownPlaces::kShownFor + Skew::kLargestUnknown;
+constexpr Duration kSideBySide =
+    500ms;                        // Over more, a hard turn parts two reports of one aircraft.
 constexpr float kCellM = 10'000;  // The fastest flight while it is followed.
 
 // Each centre counts its Mode A/C ids from 1. These stay apart in the 20 bits that SBS shows too.
 constexpr std::array<std::uint32_t, 2> kFirstIds{0, 0x440000};
 constexpr std::uint32_t kFirstSpareId = 0x880000;
 
-// Half of an ASTERIX source's numbers, so that the other half is left for the next feed.
-constexpr std::uint32_t kFewestReserved = asterix::kTrackNumbers / 2 - 1;
-// Free numbers in reserve. Each restart makes them rest, so after one the margin begins small.
-constexpr double kMargin = 256;
-constexpr double kFirstMargin = 32;
-constexpr double kMarginPerS = 20;     // `peak` begins six tracks in a second.
-constexpr double kLargestRush = 1024;  // On top of that, while many begin at once.
-
 bool is_mode_ac(const Target& target) { return target.kind == engine::TargetKind::kModeAc; }
+
+bool is_recent(WallTime then, WallTime now) { return std::chrono::abs(now - then) < kOnDisplayFor; }
+
+// The number of a track that has just ended rests afresh, since that may have resumed unsaved.
+Numbers take_numbers(TrackMemory& memory, SteadyTime now) {
+  for (const auto& [key, track] : memory.tracks) {
+    if (track.shown && track.number == 0 && memory.now - track.shown->at < kOnDisplayFor) {
+      memory.numbers.resting[track.shown->number] = now;
+    }
+  }
+  return {std::exchange(memory.numbers, {}), memory.reserved, memory.usable, memory.now, now};
+}
 
 Cell cell_of(const View& view) {
   const Eigen::Vector3i cell = (view.state.ground_ecef_m / kCellM).array().floor().cast<int>();
@@ -44,7 +49,8 @@ Cell cell_of(const View& view) {
 }
 
 // The log odds that `report`, which made `view`, is of the aircraft in `theirs`.
-double log_odds(const engine::Report& report, const View& view, const View& theirs) {
+double log_odds(const engine::Report& report, const View& view, const View& theirs,
+                Suspicion suspicion) {
   constexpr double kNever = -std::numeric_limits<double>::infinity();
   if (theirs.target.kind != view.target.kind) {
     return kNever;
@@ -54,8 +60,10 @@ double log_odds(const engine::Report& report, const View& view, const View& thei
   }
   const double apart_m = engine::distance_m(theirs.state, view.state);
   const bool is_shared = report.shared_address || view.target.twin != 0 || theirs.target.twin != 0;
-  const bool is_near =
-      is_shared ? engine::may_overlap(theirs.state, view.state) : apart_m < kOneAddressWithinM;
+  const bool is_near = is_shared ? engine::may_overlap(theirs.state, view.state)
+                                 : apart_m < kOneAddressWithinM || suspicion.sites_differ ||
+                                       !theirs.is_evidence ||
+                                       !is_recent(theirs.state.time, view.state.time);
   return theirs.target.id == view.target.id && is_near ? kOneAircraftLogOdds + 1 / (1 + apart_m)
                                                        : kNever;
 }
@@ -73,8 +81,6 @@ bool has_better_claim(const Track& track, const Track& other) {
   return rank_of(track) != rank_of(other) ? rank_of(track) < rank_of(other)
                                           : track.shown && was_shown_later(track, other);
 }
-
-bool is_recent(WallTime then, WallTime now) { return std::chrono::abs(now - then) < kOnDisplayFor; }
 
 bool is_on_display(const Track& track, WallTime now) {
   return track.shown && is_recent(track.shown->time, now);
@@ -154,7 +160,9 @@ void move_in_time(TrackMemory& memory, SteadyTime then) {
 }
 
 Tracks::Tracks(TrackMemory memory, SteadyTime now)
-    : memory_(std::move(memory)), inherited_from_(std::exchange(memory_.now, now)) {
+    : memory_(std::move(memory)), numbers_(take_numbers(memory_, now)), resumed_(now) {
+  memory_.now = now;
+  memory_.judgement.reset();
   for (auto& [key, track] : memory_.tracks) {
     for (const CentreIndex centre : {0, 1}) {
       std::optional<View>& view = track.views[centre];
@@ -173,16 +181,23 @@ Tracks::Tracks(TrackMemory memory, SteadyTime now)
     }
     by_cell_.emplace(track.cell, key);
     next_key_ = key + 1;
-    if (track.shown && track.number == 0) {  // It may have resumed.
-      memory_.numbers.resting[track.shown->number] = now;
-    }
   }
-  sweep();
   memory_.spare_ids += memory_.reserved;
-  for (std::uint32_t number = 1; number <= memory_.reserved; ++number) {
-    if (memory_.numbers.is_free(number)) {
-      memory_.numbers.release(number, now);
-    }
+  sweep();
+}
+
+TrackMemory Tracks::memory() const {
+  TrackMemory all = memory_;
+  all.numbers = numbers_.holdings();
+  all.reserved = numbers_.reserved();
+  all.usable = numbers_.usable();
+  return all;
+}
+
+void Tracks::advance(SteadyTime now) {
+  if (now - std::exchange(memory_.now, std::max(now, memory_.now)) > kOnDisplayFor) {
+    resumed_ = now;
+    sweep();
   }
 }
 
@@ -193,9 +208,14 @@ bool Tracks::is_followed(const Track& track, CentreIndex centre) const {
          memory_.now - view->seen < 2 * engine::slot_length(view->airspace) + engine::kOldestReport;
 }
 
+// The feed's own absence is not the aircraft's: each has its chance to be reported again.
+bool Tracks::is_long_past(SteadyTime time) const {
+  return memory_.now - time > Ledger::kLongestSilence && memory_.now - resumed_ > kOnDisplayFor;
+}
+
 bool Tracks::is_over(const Track& track) const {
   const std::optional<View>& source = track.views[track.shown->centre];
-  return memory_.now - track.shown->at > Ledger::kLongestSilence ||
+  return is_long_past(track.shown->at) ||
          ((!source || source->ended) && !is_followed(track, other_than(track.shown->centre)));
 }
 
@@ -215,7 +235,7 @@ std::vector<Tracks::Key> Tracks::around(const Cell& cell) const {
 // Among the tracks that this centre does not follow, the one that the other last had there.
 // It must be far likelier than the partner that `own` has, which may only have been withheld.
 std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::Report& report,
-                                              const Track& own) const {
+                                              const Track& own, Suspicion suspicion) const {
   const CentreIndex other = other_than(centre);
   const View& view = *own.views[centre];
   std::vector<Key> keys;
@@ -232,7 +252,7 @@ std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::
   std::optional<Key> best;
   double best_odds = kOneAircraftLogOdds;
   if (const std::optional<View>& present = own.views[other]; present && !present->ended) {
-    best_odds += std::max(0.0, log_odds(report, view, *present));
+    best_odds += std::max(0.0, log_odds(report, view, *present, suspicion));
   }
   for (const Key key : keys) {
     const Track& track = memory_.tracks.at(key);
@@ -242,7 +262,7 @@ std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::
     }
     // A Mode S aircraft is no partner, but may be the likelier sender.
     const bool is_alike = theirs->target.kind == view.target.kind;
-    const double odds = is_alike ? log_odds(report, view, *theirs)
+    const double odds = is_alike ? log_odds(report, view, *theirs, suspicion)
                                  : engine::match_log_odds(theirs->state, view.state);
     if (odds >= best_odds) {
       best = is_alike ? std::optional(key) : std::nullopt;
@@ -252,36 +272,61 @@ std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::
   return best;
 }
 
+// Where the centres part, the name stays with the one that is not to blame, or else with the one
+// whose reports are shown. `view` is about to replace that of `centre`.
+void Tracks::part(Key key, CentreIndex centre, const engine::Report& report, const View& view,
+                  Suspicion suspicion) {
+  const Track& track = memory_.tracks.at(key);
+  if (!is_followed(track, other_than(centre))) {
+    return;
+  }
+  const View& theirs = *track.views[other_than(centre)];
+  const Duration ahead = skew_.second_ahead_by();
+  const Duration apart = view.state.time - theirs.state.time - (centre == 1 ? ahead : -ahead);
+  if (log_odds(report, view, theirs, suspicion) >= 0 ||
+      (std::chrono::abs(apart) > kSideBySide && engine::may_overlap(theirs.state, view.state))) {
+    return;
+  }
+  if (suspicion.blamed) {
+    forget_view(key, *suspicion.blamed);
+  } else if (!track.shown || track.shown->centre != centre) {
+    forget_view(key, centre);
+  }
+}
+
 Track& Tracks::follow(CentreIndex centre, const Centre& from, const engine::Report& report,
-                      bool is_edited) {
+                      Suspicion suspicion) {
   const CentreIndex other = other_than(centre);
   branches_[centre] = from.branch();
   latest_[centre] = from.time();
-  highest_own_ = std::max(highest_own_, report.track);
-  View view{
-      report.target, from.branch(), engine::state_of(report), from.airspace_of(report), memory_.now,
-      report.adsb,   report.time};
+  numbers_.note(report.track);
+  View view{.target = report.target,
+            .branch = from.branch(),
+            .state = engine::state_of(report),
+            .airspace = from.airspace_of(report),
+            .seen = memory_.now,
+            .adsb = from.adsb_on(report),
+            .since = report.time,
+            .is_evidence = true};
   if (const auto known = by_target_[centre].find(report.target);
       known != by_target_[centre].end()) {
-    const Track& track = memory_.tracks.at(known->second);
-    const View& before = *track.views[centre];
-    // Where the centres part, the name stays with the one whose reports are shown.
-    const bool is_source = track.shown && track.shown->centre == centre && !is_edited;
-    if ((!is_source && is_followed(track, other) &&
-         log_odds(report, view, *track.views[other]) < 0) ||
-        (before.branch != view.branch && is_mode_ac(view.target) &&
-         log_odds(report, view, before) < 0)) {
-      forget_view(known->second, centre);
+    const Key key = known->second;
+    const std::optional<View>& before = memory_.tracks.at(key).views[centre];
+    if (before->branch != view.branch && is_mode_ac(view.target) &&
+        log_odds(report, view, *before, suspicion) < 0) {
+      forget_view(key, centre);
     } else {
-      view.since = std::min(before.since, view.since);
+      part(key, centre, report, view, suspicion);
     }
+    view.since = before ? std::min(before->since, view.since) : view.since;
   }
   const auto [entry, is_new] = by_target_[centre].try_emplace(report.target, next_key_);
   next_key_ += is_new ? 1 : 0;
   Key key = entry->second;
   memory_.tracks[key].views[centre] = view;
   if (!is_followed(memory_.tracks[key], other)) {
-    if (const std::optional<Key> partner = partner_of(centre, report, memory_.tracks[key])) {
+    if (const std::optional<Key> partner =
+            partner_of(centre, report, memory_.tracks[key], suspicion)) {
       key = merge(key, *partner, centre);
     }
   }
@@ -327,9 +372,20 @@ void Tracks::forget(Key key) {
   end(track);
   if (track.shown) {
     memory_.names.release(track.name, memory_.now);
+    if (!is_mode_ac(track.name) && memory_.now - track.shown->at > kOnDisplayFor) {
+      memory_.names.resting.erase(track.name);  // None of its replies can come again.
+    }
   }
   by_cell_.erase({track.cell, key});
   memory_.tracks.erase(key);
+}
+
+void Tracks::on_edit(CentreIndex centre) {
+  for (auto& [key, track] : memory_.tracks) {
+    if (std::optional<View>& view = track.views[centre]) {
+      view->is_evidence = false;
+    }
+  }
 }
 
 void Tracks::on_end(CentreIndex centre, const Target& target) {
@@ -345,19 +401,25 @@ void Tracks::on_end(CentreIndex centre, const Target& target) {
 void Tracks::end(Track& track) {
   if (const std::uint32_t number = std::exchange(track.number, 0); number != 0) {
     ends_.push_back({track.name, number});
-    memory_.numbers.release(number, memory_.now);
+    lapsed_.erase(number);
+    numbers_.release(number, memory_.now);
   }
 }
 
 void Tracks::sweep() {
   const auto is_older = [this](SteadyTime time, Duration age) { return memory_.now - time > age; };
+  lapsed_.clear();
   for (auto next = memory_.tracks.begin(); next != memory_.tracks.end();) {
     auto& [key, track] = *next++;
+    if (track.number != 0 && is_older(track.shown->at, Numbers::kLapsesAfter)) {
+      numbers_.lapse(track.number);
+      lapsed_[track.number] = key;
+    }
     if (track.number != 0 && is_over(track)) {
       end(track);
     }
     for (const CentreIndex centre : {0, 1}) {
-      if (track.views[centre] && is_older(track.views[centre]->seen, Ledger::kLongestSilence)) {
+      if (track.views[centre] && is_long_past(track.views[centre]->seen)) {
         forget_view(key, centre);
       }
     }
@@ -369,8 +431,7 @@ void Tracks::sweep() {
   std::erase_if(memory_.names.resting, [&](const auto& it) {
     return is_older(it.second, is_mode_ac(it.first) ? Ledger::kNumberRest : 0s);
   });
-  std::erase_if(memory_.numbers.resting,
-                [&](const auto& it) { return is_older(it.second, Ledger::kNumberRest); });
+  numbers_.sweep(memory_.now);
 }
 
 // The targets on display that may be the same aircraft. A centre that lacks the stations to place
@@ -426,27 +487,41 @@ bool Tracks::gives_way(Track& track, CentreIndex centre) {
   return is_overtaken;
 }
 
-bool Tracks::show(Track& track, CentreIndex centre, engine::Report& report) {
+void Tracks::show(Track& track, CentreIndex centre, engine::Report& report) {
+  name(track, centre, report);
   if (track.number == 0) {
-    // One centre may have ended it just before the other was heard again.
-    const bool resumes = track.shown && memory_.now - track.shown->at < kOnDisplayFor;
-    track.number = resumes ? track.shown->number : free_number(report.track, centre);
-    ++demand_;
-    if (track.number == 0) {
-      return false;
-    }
-    memory_.numbers.held.insert(track.number);
-    new_numbers_.insert(track.number);
+    number(track, centre, report.track);
+  }
+  numbers_.hold(track.number);
+  lapsed_.erase(track.number);
+  track.shown = {static_cast<std::uint8_t>(centre), report.time, memory_.now, report.stations,
+                 track.number};
+  report.target = track.name;
+  report.track = track.number;
+}
+
+// A twin takes the plain address once no other aircraft has it.
+void Tracks::name(Track& track, CentreIndex centre, const engine::Report& report) {
+  if (track.shown && track.name.twin != 0 && report.target.twin == 0 && !report.shared_address &&
+      memory_.names.is_free(report.target)) {
+    end(track);
+    memory_.names.release(track.name, memory_.now);
+    track.shown.reset();
   }
   if (!track.shown) {
     track.name = free_name(report.target, centre);
     memory_.names.held.insert(track.name);
   }
-  track.shown = {static_cast<std::uint8_t>(centre), report.time, memory_.now, report.stations,
-                 track.number};
-  report.target = track.name;
-  report.track = track.number;
-  return true;
+}
+
+void Tracks::number(Track& track, CentreIndex centre, std::uint32_t own) {
+  // One centre may have ended it just before the other was heard again.
+  const bool resumes = track.shown && memory_.now - track.shown->at < kOnDisplayFor;
+  track.number = resumes ? track.shown->number : numbers_.choose(own, centre == memory_.preferred);
+  if (const auto bearer = lapsed_.find(track.number); bearer != lapsed_.end()) {
+    memory_.tracks.at(bearer->second).number = 0;  // An end would be taken for the new track's.
+  }
+  new_numbers_.insert(track.number);
 }
 
 Target Tracks::free_name(Target own, CentreIndex centre) {
@@ -461,50 +536,6 @@ Target Tracks::free_name(Target own, CentreIndex centre) {
     }
   }
   return own;
-}
-
-// Centres take the lowest free number, so the highest of the same ASTERIX source is least in their
-// way.
-std::uint32_t Tracks::free_number(std::uint32_t own, CentreIndex centre) const {
-  const auto is_usable = [this](std::uint32_t number) {
-    return number != 0 && number <= memory_.usable && memory_.numbers.is_free(number);
-  };
-  if (centre == memory_.preferred && is_usable(own)) {
-    return own;
-  }
-  const std::uint32_t top = std::min(highest_foreseen(kMargin), own | (asterix::kTrackNumbers - 1));
-  for (std::uint32_t number = top; number > 0; --number) {
-    if (is_usable(number)) {
-      return number;
-    }
-  }
-  for (std::uint32_t number = top; number <= memory_.usable; ++number) {
-    if (is_usable(number)) {
-      return number;
-    }
-  }
-  return 0;
-}
-
-std::uint32_t Tracks::highest_foreseen(double margin) const {
-  return std::max(kFewestReserved, highest_own_ + static_cast<std::uint32_t>(margin));
-}
-
-std::uint32_t Tracks::wanted(double share_of_margin) const {
-  const double grown = kFirstMargin + kMarginPerS * to_seconds(memory_.now - inherited_from_);
-  const double margin = share_of_margin * (std::clamp(grown, kFirstMargin, kMargin) +
-                                           std::min<double>(demand_, kLargestRush));
-  std::uint32_t number = 0;
-  for (int left = static_cast<int>(margin); left > 0;) {
-    left -= memory_.numbers.is_free(++number) ? 1 : 0;
-  }
-  return std::max(number, highest_foreseen(margin));
-}
-
-void Tracks::reserve() {
-  memory_.reserved = wanted(1);
-  demand_ = is_short_of_numbers() ? demand_ : 0;
-  on_synced(memory_.usable);
 }
 
 }  // namespace wam::feed::joining

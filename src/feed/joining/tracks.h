@@ -8,13 +8,26 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "feed/joining/dispute.h"
+#include "feed/joining/numbers.h"
 #include "feed/joining/skew.h"
 
 namespace wam::feed::joining {
+
+enum class Ruling : std::uint8_t {
+  kBelieved,
+  kUnconfirmed,  // It needs the other centre to bear it out, which that has not.
+  kDisputed,
+};
+
+struct Suspicion {
+  std::optional<CentreIndex> blamed;  // For any difference between the pictures.
+  bool sites_differ = false;
+};
 
 // What one centre last reported of an aircraft.
 struct View {
@@ -27,6 +40,15 @@ struct View {
   WallTime since;  // Of its first report.
   bool ended = false;
   bool gave_way = false;  // To the other centre, which was filling in or had to bear it out.
+  // These are not stored.
+  bool is_evidence = false;  // It is known to be of the centre's present description.
+  Ruling ruling = Ruling::kBelieved;
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.target, self.branch, self.state, self.airspace, self.seen, self.adsb,
+                    self.since, self.ended, self.gave_way);
+  }
 };
 
 // The last report that the feed showed of an aircraft.
@@ -49,21 +71,6 @@ struct Track {
   Cell cell{};                     // Of its last report.
 };
 
-// Gives each key to one track at a time, and rests it afterwards.
-template <class Key>
-struct Holdings {
-  std::set<Key> held;
-  std::map<Key, SteadyTime> resting;
-
-  [[nodiscard]] bool is_free(const Key& key) const {
-    return !held.contains(key) && !resting.contains(key);
-  }
-  void release(const Key& key, SteadyTime now) {
-    held.erase(key);
-    resting[key] = now;
-  }
-};
-
 // All that a feed needs to go on after a restart. It is stored.
 struct TrackMemory {
   SteadyTime now;  // Of the last tick.
@@ -72,7 +79,7 @@ struct TrackMemory {
   Holdings<std::uint32_t> numbers;
   std::uint32_t spare_ids = 0;  // Given so far.
   std::uint8_t preferred = 0;
-  std::uint32_t reserved = 0;  // No higher number is given before a later save has been synced.
+  std::uint32_t reserved = 0;  // A higher number is given only if none of these is left.
   std::uint32_t usable = 0;    // As much of that as every save has which a power loss could leave.
   std::optional<Judgement> judgement;  // As news, only if it has changed.
 
@@ -86,15 +93,15 @@ void move_in_time(TrackMemory& memory, SteadyTime then);
 
 class Tracks {
  public:
-  // A feed before may have given any number that it had reserved, so those rest.
   Tracks(TrackMemory memory, SteadyTime now);
 
   // Call it first for each tick.
-  void advance(SteadyTime now) { memory_.now = now; }
+  void advance(SteadyTime now);
   void prefer(CentreIndex centre) { memory_.preferred = static_cast<std::uint8_t>(centre); }
   // The track that `report` is of. It lasts until the next call that is not const.
   [[nodiscard]] Track& follow(CentreIndex centre, const Centre& from, const engine::Report& report,
-                              bool is_edited);
+                              Suspicion suspicion);
+  void on_edit(CentreIndex centre);  // It has moved a site.
   void on_end(CentreIndex centre, const engine::Target& target);
   void sweep();  // Call it about once a second.
 
@@ -102,44 +109,44 @@ class Tracks {
   // tracks end for a Mode S one.
   [[nodiscard]] bool gives_way(Track& track, CentreIndex centre);
   // Gives `report` the track's name and number. A new track keeps the report's own, where it can,
-  // if that is of the preferred centre. False if no reserved number is left for it.
-  [[nodiscard]] bool show(Track& track, CentreIndex centre, engine::Report& report);
+  // if that is of the preferred centre.
+  void show(Track& track, CentreIndex centre, engine::Report& report);
 
-  // Call it before each save. Numbers that it adds are used only after on_synced().
-  void reserve();
-  void give_up_reserve() { memory_.reserved = memory_.usable = 0; }
-  void on_synced(std::uint32_t reserved) { memory_.usable = std::min(reserved, memory_.reserved); }
-  [[nodiscard]] bool is_short_of_numbers() const { return memory_.usable < wanted(0.5); }
-
+  [[nodiscard]] Numbers& numbers() { return numbers_; }
+  [[nodiscard]] const Numbers& numbers() const { return numbers_; }
   [[nodiscard]] std::vector<engine::TrackEnd> take_ends() { return std::exchange(ends_, {}); }
   [[nodiscard]] bool has_news() const { return !new_numbers_.empty(); }
   // Only the tracks that have got a number since the last call.
   [[nodiscard]] TrackMemory take_news();
   [[nodiscard]] const Skew& skew() const { return skew_; }
-  [[nodiscard]] const TrackMemory& memory() const { return memory_; }
+  [[nodiscard]] SteadyTime now() const { return memory_.now; }
+  [[nodiscard]] const std::map<std::uint64_t, Track>& all() const { return memory_.tracks; }
+  [[nodiscard]] TrackMemory memory() const;
 
  private:
   using Key = std::uint64_t;
 
   [[nodiscard]] bool is_followed(const Track& track, CentreIndex centre) const;
+  [[nodiscard]] bool is_long_past(SteadyTime time) const;
   [[nodiscard]] bool is_over(const Track& track) const;
   [[nodiscard]] std::vector<Key> around(const Cell& cell) const;
   [[nodiscard]] std::optional<Key> partner_of(CentreIndex centre, const engine::Report& report,
-                                              const Track& own) const;
+                                              const Track& own, Suspicion suspicion) const;
   [[nodiscard]] std::vector<Key> rivals_of(const Track& track, CentreIndex centre) const;
   void end(Track& track);
+  void part(Key key, CentreIndex centre, const engine::Report& report, const View& view,
+            Suspicion suspicion);
   Key merge(Key first, Key second, CentreIndex centre_of_first);
   void forget_view(Key key, CentreIndex centre);
   void forget(Key key);
   [[nodiscard]] engine::Target free_name(engine::Target own, CentreIndex centre);
-  [[nodiscard]] std::uint32_t free_number(std::uint32_t own, CentreIndex centre) const;  // Or 0.
-  [[nodiscard]] std::uint32_t highest_foreseen(double margin) const;
-  [[nodiscard]] std::uint32_t wanted(double share_of_margin) const;
+  void name(Track& track, CentreIndex centre, const engine::Report& report);
+  void number(Track& track, CentreIndex centre, std::uint32_t own);
 
-  TrackMemory memory_;
-  SteadyTime inherited_from_;      // The last tick that a feed before saved.
-  std::uint32_t highest_own_ = 0;  // Of the centres' numbers.
-  std::uint32_t demand_ = 0;       // For numbers, since a save last found enough in reserve.
+  TrackMemory memory_;  // But for what `numbers_` has.
+  Numbers numbers_;
+  std::map<std::uint32_t, Key> lapsed_;  // The bearers of such numbers, at the last sweep.
+  SteadyTime resumed_;                   // After a time in which neither centre was heard.
   Key next_key_ = 0;
   std::array<std::optional<std::uint64_t>, 2> branches_;  // Of each centre's last report.
   std::array<WallTime, 2> latest_;                        // Its tick time then.

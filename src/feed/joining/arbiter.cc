@@ -1,0 +1,212 @@
+#include "feed/joining/arbiter.h"
+
+#include <spdlog/spdlog.h>
+#include <algorithm>
+#include <utility>
+
+namespace wam::feed::joining {
+namespace {
+
+constexpr double kPromisedM = 150;
+// Times the two stated errors. With the same sites, a difference is likelier to be chance.
+constexpr double kDeviations = 3;
+constexpr Duration kSideBySide = 1s;     // Over more, a turn could part two reports.
+constexpr Duration kLongestApart = 6s;   // A slot en route, and the wait for a reply.
+constexpr double kManoeuvreMPerS = 60;   // What is allowed for that meanwhile.
+constexpr Duration kLatestWitness = 1s;  // Its report could no longer be shown in time.
+
+struct Comparison {
+  bool agrees = false;
+  bool bears_out = false;  // It agrees, and at nearly the same time.
+  bool differs = false;
+};
+
+// Where ADS-B lies by one centre's position and not the other's, the fault is not the aircraft's.
+std::optional<CentreIndex> refuted_by_adsb(const Track& track) {
+  for (const CentreIndex centre : {0, 1}) {
+    if (track.views[centre]->adsb == engine::AdsbVerdict::kFalse &&
+        track.views[other_than(centre)]->adsb == engine::AdsbVerdict::kSound) {
+      return centre;
+    }
+  }
+  return std::nullopt;
+}
+
+// What no difference between the centres' times could explain.
+double across_track_m(const engine::TrackState& first, const engine::TrackState& second) {
+  const Eigen::Vector3d along =
+      (first.velocity_ecef_m_per_s + second.velocity_ecef_m_per_s).cast<double>().normalized();
+  const Eigen::Vector3d between_m = second.ground() - first.ground();
+  return (between_m - between_m.dot(along) * along).norm();
+}
+
+// The skew is found from places, so one that is vague or large may only explain a shift away. It
+// then shows no agreement, though it does keep two reports from counting as different.
+Comparison compare(const Track& track, const Skew& skew, bool is_on_moved_site) {
+  const engine::TrackState& first = track.views[0]->state;
+  engine::TrackState second = track.views[1]->state;
+  const double as_dated_m = engine::distance_m(first, second);
+  second.time = second.time - skew.second_ahead_by();
+  const double unskewed_m = engine::distance_m(first, second);
+  const Duration apart = std::chrono::abs(first.time - second.time);
+  const Duration longest = std::array{engine::kLeastSpacing, kSideBySide, kLongestApart}.at(
+      (first.has_velocity ? 1 : 0) + (second.has_velocity ? 1 : 0));
+  if (apart > longest) {
+    return {};
+  }
+  const bool is_credible =
+      std::chrono::abs(skew.second_ahead_by()) + skew.error() < Skew::kLargestUnknown;
+  const bool agrees = (is_credible || !is_on_moved_site ? unskewed_m : as_dated_m) <= kPromisedM;
+  const double stated_m = first.sigma_m + second.sigma_m;
+  const double limit_m =
+      (is_on_moved_site ? std::max(kPromisedM, stated_m) : kPromisedM + kDeviations * stated_m) +
+      kManoeuvreMPerS * std::max(0.0, to_seconds(apart - kSideBySide));
+  const bool may_be_skew =
+      !is_on_moved_site && !refuted_by_adsb(track) && across_track_m(first, second) <= limit_m;
+  return {agrees, agrees && apart <= kSideBySide,
+          !may_be_skew && std::min(as_dated_m, unskewed_m) > limit_m};
+}
+
+}  // namespace
+
+Arbiter::Arbiter(const Centres& centres, const Judgement& known)
+    : centres_(centres),
+      dispute_(known.dispute),
+      edited_(known.edited),
+      is_untried_(known.is_untried) {
+  if (!known.networks.empty()) {
+    compare_sites();
+  }
+}
+
+void Arbiter::compare_sites() {
+  const Network& first = centres_[0].welcome()->network;
+  const Network& second = centres_[1].welcome()->network;
+  moved_ = moved_stations(first, second);
+  beacons_differ_ = has_moved_beacons(first, second);
+  sites_differ_ = beacons_differ_ || !moved_.empty();
+}
+
+// A report does not say which beacons set its clocks, so it rests on them all.
+bool Arbiter::is_moved(StationId station) const {
+  return beacons_differ_ || std::ranges::binary_search(moved_, station);
+}
+
+void Arbiter::on_welcome(CentreIndex centre, bool has_moved_a_site) {
+  if (!centres_[other_than(centre)].welcome()) {
+    return;
+  }
+  const bool had_one_picture =
+      !dispute_.stands() &&
+      std::ranges::any_of(centres_[centre].welcome()->network.stations, [&](const Station& it) {
+        return is_moved(it.id) && dispute_.is_agreed(it.id);
+      });
+  const bool sites_differed = sites_differ_;
+  compare_sites();
+  told_.reset();
+  if (!has_moved_a_site) {
+    return;
+  }
+  if (sites_differ_ && (had_one_picture || (!sites_differed && !dispute_.is_general()))) {
+    dispute_ = {};
+    edited_ = centre;
+    is_untried_ = {};
+  } else if (!sites_differ_ || is_untried_[other_than(centre)]) {
+    dispute_ = {};  // Neither has the description that it was found with.
+    edited_.reset();
+  }
+  is_untried_[centre] = true;
+  dispute_.forget_agreement();
+}
+
+// Failing ADS-B, the picture that controllers had before an edit stands.
+std::optional<CentreIndex> Arbiter::blamed() const {
+  return dispute_.loser() ? dispute_.loser() : edited_;
+}
+
+bool Arbiter::is_wrong(CentreIndex centre) const {
+  return dispute_.is_general() && blamed() == centre;
+}
+
+bool Arbiter::is_suspect(CentreIndex centre) const { return sites_differ_ && blamed() == centre; }
+
+Ruling Arbiter::hear(CentreIndex centre, const engine::Report& report, const Track& track,
+                     const Skew& skew) {
+  const CentreIndex other = other_than(centre);
+  const bool is_on_moved_site =
+      std::ranges::any_of(report.stations, [this](StationId id) { return is_moved(id); });
+  Comparison found;
+  if (track.views[other] && track.views[other]->is_evidence) {
+    found = compare(track, skew, is_on_moved_site);
+  }
+  // Other targets are paired by their places, so those say nothing of the centres.
+  const bool is_known = report.target.kind == engine::TargetKind::kModeS && !report.shared_address;
+  const bool is_contradicted = is_known && found.differs;
+  if (is_contradicted) {
+    dispute_.on_difference(report.stations, is_on_moved_site, refuted_by_adsb(track));
+    is_untried_ = {};
+  } else if (is_known && found.agrees) {
+    dispute_.on_agreement(report.stations);
+  }
+  dispute_.on_adsb(centre, report.stations, track.views[centre]->adsb);
+  if (is_contradicted) {
+    const bool is_isolated = !sites_differ_ && !dispute_.stands();
+    return (is_isolated ? refuted_by_adsb(track) : blamed()) == other ? Ruling::kBelieved
+                                                                      : Ruling::kDisputed;
+  }
+  return found.bears_out ? Ruling::kBelieved : rule_alone(centre, report.stations);
+}
+
+Ruling Arbiter::rule_alone(CentreIndex centre, std::span<const StationId> stations) const {
+  if (blamed() == other_than(centre)) {
+    return Ruling::kBelieved;
+  }
+  if (dispute_.covers(centre, stations)) {
+    return Ruling::kDisputed;
+  }
+  return needs_witness(centre, stations) ? Ruling::kUnconfirmed : Ruling::kBelieved;
+}
+
+// A centre that could not report the aircraft is no evidence against it. But where nothing has yet
+// borne out a moved site, a moment's trouble does not excuse that.
+bool Arbiter::needs_witness(CentreIndex centre, std::span<const StationId> stations) const {
+  const Centre& own = centres_[centre];
+  const Centre& witness = centres_[other_than(centre)];
+  const bool is_contested = beacons_differ_ || (sites_differ_ && witness.contests(stations, own));
+  const bool is_refuted =
+      own.is_refuted() && !witness.is_refuted() &&
+      std::ranges::none_of(stations, [this](StationId id) { return dispute_.is_agreed(id); });
+  if ((!is_contested && !is_refuted) || witness.is_gone() || witness.is_mute() ||
+      witness.has_lost_most_of(stations, own)) {
+    return false;
+  }
+  const bool is_untried = std::ranges::any_of(
+      stations, [this](StationId id) { return is_moved(id) && !dispute_.is_agreed(id); });
+  return is_untried || (!witness.is_silent() && !witness.is_short_of(stations, own) &&
+                        own.reached() - witness.reached() < kLatestWitness);
+}
+
+void Arbiter::sweep() {
+  dispute_.age();
+  if (std::exchange(dispute_is_logged_, dispute_.stands()) != dispute_.stands()) {
+    spdlog::warn("the centres' pictures {}",
+                 dispute_.stands() ? "differ by over 150 m" : "agree again");
+  }
+}
+
+Judgement Arbiter::judgement() const {
+  if (!centres_[0].welcome() || !centres_[1].welcome()) {
+    return {};
+  }
+  return {{centres_[0].welcome()->network, centres_[1].welcome()->network},
+          edited_,
+          is_untried_,
+          dispute_};
+}
+
+std::optional<Judgement> Arbiter::take_news() {
+  const Gist gist{dispute_.stands(), dispute_.is_general(), blamed()};
+  return std::exchange(told_, gist) != gist ? std::optional(judgement()) : std::nullopt;
+}
+
+}  // namespace wam::feed::joining

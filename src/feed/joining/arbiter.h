@@ -1,0 +1,54 @@
+// Which reports of two centres can be believed. That rests on their descriptions, their reports of
+// the same aircraft, and ADS-B. It never rests on which centre is preferred, late or fit.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "feed/joining/dispute.h"
+#include "feed/joining/tracks.h"
+
+namespace wam::feed::joining {
+
+class Arbiter {
+ public:
+  // `centres` must outlive it, and have the descriptions of `known`.
+  Arbiter(const Centres& centres, const Judgement& known);
+
+  void on_welcome(CentreIndex centre, bool has_moved_a_site);
+  // Learns from `report`, which `track` has just followed, and then rules on it.
+  [[nodiscard]] Ruling hear(CentreIndex centre, const engine::Report& report, const Track& track,
+                            const Skew& skew);
+  void sweep();  // Call it about once a second.
+
+  // On a report made with `stations`, of an aircraft that the other centre has not just reported.
+  [[nodiscard]] Ruling rule_alone(CentreIndex centre, std::span<const StationId> stations) const;
+  [[nodiscard]] Suspicion suspicion() const { return {blamed(), sites_differ_}; }
+  [[nodiscard]] bool is_wrong(CentreIndex centre) const;  // In most of its picture.
+  // It answers for a difference of sites, which may have done no harm so far.
+  [[nodiscard]] bool is_suspect(CentreIndex centre) const;
+
+  [[nodiscard]] Judgement judgement() const;
+  [[nodiscard]] std::optional<Judgement> take_news();  // If its gist has changed.
+
+ private:
+  using Gist = std::tuple<bool, bool, std::optional<CentreIndex>>;
+
+  [[nodiscard]] std::optional<CentreIndex> blamed() const;
+  [[nodiscard]] bool is_moved(StationId station) const;
+  [[nodiscard]] bool needs_witness(CentreIndex centre, std::span<const StationId> stations) const;
+  void compare_sites();
+
+  const Centres& centres_;
+  Dispute dispute_;  // These three are the Judgement.
+  std::optional<CentreIndex> edited_;
+  std::array<bool, 2> is_untried_;
+  bool sites_differ_ = false;
+  bool beacons_differ_ = false;
+  std::vector<StationId> moved_;  // Rising.
+  std::optional<Gist> told_;      // In the last news.
+  bool dispute_is_logged_ = false;
+};
+
+}  // namespace wam::feed::joining
