@@ -2,18 +2,25 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <utility>
+#include <vector>
 
 #include "engine/tick.h"
 #include "recording/settings.h"
 
 namespace wam::feed {
 
+// The engine's numbers of the tracks that an output has begun and not ended, by SAC and SIC.
+using OpenTracks = std::map<std::pair<std::uint8_t, std::uint8_t>, std::vector<std::uint32_t>>;
+
 struct Bookmark {
   std::uint64_t next_seq = 0;
   engine::TickNumber last_tick = 0;
   recording::Lineage lineage;
   serial::Edition<4> edition_4;
-  WallTime time;  // Of the last tick. Use time_of(), since older bookmarks lack it.
+  WallTime time;           // Of the last tick. Use time_of(), since older bookmarks lack it.
+  OpenTracks open_tracks;  // Only in a file's.
 };
 
 // Each run of a joined feed has a picture of its own, and counts its ticks afresh.

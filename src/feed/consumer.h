@@ -5,6 +5,7 @@
 #include <map>
 #include <string_view>
 
+#include "feed/bookmark.h"
 #include "protocol/feed_protocol.h"
 
 namespace wam::feed {
@@ -47,6 +48,10 @@ class Consumer {
   // Once a second while a live feed brings nothing current.
   virtual void on_silence(WallTime /*now*/) {}
   virtual void finish() {}
+
+  // So that another can go on exactly where this one is. That is told before its first publication.
+  [[nodiscard]] virtual OpenTracks open_tracks() { return {}; }
+  virtual void inherit(const OpenTracks& /*tracks*/) {}
 };
 
 }  // namespace wam::feed

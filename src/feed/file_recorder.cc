@@ -22,12 +22,15 @@ FileRecorder::FileRecorder(const OutletOptions& options, const std::filesystem::
       file_.add(fmt::format("{{\"gap_from_ns\":{},\"gap_to_ns\":{}}}\n", gap.from.ns, gap.to.ns));
     }
   }));
-  outputs_.add(live_writer(options, format, [this](std::string_view block) { file_.add(block); }));
+  auto writer = live_writer(options, format, [this](std::string_view block) { file_.add(block); });
+  writer_ = writer.get();
+  outputs_.add(std::move(writer));
   if (reached) {
     file_.begin(*reached);
   }
   if (const auto bookmark = file_.bookmark()) {
     resume(*bookmark);
+    writer_->inherit(file_.bookmark()->open_tracks);
   } else {
     supply_->start(options.feed.from_seq);
   }
@@ -75,7 +78,11 @@ void FileRecorder::write() {
   if (const auto origin = supply_->origin()) {
     file_.begin(*origin);
   }
-  file_.write(supply_->bookmark());
+  std::optional<Bookmark> reached = supply_->bookmark();
+  if (reached) {
+    reached->open_tracks = writer_->open_tracks();
+  }
+  file_.write(reached);
 }
 
 // Until a saved bookmark is past a gap, a failure would make that gap longer.

@@ -38,6 +38,7 @@ class FileRecorder {
   FeedFile file_;
   joining::GapFolder gaps_;
   FanOut outputs_;
+  Consumer* writer_ = nullptr;  // One of those.
   net::Loop loop_;
   std::unique_ptr<Supply> supply_;
 };

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <cmath>
 #include <csignal>
 #include <fstream>
 #include <random>
@@ -317,6 +318,61 @@ TEST(JoinedFiles, NoRunOfFaultsLeavesAHoleUnnamedOrNamesOneTwice) {
     record.room = RLIM_INFINITY;
     EXPECT_THAT(record.check(), Not(IsEmpty()));
   }
+}
+
+// A cluster whose 20 aircraft weave across latitude 33 south, with a report each second.
+class Weaving final : public Supply {
+ public:
+  explicit Weaving(FanOut& outputs) : outputs_(outputs) {}
+
+  void start(std::optional<std::uint64_t> /*from_seq*/) override {}
+  bool resume(const Bookmark& bookmark) override {
+    tick_ = bookmark.last_tick;
+    return true;
+  }
+  void step() override {
+    ++tick_;
+    engine::Publication publication{.tick = {tick_, JoinedRecord::time_at(8 * tick_)}};
+    for (std::uint32_t id = 1 + tick_ % 5; id <= 20; id += 5) {
+      engine::Report& report = publication.reports.emplace_back(test_report());
+      report.target.id = report.track = id;
+      report.time = publication.tick.time;
+      report.lat_e6 = static_cast<std::int32_t>(
+          -33e6 + 2000 * id + 20'000 * std::sin(id + 0.1 * static_cast<double>(tick_)));
+    }
+    outputs_.on_welcome({});
+    outputs_.on_publication(publication);
+  }
+  [[nodiscard]] std::optional<Bookmark> bookmark() const override { return Bookmark{1, tick_}; }
+  [[nodiscard]] std::optional<Bookmark> origin() const override { return Bookmark{1, 0}; }
+  void finish() override {}
+
+ private:
+  FanOut& outputs_;
+  TickNumber tick_ = 0;
+};
+
+TEST(AreaFile, IsTheSameHoweverOftenItsFeedIsRestarted) {
+  const MakeSupply supply = [](net::Loop& /*loop*/, const std::string& /*name*/, FanOut& outputs) {
+    return std::make_unique<Weaving>(outputs);
+  };
+  const LiveFeedOptions options{.writer = {.area = {.north_deg = -33}}};
+  const auto written_in = [&](int runs) {
+    const ScratchFolder folder;
+    for (int run = 0; run < runs; ++run) {
+      FileRecorder file({supply, options}, folder.path() / "feed.ast", OutputFormat::kAsterix);
+      // The first run sees every aircraft, since it takes up those at the border.
+      for (int step = run == 0 ? -5 : 0; step < 120 / runs; ++step) {
+        EXPECT_TRUE(file.step());
+      }
+      file.finish();
+    }
+    const auto file = recording::real_file_system().open(folder.path() / "feed.ast");
+    return file->read(0, file->size());
+  };
+  const Bytes whole = written_in(1);
+  EXPECT_GT(whole.size(), 5000U);
+  EXPECT_EQ(written_in(40), whole);
 }
 
 TEST(Bookmarks, OfTheReleaseBeforeHaveATime) {

@@ -137,15 +137,16 @@ void Encoder::send_report(Part& part, const engine::Report& report, Step now) {
     end_track(part, *track, now);
     track = nullptr;
   }
-  if (track == nullptr && outside_km == 0) {
+  const bool may_be_open = track == nullptr && may_inherit(part, report.target, report.track);
+  const bool goes_on = may_be_open && (part.inherited || outside_km <= kBorderKm);
+  if (goes_on || (track == nullptr && outside_km == 0)) {
     track = part.tracks.start(report.target, report.track, now);
     if (track == nullptr) {
       part.overflowed = now;
     }
   }
   // This process will not carry it, and the one before may have. It was last sent some way back.
-  if (track == nullptr && outside_km > 0 && outside_km <= 2 * kBorderKm &&
-      may_inherit(report.target)) {
+  if (may_be_open && !goes_on && outside_km <= 2 * kBorderKm) {
     end_inherited(part, report.target, report.track, now);
   }
   if (track == nullptr || step_of(report.time) <= track->last) {
@@ -167,7 +168,7 @@ void Encoder::send_end(Part& part, const engine::TrackEnd& ended, Step now) {
     if (track->engine_track == ended.track) {
       end_track(part, *track, now);
     }
-  } else if (part.site.source().area == Area{} || may_inherit(ended.target)) {
+  } else if (part.site.source().area == Area{} || may_inherit(part, ended.target, ended.track)) {
     end_inherited(part, ended.target, ended.track, now);
   }
 }
@@ -185,8 +186,38 @@ void Encoder::note_handover(const engine::Publication& publication, Step now) {
   }
 }
 
-bool Encoder::may_inherit(const engine::Target& target) const {
-  return handover_ && !handover_->seen.contains(target);
+// It is true only once for a track.
+bool Encoder::may_inherit(Part& part, const engine::Target& target, std::uint32_t engine_track) {
+  return handover_ && (part.inherited ? part.inherited->erase(engine_track) > 0
+                                      : !handover_->seen.contains(target));
+}
+
+// A source with no area carries every track, whatever went before.
+OpenTracks Encoder::open_tracks() {
+  OpenTracks all;
+  for (Part& part : parts_) {
+    const Source& source = part.site.source();
+    if (source.area == Area{} || (handover_ && !handover_->began && !part.inherited)) {
+      continue;
+    }
+    std::vector<std::uint32_t>& open = all[{source.id.sac, source.id.sic}];
+    if (handover_ && part.inherited) {
+      open.assign(part.inherited->begin(), part.inherited->end());
+    }
+    for (const auto* track : part.tracks.silent_since(std::numeric_limits<Step>::max())) {
+      open.push_back(track->engine_track);
+    }
+  }
+  return all;
+}
+
+void Encoder::inherit(const OpenTracks& tracks) {
+  for (Part& part : parts_) {
+    const SourceId id = part.site.source().id;
+    if (const auto found = tracks.find({id.sac, id.sic}); found != tracks.end()) {
+      part.inherited.emplace(found->second.begin(), found->second.end());
+    }
+  }
 }
 
 // An end too many does no harm, as long as the number is certain.

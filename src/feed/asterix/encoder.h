@@ -24,6 +24,8 @@ class Encoder final : public Consumer {
   void on_publication(const engine::Publication& publication) override;
   void on_break() override;
   void on_silence(WallTime now) override;
+  [[nodiscard]] OpenTracks open_tracks() override;
+  void inherit(const OpenTracks& tracks) override;
 
  private:
   struct Part {
@@ -31,12 +33,15 @@ class Encoder final : public Consumer {
     bool is_last = false;  // No source of this area carries higher tracks.
     TrackTable tracks;
     std::optional<Step> overflowed;
+    // If they are known: the tracks that the process before left open, until each is heard of.
+    std::optional<std::set<std::uint32_t>> inherited;
   };
 
   void send_report(Part& part, const engine::Report& report, Step now);
   void send_end(Part& part, const engine::TrackEnd& ended, Step now);
   void note_handover(const engine::Publication& publication, Step now);
-  [[nodiscard]] bool may_inherit(const engine::Target& target) const;
+  [[nodiscard]] bool may_inherit(Part& part, const engine::Target& target,
+                                 std::uint32_t engine_track);
   void end_inherited(Part& part, const engine::Target& target, std::uint32_t engine_track,
                      Step now);
   void end_track(Part& part, TrackTable::Track& track, Step now);

@@ -385,13 +385,20 @@ TEST_F(Asterix, ATrackPassesFromOneAreaToTheNext) {
 
 TEST_F(Asterix, AnAreaEndsTheTracksThatTheProcessBeforeMayHaveSent) {
   start({{{1, 1}, {.north_deg = -33}}}, 220, true);
-  // 1 is far outside, 2 is at the border, and 3 has fallen silent.
-  publish({aircraft(1, 0s, -32), aircraft(2, 0s, -32.99)});
+  // 1 is far outside, 2 is just too far, and 3 has fallen silent.
+  publish({aircraft(1, 0s, -32), aircraft(2, 0s, -32.97)});
   publish({aircraft(2, 5s, -32.99)});
   publish({aircraft(4, 30s, -32)}, {{aircraft(1).target, 1}, {aircraft(3).target, 3}});
   Fields fields = decode({"020_161_TRN", "020_170_TRE"});
   EXPECT_THAT(fields["020_161_TRN"], ElementsAre(2, 3));
   EXPECT_THAT(fields["020_170_TRE"], Each(1));
+}
+
+TEST_F(Asterix, AnAreaGoesOnWithATrackAtItsBorderThatTheProcessBeforeMayHaveSent) {
+  start({{{1, 1}, {.north_deg = -33}}}, 220, true);
+  publish({aircraft(2, 0s, -32.99)});
+  publish({aircraft(2, 5s, -32.99)});
+  EXPECT_THAT(decode({"020_170_TRE"})["020_170_TRE"], ElementsAre(0, 0));
 }
 
 TEST(Site, AStationThatIsAddedHasItsIdAsItsNumber) {
