@@ -8,6 +8,9 @@
 
 **Fix.** A restore also revokes by name whatever was issued to a node before it.
 
-**Cost.** After a restore under a fast clock, a node's keys that are issued before that time are refused.
+**What failed.** After a restore under a fast clock, the nodes of the next were shut out too (`restore_does_not_leap_after_a_fast_clock`). A restore now replaces its nodes' earlier revocations by name
+(`EditedCluster.ARestoreUnderAFastClock…`).
+
+**Cost.** After a restore under a fast clock, keys from `wam issue node` are refused until that time has come.
 
 **Test.** `EditedCluster.ARestoreShutsOutNodesKeysOfWhichTheAdminFolderHasNoRecord`.

@@ -94,6 +94,17 @@ void add_what_is_known_here(Settings& settings, const net::ClusterFile& file) {
   take_newer_network(file, settings);
 }
 
+// The admin folder may be a backup, and lack later keys. A revocation by a clock that was ahead
+// would refuse the new ones too.
+void revoke_by_name(Settings& settings, const std::vector<Member>& nodes, WallTime now) {
+  for (const Member& node : nodes) {
+    std::erase_if(settings.revoked_holders, [&](const recording::RevokedHolder& earlier) {
+      return earlier.role == net::role_name(net::Role::kNode) && earlier.name == node.name;
+    });
+    revoke_all_of(settings, net::Role::kNode, node.name, now);
+  }
+}
+
 void save_cut(const fs::path& folder, const recording::Cut& cut) {
   recording::replace_file(recording::real_file_system(), folder / kRestoreFile,
                           recording::kCutFormat, serial::encode(cut));
@@ -145,9 +156,7 @@ Restoration restore_cluster(net::ClusterFile& file, recording::History& history,
   require_stopped(file, known);
 
   const WallTime now = net::wall_now();
-  for (const Member& member : known) {  // This folder may be a backup, and lack later keys.
-    revoke_all_of(settings, net::Role::kNode, member.name, now);
-  }
+  revoke_by_name(settings, known, now);
   recording::log_change(before, settings, now, "wam restore");
   std::random_device random;
   recording::Cut cut = recording::restoring_cut(

@@ -41,6 +41,11 @@ class EditedCluster : public Workbench {
     return admin::restoring_cut_of(file()).value().settings.value();
   }
 
+  [[nodiscard]] net::Holder holder(const std::string& bundle) const {
+    return net::read_holder(
+        net::KeyFiles::in(file(bundle).folder_of(net::Role::kNode, "n1")).certificate);
+  }
+
   std::optional<Geodetic> point;
 
  private:
@@ -75,11 +80,15 @@ TEST_F(EditedCluster, ARestoreShutsOutNodesKeysOfWhichTheAdminFolderHasNoRecord)
   fs::rename(path("backup"), path("d/keys"));
   std::this_thread::sleep_for(1s);  // A certificate's time is in whole seconds.
   const recording::Settings settings = restored();
-  const auto holder = [&](const std::string& bundle) {
-    return net::read_holder(
-        net::KeyFiles::in(file(bundle).folder_of(net::Role::kNode, "n1")).certificate);
-  };
   EXPECT_TRUE(net::is_shut_out(settings, holder("renewed")));
+  EXPECT_FALSE(net::is_shut_out(settings, holder("d/bundles/n1")));
+}
+
+TEST_F(EditedCluster, ARestoreUnderAFastClockDoesNotShutOutTheNodesOfTheNext) {
+  net::ClusterFile ahead = file();
+  ahead.settings.revoked_holders = {{"node", "n1", net::wall_now() + 24h}};
+  net::write_cluster_file(ahead);
+  const recording::Settings settings = restored();
   EXPECT_FALSE(net::is_shut_out(settings, holder("d/bundles/n1")));
 }
 
