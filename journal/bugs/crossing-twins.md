@@ -10,4 +10,7 @@
 
 **Cost.** While they are that close, only replies with an altitude give reports, and a change of squawk waits.
 
+**What remains.** The script still fails in five worlds, with 33 wrong squawks for 80. Those that were read come before the second aircraft has a track, or from a pair that never parts, and so is one target
+(`KnownBug.TwoOnOneAddressThatAreFirstHeardOneAboveTheOther…`).
+
 **Test.** `ModeSClaims.TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther`.

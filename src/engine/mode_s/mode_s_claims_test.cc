@@ -1,6 +1,8 @@
 // What transponders say, and when it is believed: flights through a whole lane.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <numbers>
+#include <set>
 
 #include "engine/mode_s/mode_s_claims.h"
 #include "engine/mode_s/test_flights.h"
@@ -110,11 +112,12 @@ std::int32_t sent_ft(double altitude_m) {
   return mode_s_altitude(altitude_reply(kAddress, altitude_m)).value().ft;
 }
 
-TEST(ModeSClaims, TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther) {
-  const std::array flights{
-      at_height(3000, 0, 0.06), Flight{.path = [](double s) {
-        return Eigen::Vector3d{0.06 * s - 2 + 1e-4 * std::pow(s - 30, 3), 2, 3610};
-      }}};
+// Of two aircraft on one address, 2,000 ft apart. The upper is `ahead_km` of the lower.
+std::vector<Report> reports_of_twins(const std::function<double(double)>& ahead_km) {
+  const Flight upper{.path = [&](double s) {
+    return Eigen::Vector3d{0.06 * s - 2 + ahead_km(s), 2, 3610};
+  }};
+  const std::array flights{at_height(3000), upper};
   const std::array squawks{kSquawk1200, kSquawk2000};
   Sky sky;
   sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
@@ -125,10 +128,23 @@ TEST(ModeSClaims, TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther) {
                             : identity_reply(squawks.at(number % 2)),
              flight.at(kStart + time), kStart + time);
   }
+  return sky.run(60s).mode_s.reports;
+}
+
+TEST(KnownBug, TwoOnOneAddressThatAreFirstHeardOneAboveTheOtherAreOneTarget) {
+  std::set<Target> targets;
+  for (const Report& report : reports_of_twins([](double /*s*/) { return 0.1; })) {
+    targets.insert(report.target);
+  }
+  ASSERT_FALSE(targets.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(targets.size(), 2U), "targets");
+}
+
+TEST(ModeSClaims, TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther) {
   std::map<Target, Report> first;
   int count = 0;
-  const LaneOutput output = sky.run(60s);
-  for (const Report& report : output.mode_s.reports) {
+  for (const Report& report :
+       reports_of_twins([](double s) { return 1e-4 * std::pow(s - 30, 3); })) {
     if (report.squawk && report.pressure_alt_ft) {
       const Report& own = first.try_emplace(report.target, report).first->second;
       EXPECT_EQ(report.squawk, own.squawk);
@@ -142,9 +158,9 @@ TEST(ModeSClaims, TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther) {
 
 TEST(ModeSClaims, AClimbIsNotCarriedThroughAStop) {
   for (const double climb_m_per_s : {-15.0, 15.0}) {
-    const auto height_m = [=](double s) { return 4000 + climb_m_per_s * std::min(s, 20.0); };
+    const auto height_m = [=](double s) { return 900 + climb_m_per_s * std::min(s, 20.0); };
     const Flight flight{.path = [=](double s) {
-      return Eigen::Vector3d{0.06 * s - 2, 2, height_m(s)};
+      return Eigen::Vector3d{0.06 * s - 2, 18, height_m(s)};
     }};
     Sky sky;
     sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
