@@ -242,6 +242,22 @@ TEST(Succession, AVoterThatCouldNotJoinIsSoonTriedAgain) {
       [&] { return world->process(1)->node().status().survives_one_failure; }, 30s));
 }
 
+TEST_P(Voters, OneThatIsStillJoiningAsItsVotePassesSoonHasItBack) {
+  start(4);
+  const auto edit = [](recording::Settings& settings) {
+    settings.members[3].zone = settings.members[0].zone;
+  };
+  scene->outsiders.operators.emplace_back(world(), edit, [] {});
+  scene->strike("kill", 3, 9s);
+  run_for(9100ms);
+  for (int kills = 0; kills < 60; ++kills) {
+    world().process(3)->kill_etcd();
+    run_for(50ms);
+  }
+  run_for(8s);
+  EXPECT_EQ(voters(), (std::vector<NodeId>{1, 2, 3}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Voters, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace

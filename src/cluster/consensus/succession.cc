@@ -17,6 +17,7 @@ using recording::kVoters;
 constexpr Duration kDropOutAfter = 3s;
 constexpr Duration kLostAfter = 10s;
 // A node whose etcd would not work is not tried again sooner for the sake of its zone alone.
+constexpr Duration kTimeToJoin = 5s;
 constexpr Duration kFirstRetryAfter = 15s;
 constexpr Duration kRetryAfter = 60s;
 constexpr Duration kPollPeriod = 50ms;
@@ -40,10 +41,10 @@ recording::Settings with_vote(recording::Settings settings, NodeId node, bool vo
 
 // Every node keeps this, since any may be the next to propose.
 void Succession::note_failure_to_vote(const Peer& peer) {
-  const bool was_idle = idle_voters_.erase(peer.id()) > 0;
   if (peer.member.voter && peer.responsive && !is_present(view_, log_, peer)) {
-    idle_voters_.insert(peer.id());
-  } else if (was_idle && !peer.member.voter) {
+    idle_since_.try_emplace(peer.id(), view_.now());
+  } else if (const auto idle = idle_since_.extract(peer.id());
+             idle && !peer.member.voter && view_.now() - idle.mapped() > kTimeToJoin) {
     const Duration rest = failed_.contains(peer.id()) ? kRetryAfter : kFirstRetryAfter;
     failed_[peer.id()] = view_.now() + rest;
   }

@@ -13,7 +13,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "cluster/consensus/cut_log.h"
@@ -51,7 +50,7 @@ class Succession {
 
   const View& view_;
   const CutLog& log_;
-  std::set<NodeId> idle_voters_;  // They answer, and do not vote.
+  std::map<NodeId, SteadyTime> idle_since_;  // Of voters that answer, and do not vote.
   SteadyTime polled_;
   std::map<NodeId, Duration> absent_for_;
   std::map<NodeId, SteadyTime> failed_;  // It could not use a vote, and rests until then.
