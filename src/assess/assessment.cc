@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "assess/dark_spells.h"
 #include "assess/judge.h"
 #include "assess/listener.h"
 #include "assess/reception_stream.h"
@@ -44,6 +45,7 @@ class Assessor {
         heard_until_(heard_.from),
         judged_until_(period.from),
         service_(period, heard_.from),
+        dark_(request.volumes, recorded, heard_.from),
         listener_(period, request.log),
         parts_(Findings(request.volumes.size())) {}
 
@@ -57,6 +59,11 @@ class Assessor {
     Findings findings(request_.volumes.size());
     for (const Findings& part : parts_) {
       findings.merge(part);
+    }
+    for (std::size_t i = 0; i < findings.volumes.size(); ++i) {
+      for (const Span spell : dark_.in_period(i, period_)) {
+        findings.volumes[i].dark_spells.push_back(spell.to - spell.from);
+      }
     }
     std::vector<StationRecord> stations = service_.stations();
     for (StationRecord& station : stations) {
@@ -92,9 +99,8 @@ class Assessor {
     }
     const WallTime until = std::min(std::max(needed, read_until_ + kWindow), end_);
     const auto take = [&](const auto& settings, const engine::Publication& publication) {
-      if (networks_.empty() || networks_.back().second.revision != settings->network.revision) {
-        listener_.use(networks_.emplace_back(publication.tick.time, settings->network).second);
-      }
+      use(settings->network, publication.tick.time);
+      dark_.add(publication);
       service_.add(settings->network, publication);
       for (const engine::Report& report : publication.reports) {
         listener_.add(report);
@@ -104,7 +110,23 @@ class Assessor {
       recording::read_published(history_, {read_until_, until}, take);
     }
     service_.no_more_ticks_before(until);
+    dark_.no_more_ticks_before(until);
     read_until_ = until;
+    if (networks_.empty() && until < end_) {
+      // An outage has no ticks, and its backlog is from the stations of those that follow.
+      const WallTime next = history_.cut(history_.last_tick_before(until) + 1).tick.time;
+      recording::read_published(
+          history_, {next, next + 1ns},
+          [&](const auto& settings, const auto&) { use(settings->network, until); });
+    }
+  }
+
+  void use(const Network& network, WallTime since) {
+    if (networks_.empty() || networks_.back().second.revision != network.revision) {
+      networks_.emplace_back(since, network);
+      listener_.use(network);
+      dark_.use(network);
+    }
   }
 
   // For times that rise.
@@ -147,6 +169,7 @@ class Assessor {
   WallTime judged_until_;
   std::deque<std::pair<WallTime, Network>> networks_;  // Each with when it came into force.
   ServiceLog service_;
+  DarkSpells dark_;
   Listener listener_;
   tbb::enumerable_thread_specific<Findings> parts_;
 };

@@ -39,14 +39,24 @@ aircraft = 30
 mode_ac_share = 0.2
 )";
 
+constexpr std::string_view kWideSky = R"(
+[network]
+area_km2 = 150000
+stations = 50
+airports = 3
+[traffic]
+aircraft = 200
+mode_ac_share = 0
+)";
+
 double number(const json::value& figures, std::string_view pointer) {
   return figures.at_pointer(pointer).to_number<double>();
 }
 
 class Assess : public testing::Test {
  protected:
-  void fly(int seconds, const std::string& more = "") {
-    const sim::World world(sim::parse_scenario(std::string(kSky) + more, "test"), 1, seconds);
+  void fly(int seconds, const std::string& more = "", std::string_view sky = kSky) {
+    const sim::World world(sim::parse_scenario(std::string(sky) + more, "test"), 1, seconds);
     start = {world.default_start_ns()};
     network = world.network();
     sim::RunFiles files(folder.path(), world, start, sim::RunFiles::Contents::kEverything);
@@ -155,6 +165,89 @@ TEST_F(Assess, AnOutageIsListedAndItsBacklogShowsWhatWasMissed) {
   const json::value within = figures({{start + 26s, start + 32s}});
   EXPECT_EQ(number(within, "/availability_pct"), 0);
   EXPECT_EQ(number(within, "/delivered_pct"), 0);
+}
+
+TEST_F(Assess, APeriodThatStartsDeepInAnOutageHasAllItsBacklog) {
+  fly(230);
+  const sim::Span heard{start + 65s, start + 90s};
+  record({{start + 1s, start + 200s}, start, [&](const Reception& one) {
+            return !heard.holds(one.delivered);
+          }});
+  const double due = number(figures({{.to = heard.to}}), "/due_intervals");
+  ASSERT_GT(due, 0);
+  EXPECT_NEAR(number(figures({{heard.from, heard.to}}), "/due_intervals"), due, due / 20);
+}
+
+TEST_F(Assess, AirspaceThatStaysDarkIsNotWithinItsLimits) {
+  fly(70, "", kWideSky);
+  const Geodetic centre = network.airports.front().position;
+  const auto km_from_centre = [=](const Geodetic& place) {
+    return sim::offset_m(centre, place).norm() / 1000;
+  };
+  std::vector<Station> stations = network.stations;
+  std::ranges::sort(stations, {}, [&](const Station& one) { return km_from_centre(one.position); });
+  const double far_km = km_from_centre(stations.at(34).position);
+  stations.resize(18);
+  record({.is_lost = [&](const Reception& one) {
+    return one.delivered > start + 45s &&
+           std::ranges::count(stations, one.station, &Station::id) > 0;
+  }});
+  const std::vector<Volume> volumes{
+      {.name = "dark",
+       .terminal = true,
+       .lies_over = [&](const Geodetic& at) { return km_from_centre(at) < 50; }},
+      {.name = "lit",
+       .lies_over = [&](const Geodetic& at) { return km_from_centre(at) > far_km; }}};
+  const json::value before = figures({{.to = start + 44s}, volumes});
+  const json::value found = figures({.volumes = volumes});
+  EXPECT_EQ(before.at_pointer("/volumes/0/measures/update_pct/result"), "within")
+      << json::serialize(before.at_pointer("/volumes/0"));
+  EXPECT_NE(found.at_pointer("/volumes/0/measures/update_pct/result"), "within");
+  EXPECT_NEAR(number(found, "/volumes/0/dark_s"), 20, 5);
+  EXPECT_EQ(number(found, "/volumes/1/dark_s"), 0);
+}
+
+TEST_F(Assess, NorIsAnyThroughALongStopThatLeftNoBacklog) {
+  fly(130);
+  record({{start + 35s, start + 110s}, start + 1h});
+  const json::value measures = figures().at_pointer("/volumes/0/measures");
+  EXPECT_NE(measures.at_pointer("/update_pct/result"), "within");
+  EXPECT_NE(measures.at_pointer("/targets_under_update_limit/result"), "within");
+}
+
+TEST_F(Assess, StationsWithWrongWallClocksSpoilNoFigure) {
+  fly(70);
+  const double scored = record({.alter = [&](Reception& one) {
+    if (one.station <= network.stations.at(3).id) {
+      const Duration error = one.station == network.stations.front().id ? 2s : -20s;
+      one.delivered = one.delivered + error;
+      one.arrival = one.arrival + error;
+    }
+  }});
+  const json::value found = figures();
+  EXPECT_NEAR(number(found, "/delivered_pct"), scored, 0.5);
+  EXPECT_LT(number(found, "/volumes/0/measures/rms_error_m/value"), 30);
+  EXPECT_EQ(number(found, "/volumes/0/measures/false_pct/value"), 0);
+  EXPECT_EQ(number(found, "/volumes/0/measures/false_altitude_pct/value"), 0);
+}
+
+TEST_F(Assess, TargetsOnTheGroundOrWithNoLevelAreNotInUpperAirspace) {
+  fly(40, "[special_traffic]\nvehicles = 10\n");
+  int on_ground = 0;
+  record({}, [&](engine::Report& one) {
+    on_ground += one.on_ground ? 1 : 0;
+    one.pressure_alt_ft.reset();
+    one.height_dm.reset();
+    return true;
+  });
+  ASSERT_GT(on_ground, 30);
+  const auto anywhere = [](const Geodetic&) { return true; };
+  const json::value found =
+      figures({.volumes = {{.name = "empty", .floor_ft = 70'000, .lies_over = anywhere},
+                           {.name = "ground", .ceiling_ft = 10, .lies_over = anywhere}}});
+  EXPECT_EQ(number(found, "/volumes/0/reports"), 0);
+  EXPECT_EQ(found.at_pointer("/volumes/0/measures/update_pct/result"), "not_shown");
+  EXPECT_GT(number(found, "/volumes/1/reports"), on_ground / 2);
 }
 
 TEST_F(Assess, AHoleIsFoundOnTheMapAndInItsOwnVolumeAlone) {

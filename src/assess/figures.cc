@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <boost/json.hpp>
 #include <cmath>
+#include <numeric>
 
 #include "feed/report_json.h"
 #include "recording/history/time_text.h"
@@ -79,7 +80,22 @@ std::optional<double> age_ms(const VolumeTally& tally, double quantile) {
   return std::nullopt;
 }
 
-std::vector<Measure> measures_of(const VolumeTally& tally, const Limits& limits) {
+// Of the period. A spell costs no update unless it outlasts the interval.
+double dark_share(const VolumeTally& tally, Duration interval, Span period) {
+  Duration dark{};
+  for (const Duration spell : tally.dark_spells) {
+    dark += spell > interval ? spell : 0s;
+  }
+  return to_seconds(dark) / to_seconds(period.to - period.from);
+}
+
+// The share of failures, with the `perhaps` among them, and as much traffic in the dark as outside.
+double worst_pct(const Ratio& failed, std::uint64_t perhaps, double dark) {
+  const Ratio seen{failed.part + perhaps, failed.whole + perhaps};
+  return 100 * (dark + (1 - dark) * seen.value().value_or(0));
+}
+
+std::vector<Measure> measures_of(const VolumeTally& tally, const Limits& limits, Span period) {
   constexpr double kRarePct = 0.1;
   constexpr double kFewestSamples = 100;
   using enum Bound;
@@ -102,15 +118,35 @@ std::vector<Measure> measures_of(const VolumeTally& tally, const Limits& limits)
   if (4 * tally.refuted > tally.referenced.part) {
     rms.needed = far_off.needed = INFINITY;
   }
-  return {
+  Measure update =
       share("update_pct", fmt::format("Probability of update in {:.0f} s, %", interval_s),
-            tally.updated, kAtLeast, kLeastUpdatePct, interval_s),
-      {"targets_under_update_limit",
-       fmt::format("Targets with under {}% by themselves", kLeastUpdatePct),
-       tally.poor_targets.part, kAtMost, 0, tally.poor_targets.whole, 1},
-      share("long_gaps_pct",
-            fmt::format("Time in gaps over {:.1f} s, %", to_seconds(limits.long_gap)),
-            tally.in_long_gaps, kAtMost, kRarePct, interval_s),
+            tally.updated, kAtLeast, kLeastUpdatePct, interval_s);
+  Measure poor_targets{"targets_under_update_limit",
+                       fmt::format("Targets with under {}% by themselves", kLeastUpdatePct),
+                       tally.poor_targets.part,
+                       kAtMost,
+                       0,
+                       tally.poor_targets.whole,
+                       1};
+  Measure long_gaps = share(
+      "long_gaps_pct", fmt::format("Time in gaps over {:.1f} s, %", to_seconds(limits.long_gap)),
+      tally.in_long_gaps, kAtMost, kRarePct, interval_s);
+  // These must hold even if all that could not be seen was missed.
+  const double unseen = dark_share(tally, limits.interval, period);
+  if (worst_pct({tally.updated.whole - tally.updated.part, tally.updated.whole},
+                tally.perhaps_missed, unseen) > 100 - kLeastUpdatePct) {
+    update.needed = INFINITY;
+  }
+  if (worst_pct(tally.in_long_gaps, tally.perhaps_in_long_gaps, unseen) > kRarePct) {
+    long_gaps.needed = INFINITY;
+  }
+  if (unseen > 0 || tally.perhaps_missed > 0) {
+    poor_targets.needed = INFINITY;
+  }
+  return {
+      update,
+      poor_targets,
+      long_gaps,
       rms,
       far_off,
       share("correct_squawk_pct", "Correct squawk, %", tally.squawks.correct, kAtLeast, 98),
@@ -139,9 +175,9 @@ json::array misses_of(const Misses& misses) {
   return list;
 }
 
-json::object volume_of(const Volume& volume, const VolumeTally& tally) {
+json::object volume_of(const Volume& volume, const VolumeTally& tally, Span period) {
   json::object measures;
-  for (const Measure& one : measures_of(tally, volume.limits())) {
+  for (const Measure& one : measures_of(tally, volume.limits(), period)) {
     measures[one.name] = {{"meaning", one.meaning},
                           {"value", number(one.value)},
                           {one.bound == Bound::kAtLeast ? "at_least" : "at_most", one.limit},
@@ -161,6 +197,9 @@ json::object volume_of(const Volume& volume, const VolumeTally& tally) {
           {"floor_ft", number(volume.floor_ft)},
           {"ceiling_ft", number(volume.ceiling_ft)},
           {"measures", std::move(measures)},
+          {"dark_s",
+           number(to_seconds(std::reduce(tally.dark_spells.begin(), tally.dark_spells.end())))},
+          {"missed_at_unknown_level_s", tally.perhaps_missed},
           {"due_intervals", tally.delivered.whole},
           {"delivered_pct", number(percent(tally.delivered))},
           {"reports", tally.referenced.whole},
@@ -298,8 +337,9 @@ json::object figures_of(const Assessment& assessment) {
   figures["missed_intervals"] = misses_of(findings.undelivered);
   add_availability(assessment, figures);
   json::array& volumes = figures["volumes"].emplace_array();
-  std::ranges::transform(assessment.volumes, findings.volumes, std::back_inserter(volumes),
-                         volume_of);
+  for (std::size_t i = 0; i < assessment.volumes.size(); ++i) {
+    volumes.push_back(volume_of(assessment.volumes[i], findings.volumes[i], assessment.period));
+  }
   figures["interference"] = list_of(assessment.service.interference(), interference_of);
   figures["events"] = list_of(assessment.service.events(), event_of);
   figures["events_left_out"] = assessment.service.events_left_out();

@@ -22,6 +22,8 @@ void VolumeTally::merge(const VolumeTally& other) {
             &VolumeTally::in_long_gaps, &VolumeTally::not_updated, &VolumeTally::poor_targets,
             &VolumeTally::referenced, &VolumeTally::false_positions, &VolumeTally::squawks,
             &VolumeTally::altitudes, &VolumeTally::timely_changes);
+  perhaps_missed += other.perhaps_missed;
+  perhaps_in_long_gaps += other.perhaps_in_long_gaps;
   refuted += other.refuted;
   by_flight_log += other.by_flight_log;
   squared_errors_dm2 += other.squared_errors_dm2;

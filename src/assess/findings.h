@@ -88,6 +88,10 @@ struct VolumeTally {
   Ratio in_long_gaps;
   Misses not_updated;
   Ratio poor_targets;  // Whose own probability of update is under the limit.
+  // What may have been missed besides: by targets of unknown level, in aircraft-seconds,
+  std::uint64_t perhaps_missed = 0;
+  std::uint64_t perhaps_in_long_gaps = 0;
+  std::vector<Duration> dark_spells;  // and by any target, while the traffic could not be seen.
 
   Ratio referenced;           // Of all reports.
   std::uint64_t refuted = 0;  // Reports whose aircraft's ADS-B the timing ruled out.

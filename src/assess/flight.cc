@@ -14,6 +14,14 @@ constexpr Duration kLongestUsualGap = 11s;  // Two slots en route.
 // A false position fits the timing now and then, from where few stations hear it.
 constexpr Duration kRefutationLasts = 10s;
 
+std::optional<double> level_ft_of(const sim::SeenReport& report) {
+  if (report.on_ground) {
+    return 0;
+  }
+  return report.has_height && !report.pressure_alt_ft ? report.position.height_m / kMetresPerFoot
+                                                      : report.pressure_alt_ft;
+}
+
 }  // namespace
 
 bool brackets(const sim::TrueFlight& path, WallTime time, Duration gap) {
@@ -57,7 +65,7 @@ void Flight::forget_before(WallTime time) {
   std::erase_if(reports, is_old);
   std::erase_if(replies, is_old);
   std::erase_if(refuted, [time](WallTime one) { return one < time; });
-  for (sim::TrueFlight* path : {&track, &adsb, &altitudes, &squawks}) {
+  for (sim::TrueFlight* path : {&track, &adsb, &sound_adsb, &levels, &altitudes, &squawks}) {
     std::erase_if(path->samples, is_old);
   }
 }
@@ -87,7 +95,7 @@ Geodetic Flight::rough_place(const Reply& reply) const {
 }
 
 std::optional<double> Flight::level_ft_at(WallTime time) const {
-  if (const sim::Sample* sent = sample_near(altitudes, time, kLongestBridge / 2)) {
+  if (const sim::Sample* sent = sample_near(levels, time, kLongestBridge / 2)) {
     return sent->pressure_alt_ft;
   }
   if (log != nullptr && brackets(*log, time, kLongestUsualGap)) {
@@ -96,20 +104,26 @@ std::optional<double> Flight::level_ft_at(WallTime time) const {
   if (reports.empty()) {
     return std::nullopt;
   }
-  const sim::SeenReport& nearest = reports[track.nearest_sample(time)];
-  return nearest.has_height && !nearest.pressure_alt_ft ? nearest.position.height_m / kMetresPerFoot
-                                                        : nearest.pressure_alt_ft;
+  const std::size_t nearest = track.nearest_sample(time);
+  for (std::size_t away = 0; away < reports.size(); ++away) {
+    for (const std::size_t i :
+         {nearest - std::min(away, nearest), std::min(nearest + away, reports.size() - 1)}) {
+      if (const std::optional<double> level_ft = level_ft_of(reports[i])) {
+        return level_ft;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Geodetic> Flight::reference_at(WallTime time) const {
   if (is_logged_at(time)) {
     return log->position_at(time);
   }
-  if (shared_address || !brackets(adsb, time, kLongestReferenceGap) || is_refuted_at(time) ||
-      adsb.samples[adsb.nearest_sample(time)].heard_by == 0) {
+  if (shared_address || !brackets(sound_adsb, time, kLongestReferenceGap) || is_refuted_at(time)) {
     return std::nullopt;
   }
-  return adsb.position_at(time);
+  return sound_adsb.position_at(time);
 }
 
 bool Flight::is_logged_at(WallTime time) const {

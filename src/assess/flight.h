@@ -39,10 +39,12 @@ struct Flight {
 
   std::vector<sim::SeenReport> reports;
   std::vector<Reply> replies;
-  sim::TrueFlight track;  // The places of the reports.
-  sim::TrueFlight adsb;   // Those that it broadcast. `heard_by` stations' timing bore each out.
+  sim::TrueFlight track;          // The places of the reports.
+  sim::TrueFlight adsb;           // Those that it broadcast.
+  sim::TrueFlight sound_adsb;     // The accurate ones that the timing bore out, and dated.
   std::vector<WallTime> refuted;  // When the timing ruled such a place out.
-  sim::TrueFlight altitudes;      // As its Mode S replies gave them.
+  sim::TrueFlight levels;         // As its Mode S replies gave them, and 0 on the ground.
+  sim::TrueFlight altitudes;      // These two are from replies that several stations dated alike.
   sim::TrueFlight squawks;
   const sim::TrueFlight* log = nullptr;
 
@@ -56,7 +58,7 @@ struct Flight {
   [[nodiscard]] std::optional<Geodetic> place_at(WallTime time) const;
   // That, or else a guess that may be tens of kilometres off.
   [[nodiscard]] Geodetic rough_place(const Reply& reply) const;
-  [[nodiscard]] std::optional<double> level_ft_at(WallTime time) const;
+  [[nodiscard]] std::optional<double> level_ft_at(WallTime time) const;  // 0 on the ground.
   // What a report is held against: the flight log, or sound ADS-B.
   [[nodiscard]] std::optional<Geodetic> reference_at(WallTime time) const;
   [[nodiscard]] bool is_logged_at(WallTime time) const;

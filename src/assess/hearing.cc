@@ -18,6 +18,7 @@ template <class Item>
 using Few = boost::container::small_vector<Item, 64>;
 
 constexpr std::size_t kFewestToPlace = 4;
+constexpr std::size_t kFewestToDate = 3;  // Fewer may have clocks that are seconds off.
 // How far apart the times of one reply's receptions may be: by stamps, and by hand-overs.
 constexpr Duration kStampsDiffer = 20ms;
 constexpr Duration kHandOversDiffer = 150ms;
@@ -61,6 +62,12 @@ void count(const StationWatch& station, bool prompt, bool backlog, const Service
   }
 }
 
+void append(const sim::Sample& sample, sim::TrueFlight& path) {
+  if (path.samples.empty() || sample.time > path.samples.back().time) {
+    path.samples.push_back(sample);
+  }
+}
+
 // The place that a frame claims is held against the stamps of that same frame, and not against our
 // reports. Otherwise our own worst errors would pass for the aircraft's.
 void hear_position(HeardReply receptions, const Reply& reply, const StationWatches& stations,
@@ -100,11 +107,11 @@ void hear_position(HeardReply receptions, const Reply& reply, const StationWatch
     if (std::chrono::abs(sample.time - reply.time) > sim::kLatestUsableLink) {
       return;
     }
-    sample.heard_by = type <= kVaguestType || type == 20 || type == 21 ? reply.heard : 0;
+    if (type <= kVaguestType || type == 20 || type == 21) {
+      append(sample, flight.sound_adsb);
+    }
   }
-  if (flight.adsb.samples.empty() || sample.time > flight.adsb.samples.back().time) {
-    flight.adsb.samples.push_back(sample);
-  }
+  append(sample, flight.adsb);
 }
 
 // A wild report would spoil the clocks just when they are needed to show that it is wild.
@@ -308,10 +315,17 @@ void hear_mode_s(HeardReply receptions, const Witnesses& witnesses, Flight& flig
   if (receptions.size() == 1 && !mode_s_sender(frame).value_or(Sender{}).verified) {
     return;
   }
-  if (const std::optional<PressureAltitude> altitude = mode_s_altitude(frame)) {
+  const std::optional<PressureAltitude> altitude = mode_s_altitude(frame);
+  if (mode_s_status(frame).on_ground == true) {
+    append({.time = reply.time}, flight.levels);
+  } else if (altitude) {
+    append({.time = reply.time, .pressure_alt_ft = altitude->ft}, flight.levels);
+  }
+  if (altitude && receptions.size() >= kFewestToDate) {
     flight.altitudes.samples.push_back({.time = reply.time, .pressure_alt_ft = altitude->ft});
   }
-  if (const std::optional<Code> squawk = mode_s_squawk(frame)) {
+  if (const std::optional<Code> squawk = mode_s_squawk(frame);
+      squawk && receptions.size() >= kFewestToDate) {
     flight.squawks.samples.push_back({.time = reply.time, .squawk = *squawk});
   }
   hear_position(receptions, reply, witnesses.stations, flight);

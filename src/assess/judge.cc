@@ -48,7 +48,8 @@ class FlightJudge {
   void each_volume(WallTime time, const Geodetic& place, bool near_airport, Visit visit) const {
     const std::optional<double> level_ft = flight_.level_ft_at(time);
     for (std::size_t i = 0; i < trial_.volumes.size(); ++i) {
-      if (trial_.volumes[i].holds(place, level_ft, near_airport)) {
+      if ((level_ft || !trial_.volumes[i].has_levels()) &&
+          trial_.volumes[i].holds(place, level_ft, near_airport)) {
         visit(i, trial_.volumes[i].limits(), findings_.volumes[i]);
       }
     }
@@ -161,19 +162,37 @@ class FlightJudge {
     return gap.to - gap.from;
   }
 
+  [[nodiscard]] bool is_updated(Span interval) const {
+    return std::ranges::any_of(during(flight_.reports, interval),
+                               [](const SeenReport& one) { return one.age <= sim::kDeadline; });
+  }
+
+  void count_second_at_no_level(WallTime time, const Geodetic& place) {
+    for (std::size_t i = 0; i < trial_.volumes.size(); ++i) {
+      const Volume& volume = trial_.volumes[i];
+      if (volume.has_levels() && !is_updated({time - volume.limits().interval, time}) &&
+          volume.holds(place, std::nullopt, trial_.airspace.zone_at(place).terminal)) {
+        ++findings_.volumes[i].perhaps_missed;
+        findings_.volumes[i].perhaps_in_long_gaps +=
+            gap_around(time) > volume.limits().long_gap ? 1 : 0;
+      }
+    }
+  }
+
   // Every second is the end of an interval, so no choice of a grid's phase flatters the figure.
   void count_second(WallTime time) {
     const std::optional<Geodetic> place = presence_at(time);
     if (!place) {
       return;
     }
+    if (!flight_.level_ft_at(time)) {
+      count_second_at_no_level(time, *place);
+    }
     bool counted = false;
     std::optional<Miss> worst;
     each_volume(time, *place, [&](std::size_t index, const Limits& limits, VolumeTally& tally) {
       const Span interval{time - limits.interval, time};
-      const bool updated =
-          std::ranges::any_of(during(flight_.reports, interval),
-                              [](const SeenReport& one) { return one.age <= sim::kDeadline; });
+      const bool updated = is_updated(interval);
       counted = true;
       tally.updated.add(updated);
       tally.in_long_gaps.add(!updated && gap_around(time) > limits.long_gap);

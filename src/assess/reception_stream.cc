@@ -6,6 +6,7 @@
 #include <mutex>
 #include <random>
 
+#include "assess/wall_clocks.h"
 #include "base/error.h"
 #include "recording/history/delivery_sorter.h"
 #include "recording/sorted_block.h"
@@ -24,6 +25,49 @@ constexpr int kPatienceTicks = 2400;
 constexpr std::size_t kTicksOnTheWay = 160;
 constexpr Duration kLongestUsableLink = 2s;
 
+using Visit = std::function<void(std::span<Reception>)>;
+using Reader = void (*)(ByteView block, const Visit& visit);
+
+void require_sound(bool sound) {
+  if (!sound) {
+    throw Error("a block is malformed, though its checksum holds; `wam replay` names it");
+  }
+}
+
+void each_backlog(ByteView block, const Visit& visit) {
+  if (!recording::BlockDealer(block).has_backlog()) {
+    return;
+  }
+  std::optional<engine::Traffic> traffic = recording::decode_traffic(block);
+  require_sound(traffic.has_value());
+  std::span<Reception> rest = traffic->receptions;
+  for (const engine::Batch& batch : traffic->batches) {
+    if (batch.backlog && batch.count > 0) {
+      visit(rest.first(batch.count));
+    }
+    rest = rest.subspan(batch.count);
+  }
+}
+
+// Valid until this thread's next call.
+engine::CommonInput& common_of(const recording::BlockDealer& dealer) {
+  thread_local engine::CommonInput input;
+  input.batches.clear();
+  input.receptions.clear();
+  require_sound(dealer.deal_common(input));
+  return input;
+}
+
+void each_fresh(ByteView block, const Visit& visit) {
+  const recording::BlockDealer dealer(block);
+  std::vector<Reception>& receptions = common_of(dealer).receptions;
+  std::erase_if(receptions, std::not_fn(&Reception::from_beacon));  // Lanes have the rest too.
+  for (engine::LaneId lane = 0; lane < engine::kLaneCount; ++lane) {
+    require_sound(dealer.deal_lane(lane, receptions));
+  }
+  visit(receptions);
+}
+
 // The blocks of rising ticks, a batch at a time. Each pack is unpacked on a thread of its own.
 class Blocks {
  public:
@@ -32,9 +76,9 @@ class Blocks {
         cuts_(history, {history.last_tick_before(period.from) + 1, history.head().tick.number}) {}
 
   // False if no tick was left. `wants` may end the batch after any tick.
-  bool read(const std::function<bool(const recording::Cut&)>& wants,
-            const std::function<void(ByteView)>& visit) {
-    std::vector<std::vector<FoundBlock>> strands;
+  bool read(const std::function<bool(const recording::Cut&)>& wants, Reader reader,
+            const Visit& visit) {
+    std::vector<std::vector<OfTick>> strands;
     std::size_t receptions = 0;
     for (int ticks = 0; ticks < kBatchTicks && receptions < kBatchReceptions; ++ticks) {
       const std::optional<recording::Cut> cut = cuts_.next();
@@ -47,60 +91,46 @@ class Blocks {
       }
       for (FoundBlock& block : found.blocks) {
         receptions += block.about_how_many();
-        strands.back().push_back(std::move(block));
+        strands.back().push_back({cut->tick, std::move(block)});
       }
       if (!wants(*cut)) {
         break;
       }
     }
-    tbb::parallel_for_each(strands, [&](std::vector<FoundBlock>& strand) {
-      for (FoundBlock& block : strand) {
-        const SharedBytes bytes = block.take();
-        visit(bytes ? ByteView(*bytes) : ByteView{});
+    std::mutex mutex;
+    tbb::parallel_for_each(strands, [&](std::vector<OfTick>& strand) {
+      for (OfTick& one : strand) {
+        one.unpacked = one.block.take();
+        const engine::CommonInput& common = common_of(recording::BlockDealer(one.bytes()));
+        const std::scoped_lock held(mutex);
+        clocks_.note(one.tick, common.batches);
+      }
+    });
+    clocks_.settle();
+    tbb::parallel_for_each(strands, [&](const std::vector<OfTick>& strand) {
+      for (const OfTick& one : strand) {
+        reader(one.bytes(), [&](std::span<Reception> some) {
+          clocks_.correct(one.tick.number, some);
+          visit(some);
+        });
       }
     });
     return !strands.empty();
   }
 
  private:
+  struct OfTick {
+    engine::Tick tick;
+    FoundBlock block;
+    SharedBytes unpacked;
+
+    [[nodiscard]] ByteView bytes() const { return unpacked ? ByteView(*unpacked) : ByteView{}; }
+  };
+
   History& history_;
   recording::CutReader cuts_;
+  WallClocks clocks_;
 };
-
-void require_sound(bool sound) {
-  if (!sound) {
-    throw Error("a block is malformed, though its checksum holds; `wam replay` names it");
-  }
-}
-
-void each_backlog(ByteView block, const recording::ReceptionSink& visit) {
-  if (!recording::BlockDealer(block).has_backlog()) {
-    return;
-  }
-  const std::optional<engine::Traffic> traffic = recording::decode_traffic(block);
-  require_sound(traffic.has_value());
-  std::span<const Reception> rest = traffic->receptions;
-  for (const engine::Batch& batch : traffic->batches) {
-    if (batch.backlog && batch.count > 0) {
-      visit(rest.first(batch.count));
-    }
-    rest = rest.subspan(batch.count);
-  }
-}
-
-void each_fresh(ByteView block, const recording::ReceptionSink& visit) {
-  thread_local engine::CommonInput input;
-  input.batches.clear();
-  input.receptions.clear();
-  const recording::BlockDealer dealer(block);
-  require_sound(dealer.deal_common(input));
-  std::erase_if(input.receptions,
-                std::not_fn(&Reception::from_beacon));  // Lanes have the rest too.
-  for (engine::LaneId lane = 0; lane < engine::kLaneCount; ++lane) {
-    require_sound(dealer.deal_lane(lane, input.receptions));
-  }
-  visit(input.receptions);
-}
 
 void find_backlog(History& history, Span period, recording::DeliverySorter& sorter) {
   const engine::TickNumber last = history.last_tick_before(period.to);
@@ -116,9 +146,8 @@ void find_backlog(History& history, Span period, recording::DeliverySorter& sort
       in_vain = 0;
     }
   };
-  const auto search = [&](ByteView block) { each_backlog(block, keep); };
   Blocks blocks(history, period);
-  while (in_vain < kPatienceTicks && blocks.read(wants, search)) {
+  while (in_vain < kPatienceTicks && blocks.read(wants, each_backlog, keep)) {
   }
 }
 
@@ -139,11 +168,9 @@ class FreshStream {
       times_.push_back(true_time_of(cut.tick));
       return times_.front() < time;
     };
-    const auto add = [&](ByteView block) {
-      each_fresh(block, [&](auto receptions) { sinks_.add(receptions, false); });
-    };
+    const auto add = [&](auto receptions) { sinks_.add(receptions, false); };
     while (complete_ < time) {
-      const bool more = times_.front() < time && blocks_.read(wants, add);
+      const bool more = times_.front() < time && blocks_.read(wants, each_fresh, add);
       complete_ = more ? std::clamp(times_.front(), complete_, time) : time;
       sinks_.complete(complete_);
     }

@@ -82,6 +82,16 @@ Section measures(const json::value& volume) {
                   text("reports"), text("reports_against_adsb"), text("reports_against_flight_log"),
                   text("reports_with_refuted_adsb")),
       {{"measure", "value", "limit", "set by", "samples", "result"}}};
+  if (volume.at("dark_s").as_double() > 0) {
+    section.note +=
+        fmt::format(" For {} s all or part of it was dark, and aircraft there are in no figure.",
+                    text("dark_s"));
+  }
+  if (volume.at("missed_at_unknown_level_s") != 0) {
+    section.note += fmt::format(
+        " Targets of unknown level, which may have been in it, missed updates for {} s.",
+        text("missed_at_unknown_level_s"));
+  }
   for (const auto& [name, measure] : volume.at("measures").as_object()) {
     const json::value* least = measure.as_object().if_contains("at_least");
     section.rows.push_back({text_of(measure.at("meaning")), text_of(measure.at("value")),
@@ -180,7 +190,8 @@ std::vector<Section> sections_of(const json::value& figures) {
        "codes of Mode A/C targets, nor their positions without a flight log. A Mode A/C aircraft "
        "that was never reported, and any aircraft that no station heard, is unknown to it. Errors "
        "include those of the reference. Delay ends at the tick, before the way to a display. A "
-       "measure is not_shown if it has too few samples, or if over a fifth of its ADS-B was "
+       "measure is not_shown if it has too few samples, if what could not be seen might break its "
+       "limit, or if over a fifth of its ADS-B was "
        "refuted."});
   return sections;
 }

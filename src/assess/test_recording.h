@@ -14,6 +14,7 @@ struct Mishaps {
   sim::Span outage;
   WallTime backlog_from;
   std::function<bool(const Reception&)> is_lost = [](const Reception&) { return false; };
+  std::function<void(Reception&)> alter = [](Reception&) {};  // It stays in its tick.
 };
 
 class TestRecorder {
@@ -41,6 +42,7 @@ class TestRecorder {
   std::optional<recording::TickOrder> next_order(recording::FileTicks& ticks) {
     while (std::optional<recording::FileTick> tick = ticks.next()) {
       std::erase_if(tick->rows, mishaps_.is_lost);
+      std::ranges::for_each(tick->rows, mishaps_.alter);
       engine::Traffic traffic = recording::traffic_of(*tick, *network_);
       if (!mishaps_.outage.holds(tick->tick.time)) {
         tick->tick.number = last_.tick.number + 1;
@@ -50,7 +52,9 @@ class TestRecorder {
       for (engine::Batch& batch : traffic.batches) {
         batch.backlog = true;
       }
-      backlog_.push_back(std::move(traffic));
+      if (!traffic.batches.empty()) {
+        backlog_.push_back(std::move(traffic));
+      }
     }
     return std::nullopt;
   }

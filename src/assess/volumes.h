@@ -35,7 +35,8 @@ struct Volume {
   std::function<bool(const Geodetic&)> lies_over;
 
   [[nodiscard]] const Limits& limits() const { return terminal ? kTerminalLimits : kEnRouteLimits; }
-  // An aircraft of unknown level counts at every level.
+  [[nodiscard]] bool has_levels() const { return floor_ft || ceiling_ft; }
+  // With no level, whether it may.
   [[nodiscard]] bool holds(const Geodetic& place, std::optional<double> level_ft,
                            bool near_airport) const;
 };
