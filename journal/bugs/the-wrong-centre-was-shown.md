@@ -11,7 +11,8 @@ With the standby 300 ms away, 1,094 of 1,235 reports were 500 m off. In the othe
 
 **What failed.** The seeded test found these in the first draft.
 
-- In a sky of one aircraft en route, a centre seemed to have no reports for the moment between the other's and its own.
+- A centre with only aircraft en route seemed to have no reports between them.
+- Mode A/C names stayed with the targets of a slip that had just been undone.
 - A centre that returned from the dead was taken to have withheld what it never heard.
 - An aircraft stayed with the centre that filled for it until that missed a slot, which cost the slot. That rule is gone.
 - Blame outlived both descriptions that it was found with.

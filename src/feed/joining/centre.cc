@@ -124,7 +124,9 @@ void Centre::on_others_publication(const engine::Publication& publication, Stead
 
 bool Centre::is_mute() const {
   return unanswered_ && unanswered_->second - unanswered_->first >= kMuteAfter &&
-         reached_ - unanswered_->second > kOneReplyWithin;
+         reached_ - unanswered_->second > kOneReplyWithin &&
+         reached_ - reported_ >
+             engine::slot_length(engine::Airspace::kEnRoute) + engine::kOldestReport;
 }
 
 std::uint64_t Centre::branch() const {

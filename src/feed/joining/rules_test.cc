@@ -207,9 +207,13 @@ class Trial {
   // A survivor's slip that was never compared is shown, as one centre's would be.
   [[nodiscard]] std::vector<std::string> needlessly_wrong() const {
     std::set<std::pair<std::size_t, Duration>> right;
-    for (const Line& own : sky_.published | std::views::join) {
-      if (!is_wrong(own) && came_in_time(own) && !was_just_away(own)) {
-        right.emplace(own.aircraft, own.sent);
+    for (const std::vector<Line>& lines : sky_.published) {
+      Duration before{};
+      for (const Line& own : lines) {
+        const bool had_no_reports = own.sent - std::exchange(before, own.sent) > 6s;
+        if (!is_wrong(own) && came_in_time(own) && !was_just_away(own) && !had_no_reports) {
+          right.emplace(own.aircraft, own.sent);
+        }
       }
     }
     return lines_with(sky_, [&](const Line& line) {
@@ -269,6 +273,13 @@ class Trial {
   std::set<Duration> returns_;  // When a fault ended.
 };
 
+void try_seed(std::uint64_t seed) {
+  SCOPED_TRACE(testing::Message() << "seed " << seed);
+  Trial trial(seed);
+  trial.fly();
+  trial.check();
+}
+
 // WAM_JOINING_SEEDS gives more, and WAM_JOINING_FIRST_SEED others.
 TEST(TwoCentres, AreNeverWorseThanTheBetterOne) {
   spdlog::set_level(spdlog::level::err);
@@ -278,11 +289,10 @@ TEST(TwoCentres, AreNeverWorseThanTheBetterOne) {
   };
   const std::uint64_t first = setting("WAM_JOINING_FIRST_SEED", 1);
   for (std::uint64_t seed = first; seed < first + setting("WAM_JOINING_SEEDS", 30); ++seed) {
-    SCOPED_TRACE(testing::Message() << "seed " << seed);
-    Trial trial(seed);
-    trial.fly();
-    trial.check();
+    try_seed(seed);
   }
+  try_seed(5320);  // A centre with only aircraft en route seemed to have no reports.
+  try_seed(5684);  // Names stayed with the targets of a slip that had been undone.
   spdlog::set_level(spdlog::level::info);
 }
 

@@ -289,6 +289,8 @@ void Tracks::part(Key key, CentreIndex centre, const engine::Report& report, con
   }
   if (suspicion.blamed) {
     forget_view(key, *suspicion.blamed);
+  } else if (!theirs.is_evidence) {  // It may be of a slip that has been undone.
+    forget_view(key, other_than(centre));
   } else if (!track.shown || track.shown->centre != centre) {
     forget_view(key, centre);
   }
