@@ -132,7 +132,8 @@ struct Node::Parts {
   BlockSupply supply{mesh, cache};
   ReportQueue reports{mesh, jobs};
   Checkpoints checkpoints;
-  FeedServer feed{mesh, jobs, clock, reports};
+  FeedServer feed{mesh, jobs, clock, reports,
+                  [this](TickNumber tick) { return upkeep.summary().seeks_reports_of(tick); }};
   DiskHandover handover;
   Computation computation;
   SettingsDesk desk{mesh, jobs, log};

@@ -169,6 +169,8 @@ void Merger::on_open(net::Line line) {
   }
   if (auto refusal = leapt_.extract(line.node)) {
     sources_[line.node].leapt = std::move(refusal.mapped());
+  }
+  if (rewinds_ || sources_[line.node].leapt) {
     subscribe.from_seq = kPastEverySeq;
   }
   std::uint8_t& version = sources_[line.node].version;
@@ -422,7 +424,7 @@ void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable
     return;
   }
   if (unavailable.no_such_report && next_seq_ && last_tick_ > 0 && !break_at(node) &&
-      !source.leapt) {
+      !source.leapt && !rewinds_) {
     leapt_[node] = unavailable;
     ask_again(node);
     return;

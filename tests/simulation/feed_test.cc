@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <list>
 
+#include "net/members.h"
 #include "scene.h"
 
 namespace wam::simulation {
@@ -107,6 +108,57 @@ TEST(Feed, AFeedThatCatchesUpAcrossAnEditHasEachTicksOwnDescription) {
     expect_own(*listener);
     // Each may be 1 MB, and a node hangs up on a consumer for which too much waits.
     EXPECT_LE(listener->most_past_welcomes_in_a_row, 1U);
+  }
+}
+
+TEST(Feed, WaitsForReportsThatNewVotersHaveYetToFetch) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  const Listener live(world, {.from_seq = 1});
+  world.timeline.run_for(8s);
+  const feed::Bookmark early = live.merger->bookmark().value();
+  world.timeline.run_for(20s);
+  const auto edit = [&](const Operator::Edit& change) {
+    const Operator& by = scene.outsiders.operators.emplace_back(world, change, [] {});
+    ASSERT_TRUE(world.timeline.run_until([&] { return by.is_done(); }, 20s));
+  };
+  for (const std::string name : {"a", "b", "c"}) {
+    edit([name](recording::Settings& settings) {
+      if (net::find_member(settings, name) == nullptr) {
+        net::add_member(settings, {.name = name, .host = name, .port = 7400, .zone = name});
+      }
+    });
+    world.add_machine(world.settings().members.back().id, world.settings());
+  }
+  world.timeline.run_for(10s);
+  for (const NodeId old : {1, 2, 3}) {
+    scene.machine(old).disk.fail_reads("reports/");  // As if the copying took hours.
+  }
+  edit([](recording::Settings& settings) {
+    for (recording::Member& member : settings.members) {
+      member.leaving = member.id <= 3;
+    }
+  });
+  const auto has_moved = [&] {
+    return std::ranges::all_of(world.settings().members,
+                               [](const auto& it) { return it.voter == (it.id > 3); });
+  };
+  ASSERT_TRUE(world.timeline.run_until(has_moved, 120s));
+
+  const Listener file(world, {.bookmark = early});
+  const Listener bare(world, {.from_seq = early.next_seq});
+  const Listener gap(
+      world, {.bookmark = feed::Bookmark{world.witness.next_seq(), early.last_tick, early.lineage},
+              .rewinds = true});
+  world.timeline.run_for(6s);
+  for (const NodeId old : {1, 2, 3}) {
+    scene.machine(old).disk.fail_reads("", 0);
+  }
+  ASSERT_TRUE(file.ticks.empty());
+  world.timeline.run_for(20s);
+  for (const Listener* listener : {&file, &bare, &gap}) {
+    EXPECT_EQ(listener->error, "");
+    EXPECT_EQ(listener->merger->origin().value_or(feed::Bookmark{}).next_seq, early.next_seq);
   }
 }
 

@@ -55,6 +55,16 @@ std::vector<engine::Publication> read_from_seq(const recording::Recording& recor
   return found;
 }
 
+// For a report that is not here: the first tick that may hold it, unless it is before all history.
+std::optional<TickNumber> first_tick_lacking(const recording::Recording& recording,
+                                             std::uint64_t seq) {
+  if (const auto before = recording.publication_before(seq)) {
+    return before->tick.number + 1;
+  }
+  const TickNumber oldest = std::max<TickNumber>(recording.floors().reports, 1) + 1;
+  return recording.published_ticks(oldest, oldest).empty() ? std::optional(oldest) : std::nullopt;
+}
+
 }  // namespace
 
 void FeedServer::Place::advance_past(const engine::Publication& publication) {
@@ -329,6 +339,10 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
           found = read_from_seq(recording, *from.next_seq);
         }
         Stored stored{.after = from};
+        if (found.empty()) {
+          stored.lacking =
+              from.next_tick ? from.next_tick : first_tick_lacking(recording, *from.next_seq);
+        }
         for (engine::Publication& publication : found) {
           if (publication.first_seq > *stored.after.next_seq) {
             stored.leap = std::move(publication);
@@ -351,16 +365,18 @@ void FeedServer::on_stored(ClientId client, const std::optional<Stored>& stored,
   }
   Subscriber& subscriber = found->second;
   const engine::Publication& oldest = *recent_.front().publication;
+  const bool may_come = stored && stored->lacking && is_sought_(*stored->lacking);
+  const bool wants_a_tick = *subscriber.next_seq > seq_after(*recent_.back().publication);
   if (stored && !stored->messages.empty()) {
     static_cast<Place&>(subscriber) = stored->after;
     subscriber.stored = stored->messages;
   } else if (stored && stored->leap) {
     turn_away_at_leap(client, *stored->leap);
     return;
-  } else if (*subscriber.next_seq >= oldest.first_seq) {
+  } else if (*subscriber.next_seq >= oldest.first_seq && !(wants_a_tick && may_come)) {
     subscriber.next_tick = oldest.tick.number;
   } else {
-    const bool absent = stored && !waited;
+    const bool absent = stored && !waited && !may_come;
     turn_away(client,
               {fmt::format("this node {} report {}", absent ? "does not have" : "cannot yet read",
                            *subscriber.next_seq),

@@ -4,8 +4,10 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "cluster/jobs.h"
 #include "cluster/peers/mesh.h"
@@ -19,8 +21,15 @@ namespace wam::cluster {
 
 class FeedServer {
  public:
-  FeedServer(Mesh& mesh, Jobs& jobs, const TickClock& clock, const ReportQueue& queue)
-      : mesh_(mesh), jobs_(jobs), clock_(clock), queue_(queue), started_(mesh.now()) {}
+  // `is_sought` says whether repair may yet bring the reports of a tick.
+  FeedServer(Mesh& mesh, Jobs& jobs, const TickClock& clock, const ReportQueue& queue,
+             std::function<bool(TickNumber)> is_sought)
+      : mesh_(mesh),
+        jobs_(jobs),
+        clock_(clock),
+        queue_(queue),
+        is_sought_(std::move(is_sought)),
+        started_(mesh.now()) {}
 
   void on_publication(const SharedPublication& publication);
   void on_subscribe(ClientId client, const Subscribe& subscribe, std::uint8_t version);
@@ -59,6 +68,7 @@ class FeedServer {
     Messages messages;
     Place after;
     std::optional<engine::Publication> leap;  // Comes next, if there are no messages.
+    std::optional<TickNumber> lacking;        // The first tick that is wanted, if that is not here.
   };
 
   struct Described {
@@ -86,6 +96,7 @@ class FeedServer {
   Jobs& jobs_;
   const TickClock& clock_;
   const ReportQueue& queue_;
+  std::function<bool(TickNumber)> is_sought_;
   SteadyTime started_;
   engine::Tick furthest_;      // That has been published since then.
   SteadyTime live_since_;      // Without going back.

@@ -183,6 +183,16 @@ bool Agenda::is_recent(const Stretch& chunk) const {
   return chunk.first + kRecentTicks > followed_;
 }
 
+std::vector<Stretch> Agenda::backlog() const {
+  std::vector<Stretch> open;
+  for (const Item& item : items_) {
+    if (!item.lost && !is_recent(item.stretch)) {
+      open.push_back({item.stretch.first, std::min(item.stretch.last, followed_ - kRecentTicks)});
+    }
+  }
+  return open;
+}
+
 Holding Agenda::holding() const {
   Holding holding{followed_, false};
   for (const Item& item : items_) {

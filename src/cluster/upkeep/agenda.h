@@ -65,6 +65,8 @@ class Agenda {
 
   // Whether it is among the last few, which the node is only now storing.
   [[nodiscard]] bool is_recent(const Stretch& chunk) const;
+  // The ticks before those that have been found neither whole nor lost.
+  [[nodiscard]] std::vector<Stretch> backlog() const;
   [[nodiscard]] TickNumber followed() const { return followed_; }
   [[nodiscard]] Holding holding() const;  // Of all that any node has.
   [[nodiscard]] TickNumber ticks_left() const;

@@ -105,6 +105,9 @@ void Repairs::add_to(UpkeepSummary& summary) const {
   summary.counters["ticks_to_audit"] = receptions().ticks_left();
   summary.counters["report_ticks_to_audit"] = reports().ticks_left();
   summary.counters["publications_lost"] = reports().loss().value_or(Agenda::Loss{}).parts;
+  for (const Stretch& stretch : reports().backlog()) {
+    summary.reports_sought.emplace_back(stretch.first, stretch.last);
+  }
   std::set<std::string> problems{receptions().hindrance(), reports().hindrance()};
   problems.erase("");
   if (const auto loss = receptions().loss()) {

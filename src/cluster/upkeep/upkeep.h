@@ -3,11 +3,13 @@
 // deletes only what a cut allows. Not thread-safe; see shell.h.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/peers/heartbeat.h"
@@ -21,6 +23,13 @@ namespace wam::cluster {
 struct UpkeepSummary {
   std::vector<std::string> problems;
   std::map<std::string, std::uint64_t> counters;
+  std::vector<std::pair<TickNumber, TickNumber>> reports_sought;  // First and last ticks.
+
+  [[nodiscard]] bool seeks_reports_of(TickNumber tick) const {
+    return std::ranges::any_of(reports_sought, [&](const auto& ticks) {
+      return ticks.first <= tick && tick <= ticks.second;
+    });
+  }
 };
 
 class Upkeep {
