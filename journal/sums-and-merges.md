@@ -84,7 +84,7 @@ and one in 10,000 altitudes with dense radio.
 | run | wrong | cause |
 |---|---|---|
 | `formations` 8100171 | 7200, from 7000 and 1200, 57 m apart | Neither had yet answered alone. One did 3 ms later, and the squawk was withdrawn. |
-| 8100016 | 7700, on a wingman 98 m from its sender | An emergency code is stated despite any doubt. |
+| 8100016 | 7700, on a wingman 98 m from its sender | An emergency code was stated despite any doubt. It is [since mended](bugs/emergency-on-the-wingman.md). |
 | 8100134, corridor 8100307 | a neighbour's squawk; a neighbour's altitude | The report lay between two aircraft, 135 and 139 m from the one whose code it had. |
 | 8200012 | 7145, on an aircraft 91 m from its sender | On an apron the track took one altitude reply of the neighbour, and kept its own squawk. |
 | 8200002, at c64a49bd | 205 ft behind a steep climb | The altitude had been read 1.2 s before. |

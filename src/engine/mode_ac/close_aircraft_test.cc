@@ -66,6 +66,26 @@ std::vector<Report> reports_once_heard(Sky sky, const std::vector<Code>& codes) 
   return reports;
 }
 
+TEST(CloseAircraft, AnEmergencyIsNotShownOnTheWingmanOnceItsSenderIsUnheard) {
+  const WallTime unheard = kStart + 15s;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    OldAircraft leader = sometimes_silent(outbound(07700), seed);
+    leader.answers = [=, answers = leader.answers](WallTime asked) {
+      return asked < unheard && answers(asked);
+    };
+    const double aside_m = 30 + 10 * static_cast<double>(seed);
+    Sky sky = sky_of({leader, sometimes_silent(outbound(01200, 0, aside_m), 100 + seed)});
+    int shown = 0;
+    for (const Report& report : publish(sky, kLength).reports) {
+      if (report.squawk == 07700) {
+        ++shown;
+        EXPECT_LT(to_seconds(report.time - unheard), 0) << seed;
+      }
+    }
+    EXPECT_GT(shown, 0) << seed;
+  }
+}
+
 TEST(CloseAircraft, TheSumOfTwoSquawksIsNullOnceEitherHasAnsweredAlone) {
   // Each of the second pair reads as an altitude too.
   for (const auto& [one, other] : {std::pair{kLeader, kWingman}, {02420, 04420}}) {
@@ -168,6 +188,15 @@ TEST(KnownBug, TwoThatHaveNotYetAnsweredAloneAreGivenTheSumOfTheirSquawks) {
     return report.squawk == (kLeader | kWingman);
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sums, 0), "sums");
+}
+
+TEST(KnownBug, AnEmergencyIsHiddenByAWingmanThatAddsPulsesToIt) {
+  Sky sky = sky_of(
+      {sometimes_silent(outbound(07700), 1), sometimes_silent(outbound(kWingman, 0, 60), 2)});
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  ASSERT_THAT(reports, SizeIs(Ge(15)));
+  const auto shown = std::ranges::count(reports, 07700, &Report::squawk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, 0), "shown");
 }
 
 // In these, both answer every interrogation, so neither squawk is ever heard alone.

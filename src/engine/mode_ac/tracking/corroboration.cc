@@ -297,9 +297,16 @@ bool Corroboration::has_rival(Code squawk, WallTime now) const {
     return is_part_of(other.code, squawk) && other.code != kCodeCount - 1 && other.two_radars &&
            other.receptions_at(now) > kOutweighing * (1 + read->receptions_at(now));
   };
-  return !is_emergency(squawk) && (read == read_.end() || std::ranges::any_of(read_, outweighs) ||
-                                   has_wingman(squawk, now) || has_doubtful_pulse(squawk, now) ||
-                                   (is_discrete(squawk) && now < misfits_until_));
+  if (read == read_.end()) {
+    return true;
+  }
+  // An emergency must be shown, but by the next pass the track may have gone over to the wingman.
+  if (is_emergency(squawk) && now - read->time <= kBeamPass) {
+    return false;
+  }
+  return std::ranges::any_of(read_, outweighs) || has_wingman(squawk, now) ||
+         has_doubtful_pulse(squawk, now) ||
+         ((is_discrete(squawk) || is_emergency(squawk)) && now < misfits_until_);
 }
 
 // Beside a wingman, what looks like a step may be its altitude, or the sum of both.

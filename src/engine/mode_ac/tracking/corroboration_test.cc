@@ -49,6 +49,17 @@ TEST(CorroborationTest, ACommonSquawkThatStrayReceptionsBringGivesWayToTheCodeTh
   EXPECT_TRUE(codes.has_rival(kCommon, kStart + 12s));
 }
 
+TEST(CorroborationTest, BesideAWingmanAnEmergencyStandsOnlyInThePassThatReadIt) {
+  const OwnCodes own{07700, gillham_code(7000)};
+  Corroboration codes;
+  codes.note({.code = 07700, .intact = 5}, kStart, true, own);
+  EXPECT_FALSE(codes.has_rival(07700, kStart + 1s));
+  codes.note(Aside{kSquawk, 5, true}, kStart + 1s, own);
+  EXPECT_TRUE(codes.has_rival(07700, kStart + 1s));
+  codes.note({.code = 07700, .intact = 5}, kStart + 2s, true, own);
+  EXPECT_FALSE(codes.has_rival(07700, kStart + 2008ms));
+}
+
 // Garbling only adds pulses, so these cannot be the squawk, however few stations read each.
 TEST(CorroborationTest, AThirdCodeInATracksOwnRepliesIsARival) {
   const OwnCodes own{07000, gillham_code(7000)};
