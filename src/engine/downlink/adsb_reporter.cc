@@ -45,6 +45,20 @@ double least_distance_m(const CompactPosition& a, const CompactPosition& b) {
   return 5.0 * std::max(steps(a.lat - b.lat), steps(a.lon - b.lon));
 }
 
+// Version 1 sends its squawk in a message of its own. Later ones have it in the emergency status.
+std::optional<Register> with_squawk(const std::optional<Register>& status,
+                                    const std::optional<Register>& squawk) {
+  if (!squawk || (status && mode_s_squawk(as_squitter(status->bits)))) {
+    return status;
+  }
+  Register both = status.value_or(Register{{kAdsbEmergencyStatus}});
+  const int pulses = register_field(squawk->bits, 9, 13);
+  both.bits[1] |= static_cast<std::uint8_t>(pulses >> 8);
+  both.bits[2] = static_cast<std::uint8_t>(pulses);
+  both.age_ds = std::max(both.age_ds, squawk->age_ds);
+  return both;
+}
+
 }  // namespace
 
 AdsbReporter::Kind AdsbReporter::kind_of(const Frame& frame) {
@@ -59,6 +73,7 @@ AdsbReporter::Kind AdsbReporter::kind_of(const Frame& frame) {
     of_types(19, 19, kVelocity);
     of_types(29, 29, kTargetState);
     kinds[kAdsbEmergencyStatus] = kStatus;
+    kinds[kAdsbSquawkTest] = kSquawk;
     kinds[kAdsbAdvisory] = kAdvisory;
     kinds[31 << 3] = kOperationalStatus;
     return kinds;
@@ -92,14 +107,14 @@ void AdsbReporter::hear(const Context& context, const Reception& reception,
   if (!adsb_position(frame)) {
     return;
   }
-  follow(kind, {*time, register_of(frame)});
+  const StationIndex station = context.sites().index_of(reception.station).value();
+  follow(kind, {*time, register_of(frame)}, context.network().stations[station].position);
   const std::optional<Geodetic> claimed =
       cadence_.due(*time, airspace_) ? place(kind) : std::nullopt;
   if (!claimed) {
     return;
   }
   const Ecef position = to_ecef(*claimed);
-  const StationIndex station = context.sites().index_of(reception.station).value();
   if ((position - context.sites()[station].position_ecef_m).norm() < kFarthestHeardM) {
     reports.push_back(report(frame, *time, *claimed));
     reports.back().time_unchecked = context.clocks().is_utc_unchecked(station) ||
@@ -110,7 +125,7 @@ void AdsbReporter::hear(const Context& context, const Reception& reception,
   }
 }
 
-void AdsbReporter::follow(Kind parity, const Heard& heard) {
+void AdsbReporter::follow(Kind parity, const Heard& heard, const Geodetic& station) {
   const Heard before = std::exchange(last_[parity], heard);
   const Duration gap = heard.time - before.time;
   in_step_[parity] = gap < kIdentityLasts;
@@ -119,8 +134,8 @@ void AdsbReporter::follow(Kind parity, const Heard& heard) {
     return;
   }
   // The steps of longitude begin afresh where the number of zones changes.
-  if (const auto now = locate(compact(heard.bits), last_place_),
-      then = locate(compact(before.bits), last_place_);
+  if (const auto now = locate(compact(heard.bits), last_place_.value_or(station)),
+      then = locate(compact(before.bits), last_place_.value_or(station));
       !now || !then || (to_ecef(*now) - to_ecef(*then)).norm() > reach_m) {
     last_ = {};
     last_[parity] = heard;
@@ -144,18 +159,19 @@ AdsbReport AdsbReporter::report(const Frame& frame, WallTime time, const Geodeti
     const Duration age = time - last_[kind].time;
     return age < lasts ? std::optional(aged(last_[kind].bits, age)) : std::nullopt;
   };
-  AdsbReport report{.address = frame_bits(frame, 9, 24),
-                    .address_type = address_type_of(frame),
-                    .time = time,
-                    .lat_e6 = static_cast<std::int32_t>(std::lround(place.lat_deg * 1e6)),
-                    .lon_e6 = static_cast<std::int32_t>(std::lround(place.lon_deg * 1e6)),
-                    .position = register_of(frame),
-                    .velocity = within(kVelocity, kMotionLasts),
-                    .identification = within(kIdentification, kIdentityLasts),
-                    .status = within(kStatus, kFlagLasts),
-                    .advisory = within(kAdvisory, kMotionLasts),
-                    .target_state = within(kTargetState, kMotionLasts),
-                    .operational_status = within(kOperationalStatus, kQualityLasts)};
+  AdsbReport report{
+      .address = frame_bits(frame, 9, 24),
+      .address_type = address_type_of(frame),
+      .time = time,
+      .lat_e6 = static_cast<std::int32_t>(std::lround(place.lat_deg * 1e6)),
+      .lon_e6 = static_cast<std::int32_t>(std::lround(place.lon_deg * 1e6)),
+      .position = register_of(frame),
+      .velocity = within(kVelocity, kMotionLasts),
+      .identification = within(kIdentification, kIdentityLasts),
+      .status = with_squawk(within(kStatus, kFlagLasts), within(kSquawk, kQualityLasts)),
+      .advisory = within(kAdvisory, kMotionLasts),
+      .target_state = within(kTargetState, kMotionLasts),
+      .operational_status = within(kOperationalStatus, kQualityLasts)};
   if (std::chrono::abs(time - ours_.time) < kCheckLasts) {
     report.check = check(report);
     report.shared_address = ours_.shared_address;

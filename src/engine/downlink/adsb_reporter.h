@@ -36,6 +36,7 @@ class AdsbReporter {
     kVelocity,
     kIdentification,
     kStatus,
+    kSquawk,
     kAdvisory,
     kTargetState,
     kOperationalStatus,
@@ -55,7 +56,7 @@ class AdsbReporter {
   };
 
   [[nodiscard]] static Kind kind_of(const Frame& frame);
-  void follow(Kind parity, const Heard& heard);
+  void follow(Kind parity, const Heard& heard, const Geodetic& station);
   [[nodiscard]] std::optional<Geodetic> place(Kind parity) const;
   [[nodiscard]] AdsbReport report(const Frame& frame, WallTime time, const Geodetic& place) const;
   [[nodiscard]] AdsbVerdict check(const AdsbReport& report) const;
@@ -66,7 +67,7 @@ class AdsbReporter {
   Airspace airspace_ = Airspace::kTerminal;
   Cadence cadence_;
   WallTime leapt_;  // When one last did not.
-  Geodetic last_place_;
+  std::optional<Geodetic> last_place_;
   Ours ours_;
 };
 

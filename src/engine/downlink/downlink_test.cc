@@ -282,6 +282,27 @@ TEST_F(Downlink, OneStationIsEnoughForAdsb) {
   }
 }
 
+TEST_F(Downlink, Version1sCodeJoinsItsEmergencyStatus) {
+  constexpr std::uint64_t kPulsesOf7700 = 0xAAA;
+  broadcast(flight, 0s, 12s);
+  send(squitter(std::uint64_t{kAdsbSquawkTest} << 48 | kPulsesOf7700 << 35), 3100ms);
+  send(squitter(std::uint64_t{kAdsbEmergencyStatus} << 48 | 1ULL << 45), 7900ms);
+  for (const AdsbReport& report : between(run(12s).adsb, 4s, 10s)) {
+    const Frame status = as_squitter(report.status.value().bits);
+    EXPECT_EQ(mode_s_squawk(status), 07700);
+    EXPECT_EQ(adsb_emergency(status), report.time < kStart + 7900ms ? 0 : 1);
+  }
+}
+
+TEST_F(Downlink, AnAircraftThatWaversAcrossAZoneBoundaryFromTheStartIsReported) {
+  constexpr double kFrom48To47ZonesDeg = 36.85025;
+  for (int i = 0; i < 40; ++i) {
+    const Geodetic place{kFrom48To47ZonesDeg + (i / 4 % 2 == 0 ? 3e-4 : -3e-4), 179.5, 3000};
+    send(position_squitter(to_ecef(place), i % 2 == 1), i * 500ms);
+  }
+  EXPECT_EQ(run(20s).adsb.size(), 4U);  // It is en route.
+}
+
 TEST_F(Downlink, AnAircraftThatCannotBePlacedHasItsCallsign) {
   sky.link = [](StationId id, WallTime /*sent*/) {
     return id <= 3 ? std::optional<Duration>(30ms) : std::nullopt;

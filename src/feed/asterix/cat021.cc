@@ -49,9 +49,28 @@ int field(const std::optional<engine::Register>& message, int first, int count) 
 // As the standard asks, a set is of version 0 until it says otherwise.
 int version_of(const AdsbReport& report) { return field(report.operational_status, 41, 3); }
 
-std::optional<int> selected_altitude_ft(const AdsbReport& report) {
-  const int steps = field(report.target_state, 6, 2) == 1 ? field(report.target_state, 10, 11) : 0;
-  return steps != 0 ? std::optional((steps - 1) * 32) : std::nullopt;
+struct SelectedAltitude {
+  enum Source : std::uint8_t { kUnknown, kHolding, kPanel, kFms };  // As I021/146 has them.
+
+  int ft = 0;
+  Source source = kUnknown;
+};
+
+// Version 1 sends subtype 0, and later ones subtype 1.
+std::optional<SelectedAltitude> selected_altitude(const AdsbReport& report) {
+  using enum SelectedAltitude::Source;
+  constexpr std::array kSourceOfVersion1{kUnknown, kPanel, kHolding, kFms};
+  constexpr int kHighestStep = 1010;
+  const auto& state = report.target_state;
+  const int subtype = field(state, 6, 2);
+  if (const int steps = field(state, 10, 11); subtype == 1 && steps != 0) {
+    return SelectedAltitude{(steps - 1) * 32, field(state, 9, 1) != 0 ? kFms : kPanel};
+  }
+  if (const int steps = field(state, 16, 10); subtype == 0 && field(state, 8, 2) != 0 &&
+                                              field(state, 11, 1) == 0 && steps <= kHighestStep) {
+    return SelectedAltitude{steps * 100 - 1000, kSourceOfVersion1[field(state, 8, 2)]};
+  }
+  return std::nullopt;
 }
 
 void put_descriptor(Record& record, const AdsbReport& report,
@@ -70,7 +89,7 @@ void put_descriptor(Record& record, const AdsbReport& report,
   record.item(kDescriptor)
       .put((report.address_type == engine::AddressType::kNonIcao ? kAnonymous : of_icao_address) |
            (altitude ? of_altitude : kStepsUnknown) | kMore);
-  const int second = selected_altitude_ft(report) ? 0 : kNoSelectedAltitude;
+  const int second = selected_altitude(report) ? 0 : kNoSelectedAltitude;
   if (report.check == engine::AdsbVerdict::kFalse) {
     record.put(second | kSuspect | kMore).put(kIndependentCheckFailed);
   } else {
@@ -93,45 +112,81 @@ int integrity_category(const AdsbReport& report) {
   return version == 0 ? kNucByType[type] : kNicByType[type] + raised;
 }
 
+// PIC puts the containment bounds of all versions on one scale.
+int position_integrity_category(const AdsbReport& report) {
+  constexpr std::array kByNuc{0, 1, 2, 5, 6, 8, 10, 11, 13, 14};
+  constexpr std::array kByNic{0, 1, 3, 4, 5, 6, 7, 10, 11, 12, 13, 14};
+  constexpr int kNicOfThreeBounds = 6;
+  constexpr int kWithinHalfAMile = 8;
+  const int version = version_of(report);
+  const int category = integrity_category(report);
+  if (version == 0) {
+    return kByNuc[category];
+  }
+  if (category == kNicOfThreeBounds && field(report.operational_status, 44, 1) == 0) {
+    return kWithinHalfAMile + (version == 2 ? register_field(report.position, 8, 1) : 0);
+  }
+  return kByNic[category];
+}
+
 void put_quality(Record& record, const AdsbReport& report) {
   constexpr int kNotSupported = 0x40;
   constexpr int kExtendedSquitter = 2;
   const auto& status = report.operational_status;
   const int version = version_of(report);
-  const int extensions = version <= kLastKnownVersion ? version : 0;
-  record.item(kQuality).put(field(report.velocity, 11, 3) << 5 | integrity_category(report) << 1 |
-                            (extensions > 0 ? 1 : 0));
-  if (extensions > 0) {  // NICbaro, SIL and NACp.
-    record.put(field(status, 53, 1) << 7 | field(status, 51, 2) << 5 | field(status, 45, 4) << 1 |
-               (extensions > 1 ? 1 : 0));
+  const bool is_known = version <= kLastKnownVersion;
+  std::array<int, 4> octets{field(report.velocity, 11, 3) << 5 | integrity_category(report) << 1};
+  if (version > 0) {  // NICbaro, SIL and NACp.
+    octets[1] = field(status, 53, 1) << 7 | field(status, 51, 2) << 5 | field(status, 45, 4) << 1;
   }
-  if (extensions > 1) {  // SIL's supplement, SDA and GVA.
-    record.put(field(status, 55, 1) << 5 | field(status, 31, 2) << 3 | field(status, 49, 2) << 1);
+  if (version > 1) {  // SIL's supplement, SDA and GVA.
+    octets[2] = field(status, 55, 1) << 5 | field(status, 31, 2) << 3 | field(status, 49, 2) << 1;
+  }
+  octets[3] = position_integrity_category(report) << 4;
+  const int last = octets[3] != 0 ? 3 : version;
+  const int extensions = is_known ? last : 0;
+  record.item(kQuality);
+  for (int i = 0; i <= extensions; ++i) {
+    record.put(octets[i] | (i < extensions ? 1 : 0));
   }
   record.item(kVersion).put((version > kLastKnownVersion ? kNotSupported : 0) | version << 3 |
                             kExtendedSquitter);
 }
 
-void put_height(Record& record, const AdsbReport& report, const PressureAltitude& altitude) {
+std::optional<int> height_ft(const AdsbReport& report) {
+  constexpr int kFirstTypeWithHeight = 20;
+  constexpr int kTypeWithAltitude = 18;
   constexpr int kOrMoreFt = 3150;
-  const auto above_ft = report.velocity && version_of(report) <= kLastKnownVersion
+  // A height is coded as the altitude whose place it takes.
+  RegisterBits position = report.position;
+  position[0] = kTypeWithAltitude << 3;
+  const std::optional<PressureAltitude> sent = mode_s_altitude(as_squitter(position));
+  if (!sent || version_of(report) > kLastKnownVersion) {
+    return std::nullopt;
+  }
+  if (register_field(report.position, 1, 5) >= kFirstTypeWithHeight) {
+    return sent->ft;
+  }
+  const auto above_ft = report.velocity
                             ? adsb_height_less_altitude_ft(as_squitter(report.velocity->bits))
                             : std::nullopt;
-  if (above_ft && std::abs(*above_ft) < kOrMoreFt) {
-    record.item(kHeight).put(to_signed(altitude.ft + *above_ft, 6.25, 16), 2);
-  }
+  return above_ft && std::abs(*above_ft) < kOrMoreFt ? std::optional(sent->ft + *above_ft)
+                                                     : std::nullopt;
 }
 
 void put_status(Record& record, const AdsbReport& report) {
   constexpr int kNoLateralNavigation = 0x40;
   constexpr std::array kStateOfVersion3{0, 1, 4, 3, 4, 5, 1, 1};
   const int state = field(report.status, 9, 3);
+  const bool is_known = version_of(report) <= kLastKnownVersion;
+  const int last_state = version_of(report) == 0 ? 5 : 6;  // That has a meaning.
   const auto& modes = report.target_state;
   const bool navigates =
       field(modes, 6, 2) == 1 && (field(modes, 47, 1) & field(modes, 54, 1)) != 0;
   record.item(kStatus).put(
+      (is_known ? field(report.velocity, 9, 1) << 7 : 0) |  // A change of intent.
       (navigates ? 0 : kNoLateralNavigation) |
-      (version_of(report) > kLastKnownVersion ? kStateOfVersion3[state] : state) << 2 |
+      (is_known && state <= last_state ? state : kStateOfVersion3[state]) << 2 |
       register_field(report.position, 6, 2));
 }
 
@@ -169,13 +224,17 @@ void put_identification(Record& record, const RegisterBits& bits) {
       kEmitterByTypeAndCategory[(register_field(bits, 1, 5) + 3) % 4][register_field(bits, 6, 3)]);
 }
 
+std::optional<engine::Register> issued_advisory(const AdsbReport& report) {
+  return report.advisory && advisory(report.advisory->bits) ? report.advisory : std::nullopt;
+}
+
 // Its subfields are flagged as a record's items are. I021/075 dates what comes with the velocity.
 void put_ages(Record& record, const AdsbReport& report) {
   Record ages;
   for (const auto& [subfield, message] :
        {std::pair(3, report.status), std::pair(4, report.operational_status),
         std::pair(9, report.target_state), std::pair(18, report.identification),
-        std::pair(19, report.status), std::pair(22, report.advisory)}) {
+        std::pair(19, report.status), std::pair(22, issued_advisory(report))}) {
     if (message) {
       ages.item(subfield).put(message->age_ds);
     }
@@ -201,8 +260,8 @@ Record adsb_report(SourceId source, const AdsbReport& report, Step sent) {
     record.item(kVelocityHeard)
         .put(time_of_day(step_of(report.time - report.velocity->age_ds * 100ms)), 3);
   }
-  if (altitude) {
-    put_height(record, report, *altitude);
+  if (const std::optional<int> feet = height_ft(report)) {
+    record.item(kHeight).put(to_signed(*feet, 6.25, 16), 2);
   }
   put_quality(record, report);
   if (const auto code =
@@ -218,14 +277,13 @@ Record adsb_report(SourceId source, const AdsbReport& report, Step sent) {
   if (report.identification) {
     put_identification(record, report.identification->bits);
   }
-  if (const std::optional<int> selected_ft = selected_altitude_ft(report)) {
-    constexpr int kFromPanel = 0xC000;
+  if (const std::optional<SelectedAltitude> selected = selected_altitude(report)) {
+    constexpr int kHasSource = 0x8000;
     record.item(kSelectedAltitude)
-        .put(kFromPanel | field(report.target_state, 9, 1) << 13 | to_signed(*selected_ft, 25, 13),
-             2);
+        .put(kHasSource | selected->source << 13 | to_signed(selected->ft, 25, 13), 2);
   }
-  if (report.advisory) {
-    record.item(kAdvisory).put_all(report.advisory->bits);
+  if (const std::optional<engine::Register> issued = issued_advisory(report)) {
+    record.item(kAdvisory).put_all(issued->bits);
   }
   put_ages(record, report);
   put_special_purpose(record, kSpecialPurpose,

@@ -552,6 +552,48 @@ TEST_F(Asterix, AnAdsbReportHasEveryItem) {
   EXPECT_THAT(blocks.at(0), HasSubstr("\x2C\xC3\x71\xC3\x2C\xE0"));  // KLM1023
 }
 
+TEST_F(Asterix, AnAdsbReportHasItsPositionIntegrityCategory) {
+  start_adsb();
+  std::vector<engine::AdsbReport> reports;
+  std::vector<double> expected;
+  for (const auto& [version, type, a, b, category] : {std::array{2, 13, 0, 1, 9},
+                                                      {2, 13, 0, 0, 8},
+                                                      {2, 13, 1, 1, 7},
+                                                      {2, 11, 1, 1, 12},
+                                                      {2, 16, 0, 0, 3},
+                                                      {1, 13, 0, 1, 8},
+                                                      {1, 13, 1, 0, 7},
+                                                      {0, 16, 0, 0, 2}}) {
+    engine::AdsbReport& report = reports.emplace_back(broadcast(reports.size() + 1));
+    report.position[0] = static_cast<std::uint8_t>(type << 3 | b);
+    report.operational_status.value().bits[5] = static_cast<std::uint8_t>(version << 5 | a << 4);
+    expected.push_back(category);
+  }
+  encoder->on_publication({.tick = tick, .adsb = reports});
+  EXPECT_EQ(decode({"021_090_PIC"})["021_090_PIC"], expected);
+}
+
+TEST_F(Asterix, AnAdsbReportHasWhatOlderAndSimplerSetsBroadcast) {
+  start_adsb();
+  engine::AdsbReport report = broadcast();
+  report.position[0] = 20 << 3;
+  report.velocity.value().bits[1] |= 0x80;
+  report.status.value().bits[1] |= 0xE0;
+  report.advisory = engine::Register{{0xE2}};
+  report.target_state = engine::Register{{0xE9, 0x80, 0x41, 0x00}};  // 12,000 ft, from the FMS.
+  report.operational_status.reset();
+  encoder->on_publication({.tick = tick, .adsb = {report}});
+  expect_one_of_each({{"021_140_VALUE", {38'000, 0}},
+                      {"021_040_SAA", {0, 0}},
+                      {"021_146_S", {3, 0}},
+                      {"021_146_ALT", {12'000, 0}},
+                      {"021_200_ICF", {1, 0}},
+                      {"021_200_PS", {1, 0}}});
+  Fields absent = decode({"021_145_VALUE", "021_260_ARA"});
+  EXPECT_THAT(absent["021_145_VALUE"], IsEmpty());
+  EXPECT_THAT(absent["021_260_ARA"], IsEmpty());
+}
+
 TEST_F(Asterix, AnAdsbReportCarriesOurCheck) {
   start_adsb();
   std::vector reports{broadcast(1), broadcast(2), broadcast(3)};
