@@ -22,3 +22,6 @@ wam_odd_test_expecting(OddNetworks.ASquawkThatReadsAsAnAltitudeMakesNoTargetOffA
 wam_odd_test(OddNetworks.ANewModeAcTrackWaitsForRoughClocks --attack drag 900017124)
 wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                        "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
+wam_odd_test_expecting(OddNetworks.ClocksThatFewAircraftTimeHideNoFaultySite
+                       "all . 5 . [^\n]*% . 0 . 0 . " --seconds 240
+                       900800897 900812157 900813965 900822433 900822435)

@@ -1,9 +1,11 @@
 // Networks that GNSS and aircraft time, judged by the scorer.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <deque>
 #include <functional>
 #include <map>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "base/scratch_folder.h"
@@ -187,14 +189,16 @@ TEST(TimeSources, AircraftOverruleGnssThatIsJammedAndThenSpoofed) {
       sources_of(reports, flight.start + 20s, flight.start + 30s).contains(TimeSource::kAircraft));
 }
 
-// Half of the network is jammed, and then spoofed.
-bool names_only_spoofed_stations(std::uint64_t seed) {
-  const Settings half = attacked() | Settings{{"beacons.share", 1},
-                                              {"interference.station_share", 0.5},
-                                              {"interference.jam_until_s", 20},
-                                              {"interference.spoof_from_s", 20}};
-  const Flight flight(half, seed, 30);
-  const std::vector<TickOrder> orders = flight.ticks();
+// That share of the network is jammed, and then spoofed.
+Flight spoofed_flight(double share, std::uint64_t seed) {
+  return {attacked() | Settings{{"beacons.share", 1},
+                                {"interference.station_share", share},
+                                {"interference.jam_until_s", 20},
+                                {"interference.spoof_from_s", 20}},
+          seed, 30};
+}
+
+std::set<StationId> named_as(engine::InterferenceKind kind, std::span<const TickOrder> orders) {
   std::set<StationId> named;
   auto next = orders.begin();
   Pipeline pipeline;
@@ -202,25 +206,31 @@ bool names_only_spoofed_stations(std::uint64_t seed) {
                [&](const TickResult& result) {
                  const auto verdict = result.publication.verdict.value_or(engine::Verdict{});
                  for (const engine::Interference& event : verdict.interference) {
-                   if (event.kind == engine::InterferenceKind::kSpoofing) {
+                   if (event.kind == kind) {
                      named.insert(event.stations.begin(), event.stations.end());
                    }
                  }
                },
                1);
-  EXPECT_GT(named.size(), 2U);
-  return std::ranges::includes(flight.struck, named);
+  return named;
 }
 
 TEST(TimeSources, TheSoundHalfOfANetworkIsNotNamedAsSpoofed) {
-  for (const std::uint64_t seed : {47, 48, 71}) {
-    EXPECT_TRUE(names_only_spoofed_stations(seed)) << seed;
+  for (const std::uint64_t seed : {47, 48, 71, 118}) {
+    const Flight flight = spoofed_flight(0.5, seed);
+    EXPECT_THAT(named_as(engine::InterferenceKind::kSpoofing, flight.ticks()),
+                testing::IsSubsetOf(flight.struck))
+        << seed;
   }
 }
 
-// journal/bugs/sound-half-named-as-spoofed.md
-TEST(KnownBug, SpoofingOfHalfANetworkCanBeBlamedOnTheOtherHalf) {
-  EXPECT_FALSE(names_only_spoofed_stations(118)) << "This bug is mended.";
+TEST(TimeSources, ASpoofedThirdOfANetworkIsNamed) {
+  for (const std::uint64_t seed : {47, 48, 71}) {
+    const Flight flight = spoofed_flight(0.35, seed);
+    const std::set<StationId> named = named_as(engine::InterferenceKind::kSpoofing, flight.ticks());
+    EXPECT_GT(named.size(), 2U) << seed;
+    EXPECT_THAT(named, testing::IsSubsetOf(flight.struck)) << seed;
+  }
 }
 
 TEST(TimeSources, BeaconsWaitUntilADragIsOver) {
@@ -393,6 +403,98 @@ TEST(TimeSources, AFreeClockLapsesTwoSecondsAfterItsLastReply) {
   }));
   EXPECT_FALSE(sources_of(reports, quiet, quiet + 2s).empty());
   EXPECT_TRUE(sources_of(reports, quiet + 2s, quiet + 10s).empty());
+}
+
+TEST(TimeSources, AGnssClockLapsesAsSoonAndReportsStateItsTrueAge) {
+  const Flight flight(all_gnss() | Settings{{"traffic.mode_ac_share", 0.3}}, 16, 20);
+  const WallTime quiet = flight.start + 14s;
+  const std::vector<Report> reports = run(flight.ticks([&](FileTick& tick, Network&) {
+    std::erase_if(tick.rows, [&](const Reception& row) {
+      return row.delivered > quiet && !row.frame.is_mode_ac();
+    });
+  }));
+  EXPECT_FALSE(sources_of(reports, quiet + 1s, quiet + 2s).empty());
+  for (const Report& report : reports) {
+    ASSERT_LT(report.time - quiet, 2s);
+    ASSERT_GE(report.calibration_age_ms * 1ms, report.time - quiet);
+  }
+}
+
+TEST(TimeSources, AGnssStationThatFallsSilentIsSoonUnusable) {
+  const Flight flight(all_gnss(), 22, 14);
+  const auto is_dead = [](StationId id) { return id % 2 == 0; };
+  const std::vector<TickOrder> orders = flight.ticks([&](FileTick& tick, Network&) {
+    std::erase_if(tick.rows, [&](const Reception& row) {
+      return is_dead(row.station) && row.delivered > flight.start + 9s;
+    });
+  });
+  engine::NetworkHealth health;
+  auto next = orders.begin();
+  Pipeline().run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+                 [&](const TickResult& result) {
+                   if (result.context.tick().time < flight.start + 13s) {
+                     health = result.context.health();
+                   }
+                 },
+                 1);
+  EXPECT_GT(std::ranges::count_if(health.stations, &engine::StationHealth::usable), 5);
+  for (const engine::StationHealth& station : health.stations) {
+    EXPECT_FALSE(station.usable && is_dead(station.id)) << station.id;
+  }
+}
+
+Settings without_adsb() {
+  return all_gnss() | Settings{{"network.area_km2", 12'000},
+                               {"network.stations", 12},
+                               {"traffic.aircraft", 24},
+                               {"traffic.adsb_share", 0},
+                               {"special_traffic.impostors", 0}};
+}
+
+// From 12 s to 17 s, each station's stamps are late by what `slip_of` gives.
+std::vector<Report> run_with_slips(const Flight& flight,
+                                   const std::function<Duration(StationId)>& slip_of) {
+  return run(flight.ticks([&](FileTick& tick, Network&) {
+    for (Reception& row : tick.rows) {
+      if (row.delivered > flight.start + 12s && row.delivered < flight.start + 17s) {
+        row.arrival = row.arrival + slip_of(row.station);
+      }
+    }
+  }));
+}
+
+TEST(TimeSources, AGnssReceiverThatSlipsByACodePeriodSilencesNoOther) {
+  const Flight flight(without_adsb(), 23, 25);
+  for (const Station& station : flight.network.stations | std::views::take(4)) {
+    const auto slip_of = [&](StationId id) { return id == station.id ? 1ms : 0ms; };
+    expect_delivered(flight.score(run_with_slips(flight, slip_of)), 0.97);
+  }
+}
+
+TEST(TimeSources, ARegionThatLosesAllItsClocksFindsThemAgainByGnss) {
+  const Flight flight(without_adsb(), 24, 40);
+  const auto slip_of = [](StationId id) { return id * 7919 % 13 * 100us; };
+  expect_delivered(flight.score(run_with_slips(flight, slip_of)), 20.0 / 30);
+}
+
+TEST(TimeSources, HalfANetworkOnALateBackhaulDoesNotSilenceTheOtherHalf) {
+  const Flight flight(all_gnss(), 25, 35);
+  const auto reports_with = [&](Duration delay) {
+    std::deque<Reception> on_the_way;
+    return std::ssize(run(flight.ticks([&](FileTick& tick, Network&) {
+      const auto late = std::ranges::stable_partition(tick.rows, [&](const Reception& row) {
+        return row.station % 2 == 0 || row.delivered < flight.start + 8s;
+      });
+      on_the_way.insert(on_the_way.end(), late.begin(), late.end());
+      tick.rows.erase(late.begin(), late.end());
+      for (; !on_the_way.empty() && on_the_way.front().delivered + delay < tick.tick.time;
+           on_the_way.pop_front()) {
+        tick.rows.push_back(on_the_way.front());
+        tick.rows.back().delivered = on_the_way.front().delivered + delay;
+      }
+    })));
+  };
+  EXPECT_GT(reports_with(2500ms), reports_with(1h) * 98 / 100);
 }
 
 TEST(TimeSources, FreeClocksComeBackAfterEveryStationHasBeenSilent) {

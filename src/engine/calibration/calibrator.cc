@@ -138,6 +138,7 @@ struct Calibrator::State {
     const bool corrected =
         (is_due || !is_large(records)) && fit.put_in_force(records, *surveyed, now, fit_overtime);
     if (corrected) {
+      others.check_corrections(records);
       sites = corrected_sites(*surveyed, records);
     }
     if (is_due || corrected) {

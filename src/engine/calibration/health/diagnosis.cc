@@ -64,7 +64,7 @@ StationHealth diagnose(const StationRecord& station, const UtcTie& tie, WallTime
                        .clock_jumps = station.watch.jumps,
                        .beacon_receptions = station.watch.counts,
                        .last_heard = station.delivery.heard_at,
-                       .gnss = station.gnss.state};
+                       .gnss = station.gnss.shown()};
   const StationClock& clock = station.clock;
   if (clock.measured_count > 0) {
     const NetworkTime present = tie.to_network(now);

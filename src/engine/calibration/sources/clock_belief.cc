@@ -57,8 +57,15 @@ void ClockBelief::loosen(std::size_t member, const JointFilter::Spread& by) {
   }
 }
 
+void ClockBelief::move(std::size_t member, const Eigen::Vector3d& by_m) {
+  if (!faults.move(members[member].id, by_m)) {
+    loosen(member, {square(by_m.norm() / kLightMetresPerNs)});
+  }
+}
+
 void ClockBelief::admit(std::size_t member, const RegionMap& map) {
   filter.reset(member, {});
+  faults.reset(member);
   loosen(member, kJustFound);
   members[member].map = map;
   members[member].is_held = false;
@@ -71,8 +78,13 @@ void ClockBelief::add_clock(std::size_t member, StationTime time, int row,
                              members[member].map.value().ns_after(epoch, time) * 1e-9});
 }
 
-void ClockBelief::learn(const Equations& equations, const Innovation& innovation) {
-  const Eigen::VectorXd errors = filter.update(equations, innovation);
+void ClockBelief::learn(const Equations& equations, const Innovation& innovation,
+                        const ReplySights& sights) {
+  faults.learn(filter, equations, innovation, sights);
+  correct(filter.update(equations, innovation));
+}
+
+void ClockBelief::correct(const Eigen::VectorXd& errors) {
   weather_m -= errors.head<JointFilter::kWeatherTerms>();
   for (std::size_t member = 0; member < members.size(); ++member) {
     if (std::optional<RegionMap>& map = members[member].map) {
@@ -117,6 +129,7 @@ void ClockBelief::settle() {
       member.map.reset();
       member.is_held = false;
       filter.reset(index, {});
+      faults.reset(index);
     }
   }
 }

@@ -10,6 +10,14 @@ namespace wam::engine {
 
 namespace {
 
+// One of a fix's stations that no beacon times.
+struct Row {
+  Eigen::Index row = 0;
+  const ClockErrors::Home* home = nullptr;
+  std::size_t place = 0;  // In the piece.
+};
+using RowsOfClocks = boost::container::static_vector<Row, kMostArrivals>;
+
 // One bad stamp is an echo, if enough others bear each other out without it.
 bool misfits_by_more_than_one(const Fix& fix) {
   return fix.left_out > 1 || (fix.left_out == 1 && fix.spare < 2) ||
@@ -38,12 +46,101 @@ Threat step_of_many(const Fix& fix, std::span<const StationId> stations, const S
   return threat;
 }
 
+Sight sight_of(const Site& site, const Ecef& aircraft) {
+  const Eigen::Vector3d away_m = aircraft - site.position_ecef_m;
+  return {site.id, std::nullopt, away_m.normalized(),
+          sector_of(site.east_north * away_m.cast<float>())};
+}
+
+// What a metre of one fault does to a fix.
+struct Slopes {
+  ByStation<3> learned;  // Arrivals are late by way of the clocks,
+  ByStation<3> direct;   // and by the fault itself.
+  Eigen::RowVector3d map;
+};
+
+struct FixOfClocks {
+  const RowsOfClocks& rows;
+  std::span<const StationId> stations;
+  const Sites& sites;
+  Ecef place;
+  HeightTerms weather;
+
+  [[nodiscard]] Slopes slopes_of(const OpenFault& open) const {
+    Slopes slopes{ByStation<3>::Zero(std::ssize(stations), 3),
+                  ByStation<3>::Zero(std::ssize(stations), 3),
+                  weather.transpose() * open.weather_m};
+    Eigen::RowVector3d mean = Eigen::RowVector3d::Zero();
+    for (const Row& each : rows) {
+      mean += open.clocks_m[each.place];
+    }
+    mean /= static_cast<double>(rows.size());
+    for (const Row& each : rows) {
+      slopes.learned.row(each.row) = open.clocks_m[each.place] - mean;
+    }
+    if (const auto own = std::ranges::find(stations, open.fault.subject);
+        open.fault.is_of_a_station() && own != stations.end()) {
+      slopes.direct.row(own - stations.begin()) =
+          slope_of(open.fault, sight_of(sites[sites.index_of(*own).value()], place));
+    }
+    return slopes;
+  }
+};
+
+void add_open_faults(std::span<const OpenFault> all, const FixOfClocks& fix,
+                     std::vector<Threat>& threats) {
+  // No geometry that gives a report makes a miss of so little.
+  constexpr double kHarmlessM = 3;
+  // What has been taken off for one fault is an error if another is true.
+  ByStation<1> taken_m = ByStation<1>::Zero(std::ssize(fix.stations));
+  double map_taken_m = 0;
+  for (const OpenFault& open : all) {
+    if (!open.allowed_m.isZero() || !open.moved_m.isZero()) {
+      const auto [learned, direct, map] = fix.slopes_of(open);
+      taken_m += learned.lazyProduct(open.allowed_m) + direct.lazyProduct(open.moved_m);
+      map_taken_m += map.dot(open.allowed_m);
+    }
+  }
+  for (const OpenFault& open : all) {
+    const auto [learned, direct, map] = fix.slopes_of(open);
+    const ByStation<3> slopes = learned + direct;
+    for (const OpenFault::Size& size : open.sizes) {
+      Threat threat{.fault = open.fault,
+                    .chance = size.chance,
+                    .untested = true,
+                    .mean_m = slopes.lazyProduct(size.mean_m) - taken_m,
+                    .spread_m = slopes.lazyProduct(size.spread_m)};
+      threat.map_m << map * size.spread_m, map.dot(size.mean_m) - map_taken_m;
+      if (threat.mean_m.norm() + threat.spread_m.norm() > kHarmlessM) {
+        threats.push_back(threat);
+      }
+    }
+  }
+}
+
 std::ptrdiff_t count_among(std::span<const StationId> stations, std::span<const StationId> rising) {
   return std::ranges::count_if(
       stations, [&](StationId station) { return std::ranges::binary_search(rising, station); });
 }
 
 }  // namespace
+
+double ClockErrors::Piece::misled_m(StationId station) const {
+  const auto place = std::ranges::lower_bound(stations, station) - stations.begin();
+  double most_m = 0;
+  for (const OpenFault& open : open_faults) {
+    for (const auto& [chance, mean_m, spread_m] : open.sizes) {
+      if (chance < FeltFaults::kLikely) {
+        continue;
+      }
+      for (const Eigen::RowVector3d& other : open.clocks_m) {
+        const Eigen::RowVector3d apart = open.clocks_m[place] - other;
+        most_m = std::max(most_m, std::abs(apart.dot(mean_m)) + (apart * spread_m).norm());
+      }
+    }
+  }
+  return most_m;
+}
 
 bool ClockErrors::can_step_together(std::span<const StationId> stations) const {
   return count_among(stations, on_gnss) > 1;
@@ -62,12 +159,7 @@ void ClockErrors::add_to(Exposure& exposure, const Fix& fix, std::span<const Sta
       count_among(stations, may_have_stepped) > 0) {
     exposure.threats.push_back(step_of_many(fix, stations, sites));
   }
-  struct Row {
-    Eigen::Index row = 0;
-    const Home* home = nullptr;
-    std::size_t place = 0;  // In the piece.
-  };
-  boost::container::static_vector<Row, kMostArrivals> all;
+  RowsOfClocks all;
   for (Eigen::Index row = 0; row < std::ssize(stations); ++row) {
     const auto home = std::ranges::lower_bound(homes, stations[row], {}, &Home::station);
     if (home != homes.end() && home->station == stations[row]) {
@@ -79,12 +171,18 @@ void ClockErrors::add_to(Exposure& exposure, const Fix& fix, std::span<const Sta
   }
   std::ranges::sort(all, {}, [](const Row& each) { return std::pair(each.home->piece, each.row); });
   const Piece& piece = pieces[all[all.size() / 2].home->piece];
-  boost::container::static_vector<Row, kMostArrivals> rows;
+  RowsOfClocks rows;
   for (const Row& each : all) {
     const auto at = std::ranges::lower_bound(piece.stations, each.home->station);
     if (at != piece.stations.end() && *at == each.home->station) {
       rows.push_back({each.row, each.home, static_cast<std::size_t>(at - piece.stations.begin())});
     }
+  }
+  if (!piece.open_faults.empty()) {
+    const Ecef& place = fix.position_ecef_m;
+    const HeightTerms weather = height_terms(
+        east_north_up(piece.centre).topRows<2>() * (place - piece.centre), fix.height.value_m);
+    add_open_faults(piece.open_faults, {rows, stations, sites, place, weather}, exposure.threats);
   }
 
   // The covariance about their mean follows from the differences, as in classical scaling.

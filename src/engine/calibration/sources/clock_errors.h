@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "engine/calibration/fit/doubts.h"
+#include "engine/calibration/sources/open_fault.h"
 
 namespace wam::engine {
 
@@ -17,6 +18,11 @@ struct ClockErrors {
   struct Piece {
     std::vector<StationId> stations;    // Rising.
     std::vector<float> differences_m2;  // The variance of each pair's: the lower triangle, by rows.
+    std::vector<OpenFault> open_faults;  // Their clocks are those of `stations`.
+    Ecef centre = Ecef::Zero();          // Of the weather's terms.
+
+    // The most by which a likely fault may have moved that station's clock against the others.
+    [[nodiscard]] double misled_m(StationId station) const;
   };
   struct Home {
     StationId station = 0;

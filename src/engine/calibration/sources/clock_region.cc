@@ -31,6 +31,8 @@ constexpr int kWorthAReply = 10;
 constexpr Duration kAircraftGap = 400ms;
 constexpr Duration kHeldAircraftGap = 4s;
 constexpr Duration kFarthestFromEpoch = 2s;
+// No report waits for a link that is so far behind the others.
+constexpr Duration kMostBehind = kLongestUsableDelay + 250ms;
 
 // Replies alone follow a clock that so many aircraft have timed in this long.
 constexpr std::size_t kAircraftToFollowBy = 8;
@@ -40,6 +42,9 @@ constexpr double kMostHeldSigmas = 2;
 // What GNSS may have done to a held clock by the time that it is doubted.
 constexpr Spread kUnseenDrag{100 * 100, 300 * 300};
 constexpr Duration kDistrustFor = 20s;
+
+// To take off so little does no harm, even where there is no echo.
+constexpr int kFaintEchoNs = 60;
 
 // The mean of eight misfits is this far from zero by chance once in a hundred million.
 constexpr float kLeanGain = 1.0F / 8;
@@ -75,9 +80,14 @@ constexpr Duration kStepLingersFor = 3s;
 constexpr Duration kRoughFor = 10s;
 constexpr float kUnrestGain = 0.2F;
 constexpr double kUnrestOfEchoes = 2;
+// A region starts again after so many replies that fit nothing. With no clock in use, it has
+// nothing to lose by that.
 constexpr std::uint32_t kMostFailures = 200;
+constexpr std::uint32_t kMostFailuresWhileLost = 20;
+constexpr Duration kLostAfter = 3s;
 
 bool is_known(const ClockMember& member) { return member.map.has_value(); }
+bool is_in_use(const ClockMember& member) { return member.piece.has_value(); }
 
 // The region's time measures ranges, and 10 ppm is 1 m in 100 km. The maps are anchored at the
 // epoch.
@@ -99,6 +109,22 @@ void note_aircraft(ClockMember& member, Address aircraft, WallTime now) {
   member.aircraft.emplace_back(aircraft, now);
   if (member.aircraft.size() > kAircraftToFollowBy) {
     member.aircraft.erase(member.aircraft.begin());
+  }
+}
+
+bool is_followed(const ClockMember& member, WallTime now) {
+  return member.aircraft.size() == kAircraftToFollowBy &&
+         now - member.aircraft.front().second < kAircraftCountFor && member.piece &&
+         member.offset_ns2 < square(kWellFollowedNs);
+}
+
+// The wider reflectors stand for the narrower ones too.
+void suspect_site(const Sight& sight, LastingFaults& faults) {
+  faults.suspect({FaultKind::kStationPlace, sight.station});
+  for (std::uint32_t direction = kSectorCount; direction < kEchoDirections; ++direction) {
+    if (echo_covers(direction, sight.sector)) {
+      faults.suspect({FaultKind::kSectorEcho, sight.station, direction});
+    }
   }
 }
 
@@ -130,7 +156,35 @@ void ClockRegion::adopt(std::span<const StationIndex> stations, const Sites& sur
   }
   if (!std::ranges::equal(old, members(), {}, &ClockMember::id, &ClockMember::id)) {
     belief_.filter = belief_.filter.rearranged(from);
+    belief_.faults.rearrange(from);
+    for (const ClockMember& was : old) {
+      if (!std::ranges::binary_search(members(), was.id, {}, &ClockMember::id)) {
+        belief_.faults.forget(was.id);
+      }
+    }
     finder_ = {};
+  }
+}
+
+// Whether its clock is too well known to take up a fault of its site.
+bool ClockRegion::can_be_fitted(const ClockMember& member, const StationRecord& station) const {
+  return member.is_acquitted || !has_thin_sky() || member.source == ClockSource::kBeacon ||
+         (station.adjusted && station.source == TimeSource::kBeacon);
+}
+
+void ClockRegion::check_correction(std::size_t member, StationRecord& station) const {
+  const ClockMember& own = members()[member];
+  if (can_be_fitted(own, station)) {
+    return;
+  }
+  std::ranges::replace_if(
+      station.correction.echoes,
+      [](const Echo& echo) { return std::abs(echo.late_ns) > kFaintEchoNs; }, Echo{});
+  if (std::optional<Shift>& shift = station.correction.shift; shift) {
+    const Eigen::Vector3d found_m = belief_.place_of(own) - to_ecef(station.position);
+    if ((shift->ecef_m - found_m).norm() > found_m.norm() / 2) {
+      shift.reset();
+    }
   }
 }
 
@@ -147,8 +201,10 @@ void ClockRegion::follow_records(const Input& input) {
     ClockMember& member = belief_.members[index];
     const Site& site = input.table.sites()[member.index];
     if (member.position != site.position_ecef_m) {
-      belief_.loosen(index,
-                     {square((member.position - site.position_ecef_m).norm() / kLightMetresPerNs)});
+      belief_.move(index, site.position_ecef_m - member.position);
+    }
+    if (can_be_fitted(member, input.records.stations[member.index])) {
+      belief_.faults.accept_move(member.id);
     }
     member.position = site.position_ecef_m;
     member.height_m = site.height_m;
@@ -179,23 +235,35 @@ void ClockRegion::advance(WallTime now) {
     }
   }
   belief_.filter.advance(to_seconds(step), wander);
+  belief_.faults.advance(to_seconds(step));
   keep_the_median_rate(belief_.members);
 }
 
+bool ClockRegion::has_failed() const {
+  const bool is_lost = stepped_at_ - std::max(in_use_at_, started_at_) > kLostAfter;
+  return failures_ > (is_lost ? kMostFailuresWhileLost : kMostFailures);
+}
+
+// GNSS that is not trusted still says where to look for a clock.
 void ClockRegion::start_by_gnss(WallTime now) {
   belief_.epoch = RegionTime{now.ns} + std::exchange(behind_, {});
   belief_.filter = JointFilter(members().size());
   belief_.weather_m.setZero();
-  // If GNSS gave clocks that fit nothing, ADS-B and beacons get their turn.
+  belief_.faults = {};
+  // If GNSS gave clocks that were never of use, ADS-B and beacons get their turn.
   constexpr Duration kOthersTurn = 3s;
-  const bool has_failed = std::exchange(failures_, 0) > kMostFailures;
+  if (has_failed() && in_use_at_ <= started_at_) {
+    others_turn_until_ = now + kOthersTurn;
+  }
+  failures_ = 0;
+  started_at_ = now;
   for (std::size_t index = 0; index < members().size(); ++index) {
     ClockMember& member = belief_.members[index];
-    belief_.loosen(index, kCable);
-    member.distrusted_until = has_failed ? now + kOthersTurn : member.distrusted_until;
+    member.distrusted_until = std::max(member.distrusted_until, others_turn_until_);
     member.is_held = member.trusts_gnss(now);
+    belief_.loosen(index, member.is_held ? kCable : kAnyAttack);
     member.map.reset();
-    if (member.is_held) {
+    if (member.source == ClockSource::kGnss && now >= others_turn_until_) {
       member.map = {StationTime{epoch().ns}, epoch()};
     }
   }
@@ -234,11 +302,8 @@ void ClockRegion::choose_held(WallTime now) {
       }
       continue;
     }
-    const bool is_followed = member.aircraft.size() == kAircraftToFollowBy &&
-                             now - member.aircraft.front().second < kAircraftCountFor &&
-                             member.piece && member.offset_ns2 < square(kWellFollowedNs);
     // Any rate agrees with one that has yet to be measured.
-    if (is_followed || now - upheaval_at_ < kDistrustFor) {
+    if (is_followed(member, now) || now - upheaval_at_ < kDistrustFor) {
       member.is_held = false;
       continue;
     }
@@ -301,11 +366,16 @@ void ClockRegion::upset(std::size_t member, const Spread& by) {
   own.distrusted_until = now + kDistrustFor;
   const Duration together = std::exchange(own.is_held, false) ? kHeldTogether : kTogether;
   belief_.loosen(member, by);
+  // A site that moves, or gains an echo, looks at first like a clock that has stepped.
+  own.is_acquitted = false;
+  if (own.strayed_at == now) {
+    belief_.faults.reopen();
+  }
   const auto count_within = [&](Duration time, WallTime ClockMember::*event) {
     return std::ranges::count_if(
         members(), [&](WallTime at) { return at > std::max(upheaval_at_, now - time); }, event);
   };
-  const bool follows_a_drift = own.strayed_at == now && aircraft_.size() <= kAircraftToFollowBy &&
+  const bool follows_a_drift = own.strayed_at == now && has_thin_sky() &&
                                count_within(kSlowDragTogether, &ClockMember::drifted_at) > 0;
   if (follows_a_drift || count_within(together, &ClockMember::strayed_at) >= kStraysForAnUpheaval ||
       count_within(kTogether, &ClockMember::upset_at) >= kUpsetsForAnUpheaval) {
@@ -334,6 +404,9 @@ void ClockRegion::note_jolts(std::span<const Stamp> stamps, const Trial& trial, 
 // An altitude that has only just become false is as likely to be clocks that have.
 void ClockRegion::note_no_place(std::span<const Stamp> stamps, NoTrial reason, Address aircraft,
                                 WallTime came) {
+  if (reason == NoTrial::kFalseAltitude) {
+    false_altitudes_[aircraft] = came;
+  }
   Seen& seen = aircraft_[aircraft];
   const bool has_just_fitted = came - seen.fitted_at < kTogether;
   if (reason == NoTrial::kSaysNothing || (reason == NoTrial::kFalseAltitude && !has_just_fitted)) {
@@ -378,14 +451,15 @@ void ClockRegion::count_jolts() {
   }
 }
 
+bool ClockRegion::has_thin_sky() const { return aircraft_.size() <= kAircraftToFollowBy; }
+
 bool ClockRegion::is_recovering() const { return stepped_at_ - upheaval_at_ < kRoughFor; }
 
 // The first replies after an upheaval are placed by clocks that are far off. And clocks that follow
 // a few aircraft take on the errors that those repeat. Misfits show only the smaller part of an
 // error.
 double ClockRegion::roughness() const {
-  const auto in_use = std::ranges::count_if(
-      members(), [](const ClockMember& each) { return each.piece.has_value(); });
+  const auto in_use = std::ranges::count_if(members(), is_in_use);
   const bool is_held = 2 * std::ranges::count_if(members(), &ClockMember::is_held) > in_use;
   const double by_few =
       is_held ? 1 : kAircraftToFollowBy / std::max(static_cast<double>(aircraft_.size()), 1.0);
@@ -420,6 +494,12 @@ void ClockRegion::measure_all_anew() {
   for (std::size_t each = 0; each < members().size(); ++each) {
     belief_.members[each].is_held = false;
     belief_.loosen(each, kAnyAttack);
+    belief_.members[each].is_acquitted = false;
+  }
+  belief_.faults.reopen();
+  // The weather has taken up some of what was wrong, and would hand it back to the clocks.
+  if (has_thin_sky()) {
+    belief_.filter.loosen_weather(1);
   }
 }
 
@@ -445,38 +525,51 @@ void ClockRegion::watch(std::size_t member, const Innovation& innovation, int ro
   }
 }
 
-// Those of known clocks that can be of one reply, if any of them is due a measurement.
-std::vector<Stamp> ClockRegion::wanted_stamps(const Bundle& reply, Address aircraft) {
-  std::vector<Stamp> stamps;
-  const auto gap_of = [&](const ClockMember& member) {
-    const bool is_calm = member.piece && member.strikes < 1 && member.misfits == 0;
-    return std::max(is_calm ? kSampleGapForEachMember * std::ssize(members()) : 0s,
-                    kLeastSampleGap);
-  };
-  const auto due_at = [&](const Stamp& stamp) {
-    return members()[stamp.station].sampled_at + gap_of(members()[stamp.station]);
-  };
-  const auto has_clock = [&](const Stamp& stamp) { return is_known(members()[stamp.station]); };
+Duration ClockRegion::sample_gap_of(const ClockMember& member) const {
+  const bool is_calm = member.piece && member.strikes < 1 && member.misfits == 0;
+  return std::max(is_calm ? kSampleGapForEachMember * std::ssize(members()) : 0s, kLeastSampleGap);
+}
+
+// Whether any of its known clocks is due a measurement.
+bool ClockRegion::is_wanted(const Bundle& reply) const {
   // Under many aircraft, a clock can wait as long again for a reply that serves others too.
   const bool can_choose = aircraft_.size() > kAircraftToChooseFrom;
   int wanted_by = 0;
-  for (const Stamp& stamp : reply.stamps | std::views::filter(has_clock)) {
+  for (const Stamp& stamp : reply.stamps) {
     const ClockMember& member = members()[stamp.station];
-    if (const Duration waited = reply.came - member.sampled_at; waited >= gap_of(member)) {
-      wanted_by += can_choose && waited < 2 * gap_of(member) ? 1 : kWorthAReply;
+    const Duration gap = sample_gap_of(member);
+    if (const Duration waited = reply.came - member.sampled_at; is_known(member) && waited >= gap) {
+      wanted_by += can_choose && waited < 2 * gap ? 1 : kWorthAReply;
     }
   }
-  if (wanted_by < kWorthAReply) {
-    return stamps;
+  return wanted_by >= kWorthAReply;
+}
+
+// Those of known clocks that can be of one reply, if it is wanted.
+std::vector<Stamp> ClockRegion::wanted_stamps(const Bundle& reply, Address aircraft) {
+  if (!is_wanted(reply)) {
+    return {};
   }
+  const auto due_at = [&](const Stamp& stamp) {
+    return members()[stamp.station].sampled_at + sample_gap_of(members()[stamp.station]);
+  };
+  const auto has_clock = [&](const Stamp& stamp) { return is_known(members()[stamp.station]); };
+  std::vector<Stamp> stamps;
   stamps.reserve(reply.stamps.size());
   const auto time_of = [&](const Stamp& stamp) {
     return members()[stamp.station].map.value()(stamp.arrival());
   };
   std::vector<RegionTime> times;
   times.reserve(reply.stamps.size());
+  // Late links bring replies of their own, which must not draw the epoch away from the prompt ones.
+  const bool some_are_prompt = reply.came - prompt_at_ < kMaxCalibrationAge;
   for (const Stamp& stamp : reply.stamps | std::views::filter(has_clock)) {
-    times.push_back(time_of(stamp));
+    if (!some_are_prompt || epoch() - time_of(stamp) < kMostBehind) {
+      times.push_back(time_of(stamp));
+    }
+  }
+  if (times.empty()) {
+    return {};
   }
   const RegionTime middle = median(times);
   std::vector<Stamp> strays;
@@ -496,6 +589,7 @@ std::vector<Stamp> ClockRegion::wanted_stamps(const Bundle& reply, Address aircr
     ++failures_;
     return {};
   }
+  prompt_at_ = -behind_ < kMostBehind ? reply.came : prompt_at_;
   std::ranges::stable_sort(stamps, {}, due_at);
   stamps.resize(std::min<std::size_t>(stamps.size(), kMostRows - 1));
   return stamps;
@@ -512,13 +606,48 @@ bool ClockRegion::is_news(std::span<const Stamp> stamps, Address aircraft, WallT
   return true;
 }
 
+void ClockRegion::learn(std::span<const Stamp> stamps, const Trial& trial, Address aircraft,
+                        WallTime came) {
+  std::size_t followed = 0;
+  for (std::size_t row = 0; row < stamps.size(); ++row) {
+    ClockMember& member = belief_.members[stamps[row].station];
+    if (is_followed(member, stepped_at_)) {
+      ++followed;
+      member.is_acquitted = member.is_acquitted || belief_.faults.acquit(member.id);
+    } else if (!member.is_acquitted) {
+      suspect_site(trial.sights[row], belief_.faults);
+    }
+  }
+  // Clocks that many other aircraft time would show its altitude up.
+  if (followed <= kFewestArrivals) {
+    belief_.faults.suspect({FaultKind::kAltitudeOffset, aircraft});
+  }
+  belief_.learn(trial.equations, trial.innovation, {aircraft, came, trial.sights});
+}
+
+void ClockRegion::allow_for_faults() {
+  if (const std::optional<Eigen::VectorXd> errors = belief_.faults.review(members())) {
+    belief_.correct(*errors);
+    const auto offsets_ns = (*errors)(Eigen::seqN(JointFilter::offset_of(0), members().size(), 2));
+    if (offsets_ns.maxCoeff() - offsets_ns.minCoeff() > kTellingNs) {
+      revised_at_ = stepped_at_;
+    }
+  }
+}
+
+std::vector<OpenFault> ClockRegion::open_faults() const {
+  return belief_.faults.open_faults(members());
+}
+
 void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<Stamp>& borne_out) {
   const Address aircraft = mode_s_sender(reply.frame).value().address;
   const std::vector<Stamp> stamps = wanted_stamps(reply, aircraft);
-  if (stamps.empty()) {
+  // Four stations cannot tell that an altitude is false, so more must have borne it out since.
+  if (stamps.empty() || (stamps.size() == kFewestArrivals && false_altitudes_.contains(aircraft))) {
     return;
   }
-  const double altitude_m = mode_s_altitude(reply.frame).value().ft * kMetresPerFoot;
+  const double altitude_m = mode_s_altitude(reply.frame).value().ft * kMetresPerFoot -
+                            belief_.faults.allowed_m({FaultKind::kAltitudeOffset, aircraft}).x();
   const auto tried = try_reply(stamps, altitude_m, belief_, input.table, input.air);
   const Trial* const trial = std::get_if<Trial>(&tried);
   for (const Stamp& stamp : stamps) {
@@ -528,13 +657,14 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
     note_no_place(stamps, std::get<NoTrial>(tried), aircraft, reply.came);
     return;
   }
+  false_altitudes_.erase(aircraft);
   failures_ -= std::min(failures_, 2U);
   aircraft_[aircraft].fitted_at = reply.came;
   aircraft_[aircraft].misfits = 0;
   note_unrest(trial->plain.mean_square());
   misfit_share_ += (static_cast<float>(trial->jolted.any()) - misfit_share_) / kMisfitMemory;
   if (is_news(stamps, aircraft, reply.came)) {
-    belief_.learn(trial->equations, trial->innovation);
+    learn(stamps, *trial, aircraft, reply.came);
   }
   for (int row = 0; row < std::ssize(stamps); ++row) {
     const Stamp& stamp = stamps[row];
@@ -548,7 +678,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
       member.strikes = std::max(member.strikes - kForgivenByAFit, 0.0F);
       member.misfits = 0;
       // Of a few aircraft, only one may be placed to show it.
-      if (member.jolted_by == aircraft || aircraft_.size() > kAircraftToFollowBy) {
+      if (member.jolted_by == aircraft || !has_thin_sky()) {
         member.jolts = 0;
       }
       member.borne_out_at = input.now;
@@ -572,7 +702,10 @@ std::vector<Stamp> ClockRegion::step(const Input& input) {
       Duration{now.ns} / kSlowChores != Duration{stepped_at_.ns} / kSlowChores;
   follow_records(input);
   advance(now);
-  if (failures_ > kMostFailures || std::ranges::count_if(members(), is_known) < 2) {
+  if (std::ranges::any_of(members(), is_in_use)) {
+    in_use_at_ = now;
+  }
+  if (has_failed() || std::ranges::count_if(members(), is_known) < 2) {
     start_by_gnss(now);
   }
   std::vector<Stamp> borne_out;
@@ -585,8 +718,12 @@ std::vector<Stamp> ClockRegion::step(const Input& input) {
       return now - each.second.fitted_at > kHeldAircraftGap;
     };
     aircraft_.erase(std::remove_if(aircraft_.begin(), aircraft_.end(), is_gone), aircraft_.end());
+    const auto is_old = [&](const auto& each) { return now - each.second > kLongSound; };
+    false_altitudes_.erase(std::remove_if(false_altitudes_.begin(), false_altitudes_.end(), is_old),
+                           false_altitudes_.end());
     finder_.forget_old(now);
     find_clocks();
+    allow_for_faults();
     measure_by_beacons(input.records, Duration{now.ns} / kSlowChores, belief_);
   }
   belief_.settle();

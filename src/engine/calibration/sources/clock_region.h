@@ -37,13 +37,23 @@ class ClockRegion {
 
   [[nodiscard]] const std::vector<ClockMember>& members() const { return belief_.members; }
   [[nodiscard]] RegionTime epoch() const { return belief_.epoch; }
+  [[nodiscard]] const Ecef& centre() const { return belief_.centre; }
   // When it last had to measure all its clocks anew.
   [[nodiscard]] WallTime upheaval_at() const { return upheaval_at_; }
+  // When it last moved its clocks to allow for a lasting fault, or no longer to.
+  [[nodiscard]] WallTime revised_at() const { return revised_at_; }
+  [[nodiscard]] bool allows_for_a_fault() const { return belief_.faults.allows_for_any(); }
   [[nodiscard]] bool is_recovering() const;
+  // Too few aircraft are about to show a fault that its clocks have taken up.
+  [[nodiscard]] bool has_thin_sky() const;
   // The factor by which the filter's variances are too small just now.
   [[nodiscard]] double roughness() const;
   // Clocks here have just stepped, and that one has not been measured since.
   [[nodiscard]] bool may_have_stepped(std::size_t member) const;
+  // What may have misled its clocks, which are by member.
+  [[nodiscard]] std::vector<OpenFault> open_faults() const;
+  // As OtherSources::check_corrections(), for one member and its record.
+  void check_correction(std::size_t member, StationRecord& station) const;
   [[nodiscard]] double apart_ns2(std::size_t one, std::size_t other) const {
     return belief_.apart_ns2(one, other);
   }
@@ -51,7 +61,9 @@ class ClockRegion {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.belief_, self.finder_, self.stepped_at_, self.behind_, self.aircraft_,
-                    self.upheaval_at_, self.failures_, self.misfit_share_, self.unrest_);
+                    self.upheaval_at_, self.failures_, self.misfit_share_, self.unrest_,
+                    self.false_altitudes_, self.revised_at_, self.prompt_at_, self.started_at_,
+                    self.in_use_at_, self.others_turn_until_);
   }
 
  private:
@@ -62,15 +74,21 @@ class ClockRegion {
   };
 
   [[nodiscard]] bool has_a_runaway() const;
+  [[nodiscard]] bool has_failed() const;
+  [[nodiscard]] bool can_be_fitted(const ClockMember& member, const StationRecord& station) const;
   void follow_records(const Input& input);
   void advance(WallTime now);
   void start_by_gnss(WallTime now);
   void find_clocks();
   void choose_held(WallTime now);
 
+  [[nodiscard]] Duration sample_gap_of(const ClockMember& member) const;
+  [[nodiscard]] bool is_wanted(const Bundle& reply) const;
   [[nodiscard]] std::vector<Stamp> wanted_stamps(const Bundle& reply, Address aircraft);
   void measure(const Bundle& reply, const Input& input, std::vector<Stamp>& borne_out);
   [[nodiscard]] bool is_news(std::span<const Stamp> stamps, Address aircraft, WallTime came);
+  void learn(std::span<const Stamp> stamps, const Trial& trial, Address aircraft, WallTime came);
+  void allow_for_faults();
   void watch(std::size_t member, const Innovation& innovation, int row);
   void strike(std::size_t member, std::span<const Stamp> among, Address aircraft, float weight);
   void upset(std::size_t member, const JointFilter::Spread& by);
@@ -84,12 +102,18 @@ class ClockRegion {
   ClockBelief belief_;
   ClockFinder finder_;
   WallTime stepped_at_;
-  Duration behind_{};  // The epoch, behind the last reply.
+  Duration behind_{};   // The epoch, behind the last reply.
+  WallTime prompt_at_;  // When a reply last came that was not far behind the epoch.
   boost::container::flat_map<Address, Seen> aircraft_;
+  boost::container::flat_map<Address, WallTime> false_altitudes_;  // When each last showed.
   WallTime upheaval_at_;
+  WallTime revised_at_;
   float misfit_share_ = 0;  // Of recent replies.
   float unrest_ = 0;        // The mean square of the last few's misfits, in standard deviations.
   std::uint32_t failures_ = 0;  // Replies that fitted nothing, less those that did.
+  WallTime started_at_;
+  WallTime in_use_at_;          // When any clock last was.
+  WallTime others_turn_until_;  // Until then, GNSS finds no clock.
 };
 
 }  // namespace wam::engine

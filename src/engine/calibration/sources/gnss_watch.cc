@@ -22,6 +22,8 @@ constexpr Duration kCableMemory = 300s;
 // The clocks still settle for this long after they are first of use.
 constexpr Duration kLearningFor = 3s;
 constexpr std::size_t kFewestVotes = 3;
+// A step of some clocks unsettles the estimates of the others for up to this long.
+constexpr Duration kClocksSettleIn = 1s;
 
 // Oscillators that hold over part from each other, and a spoofer keeps its stations together.
 constexpr double kTogetherNs = 100;
@@ -66,6 +68,17 @@ void GnssWatch::note_lost_lock(StationId station, WallTime now) {
   }
 }
 
+void GnssWatch::forget_cable(StationId station, WallTime revised_at) {
+  if (const auto watched = stations_.find(station);
+      watched != stations_.end() && watched->second.learned_at < revised_at) {
+    watched->second = {.unlocked_at = watched->second.unlocked_at};
+  }
+}
+
+bool GnssWatch::Watched::was_astray(WallTime now) const {
+  return now - std::max(outvoted_at, unlocked_at) < kVerdictLasts;
+}
+
 bool GnssWatch::Watched::strays(WallTime now) const {
   return now - compared_at < kVerdictLasts && compared_at - strayed_at < kBackAfter;
 }
@@ -84,7 +97,6 @@ void GnssWatch::Watched::compare(double ahead_ns, StationId against, WallTime no
   const double clock_ns = kClockSigmas * std::sqrt(station.adjusted.value().offset_ns2);
   if (!is_learning && std::abs(off_ns) > (strayed ? kBackNs : kAstrayNs) + clock_ns) {
     strayed_at = now;
-    long_astray_at = now - agreed_at >= kBackAfter ? now : long_astray_at;
   } else {
     agreed_at = now;
     cable_ns += off_ns * to_seconds(elapsed) / to_seconds(is_learning ? 1s : kCableMemory);
@@ -96,7 +108,7 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
                         Records& records) {
   std::vector<std::pair<StationRecord*, double>> aheads_ns;
   std::map<StationId, std::vector<double>> sound_ns;  // By origin.
-  std::map<StationId, std::vector<double>> untroubled_ns;
+  std::map<StationId, std::vector<double>> back_ns;
   bool are_all_new = true;
   for (const StationIndex index : island.stations) {
     StationRecord& station = records.stations[index];
@@ -109,13 +121,15 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
     aheads_ns.emplace_back(&station, ahead_ns);
     const Watched& watched = found->second;
     are_all_new = are_all_new && !watched.origin;
-    if (watched.origin && !station.gnss.is_astray()) {
+    // A spoofer jams first, so a station that has come back may be on its signal.
+    if (watched.origin && !watched.was_astray(tick_time)) {
       sound_ns[*watched.origin].push_back(ahead_ns - watched.cable_ns);
+    } else if (watched.origin && !station.gnss.is_astray()) {
+      back_ns[*watched.origin].push_back(ahead_ns - watched.cable_ns);
     }
-    if (watched.origin &&
-        tick_time - std::max(watched.long_astray_at, watched.unlocked_at) >= kVerdictLasts) {
-      untroubled_ns[*watched.origin].push_back(ahead_ns - watched.cable_ns);
-    }
+  }
+  if (sound_ns.empty()) {
+    sound_ns = std::move(back_ns);
   }
   if (aheads_ns.size() < kFewestVotes || (sound_ns.empty() && !are_all_new)) {
     return;
@@ -125,14 +139,34 @@ void GnssWatch::compare(const Island& island, WallTime tick_time, NetworkTime no
   }
   auto& [origin, votes_ns] =
       *std::ranges::max_element(sound_ns, {}, [](const auto& each) { return each.second.size(); });
-  // A step upsets all clocks for a moment, which must not leave the vote to a chance few. But a
-  // spoofer jams first, so a station that comes back from a longer spell may be on its signal.
-  std::vector<double>& surer_ns = untroubled_ns[origin];
-  const bool most_are_sound = 2 * votes_ns.size() > aheads_ns.size();
-  const double usual_ns =
-      median(most_are_sound || surer_ns.size() < kFewestVotes ? votes_ns : surer_ns);
+  const double usual_ns = median(votes_ns);
+  std::vector<const StationRecord*> compared;
   for (const auto& [station, ahead_ns] : aheads_ns) {
     stations_.at(station->id).compare(ahead_ns - usual_ns, origin, tick_time, *station);
+    compared.push_back(station);
+  }
+  vote(compared, tick_time);
+}
+
+// Stamps show only that two groups have parted, so it takes three stations in five to say which has
+// moved. One that was found astray before speaks against whichever group it is in now.
+void GnssWatch::vote(std::span<const StationRecord* const> compared, WallTime now) {
+  std::vector<std::pair<double, bool>> voters;  // How far off each is, and whether it was astray.
+  for (const StationRecord* const station : compared) {
+    const Watched& watched = stations_.at(station->id);
+    voters.emplace_back(std::abs(station->gnss.off_ns), watched.was_astray(now));
+  }
+  for (const StationRecord* const station : compared) {
+    Watched& watched = stations_.at(station->id);
+    const double off_ns = std::abs(station->gnss.off_ns);
+    if (now - watched.agreed_at < kClocksSettleIn || off_ns < kAstrayNs + station->gnss.misled_ns) {
+      continue;
+    }
+    const auto against = std::ranges::count_if(
+        voters, [&](const auto& voter) { return (voter.first < off_ns / 2) != voter.second; });
+    if (5 * against >= 3 * std::ssize(voters)) {
+      watched.outvoted_at = now;
+    }
   }
 }
 
@@ -157,6 +191,8 @@ void GnssWatch::judge(std::span<const Island> islands, const Sites& sites, WallT
       state = is_spoofed(index, strays, sites, records) ? kSpoofed : kJammed;
     }
     GnssStatus& status = records.stations[index].gnss;
+    status.is_certain = state <= kSound || tick_time - watched.unlocked_at < kBackAfter ||
+                        watched.compared_at - watched.outvoted_at < kBackAfter;
     status.since = std::exchange(status.state, state) == state ? status.since : tick_time;
   }
 }

@@ -143,10 +143,14 @@ JointFilter JointFilter::rearranged(std::span<const std::optional<std::size_t>> 
   return filter;
 }
 
-void JointFilter::advance(double seconds, std::span<const Spread> wander) {
+void JointFilter::loosen_weather(double share) {
   for (int term = 0; term < kWeatherTerms; ++term) {
-    at(term, term) += usual_height_variances_m2()[term] * (seconds / kWeatherMemoryS);
+    at(term, term) += usual_height_variances_m2()[term] * share;
   }
+}
+
+void JointFilter::advance(double seconds, std::span<const Spread> wander) {
+  loosen_weather(seconds / kWeatherMemoryS);
   for (std::size_t clock = 0; clock < wander.size(); ++clock) {
     const int own = offset_of(clock);
     double* const offset = &at(own, 0);
@@ -262,15 +266,21 @@ Innovation JointFilter::compare(const Equations& equations) const {
   return innovation;
 }
 
-// The weights are split into one independent measurement for each spare row, by Cholesky's method
-// with pivoting. Eigen's large products work in blocks that depend on the processor.
-Eigen::VectorXd JointFilter::update(const Equations& equations, const Innovation& innovation) {
+Eigen::MatrixXd JointFilter::crossed_with(const Equations& equations) const {
   const int padded = (size_ + kLanes - 1) / kLanes * kLanes;
-  const auto count = static_cast<int>(equations.residuals.size());
-  Eigen::MatrixXd crossed = Eigen::MatrixXd::Zero(padded, count);
+  Eigen::MatrixXd crossed = Eigen::MatrixXd::Zero(padded, equations.residuals.size());
   for (const auto& [row, state, factor] : equations.terms) {
     add_column(state, factor, {&crossed(0, row), static_cast<std::size_t>(size_)});
   }
+  return crossed;
+}
+
+// The weights are split into one independent measurement for each spare row, by Cholesky's method
+// with pivoting. Eigen's large products work in blocks that depend on the processor.
+Eigen::VectorXd JointFilter::update(const Equations& equations, const Innovation& innovation) {
+  const Eigen::MatrixXd crossed = crossed_with(equations);
+  const Eigen::Index padded = crossed.rows();
+  const Eigen::Index count = crossed.cols();
   Rows<Eigen::Dynamic> left = innovation.weights_;
   Eigen::MatrixXd gains(padded, innovation.spare());
   Rows<1> measured(innovation.spare());

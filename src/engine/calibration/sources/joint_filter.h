@@ -45,6 +45,11 @@ class Innovation {
   // Chi-square for each spare row.
   [[nodiscard]] double mean_square() const;
 
+  // What the update makes of other residuals. The states' errors are crossed_with() times that.
+  [[nodiscard]] Rows<1> weigh(const Rows<1>& residuals) const {
+    return weights_.lazyProduct(residuals);
+  }
+
   void widen(int row, double variance);
   void leave_out(int row);
 
@@ -79,6 +84,8 @@ class JointFilter {
 
   void advance(double seconds, std::span<const Spread> wander);
   void loosen(std::size_t clock, const Spread& by);
+  // By that share of what is usual.
+  void loosen_weather(double share);
   // Forgets all that is known of it.
   void reset(std::size_t clock, const Spread& to);
   // Only differences are measured, so what all clocks share would grow without bound.
@@ -98,6 +105,9 @@ class JointFilter {
     return variance_against(1, clock, others);
   }
 
+  [[nodiscard]] int states() const { return size_; }
+  // The covariance of each state with each row. Further rows of zeros may follow the states'.
+  [[nodiscard]] Eigen::MatrixXd crossed_with(const Equations& equations) const;
   [[nodiscard]] Innovation compare(const Equations& equations) const;
   // Returns each state's error, as far as that shows it.
   [[nodiscard]] Eigen::VectorXd update(const Equations& equations, const Innovation& innovation);

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "engine/calibration/network_time/islands.h"
 #include "engine/calibration/records.h"
 
 namespace wam::engine {
@@ -23,6 +24,7 @@ struct ClockMember {
   Ecef position = Ecef::Zero();  // Where it is used from.
   std::optional<RegionMap> map;  // Empty until the clock is found.
   bool is_held = false;          // Its rate is taken from GNSS, and not left to the replies.
+  bool is_acquitted = false;     // Many aircraft have timed it at once since it was last upset.
   float noise_ns2 = kFirstNoiseNs2;
   float noise_count = 10;  // How many measurements that is worth.
 
@@ -57,18 +59,22 @@ struct ClockMember {
   double height_m = 0;
   std::vector<std::size_t> nearest;  // All other members.
 
+  // Whatever its source, a clock is used only while replies bear it out.
+  [[nodiscard]] bool is_fresh(WallTime now) const {
+    return piece && misfits < kMisfitsToStop && now - borne_out_at < kOldestTie;
+  }
   [[nodiscard]] bool trusts_gnss(WallTime now) const {
     return source == ClockSource::kGnss && now >= distrusted_until;
   }
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.id, self.position, self.map, self.is_held, self.noise_ns2,
-                    self.noise_count, self.piece, self.offset_ns2, self.rate_ns2_per_s2,
-                    self.sampled_at, self.sought_at, self.borne_out_at, self.upset_at,
-                    self.upset_since, self.strayed_at, self.distrusted_until, self.measured,
-                    self.aircraft, self.lean, self.scatter, self.strikes, self.struck_by,
-                    self.misfits, self.jolts, self.jolted_at, self.jolted_by, self.drifted_at);
+    return std::tie(
+        self.id, self.position, self.map, self.is_held, self.is_acquitted, self.noise_ns2,
+        self.noise_count, self.piece, self.offset_ns2, self.rate_ns2_per_s2, self.sampled_at,
+        self.sought_at, self.borne_out_at, self.upset_at, self.upset_since, self.strayed_at,
+        self.distrusted_until, self.measured, self.aircraft, self.lean, self.scatter, self.strikes,
+        self.struck_by, self.misfits, self.jolts, self.jolted_at, self.jolted_by, self.drifted_at);
   }
 };
 

@@ -16,6 +16,8 @@ constexpr std::size_t kMostMembers = 64;
 constexpr std::size_t kMostOwn = kMostMembers / 2;
 
 constexpr Duration kUpsetShownFor = 4s;
+// An attack can pass for a fault of one site, but not for so long.
+constexpr Duration kProofStandsAfter = 10s;
 
 using Stations = std::vector<StationIndex>;
 
@@ -185,6 +187,15 @@ void OtherSources::publish(ClockErrors errors) {
   errors_ = std::make_shared<const ClockErrors>(std::move(errors));
 }
 
+void OtherSources::check_corrections(Records& records) const {
+  for (std::size_t index = 0; index < seats_.size(); ++index) {
+    if (!seats_[index].empty()) {
+      const auto [home, member] = seats_[index].front();
+      regions_[home].check_correction(member, records.stations[index]);
+    }
+  }
+}
+
 void OtherSources::remember(const Records& records) {
   previous_.resize(regions_.empty() ? 0 : records.stations.size());
   for (std::size_t index = 0; index < previous_.size(); ++index) {
@@ -211,9 +222,14 @@ std::vector<Island> OtherSources::join(std::vector<Island> by_beacons, Records& 
       station.watch.lost_since = member.upset_since;
     }
     // The replies that the fit holds against it were timed by clocks that have been replaced.
-    if (station.adjusted && station.correction.misfits && home.is_recovering() &&
-        station.steady_since < home.upheaval_at()) {
+    const bool by_few = station.source != TimeSource::kBeacon && home.has_thin_sky();
+    const bool is_anew = (station.correction.misfits || by_few) && home.is_recovering() &&
+                         station.steady_since < home.upheaval_at();
+    if (station.adjusted && (is_anew || (by_few && station.steady_since < home.revised_at()))) {
       station.steady_since = tick_time;
+    }
+    if (tick_time - home.revised_at() > kProofStandsAfter && home.allows_for_a_fault()) {
+      watch_.forget_cable(station.id, home.revised_at());
     }
   }
   watch_.judge(islands, sites, tick_time, now, records);

@@ -23,6 +23,10 @@ class OtherSources {
   // Measures the clocks by the replies that are complete.
   void study(Records& records, const ClockTable& table, Air air, WallTime now);
 
+  // The fit goes by these clocks, which a fault may have misled. This takes back what it has just
+  // put in force, where their own test of the site does not agree.
+  void check_corrections(Records& records) const;
+
   // Call these before and after the beacons' adjustment. The second is as stitch().
   void remember(const Records& records);
   [[nodiscard]] std::vector<Island> join(std::vector<Island> by_beacons, Records& records,

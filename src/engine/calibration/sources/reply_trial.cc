@@ -11,6 +11,7 @@ namespace wam::engine {
 namespace {
 
 using maths::square;
+using Timings = boost::container::static_vector<Timing, kMostRows>;
 
 // An altimeter's error is the same in each reply, so it counts as more than it is.
 constexpr double kAltitudeM = 3 * kAltimeterSigmaM;
@@ -26,6 +27,8 @@ constexpr double kRepeats = 20;
 // Beyond the first, a row pulls no harder. Beyond the second it is left out.
 constexpr double kFullWeightSigmas = 2.5;
 constexpr double kWildSigmas = 8;
+// No clock that is known at all is so far off.
+constexpr double kGrossNs = 10 * kElsewhereNs;
 // Noise goes this far once in 150,000.
 constexpr double kJoltSigmas = 4.5;
 
@@ -47,10 +50,41 @@ std::bitset<kMostRows> jolted_rows(Innovation rest, int rows) {
   return jolted;
 }
 
+// Gross errors go first, since several that are alike hide each other from the test of one row.
+std::optional<int> next_wild_row(const Trial& trial, int heard) {
+  for (int row = 0; row < heard; ++row) {
+    if (!trial.wild[row] && std::abs(trial.equations.residuals[row]) > kGrossNs) {
+      return row;
+    }
+  }
+  const int row = worst_row(trial.innovation, heard + 1);
+  return std::abs(trial.innovation.sigmas(row)) < kWildSigmas ? std::nullopt : std::optional(row);
+}
+
 bool misfits(const std::variant<Fix, NoFix>& solved) {
   const Fix* const fix = std::get_if<Fix>(&solved);
   return fix != nullptr ? fix->left_out > 0 || fix->chi_square > chi_square_limit(fix->spare)
                         : std::get<NoFix>(solved) >= NoFix::kInconsistent;
+}
+
+// One stamp that is far off can leave the solver with no place to start from. Some run of the
+// others then gives one.
+std::optional<Fix> place_by_a_few(Timings timings, const Height& height) {
+  const std::size_t few = std::min(timings.size() - 1, kFewestArrivals + 1);
+  for (std::size_t turn = 0; turn < timings.size(); ++turn) {
+    const auto solved =
+        solve({timings.data(), few},
+              {.height = height, .worst_sigma_m = kWorstPlaceM, .most_exclusions = 0});
+    if (const Fix* const fix = std::get_if<Fix>(&solved)) {
+      const auto is_gross = [&](const Timing& each) {
+        const double range_m = (fix->position_ecef_m - each.station_ecef_m).norm();
+        return std::abs(each.time_ns - fix->sent_ns - range_m / kLightMetresPerNs) > kGrossNs;
+      };
+      return std::ranges::any_of(timings, is_gross) ? std::optional(*fix) : std::nullopt;
+    }
+    std::ranges::rotate(timings, timings.begin() + 1);
+  }
+  return std::nullopt;
 }
 
 std::variant<Fix, NoTrial> place(std::span<const Stamp> stamps, double height_m,
@@ -59,25 +93,30 @@ std::variant<Fix, NoTrial> place(std::span<const Stamp> stamps, double height_m,
   for (const Stamp& stamp : stamps) {
     all.push_back(stamp.station);
   }
-  boost::container::static_vector<Timing, kMostRows> timings;
+  Timings timings;
   const RegionTime first = belief.members[all.front()].map.value()(stamps.front().arrival());
   for (const Stamp& stamp : stamps) {
     const ClockMember& member = belief.members[stamp.station];
     const double clock_ns2 =
         member.piece ? member.offset_ns2
                      : belief.filter.variance_ns2(stamp.station, {all.data(), all.size()});
-    timings.push_back({member.position, member.height_m,
+    timings.push_back({belief.place_of(member), member.height_m,
                        member.map.value().ns_after(first, stamp.arrival()),
                        kRoughNs2 + member.noise_ns2 + clock_ns2, std::nullopt, air});
   }
-  auto solved = solve({timings.data(), timings.size()}, {.height = Height{height_m, kRoughHeightM},
-                                                         .worst_sigma_m = kWorstPlaceM,
-                                                         .worst_misfit = 20});
+  const Height height{height_m, kRoughHeightM};
+  auto solved = solve({timings.data(), timings.size()},
+                      {.height = height, .worst_sigma_m = kWorstPlaceM, .worst_misfit = 20});
   if (misfits(solved) &&
       !misfits(solve({timings.data(), timings.size()},
                      {.worst_sigma_m = kWorstPlaceM, .most_exclusions = 0})) &&
       timings.size() > kFewestArrivals) {
     return NoTrial::kFalseAltitude;
+  }
+  if (std::holds_alternative<NoFix>(solved)) {
+    if (const std::optional<Fix> fix = place_by_a_few(timings, height)) {
+      solved = *fix;
+    }
   }
   if (Fix* const fix = std::get_if<Fix>(&solved)) {
     fix->sent_ns += to_ns(first - belief.epoch);
@@ -113,7 +152,7 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
   equations.own.resize(heard + 1, 4);
   for (int row = 0; row < heard; ++row) {
     const ClockMember& member = belief.members[stamps[row].station];
-    const Eigen::Vector3d away_m = fix.position_ecef_m - member.position;
+    const Eigen::Vector3d away_m = fix.position_ecef_m - belief.place_of(member);
     const double range_m = std::max(away_m.norm(), 1.0);
     const Echo echo = table.echo_towards(member.index, fix.position_ecef_m);
     belief.add_clock(stamps[row].station, stamps[row].arrival(), row, equations);
@@ -124,7 +163,10 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
     equations.variances[row] =
         member.noise_ns2 + square(echo.sigma_ns) + square(place_m2 / range_m / kLightMetresPerNs);
     equations.own.row(row) << 1, away_m.transpose() / (range_m * kLightMetresPerNs);
+    trial.sights.push_back({member.id, std::nullopt, away_m / range_m,
+                            table.sector_towards(member.index, fix.position_ecef_m)});
   }
+  trial.sights.emplace_back();
   const HeightTerms weather = weather_at(fix.position_ecef_m);
   for (int term = 0; term < JointFilter::kWeatherTerms; ++term) {
     equations.terms.push_back({heard, term, weather[term]});
@@ -134,11 +176,9 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
   equations.own.row(heard) << 0, vertical.up.transpose();
 
   Innovation& innovation = trial.innovation = belief.filter.compare(equations);
-  int row = worst_row(innovation, heard + 1);
-  for (; !(std::abs(innovation.sigmas(row)) < kWildSigmas);
-       row = worst_row(innovation, heard + 1)) {
-    innovation.leave_out(row);
-    trial.wild.set(row);
+  while (const std::optional<int> wild = next_wild_row(trial, heard)) {
+    innovation.leave_out(*wild);
+    trial.wild.set(*wild);
     if (innovation.spare() < static_cast<int>(trial.wild.count())) {
       return NoTrial::kUnexplained;
     }
@@ -152,7 +192,7 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
       innovation.widen(each, kRepeats * excess_ns2);
     }
   }
-  row = worst_row(innovation, heard + 1);
+  int row = worst_row(innovation, heard + 1);
   for (int left = innovation.spare();
        left > 0 && std::abs(innovation.sigmas(row)) > kFullWeightSigmas; --left) {
     innovation.widen(

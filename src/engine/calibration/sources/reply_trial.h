@@ -15,6 +15,7 @@ namespace wam::engine {
 // A row for each stamp, and then one for the altitude.
 struct Trial {
   Equations equations;
+  boost::container::static_vector<Sight, kMostRows> sights;
   Innovation innovation;  // Without the wild rows, and with less weight on those that misfit.
   Innovation plain;       // Only without the wild ones.
   std::bitset<kMostRows> wild;

@@ -18,10 +18,7 @@ using Node = GraphFit::Node;
 
 // The other sources take over in time for the beacon's last measurement to lapse unnoticed.
 constexpr Duration kBeaconPrevailsFor = 1600ms;
-// GNSS alone cannot show that it has been led astray, so a reply must have borne it out.
-constexpr Duration kGnssStandsFor = 10s;
-// An attack would strike its neighbours too.
-constexpr Duration kVouchedGnssStandsFor = 60s;
+constexpr Duration kBeaconsRecoverIn = 5s;  // From a jump.
 constexpr double kAgreeingNs = 100;
 constexpr double kDiscordSigmas = 3;
 constexpr float kContradictedNs2 = 300 * 300;
@@ -46,22 +43,6 @@ struct Placing {
   double rate = 0;
 };
 
-bool is_fresh(const ClockMember& member, const ClockRegion& region, WallTime now) {
-  if (!member.piece || member.misfits >= ClockMember::kMisfitsToStop) {
-    return false;
-  }
-  const Duration age = now - member.borne_out_at;
-  if (!member.trusts_gnss(now)) {
-    return age < kOldestTie;
-  }
-  const auto vouches = [&](std::size_t other) {
-    return now - region.members()[other].borne_out_at < kOldestTie;
-  };
-  return age < kGnssStandsFor ||
-         (age < kVouchedGnssStandsFor &&
-          std::ranges::any_of(member.nearest | std::views::take(kNearestStations), vouches));
-}
-
 // A beacon shows that sooner than the replies do.
 bool has_just_jumped(const StationRecord& station, WallTime now) {
   const ClockWatch& watch = station.watch;
@@ -70,7 +51,6 @@ bool has_just_jumped(const StationRecord& station, WallTime now) {
 }
 
 bool has_seen_a_jump(const ClockMember& member, const ClockRegion& region, WallTime now) {
-  constexpr Duration kBeaconsRecoverIn = 5s;
   return now - std::max(member.upset_at, region.upheaval_at()) < kBeaconsRecoverIn;
 }
 
@@ -84,9 +64,15 @@ bool is_contradicted(const Stitching& input, StationIndex station, const GnssSta
   const ClockMember& member = region.members()[input.seats[station].front().member];
   const bool is_dragged =
       gnss.state == GnssState::kSpoofed || (gnss.is_astray() && region.is_recovering());
-  return (is_dragged && is_fresh(member, region, input.tick_time)) ||
+  return (is_dragged && member.is_fresh(input.tick_time)) ||
          (has_seen_a_jump(member, region, input.tick_time) &&
-          (member.source != ClockSource::kBeacon || !is_fresh(member, region, input.tick_time)));
+          (member.source != ClockSource::kBeacon || !member.is_fresh(input.tick_time)));
+}
+
+bool is_in_upheaval(const Stitching& input, StationIndex station) {
+  const Seats& seats = input.seats[station];
+  return !seats.empty() &&
+         input.tick_time - input.regions[seats.front().region].upheaval_at() < kBeaconsRecoverIn;
 }
 
 bool has_gnss(const Stitching& input, StationIndex station) {
@@ -112,9 +98,8 @@ std::vector<Readings> read_all(const Stitching& input, const Records& records, N
     for (const Seat& seat : input.seats[index]) {
       const ClockRegion& region = input.regions[seat.region];
       if (const ClockMember& member = region.members()[seat.member];
-          is_fresh(member, region, input.tick_time) &&
-          (!has_just_jumped(station, input.tick_time) ||
-           has_seen_a_jump(member, region, input.tick_time))) {
+          member.is_fresh(input.tick_time) && (!has_just_jumped(station, input.tick_time) ||
+                                               has_seen_a_jump(member, region, input.tick_time))) {
         const auto [piece, is_new] = pieces.try_emplace({seat.region, member.piece.value()}, nodes);
         nodes += is_new ? 1 : 0;
         const RegionMap& map = member.map.value();
@@ -233,30 +218,21 @@ std::vector<Placing> place(std::span<Readings> all, Node nodes, GraphFit& graph)
   return placings;
 }
 
-// A timing receiver sets its clock each second.
-Measurements whole_seconds_until(StationTime now) {
-  Measurements seconds;
-  for (StationTime& time : seconds.times) {
-    time = now - Duration{now.ns} % 1s - 1s * seconds.count++;
-  }
-  return seconds;
-}
-
 void take_over(const Reading& reading, const Placing& placing, const Stitching& input,
                StationRecord& station) {
   const ClockMember& member = *reading.member;
+  const auto roughness = static_cast<float>(reading.region->roughness());
   // The region has learned the bias already, and the table will take it out again.
   station.adjusted = {
       .map = {reading.map.from, input.now,
               placed_ns(reading, placing, reading.map.from) + station.correction.bias_ns,
               reading.map.rate + placing.rate * (1 + reading.map.rate)},
-      .offset_ns2 = kClockErrorMargin * member.offset_ns2,
-      .growth_ns2_per_s2 = member.rate_ns2_per_s2,
+      .offset_ns2 = kClockErrorMargin * roughness * member.offset_ns2,
+      .growth_ns2_per_s2 = kClockErrorMargin * roughness * member.rate_ns2_per_s2,
       .noise_ns2 = member.noise_ns2,
       .part = kFirstPart};
-  const bool by_gnss = member.trusts_gnss(input.tick_time);
-  station.source = by_gnss ? TimeSource::kGnss : TimeSource::kAircraft;
-  station.measured_otherwise = by_gnss ? whole_seconds_until(reading.map.from) : member.measured;
+  station.source = member.trusts_gnss(input.tick_time) ? TimeSource::kGnss : TimeSource::kAircraft;
+  station.measured_otherwise = member.measured;
 }
 
 float with_margin_m2(double ns2) {
@@ -276,6 +252,14 @@ ClockErrors::Piece errors_of(const ClockRegion& region, std::uint16_t piece) {
             with_margin_m2(roughness * region.apart_ns2(member, other)));
       }
     }
+  }
+  errors.centre = region.centre();
+  errors.open_faults = region.open_faults();
+  for (OpenFault& open : errors.open_faults) {
+    for (std::size_t place = 0; place < members.size(); ++place) {
+      open.clocks_m[place] = open.clocks_m[members[place]];
+    }
+    open.clocks_m.resize(members.size());
   }
   return errors;
 }
@@ -317,6 +301,7 @@ Stitched stitch(const Stitching& input, std::span<const Island> by_beacons, Reco
   for (StationIndex index = 0; index < all.size(); ++index) {
     StationRecord& station = records.stations[index];
     had_beacon.push_back(station.source == TimeSource::kBeacon);
+    station.gnss.misled_ns = is_in_upheaval(input, index) ? std::numeric_limits<float>::max() : 0;
     station.discord_ns2 =
         all[index].empty() ? 0 : static_cast<float>(all[index].front().discord_ns2);
     const ClockMember* const member = all[index].empty() ? nullptr : all[index].front().member;
@@ -326,9 +311,14 @@ Stitched stitch(const Stitching& input, std::span<const Island> by_beacons, Reco
       const Reading& reading = all[index].front();
       take_over(reading, placings[reading.node], input, station);
       islands[graph.root_of(reading.node)].stations.push_back(index);
-      errors.homes.push_back({station.id, reading.node, with_margin_m2(member->offset_ns2)});
-      if (ClockErrors::Piece& piece = errors.pieces[reading.node]; piece.stations.empty()) {
+      errors.homes.push_back({station.id, reading.node,
+                              with_margin_m2(reading.region->roughness() * member->offset_ns2)});
+      ClockErrors::Piece& piece = errors.pieces[reading.node];
+      if (piece.stations.empty()) {
         piece = errors_of(*reading.region, member->piece.value());
+      }
+      if (!member->is_acquitted && !is_in_upheaval(input, index)) {
+        station.gnss.misled_ns = static_cast<float>(piece.misled_m(station.id) / kLightMetresPerNs);
       }
     } else if (is_contradicted(input, index, station.gnss) && has_gnss(input, index)) {
       // Its beacons may be microseconds off, which the fit would take for a fault of the site.

@@ -1,0 +1,289 @@
+#include "engine/calibration/sources/lasting_faults.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace wam::engine {
+namespace {
+
+// With more aircraft than this, the one that was heard longest ago has been outweighed.
+constexpr std::ptrdiff_t kMostAircraft = 16;
+// Evidence fades as newer comes, and not under an empty sky.
+constexpr double kEvidenceLastsS = 300;
+constexpr Duration kMostFadingAtOnce = 4s;
+// Replies also repeat small errors that none of these faults stands for.
+constexpr double kReplyCountsFor = 0.5;
+
+constexpr double kProved = 0.99;
+constexpr double kLeastMisplacedM = 50;
+constexpr double kLeastFalseAltitudeM = 150;
+constexpr double kWorthRemembering = 0.01;
+
+// By state and axis.
+auto effects_of(auto& suspect) {
+  const int axes = suspect.fault.kind == FaultKind::kStationPlace ? 3 : 1;
+  return Eigen::MatrixXd::Map(suspect.effects.data(), std::ssize(suspect.effects) / axes, axes);
+}
+
+// `all` rise by their faults. Null if none has that one.
+auto* find_fault(auto& all, const Fault& fault) {
+  const auto found =
+      std::ranges::lower_bound(all, fault, {}, [](const auto& each) { return each.fault; });
+  return found != all.end() && found->fault == fault ? &*found : nullptr;
+}
+
+// Its value, if it is all but certain and large enough to matter. An echo's edges never are.
+Eigen::Vector3d proved_m(const OpenFault& open) {
+  double chance = 0;
+  Eigen::Vector3d sum_m = Eigen::Vector3d::Zero();
+  for (const OpenFault::Size& size : open.sizes) {
+    chance += size.chance;
+    sum_m += size.chance * size.mean_m;
+  }
+  const double least_m = open.fault.is_of_a_station() ? kLeastMisplacedM : kLeastFalseAltitudeM;
+  if (chance < kProved || open.fault.kind == FaultKind::kSectorEcho || sum_m.norm() < least_m) {
+    return Eigen::Vector3d::Zero();
+  }
+  return sum_m / chance;
+}
+
+// What a metre of the fault adds to each residual by itself.
+Rows<3> direct_slopes(const Fault& fault, const ReplySights& sights, Eigen::Index rows) {
+  Rows<3> slopes = Rows<3>::Zero(rows, 3);
+  for (Eigen::Index row = 0; row < std::ssize(sights.rows); ++row) {
+    const Sight& sight = sights.rows[row];
+    if (fault.subject == (sight.station != 0 ? sight.station : sights.aircraft)) {
+      slopes.row(row) = slope_of(fault, sight) / (sight.station != 0 ? kLightMetresPerNs : 1);
+    }
+  }
+  return slopes;
+}
+
+// And what it adds by way of the estimates.
+void add_learned(const auto& effects, const Equations& equations, Rows<3>& slopes) {
+  for (const auto& [row, state, factor] : equations.terms) {
+    slopes.row(row).head(effects.cols()) += factor * effects.row(state);
+  }
+}
+
+OpenFault::Size prior_of(const Fault& fault, const FaultSize& size,
+                         std::span<const ClockMember> members) {
+  OpenFault::Size prior{size.chance, {size.mean_m, 0, 0}};
+  prior.spread_m(0, 0) = size.sigma_m;
+  if (fault.kind == FaultKind::kStationPlace) {
+    const auto member = std::ranges::lower_bound(members, fault.subject, {}, &ClockMember::id);
+    prior.spread_m = east_north_up(member->position).transpose() *
+                     Eigen::Vector3d(size.sigma_m, size.sigma_m, size.upward_sigma_m).asDiagonal();
+  }
+  return prior;
+}
+
+}  // namespace
+
+void LastingFaults::suspect(const Fault& fault) {
+  if (std::ranges::binary_search(suspects_, fault, {}, &Suspect::fault)) {
+    return;
+  }
+  if (fault.is_of_an_aircraft()) {
+    forget_an_aircraft();
+  }
+  suspects_.insert(std::ranges::lower_bound(suspects_, fault, {}, &Suspect::fault), {fault});
+}
+
+void LastingFaults::forget_an_aircraft() {
+  const auto aircraft =
+      std::ranges::equal_range(suspects_, FaultKind::kAltitudeOffset, {},
+                               [](const Suspect& each) { return each.fault.kind; });
+  if (std::ssize(aircraft) == kMostAircraft) {
+    suspects_.erase(std::ranges::min_element(aircraft, {}, &Suspect::seen_at));
+  }
+}
+
+bool LastingFaults::acquit(StationId station) {
+  if (allowed_m({FaultKind::kStationPlace, station}).norm() > kLeastMisplacedM) {
+    return false;
+  }
+  accept_move(station);
+  forget(station);
+  return true;
+}
+
+void LastingFaults::forget(StationId station) {
+  std::erase_if(suspects_, [&](const Suspect& each) {
+    return each.fault.is_of_a_station() && each.fault.subject == station;
+  });
+}
+
+// A fault that was likely may well be what has upset the clocks.
+void LastingFaults::reopen() {
+  for (Suspect& suspect : suspects_) {
+    const auto& [chance, mean_m, spread_m] = suspect.likeliest;
+    suspect.earlier = {chance / 2, mean_m, 2 * spread_m};
+    suspect.evidence = {};
+  }
+}
+
+void LastingFaults::advance(double seconds) {
+  for (Suspect& suspect : suspects_) {
+    auto effects = effects_of(suspect);
+    for (std::size_t clock = 0; JointFilter::offset_of(clock) < effects.rows(); ++clock) {
+      effects.row(JointFilter::offset_of(clock)) +=
+          seconds * effects.row(JointFilter::rate_of(clock));
+    }
+  }
+}
+
+void LastingFaults::reset(std::size_t clock) {
+  for (Suspect& suspect : suspects_) {
+    if (!suspect.effects.empty()) {
+      effects_of(suspect).middleRows<2>(JointFilter::offset_of(clock)).setZero();
+    }
+  }
+}
+
+void LastingFaults::rearrange(std::span<const std::optional<std::size_t>> from) {
+  for (Suspect& suspect : suspects_) {
+    if (suspect.effects.empty()) {
+      continue;
+    }
+    const Eigen::MatrixXd old = effects_of(suspect);
+    suspect.effects.assign(JointFilter::offset_of(from.size()) * old.cols(), 0);
+    auto effects = effects_of(suspect);
+    effects.topRows<JointFilter::kWeatherTerms>() = old.topRows<JointFilter::kWeatherTerms>();
+    for (std::size_t clock = 0; clock < from.size(); ++clock) {
+      if (const std::optional<std::size_t> was = from[clock]) {
+        effects.middleRows<2>(JointFilter::offset_of(clock)) =
+            old.middleRows<2>(JointFilter::offset_of(*was));
+      }
+    }
+  }
+}
+
+void LastingFaults::learn(const JointFilter& filter, const Equations& equations,
+                          const Innovation& innovation, const ReplySights& sights) {
+  if (suspects_.empty()) {
+    return;
+  }
+  const Eigen::MatrixXd crossed = filter.crossed_with(equations);
+  Rows<1> unallowed = equations.residuals;
+  for (const Suspect& suspect : suspects_) {
+    if (!suspect.allowed_m.isZero(0) && !suspect.effects.empty()) {
+      Rows<3> slopes = direct_slopes(suspect.fault, sights, unallowed.size());
+      add_learned(effects_of(suspect), equations, slopes);
+      unallowed += slopes.lazyProduct(suspect.allowed_m);
+    }
+  }
+  for (Suspect& suspect : suspects_) {
+    const int axes = suspect.fault.dimensions();
+    auto& [information, pull] = suspect.evidence;
+    suspect.effects.resize(static_cast<std::size_t>(filter.states()) * axes);
+    auto effects = effects_of(suspect);
+    Rows<3> slopes = direct_slopes(suspect.fault, sights, equations.residuals.size());
+    if (!slopes.isZero(0)) {
+      const Duration gap = sights.came - std::exchange(suspect.seen_at, sights.came);
+      const double kept = 1 - to_seconds(std::clamp(gap, {}, kMostFadingAtOnce)) / kEvidenceLastsS;
+      information *= kept;
+      pull *= kept;
+    }
+    add_learned(effects, equations, slopes);
+    for (int axis = 0; axis < axes; ++axis) {
+      const Rows<1> weighed = innovation.weigh(slopes.col(axis));
+      information.col(axis) += slopes.transpose().lazyProduct(weighed) * kReplyCountsFor;
+      pull[axis] += weighed.dot(unallowed) * kReplyCountsFor;
+      for (Eigen::Index row = 0; row < weighed.size(); ++row) {
+        effects.col(axis) -= weighed[row] * crossed.col(row).head(effects.rows());
+      }
+    }
+  }
+}
+
+bool LastingFaults::move(StationId station, const Eigen::Vector3d& by_m) {
+  Suspect* const own = find_fault(suspects_, {FaultKind::kStationPlace, station});
+  if (own != nullptr) {
+    own->moved_m += by_m;
+  }
+  return own != nullptr;
+}
+
+std::optional<Eigen::VectorXd> LastingFaults::review(std::span<const ClockMember> members) {
+  const std::vector<OpenFault> all = open_faults(members);
+  std::optional<Eigen::VectorXd> errors;
+  for (Suspect& suspect : suspects_) {
+    Eigen::Vector3d wanted_m = Eigen::Vector3d::Zero();
+    suspect.likeliest = {};
+    if (const OpenFault* const open = find_fault(all, suspect.fault);
+        open != nullptr && !open->sizes.empty()) {
+      wanted_m = proved_m(*open);
+      suspect.likeliest = std::ranges::max(open->sizes, {}, &OpenFault::Size::chance);
+    }
+    const Eigen::Vector3d more_m = wanted_m - std::exchange(suspect.allowed_m, wanted_m);
+    if (!more_m.isZero(0)) {
+      const auto effects = effects_of(suspect);
+      errors = errors.value_or(Eigen::VectorXd::Zero(effects.rows())) +
+               effects.lazyProduct(more_m.head(effects.cols()));
+    }
+  }
+  return errors;
+}
+
+void LastingFaults::accept_move(StationId station) {
+  constexpr double kTellingChiSquare = 16;
+  Suspect* const own = find_fault(suspects_, {FaultKind::kStationPlace, station});
+  if (own == nullptr || own->moved_m.isZero(0)) {
+    return;
+  }
+  const Eigen::Vector3d moved_m = std::exchange(own->moved_m, Eigen::Vector3d::Zero());
+  own->allowed_m -= moved_m;
+  own->evidence.pull -= own->evidence.information * moved_m;
+  // Misfits that the move explains have been held against the other faults too.
+  if (moved_m.dot(own->evidence.information * moved_m) > kTellingChiSquare) {
+    reopen();
+  }
+}
+
+bool LastingFaults::allows_for_any() const {
+  return std::ranges::any_of(suspects_,
+                             [](const Suspect& each) { return !each.allowed_m.isZero(); });
+}
+
+Eigen::Vector3d LastingFaults::allowed_m(const Fault& fault) const {
+  const Suspect* const own = find_fault(suspects_, fault);
+  return own != nullptr ? Eigen::Vector3d(own->allowed_m - own->moved_m) : Eigen::Vector3d::Zero();
+}
+
+std::vector<OpenFault> LastingFaults::open_faults(std::span<const ClockMember> members) const {
+  std::vector<OpenFault> all;
+  std::vector<FaultEvidence> evidence;
+  for (const Suspect& suspect : suspects_) {
+    evidence.push_back(suspect.evidence);
+    const Fault& fault = suspect.fault;
+    OpenFault& open = all.emplace_back(OpenFault{fault});
+    for (const FaultSize& size : sizes_of(fault.kind)) {
+      open.sizes.push_back(prior_of(fault, size, members));
+    }
+    if (suspect.earlier.chance > kWorthRemembering) {
+      open.sizes.push_back(suspect.earlier);
+    }
+    open.allowed_m = suspect.allowed_m;
+    open.moved_m = suspect.moved_m;
+    const auto effects = effects_of(suspect);
+    open.weather_m.leftCols(effects.cols()) = effects.topRows<JointFilter::kWeatherTerms>();
+    for (std::size_t member = 0; member < members.size(); ++member) {
+      open.clocks_m.emplace_back(Eigen::RowVector3d::Zero()).head(effects.cols()) =
+          kLightMetresPerNs * effects.row(JointFilter::offset_of(member));
+    }
+  }
+  const double none = weigh_together(all, evidence);
+  // With no fault, a move is one.
+  const auto moved =
+      std::ranges::find_if(all, [](const OpenFault& each) { return !each.moved_m.isZero(); });
+  if (moved != all.end()) {
+    moved->sizes.push_back({none});
+  }
+  std::erase_if(all, [](const OpenFault& each) {
+    return each.sizes.empty() && each.allowed_m.isZero() && each.moved_m.isZero();
+  });
+  return all;
+}
+
+}  // namespace wam::engine
