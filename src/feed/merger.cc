@@ -10,7 +10,6 @@
 #include "base/overloaded.h"
 #include "feed/area.h"
 #include "recording/lineage.h"
-#include "recording/seq_leap.h"
 
 namespace wam::feed {
 namespace {
@@ -169,6 +168,7 @@ void Merger::on_open(net::Line line) {
   }
   if (auto refusal = leapt_.extract(line.node)) {
     sources_[line.node].leapt = std::move(refusal.mapped());
+    subscribe.from_tick = last_tick_ + 1;
   }
   if (rewinds_ || sources_[line.node].leapt) {
     subscribe.from_seq = kPastEverySeq;
@@ -305,7 +305,7 @@ bool Merger::gives_up_on_gap(NodeId node) {
 }
 
 void Merger::pass_on(NodeId node, engine::Publication& publication, Digest copy) {
-  if (std::exchange(rewinds_, false)) {
+  if (std::exchange(rewinds_, false) || (last_tick_ == 0 && publication.first_seq > *next_seq_)) {
     next_seq_ = publication.first_seq;
   } else if (publication.first_seq > *next_seq_) {
     switchboard_.warn(
@@ -408,23 +408,14 @@ void Merger::on_unavailable(NodeId node, const cluster::Unavailable& unavailable
     ask_again(node);
     return;
   }
-  if (const std::uint64_t first = recording::first_seq_of(source.lineage);
-      lacks_first && first > 1) {
-    next_seq_ = first;
-    lacking_.clear();
-    wait_.reset();
-    while (!sources_.empty()) {
-      ask_again(sources_.begin()->first);
-    }
-    return;
-  }
   const bool kept_us_waiting = switchboard_.now() - source.published > kStalledAfter / 4;
   if (unavailable.past_reports_missing && kept_us_waiting && source.asked_from < next_seq_) {
     ask_again(node);
     return;
   }
-  if (unavailable.no_such_report && next_seq_ && last_tick_ > 0 && !break_at(node) &&
-      !source.leapt && !rewinds_) {
+  const bool has_leapt = lacks_first ? recording::is_break(source.lineage.front())
+                                     : unavailable.no_such_report && next_seq_ && last_tick_ > 0;
+  if (has_leapt && !break_at(node) && !source.leapt && !rewinds_) {
     leapt_[node] = unavailable;
     ask_again(node);
     return;

@@ -57,12 +57,6 @@ std::uint64_t seq_clock_before_last(const Lineage& lineage) {
   return seq_at_break(reached);
 }
 
-std::uint64_t first_seq_of(const Lineage& lineage) {
-  return !lineage.empty() && lineage.front().cause == Branch::Cause::kFoundedAgain
-             ? seq_at_break(lineage.front().began)
-             : 1;
-}
-
 std::uint64_t least_seq(const Cut& cut, std::span<const StageId> skipped) {
   std::uint64_t least = cut.leap_to;
   if (contains(skipped, kTrafficStage) || contains(skipped, kNumberingStage)) {

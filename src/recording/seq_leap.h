@@ -30,8 +30,6 @@ void leap_past(std::uint64_t seen, Cut& cut, const Branch& branch);
 // What a lineage shows by itself that the seq clock had reached before its last branch.
 [[nodiscard]] std::uint64_t seq_clock_before_last(const Lineage& lineage);
 
-[[nodiscard]] std::uint64_t first_seq_of(const Lineage& lineage);
-
 // The least `seq` of this tick, or 0 if history does not break there. `skipped` are its stages.
 [[nodiscard]] std::uint64_t least_seq(const Cut& cut, std::span<const StageId> skipped);
 

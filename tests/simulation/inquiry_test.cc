@@ -180,6 +180,43 @@ TEST_P(Inquiry, ALeapPassesWhatABundleSawOfSeq) {
   EXPECT_GT(present.first_new_seq(), seen);
 }
 
+TEST_P(Inquiry, ARestartBeforeTheStationsAreBackMakesNoSecondLeap) {
+  Present present(past, 20s, {past.last_mark});
+  present.world.timeline.run_for(6s);
+  stop_all(present.world);
+  start_all(present.world);
+  present.connect(all_stations(), past.last_mark);
+  const std::uint64_t first = present.first_new_seq();
+  EXPECT_GE(first, recording::seq_at_break(present.started));
+  EXPECT_LT(first, recording::seq_at_break(present.started + 6s));
+  EXPECT_EQ(present.cause(), Cause::kResumed);
+}
+
+TEST_P(Inquiry, AFeedThatAsksForAllGetsAHistoryThatBeganAgainPastTheTime) {
+  const std::uint64_t seen = recording::seq_at_break(Timeline::kStart + 24h);
+  Present present(past, 20s, {.seen = past.last_mark, .seq_clock = seen});
+  stop_all(present.world);
+  for (const auto& [id, machine] : present.world.machines) {
+    machine->disk.restore({});
+  }
+  start_all(present.world);
+  present.connect(all_stations());
+  const std::uint64_t first = present.first_new_seq();
+  ASSERT_GT(first, seen);
+  struct Reader : feed::Consumer {
+    void on_publication(const engine::Publication& publication) override {
+      std::ranges::transform(publication.reports, std::back_inserter(seqs), &engine::Report::seq);
+    }
+    std::vector<std::uint64_t> seqs;
+  } reader;
+  Client client(present.world, "feed", cluster::Identity::Role::kConsumer);
+  feed::Merger merger(client, {present.world.settings().members, 1}, reader);
+  client.serve(merger);
+  present.world.timeline.run_for(3s);
+  ASSERT_FALSE(reader.seqs.empty());
+  EXPECT_EQ(reader.seqs.front(), first);
+}
+
 TEST_P(Inquiry, TwoLeapsFromOneCopyUnderSlowClocksLandFarApart) {
   const auto landing = [&](Duration at) {
     Present present(past, at, {{past.mark_at_the_stop.branch, past.mark_at_the_stop.tick + 9}},

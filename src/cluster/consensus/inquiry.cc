@@ -41,6 +41,7 @@ Inquiry::Inquiry(const View& view, const recording::Lineage& lineage, const reco
   }
   for (const Branch& branch : lineage) {
     if (recording::is_break(branch) && newest_report_ <= branch.after) {
+      parting_ = landing_ ? parting_ : &branch;
       landing_ = recording::landing_by_clock(last, branch);
     }
   }
@@ -76,11 +77,12 @@ std::uint64_t Inquiry::seen_by(const HistoryMark& mark) const {
   if (!lacks(mark)) {
     return 0;
   }
-  const Branch& present = lineage_.back();
-  const TickNumber beyond = mark.tick - std::min(mark.tick, present.first_tick);
+  const auto own = std::ranges::find(lineage_, mark.branch, &Branch::id);
+  const Branch& instead = own != lineage_.end() ? *std::next(own) : *parting_;
+  const TickNumber beyond = mark.tick - std::min(mark.tick, instead.first_tick);
   return believed(std::max(
       recording::seq_at_break(recording::time_of_epoch(recording::epoch_of_branch(mark.branch))),
-      recording::seq_at_break(present.after) + beyond * (engine::kTickLength / 1us)));
+      recording::seq_at_break(instead.after) + beyond * (engine::kTickLength / 1us)));
 }
 
 std::uint64_t Inquiry::seen_at(const Peer& peer) const {

@@ -59,6 +59,7 @@ class Inquiry {
   WallTime now_;  // By the clock that is furthest ahead.
   std::optional<WallTime> newest_report_;
   std::optional<std::uint64_t> landing_;  // Of a leap that no report has followed yet.
+  const recording::Branch* parting_ = &lineage_.back();  // The first with such a leap, if any.
   bool is_waiting_ = false;
   std::optional<TickNumber> open_stop_;  // The first tick after it.
 };
