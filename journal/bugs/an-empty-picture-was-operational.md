@@ -6,4 +6,4 @@
 
 **Fix.** Status counts the aircraft that were shown and withheld. ADS-B now decides between such surveys too, so that script gets the right centre's whole picture.
 
-**Tests.** `ChoiceOfCentre.APictureThatIsWithheldIsUnfit`, `AdsbChoosesBetweenSurveysThatBothCallItSound` and `AWrongCentreStaysOutWhereTheOtherGoesBlindAndMakesUpForNothing`.
+**Tests.** `ChoiceOfCentre.APictureThatIsWithheldIsUnfit`, `AnAreaThatIsWithheldIsUnfitAndTheRestIsShown`, `AdsbChoosesBetweenSurveysThatBothCallItSound` and `AWrongCentreStaysOutWhereTheOtherGoesBlindAndMakesUpForNothing`.

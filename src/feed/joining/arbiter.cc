@@ -167,6 +167,18 @@ Ruling Arbiter::rule_alone(CentreIndex centre, std::span<const StationId> statio
   return needs_witness(centre, stations) ? Ruling::kUnconfirmed : Ruling::kBelieved;
 }
 
+std::vector<StationId> Arbiter::stations_held_against(CentreIndex centre) const {
+  std::vector<StationId> ids;
+  if (dispute_.stands() && blamed() != other_than(centre)) {
+    for (const Station& station : centres_[centre].welcome()->network.stations) {
+      if (dispute_.covers(centre, {&station.id, 1})) {
+        ids.push_back(station.id);
+      }
+    }
+  }
+  return ids;
+}
+
 // A centre that could not report the aircraft is no evidence against it. But where nothing has yet
 // borne out a moved site, a moment's trouble does not excuse that.
 bool Arbiter::needs_witness(CentreIndex centre, std::span<const StationId> stations) const {

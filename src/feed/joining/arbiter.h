@@ -24,6 +24,7 @@ class Arbiter {
 
   // On a report made with `stations`, of an aircraft that the other centre has not just reported.
   [[nodiscard]] Ruling rule_alone(CentreIndex centre, std::span<const StationId> stations) const;
+  [[nodiscard]] std::vector<StationId> stations_held_against(CentreIndex centre) const;  // Rising.
   [[nodiscard]] Suspicion suspicion() const { return {blamed(), sites_differ_}; }
   [[nodiscard]] bool is_wrong(CentreIndex centre) const;  // In most of its picture.
   // It answers for a difference of sites, which may have done no harm so far.

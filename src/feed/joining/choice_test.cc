@@ -183,6 +183,19 @@ TEST_F(ChoiceOfCentre, APictureThatIsWithheldIsUnfit) {
   EXPECT_EQ(fitness(), Fitness::kUnfit);
 }
 
+TEST_F(ChoiceOfCentre, AnAreaThatIsWithheldIsUnfitAndTheRestIsShown) {
+  for (std::size_t i = 0; i < sky.aircraft.size(); ++i) {
+    sky.aircraft[i].east_m = (i < 9 ? -1 : 1) * (5000 + std::abs(sky.aircraft[i].east_m));
+  }
+  sky.faults[0].errs_in_east = false;
+  found_the_first_off_by(500);
+  sky.run_for(10s);
+  const auto is_east = [](const auto& own) { return own.aircraft >= 9 && own.sent > 1s; };
+  EXPECT_THAT(unshown(sky, 1, is_east), IsEmpty());
+  EXPECT_EQ(sky.status.verdict.value().fitness_among({1, 2, 3, 4, 5}), Fitness::kUnfit);
+  EXPECT_EQ(sky.status.verdict.value().fitness_among({11, 12, 13, 14, 15}), Fitness::kDegraded);
+}
+
 TEST_F(ChoiceOfCentre, AdsbChoosesBetweenSurveysThatBothCallItSound) {
   sky.has_adsb = true;
   found_the_first_off_by(200);

@@ -61,6 +61,35 @@ void put(const Reason& reason, std::vector<Reason>& reasons) {
   reasons.insert(std::ranges::lower_bound(reasons, reason.cause, {}, &Reason::cause), reason);
 }
 
+// Above a station that is held against each centre that sees there, the picture is blind. That
+// tells an ASTERIX source whether the aircraft are withheld in its own area.
+void put_disputed_areas(const Centres& centres, const Census& census, engine::Verdict& joined) {
+  const auto serves = [&](CentreIndex centre, StationId id) {
+    const std::optional<engine::Verdict>& verdict = centres[centre].verdict();
+    const Reason* blind = verdict ? verdict->find(Cause::kBlindArea) : nullptr;
+    return !centres[centre].is_gone() &&
+           !std::ranges::binary_search(census.disputed_stations[centre], id) &&
+           (blind == nullptr || !std::ranges::binary_search(blind->ids, id));
+  };
+  std::set<StationId> ids;
+  for (const CentreIndex centre : {0, 1}) {
+    std::ranges::copy_if(census.disputed_stations[centre], std::inserter(ids, ids.end()),
+                         [&](StationId id) { return !serves(other_than(centre), id); });
+  }
+  if (ids.empty()) {
+    return;
+  }
+  if (const Reason* known = joined.find(Cause::kBlindArea)) {
+    ids.insert(known->ids.begin(), known->ids.end());
+  }
+  const auto& stations = centres[0].welcome()->network.stations;
+  put({.cause = Cause::kBlindArea,
+       .count = static_cast<std::uint32_t>(ids.size()),
+       .of = static_cast<std::uint32_t>(std::ranges::count(stations, true, &Station::enabled)),
+       .ids = {ids.begin(), ids.end()}},
+      joined.reasons);
+}
+
 Duration longest_wait(engine::Airspace airspace) {
   return engine::slot_length(airspace) + engine::kOldestReport;
 }
@@ -112,6 +141,7 @@ Census take_census(const Tracks& tracks, const Arbiter& arbiter) {
   census.withheld =
       std::min(census.withheld, std::max({reported[0], reported[1], census.shown}) - census.shown);
   for (const CentreIndex centre : {0, 1}) {
+    census.disputed_stations[centre] = arbiter.stations_held_against(centre);
     census.is_shut_out[centre] =
         reported[centre] > 0 ? 2 * disputed[centre] > reported[centre] : arbiter.is_wrong(centre);
   }
@@ -157,6 +187,7 @@ void put_status(const Centres& centres, CentreIndex preferred, const Census& cen
          .count = static_cast<std::uint32_t>(census.withheld),
          .of = static_cast<std::uint32_t>(all)},
         reasons);
+    put_disputed_areas(centres, census, *joined.verdict);
   }
   joined.verdict->fitness = engine::Fitness::kFit;
   for (const Reason& reason : reasons) {

@@ -15,6 +15,7 @@ struct Census {
   std::size_t shown = 0;
   std::size_t withheld = 0;           // Since the centres differ on them, or may.
   std::array<bool, 2> is_shut_out{};  // Most of its reports are disputed.
+  std::array<std::vector<StationId>, 2> disputed_stations;  // Rising.
 };
 
 [[nodiscard]] Census take_census(const Tracks& tracks, const Arbiter& arbiter);

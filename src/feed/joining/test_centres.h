@@ -40,8 +40,9 @@ class TestSky {
     bool contradicts_adsb = false;
     Duration late{};  // Its line to the feed.
     Duration skew{};
-    Duration delay{};       // Of its receptions. Its ticks have only the rest of the skew.
-    double north_m = 0;     // Of all its positions.
+    Duration delay{};    // Of its receptions. Its ticks have only the rest of the skew.
+    double north_m = 0;  // Of all its positions.
+    bool errs_in_east = true;
     double shed_share = 0;  // Of replies. A few of the rest are up to 150 m off.
     std::set<StationId> cut;
     std::set<StationId> distrusted;
@@ -260,13 +261,17 @@ class TestSky {
     return has_adsb ? std::hypot(adsb_east_m, centres_[centre].compared_north_m) : 0;
   }
 
+  [[nodiscard]] double error_m(CentreIndex centre, const Aircraft& it) const {
+    return it.east_m < 0 || faults[centre].errs_in_east ? faults[centre].north_m : 0;
+  }
+
   engine::Report report_of(CentreIndex centre, const Reply& reply) {
     const Aircraft& it = reply.state;
     const auto e6 = [&](double m) { return static_cast<int>((m + uniform(-8, 8)) / kMetresPerE6); };
     const auto cm = [&](double m) { return static_cast<int>(100 * (m + uniform(-4, 4))); };
     engine::Report report{.time = time_at(centre, reply.sent),
                           .published = time_at(centre, now),
-                          .lat_e6 = e6(it.north_m + faults[centre].north_m),
+                          .lat_e6 = e6(it.north_m + error_m(centre, it)),
                           .lon_e6 = e6(it.east_m),
                           .pressure_alt_ft = it.altitude_ft,
                           .squawk = it.squawk,
@@ -343,7 +348,7 @@ class TestSky {
                                    reply.sent,
                                    tracked.cadence.next_due(airspace),
                                    {},
-                                   faults[centre].north_m});
+                                   error_m(centre, reply.state)});
       publication.reports.push_back(std::move(report));
     }
   }
