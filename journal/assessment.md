@@ -81,6 +81,6 @@ be no evidence. The summary now gives Mode S apart, and says that its Mode A/C f
 An hour of the peak should take under a minute. Ten minutes (seed 7307) took 18 to 23 s on four shared cores, which makes about 2 minutes. One minute (27106) now took 2.7 to 3.1 s, and 4.7 to 5.0 s of CPU, on six cores of a
 machine with a load of 60. No whole hour was run, nor any on an idle machine, and nothing was tried for speed.
 
-## Open
+## Free counters
 
-On free counters, 8% of sound ADS-B is refuted too. That is not traced.
+On these, 8% of sound ADS-B was refuted too. That is [mended](bugs/sound-adsb-refuted-on-counters.md).

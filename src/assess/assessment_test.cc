@@ -145,6 +145,14 @@ TEST_F(Assess, AlsoWhereClocksAreFreeCounters) {
   EXPECT_LT(number(found, "/volumes/0/measures/rms_error_m/value"), 60);
 }
 
+TEST_F(Assess, FreeCountersRefuteNoSoundAdsb) {
+  fly(110, "false_adsb_share = 0\n[clocks]\ncounter_share = 1\n");
+  record();
+  const json::value found = figures();
+  EXPECT_GT(number(found, "/volumes/0/reports_against_adsb"), 100);
+  EXPECT_EQ(number(found, "/volumes/0/reports_with_refuted_adsb"), 0);
+}
+
 TEST_F(Assess, AnOutageIsListedAndItsBacklogShowsWhatWasMissed) {
   fly(60);
   const double scored = record({{start + 25s, start + 33s}, start + 50s});

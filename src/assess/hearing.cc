@@ -42,11 +42,21 @@ Few<StationTime> times_sent(HeardReply receptions, const Heard& anchor, const Ec
   for (const Heard& heard : receptions) {
     const ClockGap& gap = stations.at(anchor.station).gap_to(heard.station);
     if (gap.is_sure(anchor.stamp.ns)) {
-      const StationTime time = heard.stamp - Duration{gap.ahead_ns(anchor.stamp.ns).value_or(0)};
+      const auto by_anchor = [&](StationTime about) {
+        return heard.stamp - Duration{gap.ahead_ns(about.ns).value_or(0)};
+      };
+      // The anchor's own reception may be the odd one, and counters drift far in a few
+      // milliseconds.
+      const StationTime time = by_anchor(by_anchor(anchor.stamp));
       sent.push_back(time - way_to(stations.at(heard.station), place));
     }
   }
   std::ranges::sort(sent);
+  // Hand-overs cannot part two sendings of one frame. No false place puts one's times so far apart.
+  constexpr Duration kOneSending = 5ms;
+  const StationTime middle = sent.empty() ? StationTime{} : sent[sent.size() / 2];
+  sent.erase(std::ranges::upper_bound(sent, middle + kOneSending), sent.end());
+  sent.erase(sent.begin(), std::ranges::lower_bound(sent, middle - kOneSending));
   return sent;
 }
 
