@@ -14,8 +14,10 @@ Pacing by the shedding level alone was not built. That level sees only the engin
 
 | Mbit/s | mean time to drain, before and after (30 s at most) | runs that put fresh traffic off | oldest report |
 |---|---|---|---|
-| 100 | 9.4, 10.9 s | 0, 1 | 764, 646 ms |
-| 70 | 19.0, 20.4 s | 2, 2 | 939, 1,039 ms |
-| 50 | 28.6, 29.5 s | 43, 47 | 1,663, 1,574 ms |
+| 100 | 9.4, 9.9 s | 0, 0 | 764, 641 ms |
+| 70 | 19.0, 20.1 s | 2, 4 | 939, 1,189 ms |
+| 50 | 28.6, 29.4 s | 43, 52 | 1,663, 1,597 ms |
+
+A queue stands from 50 ms. With 60 ms, six seeds of 20 failed `Overload.BacklogUsesOnlyWhatFreshTrafficLeaves`; with 50 none does, as before.
 
 **Tests.** `ABacklogDrains.OnSlowDisks` and `OnDisksThatHaveJustBecomeSlow`.

@@ -94,7 +94,6 @@ if(NOT WAM_SANITIZE)
 endif()
 
 # journal/bugs/slow-backlog-after-a-stop.md
-add_test(NAME KnownBug.ABacklogDrainsSlowlyAfterAStopBetweenDistantSites
-         COMMAND simulate --seed 7801133)
-set_tests_properties(KnownBug.ABacklogDrainsSlowlyAfterAStopBetweenDistantSites PROPERTIES
-                     LABELS unit TIMEOUT 600 PASS_REGULAR_EXPRESSION "waits for acknowledgements")
+add_test(NAME Simulation.ABacklogDrainsAfterAStopBetweenDistantSites COMMAND simulate --seed 7801133)
+set_tests_properties(Simulation.ABacklogDrainsAfterAStopBetweenDistantSites PROPERTIES
+                     LABELS unit TIMEOUT 600)

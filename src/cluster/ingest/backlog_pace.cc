@@ -11,7 +11,11 @@ constexpr int kTicksPerSecond = 40;
 // A queue stands if even the least delay of the latest ticks exceeds that of the calmest second.
 constexpr std::size_t kLatestTicks = 6;
 constexpr std::size_t kSecondsKept = 20;
-constexpr double kStandingTicks = 2;
+constexpr Duration kStandingQueue = 50ms;
+// A delay that keeps the pace this near the least for so long is not of the backlog's making: a
+// disk has become slower, or a route longer. Other gateways see it too, and have yielded by then.
+constexpr double kNearTheLeast = 4;
+constexpr int kMostTicksHeldDown = 3 * kTicksPerSecond;
 // About the time that a change of pace takes to show.
 constexpr int kHoldTicks = 10;
 
@@ -30,28 +34,29 @@ constexpr double kFading = 0.99;  // Of a pace that is not used, and so not test
 
 }  // namespace
 
-bool BacklogPace::queue_stands(std::size_t delay) {
+bool BacklogPace::queue_stands(Duration delay) {
   latest_delays_.push_back(delay);
   if (latest_delays_.size() > kLatestTicks) {
     latest_delays_.pop_front();
   }
-  const auto least = static_cast<double>(std::ranges::min(latest_delays_));
+  const Duration least = std::ranges::min(latest_delays_);
   this_second_ += least / kTicksPerSecond;
   if (++ticks_ == kTicksPerSecond) {
     seconds_.push_back(this_second_);
-    this_second_ = 0;
+    this_second_ = {};
     ticks_ = 0;
   }
   if (seconds_.size() > kSecondsKept) {
     seconds_.pop_front();
   }
-  return !seconds_.empty() && least > std::ranges::min(seconds_) + kStandingTicks;
+  return !seconds_.empty() && least > std::ranges::min(seconds_) + kStandingQueue;
 }
 
 void BacklogPace::on_tick(const Signs& signs) {
   fresh_per_tick_ =
       std::lerp(fresh_per_tick_, static_cast<double>(signs.fresh), 1.0 / kTicksPerSecond);
-  const bool crowded = queue_stands(signs.ticks_on_the_way) || signs.stop;
+  const bool stands = signs.delay && queue_stands(*signs.delay);
+  const bool crowded = (stands && signs.has_block_on_the_way) || signs.stop;
   ticks_since_fall_ = std::min(ticks_since_fall_ + 1, kQuickAfterTicks);
   if (stopped_) {
     ticks_since_fall_ = 0;  // While nothing is taken, the delay says nothing of the pace.
@@ -65,8 +70,15 @@ void BacklogPace::on_tick(const Signs& signs) {
                            static_cast<double>(ticks_since_fall_) / kQuickAfterTicks);
   }
   stopped_ = signs.stop;
-  per_tick_ =
-      std::min(std::max({per_tick_, kLeastPartOfFresh * fresh_per_tick_, 1.0}), kMostPerTick);
+  const double least = std::max(kLeastPartOfFresh * fresh_per_tick_, 1.0);
+  per_tick_ = std::min(std::max(per_tick_, least), kMostPerTick);
+  if (stopped_ || per_tick_ >= kNearTheLeast * least) {
+    ticks_held_down_ = 0;
+  } else if ((crowded || !may_take()) && ++ticks_held_down_ >= kMostTicksHeldDown &&
+             !seconds_.empty()) {
+    seconds_ = {seconds_.back()};
+    ticks_held_down_ = 0;
+  }
   credit_ = std::min(credit_, 0.0) + (stopped_ ? 0 : per_tick_);
 }
 

@@ -5,16 +5,21 @@
 
 #include <cstddef>
 #include <deque>
+#include <optional>
+
+#include "geo/time.h"
 
 namespace wam::cluster {
 
 class BacklogPace {
  public:
   struct Signs {
-    std::size_t fresh = 0;             // Receptions in this tick.
-    std::size_t ticks_on_the_way = 0;  // From this gateway's oldest block to the publishers.
-    bool idle = false;                 // This node's processors are.
-    bool stop = false;                 // Something is slow already.
+    std::size_t fresh = 0;  // Receptions in this tick.
+    // From this gateway's blocks to the publishers. None until one has been settled.
+    std::optional<Duration> delay;
+    bool has_block_on_the_way = false;  // Otherwise that may be out of date.
+    bool idle = false;                  // This node's processors are.
+    bool stop = false;                  // Something is slow already.
   };
 
   void on_tick(const Signs& signs);
@@ -23,17 +28,18 @@ class BacklogPace {
   void on_taken(std::size_t receptions) { credit_ -= static_cast<double>(receptions); }
 
  private:
-  [[nodiscard]] bool queue_stands(std::size_t delay);  // Call once a tick.
+  [[nodiscard]] bool queue_stands(Duration delay);  // Call once a tick.
 
-  std::deque<std::size_t> latest_delays_;
-  std::deque<double> seconds_;  // The mean delay of each.
-  double this_second_ = 0;
+  std::deque<Duration> latest_delays_;
+  std::deque<Duration> seconds_;  // The mean delay of each.
+  Duration this_second_{};
   int ticks_ = 0;  // In this second.
 
   double fresh_per_tick_ = 0;
   double per_tick_ = 0;
   double credit_ = 0;
   int ticks_since_fall_ = 0;
+  int ticks_held_down_ = 0;  // Near the least pace.
   bool stopped_ = false;
 };
 

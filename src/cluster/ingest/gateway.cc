@@ -13,8 +13,6 @@ namespace {
 // Until this much waits, no client is paused. One with small uploads would get in one a tick.
 constexpr std::size_t kLeastWaitingBacklog = 1000;
 constexpr std::size_t kMaxWaitingBacklog = 500'000;
-// Backlog waits while more blocks than this are unsettled: something else is slow already.
-constexpr std::size_t kCalmSealedBlocks = 6;
 // Storing, offering, the cut before, its own, and publishing.
 constexpr int kRoundTripsOfABlock = 6;
 constexpr Duration kBacklogFeltFor = 500ms;
@@ -151,14 +149,20 @@ void Gateway::take(ClientId client, bool backlog, const UploadedRun& run) {
   }
 }
 
+std::optional<Duration> Gateway::delay_to_publishers() const {
+  if (!last_settling_) {
+    return std::nullopt;
+  }
+  return std::max(*last_settling_, sealed_.empty() ? 0s : mesh_.now() - sealed_.front().at) +
+         static_cast<int>(unpublished_ticks_) * engine::kTickLength;
+}
+
 void Gateway::take_backlog() {
-  const std::size_t on_the_links = kRoundTripsOfABlock * mesh_.round_trip() / engine::kTickLength;
-  const std::size_t on_the_way = sealed_.size() + unpublished_ticks_;
   backlog_pace_.on_tick({.fresh = open_.receptions(),
-                         .ticks_on_the_way = on_the_way - std::min(on_the_way, on_the_links),
+                         .delay = delay_to_publishers(),
+                         .has_block_on_the_way = !sealed_.empty(),
                          .idle = mesh_.mine().load.pressure == Pressure::kIdle,
-                         .stop = shedding_ || mesh_.links().are_full() ||
-                                 sealed_.size() > kCalmSealedBlocks + on_the_links});
+                         .stop = shedding_ || mesh_.links().are_full()});
   std::size_t taken = 0;
   for (; backlog_pace_.may_take() && !backlog_.empty(); backlog_.pop_front()) {
     const ClientId client = backlog_.front().client;
@@ -302,6 +306,7 @@ void Gateway::on_settled(const recording::Cut& cut,
   answer(saved,
          [](const ReceptionRange& range, Receipt& receipt) { receipt.saved.push_back(range); });
   for (; saved > 0; --saved, sealed_.pop_front()) {
+    last_settling_ = settled_at_ - sealed_.front().at;
     unacknowledged_ -= sealed_.front().receptions;
     mesh_.count("receptions_acknowledged", sealed_.front().receptions);
   }

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/ingest/admission.h"
@@ -60,6 +61,7 @@ class Gateway {
   void take(ClientId client, bool backlog, const UploadedRun& run);
   void seal_open();
   void review_ration();
+  [[nodiscard]] std::optional<Duration> delay_to_publishers() const;
   void take_backlog();
   void give_up_on_sealed();
   [[nodiscard]] bool waits_only_for_a_cut() const;
@@ -88,6 +90,7 @@ class Gateway {
   BacklogPace backlog_pace_;
   std::uint64_t last_backlog_block_ = 0;  // By the count of those sealed.
   SteadyTime backlog_felt_until_;
+  std::optional<Duration> last_settling_;  // How long the last block took.
   std::size_t unpublished_ticks_ = 0;
   TickNumber first_settled_ = ~TickNumber{0};
   bool shedding_ = false;
