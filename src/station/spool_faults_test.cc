@@ -209,12 +209,9 @@ class AnySpoolFaults : private TestAgents {
     }
     disks.room = {};
     reload({kA, kB});
-    for (const int disk : {0, 1}) {
-      if (disks.mounted()) {
-        disks.unmount();
-      }
-      disks.mount(disk);
-      drain();
+    drain_with(0);  // A part of a file waits there until the other disk has brought the whole.
+    for (const int disk : {1, 0}) {
+      drain_with(disk);
       EXPECT_THAT(segments_in(disks.spool()), IsEmpty());
     }
     EXPECT_THAT(segments_in(disks.refuge()), IsEmpty());
@@ -279,6 +276,14 @@ class AnySpoolFaults : private TestAgents {
       }
     }
     disks.mount(draw(4) == 0 ? 1 : 0);
+  }
+
+  void drain_with(int disk) {
+    if (disks.mounted()) {
+      disks.unmount();
+    }
+    disks.mount(disk);
+    drain();
   }
 
   void check(ClusterId id) {
