@@ -1,5 +1,6 @@
 // Only "absent" from every member is a loss. Silence and failed reads are not.
 
+#include "cluster/upkeep/audit.h"
 #include "cluster/upkeep/test_world.h"
 
 namespace wam::cluster::upkeep {
@@ -108,6 +109,17 @@ TEST(Absence, ReportsThatNoNodeHasAreAProblem) {
   }
   world.run(120s);
   EXPECT_THAT(world.summary(1).problems, Contains(HasSubstr("the reports of 4800 ticks")));
+}
+
+TEST(Absence, IsNotFilledWithAnotherHistorysReports) {
+  recording::MemoryFileSystem disk;
+  recording::Recording recording(disk, "data");
+  recording.append_cuts(recording::sample::chain(2));
+  Supply supply{
+      .publications = {recording::sample::publication(1), recording::sample::publication(2)}};
+  supply.publications[1].tick.time.ns += 1;
+  EXPECT_THAT(audit_reports(recording, {}, {1, 2}, supply).wants.publications,
+              testing::ElementsAre(2));
 }
 
 // Those of the last upgrade can still be computed, so status asks for that.

@@ -83,6 +83,23 @@ void audit_blocks(Recording& recording, const Duties& duties, std::span<const Cu
   }
 }
 
+// A node that has returned on a lost history's disk may not have set that aside yet.
+Supply without_foreign_publications(const Recording& recording, const Stretch& chunk,
+                                    Supply supply) {
+  if (supply.publications.empty()) {
+    return supply;
+  }
+  std::string failure;  // The audit of receptions tells of it.
+  for (const Cut& cut : recording.read_cuts(chunk.first, chunk.last, &failure)) {
+    const auto is_foreign = [&](const engine::Publication& each) {
+      return each.tick.number == cut.tick.number && each.tick.time != cut.tick.time;
+    };
+    supply.no_read_failed =
+        std::erase_if(supply.publications, is_foreign) == 0 && supply.no_read_failed;
+  }
+  return supply;
+}
+
 std::vector<TickNumber> missing_publications(Recording& recording, TickNumber first,
                                              TickNumber last, const Supply& supply,
                                              std::string& failure) {
@@ -175,7 +192,8 @@ Findings audit_receptions(Recording& recording, const Duties& duties, Floors flo
 }
 
 Findings audit_reports(Recording& recording, Floors floors, const Stretch& chunk,
-                       const Supply& supply) {
+                       const Supply& offered) {
+  const Supply supply = without_foreign_publications(recording, chunk, offered);
   Findings findings{.wants = {chunk.first, chunk.last}, .below = {chunk.first - 1}};
   if (supply.checkpoint) {
     recording.save_checkpoint(*supply.checkpoint);
