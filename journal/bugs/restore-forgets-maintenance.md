@@ -8,4 +8,8 @@
 
 **Fix.** It keeps both, and a restore takes both. **Cost.** None.
 
+**What failed.** A new reason or end time makes no new revision, and was still undone (`restore_undoes_a_new_end_time`, `EditedCluster.KeepsANewEndOfMaintenance…`).
+
+**What remains.** A centre that is made from `wam network save` has the station disabled, with no reason.
+
 **Test.** `EditedCluster.KeepsWhyAStationIsDisabledThroughARestore`.

@@ -103,13 +103,16 @@ void take_newer_network(const net::ClusterFile& file, recording::Settings& of_co
   std::pair best_rank(Answer::kPerhaps, recording::Position{});
   for (const fs::directory_entry& entry : fs::directory_iterator(shelf_of(file))) {
     const std::optional<Kept> kept = kept_in(entry.path(), of_copy.cluster);
-    if (!kept || kept->revision.number <= of_copy.network.revision) {
+    if (!kept || kept->revision.number < of_copy.network.revision) {
       continue;
     }
     const std::pair rank(
         kept->revision.in_force_at ? leads_to(copy, kept->moment) : Answer::kPerhaps,
         kept->moment.at);
-    if (rank >= best_rank) {
+    // A change of maintenance alone makes no new revision.
+    const bool is_newer =
+        kept->revision.number > of_copy.network.revision || rank.first == Answer::kYes;
+    if (is_newer && rank >= best_rank) {
       best = entry.path();
       best_rank = rank;
     }

@@ -73,6 +73,15 @@ TEST_F(EditedCluster, KeepsWhyAStationIsDisabledThroughARestore) {
   EXPECT_EQ(restored().maintenance, maintenance);
 }
 
+TEST_F(EditedCluster, KeepsANewEndOfMaintenanceThroughARestore) {
+  must("network disable 3 --reason antenna --until 1h");
+  fs::remove_all(path("archive"));
+  std::this_thread::sleep_for(1s);  // An archive ends where reports are stored.
+  ASSERT_EQ(wam(fmt::format("archive d/n1 --to {} --out archive", net::wall_now().ns)).code, 0);
+  must("network disable 3 --reason mast --until 9h");
+  EXPECT_EQ(restored().maintenance.at(0).reason, "mast");
+}
+
 TEST_F(EditedCluster, ARestoreShutsOutNodesKeysOfWhichTheAdminFolderHasNoRecord) {
   fs::copy(path("d/keys"), path("backup"), fs::copy_options::recursive);
   must("issue node n1 --out renewed");
