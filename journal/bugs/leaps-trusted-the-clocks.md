@@ -17,9 +17,11 @@ the admin folder, stations' marks and feeds. They may raise a leap until its fir
 
 **What failed.** Believing every mark let one of all ones cause a leap (`PutBack.OneStationWithAnAbsurdMark…`). Readings after the year 2112 are no evidence.
 
-Another independent tester (a model) broke the fix twice. `--from-seq 1` worked the first number out from the time (`from_seq_1_fails_after_a_wrong_clock`), and now asks for the first tick.
+Another independent tester (a model) broke the fix five times. `--from-seq 1` worked the first number out from the time (`from_seq_1_fails_after_a_wrong_clock`), and now asks for the first tick.
 A restart before the stations were back leapt again, since their marks were counted from that restart (`restart_before_the_stations_return_leaps`). They count from where their history parted.
 The tests are `Inquiry.AFeedThatAsksForAll…` and `ARestartBeforeTheStationsAreBack…`.
+A fast leap that 0.5.0 had made left no lead (`upgrade_reuses_seq_after_an_old_fast_leap`), so each epoch now checks the lineage (`SeqLeap.TheSeqClockPassesAFastLeap…`).
+A feed counted only by its tick, which is used again (`leap_lands_below_a_connected_feed`, `failed_file_makes_a_restart_leap`). Its number now decides too (`Inquiry.ALeapPassesWhatAFeedHad…` and `AFeedThatALeapHasPassed…`).
 
 **What remains.** A station's mark tells the epoch of its history, and not its lead. If that history had itself leapt past the time, and only stations saw it, the next leap may land below it. The ranges then overlap only by chance: about once in 300, after a day at the peak.
 

@@ -31,6 +31,14 @@ void carry_seq_clock_on(const Cut& last, Cut& cut) {
   advance_seq_clock(cut, seq_clock(last));
 }
 
+void pass_earlier_breaks(const Lineage& lineage, Cut& cut) {
+  for (const Branch& branch : lineage) {
+    if (is_break(branch) && seq_at_break(branch.began) > seq_clock(cut)) {
+      advance_seq_clock(cut, seq_at_break(branch.began) + kStride);
+    }
+  }
+}
+
 std::uint64_t landing_by_clock(const Cut& cut, const Branch& branch) {
   // What the branch's time was ahead by is in the lead, once tick time has been set back.
   const WallTime time =

@@ -14,11 +14,17 @@
 
 namespace wam::recording {
 
+// The year 2112. A higher number is no `seq`, and would leave too few that are exact in a double.
+constexpr std::uint64_t kHighestSeq = std::uint64_t{1} << 52U;
+
 [[nodiscard]] std::uint64_t seq_at_break(WallTime time);  // With no lead.
 [[nodiscard]] std::uint64_t seq_clock(const Cut& cut);
 
 // Gives `cut`, which has its time, the lead that it needs after `last`.
 void carry_seq_clock_on(const Cut& last, Cut& cut);
+
+// Cuts up to 0.5.0 have no lead, though a break in their `lineage` may have landed past the time.
+void pass_earlier_breaks(const Lineage& lineage, Cut& cut);
 
 // Where `cut` makes `seq` land for that break, if the clocks are right.
 [[nodiscard]] std::uint64_t landing_by_clock(const Cut& cut, const Branch& branch);

@@ -51,6 +51,14 @@ TEST(SeqLeap, ARestoreByASlowClockPassesTheCopyAndWhatWasSeen) {
   EXPECT_GE(seq_clock(cut_at(restored, kNow + 1s)), least_seq(restored, {}));
 }
 
+TEST(SeqLeap, TheSeqClockPassesAFastLeapThatLeftNoLead) {
+  Cut cut = cut_at(kFirst, kNow + 1h);
+  pass_earlier_breaks({{.cause = Branch::Cause::kRestored, .began = kNow}}, cut);
+  EXPECT_EQ(cut.seq_lead, 0s);
+  pass_earlier_breaks({{.cause = Branch::Cause::kRestored, .began = kNow + 24h}}, cut);
+  EXPECT_GT(seq_clock(cut), seq_at_break(kNow + 25h));
+}
+
 TEST(SeqLeap, TheSeqClockGoesOnWhenTickTimeIsSetBack) {
   const Cut ahead = cut_at(kFirst, kNow + 1h);
   const Cut set_back = cut_at(ahead, kNow + 1s);

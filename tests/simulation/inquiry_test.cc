@@ -217,6 +217,38 @@ TEST_P(Inquiry, AFeedThatAsksForAllGetsAHistoryThatBeganAgainPastTheTime) {
   EXPECT_EQ(reader.seqs.front(), first);
 }
 
+void ask_to_go_on(Consumer& feed, std::uint64_t seq, std::optional<engine::TickNumber> tick) {
+  feed.client().alter_sent = [=](Bytes& message) {
+    message =
+        pack(cluster::kSubscribeFormat, cluster::Subscribe{.from_seq = seq, .from_tick = tick});
+  };
+}
+
+TEST_P(Inquiry, ALeapPassesWhatAFeedHadWhateverItsTick) {
+  const std::uint64_t seen = recording::seq_at_break(Timeline::kStart + 24h);
+  Present present(past, 20s, {past.last_mark});
+  present.world.witness.seq_may_leap = true;
+  Consumer feed(present.world, "feed", std::nullopt);
+  ask_to_go_on(feed, seen, std::nullopt);
+  present.world.timeline.run_for(4s);
+  present.connect(all_stations());
+  EXPECT_GT(present.first_new_seq(), seen);
+}
+
+TEST_P(Inquiry, AFeedThatALeapHasPassedCausesNoSecond) {
+  Present present(past, 20s, {past.last_mark});
+  present.world.witness.seq_may_leap = true;
+  present.connect(all_stations());
+  ASSERT_GE(present.first_new_seq(), past.next_seq);
+  stop_all(present.world);
+  Consumer feed(present.world, "feed", std::nullopt);
+  ask_to_go_on(feed, past.next_seq, present.world.witness.last_tick() + 200);
+  present.world.timeline.run_for(20s);
+  start_all(present.world);
+  present.world.timeline.run_for(5s);
+  EXPECT_EQ(present.cause(), Cause::kResumed);
+}
+
 TEST_P(Inquiry, TwoLeapsFromOneCopyUnderSlowClocksLandFarApart) {
   const auto landing = [&](Duration at) {
     Present present(past, at, {{past.mark_at_the_stop.branch, past.mark_at_the_stop.tick + 9}},

@@ -23,15 +23,16 @@ constexpr Duration kShortStop = 10min;
 // A leap stops the feeds that promise every report. Once those have settled in, no one station
 // may do that.
 constexpr TickNumber kOneIsHeardFor = 10min / engine::kTickLength;
-// The year 2112. A higher number is no `seq`, and would leave too few that are exact in a double.
-constexpr std::uint64_t kHighestBelieved = std::uint64_t{1} << 52U;
 
-std::uint64_t believed(std::uint64_t seen) { return seen <= kHighestBelieved ? seen : 0; }
+std::uint64_t believed(std::uint64_t seen) { return seen <= recording::kHighestSeq ? seen : 0; }
 
 }  // namespace
 
 Inquiry::Inquiry(const View& view, const recording::Lineage& lineage, const recording::Cut& last)
-    : view_(view), lineage_(lineage), last_(last.tick.number) {
+    : view_(view),
+      lineage_(lineage),
+      last_(last.tick.number),
+      seq_clock_(recording::seq_clock(last)) {
   bool may_have_had_history = false;
   for (const Peer& peer : view.peers()) {
     const PastNews& news = peer.news.past;
@@ -90,6 +91,7 @@ std::uint64_t Inquiry::seen_at(const Peer& peer) const {
   const FeedNews& feed = peer.news.feed;
   return std::max({seen_by(note.seen), lacks(note.seen) ? note.seq_clock : 0,
                    seen_by(peer.news.gateway.lost_mark),
+                   feed.highest_seq > seq_clock_ ? feed.highest_seq : 0,
                    feed.consumed > last_ ? believed(feed.consumed_seq) : 0});
 }
 
@@ -146,9 +148,15 @@ bool Inquiry::is_believed_alone(const HistoryMark& mark) const {
 }
 
 // A consumer names no branch, so the stop must have had time for its tick.
-bool Inquiry::was_lost_in_last_stop(TickNumber consumed) const {
+bool Inquiry::was_lost_in_last_stop(const FeedNews& feed) const {
+  const auto has_passed_it = [&](const Branch& branch) {
+    return recording::is_break(branch) &&
+           feed.consumed_seq + 1 < recording::seq_at_break(branch.began);
+  };
+  const TickNumber consumed = feed.consumed;
   const Branch& present = lineage_.back();
   return present.cause == Branch::Cause::kResumed && hears_one_alone() && consumed > last_ &&
+         std::ranges::none_of(lineage_, has_passed_it) &&
          std::cmp_less_equal(consumed - present.first_tick,
                              (present.began - present.after) / engine::kTickLength);
 }
@@ -158,7 +166,7 @@ Inquiry::Finding Inquiry::weigh(std::span<const StationMark> marks) const {
   for (const Peer& peer : view_.peers()) {
     if (is_believed_alone(peer.news.past.note.seen) ||
         is_believed_alone(peer.news.gateway.lost_mark) || outruns_leap(seen_at(peer)) ||
-        was_lost_in_last_stop(peer.news.feed.consumed)) {
+        was_lost_in_last_stop(peer.news.feed)) {
       return Finding::kBreak;
     }
     may_be_founded_again |= peer.news.past.note.left_open && !newest_report_ &&

@@ -51,12 +51,13 @@ class Inquiry {
   [[nodiscard]] std::uint64_t seen_by(const HistoryMark& mark) const;
   [[nodiscard]] std::uint64_t seen_at(const Peer& peer) const;
   [[nodiscard]] bool outruns_leap(std::uint64_t seen) const;
-  [[nodiscard]] bool was_lost_in_last_stop(TickNumber consumed) const;
+  [[nodiscard]] bool was_lost_in_last_stop(const FeedNews& feed) const;
 
   const View& view_;
   const recording::Lineage& lineage_;
   TickNumber last_;
-  WallTime now_;  // By the clock that is furthest ahead.
+  std::uint64_t seq_clock_;  // No report of this history has a higher number.
+  WallTime now_;             // By the clock that is furthest ahead.
   std::optional<WallTime> newest_report_;
   std::optional<std::uint64_t> landing_;  // Of a leap that no report has followed yet.
   const recording::Branch* parting_ = &lineage_.back();  // The first with such a leap, if any.

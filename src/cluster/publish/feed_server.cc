@@ -7,6 +7,7 @@
 #include "cluster/publish/feed_packing.h"
 #include "recording/lineage.h"
 #include "recording/past_settings.h"
+#include "recording/seq_leap.h"
 
 namespace wam::cluster {
 namespace {
@@ -136,6 +137,9 @@ void FeedServer::on_subscribe(ClientId client, const Subscribe& subscribe, std::
     if (subscriber.next_tick > news_.consumed + 1) {
       news_.consumed = *subscriber.next_tick - 1;
       news_.consumed_seq = *subscriber.next_seq - 1;
+    }
+    if (subscribe.from_seq <= recording::kHighestSeq) {
+      news_.highest_seq = std::max(news_.highest_seq, subscribe.from_seq.value_or(0));
     }
     welcome(client, added->second);
     condition_.now = clock_.read(mesh_.now());

@@ -376,6 +376,7 @@ recording::Cut Proposer::next_cut() {
 
 void Proposer::begin_branch(recording::Cut& cut, const recording::Cut& last) {
   using Cause = recording::Branch::Cause;
+  recording::pass_earlier_breaks(mesh_.settings().lineage, cut);
   recording::Lineage& lineage = cut.settings.emplace(mesh_.settings()).lineage;
   // Settings travel without their cut, and so may tell of a leap that history lacks.
   const bool owes_leap = cut.settings->since > last.position() && !lineage.empty() &&
