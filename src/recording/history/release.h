@@ -10,7 +10,7 @@ namespace wam::recording {
 
 // As "wam 0.1.0 (engine version 1)".
 [[nodiscard]] inline std::string release_of_engine(std::uint32_t version) {
-  constexpr std::array kFirstReleases{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"};
+  constexpr std::array kFirstReleases{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"};
   if (version == 0 || version > kFirstReleases.size()) {
     return fmt::format("a later wam (engine version {})", version);
   }
