@@ -2,8 +2,10 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <memory>
 
+#include "base/error.h"
 #include "cli/history_options.h"
 #include "cli/operator_options.h"
 #include "commands.h"
@@ -11,6 +13,7 @@
 #include "net/mounts.h"
 #include "recording/history/archive.h"
 #include "recording/history/time_text.h"
+#include "recording/whole_file.h"
 
 namespace wam::cli {
 namespace {
@@ -39,6 +42,27 @@ dev_t device_of(const recording::Path& path) {
   return found.st_dev;
 }
 
+// The table is for the owner of its folder, who runs the timer, also if root has made it.
+void note_disk(const recording::Path& out, const net::MountTables& tables) {
+  const char* table = tables.noted.c_str();
+  try {
+    recording::FileSystem& files = recording::real_file_system();
+    if (const auto file = files.open(table); file && ::access(table, W_OK) != 0) {
+      recording::replace_file(files, table, file->read(0, file->size()),
+                              recording::Readers::kAnyone);
+    }
+  } catch (const Error&) {
+    // It matters only if there is something to add.
+  }
+  if (!net::note_mount(out, tables)) {
+    spdlog::warn("{}: cannot be written, so a later run will not notice if this disk is missing",
+                 table);
+  }
+  if (struct stat folder{}; ::stat(tables.noted.parent_path().c_str(), &folder) == 0) {
+    std::ignore = ::lchown(table, folder.st_uid, folder.st_gid);  // Only root can, or need.
+  }
+}
+
 // Without its disk, a backup would land on the machine that it is to outlive.
 void check_disk(const ArchiveArguments& arguments) {
   const recording::Path& source = arguments.history.folders.front();
@@ -46,7 +70,7 @@ void check_disk(const ArchiveArguments& arguments) {
   static_cast<void>(net::require_mounted(arguments.out, tables));
   const bool is_the_machines = device_of(arguments.out) == device_of("/");
   if (!is_the_machines && device_of(arguments.out) != device_of(source)) {
-    net::note_mount(arguments.out, tables);
+    note_disk(arguments.out, tables);
   } else if (!arguments.history.times.from) {
     spdlog::warn("{} is on {} own disk, so it is no backup of that; is the right one mounted?",
                  arguments.out.string(), is_the_machines ? "this machine's" : "the recording's");
@@ -54,13 +78,13 @@ void check_disk(const ArchiveArguments& arguments) {
 }
 
 void archive(const ArchiveArguments& arguments) {
+  const WallTime now = net::wall_now();
   recording::History history = arguments.history.open();
   check_disk(arguments);
   const WallTime end = history.head().tick.time;
   recording::TimeRange times = arguments.history.times;
   // An hour ends by the clock, whether or not these folders have seen it end.
-  const WallTime now = net::wall_now();
-  if (const WallTime hour = now - Duration(now.ns) % 1h; !times.to && hour - end > kUsualLag) {
+  if (const WallTime hour = now - Duration(now.ns) % 1h; !times.to && end < hour) {
     times.to = hour;
   }
   TickProgress progress;
@@ -84,7 +108,7 @@ void archive(const ArchiveArguments& arguments) {
     }
   }
   // A timer that reads the folder of a dead node must not go on succeeding.
-  if (times.to && *times.to - end > kUsualLag) {
+  if (times.to && arguments.history.times.to.value_or(now) - end > kUsualLag) {
     spdlog::error("the archive lacks the end of the range, because these folders end at {}",
                   recording::time_text(end));
     throw CLI::RuntimeError(1);

@@ -25,12 +25,10 @@ struct ArchivedReports {
   std::optional<TickNumber> held_from;
 };
 
-[[nodiscard]] inline ArchivedReports read_archived_reports(FileSystem& files, const Path& folder,
-                                                           const OnReadError& on_error = {}) {
-  return read_value<ArchivedReports>(files, folder / kArchivedReportsFile, kArchivedReportsFormat,
-                                     on_error)
-      .value_or(ArchivedReports{});
-}
+// If this file or the next is damaged, what it said is worked out from the data, which takes
+// reading all that lies before the label's first tick.
+[[nodiscard]] ArchivedReports read_archived_reports(FileSystem& files, const Path& folder,
+                                                    const OnReadError& on_error = {});
 
 [[nodiscard]] inline Floors floors_of(const ArchiveLabel& label, const ArchivedReports& reports) {
   return {label.first, std::min(label.first, reports.held_from.value_or(label.first))};
@@ -43,12 +41,12 @@ struct EarlierStretch {
   TickNumber last = 0;
 };
 
-[[nodiscard]] inline std::vector<EarlierStretch> read_earlier_stretches(
-    FileSystem& files, const Path& folder, const OnReadError& on_error = {}) {
-  return read_value<std::vector<EarlierStretch>>(files, folder / kArchivedEarlierFile,
-                                                 kArchivedEarlierFormat, on_error)
-      .value_or(std::vector<EarlierStretch>{});
-}
+[[nodiscard]] std::vector<EarlierStretch> read_earlier_stretches(FileSystem& files,
+                                                                 const Path& folder,
+                                                                 const OnReadError& on_error = {});
+
+// Writes those of the two again that are damaged, and returns their paths.
+std::vector<Path> mend_archive_notes(FileSystem& files, const Path& folder);
 
 // Of the stretch that holds `head`. The label is ahead of that if a run was interrupted just as it
 // began another.

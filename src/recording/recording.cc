@@ -13,6 +13,7 @@
 #include "recording/cut_salvage.h"
 #include "recording/cut_store.h"
 #include "recording/lineage_mark.h"
+#include "recording/newest_state.h"
 #include "recording/report_log.h"
 #include "recording/whole_file.h"
 
@@ -83,7 +84,7 @@ struct Recording::Parts {
     if (auto stored = read_value<Settings>(files, folder / kSettingsFile, kSettingsFormat)) {
       return stored;
     }
-    return errors.check([&] { return settings_in_history(); }, kNever);
+    return errors.check([&] { return settings_in_history(cuts, checkpoints); }, kNever);
   }
 
   std::uint64_t free_bytes() const {
@@ -125,37 +126,6 @@ struct Recording::Parts {
         checkpoints.remove(ticks[i]);
       }
     }
-  }
-
-  std::optional<Checkpoint> newest_checkpoint() const {
-    const std::vector<TickNumber> ticks = checkpoints.ticks();
-    for (const TickNumber tick : std::views::reverse(ticks)) {
-      if (auto checkpoint = checkpoints.read(tick)) {
-        return checkpoint;
-      }
-    }
-    return std::nullopt;
-  }
-
-  // A node with no checkpoint is no voter, and is told the settings by those.
-  std::optional<Settings> settings_in_history() const {
-    const std::optional<Cut> head = cuts.head();
-    if (!head) {
-      return std::nullopt;
-    }
-    const TickNumber last = head->tick.number;
-    TickNumber first = last - std::min(last, kSpanTicks);
-    std::optional<Settings> newest;
-    if (auto checkpoint = newest_checkpoint()) {
-      first = std::min(first, checkpoint->tick.number);
-      newest = std::move(checkpoint->settings);
-    }
-    for (Cut& cut : cuts.read(first, last)) {
-      if (cut.settings && (!newest || cut.settings->since > newest->since)) {
-        newest = std::move(cut.settings);
-      }
-    }
-    return newest;
   }
 
   // Those since the newest checkpoint lie in the last two spans.
@@ -237,7 +207,7 @@ void Recording::save_checkpoint(const Checkpoint& checkpoint) {
 
 std::optional<Checkpoint> Recording::newest_checkpoint() const {
   parts_->lineage.apply();
-  return parts_->errors.check([&] { return parts_->newest_checkpoint(); }, kIfFound);
+  return parts_->errors.check([&] { return newest_sound(parts_->checkpoints); }, kIfFound);
 }
 
 void Recording::append_publications(std::span<const engine::Publication> publications) {

@@ -29,5 +29,17 @@ TEST_F(ArchiveDisk, TheRecordingsOwnIsKnownThroughABindMount) {
   EXPECT_THAT(read("said"), testing::HasSubstr("the recording's own disk"));
 }
 
+// Root without its right to override permissions stands for the timer's user.
+TEST_F(ArchiveDisk, IsNotedThoughTheTableCannotBeWritten) {
+  if (with_mounts("true") != 0) {
+    GTEST_SKIP() << read("said");
+  }
+  up("--nodes 1");
+  with_mounts(fmt::format("install -m 444 /dev/null d/n1/archive-disks; {0}; umount disk; {0}",
+                          "setpriv --bounding-set -dac_override " WAM_PROGRAM
+                          " archive d/n1 --out disk/backup"));
+  EXPECT_THAT(read("said"), testing::HasSubstr("its disk is not mounted"));
+}
+
 }  // namespace
 }  // namespace wam::operations

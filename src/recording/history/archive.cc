@@ -10,6 +10,7 @@
 #include "recording/history/replay.h"
 #include "recording/history/time_text.h"
 #include "recording/lineage.h"
+#include "recording/newest_state.h"
 #include "recording/whole_file.h"
 
 namespace wam::recording {
@@ -54,9 +55,12 @@ class Archive {
         cuts_(files, folder),
         blocks_(files, folder),
         reports_(files, folder),
-        checkpoints_(files, folder),
-        notes_(read_archived_reports(files, folder)),
-        earlier_(read_earlier_stretches(files, folder)) {
+        checkpoints_(files, folder) {
+    for (const Path& mended : mend_archive_notes(files, folder)) {
+      history.notify(fmt::format("{}: was damaged, and has been made again", mended.string()));
+    }
+    notes_ = read_archived_reports(files, folder);
+    earlier_ = read_earlier_stretches(files, folder);
     // This run goes on from whatever an interrupted one has left.
     blocks_.packs().files().sync_inherited();
     reports_.files().sync_inherited();
@@ -121,6 +125,11 @@ class Archive {
   // Copies from the checkpoint before `range`, or its first if `open_start`. Returns that tick.
   TickNumber begin_with(TickRange range, bool open_start, const Progress& on_progress) {
     const TickNumber floor = range.first;
+    if (open_start && history_.has_yet_to_fetch_its_start()) {
+      throw Error(
+          "these folders lack the start of history, because their node began on an archive; try "
+          "again after the all-clear, or name another voter's folder too");
+    }
     const StartingPoint start = starting_point(history_, range, open_start);
     if (open_start && start.checkpoint &&
         !begins_history(history_, start.checkpoint->tick.number, floor)) {
@@ -265,8 +274,9 @@ class Archive {
   // No hash leads across the hole, so the lineage must show that history goes on from here.
   [[nodiscard]] TickNumber last_tick_before_hole() const {
     const Cut head = cuts_.head().value();
+    const auto stored = read_value<Settings>(files_, folder_ / kSettingsFile, kSettingsFormat);
     const Settings held =
-        read_value<Settings>(files_, folder_ / kSettingsFile, kSettingsFormat).value_or(Settings{});
+        (stored ? stored : settings_in_history(cuts_, checkpoints_)).value_or(Settings{});
     const Settings& present = history_.newest_settings();
     const TickNumber last =
         std::min(head.tick.number, last_common_tick(held.lineage, present.lineage));

@@ -60,7 +60,8 @@ bool expire_archive(FileSystem& files, const Path& folder, Duration keep) {
     throw Error("{}: is not an archive", folder.string());
   }
   History archive(files, {&folder, 1}, [](const auto&) {});
-  const TickNumber first = std::max(first_to_keep(archive, keep), archive.floors().cuts());
+  // By age alone. What the labels leave out may be there because one of them is lost.
+  const TickNumber first = std::max<TickNumber>(first_to_keep(archive, keep), 1);
 
   BlockStore blocks(files, folder);
   ReportLog reports(files, folder);

@@ -28,6 +28,10 @@ class Archives : public Folders {
     return {ticks.front(), ticks.back()};
   }
 
+  void damage(const Path& name) {
+    replace_file(disk, "archive" / name, Bytes{1, 2}, Readers::kGroup);
+  }
+
   void store_with_checkpoints(std::initializer_list<TickNumber> ticks) {
     store("n1", cuts);
     for (const TickNumber tick : ticks) {
@@ -249,6 +253,48 @@ TEST_F(MissedRetention, ARunThatIsInterruptedAtAnyMomentLeavesItWhole) {
     add({std::nullopt, at(kSpanTicks + 30)});
     expect_both_stretches_up_to(kSpanTicks + 29);
   }
+}
+
+TEST_F(MissedRetention, DamagedNotesAreMadeAgainFromTheData) {
+  const auto whole = disk.snapshot();
+  for (const TickNumber reports_floor : {TickNumber{0}, kSpanTicks}) {
+    for (const auto& note : {kArchivedEarlierFile, kArchivedReportsFile}) {
+      disk.restore(whole);
+      Recording(disk, "n1").delete_below({kSpanTicks, reports_floor});
+      add({std::nullopt, at(kSpanTicks + 30)});
+      const Floors floors = restoring_cut(open({"archive"}), {}, 1, at(9000)).floors;
+      damage(note);
+      expect_both_stretches_up_to(kSpanTicks + 29);
+      EXPECT_EQ(restoring_cut(open({"archive"}), {}, 1, at(9000)).floors, floors);
+      notes.clear();
+      add({std::nullopt, at(kSpanTicks + 40)});
+      EXPECT_THAT(notes, HasSubstr("was damaged"));
+      expire_archive(disk, "archive", 1h);
+      expect_both_stretches_up_to(kSpanTicks + 39);
+    }
+  }
+}
+
+TEST_F(MissedRetention, NothingIsDeletedForLackOfANote) {
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  add({std::nullopt, at(kSpanTicks + 30)});
+  disk.remove(Path("archive") / kArchivedEarlierFile);
+  expire_archive(disk, "archive", 1h);
+  EXPECT_TRUE(BlockStore(disk, "archive").read({1, 30}, 30));
+  EXPECT_TRUE(CheckpointStore(disk, "archive").read(20));
+}
+
+TEST_F(MissedRetention, ANodeThatBeganOnALaterArchiveMakesNoHole) {
+  add({at(kResumes + 5), at(kSpanTicks + 40)}, "seeded");
+  ASSERT_EQ(Recording(disk, "seeded").floors().receptions, kResumes);
+  const auto add_from = [&](const std::vector<Path>& folders) {
+    History history = open(folders);
+    archive(history, {std::nullopt, at(kSpanTicks + 30)}, disk, "archive", [](const auto&) {});
+  };
+  EXPECT_THAT([&] { add_from({"seeded"}); }, ThrowsMessage<Error>(HasSubstr("lack the start")));
+  EXPECT_EQ(restoring_cut(open({"seeded", "n1"}), {}, 1, at(9000)).floors, (Floors{1, 1}));
+  add_from({"seeded", "n1"});
+  EXPECT_EQ(exported(open({"archive"})), receptions_of(20, kSpanTicks + 29));
 }
 
 TEST_F(MissedRetention, AnotherHistoryDoesNotGoOnAcrossTheHole) {
@@ -518,6 +564,15 @@ TEST_F(Restore, WhatANodeFetchesFromBeforeItsArchiveIsRead) {
   Recording(disk, "archive").lower_floors({1, 1});
   EXPECT_EQ(published({"n1", "archive"}).front(), 1U);
   EXPECT_EQ(replayed(open({"n1", "n2", "n3", "archive"})).front(), 1U);
+}
+
+TEST_F(Restore, TakesTheSettingsFromHistoryIfTheirFileIsDamaged) {
+  cuts.back().settings = Settings{.since = cuts.back().position(), .cluster = 7};
+  store_with_checkpoints({20});
+  add({at(25), at(200)});
+  damage(kSettingsFile);
+  EXPECT_EQ(open({"archive"}).newest_settings(), cuts.back().settings);
+  EXPECT_THAT(notes, HasSubstr("archive/settings: is missing or damaged"));
 }
 
 TEST_F(Restore, RefusesACopyThatCannotBeComputedToItsEnd) {

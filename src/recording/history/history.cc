@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "recording/history/time_text.h"
 #include "recording/lineage.h"
+#include "recording/newest_state.h"
 #include "recording/whole_file.h"
 
 namespace wam::recording {
@@ -91,6 +92,7 @@ History::History(FileSystem& files, std::span<const Path> folders, Notify notify
       return std::ranges::count(entries, name, &FolderEntry::name) != 0;
     };
     folder.is_archive = has(kArchiveFile) && !has(kFloorsFile);
+    folder.began_on_archive = has(kArchiveFile) && has(kFloorsFile);
     folder.reports.emplace(files, folder.path, folder.on_read_error);
     folder.checkpoints.emplace(files, folder.path, folder.on_read_error);
   }
@@ -124,11 +126,23 @@ void History::do_without(const Folder& folder, const Error& error) {
   }
 }
 
+std::optional<Settings> History::settings_of(const Folder& folder) const {
+  const Path path = folder.path / kSettingsFile;
+  if (auto stored = read_value<Settings>(files_, path, kSettingsFormat, folder.on_read_error)) {
+    return stored;
+  }
+  std::optional<Settings> found = settings_in_history(*folder.cuts, *folder.checkpoints);
+  if (found && folder.is_archive) {
+    notify_(fmt::format("{}: is missing or damaged, so those of its last tick stand in",
+                        path.string()));
+  }
+  return found;
+}
+
 void History::read_labels() {
   const Folder* named = nullptr;
   for (Folder& folder : folders_) {
-    if (auto settings = read_value<Settings>(files_, folder.path / kSettingsFile, kSettingsFormat,
-                                             folder.on_read_error)) {
+    if (std::optional<Settings> settings = settings_of(folder)) {
       if (named != nullptr && settings->cluster != settings_.cluster) {
         throw Error("{} and {} belong to different clusters", named->path.string(),
                     folder.path.string());
@@ -165,6 +179,7 @@ void History::find_ends() {
   bool with_archive = false;
   for (Folder& folder : folders_) {
     folder.head = folder.cuts->head();
+    folder.first_cut = folder.cuts->first_tick();
     if (!folder.head) {
       notify_(fmt::format("{}: holds no recording", folder.path.string()));
     } else if (++with_cuts == 1 || folder.head->position() > head_.position()) {
@@ -225,19 +240,45 @@ void History::require_one_history() {
   }
 }
 
+// Any node's floor shows what has expired, unless it is only where its archive began, and another
+// node holds more.
+TickNumber History::floor_of_nodes(TickNumber Floors::*floor) const {
+  TickNumber expired = 0;
+  TickNumber highest = 0;
+  TickNumber oldest_held = head_.tick.number + 1;
+  for (const Folder& folder : folders_) {
+    if (folder.is_archive) {
+      continue;
+    }
+    const TickNumber own = folder.floors.*floor;
+    highest = std::max(highest, own);
+    expired = std::max(expired, folder.began_on_archive ? 0 : own);
+    if (folder.head) {
+      expired = std::max(expired, folder.head->floors.*floor);
+      oldest_held = std::min(oldest_held, std::max(own, folder.first_cut));
+    }
+  }
+  return std::max(expired, std::min(highest, oldest_held));
+}
+
+bool History::has_yet_to_fetch_its_start() const {
+  const Floors expired = head_.floors.at_least({1, 1});
+  // An archive has no reports of its first tick.
+  return std::ranges::any_of(folders_, &Folder::began_on_archive) &&
+         (floors_.receptions > expired.receptions || floors_.reports > expired.reports + 1);
+}
+
 std::vector<TickRange> History::kept(TickNumber Floors::*floor) const {
   std::vector<TickRange> stretches;
-  TickRange of_nodes;
+  TickRange of_nodes{floor_of_nodes(floor), 0};
   for (const Folder& folder : folders_) {
     if (folder.head && folder.is_archive) {
       stretches.push_back({folder.floors.*floor, folder.head->tick.number});
       for (const EarlierStretch& stretch : folder.earlier) {
         stretches.push_back({stretch.floors.*floor, stretch.last});
       }
-    } else if (!folder.is_archive) {
-      const Cut& head = folder.head.value_or(Cut{});
-      of_nodes = {std::max({of_nodes.first, folder.floors.*floor, head.floors.*floor}),
-                  std::max(of_nodes.last, head.tick.number)};
+    } else if (folder.head) {
+      of_nodes.last = std::max(of_nodes.last, folder.head->tick.number);
     }
   }
   if (of_nodes.last != 0) {

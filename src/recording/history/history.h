@@ -70,6 +70,8 @@ class History {
   // retention has left to the nodes. There is at least one.
   [[nodiscard]] std::vector<TickRange> kept(TickNumber Floors::*floor = &Floors::receptions) const;
   [[nodiscard]] Floors floors() const { return floors_; }  // Where the first of those starts.
+  // Whether those begin later than the cluster's history, because a node began on an archive.
+  [[nodiscard]] bool has_yet_to_fetch_its_start() const;
   void notify(const std::string& sentence) const { notify_(sentence); }
 
   // 0 if there is none. Where time was set back, the later ticks count.
@@ -124,6 +126,8 @@ class History {
     std::deque<std::shared_ptr<PackReader>> readers;  // The newest first.
     Floors floors{1, 1};
     bool is_archive = false;
+    bool began_on_archive = false;
+    TickNumber first_cut = 0;
     std::vector<EarlierStretch> earlier;
     std::optional<Cut> head;
     Position settings_since;
@@ -139,6 +143,8 @@ class History {
   };
 
   void do_without(const Folder& folder, const Error& error);
+  [[nodiscard]] std::optional<Settings> settings_of(const Folder& folder) const;
+  [[nodiscard]] TickNumber floor_of_nodes(TickNumber Floors::*floor) const;
   void read_labels();
   void find_ends();
   void require_one_history();
