@@ -22,6 +22,7 @@ using recording::Settings;
 constexpr Duration kAnswerTime = 3s;
 constexpr Duration kBetweenLooks = 500ms;
 constexpr int kLooksBetweenNotes = 20;
+constexpr Duration kPatienceWithRefills = 10s;
 
 void check_revocation_live(const net::ClusterFile& file, const std::vector<std::string>& serials) {
   check_revocation(serials, file.credentials(net::Role::kOperator).holder(),
@@ -42,14 +43,11 @@ WallTime earliest_now(const net::ClusterFile& file) {
 }
 
 // A machine that is replaced takes its disk with it, and refilling the next can take days.
-void require_copies_elsewhere(const net::ClusterFile& file, const std::string& name) {
-  for (int looks = 0;; ++looks) {
-    const auto other = who_relies_on(
-        name, net::ask(file, {file.member_named(name)}, cluster::AskStatus{}, kAnswerTime));
-    if (!other) {
-      return;
-    }
-    if (looks == kLooksBetweenNotes) {
+void require_copies_elsewhere(const net::ClusterFile& file, const Settings& settings,
+                              const std::string& name, SteadyTime deadline) {
+  while (const auto other = who_relies_on(
+             name, settings, net::ask(file, settings.members, cluster::AskStatus{}, kAnswerTime))) {
+    if (net::steady_now() > deadline) {
       throw Error(
           "{0} may hold the only copy of some data while {1} is down or being refilled; wait, or "
           "stop {0} first if it must go now",
@@ -147,6 +145,9 @@ std::vector<std::string> Administration::serials_of(net::Role role, const std::s
   if (role == net::Role::kNode && net::find_member(file_.settings, name) != nullptr) {
     serials = serials_seen(file_, name);
   }
+  if (!net::has_authority(file_)) {
+    return serials;
+  }
   for (const net::Holder& holder : net::issued_keys(file_)) {
     if (holder.role == role && holder.name == name) {
       serials.push_back(holder.serial);
@@ -186,9 +187,11 @@ void Administration::replace(const Member& successor, const std::filesystem::pat
   check_bundle_folder(file_, net::Role::kNode, successor.name, folder);
   const auto serials = serials_of(net::Role::kNode, successor.name);
   check_revocation_live(file_, serials);
-  require_copies_elsewhere(file_, successor.name);
   const WallTime now = earliest_now(file_);
+  const SteadyTime deadline = net::steady_now() + kPatienceWithRefills;
   change([&](Settings& settings) {
+    // Here, since the change takes effect only if no other has followed these settings.
+    require_copies_elsewhere(file_, settings, successor.name, deadline);
     move_node(settings, successor);
     revoke_all_of(settings, net::Role::kNode, successor.name, now);
     revoke(settings, serials);

@@ -6,6 +6,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "net/members.h"
+#include "protocol/whole_share.h"
 
 namespace wam::admin {
 
@@ -22,6 +23,22 @@ std::size_t zones_that_stay(const std::vector<Member>& members) {
     }
   }
   return zones.size();
+}
+
+const cluster::NodeStatus* word_of(const std::string& name, const Settings& settings,
+                                   const std::vector<net::Answer>& answers) {
+  const auto own = std::ranges::find(answers, name, [](const auto& one) { return one.node.name; });
+  return own != answers.end() && own->reply && !net::is_shut_out(settings, own->identity.value())
+             ? std::get_if<cluster::NodeStatus>(&*own->reply)
+             : nullptr;
+}
+
+bool stands_alone(const cluster::NodeStatus& status) {
+  const auto whole = status.counters.find(cluster::kShareIsWhole);
+  return whole != status.counters.end() && whole->second != 0 &&
+         std::ranges::any_of(status.members, [&](const cluster::MemberStatus& entry) {
+           return entry.member.id == status.self && entry.state == cluster::NodeState::kLive;
+         });
 }
 
 }  // namespace
@@ -144,18 +161,15 @@ void check_revocation(const std::vector<std::string>& serials, const net::Holder
   }
 }
 
-std::optional<std::string> who_relies_on(const std::string& name,
+std::optional<std::string> who_relies_on(const std::string& name, const Settings& settings,
                                          const std::vector<net::Answer>& answers) {
-  const auto own = std::ranges::find(answers, name, [](const auto& one) { return one.node.name; });
-  const auto* status =
-      own != answers.end() && own->reply ? std::get_if<cluster::NodeStatus>(&*own->reply) : nullptr;
-  if (status == nullptr) {
+  if (word_of(name, settings, answers) == nullptr) {
     return std::nullopt;
   }
-  for (const cluster::MemberStatus& other : status->members) {
-    if (other.member.name != name && !other.member.leaving &&
-        (other.repairing || other.state != cluster::NodeState::kLive)) {
-      return other.member.name;
+  for (const Member& other : settings.members) {
+    const cluster::NodeStatus* status = word_of(other.name, settings, answers);
+    if (other.name != name && !other.leaving && (status == nullptr || !stands_alone(*status))) {
+      return other.name;
     }
   }
   return std::nullopt;

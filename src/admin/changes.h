@@ -34,9 +34,11 @@ void revoke_all_of(recording::Settings& settings, net::Role role, const std::str
 void check_revocation(const std::vector<std::string>& serials, const net::Holder& self,
                       const std::vector<net::Answer>& answers);
 
-// The member, if any, whose share of the recording is not whole by these statuses, so that the node
-// `name` may hold the only copy of something. None if that node does not answer: it is lost anyway.
+// The member, if any, that does not say itself that its share of the recording is whole, so that
+// the node `name` may hold the only copy of something. None if that node does not answer: it is
+// lost anyway. A machine that `settings` shut out counts as silent, though it may not know yet.
 [[nodiscard]] std::optional<std::string> who_relies_on(const std::string& name,
+                                                       const recording::Settings& settings,
                                                        const std::vector<net::Answer>& answers);
 
 }  // namespace wam::admin

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <csignal>
 #include <fstream>
 
 #include "admin/kept_network.h"
@@ -10,24 +12,34 @@
 #include "base/error.h"
 #include "base/scratch_folder.h"
 #include "net/members.h"
+#include "protocol/whole_share.h"
 
 namespace wam::admin {
 namespace {
 
 TEST(Replacing, ARunningNodeIsNeededUntilTheOthersAreWhole) {
-  cluster::NodeStatus status;
-  for (const recording::Member& member : net::loopback_members(3, net::kDefaultPort)) {
-    status.members.push_back({.member = member, .state = cluster::NodeState::kLive});
-  }
-  const recording::Member going = status.members[0].member;
-  const auto relying = [&] { return who_relies_on(going.name, {{going, status}}); };
-  status.members[0].repairing = true;
-  EXPECT_EQ(relying(), std::nullopt);
-  status.members[2].state = cluster::NodeState::kDown;
-  EXPECT_EQ(relying(), "n3");
-  status.members[1].repairing = true;
-  EXPECT_EQ(relying(), "n2");
-  EXPECT_EQ(who_relies_on(going.name, {{going}}), std::nullopt);
+  recording::Settings settings = net::new_cluster(net::loopback_members(3, net::kDefaultPort));
+  const auto answer = [&](std::size_t index, std::uint64_t whole,
+                          cluster::NodeState state = cluster::NodeState::kLive) {
+    const recording::Member& member = settings.members[index];
+    return net::Answer{.node = member,
+                       .reply = cluster::NodeStatus{.self = member.id,
+                                                    .members = {{.member = member, .state = state}},
+                                                    .counters = {{cluster::kShareIsWhole, whole}}},
+                       .identity = net::Holder{
+                           .role = net::Role::kNode, .number = member.id, .serial = member.name}};
+  };
+  const auto relying = [&](const std::vector<net::Answer>& answers) {
+    return who_relies_on("n1", settings, answers);
+  };
+  EXPECT_EQ(relying({answer(0, 0), answer(1, 1), answer(2, 1)}), std::nullopt);
+  EXPECT_EQ(relying({answer(0, 1), answer(1, 1), {settings.members[2]}}), "n3");
+  EXPECT_EQ(relying({answer(0, 1), answer(1, 0), answer(2, 1)}), "n2");
+  EXPECT_EQ(relying({answer(0, 1), answer(1, 1, cluster::NodeState::kCatchingUp), answer(2, 1)}),
+            "n2");
+  EXPECT_EQ(relying({{settings.members[0]}, answer(1, 0), answer(2, 1)}), std::nullopt);
+  revoke(settings, {"n3"});  // Replaced a moment ago.
+  EXPECT_EQ(relying({answer(0, 1), answer(1, 1), answer(2, 1)}), "n3");
 }
 
 TEST(Replacing, KeepsTheZoneThatALeavingVoterHandsOverTo) {
@@ -95,6 +107,38 @@ TEST_F(RevisionsAcrossABreak, NodesThatStartedEmptyDoNotLoseTheKeptOne) {
   first.since = present.since;
   keep_network_in_force(file, first);
   EXPECT_EQ(newer_network(file, lost_2), lost_3.network);
+}
+
+TEST_F(RevisionsAcrossABreak, AWriteThatIsCutOffLeavesTheLastOneWhole) {
+  const net::ClusterFile file = create_cluster(folder.path(), first);
+  keep_network_in_force(file, lost_2);
+  for (StationId id = 2; id < 200; ++id) {
+    constexpr std::array kNames{" a ", "", "=1", "'=1", "\"b\", c;", "'", "007"};
+    lost_3.network.stations.push_back({id, kNames.at(id % kNames.size()), {50.0 / id, -180, 0.1}});
+  }
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit small{1000, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &small), 0);
+  EXPECT_THROW(keep_network_in_force(file, lost_3), Error);
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+  static_cast<void>(std::signal(SIGXFSZ, handler));
+  EXPECT_EQ(newer_network(file, first), lost_2.network);
+  EXPECT_EQ(kept_network(file), lost_2.network);
+  keep_network_in_force(file, lost_3);
+  EXPECT_EQ(newer_network(file, first).stations.size(), lost_3.network.stations.size());
+}
+
+TEST_F(RevisionsAcrossABreak, ADamagedOneIsRefusedUntilItIsSeenInForceAgain) {
+  const net::ClusterFile file = create_cluster(folder.path(), first);
+  keep_network_in_force(file, lost_2);
+  std::ofstream(newest_network(file) / "stations.csv") << "id,name,lat,lon,height_m\n1,a,50,8,1\n";
+  EXPECT_THAT([&] { newer_network(file, first); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("is damaged")));
+  EXPECT_THROW(kept_network(file), Error);
+  keep_network_in_force(file, lost_2);
+  EXPECT_EQ(newer_network(file, first), lost_2.network);
 }
 
 TEST_F(RevisionsAcrossABreak, AnEditOfALostOneNeedsUndo) {

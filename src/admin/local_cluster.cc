@@ -22,6 +22,8 @@
 #include "net/members.h"
 #include "net/operator_client.h"
 #include "net/socket.h"
+#include "recording/layout.h"
+#include "recording/whole_file.h"
 
 namespace wam::admin {
 namespace {
@@ -104,6 +106,18 @@ net::ClusterFile create(const LocalClusterOptions& options, const Network& netwo
   return file;
 }
 
+// The cluster file lists a node until a command has seen it leave.
+bool has_left(const net::ClusterFile& file, const recording::Member& node) {
+  return std::ranges::any_of(file.settings.members, [&](const recording::Member& other) {
+    const auto stored = recording::read_value<Settings>(
+        recording::real_file_system(),
+        file.path.parent_path() / other.name / recording::kSettingsFile,
+        recording::kSettingsFormat);
+    return stored && stored->cluster == file.settings.cluster && node.id < stored->next_node_id &&
+           stored->member(node.id) == nullptr;
+  });
+}
+
 net::ClusterFile reopen(const LocalClusterOptions& options, const fs::path& path) {
   net::ClusterFile file = net::read_cluster_file(path);
   const auto& members = file.settings.members;
@@ -124,8 +138,10 @@ bool await_service(const net::ClusterFile& file, NodeProcesses& nodes,
   SteadyTime next_note = net::steady_now() + kBetweenNotes;
   std::optional<SteadyTime> live_since;
   while (rest()) {
-    if (const auto endings = nodes.reap(); !endings.empty()) {
-      throw Error("{} before the cluster was ready", endings.front());
+    for (const std::string& ending : nodes.reap()) {
+      if (!has_left(file, file.member_named(ending.substr(0, ending.find(' '))))) {
+        throw Error("{} before the cluster was ready", ending);
+      }
     }
     const Health health = check_health(file, 500ms);
     const SteadyTime now = net::steady_now();

@@ -18,7 +18,7 @@ class NodeProcesses {
   // `command` starts with the path of a program. The node is told to stop if this thread dies.
   pid_t start(const std::string& name, std::vector<std::string> command);
 
-  // A sentence for each node that has ended since the last call.
+  // A sentence for each node that has ended since the last call. It begins with the name.
   [[nodiscard]] std::vector<std::string> reap();
 
  private:

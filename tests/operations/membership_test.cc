@@ -30,6 +30,27 @@ TEST_F(Membership, ANodeIsAddedAndAVoterRetired) {
               testing::AllOf(HasSubstr("\nn4 "), Not(HasSubstr("\nn1 "))));
 }
 
+TEST_F(Membership, UpStartsAgainAfterARetirementThatNoCommandSawEnd) {
+  const pid_t pid = up("--nodes 4");
+  must("retire-node n4 --no-wait");
+  ASSERT_TRUE(eventually(
+      [&] { return read("up.log").find("n4 exited with code 0") != std::string::npos; }));
+  ::kill(pid, SIGTERM);
+  ASSERT_EQ(ending_of_one(), "up exited with code 0");
+  up();
+  EXPECT_EQ(file().settings.members.size(), 3U);
+}
+
+TEST_F(Membership, OfTwoReplacementsAtOnceOneIsRefused) {
+  up("--nodes 5");
+  ASSERT_TRUE(becomes_healthy());
+  start("replace-node n4 --out n4 --cluster d/cluster.toml");
+  start("replace-node n5 --out n5 --cluster d/cluster.toml");
+  ASSERT_EQ(ending_of_one(), "replace-node exited with code 0");
+  EXPECT_EQ(ending_of_one(), "replace-node exited with code 2");
+  EXPECT_THAT(read("log"), HasSubstr("may hold the only copy"));
+}
+
 TEST_F(Membership, ADeadVoterIsReplacedAtAnotherAddressAndCannotReturn) {
   up();
   ::kill(-group_of("n2"), SIGKILL);

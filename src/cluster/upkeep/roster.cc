@@ -16,6 +16,10 @@ constexpr Duration kSilenceLasts = 30s;
 // 5 s, by when its lanes have moved and its agents have heard that it is leaving.
 constexpr TickNumber kLeavingTicks = 200;
 
+bool is_whole(const Holding& holding, TickNumber in_doubt_through) {
+  return !holding.backlog && holding.through >= in_doubt_through;
+}
+
 }  // namespace
 
 void Roster::update(const UpkeepInput& input, SteadyTime now) {
@@ -225,18 +229,23 @@ bool Roster::has_all_copies() const {
     }
     in_doubt_through = std::max(in_doubt_through, *news->in_doubt_through);
   }
-  const auto is_whole = [&](const Holding& holding) {
-    return !holding.backlog && holding.through >= in_doubt_through;
-  };
   // A new voter may take hours to fetch them, and two copies will do.
   std::size_t with_reports = 0;
   for (const auto& [id, peer] : peers_) {
-    if (!is_whole(peer.news->receptions)) {
+    if (!is_whole(peer.news->receptions, in_doubt_through)) {
       return false;
     }
-    with_reports += peer.member.voter && is_whole(peer.news->reports) ? 1 : 0;
+    with_reports += peer.member.voter && is_whole(peer.news->reports, in_doubt_through) ? 1 : 0;
   }
   return with_reports >= 2;
+}
+
+bool Roster::has_own_share() const {
+  const auto own = peers_.find(self_);
+  const News* news = own != peers_.end() ? matching_news(own->second) : nullptr;
+  return news != nullptr && news->in_doubt_through && news->reach &&
+         is_whole(news->receptions, *news->in_doubt_through) &&
+         (!duties_.voter || is_whole(news->reports, *news->in_doubt_through));
 }
 
 const News* Roster::matching_news(const Peer& peer) const {

@@ -50,6 +50,8 @@ class Roster {
   // Whether every node has shown that it holds its share, up to the latest start of any node.
   // Whatever came since then is on two disks that have not been away.
   [[nodiscard]] bool has_all_copies() const;
+  // The same of this node alone, up to its own start, and with the reports if it votes.
+  [[nodiscard]] bool has_own_share() const;
 
  private:
   struct Peer {

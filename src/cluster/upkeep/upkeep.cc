@@ -9,6 +9,7 @@
 #include "cluster/upkeep/repairs.h"
 #include "cluster/upkeep/retention.h"
 #include "protocol/operator_protocol.h"
+#include "protocol/whole_share.h"
 
 namespace wam::cluster {
 namespace {
@@ -275,6 +276,7 @@ UpkeepSummary Upkeep::summary() const {
   summary.counters["upkeep_malformed_messages"] = parts.malformed_messages;
   summary.counters[kUnreadSeconds] = parts.unread_for / 1s;
   summary.counters[kUnreadLimitSeconds] = parts.unread_limit / 1s;
+  summary.counters[kShareIsWhole] = parts.roster.has_own_share() ? 1 : 0;
   parts.repairs.add_to(summary);
   const std::string& error =
       parts.chores_error.empty() ? parts.supplier.disk_error() : parts.chores_error;

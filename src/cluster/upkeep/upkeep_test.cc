@@ -2,6 +2,7 @@
 
 #include "cluster/upkeep/retention.h"
 #include "cluster/upkeep/test_world.h"
+#include "protocol/whole_share.h"
 
 namespace wam::cluster::upkeep {
 namespace {
@@ -53,6 +54,24 @@ TEST(Upkeep, NodeWithAnEmptyDiskVouchesForNoCopiesUntilItHasLookedAtThemAll) {
   EXPECT_GT(looks, 1);
   world.run(5s);
   EXPECT_FALSE(world.news(3).short_of_copies);
+}
+
+TEST(Upkeep, VoterSaysThatItsShareIsWholeOnlyOnceItHasTheOldReportsToo) {
+  World world(4);
+  world.run(100s);
+  ASSERT_EQ(world.summary(4).counters[kShareIsWhole], 1U);
+  world.settings.members[2].voter = false;
+  world.settings.members[3].voter = true;
+  int with_only_receptions = 0;
+  for (int looks = 0; looks < 4000 && world[4].recording->published_ticks(1, 3000).size() < 3000;
+       ++looks) {
+    world.run(engine::kTickLength);
+    with_only_receptions += world.all_clear() ? 1 : 0;
+    ASSERT_EQ(world.summary(4).counters[kShareIsWhole], 0U);
+  }
+  EXPECT_GT(with_only_receptions, 1);
+  world.run(10s);
+  EXPECT_EQ(world.summary(4).counters[kShareIsWhole], 1U);
 }
 
 TEST(Upkeep, OldRepairWaitsWhileTheNodeIsBusyAndSaysWhenCopiesAreShort) {
