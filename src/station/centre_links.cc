@@ -33,16 +33,34 @@ CentreLinks::CentreLinks(net::Loop& loop, StationId station, Dispatcher& dispatc
                          SpoolWorker& spool)
     : loop_(loop), station_(station), dispatcher_(dispatcher), spool_(spool) {}
 
+// Its keys count too, since a bundle that leads back from a restore has the same settings as the
+// one from before, and must still end what the restored nodes revoked.
+Digest CentreLinks::digest_of(const net::ClusterFile& file) const try {
+  return digest(serial::encode(fmt::format("{} {}", serial::lasting_digest(file.settings),
+                                           file.station_credentials(station_).holder().serial)));
+} catch (const Error&) {
+  return serial::lasting_digest(file.settings);
+}
+
+// Up to 0.5.0, a note named only the settings.
+void CentreLinks::rename_old(CentreNote& note, const net::ClusterFile& file) const {
+  if (note.cluster_file == serial::lasting_digest(file.settings)) {
+    note.cluster_file = digest_of(file);
+  }
+}
+
 CentreNote& CentreLinks::note_of(const net::ClusterFile& file) {
   const ClusterId id = file.settings.cluster;
-  const Digest given = serial::lasting_digest(file.settings);
+  const Digest given = digest_of(file);
   if (const auto unnamed = notes_.find(0);
-      unnamed != notes_.end() && unnamed->second.cluster_file == given) {
+      unnamed != notes_.end() &&
+      unnamed->second.cluster_file == serial::lasting_digest(file.settings)) {
     const CentreNote old = notes_.extract(unnamed).mapped();
     notes_.try_emplace(id, old);
   }
   CentreNote& note = notes_[id];
   note.centre = id;
+  rename_old(note, file);
   if (std::exchange(note.cluster_file, given) != given) {
     note.nodes = nodes_in(file);
   }
@@ -105,12 +123,14 @@ bool CentreLinks::update_notes(const std::vector<net::ClusterFile>& files) {
     }
   }
   bool has_news = false;
-  for (const CentreNote& found : spool_.take_found_notes()) {
-    CentreNote& ours = notes_.try_emplace(found.centre, found).first->second;
+  for (CentreNote& found : spool_.take_found_notes()) {
     const auto file = std::ranges::find(
         files, found.centre, [](const net::ClusterFile& given) { return given.settings.cluster; });
-    const Digest given =
-        file != files.end() ? serial::lasting_digest(file->settings) : ours.cluster_file;
+    if (file != files.end()) {
+      rename_old(found, *file);
+    }
+    CentreNote& ours = notes_.try_emplace(found.centre, found).first->second;
+    const Digest given = file != files.end() ? digest_of(*file) : ours.cluster_file;
     Route* route = dispatcher_.route(found.centre);
     const auto centre = std::ranges::find(centres_, found.centre, &Centre::id);
     if (take_news(ours, found, given, route != nullptr && route->sender().is_connected()) &&

@@ -37,6 +37,8 @@ class CentreLinks {
   void connect(const std::vector<net::ClusterFile>& files);
   bool update_notes(const std::vector<net::ClusterFile>& files);
   [[nodiscard]] CentreNote& note_of(const net::ClusterFile& file);
+  [[nodiscard]] Digest digest_of(const net::ClusterFile& file) const;
+  void rename_old(CentreNote& note, const net::ClusterFile& file) const;
 
   net::Loop& loop_;
   StationId station_;

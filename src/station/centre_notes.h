@@ -11,7 +11,7 @@ struct CentreNote {
   ClusterId centre = 0;
   cluster::HistoryMark mark;
   // The members as it last named them, by when every node of its cluster file may have been
-  // replaced. A new cluster file starts afresh.
+  // replaced. A newly issued bundle starts afresh.
   Digest cluster_file = 0;
   cluster::NodeList nodes;
 };
