@@ -7,6 +7,7 @@
 
 #include "node/etcd/program.h"
 #include "node/etcd/roster.h"
+#include "node/etcd/socket_folder.h"
 #include "node/etcd/test_voters.h"
 
 namespace wam::node::etcd {
@@ -49,6 +50,28 @@ TEST_F(Etcd, SwapStoresOnlyOverTheExpectedValue) {
   const Bytes large(1 << 20, 9);
   EXPECT_EQ(voters.insist(2, kSecond, large), large);
   EXPECT_EQ(voters.insist(3, kSecond, kThird), large);
+}
+
+TEST_F(Etcd, AMemberWhoseSocketsAreDeletedStopsAndCanReturn) {
+  found_three();
+  namespace fs = std::filesystem;
+  const fs::path sockets = fs::read_symlink(fmt::format("/proc/{}/cwd", voters.pid(2)));
+  ASSERT_THAT(sockets.filename().string(), HasSubstr("wam-etcd-sockets"));
+  fs::remove_all(sockets);
+  ASSERT_TRUE(reaches(2, State::kStopped));
+  EXPECT_THAT(voters.log(), HasSubstr("its sockets were deleted"));
+  voters[2].join(7, voters.members({1, 2, 3}));
+  ASSERT_TRUE(voters.votes_soon(2)) << voters.log();
+  EXPECT_EQ(voters.insist(2, kFirst, kSecond), kSecond);
+}
+
+TEST(SocketFolder, LiesElsewhereIfThereIsNoTemporaryFolder) {
+  const ScratchFolder data;
+  const std::filesystem::path usual = std::filesystem::temp_directory_path();
+  ::setenv("TMPDIR", (data.path() / "gone").c_str(), 1);
+  const SocketFolder sockets(data.path());
+  ::setenv("TMPDIR", usual.c_str(), 1);
+  EXPECT_TRUE(std::filesystem::equivalent(sockets.path() / "..", data.path()));
 }
 
 TEST_F(Etcd, EachMemberLearnsFromItsReadsWhetherItLeads) {

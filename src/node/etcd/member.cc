@@ -175,6 +175,9 @@ Task<void> Member::rest(Duration duration) {
   if (state_ == State::kStopped) {
     throw Error("ended");
   }
+  if (tunnel_ && tunnel_->has_lost_sockets()) {
+    throw Error("its sockets were deleted, as when /tmp or $TMPDIR is emptied");
+  }
 }
 
 Task<std::optional<json::value>> Member::ask(Client& client, std::string path, std::string body) {

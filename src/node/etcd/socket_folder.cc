@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <algorithm>
 #include <cstring>
 
 #include "base/error.h"
@@ -37,24 +38,35 @@ void delete_those_left_in(const fs::path& parent) {
 
 }  // namespace
 
-SocketFolder::SocketFolder() {
-  std::error_code error;
-  const fs::path parent = fs::temp_directory_path(error);
-  delete_those_left_in(parent);
-  std::string name = parent / fmt::format("{}XXXXXX", kPrefix);
-  if (!error && ::mkdtemp(name.data()) != nullptr) {
-    real_path_ = name;
-    lock_ = claim(name);
+SocketFolder::SocketFolder(const fs::path& last_resort) {
+  std::error_code ignored;
+  for (const fs::path& parent : {fs::temp_directory_path(ignored), last_resort}) {
+    delete_those_left_in(parent);
+    std::string name = parent / fmt::format("{}XXXXXX", kPrefix);
+    if (lock_.get() < 0 && !parent.empty() && ::mkdtemp(name.data()) != nullptr) {
+      real_path_ = name;
+      lock_ = claim(name);
+    }
   }
   if (lock_.get() < 0) {
-    throw Error("cannot make a folder for etcd's sockets in /tmp or $TMPDIR: {}",
-                error ? error.message() : std::strerror(errno));
+    throw Error("cannot make a folder for etcd's sockets in /tmp or $TMPDIR, or in {}: {}",
+                last_resort.string(), std::strerror(errno));
   }
 }
 
 SocketFolder::~SocketFolder() {
   std::error_code ignored;
   fs::remove_all(real_path_, ignored);
+}
+
+bool SocketFolder::has_lost_any() {
+  std::error_code error;
+  for (fs::directory_iterator entry(path(), error); !error && entry != end(entry);
+       entry.increment(error)) {
+    seen_.insert(entry->path());
+  }
+  return std::ranges::any_of(
+      seen_, [&](const fs::path& one) { return !fs::exists(one, error) && !error; });
 }
 
 fs::path SocketFolder::path() const { return fmt::format("/proc/self/fd/{}", lock_.get()); }

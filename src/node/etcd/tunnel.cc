@@ -2,6 +2,7 @@
 
 #include <utility>  // Boost 1.81's awaitable.hpp uses it without saying so.
 
+#include <atomic>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -102,7 +103,7 @@ asio::awaitable<void> pump(From* from, To* to, SteadyTime* active) {
 
 }  // namespace
 
-// Lives on its own thread, but for the constructor, the destructor and post().
+// Lives on its own thread, but for the constructor, the destructor and the first two calls.
 class Tunnel::Parts {
  public:
   Parts(EtcdOptions options, recording::Member self, Entry entry)
@@ -119,6 +120,7 @@ class Tunnel::Parts {
   Parts& operator=(const Parts&) = delete;
 
   void post(std::function<void()> handler) { loop_.post(std::move(handler)); }
+  [[nodiscard]] bool has_lost_sockets() const { return lost_sockets_; }
 
   std::future<std::filesystem::path> start(recording::Settings settings) {
     std::packaged_task<std::filesystem::path()> opening(
@@ -139,7 +141,7 @@ class Tunnel::Parts {
  private:
   std::filesystem::path open(const recording::Settings& settings) {
     tls_.emplace(make_tls(options_.keys));
-    folder_.emplace();
+    folder_.emplace(options_.folder.parent_path());
     for (const std::string& address : options_.listen_addresses) {
       for (const std::uint16_t port : {peer_port(self_), client_port(self_)}) {
         ports_.emplace_back(loop_, address, port,
@@ -176,6 +178,7 @@ class Tunnel::Parts {
   void review() {
     review_.after(kBetweenReviews, [this] { review(); });
     lead_to_members();
+    lost_sockets_ = folder_ && folder_->has_lost_any();
     const SteadyTime now = net::steady_now();
     for (const SharedLink& link : links_) {
       if (link->holder
@@ -267,6 +270,7 @@ class Tunnel::Parts {
   recording::Settings settings_;
   std::optional<asio::ssl::context> tls_;
   std::optional<SocketFolder> folder_;
+  std::atomic<bool> lost_sockets_ = false;
   net::Loop loop_;
   net::Timer review_{loop_};
   std::list<net::Acceptor> ports_;
@@ -282,6 +286,8 @@ Tunnel::Tunnel(EtcdOptions options, const recording::Member& self,
 }
 
 Tunnel::~Tunnel() = default;
+
+bool Tunnel::has_lost_sockets() const { return parts_->has_lost_sockets(); }
 
 void Tunnel::apply(const recording::Settings& settings) {
   parts_->post([parts = parts_.get(), settings] { parts->apply(settings); });

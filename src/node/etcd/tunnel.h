@@ -23,6 +23,9 @@ class Tunnel {
   // Where the sockets are, once the ports are open. Throws Error if they cannot be.
   [[nodiscard]] const std::shared_future<std::filesystem::path>& folder() const { return folder_; }
 
+  // Somebody has deleted them. Connections that are open go on, but no new one can be made.
+  [[nodiscard]] bool has_lost_sockets() const;
+
   // Leads to these members, and ends the connections of those who are shut out.
   void apply(const recording::Settings& settings);
 
