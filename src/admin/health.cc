@@ -7,7 +7,6 @@
 #include <tuple>
 
 #include "admin/history_note.h"
-#include "base/contains.h"
 #include "base/error.h"
 #include "cluster/bundle_note.h"
 #include "geo/durations.h"
@@ -31,6 +30,10 @@ constexpr Duration kBreakShownFor = 7 * 24h;
 
 const NodeStatus* status_in(const Answer& answer) {
   return answer.reply ? std::get_if<NodeStatus>(&*answer.reply) : nullptr;
+}
+
+bool was_turned_away(const Answer& answer) {
+  return answer.identity && !answer.reply && answer.failure != net::kNoAnswer;
 }
 
 bool knows_better(const NodeStatus& one, const NodeStatus& other) {
@@ -203,7 +206,7 @@ void warn_of_unchecked_time(Health& health) {
 std::vector<net::Holder> known_certificates(const net::ClusterFile& file) {
   std::vector<net::Holder> known =
       net::has_authority(file) ? net::issued_keys(file) : std::vector<net::Holder>{};
-  std::erase_if(known, [&](const auto& it) { return contains(file.settings.revoked, it.serial); });
+  std::erase_if(known, [&](const auto& it) { return net::is_shut_out(file.settings, it); });
   known.push_back(file.credentials(net::Role::kOperator).holder());
   return known;
 }
@@ -255,7 +258,9 @@ Health judge_health(const std::vector<Answer>& answers, const std::vector<net::H
     if (health.cluster && !entry) {
       continue;  // Retired since the cluster file was written.
     }
-    NodeHealth node{.member = entry ? entry->member : answer.node, .failure = answer.failure};
+    NodeHealth node{.member = entry ? entry->member : answer.node,
+                    .failure = answer.failure,
+                    .turned_away = was_turned_away(answer)};
     if (const NodeStatus* status = status_in(answer)) {
       node.status = *status;
       node.own = entry_of(*status, answer.node.id);
@@ -301,6 +306,18 @@ Health check_health(const net::ClusterFile& file, Duration timeout) {
     }
   }
   return judge_health(answers, known_certificates(file), net::wall_now());
+}
+
+// It asks again, since a node that is just stopping also ends a call.
+void require_same_release(const net::ClusterFile& file, const Health& health, Duration timeout) {
+  const auto node = std::ranges::find(health.nodes, true, &NodeHealth::turned_away);
+  if (!health.cluster && node != health.nodes.end() &&
+      was_turned_away(net::ask(file, {node->member}, cluster::AskStatus{}, timeout).front())) {
+    throw Error(
+        "cannot ask {}, though it runs ({}); if it is of another release, use that release's "
+        "program",
+        node->member.name, node->failure);
+  }
 }
 
 }  // namespace wam::admin

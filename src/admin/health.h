@@ -15,6 +15,7 @@ struct NodeHealth {
   std::optional<cluster::NodeStatus> status;  // Empty if it did not answer.
   std::optional<cluster::MemberStatus> own;   // Its own entry in that.
   std::string failure;
+  bool turned_away = false;  // It took the call, and then ended it with no status.
 };
 
 struct Health {
@@ -45,5 +46,8 @@ struct Health {
 
 // Asks the nodes of the file, and any others that they know of. Takes at most twice `timeout`.
 [[nodiscard]] Health check_health(const net::ClusterFile& file, Duration timeout);
+
+// Throws Error if no node gave its status though some run, and turn the question away.
+void require_same_release(const net::ClusterFile& file, const Health& health, Duration timeout);
 
 }  // namespace wam::admin

@@ -131,6 +131,9 @@ void revoke_holder(const KeyOptions& options) {
   at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
     is_known = is_known || (role == net::Role::kStation && is_a_station(file, options.name));
     if (!is_known && (!options.unlisted || role == net::Role::kNode)) {
+      if (!net::has_authority(file)) {
+        throw Error("only the authority's folder lists the holders; use that, or add --unlisted");
+      }
       refuse_unlisted();
     }
     admin::Administration(file.path).revoke_holder(role, options.name);

@@ -83,10 +83,30 @@ std::uint32_t apply_to(const net::ClusterFile& file, const Network& network,
   return in_force.network.revision;
 }
 
+// A first centre that was rebuilt knows of no earlier edit, so it could not refuse to undo one.
+void try_on_second_centre(const std::vector<net::ClusterFile>& centres, const Network& network,
+                          const Arguments& arguments) {
+  recording::Settings settings;
+  try {
+    settings = net::current_settings(centres.at(1));
+  } catch (const Error&) {
+    return;  // It is named when its turn comes.
+  }
+  try {
+    admin::edit_network(settings, network, admin::revision_of(arguments.folder, settings.cluster),
+                        arguments.consent);
+  } catch (const Error& error) {
+    throw Error("done at neither centre\ncentre 2: {}", error.what());
+  }
+}
+
 // A wrong description then spoils only one centre.
 void apply(const Arguments& arguments) {
   const Network network = read_and_review(arguments.folder);
   const std::vector<net::ClusterFile> centres = net::read_centres(arguments.clusters);
+  if (centres.size() > 1) {
+    try_on_second_centre(centres, network, arguments);
+  }
   std::optional<std::uint32_t> at_first;
   at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
     if (index > 0 && !network_changes(net::current_settings(file).network, network).empty()) {

@@ -28,6 +28,7 @@ bool show_status(const StatusOptions& options) {
     return both.is_well(scope);
   }
   const admin::Health health = admin::check_health(centres[0], kTimeout);
+  admin::require_same_release(centres[0], health, kTimeout);
   fmt::print("{}",
              options.json ? admin::health_json(health) + '\n' : admin::health_text(health, scope));
   return options.nodes ? health.nodes_healthy() : health.healthy();

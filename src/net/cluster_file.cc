@@ -253,6 +253,11 @@ Credentials ClusterFile::credentials(Role role, std::string_view name) const {
         return credentials(lesser);
       }
     }
+    for (const Role greater : {Role::kViewer, Role::kMaintainer, Role::kOperator}) {
+      if (role == Role::kConsumer && fs::exists(folder_of(greater))) {
+        return credentials(greater);
+      }
+    }
     throw Error("{}: these keys are missing; `wam issue {} {}` makes a bundle that holds them",
                 folder.string(), role_name(role), name.empty() ? "NAME" : name);
   }

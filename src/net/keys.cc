@@ -18,6 +18,12 @@ fs::path authority_folder(const ClusterFile& file) { return file.keys_folder / "
 fs::path etcd_authority_folder(const ClusterFile& file) { return authority_folder(file) / "etcd"; }
 fs::path issued_folder(const ClusterFile& file) { return authority_folder(file) / "issued"; }
 
+// The way back from an upgrade is a restore by the earlier release. Up to 0.4.0, that fails at a
+// listed ".crt" whose role it does not know.
+const char* listed_suffix(Role role) {
+  return role == Role::kViewer || role == Role::kMaintainer ? ".pem" : ".crt";
+}
+
 }  // namespace
 
 StationId station_named(const std::string& text) {
@@ -70,7 +76,7 @@ Holder issue_keys(const ClusterFile& issuer, const ClusterFile& bundle, Role rol
   const KeyFiles files = KeyFiles::in(bundle.folder_of(role, name));
   Holder holder = Authority(authority_folder(issuer)).issue(application, files);
   // A certificate that is missing from this list could not be revoked by its holder's name.
-  const fs::path listed = issued_folder(issuer) / (holder.serial + ".crt");
+  const fs::path listed = issued_folder(issuer) / (holder.serial + listed_suffix(role));
   recording::FileSystem& disk = recording::real_file_system();
   recording::replace_file(disk, listed,
                           disk.open(files.certificate)->read(0, fs::file_size(files.certificate)),
@@ -98,7 +104,9 @@ std::vector<Holder> issued_keys(const ClusterFile& issuer) {
   require_authority(issuer);
   std::vector<Holder> holders;
   for (const fs::directory_entry& entry : fs::directory_iterator(issued_folder(issuer))) {
-    if (entry.path().extension() == ".crt" && entry.file_size() > 0) {  // Not of a failed write.
+    const fs::path suffix = entry.path().extension();
+    if ((suffix == ".crt" || suffix == ".pem") &&
+        entry.file_size() > 0) {  // Not of a failed write.
       holders.push_back(read_holder(entry.path()));
     }
   }

@@ -52,7 +52,7 @@ std::vector<Answer> ask(const ClusterFile& file, const std::vector<Member>& node
   std::vector<std::optional<Dialler>> diallers(nodes.size());
   std::size_t waiting = nodes.size();
   for (std::size_t i = 0; i < nodes.size(); ++i) {
-    answers[i] = {.node = nodes[i], .failure = "no answer"};
+    answers[i] = {.node = nodes[i], .failure = kNoAnswer};
     const auto finish = [&, i](const std::string& failure) {
       answers[i].failure = failure;
       diallers[i].reset();

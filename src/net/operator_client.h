@@ -11,6 +11,8 @@
 
 namespace wam::net {
 
+constexpr const char* kNoAnswer = "no answer";  // The failure when time has run out.
+
 struct Answer {
   recording::Member node;
   std::optional<cluster::OperatorReply> reply;

@@ -14,7 +14,7 @@ namespace {
 using cluster::ClientId;
 using net::Role;
 
-constexpr Duration kClientSilence = 30s;
+constexpr std::size_t kMostUnsentOfAFeed = 64 << 20;
 constexpr Duration kBetweenExpiries = 5s;
 constexpr Duration kBetweenComplaints = 10s;
 
@@ -35,11 +35,13 @@ Allowance allowance_of(Role role) {
     case Role::kConcentrator:
       return {std::nullopt, 8192};
     case Role::kConsumer:  // Says nothing after subscribing, so it has no time-out.
-      return {net::ConnectionOptions{.max_message_bytes = 1024, .max_unsent_bytes = 64 << 20}, 256};
+      return {
+          net::ConnectionOptions{.max_message_bytes = 1024, .max_unsent_bytes = kMostUnsentOfAFeed},
+          256};
     default:
       break;
   }
-  return {net::ConnectionOptions{.idle_timeout = kClientSilence}, 64};
+  return {net::ConnectionOptions{.max_unsent_bytes = kMostUnsentOfAFeed}, 64};  // May subscribe.
 }
 
 cluster::Identity identity_of(const net::Holder& holder) {

@@ -49,6 +49,28 @@ TEST_F(Roles, AViewerReadsAndChangesNothing) {
   EXPECT_EQ(net::current_settings(file()), before);
 }
 
+TEST_F(Roles, EachReadsTheFeedAndAnOperatorRevokesByName) {
+  up("--nodes 1");
+  for (const std::string role : {"viewer", "maintainer", "operator"}) {
+    must(fmt::format("issue {0} shift --out {0}", role));
+    start(fmt::format("feed --cluster {0}/cluster.toml", role), role + ".json");
+    EXPECT_TRUE(eventually([&] {
+      return read(role + ".json").find("no station has been heard") != std::string::npos;
+    })) << read(role + ".json");
+  }
+  EXPECT_THAT(as("operator", "revoke viewer shift").text, HasSubstr("--unlisted"));
+  EXPECT_EQ(as("operator", "revoke viewer shift --unlisted").code, 0);
+  EXPECT_THAT(net::current_settings(file()).revoked_holders, testing::SizeIs(1));
+}
+
+TEST_F(Roles, TheAuthorityListsTheLesserOnesWhereEarlierReleasesDoNotLook) {
+  up("--nodes 1");
+  must("issue maintainer depot --out depot");
+  const std::string serial = file("depot").credentials(net::Role::kMaintainer).holder().serial;
+  EXPECT_THAT(operate("certificates").text, HasSubstr(serial));
+  EXPECT_FALSE(std::filesystem::exists(path("d/keys/authority/issued/" + serial + ".crt")));
+}
+
 TEST_F(Roles, AMaintainerOnlyDisablesAndEnablesStations) {
   const pid_t pid = up("--nodes 1");
   EXPECT_THAT(as("maintainer", "set --retention 1m --delete-history").text,

@@ -111,6 +111,16 @@ class RunAsOne(OnTwoCentres):
         wam("network", "apply", self.folder / "sound", *self.to_cluster, "--undo", "--remove")
         eventually(lambda: self.status().returncode == 0, 60)
 
+    def test_an_edit_that_the_second_would_refuse_does_not_reach_the_first(self):
+        stale, newer = self.folder / "stale", self.folder / "newer"
+        for folder in (stale, newer):
+            self.assertEqual(wam("network", "save", folder, *self.to_both).returncode, 0)
+            self.rename_first(folder, folder.name)
+        wam("network", "apply", newer, "--cluster", self.centres[1].file)
+        refused = self.apply(stale)
+        self.assertIn("done at neither centre\ncentre 2: this is an edit of", refused.stderr)
+        self.assertNotIn("centre 1:", refused.stdout)
+
     def test_a_survey_that_moves_most_stations_by_kilometres_does_not_reach_the_second(self):
         """Calibration corrects them, so reports go on."""
         self.start(WAM, "sim", "small", "--seconds", 120, *self.to_both)
