@@ -179,7 +179,8 @@ void Administration::revoke_holder(net::Role role, const std::string& name) {
 
 void Administration::add(const Member& member, const std::filesystem::path& folder) {
   check_bundle_folder(file_, net::Role::kNode, member.name, folder);
-  change([&](Settings& settings) { add_node(settings, member); });
+  const WallTime now = earliest_now(file_);
+  change([&](Settings& settings) { add_node(settings, member, now); });
   issue_bundle(file_, net::Role::kNode, member.name, folder, net::kCertificateLifetime);
 }
 

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "net/members.h"
 #include "protocol/whole_share.h"
+#include "recording/lineage.h"
 
 namespace wam::admin {
 
@@ -43,7 +44,7 @@ bool stands_alone(const cluster::NodeStatus& status) {
 
 }  // namespace
 
-void add_node(Settings& settings, const Member& member) {
+void add_node(Settings& settings, const Member& member, WallTime now) {
   const Member* same = net::find_member(settings, member.name);
   if (same != nullptr && net::address_text(*same) == net::address_text(member) &&
       same->zone == member.zone && !same->leaving) {
@@ -53,6 +54,10 @@ void add_node(Settings& settings, const Member& member) {
     throw Error("a cluster of one node cannot grow; make one of three with `wam init`");
   }
   net::add_member(settings, member);
+  if (!recording::is_complete(settings.lineage) ||
+      std::ranges::any_of(settings.lineage, recording::is_break)) {
+    revoke_all_of(settings, net::Role::kNode, member.name, now);
+  }
 }
 
 void retire_node(Settings& settings, recording::NodeId id) {

@@ -10,7 +10,8 @@
 
 namespace wam::admin {
 
-void add_node(recording::Settings& settings, const recording::Member& member);
+// A history that was lost may have had a node of that name and id, whose keys are shut out.
+void add_node(recording::Settings& settings, const recording::Member& member, WallTime now);
 
 // Marks it as leaving. The cluster removes it once its blocks are held elsewhere.
 void retire_node(recording::Settings& settings, recording::NodeId id);

@@ -26,8 +26,10 @@ TEST(Replacing, ARunningNodeIsNeededUntilTheOthersAreWhole) {
                        .reply = cluster::NodeStatus{.self = member.id,
                                                     .members = {{.member = member, .state = state}},
                                                     .counters = {{cluster::kShareIsWhole, whole}}},
-                       .identity = net::Holder{
-                           .role = net::Role::kNode, .number = member.id, .serial = member.name}};
+                       .identity = net::Holder{.role = net::Role::kNode,
+                                               .number = member.id,
+                                               .name = member.name,
+                                               .serial = member.name}};
   };
   const auto relying = [&](const std::vector<net::Answer>& answers) {
     return who_relies_on("n1", settings, answers);
@@ -52,6 +54,23 @@ TEST(Replacing, KeepsTheZoneThatALeavingVoterHandsOverTo) {
   spare.zone = settings.members[2].zone;
   move_node(settings, spare);
   EXPECT_EQ(settings.members[3].zone, spare.zone);
+}
+
+TEST(Adding, AfterARestoreLetsInNoKeysOfTheLostHistory) {
+  const std::vector<recording::Member> four = net::loopback_members(4, net::kDefaultPort);
+  const WallTime now = WallTime{} + 1h;
+  for (const std::string name : {"n4", "spare"}) {
+    recording::Settings settings = net::new_cluster({four.begin(), four.end() - 1});
+    settings.lineage = {{.id = 1, .first_tick = 1},
+                        {.id = 2, .cause = recording::Branch::Cause::kRestored, .first_tick = 9}};
+    recording::Member added = four.back();
+    added.name = name;
+    add_node(settings, added, now);
+    EXPECT_TRUE(net::is_shut_out(
+        settings, {.role = net::Role::kNode, .number = 4, .name = "n4", .issued = now - 1min}));
+    EXPECT_FALSE(net::is_shut_out(
+        settings, {.role = net::Role::kNode, .number = 4, .name = name, .issued = now}));
+  }
 }
 
 // A lost history reached revision 3, and the present one is at a revision 2 of its own.

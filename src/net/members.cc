@@ -156,9 +156,11 @@ const Member* find_member(const recording::Settings& settings, std::string_view 
 }
 
 bool is_shut_out(const recording::Settings& settings, const Holder& holder) {
-  // A node that these settings have yet to hear of is not retired.
+  // A node that these settings have yet to hear of is not retired. One of a lost history may find
+  // its id given to another.
+  const Member* member = settings.member(static_cast<recording::NodeId>(holder.number));
   const bool retired = holder.role == Role::kNode && holder.number < settings.next_node_id &&
-                       settings.member(static_cast<recording::NodeId>(holder.number)) == nullptr;
+                       (member == nullptr || member->name != holder.name);
   return retired || contains(settings.revoked, holder.serial) ||
          std::ranges::any_of(settings.revoked_holders, [&](const recording::RevokedHolder& named) {
            return named.role == role_name(holder.role) && named.name == holder.name &&

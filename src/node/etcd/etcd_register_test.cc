@@ -48,7 +48,7 @@ TEST_F(Etcd, SwapStoresOnlyOverTheExpectedValue) {
   EXPECT_EQ(voters.insist(3, kFirst, kSecond), kSecond);
   EXPECT_EQ(voters.insist(1, kFirst, kThird), kSecond);
   const Bytes large(1 << 20, 9);
-  EXPECT_EQ(voters.insist(2, kSecond, large), large);
+  EXPECT_EQ(voters.insist(2, kSecond, large), large) << voters.log();
   EXPECT_EQ(voters.insist(3, kSecond, kThird), large);
 }
 
