@@ -80,6 +80,11 @@ class JoinedRecord {
 
   void skip_to_the_present(CentreIndex centre) { sent_[centre] = tick; }
 
+  // As if it had been down since its last tick that was sent. Its next has the next number.
+  void restart_centre(CentreIndex centre) {
+    unmade_[centre] += tick - std::exchange(sent_[centre], tick);
+  }
+
   void rotate() {
     on_disk([&] { file_->rotate(folder_.path() / fmt::format("{:06}.jsonl", tick)); });
   }
@@ -168,7 +173,7 @@ class JoinedRecord {
   }
 
   [[nodiscard]] engine::Publication publication_of(CentreIndex centre, TickNumber number) const {
-    engine::Publication publication{.tick = {number, time_at(number)}};
+    engine::Publication publication{.tick = {number - unmade_[centre], time_at(number)}};
     if (number % 40 == 1) {
       publication.condition.emplace();
       publication.verdict.emplace().fitness =
@@ -230,6 +235,7 @@ class JoinedRecord {
   ScratchFolder folder_;
   std::string boot_ = "boot";
   std::array<TickNumber, 2> sent_{};
+  std::array<TickNumber, 2> unmade_{};
   std::optional<Feed> feed_;
   LiveFeedOptions options_{.writer = {.is_joined = true}};
   MakeSupply supply_ = [this](net::Loop& loop, const std::string& /*name*/, FanOut& outputs) {
@@ -257,6 +263,16 @@ TEST_F(JoinedFile, NamesWhatBothLinesSkipped) {
   skip_to_the_present(1);
   is_cut = {};
   EXPECT_THAT(check(), ElementsAre(Gap{time_at(400), time_at(2001)}));
+}
+
+TEST_F(JoinedFile, NamesACentresStopThatTheOtherWasNotHeardThrough) {
+  is_cut = {true, true};
+  run_for(12s);
+  restart_centre(0);
+  is_cut[0] = false;
+  run_for(1s);
+  is_cut = {};
+  EXPECT_THAT(check(), ElementsAre(Gap{time_at(400), time_at(881)}));
 }
 
 TEST_F(JoinedFile, HasNoGapWhereTheOtherCentreServed) {
@@ -373,6 +389,20 @@ TEST(AreaFile, IsTheSameHoweverOftenItsFeedIsRestarted) {
   const Bytes whole = written_in(1);
   EXPECT_GT(whole.size(), 5000U);
   EXPECT_EQ(written_in(40), whole);
+}
+
+TEST(Coverage, AChangeOfCentreAtALongTickIsNoHoleButOneAtASkipIs) {
+  for (const TickNumber next : {8, 15}) {
+    Coverage coverage;
+    const SteadyTime start = SteadyTime{} + 1h;
+    const auto lead = [&](CentreIndex centre, TickNumber tick, SteadyTime made) {
+      coverage.on_publication(centre, {.tick = {tick}}, made);
+      return coverage.add({.lead = Joined::Lead{centre, tick, made}}, made).value().follows_a_hole;
+    };
+    coverage.on_publication(1, {.tick = {7}}, start);
+    EXPECT_FALSE(lead(0, 90, start));
+    EXPECT_EQ(lead(1, next, start + 200ms), next != 8);
+  }
 }
 
 TEST(Bookmarks, OfTheReleaseBeforeHaveATime) {

@@ -10,35 +10,66 @@ namespace {
 constexpr Duration kLongestHandOver = 2 * engine::kTickLength;
 // With its usual age on top, a report that comes later than this may be too old to fill in.
 constexpr Duration kLatestFill = 500ms;
+// A centre that stalls for longer, or stops, never reports some of the replies of that time.
+constexpr Duration kLongestTick = 500ms;
+constexpr Duration kCatchesUpAfter = 1s;
+constexpr std::size_t kTicksKept = 400;  // More than wait in the joiner.
 
 }  // namespace
 
 void Coverage::on_publication(CentreIndex centre, const engine::Publication& publication,
                               SteadyTime made) {
-  heard_[centre].made = made;
+  Heard& heard = heard_[centre];
+  const engine::TickNumber tick = publication.tick.number;
+  if (std::exchange(heard.tick, tick) + 1 == tick) {
+    heard.began[tick] = heard.made;
+    heard.began.erase(tick - kTicksKept);
+  } else {
+    heard.began.clear();
+  }
+  heard.made = made;
   if (publication.verdict) {
-    heard_[centre].is_fit = publication.verdict->fitness != engine::Fitness::kUnfit;
+    heard.fitness = publication.verdict->fitness;
   }
 }
 
-std::optional<Coverage::Step> Coverage::add(const Joined& joined) {
+bool Coverage::follows(const Joined::Lead& lead, const Joined::Lead& last) const {
+  if (lead.made - last.made > kLongestTick) {
+    return false;
+  }
+  if (lead.centre == last.centre) {
+    return lead.tick == last.tick + 1;
+  }
+  const auto& began = heard_[lead.centre].began;
+  const auto own = began.find(lead.tick);
+  return own != began.end() ? own->second - last.made <= engine::kTickLength
+                            : lead.made - last.made <= kLongestHandOver;
+}
+
+// The ticks of a centre that sees nothing do not stand for those of one that does. Nor do those of
+// one that sees less, while each catches up at its own pace.
+bool Coverage::needs_the_other(const Joined::Lead& lead, SteadyTime now) const {
+  using enum engine::Fitness;
+  const engine::Fitness own = heard_[lead.centre].fitness.value_or(kFit);
+  return heard_[other_than(lead.centre)].fitness.value_or(kUnfit) != kUnfit &&
+         (own == kUnfit || (own != kFit && now - lead.made > kCatchesUpAfter));
+}
+
+std::optional<Coverage::Step> Coverage::add(const Joined& joined, SteadyTime now) {
   if (!joined.lead) {
     return std::nullopt;
   }
   const Joined::Lead& lead = *joined.lead;
   if (const auto last = std::exchange(last_, lead)) {
-    is_in_a_hole_ |= lead.centre == last->centre ? lead.tick != last->tick + 1
-                                                 : lead.made - last->made > kLongestHandOver;
+    is_in_a_hole_ |= !follows(lead, *last);
   }
-  // The ticks of a centre that sees nothing do not stand for those of one that does.
-  const Heard& other = heard_[other_than(lead.centre)];
-  const Duration unheard = heard_[lead.centre].is_fit == false && other.is_fit == true
-                               ? std::max<Duration>(lead.made - other.made, 0s)
-                               : 0s;
-  if (unheard > kLatestFill) {
+  const Duration apart =
+      needs_the_other(lead, now) ? lead.made - heard_[other_than(lead.centre)].made : 0s;
+  if (std::chrono::abs(apart) > kLatestFill) {
     is_in_a_hole_ = true;
     return std::nullopt;
   }
+  const Duration unheard = std::max<Duration>(apart, 0s);
   return Step{joined.publication.tick.time - unheard, std::exchange(is_in_a_hole_, false)};
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "feed/joining/joiner.h"
@@ -21,16 +22,22 @@ class Coverage {
   void on_publication(CentreIndex centre, const engine::Publication& publication, SteadyTime made);
   void on_leap(CentreIndex centre) { is_in_a_hole_ |= last_ && last_->centre == centre; }
   // None for a tick that only fills in, or lies within a hole.
-  [[nodiscard]] std::optional<Step> add(const Joined& joined);
+  [[nodiscard]] std::optional<Step> add(const Joined& joined, SteadyTime now);
 
   // When the last tick that led the picture was made.
   [[nodiscard]] std::optional<SteadyTime> reached() const;
 
  private:
   struct Heard {
+    engine::TickNumber tick = 0;
     SteadyTime made;
-    std::optional<bool> is_fit;  // By its last verdict.
+    std::optional<engine::Fitness> fitness;
+    std::map<engine::TickNumber, SteadyTime>
+        began;  // Of its last ticks: when the one before was made.
   };
+
+  [[nodiscard]] bool follows(const Joined::Lead& lead, const Joined::Lead& last) const;
+  [[nodiscard]] bool needs_the_other(const Joined::Lead& lead, SteadyTime now) const;
 
   std::array<Heard, 2> heard_;
   std::optional<Joined::Lead> last_;

@@ -27,6 +27,7 @@ class Window final : public Consumer {
   }
   void on_publication(const engine::Publication& publication) override {
     last = publication.tick;
+    last.time = credible_time(last, present);
     first = first.value_or(last);
     if (span && span->from <= last.time && last.time <= span->to) {
       writer_->on_publication(publication);
@@ -38,6 +39,7 @@ class Window final : public Consumer {
   std::optional<Gap> span;
   std::optional<engine::Tick> first;
   engine::Tick last;
+  engine::Tick present;
   std::vector<Gap> leaps;
 
  private:
@@ -62,8 +64,9 @@ class PastReader {
     // The first tick has no reports, and none before it to go on from.
     for (engine::TickNumber least = 2;; least = window_->last.number + 1) {
       window_->span.reset();
+      window_->present = {};
       subscription_.start(std::nullopt);
-      const engine::Tick present = await_first();
+      const engine::Tick present = window_->present = await_first();
       present_ = subscription_.bookmark().value();
       const auto first =
           find_tick_before(span.from, least, present, [this](auto tick) { return time_of(tick); });

@@ -67,6 +67,15 @@ std::filesystem::path GapFolder::finish(const Wanted& wanted, bool is_whole) {
   return name;
 }
 
+WallTime credible_time(const engine::Tick& tick, const engine::Tick& present) {
+  if (tick.number >= present.number) {
+    return tick.time;
+  }
+  const WallTime latest =
+      present.time - static_cast<std::int64_t>(present.number - tick.number) * engine::kTickLength;
+  return tick.time - latest > 1s ? latest : tick.time;
+}
+
 engine::TickNumber find_tick_before(
     WallTime time, engine::TickNumber least, const engine::Tick& present,
     const std::function<std::optional<WallTime>(engine::TickNumber)>& time_of) {

@@ -37,6 +37,10 @@ class GapFolder {
   std::filesystem::path folder_;
 };
 
+// Its own time, unless that leaves too little for the ticks since. Clocks were then fast, and this
+// is the latest that it can have been.
+[[nodiscard]] WallTime credible_time(const engine::Tick& tick, const engine::Tick& present);
+
 // A tick from `least` on that is shortly before `time`, or else the first that there is. `time_of`
 // gives nothing for a tick that the centre does not have.
 [[nodiscard]] engine::TickNumber find_tick_before(

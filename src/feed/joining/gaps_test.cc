@@ -70,6 +70,13 @@ TEST_F(FindingATick, LooksPastAStopAndWhatHasExpired) {
   EXPECT_EQ(find(6'000'000), 7'000'000U);
 }
 
+TEST_F(FindingATick, OneThatFastClocksDatedDoesNotEndAGap) {
+  const engine::Tick present{kPresent, time_at(kPresent)};
+  EXPECT_EQ(credible_time({8'000'000, time_at(8'000'000) + 1h}, present), time_at(8'000'000));
+  EXPECT_EQ(credible_time({8'000'000, time_at(8'000'000) - 1h}, present), time_at(8'000'000) - 1h);
+  EXPECT_EQ(credible_time({kPresent + 1, present.time + 9s}, present), present.time + 9s);
+}
+
 TEST_F(FindingATick, AHoleHidesNothingBeforeIt) {
   stopped_for = 10h;
   has = [](TickNumber tick) { return tick < 8'001'000 || tick > 9'900'000; };

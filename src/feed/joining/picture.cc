@@ -208,7 +208,7 @@ void Picture::add(Joined joined) {
   if (!for_news_ && joiner_.has_news()) {
     for_news_ = {first_tick_ + ticks_.size(), clock_() + patience_};
   }
-  const auto step = coverage_.add(joined);
+  const auto step = coverage_.add(joined, clock_());
   ticks_.push_back(std::make_shared<const Entry>(Entry{std::move(joined), step}));
   grown_.notify_all();
 }
