@@ -1,5 +1,8 @@
 // The two files that a user gives: volumes, and a flight log.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <cmath>
+#include <numbers>
 
 #include "assess/flight_log.h"
 #include "assess/volumes.h"
@@ -26,6 +29,36 @@ TEST(Volumes, HoldWhatIsInTheirPolygonAndBand) {
   EXPECT_FALSE(volume.holds({51.5, 1.5}, 9500, true));
   EXPECT_FALSE(volume.holds({50.7, 0.7}, 2000, true));
   EXPECT_FALSE(volume.holds({51.5, 2.5}, 2000, true));
+}
+
+TEST(Volumes, HoldTheirBorderAndPlacesLevelWithACorner) {
+  ScratchFolder folder;
+  const Volume volume = read_volumes(folder.write("v", std::string(kVolumes))).at(0);
+  for (const Geodetic& place :
+       {Geodetic{52, 1}, {50, 0}, {51, 2}, {51, 0.7}, {51, 0.2}, {50.5, 0.2}}) {
+    EXPECT_TRUE(volume.lies_over(place)) << place.lat_deg << " " << place.lon_deg;
+  }
+}
+
+// To try every edge for every place would take 10,000 million steps.
+TEST(Volumes, ABorderMayHaveVeryManyCorners) {
+  constexpr int kCorners = 50'000;
+  const auto place = [](int corner, double radius_deg) {
+    const double angle = 2 * std::numbers::pi * (corner % kCorners) / kCorners;
+    return Geodetic{radius_deg * std::sin(angle), radius_deg * std::cos(angle)};
+  };
+  std::string text = R"({"features": [{"properties": {"name": "FIR", "airspace": "en_route"},
+                         "geometry": {"type": "Polygon", "coordinates": [[[4, 0])";
+  for (int i = 1; i <= kCorners; ++i) {
+    text += fmt::format(",[{:.5f},{:.5f}]", place(i, 4).lon_deg, place(i, 4).lat_deg);
+  }
+  ScratchFolder folder;
+  const Volume volume = read_volumes(folder.write("v", text + "]]}}]}")).at(0);
+  for (int i = 0; i < kCorners; ++i) {
+    for (const double radius_deg : {1.0, 3.0, 3.999, 4.001}) {
+      ASSERT_EQ(volume.lies_over(place(i, radius_deg)), radius_deg < 4) << i;
+    }
+  }
 }
 
 TEST(Volumes, AMistakeIsNamedWithItsPlace) {

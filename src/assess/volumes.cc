@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <boost/geometry.hpp>
+#include <boost/geometry/index/rtree.hpp>
+#include <boost/iterator/function_output_iterator.hpp>
 #include <boost/json.hpp>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "base/error.h"
@@ -16,8 +19,10 @@ namespace json = boost::json;
 
 // GeoJSON's edges are straight in longitude and latitude (RFC 7946).
 using Point = geometry::model::d2::point_xy<double>;
-using Polygon = geometry::model::polygon<Point>;
-using Shape = geometry::model::multi_polygon<Polygon>;
+using Box = geometry::model::box<Point>;
+using Segment = geometry::model::segment<Point>;
+using Edge = std::tuple<Box, Segment, std::size_t>;  // With its bounds, and its polygon's number.
+using Border = geometry::index::rtree<Edge, geometry::index::linear<16>>;
 
 constexpr std::uintmax_t kMostBytes = 4'000'000;
 constexpr std::size_t kMostVolumes = 200;
@@ -55,19 +60,42 @@ std::vector<Geodetic> ring_of(const json::value& positions) {
   return ring;
 }
 
+// A polygon holds its border, and each point from which a ray crosses that an odd number of times.
+bool encloses(const Border& border, const Point& point) {
+  bool on_border = false;
+  std::set<std::size_t> around;
+  const auto cross = [&](const Edge& edge) {
+    const auto& [bounds, segment, polygon] = edge;
+    const Point& a = segment.first;
+    const Point& b = segment.second;
+    const double left =
+        (b.x() - a.x()) * (point.y() - a.y()) - (b.y() - a.y()) * (point.x() - a.x());
+    on_border = on_border || (left == 0 && geometry::covered_by(point, bounds));
+    const bool crosses =
+        (a.y() > point.y()) != (b.y() > point.y()) && (left > 0) == (b.y() > a.y());
+    if (crosses && around.erase(polygon) == 0) {
+      around.insert(polygon);
+    }
+  };
+  border.query(geometry::index::intersects(Box(point, {180, point.y()})),
+               boost::make_function_output_iterator(std::cref(cross)));
+  return on_border || !around.empty();
+}
+
 void read_shape(const json::value& given, Volume& volume) {
   const json::value& type = member(given, "type");
   if (type != "Polygon" && type != "MultiPolygon") {
     throw Error("its geometry must be a Polygon or a MultiPolygon");
   }
-  Shape shape;
-  auto box = geometry::make_inverse<geometry::model::box<Point>>();
+  std::vector<Edge> edges;
   const auto add = [&](const json::value& rings) {
-    Polygon& polygon = shape.emplace_back();
+    const std::size_t polygon = volume.rings.size();
     for (const json::value& positions : list(rings, 1, "a polygon needs a ring")) {
-      auto& ring = polygon.outer().empty() ? polygon.outer() : polygon.inners().emplace_back();
-      for (const Geodetic& place : volume.rings.emplace_back(ring_of(positions))) {
-        geometry::expand(box, ring.emplace_back(place.lon_deg, place.lat_deg));
+      const std::vector<Geodetic>& ring = volume.rings.emplace_back(ring_of(positions));
+      for (std::size_t i = 1; i < ring.size(); ++i) {
+        const Segment segment({ring[i - 1].lon_deg, ring[i - 1].lat_deg},
+                              {ring[i].lon_deg, ring[i].lat_deg});
+        edges.emplace_back(geometry::return_envelope<Box>(segment), segment, polygon);
       }
     }
   };
@@ -76,9 +104,9 @@ void read_shape(const json::value& given, Volume& volume) {
   } else {
     std::ranges::for_each(list(member(given, "coordinates"), 1, "it has no polygon"), add);
   }
-  volume.lies_over = [shape, box](const Geodetic& place) {
+  volume.lies_over = [border = Border(edges)](const Geodetic& place) {
     const Point point(std::remainder(place.lon_deg, 360), place.lat_deg);
-    return geometry::covered_by(point, box) && geometry::covered_by(point, shape);
+    return geometry::covered_by(point, border.bounds()) && encloses(border, point);
   };
 }
 
