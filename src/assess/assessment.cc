@@ -21,15 +21,23 @@ constexpr Duration kWindow = 60s;
 // So much is heard before and after a window, which is enough to tell a long gap.
 constexpr Duration kMargin = 30s;
 
-// With both its receptions and its reports.
-Span recorded_in(History& history) {
-  const recording::Floors floors = history.floors();
-  const engine::TickNumber first = std::max(floors.receptions, floors.reports);
-  const engine::TickNumber last = std::min(history.last_published(), history.head().tick.number);
-  if (last <= first) {
+// The stretches that have both their receptions and their reports. There is at least one.
+std::vector<Span> recorded_in(History& history) {
+  std::vector<Span> stretches;
+  for (const recording::TickRange heard : history.kept()) {
+    for (const recording::TickRange reported : history.kept(&recording::Floors::reports)) {
+      const engine::TickNumber first = std::max(heard.first, reported.first);
+      const engine::TickNumber last =
+          std::min({heard.last, reported.last, history.last_published()});
+      if (first < last) {
+        stretches.push_back({history.cut(first).tick.time + 1ns, history.cut(last).tick.time});
+      }
+    }
+  }
+  if (stretches.empty()) {
     throw Error("the folders hold no stored reports; name those of the voters");
   }
-  return {history.cut(first).tick.time + 1ns, history.cut(last).tick.time};
+  return stretches;
 }
 
 class Assessor {
@@ -177,18 +185,31 @@ class Assessor {
 }  // namespace
 
 Assessment assess(History& history, const Request& request) {
-  const Span recorded = recorded_in(history);
+  std::vector<Span> stretches = recorded_in(history);
   const auto& [from, to] = request.times;
-  const Span asked{from.value_or(recorded.from), to.value_or(recorded.to)};
-  const Span period{std::max(asked.from, recorded.from), std::min(asked.to, recorded.to)};
+  const Span asked{from.value_or(stretches.front().from), to.value_or(stretches.back().to)};
   if (from && to && *from >= *to) {
     throw Error("the time range ends before it starts");
   }
-  if (period.from >= period.to) {
-    throw Error("the time range is not in the recording, which runs from {} to {}",
-                recording::time_text(recorded.from), recording::time_text(recorded.to));
+  std::string runs;
+  for (const Span stretch : stretches) {
+    runs += fmt::format("{}from {} to {}", runs.empty() ? "" : ", and ",
+                        recording::time_text(stretch.from), recording::time_text(stretch.to));
   }
-  return Assessor(history, request, period, recorded).run(asked);
+  const auto asked_of = [&](Span stretch) {
+    return Span{std::max(asked.from, stretch.from), std::min(asked.to, stretch.to)};
+  };
+  std::erase_if(stretches, [&](Span each) { return asked_of(each).from >= asked_of(each).to; });
+  if (stretches.empty()) {
+    throw Error("the time range is not in the recording, which runs {}", runs);
+  }
+  if (stretches.size() > 1) {
+    throw Error(
+        "the time range spans a gap in the recording, which runs {}; assess each stretch with "
+        "--from and --to",
+        runs);
+  }
+  return Assessor(history, request, asked_of(stretches.front()), stretches.front()).run(asked);
 }
 
 }  // namespace wam::assess

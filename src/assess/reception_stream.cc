@@ -9,6 +9,7 @@
 #include "assess/wall_clocks.h"
 #include "base/error.h"
 #include "recording/history/delivery_sorter.h"
+#include "recording/history/stretch.h"
 #include "recording/sorted_block.h"
 
 namespace wam::assess {
@@ -68,12 +69,16 @@ void each_fresh(ByteView block, const Visit& visit) {
   visit(receptions);
 }
 
+recording::TickRange ticks_from(History& history, WallTime from) {
+  const engine::TickNumber first = history.last_tick_before(from) + 1;
+  return {first, recording::stretch_at(history, first).last};
+}
+
 // The blocks of rising ticks, a batch at a time. Each pack is unpacked on a thread of its own.
 class Blocks {
  public:
   Blocks(History& history, Span period)
-      : history_(history),
-        cuts_(history, {history.last_tick_before(period.from) + 1, history.head().tick.number}) {}
+      : history_(history), cuts_(history, ticks_from(history, period.from)) {}
 
   // False if no tick was left. `wants` may end the batch after any tick.
   bool read(const std::function<bool(const recording::Cut&)>& wants, Reader reader,

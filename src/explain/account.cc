@@ -112,10 +112,12 @@ std::string stations_text(const Subject& subject, const Evidence& evidence) {
   for (const StationId id : stations) {
     rows.push_back(station_row(id, subject, evidence));
   }
-  return fmt::format(
-      "\nFrom {} to {}{}\n{}", time_text(evidence.period.from), time_text(evidence.period.to),
-      subject.is_mode_s() ? "" : ", counting Mode A replies with this code, whoever sent them",
-      stations.empty() ? "no station heard it\n" : table_text(rows));
+  const char* const counted =
+      subject.squawks.empty() ? ", counting replies with any code that was placed near its track"
+                              : ", counting Mode A replies with this code, whoever sent them";
+  return fmt::format("\nFrom {} to {}{}\n{}", time_text(evidence.period.from),
+                     time_text(evidence.period.to), subject.is_mode_s() ? "" : counted,
+                     stations.empty() ? "no station heard it\n" : table_text(rows));
 }
 
 std::string outcome(const Subject& subject, const Evidence& evidence, const Period& second) {

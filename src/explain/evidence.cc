@@ -12,8 +12,11 @@
 namespace wam::explain {
 namespace {
 
-// How long after the period backlog is looked for.
+// How long after the period backlog is looked for: always, and while the answer hangs on it.
 constexpr Duration kBacklogWithin = 30s;
+constexpr Duration kAwaitedBacklogWithin = 10min;
+// A working station hears something in this time, if only a beacon.
+constexpr Duration kMoment = 1s;
 // A Mode A reply may be a track's if it is this near its report, plus what it could have flown.
 constexpr double kNearTrackM = 1500;
 constexpr double kFastMPerS = 300;
@@ -28,9 +31,14 @@ double level_distance_m(const Ecef& a, const Ecef& b) {
   return (east_north_up(a) * (b - a)).head<2>().norm();
 }
 
+bool is_near(const engine::Report& report, WallTime time, const Ecef& position) {
+  return level_distance_m(position, position_of(report)) <
+         kNearTrackM + kFastMPerS * std::abs(to_seconds(time - report.time));
+}
+
 bool may_have_sent(const Subject& subject, const Frame& frame) {
   if (frame.is_mode_ac()) {
-    return !subject.is_mode_s() && subject.squawks.contains(mode_ac_code(frame));
+    return !subject.is_mode_s() && subject.codes().contains(mode_ac_code(frame));
   }
   const std::optional<Sender> sender = mode_s_sender(frame);
   return sender && subject.target == engine::Target{engine::TargetKind::kModeS, sender->address};
@@ -72,6 +80,14 @@ Hearing judge(const engine::Context& context, const Reception& reception) {
   return hearing;
 }
 
+void add_own_reports(const recording::TickResult& result, Subject& subject) {
+  for (const engine::Report& report : result.publication.reports) {
+    if (subject.target == without_twin(report.target)) {
+      subject.reports.push_back(report);
+    }
+  }
+}
+
 class Collector {
  public:
   explicit Collector(Subject& subject) : subject_(subject) {
@@ -79,18 +95,14 @@ class Collector {
     if (subject.is_mode_s()) {
       lanes_.insert(engine::lane_of_address(subject.target.value_or(engine::Target{}).id));
     } else {
-      std::ranges::transform(subject.squawks, std::inserter(lanes_, lanes_.end()),
+      std::ranges::transform(subject.codes(), std::inserter(lanes_, lanes_.end()),
                              engine::lane_of_code);
     }
   }
 
   void take(const recording::TickResult& result, WallTime at) {
     gate_.take(result);
-    for (const engine::Report& report : result.publication.reports) {
-      if (subject_.target == without_twin(report.target)) {
-        subject_.reports.push_back(report);
-      }
-    }
+    add_own_reports(result, subject_);
     if (!subject_.reports.empty() && result.context.tick().time <= at + engine::kOldestReport) {
       const bool terminal =
           result.context.sites().near_airport(position_of(subject_.reports.back()));
@@ -122,9 +134,7 @@ class Collector {
     std::ranges::stable_sort(subject_.hearings, {}, &Hearing::time);
     for (const auto& [time, position, doubt] : plots_) {
       const engine::Report* report = subject_.report_nearest(time);
-      if (report == nullptr ||
-          level_distance_m(position, position_of(*report)) <
-              kNearTrackM + kFastMPerS * std::abs(to_seconds(time - report->time))) {
+      if (report == nullptr || is_near(*report, time, position)) {
         subject_.placed.push_back(time);
         if (doubt) {
           subject_.doubted.emplace_back(time, doubt->fault);
@@ -153,9 +163,51 @@ class Collector {
   std::vector<std::tuple<WallTime, Ecef, std::optional<engine::Doubt>>> plots_;
 };
 
+std::set<Code> codes_placed_near(recording::History& history, const Period& period,
+                                 Subject subject) {
+  std::set<Code> codes;
+  const auto take = [&](const recording::TickResult& result) {
+    add_own_reports(result, subject);
+    for (const engine::LaneOutput& lane : result.lanes) {
+      for (const engine::Plot& plot : lane.mode_ac.plots) {
+        const engine::Report* report = subject.report_nearest(plot.time);
+        if (report != nullptr && is_near(*report, plot.time, plot.position())) {
+          codes.insert(plot.code);
+        }
+      }
+    }
+  };
+  recording::replay_stages(history, ticks_to_replay(history, period), 0, take);
+  return codes;
+}
+
+// Those that served an aircraft of which nothing came in time.
+std::set<StationId> awaited_stations(const Evidence& evidence) {
+  std::set<StationId> stations;
+  for (const Subject& subject : evidence.subjects) {
+    const engine::Report* report = subject.report_nearest(evidence.at);
+    if (report != nullptr && std::ranges::none_of(subject.hearings, [&](const Hearing& hearing) {
+          return std::chrono::abs(hearing.time - evidence.at) < subject.slot / 2;
+        })) {
+      stations.insert(report->stations.begin(), report->stations.end());
+    }
+  }
+  return stations;
+}
+
 // The engine is never shown these.
 void add_backlog(recording::History& history, Evidence& evidence) {
+  const std::set<StationId> awaited = awaited_stations(evidence);
+  for (const Station& station : evidence.network.stations) {
+    if (station.enabled) {
+      evidence.silent.insert(station.id);
+    }
+  }
   const auto note = [&](const Reception& reception, bool backlog, WallTime tick) {
+    if (std::chrono::abs(reception.delivered - evidence.at) < kMoment / 2 ||
+        (!backlog && std::chrono::abs(tick - evidence.at) < kMoment / 2)) {
+      evidence.silent.erase(reception.station);
+    }
     for (Subject& subject : evidence.subjects) {
       if (backlog && may_have_sent(subject, reception.frame)) {
         subject.hearings.push_back({reception.delivered, reception.station, reception.frame,
@@ -163,7 +215,14 @@ void add_backlog(recording::History& history, Evidence& evidence) {
       }
     }
   };
-  each_reception(history, {evidence.period.from, evidence.period.to + kBacklogWithin}, note);
+  const auto is_silent = [&](StationId id) { return evidence.silent.contains(id); };
+  const WallTime end = evidence.period.to;
+  each_reception(history, {evidence.period.from, end + kBacklogWithin}, note);
+  for (Duration after = kBacklogWithin;
+       after < kAwaitedBacklogWithin && std::ranges::any_of(awaited, is_silent);
+       after += kBacklogWithin) {
+    each_reception(history, {end + after, end + after + kBacklogWithin}, note);
+  }
 }
 
 }  // namespace
@@ -178,6 +237,11 @@ Evidence gather(recording::History& history, const Query& query, WallTime at, Du
   Evidence evidence = search(history, query, at, around);
   if (evidence.subjects.empty()) {
     return evidence;
+  }
+  for (Subject& subject : evidence.subjects) {
+    if (!subject.is_mode_s() && subject.squawks.empty()) {
+      subject.nearby_codes = codes_placed_near(history, evidence.period, subject);
+    }
   }
   std::vector<Collector> collectors(evidence.subjects.begin(), evidence.subjects.end());
   bool described = false;

@@ -56,9 +56,15 @@ struct Subject {
   std::vector<WallTime> placed;   // Mode A replies that were solved, near its track if it has one.
   std::vector<std::pair<WallTime, engine::Fault>> doubted;  // Those that the gate on risk fails.
   Duration slot{};                                          // How often a report was due.
+  std::set<Code>
+      nearby_codes;  // For a Mode A/C track with no squawk: of the replies placed near it.
 
   [[nodiscard]] bool is_mode_s() const {
     return target && target->kind == engine::TargetKind::kModeS;
+  }
+  // Those by which its Mode A/C replies are sought.
+  [[nodiscard]] const std::set<Code>& codes() const {
+    return squawks.empty() ? nearby_codes : squawks;
   }
   // Null if it has none.
   [[nodiscard]] const engine::Report* report_nearest(WallTime time) const;
@@ -72,6 +78,7 @@ struct Evidence {
   std::vector<Period> stalls;    // With no tick, or no room to save anything.
   std::vector<Subject> subjects;
   std::vector<engine::Target> left_out;  // That also match, beyond the most that are explained.
+  std::set<StationId> silent;  // Enabled, yet nothing that they heard at that moment was found.
 };
 
 // Throws Error if `at` is outside the recording, or belongs to another version of the engine.

@@ -8,6 +8,7 @@
 #include "radio/mode_s.h"
 #include "recording/history/release.h"
 #include "recording/history/replay.h"
+#include "recording/history/stretch.h"
 #include "recording/history/time_text.h"
 
 namespace wam::explain {
@@ -15,6 +16,7 @@ namespace {
 
 using recording::Cut;
 using recording::History;
+using recording::stretch_at;
 using recording::TickRange;
 using recording::time_text;
 
@@ -41,25 +43,31 @@ TickRange ticks_in(History& history, const Period& period) {
 
 std::vector<Cut> cuts_in(History& history, const Period& period) {
   const TickRange range = ticks_in(history, period);
-  return range.empty() ? std::vector<Cut>{} : history.available_cuts(range.first, range.last);
+  std::vector<Cut> cuts;
+  for (const TickRange kept : history.kept()) {
+    const TickRange part{std::max(range.first, kept.first), std::min(range.last, kept.last)};
+    if (!part.empty()) {
+      std::ranges::move(history.available_cuts(part.first, part.last), std::back_inserter(cuts));
+    }
+  }
+  return cuts;
 }
 
 // Once retention has cut in, that is from the oldest checkpoint on.
-engine::TickNumber first_replayable(History& history) {
-  TickRange all{history.floors().receptions, history.head().tick.number};
-  static_cast<void>(recording::starting_point(history, all, true));
-  return std::min(all.first, all.last);
+engine::TickNumber first_replayable(History& history, TickRange kept) {
+  static_cast<void>(recording::starting_point(history, kept, true));
+  return std::min(kept.first, kept.last);
 }
 
 // As far back from `at` as time rises. The oldest tick's time need not be the earliest.
 Period replayable(History& history, WallTime at) {
-  const engine::TickNumber first = first_replayable(history);
   const engine::TickNumber tick = history.last_tick_before(at + 1ns);
-  const engine::TickNumber rising_since =
-      (tick < first ? history.head() : history.cut(tick)).rising_since;
+  const TickRange kept = stretch_at(history, tick);
+  const engine::TickNumber first = first_replayable(history, kept);
+  const engine::TickNumber rising_since = history.cut(tick < first ? kept.last : tick).rising_since;
   const WallTime from = history.cut(std::max(first, rising_since)).tick.time;
   // A range that starts at that very time would take in the ticks that were ahead.
-  return {rising_since >= first ? from + 1ns : from, history.head().tick.time};
+  return {rising_since >= first ? from + 1ns : from, history.cut(kept.last).tick.time};
 }
 
 // With full disks ticks go on, and bring no receptions. They name that fault only off and on, since
@@ -90,8 +98,9 @@ void find_times(History& history, Duration around, Evidence& evidence) {
   const WallTime at = evidence.at;
   const Period all = replayable(history, at);
   if (!all.contains(at)) {
-    throw Error("{} is not in the recording, which runs from {} to {}", time_text(at),
-                time_text(all.from), time_text(all.to));
+    throw Error("{} is not in the recording, {} runs from {} to {}", time_text(at),
+                history.kept().size() > 1 ? "of which one stretch" : "which", time_text(all.from),
+                time_text(all.to));
   }
   Period& period = evidence.period;
   period = {std::max(at - around, all.from), std::min(at + around, all.to)};
@@ -122,8 +131,9 @@ void each_report(History& history, const Period& period,
     std::ranges::for_each(publication.reports, visit);
   };
   const TickRange range = ticks_in(history, period);
-  const auto compute = [&](TickRange lacking) {
-    lacking.first = std::max(lacking.first, first_replayable(history));
+  const auto compute_within = [&](TickRange kept, TickRange lacking) {
+    lacking = {std::max(lacking.first, first_replayable(history, kept)),
+               std::min(lacking.last, kept.last)};
     for (const Cut& cut : history.available_cuts(lacking.first, lacking.last)) {
       if (cut.engine_version != engine::kEngineVersion) {
         lacking.first = cut.tick.number + 1;
@@ -131,6 +141,13 @@ void each_report(History& history, const Period& period,
     }
     if (!lacking.empty()) {
       recording::replay_ticks(history, lacking, visit_all);
+    }
+  };
+  const auto compute = [&](TickRange lacking) {
+    for (const TickRange kept : history.kept()) {
+      if (kept.first <= lacking.last && lacking.first <= kept.last) {
+        compute_within(kept, lacking);
+      }
     }
   };
   engine::TickNumber next = range.first;
@@ -210,14 +227,16 @@ Evidence search(History& history, const Query& query, WallTime at, Duration arou
 }
 
 recording::TimeRange ticks_to_replay(History& history, const Period& period) {
-  const WallTime end =
-      period.to + engine::slot_length(engine::Airspace::kEnRoute) + 2 * engine::kOldestReport;
+  const TickRange kept = stretch_at(history, history.last_tick_before(period.to));
+  const WallTime end = std::min(
+      history.cut(kept.last).tick.time,
+      period.to + engine::slot_length(engine::Airspace::kEnRoute) + 2 * engine::kOldestReport);
   for (const Cut& cut : cuts_in(history, {period.to, end})) {
     if (cut.engine_version != engine::kEngineVersion) {
       return {period.from, cut.tick.time};
     }
   }
-  return {period.from, std::min(end, history.head().tick.time)};
+  return {period.from, end};
 }
 
 void each_reception(History& history, const Period& period,

@@ -59,11 +59,23 @@ std::string refusal_text(Refusal reason, const std::optional<engine::Fault>& dou
                      doubted ? ": " + text_of(*doubted) : "");
 }
 
+Verdict verdict_on_unheard(const Subject& subject, const Evidence& evidence) {
+  Verdict verdict{nullptr, std::string(meaning_of(Refusal::kNotHeard))};
+  if (!subject.is_mode_s() && subject.codes().empty()) {
+    verdict.reason = "its code is not known, and no reply was placed near its track";
+  } else if (!evidence.silent.empty()) {
+    verdict.reason += ", unless a silent one did";
+  }
+  if (!evidence.silent.empty()) {
+    verdict.details.push_back(
+        fmt::format("Station{} {}: silent then; `wam export` has any backlog that came much later",
+                    evidence.silent.size() > 1 ? "s" : "", fmt::join(evidence.silent, ", ")));
+  }
+  return verdict;
+}
+
 // The engine's own word comes last, because it knows only of the receptions that it could use.
 std::string reason_from(const Subject& subject, const Tally& heard, const Period& slot) {
-  if (heard.stations.empty()) {
-    return std::string(meaning_of(Refusal::kNotHeard));
-  }
   if (heard.refused.contains(Fate::kShed)) {
     return "the cluster was overloaded, and dropped all receptions";
   }
@@ -173,7 +185,8 @@ Verdict verdict_on(const Subject& subject, const Evidence& evidence) {
 
   const Period slot{at - subject.slot / 2, at + subject.slot / 2};
   const Tally heard = tally(subject, slot);
-  Verdict verdict{nullptr, reason_from(subject, heard, slot)};
+  Verdict verdict = heard.stations.empty() ? verdict_on_unheard(subject, evidence)
+                                           : Verdict{nullptr, reason_from(subject, heard, slot)};
   for (const Period& stall : evidence.stalls) {
     if (stall.contains(at)) {
       verdict.reason =

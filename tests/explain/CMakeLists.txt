@@ -4,3 +4,5 @@ add_test(NAME Explain.OnTheRecordingOfARealCluster
                  WAM=$<TARGET_FILE:wam> BASE_PORT=${port}
                  python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_explain.py)
 set_tests_properties(Explain.OnTheRecordingOfARealCluster PROPERTIES LABELS processes TIMEOUT 300)
+
+wam_tests(recordings_test SOURCES recordings_test.cc USES wam_assess wam_explain wam_sim)
