@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 #include "base/error.h"
 
@@ -19,16 +20,19 @@ constexpr double kStepDeg = 0.25;
 
 std::vector<boost::endian::big_float32_buf_t> read_grid() {
   constexpr std::streamoff kHeaderBytes = 40;
-  const char* const folder = std::getenv("PROJ_DATA");
-  const auto path =
-      std::filesystem::path(folder != nullptr ? folder : "/usr/share/proj") / "egm96_15.gtx";
+  const char* const given = std::getenv("PROJ_DATA");
+  std::istringstream folders(given != nullptr && *given != 0 ? given : "/usr/share/proj");
   std::vector<boost::endian::big_float32_buf_t> grid(kRows * kColumns);
-  std::ifstream file(path, std::ios::binary);
-  if (!file.seekg(kHeaderBytes).read(reinterpret_cast<char*>(grid.data()), 4 * std::ssize(grid))) {
-    throw Error("{}: cannot read the geoid, which heights above sea level need; install proj-data",
-                path.string());
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    std::ifstream file(std::filesystem::path(folder) / "egm96_15.gtx", std::ios::binary);
+    if (file.seekg(kHeaderBytes).read(reinterpret_cast<char*>(grid.data()), 4 * std::ssize(grid))) {
+      return grid;
+    }
   }
-  return grid;
+  throw Error(
+      "egm96_15.gtx in {}: cannot read the geoid, which heights above sea level need; install "
+      "proj-data",
+      folders.str());
 }
 
 }  // namespace

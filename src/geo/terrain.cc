@@ -2,12 +2,17 @@
 
 #include <tiffio.h>
 #include <algorithm>
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/property_tree/xml_parser.hpp>
 #include <cmath>
 #include <cstdlib>
 #include <memory>
 #include <span>
+#include <sstream>
 #include <string>
 
+#include "base/contains.h"
 #include "base/error.h"
 
 namespace wam {
@@ -16,9 +21,34 @@ namespace {
 constexpr std::uint32_t kPixelScaleTag = 33550;
 constexpr std::uint32_t kTiePointTag = 33922;
 constexpr std::uint32_t kGeoKeysTag = 34735;
+constexpr std::uint32_t kMetadataTag = 42112;
 constexpr std::uint32_t kNoDataTag = 42113;
 constexpr std::size_t kMostCells = 500'000'000;
-constexpr const char* kRemedy = "`gdalwarp -t_srs EPSG:4326 -ot Int16` converts it";
+constexpr const char* kRemedy = "`gdalwarp -t_srs EPSG:4326 -ot Float32` converts it";
+
+constexpr int kHighestLandM = 9000;
+constexpr int kLowestLandM = -450;
+constexpr int kDeepestSeaM = -11'100;
+
+// How a stored number becomes a height.
+struct Scaling {
+  double scale = 1;
+  double offset = 0;
+  double unit_m = 1;
+  float no_data = 0;
+
+  [[nodiscard]] double metres(float stored) const {
+    return stored == no_data ? 0 : (stored * scale + offset) * unit_m;
+  }
+};
+
+// A sea floor would let radio pass under the water. Its shallows cannot be told from low land.
+void flood_any_sea_floor(std::vector<std::int16_t>& heights_m) {
+  if (std::ranges::min(heights_m) < kLowestLandM) {
+    std::ranges::replace_if(
+        heights_m, [](int metres) { return metres < 0; }, std::int16_t{0});
+  }
+}
 
 class GeoTiff {
  public:
@@ -42,6 +72,7 @@ class GeoTiff {
     } else {
       throw Error("{}: its heights are neither Int16 nor Float32; {}", name_, kRemedy);
     }
+    flood_any_sea_floor(terrain.heights_m);
     return terrain;
   }
 
@@ -65,14 +96,62 @@ class GeoTiff {
     return {values, count};
   }
 
-  [[nodiscard]] double no_data() const {
-    const TIFFField* known = TIFFFindField(file_.get(), kNoDataTag, TIFF_ASCII);
-    const auto counted = list<char>(kNoDataTag, TIFF_ASCII);
-    const char* plain = known != nullptr && TIFFFieldPassCount(known) == 0
-                            ? field<const char*>(kNoDataTag)
-                            : nullptr;
-    const std::string text = plain != nullptr ? plain : std::string(counted.begin(), counted.end());
-    return text.empty() ? -32768 : std::strtod(text.c_str(), nullptr);
+  [[nodiscard]] std::string text(std::uint32_t tag) const {
+    const TIFFField* known = TIFFFindField(file_.get(), tag, TIFF_ASCII);
+    const auto counted = list<char>(tag, TIFF_ASCII);
+    const char* plain =
+        known != nullptr && TIFFFieldPassCount(known) == 0 ? field<const char*>(tag) : nullptr;
+    return plain != nullptr ? plain : std::string(counted.begin(), counted.end());
+  }
+
+  [[nodiscard]] bool has_alpha() const {
+    std::uint16_t count = 0;
+    const std::uint16_t* kinds = nullptr;
+    TIFFGetField(file_.get(), TIFFTAG_EXTRASAMPLES, &count, &kinds);
+    return count == 1 && *kinds != EXTRASAMPLE_UNSPECIFIED;
+  }
+
+  // What GDAL has noted of the first band.
+  template <class Value>
+  [[nodiscard]] Value noted(std::string_view role, Value otherwise) const {
+    namespace tree = boost::property_tree;
+    std::istringstream xml(text(kMetadataTag));
+    if (xml.view().empty()) {
+      return otherwise;
+    }
+    try {
+      tree::ptree notes;
+      tree::read_xml(xml, notes);
+      for (const auto& [name, item] : notes.get_child("GDALMetadata")) {
+        if (item.get("<xmlattr>.role", "") == role && item.get("<xmlattr>.sample", 0) == 0) {
+          return item.template get_value<Value>();
+        }
+      }
+    } catch (const tree::ptree_error& error) {
+      throw Error("{}: its metadata is damaged: {}", name_, error.what());
+    }
+    return otherwise;
+  }
+
+  [[nodiscard]] double unit_m() const {
+    constexpr int kVerticalSystem = 4096;
+    constexpr int kVerticalUnit = 4099;
+    // EPSG's codes. Its feet differ by millionths.
+    constexpr int kMetre = 9001;
+    constexpr std::array kFeet{9002, 9003, 9095};
+    constexpr std::array kSystemsInFeet{5702, 5754, 6130, 6131, 6132, 6360, 8050, 8052, 8228};
+    const int code = geo_key(kVerticalUnit);
+    const std::string name = boost::to_lower_copy(noted<std::string>("unittype", ""));
+    if (contains(kFeet, code) || contains(kSystemsInFeet, geo_key(kVerticalSystem)) ||
+        name == "ft" || name.ends_with("foot") || name.ends_with("feet")) {
+      return 0.3048;
+    }
+    if ((code != 0 && code != kMetre) ||
+        (!name.empty() && name != "m" && !name.starts_with("met"))) {
+      throw Error("{}: its unit of height, {}, is neither metres nor feet", name_,
+                  name.empty() ? std::to_string(code) : name);
+    }
+    return 1;
   }
 
   [[nodiscard]] int geo_key(int id) const {
@@ -95,7 +174,7 @@ class GeoTiff {
     const auto is_step = [](double deg) { return deg > 1e-7 && deg <= 1; };
     if (geo_key(kModelType) != kGeographic || scale.size() < 2 || tie.size() != 6 ||
         !is_step(scale[0]) || !is_step(scale[1]) ||
-        field<std::uint16_t>(TIFFTAG_SAMPLESPERPIXEL) != 1) {
+        field<std::uint16_t>(TIFFTAG_SAMPLESPERPIXEL) != (has_alpha() ? 2 : 1)) {
       throw Error("{}: is not one band on a grid of latitude and longitude; {}", name_, kRemedy);
     }
     const std::size_t columns = field<std::uint32_t>(TIFFTAG_IMAGEWIDTH);
@@ -124,31 +203,50 @@ class GeoTiff {
     if (width * height == 0 || width * height > kMostCells) {
       throw Error("{}: is damaged", name_);
     }
-    const auto none = static_cast<float>(no_data());
-    std::vector<Sample> part(width * height);
+    const std::string no_data = text(kNoDataTag);
+    const auto none =
+        static_cast<float>(no_data.empty() ? -32768 : std::strtod(no_data.c_str(), nullptr));
+    const Scaling scaling{noted("scale", 1.0), noted("offset", 0.0), unit_m(), none};
+    const std::size_t stride =
+        has_alpha() && field<std::uint16_t>(TIFFTAG_PLANARCONFIG) == PLANARCONFIG_CONTIG ? 2 : 1;
+    std::vector<Sample> buffer(width * height * stride);
     std::uint32_t number = 0;
     for (std::size_t top = 0; top < rows; top += height) {
       for (std::size_t left = 0; left < terrain.columns; left += width) {
-        const std::size_t count = width * std::min(height, rows - top);
-        const auto bytes = static_cast<tmsize_t>(count * sizeof(Sample));
-        if ((tiled ? TIFFReadEncodedTile : TIFFReadEncodedStrip)(file_.get(), number++, part.data(),
-                                                                 bytes) != bytes) {
-          throw Error("{}: is damaged or cut short, at row {}", name_, top);
+        const std::size_t part_rows = std::min(height, rows - top);
+        const auto part = std::span(buffer).first(width * part_rows * stride);
+        if (!read_part(number++, std::as_writable_bytes(part), top) && !no_data.empty()) {
+          continue;
         }
-        for (std::size_t row = 0; row < count / width; ++row) {
-          std::ranges::transform(
-              std::span(part).subspan(row * width, std::min(width, terrain.columns - left)),
-              &terrain.heights_m[(top + row) * terrain.columns + left],
-              [&](float metres) { return height_of(metres == none ? 0 : metres); });
+        for (std::size_t row = 0; row < part_rows; ++row) {
+          for (std::size_t column = 0; column < std::min(width, terrain.columns - left); ++column) {
+            const float stored = part[(row * width + column) * stride];
+            terrain.heights_m[(top + row) * terrain.columns + left + column] =
+                height_of(scaling.metres(stored));
+          }
         }
       }
     }
   }
 
-  // A sea floor would let radio pass under the water.
-  [[nodiscard]] std::int16_t height_of(float metres) const {
-    if (metres > 9000 || metres < -450) {
-      throw Error("{}: has a height of {}, which no land has in metres", name_, metres);
+  // False, with zeros, for a tile that a sparse file leaves out.
+  [[nodiscard]] bool read_part(std::uint32_t number, std::span<std::byte> part,
+                               std::size_t top) const {
+    int failed = 0;
+    if (TIFFGetStrileByteCountWithErr(file_.get(), number, &failed) == 0 && failed == 0) {
+      std::ranges::fill(part, std::byte{});
+      return false;
+    }
+    const auto decode = TIFFIsTiled(file_.get()) != 0 ? TIFFReadEncodedTile : TIFFReadEncodedStrip;
+    if (decode(file_.get(), number, part.data(), std::ssize(part)) != std::ssize(part)) {
+      throw Error("{}: is damaged or cut short, at row {}", name_, top);
+    }
+    return true;
+  }
+
+  [[nodiscard]] std::int16_t height_of(double metres) const {
+    if (metres > kHighestLandM || metres < kDeepestSeaM) {
+      throw Error("{}: has a height of {:g}, which no land has in metres", name_, metres);
     }
     return static_cast<std::int16_t>(std::isnan(metres) ? 0 : std::lround(metres));
   }

@@ -1,6 +1,9 @@
 #include "geo/terrain.h"
 
 #include <gmock/gmock.h>
+#include <tiffio.h>
+#include <array>
+#include <cstdlib>
 #include <fstream>
 #include <sstream>
 
@@ -12,6 +15,7 @@
 namespace wam {
 namespace {
 
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
@@ -23,6 +27,19 @@ TEST(Geoid, HasThePublishedHeights) {
   EXPECT_NEAR(sea_level_at({38.625473, 359.9995}), 50.066, 0.1);
   EXPECT_NEAR(sea_level_at({10, 179.999}), sea_level_at({10, -180}), 0.01);
   EXPECT_NEAR(sea_level_at({90, 180}), 13.6, 0.1);
+}
+
+// The grid is read once, so this takes a new process.
+TEST(Geoid, IsSoughtInEachFolderOfProjData) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto look = [] {
+    const char* const given = std::getenv("PROJ_DATA");
+    const std::string folders =
+        std::string("/nowhere:") + (given != nullptr ? given : "/usr/share/proj");
+    setenv("PROJ_DATA", folders.c_str(), 1);
+    std::_Exit(static_cast<int>(sea_level_at({90, 180})));
+  };
+  EXPECT_EXIT(look(), testing::ExitedWithCode(13), "");
 }
 
 // The ridge is 33.4 km away. It stands 970 m above the antenna, less 65 m for the Earth's curve. At
@@ -62,6 +79,75 @@ TEST(Terrain, ReadsStripsOfIntegersAndCompressedTilesOfFloats) {
           << size;
     }
   }
+}
+
+// A column of two cells, each a strip. A strip with no samples is left out.
+struct Saved {
+  std::vector<std::int16_t> north{1000};
+  std::vector<std::int16_t> south{-100};
+  std::string role = "description";
+  std::string note = "ground";
+  std::array<std::uint16_t, 2> key{4096, 5773};
+};
+
+std::vector<std::int16_t> heights_of(Saved saved) {
+  const ScratchFolder folder;
+  const auto path = folder.path() / "terrain.tif";
+  TIFF* const file = TIFFOpen(path.c_str(), "w");
+  std::string name = "tag";
+  const auto add = [&](std::uint32_t tag, TIFFDataType type, const auto& values) {
+    const TIFFFieldInfo info{tag, TIFF_VARIABLE2, TIFF_VARIABLE2, type, FIELD_CUSTOM, 1,
+                             1,   name.data()};
+    TIFFMergeFieldInfo(file, &info, 1);
+    if (TIFFFieldPassCount(TIFFFieldWithTag(file, tag)) != 0) {
+      TIFFSetField(file, tag, static_cast<std::uint32_t>(values.size()), values.data());
+    } else {
+      TIFFSetField(file, tag, values.data());
+    }
+  };
+  const auto bands = static_cast<int>(saved.north.size());
+  for (const auto& [tag, value] : {std::pair{TIFFTAG_IMAGEWIDTH, 1},
+                                   {TIFFTAG_IMAGELENGTH, 2},
+                                   {TIFFTAG_ROWSPERSTRIP, 1},
+                                   {TIFFTAG_BITSPERSAMPLE, 16},
+                                   {TIFFTAG_SAMPLEFORMAT, SAMPLEFORMAT_INT},
+                                   {TIFFTAG_SAMPLESPERPIXEL, bands},
+                                   {TIFFTAG_PLANARCONFIG, PLANARCONFIG_CONTIG},
+                                   {TIFFTAG_PHOTOMETRIC, PHOTOMETRIC_MINISBLACK}}) {
+    TIFFSetField(file, tag, value);
+  }
+  const std::uint16_t alpha = EXTRASAMPLE_UNASSALPHA;
+  TIFFSetField(file, TIFFTAG_EXTRASAMPLES, bands - 1, &alpha);
+  add(33550, TIFF_DOUBLE, std::array<double, 3>{1, 1, 0});
+  add(33922, TIFF_DOUBLE, std::array<double, 6>{});
+  add(34735, TIFF_SHORT,
+      std::array<std::uint16_t, 12>{1, 1, 1, 2, 1024, 0, 1, 2, saved.key[0], 0, 1, saved.key[1]});
+  add(42112, TIFF_ASCII,
+      R"(<GDALMetadata><Item sample="0" role=")" + saved.role + "\">" + saved.note +
+          "</Item></GDALMetadata>" + '\0');
+  TIFFWriteEncodedStrip(file, 0, saved.north.data(), 2 * std::ssize(saved.north));
+  if (!saved.south.empty()) {
+    TIFFWriteEncodedStrip(file, 1, saved.south.data(), 2 * std::ssize(saved.south));
+  }
+  TIFFClose(file);
+  return read_terrain(path, {.stations = {{1, "", {-0.5, 0.5}}}}).heights_m;
+}
+
+TEST(Terrain, FollowsADeclaredScaleOffsetOrUnit) {
+  EXPECT_THAT(heights_of({}), ElementsAre(1000, -100));
+  EXPECT_THAT(heights_of({.role = "scale", .note = "0.1"}), ElementsAre(100, -10));
+  EXPECT_THAT(heights_of({.role = "offset", .note = "300"}), ElementsAre(1300, 200));
+  EXPECT_THAT(heights_of({.role = "unittype", .note = "ft"}), ElementsAre(305, -30));
+  EXPECT_THAT(heights_of({.key = {4096, 6360}}), ElementsAre(305, -30));
+  EXPECT_THAT(heights_of({.key = {4099, 9002}}), ElementsAre(305, -30));
+  EXPECT_THAT([] { return heights_of({.role = "unittype", .note = "fathom"}); },
+              ThrowsMessage<Error>(HasSubstr("fathom")));
+}
+
+TEST(Terrain, MayBeSparseOrHaveAnAlphaBandOrASeaFloor) {
+  EXPECT_THAT(heights_of({.south = {}}), ElementsAre(1000, 0));
+  EXPECT_THAT(heights_of({.north = {7, 255}, .south = {8, 255}}), ElementsAre(7, 8));
+  EXPECT_THAT(heights_of({.north = {-900}}), ElementsAre(0, 0));
 }
 
 }  // namespace

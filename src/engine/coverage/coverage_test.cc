@@ -54,6 +54,18 @@ TEST(Coverage, ARidgeHidesAircraftAndBeacons) {
   EXPECT_FALSE(CoveragePredictor(network, model).at({0, 0, 1000}));
 }
 
+TEST(Coverage, APlateauSetsTheHorizonAsTheSeaDoesUnlessAnAirportLiesBelow) {
+  Network network = cross(0);
+  for (Station& station : network.stations) {
+    station.position = {3 * station.position.lat_deg, 3 * station.position.lon_deg, 1020};
+    station.clock = ClockSource::kGnss;
+  }
+  EXPECT_TRUE(CoveragePredictor(network, kOpenCountry).at({0, 0, 1300}));
+  EXPECT_FALSE(CoveragePredictor(network, kOpenCountry).at({0, 0, 800}));
+  network.airports.push_back({"valley", {0, 0, 200}, 30});
+  EXPECT_TRUE(CoveragePredictor(network, kOpenCountry).at({0, 0, 800}));
+}
+
 TEST(Coverage, TheCentreOfACrossHasTheTextbookError) {
   // Two stations on each axis: one station's 7.49 m over the root of 2, and 2.448 of that for 95%.
   EXPECT_NEAR(at_centre(cross(0)).value().error_m, 7.495 / std::sqrt(2) * 2.448, 0.1);

@@ -16,6 +16,7 @@ constexpr std::uint64_t kLandscapes = 31;  // A prime, for quantile().
 // The sea lies from 107 m below the ellipsoid to 86 m above.
 constexpr double kLowestSeaM = -107;
 constexpr double kHighestSeaM = 86;
+constexpr double kHighestLandM = 9000;
 // Above the sea, for the lowest antenna: from a short mast on the shore to a tower on a low hill.
 constexpr double kShortestMastM = 10;
 constexpr double kTallestMastM = 100;
@@ -32,12 +33,16 @@ double quantile(std::uint64_t key, std::uint64_t landscape) {
          kLandscapes;
 }
 
+// Inland the ground sets the horizon as a sea would. An airport shows that it is lower than the
+// hills on which the antennas may stand.
 double sea_level_m(const Network& network, std::uint64_t landscape) {
-  double lowest_m = kHighestSeaM + kTallestMastM;
+  double highest_sea_m = kHighestLandM;
   for (const Station& station : network.stations) {
-    lowest_m = std::min(lowest_m, station.position.height_m);
+    highest_sea_m = std::min(highest_sea_m, station.position.height_m - kShortestMastM);
   }
-  const double highest_sea_m = std::clamp(lowest_m - kShortestMastM, kLowestSeaM, kHighestSeaM);
+  for (const Airport& airport : network.airports) {
+    highest_sea_m = std::min(highest_sea_m, std::max(airport.position.height_m, kHighestSeaM));
+  }
   const double depth_m =
       (kTallestMastM - kShortestMastM) * static_cast<double>(landscape) / (kLandscapes - 1);
   return std::max(highest_sea_m - depth_m, kLowestSeaM);
