@@ -122,8 +122,11 @@ void Decoder::on_status(const Frame& status) {
   // It tracks satellites, has enough of them, and is in step. Two more bits are of the antenna and
   // UTC.
   constexpr std::uint8_t kLocked = 0x16;
-  tells_of_lock_ = tells_of_lock_ || (true_utc && (status.bytes[2] & 0x1F) != 0);
-  lost_lock_is_news_ = gps && tells_of_lock_ && (status.bytes[2] & kLocked) != kLocked;
+  const std::uint8_t bits = status.bytes[2];
+  // It stamps by its own counter until it knows UTC. Some firmware always sets the counter's bit.
+  const bool awaits_utc = (bits & 0x20) != 0 && (bits & 0x08) == 0;
+  tells_of_lock_ = tells_of_lock_ || (true_utc && (bits & 0x7F) != 0);
+  lost_lock_is_news_ = gps && tells_of_lock_ && ((bits & kLocked) != kLocked || awaits_utc);
 }
 
 Duration Decoder::stamped_after(const Frame& frame) const {

@@ -267,6 +267,17 @@ TEST(BeastDecoder, ARadarcapesLostLockIsPassedOnOnceForEachStatus) {
   EXPECT_EQ(receiver.decoder.counters().bad_stamps, 0U);
 }
 
+TEST(BeastDecoder, ARadarcapeMayLackItsLockFromTheStart) {
+  for (const auto& [bits, notes] :
+       {std::pair{0xA0, 1}, {0xC0, 1}, {0xB7, 1}, {0xFF, 0}, {0x80, 0}}) {
+    Receiving receiver("radarcape");
+    Message message = status(true, true);
+    message.frame.bytes[2] = static_cast<std::uint8_t>(bits);
+    receiver.read({message, at(gps(2, 64'000))});
+    EXPECT_EQ(std::ranges::count(receiver.receptions, kLostLock, &Reception::frame), notes) << bits;
+  }
+}
+
 TEST(BeastDecoder, DropsKeepAlivesAndResultsOfMultilateration) {
   Receiving receiver("readsb");
   EXPECT_THAT(receiver.read({{}, at(0), at(0xFF004D4C4154, kLong), at(0xFF004D4C4154 + 10)}),
