@@ -106,7 +106,11 @@ void ModeSHeights::hear(const Frame& frame, WallTime time) {
 }
 
 void ModeSHeights::hear_altitude(const Frame& frame, WallTime time) {
-  const std::size_t index = adsb_type_code(frame) ? 1 : 0;
+  const std::optional<int> type = adsb_type_code(frame);
+  if (type) {
+    lacks_integrity_ = *type == 0 || *type == 18;
+  }
+  const std::size_t index = type ? 1 : 0;
   Source& source = sources_[index];
   Source& other = sources_[1 - index];
   const std::optional<PressureAltitude> altitude = mode_s_altitude(frame);
@@ -176,7 +180,9 @@ void ModeSHeights::check_by_geometric(Height regional_offset, Report& report) co
   const Height own = claimed_.height(time, regional_offset).value();
   const double miss_m =
       std::abs(claimed_.altitude(time).value().value_m + *geometric_above_m_ - own.value_m);
-  if (maths::square(std::max(0.0, miss_m - kSameLevelM) / own.sigma_m) > kContradicting) {
+  // A jammed receiver says that it cannot be trusted, and the altimeter does not depend on it.
+  if (!lacks_integrity_ &&
+      maths::square(std::max(0.0, miss_m - kSameLevelM) / own.sigma_m) > kContradicting) {
     report.pressure_alt_ft.reset();
     report.altitude_stale = false;
   }

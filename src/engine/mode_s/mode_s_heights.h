@@ -54,7 +54,8 @@ class ModeSHeights {
     return std::tie(self.claimed_, self.timed_, self.check_, self.sources_, self.sent_,
                     self.stood_at_m_, self.doubted_at_, self.doubt_m_, self.timed_share_,
                     self.blank_at_, self.swerved_at_, self.standing_, self.withdrawn_, self.wavers_,
-                    self.velocity_at_, self.geometric_above_m_, self.above_then_m_, self.has_left_);
+                    self.velocity_at_, self.geometric_above_m_, self.above_then_m_, self.has_left_,
+                    self.lacks_integrity_);
   }
 
  private:
@@ -97,6 +98,7 @@ class ModeSHeights {
   bool has_left_ = false;   // The last fix was far from that.
   WallTime velocity_at_;    // The last in ADS-B.
   std::optional<float> geometric_above_m_;  // Its height less the altitude of `claimed_`.
+  bool lacks_integrity_ = false;            // ADS-B's last position stated no bound on its error.
 };
 
 }  // namespace wam::engine
