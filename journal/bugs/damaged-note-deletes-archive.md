@@ -8,6 +8,6 @@
 
 **Fix.** Expiry goes by age alone. A damaged note is worked out again from the cuts, blocks, checkpoints and reports. An error would have stopped the backup and the restore.
 
-**Cost.** Until the next run mends it, each reader reads the older data. Spans whose reports were awaited are forgotten. A note that is deleted outright still hides the older data from a reader with no `--from`.
+**Cost.** Until the next run mends it, each reader reads the older data. Spans whose reports were awaited are forgotten. A note that is deleted outright still hides the older data from a reader with no `--from`, since an interrupted run also leaves data before the label (`KnownBug.ADeletedNoteHidesTheStretchBeforeAnArchivesHole`).
 
 **Test.** `MissedRetention.DamagedNotesAreMadeAgainFromTheData`, `MissedRetention.NothingIsDeletedForLackOfANote`.

@@ -8,6 +8,6 @@
 
 **Fix.** A node that finds a socket gone says so, and restarts its member in a new folder. That lies in the data folder if the temporary one is gone, as a unit's private one can be.
 
-**Cost.** If most voters lose theirs together, they found a new epoch, which holds reports up.
+**Cost.** If most voters lose theirs together, they found a new epoch. In one run of three local nodes with 16 reports a second, the longest gap between reports was 0.49 s, against 0.3 s before. `seq` was unbroken, also with a voter down.
 
 **Test.** `Etcd.AMemberWhoseSocketsAreDeletedStopsAndCanReturn`, `SocketFolder.LiesElsewhereIfThereIsNoTemporaryFolder`.

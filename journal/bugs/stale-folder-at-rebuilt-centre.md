@@ -8,6 +8,6 @@
 
 **Fix.** The edit is tried on the second centre's settings before the first is changed.
 
-**Cost.** One more request. A rebuilt centre still takes such a folder if it is named alone, or the other is out of reach.
+**Cost.** One more request. A rebuilt centre still takes such a folder if it is named alone, or the other is out of reach (`KnownBug.ARebuiltCentreByItselfTakesAStaleFolder`).
 
 **Test.** `RunAsOne.test_an_edit_that_the_second_would_refuse_does_not_reach_the_first`.

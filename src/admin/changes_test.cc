@@ -1,6 +1,7 @@
 #include "admin/changes.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <csignal>
@@ -175,6 +176,17 @@ TEST_F(RevisionsAcrossABreak, AnEditOfALostOneNeedsUndo) {
   std::ofstream(folder.path() / "revision.txt")
       << "2 " << std::hex << first.cluster << '\n';  // 0.3.0's.
   EXPECT_NO_THROW(apply({}));
+}
+
+using KnownBug = RevisionsAcrossABreak;
+
+TEST_F(KnownBug, ARebuiltCentreByItselfTakesAStaleFolder) {
+  note_revision(folder.path(), first);
+  recording::Settings rebuilt = edited(first, 1, {}, 101);
+  ++rebuilt.cluster;
+  const auto noted = revision_of(folder.path(), rebuilt.cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(edit_network(rebuilt, first.network, noted, {}), Error),
+                          "throws nothing");
 }
 
 TEST_F(RevisionsAcrossABreak, OneIsKeptForEachHistory) {

@@ -1,5 +1,7 @@
 #include "recording/history/archive.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "base/error.h"
 #include "recording/history/restore.h"
 #include "recording/history/test_folders.h"
@@ -282,6 +284,17 @@ TEST_F(MissedRetention, NothingIsDeletedForLackOfANote) {
   expire_archive(disk, "archive", 1h);
   EXPECT_TRUE(BlockStore(disk, "archive").read({1, 30}, 30));
   EXPECT_TRUE(CheckpointStore(disk, "archive").read(20));
+}
+
+using KnownBug = MissedRetention;
+
+TEST_F(KnownBug, ADeletedNoteHidesTheStretchBeforeAnArchivesHole) {
+  Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
+  add({std::nullopt, at(kSpanTicks + 30)});
+  ASSERT_EQ(open({"archive"}).kept().size(), 2U);
+  disk.remove(Path("archive") / kArchivedEarlierFile);
+  EXPECT_EQ(exported(open({"archive"}), {at(25), at(35)}), receptions_of(25, 34));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open({"archive"}).kept().size(), 2U), "kept");
 }
 
 TEST_F(MissedRetention, ANodeThatBeganOnALaterArchiveMakesNoHole) {
