@@ -60,6 +60,12 @@ FAULTS = {
     "none": "none",
     "mid-run": "moving_station moving_beacon moving_beacon cable_step sector_echo path_echo",
 }
+FOCUSES = {
+    "echo": "a few stations, of which one hears part of its horizon by a reflection",
+    "mode-ac": "only Mode A/C aircraft, and one beacon for each station, mostly misplaced",
+    "links": "steady links of 100 to 900 ms, at any faulty station and three others in ten",
+    "border": "two regions, with the stations in groups round their airports",
+}
 LOW_TRAFFIC = ("in_circuits", "hovering", "taxiing", "standing")
 
 Row = dict[str, str]
@@ -75,6 +81,7 @@ class Draw(NamedTuple):
     faulty: str
     fault: str
     seconds: int
+    focus: str = ""
 
 
 def log_uniform(dice: random.Random, least: int, most: int) -> int:
@@ -141,6 +148,31 @@ def attacked_draw_of(seed: int, attack: str) -> Draw:
     )
 
 
+def focused(draw: Draw, focus: str) -> Draw:
+    """Narrows a draw to one of FOCUSES."""
+    dice = random.Random(draw.seed)
+    draw = draw._replace(focus=focus)
+    if focus == "echo":
+        return draw._replace(
+            stations=dice.randint(6, 12),
+            aircraft=log_uniform(dice, 4, 50),
+            faulty="from-the-start" if draw.seed % 3 else "mid-run",
+            fault="sector_echo",
+            seconds=160,
+        )
+    if focus == "links":
+        return draw._replace(seconds=min(draw.seconds, 120))
+    if focus == "border":
+        return draw._replace(layout="groups", stations=dice.randint(101, 130), seconds=60)
+    return draw._replace(
+        stations=dice.randint(5, 10),
+        aircraft=log_uniform(dice, 1, 6),
+        faulty="beacon" if draw.seed % 4 else "none",
+        fault="misplaced_beacon" if draw.seed % 4 else "none",
+        seconds=120,
+    )
+
+
 def attack_of(draw: Draw, dice: random.Random) -> dict[str, float]:
     size, least, most = ATTACKS[draw.clocks]
     return GNSS | {
@@ -178,15 +210,18 @@ def scenario_of(draw: Draw, dice: random.Random, mode_ac_share: float) -> str:
         settings |= attack_of(draw, dice)
     else:
         settings |= sources_of(draw, dice) if draw.clocks in SOURCES else CLOCKS[draw.clocks]
+    if draw.focus == "mode-ac":
+        settings |= {"traffic.mode_ac_share": 1, "beacons.per_station": 1}
     if draw.sky == "low":
         kinds = dice.choices(LOW_TRAFFIC, weights=(3, 3, 1, 1), k=draw.aircraft)
         settings |= {f"special_traffic.{kind}": kinds.count(kind) for kind in LOW_TRAFFIC}
     if draw.faulty == "transponder":
         settings[f"transponders.{draw.fault}"] = 1 / draw.aircraft
-    elif draw.faulty == "mid-run":
+    elif draw.faulty in ("mid-run", "from-the-start"):
+        span_s = draw.seconds if draw.faulty == "mid-run" else 0
         settings[f"mid_run_faults.{draw.fault}"] = 1
-        settings["mid_run_faults.earliest_s"] = draw.seconds / 4
-        settings["mid_run_faults.latest_s"] = draw.seconds / 2
+        settings["mid_run_faults.earliest_s"] = span_s / 4
+        settings["mid_run_faults.latest_s"] = span_s / 2
     elif draw.faulty != "none":
         settings[f"standing_faults.{draw.fault}"] = 1
     return "".join(f"{key} = {value}\n" for key, value in settings.items())
@@ -204,19 +239,45 @@ def write_rows(path: Path, rows: list[Row]) -> None:
         writer.writerows(rows)
 
 
-def unfitness(layout: str, airport: Row, dice: random.Random) -> Callable[[Row], float]:
-    """Orders stations for a layout. The coast is a straight line through the airport."""
+def degrees_from(airport: Row, station: Row) -> tuple[float, float]:
+    """East and north, in degrees of latitude."""
+    east = (float(station["lon"]) - float(airport["lon"]) + 180) % 360 - 180
+    east *= math.cos(math.radians(float(airport["lat"])))
+    return east, float(station["lat"]) - float(airport["lat"])
+
+
+def unfitness(layout: str, airports: list[Row], dice: random.Random) -> Callable[[Row], float]:
+    """Orders stations for a layout. The coast is a straight line through the first airport."""
     bearing = dice.uniform(0, math.pi)
 
     def from_line(station: Row) -> float:
-        north = float(station["lat"]) - float(airport["lat"])
-        east = (float(station["lon"]) - float(airport["lon"]) + 180) % 360 - 180
-        east *= math.cos(math.radians(float(airport["lat"])))
+        east, north = degrees_from(airports[0], station)
         return abs(east * math.cos(bearing) - north * math.sin(bearing))
 
+    if layout == "groups":
+        return lambda station: min(math.hypot(*degrees_from(each, station)) for each in airports)
     if layout == "hills":
         return lambda station: -float(station["height_m"])
     return from_line if layout == "coast" else lambda _: dice.random()
+
+
+def faulty_stations(draw: Draw, folder: Path) -> set[str]:
+    faults = json.loads((folder / "scenario.json").read_text())["faults"]
+    return {str(fault.get("station")) for fault in faults if fault["kind"] == draw.fault}
+
+
+def slow_links(draw: Draw, folder: Path, dice: random.Random) -> None:
+    faulty = faulty_stations(draw, folder)
+    delays_ns = {
+        station["id"]: dice.randint(100, 900) * 10**6
+        for station in read_rows(folder / "stations.csv")
+        if station["id"] in faulty or dice.random() < 0.3
+    }
+    receptions = read_rows(folder / "receptions.csv")
+    for row in receptions:
+        row["delivered_ns"] = str(int(row["delivered_ns"]) + delays_ns.get(row["station"], 0))
+    receptions.sort(key=lambda row: int(row["delivered_ns"]))
+    write_rows(folder / "receptions.csv", receptions)
 
 
 def pick_stations(draw: Draw, folder: Path, dice: random.Random) -> None:
@@ -224,9 +285,8 @@ def pick_stations(draw: Draw, folder: Path, dice: random.Random) -> None:
     stations = read_rows(folder / "stations.csv")
     if len(stations) <= draw.stations:
         return
-    faults = json.loads((folder / "scenario.json").read_text())["faults"]
-    faulty = {str(fault.get("station")) for fault in faults if fault["kind"] == draw.fault}
-    unfit = unfitness(draw.layout, read_rows(folder / "airports.csv")[0], dice)
+    faulty = faulty_stations(draw, folder)
+    unfit = unfitness(draw.layout, read_rows(folder / "airports.csv"), dice)
     stations.sort(key=lambda station: (station["id"] not in faulty, unfit(station)))
     stations = sorted(stations[: draw.stations], key=lambda station: int(station["id"]))
     write_rows(folder / "stations.csv", stations)
@@ -265,12 +325,15 @@ def write_draw(options: argparse.Namespace, draw: Draw, folder: Path) -> None:
     flight = ["--seed", draw.seed, "--seconds", draw.seconds, "--threads", 1]
     harness.run(options.judge, "sim", scenario, *flight, "--out", folder, "--overwrite")
     pick_stations(draw, folder, dice)
+    if draw.focus == "links":
+        slow_links(draw, folder, dice)
     stray_stamps(folder / "receptions.csv", dice.choice((0, 30)), dice)
     (folder / "draw.json").write_text(json.dumps(draw))
 
 
 def measure(options: argparse.Namespace, seed: int) -> Score:
     draw = attacked_draw_of(seed, options.attack) if options.attack else draw_of(seed)
+    draw = focused(draw, options.focus) if options.focus else draw
     draw = draw._replace(seconds=min(draw.seconds, options.seconds))
     result: Score = draw._asdict()
     variant = "" if options.mode_ac_share == USUAL_MODE_AC_SHARE else f"-{options.mode_ac_share}"
@@ -441,6 +504,8 @@ def main() -> int:
         "--mode-ac-share", type=float, default=USUAL_MODE_AC_SHARE, help="of the aircraft"
     )
     parser.add_argument("--attack", choices=ATTACKS, help="draw only such attacks on GNSS")
+    focuses = "; ".join(f"{name}: {meaning}" for name, meaning in FOCUSES.items())
+    parser.add_argument("--focus", choices=FOCUSES, help=f"draw only one kind. {focuses}")
     options = parser.parse_args()
 
     saved = {}

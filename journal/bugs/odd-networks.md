@@ -1,4 +1,4 @@
-# Odd networks gave wrong reports. Open: a new echo in one sector, and doubt gives silence
+# Odd networks gave wrong reports. Open: doubt gives silence
 
 **Found by** `bench/odd_networks.py`. [Accuracy](../../docs/accuracy.md#odd-networks) has the figures, and `bench/odd_networks_known.txt` the seeds.
 [The fit](../one-fit.md), [the gate](../gate-on-risk.md), [a better test for faults that begin](../faults-that-begin.md) and [tests that age](../tests-that-age.md) mended most.
@@ -20,8 +20,8 @@ Most new sets have found more, so the next may too. These are all the sets of 1,
 
 At 0206dd97 none of the 137 draws of `--known` misses. They include 11009303 and 11009333.
 
-**Open, and not traced: 15330137.** It was found in 200 draws that were made to measure another change. It has seven stations and 238 aircraft, and at 22 s a `sector_echo` of 59 m begins at one station.
-From 6 s later, 9 of its 8,826 reports are 150 to 173 m off. They are of two Mode S aircraft, and four are in a row. It is not in `--known`. `KnownBug.ANewEchoInOneSectorSpoilsReports` expects the miss.
+**15330137** was found in 200 draws that were made to measure another change. It has seven stations and 238 aircraft, and at 22 s a `sector_echo` of 59 m begins at one station.
+From 6 s later, 9 of its 8,826 reports are 150 to 173 m off. They are of two Mode S aircraft, and four are in a row. It is not in `--known`. It has [an entry of its own](echo-that-no-reply-tests.md).
 
 9310103 missed again once more of its fixes were in doubt. Its sightings grew vague, and that widened the tolerance for a Mode A/C track that fills its gaps. So a neighbour 190 m away went out under its address.
 A follower that has been seen to stray now has to come back within 100 m (`Hover.AVagueSightingDoesNotBringBack…`).

@@ -87,9 +87,17 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(OddNetworks.ATrackThatCoastsThroughDoubtSpoilsNoReport
                          "all . 1 . [^\n]*% . 0 . 0 . " 11009303)
 
-  # Four reports in a row are wrong: journal/bugs/odd-networks.md.
-  wam_odd_test_expecting(KnownBug.ANewEchoInOneSectorSpoilsReports
-                         "all . 1 . [^\n]*% . 1 . ([4-9]|10) . " 15330137)
+  wam_odd_test(OddNetworks.AnEchoThatNoReplyCanTestSpoilsNoRunOfReports 15330137)
+  wam_odd_test(OddNetworks.AReflectorOfAnyWidthSpoilsNoReports --focus echo 18200011 18200014
+               18200052 18200263)
+  # journal/bugs/reflectors-of-any-width.md
+  wam_odd_test_expecting(KnownBug.AReflectorThatPassesForTwoOtherFaultsSpoilsReports
+                         "four wrong in a row: 18200285" --focus echo 18200285)
+  wam_odd_test(OddNetworks.AMisplacedBeaconUnderModeAcAloneSpoilsNoReports --focus mode-ac 18200033
+               18200106 18200114 18200145 18200210 18200274)
+  # journal/bugs/mode-ac-drops-dissent.md
+  wam_odd_test_expecting(KnownBug.AMisplacedBeaconThatModeAcFixesHardlyShowSpoilsReports
+                         "over 0.5% wrong: 18200037" --focus mode-ac 18200037)
 
   # 0.4.0 delivers 100%, all of it right.
   wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell

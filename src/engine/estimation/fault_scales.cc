@@ -76,10 +76,9 @@ class Weighed {
       return;
     }
     double evidence = test.evidence();
-    // An untested beacon spoils a whole cell. Where the fit will soon have this aircraft's replies,
-    // waiting is cheap, and the beacon counts as off in the way that this fix sees least.
-    if (fix_.will_be_sampled && size.untested && fault.kind == FaultKind::kBeaconPlace &&
-        evidence < 0) {
+    // An untested beacon spoils a whole cell. Where waiting is cheap or it is contested, it
+    // counts as off in the way that this fix sees least.
+    if (fix_.is_wary && size.untested && fault.kind == FaultKind::kBeaconPlace && evidence < 0) {
       evidence = std::min(test.fit, 0.0);
     }
     const double suspicion = size.untested && fault.dimensions() == 3 ? fix_.suspicion : 1;

@@ -36,7 +36,7 @@ void Residuals::fit(const ByStation<4>& rows, const ByStation<1>& late_m) {
 
 [[gnu::flatten]] LinearFix::LinearFix(const Fix& fix, std::span<const Timing> timings, bool mode_ac,
                                       double map_m2)
-    : will_be_sampled(!mode_ac && !fix.height_is_own), left_out(fix.left_out) {
+    : is_wary(!mode_ac && !fix.height_is_own), left_out(fix.left_out) {
   const Eigen::Index count = std::ssize(timings);
   const Matrix3d axes = rough_axes(fix.position_ecef_m);
   ByStation<4> rows(count, 4);

@@ -39,7 +39,8 @@ struct LinearFix {
   // Metres east and north, and in the height by timing alone, for each metre of lateness.
   ByStation<3> gain;
   Eigen::Vector3d height_gain;  // The same for the height that was given.
-  bool will_be_sampled;
+  // The fit will soon have this aircraft's replies, or others tell against the sites.
+  bool is_wary;
   double suspicion = 1;  // A factor on the chance of each untested place.
   int left_out;
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <limits>
 
 #include "engine/calibration/fit/arithmetic.h"
 #include "engine/calibration/sources/clock_errors.h"
@@ -40,8 +41,15 @@ constexpr double kMostIndependentClocks = 10;
 struct Glitch {
   double sigma_m;
   double chance;
+  double allowed = kWorstGlitchRisk;
+  double most_evidence = std::numeric_limits<double>::infinity();
 };
 constexpr std::array<Glitch, 3> kGlitches{{{30, 2e-2}, {200, 1e-3}, {2000, 1e-4}}};
+// An encoder's stuck line spoils every fix of its aircraft, and four stations may never show it.
+// Where they do, the altitude's glitches already compete for that evidence.
+constexpr std::array<Glitch, 2> kFalseAltitudes{
+    {{1000, 3e-3, kWorstUntestedRisk, 0}, {5000, 2e-3, kWorstUntestedRisk, 0}}};
+constexpr int kSpareToTestAnAltitude = 2;
 // Under this chi-square, the residuals add nothing to the odds of any.
 constexpr double kQuietChiSquare = 4;
 constexpr double kLogEarlyShare = -3;  // Most glitches are echoes, which are late.
@@ -61,15 +69,17 @@ double suspicion_by_plots(std::span<const Threat> threats) {
 
 // `visible` is the information that the residuals hold about that measurement's error.
 void add_glitches(const Fault& fault, double pull, double visible, const Vector3d& gain,
-                  double evidence, Stories& stories) {
+                  double evidence, Stories& stories, std::span<const Glitch> sizes = kGlitches) {
   const Vector4d effect(gain.x(), gain.y(), gain.z(), 0);
-  for (const Glitch& glitch : kGlitches) {
+  for (const Glitch& glitch : sizes) {
     const double sharpness = 1 + square(glitch.sigma_m) * std::max(visible, 0.0);
     const double left_m2 = square(glitch.sigma_m) / sharpness;
     const double fit = evidence + 0.5 * square(pull) * left_m2;
     const FixError error{effect * (left_m2 * pull), left_m2 * effect * effect.transpose()};
     if (fit > 0.5 * log_from_below(sharpness) || !stories.is_harmless(error)) {
-      stories.add(fault, glitch.chance, fit - 0.5 * quick_log(sharpness), kWorstGlitchRisk, error);
+      stories.add(fault, glitch.chance,
+                  std::min(fit - 0.5 * quick_log(sharpness), glitch.most_evidence), glitch.allowed,
+                  error);
     }
   }
 }
@@ -94,6 +104,7 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
              bool mode_ac, Exposure& exposure) {
   LinearFix linear(fix, timings, mode_ac, exposure.map_m2);
   linear.suspicion = suspicion_by_plots(exposure.threats);
+  linear.is_wary = linear.is_wary || exposure.is_contested;
   Matrix4d lasting_m2 = Matrix4d::Zero();  // Its rows are those of FixError.
   lasting_m2.topLeftCorner<3, 3>() =
       linear.gain.transpose().lazyProduct(exposure.covariance_m2.lazyProduct(linear.gain).eval());
@@ -123,12 +134,18 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   const double echo_m2 = square(kUnseenEchoSigmaM) * linear.gain.col(2).cwiseAbs2().maxCoeff();
   lasting_m2(2, 2) += mode_ac ? 0 : echo_m2;
   weigh_faults(exposure, linear, stories, lasting_m2);
-  if (!mode_ac && fix.chi_square > kQuietChiSquare) {
-    const Residuals& used = linear.used;
-    add_glitches(linear, used, 0, stations, stories);
+  const Residuals& used = linear.used;
+  const auto doubt_altitude = [&](std::span<const Glitch> sizes) {
     add_glitches({FaultKind::kAltitude}, used.height_pull,
                  used.height_weight - square(used.height_weight) * used.covariance_m2(2, 2),
-                 linear.height_gain, 0, stories);
+                 linear.height_gain, 0, stories, sizes);
+  };
+  if (!mode_ac && fix.chi_square > kQuietChiSquare) {
+    add_glitches(linear, used, 0, stations, stories);
+    doubt_altitude(kGlitches);
+  }
+  if (!mode_ac && !fix.height_is_own && fix.spare < kSpareToTestAnAltitude) {
+    doubt_altitude(kFalseAltitudes);
   }
   // Among few stations, the one that was left out may be sound, and the echo another's.
   if (linear.all && fix.spare < kSpareToTellWhich) {

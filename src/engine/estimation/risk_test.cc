@@ -68,7 +68,9 @@ void draw_fault(std::mt19937& random, const Sight& sight, RegionDoubts& region, 
   const auto any = [&] { return static_cast<float>(random() % 2001) / 1000 - 1; };
   const FaultKind kind = kKinds.at(random() % kKinds.size());
   const std::uint32_t details = kind == FaultKind::kSectorEcho ? kEchoDirections : 2;
-  RegionDoubts::Live live{{kind, 1, static_cast<std::uint32_t>(random() % details)}, true};
+  const auto which = static_cast<std::uint32_t>(random() % details);
+  RegionDoubts::Live live{
+      {kind, 1, kind == FaultKind::kSectorEcho ? arc_towards(which).detail() : which}, true};
   const auto vector = [&] {
     Eigen::Vector3f all{any(), any(), any()};
     all.tail(3 - live.fault.dimensions()).setZero();
@@ -97,6 +99,26 @@ void draw_fault(std::mt19937& random, const Sight& sight, RegionDoubts& region, 
   region.sort_local();
 }
 
+TEST(Risk, AFalseAltitudeThatFourStationsFitMovesNoFixThatPasses) {
+  Heard heard(4, test_sky::place(0, 12, 3000));
+  for (double east_km = -30; Timing & timing : heard.timings) {
+    timing.station_ecef_m = to_ecef(test_sky::place(east_km, 0, 100));
+    timing.time_ns = test_sky::true_flight_ns(heard.aircraft, timing.station_ecef_m);
+    east_km += 20;
+  }
+  heard.height = Height{4200, 40};
+  const Fix fix = heard.fix();
+  ASSERT_LT(fix.chi_square, 4);
+  ASSERT_GT(
+      (east_north_up(heard.aircraft) * (fix.position_ecef_m - heard.aircraft)).head<2>().norm(),
+      150);
+  EXPECT_TRUE(fix.doubt());
+
+  Heard amid_them(4);
+  amid_them.height = Height{9000, 40};
+  EXPECT_FALSE(amid_them.fix().doubt());
+}
+
 TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
   std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed)
   int in_doubt = 0;
@@ -117,7 +139,7 @@ TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
     region->unknowns.resize(count + 2);
     draw_fault(random,
                {1, std::nullopt, away_m.normalized(),
-                sector_of(sites[0].east_north * away_m.cast<float>()), SignalKind::kShort},
+                bearing_of(sites[0].east_north * away_m.cast<float>()), SignalKind::kShort},
                *region, in_full);
     Doubts(std::make_shared<Doubts::Regions>(1, Doubts::Region{region}),
            std::make_shared<std::vector<std::uint16_t>>(count))

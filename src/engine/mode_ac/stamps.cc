@@ -255,6 +255,21 @@ void ModeAcStamps::add_threats(std::span<const StationId> stations, WallTime now
   }
 }
 
+bool ModeAcStamps::contest(IslandId island, const Context& context) const {
+  constexpr double kTellingSigmas = 3;
+  constexpr double kLeastM = 10;  // Sound surveys and paths leave less.
+  return std::ranges::any_of(records_, [&](const auto& each) {
+    const auto [mean_m, weight] = each.second.offset;
+    if (!each.second.misses.expose(context.tick().time) &&
+        (std::abs(mean_m) < kLeastM || square(mean_m) * weight < square(kTellingSigmas))) {
+      return false;
+    }
+    const std::optional<StationIndex> station = context.sites().index_of(each.first);
+    return station && context.clocks().is_untested(*station) &&
+           context.clocks().island_of(*station) == island;
+  });
+}
+
 std::vector<StationId> ModeAcStamps::misstamping(WallTime now) const {
   std::vector<StationId> stations;
   for (const auto& [station, record] : records_) {

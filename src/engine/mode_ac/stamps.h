@@ -33,6 +33,10 @@ class ModeAcStamps {
   // `exposure` has a row for each of `stations`.
   void add_threats(std::span<const StationId> stations, WallTime now, Exposure& exposure) const;
 
+  // Whether plots tell against any station of the island that Mode S replies have yet to test. The
+  // fault may be a beacon's, and so spoil fixes that leave that station out.
+  [[nodiscard]] bool contest(IslandId island, const Context& context) const;
+
   // Rising. The stations that have gone on missing plots by the same time, in more than one place,
   // and fitted none since.
   [[nodiscard]] std::vector<StationId> misstamping(WallTime now) const;

@@ -8,6 +8,7 @@
 
 #include "engine/calibration/atmosphere/height_map.h"
 #include "engine/calibration/fit/odds.h"
+#include "engine/calibration/fit/reflectors.h"
 #include "engine/solving/solver.h"
 #include "geo/maths.h"
 
@@ -235,7 +236,8 @@ double Adjustment::add_faults(const Place& site, int row, Block& block) const {
       block.terms.push_back({row, fault_columns_[i] + axis, slope[axis]});
     }
     late_m += adopted.fault.dimensions() == 1 ? slope.x() * adopted.value_m.x() : 0;
-    if (adopted.fault.kind == FaultKind::kSectorEcho && !slope.isZero()) {
+    if (adopted.fault.kind == FaultKind::kSectorEcho && !is_a_strong_echo(adopted) &&
+        !slope.isZero()) {
       block.echoes_m[row] += adopted.value_m.x();
     }
   }
@@ -268,7 +270,7 @@ double Adjustment::add_air(const Place& station, double range_m, double height_m
     const Place& station = stations_[hearing.index];
     const double range_m = std::max((place - station.position).norm(), 1.0);
     const Eigen::Vector3d towards = (place - station.position) * (1 / range_m);
-    block.sights.push_back({hearing.station, std::nullopt, towards, hearing.sector, reply.kind,
+    block.sights.push_back({hearing.station, std::nullopt, towards, hearing.bearing, reply.kind,
                             (evidence_->stations[hearing.index].usual_centi_dbfs -
                              static_cast<float>(hearing.signal_centi_dbfs)) *
                                 1e-3});
@@ -302,6 +304,30 @@ double Adjustment::add_air(const Place& station, double range_m, double height_m
       std::min<double>(reply.alike, kMostForOneAltimeter) * square(kAltimeterSigmaM) +
       (is_false != nullptr ? square(is_false->prior().sigma_m) : 0);
   block.eliminate(reply.hearings);
+  for (int row = 0; row < heard; ++row) {
+    allow_for_an_exception(reply, row, block);
+  }
+}
+
+// Bearing is not all: an aircraft may be high enough to clear what hides the others. Its replies
+// must then not be blamed on another site. They share the odds against that.
+void Adjustment::allow_for_an_exception(const StoredReply& reply, int row, Block& block) const {
+  constexpr double kLeastGain = 2;
+  constexpr double kLogOddsOfOneAircraft = -4;
+  for (const std::size_t i : stations_[reply.hearings[row].index].faults) {
+    const AdoptedFault& echo = story_.faults[i];
+    if (!is_a_strong_echo(echo)) {
+      continue;
+    }
+    const double sign = slope_of(echo.fault, block.sights[row]).isZero() ? 1 : -1;
+    if (block.gain_if_moved(row, -sign * echo.value_m.x()) > kLeastGain) {
+      block.terms.push_back({row, fault_columns_[i], sign});
+      block.residuals_m[row] -= sign * echo.value_m.x();
+      block.eliminate(reply.hearings);
+      block.log_scale += kLogOddsOfOneAircraft / std::max<double>(reply.alike, 1);
+      return;
+    }
+  }
 }
 
 void Adjustment::linearise(const PathError& path, Block& block) const {

@@ -208,4 +208,10 @@ double Block::gain_if_widened(int row, double more_m2, double log_likelihood) co
   return std::max(tame_log_likelihood(row, more_m2) - log_likelihood, least);
 }
 
+double Block::gain_if_moved(int row, double more_m) const {
+  const double moved = chi_square + more_m * (2 * pulls[row] + more_m * weights(row, row));
+  return -0.5 * (kStudentsDegrees + spare) *
+         quick_log((kStudentsDegrees + std::max(moved, 0.0)) / (kStudentsDegrees + chi_square));
+}
+
 }  // namespace wam::engine

@@ -43,7 +43,7 @@ struct Block {
   std::array<Two, kMostHearings> per_air_m;
   Rows residuals_m;
   Rows variances_m2;
-  Rows echoes_m;  // That the story has taken off the residuals.
+  Rows echoes_m;  // The faint ones that the story has taken off the residuals.
 
   // The inverse of the covariance of what the residuals can show. Zeros pad it to an even height.
   Eigen::MatrixXd weights;
@@ -96,6 +96,8 @@ struct Block {
   [[nodiscard]] double log_likelihood(int most_wild = kMostRows) const;
   // How much that would gain if the row's variance were larger by `more_m2`, which may be negative.
   [[nodiscard]] double gain_if_widened(int row, double more_m2, double log_likelihood) const;
+  // The same if the row's residual were larger by `more_m`, and no measurement were wild.
+  [[nodiscard]] double gain_if_moved(int row, double more_m) const;
 
  private:
   [[nodiscard]] int worst_row() const;

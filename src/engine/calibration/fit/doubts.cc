@@ -35,16 +35,16 @@ constexpr std::uint32_t kAllSectors = (1U << kSectorCount) - 1;
 std::uint32_t bit_of(SignalKind kind) { return 1U << (kSectorCount + static_cast<int>(kind)); }
 
 std::uint32_t sectors_of(const Fault& fault) {
-  static constexpr auto kOfEchoes = [] {
-    std::array<std::uint32_t, kEchoDirections> all{};
-    for (std::uint32_t detail = 0; detail < kEchoDirections; ++detail) {
-      for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
-        all.at(detail) |= echo_covers(detail, sector) ? 1U << sector : 0;
-      }
-    }
-    return all;
-  }();
-  return fault.kind == FaultKind::kSectorEcho ? kOfEchoes.at(fault.detail) : kAllSectors;
+  if (fault.kind != FaultKind::kSectorEcho) {
+    return kAllSectors;
+  }
+  const auto [first, width] = Arc::of(fault.detail);
+  std::uint32_t sectors = 0;
+  for (std::size_t sector = first / kBearingsInASector; sector * kBearingsInASector < first + width;
+       ++sector) {
+    sectors |= 1U << sector % kSectorCount;
+  }
+  return sectors;
 }
 
 // Each size goes in once for the arrivals that it delays, and once for the others if it has moved
@@ -266,7 +266,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
   for (std::uint32_t index = 0; index < dependences_.size(); ++index) {
     const auto [row, column, factor] = dependences_[index];
     const auto gain = static_cast<float>(gains[row] * std::abs(factor));
-    const std::size_t sector = sights_[row].sector;
+    const std::size_t sector = sights_[row].sector();
     for (const RegionDoubts::Reach& reach : region_->unknowns[column].reaches) {
       Sum& sum = sums_[reach.live];
       touched_[touched] = reach.live;
@@ -333,6 +333,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
   faults.region_ = nullptr;
   exposure.map_m2 = 0;
   exposure.datums = {};
+  exposure.is_contested = false;
   if (!regions_ || stations.empty()) {
     return;
   }
@@ -366,11 +367,11 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
     const Eigen::Vector3d away_m = aircraft - site.position_ecef_m;
     const double range_m = std::max(away_m.norm(), 1.0);
     sights.push_back({site.id, std::nullopt, away_m / range_m,
-                      sector_of(site.east_north * away_m.cast<float>()), kind, 1});
+                      bearing_of(site.east_north * away_m.cast<float>()), kind, 1});
     const auto depend = [&](std::uint32_t column, double factor) {
       dependences.push_back(not_of_air.emplace_back(FeltFaults::Dependence{row, column, factor}));
     };
-    auto& local = faults.local_.at(row) = {{}, 1U << sights.back().sector | bit_of(kind)};
+    auto& local = faults.local_.at(row) = {{}, 1U << sights.back().sector() | bit_of(kind)};
     if (const auto column = columns[row]) {
       depend(*column, 1);
       local.first = region.unknowns[*column].local;

@@ -208,6 +208,7 @@ struct Exposure {
   std::vector<Threat> threats;  // Those that the fit has not weighed.
   double map_m2 = 0;  // The variance of the map of heights here, with what stations share.
   std::span<const RivalDatum> datums;
+  bool is_contested = false;  // Replies that the fit never sees tell against the sites here.
 };
 
 // Immutable. One that is made empty doubts nothing.

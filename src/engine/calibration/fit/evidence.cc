@@ -105,14 +105,14 @@ void keep_for_each_sector(Evidence& evidence, std::size_t most) {
     bool scarce = band == 0;
     for (const StoredHearing& hearing : reply.hearings) {
       const Counts& own = counts[hearing.index][band];
-      alike += std::min(own.by_sector[hearing.sector], 2 * most);
+      alike += std::min(own.by_sector[hearing.sector()], 2 * most);
       scarce = scarce || own.all < 4 * most;
     }
     if (!scarce && alike >= most * reply.hearings.size()) {
       return true;
     }
     for (const StoredHearing& hearing : reply.hearings) {
-      ++counts[hearing.index][band].by_sector[hearing.sector];
+      ++counts[hearing.index][band].by_sector[hearing.sector()];
       ++counts[hearing.index][band].all;
     }
     return false;
@@ -124,7 +124,7 @@ void count_alike(Evidence& evidence) {
   std::vector<std::array<std::uint16_t, kSectorCount>> by_sector(kAgeBands *
                                                                  evidence.stations.size());
   const auto alike = [&](const StoredReply& reply, const StoredHearing& hearing) -> std::uint16_t& {
-    return by_sector[kAgeBands * hearing.index + evidence.band_of(reply)][hearing.sector];
+    return by_sector[kAgeBands * hearing.index + evidence.band_of(reply)][hearing.sector()];
   };
   std::vector<std::pair<double, double>> levels(evidence.stations.size());
   std::map<Address, std::uint16_t> by_aircraft;
@@ -222,8 +222,8 @@ void Evidence::thin() {
   for (StoredReply& reply : replies) {
     for (StoredHearing& hearing : reply.hearings) {
       const Eigen::Vector3d away = reply.position - stations[hearing.index].position;
-      hearing.sector =
-          static_cast<std::uint8_t>(sector_of((axes[hearing.index] * away).cast<float>()));
+      hearing.bearing =
+          static_cast<std::uint8_t>(bearing_of((axes[hearing.index] * away).cast<float>()));
     }
   }
   const std::size_t room = kLeastRoom + kRepliesForEachStation * stations.size();

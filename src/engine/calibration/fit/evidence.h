@@ -30,9 +30,11 @@ struct StoredHearing {
   std::uint8_t part = 0;  // Hearings of different parts were tied only by aircraft.
 
   // Set by Evidence, and not saved.
-  std::uint8_t sector = 0;
+  std::uint8_t bearing = 0;
   std::uint16_t index = 0;  // In Evidence::stations.
   std::uint16_t alike = 0;  // Of that station, sector and band of age. They share an error.
+
+  [[nodiscard]] std::uint8_t sector() const { return bearing / kBearingsInASector; }
 
   template <class Self>
   static auto fields(Self& self) {

@@ -21,7 +21,10 @@ constexpr std::array<FaultSize, 6> kPathEcho{{{3e-3, 0, 15},
                                               {1e-3, 200, 90},
                                               {1e-4, 600, 300},
                                               {1e-5, 0, 5000}}};
-constexpr std::array<FaultSize, 3> kSectorEcho{{{1e-3, 30, 15}, {3e-4, 80, 35}, {3e-5, 250, 150}}};
+// If a reflector covers the station's beacons, its clock has the echo. Aircraft that it hears
+// directly then seem early.
+constexpr std::array<FaultSize, 5> kSectorEcho{
+    {{1e-3, 30, 15}, {3e-4, 80, 35}, {3e-5, 250, 150}, {6e-5, -80, 35}, {2e-5, -250, 150}}};
 constexpr std::array<FaultSize, 4> kStamping{
     {{3e-4, 0, 60}, {3e-4, 0, 300}, {3e-4, 0, 2000}, {3e-4, 0, 20'000}}};
 // A filter or a connector that ages adds tens of nanoseconds.
@@ -38,7 +41,7 @@ constexpr std::array<FaultSize, 3> kAltitude{{{3e-3, 0, 250}, {3e-3, 0, 1000}, {
 double scalar_slope(const Fault& fault, const Sight& sight) {
   switch (fault.kind) {
     case FaultKind::kSectorEcho:
-      return !sight.beacon && echo_covers(fault.detail, sight.sector) ? 1 : 0;
+      return !sight.beacon && Arc::of(fault.detail).covers(sight.bearing) ? 1 : 0;
     case FaultKind::kFrameOffset:
       return !sight.kind || sight.kind == static_cast<SignalKind>(fault.detail) ? 1 : 0;
     case FaultKind::kLevelSlope:

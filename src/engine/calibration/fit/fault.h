@@ -26,7 +26,7 @@ enum class FaultKind : std::uint8_t {
   kBeaconPlace,
   kPathEcho,        // The beacon `detail` reaches the station late.
   kDelay,           // The station stamps aircraft and beacons differently, by a constant.
-  kSectorEcho,      // Aircraft reach it late from the directions of `detail`.
+  kSectorEcho,      // Aircraft reach it late from the Arc of `detail`, or beacons from elsewhere.
   kFrameOffset,     // It stamps the SignalKind `detail` early or late.
   kLevelSlope,      // Its stamps depend on the signal's level. The size is for 10 dB.
   kAltitudeOffset,  // An aircraft's altitude is off by a constant.
@@ -34,10 +34,28 @@ enum class FaultKind : std::uint8_t {
   kAltitude,        // An aircraft's altitude is false in any other way.
 };
 
-// A reflector covers two sectors, or four. `detail` is the first, and kSectorCount more for four.
+// The bearings from a station that a reflector covers.
+struct Arc {
+  std::size_t first = 0;
+  std::size_t width = 0;
+
+  [[nodiscard]] static constexpr Arc of(std::uint32_t detail) {
+    return {detail % kBearingCount, detail / kBearingCount};
+  }
+  [[nodiscard]] constexpr std::uint32_t detail() const {
+    return static_cast<std::uint32_t>(first % kBearingCount + width * kBearingCount);
+  }
+  [[nodiscard]] constexpr bool covers(std::size_t bearing) const {
+    return (bearing + kBearingCount - first) % kBearingCount < width;
+  }
+};
+
+// An echo is looked for over each two sectors, and then each four. Its edges are fitted once it is
+// adopted.
 constexpr std::uint32_t kEchoDirections = 2 * kSectorCount;
-[[nodiscard]] constexpr bool echo_covers(std::uint32_t detail, std::size_t sector) {
-  return (sector + kEchoDirections - detail) % kSectorCount < (detail < kSectorCount ? 2 : 4);
+[[nodiscard]] constexpr Arc arc_towards(std::uint32_t direction) {
+  return {direction % kSectorCount * kBearingsInASector,
+          (direction < kSectorCount ? 2 : 4) * kBearingsInASector};
 }
 
 struct Fault {
@@ -66,9 +84,11 @@ struct Sight {
   StationId station = 0;
   std::optional<Address> beacon;                      // Else an aircraft.
   Eigen::Vector3d towards = Eigen::Vector3d::Zero();  // A unit vector along the ECEF axes.
-  std::size_t sector = 0;
+  std::size_t bearing = 0;
   std::optional<SignalKind> kind;  // Empty for any Mode S frame.
   double weakness = 0;             // Below the station's usual level, in tens of decibels.
+
+  [[nodiscard]] std::size_t sector() const { return bearing / kBearingsInASector; }
 };
 
 // By how many metres the arrival is late, for each metre of the fault's value.
@@ -82,9 +102,9 @@ struct FaultSize {
   double upward_sigma_m = 0;  // Of a place, for which `sigma_m` is level.
   bool in_feet = false;       // Its height was given in feet, so the mean follows from that.
 
-  // An echo is never early.
+  // One with a mean has that sign.
   [[nodiscard]] bool allows(const Eigen::Vector3d& value_m) const {
-    return mean_m == 0 || value_m.x() > 0;
+    return mean_m == 0 || value_m.x() * mean_m > 0;
   }
 };
 

@@ -1,5 +1,6 @@
 // One aircraft, or one beacon, must not teach calibration its own errors.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "engine/calibration/test_network.h"
 #include "engine/estimation/describe.h"
@@ -315,6 +316,36 @@ TEST(FewStations, EchoesOnTheOnlyBeaconsPathsToFiveStationsMoveNoAircraft) {
     EXPECT_GT(fixes.ungated.good_share, 0.8);
     EXPECT_THAT(grid.named(), IsEmpty());
   }
+}
+
+// journal/bugs/faults-that-hide-each-other.md has these two.
+TEST(KnownBug, EchoesOnTheBeaconPathsOfThreeStationsAmongSevenMoveAircraft) {
+  double wrong_share = 0;
+  for (std::uint64_t seed = 1; seed <= 14 && wrong_share < 0.05; ++seed) {
+    GridNetwork grid = five_stations(seed);
+    grid.stations[0].on = grid.stations[8].on = true;
+    for (const std::uint64_t nth : {0, 1, 2}) {
+      const auto late_ns = static_cast<double>(500 + (seed + 2 * nth) % 4 * 300);
+      grid.stations[std::array{0, 1, 5, 8, 7, 3}.at((seed + nth) % 6)].echo_ns =
+          [=](const Geodetic& sender) { return sender.height_m == 400 ? late_ns : 0; };
+    }
+    grid.run(5s);
+    wrong_share = run_solving(grid, 40s).wrong_share;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wrong_share, 0.05), "wrong_share");
+}
+
+TEST(KnownBug, TwoBeaconsWithSwappedAddressesAreNotBothNamed) {
+  bool are_named = true;
+  for (std::uint64_t seed = 1; seed <= 6 && are_named; ++seed) {
+    GridNetwork grid = nine_stations(2, seed);
+    std::swap(grid.described.beacons[0].position, grid.described.beacons[1].position);
+    grid.flights = {circling(1, 3000), circling(2, 8000), circling(3, 5000), circling(4, 10'000)};
+    grid.run(30s);
+    are_named = std::ranges::count(grid.context->health().beacons, BeaconVerdict::kMisplaced,
+                                   &BeaconHealth::verdict) == 2;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_named), "are_named");
 }
 
 TEST(FewStations, AMisplacedStationAmongSevenDoesNotSilenceTheOthers) {

@@ -8,6 +8,7 @@
 
 #include "engine/calibration/fit/datum.h"
 #include "engine/calibration/fit/live_faults.h"
+#include "engine/calibration/fit/reflectors.h"
 #include "engine/calibration/fit/remainder.h"
 #include "engine/calibration/fit/search.h"
 #include "geo/maths.h"
@@ -164,11 +165,44 @@ bool misfits(std::size_t station, const Conclusion& best) {
              }) > kMostThatMayMisfit;
 }
 
+Echoes sum_of(Echoes faint, const std::array<StrongEcho, kSectorCount>& strong) {
+  constexpr double kMostNs = 30'000;
+  for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
+    Echo& echo = faint.at(sector);
+    const auto [late_m, variance_m2] = strong.at(sector);
+    const double late_ns = echo.late_ns + late_m / kLightMetresPerNs;
+    const double sigma_ns =
+        std::sqrt(square(1.0 * echo.sigma_ns) + variance_m2 / square(kLightMetresPerNs));
+    echo = {static_cast<std::int16_t>(std::clamp(late_ns, -kMostNs, kMostNs)),
+            static_cast<std::uint16_t>(std::min(sigma_ns, kMostNs))};
+  }
+  return faint;
+}
+
+// The map has been making up for an echo that the story now takes off.
+void clear_the_map_of_new_echoes(const Story& before, Story& story) {
+  const auto has_one = [](const Story& of, StationId station, std::size_t bearing) {
+    return std::ranges::any_of(of.faults, [&](const AdoptedFault& each) {
+      return each.fault.subject == station && is_a_strong_echo(each) &&
+             Arc::of(each.fault.detail).covers(bearing);
+    });
+  };
+  for (const AdoptedFault& echo : story.faults | std::views::filter(is_a_strong_echo)) {
+    for (std::size_t bearing = 0; bearing < kBearingCount; ++bearing) {
+      if (Arc::of(echo.fault.detail).covers(bearing) &&
+          !has_one(before, echo.fault.subject, bearing)) {
+        story.stations[echo.fault.subject].echoes.at(bearing / kBearingsInASector) = {};
+      }
+    }
+  }
+}
+
 void note_stations(const Conclusion& best, Findings& findings) {
   const Evidence& evidence = findings.evidence;
   const Eigen::MatrixXd& covariance = best.weighing->covariance();
   const int air = best.adjustment->air_column();
   findings.air_information = covariance.block<2, 2>(air, air).inverse();
+  const auto strong = strong_echoes(*best.adjustment);
   for (int index = 0; index < std::ssize(evidence.stations); ++index) {
     StationStory& own = findings.story.stations[evidence.stations[index].id];
     const std::size_t replies = best.weighing->hearings_of(index).size();
@@ -181,7 +215,7 @@ void note_stations(const Conclusion& best, Findings& findings) {
           .bias_ns = own.bias_m / kLightMetresPerNs,
           .bias_ns2 = in_ns2(bias_variance_m2(index, evidence, covariance)),
           .noise_ns2 = own.noise_m2 ? std::optional(in_ns2(*own.noise_m2)) : std::nullopt,
-          .echoes = own.echoes,
+          .echoes = sum_of(own.echoes, strong[index]),
           .is_tested = replies >= kRepliesToTest,
           .misfits = misfits(index, best)},
          static_cast<std::uint32_t>(best.adjustment->components()[index]),
@@ -218,7 +252,7 @@ bool may_be_a_reflector(double shift_m, std::size_t station, const Findings& fin
   constexpr std::size_t kFewestSectorsAmidEchoes = 18;
   std::bitset<kSectorCount> sectors;
   for (const Weighing::Row& at : weighing.hearings_of(station)) {
-    sectors.set(findings.evidence.replies[at.block].hearings[at.row].sector);
+    sectors.set(findings.evidence.replies[at.block].hearings[at.row].sector());
   }
   const auto echoes = std::ranges::count_if(findings.story.faults, [](const AdoptedFault& each) {
     return each.fault.kind == FaultKind::kSectorEcho || each.fault.kind == FaultKind::kPathEcho;
@@ -354,6 +388,7 @@ Findings fit_region(const Findings& last, Evidence news) {
   findings.story = best.adjustment->story();
   suspect_the_unproven(start, evidence, findings.story);
   clear_other_suspects(*best.weighing, findings.story);
+  clear_the_map_of_new_echoes(start, findings.story);
   findings.heights.add(read_remainder(*best.adjustment, findings.story));
   note_stations(best, findings);
   for (const AdoptedFault& adopted : findings.story.faults) {

@@ -16,6 +16,8 @@ constexpr std::size_t kFewestToShowACreep = 6;
 constexpr double kHarmlessM = 8;
 // A site is untested while its place is this uncertain, if it is wrong at all.
 constexpr double kUntestedM = 40;
+// So is a direction from a station, where replies have hardly narrowed an echo of the middle size.
+constexpr double kUntestedEchoM = 25;
 constexpr float kChanceAtLarge = 0.01F;
 // The smallest echo also stands for those that are too faint for the fit to adopt, which one sector
 // in fifty has.
@@ -64,6 +66,9 @@ bool is_untested(const Candidate& candidate, const Branch& branch) {
   }
   if (candidate.instead_of) {
     return candidate.instead_of != candidate.fault;
+  }
+  if (candidate.fault.kind == FaultKind::kSectorEcho) {
+    return branch.spread_m.norm() > kUntestedEchoM;
   }
   return needs_a_test(candidate.fault) && branch.spread_m.norm() > kUntestedM;
 }

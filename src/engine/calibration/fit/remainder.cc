@@ -4,6 +4,7 @@
 #include <array>
 
 #include "engine/calibration/atmosphere/timed_height.h"
+#include "engine/calibration/fit/reflectors.h"
 #include "engine/calibration/order_statistics.h"
 #include "geo/maths.h"
 
@@ -16,6 +17,7 @@ using maths::square;
 constexpr double kMostSigmas = 3;
 
 constexpr double kLongestEchoM = 450;
+constexpr double kFaintM = 30;  // The story adopts no smaller echo.
 
 // Fisher's scoring for a factor on a part of some variances.
 struct NoiseScore {
@@ -132,29 +134,34 @@ double share_of_step(const std::vector<SectorSample>& samples) {
              : std::clamp(kOverRelaxation * sum / static_cast<double>(samples.size()), kLeast, 1.0);
 }
 
-// The story counts an echo that it has adopted as taken off, but fixes go by the map. Where few
-// stations test it, the map may take off less.
+// The story counts a faint echo that it has adopted as taken off, but fixes go by the map. Where
+// few stations test it, the map may take off less.
 double left_of_adopted_m(const Story& story, StationId station, std::size_t sector,
                          double taken_m) {
   double adopted_m = 0;
   for (const AdoptedFault& each : story.faults) {
     if (each.fault.kind == FaultKind::kSectorEcho && each.fault.subject == station &&
-        echo_covers(each.fault.detail, sector)) {
+        !is_a_strong_echo(each) && Arc::of(each.fault.detail).covers(sector * kBearingsInASector)) {
       adopted_m += each.value_m.x();
     }
   }
   return adopted_m > 0 ? std::max(adopted_m - taken_m, 0.0) : 0;
 }
 
-void map_echoes(const Evidence& evidence, const std::vector<Sectors>& samples, Story& story) {
+void map_echoes(const Adjustment& adjustment, const std::vector<Sectors>& samples, Story& story) {
+  const Evidence& evidence = adjustment.evidence();
+  const auto strong = strong_echoes(adjustment);
   std::vector<std::array<SectorDelay, kSectorCount>> all;
   std::vector<double> by_station_m2(samples.size());
   double sampled = 0;
   for (std::size_t station = 0; station < samples.size(); ++station) {
     const auto& delays = all.emplace_back(delays_of(samples[station]));
     for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
-      by_station_m2[station] += square(delays.at(sector).chance * delays.at(sector).late_m);
-      sampled += samples[station].at(sector).empty() ? 0 : 1;
+      if (!samples[station].at(sector).empty()) {
+        by_station_m2[station] += square(delays.at(sector).chance * delays.at(sector).late_m +
+                                         strong[station].at(sector).late_m);
+        ++sampled;
+      }
     }
   }
   story.roughness_m2 = static_cast<float>(roughness_m2(by_station_m2, sampled));
@@ -165,8 +172,11 @@ void map_echoes(const Evidence& evidence, const std::vector<Sectors>& samples, S
       const auto [late_m, variance_m2, ratio, chance] = all[station].at(sector);
       const double short_m = (1 - share_of_step(samples[station].at(sector))) *
                              (chance * late_m - echoes.at(sector).late_ns * kLightMetresPerNs);
+      // The gate knows the rivals only of what the story has adopted.
+      const double unvouched_m = std::max(chance * late_m - short_m - kFaintM, 0.0);
       const double left_m2 =
-          std::max(square(short_m) + chance * (variance_m2 + (1 - chance) * square(late_m)) +
+          std::max(square(short_m) + square(unvouched_m) +
+                       chance * (variance_m2 + (1 - chance) * square(late_m)) +
                        std::min(ratio, 1 / ratio) * story.roughness_m2,
                    square(left_of_adopted_m(story, id, sector, chance * late_m - short_m)));
       echoes.at(sector) = {static_cast<std::int16_t>(std::clamp(chance * late_m - short_m,
@@ -239,7 +249,7 @@ std::vector<HeightSample> read_remainder(const Adjustment& adjustment, Story& st
     Block::Rows noises_m2(reply.hearings.size());
     const auto echo_of = [&](int row) {
       const StoredHearing& hearing = reply.hearings[row];
-      const Echo echo = stations[hearing.index]->echoes.at(hearing.sector);
+      const Echo echo = stations[hearing.index]->echoes.at(hearing.sector());
       return LeftOut{echo.late_ns * kLightMetresPerNs, square(echo.sigma_ns * kLightMetresPerNs)};
     };
     for (int row = 0; row < noises_m2.size(); ++row) {
@@ -266,7 +276,7 @@ std::vector<HeightSample> read_remainder(const Adjustment& adjustment, Story& st
         continue;
       }
       sectors[hearing.index]
-          .at(hearing.sector)
+          .at(hearing.sector())
           .push_back({{own.excess_m + echo_of(row).excess_m,
                        (own.variance_m2 - echo_of(row).variance_m2) * std::max(1.0, others)},
                       reply.aircraft,
@@ -300,7 +310,7 @@ std::vector<HeightSample> read_remainder(const Adjustment& adjustment, Story& st
                    ? std::optional(static_cast<float>(std::max(improved_m2, kLeastNoiseM2)))
                    : std::nullopt;
   }
-  map_echoes(evidence, sectors, story);
+  map_echoes(adjustment, sectors, story);
   return heights;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/contains.h"
 #include "engine/calibration/fit/arithmetic.h"
+#include "engine/calibration/fit/reflectors.h"
 
 namespace wam::engine {
 namespace {
@@ -74,9 +75,16 @@ class Search {
 
  private:
   [[nodiscard]] std::unique_ptr<Adjustment> adjust(Story story) {
-    auto adjustment = std::make_unique<Adjustment>(evidence_, std::move(story));
-    work_ += adjustment->passes() * (evidence_.hearing_count() + evidence_.paths.size());
-    return adjustment;
+    for (int round = 1;; ++round) {
+      auto adjustment = std::make_unique<Adjustment>(evidence_, std::move(story));
+      work_ += adjustment->passes() * (evidence_.hearing_count() + evidence_.paths.size());
+      std::optional<Story> better =
+          round < kMostRounds && has_work_left() ? with_better_edges(*adjustment) : std::nullopt;
+      if (!better) {
+        return adjustment;
+      }
+      story = std::move(*better);
+    }
   }
 
   [[nodiscard]] Conclusion weigh(std::unique_ptr<Adjustment> adjustment) {

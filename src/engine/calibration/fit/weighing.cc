@@ -84,7 +84,7 @@ Weighing::Weighing(const Adjustment& adjustment)
     const Block& own = blocks_[block];
     int row = 0;
     for (const StoredHearing& hearing : reply.hearings) {
-      hearings_[hearing.index].push_back({block, row, hearing.sector,
+      hearings_[hearing.index].push_back({block, row, hearing.sector(),
                                           own.trust * own.weights(row, row),
                                           own.trust * own.pulls[row]});
       ++row;
@@ -283,7 +283,9 @@ std::vector<Fault> Weighing::screen_echoes(std::size_t station) {
     std::array<std::uint64_t, kSectorCount> bits{};
     for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
       for (std::uint32_t direction = 0; direction < kEchoDirections; ++direction) {
-        bits.at(sector) |= echo_covers(direction, sector) ? std::uint64_t{1} << direction : 0;
+        bits.at(sector) |= arc_towards(direction).covers(sector * kBearingsInASector)
+                               ? std::uint64_t{1} << direction
+                               : 0;
       }
     }
     return bits;
@@ -309,7 +311,7 @@ std::vector<Fault> Weighing::screen_echoes(std::size_t station) {
       std::ranges::any_of(adopted_, [&](const Adopted& one) { return one.fault.subject == id; });
   std::vector<Fault> weighty;
   for (std::uint32_t direction = 0; direction < kEchoDirections; ++direction) {
-    const Fault fault{FaultKind::kSectorEcho, id, direction};
+    const Fault fault{FaultKind::kSectorEcho, id, arc_towards(direction).detail()};
     const Sums& sums = all.at(direction);
     // The bias of a station of the rim is not put in force, and its paths hold it.
     const bool has_many =
@@ -330,8 +332,8 @@ std::vector<Fault> Weighing::screen_echoes(std::size_t station) {
 void Weighing::weigh_echoes(Batch& batch, std::span<const Row> hearings) {
   std::array<Four, kSectorCount> slopes;
   for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
-    slopes.at(sector) =
-        batch.slopes_of({.station = batch.members.front().odds.fault().subject, .sector = sector});
+    slopes.at(sector) = batch.slopes_of({.station = batch.members.front().odds.fault().subject,
+                                         .bearing = sector * kBearingsInASector});
   }
   for (std::size_t lane = 0; lane < batch.members.size(); ++lane) {
     Batch::Member& member = batch.members[lane];

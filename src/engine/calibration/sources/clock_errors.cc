@@ -49,7 +49,7 @@ Threat step_of_many(const Fix& fix, std::span<const StationId> stations, const S
 Sight sight_of(const Site& site, const Ecef& aircraft) {
   const Eigen::Vector3d away_m = aircraft - site.position_ecef_m;
   return {site.id, std::nullopt, away_m.normalized(),
-          sector_of(site.east_north * away_m.cast<float>())};
+          bearing_of(site.east_north * away_m.cast<float>())};
 }
 
 // What a metre of one fault does to a fix.

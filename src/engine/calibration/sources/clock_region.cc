@@ -122,8 +122,8 @@ bool is_followed(const ClockMember& member, WallTime now) {
 void suspect_site(const Sight& sight, LastingFaults& faults) {
   faults.suspect({FaultKind::kStationPlace, sight.station});
   for (std::uint32_t direction = kSectorCount; direction < kEchoDirections; ++direction) {
-    if (echo_covers(direction, sight.sector)) {
-      faults.suspect({FaultKind::kSectorEcho, sight.station, direction});
+    if (const Arc arc = arc_towards(direction); arc.covers(sight.bearing)) {
+      faults.suspect({FaultKind::kSectorEcho, sight.station, arc.detail()});
     }
   }
 }

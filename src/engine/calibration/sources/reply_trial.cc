@@ -163,8 +163,9 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
     equations.variances[row] =
         member.noise_ns2 + square(echo.sigma_ns) + square(place_m2 / range_m / kLightMetresPerNs);
     equations.own.row(row) << 1, away_m.transpose() / (range_m * kLightMetresPerNs);
-    trial.sights.push_back({member.id, std::nullopt, away_m / range_m,
-                            table.sector_towards(member.index, fix.position_ecef_m)});
+    trial.sights.push_back(
+        {member.id, std::nullopt, away_m / range_m,
+         bearing_of(table.sites()[member.index].east_north * away_m.cast<float>())});
   }
   trial.sights.emplace_back();
   const HeightTerms weather = weather_at(fix.position_ecef_m);

@@ -95,6 +95,11 @@ std::optional<Fix> solve_group(const Group& group, NetworkTime epoch, const Ecef
   return fix != nullptr ? std::optional(*fix) : std::nullopt;
 }
 
+bool has_an_untested_station(const Group& group, const Context& context) {
+  return std::ranges::any_of(
+      group, [&](const Leftover& member) { return context.clocks().is_untested(member.station); });
+}
+
 void weigh(const Group& group, NetworkTime epoch, const Context& context, Fix& fix,
            const ModeAcStamps* stamps) {
   const Timings timings = timings_of(group, epoch, Prior{fix.position_ecef_m}, context);
@@ -106,6 +111,9 @@ void weigh(const Group& group, NetworkTime epoch, const Context& context, Fix& f
   Exposure& exposure = exposure_of(fix, stations, SignalKind::kModeAc, context);
   if (stamps != nullptr) {
     stamps->add_threats(stations, context.tick().time, exposure);
+    exposure.is_contested =
+        has_an_untested_station(group, context) &&
+        stamps->contest(context.clocks().island_of(group.front().station), context);
   }
   fix.risk = risk_of(fix, {timings.data(), timings.size()}, stations, true, exposure);
 }

@@ -99,4 +99,6 @@ template <class List>
 void weigh(const Group& group, NetworkTime epoch, const Context& context, Fix& fix,
            const ModeAcStamps* stamps = nullptr);
 
+[[nodiscard]] bool has_an_untested_station(const Group& group, const Context& context);
+
 }  // namespace wam::engine

@@ -103,6 +103,26 @@ AsAltitude try_as_altitude(const Assignment& reply, const Fix& fix, const Contex
   return {is_low ? TimingSays::kMirror : TimingSays::kNothing, there->position_ecef_m};
 }
 
+// A track takes the receptions that suit it. Until Mode S replies have tested the sites, those that
+// do not may be all that shows of a wrong survey, so the gate hears of them as left out.
+void weigh_with_dissent(const Assignment& reply, const Scene& scene, Fix& fix) {
+  const Detection& detection = *reply.detection;
+  Group group = detection.group(reply.members);
+  Fix of_all = fix;
+  if (has_an_untested_station(group, scene.context) &&
+      detection.clutter.per_s < Clutter::kThickPerS) {
+    for (const Detection::Reception& other : detection.receptions) {
+      if (other.heard.code == reply.reading.code && group.size() < Group::capacity() &&
+          std::ranges::count(group, other.heard.station, &Leftover::station) == 0) {
+        group.push_back(other.heard);
+        ++of_all.left_out;
+      }
+    }
+  }
+  weigh(group, detection.sent, scene.context, of_all, &scene.surroundings.stamps);
+  fix.risk = of_all.risk;
+}
+
 bool is_own(Code heard, const OwnCodes& own) {
   return heard == own.squawk || heard == own.altitude;
 }
@@ -169,7 +189,8 @@ void Track::update(const Assignment& reply, const Scene& scene) {
       reply.members, position, Height{height_m, 2 * height_sigma_m + offset.sigma_m}, context);
   if (fix) {
     fix->height_is_own = !heights_.altitude(sent);
-    weigh(group, detection.sent, context, *fix, &scene.surroundings.stamps);
+    weigh_with_dissent(reply, scene, *fix);
+    count_in(doubted_share_, fix->doubt().has_value());
     // A dated pulse gives a range, which the fix lacks.
     turns_.on_fix(sent, detection.interrogation == nullptr
                             ? fix->covariance_m2
@@ -210,7 +231,9 @@ void Track::update(const Assignment& reply, const Scene& scene) {
   const bool is_read = reading.intact > 0 && is_own(reading.code, own_codes());
   const bool may_have_gone = seconds > (is_read ? kLongSilenceS : kShortSilenceS) &&
                              detection.plot == nullptr && reply.has_close_neighbour;
-  if (fix && !fix->doubt() && !may_have_gone && !turns_.is_blind() &&
+  // A wrong survey spoils every fix alike, and noise lets one through the gate now and then.
+  const bool passed_by_luck = 2 * doubted_share_ > 1 && has_an_untested_station(group, context);
+  if (fix && !fix->doubt() && !passed_by_luck && !may_have_gone && !turns_.is_blind() &&
       score_.at(sent) >= TrackScore::kConfirming && sent - began_ >= kLeastAge && timely &&
       !slot_has_draft && (correlation_.mode_s || due(sent)) && is_sure_of(reply, *fix, context)) {
     draft(reply, *fix, offset, context);

@@ -123,14 +123,15 @@ class Track {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(
-        self.id_, self.began_, self.motion_, self.lasting_, self.roots_, self.codes_,
-        self.corroboration_, self.score_, self.heights_, self.timed_heights_, self.level_m_,
-        self.altitude_bounds_, self.rates_, self.answers_, self.correlation_, self.cadence_,
-        self.footprint_, self.squawk_since_, self.ident_at_, self.clean_at_, self.clean_gap_s_,
-        self.clean_share_, self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
-        self.run_code_, self.run_, self.replies_, self.en_route_, self.dropped_,
-        self.altitude_watch_, self.other_level_, self.standing_misfit_, self.turns_, self.course_);
+    return std::tie(self.id_, self.began_, self.motion_, self.lasting_, self.roots_, self.codes_,
+                    self.corroboration_, self.score_, self.heights_, self.timed_heights_,
+                    self.level_m_, self.altitude_bounds_, self.rates_, self.answers_,
+                    self.correlation_, self.cadence_, self.footprint_, self.squawk_since_,
+                    self.ident_at_, self.clean_at_, self.clean_gap_s_, self.clean_share_,
+                    self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
+                    self.doubted_share_, self.run_code_, self.run_, self.replies_, self.en_route_,
+                    self.dropped_, self.altitude_watch_, self.other_level_, self.standing_misfit_,
+                    self.turns_, self.course_);
   }
 
  private:
@@ -198,10 +199,11 @@ class Track {
   // Of its recent replies, those that gained pulses, and those that cannot have been its own.
   float garbled_share_ = 0;
   float strange_share_ = 0;
-  Code run_code_ = 0;         // The last that was not its altitude.
-  std::uint8_t run_ = 0;      // Of the replies that have read so, those not yet counted above.
-  std::uint8_t replies_ = 0;  // Counted round and round.
-  bool en_route_ = false;     // Until its next report, at least.
+  float doubted_share_ = 0.5;  // Of its fixes, by the gate on risk.
+  Code run_code_ = 0;          // The last that was not its altitude.
+  std::uint8_t run_ = 0;       // Of the replies that have read so, those not yet counted above.
+  std::uint8_t replies_ = 0;   // Counted round and round.
+  bool en_route_ = false;      // Until its next report, at least.
   bool dropped_ = false;
   std::optional<Draft> draft_;
   double draft_doubt_ = 0;  // As in SureReceptions.
