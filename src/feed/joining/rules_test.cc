@@ -47,7 +47,8 @@ class Trial {
       for (Fault& fault : faults_) {
         const bool begins = !fault.until && sky_.uniform(0, calm_s) < to_seconds(kStep);
         if (sky_.now > 8s && (begins || (fault.until && sky_.now >= *fault.until))) {
-          const Duration spell = kStep * std::lround(std::pow(2400, sky_.uniform(0, 1)));
+          const Duration spell =
+              std::max(fault.shortest, kStep * std::lround(std::pow(2400, sky_.uniform(0, 1))));
           fault.until = begins ? std::optional(sky_.now + spell) : std::nullopt;
           story_ +=
               fmt::format("{} {} {}; ", to_ms(sky_.now), fault.name, begins ? "begins" : "ends");
@@ -79,6 +80,7 @@ class Trial {
     std::string name;
     std::function<void(bool)> set;
     std::optional<Duration> until;
+    Duration shortest{};
   };
 
   static std::size_t aircraft_for(std::uint64_t seed) {
@@ -105,6 +107,7 @@ class Trial {
       faults_.push_back({fmt::format("{} of {}", name, centre), std::move(set)});
     };
     add("death", [&its](bool holds) { its.is_dead = holds; });
+    faults_.back().shortest = 300ms;  // A shorter break in its ticks loses no reception.
     add("cut line", [&its](bool holds) { its.is_paused = holds; });
     add("slow line", [&its, this](bool holds) {
       its.late = holds ? 5ms * std::lround(sky_.uniform(20, 120)) : 0ms;
