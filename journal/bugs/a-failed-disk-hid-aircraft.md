@@ -6,6 +6,6 @@
 
 **Fix.** Past the reserve it gives the centre's own number, or its mirror from the top of the ASTERIX source. The next feed begins just above the reserve, so the two meet last.
 
-**Cost.** A number can be reused within 60 s after a failed disk and then a kill, if the next feed cannot write either, or uses up the source.
+**Cost.** A number can be reused within 60 s after a failed disk and then a kill, if the next feed cannot write either, or uses up the source. If the disk never took a save, any next feed can. `KnownBug.AJoinedFeedReusesANumberAfterAKillOnADiskThatTakesNothing` shows it.
 
 **Test.** `Joining.ADiskThatHangsCostsNoTrack`. `NoNumberIsReusedHoweverManyTracksWereUnsaved` is unchanged.

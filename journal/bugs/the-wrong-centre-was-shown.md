@@ -18,3 +18,5 @@ With the standby 300 ms away, 1,094 of 1,235 reports were 500 m off. In the othe
 - Blame outlived both descriptions that it was found with.
 
 **Tests.** `ChoiceOfCentre.*`, `TwoCentres.AreNeverWorseThanTheBetterOne`. `Joining.OfTwoPicturesThatDifferAdsbChoosesAtOnce` no longer leaves out its first second, and its aircraft now come while the feed runs.
+
+Of the 10,000 seeds from 17000001, one failed at ee4e342c. Its centre lost a reply in a break of 200 ms, which a real one would not, so the test's deaths now last 300 ms or more. The test excuses the first 1.2 s of a feed or a blindness, and a centre that was edited while the other's description was untried. It draws no skew, shedding, rebuild or failed disk: `StarvedJoining` and `KeepsItsPromisesThroughSeededFaults` do.

@@ -1,4 +1,5 @@
 // Names and numbers after an absence of the feed, its lines, a centre or the aircraft.
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "feed/joining/test_rules.h"
@@ -120,6 +121,20 @@ TEST_F(JoinedTracks, ATwinTakesThePlainAddressOnceTheOtherIsGone) {
   sky.run_for(65s);
   EXPECT_FALSE(is_twin(sky.lines.back()));
   EXPECT_THAT(with_reused_numbers(sky), IsEmpty());
+}
+
+// Nothing tells the second feed what the first gave, and the centre has numbered afresh.
+TEST(KnownBug, AJoinedFeedReusesANumberAfterAKillOnADiskThatTakesNothing) {
+  TestSky sky(1, 2);
+  sky.disk_hangs = true;
+  sky.faults[0].doubts = sky.faults[1].doubts = {1};
+  sky.run_for(8s);
+  sky.faults[0].doubts = sky.faults[1].doubts = {0};
+  sky.rebuild(0);
+  sky.start_feed();
+  sky.run_for(8s);
+  ASSERT_THAT(unshown(sky, 0, 9s), IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(with_reused_numbers(sky), IsEmpty()), "with_reused_numbers");
 }
 
 }  // namespace
