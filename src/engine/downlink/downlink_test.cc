@@ -199,6 +199,38 @@ TEST_F(Downlink, ACoordinationReplyKeepsTheThreatOfItsEncounter) {
   EXPECT_EQ(all[1].advisory.value().bits, register_of(comm_b(kNoThreat)));
 }
 
+TEST_F(Downlink, ACoordinationReplyTakesNoThreatFromAnotherFormat) {
+  constexpr std::uint64_t kNoThreat = kClimb >> 28 << 28;
+  constexpr std::uint64_t kContinuedAcasX = 1ULL << 34 | 1ULL << 27;
+  constexpr std::uint64_t kComplement = 1ULL << 33;
+  send(comm_b(kClimb | kContinuedAcasX), 6300ms);
+  send(long_frame(short_frame(16, 0, 0), kNoThreat, kAddress), 6303ms);
+  send(long_frame(short_frame(16, 0, 0), kNoThreat | kComplement, kAddress), 6306ms);
+  EXPECT_EQ(registers().at(0).advisory.value().bits, register_of(comm_b(kNoThreat | kComplement)));
+}
+
+TEST_F(Downlink, RandomRegistersGiveOnlyAdvisoriesThatCanBeRead) {
+  std::mt19937_64 random(1);
+  const auto after = [&](std::uint64_t first_byte) { return first_byte << 48 | random() >> 16; };
+  for (Duration time = 5s; time < 45s; time += 50ms) {
+    send(comm_b(random()), time + 1ms);
+    send(comm_b(after(kAdvisoryRegister)), time + 4ms);
+    send(squitter(after(kAdsbAdvisory)), time + 7ms);
+    for (const Duration later : {10ms, 13ms}) {
+      send(long_frame(short_frame(16, 0, 0), after(kAdvisoryRegister) >> 28 << 28, kAddress),
+           time + later);
+    }
+  }
+  int advisories = 0;
+  for (const Registers& each : registers(45s)) {
+    if (each.advisory) {
+      ++advisories;
+      EXPECT_TRUE(advisory(each.advisory->bits));
+    }
+  }
+  EXPECT_GT(advisories, 35);
+}
+
 TEST_F(Downlink, AnEmptyRegisterHidesNoAdvisoryThatWasBroadcast) {
   send(squitter(kClimb ^ 0xD2ULL << 48), 6300ms);
   send(comm_b(0x30ULL << 48), 6305ms);

@@ -30,13 +30,15 @@ bool is_anothers(const Frame& frame, const Report& report, Duration age) {
   return squawk && report.squawk && squawk != report.squawk;
 }
 
-// A coordination reply ends before the fields that name the threat.
+// A coordination reply ends before the fields that name the threat. Each format has its own layout
+// for them.
 void keep_threat(const RegisterBits& earlier, RegisterBits& coordination) {
-  const Advisory before = advisory(earlier).value();
-  const Advisory now = advisory(coordination).value();
-  const bool same_encounter =
-      now.several_threats == before.several_threats && (now.terminated || !before.terminated);
-  if (same_encounter && register_field(coordination, 29, 28) == 0) {
+  const std::optional<Advisory> before = advisory(earlier);
+  const std::optional<Advisory> now = advisory(coordination);
+  const bool same_encounter = before && now && now->several_threats == before->several_threats &&
+                              (now->terminated || !before->terminated);
+  const bool same_format = register_field(earlier, 21, 2) == register_field(coordination, 21, 2);
+  if (same_encounter && same_format && register_field(coordination, 29, 28) == 0) {
     coordination[3] |= earlier[3] & 0x0F;
     std::copy(earlier.begin() + 4, earlier.end(), coordination.begin() + 4);
   }
