@@ -24,6 +24,9 @@ struct Entry {
   Path point;
   std::string source;
   bool is_automount = false;
+  // Of btrfs, where the options give them.
+  Path subvolume;
+  std::string subvolume_id;
   // Only of those that are present.
   int id = 0;
   int parent = 0;
@@ -38,6 +41,13 @@ bool is_at_or_above(const Path& folder, const Path& path) {
   return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
+std::string option(libmnt_fs* line, const char* name) {
+  char* value = nullptr;
+  std::size_t size = 0;
+  const bool is_given = mnt_fs_get_option(line, name, &value, &size) == 0 && value != nullptr;
+  return is_given ? std::string(value, size) : "";
+}
+
 Table read_table(const Path& file) {
   const std::unique_ptr<libmnt_table, decltype(&mnt_unref_table)> parsed(
       mnt_new_table_from_file(file.c_str()), mnt_unref_table);
@@ -48,8 +58,9 @@ Table read_table(const Path& file) {
   for (libmnt_fs* line = nullptr; mnt_table_next_fs(parsed.get(), next.get(), &line) == 0;) {
     if (const Path point = text(mnt_fs_get_target(line)); point.is_absolute()) {
       table.push_back({tidy(point), text(mnt_fs_get_source(line)),
-                       mnt_fs_match_fstype(line, "autofs") == 1, mnt_fs_get_id(line),
-                       mnt_fs_get_parent_id(line), mnt_fs_get_devno(line),
+                       mnt_fs_match_fstype(line, "autofs") == 1,
+                       tidy(option(line, "subvol")).relative_path(), option(line, "subvolid"),
+                       mnt_fs_get_id(line), mnt_fs_get_parent_id(line), mnt_fs_get_devno(line),
                        text(mnt_fs_get_root(line))});
     }
   }
@@ -134,6 +145,21 @@ struct Survey {
   [[nodiscard]] bool has_disk_at(const Path& point) const {
     return disk_of(point, present) == point;
   }
+
+  // Whether a mount at `point` is what a line of fstab asks for, even if it shows what it covers.
+  [[nodiscard]] bool has_as_planned(const Entry& planned, const Path& point) const {
+    return std::ranges::any_of(present, [&](const Entry& mount) {
+      if (mount.point != point) {
+        return false;
+      }
+      const bool is_that_subvolume =
+          !mount.subvolume.empty() && mount.root.relative_path() == mount.subvolume &&
+          (mount.subvolume == planned.subvolume ||
+           (!planned.subvolume_id.empty() && mount.subvolume_id == planned.subvolume_id));
+      return is_that_subvolume ||
+             (planned.source.starts_with('/') && follow(planned.source, present).end == point);
+    });
+  }
 };
 
 Survey survey(const Path& path, const MountTables& tables) {
@@ -164,20 +190,24 @@ void add_note(const Path& file, std::string point) {
 
 Path require_mounted(const Path& path, const MountTables& tables) {
   const Survey found = survey(path, tables);
-  const auto require = [&](const Path& point, bool any_mount_will_do, const Path& table) {
-    if (found.way.folders.contains(point) && !found.has_disk_at(point) &&
-        !(any_mount_will_do && lists(found.present, point))) {
-      throw Error("{}: its disk is not mounted at {}; mount it, or delete that line of {}",
-                  path.string(), point.string(), table.string());
-    }
+  const auto lacks_disk = [&](const Path& point) {
+    return found.way.folders.contains(point) && !found.has_disk_at(point);
+  };
+  const auto refuse = [&](const Path& point, const Path& table) {
+    throw Error("{}: its disk is not mounted at {}; mount it, or delete that line of {}",
+                path.string(), point.string(), table.string());
   };
   for (const Entry& planned : read_table(tables.planned)) {
-    if (const Way way = follow(planned.point, found.present); !way.failure) {
-      require(way.end, tidy(planned.source) == planned.point, tables.planned);
+    const Way way = follow(planned.point, found.present);
+    if (!way.failure && lacks_disk(way.end) && !found.has_as_planned(planned, way.end)) {
+      refuse(way.end, tables.planned);
     }
   }
   for (const Entry& noted : read_table(tables.noted)) {
-    require(noted.point, noted.source != kNotedDisk, tables.noted);
+    if (lacks_disk(noted.point) &&
+        (noted.source == kNotedDisk || !lists(found.present, noted.point))) {
+      refuse(noted.point, tables.noted);
+    }
   }
   return found.disk;
 }

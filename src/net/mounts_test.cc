@@ -108,6 +108,27 @@ TEST_F(Mounts, SuchAFolderIsNotMissedIfFstabOrAReleasedAgentNamesIt) {
   EXPECT_EQ(require_mounted("/wam/spool/station-1", tables), "/");
 }
 
+TEST_F(Mounts, FstabMayBindAFolderOntoItselfThroughALink) {
+  std::filesystem::create_symlink("/wam", here + "/link");
+  folder.write("fstab", fmt::format("{}/link /wam none bind 0 0\n", here));
+  set_mounts({{"/wam", 1, "/wam"}});
+  EXPECT_EQ(require_mounted("/wam/spool", tables), "/");
+}
+
+TEST_F(Mounts, ASubvolumeThatIsMountedWhereItLiesIsNotMissed) {
+  folder.write("mounts",
+               "1 0 0:30 /@ / rw - btrfs /dev/a rw,subvolid=256,subvol=/@\n"
+               "2 1 0:30 /@/var /var rw - btrfs /dev/a rw,subvolid=257,subvol=/@/var\n");
+  for (const char* option : {"subvol=@/var", "noatime,subvol=/@/var/", "subvolid=257"}) {
+    folder.write("fstab", fmt::format("UUID=1 /var btrfs {} 0 0\n", option));
+    EXPECT_EQ(require_mounted("/var/spool", tables), "/") << option;
+  }
+  for (const char* option : {"subvol=@var", "subvolid=258", "defaults"}) {
+    folder.write("fstab", fmt::format("UUID=2 /var btrfs {} 0 0\n", option));
+    expect_refusal("fstab", "/var/spool", "/var");
+  }
+}
+
 TEST_F(Mounts, ADiskThatALaterMountCoversIsMissed) {
   folder.write("fstab", "/dev/b /srv/wam ext4 defaults 0 2\n");
   set_mounts({{"/srv/wam"}, {"/srv", 3}});
