@@ -6,9 +6,11 @@
 
 **Cause.** A reply went to the track that was nearest on the map.
 
-**Fix.** Where a reply fits two tracks at different levels, its own altitude decides. One with no altitude may be either's, and is declined.
+**Fix.** Where a reply fits two tracks at different levels, its own altitude or squawk decides. One with neither may be either's, and is declined.
 
-**Cost.** While they are that close, only replies with an altitude give reports, and a change of squawk waits.
+**Cost.** While they are that close, only those replies give reports, and a change of squawk waits 2 s, or a radar's turn.
+
+**What failed.** Declining every reply with no altitude hid an emergency (`stacked_twins_hide_an_emergency`). A new squawk now goes to the aircraft whose old one has ceased (`ModeSClaims.AnEmergencyOfOneOfTwo…`).
 
 **What remains.** The script still fails in five worlds, with 33 wrong squawks for 80. Those that were read come before the second aircraft has a track, or from a pair that never parts, and so is one target
 (`KnownBug.TwoOnOneAddressThatAreFirstHeardOneAboveTheOther…`).

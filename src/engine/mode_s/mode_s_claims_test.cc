@@ -113,7 +113,8 @@ std::int32_t sent_ft(double altitude_m) {
 }
 
 // Of two aircraft on one address, 2,000 ft apart. The upper is `ahead_km` of the lower.
-std::vector<Report> reports_of_twins(const std::function<double(double)>& ahead_km) {
+std::vector<Report> reports_of_twins(const std::function<double(double)>& ahead_km,
+                                     Duration emergency_from = 1h) {
   const Flight upper{.path = [&](double s) {
     return Eigen::Vector3d{0.06 * s - 2 + ahead_km(s), 2, 3610};
   }};
@@ -125,7 +126,9 @@ std::vector<Report> reports_of_twins(const std::function<double(double)>& ahead_
   for (Duration time = 0s; time < 60s; time += 85ms, ++number) {
     const Flight& flight = flights.at(number % 2);
     sky.send(number % 4 < 2 ? altitude_reply(kAddress, flight.path(0).z())
-                            : identity_reply(squawks.at(number % 2)),
+                            : identity_reply(number % 2 == 1 && time > emergency_from
+                                                 ? kSquawk7700
+                                                 : squawks.at(number % 2)),
              flight.at(kStart + time), kStart + time);
   }
   return sky.run(60s).mode_s.reports;
@@ -138,6 +141,18 @@ TEST(KnownBug, TwoOnOneAddressThatAreFirstHeardOneAboveTheOtherAreOneTarget) {
   }
   ASSERT_FALSE(targets.empty());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(targets.size(), 2U), "targets");
+}
+
+TEST(ModeSClaims, AnEmergencyOfOneOfTwoThatFlyStackedIsShownOnThatOne) {
+  int shown = 0;
+  for (const Report& report :
+       reports_of_twins([](double s) { return 4e-3 * std::pow(std::min(s, 30.0) - 30, 2); }, 40s)) {
+    if (report.squawk == 07700) {
+      EXPECT_GT(report.pressure_alt_ft, 11'000);
+      ++shown;
+    }
+  }
+  EXPECT_GE(shown, 16);
 }
 
 TEST(ModeSClaims, TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther) {

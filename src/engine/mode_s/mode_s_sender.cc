@@ -119,7 +119,11 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       return Refusal::kPoorGeometry;
     }
   }
+  return locate_alone(context, group, witnesses, output);
+}
 
+std::optional<Refusal> ModeSSender::locate_alone(const Context& context, const ModeSGroup& group,
+                                                 Witnesses& witnesses, LaneOutput& output) {
   const bool trust_altitude =
       aircraft_.size() != 1 || !aircraft_.front().track.heights().disbelieves();
   auto result = solve_alone(context, trust_altitude ? mode_s_altitude(group.frame()) : std::nullopt,
@@ -161,16 +165,44 @@ bool ModeSSender::fits_two_levels(const SolvedReply& reply) const {
          });
 }
 
+// A new squawk is whose old one has ceased, while another's went on.
+const ModeSSender::Aircraft* ModeSSender::owner_of_squawk(const SolvedReply& reply) const {
+  const std::optional<Code> code = mode_s_squawk(reply.frame);
+  const Aircraft* stalest = nullptr;
+  WallTime latest;
+  for (const Aircraft& each : aircraft_) {
+    const ModeSClaims& claims = each.track.claims();
+    if (!code || !each.track.confirmed() || each.track.miss(reply) >= 1) {
+      continue;
+    }
+    if (claims.squawk(reply.sent) == code) {
+      return &each;
+    }
+    latest = std::max(latest, claims.squawk_time());
+    if (stalest == nullptr || claims.squawk_time() < stalest->track.claims().squawk_time()) {
+      stalest = &each;
+    }
+  }
+  return stalest != nullptr && latest - stalest->track.claims().squawk_time() > kQuickly ? stalest
+                                                                                         : nullptr;
+}
+
 bool ModeSSender::may_be_eithers(const SolvedReply& reply) const {
-  return fits_two_levels(reply) && !mode_s_altitude(reply.frame);
+  return fits_two_levels(reply) && !mode_s_altitude(reply.frame) &&
+         owner_of_squawk(reply) == nullptr;
 }
 
 // A confirmed track has the first claim, so that a stray candidate beside it starves.
 ModeSSender::Aircraft* ModeSSender::nearest(const SolvedReply& reply) {
   Aircraft* best = nullptr;
   std::pair<bool, double> least;
-  const auto claim = fits_two_levels(reply) ? mode_s_altitude(reply.frame) : std::nullopt;
+  const bool is_stacked = fits_two_levels(reply);
+  const Aircraft* owner = is_stacked ? owner_of_squawk(reply) : nullptr;
+  const auto claim = is_stacked ? mode_s_altitude(reply.frame) : std::nullopt;
   for (Aircraft& aircraft : aircraft_) {
+    if (&aircraft == owner) {
+      return &aircraft;
+    }
     const double miss = aircraft.track.miss(reply);
     std::pair rank(!aircraft.track.confirmed(), miss);
     if (claim) {

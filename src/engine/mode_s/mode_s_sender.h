@@ -68,8 +68,11 @@ class ModeSSender {
                     self.explained_, self.last_unsolved_, self.uncalibrated_, self.sketch_);
   }
 
+  [[nodiscard]] std::optional<Refusal> locate_alone(const Context& context, const ModeSGroup& group,
+                                                    Witnesses& witnesses, LaneOutput& output);
   [[nodiscard]] Aircraft* nearest(const SolvedReply& reply);
   [[nodiscard]] bool fits_two_levels(const SolvedReply& reply) const;
+  [[nodiscard]] const Aircraft* owner_of_squawk(const SolvedReply& reply) const;
   [[nodiscard]] bool may_be_eithers(const SolvedReply& reply) const;
   void follow(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
               LaneOutput& output);
