@@ -8,6 +8,8 @@
 
 **Fix.** The first frames wait for a status, or for 1.5 s where none comes.
 
-**Cost.** After an agent's start, up to a second of a Radarcape's frames comes late.
+**Cost.** After an agent's start, up to a second of a Radarcape's frames comes late. An agent that is killed in that second loses them, as if it had never started (`radarcape_first_frames`).
+
+**What failed.** Frames that had waited were still read as GPS time where the status named the counter. They are read again (`BeastDecoder.TheyAreReadAgainIf…`).
 
 **Tests.** `BeastDecoder.ARadarcapesFirstFramesWaitForItsStatus` and `TheyDoNotWaitLongWhereNoStatusComes`.

@@ -52,7 +52,7 @@ void Decoder::decode(ByteView bytes, SteadyTime now, WallTime wall,
     counters_.near_garbage += message.is_near_garbage ? 1 : 0;
     if (message.is_status) {
       if (!message.is_near_garbage) {
-        on_status(message.frame);
+        on_status(message.frame, now, wall);
       }
     } else if (is_synthetic(message.stamp)) {
       const bool keep_alive = message.stamp == 0 && message.frame == Frame{};
@@ -107,7 +107,7 @@ void Decoder::pass_on(WallTime wall, std::vector<Reception>& receptions) {
 
 // Only a Radarcape sends these, once a second. Garbage that looks like one must not change the
 // clock of another receiver, which would never put it right.
-void Decoder::on_status(const Frame& status) {
+void Decoder::on_status(const Frame& status, SteadyTime now, WallTime wall) {
   const bool gps = (status.bytes[0] & 0x10) != 0;
   const bool true_utc = (status.bytes[2] & 0x80) != 0;
   if (receiver_.stamps != StampKind::kGps) {
@@ -116,6 +116,9 @@ void Decoder::on_status(const Frame& status) {
   }
   if (const StampKind kind = gps ? StampKind::kGps : StampKind::kCounter; kind != clock_.kind()) {
     clock_ = StampClock(kind, pace_);
+    for (const TimedMessage& misread : std::exchange(timed_, {})) {
+      clock_.read(misread.message, now, wall, timed_);
+    }
   }
   has_status_ = true;
   gps_ahead_ = gps && !true_utc ? 1s : 0s;

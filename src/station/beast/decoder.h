@@ -69,7 +69,7 @@ class Decoder {
   [[nodiscard]] Counters counters() const;
 
  private:
-  void on_status(const Frame& status);
+  void on_status(const Frame& status, SteadyTime now, WallTime wall);
   [[nodiscard]] bool awaits_status(SteadyTime now) const;
   void pass_on(WallTime wall, std::vector<Reception>& receptions);
   [[nodiscard]] Duration stamped_after(const Frame& frame) const;

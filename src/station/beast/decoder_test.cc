@@ -243,6 +243,13 @@ TEST(BeastDecoder, ARadarcapesFirstFramesWaitForItsStatus) {
   EXPECT_THAT(receiver.read({status(true, false)}, 900ms), ElementsAre(1s));
 }
 
+TEST(BeastDecoder, TheyAreReadAgainIfTheStampsWereACounters) {
+  Receiving receiver("radarcape");
+  receiver.decoder = Decoder(7, known_receivers().at("radarcape"));
+  EXPECT_THAT(receiver.read({at(gps(900, 0)), status(false, true), at(gps(900, 12))}),
+              ElementsAre(-64us, -63us));
+}
+
 TEST(BeastDecoder, TheyDoNotWaitLongWhereNoStatusComes) {
   Receiving receiver("radarcape");
   receiver.decoder = Decoder(7, known_receivers().at("radarcape"));
