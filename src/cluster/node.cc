@@ -270,10 +270,16 @@ bool Node::Parts::take(ClientId client, const Identity& identity, ByteView messa
 void Node::Parts::on_published(const SharedPublished& published) {
   timekeeper.on_publication(*published->publication);
   if (const recording::Lineage& lineage = mesh.settings().lineage;
-      !published->publication->reports.empty() && !lineage.empty() &&
-      Inquiry(mesh, lineage, {.tick = published->publication->tick}).goes_on_unvouched()) {
-    mesh.shell().log(Severity::kWarning, kUnvouchedText);
-    unvouched_tick = lineage.back().first_tick;
+      !published->publication->reports.empty() && !lineage.empty()) {
+    const Inquiry inquiry(mesh, lineage, {.tick = published->publication->tick});
+    if (inquiry.goes_on_unvouched()) {
+      mesh.shell().log(Severity::kWarning, kUnvouchedText);
+      unvouched_tick = lineage.back().first_tick;
+    } else if (unvouched_tick == lineage.back().first_tick && inquiry.is_vouched_for()) {
+      mesh.shell().log(Severity::kInfo,
+                       "stations have now confirmed that the disks were the latest");
+      unvouched_tick = 0;
+    }
   }
   past.newest_report = std::max(past.newest_report, newest_report_by(*published->publication));
   reports.add(published->publication);

@@ -1,5 +1,6 @@
 // Snapshots are put back under stations of which few or none have a later mark.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "outsiders.h"
 #include "process.h"
@@ -362,6 +363,30 @@ TEST_P(Inquiry, TheyAreWaitedForOnEmptyDisksUnderBundlesThatAreNotNew) {
   }
   start_all(present.world);
   expect_to_wait_for_the_last_station(present);
+}
+
+TEST(KnownBug, SnapshotsThatNobodyInReachHasOutlivedUseSeqAgain) {
+  const Past past(3, true);
+  Present present(past, 20s);
+  present.connect(all_stations());
+  const std::uint64_t first = present.first_new_seq();
+  ASSERT_GT(first, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(first, past.next_seq), "first");
+}
+
+TEST(Vouching, ThatComesAfterTheFirstReportEndsTheWarning) {
+  const Past past(1, false);
+  Present present(past, 20s);
+  const auto warns = [&] {
+    return present.world.process(1)->node().status().counters.contains(cluster::kUnvouchedTick);
+  };
+  present.connect({1, 2, 3, 4});
+  present.connect({5}, past.last_mark);
+  ASSERT_GT(present.first_new_seq(), 0U);
+  ASSERT_TRUE(warns());
+  present.connect({6}, past.last_mark);
+  present.world.timeline.run_for(1s);
+  EXPECT_FALSE(warns());
 }
 
 TEST(Founding, ABundleLeavesHistoryOpenUntilTheFirstReport) {

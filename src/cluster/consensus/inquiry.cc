@@ -122,14 +122,18 @@ bool Inquiry::saw_last_stop(const HistoryMark& mark) const {
   return mark.branch != lineage_.back().id && vouches(mark, lineage_.back().first_tick);
 }
 
-bool Inquiry::goes_on_unvouched() const {
+bool Inquiry::is_vouched_for() const {
   std::size_t vouching = 0;
   for (const Peer& peer : view_.peers()) {
     vouching += peer.news.gateway.vouching;
   }
+  return vouching >= kWitnesses;
+}
+
+bool Inquiry::goes_on_unvouched() const {
   const Branch& present = lineage_.back();
   return present.cause == Branch::Cause::kResumed && newest_report_ < present.began &&
-         last_ >= present.first_tick && vouching < kWitnesses;
+         last_ >= present.first_tick && !is_vouched_for();
 }
 
 bool Inquiry::may_replace(const HistoryMark& mark) const {

@@ -40,6 +40,7 @@ class Inquiry {
   // no say about a stop that it did not see.
   [[nodiscard]] bool may_replace(const HistoryMark& mark) const;
   [[nodiscard]] bool saw_last_stop(const HistoryMark& mark) const;
+  [[nodiscard]] bool is_vouched_for() const;  // By stations that saw the last stop begin.
   // Whether the next report goes on from disks that no stations have vouched for.
   [[nodiscard]] bool goes_on_unvouched() const;
   // Whether one station's word still makes `seq` leap.

@@ -60,7 +60,7 @@ struct Findings {
 [[nodiscard]] Findings audit_receptions(recording::Recording& recording, const Duties& duties,
                                         Floors floors, const Stretch& chunk, const Supply& supply);
 [[nodiscard]] Findings audit_reports(recording::Recording& recording, Floors floors,
-                                     const Stretch& chunk, const Supply& supply);
+                                     const Stretch& chunk, const Supply& offered);
 
 // `failure` gets the cause if a read fails.
 [[nodiscard]] Supply gather(const recording::Recording& recording, const Wants& wants,
