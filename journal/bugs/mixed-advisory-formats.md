@@ -10,4 +10,4 @@
 
 **Cost.** An aircraft that mixes formats has its advisory reported without the threat.
 
-**Tests.** `Downlink.ACoordinationReplyTakesNoThreatFromAnotherFormat` and `RandomRegistersGiveOnlyAdvisoriesThatCanBeRead`.
+**Tests.** `Downlink.ACoordinationReplyTakesNoThreatFromAnotherFormat` and `RandomRegistersGiveOnlyAdvisoriesThatCanBeRead`. `Cat021.AnyBitsThatWereBroadcastGiveARecord` passed from the start.
