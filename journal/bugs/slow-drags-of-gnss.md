@@ -17,4 +17,7 @@ Each station's true error, [laid beside the fixes](../errors-by-station.md) of f
 
 **Tried.** [The journal](../time-sources.md#tracks-that-leave-their-course) has the trials. Withholding every fix on GNSS that no other aircraft could check would close it. That is not built, and would silence the thin skies in which GNSS is most needed.
 
+[Never holding a clock's rate](gnss-clocks-trusted-by-a-timer.md) left 3 of the 12, and cost thin skies most of their reports. Giving the gate a drag of each group of neighbours,
+as far as the last 1.5 s of replies left it free, saved one or two for 150 lines. Neither was kept.
+
 **Test.** `KnownBug.ADragOfGnssThatAFewAircraftCannotSeeSpoilsReports`.

@@ -10,11 +10,13 @@ The three that were left were spoofed ones. They then judged all the others, for
 | Those that are sound now | 13 of 64 | 20 | Before |
 | Of those, the ones that have not strayed for 60 s (ddd4e9f1) | 10 of 64 | | A wrong guess: I took it for a tie with stations back from jamming. |
 | All that have had no spell of 2.5 s astray, nor lost their lock, for 60 s (443be889) | 0 of 128 | 14 | Odd network 900001060 then had four wrong reports. That was not traced. |
-| The same, but only when no more than half are sound | 0 of 128 | 9 | Chosen. Six more seeds name no station within 10 s. |
+| The same, but only when no more than half are sound | 0 of 128 | 9 | Chosen for 0.5.0. Six more seeds name no station within 10 s. |
 
 The seeds are 1 to 300 of the tests' flight, and were the same for each row. In 200 drags from 900080000, delivery went from 85.19 to 85.23%, with no wrong report.
-This is the only change to the engine after 0206dd97, on which the figures and the independent check were made. It touches only stations declared `gnss`.
 
-**Open.** The nine seeds were not traced. If no station strays while it is jammed, the halves tie, and stamps alone cannot say which has moved. The event should then name neither, or go by where ADS-B is false. Neither is built.
+**The mend.** Stamps show only that two groups have parted. A station is now named only if three in five say that it has moved, and one that was named in the last minute counts against its own side. The time is the median of all the others.
+In a tie no station is named, and trust ends as before. Of 60 seeds, none named a sound station, and ten named none. All 48 plays of the console's traffic, at different phases of the tick, named ten stations in the struck area.
 
-**Tests.** `TimeSources.TheSoundHalfOfANetworkIsNotNamedAsSpoofed` and `KnownBug.SpoofingOfHalfANetworkCanBeBlamedOnTheOtherHalf`.
+**Open.** A spoofer that takes three stations in five, with no jamming first, still has the others named. Where ADS-B is false could tell, and that is not built.
+
+**Tests.** `TimeSources.TheSoundHalfOfANetworkIsNotNamedAsSpoofed` and `TimeSources.ASpoofedThirdOfANetworkIsNamed`.

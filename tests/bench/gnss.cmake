@@ -23,5 +23,5 @@ wam_odd_test(OddNetworks.ANewModeAcTrackWaitsForRoughClocks --attack drag 900017
 wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
                        "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
 wam_odd_test_expecting(OddNetworks.ClocksThatFewAircraftTimeHideNoFaultySite
-                       "all . 5 . [^\n]*% . 0 . 0 . " --seconds 240
-                       900800897 900812157 900813965 900822433 900822435)
+                       "all . 6 . [^\n]*% . 0 . 0 . " --seconds 240
+                       900800897 900812157 900813965 900822433 900822435 900826546)

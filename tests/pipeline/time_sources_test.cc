@@ -233,6 +233,18 @@ TEST(TimeSources, ASpoofedThirdOfANetworkIsNamed) {
   }
 }
 
+TEST(TimeSources, ASpoofersStepsAreNotNamedAsJamming) {
+  const Flight flight(all_gnss() | Settings{{"beacons.share", 1},
+                                            {"interference.station_share", 0.25},
+                                            {"interference.spoof_from_s", 12},
+                                            {"interference.spoof_until_s", 24},
+                                            {"interference.step_ns", 3000}},
+                      30, 32);
+  const std::vector<TickOrder> orders = flight.ticks();
+  EXPECT_THAT(named_as(engine::InterferenceKind::kJamming, orders), testing::IsEmpty());
+  EXPECT_GT(named_as(engine::InterferenceKind::kSpoofing, orders).size(), 2U);
+}
+
 TEST(TimeSources, BeaconsWaitUntilADragIsOver) {
   const Flight flight(attacked() | Settings{{"beacons.share", 1}}, 12, 50);
   const std::vector<Report> reports = run(flight.ticks());
@@ -534,6 +546,38 @@ TEST(TimeSources, TheFirstReportsAfterAStopAreRight) {
   })));
   EXPECT_EQ(tally.inaccurate.value(), 0);
   expect_delivered(tally, 0.92);
+}
+
+// The agents hand over their last 2 s at once, and those begin before the step.
+TEST(TimeSources, AStepOfGnssDuringAStopSpoilsNoReport) {
+  const Flight flight({{"network.area_km2", 81'000},
+                       {"network.stations", 45},
+                       {"network.airports", 2},
+                       {"traffic.aircraft", 60},
+                       {"traffic.mode_ac_share", 0.1},
+                       {"faults_per_minute.link_stall", 0},
+                       {"faults_per_minute.backhaul_stall", 0},
+                       {"clocks.gnss_share", 1},
+                       {"clocks.declare", 1},
+                       {"beacons.share", 0},
+                       {"interference.station_share", 0.5},
+                       {"interference.spoof_from_s", 24.5},
+                       {"interference.spoof_until_s", 200},
+                       {"interference.step_ns", 1000}},
+                      3155, 32);
+  std::vector<Reception> backlog;
+  const sim::Tally tally = flight.score(run(flight.ticks([&](FileTick& tick, Network&) {
+    if (tick.tick.time > flight.start + 26s) {
+      tick.rows.insert(tick.rows.begin(), backlog.begin(), backlog.end());
+      backlog.clear();
+    } else if (tick.tick.time > flight.start + 24s) {
+      std::ranges::copy(std::exchange(tick.rows, {}), std::back_inserter(backlog));
+    } else if (tick.tick.time > flight.start + 20s) {
+      tick.rows.clear();
+    }
+  })));
+  EXPECT_EQ(tally.inaccurate.value(), 0);
+  expect_delivered(tally, 15.0 / 22);
 }
 
 TEST(TimeSources, StampsThatAreNonsenseOrMillisecondsOffGnssDoNoHarm) {

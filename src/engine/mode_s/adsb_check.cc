@@ -32,6 +32,12 @@ constexpr Duration kWithdrawnAfter = 2s;
 constexpr Duration kOverdueAfter = 1500ms;
 constexpr Duration kLostWithFixAfter = 12s;
 
+// These type codes say that the radius of containment is unknown.
+bool states_integrity(const Frame& position) {
+  const auto type = adsb_type_code(position);
+  return type != 18 && type != 22;
+}
+
 // kNotHeard if our own position is too vague to tell.
 AdsbVerdict judge(const Eigen::Vector2d& miss_m,
                   const std::optional<Eigen::Vector2d>& velocity_m_per_s, double sigma_m) {
@@ -61,6 +67,8 @@ void AdsbCheck::hear(const Frame& frame, WallTime time) {
     awaited_ = {};
     on_surface_ = is_surface_position(frame);
     withdrawn_ = has_fix_ = false;
+    has_integrity_ = states_integrity(frame);
+    had_integrity_ = had_integrity_ || has_integrity_;
   } else if (wants_velocity() && has_ground_speed(frame)) {
     has_fix_ = true;
   } else if (adsb_type_code(frame) && has_altitude_field(frame)) {
@@ -117,10 +125,14 @@ void AdsbCheck::compare(const Frame& frame, const TrackFilter& track) {
 }
 
 void AdsbCheck::describe(Report& report) const {
-  report.adsb_lost = is_lost();
+  const bool is_recent = report.time - compared_ < kAdsbVerdictLasts;
+  // A jammed set may go on with inertial positions, and says so. A spoofed one believes its own.
+  const bool is_coasting =
+      had_integrity_ && !has_integrity_ && verdict_ == AdsbVerdict::kFalse && is_recent;
+  report.adsb_lost = is_lost() || is_coasting;
   const bool stands =
       verdict_ == AdsbVerdict::kFalse || (verdict_ == AdsbVerdict::kSound && !doubted_);
-  if (stands && report.time - compared_ < kAdsbVerdictLasts && !report.adsb_lost) {
+  if (stands && is_recent && !report.adsb_lost) {
     report.adsb = verdict_;
     report.adsb_distance_dm = distance_dm_;
   }

@@ -30,17 +30,20 @@ class AdsbCheck {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.heard_, self.awaited_, self.on_surface_, self.withdrawn_, self.compared_,
-                    self.distance_dm_, self.verdict_, self.doubted_, self.has_fix_);
+                    self.distance_dm_, self.verdict_, self.doubted_, self.has_fix_,
+                    self.had_integrity_, self.has_integrity_);
   }
 
  private:
   [[nodiscard]] bool is_lost() const;
 
-  WallTime heard_;           // The last position. Zero if there was none.
-  Duration awaited_{};       // How long another has been listened for.
-  bool on_surface_ = false;  // By that position.
-  bool withdrawn_ = false;   // It has since said that it has none.
-  bool has_fix_ = false;     // It has given a ground speed since positions became overdue.
+  WallTime heard_;              // The last position. Zero if there was none.
+  Duration awaited_{};          // How long another has been listened for.
+  bool on_surface_ = false;     // By that position.
+  bool withdrawn_ = false;      // It has since said that it has none.
+  bool has_fix_ = false;        // It has given a ground speed since positions became overdue.
+  bool had_integrity_ = false;  // Some position has stated a bound on its error.
+  bool has_integrity_ = false;  // The last one did.
   WallTime compared_;
   std::uint32_t distance_dm_ = 0;
   AdsbVerdict verdict_ = AdsbVerdict::kNotHeard;

@@ -599,6 +599,18 @@ TEST(ModeSClaims, APositionThatIsNoLongerBroadcastIsLostUntilItIsAgain) {
   }
 }
 
+TEST(ModeSClaims, AWrongPositionThatHasGivenUpItsIntegrityIsLostAndNotFalse) {
+  const Flown flown = with_a_pause_in_positions(squitter(
+      frame_bits(altitude_squitter(3000), 41, 12) * (1ULL << 36) | 18ULL << 51 | 0x12345678));
+  ASSERT_FALSE(flown.between(19s, 45s).empty());
+  for (const Report& report : flown.between(19s, 45s)) {
+    EXPECT_TRUE(report.adsb == AdsbVerdict::kNotHeard && report.adsb_lost);
+  }
+  for (const Report& report : flown.between(49s, 60s)) {
+    EXPECT_TRUE(report.adsb == AdsbVerdict::kFalse && !report.adsb_lost);
+  }
+}
+
 TEST(ModeSClaims, PositionsThatGoUnheardAreAwaitedLongerWhileGroundSpeedsCome) {
   const Flown flown =
       with_a_pause_in_positions(squitter(0x99ULL << 48 | 300ULL << 32 | 1ULL << 21));

@@ -4,6 +4,7 @@
 #include <bit>
 #include <boost/container/static_vector.hpp>
 
+#include "base/contains.h"
 #include "engine/solving/limits.h"
 
 namespace wam::engine {
@@ -66,6 +67,16 @@ struct FixOfClocks {
   Ecef place;
   HeightTerms weather;
 
+  // A quick bound on what the fault does to one arrival against the first, by way of the clocks.
+  [[nodiscard]] double learned_reach_m(const OpenFault& open) const {
+    double slope2 = 0;
+    for (const Row& each : rows) {
+      slope2 = std::max(
+          slope2, (open.clocks_m[each.place] - open.clocks_m[rows.front().place]).squaredNorm());
+    }
+    return std::sqrt(slope2) * open.largest_m;
+  }
+
   [[nodiscard]] Slopes slopes_of(const OpenFault& open) const {
     Slopes slopes{ByStation<3>::Zero(std::ssize(stations), 3),
                   ByStation<3>::Zero(std::ssize(stations), 3),
@@ -101,7 +112,12 @@ void add_open_faults(std::span<const OpenFault> all, const FixOfClocks& fix,
       map_taken_m += map.dot(open.allowed_m);
     }
   }
+  const bool is_taken_harmless = taken_m.norm() < kHarmlessM;
   for (const OpenFault& open : all) {
+    if (is_taken_harmless && !contains(fix.stations, open.fault.subject) &&
+        fix.learned_reach_m(open) < kHarmlessM) {
+      continue;
+    }
     const auto [learned, direct, map] = fix.slopes_of(open);
     const ByStation<3> slopes = learned + direct;
     for (const OpenFault::Size& size : open.sizes) {

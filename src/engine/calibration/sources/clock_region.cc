@@ -77,6 +77,8 @@ constexpr Duration kJoltCountsFor = 3s;
 constexpr Spread kAnyAttack{kJustFound.offset_ns2, 1000 * 1000};
 // By then no beacon's measurement from before a step is in use.
 constexpr Duration kStepLingersFor = 3s;
+constexpr Duration kStepShowsIn = 500ms;
+constexpr Duration kBacklogFrom = 300ms;
 constexpr Duration kRoughFor = 10s;
 constexpr float kUnrestGain = 0.2F;
 constexpr double kUnrestOfEchoes = 2;
@@ -104,17 +106,20 @@ void keep_the_median_rate(std::span<ClockMember> members) {
   }
 }
 
-void note_aircraft(ClockMember& member, Address aircraft, WallTime now) {
-  std::erase_if(member.aircraft, [&](const auto& each) { return each.first == aircraft; });
-  member.aircraft.emplace_back(aircraft, now);
-  if (member.aircraft.size() > kAircraftToFollowBy) {
-    member.aircraft.erase(member.aircraft.begin());
+void note_aircraft(RecentAircraft& recent, Address aircraft, WallTime now) {
+  std::erase_if(recent, [&](const auto& each) { return each.first == aircraft; });
+  recent.emplace_back(aircraft, now);
+  if (recent.size() > kAircraftToFollowBy) {
+    recent.erase(recent.begin());
   }
 }
 
+bool are_many(const RecentAircraft& recent, WallTime now) {
+  return recent.size() == kAircraftToFollowBy && now - recent.front().second < kAircraftCountFor;
+}
+
 bool is_followed(const ClockMember& member, WallTime now) {
-  return member.aircraft.size() == kAircraftToFollowBy &&
-         now - member.aircraft.front().second < kAircraftCountFor && member.piece &&
+  return are_many(member.aircraft, now) && member.piece &&
          member.offset_ns2 < square(kWellFollowedNs);
 }
 
@@ -184,6 +189,8 @@ void ClockRegion::check_correction(std::size_t member, StationRecord& station) c
     const Eigen::Vector3d found_m = belief_.place_of(own) - to_ecef(station.position);
     if ((shift->ecef_m - found_m).norm() > found_m.norm() / 2) {
       shift.reset();
+    } else {
+      shift->ecef_m = found_m;
     }
   }
 }
@@ -480,8 +487,10 @@ bool ClockRegion::has_a_runaway() const {
          });
 }
 
+// After a stop, no track has a course to show a step by.
 bool ClockRegion::may_have_stepped(std::size_t member) const {
-  return stepped_at_ - upheaval_at_ < kStepLingersFor && !members()[member].piece;
+  return has_stopped(stepped_at_) || stepped_at_ - resumed_at_ < kStepShowsIn ||
+         (stepped_at_ - upheaval_at_ < kStepLingersFor && !members()[member].piece);
 }
 
 // A step and a drag look alike at first, and neither shows which clocks it has taken.
@@ -523,6 +532,22 @@ void ClockRegion::watch(std::size_t member, const Innovation& innovation, int ro
     upset(member, {off_ns2, off_ns2});
     own.drifted_at = own.source == ClockSource::kGnss ? own.strayed_at : WallTime{};
   }
+}
+
+void ClockRegion::note_prompt_reply(WallTime came) {
+  resumed_at_ = has_stopped(came) ? came : resumed_at_;
+  // A backlog may mix replies from before and after a step, which the filter would take for a rate.
+  if (came - resumed_at_ < kStepShowsIn && -behind_ > kBacklogFrom && upheaval_at_ < resumed_at_ &&
+      std::ranges::count(members(), ClockSource::kGnss, &ClockMember::source) > 1) {
+    measure_all_anew();
+  }
+  prompt_at_ = came;
+  was_busy_ = !has_thin_sky();
+}
+
+// Under a thin sky, gaps are usual.
+bool ClockRegion::has_stopped(WallTime now) const {
+  return was_busy_ && now - prompt_at_ > kMaxCalibrationAge;
 }
 
 Duration ClockRegion::sample_gap_of(const ClockMember& member) const {
@@ -589,7 +614,9 @@ std::vector<Stamp> ClockRegion::wanted_stamps(const Bundle& reply, Address aircr
     ++failures_;
     return {};
   }
-  prompt_at_ = -behind_ < kMostBehind ? reply.came : prompt_at_;
+  if (-behind_ < kMostBehind) {
+    note_prompt_reply(reply.came);
+  }
   std::ranges::stable_sort(stamps, {}, due_at);
   stamps.resize(std::min<std::size_t>(stamps.size(), kMostRows - 1));
   return stamps;
@@ -608,10 +635,14 @@ bool ClockRegion::is_news(std::span<const Stamp> stamps, Address aircraft, WallT
 
 void ClockRegion::learn(std::span<const Stamp> stamps, const Trial& trial, Address aircraft,
                         WallTime came) {
+  const bool is_crowded = aircraft_.size() > kAircraftToChooseFrom;
   std::size_t followed = 0;
   for (std::size_t row = 0; row < stamps.size(); ++row) {
     ClockMember& member = belief_.members[stamps[row].station];
-    if (is_followed(member, stepped_at_)) {
+    if (trial.plain.spare() > 1) {
+      note_aircraft(member.taught_by, aircraft, came);
+    }
+    if (is_followed(member, stepped_at_) || (is_crowded && are_many(member.taught_by, came))) {
       ++followed;
       member.is_acquitted = member.is_acquitted || belief_.faults.acquit(member.id);
     } else if (!member.is_acquitted) {
@@ -636,6 +667,11 @@ void ClockRegion::allow_for_faults() {
 }
 
 std::vector<OpenFault> ClockRegion::open_faults() const {
+  // A crowd of aircraft acquits nearly all in a moment, and has too many fixes to weigh meanwhile.
+  if (aircraft_.size() > kAircraftToChooseFrom &&
+      stepped_at_ - std::max(usable_since_, upheaval_at_) < kAircraftCountFor) {
+    return {};
+  }
   return belief_.faults.open_faults(members());
 }
 
@@ -685,7 +721,7 @@ void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<S
       member.measured.note(stamp.arrival());
       borne_out.push_back(stamp);
       if (trial->plain.spare() > 1) {
-        note_aircraft(member, aircraft, input.now);
+        note_aircraft(member.aircraft, aircraft, input.now);
       }
       watch(stamp.station, trial->plain, row);
     }
@@ -703,6 +739,7 @@ std::vector<Stamp> ClockRegion::step(const Input& input) {
   follow_records(input);
   advance(now);
   if (std::ranges::any_of(members(), is_in_use)) {
+    usable_since_ = now - in_use_at_ > kLostAfter ? now : usable_since_;
     in_use_at_ = now;
   }
   if (has_failed() || std::ranges::count_if(members(), is_known) < 2) {

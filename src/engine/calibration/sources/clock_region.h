@@ -48,7 +48,7 @@ class ClockRegion {
   [[nodiscard]] bool has_thin_sky() const;
   // The factor by which the filter's variances are too small just now.
   [[nodiscard]] double roughness() const;
-  // Clocks here have just stepped, and that one has not been measured since.
+  // Clocks here have just stepped, or may have in a stop, and that one has not been measured since.
   [[nodiscard]] bool may_have_stepped(std::size_t member) const;
   // What may have misled its clocks, which are by member.
   [[nodiscard]] std::vector<OpenFault> open_faults() const;
@@ -62,8 +62,9 @@ class ClockRegion {
   static auto fields(Self& self) {
     return std::tie(self.belief_, self.finder_, self.stepped_at_, self.behind_, self.aircraft_,
                     self.upheaval_at_, self.failures_, self.misfit_share_, self.unrest_,
-                    self.false_altitudes_, self.revised_at_, self.prompt_at_, self.started_at_,
-                    self.in_use_at_, self.others_turn_until_);
+                    self.false_altitudes_, self.revised_at_, self.prompt_at_, self.resumed_at_,
+                    self.was_busy_, self.started_at_, self.in_use_at_, self.usable_since_,
+                    self.others_turn_until_);
   }
 
  private:
@@ -74,6 +75,7 @@ class ClockRegion {
   };
 
   [[nodiscard]] bool has_a_runaway() const;
+  [[nodiscard]] bool has_stopped(WallTime now) const;
   [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool can_be_fitted(const ClockMember& member, const StationRecord& station) const;
   void follow_records(const Input& input);
@@ -95,6 +97,7 @@ class ClockRegion {
   void note_jolts(std::span<const Stamp> stamps, const Trial& trial, Address aircraft);
   void note_no_place(std::span<const Stamp> stamps, NoTrial reason, Address aircraft,
                      WallTime came);
+  void note_prompt_reply(WallTime came);
   void note_unrest(double mean_square);
   void count_jolts();
   void measure_all_anew();
@@ -102,8 +105,10 @@ class ClockRegion {
   ClockBelief belief_;
   ClockFinder finder_;
   WallTime stepped_at_;
-  Duration behind_{};   // The epoch, behind the last reply.
-  WallTime prompt_at_;  // When a reply last came that was not far behind the epoch.
+  Duration behind_{};      // The epoch, behind the last reply.
+  WallTime prompt_at_;     // When a reply last came that was not far behind the epoch.
+  WallTime resumed_at_;    // When one last ended a stop.
+  bool was_busy_ = false;  // The sky, at the last.
   boost::container::flat_map<Address, Seen> aircraft_;
   boost::container::flat_map<Address, WallTime> false_altitudes_;  // When each last showed.
   WallTime upheaval_at_;
@@ -113,6 +118,7 @@ class ClockRegion {
   std::uint32_t failures_ = 0;  // Replies that fitted nothing, less those that did.
   WallTime started_at_;
   WallTime in_use_at_;          // When any clock last was.
+  WallTime usable_since_;       // With hardly a break.
   WallTime others_turn_until_;  // Until then, GNSS finds no clock.
 };
 

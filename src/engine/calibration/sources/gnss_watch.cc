@@ -191,9 +191,12 @@ void GnssWatch::judge(std::span<const Island> islands, const Sites& sites, WallT
       state = is_spoofed(index, strays, sites, records) ? kSpoofed : kJammed;
     }
     GnssStatus& status = records.stations[index].gnss;
-    status.is_certain = state <= kSound || tick_time - watched.unlocked_at < kBackAfter ||
-                        watched.compared_at - watched.outvoted_at < kBackAfter;
     status.since = std::exchange(status.state, state) == state ? status.since : tick_time;
+    // The stamps of stations that come back from spoofing scatter for a moment, as if jammed.
+    const bool is_outvoted = watched.outvoted_at >= status.since &&
+                             watched.compared_at - watched.outvoted_at < kBackAfter;
+    status.is_certain =
+        !status.is_astray() || tick_time - watched.unlocked_at < kBackAfter || is_outvoted;
   }
 }
 

@@ -94,8 +94,14 @@ void LastingFaults::forget_an_aircraft() {
   const auto aircraft =
       std::ranges::equal_range(suspects_, FaultKind::kAltitudeOffset, {},
                                [](const Suspect& each) { return each.fault.kind; });
-  if (std::ssize(aircraft) == kMostAircraft) {
-    suspects_.erase(std::ranges::min_element(aircraft, {}, &Suspect::seen_at));
+  if (std::ssize(aircraft) < kMostAircraft) {
+    return;
+  }
+  const auto oldest = std::ranges::min_element(aircraft, {}, &Suspect::seen_at);
+  const bool explained_misfits = !oldest->allowed_m.isZero();
+  suspects_.erase(oldest);
+  if (explained_misfits) {
+    reopen();
   }
 }
 
@@ -179,8 +185,11 @@ void LastingFaults::learn(const JointFilter& filter, const Equations& equations,
     suspect.effects.resize(static_cast<std::size_t>(filter.states()) * axes);
     auto effects = effects_of(suspect);
     Rows<3> slopes = direct_slopes(suspect.fault, sights, equations.residuals.size());
-    if (!slopes.isZero(0)) {
-      const Duration gap = sights.came - std::exchange(suspect.seen_at, sights.came);
+    const bool is_seen = !slopes.isZero(0);
+    suspect.seen_at = is_seen ? sights.came : suspect.seen_at;
+    // An aircraft that has gone must not explain the misfits for ever.
+    if (is_seen || (suspect.fault.is_of_an_aircraft() && !sights.rows.empty())) {
+      const Duration gap = sights.came - std::exchange(suspect.faded_at, sights.came);
       const double kept = 1 - to_seconds(std::clamp(gap, {}, kMostFadingAtOnce)) / kEvidenceLastsS;
       information *= kept;
       pull *= kept;

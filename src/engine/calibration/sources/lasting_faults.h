@@ -74,6 +74,7 @@ class LastingFaults {
     std::vector<double> effects;
     FaultEvidence evidence;  // Against there being no fault at all, whatever is allowed for.
     WallTime seen_at;        // When a reply last bore on it directly.
+    WallTime faded_at;
     Eigen::Vector3d allowed_m = Eigen::Vector3d::Zero();  // Both as in OpenFault.
     Eigen::Vector3d moved_m = Eigen::Vector3d::Zero();
     // Its likeliest size at the last review, and before the evidence was last dropped.

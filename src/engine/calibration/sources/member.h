@@ -16,6 +16,8 @@ namespace wam::engine {
 using RegionTime = Instant<struct OfRegion>;
 using RegionMap = TimeMap<StationTime, RegionTime>;
 
+using RecentAircraft = std::vector<std::pair<Address, WallTime>>;  // The last few, oldest first.
+
 struct ClockMember {
   static constexpr float kFirstNoiseNs2 = 40 * 40;
   static constexpr std::uint8_t kMisfitsToStop = 2;
@@ -36,12 +38,13 @@ struct ClockMember {
   WallTime sampled_at;
   WallTime sought_at;
   WallTime borne_out_at;
-  WallTime upset_at;                                   // When the replies last contradicted it.
-  WallTime upset_since;                                // Again and again.
-  WallTime strayed_at;                                 // When that began, if it was in use then.
-  WallTime distrusted_until;                           // Its GNSS.
-  Measurements measured;                               // By replies.
-  std::vector<std::pair<Address, WallTime>> aircraft;  // The last few that timed it, oldest first.
+  WallTime upset_at;          // When the replies last contradicted it.
+  WallTime upset_since;       // Again and again.
+  WallTime strayed_at;        // When that began, if it was in use then.
+  WallTime distrusted_until;  // Its GNSS.
+  Measurements measured;      // By replies.
+  RecentAircraft aircraft;    // Those that bore it out.
+  RecentAircraft taught_by;   // Those that it was learned from.
 
   float lean = 0;     // The running mean of its misfits, in standard deviations.
   float scatter = 0;  // The same, of their squares.
@@ -69,12 +72,13 @@ struct ClockMember {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(
-        self.id, self.position, self.map, self.is_held, self.is_acquitted, self.noise_ns2,
-        self.noise_count, self.piece, self.offset_ns2, self.rate_ns2_per_s2, self.sampled_at,
-        self.sought_at, self.borne_out_at, self.upset_at, self.upset_since, self.strayed_at,
-        self.distrusted_until, self.measured, self.aircraft, self.lean, self.scatter, self.strikes,
-        self.struck_by, self.misfits, self.jolts, self.jolted_at, self.jolted_by, self.drifted_at);
+    return std::tie(self.id, self.position, self.map, self.is_held, self.is_acquitted,
+                    self.noise_ns2, self.noise_count, self.piece, self.offset_ns2,
+                    self.rate_ns2_per_s2, self.sampled_at, self.sought_at, self.borne_out_at,
+                    self.upset_at, self.upset_since, self.strayed_at, self.distrusted_until,
+                    self.measured, self.aircraft, self.taught_by, self.lean, self.scatter,
+                    self.strikes, self.struck_by, self.misfits, self.jolts, self.jolted_at,
+                    self.jolted_by, self.drifted_at);
   }
 };
 

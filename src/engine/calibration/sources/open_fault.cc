@@ -55,6 +55,7 @@ double weigh_together(std::span<OpenFault> all, std::span<const FaultEvidence> e
     const auto keep = [&](Size size, double factor) {
       if (size.chance *= factor; size.chance > kRuledOut) {
         all[i].sizes.push_back(size);
+        all[i].largest_m = std::max(all[i].largest_m, size.mean_m.norm() + size.spread_m.norm());
       }
     };
     for (const Size& prior : std::exchange(all[i].sizes, {})) {

@@ -26,6 +26,7 @@ struct OpenFault {
 
   Fault fault;
   std::vector<Size> sizes;
+  double largest_m = 0;  // Of their means plus their spreads.
   // How much of it the clocks allow for, and how much the arrivals do.
   Eigen::Vector3d allowed_m = Eigen::Vector3d::Zero();
   Eigen::Vector3d moved_m = Eigen::Vector3d::Zero();
