@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 #include <algorithm>
+#include <functional>
+#include <numeric>
 #include <utility>
+
+#include "geo/geodesy.h"
 
 namespace wam::feed::joining {
 namespace {
@@ -14,6 +18,8 @@ constexpr Duration kSideBySide = 1s;     // Over more, a turn could part two rep
 constexpr Duration kLongestApart = 6s;   // A slot en route, and the wait for a reply.
 constexpr double kManoeuvreMPerS = 60;   // What is allowed for that meanwhile.
 constexpr Duration kLatestWitness = 1s;  // Its report could no longer be shown in time.
+// Of the difference between the sites. Some of that may be a later slip of the other centre.
+constexpr double kLeastMendingShare = 0.25;
 
 struct Comparison {
   bool agrees = false;
@@ -67,6 +73,31 @@ Comparison compare(const Track& track, const Skew& skew, bool is_on_moved_site) 
           !may_be_skew && std::min(as_dated_m, unskewed_m) > limit_m};
 }
 
+// How far apart two descriptions put each station that `counts` and, if any does, each beacon.
+std::vector<double> shifts_m(const Network& first, const Network& second,
+                             const std::function<bool(StationId)>& counts) {
+  std::vector<double> shifts;
+  const auto add = [&](const auto& site, const auto& others, auto key) {
+    if (const auto same = std::ranges::find(others, site.*key, key); same != others.end()) {
+      shifts.push_back((to_ecef(site.position) - to_ecef(same->position)).norm());
+    }
+  };
+  for (const Station& station : first.stations) {
+    if (counts(station.id)) {
+      add(station, second.stations, &Station::id);
+    }
+  }
+  if (!shifts.empty()) {
+    for (const Beacon& beacon : first.beacons) {
+      add(beacon, second.beacons, &Beacon::address);
+    }
+  }
+  return shifts;
+}
+
+double sum(const std::vector<double>& all) { return std::accumulate(all.begin(), all.end(), 0.0); }
+double largest(const std::vector<double>& all) { return all.empty() ? 0 : std::ranges::max(all); }
+
 }  // namespace
 
 Arbiter::Arbiter(const Centres& centres, const Judgement& known)
@@ -92,7 +123,30 @@ bool Arbiter::is_moved(StationId station) const {
   return beacons_differ_ || std::ranges::binary_search(moved_, station);
 }
 
-void Arbiter::on_welcome(CentreIndex centre, bool has_moved_a_site) {
+// Not if its edit is small beside what parted the centres' sites in the dispute.
+bool Arbiter::may_have_mended(CentreIndex centre, const Network& before) const {
+  const std::vector<StationId> held = stations_held_against(centre);
+  const auto shift_to_m = [&](CentreIndex to) {
+    return sum(shifts_m(before, centres_[to].welcome()->network,
+                        [&](StationId id) { return std::ranges::binary_search(held, id); }));
+  };
+  return shift_to_m(centre) >= kLeastMendingShare * shift_to_m(other_than(centre));
+}
+
+// Its edit has moved sites on which the pictures agreed, and outweighs any earlier difference.
+bool Arbiter::has_left_agreement(CentreIndex centre, const Network& before) const {
+  const CentreIndex other = other_than(centre);
+  const double moved_m = largest(shifts_m(before, centres_[centre].welcome()->network,
+                                          [this](StationId id) { return dispute_.is_agreed(id); }));
+  const double apart_m =
+      largest(shifts_m(before, centres_[other].welcome()->network, [](StationId) { return true; }));
+  if (is_untried_[other] && blamed() != centre) {
+    return moved_m > std::min(apart_m, kPromisedM);
+  }
+  return blamed() == other && apart_m <= kPromisedM && moved_m > kPromisedM;
+}
+
+void Arbiter::on_welcome(CentreIndex centre, const Network* before) {
   if (!centres_[other_than(centre)].welcome()) {
     return;
   }
@@ -104,18 +158,20 @@ void Arbiter::on_welcome(CentreIndex centre, bool has_moved_a_site) {
   const bool sites_differed = sites_differ_;
   compare_sites();
   told_.reset();
-  if (!has_moved_a_site) {
+  if (before == nullptr) {
     return;
   }
-  if (sites_differ_ && (had_one_picture || (!sites_differed && !dispute_.is_general()))) {
+  const bool is_new = is_untried_[centre] || may_have_mended(centre, *before);
+  if (sites_differ_ && (had_one_picture || has_left_agreement(centre, *before) ||
+                        (!sites_differed && !dispute_.is_general()))) {
     dispute_ = {};
     edited_ = centre;
     is_untried_ = {};
-  } else if (!sites_differ_ || is_untried_[other_than(centre)]) {
+  } else if (!sites_differ_ || (is_new && is_untried_[other_than(centre)])) {
     dispute_ = {};  // Neither has the description that it was found with.
     edited_.reset();
   }
-  is_untried_[centre] = true;
+  is_untried_[centre] = is_new || !dispute_.stands();
   dispute_.forget_agreement();
 }
 

@@ -16,7 +16,8 @@ class Arbiter {
   // `centres` must outlive it, and have the descriptions of `known`.
   Arbiter(const Centres& centres, const Judgement& known);
 
-  void on_welcome(CentreIndex centre, bool has_moved_a_site);
+  // `before` is its last description if it has moved a site, and otherwise null.
+  void on_welcome(CentreIndex centre, const Network* before);
   // Learns from `report`, which `track` has just followed, and then rules on it.
   [[nodiscard]] Ruling hear(CentreIndex centre, const engine::Report& report, const Track& track,
                             const Skew& skew);
@@ -39,6 +40,8 @@ class Arbiter {
   [[nodiscard]] std::optional<CentreIndex> blamed() const;
   [[nodiscard]] bool is_moved(StationId station) const;
   [[nodiscard]] bool needs_witness(CentreIndex centre, std::span<const StationId> stations) const;
+  [[nodiscard]] bool may_have_mended(CentreIndex centre, const Network& before) const;
+  [[nodiscard]] bool has_left_agreement(CentreIndex centre, const Network& before) const;
   void compare_sites();
 
   const Centres& centres_;

@@ -1,4 +1,5 @@
 // Which centre is shown, and what status says of the picture.
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "feed/joining/test_rules.h"
@@ -132,6 +133,66 @@ TEST_F(ChoiceOfCentre, NoEditOfEitherCentreExcusesASlipThatStays) {
   sky.run_for(8s);
 }
 
+TEST_F(ChoiceOfCentre, ASlipIsBlamedThoughTheOtherCentreHasMovedASilentStation) {
+  sky.faults[0].cut = sky.faults[1].cut = {8};
+  sky.run_for(8s);
+  sky.move_stations(1, {8}, 30);
+  sky.run_for(8s);
+  sky.move_sites(0, 500);
+  sky.run_for(10s);
+  EXPECT_THAT(unshown(sky, 1, 8s), IsEmpty());
+}
+
+TEST_F(ChoiceOfCentre, ASlipIsBlamedThoughAStationFailedDuringAnEarlierDispute) {
+  sky.run_for(8s);
+  sky.move_sites(0, 500);
+  sky.run_for(8s);
+  sky.faults[0].cut = sky.faults[1].cut = {8};
+  sky.run_for(3s);
+  sky.move_sites(0, 1);
+  sky.run_for(25s);
+  sky.move_sites(1, 500);
+  sky.run_for(10s);
+  EXPECT_THAT(unshown(sky, 0, 45s), IsEmpty());
+}
+
+TEST_F(ChoiceOfCentre, ASmallEditDoesNotTakeTheBlameForASlipThatIsUntried) {
+  sky.faults[0].cut = sky.faults[1].cut = TestSky::stations(1, 10);
+  sky.run_for(5s);
+  sky.move_stations(0, TestSky::stations(1, 10), 500);
+  sky.run_for(5s);
+  sky.move_stations(1, {13}, 1);
+  sky.run_for(5s);
+  sky.faults = {TestSky::Faults{.north_m = 500, .errs_in_east = false}, {}};
+  sky.run_for(10s);
+  EXPECT_EQ(sky.status.verdict.value().fitness_among({1, 2, 3, 4, 5}), Fitness::kUnfit);
+}
+
+TEST_F(ChoiceOfCentre, ASmallEditOfEachCentreDoesNotEndADispute) {
+  sky.run_for(8s);
+  sky.move_sites(0, 500);
+  sky.run_for(8s);
+  blind(1);
+  sky.run_for(10s);
+  for (const CentreIndex centre : {0, 1, 1, 0}) {
+    sky.move_stations(centre, {3}, 1);
+    sky.run_for(3s);
+  }
+  EXPECT_EQ(fitness(), Fitness::kUnfit);
+}
+
+TEST(KnownBug, ASlipIsShownWhileTheOtherCentreIsBlamedForAnotherArea) {
+  TestSky sky(1, 45);
+  sky.run_for(8s);
+  sky.move_stations(0, TestSky::stations(1, 10), 500);
+  sky.faults[0] = {.north_m = 500, .errs_in_east = false};
+  sky.run_for(8s);
+  ASSERT_THAT(lines_with(sky, is_wrong), IsEmpty());
+  sky.move_sites(1, 1000);
+  sky.run_for(8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines_with(sky, is_wrong), IsEmpty()), "is_wrong");
+}
+
 TEST_F(ChoiceOfCentre, ASlipOfADegreeIsKeptOutToo) {
   sky.run_for(8s);
   sky.move_sites(0, 111'000);
@@ -194,6 +255,17 @@ TEST_F(ChoiceOfCentre, AnAreaThatIsWithheldIsUnfitAndTheRestIsShown) {
   EXPECT_THAT(unshown(sky, 1, is_east), IsEmpty());
   EXPECT_EQ(sky.status.verdict.value().fitness_among({1, 2, 3, 4, 5}), Fitness::kUnfit);
   EXPECT_EQ(sky.status.verdict.value().fitness_among({11, 12, 13, 14, 15}), Fitness::kDegraded);
+}
+
+TEST_F(ChoiceOfCentre, AnAreaWhoseOnlyAircraftIsWithheldIsUnfit) {
+  for (std::size_t i = 0; i < sky.aircraft.size(); ++i) {
+    sky.aircraft[i].east_m = (i == 1 ? -1 : 1) * (5000 + std::abs(sky.aircraft[i].east_m));
+  }
+  sky.faults[0].errs_in_east = false;
+  found_the_first_off_by(500);
+  sky.run_for(15s);
+  EXPECT_EQ(sky.status.verdict.value().fitness_among({1, 2, 3, 4, 5}), Fitness::kUnfit);
+  EXPECT_NE(sky.status.verdict.value().fitness_among({11, 12, 13, 14, 15}), Fitness::kUnfit);
 }
 
 TEST_F(ChoiceOfCentre, AdsbChoosesBetweenSurveysThatBothCallItSound) {

@@ -59,7 +59,8 @@ class Dispute {
 struct Judgement {
   std::vector<Network> networks;      // Each centre's, or none.
   std::optional<CentreIndex> edited;  // Its edit alone may have parted the pictures.
-  std::array<bool, 2> is_untried{};   // Each has been edited since the pictures last differed.
+  // Each has been edited since the pictures last differed. If it is kept out, by enough to mend it.
+  std::array<bool, 2> is_untried{};
   Dispute dispute;
 };
 

@@ -187,6 +187,8 @@ void put_status(const Centres& centres, CentreIndex preferred, const Census& cen
          .count = static_cast<std::uint32_t>(census.withheld),
          .of = static_cast<std::uint32_t>(all)},
         reasons);
+  }
+  if (census.withheld > 0) {  // It may be all that an area has.
     put_disputed_areas(centres, census, *joined.verdict);
   }
   joined.verdict->fitness = engine::Fitness::kFit;

@@ -94,7 +94,7 @@ TrackMemory Joiner::take_news() {
 }
 
 void Joiner::on_welcome(CentreIndex centre, const cluster::Welcome& welcome) {
-  const auto& before = centres_[centre].welcome();
+  const auto before = centres_[centre].welcome();  // It is replaced below.
   const bool is_edit = before && has_moved_sites(before->network, welcome.network);
   if (is_edit) {
     if (centre == standby() && !waiting_.empty()) {  // They are of the description before.
@@ -105,7 +105,7 @@ void Joiner::on_welcome(CentreIndex centre, const cluster::Welcome& welcome) {
   }
   has_welcomed_[centre] = true;
   centres_[centre].on_welcome(welcome);
-  arbiter_.on_welcome(centre, is_edit);
+  arbiter_.on_welcome(centre, is_edit ? &before->network : nullptr);
   describe();
   if (has_welcomed_[other_than(centre)]) {
     log_differences();

@@ -121,6 +121,15 @@ class TestSky {
     edited_[centre] = std::make_shared<const Network>(std::move(moved));
   }
 
+  // Further, and with no effect on its picture.
+  void move_stations(CentreIndex centre, const std::set<StationId>& ids, double north_m) {
+    Network moved = edited_[centre] ? *edited_[centre] : network;
+    for (Station& station : moved.stations) {
+      station.position.lat_deg += ids.contains(station.id) ? north_m / 111'000 : 0;
+    }
+    edited_[centre] = std::make_shared<const Network>(std::move(moved));
+  }
+
   static std::set<StationId> stations(StationId first, StationId last) {
     const auto ids = std::views::iota(first, last + 1);
     return {ids.begin(), ids.end()};
