@@ -1,7 +1,6 @@
 #include "sim/scoring/intervals.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace wam::sim {
 namespace {
@@ -19,14 +18,14 @@ class Grid {
         terminal_(terminal),
         period_(Zone{.terminal = terminal}.interval()) {}
 
-  [[nodiscard]] std::vector<Interval> best_fit(Ties ties) const {
+  [[nodiscard]] std::vector<Interval> best_fit() const {
     std::vector<Interval> best = cut(0ns);
     for (const Duration phase : phases()) {
-      if (misfit(best, ties) == Misfit{}) {
+      if (misfit(best) == Misfit{}) {
         break;
       }
       std::vector<Interval> other = cut(phase);
-      if (misfit(other, ties) < misfit(best, ties)) {
+      if (misfit(other) < misfit(best)) {
         best = std::move(other);
       }
     }
@@ -34,17 +33,15 @@ class Grid {
   }
 
  private:
-  // Misses among intervals due for five stations, then among those due for four, then repeats.
-  using Misfit = std::tuple<int, int, int>;
+  // Misses among intervals due for five stations, then among those due for four.
+  using Misfit = std::pair<int, int>;
 
-  static Misfit misfit(const std::vector<Interval>& intervals, Ties ties) {
-    Misfit all;
-    auto& [of_five, of_four, repeats] = all;
+  static Misfit misfit(const std::vector<Interval>& intervals) {
+    Misfit misses;
     for (const Interval& interval : intervals) {
-      (interval.most_heard >= 5 ? of_five : of_four) += interval.delivered ? 0 : 1;
-      repeats += ties == Ties::kToFewestRepeats ? std::max(interval.reports - 1, 0) : 0;
+      (interval.most_heard >= 5 ? misses.first : misses.second) += interval.delivered ? 0 : 1;
     }
-    return all;
+    return misses;
   }
 
   // Moving a grid later empties a slot only when its start passes a report, so grids that start on
@@ -116,10 +113,9 @@ class Grid {
 }  // namespace
 
 std::vector<Interval> due_intervals(const TrueFlight& flight, std::span<const Zone> zones,
-                                    std::span<const Sighting> sightings, Span scored, Ties ties) {
-  std::vector<Interval> intervals = Grid(flight, zones, sightings, scored, true).best_fit(ties);
-  const std::vector<Interval> en_route =
-      Grid(flight, zones, sightings, scored, false).best_fit(ties);
+                                    std::span<const Sighting> sightings, Span scored) {
+  std::vector<Interval> intervals = Grid(flight, zones, sightings, scored, true).best_fit();
+  const std::vector<Interval> en_route = Grid(flight, zones, sightings, scored, false).best_fit();
   intervals.insert(intervals.end(), en_route.begin(), en_route.end());
   return intervals;
 }
