@@ -87,7 +87,8 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(OddNetworks.ATrackThatCoastsThroughDoubtSpoilsNoReport
                          "all . 1 . [^\n]*% . 0 . 0 . " 11009303)
 
-  wam_odd_test(OddNetworks.AnEchoThatNoReplyCanTestSpoilsNoRunOfReports 15330137)
+  wam_odd_test_expecting(OddNetworks.AnEchoThatNoReplyCanTestSpoilsNoRunOfReports
+                         "all . 1 . [^\n]*% . 0 . [0-3] . " 15330137)
   wam_odd_test(OddNetworks.AReflectorOfAnyWidthSpoilsNoReports --focus echo 18200011 18200014
                18200052 18200263)
   # journal/bugs/reflectors-of-any-width.md

@@ -1,5 +1,6 @@
 // Networks that GNSS and aircraft time, judged by the scorer.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <deque>
 #include <functional>
@@ -222,6 +223,16 @@ TEST(TimeSources, TheSoundHalfOfANetworkIsNotNamedAsSpoofed) {
                 testing::IsSubsetOf(flight.struck))
         << seed;
   }
+}
+
+// journal/bugs/sound-half-named-as-spoofed.md
+TEST(KnownBug, TheSpoofedHalfOfANetworkCanGoUnnamed) {
+  std::size_t fewest = 99;
+  for (const std::uint64_t seed : {47, 48, 71}) {
+    const Flight flight = spoofed_flight(0.5, seed);
+    fewest = std::min(fewest, named_as(engine::InterferenceKind::kSpoofing, flight.ticks()).size());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(fewest, 2U), "fewest");
 }
 
 TEST(TimeSources, ASpoofedThirdOfANetworkIsNamed) {

@@ -227,6 +227,7 @@ TEST(Feed, ALeapIsFollowedOrToldAtOnceThoughAVoterIsDown) {
       SCOPED_TRACE(leap_is);
       expect_followed(*listener);
     }
+    EXPECT_EQ(file.ticks.front(), bookmark.last_tick + 1);
     world.timeline.run_for(10s);
   }
 }

@@ -280,7 +280,7 @@ Duration doubt(const GridNetwork& grid) {
 // calibrator gets the same bytes in both.
 void expect_doubt_holds_both(
     const std::function<GridNetwork(std::function<void(GridStation&)>)>& make, Duration by,
-    bool by_crystals = false) {
+    bool by_crystals = false, bool is_untied = false) {
   SCOPED_TRACE(to_ms(by));
   for (const bool links_are_late : {true, false}) {
     GridNetwork grid = make([&](GridStation& station) {
@@ -293,6 +293,7 @@ void expect_doubt_holds_both(
     EXPECT_TRUE(allow_for_dating(*grid.context, report));
     EXPECT_EQ(report.time_unchecked, by_crystals) << links_are_late;
     EXPECT_LT(misdating(grid), doubt(grid) + kPromptLink) << links_are_late;
+    EXPECT_FALSE(is_untied && grid.context->health().tied_to_utc);
     report.velocity->east_cm_per_s = 25'000;
     EXPECT_EQ(allow_for_dating(*grid.context, report), by < 600ms) << links_are_late;
     EXPECT_LT(doubt(grid), by + kPromptLink);
@@ -312,7 +313,7 @@ TEST(UtcTie, TheDoubtHoldsBothSlowStampsAndLinksThatHaveAlwaysBeenLate) {
             }
             return grid;
           },
-          by, crystals_ppm > 0);
+          by, crystals_ppm > 0, by > 875ms);
     }
     expect_doubt_holds_both([](const auto& change) { return two_regions({.columns = 10}, change); },
                             by);

@@ -19,7 +19,9 @@ std::vector<Report> reports_of(const Flight& flight,
                sent);
     }
   }
-  return publish(sky, kLength).drafts;
+  const Published all = publish(sky, kLength);
+  EXPECT_GE(all.reports.size(), 50U);
+  return all.drafts;
 }
 
 std::ptrdiff_t wrong_heights(const std::vector<Report>& reports, const Flight& flight) {
