@@ -181,6 +181,20 @@ TEST_F(ChoiceOfCentre, ASmallEditOfEachCentreDoesNotEndADispute) {
   EXPECT_EQ(fitness(), Fitness::kUnfit);
 }
 
+TEST_F(ChoiceOfCentre, ADisputeDoesNotSpreadToAnAreaWhereTheOtherGoesBlind) {
+  for (std::size_t i = 0; i < sky.aircraft.size(); ++i) {
+    sky.aircraft[i].east_m = (i < 9 ? -1 : 1) * (12'000 + std::abs(sky.aircraft[i].east_m));
+  }
+  sky.run_for(5s);
+  sky.move_stations(1, TestSky::stations(1, 10), 500);
+  sky.faults[1] = {.north_m = 500, .errs_in_east = false};
+  sky.run_for(8s);
+  sky.faults[0].cut = TestSky::stations(11, 20);
+  sky.run_for(25s);
+  const auto is_east = [](const auto& own) { return own.aircraft >= 9 && own.sent > 18s; };
+  EXPECT_THAT(unshown(sky, 1, is_east), IsEmpty());
+}
+
 TEST(KnownBug, ASlipIsShownWhileTheOtherCentreIsBlamedForAnotherArea) {
   TestSky sky(1, 45);
   sky.run_for(8s);

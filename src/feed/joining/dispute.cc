@@ -59,8 +59,9 @@ void Dispute::on_adsb(CentreIndex centre, Stations stations, engine::AdsbVerdict
   }
 }
 
+// Agreement marks where a dispute stops, so it does not lapse during one.
 void Dispute::age() {
-  if (!std::exchange(has_tried_lately_, false)) {
+  if (!std::exchange(has_tried_lately_, false) || stands()) {
     return;
   }
   for (auto& [id, trial] : tried_) {
