@@ -6,7 +6,7 @@
 
 **Cause.** The fetch ended at the first tick dated after the gap, though time was later set back.
 
-**Fix.** Ticks are at least 25 ms apart, so the count of those since bounds a tick's true time. That bound stands in for any later date. It has no cost.
+**Fix.** Ticks are at least 25 ms apart, so the count of those since bounds a tick's true time. The fetch goes on until that bound has passed the gap.
 
 **Limit.** The bound is loose by as long as the centre has been stopped since. A stop of over 10 s after the clocks were put right, and before the fetch, can still end it early.
 

@@ -27,9 +27,8 @@ class Window final : public Consumer {
   }
   void on_publication(const engine::Publication& publication) override {
     last = publication.tick;
-    last.time = credible_time(last, present);
     first = first.value_or(last);
-    if (span && span->from <= last.time && last.time <= span->to) {
+    if (span && may_lie_in(*span, last, present)) {
       writer_->on_publication(publication);
     }
   }
@@ -64,16 +63,17 @@ class PastReader {
     // The first tick has no reports, and none before it to go on from.
     for (engine::TickNumber least = 2;; least = window_->last.number + 1) {
       window_->span.reset();
-      window_->present = {};
       subscription_.start(std::nullopt);
-      const engine::Tick present = window_->present = await_first();
+      const engine::Tick present = await_first();
+      // A gap that ends in the future was itself dated by fast clocks, so their dates end it.
+      window_->present = gap.to - present.time > kMargin ? engine::Tick{} : present;
       present_ = subscription_.bookmark().value();
       const auto first =
           find_tick_before(span.from, least, present, [this](auto tick) { return time_of(tick); });
       window_->span = span;
       is_whole &= go_to(first).time <= gap.from;
       try {
-        while (window_->last.time <= span.to) {
+        while (credible_time(window_->last, window_->present) <= span.to) {
           step();
         }
         return is_whole && std::ranges::none_of(window_->leaps, [&](Gap leap) {

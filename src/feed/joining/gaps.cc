@@ -76,6 +76,10 @@ WallTime credible_time(const engine::Tick& tick, const engine::Tick& present) {
   return tick.time - latest > 1s ? latest : tick.time;
 }
 
+bool may_lie_in(Gap span, const engine::Tick& tick, const engine::Tick& present) {
+  return span.from <= tick.time && credible_time(tick, present) <= span.to;
+}
+
 engine::TickNumber find_tick_before(
     WallTime time, engine::TickNumber least, const engine::Tick& present,
     const std::function<std::optional<WallTime>(engine::TickNumber)>& time_of) {

@@ -41,6 +41,9 @@ class GapFolder {
 // is the latest that it can have been.
 [[nodiscard]] WallTime credible_time(const engine::Tick& tick, const engine::Tick& present);
 
+// By its own time, its credible one, or any between: fast clocks may have dated the span too.
+[[nodiscard]] bool may_lie_in(Gap span, const engine::Tick& tick, const engine::Tick& present);
+
 // A tick from `least` on that is shortly before `time`, or else the first that there is. `time_of`
 // gives nothing for a tick that the centre does not have.
 [[nodiscard]] engine::TickNumber find_tick_before(

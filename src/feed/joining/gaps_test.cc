@@ -1,6 +1,7 @@
 #include "feed/joining/gaps.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/scratch_folder.h"
 #include "feed/test_reports.h"
@@ -75,6 +76,28 @@ TEST_F(FindingATick, OneThatFastClocksDatedDoesNotEndAGap) {
   EXPECT_EQ(credible_time({8'000'000, time_at(8'000'000) + 1h}, present), time_at(8'000'000));
   EXPECT_EQ(credible_time({8'000'000, time_at(8'000'000) - 1h}, present), time_at(8'000'000) - 1h);
   EXPECT_EQ(credible_time({kPresent + 1, present.time + 9s}, present), present.time + 9s);
+}
+
+TEST_F(FindingATick, OneThatFastClocksDatedLiesInItsGapWhicheverClocksDatedThat) {
+  const engine::Tick present{kPresent, time_at(kPresent)};
+  const WallTime truly = time_at(8'000'000);
+  const engine::Tick tick{8'000'000, truly + 30s};
+  EXPECT_TRUE(may_lie_in({truly + 29s, truly + 31s}, tick, present));
+  EXPECT_TRUE(may_lie_in({truly - 1s, truly + 1s}, tick, present));
+  EXPECT_FALSE(may_lie_in({truly + 31s, truly + 40s}, tick, present));
+  EXPECT_FALSE(may_lie_in({truly - 9s, truly - 1s}, tick, present));
+}
+
+TEST(KnownBug, AGapAtATimeThatCameTwiceIsFetchedFromTheSecond) {
+  constexpr TickNumber kSetBackAfter = 100'000;
+  const auto time_at = [](TickNumber tick) {
+    return kTestMidnight + static_cast<std::int64_t>(tick) * engine::kTickLength -
+           (tick > kSetBackAfter ? 120s : 0s);
+  };
+  const TickNumber found =
+      find_tick_before(time_at(99'000), 2, {110'000, time_at(110'000)}, time_at);
+  ASSERT_LE(time_at(found), time_at(99'000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(found, 99'000U), "found");
 }
 
 TEST_F(FindingATick, AHoleHidesNothingBeforeIt) {
