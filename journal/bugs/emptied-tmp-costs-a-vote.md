@@ -6,8 +6,9 @@
 
 **Cause.** etcd's sockets were made once and never checked. Open connections went on, and no new one could be made.
 
-**Fix.** A node that finds a socket gone says so, and restarts its member in a new folder. That lies in the data folder if the temporary one is gone, as a unit's private one can be.
+**Still open.** A node that finds a socket gone only warns in its log, unless its member has no vote yet. That one restarts in a new folder, which lies in the data folder if the temporary one is gone, as a unit's private one can be.
 
-**Cost.** If most voters lose theirs together, they found a new epoch. In one run of three local nodes with 16 reports a second, the longest gap between reports was 0.49 s, against 0.3 s before. `seq` was unbroken, also with a voter down.
+**What failed.** Restarting a voting member too. An independent tester (a model) showed with `emptied_tmp_beside_a_dead_voter.py` that this costs the quorum if another voter dies at about that time: a member
+restarts without its data, so reports stopped until the dead voter returned. That part was undone. A fix must make the sockets anew under a running etcd, or keep them where nothing deletes them.
 
-**Test.** `Etcd.AMemberWhoseSocketsAreDeletedStopsAndCanReturn`, `SocketFolder.LiesElsewhereIfThereIsNoTemporaryFolder`.
+**Tests.** `KnownBug.MembersWhoseSocketsAreDeletedAdmitNoRestartedVoter`, `Etcd.AMemberWhoseSocketsAreDeletedSaysSoAndKeepsItsVote`, `SocketFolder.LiesElsewhereIfThereIsNoTemporaryFolder`.

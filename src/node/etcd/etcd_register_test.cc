@@ -1,6 +1,7 @@
 #include "node/etcd/etcd_register.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
@@ -33,6 +34,17 @@ class Etcd : public testing::Test {
     kill(pid, number);
   }
 
+  // Returns once its node has said so.
+  void delete_sockets_of(int id) {
+    const auto sockets = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", voters.pid(id)));
+    ASSERT_THAT(sockets.filename().string(), HasSubstr("wam-etcd-sockets"));
+    const std::size_t logged = voters.log().size();
+    std::filesystem::remove_all(sockets);
+    ASSERT_TRUE(voters.run_until([&] {
+      return voters.log().find("its sockets were deleted", logged) != std::string::npos;
+    }));
+  }
+
   bool reaches(int id, State state) {
     return voters.run_until([&] { return voters[id].state() == state; });
   }
@@ -52,17 +64,23 @@ TEST_F(Etcd, SwapStoresOnlyOverTheExpectedValue) {
   EXPECT_EQ(voters.insist(3, kSecond, kThird), large);
 }
 
-TEST_F(Etcd, AMemberWhoseSocketsAreDeletedStopsAndCanReturn) {
+TEST_F(Etcd, AMemberWhoseSocketsAreDeletedSaysSoAndKeepsItsVote) {
   found_three();
-  namespace fs = std::filesystem;
-  const fs::path sockets = fs::read_symlink(fmt::format("/proc/{}/cwd", voters.pid(2)));
-  ASSERT_THAT(sockets.filename().string(), HasSubstr("wam-etcd-sockets"));
-  fs::remove_all(sockets);
-  ASSERT_TRUE(reaches(2, State::kStopped));
-  EXPECT_THAT(voters.log(), HasSubstr("its sockets were deleted"));
-  voters[2].join(7, voters.members({1, 2, 3}));
-  ASSERT_TRUE(voters.votes_soon(2)) << voters.log();
-  EXPECT_EQ(voters.insist(2, kFirst, kSecond), kSecond);
+  ASSERT_NO_FATAL_FAILURE(delete_sockets_of(2));
+  ASSERT_TRUE(voters[2].voting()) << voters.log();
+  EXPECT_EQ(voters.insist(1, kFirst, kSecond), kSecond);
+}
+
+using KnownBug = Etcd;
+
+TEST_F(KnownBug, MembersWhoseSocketsAreDeletedAdmitNoRestartedVoter) {
+  found_three();
+  ASSERT_NO_FATAL_FAILURE(delete_sockets_of(1));
+  ASSERT_NO_FATAL_FAILURE(delete_sockets_of(2));
+  voters.crash(3);
+  voters[3].join(7, voters.members({1, 2, 3}));
+  const bool returns = voters.run_until([&] { return voters[3].voting(); }, 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returns), "returns");
 }
 
 TEST(SocketFolder, LiesElsewhereIfThereIsNoTemporaryFolder) {

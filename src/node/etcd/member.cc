@@ -34,6 +34,7 @@ constexpr int kMostSilentChecks = 5;  // Counted, not timed: a paused node must 
 constexpr std::size_t kLongestOutputLine = 1 << 16;
 constexpr std::size_t kLongestCause = 400;
 
+constexpr const char* kSocketsLost = "its sockets were deleted, as when /tmp or $TMPDIR is emptied";
 constexpr const char* kList = "/v3/cluster/member/list";
 constexpr const char* kStatus = "/v3/maintenance/status";
 
@@ -176,7 +177,16 @@ Task<void> Member::rest(Duration duration) {
     throw Error("ended");
   }
   if (tunnel_ && tunnel_->has_lost_sockets()) {
-    throw Error("its sockets were deleted, as when /tmp or $TMPDIR is emptied");
+    if (!voting_) {
+      throw Error("{}", kSocketsLost);
+    }
+    // A restart would give up its vote, which may be the one that the quorum needs.
+    if (!std::exchange(warned_of_sockets_, true)) {
+      options_.log(Severity::kWarning,
+                   fmt::format("etcd member can make no new connection until this node is "
+                               "restarted: {}",
+                               kSocketsLost));
+    }
   }
 }
 

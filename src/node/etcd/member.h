@@ -81,6 +81,7 @@ class Member : public std::enable_shared_from_this<Member> {
   bool voting_ = false;
   bool own_answers_ = false;
   bool leads_ = false;
+  bool warned_of_sockets_ = false;
   std::string leader_known_in_;  // One of Raft's terms.
   int silent_checks_ = 0;
   int dismissals_ = 0;  // Under way.
