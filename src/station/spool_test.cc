@@ -1,6 +1,7 @@
 #include "station/spool.h"
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <fstream>
 #include <set>
@@ -137,6 +138,18 @@ TEST_F(Spooling, OverflowDropsTheOldestAndCountsThem) {
   EXPECT_GT(kept.size(), 70'000U);
   EXPECT_EQ(*kept.begin(), spool->losses().at(0xA).overflowed);
   EXPECT_EQ(kept.size() + spool->losses().at(0xA).overflowed, heard);
+}
+
+using KnownBug = Spooling;
+
+// journal/bugs/kill-forgets-an-overflow.md
+TEST_F(KnownBug, AKillForgetsWhatAFullSpoolDropped) {
+  restart(2'000'000);
+  hear(3min, Outcome::kReleased);
+  const std::uint64_t dropped = spool->losses().at(0xA).overflowed;
+  ASSERT_GT(dropped, 0U);
+  restart(2'000'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(spool->losses().at(0xA).overflowed, dropped), "dropped");
 }
 
 TEST_F(Spooling, AFlippedBitCostsOneRecord) {
