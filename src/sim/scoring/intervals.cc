@@ -1,6 +1,7 @@
 #include "sim/scoring/intervals.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace wam::sim {
 namespace {
@@ -18,14 +19,14 @@ class Grid {
         terminal_(terminal),
         period_(Zone{.terminal = terminal}.interval()) {}
 
-  [[nodiscard]] std::vector<Interval> best_fit() const {
+  [[nodiscard]] std::vector<Interval> best_fit(Ties ties) const {
     std::vector<Interval> best = cut(0ns);
     for (const Duration phase : phases()) {
-      if (misfit(best) == Misfit{}) {
+      if (misfit(best, ties) == Misfit{}) {
         break;
       }
       std::vector<Interval> other = cut(phase);
-      if (misfit(other) < misfit(best)) {
+      if (misfit(other, ties) < misfit(best, ties)) {
         best = std::move(other);
       }
     }
@@ -33,15 +34,17 @@ class Grid {
   }
 
  private:
-  // Misses among intervals due for five stations, then among those due for four.
-  using Misfit = std::pair<int, int>;
+  // Misses among intervals due for five stations, then among those due for four, then repeats.
+  using Misfit = std::tuple<int, int, int>;
 
-  static Misfit misfit(const std::vector<Interval>& intervals) {
-    Misfit misses;
+  static Misfit misfit(const std::vector<Interval>& intervals, Ties ties) {
+    Misfit all;
+    auto& [of_five, of_four, repeats] = all;
     for (const Interval& interval : intervals) {
-      (interval.most_heard >= 5 ? misses.first : misses.second) += interval.delivered ? 0 : 1;
+      (interval.most_heard >= 5 ? of_five : of_four) += interval.delivered ? 0 : 1;
+      repeats += ties == Ties::kToFewestRepeats ? std::max(interval.reports - 1, 0) : 0;
     }
-    return misses;
+    return all;
   }
 
   // Moving a grid later empties a slot only when its start passes a report, so grids that start on
@@ -113,9 +116,11 @@ class Grid {
 }  // namespace
 
 std::vector<Interval> due_intervals(const TrueFlight& flight, std::span<const Zone> zones,
-                                    std::span<const Sighting> sightings, Span scored) {
-  std::vector<Interval> intervals = Grid(flight, zones, sightings, scored, true).best_fit();
-  const std::vector<Interval> en_route = Grid(flight, zones, sightings, scored, false).best_fit();
+                                    std::span<const Sighting> sightings, Span scored, Ties ties) {
+  std::vector<Interval> intervals = Grid(flight, zones, sightings, scored, true).best_fit(ties);
+  // A short run has few slots of 5 s, and a grid could hide repeats in those at its ends.
+  const std::vector<Interval> en_route =
+      Grid(flight, zones, sightings, scored, false).best_fit(Ties::kToFirst);
   intervals.insert(intervals.end(), en_route.begin(), en_route.end());
   return intervals;
 }

@@ -29,11 +29,16 @@ struct Interval {
   bool delivered = false;
 };
 
+// Which is taken of the grids that miss equally few. Where replies are sparse, some of those put
+// into one slot the reports of two.
+enum class Ties : bool { kToFirst, kToFewestRepeats };
+
 // The whole 1 s and 5 s slots within `scored` that four usable stations heard a reply in. Each of
 // the two grids has the phase that misses least. A 1 s slot must be terminal throughout; a 5 s slot
 // counts the replies sent en route. `zones` has one for each sample, and `sightings` is by time.
 [[nodiscard]] std::vector<Interval> due_intervals(const TrueFlight& flight,
                                                   std::span<const Zone> zones,
-                                                  std::span<const Sighting> sightings, Span scored);
+                                                  std::span<const Sighting> sightings, Span scored,
+                                                  Ties ties = Ties::kToFirst);
 
 }  // namespace wam::sim

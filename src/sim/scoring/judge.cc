@@ -277,12 +277,19 @@ class FlightJudge {
         tally->four_stations.add(middle, interval.delivered);
         if (interval.most_heard >= 5) {
           tally->five_stations.add(middle, interval.delivered);
-          tally->reports_per_interval.merge({static_cast<std::uint64_t>(interval.reports), 1});
         }
       }
       if (!interval.delivered) {
         note(interval.start, "missed", flight_.nearest_sample(middle),
              fmt::format("heard_by={} reports={}", interval.most_heard, interval.reports));
+      }
+    }
+    for (const Interval& interval :
+         due_intervals(flight_, zones_, sightings, flown, Ties::kToFewestRepeats)) {
+      if (interval.most_heard >= 5) {
+        for (Tally* tally : tallies(interval.zone)) {
+          tally->reports_per_interval.merge({static_cast<std::uint64_t>(interval.reports), 1});
+        }
       }
     }
   }
