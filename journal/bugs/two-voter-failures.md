@@ -15,3 +15,5 @@ A retirement with one other voter's death is no such case: in the simulation, 45
 Status, the log and the guide name the order and its risk.
 
 **Tests.** `ColdStart.StatusAndTheLogNameTheOrderThatEndsAWait`; `KnownBug.ARestartJustAfterAnotherVotersDeathStopsReports`.
+
+**Shown again** by an independent tester (a model): `restart_after_a_death_stops_reports`. [A second reading](../second-reading.md) upholds the argument for a crash, and not for an orderly restart.
