@@ -3,7 +3,7 @@
 if(WAM_SANITIZE_THREADS)
   function(threads_test name)
     add_test(NAME Threads.${name} COMMAND ${ARGN})
-    set_tests_properties(Threads.${name} PROPERTIES LABELS threads TIMEOUT 400
+    set_tests_properties(Threads.${name} PROPERTIES LABELS threads TIMEOUT 1800
       ENVIRONMENT TSAN_OPTIONS=suppressions=${CMAKE_CURRENT_SOURCE_DIR}/suppressions.txt)
   endfunction()
 
@@ -19,6 +19,8 @@ if(WAM_SANITIZE_THREADS)
   wam_ports(port)
   threads_test(cluster ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench BASE_PORT=${port}
                WAM=$<TARGET_FILE:wam> python3 ${CMAKE_CURRENT_SOURCE_DIR}/test_cluster.py)
+
+  set_tests_properties(Threads.cluster PROPERTIES TIMEOUT 400)
 
   list(TRANSFORM layers APPEND _test)
   add_custom_target(threaded DEPENDS wam recording_test node_test ${layers})
