@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A campaign of the networks, skies and faults that the stock scenarios lack: one draw a seed.
 
-Prints the draws by kind, and names each that misses the target of docs/accuracy.md. Exits 1 if
-there is one, or if the ellipses of the draws, taken together, are of the wrong size.
+Prints the draws by kind, and names each that misses the target of docs/accuracy.md or is silent.
+Exits 1 if there is one, or if the ellipses of the draws, taken together, are of the wrong size.
 """
 
 import argparse
@@ -30,6 +30,7 @@ FAR_TOO_FEW_IN_ELLIPSE_PCT = 85  # For one draw in a hundred at most.
 FEWEST_DRAWS_TO_POOL = 30
 FIRST_SEED_WITH_MID_RUN_FAULTS = 10_000_000  # A seed's draw never changes.
 FIRST_SEED_WITH_SOURCES = 900_000_000
+FIRST_SEED_WITH_EVERY_KIND = 2_000_000_000
 KNOWN = Path(__file__).with_name("odd_networks_known.txt")
 RECEPTIONS_A_DRAW = 400_000
 USUAL_MODE_AC_SHARE = 0.15
@@ -82,6 +83,7 @@ class Draw(NamedTuple):
     fault: str
     seconds: int
     focus: str = ""
+    stops: int = 0
 
 
 def log_uniform(dice: random.Random, least: int, most: int) -> int:
@@ -171,6 +173,15 @@ def focused(draw: Draw, focus: str) -> Draw:
         fault="misplaced_beacon" if draw.seed % 4 else "none",
         seconds=120,
     )
+
+
+def draw_of_any_kind(seed: int) -> Draw:
+    """Each fault meets each kind of clock, each of FOCUSES and stops of the whole cluster."""
+    dice = random.Random(f"kind {seed}")
+    draw = draw_of(seed)._replace(clocks=dice.choice([*CLOCKS, *SOURCES]))
+    focus = dice.choices(["", *FOCUSES], weights=(10, 3, 2, 4, 1))[0]
+    draw = focused(draw, focus) if focus else draw
+    return draw._replace(stops=dice.choice((0, 0, min(draw.seconds // 60, 3))))
 
 
 def attack_of(draw: Draw, dice: random.Random) -> dict[str, float]:
@@ -280,6 +291,24 @@ def slow_links(draw: Draw, folder: Path, dice: random.Random) -> None:
     write_rows(folder / "receptions.csv", receptions)
 
 
+def stop_cluster(draw: Draw, folder: Path, dice: random.Random) -> None:
+    """What is delivered in a stop of 3 to 20 s never reaches the engine, and no report is due."""
+    truth = read_rows(folder / "truth.csv")
+    receptions = read_rows(folder / "receptions.csv")
+    start_ns = int(receptions[0]["delivered_ns"])
+    for stop in range(draw.stops):
+        from_s = draw.seconds * stop / draw.stops + dice.uniform(15, 30)
+        from_ns = start_ns + int(from_s * 1e9)
+        stopped = range(from_ns, from_ns + int(dice.uniform(3, 20) * 1e9))
+        receptions = [row for row in receptions if int(row["delivered_ns"]) not in stopped]
+        for reply in truth:
+            if int(reply["time_ns"]) in stopped:
+                reply |= {"heard_by": "0", "stations": ""}
+    write_rows(folder / "receptions.csv", receptions)
+    if truth:
+        write_rows(folder / "truth.csv", truth)
+
+
 def pick_stations(draw: Draw, folder: Path, dice: random.Random) -> None:
     """Takes the others out of the network and the truth. A faulty station always stays."""
     stations = read_rows(folder / "stations.csv")
@@ -327,13 +356,22 @@ def write_draw(options: argparse.Namespace, draw: Draw, folder: Path) -> None:
     pick_stations(draw, folder, dice)
     if draw.focus == "links":
         slow_links(draw, folder, dice)
+    if draw.stops:
+        stop_cluster(draw, folder, dice)
     stray_stamps(folder / "receptions.csv", dice.choice((0, 30)), dice)
     (folder / "draw.json").write_text(json.dumps(draw))
 
 
+def chosen_draw(options: argparse.Namespace, seed: int) -> Draw:
+    if options.attack:
+        return attacked_draw_of(seed, options.attack)
+    if options.focus:
+        return focused(draw_of(seed), options.focus)
+    return draw_of_any_kind(seed) if seed >= FIRST_SEED_WITH_EVERY_KIND else draw_of(seed)
+
+
 def measure(options: argparse.Namespace, seed: int) -> Score:
-    draw = attacked_draw_of(seed, options.attack) if options.attack else draw_of(seed)
-    draw = focused(draw, options.focus) if options.focus else draw
+    draw = chosen_draw(options, seed)
     draw = draw._replace(seconds=min(draw.seconds, options.seconds))
     result: Score = draw._asdict()
     variant = "" if options.mode_ac_share == USUAL_MODE_AC_SHARE else f"-{options.mode_ac_share}"
@@ -347,7 +385,10 @@ def measure(options: argparse.Namespace, seed: int) -> Score:
                 reports = folder / f"{key}.jsonl"
                 harness.run(program, "solve", folder, "--threads", 1, out=reports)
                 figures = harness.score(options.judge, folder, reports)
-                result[key] = {part: figures[part] for part in (*CLASSES, "broken")}
+                result[key] = {part: figures[part] for part in CLASSES}
+                result[key]["broken"] = [
+                    each for each in figures["broken"] if f"{each}:{seed}" not in options.excuse
+                ]
                 whole = harness.score(options.judge, folder, reports, "--from-start")
                 result[key]["from_start"] = {part: whole[part] for part in CLASSES}
     return result
@@ -372,7 +413,7 @@ def wrong_in_a_row(score: Score) -> bool:
 
 
 def with_or_without_warm_up(missed: Callable[[Score], bool]) -> Callable[[Score], bool]:
-    return lambda score: missed(score) or missed(score.get("from_start", score))
+    return lambda score: missed(score) or missed(score["from_start"])
 
 
 MISSES: dict[str, Callable[[Score], bool]] = {
@@ -380,7 +421,12 @@ MISSES: dict[str, Callable[[Score], bool]] = {
     "Mode S over 1 km": with_or_without_warm_up(far_off),
     "over 0.5% wrong": with_or_without_warm_up(often_wrong),
     "four wrong in a row": with_or_without_warm_up(wrong_in_a_row),
+    "another promise broken": lambda score: bool(set(score["broken"]) - {"no_silence"}),
 }
+
+
+def is_silent(score: Score) -> bool:
+    return "no_silence" in score["broken"]
 
 
 def misses(score: Score) -> bool:
@@ -405,12 +451,17 @@ def pooled_in_ellipse_pct(scores: list[Score]) -> float:
     return float(inside / max(sum(each["reports"] for each in overall), 1))
 
 
+def wrong_reports(scores: list[Score]) -> int:
+    return sum(score["from_start"]["overall"]["inaccurate_reports"] for score in scores)
+
+
 FIGURES: dict[str, Callable[[list[Score]], str]] = {
     "delivered": lambda scores: f"{mean(scores, 'delivered_pct'):.2f}%",
     "with a height": lambda scores: f"{mean(scores, 'with_height_pct'):.1f}%",
     "draws that miss": lambda scores: str(sum(map(misses, scores))),
-    "wrong reports": lambda scores: str(sum(s["overall"]["inaccurate_reports"] for s in scores)),
+    "wrong reports": lambda scores: str(wrong_reports(scores)),
     "in the ellipse": lambda scores: f"{pooled_in_ellipse_pct(scores):.1f}%",
+    "silent draws": lambda scores: str(sum(map(is_silent, scores))),
 }
 
 
@@ -420,6 +471,8 @@ def kinds_of(result: Score) -> list[str]:
         "stations: " + ("5 to 7" if stations < 8 else "8 to 19" if stations < 20 else "from 20"),
         "aircraft: " + ("1 to 3" if aircraft < 4 else "4 to 29" if aircraft < 30 else "from 30"),
         *(f"{key}: {result[key]}" for key in ("layout", "sky", "clocks", "faulty")),
+        *([f"focus: {result['focus']}"] if result["focus"] else []),
+        *(["stops"] if result["stops"] else []),
         *(["time: over an hour"] if result["seconds"] >= 3600 else []),
     ]
 
@@ -451,7 +504,7 @@ def summary(score: Score) -> str:
     return (
         f"{overall['inaccurate_reports']} of {overall['reports']}; "
         f"{overall['inaccurate_in_a_row']}; {score['mode_s']['false_far_off']}; "
-        f"{worst:.0f} m; {overall['delivered_pct'] or 0:.0f}%"
+        f"{worst:.0f} m; {overall['delivered_pct'] or 0:.0f}%; {' '.join(score['broken'])}"
     )
 
 
@@ -467,7 +520,7 @@ def print_results(results: list[Score]) -> None:
     )
     print()
     harness.print_table(
-        [*Draw._fields, "wrong; in a row; over 1 km; 3-D p95; delivered", *programs[1:]],
+        [*Draw._fields, "wrong; in a row; over 1 km; 3-D p95; delivered; broken", *programs[1:]],
         [
             [*(str(each[key]) for key in Draw._fields), *(summary(each[key]) for key in programs)]
             for each in results
@@ -475,10 +528,21 @@ def print_results(results: list[Score]) -> None:
         ],
     )
     print()
-    for name, broken in {**MISSES, "under 85% in the ellipse": ellipse_far_too_small}.items():
+    others = {"under half delivered": is_silent, "under 85% in the ellipse": ellipse_far_too_small}
+    for name, broken in (MISSES | others).items():
         print(f"{name}:", *(result["seed"] for result in results if broken(result["new"])))
     if len(results) >= FEWEST_DRAWS_TO_POOL:
         print("ellipses:", "; ".join(ellipse_faults(results)) or "sound")
+
+
+def fails(options: argparse.Namespace, result: Score) -> bool:
+    score = result["new"]
+    return (
+        misses(score)
+        or is_silent(score)
+        or wrong_reports([score]) > options.most_wrong
+        or mean([score], "delivered_pct") < options.least_delivered
+    )
 
 
 def saved_scores(path: Path) -> dict[int, Score]:
@@ -506,6 +570,11 @@ def main() -> int:
     parser.add_argument("--attack", choices=ATTACKS, help="draw only such attacks on GNSS")
     focuses = "; ".join(f"{name}: {meaning}" for name, meaning in FOCUSES.items())
     parser.add_argument("--focus", choices=FOCUSES, help=f"draw only one kind. {focuses}")
+    parser.add_argument("--most-wrong", type=int, default=math.inf, help="reports in one draw")
+    parser.add_argument("--least-delivered", type=float, default=0, help="per cent, in each draw")
+    parser.add_argument(
+        "--excuse", nargs="*", default=[], metavar="PROMISE:SEED", help="known to be broken"
+    )
     options = parser.parse_args()
 
     saved = {}
@@ -523,7 +592,7 @@ def main() -> int:
     print_results(results)
     # Draws that were chosen for their faults are no fair sample of ellipses.
     wrong_ellipses = not chosen and bool(ellipse_faults(results))
-    return int(wrong_ellipses or any(misses(result["new"]) for result in results))
+    return int(wrong_ellipses or any(fails(options, result) for result in results))
 
 
 if __name__ == "__main__":

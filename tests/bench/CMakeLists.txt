@@ -32,13 +32,21 @@ if(NOT WAM_SANITIZE)
     set_tests_properties(KnownSeed.Formations${seed} PROPERTIES LABELS unit TIMEOUT 600)
   endforeach()
 
+  # These deliver under half, which is a bug: journal/bugs/silent-odd-networks.md.
+  set(silent_draws 934 2000014 2000021 9200128 10000104 11000642 11002810 11003552 11004900 13042763
+      18200033 18200106 18200114 18200145 18200210 18200274 900003124 900010073 900012165 900016007
+      900016221 900800897)
+  list(TRANSFORM silent_draws PREPEND no_silence: OUTPUT_VARIABLE excuses)
+  list(APPEND excuses cadence:11002062)
   function(wam_odd_test name)
     add_test(NAME ${name}
              COMMAND ${PROJECT_SOURCE_DIR}/bench/odd_networks.py ${ARGN} --jobs 1
+                     --excuse ${excuses}
                      --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
     set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 900)
   endfunction()
   function(wam_odd_test_expecting name expected)
+    set(excuses)
     wam_odd_test(${name} ${ARGN})
     set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION ${expected})
   endfunction()
@@ -54,22 +62,21 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.GiveNoWrongReports 9310019 10000104 11001469 11002062 11002599 13001062)
   wam_odd_test(OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports 11000506 11000642
                12000077 12000542 12000766 12001023)
-  wam_odd_test_expecting(OddNetworks.AnAltitudeThatTurnsFalseSpoilsNoReport
-                         "all . 1 . 9[^\n]*% . 0 . 0 . " 9310678)
+  wam_odd_test(OddNetworks.AnAltitudeThatTurnsFalseSpoilsNoReport --most-wrong 0 --least-delivered
+               90 9310678)
   wam_odd_test(OddNetworks.AFarAircraftIsNotReportedBehindItsTurn 11001510)
   wam_odd_test(OddNetworks.AFaintEchoDoesNotSpoilAFarAircraftsReports 11003552)
   wam_odd_test(OddNetworks.TheMapOfEchoesDoesNotDivergeAmongSixStations 11003820)
-  wam_odd_test_expecting(OddNetworks.AFitThatDivergesStartsAgain
-                         "all . 1 . ([7-9][0-9]|100)[.][0-9]*% . [0-9.]*% . 0 . 0 " 11005685)
-  wam_odd_test_expecting(OddNetworks.FourCountersUnderOneIdStopNoOtherClock
-                         "all . 1 . (9[5-9]|100)[.][0-9]*% . [0-9.]*% . 0 . 0 " 11005746)
+  wam_odd_test(OddNetworks.AFitThatDivergesStartsAgain --most-wrong 0 --least-delivered 70 11005685)
+  wam_odd_test(OddNetworks.FourCountersUnderOneIdStopNoOtherClock --most-wrong 0 --least-delivered
+               95 11005746)
   wam_odd_test(OddNetworks.EllipsesThatWereFarTooSmallHold 9201218 9310182 10000132 10000266 11002818
                11002852)
   set_tests_properties(OddNetworks.EllipsesThatWereFarTooSmallHold
                        PROPERTIES FAIL_REGULAR_EXPRESSION "85% in the ellipse: [0-9]")
   # 0.4.0 delivers 99.7%.
-  wam_odd_test_expecting(OddNetworks.ASkyOfModeAcAloneIsDelivered
-                         "all . 1 . (9[7-9]|100)[.][0-9]*% . [0-9.]*% . 0 . 0 " 10000087)
+  wam_odd_test(OddNetworks.ASkyOfModeAcAloneIsDelivered --most-wrong 0 --least-delivered 97
+               10000087)
   wam_odd_test(OddNetworks.ASiteThatCreepsUnderModeAcTrafficSpoilsNoReports --mode-ac-share 0.85
                --seconds 90 13030139 13034487 13044976)
   wam_odd_test(OddNetworks.ABeaconThatCreepsUnderModeAcAloneSpoilsNoReports 11002810)
@@ -84,11 +91,9 @@ if(NOT WAM_SANITIZE)
 
   wam_odd_test(OddNetworks.AnAdoptedEchoThatTheMapLeavesInSpoilsNoReports --seconds 430 11009333)
 
-  wam_odd_test_expecting(OddNetworks.ATrackThatCoastsThroughDoubtSpoilsNoReport
-                         "all . 1 . [^\n]*% . 0 . 0 . " 11009303)
+  wam_odd_test(OddNetworks.ATrackThatCoastsThroughDoubtSpoilsNoReport --most-wrong 0 11009303)
 
-  wam_odd_test_expecting(OddNetworks.AnEchoThatNoReplyCanTestSpoilsNoRunOfReports
-                         "all . 1 . [^\n]*% . 0 . [0-3] . " 15330137)
+  wam_odd_test(OddNetworks.AnEchoThatNoReplyCanTestSpoilsNoRunOfReports --most-wrong 3 15330137)
   wam_odd_test(OddNetworks.AReflectorOfAnyWidthSpoilsNoReports --focus echo 18200011 18200014
                18200052 18200263)
   # journal/bugs/reflectors-of-any-width.md
@@ -100,6 +105,10 @@ if(NOT WAM_SANITIZE)
   wam_odd_test_expecting(KnownBug.AMisplacedBeaconThatModeAcFixesHardlyShowSpoilsReports
                          "over 0.5% wrong: 18200037" --focus mode-ac 18200037)
 
+  wam_odd_test_expecting(KnownBug.OneFaultySiteSilencesSomeSmallNetworks
+                         "under half delivered: [0-9]" 11002810 11004900)
+  wam_odd_test_expecting(KnownBug.AnAircraftThatLingersJustOutsideTerminalAirspaceKeepsItsRate
+                         "another promise broken: 11002062" 11002062)
   # 0.4.0 delivers 100%, all of it right.
   wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell
                          "all . 1 . [1-4]?[0-9][.][0-9]*% . [0-9.]*% . 0 . 0 " 11005107)

@@ -1,27 +1,22 @@
 # Odd networks that GNSS or aircraft time.
 wam_odd_test(KnownSeed.OddNetworksWithGnss 900000087 900000133 900000157 900000280 900001060)
-wam_odd_test_expecting(OddNetworks.AStepOfManyGnssClocksSpoilsNoReport "all . 3 . [^\n]*% . 0 . 0 . "
-                       900001071 900003017 900003251)
-wam_odd_test_expecting(OddNetworks.AFastDragOfGnssSpoilsNoReport "all . 2 . [^\n]*% . 0 . 0 . "
-                       900003146 900003260)
-wam_odd_test_expecting(OddNetworks.DragsOfGnssUnderThinSkiesSpoilNoReport
-                       "all . 11 . [^\n]*% . 0 . 0 . " --attack drag
-                       900010055 900010073 900010291 900012165 900013041 900013193
-                       900015036 900015126 900016007 900016221 900017081)
-wam_odd_test_expecting(OddNetworks.ADragOfGnssSpoilsNoReportBeforeItShows
-                       "all . 11 . [^\n]*% . 0 . 0 . " --attack drag
-                       900010020 900010034 900011284 900012262 900013070 900016080
-                       900020257 900020436 900020524 900031386 900032492)
+wam_odd_test(OddNetworks.AStepOfManyGnssClocksSpoilsNoReport --most-wrong 0 900001071 900003017
+             900003251)
+wam_odd_test(OddNetworks.AFastDragOfGnssSpoilsNoReport --most-wrong 0 900003146 900003260)
+wam_odd_test(OddNetworks.DragsOfGnssUnderThinSkiesSpoilNoReport --most-wrong 0 --attack drag
+             900010055 900010073 900010291 900012165 900013041 900013193 900015036 900015126
+             900016007 900016221 900017081)
+wam_odd_test(OddNetworks.ADragOfGnssSpoilsNoReportBeforeItShows --most-wrong 0 --attack drag
+             900010020 900010034 900011284 900012262 900013070 900016080 900020257 900020436
+             900020524 900031386 900032492)
 # Of 3,000 draws, these have 12 wrong reports: journal/bugs/slow-drags-of-gnss.md.
 wam_odd_test_expecting(KnownBug.ADragOfGnssThatAFewAircraftCannotSeeSpoilsReports
                        "all . 9 . [^\n]*% . [0-9] . ([1-9]|1[0-2]) . " --attack drag
                        900030176 900030405 900030850 900030903 900030906 900030939
                        900031117 900031689 900032663)
-wam_odd_test_expecting(OddNetworks.ASquawkThatReadsAsAnAltitudeMakesNoTargetOffACoast
-                       "all . 1 . [^\n]*% . 0 . 0 . " --attack drag 900052482)
+wam_odd_test(OddNetworks.ASquawkThatReadsAsAnAltitudeMakesNoTargetOffACoast --most-wrong 0 --attack
+             drag 900052482)
 wam_odd_test(OddNetworks.ANewModeAcTrackWaitsForRoughClocks --attack drag 900017124)
-wam_odd_test_expecting(OddNetworks.SixStationsRecoverFromAnAttackOnGnss
-                       "all . 1 . [^\n]*% . 0 . 0 . " 900003124)
-wam_odd_test_expecting(OddNetworks.ClocksThatFewAircraftTimeHideNoFaultySite
-                       "all . 6 . [^\n]*% . 0 . 0 . " --seconds 240
-                       900800897 900812157 900813965 900822433 900822435 900826546)
+wam_odd_test(OddNetworks.SixStationsRecoverFromAnAttackOnGnss --most-wrong 0 900003124)
+wam_odd_test(OddNetworks.ClocksThatFewAircraftTimeHideNoFaultySite --most-wrong 0 --seconds 240
+             900800897 900812157 900813965 900822433 900822435 900826546)
