@@ -4,6 +4,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/error.h"
+#include "net/loop.h"
 #include "net/openssl.h"
 #include "recording/whole_file.h"
 
@@ -60,8 +61,10 @@ Owned<ASN1_INTEGER, ASN1_INTEGER_free> serial_number(const std::string& hex) {
                                                        : nullptr);
 }
 
+// By the clock that dates revocations. OpenSSL's own is coarser, and may lag it across a second.
 Owned<ASN1_TIME, ASN1_TIME_free> from_now(Duration offset) {
-  return Owned<ASN1_TIME, ASN1_TIME_free>(X509_gmtime_adj(nullptr, to_ms(offset) / 1000));
+  return Owned<ASN1_TIME, ASN1_TIME_free>(
+      ASN1_TIME_set(nullptr, Duration{(wall_now() + offset).ns} / 1s));
 }
 
 Certificate draft(EVP_PKEY& key, const std::string& serial, Duration lifetime) {
