@@ -231,6 +231,7 @@ void Node::Parts::answer(ClientId client, const Identity& identity,
                  [&](const AskStatus&) {
                    NodeStatus full = status();
                    full.certificates = service.certificates_in_use();
+                   full.revoked = mesh.settings().revoked;
                    reply(shell, client, full);
                  },
                  [&](const AskSettings&) { reply(shell, client, mesh.settings()); },

@@ -36,14 +36,6 @@ std::uint64_t seq_after(const engine::Publication& publication) {
   return publication.first_seq + publication.reports.size();
 }
 
-// A wholly random id, as 0.4.0 gives a branch, passes this once in a million.
-bool is_of_this_release(const cluster::Welcome& welcome) {
-  constexpr std::uint32_t kMostEpochsInABranch = 4096;
-  return !welcome.lineage.empty() &&
-         welcome.since.epoch - recording::epoch_of_branch(welcome.lineage.back().id) <
-             kMostEpochsInABranch;
-}
-
 bool is_time(WallTime time) { return time.ns >= 0 && time.ns < kLatestTimeNs; }
 
 bool is_place(const Geodetic& place) {
@@ -216,10 +208,12 @@ void Merger::on_message(net::Line line, ByteView message) {
 }
 
 void Merger::on_welcome(NodeId node, const cluster::Welcome& welcome) {
-  if (sources_.at(node).version < cluster::kFeedFormat.version && is_of_this_release(welcome)) {
+  if (sources_.at(node).version < cluster::kFeedFormat.version &&
+      welcome.release == cluster::this_release()) {
     ask_again(node);  // It hung up for another cause, and would now leave fields out.
     return;
   }
+  switchboard_.revoke(welcome.revoked);
   auto& welcomes = sources_.at(node).welcomes;
   // A new epoch may take back ticks of the one before.
   welcomes.erase(welcomes.lower_bound(welcome.since.tick), welcomes.end());

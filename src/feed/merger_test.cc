@@ -28,9 +28,11 @@ class Publishers : public ::testing::Test, public Consumer {
       }
       const auto from = asked.from_seq;
       const auto odd = odd_welcomes.find(line.node);
-      say(line, odd != odd_welcomes.end()
-                    ? odd->second
-                    : cluster::Welcome{.members = members, .since = {1, 50}, .lineage = lineage});
+      say(line,
+          odd != odd_welcomes.end()
+              ? odd->second
+              : cluster::Welcome{
+                    .members = members, .since = {1, 50}, .lineage = lineage, .release = release});
       say(line, cluster::ClusterCondition{wires.wall_clock(), odd == odd_welcomes.end()});
       if (from && *from < oldest_kept[line.node]) {
         say(line, cluster::Unavailable{"too old", true});
@@ -108,6 +110,7 @@ class Publishers : public ::testing::Test, public Consumer {
   std::map<NodeId, std::uint64_t> oldest_kept;
   std::optional<NodeId> faulty;
   std::uint8_t newest_version = cluster::kFeedFormat.version;  // They hang up on a later one.
+  std::string release = cluster::this_release();
   std::map<Line, std::uint8_t> versions;
   std::set<NodeId> held_up;  // What they send waits, as when TCP repeats a packet.
   std::set<NodeId> lack_empty_ticks;
@@ -421,7 +424,7 @@ TEST_F(Publishers, FollowsTheVotersToNodesThatTheFileDoesNotName) {
 
 TEST_F(Publishers, OfTheReleaseBeforeAreHeardInTheirVersion) {
   --newest_version;
-  lineage[0].id = 0x9E3779B97F4A7C15;
+  release = "0.5.0 (engine 5)";
   start(1);
   run(1s);
   ASSERT_FALSE(seen.empty());
@@ -430,7 +433,6 @@ TEST_F(Publishers, OfTheReleaseBeforeAreHeardInTheirVersion) {
 
 TEST_F(Publishers, ThatHungUpForAnotherCauseAreNotTakenForTheReleaseBefore) {
   --newest_version;
-  lineage[0].id = recording::branch_id(1, 7);
   start(1);
   EXPECT_TRUE(seen.empty());
   ++newest_version;

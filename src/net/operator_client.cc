@@ -2,7 +2,9 @@
 
 #include <thread>
 
+#include "base/contains.h"
 #include "base/error.h"
+#include "base/overloaded.h"
 #include "net/dialler.h"
 #include "net/members.h"
 
@@ -36,6 +38,32 @@ std::optional<std::string> propose(const ClusterFile& file, const Settings& befo
     }
   }
   return reason;
+}
+
+bool accuses(const Answer& witness, const Answer& other) {
+  return witness.reply && other.reply &&
+         std::visit(Overloaded{[](const cluster::Outcome&) { return false; },
+                               [&](const auto& said) {
+                                 return contains(said.revoked, other.identity->serial);
+                               }},
+                    *witness.reply);
+}
+
+// Whoever holds revoked keys may accuse the sound nodes, so the most accused go first.
+void strike_out_the_revoked(std::vector<Answer>& answers) {
+  for (auto witnesses = std::ssize(answers); witnesses > 0; --witnesses) {
+    std::vector<Answer*> accused;
+    for (Answer& answer : answers) {
+      if (std::ranges::count_if(answers, [&](const Answer& one) { return accuses(one, answer); }) >=
+          witnesses) {
+        accused.push_back(&answer);
+      }
+    }
+    for (Answer* answer : accused) {
+      answer->reply.reset();
+      answer->failure = "its certificate has been revoked";
+    }
+  }
 }
 
 }  // namespace
@@ -78,6 +106,7 @@ std::vector<Answer> ask(const ClusterFile& file, const std::vector<Member>& node
   if (waiting > 0) {
     loop.run_for(timeout);
   }
+  strike_out_the_revoked(answers);
   return answers;
 }
 

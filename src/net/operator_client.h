@@ -23,7 +23,8 @@ struct Answer {
 // How long to wait for the rest once most of the nodes have replied.
 enum class Stragglers : std::uint8_t { kUntilTimeout, kBriefly };
 
-// Asks all of `nodes` at once, and returns their answers in the same order.
+// Asks all of `nodes` at once, and returns their answers in the same order. The reply of a
+// node that the others say is revoked is left out.
 [[nodiscard]] std::vector<Answer> ask(const ClusterFile& file,
                                       const std::vector<recording::Member>& nodes,
                                       const cluster::OperatorRequest& request, Duration timeout,

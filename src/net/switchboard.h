@@ -31,6 +31,9 @@ class Switchboard {
 
   [[nodiscard]] virtual Duration least_round_trip(Line /*line*/) const { return {}; }
 
+  // Closes the lines to nodes with these certificates, and refuses them from now on.
+  virtual void revoke(const std::vector<std::string>& /*serials*/) {}
+
   // One attempt, which ends in on_open() or on_closed().
   virtual void dial(const recording::Member& node, bool bulk) = 0;
   virtual void hang_up(Line line) = 0;  // Nothing more is heard of it.

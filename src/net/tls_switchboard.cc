@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 #include <mutex>
+#include <set>
 #include <utility>
+
+#include "base/contains.h"
 
 namespace wam::net {
 namespace {
@@ -33,10 +36,28 @@ void TlsSwitchboard::serve(Caller& caller) {
 
 void TlsSwitchboard::poll() {
   poll_at(caller_->poll());
-  if (const auto line = std::exchange(jammed_, std::nullopt); line && diallers_.erase(*line) > 0) {
-    caller_->on_closed(*line, "it has stopped reading");
-    poll_at(now());
+  for (const auto& [line, reason] : std::exchange(to_close_, {})) {
+    if (diallers_.erase(line) > 0) {
+      caller_->on_closed(line, reason);
+      poll_at(now());
+    }
   }
+}
+
+void TlsSwitchboard::set_revoked(std::vector<std::string> serials) {
+  options_.revoked = std::move(serials);
+  for (const auto& [line, dialler] : diallers_) {
+    if (const auto* peer = dialler->peer();
+        peer != nullptr && contains(options_.revoked, peer->serial)) {
+      to_close_[line] = "its certificate has been revoked";
+    }
+  }
+}
+
+void TlsSwitchboard::revoke(const std::vector<std::string>& serials) {
+  std::set<std::string> all(serials.begin(), serials.end());
+  all.insert(options_.revoked.begin(), options_.revoked.end());
+  set_revoked({all.begin(), all.end()});
 }
 
 // An early poll does no harm, and costs less than moving the timer after every message.
@@ -60,6 +81,7 @@ void TlsSwitchboard::dial(const recording::Member& node, bool bulk) {
   const Line line{node.id, bulk};
   DiallerHandlers handlers;
   handlers.on_open = [this, line] {
+    set_revoked(options_.revoked);  // There may be more than when it was dialled.
     caller_->on_open(line);
     poll();
   };
@@ -80,7 +102,7 @@ void TlsSwitchboard::hang_up(Line line) { diallers_.erase(line); }
 
 void TlsSwitchboard::send(Line line, Bytes message) {
   if (!diallers_.at(line)->send(share(std::move(message)))) {
-    jammed_ = line;
+    to_close_[line] = "it has stopped reading";
   }
 }
 

@@ -21,8 +21,8 @@ class TlsSwitchboard final : public Switchboard {
   // Polls the caller now. For use after giving it work.
   void poll();
 
-  // For the nodes dialled from now on.
-  void set_revoked(std::vector<std::string> serials) { options_.revoked = std::move(serials); }
+  void set_revoked(std::vector<std::string> serials);
+  void revoke(const std::vector<std::string>& serials) override;
 
   [[nodiscard]] SteadyTime now() const override { return steady_now(); }
   [[nodiscard]] WallTime wall_clock() const override { return wall_now(); }
@@ -42,7 +42,7 @@ class TlsSwitchboard final : public Switchboard {
   DiallerOptions options_;
   Caller* caller_ = nullptr;
   std::map<Line, std::unique_ptr<Dialler>> diallers_;
-  std::optional<Line> jammed_;  // Refused a message, and is closed at the next poll.
+  std::map<Line, std::string> to_close_;  // At the next poll, with the reason.
   Timer timer_;
   std::optional<SteadyTime> timer_due_;
 };

@@ -79,8 +79,10 @@ Port::Port(net::Loop& loop, const net::Credentials& credentials, const PortOptio
       teller_(loop),
       listener_(loop, credentials, options.listener, std::bind_front(&Port::accept, this)) {}
 
-void Port::apply(const recording::Settings& settings) {
-  is_barred_ = barred_by(settings);
+void Port::apply(const recording::Settings& settings, const recording::Settings& earlier) {
+  is_barred_ = [now = barred_by(settings), once = barred_by(earlier)](const net::Holder& holder) {
+    return now(holder) || (holder.role != net::Role::kNode && once(holder));
+  };
   listener_.set_revoked(is_barred_);
   listener_.set_members(settings.members);
   drop_those_shut_out();

@@ -45,7 +45,8 @@ class Port {
        PortHandlers handlers);
 
   // Closes, and from now on refuses, revoked certificates and nodes that have been retired.
-  void apply(const recording::Settings& settings);
+  // What was revoked `earlier` bars only clients: a history that is put back needs its own nodes.
+  void apply(const recording::Settings& settings, const recording::Settings& earlier = {});
 
   // Stations are heard only through these three; see StationLines.
   void serve_stations_by(SteadyTime seal);

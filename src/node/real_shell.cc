@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/changes.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "net/members.h"
@@ -76,7 +77,13 @@ void RealShell::log(cluster::Severity severity, const std::string& message) {
 }
 
 void RealShell::apply(const recording::Settings& settings) {
-  port_.apply(settings);
+  const recording::Settings before = revocations_;
+  admin::keep_revocations(revocations_, settings);
+  if (revocations_ != before) {
+    run(cluster::Queue::kUpkeep, std::bind_front(write_revocations, options_.file, revocations_),
+        [] {});
+  }
+  port_.apply(settings, revocations_);
   links_.apply(settings);
   register_.apply(settings);
   if (net::is_shut_out(settings, credentials_.holder())) {

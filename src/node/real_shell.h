@@ -12,6 +12,7 @@
 #include "net/cluster_file.h"
 #include "node/etcd/etcd_register.h"
 #include "node/job_threads.h"
+#include "node/kept_revocations.h"
 #include "node/peer_links.h"
 #include "node/port.h"
 
@@ -84,6 +85,7 @@ class RealShell final : public cluster::Shell {
   void dismiss();
 
   ShellOptions options_;
+  recording::Settings revocations_ = kept_revocations(options_.file);
   recording::Member self_;
   std::vector<std::string> listen_addresses_;
   net::Credentials credentials_;

@@ -16,8 +16,8 @@
 namespace wam::cluster {
 
 // A consumer is answered in the version that it subscribes in.
-constexpr Format kSubscribeFormat{{'W', 'S', 'B'}, 4, Versions::kEditions};
-constexpr Format kFeedFormat{{'W', 'F', 'D'}, 4, Versions::kEditions};
+constexpr Format kSubscribeFormat{{'W', 'S', 'B'}, 5, Versions::kEditions};
+constexpr Format kFeedFormat{{'W', 'F', 'D'}, 5, Versions::kEditions};
 
 // A consumer leaves a publisher that is further behind another than this.
 constexpr engine::TickNumber kMostTicksBehind = 1s / engine::kTickLength;
@@ -40,6 +40,8 @@ struct Welcome {
   std::optional<Geodetic> reference_point;
   serial::Edition<4> edition_4;
   std::string release;  // Of the publisher, for people to read.
+  serial::Edition<5> edition_5;
+  std::vector<std::string> revoked;  // Serial numbers of certificates.
 };
 
 [[nodiscard]] inline std::string this_release() {
@@ -52,7 +54,8 @@ struct Welcome {
           .since = settings.since,
           .lineage = settings.lineage,
           .reference_point = recording::reference_point(settings),
-          .release = this_release()};
+          .release = this_release(),
+          .revoked = settings.revoked};
 }
 
 // From version 4: settings that are no longer in force, ahead of the past ticks that they were for.

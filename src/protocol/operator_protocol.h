@@ -80,7 +80,8 @@ struct NodeStatus {
   std::vector<Certificate> certificates;
   std::string weakness;  // Why it would not survive one more failure.
   recording::Lineage lineage;
-  std::uint64_t seq_clock = 0;  // See recording/seq_leap.h.
+  std::uint64_t seq_clock = 0;       // See recording/seq_leap.h.
+  std::vector<std::string> revoked;  // As in the settings. Not for the console.
 };
 
 struct AskStatus {};

@@ -4,7 +4,10 @@
 #include <sys/socket.h>
 #include <array>
 #include <csignal>
+#include <future>
+#include <list>
 
+#include "net/listener.h"
 #include "net/openssl.h"
 #include "net/operator_client.h"
 #include "net/test_cluster.h"
@@ -153,6 +156,88 @@ TEST_F(Security, RevokingClosesLiveConnectionsOnEveryNodeAndOutlastsARestart) {
     EXPECT_TRUE(answered(port_of(node), keys(Role::kStation, "3"), kKeepAlive));
   }
   EXPECT_THAT(operate("revoke operator first").text, testing::HasSubstr("this command runs with"));
+}
+
+TEST_F(Security, ARevocationOutlastsTheDataFolders) {
+  const pid_t first = up("--nodes 1");
+  must("issue station 2 --out d");
+  must("issue station 3 --out d");
+  const net::ClusterFile before = file();
+  must("revoke station 2");
+  ::kill(first, SIGTERM);
+  static_cast<void>(ending_of_one());
+
+  net::write_cluster_file(before);
+  start("node --cluster d/cluster.toml --name n1 --data empty");
+  ASSERT_TRUE(eventually([&] { return operate("changes").code == 0; }));
+  EXPECT_FALSE(answered(port_of(1), keys(Role::kStation, "2"), kKeepAlive));
+  EXPECT_TRUE(answered(port_of(1), keys(Role::kStation, "3"), kKeepAlive));
+}
+
+// Whoever has n3's keys listens at its address, once it is revoked. No bundle lists that.
+class StolenKeys : public Security {
+ protected:
+  void SetUp() override {
+    up();
+    must("issue operator early --out early");
+  }
+
+  void revoke_and_listen() {
+    must("revoke node n3");
+    const auto on_accepted = [this](std::unique_ptr<net::SecureSocket> socket, const auto& peer) {
+      if (peer.role == Role::kOperator) {
+        callers.emplace_back(loop, std::move(socket), net::ConnectionOptions{},
+                             net::ConnectionHandlers{[](ByteView) {}, [](const auto&) {}});
+        callers.back().send(share(Bytes(false_answer)));
+      }
+    };
+    ASSERT_TRUE(eventually([&] {
+      try {
+        thief.emplace(loop, file().credentials(Role::kNode, "n3"),
+                      net::ListenerOptions{.port = static_cast<std::uint16_t>(port_of(3))},
+                      on_accepted);
+      } catch (const Error&) {
+        return false;  // n3 has yet to stop.
+      }
+      return true;
+    }));
+  }
+
+  // With n2 gone, a feed turns to n3 for its second publisher.
+  [[nodiscard]] bool feed_turns_to_the_thief() {
+    ::kill(-group_of("n2"), SIGKILL);
+    return net::run_until(
+        loop, [&] { return !callers.empty(); }, 5s);
+  }
+
+  net::Loop loop;
+  std::list<net::Connection> callers;
+  std::optional<net::Listener> thief;
+  Bytes false_answer = kKeepAlive;
+};
+
+TEST_F(StolenKeys, AreRefusedByAFeedThatHasHeardOfTheirRevocation) {
+  start("feed --cluster early/cluster.toml");
+  revoke_and_listen();
+  loop.run_for(2s);
+  callers.clear();  // The feed may have started only now, and then dials before it has heard.
+  EXPECT_FALSE(feed_turns_to_the_thief());
+  EXPECT_GT(thief->failed_handshakes(), 0);
+}
+
+TEST_F(StolenKeys, GiveAnOperatorNoFalseSettings) {
+  recording::Settings forged = net::current_settings(file());
+  forged.since.epoch += 100;
+  forged.network.revision = 99;
+  for (const char* sound : {"n1", "n2"}) {
+    forged.revoked.push_back(file().credentials(Role::kNode, sound).holder().serial);
+  }
+  false_answer = pack(cluster::kOperatorReplyFormat, cluster::OperatorReply{forged});
+  revoke_and_listen();
+  auto asked = std::async(std::launch::async, [&] { return net::current_settings(file("early")); });
+  ASSERT_TRUE(net::run_until(
+      loop, [&] { return !callers.empty() && asked.wait_for(0s) == std::future_status::ready; }));
+  EXPECT_NE(asked.get().network.revision, 99);
 }
 
 TEST_F(Security, EtcdAnswersOnlyThisClustersNodesUntilTheyAreRevoked) {
