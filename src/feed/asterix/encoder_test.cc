@@ -127,8 +127,8 @@ TEST_F(Asterix, AReportHasEveryItem) {
   expect_one_of_each({{"020_010_SAC", {1, 0}},          {"020_010_SIC", {2, 0}},
                       {"020_020_SSR", {0, 0}},          {"020_020_MS", {1, 0}},
                       {"020_140_VALUE", {43'200, 0}},   {"020_041_LAT", {-33.5, 6e-6}},
-                      {"020_041_LON", {-70.25, 6e-6}},  {"020_042_X", {-23'269, 5}},
-                      {"020_042_Y", {-55'577, 5}},      {"020_161_TRN", {4095, 0}},
+                      {"020_041_LON", {-70.25, 6e-6}},  {"020_042_X", {-23'230, 5}},
+                      {"020_042_Y", {-55'483, 5}},      {"020_161_TRN", {4095, 0}},
                       {"020_170_TRE", {0, 0}},          {"020_170_CDM", {1, 0}},
                       {"020_070_MODE3A", {07700, 0}},   {"020_202_VX", {-100, 1}},
                       {"020_202_VY", {200, 1}},         {"020_090_FL", {350, 0}},
@@ -154,9 +154,13 @@ TEST_F(Asterix, ThePlaceInThePlaneDoesNotLeapWhenTheHeightIsNull) {
   reports[1].lon_e6 = reports[0].lon_e6;
   reports[0].height_dm = 108'000;
   reports[1].height_dm.reset();
+  reports.push_back(reports[1]);
+  reports[2].target.id = reports[2].track = 3;
+  reports[2].pressure_alt_ft.reset();
   publish(reports);
   const auto north_m = decode({"020_042_Y"})["020_042_Y"];
   EXPECT_NEAR(north_m.at(0), north_m.at(1), 15);
+  EXPECT_NEAR(north_m.at(0), north_m.at(2), 15);
 }
 
 TEST_F(Asterix, AStaleAltitudeIsNotValidated) {

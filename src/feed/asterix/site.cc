@@ -236,7 +236,7 @@ std::optional<std::uint8_t> Site::number_of(StationId station) const {
 bool Site::is_disabled(StationId station) const { return contains(disabled_, station); }
 
 Site::InPlane Site::project(const Geodetic& position) const {
-  const Ecef ecef = to_ecef(position);
+  const Ecef ecef = to_ecef({position.lat_deg, position.lon_deg, 0});
   return {(axes_ * (ecef - origin_)).head<2>(),
           (axes_ * east_north_up(ecef).transpose()).topLeftCorner<2, 2>()};
 }

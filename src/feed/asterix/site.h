@@ -72,6 +72,7 @@ class Site {
     Eigen::Vector2d position_m;
     Eigen::Matrix2d from_east_north;  // Turns a horizontal vector at that position.
   };
+  // Of the point on the ellipsoid below it, since a report may have no height.
   [[nodiscard]] InPlane project(const Geodetic& position) const;
 
  private:
