@@ -66,6 +66,16 @@ TEST(Coverage, APlateauSetsTheHorizonAsTheSeaDoesUnlessAnAirportLiesBelow) {
   EXPECT_TRUE(CoveragePredictor(network, kOpenCountry).at({0, 0, 800}));
 }
 
+TEST(Coverage, NothingIsCoveredUnderAPlateau) {
+  Network network = cross(0);
+  for (Station& station : network.stations) {
+    station.position = {station.position.lat_deg / 3, station.position.lon_deg / 3, 1520};
+    station.clock = ClockSource::kGnss;
+  }
+  EXPECT_TRUE(CoveragePredictor(network, kOpenCountry).at({0, 0, 1700}));
+  EXPECT_FALSE(CoveragePredictor(network, kOpenCountry).at({0, 0, 1000}));
+}
+
 TEST(Coverage, TheCentreOfACrossHasTheTextbookError) {
   // Two stations on each axis: one station's 7.49 m over the root of 2, and 2.448 of that for 95%.
   EXPECT_NEAR(at_centre(cross(0)).value().error_m, 7.495 / std::sqrt(2) * 2.448, 0.1);

@@ -90,6 +90,9 @@ double CoveragePredictor::reach_m(double height_m) const {
 std::vector<CoveragePredictor::Sight> CoveragePredictor::within_horizon(
     const Geodetic& aircraft) const {
   const Landscape& widest = landscapes_.back();
+  if (aircraft.height_m < widest.sea_level_m) {
+    return {};
+  }
   const Ecef position = to_ecef(aircraft);
   const Eigen::Matrix3d to_local = east_north_up(position);
   const double horizon_m = radio_horizon_m(aircraft.height_m - widest.sea_level_m);
