@@ -7,6 +7,6 @@ km.
 
 **Cause.** A position is decoded alone, in the zone nearest our own position.
 
-**Still open.** No fix was tried. It needs an even and an odd position to be decoded as a pair.
+**Fix.** The ADS-B reporter already decodes pairs, for CAT021. Where its place lies over 300 km from ours, a false claim gets that distance. For the 3 s after a leap it has no place, and the distance can still be too small.
 
-**Test.** `KnownBug.AClaimFromAnotherZoneOfAdsbHasTheWrongDistance`.
+**Test.** `ModeSGnss.AClaimFromAnotherZoneOfAdsbHasItsTrueDistance`.

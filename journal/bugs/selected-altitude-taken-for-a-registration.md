@@ -4,4 +4,7 @@
 
 **How it showed.** Since registrations are told apart, 10 of 38 panel altitudes are left out if the FMS altitude differs.
 
-No fix was tried, and it has no test yet.
+Each such frame is, bit for bit, also a well-formed register 2,1, and a reply does not name its register. So one frame cannot decide, and leaving it out is safe in both worlds.
+The standard pressure setting is no proof: registrations that end in `XU` give it. An aircraft's history could decide, since a registration never changes. That is not built.
+
+**Test.** `KnownBug.ASelectedAltitudeThatAlsoSpellsARegistrationIsLeftOut`.

@@ -114,8 +114,8 @@ std::optional<Advisory> advisory(const RegisterBits& bits) {
   Advisory values{register_field(bits, 9, 14), register_field(bits, 23, 4),
                   register_field(bits, 27, 1) != 0, register_field(bits, 28, 1) != 0};
   const bool issued = register_field(bits, 9, 1) != 0 || values.several_threats;
-  if ((bits[0] != kAdvisoryRegister && bits[0] != kAdsbAdvisory) || !issued || values.active == 0 ||
-      format > kAcasX || threat_type == kNotAssigned) {
+  if ((bits[0] != kAdvisoryRegister && bits[0] != kAdsbAdvisory) || !issued || format > kAcasX ||
+      threat_type == kNotAssigned) {
     return std::nullopt;
   }
   if (threat_type == kThreatByAddress) {

@@ -8,6 +8,7 @@
 #include "engine/downlink/heard.h"
 #include "engine/mode_s/mode_s_claims.h"
 #include "engine/mode_s/mode_s_track.h"
+#include "engine/report_place.h"
 #include "geo/maths.h"
 #include "radio/registers.h"
 
@@ -190,6 +191,16 @@ AdsbVerdict AdsbReporter::check(const AdsbReport& report) const {
   return ours_.verdict == AdsbVerdict::kSound && maths::hypot(east_m, north_m) > kStillSoundM
              ? AdsbVerdict::kNotHeard
              : ours_.verdict;
+}
+
+void AdsbReporter::correct_distance(Report& report) const {
+  constexpr double kHalfAZoneM = 300'000;
+  const std::optional<Geodetic> claimed =
+      report.adsb == AdsbVerdict::kFalse ? place(kEven) : std::nullopt;
+  const double distance_m = claimed ? (to_ecef(*claimed) - ground_of(report)).norm() : 0;
+  if (distance_m > kHalfAZoneM) {
+    report.adsb_distance_dm = static_cast<std::uint32_t>(10 * distance_m);
+  }
 }
 
 void AdsbReporter::note(const Report& report) {

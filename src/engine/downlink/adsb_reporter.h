@@ -22,6 +22,8 @@ class AdsbReporter {
   void hear(const Context& context, const Reception& reception, std::vector<AdsbReport>& reports);
   // Our own report, against which the next positions are checked.
   void note(const Report& report);
+  // A track decodes a claim in the zone nearest itself, so it misjudges one from further away.
+  void correct_distance(Report& report) const;
 
   template <class Self>
   static auto fields(Self& self) {

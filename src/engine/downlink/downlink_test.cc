@@ -1,5 +1,6 @@
 // What aircraft say of themselves, through a whole lane.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "engine/downlink/register_choice.h"
 #include "engine/mode_s/test_flights.h"
@@ -130,6 +131,18 @@ TEST_F(Downlink, AircraftThatShareAnAddressGetNoRegisters) {
   EXPECT_TRUE(registers().empty());
 }
 
+TEST_F(Downlink, AnAdvisoryFromElsewhereOnTheSameAddressIsNotThisAircrafts) {
+  send(squitter(kClimb ^ 0xD2ULL << 48), 6s);
+  sky.link = [](StationId station, WallTime time) {
+    return time == kStart + 10s && station > 3 ? std::nullopt : std::optional<Duration>(30ms);
+  };
+  sky.send(squitter((kClimb | kTerminated) ^ 0xD2ULL << 48),
+           to_ecef(test_sky::place(150, -60, 9000)), kStart + 10s);
+  const std::vector<Registers> all = registers();
+  ASSERT_EQ(all.size(), 1U);
+  EXPECT_FALSE(advisory(all[0].advisory.value().bits).value().terminated);
+}
+
 TEST_F(Downlink, AnAdvisoryComesByRadarByAcasOrByAdsb) {
   send(comm_b(kClimb), 6s);
   send(long_frame(short_frame(16, 0, 0), kClimb, kAddress), 9s);
@@ -246,6 +259,7 @@ TEST(Advisory, IsReadInTheFormatThatItNames) {
   EXPECT_FALSE(read(0x30ULL << 48 | kAcasX));
   EXPECT_FALSE(read(kUpward));
   EXPECT_TRUE(read(kUpward | kSeveralThreats));
+  EXPECT_TRUE(read(0x30ULL << 48 | kSeveralThreats));  // Above one threat, and below another.
   EXPECT_FALSE(read(kClimb | kContinued));
   EXPECT_FALSE(read(kClimb | 3 * kAcasX));
   EXPECT_EQ(read(kClimb | kAcasX | kContinued).value().threat, 0xABCDEF);
@@ -274,6 +288,20 @@ TEST(RegisterChoice, AnAltitudeThatBothPanelsHoldIsNoRegistration) {
     EXPECT_EQ(choose_register({register_of(frame)}, report), &Registers::vertical_intention)
         << feet;
   }
+}
+
+TEST(KnownBug, ASelectedAltitudeThatAlsoSpellsARegistrationIsLeftOut) {
+  const Report report{.pressure_alt_ft = 26'000, .velocity = Velocity{16'000, 16'000}};
+  int left_out = 0;
+  for (std::uint64_t panel_ft = 1000; panel_ft <= 45'000; panel_ft += 1000) {
+    for (std::uint64_t fms_ft = 1000; fms_ft <= 45'000; fms_ft += 1000) {
+      const RegisterBits bits =
+          register_of(comm_b(field((panel_ft + 8) / 16, 2, 13) | field((fms_ft + 8) / 16, 15, 26) |
+                             field(2132, 28, 39)));
+      left_out += may_be_registration(bits) && choose_register({bits}, report) == nullptr ? 1 : 0;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left_out, 0), "left_out");
 }
 
 TEST(RegisterChoice, BitsThatCouldBeEitherNeedTheFlight) {

@@ -15,6 +15,7 @@ constexpr std::uint8_t kCallsignRegister = 0x20;
 constexpr Duration kOldestRegister = slot_length(Airspace::kEnRoute);
 // Real aircraft under many radars have sent up to 33 different frames in that time.
 constexpr std::size_t kMostReplies = 128;
+constexpr std::size_t kCopiesTimed = 4;  // So that one faulty station is in only half of the pairs.
 constexpr std::array kPlaces{&Registers::advisory, &Registers::vertical_intention,
                              &Registers::track_and_turn, &Registers::heading_and_speed};
 
@@ -59,10 +60,50 @@ void RegisterInbox::hear(const Context& context, const Reception& reception) {
   }
 }
 
+void RegisterInbox::add_copy(const Context& context, const Reception& reception, Reply& reply) {
+  if (reply.copies.size() == kCopiesTimed) {
+    return;
+  }
+  const auto calibrated = context.clocks().calibrate(reception);
+  if (const auto* arrival = std::get_if<Arrival>(&calibrated)) {
+    const Copy copy{arrival->time(), reception.station, arrival->island()};
+    if (reply.copies.empty() ||
+        (copy.island == reply.copies[0].island &&
+         std::chrono::abs(copy.arrived - reply.copies[0].arrived) < kSameReply)) {
+      reply.copies.push_back(copy);
+    }
+  }
+}
+
+// Another aircraft on the address may be heard by too few stations to have a track.
+bool RegisterInbox::is_from_elsewhere(const Sites& sites, const Reply& reply,
+                                      const Report& report) {
+  constexpr double kFastMPerS = 350;
+  const double height_m = report.pressure_alt_ft.value_or(20'000) * kMetresPerFoot;
+  const double doubt_m = report.pressure_alt_ft ? 1000 : 7000;
+  const Ecef ours = to_ecef({report.lat_e6 * 1e-6, report.lon_e6 * 1e-6, height_m});
+  const auto range_m = [&](const Copy& copy) {
+    const std::optional<StationIndex> index = sites.index_of(copy.station);
+    return index ? (sites[*index].position_ecef_m - ours).norm() : 0;
+  };
+  const double slack_m =
+      2 * (doubt_m + kFastMPerS * std::abs(to_seconds(report.time - reply.first_heard)));
+  int against = 0;
+  for (auto one = reply.copies.begin(); one != reply.copies.end(); ++one) {
+    for (auto other = reply.copies.begin(); other != one; ++other) {
+      const double lag_m =
+          static_cast<double>((one->arrived - other->arrived) / 1ns) * kLightMetresPerNs;
+      against += std::abs(range_m(*one) - range_m(*other) - lag_m) > slack_m ? 1 : -1;
+    }
+  }
+  return against > 0;
+}
+
 void RegisterInbox::keep(const Context& context, const Reception& reception,
                          std::vector<Reply>& among) {
   const auto same = std::ranges::find(among, reception.frame, &Reply::frame);
   if (same != among.end()) {
+    add_copy(context, reception, *same);
     if (same->first_from != reception.station) {
       same->confirmed = same->heard;
     }
@@ -88,14 +129,19 @@ void RegisterInbox::keep(const Context& context, const Reception& reception,
   if (among.size() >= kMostReplies) {
     among.erase(std::ranges::min_element(among, {}, &Reply::heard));
   }
-  among.push_back({.heard = *heard, .first_from = reception.station, .frame = reception.frame});
+  among.push_back({.heard = *heard,
+                   .first_from = reception.station,
+                   .frame = reception.frame,
+                   .first_heard = *heard});
+  add_copy(context, reception, among.back());
 }
 
-void RegisterInbox::empty_into(Report& report) {
+void RegisterInbox::empty_into(const Sites& sites, Report& report) {
   Registers found;
   const auto is_usable = [&](const Reply& reply) {
     const Duration age = report.time - reply.confirmed;
-    return std::chrono::abs(age) <= kOldestRegister && !is_anothers(reply.frame, report, age);
+    return std::chrono::abs(age) <= kOldestRegister && !is_anothers(reply.frame, report, age) &&
+           !is_from_elsewhere(sites, reply, report);
   };
   const auto take = [&](RegisterPlace place, const Register& heard, WallTime time) {
     WallTime& last = reported_.at(std::ranges::find(kPlaces, place) - kPlaces.begin());

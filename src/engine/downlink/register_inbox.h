@@ -16,7 +16,7 @@ class RegisterInbox {
   void hear(const Context& context, const Reception& reception);
   // Hands them over to a report that is otherwise complete. What only one station has heard so
   // far stays for the next.
-  void empty_into(Report& report);
+  void empty_into(const Sites& sites, Report& report);
 
   template <class Self>
   static auto fields(Self& self) {
@@ -24,15 +24,28 @@ class RegisterInbox {
   }
 
  private:
+  struct Copy {
+    NetworkTime arrived;
+    StationId station = 0;
+    IslandId island{};
+
+    auto operator<=>(const Copy&) const = default;
+  };
+
   struct Reply {
     WallTime confirmed;  // What `heard` was when a second station last had these bits, or zero.
     WallTime heard;      // When they were last sent.
     StationId first_from = 0;
     Frame frame;
+    WallTime first_heard;
+    std::vector<Copy> copies;  // The first few of that time.
 
     auto operator<=>(const Reply&) const = default;
   };
 
+  static void add_copy(const Context& context, const Reception& reception, Reply& reply);
+  [[nodiscard]] static bool is_from_elsewhere(const Sites& sites, const Reply& reply,
+                                              const Report& report);
   static void keep(const Context& context, const Reception& reception, std::vector<Reply>& among);
 
   std::vector<Reply> replies_;

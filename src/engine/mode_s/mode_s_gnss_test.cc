@@ -1,5 +1,4 @@
 // Aircraft whose satellite receivers are jammed or spoofed.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <numbers>
 
@@ -73,15 +72,15 @@ TEST(ModeSGnss, OnlyAGeometricHeightWithIntegrityVetoesTheFlightLevel) {
   }
 }
 
-TEST(KnownBug, AClaimFromAnotherZoneOfAdsbHasTheWrongDistance) {
+TEST(ModeSGnss, AClaimFromAnotherZoneOfAdsbHasItsTrueDistance) {
   const auto distance_km = [](double north_error_deg) {
     const Report report = reports_with({.north_error_deg = north_error_deg}).at(20);
     EXPECT_EQ(report.adsb, AdsbVerdict::kFalse);
     return report.adsb_distance_dm.value() / 1e4;
   };
   EXPECT_NEAR(distance_km(1), 111, 5);
-  const double far_km = distance_km(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(far_km, 444, 20), "far_km");
+  EXPECT_NEAR(distance_km(4), 444, 20);
+  EXPECT_NEAR(distance_km(-15), 1665, 30);
 }
 
 }  // namespace

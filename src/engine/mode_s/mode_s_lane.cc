@@ -233,11 +233,12 @@ void ModeSLane::advance(const Context& context, LaneOutput& output) {
     name_withheld(*entry, output.mode_s.withheld);
     for (Report& report : std::span(output.mode_s.reports).subspan(earlier)) {
       if (entry->downlink) {
+        entry->downlink->adsb.correct_distance(report);
         entry->downlink->adsb.note(report);
       }
       // Among several aircraft, only solving would tell whose they are.
       if (entry->downlink && entry->sender.is_one_aircraft()) {
-        entry->downlink->registers.empty_into(report);
+        entry->downlink->registers.empty_into(context.sites(), report);
       }
     }
     doors_.find(entry->sender.address())->wants = entry->sender.wants();
