@@ -1,7 +1,5 @@
 #include "engine/mode_ac/stamps.h"
 
-#include <Eigen/Geometry>
-#include <Eigen/LU>
 #include <algorithm>
 #include <array>
 #include <boost/container/static_vector.hpp>
@@ -24,12 +22,10 @@ using maths::square;
 constexpr std::array kOffsetSigmasM{300.0, 5000.0};
 // An offset that is known to be under this is no worse than a station's other errors.
 constexpr double kHarmlessM = 30;
+// Sound surveys and paths leave less.
+constexpr double kSoundM = 10;
 // A station that is known so well is tested again only this often.
 constexpr Duration kRetestedAfter = 5s;
-
-// Of a height that an altitude gives, and of any other.
-constexpr double kKnownHeightM = 100;
-constexpr double kAnyHeightM = 3000;
 
 // A plot tells so much if it gives the offset, or its own place, to within this.
 constexpr double kSharpM = 60;
@@ -47,45 +43,32 @@ constexpr std::uint8_t kRepeatsToName = 10;
 constexpr Duration kRepeatGap = 1s;
 constexpr Duration kNamedFor = 10min;
 
-// Baarda's estimate of the error in one arrival, from all the residuals.
-struct Test {
-  double late_m = 0;
-  double weight = 0;  // Per square metre. It is next to 0 if that station alone gives the range.
-};
-using Tests = boost::container::static_vector<Test, kMostHearings>;
-
-Cue cue_at(const Plot& plot, const Leftover& heard, const Context& context) {
-  const Ecef position = plot.position();
-  return cue_of(timing_of(heard, context.to_network(plot.time), Prior{position}, context), position,
-                vertical_at(position).height_m, rough_axes(position));
+std::vector<StationId> stations_of(const Plot& plot, const Context& context) {
+  std::vector<StationId> ids;
+  ids.reserve(plot.hearings.size() + 1);
+  for (const Hearing& hearing : plot.hearings) {
+    ids.push_back(context.sites()[hearing.station].id);
+  }
+  return ids;
 }
 
-// By least squares about the plot, in east, north, up and the send time.
-Tests tests_by(const Plot& plot, const std::optional<Forecast>& sender, const Context& context) {
-  Eigen::Matrix4d information = Eigen::Matrix4d::Zero();
-  Eigen::Vector4d pull = Eigen::Vector4d::Zero();
-  if (sender) {
-    information.topLeftCorner<3, 3>() = sender->covariance_m2.inverse();
-    pull.head<3>() = information.topLeftCorner<3, 3>() * rough_axes(plot.position()) *
-                     (sender->position - plot.position());
-  } else {
-    information(2, 2) = 1 / square(plot.may_be_altitude ? kKnownHeightM : kAnyHeightM);
+// How late `leftover` is, if it may be of the plot's reply.
+std::optional<double> miss_m(const Plot& plot, const Leftover& leftover, const Context& context) {
+  const ClockTable& clocks = context.clocks();
+  // Another island's plots are all missed alike, by the offset between the two.
+  if (plot.code != leftover.code || plot.trust == Trust::kDoubtful ||
+      clocks.island_of(plot.hearings.front().station) != clocks.island_of(leftover.station) ||
+      plot.covariance_m2().trace() > square(kSharpM) ||
+      std::ranges::count(plot.hearings, leftover.station, &Hearing::station) > 0) {
+    return std::nullopt;
   }
-  const auto row_of = [](const Cue& cue) -> Eigen::Vector4d { return cue.direction.homogeneous(); };
-  boost::container::static_vector<Cue, kMostHearings> cues;
-  for (const Leftover& heard : group_of(plot, context)) {
-    const Cue& cue = cues.emplace_back(cue_at(plot, heard, context));
-    information += row_of(cue) * row_of(cue).transpose() / cue.variance_m2;
-    pull += row_of(cue) * cue.sent_m / cue.variance_m2;
-  }
-  const Eigen::Matrix4d covariance = information.inverse();
-  Tests tests;
-  for (const Cue& cue : cues) {
-    const Eigen::Vector4d gain = covariance * row_of(cue);
-    const double redundancy = std::max(1e-9, 1 - row_of(cue).dot(gain) / cue.variance_m2);
-    tests.push_back({(cue.sent_m - gain.dot(pull)) / redundancy, redundancy / cue.variance_m2});
-  }
-  return tests;
+  const Ecef position = plot.position();
+  const double late_m =
+      cue_of(timing_of(leftover, context.to_network(plot.time), Prior{position}, context), position,
+             vertical_at(position).height_m, rough_axes(position))
+          .sent_m;
+  return std::abs(late_m) > kLeastMissM && std::abs(late_m) < kMostMissM ? std::optional(late_m)
+                                                                         : std::nullopt;
 }
 
 // Two parked aircraft with one squawk answer a radar the same time apart for as long as they stand,
@@ -106,6 +89,11 @@ void ModeAcStamps::Offset::update(double measured_m, double measured_weight) {
   const double most = std::max<double>(weight, measured_weight / kUsualLastingShare);
   weight = static_cast<float>(std::min(weight + measured_weight, most));
   mean_m += static_cast<float>(measured_weight / weight * (measured_m - mean_m));
+}
+
+bool ModeAcStamps::Offset::is_off() const {
+  constexpr double kSureSigmas = 4;
+  return std::abs(mean_m) > 2 * kSoundM && square(mean_m) * weight > square(kSureSigmas);
 }
 
 bool ModeAcStamps::Misses::expose(WallTime now) const {
@@ -135,7 +123,7 @@ void ModeAcStamps::Misses::add(double by_m, WallTime heard, const Ecef& place,
 }
 
 bool ModeAcStamps::Record::is_settled(WallTime now) const {
-  return now - fitted < kRetestedAfter && misses.count == 0 &&
+  return now - fitted < kRetestedAfter && misses.count == 0 && std::abs(offset.mean_m) < kSoundM &&
          offset.weight > square(3 / kHarmlessM);
 }
 
@@ -169,20 +157,34 @@ void ModeAcStamps::learn(const Plot& plot, const std::optional<Forecast>& sender
   // With one measurement to spare, an offset of kilometres may fit at some other place.
   const bool has_two_spare =
       sender || plot.hearings.size() + (plot.may_be_altitude ? 1 : 0) >= kFewestArrivals + 2;
-  if (plot.trust == Trust::kDoubtful || !has_two_spare ||
-      std::ranges::all_of(plot.hearings, [&](const Hearing& one) {
-        return is_settled(one.station, plot.time, context);
-      })) {
+  if (plot.trust == Trust::kDoubtful || !has_two_spare) {
     return;
   }
-  const Tests tests = tests_by(plot, sender, context);
-  for (std::size_t i = 0; i < tests.size(); ++i) {
-    if (!std::isfinite(tests[i].late_m)) {
+  if (std::ranges::all_of(
+          plot.hearings,
+          [&](const Hearing& one) { return is_settled(one.station, plot.time, context); }) &&
+      makes_.are_alike(stations_of(plot, context))) {
+    return;
+  }
+  Plot in_order = plot;
+  std::ranges::stable_sort(in_order.hearings, {}, &Hearing::station);
+  const std::vector<StationId> stations = stations_of(in_order, context);
+  const StampResiduals residuals(in_order, sender, context);
+  const auto is_off = [&](StationId station) { return records_[station].offset.is_off(); };
+  if (makes_.are_alike(stations) && std::ranges::count_if(stations, is_off) > 1) {
+    makes_.forget(stations);
+  }
+  makes_.learn(stations, residuals, plot);
+  // Stations of two makes may have fitted at a wrong place, which clears none of them.
+  const bool clears = makes_.are_alike(stations) || how_many_off(plot.time) != Makes::Off::kSeveral;
+  for (std::size_t i = 0; i < stations.size(); ++i) {
+    const StampEvidence::Test test = residuals.evidence().test(StationMask{1} << i);
+    if (!std::isfinite(test.late_m)) {
       continue;
     }
-    Record& record = records_[context.sites()[plot.hearings[i].station].id];
-    record.offset.update(tests[i].late_m, tests[i].weight);
-    if (tests[i].weight * square(kSharpM) > 1) {
+    Record& record = records_[stations[i]];
+    record.offset.update(test.late_m, test.weight);
+    if (clears && test.weight * square(kSharpM) > 1) {
       record.fitted = std::max(record.fitted, plot.time);
       if (++record.misses.fits >= kTellingPlots) {
         record.misses = {};
@@ -203,18 +205,14 @@ void ModeAcStamps::learn(const Leftover& leftover, std::span<const Plot> plots,
       heard - record.fitted < kRetestedAfter) {
     return;
   }
-  const ClockTable& clocks = context.clocks();
   for (const Plot& plot : plots) {
-    // Another island's plots are all missed alike, by the offset between the two.
-    if (plot.code != leftover.code || plot.trust == Trust::kDoubtful ||
-        clocks.island_of(plot.hearings.front().station) != clocks.island_of(leftover.station) ||
-        plot.covariance_m2().trace() > square(kSharpM) ||
-        std::ranges::count(plot.hearings, leftover.station, &Hearing::station) > 0) {
-      continue;
-    }
-    if (const double miss_m = cue_at(plot, leftover, context).sent_m;
-        std::abs(miss_m) > kLeastMissM && std::abs(miss_m) < kMostMissM) {
-      record.misses.add(miss_m, heard, plot.position(), site.position_ecef_m);
+    if (const std::optional<double> by_m = miss_m(plot, leftover, context)) {
+      record.misses.add(*by_m, heard, plot.position(), site.position_ecef_m);
+      // One station may have an echo. If several miss, some receivers have been changed.
+      if (record.misses.expose(heard) && is_of_its_make(leftover, plot, context) &&
+          how_many_off(heard) == Makes::Off::kSeveral) {
+        makes_.dissolve(site.id);
+      }
       if (is_known_settled(leftover.station, {})) {
         known_settled_[leftover.station] = false;
       }
@@ -223,19 +221,44 @@ void ModeAcStamps::learn(const Leftover& leftover, std::span<const Plot> plots,
   }
 }
 
+void ModeAcStamps::look_for_another_make(const Plot& plot, std::span<const Leftover> leftovers,
+                                         const Context& context) {
+  constexpr std::size_t kTellingStations = 3;
+
+  if (plot.spacing_m < kMostMissM) {  // They may have heard a neighbour with the same code.
+    return;
+  }
+  std::vector<double> misses_m;
+  for (const Leftover& leftover : leftovers) {
+    if (const std::optional<double> by_m = miss_m(plot, leftover, context);
+        by_m && is_of_its_make(leftover, plot, context)) {
+      misses_m.push_back(*by_m);
+    }
+  }
+  std::ranges::sort(misses_m);
+  for (std::size_t i = kTellingStations; i <= misses_m.size(); ++i) {
+    if (misses_m[i - 1] - misses_m[i - kTellingStations] < kResidualWindowM) {
+      makes_.dissolve(context.sites()[plot.hearings.front().station].id);
+    }
+  }
+}
+
+bool ModeAcStamps::is_of_its_make(const Leftover& leftover, const Plot& plot,
+                                  const Context& context) const {
+  std::vector<StationId> stations = stations_of(plot, context);
+  stations.push_back(context.sites()[leftover.station].id);
+  return makes_.are_alike(stations);
+}
+
 // Each size of offset is weighed against none, by Bayes's rule. It stays untested, since one
 // receiver's fault spoils report after report.
 void ModeAcStamps::add_threats(std::span<const StationId> stations, WallTime now,
                                Exposure& exposure) const {
   for (std::size_t i = 0; i < stations.size(); ++i) {
     const auto add = [&](double chance, double mean_m, double sigma_m) {
-      Threat threat{
-          {FaultKind::kFrameOffset, stations[i], static_cast<std::uint32_t>(SignalKind::kModeAc)},
-          chance,
-          true};
-      threat.mean_m.setZero(std::ssize(stations))[static_cast<Eigen::Index>(i)] = mean_m;
-      threat.spread_m.setZero(std::ssize(stations), 3)(static_cast<Eigen::Index>(i), 0) = sigma_m;
-      exposure.threats.push_back(threat);
+      Threat& threat = add_stamp_threat(stations, i, chance, exposure);
+      threat.mean_m[static_cast<Eigen::Index>(i)] = mean_m;
+      threat.spread_m(static_cast<Eigen::Index>(i), 0) = sigma_m;
     };
     const auto found = records_.find(stations[i]);
     const Record record = found != records_.end() ? found->second : Record{};
@@ -255,13 +278,32 @@ void ModeAcStamps::add_threats(std::span<const StationId> stations, WallTime now
   }
 }
 
+void ModeAcStamps::add_shared_threats(std::span<const StationId> stations, const Timings& timings,
+                                      const Fix& fix, WallTime now, Exposure& exposure) const {
+  if (!makes_.are_alike(stations)) {
+    makes_.add_threats(stations, {timings, fix}, how_many_off(now), exposure);
+  }
+}
+
+// In a large tile, a few always have echoes.
+Makes::Off ModeAcStamps::how_many_off(WallTime now) const {
+  constexpr std::ptrdiff_t kOneIn = 8;
+  const auto count = std::ranges::count_if(records_, [&](const auto& each) {
+    return each.second.misses.expose(now) || each.second.offset.is_off();
+  });
+  if (count <= std::ssize(records_) / (2 * kOneIn)) {
+    return Makes::Off::kNone;
+  }
+  return count > 1 && count > std::ssize(records_) / kOneIn ? Makes::Off::kSeveral
+                                                            : Makes::Off::kFew;
+}
+
 bool ModeAcStamps::contest(IslandId island, const Context& context) const {
   constexpr double kTellingSigmas = 3;
-  constexpr double kLeastM = 10;  // Sound surveys and paths leave less.
   return std::ranges::any_of(records_, [&](const auto& each) {
     const auto [mean_m, weight] = each.second.offset;
     if (!each.second.misses.expose(context.tick().time) &&
-        (std::abs(mean_m) < kLeastM || square(mean_m) * weight < square(kTellingSigmas))) {
+        (std::abs(mean_m) < kSoundM || square(mean_m) * weight < square(kTellingSigmas))) {
       return false;
     }
     const std::optional<StationIndex> station = context.sites().index_of(each.first);

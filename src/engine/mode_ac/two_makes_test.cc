@@ -1,5 +1,4 @@
 // journal/bugs/two-makes-misstamp-mode-ac.md
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
@@ -27,7 +26,12 @@ OldAircraft circling(const Eigen::Vector3d& centre, double radius_km, double km_
   return {{.path = path}, [squawk](double) { return squawk; }};
 }
 
-std::ptrdiff_t wrong_reports_if_misstamped_by(const std::set<StationId>& stations) {
+struct Tally {
+  std::ptrdiff_t right = 0;
+  std::ptrdiff_t wrong = 0;
+};
+
+Tally misstamped_by(const std::set<StationId>& stations, Duration late, Duration from = 0s) {
   Sky sky = lossy_sky();
   std::vector<OldAircraft> all;
   for (int i = 0; i < 6; ++i) {
@@ -36,21 +40,39 @@ std::ptrdiff_t wrong_reports_if_misstamped_by(const std::set<StationId>& station
     interrogate(sky, {&all.back(), 1}, 100ms * (i + 1), 40s);
   }
   for (Reception& one : sky.receptions) {
-    one.arrival.ns += stations.contains(one.station) ? 1450 : 0;
+    one.arrival.ns +=
+        stations.contains(one.station) && one.delivered > kStart + from ? late.count() : 0;
   }
-  return std::ranges::count_if(publish(sky, 40s).reports, [&](const Report& report) {
+  const std::vector<Report> reports = publish(sky, 40s).reports;
+  const auto wrong = std::ranges::count_if(reports, [&](const Report& report) {
     return std::ranges::all_of(all,
                                [&](const auto& one) { return error_m(report, one.flight) > 150; });
   });
+  return {std::ssize(reports) - wrong, wrong};
 }
 
-TEST(KnownBug, StationsThatMisstampModeAcAlikeGiveWrongPositions) {
-  ASSERT_EQ(wrong_reports_if_misstamped_by({1}), 0);
+std::ptrdiff_t wrong_if_half_are(Duration late, Duration from = 0s) {
   std::ptrdiff_t wrong = 0;
   for (StationId first = 1; first <= 4; ++first) {
-    wrong += wrong_reports_if_misstamped_by({first, first + 1, first + 3, first + 4});
+    wrong += misstamped_by({first, first + 1, first + 3, first + 4}, late, from).wrong;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "wrong");
+  return wrong;
+}
+
+TEST(TwoMakes, StationsThatMisstampModeAcAlikeMoveNoAircraft) {
+  for (const Duration late : {500ns, 1450ns, 20'300ns}) {
+    EXPECT_EQ(wrong_if_half_are(late), 0) << late.count();
+  }
+}
+
+TEST(TwoMakes, NorDoStationsThatBeginToAfterTheyWereFoundAlike) {
+  EXPECT_EQ(wrong_if_half_are(1450ns, 10s), 0);
+}
+
+TEST(TwoMakes, TheLargerMakeGoesOnReporting) {
+  const Tally tally = misstamped_by({6, 8}, 1450ns);
+  EXPECT_EQ(tally.wrong, 0);
+  EXPECT_GT(10 * tally.right, 9 * misstamped_by({}, 0ns).right);
 }
 
 }  // namespace

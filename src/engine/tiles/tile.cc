@@ -1,6 +1,7 @@
 #include "engine/tiles/tile.h"
 
 #include <bitset>
+#include <functional>
 #include <utility>
 
 #include "base/contains.h"
@@ -69,6 +70,7 @@ struct Tile::State {
     std::erase_if(joined.plots, [&](const Plot& plot) {
       return plot.hearings.empty() || !std::ranges::all_of(plot.hearings, is_known);
     });
+    std::erase_if(joined.leftovers, std::not_fn(is_known));
     stamps.prepare(context);
     std::bitset<kCodeCount> plotted;
     for (const Plot& plot : joined.plots) {
@@ -76,9 +78,13 @@ struct Tile::State {
       stamps.learn(plot, std::nullopt, context);
     }
     for (const Leftover& leftover : joined.leftovers) {
-      if (plotted[leftover.code % kCodeCount] && is_known(leftover)) {
+      if (plotted[leftover.code % kCodeCount]) {
         stamps.learn(leftover, joined.plots, context);
       }
+    }
+    if (!joined.plots.empty()) {  // One in a tick is enough.
+      stamps.look_for_another_make(joined.plots[context.tick().number % joined.plots.size()],
+                                   joined.leftovers, context);
     }
     std::erase_if(joined.leftovers, [](const Leftover& one) { return one.stands_for == 0; });
   }

@@ -111,6 +111,7 @@ void weigh(const Group& group, NetworkTime epoch, const Context& context, Fix& f
   Exposure& exposure = exposure_of(fix, stations, SignalKind::kModeAc, context);
   if (stamps != nullptr) {
     stamps->add_threats(stations, context.tick().time, exposure);
+    stamps->add_shared_threats(stations, timings, fix, context.tick().time, exposure);
     exposure.is_contested =
         has_an_untested_station(group, context) &&
         stamps->contest(context.clocks().island_of(group.front().station), context);

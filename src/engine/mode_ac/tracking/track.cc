@@ -191,6 +191,9 @@ void Track::update(const Assignment& reply, const Scene& scene) {
     fix->height_is_own = !heights_.altitude(sent);
     weigh_with_dissent(reply, scene, *fix);
     count_in(doubted_share_, fix->doubt().has_value());
+    if (const std::optional<Doubt> doubt = fix->doubt()) {
+      doubts_stamps_ = doubt->fault.kind == FaultKind::kFrameOffset;
+    }
     // A dated pulse gives a range, which the fix lacks.
     turns_.on_fix(sent, detection.interrogation == nullptr
                             ? fix->covariance_m2
@@ -231,8 +234,9 @@ void Track::update(const Assignment& reply, const Scene& scene) {
   const bool is_read = reading.intact > 0 && is_own(reading.code, own_codes());
   const bool may_have_gone = seconds > (is_read ? kLongSilenceS : kShortSilenceS) &&
                              detection.plot == nullptr && reply.has_close_neighbour;
-  // A wrong survey spoils every fix alike, and noise lets one through the gate now and then.
-  const bool passed_by_luck = 2 * doubted_share_ > 1 && has_an_untested_station(group, context);
+  // A wrong survey or stamp spoils every fix alike, and noise lets one through now and then.
+  const bool passed_by_luck =
+      2 * doubted_share_ > 1 && (doubts_stamps_ || has_an_untested_station(group, context));
   if (fix && !fix->doubt() && !passed_by_luck && !may_have_gone && !turns_.is_blind() &&
       score_.at(sent) >= TrackScore::kConfirming && sent - began_ >= kLeastAge && timely &&
       !slot_has_draft && (correlation_.mode_s || due(sent)) && is_sure_of(reply, *fix, context)) {

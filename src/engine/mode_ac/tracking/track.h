@@ -131,7 +131,7 @@ class Track {
                     self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
                     self.doubted_share_, self.run_code_, self.run_, self.replies_, self.en_route_,
                     self.dropped_, self.altitude_watch_, self.other_level_, self.standing_misfit_,
-                    self.turns_, self.course_);
+                    self.turns_, self.course_, self.doubts_stamps_);
   }
 
  private:
@@ -199,11 +199,12 @@ class Track {
   // Of its recent replies, those that gained pulses, and those that cannot have been its own.
   float garbled_share_ = 0;
   float strange_share_ = 0;
-  float doubted_share_ = 0.5;  // Of its fixes, by the gate on risk.
-  Code run_code_ = 0;          // The last that was not its altitude.
-  std::uint8_t run_ = 0;       // Of the replies that have read so, those not yet counted above.
-  std::uint8_t replies_ = 0;   // Counted round and round.
-  bool en_route_ = false;      // Until its next report, at least.
+  float doubted_share_ = 0.5;   // Of its fixes, by the gate on risk.
+  bool doubts_stamps_ = false;  // That was the last such doubt.
+  Code run_code_ = 0;           // The last that was not its altitude.
+  std::uint8_t run_ = 0;        // Of the replies that have read so, those not yet counted above.
+  std::uint8_t replies_ = 0;    // Counted round and round.
+  bool en_route_ = false;       // Until its next report, at least.
   bool dropped_ = false;
   std::optional<Draft> draft_;
   double draft_doubt_ = 0;  // As in SureReceptions.
