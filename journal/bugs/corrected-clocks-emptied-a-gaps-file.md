@@ -10,6 +10,4 @@
 
 **Cost.** After a set-back, a file can hold as much more as the clocks were fast.
 
-**Still open.** A set-back makes some times come twice, and the search can settle on the second. A gap would have to be named by tick numbers.
-
-**Tests.** `FindingATick.OneThatFastClocksDatedLiesInItsGapWhicheverClocksDatedThat`, `KnownBug.AGapAtATimeThatCameTwiceIsFetchedFromTheSecond`. Only the script covers the whole fetch.
+**Since replaced.** A gap is now [bounded by places in history](gaps-were-bounded-by-times.md), which has the tests.

@@ -8,6 +8,4 @@
 
 **Fix.** Ticks are at least 25 ms apart, so the count of those since bounds a tick's true time. The fetch goes on until that bound has passed the gap.
 
-**Limit.** The bound is loose by as long as the centre has been stopped since. A stop of over 10 s after the clocks were put right, and before the fetch, can still end it early.
-
-**Test.** `FindingATick.OneThatFastClocksDatedDoesNotEndAGap` covers the bound; only the script covers the whole fetch.
+**Test.** `GapUnderWrongClocks`, with [the mend of what this left open](gaps-were-bounded-by-times.md).

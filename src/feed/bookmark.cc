@@ -30,4 +30,12 @@ WallTime time_of(const Bookmark& bookmark) {
   return bookmark.lineage.empty() ? WallTime{} : bookmark.lineage.front().began;
 }
 
+Gap gap_after(const Bookmark& bookmark, WallTime to) {
+  Gap gap{.from = time_of(bookmark), .to = to, .start = bookmark.landmarks};
+  if (!bookmark.lineage.empty() && !is_in_a_picture(bookmark)) {
+    gap.start.places = {{bookmark.lineage.back().id, bookmark.last_tick}};
+  }
+  return gap;
+}
+
 }  // namespace wam::feed

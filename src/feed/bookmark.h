@@ -14,6 +14,22 @@ namespace wam::feed {
 // The engine's numbers of the tracks that an output has begun and not ended, by SAC and SIC.
 using OpenTracks = std::map<std::pair<std::uint8_t, std::uint8_t>, std::vector<std::uint32_t>>;
 
+// A tick of one centre's history. Unlike its time, this is right whatever the clocks said.
+struct Place {
+  std::uint64_t branch = 0;  // The newest that was then known.
+  engine::TickNumber tick = 0;
+
+  bool operator==(const Place&) const = default;
+};
+
+// How far the centres had got at some tick of a picture.
+struct Landmarks {
+  std::vector<Place> places;  // Of those that had lately been heard.
+  WallTime reported;          // The time of the last tick with reports, or zero.
+
+  bool operator==(const Landmarks&) const = default;
+};
+
 struct Bookmark {
   std::uint64_t next_seq = 0;
   engine::TickNumber last_tick = 0;
@@ -21,6 +37,19 @@ struct Bookmark {
   serial::Edition<4> edition_4;
   WallTime time;           // Of the last tick. Use time_of(), since older bookmarks lack it.
   OpenTracks open_tracks;  // Only in a file's.
+  serial::Edition<5> edition_5;
+  Landmarks landmarks;  // Only in a picture.
+};
+
+// Between two ticks that a consumer got. It may lack anything that was published in that time.
+struct Gap {
+  WallTime from;
+  WallTime to;
+  serial::Edition<5> edition_5;
+  Landmarks start;
+  WallTime noticed;  // By this machine's clock. Only a file's has it.
+
+  bool operator==(const Gap&) const = default;
 };
 
 // Each run of a joined feed has a picture of its own, and counts its ticks afresh.
@@ -30,5 +59,7 @@ struct Bookmark {
 
 // For an older bookmark of a cluster, it is the earliest that the last tick can have been.
 [[nodiscard]] WallTime time_of(const Bookmark& bookmark);
+
+[[nodiscard]] Gap gap_after(const Bookmark& bookmark, WallTime to);
 
 }  // namespace wam::feed

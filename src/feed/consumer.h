@@ -21,14 +21,6 @@ struct Origin {
 };
 using Origins = std::map<std::uint64_t, Origin>;  // By seq.
 
-// Between two ticks that a consumer got. It may lack anything that was published in that time.
-struct Gap {
-  WallTime from;
-  WallTime to;
-
-  bool operator==(const Gap&) const = default;
-};
-
 class Consumer {
  public:
   virtual ~Consumer() = default;

@@ -55,7 +55,7 @@ void FanOut::on_publication(const engine::Publication& publication) {
     set_tick_time(publication.tick.time);
   }
   if (const auto from = std::exchange(gap_from_, std::nullopt)) {
-    on_gap({*from, publication.tick.time});
+    on_gap(gap_after(*from, publication.tick.time));
   }
   if (wants_ == Wants::kEverything) {
     passed_on_ = clock_();

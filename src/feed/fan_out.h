@@ -31,8 +31,8 @@ class FanOut final : public Consumer {
 
   [[nodiscard]] Wants wants() const { return wants_; }
 
-  // The next publication ends a gap that began then, if at all.
-  void set_gap_from(std::optional<WallTime> from) { gap_from_ = from; }
+  // The next publication ends a gap that began there, if at all.
+  void set_gap_from(std::optional<Bookmark> from) { gap_from_ = std::move(from); }
 
   // Call it several times a second. `wall_clock` serves until the cluster's time is known.
   void watch_for_silence(WallTime wall_clock);
@@ -72,7 +72,7 @@ class FanOut final : public Consumer {
   std::vector<std::unique_ptr<Consumer>> outputs_;
   // Tick time less this machine's steady clock. Its wall clock may be anything.
   std::optional<std::int64_t> offset_ns_;
-  std::optional<WallTime> gap_from_;
+  std::optional<Bookmark> gap_from_;
   bool doubts_the_time_ = false;
   std::optional<SteadyTime> off_since_;  // Every word on the time since then has been behind ours.
   bool is_vague_ = false;

@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 using recording::real_file_system;
 
-constexpr Format kBookmarkFormat{{'W', 'B', 'M'}, 4, Versions::kEditions};
+constexpr Format kBookmarkFormat{{'W', 'B', 'M'}, 5, Versions::kEditions};
 constexpr std::size_t kEndingBytes = 128;       // Enough to hold a time.
 constexpr std::size_t kLongestTail = 16 << 20;  // More than is written between two saves.
 constexpr std::uint64_t kFinished = 0;  // As an inode: nothing follows the mark in any file.
@@ -185,7 +185,7 @@ void FeedFile::save() {
   }
 }
 
-void FeedFile::hand_over_gaps(const std::function<void(Gap)>& take) {
+void FeedFile::hand_over_gaps(const std::function<void(const Gap&)>& take) {
   // Those that it was opened with may be of a mark that was never synced.
   if (gaps_.empty() || (written_ && !marks_)) {
     return;

@@ -54,14 +54,14 @@ class FeedFile {
   void accept_tail(const std::function<void(ByteView)>& keep);
   void add(std::string_view block);
   // It is kept with the bookmark that passes it, so that both last or neither does.
-  void add(Gap gap) { unwritten_gaps_.push_back(gap); }
+  void add(const Gap& gap) { unwritten_gaps_.push_back(gap); }
   // Writes what has been added, which is all that comes before `reached`.
   void write(const std::optional<Bookmark>& reached);
   // Makes that last through a loss of power, and moves the bookmark there. If it cannot, the file
   // goes back to the bookmark.
   void save();
   // Call it after save(). A failure in its midst makes the next one give the very same gaps again.
-  void hand_over_gaps(const std::function<void(Gap)>& take);
+  void hand_over_gaps(const std::function<void(const Gap&)>& take);
   // Saves the file, gives it its last name, and goes on in a new one. Whatever then happens to the
   // machine or to the finished file, the next has nothing of it. False while it cannot be finished.
   bool rotate(const std::filesystem::path& finished);

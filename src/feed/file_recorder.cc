@@ -17,6 +17,7 @@ FileRecorder::FileRecorder(const OutletOptions& options, const std::filesystem::
       outputs_(fan_out_for(options, FanOut::Wants::kEverything)),
       supply_(options.supply(loop_, name_, outputs_)) {
   outputs_.add(gap_watcher([this, format](Gap gap) {
+    gap.noticed = net::wall_now();
     file_.add(gap);
     if (format == OutputFormat::kJson) {
       file_.add(fmt::format("{{\"gap_from_ns\":{},\"gap_to_ns\":{}}}\n", gap.from.ns, gap.to.ns));
@@ -88,7 +89,7 @@ void FileRecorder::write() {
 // Until a saved bookmark is past a gap, a failure would make that gap longer.
 void FileRecorder::save() {
   file_.save();
-  file_.hand_over_gaps([&](Gap gap) {
+  file_.hand_over_gaps([&](const Gap& gap) {
     if (file_.bookmark()) {  // A pipe has no folder of its own.
       gaps_.add(gap);
     }

@@ -118,8 +118,8 @@ class JoinedRecord {
     std::ranges::sort(gaps, {}, &Gap::from);
     for (TickNumber each = kFirstMoment / engine::kTickLength; each < tick; ++each) {
       const WallTime time = time_at(each);
-      const auto holds = [&](Gap gap) { return gap.from < time && time < gap.to; };
-      const auto excuses = [&](Gap gap) { return holds({gap.from, gap.to + kFirstMoment}); };
+      const auto holds = [&](const Gap& gap) { return gap.from < time && time < gap.to; };
+      const auto excuses = [&](const Gap& gap) { return holds({gap.from, gap.to + kFirstMoment}); };
       if (reports.count(time) > 1 || std::ranges::count_if(gaps, holds) > 1 ||
           (!reports.contains(time) && std::ranges::none_of(gaps, excuses))) {
         ADD_FAILURE() << "tick " << each << " is on file " << reports.count(time) << " times";
@@ -127,11 +127,15 @@ class JoinedRecord {
       }
     }
     const ScratchFolder expected;
-    for (const Gap gap : gaps) {
+    for (const Gap& gap : gaps) {
       GapFolder(expected.path() / "shown.jsonl").add(gap);
     }
     EXPECT_EQ(wanted_in(folder_), wanted_in(expected));
     return gaps;
+  }
+
+  [[nodiscard]] Gap oldest_wanted() const {
+    return GapFolder(folder_.path() / "shown.jsonl").oldest_wanted_of(0).value().gap;
   }
 
   TickNumber tick = 0;
@@ -153,6 +157,7 @@ class JoinedRecord {
       }
       for (const CentreIndex centre : {0, 1}) {
         lines[centre].add(picture.input(centre, lines[centre]));
+        welcome.lineage = {{.id = 70 + centre, .first_tick = 1}};
         lines[centre].on_welcome(welcome);
       }
     }
@@ -273,6 +278,17 @@ TEST_F(JoinedFile, NamesACentresStopThatTheOtherWasNotHeardThrough) {
   run_for(1s);
   is_cut = {};
   EXPECT_THAT(check(), ElementsAre(Gap{time_at(400), time_at(881)}));
+}
+
+TEST_F(JoinedFile, AGapKeepsThePlaceOfEachCentreThroughARestart) {
+  is_cut[1] = true;
+  run_for(5s);
+  stop();
+  run_for(20s);
+  is_cut = {};
+  start();
+  EXPECT_EQ(check().size(), 1U);
+  EXPECT_EQ(oldest_wanted().start, (Landmarks{{{70, 600}, {71, 400}}, time_at(600)}));
 }
 
 TEST_F(JoinedFile, HasNoGapWhereTheOtherCentreServed) {

@@ -307,7 +307,7 @@ void Merger::pass_on(NodeId node, engine::Publication& publication, Digest copy)
                     publication.first_seq));
     origin_ = origin_ ? origin_ : bookmark();
     // Others may have had reports in between, which history has lost.
-    consumer_.on_gap({time_of(*bookmark()), publication.tick.time});
+    consumer_.on_gap(gap_after(*bookmark(), publication.tick.time));
     next_seq_ = publication.first_seq;
   }
   const std::uint64_t end_seq = seq_after(publication);

@@ -63,13 +63,13 @@ class Displays final : public Outlet {
 
 class GapWatcher final : public Consumer {
  public:
-  explicit GapWatcher(std::function<void(Gap)> on_gap) : on_gap_(std::move(on_gap)) {}
+  explicit GapWatcher(std::function<void(const Gap&)> on_gap) : on_gap_(std::move(on_gap)) {}
 
   void on_publication(const engine::Publication& /*publication*/) override {}
   void on_gap(Gap gap) override { on_gap_(gap); }
 
  private:
-  std::function<void(Gap)> on_gap_;
+  std::function<void(const Gap&)> on_gap_;
 };
 
 class File final : public Outlet {
@@ -146,8 +146,8 @@ class StandardOutput final : public Outlet {
     FanOut outputs = fan_out_for(options_, FanOut::Wants::kEverything);
     outputs.add(live_writer(options_, options_.feed.writer.format,
                             [&](std::string_view text) { file.write(text); }));
-    outputs.add(
-        gap_watcher([&](Gap gap) { spdlog::warn("{} goes on after {}", name(), gap_text(gap)); }));
+    outputs.add(gap_watcher(
+        [&](const Gap& gap) { spdlog::warn("{} goes on after {}", name(), gap_text(gap)); }));
     net::Loop loop;
     const std::unique_ptr<Supply> supply = options_.supply(loop, name(), outputs);
     supply->start(options_.feed.from_seq);
@@ -188,11 +188,11 @@ std::unique_ptr<Consumer> live_writer(const OutletOptions& options, OutputFormat
   return make_writer(writer, std::move(sink));
 }
 
-std::unique_ptr<Consumer> gap_watcher(std::function<void(Gap)> on_gap) {
+std::unique_ptr<Consumer> gap_watcher(std::function<void(const Gap&)> on_gap) {
   return std::make_unique<GapWatcher>(std::move(on_gap));
 }
 
-std::string gap_text(Gap gap) {
+std::string gap_text(const Gap& gap) {
   return fmt::format("a gap of {:.1f} s, from {} to {}", to_seconds(gap.to - gap.from),
                      recording::time_text(gap.from), recording::time_text(gap.to));
 }

@@ -40,8 +40,8 @@ struct OutletOptions {
 [[nodiscard]] FanOut fan_out_for(const OutletOptions& options, FanOut::Wants wants);
 [[nodiscard]] std::unique_ptr<Consumer> live_writer(const OutletOptions& options,
                                                     OutputFormat format, Sink sink);
-[[nodiscard]] std::unique_ptr<Consumer> gap_watcher(std::function<void(Gap)> on_gap);
-[[nodiscard]] std::string gap_text(Gap gap);  // For the log.
+[[nodiscard]] std::unique_ptr<Consumer> gap_watcher(std::function<void(const Gap&)> on_gap);
+[[nodiscard]] std::string gap_text(const Gap& gap);  // For the log.
 
 // Call it at each step of an outlet.
 [[nodiscard]] bool goes_on(Outlet::Signals& signals);

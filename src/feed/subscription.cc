@@ -40,7 +40,7 @@ bool Subscription::resume(const Bookmark& bookmark) {
   }
   start(std::nullopt);
   in_picture_ = bookmark;
-  outputs_.set_gap_from(time_of(bookmark));
+  outputs_.set_gap_from(bookmark);
   return false;
 }
 

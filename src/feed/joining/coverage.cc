@@ -14,8 +14,14 @@ constexpr Duration kLatestFill = 500ms;
 constexpr Duration kLongestTick = 500ms;
 constexpr Duration kCatchesUpAfter = 1s;
 constexpr std::size_t kTicksKept = 400;  // More than wait in the joiner.
+// A gap is fetched from a centre's last place, so this bounds what is fetched needlessly.
+constexpr Duration kPlaceLasts = 1min;
 
 }  // namespace
+
+void Coverage::on_welcome(CentreIndex centre, const cluster::Welcome& welcome) {
+  heard_[centre].branch = welcome.lineage.empty() ? 0 : welcome.lineage.back().id;
+}
 
 void Coverage::on_publication(CentreIndex centre, const engine::Publication& publication,
                               SteadyTime made) {
@@ -55,6 +61,18 @@ bool Coverage::needs_the_other(const Joined::Lead& lead, SteadyTime now) const {
          (own == kUnfit || (own != kFit && now - lead.made > kCatchesUpAfter));
 }
 
+std::vector<Place> Coverage::places_at(SteadyTime made) const {
+  std::vector<Place> places;
+  for (const Heard& heard : heard_) {
+    const auto since = static_cast<engine::TickNumber>(std::max<Duration>(heard.made - made, 0s) /
+                                                       engine::kTickLength);
+    if (heard.tick > since && made - heard.made < kPlaceLasts) {
+      places.push_back({heard.branch, heard.tick - since});
+    }
+  }
+  return places;
+}
+
 std::optional<Coverage::Step> Coverage::add(const Joined& joined, SteadyTime now) {
   if (!joined.lead) {
     return std::nullopt;
@@ -70,7 +88,8 @@ std::optional<Coverage::Step> Coverage::add(const Joined& joined, SteadyTime now
     return std::nullopt;
   }
   const Duration unheard = std::max<Duration>(apart, 0s);
-  return Step{joined.publication.tick.time - unheard, std::exchange(is_in_a_hole_, false)};
+  return Step{joined.publication.tick.time - unheard, std::exchange(is_in_a_hole_, false),
+              places_at(lead.made)};
 }
 
 std::optional<SteadyTime> Coverage::reached() const {

@@ -16,8 +16,10 @@ class Coverage {
   struct Step {
     WallTime whole_through;
     bool follows_a_hole = false;  // Which began at the last step.
+    std::vector<Place> places;
   };
 
+  void on_welcome(CentreIndex centre, const cluster::Welcome& welcome);
   // Of every tick that is heard, before the joiner has it.
   void on_publication(CentreIndex centre, const engine::Publication& publication, SteadyTime made);
   void on_leap(CentreIndex centre) { is_in_a_hole_ |= last_ && last_->centre == centre; }
@@ -29,6 +31,7 @@ class Coverage {
 
  private:
   struct Heard {
+    std::uint64_t branch = 0;
     engine::TickNumber tick = 0;
     SteadyTime made;
     std::optional<engine::Fitness> fitness;
@@ -38,6 +41,7 @@ class Coverage {
 
   [[nodiscard]] bool follows(const Joined::Lead& lead, const Joined::Lead& last) const;
   [[nodiscard]] bool needs_the_other(const Joined::Lead& lead, SteadyTime now) const;
+  [[nodiscard]] std::vector<Place> places_at(SteadyTime made) const;
 
   std::array<Heard, 2> heard_;
   std::optional<Joined::Lead> last_;

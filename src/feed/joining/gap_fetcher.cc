@@ -4,18 +4,17 @@
 #include <thread>
 #include <utility>
 
+#include "feed/joining/gap_span.h"
 #include "net/output_file.h"
 
 namespace wam::feed::joining {
 namespace {
 
-// More than a tick can be late when it is shown, with the most by which two centres' times differ.
-constexpr Duration kMargin = 10s;
 constexpr Duration kLookEvery = 200ms;
 
 struct Stopped : std::exception {};
 
-// Notes the ticks that come, and passes on those of a span of time.
+// Notes the ticks that come, and passes on those of a span.
 class Window final : public Consumer {
  public:
   explicit Window(std::unique_ptr<Consumer> writer) : writer_(std::move(writer)) {}
@@ -28,24 +27,29 @@ class Window final : public Consumer {
   void on_publication(const engine::Publication& publication) override {
     last = publication.tick;
     first = first.value_or(last);
-    if (span && may_lie_in(*span, last, present)) {
+    const bool held = std::exchange(holds_, span && span->holds(last));
+    has_a_leap |= std::exchange(leaps_, false) && (held || holds_);
+    is_over = span && span->is_over_at(publication);
+    if (holds_) {
       writer_->on_publication(publication);
     }
   }
-  void on_gap(Gap gap) override { leaps.push_back(gap); }
+  void on_gap(Gap /*gap*/) override { leaps_ = span.has_value(); }
   void on_break() override { writer_->on_break(); }
 
-  std::optional<Gap> span;
+  std::optional<GapSpan> span;
   std::optional<engine::Tick> first;
   engine::Tick last;
-  engine::Tick present;
-  std::vector<Gap> leaps;
+  bool has_a_leap = false;
+  bool is_over = false;
 
  private:
   std::unique_ptr<Consumer> writer_;
+  bool holds_ = false;  // The last tick.
+  bool leaps_ = false;  // Before the next.
 };
 
-// Reads a centre's past by time. It waits for as long as that centre is away. Throws Stopped.
+// Reads a centre's past. It waits for as long as that centre is away. Throws Stopped.
 class PastReader {
  public:
   PastReader(const net::ClusterFile& cluster, KnownMembers& members, const std::string& name,
@@ -57,28 +61,23 @@ class PastReader {
   }
 
   // False if the centre lacks a part of it.
-  bool read(Gap gap) {
-    const Gap span{gap.from - kMargin, gap.to + kMargin};
+  bool read(const Gap& gap) {
     bool is_whole = true;
     // The first tick has no reports, and none before it to go on from.
     for (engine::TickNumber least = 2;; least = window_->last.number + 1) {
       window_->span.reset();
       subscription_.start(std::nullopt);
-      const engine::Tick present = await_first();
-      // A gap that ends in the future was itself dated by fast clocks, so their dates end it.
-      window_->present = gap.to - present.time > kMargin ? engine::Tick{} : present;
+      await_first();
       present_ = subscription_.bookmark().value();
-      const auto first =
-          find_tick_before(span.from, least, present, [this](auto tick) { return time_of(tick); });
+      const GapSpan span(gap, present_, net::wall_now());
+      const auto first = span.first(least, [this](auto tick) { return time_of(tick); });
       window_->span = span;
-      is_whole &= go_to(first).time <= gap.from;
+      is_whole &= span.is_whole_from(go_to(first));
       try {
-        while (credible_time(window_->last, window_->present) <= span.to) {
+        while (!window_->is_over) {
           step();
         }
-        return is_whole && std::ranges::none_of(window_->leaps, [&](Gap leap) {
-                 return leap.from < span.to && span.from < leap.to;
-               });
+        return is_whole && !window_->has_a_leap;
       } catch (const BrokenFeed&) {
         is_whole = false;
         outputs_.on_break();

@@ -13,11 +13,22 @@ namespace {
 
 using recording::real_file_system;
 
-constexpr Duration kNearEnough = 10s;  // To read on from there is as quick as to search.
+constexpr Format kBoundsFormat{{'W', 'G', 'B'}, 5, Versions::kEditions};
 
-std::string draft_name(Gap gap, CentreIndex centre) {
+std::string draft_name(const Gap& gap, CentreIndex centre) {
   return fmt::format("{}-{}.centre-{}.wanted", time_in_name(gap.from), time_in_name(gap.to),
                      centre + 1);
+}
+
+// It has what the name of the draft cannot say.
+std::filesystem::path bounds_of(const std::filesystem::path& draft) {
+  std::filesystem::path path = draft.parent_path() / draft.stem();
+  return path.replace_extension(fmt::format("bounds-{}", path.string().back()));
+}
+
+std::optional<Gap> read_bounds(const std::filesystem::path& draft) {
+  const auto file = real_file_system().open(bounds_of(draft));
+  return file ? unpack<Gap>(kBoundsFormat, file->read(0, file->size())) : std::nullopt;
 }
 
 Gap gap_in(const std::string& name) {
@@ -33,12 +44,17 @@ Gap gap_in(const std::string& name) {
 
 }  // namespace
 
-void GapFolder::add(Gap gap) const {
+void GapFolder::add(const Gap& gap) const {
   real_file_system().make_folder(folder_);
   const auto [from, to] = std::minmax(gap.from, gap.to);  // Time may have been set back.
   for (const CentreIndex centre : {0, 1}) {
-    net::OutputFile(folder_ / draft_name({from, to}, centre), net::OutputFile::Mode::kAppend)
-        .sync();
+    const std::filesystem::path draft = folder_ / draft_name({from, to}, centre);
+    if (!read_bounds(draft)) {  // Of two gaps within one second, the first has the bounds of both.
+      const auto bounds = real_file_system().create(bounds_of(draft));
+      bounds->append(pack(kBoundsFormat, gap));
+      bounds->sync();
+    }
+    net::OutputFile(draft, net::OutputFile::Mode::kAppend).sync();
   }
   real_file_system().sync_folder(folder_);
 }
@@ -54,53 +70,20 @@ void GapFolder::keep_tail(WallTime time, ByteView tail) const {
 std::optional<GapFolder::Wanted> GapFolder::oldest_wanted_of(CentreIndex centre) const {
   for (const recording::FolderEntry& entry : real_file_system().list(folder_)) {
     if (const Gap gap = gap_in(entry.name); entry.name == draft_name(gap, centre)) {
-      return Wanted{gap, folder_ / entry.name};
+      return Wanted{read_bounds(folder_ / entry.name).value_or(gap), folder_ / entry.name};
     }
   }
   return std::nullopt;
 }
 
-// If a loss of power undoes this, the draft is only fetched again.
 std::filesystem::path GapFolder::finish(const Wanted& wanted, bool is_whole) {
   std::filesystem::path name = wanted.draft;
   real_file_system().rename(wanted.draft, name.replace_extension(is_whole ? "" : "incomplete"));
+  if (is_whole) {
+    real_file_system().sync_folder(name.parent_path());
+    real_file_system().remove(bounds_of(wanted.draft));
+  }
   return name;
-}
-
-WallTime credible_time(const engine::Tick& tick, const engine::Tick& present) {
-  if (tick.number >= present.number) {
-    return tick.time;
-  }
-  const WallTime latest =
-      present.time - static_cast<std::int64_t>(present.number - tick.number) * engine::kTickLength;
-  return tick.time - latest > 1s ? latest : tick.time;
-}
-
-bool may_lie_in(Gap span, const engine::Tick& tick, const engine::Tick& present) {
-  return span.from <= tick.time && credible_time(tick, present) <= span.to;
-}
-
-engine::TickNumber find_tick_before(
-    WallTime time, engine::TickNumber least, const engine::Tick& present,
-    const std::function<std::optional<WallTime>(engine::TickNumber)>& time_of) {
-  std::optional<engine::TickNumber> before;
-  engine::TickNumber end = std::max(least, present.number);
-  // The first guess is right unless the centre has stopped since.
-  const auto since = static_cast<engine::TickNumber>(
-      std::max<Duration>(present.time - time + kNearEnough / 2, 0s) / engine::kTickLength);
-  for (engine::TickNumber tick = end - std::min(since, end - least); least < end;
-       tick = least + (end - least) / 2) {
-    const std::optional<WallTime> found = time_of(tick);
-    if (found && *found <= time) {
-      before = tick;
-      least = time - *found < kNearEnough ? end : tick + 1;
-    } else if (found || before) {
-      end = tick;
-    } else {
-      least = tick + 1;  // It has expired.
-    }
-  }
-  return before.value_or(end);
 }
 
 }  // namespace wam::feed::joining

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <optional>
 
 #include "feed/consumer.h"
@@ -25,7 +24,7 @@ class GapFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return folder_; }
 
   // Both last through a loss of power.
-  void add(Gap gap) const;
+  void add(const Gap& gap) const;
   // Bytes that followed the tick at `time` in the file, and may be torn.
   void keep_tail(WallTime time, ByteView tail) const;
 
@@ -36,18 +35,5 @@ class GapFolder {
  private:
   std::filesystem::path folder_;
 };
-
-// Its own time, unless that leaves too little for the ticks since. Clocks were then fast, and this
-// is the latest that it can have been.
-[[nodiscard]] WallTime credible_time(const engine::Tick& tick, const engine::Tick& present);
-
-// By its own time, its credible one, or any between: fast clocks may have dated the span too.
-[[nodiscard]] bool may_lie_in(Gap span, const engine::Tick& tick, const engine::Tick& present);
-
-// A tick from `least` on that is shortly before `time`, or else the first that there is. `time_of`
-// gives nothing for a tick that the centre does not have.
-[[nodiscard]] engine::TickNumber find_tick_before(
-    WallTime time, engine::TickNumber least, const engine::Tick& present,
-    const std::function<std::optional<WallTime>(engine::TickNumber)>& time_of);
 
 }  // namespace wam::feed::joining

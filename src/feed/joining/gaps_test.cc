@@ -1,9 +1,9 @@
 #include "feed/joining/gaps.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/scratch_folder.h"
+#include "feed/joining/gap_span.h"
 #include "feed/test_reports.h"
 
 namespace wam::feed::joining {
@@ -19,10 +19,15 @@ TEST(GapFolder, EachCentresPartIsWantedUntilItIsFinished) {
   const GapFolder folder(scratch.path() / "shown");
   EXPECT_FALSE(folder.oldest_wanted_of(0));
   folder.add({kTestMidnight + 1h, kTestMidnight + 2h});
-  folder.add({kTestMidnight + 9s, kTestMidnight - 1500ms});
+  const Gap set_back{kTestMidnight + 9s, kTestMidnight - 1500ms, {}, {{{7, 900}}}, kTestMidnight};
+  folder.add(set_back);
   folder.keep_tail(kTestMidnight - 1h, Bytes(3));
   static_cast<void>(scratch.write("shown.gaps/0 notes.centre-1.wanted", ""));
 
+  EXPECT_EQ(folder.oldest_wanted_of(0).value().gap, set_back);
+  std::filesystem::path bounds = folder.oldest_wanted_of(0).value().draft;
+  ASSERT_TRUE(
+      remove(bounds.replace_extension().replace_extension("bounds-1")));  // As 0.5.0 left it.
   const GapFolder::Wanted first = folder.oldest_wanted_of(0).value();
   EXPECT_EQ(first.gap.from, kTestMidnight - 2s);
   EXPECT_EQ(first.gap.to, kTestMidnight + 9s);
@@ -30,7 +35,7 @@ TEST(GapFolder, EachCentresPartIsWantedUntilItIsFinished) {
   EXPECT_EQ(GapFolder::finish(folder.oldest_wanted_of(0).value(), false).extension(),
             ".incomplete");
   EXPECT_FALSE(folder.oldest_wanted_of(0));
-  EXPECT_EQ(folder.oldest_wanted_of(1).value().gap.to, first.gap.to);
+  EXPECT_EQ(folder.oldest_wanted_of(1).value().gap, set_back);
 }
 
 class FindingATick : public ::testing::Test {
@@ -71,40 +76,140 @@ TEST_F(FindingATick, LooksPastAStopAndWhatHasExpired) {
   EXPECT_EQ(find(6'000'000), 7'000'000U);
 }
 
-TEST_F(FindingATick, OneThatFastClocksDatedDoesNotEndAGap) {
-  const engine::Tick present{kPresent, time_at(kPresent)};
-  EXPECT_EQ(credible_time({8'000'000, time_at(8'000'000) + 1h}, present), time_at(8'000'000));
-  EXPECT_EQ(credible_time({8'000'000, time_at(8'000'000) - 1h}, present), time_at(8'000'000) - 1h);
-  EXPECT_EQ(credible_time({kPresent + 1, present.time + 9s}, present), present.time + 9s);
-}
-
-TEST_F(FindingATick, OneThatFastClocksDatedLiesInItsGapWhicheverClocksDatedThat) {
-  const engine::Tick present{kPresent, time_at(kPresent)};
-  const WallTime truly = time_at(8'000'000);
-  const engine::Tick tick{8'000'000, truly + 30s};
-  EXPECT_TRUE(may_lie_in({truly + 29s, truly + 31s}, tick, present));
-  EXPECT_TRUE(may_lie_in({truly - 1s, truly + 1s}, tick, present));
-  EXPECT_FALSE(may_lie_in({truly + 31s, truly + 40s}, tick, present));
-  EXPECT_FALSE(may_lie_in({truly - 9s, truly - 1s}, tick, present));
-}
-
-TEST(KnownBug, AGapAtATimeThatCameTwiceIsFetchedFromTheSecond) {
-  constexpr TickNumber kSetBackAfter = 100'000;
-  const auto time_at = [](TickNumber tick) {
-    return kTestMidnight + static_cast<std::int64_t>(tick) * engine::kTickLength -
-           (tick > kSetBackAfter ? 120s : 0s);
-  };
-  const TickNumber found =
-      find_tick_before(time_at(99'000), 2, {110'000, time_at(110'000)}, time_at);
-  ASSERT_LE(time_at(found), time_at(99'000));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(found, 99'000U), "found");
-}
-
 TEST_F(FindingATick, AHoleHidesNothingBeforeIt) {
   stopped_for = 10h;
   has = [](TickNumber tick) { return tick < 8'001'000 || tick > 9'900'000; };
   EXPECT_THAT(find(8'000'000), is_just_before(8'000'000));
   EXPECT_EQ(find(8'000'000, 8'001'000), 9'900'001U);
+}
+
+// One centre's history under wrong clocks, and a gap in a feed's file.
+class GapUnderWrongClocks : public ::testing::Test {
+ protected:
+  GapUnderWrongClocks() { report_for(5min); }
+
+  void report_for(Duration span, std::size_t reports = 1) {
+    for (const WallTime end = now + span; now < end;) {
+      now = now + engine::kTickLength;
+      const TickNumber tick = history_.size() + 1;
+      history_.push_back({.tick = {tick, now + fast_by}});
+      history_.back().reports.resize(tick % 40 == 0 ? reports : 0);
+    }
+  }
+  void be_blind_for(Duration span) { report_for(span, 0); }
+  void stop_for(Duration span) {
+    now = now + span;
+    lineage_.push_back({lineage_.size() + 1, recording::Branch::Cause::kResumed,
+                        history_.size() + 1, now + fast_by, history_.back().tick.time});
+  }
+
+  // The picture's time may be the other centre's.
+  void begin_gap(Duration picture_fast_by) {
+    after_ = history_.size();
+    gap = gap_after({1, after_, lineage_, {}, now + picture_fast_by}, {});
+  }
+  void end_gap(Duration picture_fast_by) {
+    through_ = history_.size();
+    gap.to = now + picture_fast_by;
+    gap.noticed = now;
+  }
+
+  // Expects every report of the gap. Returns how many others are fetched.
+  int fetch() {
+    const GapSpan span(gap, {1, history_.size(), lineage_, {}, history_.back().tick.time}, now);
+    report_for(11s);
+    TickNumber tick = span.first(2, [&](TickNumber it) { return history_.at(it - 1).tick.time; });
+    EXPECT_TRUE(span.is_whole_from(history_.at(tick - 1).tick));
+    TickNumber inside = 0;
+    int outside = 0;
+    for (; !span.is_over_at(history_.at(tick - 1)); ++tick) {
+      if (span.holds(history_[tick - 1].tick) && !history_[tick - 1].reports.empty()) {
+        const bool is_inside = after_ < tick && tick <= through_;
+        inside += is_inside ? 1 : 0;
+        outside += is_inside ? 0 : 1;
+      }
+    }
+    EXPECT_EQ(inside, std::ranges::count_if(std::span(history_).first(through_).subspan(after_),
+                                            [](const auto& it) { return !it.reports.empty(); }));
+    return outside;
+  }
+
+  WallTime now = kTestMidnight;
+  Duration fast_by{};
+  Gap gap;
+
+ private:
+  std::vector<engine::Publication> history_;
+  recording::Lineage lineage_{{.id = 1, .first_tick = 1}};
+  TickNumber after_ = 0;
+  TickNumber through_ = 0;
+};
+
+TEST_F(GapUnderWrongClocks, BeginsWhereTheCentreWasThoughTheOtherDatedItLater) {
+  begin_gap(2min);
+  report_for(3min);
+  end_gap(0s);
+  report_for(5min);
+  EXPECT_LE(fetch(), 22);
+}
+
+TEST_F(GapUnderWrongClocks, BeginsAtTheFirstOfATimeThatCameTwice) {
+  fast_by = 2min;
+  be_blind_for(10s);
+  begin_gap(fast_by);
+  be_blind_for(10s);
+  fast_by = 0s;
+  report_for(3min);
+  end_gap(0s);
+  EXPECT_LE(fetch(), 22);
+}
+
+TEST_F(GapUnderWrongClocks, BeginsAtThePicturesLastReportForACentreThatWasNotHeard) {
+  begin_gap(2min);
+  gap.start = {.reported = now - 5s};
+  report_for(3min);
+  end_gap(0s);
+  EXPECT_LE(fetch(), 27);
+}
+
+TEST_F(GapUnderWrongClocks, GoesOnPastAFastBootThoughTheCentreHasSinceBeenPaused) {
+  begin_gap(0s);
+  fast_by = 1h;
+  be_blind_for(20s);
+  fast_by = 0s;
+  report_for(1min);
+  end_gap(0s);
+  now = now + 2h;
+  report_for(1min);
+  EXPECT_LE(fetch(), 22);
+}
+
+TEST_F(GapUnderWrongClocks, HasWhatFastClocksDatedThoughTheCentreHasSinceStopped) {
+  begin_gap(0s);
+  fast_by = 2min;
+  report_for(1min);
+  end_gap(0s);
+  be_blind_for(125s);
+  fast_by = 0s;
+  report_for(1min);
+  stop_for(1h);
+  report_for(1min);
+  EXPECT_LE(fetch(), 22);
+}
+
+TEST_F(GapUnderWrongClocks, EndsWhereTheCentreWasThoughTheOtherDatedItEarlier) {
+  begin_gap(0s);
+  report_for(3min);
+  end_gap(-2min);
+  report_for(5min);
+  EXPECT_LE(fetch(), 22);
+}
+
+TEST_F(GapUnderWrongClocks, DoesNotWaitForAnEndThatLiesInTheFuture) {
+  begin_gap(0s);
+  report_for(1min);
+  end_gap(24h);
+  EXPECT_LE(fetch(), 22);
 }
 
 }  // namespace

@@ -22,6 +22,7 @@ class Picture::Input final : public Consumer {
 
   void on_welcome(const cluster::Welcome& welcome) override {
     const std::scoped_lock held(picture_.mutex_);
+    picture_.coverage_.on_welcome(centre_, welcome);
     picture_.joiner_.on_welcome(centre_, welcome);
   }
 
@@ -95,16 +96,25 @@ class Picture::Tap final : public Supply {
       outputs_.on_welcome(*welcome_);
     }
     const Bookmark before = reached_.value_or(bookmark_in_picture(picture_.run_, next_ - 1, time));
-    WallTime whole_through = entry.step ? entry.step->whole_through : time_of(before);
+    Bookmark after = bookmark_in_picture(picture_.run_, next_, time_of(before));
+    after.landmarks = before.landmarks;
+    if (entry.step) {
+      after.time = entry.step->whole_through;
+      after.landmarks.places = entry.step->places;
+      if (!entry.publication.reports.empty()) {
+        after.landmarks.reported = after.time;
+      }
+    }
     if (reached_ && (has_gap_ || (entry.step && entry.step->follows_a_hole))) {
-      outputs_.on_gap({time_of(before), time});
-      whole_through = time;
+      outputs_.on_gap(gap_after(before, time));
+      after.time = time;
     }
     outputs_.on_time(time + (picture_.clock_() - entry.made), {}, {});
     outputs_.on_origins(entry.origins);
     outputs_.on_publication(entry.publication);
     origin_ = origin_.value_or(before);
-    reached_ = bookmark_in_picture(picture_.run_, next_++, whole_through);
+    reached_ = std::move(after);
+    ++next_;
     has_gap_ = false;
   }
 
