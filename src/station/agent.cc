@@ -132,6 +132,7 @@ class Agent {
       loop_.run_for(engine::kTickLength);
     }
     links_.keep_notes();
+    warn();  // Once the spool is closed, no later agent tells of its losses.
     if (!spool_.finish_within(kLastWrites)) {
       report();
       spdlog::error(
@@ -212,6 +213,7 @@ class Agent {
       dispatcher_.add_backlog(runs_.take());
     }
     const SteadyTime next = dispatcher_.add_fresh(runs_.take(), net::steady_now());
+    spool_.desk().set_withheld(decoder_.withheld());
     if (ended_) {
       dispatcher_.flush();
     }

@@ -46,6 +46,7 @@ Spool::Spool(recording::FileSystem& disk, recording::Path folder, std::uint64_t 
              std::optional<net::MountTables> mounts)
     : folder_(disk, std::move(folder), std::move(mounts)), most_bytes_(most_bytes) {
   look();
+  inherited_ = folder_.find_losses();
 }
 
 void Spool::look() {
@@ -105,9 +106,13 @@ void Spool::review_accounts() {
   for (const auto& [outlet, centre] : outlets_) {
     wanted[centre] = outlet;
   }
-  const auto unknown = accounts_.find(kUnknownCentre);  // A new centre may be that one.
-  const Losses so_far =
-      unknown != accounts_.end() && !unknown->second.outlet ? unknown->second.losses : Losses{};
+  Losses so_far;  // Of a centre with no name. A new one may be that.
+  if (const auto unknown = accounts_.find(kUnknownCentre);
+      unknown != accounts_.end() && !unknown->second.outlet) {
+    so_far = unknown->second.losses;
+  } else if (accounts_.empty() && !wanted.contains(kUnknownCentre)) {
+    so_far = inherited_[kUnknownCentre];
+  }
   bool has_changed = std::erase_if(accounts_, [&](const auto& entry) {
                        return !wanted.contains(entry.first);
                      }) > 0;
@@ -116,6 +121,9 @@ void Spool::review_accounts() {
     Account& account = entry->second;
     if (is_new) {
       has_changed = true;
+      if (const auto earlier = inherited_.extract(centre)) {
+        account.losses = earlier.mapped();
+      }
       for (const auto& [number, segment] : segments_) {
         if (segment.file.label != centre) {
           account.owed.insert(number);
@@ -213,6 +221,9 @@ void Spool::close() {
       drop(number, &Losses::lost);
     }
   }
+  if (!accounts_.empty()) {
+    folder_.keep_losses({});
+  }
 }
 
 void Spool::settle(Outlet outlet, const cluster::ReceptionRange& run, Outcome outcome) {
@@ -244,8 +255,8 @@ bool Spool::has_more_for(Outlet outlet) const {
                              [&](Number number) { return account.is_due(number, now_); });
 }
 
-std::map<ClusterId, Losses> Spool::losses() const {
-  std::map<ClusterId, Losses> losses;
+LossesByCentre Spool::losses() const {
+  LossesByCentre losses;
   for (const auto& [centre, account] : accounts_) {
     losses[centre] = account.losses;
   }
@@ -301,6 +312,27 @@ void Spool::tend() {
     bring_home(kMostBroughtHome);
   }
   keep_bounds();
+  note_losses();
+}
+
+// As they would be after a kill.
+void Spool::note_losses() {
+  LossesByCentre all = accounts_.empty() ? inherited_ : losses();
+  for (const auto& [centre, account] : accounts_) {
+    Losses& own = all[centre];
+    own.lost += withheld_;
+    for (const auto& [number, unreadable] : account.unreadable) {
+      own.lost -= unreadable.lost;  // The next agent tries again.
+    }
+    for (const Number number : astray_) {
+      if (const Segment& segment = segments_.at(number);
+          segment.file.is_in_memory() && account.needs(number)) {
+        own.lost += account.owed.contains(number) ? segment.receptions.value_or(0)
+                                                  : account.lent.at(number);
+      }
+    }
+  }
+  folder_.keep_losses(all);
 }
 
 // Only deleting and labelling count towards `most`.
@@ -417,6 +449,7 @@ void Spool::drop(Number segment, std::uint64_t Losses::*count) {
     const std::uint64_t with_sender = lent ? lent.mapped() : 0;
     account.losses.*count += account.owed.erase(segment) > 0 ? all : with_sender;
   }
+  note_losses();
   remove(segment);
 }
 

@@ -21,14 +21,6 @@ namespace wam::station {
 using Outlet = std::uint32_t;
 using Outlets = std::map<Outlet, ClusterId>;
 
-// Counts of receptions that a centre will never get.
-struct Losses {
-  std::uint64_t overflowed = 0;  // Dropped to stay within the bound.
-  // Those that neither disk nor memory could keep. What a damaged part of a file held is estimated
-  // from its size.
-  std::uint64_t lost = 0;
-};
-
 // A failing disk never throws: it is counted, and sending goes on without it. Not thread-safe.
 class Spool {
  public:
@@ -51,18 +43,21 @@ class Spool {
   // with none too: it closes segments when they are due.
   void append(const std::vector<Run>& runs, SteadyTime now);
   void settle(Outlet outlet, const cluster::ReceptionRange& run, Outcome outcome);
+  // How many receptions the agent has heard, and cannot yet append. A kill would lose them.
+  void set_withheld(std::uint64_t receptions) { withheld_ = receptions; }
   // Deletes what is settled, writes what the disk had refused, and keeps to the bounds. Call it as
   // often: it does only so much at a time.
   void tend();
   // The runs of the oldest segment that the outlet needs, if there is one. It must be given them.
   [[nodiscard]] std::vector<Run> load(Outlet outlet);
   void close_segment();
-  // At the end, when what is only in memory is lost.
+  // At the end, when what is only in memory is lost. Without it, the next spool counts that, and
+  // goes on from these losses.
   void close();
   [[nodiscard]] Unsynced take_unsynced() { return folder_.take_unsynced(); }
 
   [[nodiscard]] bool has_more_for(Outlet outlet) const;
-  [[nodiscard]] std::map<ClusterId, Losses> losses() const;  // Also for an absent centre.
+  [[nodiscard]] LossesByCentre losses() const;  // Also for an absent centre.
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   // It has served two, and now has one. That may be a slip, so the other counts as a dead one.
   [[nodiscard]] std::optional<ClusterId> absent_centre() const { return folder_.absent_centre(); }
@@ -122,6 +117,7 @@ class Spool {
   [[nodiscard]] std::optional<Number> spare_segment() const;
   [[nodiscard]] bool make_room_for(Number segment);
   void keep_bounds();
+  void note_losses();
   void drop(Number segment, std::uint64_t Losses::*count);
   void remove(Number segment);
 
@@ -130,6 +126,8 @@ class Spool {
   SteadyTime now_;  // Of the last append().
   Outlets outlets_;
   std::map<ClusterId, Account> accounts_;
+  LossesByCentre inherited_;  // For centres that have had no account yet.
+  std::uint64_t withheld_ = 0;
   std::optional<SteadyTime> unanswered_since_;  // The first write since a centre saved anything.
   bool is_closing_ = false;
   std::map<Number, Segment> segments_;

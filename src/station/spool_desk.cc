@@ -35,6 +35,11 @@ void SpoolDesk::settle(Outlet outlet, const Run& run, Outcome outcome) {
   }
 }
 
+void SpoolDesk::set_withheld(std::uint64_t receptions) {
+  const std::scoped_lock lock(mutex_);
+  withheld_ = receptions;
+}
+
 void SpoolDesk::forget_if_all_have_settled(const cluster::ReceptionRange& run) {
   const auto is_it = [&](const auto& other) {
     return other.stream == run.stream && other.first_number == run.first_number;
@@ -91,6 +96,7 @@ void SpoolDesk::serve(Spool& spool, SteadyTime now, bool last) {
   for (const auto& [outlet, news] : news_.outlets) {
     loading[outlet] = !last && hungry_.contains(outlet) && news.loaded.empty();
   }
+  spool.set_withheld(withheld_);
   lock.unlock();
 
   for (const Work& work : taken) {

@@ -22,7 +22,7 @@ class SpoolDesk {
   struct News {
     std::map<Outlet, OutletNews> outlets;
     std::uint64_t bytes = 0;
-    std::map<ClusterId, Losses> losses;
+    LossesByCentre losses;
     std::optional<ClusterId> absent_centre;
     DiskErrors errors;
   };
@@ -31,6 +31,7 @@ class SpoolDesk {
   void set_outlets(const Outlets& outlets);
   void append(const std::vector<Run>& runs);
   void settle(Outlet outlet, const Run& run, Outcome outcome);
+  void set_withheld(std::uint64_t receptions);  // As for a Spool.
   // Those in `hungry` ask for a segment, which a later call brings.
   [[nodiscard]] News exchange(const std::set<Outlet>& hungry);
 
@@ -58,6 +59,7 @@ class SpoolDesk {
   Outlets outlets_;
   std::set<Outlet> hungry_;
   News news_;
+  std::uint64_t withheld_ = 0;
   std::map<ClusterId, std::uint64_t> unspooled_;  // Receptions lost while the disk hung.
 };
 

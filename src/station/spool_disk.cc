@@ -17,6 +17,12 @@ bool SpoolDisk::look_under(const std::filesystem::path& spool) {
   return !found_.empty();
 }
 
+bool SpoolDisk::is_the_refuges() const try {
+  return net::require_mounted(refuge(), tables_) == found_;
+} catch (const Error&) {
+  return false;
+}
+
 void SpoolDisk::note(const std::shared_ptr<const HeldFolder>& folder) {
   if (found_.empty()) {
     return;

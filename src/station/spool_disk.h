@@ -27,6 +27,7 @@ class SpoolDisk {
 
   [[nodiscard]] const std::string& trouble() const { return trouble_; }  // For the operator.
   [[nodiscard]] bool may_hide_files() const { return found_.empty() || covers_; }
+  [[nodiscard]] bool is_the_refuges() const;  // By the last look.
 
  private:
   net::MountTables tables_;

@@ -252,11 +252,13 @@ class AnySpoolFaults : private TestAgents {
     start(draw_centres());
   }
 
-  // It takes the last 100 ms, and what a full disk had left in memory.
+  // It takes the last 100 ms. What a full disk had left in memory must be counted.
   void crash() {
-    std::set<std::int64_t> unwritten = kill(draw(30));
+    const std::set<std::int64_t> unwritten = kill(draw(30));
     EXPECT_TRUE(unwritten.size() <= 1 || disks.refusals > 0) << unwritten.size();
-    excused_.merge(unwritten);
+    if (unwritten.contains(heard - 1)) {
+      excused_.insert(heard - 1);
+    }
   }
 
   void set_room() {

@@ -34,6 +34,8 @@ SpoolFolder::SpoolFolder(recording::FileSystem& disk, recording::Path name,
       refuge_(own_disk_ ? own_disk_->refuge() : ""),
       name_(own_name_),
       pair_(disk, refuge_),
+      links_(disk, refuge_),
+      losses_(disk),
       next_number_(
           static_cast<std::uint64_t>(std::max<std::int64_t>(net::wall_now().ns / 1000, 1))) {}
 
@@ -131,6 +133,9 @@ void SpoolFolder::take_folder(Found& found) {
 void SpoolFolder::list_other_folder(Found& found) {
   const recording::Path& other = is_in_refuge() ? own_name_ : refuge_;
   if (std::error_code none; !has_listed_other_ && is_directory(other, none)) {
+    if (!is_in_refuge()) {
+      attempt([&] { links_.rescue(own_name_, own_disk_->may_hide_files()); });
+    }
     has_listed_other_ = attempt([&] { list(hold(other), found); });
   }
 }
@@ -184,6 +189,19 @@ void SpoolFolder::review_pair() {
   }
 }
 
+// The refuge outlasts a failure or a change of the spool's disk.
+std::vector<recording::Path> SpoolFolder::places_for_losses() const {
+  return refuge_.empty() || is_in_refuge() ? std::vector{name_} : std::vector{refuge_, name_};
+}
+
+LossesByCentre SpoolFolder::find_losses() { return losses_.find(places_for_losses()); }
+
+void SpoolFolder::keep_losses(const LossesByCentre& losses) {
+  if (const auto changed = losses_.keep(losses, places_for_losses())) {
+    unsynced_.folders.insert(hold(*changed));
+  }
+}
+
 // In the present folder.
 std::unique_ptr<recording::WritableFile> SpoolFolder::create(const SegmentCopy& copy) {
   const recording::Path path = name_ / copy.name();
@@ -194,6 +212,9 @@ std::unique_ptr<recording::WritableFile> SpoolFolder::create(const SegmentCopy& 
   };
   require_name();  // The folder that has it now may hold the original.
   auto created = disk_.create(path);
+  if (own_disk_ && !is_in_refuge() && own_disk_->is_the_refuges() && links_.add(path, created)) {
+    unsynced_.folders.insert(hold(links_.folder()));
+  }
   require_name();
   unsynced_.files.emplace(folder_, copy.name());
   unsynced_.folders.insert(folder_);
@@ -284,6 +305,9 @@ void SpoolFolder::label(SegmentCopy& copy, ClusterId centre) {
 }
 
 void SpoolFolder::remove(const SegmentFile& file) {
+  if (own_disk_ && lock_) {
+    attempt([&] { links_.remove(SegmentCopy{.number = file.number}.name()); });
+  }
   for (const SegmentCopy& copy : file.copies) {
     if (lock_) {
       attempt([&] { copy.remove_from(disk_); });
@@ -317,7 +341,7 @@ bool SpoolFolder::bring_home(SegmentFile& file) {
     file.copies.erase(part);
   }
   if (!attempt_write([&] { create(copy)->append(whole.bytes); })) {
-    attempt([&] { copy.remove_from(disk_); });
+    remove({.number = file.number, .copies = {copy}});
     return false;
   }
   std::ranges::move(file.copies, std::back_inserter(unsynced_.originals));

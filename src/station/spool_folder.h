@@ -12,8 +12,10 @@
 #include <vector>
 
 #include "station/centre_pair.h"
+#include "station/loss_note.h"
 #include "station/segment_file.h"
 #include "station/spool_disk.h"
+#include "station/spool_links.h"
 
 namespace wam::station {
 
@@ -46,6 +48,10 @@ class SpoolFolder {
   // As for a CentrePair. Call this whenever the centres are read.
   void note_centres(std::set<ClusterId> given);
   [[nodiscard]] std::optional<ClusterId> absent_centre() const { return pair_.absent(); }
+
+  // As for a LossNote. Call look() first.
+  [[nodiscard]] LossesByCentre find_losses();
+  void keep_losses(const LossesByCentre& losses);
 
   // One is open at a time. It is in memory if the disk refuses, or `on_disk` is false.
   [[nodiscard]] SegmentFile open(bool on_disk);
@@ -80,6 +86,7 @@ class SpoolFolder {
   void list_other_folder(Found& found);
   void list(const Folder& folder, Found& found);
   void review_pair();
+  [[nodiscard]] std::vector<recording::Path> places_for_losses() const;
   [[nodiscard]] std::unique_ptr<recording::WritableFile> create(const SegmentCopy& copy);
   [[nodiscard]] Bytes read(const SegmentCopy& copy);
   void label(SegmentCopy& copy, ClusterId centre);
@@ -95,6 +102,8 @@ class SpoolFolder {
   bool has_listed_other_ = false;
   bool is_full_ = false;
   CentrePair pair_;
+  SpoolLinks links_;  // Only with `own_disk_`.
+  LossNote losses_;
   SteadyTime retry_at_;
   std::uint64_t next_number_;
   std::unique_ptr<recording::WritableFile> open_;

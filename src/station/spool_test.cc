@@ -1,7 +1,6 @@
 #include "station/spool.h"
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <fstream>
 #include <set>
@@ -140,16 +139,29 @@ TEST_F(Spooling, OverflowDropsTheOldestAndCountsThem) {
   EXPECT_EQ(kept.size() + spool->losses().at(0xA).overflowed, heard);
 }
 
-using KnownBug = Spooling;
-
-// journal/bugs/kill-forgets-an-overflow.md
-TEST_F(KnownBug, AKillForgetsWhatAFullSpoolDropped) {
+TEST_F(Spooling, WhatAFullSpoolDroppedIsCountedThroughKillsUntilAStop) {
   restart(2'000'000);
   hear(3min, Outcome::kReleased);
   const std::uint64_t dropped = spool->losses().at(0xA).overflowed;
   ASSERT_GT(dropped, 0U);
+  for (int kills = 0; kills < 2; ++kills) {
+    restart(2'000'000);
+    spool->tend();
+    EXPECT_EQ(spool->losses().at(0xA), Losses{dropped});
+  }
+  spool->close();
   restart(2'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(spool->losses().at(0xA).overflowed, dropped), "dropped");
+  EXPECT_EQ(spool->losses().at(0xA), Losses{});
+}
+
+TEST_F(Spooling, WhatOnlyMemoryHeldAtAKillIsCounted) {
+  hear(1s, Outcome::kSaved);
+  disk.set_capacity(0);
+  hear(30s, Outcome::kReleased);
+  spool->set_withheld(77);
+  hear(1s, std::nullopt);
+  restart();
+  EXPECT_EQ(lost(), 62'077U);
 }
 
 TEST_F(Spooling, AFlippedBitCostsOneRecord) {
@@ -282,7 +294,7 @@ TEST_F(SpoolingOnDisk, WhatLiesUnderALateMountIsSentAndSoIsTheDisksBacklog) {
   spool->append({}, now);
   EXPECT_EQ(drain().size(), heard);
   EXPECT_EQ(lost(), 0U);
-  EXPECT_EQ(files->list(folder).size(), 1U);  // The lock.
+  EXPECT_EQ(files->list(folder).size(), 2U);  // The lock and the losses.
 }
 
 TEST_F(SpoolingOnDisk, WhatLiesUnderALateMountIsMovedToWhereTheNextAgentLooks) {
@@ -295,7 +307,7 @@ TEST_F(SpoolingOnDisk, WhatLiesUnderALateMountIsMovedToWhereTheNextAgentLooks) {
   mount();
   sync_at = now + 19s;
   hear(20s, Outcome::kReleased);
-  EXPECT_EQ(files->list(covered).size(), 1U);
+  EXPECT_EQ(files->list(covered).size(), 2U);  // The lock and the losses.
   EXPECT_THROW(Spool(*files, folder, 1 << 30), Error);
   restart();
   EXPECT_EQ(drain().size(), heard);
@@ -395,7 +407,7 @@ class SpoolingWithARefuge : public SpoolingWithMounts {
   void expect_all_sent() {
     EXPECT_EQ(drain().size(), heard);
     spool->take_unsynced().sync(*files);
-    EXPECT_EQ(files->list(tables.noted.parent_path()).size(), 2U);  // The table and the lock.
+    EXPECT_EQ(files->list(tables.noted.parent_path()).size(), 3U);  // The table, lock and losses.
     EXPECT_EQ(spool->errors().standing, "");
     EXPECT_EQ(spool->errors().count, 0U);
   }
@@ -492,6 +504,25 @@ TEST_F(SpoolingWithARefuge, ADiskThatNothingForetoldIsNamedAndWhatItCoversIsKept
     EXPECT_EQ(drain().size(), heard);
   }
   EXPECT_EQ(inputs.size(), 1U);
+}
+
+TEST_F(SpoolingWithARefuge, ADiskThatNothingForetoldHidesNothing) {
+  restart();
+  hear(20s, Outcome::kReleased);
+  spool.reset();
+  create_directory(mountable);
+  mount_and_list();
+  restart();
+  EXPECT_EQ(drain().size(), heard);
+  EXPECT_EQ(spool->errors().count, 0U);
+}
+
+TEST_F(SpoolingWithARefuge, WhatIsAcknowledgedLeavesItToo) {
+  restart();
+  hear(20s, Outcome::kReleased);
+  restart();
+  EXPECT_EQ(drain().size(), heard);
+  EXPECT_TRUE(is_empty(scratch.path() / "refuge/links"));
 }
 
 class SpoolingForTwo : public Spooling {

@@ -22,7 +22,7 @@ class TestAgents {
     Outlet outlet = 0;             // 0 while it is not given.
     std::vector<Run> held;         // By its sender.
     std::set<std::int64_t> saved;  // Runs, by the round in which they were heard.
-    std::uint64_t counted = 0;     // Receptions, as lost, by the agents that have ended.
+    std::uint64_t counted = 0;     // Receptions, as lost, by the agents that have stopped.
   };
 
   TestAgents() {
@@ -63,6 +63,11 @@ class TestAgents {
     spool_->append({}, now_);
     spool_->close();
     sync();
+    const LossesByCentre losses = spool_->losses();
+    for (auto& [id, centre] : centres) {
+      const auto own = losses.find(losses.contains(id) ? id : kUnknownCentre);
+      centre.counted += own != losses.end() ? own->second.lost + own->second.overflowed : 0;
+    }
     end_agent();
   }
 
@@ -160,11 +165,6 @@ class TestAgents {
   }
 
   std::set<std::int64_t> end_agent() {
-    const std::map<ClusterId, Losses> losses = spool_->losses();
-    for (auto& [id, centre] : centres) {
-      const auto own = losses.find(losses.contains(id) ? id : kUnknownCentre);
-      centre.counted += own != losses.end() ? own->second.lost + own->second.overflowed : 0;
-    }
     spool_.reset();
     return std::exchange(unwritten_, {});
   }

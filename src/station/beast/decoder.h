@@ -67,6 +67,7 @@ class Decoder {
   void restart_stream();
 
   [[nodiscard]] Counters counters() const;
+  [[nodiscard]] std::size_t withheld() const { return timed_.size(); }  // They await a status.
 
  private:
   void on_status(const Frame& status, SteadyTime now, WallTime wall);
