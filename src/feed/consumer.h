@@ -33,8 +33,8 @@ class Consumer {
   // Tick time was `time` at some instant in the last `within`. A new line would bound it no
   // better than to a `round_trip`.
   virtual void on_time(WallTime /*time*/, Duration /*within*/, Duration /*round_trip*/) {}
-  // Before the publication that ends it.
-  virtual void on_gap(Gap /*gap*/) {}
+  // Before the publication that ends it. A file keeps it.
+  virtual void on_gap(Gap /*gap*/) {}  // NOLINT(performance-unnecessary-value-param)
   // What follows does not go on from what came before. Track numbers may be other aircraft's.
   virtual void on_break() {}
   // Once a second while a live feed brings nothing current.

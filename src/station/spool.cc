@@ -117,19 +117,11 @@ void Spool::review_accounts() {
                        return !wanted.contains(entry.first);
                      }) > 0;
   for (const auto& [centre, outlet] : wanted) {
-    const auto [entry, is_new] = accounts_.try_emplace(centre, Account{.losses = so_far});
-    Account& account = entry->second;
-    if (is_new) {
+    if (!accounts_.contains(centre)) {
       has_changed = true;
-      if (const auto earlier = inherited_.extract(centre)) {
-        account.losses = earlier.mapped();
-      }
-      for (const auto& [number, segment] : segments_) {
-        if (segment.file.label != centre) {
-          account.owed.insert(number);
-        }
-      }
+      open_account(centre, so_far);
     }
+    Account& account = accounts_.at(centre);
     if (std::exchange(account.outlet, outlet) != outlet) {
       for (const auto& [number, count] : std::exchange(account.lent, {})) {
         account.owed.insert(number);
@@ -139,6 +131,17 @@ void Spool::review_accounts() {
   if (has_changed) {
     for (const auto& [number, segment] : segments_) {
       untidy_.insert(number);
+    }
+  }
+}
+
+void Spool::open_account(ClusterId centre, Losses so_far) {
+  Account& account = accounts_[centre];
+  const auto earlier = inherited_.extract(centre);
+  account.losses = earlier ? earlier.mapped() : so_far;
+  for (const auto& [number, segment] : segments_) {
+    if (segment.file.label != centre) {
+      account.owed.insert(number);
     }
   }
 }

@@ -105,6 +105,7 @@ class Spool {
   void look();
   void adopt(SegmentCopy copy);
   void review_accounts();
+  void open_account(ClusterId centre, Losses so_far);
   void write(const std::vector<Run>& runs);
   void open_segment(bool on_disk);
   [[nodiscard]] std::uint64_t receptions_in_open() const;

@@ -1,10 +1,9 @@
 #include "recording/history/archive.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "base/error.h"
 #include "recording/history/restore.h"
 #include "recording/history/test_folders.h"
+#include "recording/past_settings.h"
 #include "recording/whole_file.h"
 
 namespace wam::recording {
@@ -160,6 +159,15 @@ TEST_F(KeptArchives, AShorterTimeFreesADiskThatHasNoByteLeft) {
   expect_only_the_last_span_up_to(kLast + 189);
 }
 
+TEST_F(KeptArchives, SoItDoesWithADamagedLabelOrNote) {
+  add_and_keep({std::nullopt, at(kLast + 100)}, 1h);
+  damage(kArchiveFile);
+  damage(kArchivedReportsFile);
+  disk.set_capacity(disk.used_bytes());
+  add_and_keep({std::nullopt, at(kLast + 190)}, 1s);
+  expect_only_the_last_span_up_to(kLast + 189);
+}
+
 TEST_F(KeptArchives, NoRoomIsMadeForAWrongRangeOrASourceThatCannotBeRead) {
   add_and_keep({std::nullopt, at(kLast + 100)}, 1h);
   disk.set_capacity(disk.used_bytes());
@@ -286,15 +294,37 @@ TEST_F(MissedRetention, NothingIsDeletedForLackOfANote) {
   EXPECT_TRUE(CheckpointStore(disk, "archive").read(20));
 }
 
-using KnownBug = MissedRetention;
-
-TEST_F(KnownBug, ADeletedNoteHidesTheStretchBeforeAnArchivesHole) {
+TEST_F(MissedRetention, NoLossOfItsLabelOrNotesHidesAnythingOrStopsTheTimer) {
   Recording(disk, "n1").delete_below({kSpanTicks, kSpanTicks});
   add({std::nullopt, at(kSpanTicks + 30)});
-  ASSERT_EQ(open({"archive"}).kept().size(), 2U);
-  disk.remove(Path("archive") / kArchivedEarlierFile);
-  EXPECT_EQ(exported(open({"archive"}), {at(25), at(35)}), receptions_of(25, 34));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open({"archive"}).kept().size(), 2U), "kept");
+  const auto whole = disk.snapshot();
+  const std::array names{kArchiveFile, kArchivedEarlierFile, kArchivedReportsFile};
+  // Each is sound, damaged or deleted. With none left, the folder could be a node's.
+  for (int fates = 1; fates < 26; ++fates) {
+    SCOPED_TRACE(fates);
+    disk.restore(whole);
+    for (int place = 0, rest = fates; rest > 0; ++place, rest /= 3) {
+      if (rest % 3 != 0) {
+        rest % 3 == 1 ? damage(names.at(place)) : disk.remove(Path("archive") / names.at(place));
+      }
+    }
+    expect_both_stretches_up_to(kSpanTicks + 29);
+    add({std::nullopt, at(kSpanTicks + 40)});
+    expire_archive(disk, "archive", 1h);
+    expect_both_stretches_up_to(kSpanTicks + 39);
+    EXPECT_EQ(Recording(disk, "archive").floors(), (Floors{kResumes, kSpanTicks}));
+  }
+}
+
+TEST_F(MissedRetention, VotersThatWerePutBackOnALaterArchiveBeginANewOne) {
+  add({at(kResumes + 5), at(kSpanTicks + 40)}, "put-back");
+  Recording(disk, "put-back")
+      .save_settings({.since = {1, kSpanTicks + 39},
+                      .lineage = {{.id = 1, .first_tick = 1},
+                                  {2, Branch::Cause::kRestored, kSpanTicks + 39}}});
+  History history = open({"put-back"});
+  archive(history, {std::nullopt, at(kSpanTicks + 30)}, disk, "new", [](const auto&) {});
+  EXPECT_EQ(exported(open({"new"})), receptions_of(kResumes, kSpanTicks + 29));
 }
 
 TEST_F(MissedRetention, ANodeThatBeganOnALaterArchiveMakesNoHole) {
@@ -497,6 +527,40 @@ TEST_F(Archives, ReportsThatOutliveTheirReceptionsAreCopiedAndRestored) {
   add({at(kSpanTicks + 30), at(kSpanTicks + 35)}, "incident");
   add({std::nullopt, at(kSpanTicks + 40)}, "incident");
   EXPECT_EQ(published({"incident"}).front(), kSpanTicks + 20);
+}
+
+TEST_F(Archives, ReportsThatOutliveTheirReceptionsKeepTheirDescription) {
+  constexpr TickNumber kLastEdit = 2 * kSpanTicks + 3000;
+  cuts = sample::chain(3 * kSpanTicks + 50);
+  Settings settings;
+  for (Cut& cut : cuts) {
+    const TickNumber tick = cut.tick.number;
+    cut.parent = tick > 1 ? cuts[tick - 2].hash() : 0;
+    if (tick == 100 || tick == kLastEdit) {
+      settings.since = cut.position();
+      settings.network.revision = static_cast<std::uint32_t>(tick);
+      cut.settings = settings;
+    }
+  }
+  store("n1", cuts);
+  Recording(disk, "n1").save_settings(settings);
+  store_checkpoint("n1", cuts[3 * kSpanTicks + 19], settings);
+  const auto revision_in = [&](const Path& folder, TickNumber tick) {
+    History history = open({folder});
+    std::uint32_t revision = 0;
+    read_published(history, {at(tick), at(tick + 1)},
+                   [&](const auto& then, const auto&) { revision = then->network.revision; });
+    return revision;
+  };
+  Recording(disk, "n1").delete_below({3 * kSpanTicks, kSpanTicks});
+  add({std::nullopt, at(3 * kSpanTicks + 40)});
+  Recording(disk, "n1").delete_below({3 * kSpanTicks, 2 * kSpanTicks});
+  expire_archive(disk, "archive", 1min);
+  for (const char* folder : {"n1", "archive"}) {
+    EXPECT_EQ(revision_in(folder, kLastEdit - 1), 100U) << folder;
+    EXPECT_EQ(revision_in(folder, kLastEdit + 1), kLastEdit) << folder;
+  }
+  EXPECT_EQ(settings_at(Recording(disk, "n1"), kLastEdit - 1).value().network.revision, 100U);
 }
 
 TEST_F(Archives, TheReportsBetweenTheFloorAndTheFirstCheckpointAreCopied) {

@@ -46,8 +46,8 @@ class Folders : public testing::Test {
     recording.append_publications(publications);
   }
 
-  void store_checkpoint(const Path& folder, const Cut& cut) {
-    Checkpoint checkpoint;
+  void store_checkpoint(const Path& folder, const Cut& cut, const Settings& settings = {}) {
+    Checkpoint checkpoint{.settings = settings};
     Pipeline().save(checkpoint);
     checkpoint.tick = cut.tick;
     checkpoint.cut = cut.hash();
