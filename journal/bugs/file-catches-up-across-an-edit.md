@@ -17,4 +17,4 @@ now sends a *past welcome* ahead of ticks that are older than the present settin
 The consumer keeps welcomes by tick. It is a message of its own, because an ordinary welcome with a lower `since` means a node on an old disk.
 `Feed.AFeedThatCatchesUpAcrossAnEditHasEachTicksOwnDescription`.
 
-**Limit.** Stored reports do not hold their description. If reports are kept for longer than receptions, those past the last checkpoint get the oldest description that is left.
+Reports that outlive their receptions [needed more](old-reports-lose-their-description.md).

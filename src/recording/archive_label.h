@@ -16,6 +16,12 @@ struct ArchiveLabel {
   std::vector<Skip> skips;  // They may have been recorded in cuts after the archive's end.
 };
 
+// Whether it has a label or a note. So has the folder of a node that began on an archive.
+[[nodiscard]] bool has_been_an_archive(FileSystem& files, const Path& folder);
+// If an archive's is damaged or missing, the first tick is worked out from the notes or the data.
+[[nodiscard]] std::optional<ArchiveLabel> read_archive_label(FileSystem& files, const Path& folder,
+                                                             const OnReadError& on_error = {});
+
 // Apart from the label, which 0.3.0 reads too.
 struct ArchivedReports {
   std::vector<Span> awaited;  // Those from which reports were ever left out.
@@ -25,8 +31,8 @@ struct ArchivedReports {
   std::optional<TickNumber> held_from;
 };
 
-// If this file or the next is damaged, what it said is worked out from the data, which takes
-// reading all that lies before the label's first tick.
+// If this file or the next is damaged or missing, what it said is worked out from the data, which
+// takes reading all that lies before the label's first tick.
 [[nodiscard]] ArchivedReports read_archived_reports(FileSystem& files, const Path& folder,
                                                     const OnReadError& on_error = {});
 
@@ -45,7 +51,8 @@ struct EarlierStretch {
                                                                  const Path& folder,
                                                                  const OnReadError& on_error = {});
 
-// Writes those of the two again that are damaged, and returns their paths.
+// Writes those of the three files that are damaged or missing. Returns the paths of those that had
+// anything to say.
 std::vector<Path> mend_archive_notes(FileSystem& files, const Path& folder);
 
 // Of the stretch that holds `head`. The label is ahead of that if a run was interrupted just as it

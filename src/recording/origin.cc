@@ -1,6 +1,7 @@
 #include "recording/origin.h"
 
 #include "base/error.h"
+#include "recording/archive_label.h"
 #include "recording/layout.h"
 #include "recording/whole_file.h"
 
@@ -21,7 +22,7 @@ Origin find_origin(FileSystem& files, const Path& folder) {
     return birth != 0 && stored->birth != 0 && birth != stored->birth ? Origin::kCopy
                                                                       : stored->origin;
   }
-  if (files.open(folder / kArchiveFile) && !files.open(folder / kFloorsFile)) {
+  if (has_been_an_archive(files, folder) && !files.open(folder / kFloorsFile)) {
     save_origin(files, folder, Origin::kCopy);
     return Origin::kCopy;
   }

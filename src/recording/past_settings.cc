@@ -33,6 +33,11 @@ std::optional<Settings> settings_at(const Recording& recording, engine::TickNumb
   }
   auto checkpoint = recording.checkpoint_between(
       start, start > tick ? std::numeric_limits<engine::TickNumber>::max() : tick);
+  if (!checkpoint || checkpoint->settings.since.tick > tick) {
+    if (auto kept = recording.kept_settings_by(tick)) {
+      return kept;
+    }
+  }
   return checkpoint ? std::optional(std::move(checkpoint->settings)) : std::nullopt;
 }
 

@@ -12,8 +12,8 @@ namespace wam::recording {
 void each_settings_between(const Recording& recording, engine::TickNumber first,
                            engine::TickNumber last, const std::function<bool(Settings)>& visit);
 
-// Those in force at `tick`, or the oldest here if its cuts have expired. It reads a checkpoint, and
-// the cuts since. Throws Error.
+// Those in force at `tick`, or the oldest here if this folder never had them. It reads a
+// checkpoint, and the cuts since. Throws Error.
 [[nodiscard]] std::optional<Settings> settings_at(const Recording& recording,
                                                   engine::TickNumber tick);
 

@@ -12,6 +12,7 @@
 #include "recording/checkpoint_store.h"
 #include "recording/cut_salvage.h"
 #include "recording/cut_store.h"
+#include "recording/kept_settings.h"
 #include "recording/lineage_mark.h"
 #include "recording/newest_state.h"
 #include "recording/report_log.h"
@@ -37,7 +38,7 @@ struct StoredAuditLog {
 
 // An archive that a node is started on becomes a data folder, with its first tick as its floors.
 Floors read_floors(FileSystem& files, const Path& folder, const CutStore& cuts) {
-  const auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
+  const auto label = read_archive_label(files, folder);
   auto floors = read_value<Floors>(files, folder / kFloorsFile, kFloorsFormat);
   if (label && !floors) {
     floors = archive_floors(files, folder, *label, cuts.head().value_or(Cut{}).tick.number);
@@ -399,6 +400,11 @@ void Recording::delete_below(Floors floors) {
   parts.blocks.intake().remove_set_aside_before(floors.receptions);
   parts.reports.files().remove_before(span_of(floors.reports));
   parts.lineage.remove_set_aside_before(floors.cuts());
+  try {
+    keep_settings_for(span_of(floors.cuts()), parts.files, parts.folder, parts.cuts);
+  } catch (const Error&) {
+    // Other nodes keep them too, and a failing disk must still be freed.
+  }
   parts.cuts.files().remove_before(span_of(floors.cuts()));
   if (floors.receptions > 0) {
     for (const TickNumber tick : parts.checkpoints.ticks(0, floors.receptions - 1)) {
@@ -411,6 +417,10 @@ void Recording::delete_below(Floors floors) {
   if (floors != this->floors()) {
     parts.save_floors(floors);
   }
+}
+
+std::optional<Settings> Recording::kept_settings_by(TickNumber tick) const {
+  return recording::kept_settings_by(parts_->files, parts_->folder, tick);
 }
 
 void Recording::lower_floors(Floors floors) { parts_->save_floors(this->floors().at_most(floors)); }

@@ -133,6 +133,7 @@ class Recording {
   [[nodiscard]] Floors floors() const;                  // Does not wait for the disk.
   void delete_below(Floors floors);                     // The spans that lie wholly below them.
   void lower_floors(Floors floors);                     // To at most these.
+  [[nodiscard]] std::optional<Settings> kept_settings_by(engine::TickNumber tick) const;
   [[nodiscard]] Footprint footprint_from(engine::TickNumber span_start) const;
 
   // What audits have found of the ticks up to `last`, in upkeep's own encoding.

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "recording/history/replay.h"
 #include "recording/history/time_text.h"
+#include "recording/kept_settings.h"
 #include "recording/lineage.h"
 #include "recording/newest_state.h"
 #include "recording/whole_file.h"
@@ -56,15 +57,20 @@ class Archive {
         blocks_(files, folder),
         reports_(files, folder),
         checkpoints_(files, folder) {
-    for (const Path& mended : mend_archive_notes(files, folder)) {
-      history.notify(fmt::format("{}: was damaged, and has been made again", mended.string()));
-    }
     notes_ = read_archived_reports(files, folder);
     earlier_ = read_earlier_stretches(files, folder);
     // This run goes on from whatever an interrupted one has left.
     blocks_.packs().files().sync_inherited();
     reports_.files().sync_inherited();
     cuts_.files().sync_inherited();
+  }
+
+  // An archive has both notes before anything is put before its start, so that their loss shows.
+  void mend_notes() {
+    for (const Path& mended : mend_archive_notes(files_, folder_)) {
+      history_.notify(
+          fmt::format("{}: was damaged or missing, and has been made again", mended.string()));
+    }
   }
 
   [[nodiscard]] bool is_new() const { return !cuts_.head(); }
@@ -126,9 +132,7 @@ class Archive {
   TickNumber begin_with(TickRange range, bool open_start, const Progress& on_progress) {
     const TickNumber floor = range.first;
     if (open_start && history_.has_yet_to_fetch_its_start()) {
-      throw Error(
-          "these folders lack the start of history, because their node began on an archive; try "
-          "again after the all-clear, or name another voter's folder too");
+      do_without_the_start();
     }
     const StartingPoint start = starting_point(history_, range, open_start);
     if (open_start && start.checkpoint &&
@@ -194,6 +198,11 @@ class Archive {
     unreplayable_through_ = 0;
     const TickNumber wanted =
         std::max({*notes_.wanted_from, history_.floors().reports, TickNumber{1}});
+    if (wanted < floors_of(label_, notes_).reports) {
+      if (const std::optional<Settings> settings = find_settings_before(history_, wanted)) {
+        keep_settings(files_, folder_, *settings);
+      }
+    }
     for (TickNumber end = floors_of(label_, notes_).reports; end > wanted;
          end = *notes_.held_from) {
       const TickRange span{std::max(wanted, first_tick_of(span_of(end - 1))), end - 1};
@@ -246,7 +255,7 @@ class Archive {
 
  private:
   static ArchiveLabel read_label(FileSystem& files, const Path& folder) {
-    auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
+    auto label = read_archive_label(files, folder);
     const auto is_ours = [](const FolderEntry& entry) {
       return entry.name == kLockFile || entry.name.ends_with(kUnfinishedSuffix);
     };
@@ -269,6 +278,24 @@ class Archive {
   [[noreturn]] void fail_other_history() const {
     throw Error("{}: holds a history that these folders do not continue; use a new folder",
                 folder_.string());
+  }
+
+  // Where history was restored from such an archive, no node may have more, but the cluster says so
+  // only once every member answers. A new archive can be widened later, and a hole cannot be
+  // filled.
+  void do_without_the_start() const {
+    const auto restores = [&](const Branch& branch) {
+      return branch.cause == Branch::Cause::kRestored &&
+             branch.first_tick > history_.floors().receptions;
+    };
+    if (!is_new() || std::ranges::none_of(history_.newest_settings().lineage, restores)) {
+      throw Error(
+          "these folders lack the start of history, because their node began on an archive; try "
+          "again after the all-clear, or name another voter's folder too");
+    }
+    history_.notify(
+        "these folders begin with the copy that was put back; if a member brings older history, "
+        "add that with --from");
   }
 
   // No hash leads across the hole, so the lineage must show that history goes on from here.
@@ -475,6 +502,7 @@ TickRange add(History& history, const TimeRange& times, FileSystem& files, const
   const WallTime head_time = history.head().tick.time;
   const WallTime to = times.to.value_or(head_time - Duration(head_time.ns) % 1h);
   Archive out(history, files, folder);
+  out.mend_notes();
   if (times.from && to <= *times.from) {
     throw BadRange("{}", times.to ? "the time range ends before it starts"
                                   : "no hour has ended since that time; give --to as well");
@@ -505,6 +533,7 @@ TickRange add(History& history, const TimeRange& times, FileSystem& files, const
   } else {
     added = widen(out, history, times, range, keep.has_value(), on_progress);
   }
+  out.mend_notes();  // A new archive has none yet.
   out.add_older_reports();
   out.tell_of_reports();
   return added;

@@ -2,6 +2,8 @@
 
 #include "base/error.h"
 #include "recording/history/archive.h"
+#include "recording/history/replay.h"
+#include "recording/kept_settings.h"
 
 namespace wam::recording {
 namespace {
@@ -55,7 +57,7 @@ TickNumber first_tick_within(History& history, Duration keep, const engine::Tick
 // them.
 bool expire_archive(FileSystem& files, const Path& folder, Duration keep) {
   const std::unique_ptr<FileLock> lock = claim_folder(files, folder);
-  auto label = read_value<ArchiveLabel>(files, folder / kArchiveFile, kArchiveFormat);
+  auto label = read_archive_label(files, folder);
   if (!label || files.open(folder / kFloorsFile)) {
     throw Error("{}: is not an archive", folder.string());
   }
@@ -78,6 +80,7 @@ bool expire_archive(FileSystem& files, const Path& folder, Duration keep) {
     raise_labels(files, folder, *label, first);
   }
   remove_bulk();
+  keep_only_settings_of(first, files, folder, find_settings_before(archive, first));
   CutStore(files, folder).files().remove_before(span_of(first));
   CheckpointStore checkpoints(files, folder);
   for (const TickNumber tick : checkpoints.ticks(0, first - 1)) {

@@ -8,6 +8,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "recording/history/time_text.h"
+#include "recording/kept_settings.h"
 #include "recording/lineage.h"
 #include "recording/newest_state.h"
 #include "recording/whole_file.h"
@@ -87,12 +88,11 @@ History::History(FileSystem& files, std::span<const Path> folders, Notify notify
     folder.path = (path / "").parent_path();
     folder.on_read_error = [this, &folder](const Error& error) { do_without(folder, error); };
     // A node that is started on an archive writes its floors.
-    const std::vector<FolderEntry> entries = files.list(folder.path);
-    const auto has = [&](std::string_view name) {
-      return std::ranges::count(entries, name, &FolderEntry::name) != 0;
-    };
-    folder.is_archive = has(kArchiveFile) && !has(kFloorsFile);
-    folder.began_on_archive = has(kArchiveFile) && has(kFloorsFile);
+    if (has_been_an_archive(files, folder.path)) {
+      folder.began_on_archive =
+          std::ranges::count(files.list(folder.path), kFloorsFile, &FolderEntry::name) != 0;
+      folder.is_archive = !folder.began_on_archive;
+    }
     folder.reports.emplace(files, folder.path, folder.on_read_error);
     folder.checkpoints.emplace(files, folder.path, folder.on_read_error);
   }
@@ -157,8 +157,7 @@ void History::read_labels() {
     const auto floors =
         read_value<Floors>(files_, folder.path / kFloorsFile, kFloorsFormat, folder.on_read_error);
     folder.floors = folder.floors.at_least(floors.value_or(Floors{}));
-    if (auto label = read_value<ArchiveLabel>(files_, folder.path / kArchiveFile, kArchiveFormat,
-                                              folder.on_read_error)) {
+    if (auto label = read_archive_label(files_, folder.path, folder.on_read_error)) {
       if (folder.is_archive) {  // A node that began on it has floors of its own.
         const TickNumber head = folder.cuts->head().value_or(Cut{}).tick.number;
         folder.floors = archive_floors(files_, folder.path, *label, head, folder.on_read_error);
@@ -563,6 +562,20 @@ std::optional<Checkpoint> History::checkpoint(TickNumber tick) {
     }
   }
   return std::nullopt;
+}
+
+std::optional<Settings> History::kept_settings_by(TickNumber tick) const {
+  std::optional<Settings> newest;
+  for (const Folder& folder : folders_) {
+    // One that ends before the tick cannot know of a later change.
+    if (folder.head && folder.head->tick.number >= tick) {
+      auto kept = recording::kept_settings_by(files_, folder.path, tick, folder.on_read_error);
+      if (kept && (!newest || kept->since > newest->since)) {
+        newest = std::move(kept);
+      }
+    }
+  }
+  return newest;
 }
 
 std::vector<engine::Publication> History::available_publications(TickNumber first,

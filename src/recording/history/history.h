@@ -107,6 +107,8 @@ class History {
   // Empty unless some folder has a sound one that belongs to this history, and is of the engine
   // whose reports counted then.
   [[nodiscard]] std::optional<Checkpoint> checkpoint(TickNumber tick);
+  // As in kept_settings.h, of any folder.
+  [[nodiscard]] std::optional<Settings> kept_settings_by(TickNumber tick) const;
 
   // Rising, and none that a cut shows to be of another history. There may be holes.
   [[nodiscard]] std::vector<engine::Publication> available_publications(TickNumber first,

@@ -172,6 +172,8 @@ TEST_F(Folders, StoredReportsWithNoCheckpointBeforeThemHaveTheNetworkOfTheirTime
   EXPECT_EQ(notes, "");
 
   Recording(disk, "n1").delete_below({3 * kSpanTicks, 3 * kSpanTicks});
+  EXPECT_EQ(edits_by(kSecondEdit - 1), 1);
+  disk.remove("n1/kept-settings");
   EXPECT_EQ(edits_by(kSecondEdit - 1), 2);
   EXPECT_THAT(notes, HasSubstr("so those of tick 20480 stand in"));
 }

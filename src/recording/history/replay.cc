@@ -113,19 +113,11 @@ Settings oldest_settings_from(History& history, TickNumber first) {
   return history.newest_settings();
 }
 
-// Those in force just before `first`, unless its own cut replaces them.
 Settings settings_before(History& history, TickNumber first) {
-  if (std::optional<Checkpoint> checkpoint = checkpoint_before(history, first)) {
-    return last_settings_in(history, checkpoint->tick.number + 1, first - 1)
-        .value_or(checkpoint->settings);
-  }
-  Settings later = oldest_settings_from(history, first);
-  if (later.since.tick <= first || last_settings_in(history, first, first)) {
-    return later;
-  }
-  if (std::optional<Settings> found = settings_from_cuts(history, first)) {
+  if (std::optional<Settings> found = find_settings_before(history, first)) {
     return std::move(*found);
   }
+  Settings later = oldest_settings_from(history, first);
   history.notify(fmt::format(
       "the settings and network description of tick {} are not here, so those of tick {} stand in",
       first, later.since.tick));
@@ -225,6 +217,27 @@ class Orders {
 };
 
 }  // namespace
+
+std::optional<Settings> find_settings_before(History& history, TickNumber first) {
+  TickNumber start = 0;  // They may have changed in a hole before this.
+  for (const TickRange stretch : history.kept(&Floors::reports)) {
+    start = stretch.last < first ? stretch.last + 1 : start;
+  }
+  if (const std::optional<Checkpoint> checkpoint = checkpoint_before(history, first);
+      checkpoint && checkpoint->tick.number >= start) {
+    return last_settings_in(history, checkpoint->tick.number + 1, first - 1)
+        .value_or(checkpoint->settings);
+  }
+  if (Settings later = oldest_settings_from(history, first); later.since.tick <= first) {
+    return later;
+  }
+  if (std::optional<Settings> own = last_settings_in(history, first, first)) {
+    return own;
+  }
+  std::optional<Settings> found = settings_from_cuts(history, first);
+  std::optional<Settings> kept = history.kept_settings_by(first);
+  return std::move(found && (!kept || found->since > kept->since) ? found : kept);
+}
 
 TickNumber pass_over_upgrade(History& history, TickNumber first) {
   const std::vector<Cut> cuts = history.available_cuts(first, first + kMostUnstoredTicks);

@@ -53,4 +53,7 @@ struct StartingPoint {
 // if there is no such place.
 [[nodiscard]] StartingPoint starting_point(History& history, TickRange& range, bool open_start);
 
+// Those in force just before `first`, unless its own cut replaces them. None if they are lost.
+[[nodiscard]] std::optional<Settings> find_settings_before(History& history, TickNumber first);
+
 }  // namespace wam::recording
