@@ -124,20 +124,24 @@ void BurstGrouper::try_source(std::uint32_t seed, Source& source) {
 }
 
 // A group is sought from its first two receptions. From a later one it would seldom be found if
-// they had failed, and most garbled receptions have too few companions after them.
+// they had failed, and most garbled receptions have too few companions after them. Those that had
+// their turn before a slower link delivered are not counted among the two.
 void BurstGrouper::search_rest() {
   const std::size_t fewest_in_use = fewest_found_blind(true);
   const std::size_t fewest_unused = fewest_found_blind(false);
   const std::size_t fewest_anywhere = rivals_.empty() ? fewest_unused : fewest_in_use;
-  for (std::uint32_t seed = 0; state_.budget > 0 && seed + fewest_anywhere <= burst_.size() + 1 &&
-                               burst_.free_count() >= fewest_anywhere;
+  std::size_t waited = 0;
+  for (std::uint32_t seed = 0;
+       state_.budget > 0 && seed < burst_.size() && burst_.free_count() >= fewest_anywhere;
        ++seed) {
-    if (burst_[seed].waiting->stage != Waiting::Stage::kDue) {
+    const Waiting::Stage stage = burst_[seed].waiting->stage;
+    waited += static_cast<std::size_t>(stage == Waiting::Stage::kLeftOver);
+    if (stage != Waiting::Stage::kDue || seed + fewest_anywhere > burst_.size() + 1 + waited) {
       continue;
     }
     const Burst::Company company = burst_.company_after(seed);
     state_.budget -= static_cast<std::int64_t>(company.scanned / 16);
-    const std::size_t most = company.places.size() + 2;
+    const std::size_t most = company.places.size() + 2 + waited;
     if (most < fewest_anywhere) {
       continue;
     }

@@ -26,20 +26,14 @@ constexpr std::uint8_t kSampledOneIn = 31;
 // Lanes take turns to clear out what is old, each once a second.
 constexpr TickNumber kExpiryTicks = 40;
 
-// A station that is not pooled gives only a sample, which the time of arrival picks. The others
-// there do not wait for late links either.
-void hand_over(std::span<Waiting> run, const Context& context, std::vector<Leftover>& leftovers,
-               RefusalCounts& refusals) {
-  std::size_t dropped = 0;
-  for (Waiting& waiting : run) {
+// A station that is not pooled gives only a sample, which the time of arrival picks.
+void hand_over(std::span<const Waiting> run, const Context& context,
+               std::vector<Leftover>& leftovers, RefusalCounts& refusals) {
+  for (const Waiting& waiting : run) {
     if (waiting.stage != Stage::kDue) {
       continue;
     }
     const bool pooled = context.is_pooled(waiting.station);
-    if (!pooled) {
-      waiting.stage = Stage::kGone;
-      ++dropped;
-    }
     if (!pooled && waiting.time.ns % kSampledOneIn != 0) {
       continue;
     }
@@ -49,9 +43,6 @@ void hand_over(std::span<Waiting> run, const Context& context, std::vector<Lefto
       leftover->stands_for = pooled ? 1 : kSampledOneIn;
       leftovers.push_back(*leftover);
     }
-  }
-  if (dropped > 0) {
-    refusals[Refusal::kUngrouped] += dropped;
   }
 }
 
