@@ -1,5 +1,6 @@
 #include "feed/report_parser.h"
 
+#include <boost/endian/conversion.hpp>
 #include <boost/json/parse.hpp>
 #include <boost/json/value_to.hpp>
 #include <cmath>
@@ -7,13 +8,19 @@
 
 #include "base/error.h"
 #include "feed/report_json.h"
+#include "radio/registers.h"
 
 namespace wam::feed {
 namespace {
 
 class Fields {
  public:
-  explicit Fields(std::string_view line) : object_(boost::json::parse(line).as_object()) {}
+  explicit Fields(const boost::json::value& object) : object_(object.as_object()) {}
+
+  [[nodiscard]] std::optional<Fields> part(std::string_view key) const {
+    const boost::json::value* value = object_.if_contains(key);
+    return value == nullptr ? std::nullopt : std::optional(Fields(*value));
+  }
 
   template <class T>
   [[nodiscard]] std::optional<T> get(std::string_view key) const {
@@ -29,7 +36,7 @@ class Fields {
   }
 
  private:
-  boost::json::object object_;
+  const boost::json::object& object_;
 };
 
 engine::Target target_named(const std::string& name) {
@@ -71,6 +78,72 @@ void read_flags(const Fields& fields, engine::Report& report) {
   }
 }
 
+// A value in a register, which follows its status bit.
+struct RegisterField {
+  const char* key;
+  int bits;
+  double step;
+  double zero = 0;
+};
+
+engine::Register register_with(const Fields& values, std::uint64_t message) {
+  engine::Register heard{.age_ds = values.scaled<std::uint8_t>("age_s", 10).value()};
+  boost::endian::store_big_u56(heard.bits.data(), message);
+  return heard;
+}
+
+std::optional<engine::Register> register_in(const std::optional<Fields>& values,
+                                            std::initializer_list<RegisterField> layout) {
+  if (!values) {
+    return std::nullopt;
+  }
+  std::uint64_t message = 0;
+  int left = 56;
+  for (const RegisterField& field : layout) {
+    left -= 1 + field.bits;
+    if (const auto value = values->get<double>(field.key)) {
+      const std::uint64_t status = 1ULL << field.bits;
+      message |= (status | (std::llround((*value - field.zero) / field.step) & (status - 1)))
+                 << left;
+    }
+  }
+  return register_with(*values, message);
+}
+
+std::optional<engine::Register> advisory_in(const std::optional<Fields>& values) {
+  if (!values) {
+    return std::nullopt;
+  }
+  const auto threat = values->get<std::string>("threat");
+  return register_with(*values,
+                       std::uint64_t{kAdvisoryRegister} << 48 |
+                           values->get<std::uint64_t>("ara").value() << 34 |
+                           values->get<std::uint64_t>("rac").value() << 30 |
+                           (values->get<bool>("terminated").value() ? 1U << 29 : 0) |
+                           (values->get<bool>("several_threats").value() ? 1U << 28 : 0) |
+                           (threat ? 1U << 26 | std::stoul(*threat, nullptr, 16) << 2 : 0));
+}
+
+std::optional<engine::Registers> registers_in(const Fields& fields) {
+  constexpr double kAngleDeg = 90.0 / 512;
+  const engine::Registers found{
+      advisory_in(fields.part("advisory")),
+      register_in(fields.part("vertical_intention"), {{"selected_alt_ft", 12, 16},
+                                                      {"fms_alt_ft", 12, 16},
+                                                      {"pressure_setting_hpa", 12, 0.1, 800}}),
+      register_in(fields.part("track_and_turn"), {{"roll_deg", 10, kAngleDeg},
+                                                  {"track_deg", 11, kAngleDeg},
+                                                  {"ground_speed_kt", 10, 2},
+                                                  {"turn_deg_per_s", 10, 1.0 / 32},
+                                                  {"true_airspeed_kt", 10, 2}}),
+      register_in(fields.part("heading_and_speed"), {{"magnetic_heading_deg", 11, kAngleDeg},
+                                                     {"indicated_airspeed_kt", 10, 1},
+                                                     {"mach", 10, 0.004},
+                                                     {"pressure_climb_ft_per_min", 10, 32},
+                                                     {"inertial_climb_ft_per_min", 10, 32}})};
+  return found == engine::Registers{} ? std::nullopt : std::optional(found);
+}
+
 engine::Report report_of(const Fields& fields) {
   engine::Report report{
       .seq = fields.get<std::uint64_t>("seq").value(),
@@ -97,6 +170,7 @@ engine::Report report_of(const Fields& fields) {
                        fields.scaled("up_m_per_s", 100)};
   }
   read_flags(fields, report);
+  report.registers = registers_in(fields);
   return report;
 }
 
@@ -104,7 +178,7 @@ engine::Report report_of(const Fields& fields) {
 
 engine::Report parse_report(std::string_view line) {
   try {
-    return report_of(Fields(line));
+    return report_of(Fields(boost::json::parse(line)));
   } catch (const std::exception& error) {
     throw Error("not a report ({}): {}", error.what(), line.substr(0, 80));
   }

@@ -24,6 +24,10 @@ TEST(ReportParser, GivesAReportThatPrintsAsTheSameLine) {
   flagged.address_type = engine::AddressType::kNonIcao;
   flagged.adsb = engine::AdsbVerdict::kFalse;
   flagged.adsb_distance_dm = 12'345;
+  flagged.registers = {engine::Register{{0x30, 0xC2, 0x00, 0x76, 0xAF, 0x37, 0xBC}, 1},
+                       engine::Register{{0x95, 0x80, 0x00, 0x30, 0xA8, 0x00, 0x00}, 2},
+                       engine::Register{{0xF9, 0x36, 0x3D, 0x3B, 0xBF, 0x9C, 0xE9}, 30},
+                       engine::Register{{0x90, 0x1A, 0x2F, 0x2B, 0x3F, 0xB0, 0x00}, 49}};
   const engine::Report bare{.target = {engine::TargetKind::kModeAc, 0x1000001}};
   for (engine::Report report : {test_report(), flagged, bare}) {
     for (std::uint32_t cm = 0; cm < 3000; cm += 7) {
