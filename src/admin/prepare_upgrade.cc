@@ -8,8 +8,10 @@
 #include <ranges>
 #include <sstream>
 
+#include "admin/earlier_folders.h"
 #include "base/contains.h"
 #include "base/error.h"
+#include "base/scratch_folder.h"
 #include "feed/report_parser.h"
 #include "net/child_process.h"
 #include "net/descriptor.h"
@@ -221,9 +223,12 @@ PreparedUpgrade after_the_start(const Path& old_program, std::span<const Path> f
       reach_the_switch |= contains(cuts.read(done.ticks.last, done.ticks.last), last);
     }
   }
+  const ScratchFolder scratch;
+  if (!reach_the_switch) {
+    copies = earlier_folders(scratch.path(), folders, done.ticks.last, last.engine_version);
+  }
   recording::ReportLog(files, folders.front())
-      .append(compute(old_program, reach_the_switch ? copies : folders, history, done),
-              recording::Sync::kNow);
+      .append(compute(old_program, copies, history, done), recording::Sync::kNow);
   const Path reports = folders.front() / recording::kReportsFolder;
   for (const recording::FolderEntry& entry : files.list(reports)) {
     give_to_owner_of(reports, reports / entry.name);

@@ -42,8 +42,9 @@ class PrepareUpgrade : public testing::Test {
       feed::append_json(report, lines);
     }
     const Path program = scratch.path() / "old-wam";
-    std::ofstream(program) << "#!/bin/sh\necho \"$@\" > \"$0.arguments\"\n/bin/cat <<'END'\n"
-                           << lines << "END\nexit " << exit_code;
+    std::ofstream(program)
+        << "#!/bin/sh\nshift 4\n/bin/cp -rL \"$1\" \"$0.given\"\n/bin/cat <<'END'\n"
+        << lines << "END\nexit " << exit_code;
     std::filesystem::permissions(program, std::filesystem::perms::owner_all);
     return prepare_upgrade(program, folders);
   }
@@ -64,6 +65,9 @@ class PrepareUpgrade : public testing::Test {
           std::array{engine::Publication{.tick = tick, .first_seq = 1'000'000}});
     }
   }
+
+  // A copy of the first folder that the old program was given.
+  [[nodiscard]] Path given() const { return scratch.path() / "old-wam.given"; }
 
   void expect_refusal(const char* cause, int exit_code = 0) {
     EXPECT_THAT([&] { prepare(exit_code); }, ThrowsMessage<Error>(HasSubstr(cause)));
@@ -115,9 +119,16 @@ TEST_F(PrepareUpgrade, DoesNotRelyOnACopyThatEndsBeforeTheSwitch) {
                        .read_cuts(1, head.number - 1));
   switch_engine(true);
   prepare();
-  std::string arguments;
-  std::getline(std::ifstream(scratch.path() / "old-wam.arguments"), arguments);
-  EXPECT_THAT(arguments, HasSubstr(folders[0].string()));
+  EXPECT_EQ(recording::CutStore(recording::real_file_system(), given()).head().value().tick, head);
+}
+
+TEST_F(PrepareUpgrade, GivesTheOldProgramNoCutInALaterFormat) {
+  switch_engine(true);
+  prepare();
+  for (const auto& file : std::filesystem::directory_iterator(given() / recording::kCutsFolder)) {
+    const Bytes start = recording::real_file_system().open(file)->read(0, kEnvelopeHeaderSize);
+    EXPECT_EQ(read_envelope_header(start).format.version, 1) << file;
+  }
 }
 
 TEST_F(PrepareUpgrade, RefusesWhileTheNewEngineMayStillSkipThem) {

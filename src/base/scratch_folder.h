@@ -1,4 +1,4 @@
-// A temporary folder that goes with its owner, for tests.
+// A temporary folder that goes with its owner.
 #pragma once
 
 #include <cstdlib>
