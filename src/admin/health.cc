@@ -311,7 +311,7 @@ Health check_health(const net::ClusterFile& file, Duration timeout) {
 // It asks again, since a node that is just stopping also ends a call.
 void require_same_release(const net::ClusterFile& file, const Health& health, Duration timeout) {
   const auto node = std::ranges::find(health.nodes, true, &NodeHealth::turned_away);
-  if (!health.cluster && node != health.nodes.end() &&
+  if (!health.serving() && node != health.nodes.end() &&
       was_turned_away(net::ask(file, {node->member}, cluster::AskStatus{}, timeout).front())) {
     throw Error(
         "cannot ask {}, though it runs ({}); if it is of another release, use that release's "

@@ -47,7 +47,7 @@ struct Health {
 // Asks the nodes of the file, and any others that they know of. Takes at most twice `timeout`.
 [[nodiscard]] Health check_health(const net::ClusterFile& file, Duration timeout);
 
-// Throws Error if no node gave its status though some run, and turn the question away.
+// Throws Error if no node says that it serves, though some run, and turn the question away.
 void require_same_release(const net::ClusterFile& file, const Health& health, Duration timeout);
 
 }  // namespace wam::admin

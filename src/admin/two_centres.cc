@@ -23,7 +23,9 @@ CentreState check_centre(const net::ClusterFile& file, Duration timeout, Scope s
   // Both samples begin at once, so that they cover the same time.
   auto sample = std::async(std::launch::async, feed::sample_centre, file, net::Role::kOperator,
                            scope == Scope::kService, std::stop_token());
-  return {check_health(file, timeout), sample.get()};
+  Health health = check_health(file, timeout);
+  require_same_release(file, health, timeout);
+  return {std::move(health), sample.get()};
 }
 
 std::string headline(const TwoCentres& both, Scope scope) {

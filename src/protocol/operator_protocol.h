@@ -18,8 +18,8 @@
 
 namespace wam::cluster {
 
-constexpr Format kOperatorRequestFormat{{'W', 'O', 'Q'}, 3};
-constexpr Format kOperatorReplyFormat{{'W', 'O', 'R'}, 3};
+constexpr Format kOperatorRequestFormat{{'W', 'O', 'Q'}, 4};
+constexpr Format kOperatorReplyFormat{{'W', 'O', 'R'}, 4};
 
 enum class NodeState : std::uint8_t { kDown, kCatchingUp, kLive, kOutOfService };
 
