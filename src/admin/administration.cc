@@ -29,9 +29,10 @@ void check_revocation_live(const net::ClusterFile& file, const std::vector<std::
                    net::ask(file, file.settings.members, cluster::AskStatus{}, kAnswerTime));
 }
 
-// A revocation cannot be taken back, and one from a clock that is ahead would refuse later keys.
-WallTime earliest_now(const net::ClusterFile& file) {
-  std::vector<WallTime> readings;
+// The later of this clock and the cluster's, since either may be slow. Later keys are dated past
+// it, so one that is far ahead is not followed.
+WallTime time_of_revocation(const net::ClusterFile& file) {
+  std::vector readings{net::wall_now()};
   for (const net::Answer& answer : net::ask(file, file.settings.members, cluster::AskStatus{},
                                             kAnswerTime, net::Stragglers::kBriefly)) {
     const auto* status = answer.reply ? std::get_if<cluster::NodeStatus>(&*answer.reply) : nullptr;
@@ -39,7 +40,8 @@ WallTime earliest_now(const net::ClusterFile& file) {
       readings.push_back(status->tick_time);
     }
   }
-  return readings.empty() ? net::wall_now() : std::min(net::wall_now(), std::ranges::max(readings));
+  const auto [earliest, latest] = std::ranges::minmax(readings);
+  return std::min(latest, earliest + net::kBackdating / 2) + 1s;  // Past keys of this very second.
 }
 
 // A machine that is replaced takes its disk with it, and refilling the next can take days.
@@ -57,13 +59,14 @@ void require_copies_elsewhere(const net::ClusterFile& file, const Settings& sett
   }
 }
 
-// Clients go by serial numbers, and the authority may have lost the one that a node runs with.
-// If that node is off, the others remember it until they restart.
-std::vector<std::string> serials_seen(const net::ClusterFile& file, const std::string& node) {
+// Those in use, which the authority may have lost, and which a fast clock may have dated.
+// If a node is off, the others remember its own until they restart.
+std::vector<std::string> serials_seen(const net::ClusterFile& file, net::Role role,
+                                      const std::string& name) {
   std::vector<std::string> serials;
   for (const net::Answer& answer :
        net::ask(file, file.settings.members, cluster::AskStatus{}, kAnswerTime)) {
-    if (answer.identity && answer.node.name == node) {
+    if (role == net::Role::kNode && answer.identity && answer.node.name == name) {
       serials.push_back(answer.identity->serial);
     }
     const auto* status = answer.reply ? std::get_if<cluster::NodeStatus>(&*answer.reply) : nullptr;
@@ -71,7 +74,7 @@ std::vector<std::string> serials_seen(const net::ClusterFile& file, const std::s
       continue;
     }
     for (const cluster::Certificate& held : status->certificates) {
-      if (held.role == net::role_name(net::Role::kNode) && held.name == node) {
+      if (held.role == net::role_name(role) && held.name == name) {
         serials.push_back(held.serial);
       }
     }
@@ -143,7 +146,7 @@ void Administration::record(Settings settings) {
 std::vector<std::string> Administration::serials_of(net::Role role, const std::string& name) const {
   std::vector<std::string> serials;
   if (role == net::Role::kNode && net::find_member(file_.settings, name) != nullptr) {
-    serials = serials_seen(file_, name);
+    serials = serials_seen(file_, role, name);
   }
   if (!net::has_authority(file_)) {
     return serials;
@@ -165,12 +168,13 @@ void Administration::revoke_certificates(const std::vector<std::string>& serials
 void Administration::revoke_holder(net::Role role, const std::string& name) {
   refresh();
   std::vector<std::string> serials = serials_of(role, name);
+  std::ranges::move(serials_seen(file_, role, name), std::back_inserter(serials));
   if (const net::Holder self = file_.credentials(net::Role::kOperator).holder();
       self.role == role && self.name == name) {
     serials.push_back(self.serial);
   }
   check_revocation_live(file_, serials);
-  const WallTime now = earliest_now(file_);
+  const WallTime now = time_of_revocation(file_);
   change([&](Settings& settings) {
     revoke(settings, serials);
     revoke_all_of(settings, role, name, now);
@@ -179,7 +183,7 @@ void Administration::revoke_holder(net::Role role, const std::string& name) {
 
 void Administration::add(const Member& member, const std::filesystem::path& folder) {
   check_bundle_folder(file_, net::Role::kNode, member.name, folder);
-  const WallTime now = earliest_now(file_);
+  const WallTime now = time_of_revocation(file_);
   change([&](Settings& settings) { add_node(settings, member, now); });
   issue_bundle(file_, net::Role::kNode, member.name, folder, net::kCertificateLifetime);
 }
@@ -188,7 +192,7 @@ void Administration::replace(const Member& successor, const std::filesystem::pat
   check_bundle_folder(file_, net::Role::kNode, successor.name, folder);
   const auto serials = serials_of(net::Role::kNode, successor.name);
   check_revocation_live(file_, serials);
-  const WallTime now = earliest_now(file_);
+  const WallTime now = time_of_revocation(file_);
   const SteadyTime deadline = net::steady_now() + kPatienceWithRefills;
   change([&](Settings& settings) {
     // Here, since the change takes effect only if no other has followed these settings.
@@ -207,7 +211,8 @@ void Administration::retire(const std::string& name, bool wait) {
   refresh();
   const bool is_member = net::find_member(file_.settings, name) != nullptr;
   const recording::NodeId id = (is_member ? file_ : before).member_named(name).id;
-  const auto serials = wait && is_member ? serials_seen(file_, name) : std::vector<std::string>{};
+  const auto serials =
+      wait && is_member ? serials_seen(file_, net::Role::kNode, name) : std::vector<std::string>{};
   change([&](Settings& settings) { retire_node(settings, id); });
   if (!wait) {
     return;

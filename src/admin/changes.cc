@@ -123,8 +123,13 @@ void revoke(Settings& settings, const std::vector<std::string>& serials) {
 }
 
 void revoke_all_of(Settings& settings, net::Role role, const std::string& name, WallTime time) {
-  // A certificate's time is in whole seconds, and one that is issued next must be let in.
-  const WallTime before{std::chrono::floor<std::chrono::seconds>(Duration{time.ns}) / 1ns};
+  // A certificate's date is in whole seconds, and may be that of an earlier revocation.
+  WallTime before{std::chrono::floor<std::chrono::seconds>(Duration{time.ns}) / 1ns};
+  for (const recording::RevokedHolder& earlier : settings.revoked_holders) {
+    if (earlier.role == net::role_name(role) && earlier.name == name) {
+      before = std::max(before, earlier.before + 1s);
+    }
+  }
   keep_revocations(settings,
                    {.revoked_holders = {{std::string(net::role_name(role)), name, before}}});
 }

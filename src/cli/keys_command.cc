@@ -52,19 +52,21 @@ std::string date_text(WallTime time) {
   return fmt::format("{:%F}", fmt::gmtime(static_cast<std::time_t>(time.ns / 1'000'000'000)));
 }
 
-// A node may found a cluster from its bundle, so that gets the settings of the present.
+// An operator's bundle may have changed the members and revocations.
+net::ClusterFile up_to_date(const net::ClusterFile& file) {
+  admin::Administration cluster(file.path);
+  try {
+    cluster.refresh();
+  } catch (const Error&) {
+    spdlog::info("no node answers, so this goes by the settings that were last seen from here");
+  }
+  return cluster.file();
+}
+
 void issue_at(const net::ClusterFile& file, const KeyOptions& options,
               const std::filesystem::path& out) {
-  admin::Administration cluster(file.path);
-  if (options.parsed_role() == net::Role::kNode) {
-    try {
-      cluster.refresh();
-    } catch (const Error&) {
-      spdlog::info("no node answers, so the bundle has the settings that were last seen from here");
-    }
-  }
   const net::Holder holder =
-      admin::issue_bundle(cluster.file(), options.parsed_role(), options.name, out,
+      admin::issue_bundle(up_to_date(file), options.parsed_role(), options.name, out,
                           options.lifetime.value_or(net::kCertificateLifetime));
   fmt::print("Wrote the bundle of {} {} to {}: certificate {}, valid until {}\n", options.role,
              holder.name, out.string(), holder.serial, date_text(holder.expires));
@@ -149,7 +151,9 @@ void revoke(const KeyOptions& options) {
   (options.serial.empty() ? revoke_holder : revoke_serial)(options);
 }
 
-void list(const net::ClusterFile& file) {
+void list(const net::ClusterFile& stored) {
+  net::require_authority(stored);
+  const net::ClusterFile file = up_to_date(stored);
   std::vector<std::vector<std::string>> rows{{"role", "name", "serial", "valid until"}};
   for (const net::Holder& holder : net::issued_keys(file)) {
     const bool revoked = net::is_shut_out(file.settings, holder);

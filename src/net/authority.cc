@@ -61,19 +61,17 @@ Owned<ASN1_INTEGER, ASN1_INTEGER_free> serial_number(const std::string& hex) {
                                                        : nullptr);
 }
 
-// By the clock that dates revocations. OpenSSL's own is coarser, and may lag it across a second.
-Owned<ASN1_TIME, ASN1_TIME_free> from_now(Duration offset) {
-  return Owned<ASN1_TIME, ASN1_TIME_free>(
-      ASN1_TIME_set(nullptr, Duration{(wall_now() + offset).ns} / 1s));
+Owned<ASN1_TIME, ASN1_TIME_free> asn1_time(WallTime time) {
+  return Owned<ASN1_TIME, ASN1_TIME_free>(ASN1_TIME_set(nullptr, Duration{time.ns} / 1s));
 }
 
-Certificate draft(EVP_PKEY& key, const std::string& serial, Duration lifetime) {
+Certificate draft(EVP_PKEY& key, const std::string& serial, WallTime date, Duration lifetime) {
   Certificate certificate(X509_new());
   X509* made = certificate.get();
   check(made != nullptr && X509_set_version(made, X509_VERSION_3) == 1 &&
         X509_set_serialNumber(made, serial_number(serial).get()) == 1 &&
-        X509_set1_notBefore(made, from_now(-kBackdating).get()) == 1 &&
-        X509_set1_notAfter(made, from_now(lifetime).get()) == 1 &&
+        X509_set1_notBefore(made, asn1_time(date - kBackdating).get()) == 1 &&
+        X509_set1_notAfter(made, asn1_time(wall_now() + lifetime).get()) == 1 &&
         X509_set_pubkey(made, &key) == 1);
   return certificate;
 }
@@ -117,7 +115,7 @@ struct Authority::Keys {
 
 Authority Authority::create(const std::filesystem::path& folder, const std::string& name) {
   const PrivateKey key = new_key();
-  const Certificate certificate = draft(*key, random_serial(), kAuthorityLifetime);
+  const Certificate certificate = draft(*key, random_serial(), wall_now(), kAuthorityLifetime);
   add_to_subject(*certificate, NID_commonName, name);
   extend(*certificate, *certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   extend(*certificate, *certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
@@ -134,7 +132,8 @@ Authority::Authority(const std::filesystem::path& folder)
 Holder Authority::issue(const Application& application, const KeyFiles& files) const {
   const PrivateKey key = new_key();
   const std::string serial = application.serial.empty() ? random_serial() : application.serial;
-  const Certificate certificate = draft(*key, serial, application.lifetime);
+  const Certificate certificate =
+      draft(*key, serial, std::max(wall_now(), application.earliest_date), application.lifetime);
   add_to_subject(*certificate, NID_organizationalUnitName,
                  std::string(role_name(application.role)));
   add_to_subject(*certificate, NID_serialNumber, std::to_string(application.number));

@@ -19,6 +19,7 @@ struct Application {
   std::vector<std::string> hosts;  // Names or addresses, for peers that check them, as etcd does.
   std::string serial;              // Empty: a random one.
   Duration lifetime = kCertificateLifetime;
+  WallTime earliest_date;  // In case the clock is behind a revocation of this holder.
 };
 
 // Everything here throws Error.

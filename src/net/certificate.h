@@ -9,7 +9,8 @@
 namespace wam::net {
 
 [[nodiscard]] inline cluster::Certificate certificate_of(const Holder& holder) {
-  return {std::string(role_name(holder.role)), holder.name, holder.serial, holder.expires};
+  return {std::string(role_name(holder.role)), holder.name, holder.serial, holder.expires,
+          holder.issued};
 }
 
 }  // namespace wam::net

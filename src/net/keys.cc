@@ -73,6 +73,11 @@ Holder issue_keys(const ClusterFile& issuer, const ClusterFile& bundle, Role rol
   } else if (!is_plain_name(name)) {
     throw Error("'{}' will not do as a name: {}", name, kPlainNameRule);
   }
+  for (const recording::RevokedHolder& revoked : issuer.settings.revoked_holders) {
+    if (revoked.role == role_name(role) && revoked.name == name) {
+      application.earliest_date = std::max(application.earliest_date, revoked.before);
+    }
+  }
   const KeyFiles files = KeyFiles::in(bundle.folder_of(role, name));
   Holder holder = Authority(authority_folder(issuer)).issue(application, files);
   // A certificate that is missing from this list could not be revoked by its holder's name.

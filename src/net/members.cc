@@ -9,6 +9,8 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "net/certificate.h"
+#include "protocol/revocation.h"
 
 namespace wam::net {
 namespace {
@@ -161,11 +163,7 @@ bool is_shut_out(const recording::Settings& settings, const Holder& holder) {
   const Member* member = settings.member(static_cast<recording::NodeId>(holder.number));
   const bool retired = holder.role == Role::kNode && holder.number < settings.next_node_id &&
                        (member == nullptr || member->name != holder.name);
-  return retired || contains(settings.revoked, holder.serial) ||
-         std::ranges::any_of(settings.revoked_holders, [&](const recording::RevokedHolder& named) {
-           return named.role == role_name(holder.role) && named.name == holder.name &&
-                  holder.issued < named.before;
-         });
+  return retired || cluster::is_revoked(settings, certificate_of(holder));
 }
 
 recording::Settings keys_only(const recording::Settings& settings) {

@@ -15,6 +15,7 @@ struct Certificate {
   std::string name;
   std::string serial;
   WallTime expires;
+  WallTime issued;
 };
 
 struct Identity {

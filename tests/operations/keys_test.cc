@@ -1,5 +1,6 @@
 // Keys reach only their holder, and what ends them holds.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <fstream>
 
 #include "../faults/sabotage.h"
@@ -16,7 +17,19 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-using Keys = Workbench;
+class Keys : public Workbench {
+ protected:
+  void must_with_clock(int error_s, const std::string& arguments) const {
+    std::ofstream(path("switches")) << std::string(sizeof(faults::Switches), '\0');
+    ::setenv("WAM_SABOTAGE", path("switches").c_str(), 1);
+    faults::switches().clock_error_s = error_s;
+    ::setenv("LD_PRELOAD", SABOTAGE_LIBRARY, 1);
+    const Result result = wam(arguments);
+    ::unsetenv("LD_PRELOAD");
+    EXPECT_EQ(result.code, 0) << result.text;
+  }
+};
+using KnownBug = Keys;
 
 TEST_F(Keys, ABundleTakesOneHolderAndNobodysSurvey) {
   up("--nodes 1");
@@ -87,16 +100,41 @@ TEST_F(Keys, ARevokedNodeIsShutOutThoughItsKeysAreOnNoRecord) {
 TEST_F(Keys, ARevocationFromAFastClockLetsLaterKeysIn) {
   up("--nodes 1");
   must("issue consumer tower --out old");
-  std::ofstream(path("switches")) << std::string(sizeof(faults::Switches), '\0');
-  ::setenv("WAM_SABOTAGE", path("switches").c_str(), 1);
-  faults::switches().clock_error_s = 3600;
-  ::setenv("LD_PRELOAD", SABOTAGE_LIBRARY, 1);
-  must("revoke consumer tower");
-  ::unsetenv("LD_PRELOAD");
+  must_with_clock(3600, "revoke consumer tower --cluster d/cluster.toml");
   must("issue consumer tower --out new");
   const recording::Settings settings = net::current_settings(file());
   EXPECT_TRUE(net::is_shut_out(settings, file("old").credentials(net::Role::kConsumer).holder()));
   EXPECT_FALSE(net::is_shut_out(settings, file("new").credentials(net::Role::kConsumer).holder()));
+}
+
+TEST_F(Keys, ARevocationFromASlowClockShutsNewKeysOut) {
+  up("--nodes 1");
+  must("issue operator night --out night");
+  must("issue consumer tower --out old");
+  must_with_clock(-3600, "revoke consumer tower --unlisted --cluster night/cluster.toml");
+  must("issue consumer tower --out new");
+  const recording::Settings settings = net::current_settings(file());
+  EXPECT_TRUE(net::is_shut_out(settings, file("old").credentials(net::Role::kConsumer).holder()));
+  EXPECT_FALSE(net::is_shut_out(settings, file("new").credentials(net::Role::kConsumer).holder()));
+}
+
+TEST_F(KnownBug, IdleKeysFromAFastClockEscapeAnOperatorsRevocation) {
+  up("--nodes 1");
+  must("issue operator night --out night");
+  must_with_clock(3600, "issue consumer tower --out old --cluster d/cluster.toml");
+  ASSERT_EQ(wam("revoke consumer tower --unlisted --cluster night/cluster.toml").code, 0);
+  const net::Holder old = file("old").credentials(net::Role::kConsumer).holder();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(net::is_shut_out(net::current_settings(file()), old)),
+                          "is_shut_out");
+}
+
+TEST_F(Keys, ANewBundleListsWhatAnOperatorHasRevoked) {
+  up("--nodes 1");
+  must("issue operator night --out night");
+  ASSERT_EQ(wam("revoke --serial 52bb5d0497e651ee --unlisted --cluster night/cluster.toml").code,
+            0);
+  must("issue consumer tower --out tower");
+  EXPECT_THAT(file("tower").settings.revoked, testing::Contains("52bb5d0497e651ee"));
 }
 
 TEST_F(Keys, ARetirementRevokesUnrecordedKeysAndGoesByTheNodeThatHasTheNameNow) {

@@ -7,6 +7,7 @@
 
 #include "base/contains.h"
 #include "geo/durations.h"
+#include "protocol/revocation.h"
 
 namespace wam::cluster {
 namespace {
@@ -158,11 +159,14 @@ std::optional<std::string> objection_to(const Settings& wanted, const View& view
   const Member* lost = nullptr;
   std::size_t kept = 0;
   for (const Peer& peer : view.peers()) {
-    const std::string& serial = peer.news.service.certificate_serial;
-    if (!peer.member.voter || !peer.responsive || contains(view.settings().revoked, serial)) {
+    const Certificate keys{.role = "node",
+                           .name = peer.member.name,
+                           .serial = peer.news.service.certificate_serial,
+                           .issued = peer.news.service.certificate_issued};
+    if (!peer.member.voter || !peer.responsive || is_revoked(view.settings(), keys)) {
       continue;
     }
-    if (contains(wanted.revoked, serial)) {
+    if (is_revoked(wanted, keys)) {
       lost = &peer.member;
     } else {
       kept += peer.news.voter.dependable ? 1 : 0;

@@ -91,6 +91,22 @@ TEST(Membership, NoRevocationLeavesFewerThanTwoWorkingVoters) {
   EXPECT_THAT(objection_to_losing_2(true), Optional(HasSubstr("stop the service")));
 }
 
+TEST(Membership, NoRevocationByNameLeavesFewerThanTwoWorkingVoters) {
+  TestShell shell;
+  Mesh mesh(shell, 1, three_nodes(), engine::kEngineVersion);
+  mesh.claim(&Heartbeat::voter).dependable = true;
+  const WallTime issued = WallTime{} + 1h;
+  mesh.on_heard(2);
+  mesh.on_heartbeat(
+      2, {.hears = {1}, .voter = {.dependable = true}, .service = {.certificate_issued = issued}});
+  mesh.refresh();
+  Settings wanted = mesh.settings();
+  wanted.revoked_holders = {{"node", wanted.member(2)->name, issued}};
+  EXPECT_EQ(objection_to(wanted, mesh), std::nullopt);
+  wanted.revoked_holders[0].before = issued + 1s;
+  EXPECT_THAT(objection_to(wanted, mesh), Optional(HasSubstr("stop the service")));
+}
+
 TEST(Membership, AFullDescriptionBlocksNoRevocation) {
   Settings current = three_nodes();
   current.network.airports.resize(17'000, {.name = std::string(200, 'a')});

@@ -12,6 +12,7 @@ struct ServiceNews {
   std::string certificate_serial;
   std::optional<WallTime> certificate_expires;
   std::optional<WallTime> client_certificate_expires;  // The first of its stations' and feeds'.
+  WallTime certificate_issued;
 };
 
 }  // namespace wam::cluster

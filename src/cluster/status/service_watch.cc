@@ -54,6 +54,7 @@ void name_maintenance(const recording::Settings& settings, WallTime now, Service
 ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own)
     : mesh_(mesh), clients_(clients), own_(std::move(own)) {
   news_.certificate_serial = own_ ? own_->serial : "";
+  news_.certificate_issued = own_ ? own_->issued : WallTime{};
 }
 
 void ServiceWatch::on_publication(const engine::Publication& publication) {
@@ -148,7 +149,8 @@ std::vector<Certificate> ServiceWatch::certificates_in_use() const {
   }
   for (const Peer& peer : mesh_.peers()) {
     if (const ServiceNews& news = peer.news.service; news.certificate_expires) {
-      all.push_back({"node", peer.member.name, news.certificate_serial, *news.certificate_expires});
+      all.push_back({"node", peer.member.name, news.certificate_serial, *news.certificate_expires,
+                     news.certificate_issued});
     }
   }
   std::ranges::sort(all, {}, &Certificate::serial);
