@@ -1,9 +1,9 @@
-# With no beacon, some lasting faults still give wrong positions (open)
+# Among few stations, some lasting faults still give wrong positions (open)
 
-**Found by** an independent tester (a model): `echo_under_ten_aircraft_gives_wrong_positions`, `two_wrong_surveys_give_wrong_positions`, `large_false_altitude_moves_aircraft`.
+**Found by** flying seeds 1 to 200 of each world in `tests/pipeline/lasting_faults_test.cc`, after the fixes of [missing suspects](true-fault-was-no-suspect.md) and [the search](faults-that-hide-each-other.md).
 
-**How it showed.** An echo of 600 ns among five `gnss` stations, under ten aircraft, put 90 reports in a row up to 596 m off. Two of six stations surveyed 200 m off spoilt 116 of 131 in one world, where 0.5.0 had 39. An encoder 10,000 ft off gave 21 in a row.
-
-**Likely cause.** Enough aircraft acquit a station, and its suspected echoes are then forgotten. Faults are weighed one at a time. No fix was tried.
-
-**Test.** None yet.
+| world | with over three wrong reports | the most | likely cause | `KnownBug` test |
+|---|---|---|---|---|
+| An echo of 600 ns among five `gnss` stations, and no beacon | 9 | 32 | Traced in two like worlds. In one the fit took an echo off a sound station for 15 s, which no suspect stands for. In the other an aircraft flew into the echo where its place took up all of it. | `AnEchoAmongFiveStationsWithNoBeaconCanPassForAnother` |
+| Two of six surveyed 200 m off, and no beacon | 1 | 10 | In a like world the replies had no misfit yet, and reports were up to 163 m off. | `TwoWrongSurveysWithNoBeaconCanLeaveNoMisfit` |
+| The only beacon reaches three of seven by echoes | 1 | 10 | Not traced. The first replies may fit fewer faults. | `ThreeEchoesOfABeaconCanAtFirstPassForFewerFaults` |

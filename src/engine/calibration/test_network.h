@@ -64,6 +64,7 @@ struct GridBeacon {
 struct GridFlight {
   Address address = 0;
   std::function<Geodetic(double seconds)> position;
+  double altitude_error_m = 0;
 };
 
 class GridNetwork {
@@ -299,7 +300,9 @@ class GridNetwork {
     constexpr std::size_t kTicksApart = 20;
     for (std::size_t i = tick_.number % kTicksApart; i < flights.size(); i += kTicksApart) {
       const Geodetic at = flights[i].position(to_seconds(now_));
-      send(test_flights::altitude_reply(flights[i].address, at.height_m), at, now_, 80, false);
+      send(test_flights::altitude_reply(flights[i].address,
+                                        at.height_m + flights[i].altitude_error_m),
+           at, now_, 80, false);
     }
   }
 

@@ -318,10 +318,8 @@ TEST(FewStations, EchoesOnTheOnlyBeaconsPathsToFiveStationsMoveNoAircraft) {
   }
 }
 
-// journal/bugs/faults-that-hide-each-other.md has these two.
-TEST(KnownBug, EchoesOnTheBeaconPathsOfThreeStationsAmongSevenMoveAircraft) {
-  double wrong_share = 0;
-  for (std::uint64_t seed = 1; seed <= 14 && wrong_share < 0.05; ++seed) {
+TEST(FewStations, EchoesOnTheBeaconPathsOfThreeStationsAmongSevenMoveNoAircraft) {
+  for (std::uint64_t seed = 1; seed <= 14; ++seed) {
     GridNetwork grid = five_stations(seed);
     grid.stations[0].on = grid.stations[8].on = true;
     for (const std::uint64_t nth : {0, 1, 2}) {
@@ -330,11 +328,11 @@ TEST(KnownBug, EchoesOnTheBeaconPathsOfThreeStationsAmongSevenMoveAircraft) {
           [=](const Geodetic& sender) { return sender.height_m == 400 ? late_ns : 0; };
     }
     grid.run(5s);
-    wrong_share = run_solving(grid, 40s).wrong_share;
+    EXPECT_LT(run_solving(grid, 40s).wrong_share, 0.05) << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wrong_share, 0.05), "wrong_share");
 }
 
+// journal/bugs/faults-that-hide-each-other.md
 TEST(KnownBug, TwoBeaconsWithSwappedAddressesAreNotBothNamed) {
   bool are_named = true;
   for (std::uint64_t seed = 1; seed <= 6 && are_named; ++seed) {

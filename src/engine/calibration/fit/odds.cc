@@ -35,6 +35,12 @@ Odds::Odds(const Fault& fault, const Evidence& evidence, const Story& story)
     axes_ = east_north_up(site.position).transpose();
     height_m_ = site.height_m;
   }
+  // Else one that delays all of a station's aircraft would be as likely as a cable that does.
+  if (fault.kind == FaultKind::kSectorEcho) {
+    constexpr double kUsualWidth = 2 * kBearingsInASector;
+    const auto width = static_cast<double>(Arc::of(fault.detail).width);
+    log_share_so_wide_ = std::min(1 - width / kUsualWidth, 0.0);
+  }
 }
 
 Eigen::Vector3d Odds::mean_m(const FaultSize& size) const {

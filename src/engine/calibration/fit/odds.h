@@ -39,7 +39,8 @@ class Odds {
   [[nodiscard]] const Fault& fault() const { return fault_; }
   // No change at a site puts its survey into feet.
   [[nodiscard]] double log_chance(std::size_t size) const {
-    return log_chances_[size] + (sizes_[size].in_feet ? 0 : log_suspicion_);
+    return log_chances_[size] + (sizes_[size].in_feet ? 0 : log_suspicion_) +
+           (sizes_[size].mean_m > 0 ? log_share_so_wide_ : 0);
   }
   [[nodiscard]] double log_suspicion() const { return log_suspicion_; }
   [[nodiscard]] FaultPrior prior(std::size_t size) const;
@@ -56,6 +57,7 @@ class Odds {
   std::span<const FaultSize> sizes_;
   std::span<const double> log_chances_;
   double log_suspicion_ = 0;
+  double log_share_so_wide_ = 0;                        // Of reflectors.
   Eigen::Matrix3d axes_ = Eigen::Matrix3d::Identity();  // From those to the value's.
   double height_m_ = 0;
 };

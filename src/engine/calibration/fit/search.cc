@@ -20,11 +20,13 @@ constexpr double kOverwhelming = 60;
 constexpr double kWorthATrial = -5;
 // A smaller fault is left to the biases and the map of echoes.
 constexpr double kLeastAdoptedM = 15;
+constexpr double kGrossM = 50;
 constexpr std::size_t kMostTrials = 4;
 
 // Limits on work are counts, not times. These are of hearings gone through.
 constexpr std::size_t kMostWork = 200'000;
 constexpr std::size_t kLargeRegion = 4000;
+constexpr std::size_t kSmallRegionStations = 10;
 constexpr int kMostRounds = 4;
 
 // An onset that is this much less likely than the one that was believed may yet be the true one.
@@ -270,21 +272,53 @@ Story forget_before(const Conclusion& from, Evidence& evidence) {
   return story;
 }
 
+Story from_nothing(const Story& story) {
+  Story blank{.suspects = story.suspects, .stirring = story.stirring};
+  for (const auto& [id, station] : story.stations) {
+    blank.stations[id].is_edited = station.is_edited;
+  }
+  return blank;
+}
+
+// Several gross faults hide each other from a search that adopts one at a time. So this lets the
+// aircraft alone time every station, and keeps a delay for each that differs from most.
+Story timed_by_aircraft(const Evidence& evidence, const Story& story) {
+  constexpr std::uint8_t kGrossDelay = 2;
+  Story loose = from_nothing(story);
+  loose.known_weather = story.known_weather;
+  for (const auto& [id, station] : story.stations) {
+    loose.stations[id].drifts_until = station.drifts_until;
+  }
+  for (const SurveyedSite& station : evidence.stations) {
+    loose.faults.push_back({{FaultKind::kDelay, station.id}, kGrossDelay});
+  }
+  loose = Adjustment(evidence, std::move(loose)).story();
+  const auto apart_m = [&](const AdoptedFault& one) {
+    double sum_m = 0;
+    for (const AdoptedFault& other : loose.faults) {
+      sum_m += std::min((one.value_m - other.value_m).norm(), kGrossM);
+    }
+    return sum_m;
+  };
+  const Eigen::Vector3d usual_m = std::ranges::min(loose.faults, {}, apart_m).value_m;
+  for (AdoptedFault& delay : loose.faults) {
+    delay.value_m -= usual_m;
+  }
+  std::erase_if(loose.faults, [](const AdoptedFault& each) { return each.size_m() < kGrossM; });
+  return loose;
+}
+
 // The story without that fault. In a small region also that fault alone and larger, since the
 // others may only be making up for a size that is too small. One with a fault for each station has
 // gone astray, and starts from nothing.
 std::vector<Story> fresh_starts(const Fault& fault, const Conclusion& from) {
-  constexpr std::size_t kSmallRegionStations = 10;
   constexpr std::size_t kSizesLarger = 2;
   const Story& story = from.adjustment->story();
   const Evidence& evidence = from.adjustment->evidence();
   std::vector<Story> starts{story};
   starts.front().drop(fault);
   if (evidence.stations.size() <= std::min(kSmallRegionStations, story.faults.size())) {
-    starts.front() = {.suspects = story.suspects, .stirring = story.stirring};
-    for (const auto& [id, station] : story.stations) {
-      starts.front().stations[id].is_edited = station.is_edited;
-    }
+    starts.front() = from_nothing(story);
   }
   if (evidence.stations.size() > kSmallRegionStations) {
     return starts;
@@ -308,19 +342,31 @@ std::vector<Story> fresh_starts(const Fault& fault, const Conclusion& from) {
   return starts;
 }
 
+bool has_a_new_gross_fault(const Story& before, const Story& story) {
+  return std::ranges::any_of(story.faults, [&](const AdoptedFault& each) {
+    return each.size_m() > kGrossM && before.find(each.fault) == nullptr;
+  });
+}
+
 }  // namespace
 
-Conclusion search(Evidence& evidence, Story story, const std::optional<Fault>& reconsidered) {
+Conclusion search(Evidence& evidence, const Story& story,
+                  const std::optional<Fault>& reconsidered) {
   Search search(evidence);
-  Conclusion best = search.conclude(std::move(story));
+  Conclusion best = search.conclude(story);
   if (const auto& all = best.weighing->candidates(); !all.empty() && is_a_change(all.front())) {
     best = search.conclude(forget_before(best, evidence));
   }
   search.improve(best);
-  if (!reconsidered || best.adjustment->story().find(*reconsidered) == nullptr) {
-    return best;
+  const Story& found = best.adjustment->story();
+  const bool reconsiders = reconsidered && found.find(*reconsidered) != nullptr;
+  std::vector<Story> starts =
+      reconsiders ? fresh_starts(*reconsidered, best) : std::vector<Story>{};
+  if (evidence.stations.size() <= kSmallRegionStations && !evidence.paths.empty() &&
+      !evidence.replies.empty() && has_a_new_gross_fault(reconsiders ? Story{} : story, found)) {
+    starts.insert(starts.begin(), timed_by_aircraft(evidence, found));
   }
-  for (Story& start : fresh_starts(*reconsidered, best)) {
+  for (Story& start : starts) {
     if (!search.has_work_left()) {
       break;
     }

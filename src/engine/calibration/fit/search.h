@@ -15,7 +15,7 @@ struct Conclusion {
 
 // If a fault has lately begun or ended, it drops the replies from before. With `reconsidered`, it
 // also searches afresh without that fault. `evidence` must outlive the result.
-[[nodiscard]] Conclusion search(Evidence& evidence, Story story,
+[[nodiscard]] Conclusion search(Evidence& evidence, const Story& story,
                                 const std::optional<Fault>& reconsidered);
 
 }  // namespace wam::engine

@@ -11,6 +11,9 @@ namespace wam::engine {
 
 namespace {
 
+// Less than this is harmless, even if a gross fault's slopes have it in the wrong clocks.
+constexpr double kMisleadingM = 20;
+
 // One of a fix's stations that no beacon times.
 struct Row {
   Eigen::Index row = 0;
@@ -25,10 +28,10 @@ bool misfits_by_more_than_one(const Fix& fix) {
          fix.chi_square > chi_square_limit(fix.spare);
 }
 
-// A spoofer steps many clocks at once, and the regions take half a second to see it. A fix takes up
-// most of such a step, so its residuals do not tell how far it has moved. The move is taken as
-// level, since a sound altitude would otherwise count against it.
-Threat step_of_many(const Fix& fix, std::span<const StationId> stations, const Sites& sites) {
+// A spoofer's step, or a gross fault that was learned, shifts many clocks at once. A fix takes up
+// most of that, so its residuals do not tell how far it has moved. The move is taken as level,
+// since a sound altitude would otherwise count against it.
+Threat shift_of_many(const Fix& fix, std::span<const StationId> stations, const Sites& sites) {
   constexpr double kChance = 0.03;
   constexpr double kMovedM = 400;
   const auto rows = std::ssize(stations);
@@ -127,6 +130,16 @@ void add_open_faults(std::span<const OpenFault> all, const FixOfClocks& fix,
                     .mean_m = slopes.lazyProduct(size.mean_m) - taken_m,
                     .spread_m = slopes.lazyProduct(size.spread_m)};
       threat.map_m << map * size.spread_m, map.dot(size.mean_m) - map_taken_m;
+      if (const std::optional<OpenFault::Second>& second = size.second) {
+        const Slopes more =
+            fix.slopes_of(*std::ranges::find(all, second->fault, &OpenFault::fault));
+        const ByStation<3> by = more.learned + more.direct;
+        threat.chance /= 2;  // The other has the same pair.
+        threat.mean_m += by.lazyProduct(second->mean_m);
+        threat.spread_m += by.lazyProduct(second->spread_m);
+        threat.map_m.head<3>() += more.map * second->spread_m;
+        threat.map_m[3] += more.map.dot(second->mean_m);
+      }
       if (threat.mean_m.norm() + threat.spread_m.norm() > kHarmlessM) {
         threats.push_back(threat);
       }
@@ -145,7 +158,7 @@ double ClockErrors::Piece::misled_m(StationId station) const {
   const auto place = std::ranges::lower_bound(stations, station) - stations.begin();
   double most_m = 0;
   for (const OpenFault& open : open_faults) {
-    for (const auto& [chance, mean_m, spread_m] : open.sizes) {
+    for (const auto& [chance, mean_m, spread_m, second] : open.sizes) {
       if (chance < FeltFaults::kLikely) {
         continue;
       }
@@ -173,7 +186,7 @@ void ClockErrors::add_to(Exposure& exposure, const Fix& fix, std::span<const Sta
                          const Sites& sites) const {
   if ((misfits_by_more_than_one(fix) && can_step_together(stations)) ||
       count_among(stations, may_have_stepped) > 0) {
-    exposure.threats.push_back(step_of_many(fix, stations, sites));
+    exposure.threats.push_back(shift_of_many(fix, stations, sites));
   }
   RowsOfClocks all;
   for (Eigen::Index row = 0; row < std::ssize(stations); ++row) {
@@ -198,7 +211,13 @@ void ClockErrors::add_to(Exposure& exposure, const Fix& fix, std::span<const Sta
     const Ecef& place = fix.position_ecef_m;
     const HeightTerms weather = height_terms(
         east_north_up(piece.centre).topRows<2>() * (place - piece.centre), fix.height.value_m);
-    add_open_faults(piece.open_faults, {rows, stations, sites, place, weather}, exposure.threats);
+    const FixOfClocks own{rows, stations, sites, place, weather};
+    add_open_faults(piece.open_faults, own, exposure.threats);
+    if (std::ranges::any_of(piece.open_faults, [&](const OpenFault& open) {
+          return open.is_gross && own.learned_reach_m(open) > kMisleadingM;
+        })) {
+      exposure.threats.push_back(shift_of_many(fix, stations, sites));
+    }
   }
 
   // The covariance about their mean follows from the differences, as in classical scaling.

@@ -37,6 +37,8 @@ constexpr Duration kMostBehind = kLongestUsableDelay + 250ms;
 // Replies alone follow a clock that so many aircraft have timed in this long.
 constexpr std::size_t kAircraftToFollowBy = 8;
 constexpr Duration kAircraftCountFor = 4s;
+// With fewer to spare, the clocks can take up a station's fault under any number of aircraft.
+constexpr int kSpareToAcquit = 4;
 constexpr double kWellFollowedNs = 25;
 constexpr double kMostHeldSigmas = 2;
 // What GNSS may have done to a held clock by the time that it is doubted.
@@ -639,11 +641,13 @@ void ClockRegion::learn(std::span<const Stamp> stamps, const Trial& trial, Addre
   std::size_t followed = 0;
   for (std::size_t row = 0; row < stamps.size(); ++row) {
     ClockMember& member = belief_.members[stamps[row].station];
-    if (trial.plain.spare() > 1) {
+    if (trial.plain.spare() >= kSpareToAcquit) {
       note_aircraft(member.taught_by, aircraft, came);
     }
-    if (is_followed(member, stepped_at_) || (is_crowded && are_many(member.taught_by, came))) {
-      ++followed;
+    const bool is_well_taught = are_many(member.taught_by, came);
+    const bool has_many = is_followed(member, stepped_at_) || (is_crowded && is_well_taught);
+    followed += has_many ? 1 : 0;
+    if (has_many && is_well_taught) {
       member.is_acquitted = member.is_acquitted || belief_.faults.acquit(member.id);
     } else if (!member.is_acquitted) {
       suspect_site(trial.sights[row], belief_.faults);

@@ -1,6 +1,7 @@
 #include "engine/calibration/sources/lasting_faults.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace wam::engine {
@@ -18,6 +19,30 @@ constexpr double kProved = 0.99;
 constexpr double kLeastMisplacedM = 50;
 constexpr double kLeastFalseAltitudeM = 150;
 constexpr double kWorthRemembering = 0.01;
+
+// Pairs of places are weighed among at most so many stations, since that goes by their square.
+constexpr std::size_t kMostToPair = 12;
+
+// A station's place, as one measurement bears on it.
+struct SeenPlace {
+  Fault fault;
+  Rows<3> slopes;
+  double kept = 1;  // Of its earlier evidence.
+};
+
+// Adds to what `own` shares with each of `places`. It then joins them, with its slopes weighed.
+void pair_up(SeenPlace own, const Innovation& innovation, std::vector<SeenPlace>& places,
+             std::map<Fault, Eigen::Matrix3d>& shared) {
+  for (const SeenPlace& other : places) {
+    Eigen::Matrix3d& sum = shared.try_emplace(other.fault, Eigen::Matrix3d::Zero()).first->second;
+    sum = std::sqrt(own.kept * other.kept) * sum +
+          kReplyCountsFor * own.slopes.transpose().lazyProduct(other.slopes);
+  }
+  for (auto column : own.slopes.colwise()) {
+    column = innovation.weigh(column);
+  }
+  places.push_back(own);
+}
 
 // By state and axis.
 auto effects_of(auto& suspect) {
@@ -118,12 +143,15 @@ void LastingFaults::forget(StationId station) {
   std::erase_if(suspects_, [&](const Suspect& each) {
     return each.fault.is_of_a_station() && each.fault.subject == station;
   });
+  for (Suspect& suspect : suspects_) {
+    suspect.evidence.shared.erase({FaultKind::kStationPlace, station});
+  }
 }
 
 // A fault that was likely may well be what has upset the clocks.
 void LastingFaults::reopen() {
   for (Suspect& suspect : suspects_) {
-    const auto& [chance, mean_m, spread_m] = suspect.likeliest;
+    const auto& [chance, mean_m, spread_m, second] = suspect.likeliest;
     suspect.earlier = {chance / 2, mean_m, 2 * spread_m};
     suspect.evidence = {};
   }
@@ -179,22 +207,27 @@ void LastingFaults::learn(const JointFilter& filter, const Equations& equations,
       unallowed += slopes.lazyProduct(suspect.allowed_m);
     }
   }
+  std::vector<SeenPlace> places;
   for (Suspect& suspect : suspects_) {
     const int axes = suspect.fault.dimensions();
-    auto& [information, pull] = suspect.evidence;
+    auto& [information, pull, shared] = suspect.evidence;
     suspect.effects.resize(static_cast<std::size_t>(filter.states()) * axes);
     auto effects = effects_of(suspect);
     Rows<3> slopes = direct_slopes(suspect.fault, sights, equations.residuals.size());
     const bool is_seen = !slopes.isZero(0);
     suspect.seen_at = is_seen ? sights.came : suspect.seen_at;
+    double kept = 1;
     // An aircraft that has gone must not explain the misfits for ever.
     if (is_seen || (suspect.fault.is_of_an_aircraft() && !sights.rows.empty())) {
       const Duration gap = sights.came - std::exchange(suspect.faded_at, sights.came);
-      const double kept = 1 - to_seconds(std::clamp(gap, {}, kMostFadingAtOnce)) / kEvidenceLastsS;
+      kept -= to_seconds(std::clamp(gap, {}, kMostFadingAtOnce)) / kEvidenceLastsS;
       information *= kept;
       pull *= kept;
     }
     add_learned(effects, equations, slopes);
+    if (axes == 3 && filter.states() <= JointFilter::offset_of(kMostToPair)) {
+      pair_up({suspect.fault, slopes, kept}, innovation, places, shared);
+    }
     for (int axis = 0; axis < axes; ++axis) {
       const Rows<1> weighed = innovation.weigh(slopes.col(axis));
       information.col(axis) += slopes.transpose().lazyProduct(weighed) * kReplyCountsFor;
@@ -262,9 +295,9 @@ Eigen::Vector3d LastingFaults::allowed_m(const Fault& fault) const {
 
 std::vector<OpenFault> LastingFaults::open_faults(std::span<const ClockMember> members) const {
   std::vector<OpenFault> all;
-  std::vector<FaultEvidence> evidence;
+  std::vector<const FaultEvidence*> evidence;
   for (const Suspect& suspect : suspects_) {
-    evidence.push_back(suspect.evidence);
+    evidence.push_back(&suspect.evidence);
     const Fault& fault = suspect.fault;
     OpenFault& open = all.emplace_back(OpenFault{fault});
     for (const FaultSize& size : sizes_of(fault.kind)) {
