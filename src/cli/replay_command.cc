@@ -5,6 +5,7 @@
 #include "cli/history_options.h"
 #include "cli/writer_options.h"
 #include "commands.h"
+#include "feed/fan_out.h"
 #include "net/output_file.h"
 #include "recording/history/replay.h"
 #include "recording/history/stored_check.h"
@@ -19,13 +20,6 @@ struct ReplayArguments {
   bool published = false;
 };
 
-// A live feed says each second that ticks have stopped. After a day, ASTERIX's times would repeat.
-void tell_silence(feed::Consumer& writer, std::optional<WallTime> last, WallTime next) {
-  for (Duration since = 1s; last && since < std::min<Duration>(next - *last, 24h); since += 1s) {
-    writer.on_silence(*last + since);
-  }
-}
-
 void replay(const ReplayArguments& arguments) {
   recording::History history = arguments.history.open();
   net::OutputFile out("-");
@@ -37,7 +31,8 @@ void replay(const ReplayArguments& arguments) {
   std::optional<WallTime> last_time;
   std::uint64_t reports = 0;
   const auto sink = [&](const auto& settings, const engine::Publication& publication) {
-    tell_silence(*writer, std::exchange(last_time, publication.tick.time), publication.tick.time);
+    feed::tell_silence(*writer, std::exchange(last_time, publication.tick.time),
+                       publication.tick.time);
     if (std::exchange(announced, settings) != settings) {
       writer->on_welcome(cluster::welcome_for(*settings));
     }

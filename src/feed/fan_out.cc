@@ -17,6 +17,13 @@ constexpr Duration kLongestCatchUp =
 
 }  // namespace
 
+// After a day, ASTERIX's times would repeat.
+void tell_silence(Consumer& output, std::optional<WallTime> last, WallTime next) {
+  for (Duration since = 1s; last && since < std::min<Duration>(next - *last, 24h); since += 1s) {
+    output.on_silence(*last + since);
+  }
+}
+
 FanOut::FanOut(std::function<SteadyTime()> clock, Wants wants)
     : clock_(std::move(clock)), wants_(wants), passed_on_(clock_()) {}
 
@@ -32,6 +39,7 @@ void FanOut::watch_for_silence(WallTime wall_clock) {
   silence_due_ = std::max(silence_due_, passed_on_ + kSilenceAfter);
   if (clock_() >= silence_due_) {
     silence_due_ = std::max(silence_due_, clock_() - kSilenceAfter / 2) + kSilenceAfter;
+    told_until_ = std::max(told_until_, tick_time());
     for (const auto& output : outputs_) {
       output->on_silence(tick_time().value_or(wall_clock));
     }
@@ -59,6 +67,10 @@ void FanOut::on_publication(const engine::Publication& publication) {
   }
   if (wants_ == Wants::kEverything) {
     passed_on_ = clock_();
+    for (const auto& output : outputs_) {
+      tell_silence(*output, told_until_, publication.tick.time);
+    }
+    told_until_ = std::max<std::optional<WallTime>>(told_until_, publication.tick.time);
   } else {
     note_lateness(publication.tick.time);
   }

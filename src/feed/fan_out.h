@@ -34,6 +34,9 @@ class FanOut final : public Consumer {
   // The next publication ends a gap that began there, if at all.
   void set_gap_from(std::optional<Bookmark> from) { gap_from_ = std::move(from); }
 
+  // The outputs have had the ticks up to this time, so a stop after it has yet to be told.
+  void set_told_until(std::optional<WallTime> time) { told_until_ = time; }
+
   // Call it several times a second. `wall_clock` serves until the cluster's time is known.
   void watch_for_silence(WallTime wall_clock);
   // Since the last publication that was passed on, or the start.
@@ -73,6 +76,7 @@ class FanOut final : public Consumer {
   // Tick time less this machine's steady clock. Its wall clock may be anything.
   std::optional<std::int64_t> offset_ns_;
   std::optional<Bookmark> gap_from_;
+  std::optional<WallTime> told_until_;
   bool doubts_the_time_ = false;
   std::optional<SteadyTime> off_since_;  // Every word on the time since then has been behind ours.
   bool is_vague_ = false;
@@ -82,5 +86,8 @@ class FanOut final : public Consumer {
   SteadyTime passed_on_;
   SteadyTime silence_due_;
 };
+
+// For each second between two ticks, as a live feed would have.
+void tell_silence(Consumer& output, std::optional<WallTime> last, WallTime next);
 
 }  // namespace wam::feed

@@ -155,5 +155,15 @@ TEST(FanOut, FollowsTickTimeBackOnlyOnAPromptAnswer) {
   EXPECT_FALSE(display.fan_out.doubts_the_time());
 }
 
+TEST(FanOut, AFileThatCatchesUpIsToldOfEachSecondOfAStopOnce) {
+  Rig rig(kEverything);
+  rig.receive(0s);
+  rig.now = rig.now + 1s;
+  rig.fan_out.watch_for_silence(WallTime{});
+  rig.now = rig.now + 1min;
+  rig.receive(57'500ms);
+  EXPECT_THAT(rig.silences, ElementsAre(1s, 2s, 3s));
+}
+
 }  // namespace
 }  // namespace wam::feed
