@@ -3,6 +3,7 @@
 **Problem.** The console remembered ten minutes, and nothing after a restart. An older incident took a shell on a node.
 
 **Chosen.** A node reads its own stored reports, 20 s at a time, on a thread of the lowest priority. They hold the aircraft, the verdict, and whether each station was usable.
+They go through the same table of aircraft as live ones, from an hour before. What the node remembers of the last ten minutes only adds to that picture.
 
 **Not built:** computing the ticks again, which would also give each station's clock and each missed update. It would run a second engine beside the live one, from a checkpoint up to 102 s
 earlier, and only for this release's recordings whose receptions are still kept. `wam explain` does that on any machine.

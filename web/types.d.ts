@@ -1,7 +1,7 @@
 // The documents under /api/, which src/console/documents.h writes.
 
 type Condition = 'normal' | 'withheld' | 'ident' | 'false_adsb' | 'emergency' | 'ended' |
-  'unplaced' | 'lost' | 'lost_emergency';
+  'unplaced' | 'lost' | 'lost_or_gone' | 'lost_emergency';
 
 type Plot = [
   name: string, callsign: string, squawk: string, condition: Condition, age_ms: number,
@@ -17,7 +17,8 @@ interface Overview {
   cluster: Cluster;
   status_age_ms: number;
   picture: Picture | null;
-  // It then has only the verdict, the aircraft, and each site's `verdict` and `usable`.
+  // Unless its picture has figures, it has only the verdict, the aircraft, and each site's
+  // `verdict` and `usable`.
   recorded?: { why_empty: string };
 }
 
@@ -28,6 +29,7 @@ interface Picture {
   seen_ms: number;
   coverage_key: string;
   figures?: Figures;  // Not from the recording.
+  only_reports?: boolean;  // Which aircraft were heard and not reported is unknown.
   health: Health;
   plots: Plot[];
 }

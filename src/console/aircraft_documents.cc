@@ -19,6 +19,7 @@ using Presence = Aircraft::Presence;
 enum class Condition : std::uint8_t {
   kEnded,
   kNormal,
+  kLostOrGone,
   kUnplaced,
   kWithheld,
   kLost,
@@ -35,6 +36,8 @@ Condition condition_of(const Aircraft& aircraft) {
   switch (aircraft.presence) {
     case Presence::kGone:
       return Condition::kEnded;
+    case Presence::kLostOrGone:
+      return Condition::kLostOrGone;
     case Presence::kUnplaced:
       return Condition::kUnplaced;
     case Presence::kLost:
@@ -52,9 +55,9 @@ Condition condition_of(const Aircraft& aircraft) {
 }
 
 std::string_view condition_name(const Aircraft& aircraft) {
-  constexpr auto kNames =
-      std::to_array<std::string_view>({"ended", "normal", "unplaced", "withheld", "lost", "ident",
-                                       "false_adsb", "emergency", "lost_emergency"});
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"ended", "normal", "lost_or_gone", "unplaced", "withheld", "lost", "ident", "false_adsb",
+       "emergency", "lost_emergency"});
   return kNames.at(static_cast<std::size_t>(condition_of(aircraft)));
 }
 
@@ -62,9 +65,13 @@ std::string_view why_unreported(const Aircraft& aircraft) {
   if (aircraft.presence == Presence::kUnplaced) {
     return reason_meaning(aircraft.why);
   }
-  return aircraft.presence != Presence::kGone && aircraft.withheld()
-             ? reason_meaning(aircraft.misses.back().reason)
-             : "";
+  if (aircraft.presence < Presence::kLost || !aircraft.withheld()) {
+    return "";
+  }
+  const Reason reason = aircraft.misses.back().reason;
+  return reason || aircraft.target.kind == engine::TargetKind::kModeAc
+             ? reason_meaning(reason)
+             : "the recording does not say why";
 }
 
 // What the transponder says besides its code.

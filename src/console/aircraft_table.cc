@@ -12,8 +12,6 @@ namespace {
 constexpr std::size_t kMostAircraft = 200'000;  // About 100 MB.
 // The end of a track may fall in ticks that this node did not publish live.
 constexpr Duration kUnreportedTrackLasts = 60s;
-// The engine tells of an aircraft that it hears and cannot place every 5 s.
-constexpr Duration kHeardWithin = 12s;
 
 using Presence = Aircraft::Presence;
 
@@ -48,16 +46,15 @@ void add_miss(Aircraft& aircraft, WallTime due, Reason reason) {
 }
 
 // While the network is mostly blind, the end of a track says nothing about the aircraft.
-Presence presence_of(const Aircraft& aircraft, WallTime now, bool mostly_blind) {
+Presence presence_of(const Aircraft& aircraft, WallTime now, bool mostly_blind, Presence unheard) {
   if (aircraft.tracked() && now - aircraft.last->time < kUnreportedTrackLasts) {
     return Presence::kTracked;
   }
-  const bool heard = aircraft.why && now - aircraft.heard < kHeardWithin;
+  const bool heard = aircraft.why && now - aircraft.heard < AircraftTable::kHeardWithin;
   if (!aircraft.last) {
     return heard ? Presence::kUnplaced : Presence::kGone;
   }
-  return heard || (mostly_blind && aircraft.presence != Presence::kGone) ? Presence::kLost
-                                                                         : Presence::kGone;
+  return heard || (mostly_blind && aircraft.presence != unheard) ? Presence::kLost : unheard;
 }
 
 }  // namespace
@@ -154,7 +151,7 @@ bool AircraftTable::note_miss(Aircraft& aircraft, WallTime now, const engine::Si
     return false;
   }
   Reason reason;
-  if (aircraft.target.kind == engine::TargetKind::kModeS) {
+  if (knows_ == Knows::kAll && aircraft.target.kind == engine::TargetKind::kModeS) {
     const bool heard = aircraft.why && now - aircraft.heard < kHeardWithin;
     reason = heard ? aircraft.why : engine::Refusal::kNotHeard;
   }
@@ -165,14 +162,15 @@ bool AircraftTable::note_miss(Aircraft& aircraft, WallTime now, const engine::Si
 std::vector<Reason> AircraftTable::sweep(WallTime now, const engine::Sites& sites,
                                          const engine::Verdict& verdict) {
   const bool mostly_blind = verdict.has(engine::Cause::kMostlyBlind);
+  const Presence unheard = knows_ == Knows::kAll ? Presence::kGone : Presence::kLostOrGone;
   std::vector<Reason> missed;
   for (auto at = table_.begin(); at != table_.end();) {
     Aircraft& aircraft = at->second;
-    aircraft.presence = presence_of(aircraft, now, mostly_blind);
+    aircraft.presence = presence_of(aircraft, now, mostly_blind, unheard);
     // In a network that sees, one that has never been placed is probably far outside it.
     const bool due = aircraft.presence >= (mostly_blind ? Presence::kUnplaced : Presence::kLost);
-    const bool engine_tells =
-        aircraft.tracked() && aircraft.target.kind == engine::TargetKind::kModeS;
+    const bool engine_tells = knows_ == Knows::kAll && aircraft.tracked() &&
+                              aircraft.target.kind == engine::TargetKind::kModeS;
     if (!due) {
       aircraft.accounted = now;
     } else if (!engine_tells && note_miss(aircraft, now, sites)) {
@@ -182,6 +180,39 @@ std::vector<Reason> AircraftTable::sweep(WallTime now, const engine::Sites& site
     at = now - aircraft.heard > kept ? table_.erase(at) : std::next(at);
   }
   return missed;
+}
+
+std::vector<Unreported> AircraftTable::unreported() const {
+  std::vector<Unreported> all;
+  for (const auto& [key, aircraft] : table_) {
+    if (aircraft.tracked() ? aircraft.withheld() : aircraft.presence != Presence::kGone) {
+      all.push_back({aircraft.target,
+                     aircraft.withheld() ? aircraft.misses.back().reason : aircraft.why,
+                     aircraft.last ? "" : aircraft.former_callsign});
+    }
+  }
+  return all;
+}
+
+void AircraftTable::learn(const std::vector<Unreported>& unreported, WallTime now) {
+  for (auto& [key, aircraft] : table_) {
+    if (aircraft.presence == Presence::kLostOrGone) {
+      aircraft.presence = Presence::kGone;
+    }
+  }
+  for (const auto& [target, reason, callsign] : unreported) {
+    Aircraft* aircraft = entry(target);
+    if (aircraft != nullptr && aircraft->last) {
+      aircraft->presence = std::max(aircraft->presence, Presence::kLost);
+      if (!aircraft->tracked() || now > aircraft->last->published) {
+        add_miss(*aircraft, now, reason);
+      }
+    } else if (aircraft != nullptr) {
+      aircraft->presence = Presence::kUnplaced;
+      aircraft->why = reason;
+      aircraft->former_callsign = callsign;
+    }
+  }
 }
 
 }  // namespace wam::console

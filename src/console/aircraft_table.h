@@ -15,7 +15,8 @@
 
 namespace wam::console {
 
-// None for a Mode A/C track: a reply that is not placed is not known to be that aircraft's.
+// None for a Mode A/C track: a reply that is not placed is not known to be that aircraft's. None
+// also where only the reports are known.
 using Reason = std::optional<engine::Refusal>;
 
 [[nodiscard]] std::string_view reason_name(Reason reason);
@@ -32,8 +33,9 @@ struct Misses {
 struct Aircraft {
   enum class Presence : std::uint8_t {
     kGone,
-    kUnplaced,  // It is heard, and has never been reported.
-    kLost,      // Its track has ended, but it is still heard, or could not be.
+    kLostOrGone,  // Its track has ended, and only the reports are known.
+    kUnplaced,    // It is heard, and has never been reported.
+    kLost,        // Its track has ended, but it is still heard, or could not be.
     kTracked,
   };
 
@@ -62,11 +64,25 @@ struct Aircraft {
   [[nodiscard]] bool false_adsb() const;
 };
 
+// What the reports do not say of an aircraft that is withheld, lost or unplaced.
+struct Unreported {
+  engine::Target target;
+  Reason reason;
+  std::string callsign;  // If it has had no report.
+};
+
 class AircraftTable {
  public:
+  enum class Knows : std::uint8_t { kAll, kOnlyReports };
+
+  // The engine tells of an aircraft that it hears and cannot place every 5 s.
+  static constexpr Duration kHeardWithin = 12s;
   // Long enough for a controller's call about a lost aircraft to reach the operator.
   static constexpr Duration kRemembered = 10min;
   static constexpr Duration kEmergencyRemembered = 1h;
+
+  AircraftTable() = default;
+  explicit AircraftTable(Knows knows) : knows_(knows) {}
 
   void on_report(const engine::Report& report);
   // True if it counts as a missed update: the aircraft is tracked. sweep() counts the others'.
@@ -80,6 +96,10 @@ class AircraftTable {
   [[nodiscard]] std::vector<Reason> sweep(WallTime now, const engine::Sites& sites,
                                           const engine::Verdict& verdict);
 
+  [[nodiscard]] std::vector<Unreported> unreported() const;
+  // Completes one that knows only the reports, from one that knew all at the time.
+  void learn(const std::vector<Unreported>& unreported, WallTime now);
+
   [[nodiscard]] const std::unordered_map<std::uint64_t, Aircraft>& all() const { return table_; }
 
  private:
@@ -88,6 +108,7 @@ class AircraftTable {
 
   std::unordered_map<std::uint64_t, Aircraft> table_;
   WallTime resumed_;
+  Knows knows_ = Knows::kAll;
 };
 
 }  // namespace wam::console

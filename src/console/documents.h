@@ -8,12 +8,13 @@
 #include <string>
 #include <string_view>
 
+#include "console/past_views.h"
 #include "console/picture.h"
-#include "console/playback.h"
+#include "console/reel.h"
 
 namespace wam::console {
 
-constexpr int kDocumentsVersion = 5;
+constexpr int kDocumentsVersion = 6;
 
 // One short row for each aircraft that is tracked or lost.
 [[nodiscard]] boost::json::array plots_document(const AircraftTable& table, WallTime now);
@@ -33,7 +34,8 @@ constexpr int kDocumentsVersion = 5;
 [[nodiscard]] boost::json::object other_centre_document(const OtherCentre& other);
 [[nodiscard]] boost::json::object figures_document(Figures figures);
 
-// As much of an overview as the recording has.
-[[nodiscard]] boost::json::object recorded_overview(const RecordedMoment& moment);
+// As much of an overview as the recording has, and the rest from the view of that time, if any.
+[[nodiscard]] boost::json::object recorded_overview(const RecordedMoment& moment,
+                                                    const std::optional<PastView>& view);
 
 }  // namespace wam::console

@@ -2,27 +2,30 @@
 
 #include <limits>
 
-#include "console/picture.h"
+#include "base/serial.h"
 #include "recording/compression.h"
 
 namespace wam::console {
 namespace {
 
 constexpr std::size_t kMostBytes = 64 << 20;
+constexpr Duration kBetweenViews = 1s;
+constexpr Duration kViewLasts = 1500ms;
 
 }  // namespace
 
 bool PastViews::is_due(WallTime time) const {
-  const auto step_of = [](WallTime it) { return (it - WallTime{}) / Picture::kBetweenSamples; };
+  const auto step_of = [](WallTime it) { return (it - WallTime{}) / kBetweenViews; };
   return views_.empty() || step_of(time) != step_of(views_.rbegin()->first);
 }
 
-void PastViews::add(WallTime time, std::string_view view) {
+void PastViews::add(const PastView& view) {
+  const WallTime time = view.time;
   if (!views_.empty() && time <= views_.rbegin()->first) {  // Tick time was set back.
     *this = {};
   }
-  views_[time] = recording::compress(Bytes(view.begin(), view.end()),
-                                     recording::Redundancy::kRepeatedStretches);
+  views_[time] =
+      recording::compress(serial::encode(view), recording::Redundancy::kRepeatedStretches);
   bytes_ += views_[time].size();
   while (!views_.empty() &&
          (bytes_ > kMostBytes || time - views_.begin()->first > AircraftTable::kRemembered)) {
@@ -30,13 +33,13 @@ void PastViews::add(WallTime time, std::string_view view) {
   }
 }
 
-std::optional<std::string> PastViews::at(WallTime time) const {
-  if (views_.empty()) {
+std::optional<PastView> PastViews::at(WallTime time) const {
+  const auto next = views_.upper_bound(time);
+  if (next == views_.begin() || time - std::prev(next)->first > kViewLasts) {
     return std::nullopt;
   }
-  const Bytes& view = views_.lower_bound(std::min(time, views_.rbegin()->first))->second;
-  const Bytes text = recording::expand(view, std::numeric_limits<std::size_t>::max()).value();
-  return std::string(text.begin(), text.end());
+  return serial::decode<PastView>(
+      recording::expand(std::prev(next)->second, std::numeric_limits<std::size_t>::max()).value());
 }
 
 }  // namespace wam::console

@@ -1,23 +1,30 @@
-// The overviews of the last minutes, so that a gap can be seen as it was. Not thread-safe.
+// What the recording lacks of each second of the last minutes. Not thread-safe.
 #pragma once
 
 #include <cstddef>
 #include <map>
 #include <optional>
 #include <string>
-#include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
-#include "geo/time.h"
+#include "console/aircraft_table.h"
 
 namespace wam::console {
+
+struct PastView {
+  WallTime time;
+  std::uint64_t revision = 0;                         // Of the network description.
+  std::string overview;                               // With no aircraft.
+  std::optional<std::vector<Unreported>> unreported;  // None if the node had just begun to watch.
+};
 
 class PastViews {
  public:
   [[nodiscard]] bool is_due(WallTime time) const;
-  void add(WallTime time, std::string_view view);
-  // The first from `time` on, or failing that the last.
-  [[nodiscard]] std::optional<std::string> at(WallTime time) const;
+  void add(const PastView& view);
+  // The one that was current then.
+  [[nodiscard]] std::optional<PastView> at(WallTime time) const;
 
  private:
   std::map<WallTime, Bytes> views_;  // Compressed.

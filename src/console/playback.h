@@ -2,54 +2,41 @@
 // and shows any release's. The disk is read on a thread of its own. Not thread-safe.
 #pragma once
 
-#include <deque>
 #include <filesystem>
 #include <future>
-#include <memory>
 #include <optional>
-#include <string>
+#include <stop_token>
 #include <vector>
 
-#include "console/aircraft_table.h"
-#include "recording/settings.h"
+#include "console/reel.h"
 
 namespace wam::console {
-
-struct RecordedMoment {
-  static constexpr Duration kMemory = 10s;  // Two slots en route.
-
-  WallTime time;
-  std::shared_ptr<const recording::Settings> settings;  // Null if nothing is kept of it.
-  engine::NetworkCondition condition;
-  std::optional<engine::Verdict> verdict;
-  AircraftTable aircraft;
-  std::string why_empty;
-
-  [[nodiscard]] Network network() const { return settings ? settings->network : Network{}; }
-};
 
 class Playback {
  public:
   explicit Playback(std::filesystem::path data) : data_(std::move(data)) {}
+  ~Playback() { stop_.request_stop(); }
+  Playback(const Playback&) = delete;
+  Playback& operator=(const Playback&) = delete;
 
-  // Null while the disk is being read. Valid until the next call.
-  [[nodiscard]] const RecordedMoment* at(WallTime time, WallTime now);
-
-  struct Reel {
-    WallTime from;
-    WallTime to;
-    WallTime read_at;
-    std::vector<std::pair<std::shared_ptr<const recording::Settings>, engine::Publication>> ticks;
-    std::string failure;
-  };
+  // None while the disk is being read.
+  [[nodiscard]] std::optional<RecordedMoment> at(WallTime time, WallTime now);
+  // Takes what has been read, and frees what nobody looks at any more.
+  void tidy(WallTime now);
 
  private:
+  struct Held {
+    Reel reel;
+    WallTime read_at;
+    WallTime used_at;
+  };
+
   [[nodiscard]] const Reel* find_or_read(WallTime time, WallTime now);
 
   std::filesystem::path data_;
-  std::deque<Reel> reels_;
+  std::vector<Held> held_;
+  std::stop_source stop_;
   std::future<Reel> coming_;
-  std::optional<RecordedMoment> shown_;
 };
 
 }  // namespace wam::console

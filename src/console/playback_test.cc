@@ -40,9 +40,9 @@ class RecordedStop : public testing::Test {
     recording.append_publications(publications);
   }
 
-  const RecordedMoment& at(Duration since) {
+  RecordedMoment at(Duration since) {
     for (;; std::this_thread::sleep_for(1ms)) {
-      if (const RecordedMoment* moment = playback.at(kStart + since, kStart + 30s)) {
+      if (const auto moment = playback.at(kStart + since, kStart + 30s)) {
         return *moment;
       }
     }
@@ -62,7 +62,7 @@ TEST_F(RecordedStop, IsNotShownAsFitForLongerThanAFeedSaidSo) {
 }
 
 TEST_F(RecordedStop, SaysWhichBeaconsWereInUseBeforeIt) {
-  const auto beacons = recorded_overview(at(4s)).at("picture").at_pointer("/health/beacons");
+  const auto beacons = recorded_overview(at(4s), {}).at("picture").at_pointer("/health/beacons");
   EXPECT_EQ(beacons.at(0).at("usable"), true);
   EXPECT_EQ(beacons.at(1).at("usable"), false);
 }

@@ -38,19 +38,30 @@ json::object health_of(const Network& network, const engine::NetworkCondition& c
 
 }  // namespace
 
-json::object recorded_overview(const RecordedMoment& moment) {
+json::object recorded_overview(const RecordedMoment& moment, const std::optional<PastView>& view) {
   cluster::NodeStatus status{.tick_time = moment.time, .serving = true};
   if (moment.settings && moment.verdict) {
     status.service = cluster::in_words(*moment.verdict, *moment.settings);
   }
-  return {{"recorded", {{"why_empty", moment.why_empty}}},
-          {"cluster", cluster_document(status)},
-          {"picture",
-           {{"time_ms", epoch_ms(moment.time)},
-            {"age_ms", 0},
-            {"memory_ms", to_ms(RecordedMoment::kMemory)},
-            {"health", health_of(moment.network(), moment.condition)},
-            {"plots", plots_document(moment.aircraft, moment.time)}}}};
+  json::object cluster = cluster_document(status);
+  json::object document =
+      view
+          ? json::parse(view->overview).as_object()
+          : json::object{{"cluster", cluster},
+                         {"picture",
+                          json::object{{"health", health_of(moment.network(), moment.condition)}}}};
+  for (const std::string_view key : {"time_ms", "verdict"}) {
+    document["cluster"].as_object()[key] = cluster[key];
+  }
+  document["recorded"] = json::object{{"why_empty", moment.why_empty}};
+  json::object& picture = document["picture"].as_object();
+  picture["time_ms"] = epoch_ms(moment.time);
+  picture["age_ms"] = 0;
+  picture["memory_ms"] = to_ms(std::min(moment.seen, AircraftTable::kRemembered));
+  picture["seen_ms"] = to_ms(moment.seen);
+  picture["plots"] = plots_document(moment.aircraft, moment.time);
+  picture["only_reports"] = !view || !view->unreported;
+  return document;
 }
 
 }  // namespace wam::console

@@ -119,7 +119,12 @@ Response Site::route(const Request& request, SteadyTime now) {
 Response Site::document(std::string_view path, SteadyTime now) {
   if (path == "overview") {
     if (!overview_ || now - overview_made_ >= kOverviewLasts) {
-      overview_ = share_text(overview(now));
+      json::object overview = overview_without_aircraft(now);
+      if (const engine::Context* context = picture_.context()) {
+        overview["picture"].as_object()["plots"] =
+            plots_document(picture_.aircraft(), context->tick().time);
+      }
+      overview_ = share_text(json::serialize(overview));
       overview_made_ = now;
     }
     return json_response(overview_);
@@ -140,10 +145,6 @@ Response Site::document(std::string_view path, SteadyTime now) {
 Response Site::detail(std::string_view kind, std::string_view key) {
   if (kind == "search" || kind == "aircraft") {
     return about_aircraft(picture_.aircraft(), kind, key);
-  }
-  if (const std::optional<WallTime> time = time_of(key); kind == "past" && time) {
-    auto view = past_.at(*time);
-    return view ? json_response(share_text(std::move(*view))) : not_found();
   }
   std::uint32_t number = 0;
   if (std::from_chars(key.begin(), key.end(), number).ptr != key.end()) {
@@ -166,24 +167,37 @@ Response Site::recorded(std::string_view path) {
   if (!time) {
     return not_found();
   }
-  const RecordedMoment* moment = playback_.at(*time, picture_.status().tick_time);
-  if (moment == nullptr) {
+  std::optional<RecordedMoment> moment = playback_.at(*time, picture_.status().tick_time);
+  if (!moment) {
     return text_response(202, "Ask again in a moment.");
   }
-  if (kind == "overview") {
-    return json_response(recorded_overview(*moment));
+  if (kind == "network") {
+    return json_response(network_document(moment->network()));
   }
-  return kind == "network" ? json_response(network_document(moment->network()))
-                           : about_aircraft(moment->aircraft, kind, key);
+  std::optional<PastView> view = past_.at(*time);
+  if (view && (!moment->settings || view->revision != moment->settings->network.revision)) {
+    view.reset();
+  }
+  if (view && view->unreported) {
+    moment->aircraft.learn(*view->unreported, view->time);
+  }
+  return kind == "overview" ? json_response(recorded_overview(*moment, view))
+                            : about_aircraft(moment->aircraft, kind, key);
 }
 
 void Site::remember(SteadyTime now) {
+  playback_.tidy(picture_.status().tick_time);
   if (picture_.fresh(now) && past_.is_due(picture_.context()->tick().time)) {
-    past_.add(picture_.context()->tick().time, overview(now));
+    PastView view{picture_.context()->tick().time, picture_.context()->network().revision,
+                  json::serialize(overview_without_aircraft(now))};
+    if (picture_.memory() >= AircraftTable::kHeardWithin) {
+      view.unreported = picture_.aircraft().unreported();
+    }
+    past_.add(view);
   }
 }
 
-std::string Site::overview(SteadyTime now) const {
+json::object Site::overview_without_aircraft(SteadyTime now) const {
   const cluster::MemberStatus* own = picture_.own_status();
   json::object document{{"version", kDocumentsVersion},
                         {"node", own != nullptr ? own->member.name : ""},
@@ -203,9 +217,8 @@ std::string Site::overview(SteadyTime now) const {
     picture["memory_ms"] = to_ms(picture_.memory());
     picture["seen_ms"] = to_ms(picture_.seen());
     picture["coverage_key"] = CoverageLayers::key_of(*context);
-    picture["plots"] = plots_document(picture_.aircraft(), context->tick().time);
   }
-  return json::serialize(document);
+  return document;
 }
 
 }  // namespace wam::console

@@ -1,6 +1,7 @@
 // Answers each HTTP request from the picture. It reads no clock. Not thread-safe.
 #pragma once
 
+#include <boost/json/object.hpp>
 #include <map>
 #include <string>
 #include <vector>
@@ -29,7 +30,7 @@ class Site {
   [[nodiscard]] Response document(std::string_view path, SteadyTime now);
   [[nodiscard]] Response detail(std::string_view kind, std::string_view key);
   [[nodiscard]] Response recorded(std::string_view path);
-  [[nodiscard]] std::string overview(SteadyTime now) const;
+  [[nodiscard]] boost::json::object overview_without_aircraft(SteadyTime now) const;
 
   const Picture& picture_;
   Access access_;

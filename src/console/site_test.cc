@@ -3,11 +3,14 @@
 #include <gmock/gmock.h>
 #include <boost/json.hpp>
 #include <fstream>
+#include <thread>
 
 #include "base/error.h"
 #include "base/scratch_folder.h"
 #include "engine/calibration/ideal_context.h"
 #include "feed/test_reports.h"
+#include "recording/recording.h"
+#include "recording/sample_data.h"
 
 namespace wam::console {
 namespace {
@@ -33,31 +36,28 @@ class ConsoleTest : public testing::Test {
   void tell_status(cluster::NodeState state) {
     const recording::Member n1{1, "n1", "127.0.0.1", 7400};
     const recording::Member n2{2, "n2", "127.0.0.1", 7404};
-    picture.on_status({.self = 1, .serving = true, .members = {{n1, state}, {n2}}}, now);
+    cluster::NodeStatus status{.self = 1, .serving = true, .members = {{n1, state}, {n2}}};
+    status.tick_time = tick.time + 5s;  // All that was published has been stored.
+    picture.on_status(std::move(status), now);
   }
 
-  // One tick, a second after the last.
+  // One tick.
   void publish(std::vector<engine::Report> reports = {},
                std::vector<engine::Withheld> withheld = {},
                std::vector<engine::TrackEnd> ended = {}) {
-    now = now + 1s;
-    tick = {tick.number + 1, tick.time + 1s};
+    now = now + step;
+    tick = {tick.number + 1, tick.time + step};
     auto parts = engine::ideal_parts(sites, tick);
     parts.health =
         std::make_shared<engine::NetworkHealth>(engine::NetworkHealth{.stations = {station}});
     engine::LaneOutput lane;
     lane.mode_s.withheld = std::move(withheld);
-    picture.on_published(
-        {std::make_shared<engine::Context>(std::move(parts)),
-         std::make_shared<engine::Publication>(engine::Publication{tick,
-                                                                   1,
-                                                                   std::move(reports),
-                                                                   std::move(ended),
-                                                                   engine::NetworkCondition{},
-                                                                   {},
-                                                                   verdict}),
-         {lane}},
-        {now, tick.time});
+    published.push_back(
+        {tick, 1, std::move(reports), std::move(ended), engine::NetworkCondition{}, {}, verdict});
+    picture.on_published({std::make_shared<engine::Context>(std::move(parts)),
+                          std::make_shared<engine::Publication>(published.back()),
+                          {lane}},
+                         {now, tick.time});
     site.remember(now);
   }
 
@@ -75,8 +75,114 @@ class ConsoleTest : public testing::Test {
   std::shared_ptr<engine::Sites> sites = std::make_shared<engine::Sites>(
       std::make_shared<Network>(Network{.stations = {{7, "a \"b\"\n\\", {50, 5, 0}}}}));
   Picture picture;
-  Site site{picture, Access()};
+  Duration step = 1s;
+  std::vector<engine::Publication> published;
+  ScratchFolder data;
+  Site site{picture, Access(), data.path()};
 };
+
+class PlayedConsole : public ConsoleTest {
+ protected:
+  PlayedConsole() {
+    step = 500ms;
+    report.squawk = 02451;
+  }
+
+  void pass(Duration length, std::optional<Refusal> withheld_for = {}) {
+    for (const WallTime end = tick.time + length; tick.time < end;) {
+      publish({}, std::vector(withheld_for ? 1 : 0,
+                              engine::Withheld{report.target, tick.time,
+                                               withheld_for.value_or(Refusal{})}));
+    }
+  }
+
+  void store() {
+    std::vector<recording::Cut> cuts;
+    for (const engine::Publication& publication : published) {
+      cuts.push_back(recording::sample::cut_after(cuts.empty() ? nullptr : &cuts.back()));
+      cuts.back().tick.time = publication.tick.time;
+      if (cuts.back().settings) {
+        cuts.back().settings->network = sites->network();
+      }
+    }
+    std::erase_if(published, [&](const auto& it) { return it.tick.number == hole; });
+    recording::Recording recording(recording::real_file_system(), data.path());
+    recording.save_settings(cuts.front().settings.value());
+    recording.append_cuts(cuts);
+    recording.append_publications(published);
+    tell_status(cluster::NodeState::kLive);
+  }
+
+  boost::json::value played(Site& by, WallTime time, std::string_view what) {
+    const std::string path = fmt::format("/api/recorded/{}/{}", time.ns / 1'000'000 + 1, what);
+    for (;; std::this_thread::sleep_for(1ms)) {
+      if (const Response response = by.answer({.path = path, .host = "localhost:7403"}, now);
+          response.status != 202) {
+        return boost::json::parse(*response.body);
+      }
+    }
+  }
+
+  boost::json::value condition_at(Site& by, WallTime time) {
+    const auto plots = played(by, time, "overview").at_pointer("/picture/plots").as_array();
+    return plots.empty() ? "none" : plots.at(0).at(3);
+  }
+
+  engine::TickNumber hole = 0;
+  Site restarted{picture, Access(), data.path()};
+};
+
+TEST_F(PlayedConsole, ALostEmergencyIsThereLongAfterAndBeyondAHole) {
+  report.squawk = 07700;
+  publish({report}, {}, {{report.target, report.track}});
+  pass(12min);
+  hole = tick.number;
+  pass(1min);
+  const auto live = document("/api/overview").at_pointer("/picture/plots/0/3");
+  store();
+  for (const Duration back : {0s, 30s, 400s}) {
+    EXPECT_EQ(condition_at(restarted, tick.time - back), live);
+  }
+  EXPECT_EQ(
+      played(restarted, tick.time, "overview").at_pointer("/picture/seen_ms").as_int64() / 1000,
+      59);
+}
+
+TEST_F(PlayedConsole, WhatOnlyTheNodeRemembersIsUnknownOnceItHasRestarted) {
+  pass(15s);
+  report.time = report.published = tick.time;
+  publish({report});
+  station.verdict = engine::StationVerdict::kMisplaced;
+  pass(15s, Refusal::kPoorGeometry);
+  const WallTime withheld = tick.time;
+  publish({}, {}, {{report.target, report.track}});
+  pass(15s, Refusal::kPoorGeometry);
+  const WallTime lost = tick.time;
+  station.verdict = engine::StationVerdict::kSound;
+  pass(15s);
+  store();
+
+  EXPECT_EQ(condition_at(site, withheld), "withheld");
+  EXPECT_EQ(condition_at(restarted, withheld), "withheld");
+  EXPECT_EQ(played(site, withheld, "aircraft/ABCDEF").at("reason").as_string(),
+            meaning_of(Refusal::kPoorGeometry));
+  EXPECT_EQ(played(restarted, withheld, "aircraft/ABCDEF").at("reason"),
+            "the recording does not say why");
+  EXPECT_EQ(condition_at(site, lost), "lost");
+  EXPECT_EQ(condition_at(restarted, lost), "lost_or_gone");
+  EXPECT_EQ(condition_at(site, tick.time), "none");
+  constexpr std::string_view kStation = "/picture/health/stations/0/verdict";
+  EXPECT_EQ(played(site, lost, "overview").at_pointer(kStation), "misplaced");
+  EXPECT_EQ(played(restarted, lost, "overview").at_pointer(kStation), "usable");
+}
+
+TEST_F(PlayedConsole, ATrackThatEndsInABlindNetworkIsLost) {
+  verdict = {engine::Fitness::kUnfit, {}, {{engine::Cause::kMostlyBlind}}};
+  publish({report}, {}, {{report.target, report.track}});
+  pass(1min);
+  store();
+  EXPECT_EQ(condition_at(restarted, tick.time), "lost");
+}
 
 TEST_F(ConsoleTest, SaysWhyAnUpdateWasWithheld) {
   publish({report});
@@ -156,29 +262,28 @@ TEST_F(ConsoleTest, ALostEmergencyStaysInViewForAnHour) {
   EXPECT_THAT(body("/metrics"), HasSubstr("wam_aircraft_lost_in_emergency 1\n"));
 }
 
-TEST_F(ConsoleTest, AGapCanBeSeenMinutesLaterWithTheStationsOfItsTime) {
+TEST_F(PlayedConsole, AGapCanBeSeenMinutesLaterWithTheStationsOfItsTime) {
   publish({report});
   station.verdict = engine::StationVerdict::kSilent;
   for (int second = 0; second < 45; ++second) {
-    publish({}, {{report.target, tick.time + 1s, Refusal::kNotHeard}});
+    publish({}, {{report.target, tick.time + 2s, Refusal::kNotHeard}});
   }
   station.verdict = engine::StationVerdict::kSound;
-  for (int second = 0; second < 300; second += 2) {
-    report.time = tick.time + 1s;
+  for (int second = 0; second < 300; ++second) {
+    report.time = tick.time + step;
     publish({report});
-    publish({}, {{report.target, tick.time + 1s, Refusal::kPoorGeometry}});
+    publish({}, {{report.target, tick.time + step, Refusal::kPoorGeometry}});
   }
+  store();
   const auto gap = document("/api/aircraft/ABCDEF").at("misses").at(0);
   EXPECT_EQ(gap.at("count"), 45);
   const auto state_then = [&] {
-    return document("/api/past/" + serialize(gap.at("first_due_ms")))
+    return played(site, WallTime{} + 1ms * gap.at("first_due_ms").as_int64(), "overview")
         .at_pointer("/picture/health/stations/0/verdict");
   };
   EXPECT_EQ(state_then(), "silent");
-  for (int second = 0; second < 310; ++second) {
-    publish();
-  }
-  EXPECT_EQ(state_then(), "sound");  // The oldest that is left, which gives its own time.
+  pass(310s);
+  EXPECT_EQ(state_then(), "usable");  // By the stored condition, which this test leaves empty.
 }
 
 TEST_F(ConsoleTest, AFaultKeepsItsDateUntilTheStationHasBeenSoundForAWhile) {

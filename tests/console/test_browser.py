@@ -219,7 +219,7 @@ class Visit(unittest.TestCase):
         self.assertNotEqual(self.page.evaluate(PAINT), paint)
         link_port = self.page.evaluate("Number(document.querySelector('#panel a').port)")
         self.assertIn(link_port, CONSOLE_PORTS[1:])
-        self.page.click("nav a[href='#cluster']")
+        self.page.click(f"nav a[href$=':{link_port}/#cluster']")
         self.page.await_text("#panel", "n1 is down")
         self.page.await_text("#panel", "would not survive one more failure")
         self.page.photograph("cluster")

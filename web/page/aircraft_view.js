@@ -5,6 +5,7 @@ import { stationTable } from './station_view.js';
 import { blindAreasOf } from './verdict_view.js';
 import { amount, conditions, isLost, position, span, timeOfDay } from './words.js';
 
+const EMERGENCY_REMEMBERED_MS = 3_600_000;
 const KNOTS_PER_M_PER_S = 3600 / 1852;
 
 /** @param {AircraftSummary} aircraft @param {number} nowMs */
@@ -28,6 +29,12 @@ function aircraftRow(it, query, nowMs) {
   return [link('aircraft', it.name, it.name), it.callsign, it.squawk, state];
 }
 
+/** @param {Picture} picture */
+const unknownOfThePast = ({ only_reports: onlyReports, seen_ms: seenMs }) => [
+  onlyReports && 'The recording does not say which aircraft were heard and not reported.',
+  seenMs < EMERGENCY_REMEMBERED_MS && `Any that were lost over ${span(seenMs)} before are unknown.`,
+].filter(Boolean).join(' ');
+
 /**
  * @param {Found} found @param {string} query @param {Picture} picture
  * @param {Verdict | null} verdict
@@ -35,17 +42,16 @@ function aircraftRow(it, query, nowMs) {
 export function aircraftList({ total, aircraft }, query, picture, verdict) {
   const rows = aircraft.map((it) => aircraftRow(it, query, picture.time_ms));
   const sees = verdict && verdict.fitness !== 'unfit' && blindAreasOf(verdict).length === 0;
-  const isLive = picture.figures !== undefined;
   const none = query
-    ? `No such aircraft has been ${isLive ? 'heard' : 'reported'} in the last ` +
+    ? `No such aircraft has been ${picture.only_reports ? 'reported' : 'heard'} in the last ` +
       `${span(picture.memory_ms)}.`
     : 'Every aircraft that is heard is being reported.';
   return [
     heading(`${query ? 'Found' : 'Worth a look'}: ${amount(total)}`),
-    sentence(isLive && wantedMs() > 0 ? 'This list is of the present.' : '', 'warn'),
+    sentence(wantedMs() > 0 ? unknownOfThePast(picture) : ''),
     element('div', { class: 'steady aircraft' },
       table(['Target', 'Callsign', 'Squawk', 'State'], rows)),
-    sentence(total === 0 && ((sees && isLive) || query) ? none : ''),
+    sentence(total === 0 && ((sees && !picture.only_reports) || query) ? none : ''),
     sentence(sees ? '' : 'The network is blind, at least in part, so aircraft may be missing here.',
       'warn'),
     sentence(total > rows.length ? `Search for the other ${amount(total - rows.length)}.` : ''),
@@ -97,23 +103,21 @@ function missRow({ first_due_ms: firstMs, due_ms: lastMs, count, reason }) {
 const withheldUpdates = ({ made, missed, misses }) => [
   heading('Withheld updates'),
   sentence(`${amount(made)} made and ${amount(missed)} withheld.`),
-  sentence(misses.length > 0 ? 'A time opens the verdict and stations as they were then.' : ''),
+  sentence(misses.length > 0 ? 'A time opens the picture as it was then.' : ''),
   table([], misses.map(missRow).reverse()),
 ];
 
 /** @param {AircraftDetail} aircraft @param {Ground} ground @param {Picture} picture */
-export function aircraftView(aircraft, ground, { time_ms: nowMs, figures }) {
+export function aircraftView(aircraft, ground, { time_ms: nowMs }) {
   const { name, callsign, squawk, report } = aircraft;
   const { word, detail } = stateOf(aircraft, nowMs);
   return [
     element('h2', {}, [callsign, name, squawk].filter(Boolean).join(' · ')),
-    sentence(figures && wantedMs() > 0 ? 'Its state and last report are those of the present.' : '',
-      'warn'),
     element('p', {}, word),
     sentence(detail),
     ...aircraft.former_squawks.map((it) =>
       sentence(`Squawked ${it.squawk} until ${timeOfDay(it.until_ms)}.`)).reverse(),
     ...(report ? lastReport(report, ground, nowMs) : []),
-    ...(figures ? withheldUpdates(aircraft) : []),
+    ...(wantedMs() > 0 ? [] : withheldUpdates(aircraft)),
   ];
 }

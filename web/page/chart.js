@@ -1,7 +1,8 @@
 // One figure of a station over time, as a small line chart.
 import { element, toned } from './dom.js';
-import { BETWEEN_SAMPLES_MS } from './past_view.js';
 import { amount, timeOfDay } from './words.js';
+
+const BETWEEN_SAMPLES_MS = 5000;
 
 /**
  * @param {StationSample[]} samples @param {keyof StationFigures} key

@@ -40,6 +40,7 @@ function pictureFigures({ plots, health, figures }) {
   return [
     figure(amount(tracked), 'aircraft'),
     ...ifAny('lost', 'lost', 'warn'),
+    ...ifAny('lost_or_gone', 'lost or gone', 'dim'),
     figure(`${amount(usable)} of ${amount(enabled)}`, 'stations usable'),
     ...(figures ? outputFigures(figures) : []),
     ...ifAny('emergency', 'squawking an emergency', 'bad'),
@@ -57,13 +58,14 @@ export function summary({ cluster, node, recorded }, picture, reached) {
   }
   const other = reached && cluster.other_centre && wordOn(cluster.other_centre);
   const up = cluster.nodes.filter((it) => it.state === 'live').length;
+  const running = cluster.nodes.filter((it) => it.state !== 'down').length;
+  const nodes = `${up || running} of ${cluster.nodes.length} nodes ${up ? 'live' : 'up, none live'}`;
   const sound = cluster.survives_one_failure && cluster.problems.length === 0;
   const problems = cluster.problems.length > 0 ? `; problems: ${cluster.problems.length}` : '';
   return [
     ...(reached
       ? [figure(word, caption, tone, ''),
-        figure(`${up} of ${cluster.nodes.length} nodes live`, margin(cluster) + problems,
-          sound ? 'plain' : 'warn', '')]
+        figure(nodes, margin(cluster) + problems, sound ? 'plain' : 'warn', '')]
       : [figure('UNKNOWN', 'no node answers', 'bad', '')]),
     ...(other ? [figure(other.word, other.caption, other.tone, '')] : []),
     ...(picture ? pictureFigures(picture) : []),

@@ -31,6 +31,22 @@ let linkOrigin = '';
 /** So that a link opens in a new tab though this page's own node is down. @param {string} origin */
 export function pointLinksAt(origin) {
   linkOrigin = origin === location.origin ? '' : `${origin}/`;
+  for (const tab of document.querySelector('nav')?.querySelectorAll('a') ?? []) {
+    tab.setAttribute('href', (linkOrigin && linkOrigin + location.search) + tab.hash);
+  }
+}
+
+/** The page's query, changed. @param {Record<string, string | null>} changes Null removes one. */
+export function searchWith(changes) {
+  const query = new URLSearchParams(location.search);
+  for (const [name, value] of Object.entries(changes)) {
+    if (value === null) {
+      query.delete(name);
+    } else {
+      query.set(name, value);
+    }
+  }
+  return `${query}` && `?${query}`;
 }
 
 /** @param {string} search @param {string} hash @param {string} text */

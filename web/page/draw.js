@@ -74,7 +74,8 @@ function nameGround(pen, { ground, pointOf, chosen, layers, airports }) {
     }
   }
   pen.use('dim');
-  for (const airport of layers.labels && stations.length <= MOST_STATIONS_NAMED ? airports : []) {
+  const named = layers.labels && ground.stations.size > 0 && stations.length <= MOST_STATIONS_NAMED;
+  for (const airport of named ? airports : []) {
     pen.label(pointOf(airport), [airport.name], true);
   }
 }

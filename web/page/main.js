@@ -1,7 +1,7 @@
 // Fetches the picture each second, hands it to the map and the panel, and says when it is stale.
 import { summary } from './cluster_view.js';
 import { CoverageLayer } from './coverage.js';
-import { byId, pointLinksAt, refresh } from './dom.js';
+import { byId, pointLinksAt, refresh, searchWith } from './dom.js';
 import { askForLogin } from './login.js';
 import { LiveMap } from './map.js';
 import { Panel } from './panel.js';
@@ -27,6 +27,8 @@ let picture = null;
 // By this page's own steady clock, so that no wall clock need be right.
 let pictureAt = performance.now();
 let answeredAt = performance.now();
+/** @type {Cluster | null} */
+let present = null;
 let isPast = false;
 let wake = () => {};
 
@@ -57,10 +59,11 @@ async function poll() {
     return;
   }
   pointLinksAt(source.origin);
-  const past = wantedMs() > 0 ? await fetchPast(source, answer.overview) : null;
-  showPastBanner(past, answer.overview.cluster);
+  present = answer.overview.cluster;
+  answeredAt = performance.now();
+  const past = wantedMs() > 0 ? await fetchPast(source, answer.overview, overview) : null;
   if (wantedMs() > 0 && !past) {
-    answeredAt = performance.now();
+    pictureAt = isPast ? answeredAt : pictureAt;
     return;
   }
   if (isPast || past) {
@@ -70,14 +73,18 @@ async function poll() {
   }
   isPast = past !== null;
   overview = past ?? answer.overview;
-  answeredAt = performance.now();
   const { cluster, picture: offered } = overview;
   if (offered && (!picture || answer.askedAt - offered.age_ms > pictureAt)) {
     await takePicture(offered, answer.askedAt - offered.age_ms, folderOf(overview));
   }
+  if (!picture && map.scene.ground.stations.size > 0) {
+    map.showNothing();
+    pictureAt = -Infinity;
+  }
   map.scene.blindAreas = blindAreasOf(cluster.verdict);
   map.scene.struckAreas = cluster.verdict?.interference.map((it) => it.area) ?? [];
-  panel.show({ cluster, picture, folder: folderOf(overview) });
+  const unrecorded = Boolean(overview.recorded?.why_empty);
+  panel.show({ cluster, picture, folder: folderOf(overview), unrecorded });
   applyLayers();
   showFreshness();
 }
@@ -94,6 +101,7 @@ function showFreshness() {
   const word = banner.hidden ? (isPast && 'PAST') || verdict?.fitness.toUpperCase() : 'STALE';
   document.title = word && word !== 'FIT' ? `${word} · wam` : 'wam';
   showBanner(verdict);
+  showPastBanner(overview, reached ? present : null);
   document.body.classList.toggle('stale', !banner.hidden);
   document.body.classList.toggle('unreached', !reached);
   if (overview) {
@@ -106,6 +114,7 @@ function applyLayers() {
   map.scene.layers =
     { labels: wanted.has('labels'), trails: wanted.has('trails'), links: wanted.has('links') };
   map.redraw();
+  byId('recorded-legend').hidden = !picture?.only_reports;
   coverage.show(isPast ? '' : String(wanted.get('coverage') ?? ''), picture?.coverage_key ?? '');
 }
 
@@ -113,10 +122,8 @@ const coverageChoice = /** @type {HTMLSelectElement} */ (document.querySelector(
 coverageChoice.value = new URLSearchParams(location.search).get('coverage') ?? '';
 coverageChoice.value ||= '';
 byId('layers').addEventListener('change', () => {
-  if (!isPast) {
-    const query = coverageChoice.value ? `?coverage=${coverageChoice.value}` : '';
-    history.replaceState(null, '', `${location.pathname}${query}${location.hash}`);
-  }
+  const search = searchWith({ coverage: coverageChoice.value || null });
+  history.replaceState(null, '', `${location.pathname}${search}${location.hash}`);
   applyLayers();
 });
 // A plain click stays on this page, which has the login.

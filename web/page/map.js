@@ -92,6 +92,12 @@ export class LiveMap {
     this.redraw();
   }
 
+  showNothing() {
+    this.scene.ground = { time_ms: 0, stations: new Map(), beacons: [] };
+    this.scene.tracks = new Map();
+    this.redraw();
+  }
+
   /** @param {{lat: number, lon: number}} place */
   goTo({ lat, lon }) {
     const zoom = Math.max(this.leaflet.getZoom(), CLOSE_ZOOM);

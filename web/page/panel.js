@@ -8,7 +8,7 @@ import { verdictView } from './verdict_view.js';
 
 /**
  * `folder` is empty unless the picture comes from the recording.
- * @typedef {{cluster: Cluster, picture: Picture | null, folder: string}} Known
+ * @typedef {{cluster: Cluster, picture: Picture | null, folder: string, unrecorded: boolean}} Known
  */
 /**
  * @typedef {object} View
@@ -75,7 +75,7 @@ export class Panel {
   async #render() {
     const { tab, key } = route();
     for (const link of document.querySelectorAll('nav a')) {
-      link.setAttribute('aria-current', String(link.getAttribute('href') === `#${tab}`));
+      link.setAttribute('aria-current', String(link.getAttribute('href')?.endsWith(`#${tab}`)));
     }
     if (tab !== this.#tab) {
       [this.#tab, this.#search.value] = [tab, ''];
@@ -101,35 +101,41 @@ export class Panel {
   }
 
   /** @param {string} tab @param {string} key @param {Known} known @returns {Promise<View>} */
-  async #view(tab, key, { cluster, picture, folder }) {
+  async #view(tab, key, { cluster, picture, folder, unrecorded }) {
+    if (unrecorded) {
+      return { content: [sentence('Nothing is recorded of that time.')] };
+    }
     if (tab === 'cluster') {
-      return { content: folder ? verdictView(cluster) : clusterView(cluster, picture) };
+      const hasNodes = !folder || picture?.figures;
+      return { content: hasNodes ? clusterView(cluster, picture) : verdictView(cluster) };
     }
     const query = this.#search.value.trim();
     if (picture && tab === 'beacons') {
       return { content: beaconList(this.#map.scene.ground, query) };
     }
     const view = picture && await (tab === 'stations'
-      ? this.#stations(key, query, folder)
+      ? this.#stations(key, query)
       : this.#aircraft(key, query, picture, cluster.verdict, folder));
     const why = this.#source.answers ? 'knows nothing of it' : 'did not answer';
     return view ?? { content: [sentence(`This node ${why}.`)] };
   }
 
   /**
-   * @param {string} key @param {string} query @param {string} folder
+   * @param {string} key @param {string} query
    * @returns {Promise<View | undefined>}
    */
-  async #stations(key, query, folder) {
+  async #stations(key, query) {
     const { ground } = this.#map.scene;
     if (!key) {
       return { content: stationList(ground, query,
         (rows) => this.#rows.arrange(`stations/${query}`, rows, (it) => it.id)) };
     }
     const station = ground.stations.get(Number(key));
-    const samples = station && !folder ? await this.#source.get(`history/${station.id}`) : null;
+    /** @type {StationSample[] | null} */
+    const samples = station?.since_ms ? await this.#source.get(`history/${station.id}`) : null;
     return station && {
-      content: stationView(station, samples ?? [], ground),
+      content: stationView(station, samples?.filter((it) => it.time_ms <= ground.time_ms) ?? [],
+        ground),
       chosen: { station: station.id },
       place: station,
     };
@@ -141,8 +147,11 @@ export class Panel {
    */
   async #aircraft(key, query, picture, verdict, folder) {
     if (!key) {
+      // An address cannot carry dots alone, and no name has any.
       /** @type {Found | null} */
-      const found = await this.#source.get(`${folder}search/${encodeURIComponent(query)}`);
+      const found = query.includes('.')
+        ? { total: 0, aircraft: [] }
+        : await this.#source.get(`${folder}search/${encodeURIComponent(query)}`);
       if (!found) {
         return null;
       }

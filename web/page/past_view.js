@@ -1,65 +1,83 @@
-// With ?at=TIME in its address, in milliseconds, the whole page is as it was then. With &play that
-// time runs on.
-import { byId, element, linkTo, refresh } from './dom.js';
+// With ?at=TIME in its address, in milliseconds or as a date in UTC, the whole page is as it was
+// then. With &play that time runs on.
+import { byId, element, linkTo, refresh, searchWith } from './dom.js';
 import { span, timeOfDay } from './words.js';
 
-export const BETWEEN_SAMPLES_MS = 5000;
+const JUMP_MS = 5000;
 const STEP_MS = 1000;
 const LATEST_MS = 4e12;
+const BETWEEN_TRIES_MS = 150;
+const TRIES = 5;
+
+const askedFor = () => new URLSearchParams(location.search).get('at') ?? '';
+const isPlaying = () => new URLSearchParams(location.search).has('play');
 
 export function wantedMs() {
-  const ms = Math.trunc(Number(new URLSearchParams(location.search).get('at')));
+  const date = /^(\d{4}-\d\d-\d\dT[\d:.]+)Z?$/.exec(askedFor());
+  const ms = date ? Date.parse(`${date[1]}Z`) : Math.trunc(Number(askedFor()));
   return ms > 0 && ms < LATEST_MS ? ms : 0;
 }
 
-const isPlaying = () => new URLSearchParams(location.search).has('play');
+/** @param {number} ms 0 for the present. */
+const searchFor = (ms, plays = false) =>
+  searchWith({ at: ms ? `${ms}` : null, play: plays ? '' : null });
 
 /** @param {number} ms 0 for the present. @param {string} text */
-export const linkToTime = (ms, text) => linkTo(ms ? `?at=${ms}` : '', location.hash, text);
+export const linkToTime = (ms, text) => linkTo(searchFor(ms), location.hash, text);
 
 /**
- * From the node's memory, which has more to tell, or else from its recording. Null while that is
- * being read.
+ * Null while the recording is being read.
  * @param {import('./source.js').Source} source @param {Overview} present
- * @returns {Promise<Overview | null>}
+ * @param {Overview | null} shown @returns {Promise<Overview | null>}
  */
-export async function fetchPast(source, present) {
-  const [ms, search] = [wantedMs(), location.search];
-  /** @type {Overview | null} */
-  const kept = isPlaying() ? null : await source.get(`past/${ms}`);
-  if (kept?.picture && Math.abs(kept.picture.time_ms - ms) <= BETWEEN_SAMPLES_MS + STEP_MS &&
-      kept.picture.health.network_key === present.picture?.health.network_key) {
-    return kept;
+export async function fetchPast(source, present, shown) {
+  const [wanted, search] = [wantedMs(), location.search];
+  const steps = isPlaying() && shown?.cluster.time_ms === wanted &&
+    wanted + JUMP_MS < present.cluster.time_ms;
+  const ms = steps ? wanted + STEP_MS : wanted;
+  for (let tries = 0; tries < TRIES && search === location.search; ++tries) {
+    /** @type {Overview | null} */
+    const recorded = await source.get(`recorded/${ms}/overview`);
+    if (!source.answers || search !== location.search) {
+      break;
+    }
+    if (recorded) {
+      history.replaceState(null, '', `/${searchFor(ms, isPlaying())}${location.hash}`);
+      return { ...present, ...recorded };
+    }
+    await new Promise((resolve) => { setTimeout(resolve, BETWEEN_TRIES_MS); });
   }
-  /** @type {Overview | null} */
-  const recorded = await source.get(`recorded/${ms}/overview`);
-  if (recorded && isPlaying() && search === location.search) {
-    const next = ms + BETWEEN_SAMPLES_MS < present.cluster.time_ms ? ms + STEP_MS : ms;
-    history.replaceState(null, '', `/?at=${next}&play${location.hash}`);
-  }
-  return recorded && { ...present, ...recorded };
+  return null;
 }
 
 /** Where the other documents of its time are. @param {Overview} overview */
 export const folderOf = ({ recorded, cluster }) => (recorded ? `recorded/${cluster.time_ms}/` : '');
 
-/** @param {Overview | null} past Null while it is awaited. @param {Cluster} present */
-export function showPastBanner(past, present) {
+/** @param {Overview} past @param {Cluster | null} present */
+function headline({ cluster: { time_ms: ms }, recorded }, present) {
+  const when = `${new Date(ms).toISOString().slice(0, 10)} ${timeOfDay(ms)} UTC`;
+  const ago = present ? `, ${span(present.time_ms - ms)} ago` : '';
+  const title = present && ms > present.time_ms ? `THE FUTURE: ${when}` : `THE PAST: ${when}${ago}`;
+  return `${title}. ${recorded?.why_empty}`;
+}
+
+/** @param {Overview | null} shown @param {Cluster | null} present Null if no node answers. */
+export function showPastBanner(shown, present) {
   const back =
-    linkToTime(0, `back to the present, which is ${present.verdict?.fitness ?? 'unknown'}`);
-  byId('past').hidden = wantedMs() === 0;
-  if (!past?.picture) {
-    refresh(byId('past'), [element('b', {}, 'Reading the recording…'), back]);
+    linkToTime(0, `back to the present, which is ${present?.verdict?.fitness ?? 'unknown'}`);
+  const reading = 'Reading the recording…';
+  byId('past').hidden = !askedFor() && !shown?.recorded;
+  if (!shown?.recorded) {
+    const text = wantedMs() ? reading : `“${askedFor()}” is not a time, so this is the present.`;
+    refresh(byId('past'), [element('b', {}, text), back]);
     return;
   }
-  const shownMs = past.picture.time_ms;
-  const ms = shownMs - shownMs % BETWEEN_SAMPLES_MS;
-  const when = `${new Date(shownMs).toISOString().slice(0, 10)} ${timeOfDay(shownMs)}`;
-  const ago = span(Math.max(0, present.time_ms - shownMs));
+  const ms = shown.cluster.time_ms;
+  const awaited = present && ![0, ms].includes(wantedMs());
   refresh(byId('past'), [
-    element('b', {}, `THE PAST: ${when} UTC, ${ago} ago. ${past.recorded?.why_empty ?? ''}`),
-    linkToTime(Math.min(ms, wantedMs()) - BETWEEN_SAMPLES_MS, '◀ earlier'),
-    linkToTime(ms + BETWEEN_SAMPLES_MS, 'later ▶'),
+    element('b', {}, headline(shown, present) + (awaited ? ` ${reading}` : '')),
+    linkToTime(ms - JUMP_MS, '◀ earlier'),
+    linkToTime(ms + JUMP_MS, 'later ▶'),
     element('button', { id: 'play' }, isPlaying() ? 'pause' : 'play'),
     back,
   ]);
@@ -74,11 +92,11 @@ export function offerTimes(onChange) {
   };
   byId('past').addEventListener('click', ({ target }) => {
     if (target === byId('play')) {
-      go(`?at=${wantedMs()}${isPlaying() ? '' : '&play'}`);
+      go(searchFor(wantedMs(), !isPlaying()));
     }
   });
   byId('when').addEventListener('submit', (event) => {
     event.preventDefault();
-    go(`?at=${byId('when').querySelector('input')?.valueAsNumber}`);
+    go(searchFor(byId('when').querySelector('input')?.valueAsNumber ?? 0));
   });
 }

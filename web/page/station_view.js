@@ -4,7 +4,7 @@ import { element, facts, heading, link, sentence, table, toned } from './dom.js'
 import { amount, isolated, position, since, span, surveyError, verdictOf } from './words.js';
 
 const MOST_LISTED = 250;
-const WORST_FIRST = ['bad', 'warn', 'dim', 'good'];
+const WORST_FIRST = ['bad', 'warn', 'dim', 'plain', 'good'];
 
 /** A silent station has been so since it was last heard. @param {Station | Beacon} site */
 const startOf = (site) =>

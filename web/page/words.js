@@ -48,6 +48,7 @@ export const conditions = {
   normal: { tone: 'plain', text: 'reported' },
   withheld: { tone: 'warn', text: 'withheld' },
   lost: { tone: 'warn', text: 'lost' },
+  lost_or_gone: { tone: 'dim', text: 'lost or gone' },
   ident: { tone: 'good', text: 'IDENT' },
   lost_emergency: { tone: 'bad', text: 'EMERGENCY, LOST' },
   false_adsb: { tone: 'odd', text: 'false ADS-B' },
@@ -62,7 +63,7 @@ export const isLost = (condition) => condition.startsWith('lost');
 /** @type {Record<string, [Tone, string]>} */
 const verdicts = {
   sound: ['good', 'No fault is known.'],
-  usable: ['good', 'It could be used.'],
+  usable: ['plain', 'It could be used. Whether it had a fault is unknown.'],
   unusable: ['bad', 'It was heard, and could not be used.'],
   disabled: ['dim', 'Its receptions are saved, and not used.'],
   silent: ['bad', 'Nothing fresh comes from it, though a backlog may.'],
