@@ -1,6 +1,5 @@
 """What the console plays of an outage is what it showed at the time."""
 
-import re
 import unittest
 
 from browser import Browser

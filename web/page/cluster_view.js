@@ -59,7 +59,8 @@ export function summary({ cluster, node, recorded }, picture, reached) {
   const other = reached && cluster.other_centre && wordOn(cluster.other_centre);
   const up = cluster.nodes.filter((it) => it.state === 'live').length;
   const running = cluster.nodes.filter((it) => it.state !== 'down').length;
-  const nodes = `${up || running} of ${cluster.nodes.length} nodes ${up ? 'live' : 'up, none live'}`;
+  const nodes =
+    `${up || running} of ${cluster.nodes.length} nodes ${up ? 'live' : 'up, none live'}`;
   const sound = cluster.survives_one_failure && cluster.problems.length === 0;
   const problems = cluster.problems.length > 0 ? `; problems: ${cluster.problems.length}` : '';
   return [
