@@ -24,3 +24,5 @@ most a quarter of that table. In 20 s each of `corridor-all`, `dense-900` and `f
 
 **What is left.** The interferer may itself be reported, at its true place, with whatever codes it seems to hold. Confirmed addresses have no share for a place,
 because leaving one out could give its Mode A/C replies a second target. So a transmitter that keeps repeating thousands of addresses is still costly.
+One at a beacon's mast in `small`, seed 5, that repeated 3,000 addresses twice a second took `wam solve` from 0.3 to 3.2 s of one core for 30 s. Mode A/C kept its 102 reports,
+and all 3,000 were published as aircraft. A Mode A/C aircraft that stays beside it was not measured.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <cerrno>
 #include <cstring>
 #include <limits>
@@ -152,6 +153,7 @@ std::size_t CsvReader::match_header(std::size_t required) {
   std::size_t count = 0;
   for (std::size_t place = 0; place < fields_.size(); ++place) {
     std::string field(fields_[place]);
+    boost::trim_if(field, boost::is_any_of(" ?:\xC2\xA0"));  // The last two make a no-break space.
     std::ranges::replace(field, ' ', '_');
     const auto name = std::ranges::find_if(
         names_, [&](const std::string& wanted) { return boost::iequals(wanted, field); });

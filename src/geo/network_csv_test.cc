@@ -118,6 +118,14 @@ TEST(NetworkCsv, AStationsClockIsReadWrittenAndStored) {
       ThrowsMessage<std::exception>(HasSubstr(":2: clock \"gps\" is not beacon, gnss or free")));
 }
 
+TEST(NetworkCsv, AnOptionalColumnIsKnownThoughItsHeadingHasAStrayEnd) {
+  for (const std::string heading : {"Enabled?", "enabled\xC2\xA0", "enabled\xA0"}) {
+    EXPECT_FALSE(
+        read("id,name,lat,lon,height_m," + heading + "\n1,A,1,2,3,no").stations.at(0).enabled)
+        << heading;
+  }
+}
+
 TEST(NetworkCsv, AStationTimedByBeaconsIsStoredAsBefore) {
   for (const bool enabled : {false, true}) {
     EXPECT_EQ(
