@@ -190,13 +190,20 @@ TEST(KnownBug, TwoThatHaveNotYetAnsweredAloneAreGivenTheSumOfTheirSquawks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sums, 0), "sums");
 }
 
-TEST(KnownBug, AnEmergencyIsHiddenByAWingmanThatAddsPulsesToIt) {
-  Sky sky = sky_of(
-      {sometimes_silent(outbound(07700), 1), sometimes_silent(outbound(kWingman, 0, 60), 2)});
-  const std::vector<Report> reports = publish(sky, kLength).reports;
-  ASSERT_THAT(reports, SizeIs(Ge(15)));
-  const auto shown = std::ranges::count(reports, 07700, &Report::squawk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, 0), "shown");
+TEST(CloseAircraft, AnEmergencyIsShownThoughAWingmanAddsPulsesToIt) {
+  for (int aside_m = 20; aside_m <= 150; aside_m += 10) {
+    const Code code = aside_m % 20 == 0 ? 07700 : 07500;
+    const OldAircraft sender = sometimes_silent(outbound(code), aside_m);
+    Sky sky = sky_of({sender, sometimes_silent(outbound(kWingman, 0, aside_m), aside_m + 1)});
+    int shown = 0;
+    for (const Report& report : publish(sky, kLength).reports) {
+      if (report.squawk == code) {
+        ++shown;
+        EXPECT_LT(error_m(report, sender.flight), 100) << aside_m;
+      }
+    }
+    EXPECT_GE(shown, 8) << aside_m;
+  }
 }
 
 // In these, both answer every interrogation, so neither squawk is ever heard alone.

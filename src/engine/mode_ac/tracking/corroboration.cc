@@ -82,6 +82,7 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
   if (reading.intact == 0) {
     return;
   }
+  note_emergency(reading.code, reading.intact, time);
   auto* read = std::ranges::find(read_, reading.code, &Read::code);
   if (read == read_.end()) {
     read = std::ranges::min_element(read_, {}, [&](const Read& one) {
@@ -204,6 +205,11 @@ void Corroboration::note(const Aside& reply, WallTime time, const OwnCodes& own)
   if (reply.code == 0 || is_own_level(reply.code, own)) {
     return;
   }
+  if (!reply.has_a_target) {
+    note_emergency(reply.code, reply.stations, time);
+  } else if (reply.code == emergency_) {
+    emergency_at_ = {};
+  }
   for (Read& read : read_) {
     read.disputed = read.disputed || is_part_of(read.code, reply.code);
   }
@@ -260,6 +266,23 @@ void Corroboration::note_merged_level(Code altitude, WallTime now, const OwnCode
   if (steps_apart(altitude, own.altitude) > kMostStepsOfOne) {
     level_doubted_until_ = now + kPartLasts;
   }
+}
+
+void Corroboration::note_emergency(Code code, std::size_t stations, WallTime time) {
+  if (is_emergency(code) && stations >= kCleanStations) {
+    emergency_ = code;
+    emergency_at_ = time;
+  }
+}
+
+std::optional<Code> Corroboration::merged_emergency(WallTime now) const {
+  const auto is_sum = [&](const Read& read) {
+    return is_part_of(read.code, emergency_) && read.code != kCodeCount - 1 &&
+           now - read.time <= kBeamPass;
+  };
+  return now - emergency_at_ < kPartLasts && std::ranges::any_of(read_, is_sum)
+             ? std::optional(emergency_)
+             : std::nullopt;
 }
 
 bool Corroboration::bears_out(Code squawk) const {

@@ -35,6 +35,7 @@ struct Aside {
   Code code = 0;
   std::size_t stations = 0;   // That read it so.
   bool at_its_place = false;  // The track might pass to the sender.
+  bool has_a_target = false;  // Another aircraft, which is shown, was given it.
 };
 
 class Corroboration {
@@ -56,11 +57,15 @@ class Corroboration {
   // Whether it may be a neighbour's, or the sum of two.
   [[nodiscard]] bool has_rival(Code squawk, WallTime now) const;
   [[nodiscard]] bool has_rival_level(const OwnCodes& own, WallTime now) const;
+  // An emergency code that has lately come alone from its place, if this pass's replies still hold
+  // its pulses. A wingman may add others to nearly all.
+  [[nodiscard]] std::optional<Code> merged_emergency(WallTime now) const;
 
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.read_, self.strangers_, self.census_, self.chi_square_, self.spare_,
-                    self.misfits_until_, self.level_doubted_until_, self.level_);
+                    self.misfits_until_, self.level_doubted_until_, self.level_, self.emergency_,
+                    self.emergency_at_);
   }
 
  private:
@@ -104,6 +109,7 @@ class Corroboration {
   // Whether the codes show a second aircraft at its place.
   [[nodiscard]] bool has_wingman(Code squawk, WallTime now) const;
   void note_clean(const CodeReading& reading, WallTime time, const OwnCodes& own, Read& read);
+  void note_emergency(Code code, std::size_t stations, WallTime time);
   void note_step(std::int32_t feet, WallTime time);
   [[nodiscard]] bool has_doubtful_pulse(Code squawk, WallTime now) const;
   void note_level(Code code, bool at_its_place, WallTime time, const OwnCodes& own);
@@ -116,6 +122,8 @@ class Corroboration {
   WallTime misfits_until_;
   WallTime level_doubted_until_;
   Level level_;
+  Code emergency_ = 0;
+  WallTime emergency_at_;
 };
 
 }  // namespace wam::engine

@@ -201,7 +201,9 @@ class ModeAcTracker::Step {
   }
 
   void tell_those_beside(const Contest& contest, const std::optional<Decision>& decision) {
-    for (const auto& [row, reply] : contest.asides(decision)) {
+    for (auto [row, reply] : contest.asides(decision)) {
+      reply.has_a_target = decision && (decision->sender.kind != Contender::Kind::kTrack ||
+                                        table_.tracks()[decision->sender.row].was_reported());
       table_.tracks()[row].on_aside(reply, context_.tick().time);
     }
   }

@@ -575,6 +575,11 @@ std::optional<Draft> Track::describe(const Group& used, Height offset, const Sit
   Report& report = draft.report;
   describe_codes(draft);
   const bool believed = report.pressure_alt_ft && !may_be_squawk(draft);
+  if (const std::optional<Code> emergency = corroboration_.merged_emergency(time());
+      emergency && (!report.squawk || draft.squawk_in_doubt)) {
+    report.squawk = emergency;
+    report.squawk_stale = draft.squawk_in_doubt = false;
+  }
   Eigen::Matrix2d covariance_m2 =
       lasting_.whole_m2(motion.covariance.topLeftCorner<2, 2>()) + roots_.doubt_m2();
   // Until it is known which code is an altitude, the ellipse holds the place at either height.
