@@ -78,6 +78,14 @@ double HeightFilter::Level::update(WallTime now, Estimate measured) {
   double own = expected.variance;
   double rate = rate_variance + kClimbNoiseM2PerS3 * t;
   double cross = covariance + t * (rate_variance + 0.5 * kClimbNoiseM2PerS3 * t);
+  // A climb may have ended in a gap, and a coarse measurement would not show that.
+  if (const double unseen_m = rate_m_per_s * t; t > kRadarTurnS &&
+                                                std::abs(unseen_m) > kAltitudeSlackM &&
+                                                measured.variance > square(kWorstAltitudeSigmaM)) {
+    own += square(unseen_m / 2);
+    cross += square(unseen_m / 2) / t;
+    rate += square(unseen_m / 2 / t);
+  }
   if (square(miss_m) > kNewClimbSigmas2 * (own + measured.variance)) {  // A climb begins or ends.
     own += square(miss_m);
     if (t > kRadarTurnS && std::abs(miss_m) > kAltitudeSlackM) {

@@ -120,6 +120,9 @@ void ModeSHeights::hear_altitude(const Frame& frame, WallTime time) {
     source = {};
     return;
   }
+  if (!source.own.on_altitude(time, altitude->ft)) {
+    source.own = {};
+  }
   const double since_s = std::abs(to_seconds(time - std::exchange(source.heard, time)));
   const std::optional<Height> expected = claimed_.altitude(time);
   const double jump_m = expected ? altitude->ft * kMetresPerFoot - expected->value_m : 0;
@@ -218,14 +221,27 @@ std::int32_t ModeSHeights::stated_ft(WallTime time) const {
          sent_.step_ft * static_cast<int>(std::lround(climbed_m / kMetresPerFoot / sent_.step_ft));
 }
 
+bool ModeSHeights::has_both_sources(WallTime time) const {
+  return time - std::min(sources_[0].heard, sources_[1].heard) < kSourceLasts;
+}
+
 // A step from one encoder's altitude to the other's passes for a steep climb or descent, which
 // would carry the altitude to where neither puts the aircraft.
 bool ModeSHeights::may_overshoot(WallTime time) const {
   constexpr std::int32_t kHarmlessFt = 100;
-  const bool has_both = time - std::min(sources_[0].heard, sources_[1].heard) < kSourceLasts;
   const bool is_steady = claimed_.climb_m_per_s() && time - swerved_at_ >= kSourceLasts &&
                          time - claimed_.last_altitude() <= kStale;
-  return has_both && !is_steady && std::abs(stated_ft(time) - sent_.ft) > kHarmlessFt;
+  return has_both_sources(time) && !is_steady && std::abs(stated_ft(time) - sent_.ft) > kHarmlessFt;
+}
+
+// So one of them must show the rate by itself.
+bool ModeSHeights::may_feign_climb(WallTime time) const {
+  const std::optional<double> climb = claimed_.climb_m_per_s();
+  return climb && has_both_sources(time) &&
+         std::ranges::none_of(sources_, [&](const Source& source) {
+           return std::abs(source.own.climb_m_per_s().value_or(HUGE_VAL) - *climb) <
+                  kLevelFlightMPerS;
+         });
 }
 
 void ModeSHeights::accept(const PressureAltitude& altitude, WallTime time) {
@@ -375,6 +391,9 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
       report.velocity->up_cm_per_s.reset();
     }
     return describe_place(place, std::nullopt, report);
+  }
+  if (report.velocity && may_feign_climb(time)) {
+    report.velocity->up_cm_per_s.reset();
   }
   // Between a radar's passes, a hard manoeuvre outruns any altitude that is brought forward.
   const Duration age = time - claimed_.last_altitude();

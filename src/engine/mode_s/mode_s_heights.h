@@ -65,13 +65,16 @@ class ModeSHeights {
     std::uint8_t dissent = 0;  // How many in a row have not fitted `claimed_`, and have each other.
     float jump_m = 0;          // How far above it the last of those was.
     bool agrees = false;       // Its last altitude was taken, and has not been called in question.
+    HeightFilter own;          // Is told no other's altitudes.
   };
 
   [[nodiscard]] static bool is_upheld(const Source& by, WallTime time);
   [[nodiscard]] double reach_m(const Source& source, const Source& other, WallTime time) const;
   // As sent, and the whole steps that it has climbed since. There must be a recent altitude.
   [[nodiscard]] std::int32_t stated_ft(WallTime time) const;
+  [[nodiscard]] bool has_both_sources(WallTime time) const;
   [[nodiscard]] bool may_overshoot(WallTime time) const;
+  [[nodiscard]] bool may_feign_climb(WallTime time) const;
 
   void hear_altitude(const Frame& frame, WallTime time);
   void hear_velocity(const Frame& frame, WallTime time);
