@@ -14,6 +14,8 @@ constexpr Duration kAlertLasts = 18s;
 // Two slots en route. An aircraft that is reported in each is never unheard for longer.
 constexpr Duration kLongestUnheard = 10s;
 
+constexpr Duration kRadarTurn = 13s;  // The slowest.
+
 // A squawk is renewed without solving the reply. The others take a solve.
 constexpr Duration kSquawkRenewedEvery = 1s;
 constexpr Duration kFlagRenewedEvery = 2s;
@@ -92,6 +94,8 @@ void ModeSClaims::hear(const Frame& frame, WallTime time) {
   hear_status(source, mode_s_status(frame), time);
 }
 
+void ModeSClaims::forget() { address_type_ = std::exchange(*this, {}).address_type_; }
+
 void ModeSClaims::note_partial_hearing(WallTime now) {
   if (now - squawk_time() > kLongestUnheard) {
     change_missed_ = now;
@@ -101,6 +105,12 @@ void ModeSClaims::note_partial_hearing(WallTime now) {
 void ModeSClaims::hear_squawk(raw::Source source, Code code, WallTime time) {
   if (const auto* former = best_squawk(time); former != nullptr && former->value != code) {
     squawk_changed_ = time;
+  }
+  if (const Squawk::Statement& last = squawk_.of(source);
+      source == raw::kReply && last.value != code) {
+    const bool returns = code == left_squawk_.value && time - left_squawk_.heard < kRadarTurn;
+    squawk_returned_ = returns ? time : squawk_returned_;
+    left_squawk_ = last;
   }
   squawk_.hear(source, code, time);
 }
@@ -132,7 +142,7 @@ const ModeSClaims::Squawk::Statement* ModeSClaims::best_squawk(WallTime now) con
 
 std::optional<Code> ModeSClaims::squawk(WallTime now) const {
   const auto* best = best_squawk(now);
-  if (best == nullptr) {
+  if (best == nullptr || (now - squawk_returned_ < kRadarTurn && !is_emergency(best->value))) {
     return std::nullopt;
   }
   // An emergency code keeps up an alert of its own, so only the end of that outdates it.
@@ -184,7 +194,7 @@ void ModeSClaims::describe(Duration period, Report& report) const {
   report.squawk = squawk(now);
   if (const auto* best = best_squawk(now); report.squawk) {
     report.squawk_stale = now - best->heard > period + kSquawkRenewedEvery;
-  } else if (best != nullptr) {
+  } else if (best != nullptr && now - squawk_returned_ >= kRadarTurn) {
     report.former_squawk = best->value;
   }
   // A reply does not name its register, so there another may pass for a callsign.

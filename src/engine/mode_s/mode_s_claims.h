@@ -21,6 +21,7 @@ namespace wam::engine {
 class ModeSClaims {
  public:
   void hear(const Frame& frame, WallTime time);
+  void forget();  // All but the kind of its address.
   // Only part of the replies is being heard, as under overload, so a change may pass unheard.
   void note_partial_hearing(WallTime now);
 
@@ -43,7 +44,8 @@ class ModeSClaims {
   static auto fields(Self& self) {
     return std::tie(self.words_, self.address_type_, self.squawk_changed_, self.change_missed_,
                     self.alert_ended_, self.adsb_version_, self.heard_, self.squawk_,
-                    self.callsign_, self.emergency_, self.alert_, self.ident_, self.on_ground_);
+                    self.callsign_, self.emergency_, self.alert_, self.ident_, self.on_ground_,
+                    self.left_squawk_, self.squawk_returned_);
   }
 
  private:
@@ -56,6 +58,9 @@ class ModeSClaims {
   raw::Words words_;  // As last heard.
   AddressType address_type_ = AddressType::kIcao;
   WallTime squawk_changed_;
+  // Replies that go to and fro between two codes are of two aircraft that nothing else tells apart.
+  Squawk::Statement left_squawk_;
+  WallTime squawk_returned_;
   // The last sign that a change of squawk may have gone unheard: an alert, or a gap in hearing.
   WallTime change_missed_;
   WallTime alert_ended_;

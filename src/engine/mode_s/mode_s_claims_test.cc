@@ -114,12 +114,12 @@ std::int32_t sent_ft(double altitude_m) {
 
 // Of two aircraft on one address, 2,000 ft apart. The upper is `ahead_km` of the lower.
 std::vector<Report> reports_of_twins(const std::function<double(double)>& ahead_km,
-                                     Duration emergency_from = 1h) {
+                                     Duration emergency_from = 1h, bool share_a_squawk = false) {
   const Flight upper{.path = [&](double s) {
     return Eigen::Vector3d{0.06 * s - 2 + ahead_km(s), 2, 3610};
   }};
   const std::array flights{at_height(3000), upper};
-  const std::array squawks{kSquawk1200, kSquawk2000};
+  const std::array squawks{kSquawk1200, share_a_squawk ? kSquawk1200 : kSquawk2000};
   Sky sky;
   sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
   int number = 0;
@@ -134,13 +134,34 @@ std::vector<Report> reports_of_twins(const std::function<double(double)>& ahead_
   return sky.run(60s).mode_s.reports;
 }
 
-TEST(KnownBug, TwoOnOneAddressThatAreFirstHeardOneAboveTheOtherAreOneTarget) {
-  std::set<Target> targets;
+TEST(ModeSClaims, TwoOnOneAddressThatAreFirstHeardOneAboveTheOtherAreTwoTargets) {
+  std::map<Target, int> with_codes;
   for (const Report& report : reports_of_twins([](double /*s*/) { return 0.1; })) {
-    targets.insert(report.target);
+    if (report.squawk && report.pressure_alt_ft) {
+      EXPECT_EQ(report.squawk, report.pressure_alt_ft > 11'000 ? 02000 : 01200);
+      ++with_codes[report.target];
+    }
   }
-  ASSERT_FALSE(targets.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(targets.size(), 2U), "targets");
+  ASSERT_EQ(with_codes.size(), 2U);
+  EXPECT_GE(std::min(with_codes.begin()->second, with_codes.rbegin()->second), 50);
+}
+
+TEST(ModeSClaims, TwoThatAlsoShareASquawkKeepTheirLevelsAsOnePassesOverTheOther) {
+  std::map<Target, std::int32_t> levels_ft;
+  int emergencies = 0;
+  for (const Report& report :
+       reports_of_twins([](double s) { return 0.03 * (s - 30); }, 28s, true)) {
+    if (report.pressure_alt_ft) {
+      const auto level = levels_ft.try_emplace(report.target, *report.pressure_alt_ft).first;
+      EXPECT_EQ(report.pressure_alt_ft, level->second);
+    }
+    if (report.squawk == 07700) {
+      EXPECT_GT(levels_ft[report.target], 11'000);
+      ++emergencies;
+    }
+  }
+  EXPECT_EQ(levels_ft.size(), 2U);
+  EXPECT_GE(emergencies, 30);
 }
 
 TEST(ModeSClaims, AnEmergencyOfOneOfTwoThatFlyStackedIsShownOnThatOne) {
@@ -664,6 +685,13 @@ TEST(ModeSClaims, AStepFromOneEncoderToTheOtherIsNotBroughtForwardAsAClimb) {
       return by_adsb ? altitude_squitter(sent_m) : altitude_reply(kAddress, sent_m);
     });
     for (const Report& report : flown.reports) {
+      if (const auto up_cm_per_s = report.velocity.value_or(Velocity{}).up_cm_per_s) {
+        // It is either encoder's.
+        EXPECT_LT(
+            std::min(std::abs(0.01 * *up_cm_per_s), std::abs(0.01 * *up_cm_per_s - climb_m_per_s)),
+            5)
+            << trial;
+      }
       if (report.pressure_alt_ft && !report.altitude_stale &&
           std::abs(*report.pressure_alt_ft - sent_ft(kStuckM)) > 200) {
         EXPECT_NEAR(*report.pressure_alt_ft, sent_ft(true_m(to_seconds(report.time - kStart))), 200)

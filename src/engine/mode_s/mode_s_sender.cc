@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
+#include "base/contains.h"
 #include "engine/mode_s/mode_s_solving.h"
 #include "radio/mode_s.h"
 
@@ -37,6 +39,18 @@ constexpr Duration kCandidateLasts = 6s;
 constexpr Duration kTrackLasts = 30s;
 
 bool is_guarded(const Frame& frame) { return mode_s_sender(frame).value_or(Sender{}).verified; }
+
+// Solved at the track's height, such a reply would fit by leaving out the stations that tell.
+bool is_from_another_level(const ModeSTrack& track, const ModeSGroup& group,
+                           const Witnesses& witnesses, const Context& context) {
+  if (!track.is_belied_by(group.frame(), context.to_utc(group.heard()))) {
+    return false;
+  }
+  const auto result = solve_alone(context, mode_s_altitude(group.frame()), witnesses);
+  const auto* fix = std::get_if<Fix>(&result);
+  return fix != nullptr &&
+         track.is_from_another_level({group.frame(), witnesses, *fix, witnesses.sent(*fix)});
+}
 
 }  // namespace
 
@@ -93,8 +107,10 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
   }
 
   for (Aircraft& aircraft : aircraft_) {
-    if (!aircraft.track.confirmed()) {
-      continue;  // Each fix that confirms a track must stand on its own.
+    // Each fix that confirms a track must stand on its own.
+    if (!aircraft.track.confirmed() ||
+        is_from_another_level(aircraft.track, group, witnesses, context)) {
+      continue;
     }
     auto result =
         solve_on_track(aircraft.track, group.frame(), context.to_utc(group.heard()), witnesses);
@@ -108,7 +124,7 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       const SolvedReply reply{group.frame(), witnesses, *fix, sent,
                               try_claim(aircraft.track, witnesses, *fix)};
       if (may_be_eithers(reply)) {
-        return Refusal::kAmbiguous;
+        break;  // Its own height may tell.
       }
       if (nearest(reply) == &aircraft) {
         follow(context, aircraft, reply, output);
@@ -153,64 +169,81 @@ std::optional<Refusal> ModeSSender::locate_alone(const Context& context, const M
   return std::nullopt;
 }
 
-// One aircraft is passing over another.
-bool ModeSSender::fits_two_levels(const SolvedReply& reply) const {
-  const auto fits = [&](const Aircraft& each) {
-    return each.track.confirmed() && each.track.miss(reply) < 1;
-  };
-  return aircraft_.size() > 1 && std::ranges::any_of(aircraft_, [&](const Aircraft& one) {
-           return fits(one) && std::ranges::any_of(aircraft_, [&](const Aircraft& other) {
-                    return one.track.is_at_another_level(other.track) && fits(other);
-                  });
-         });
-}
-
-// A new squawk is whose old one has ceased, while another's went on.
-const ModeSSender::Aircraft* ModeSSender::owner_of_squawk(const SolvedReply& reply) const {
-  const std::optional<Code> code = mode_s_squawk(reply.frame);
-  const Aircraft* stalest = nullptr;
-  WallTime latest;
-  for (const Aircraft& each : aircraft_) {
-    const ModeSClaims& claims = each.track.claims();
-    if (!code || !each.track.confirmed() || each.track.miss(reply) >= 1) {
-      continue;
-    }
-    if (claims.squawk(reply.sent) == code) {
-      return &each;
-    }
-    latest = std::max(latest, claims.squawk_time());
-    if (stalest == nullptr || claims.squawk_time() < stalest->track.claims().squawk_time()) {
-      stalest = &each;
+// The aircraft that the reply fits, if one of them is passing over another.
+ModeSSender::Stack ModeSSender::stack_at(const SolvedReply& reply) const {
+  Stack stack;
+  bool has_two_levels = false;
+  for (const Aircraft& one : aircraft_) {
+    if (aircraft_.size() > 1 && (one.track.confirmed() || one.evidence >= kQuickEvidence) &&
+        one.track.miss(reply) < 1) {
+      has_two_levels |= std::ranges::any_of(stack, [&](const Aircraft* other) {
+        return one.track.is_at_another_level(other->track);
+      });
+      stack.push_back(&one);
     }
   }
-  return stalest != nullptr && latest - stalest->track.claims().squawk_time() > kQuickly ? stalest
-                                                                                         : nullptr;
+  return has_two_levels ? stack : Stack{};
+}
+
+const ModeSSender::Aircraft* ModeSSender::owner_by_timing(const Stack& stack,
+                                                          const SolvedReply& reply) {
+  const auto level = [&](const Aircraft* one) { return one->track.level_by_timing(reply); };
+  const auto fitting = std::ranges::find(stack, ModeSTrack::Level::kFits, level);
+  return fitting != stack.end() &&
+                 std::ranges::count(stack, ModeSTrack::Level::kRuledOut, level) + 1 ==
+                     std::ssize(stack)
+             ? *fitting
+             : nullptr;
+}
+
+// A squawk tells only if the others are known to have another. A new one is whose old one has been
+// outdated by an alert, or has ceased while another's went on.
+const ModeSSender::Aircraft* ModeSSender::owner_by_squawk(const Stack& stack,
+                                                          const SolvedReply& reply) {
+  const std::optional<Code> code = mode_s_squawk(reply.frame);
+  if (!code) {
+    return nullptr;
+  }
+  const auto squawk = [&](const Aircraft* one) { return one->track.claims().squawk(reply.sent); };
+  const auto may_send = [&](const Aircraft* one) { return squawk(one).value_or(*code) == *code; };
+  if (const auto count = std::ranges::count_if(stack, may_send); count > 0) {
+    return count == 1 ? *std::ranges::find_if(stack, may_send) : nullptr;
+  }
+  const auto heard = [](const Aircraft* one) { return one->track.claims().squawk_time(); };
+  const auto [stalest, latest] = std::ranges::minmax(stack, {}, heard);
+  return heard(latest) - heard(stalest) > kQuickly &&
+                 std::ranges::count(stack, squawk(stalest), squawk) == 1
+             ? stalest
+             : nullptr;
+}
+
+const ModeSSender::Aircraft* ModeSSender::owner_in(const Stack& stack, const SolvedReply& reply) {
+  if (const std::optional<PressureAltitude> claim = mode_s_altitude(reply.frame)) {
+    return std::ranges::min(stack, {}, [&](const Aircraft* one) {
+      const auto level = one->track.heights().believed(reply.sent).altitude(reply.sent);
+      return level ? std::abs(level->value_m - claim->ft * kMetresPerFoot) : HUGE_VAL;
+    });
+  }
+  const Aircraft* const owner = owner_by_timing(stack, reply);
+  return owner != nullptr ? owner : owner_by_squawk(stack, reply);
 }
 
 bool ModeSSender::may_be_eithers(const SolvedReply& reply) const {
-  return fits_two_levels(reply) && !mode_s_altitude(reply.frame) &&
-         owner_of_squawk(reply) == nullptr;
+  const Stack stack = stack_at(reply);
+  return !stack.empty() && owner_in(stack, reply) == nullptr;
 }
 
 // A confirmed track has the first claim, so that a stray candidate beside it starves.
 ModeSSender::Aircraft* ModeSSender::nearest(const SolvedReply& reply) {
   Aircraft* best = nullptr;
-  std::pair<bool, double> least;
-  const bool is_stacked = fits_two_levels(reply);
-  const Aircraft* owner = is_stacked ? owner_of_squawk(reply) : nullptr;
-  const auto claim = is_stacked ? mode_s_altitude(reply.frame) : std::nullopt;
+  std::tuple<bool, bool, double> least;
+  const Stack stack = stack_at(reply);
+  const Aircraft* const owner = stack.empty() ? nullptr : owner_in(stack, reply);
   for (Aircraft& aircraft : aircraft_) {
-    if (&aircraft == owner) {
-      return &aircraft;
-    }
     const double miss = aircraft.track.miss(reply);
-    std::pair rank(!aircraft.track.confirmed(), miss);
-    if (claim) {
-      const auto level_ft =
-          aircraft.track.heights().believed(reply.sent).pressure_alt_ft(reply.sent);
-      rank.second += level_ft ? std::abs(*level_ft - claim->ft) : HUGE_VAL;
-    }
-    if (miss < 1 && (best == nullptr || rank < least)) {
+    const std::tuple rank(&aircraft != owner, !aircraft.track.confirmed(), miss);
+    if (miss < 1 && (best == nullptr || rank < least) &&
+        !aircraft.track.is_from_another_level(reply)) {
       best = &aircraft;
       least = rank;
     }
@@ -262,8 +295,16 @@ void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const Solved
                         LaneOutput& output) {
   ModeSTrack& track = aircraft.track;
   if (!track.confirmed()) {
-    aircraft.evidence =
-        static_cast<std::uint8_t>(std::min(aircraft.evidence + evidence_of(reply), 255));
+    const int before = std::exchange(
+        aircraft.evidence,
+        static_cast<std::uint8_t>(std::min(aircraft.evidence + evidence_of(reply), 255)));
+    // Until now the replies of these went to either.
+    const Stack stack = before < kQuickEvidence ? stack_at(reply) : Stack{};
+    for (Aircraft& each : aircraft_) {
+      if (contains(stack, &aircraft) && contains(stack, &each)) {
+        each.track.forget_claims();
+      }
+    }
     confirm_if_real(aircraft);
   }
   if (reply.fix.left_out > 0) {

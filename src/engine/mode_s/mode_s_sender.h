@@ -71,8 +71,13 @@ class ModeSSender {
   [[nodiscard]] std::optional<Refusal> locate_alone(const Context& context, const ModeSGroup& group,
                                                     Witnesses& witnesses, LaneOutput& output);
   [[nodiscard]] Aircraft* nearest(const SolvedReply& reply);
-  [[nodiscard]] bool fits_two_levels(const SolvedReply& reply) const;
-  [[nodiscard]] const Aircraft* owner_of_squawk(const SolvedReply& reply) const;
+  using Stack = std::vector<const Aircraft*>;
+  [[nodiscard]] Stack stack_at(const SolvedReply& reply) const;
+  [[nodiscard]] static const Aircraft* owner_by_timing(const Stack& stack,
+                                                       const SolvedReply& reply);
+  [[nodiscard]] static const Aircraft* owner_by_squawk(const Stack& stack,
+                                                       const SolvedReply& reply);
+  [[nodiscard]] static const Aircraft* owner_in(const Stack& stack, const SolvedReply& reply);
   [[nodiscard]] bool may_be_eithers(const SolvedReply& reply) const;
   void follow(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
               LaneOutput& output);

@@ -75,6 +75,22 @@ bool has_gnss_clocks(const Context& context) {
   return errors != nullptr && !errors->on_gnss.empty();
 }
 
+ModeSTrack::Level level_of(const Fix& fix, const std::optional<Height>& level) {
+  constexpr double kFittingSigmas = 2.5;
+  constexpr double kRulingOutSigmas = 4;
+
+  // A station that was left out may be the one that shows the height.
+  if (!level || !fix.timed_height || fix.left_out > 0) {
+    return ModeSTrack::Level::kUnknown;
+  }
+  const double sigmas = std::abs(fix.timed_height->value_m - level->value_m) /
+                        maths::hypot(fix.timed_height->sigma_m, level->sigma_m);
+  if (sigmas > kRulingOutSigmas) {
+    return ModeSTrack::Level::kRuledOut;
+  }
+  return sigmas < kFittingSigmas ? ModeSTrack::Level::kFits : ModeSTrack::Level::kUnknown;
+}
+
 }  // namespace
 
 std::array<float, 3> floats(const Eigen::Vector3d& vector) {
@@ -130,6 +146,33 @@ bool ModeSTrack::belies_height(const SolvedReply& reply) const {
   return expected &&
          std::abs(reply.fix.height.value_m - expected->value_m) >
              kWildHeightM + kGateSigmas * (reply.fix.height.sigma_m + expected->sigma_m);
+}
+
+bool ModeSTrack::is_belied_by(const Frame& frame, WallTime time) const {
+  constexpr double kAerobaticMPerS2 = 50;
+
+  const HeightFilter& own = heights_.believed(time);
+  const double seconds = std::abs(to_seconds(time - own.last_altitude()));
+  const std::optional<PressureAltitude> claim = mode_s_altitude(frame);
+  const std::optional<Height> expected = claim ? own.altitude(time) : std::nullopt;
+  return claim && expected &&
+         std::abs(claim->ft * kMetresPerFoot - expected->value_m) >
+             kOtherLevelFt * kMetresPerFoot +
+                 seconds * (kSteepestClimbMPerS + kAerobaticMPerS2 * seconds / 2) &&
+         own.is_checked(time, regional_offset_);
+}
+
+ModeSTrack::Level ModeSTrack::level_by_timing(const SolvedReply& reply) const {
+  return level_of(reply.fix, heights_.believed(reply.sent).hint(reply.sent, regional_offset_));
+}
+
+bool ModeSTrack::is_from_another_level(const SolvedReply& reply) const {
+  if (!is_belied_by(reply.frame, reply.sent) || level_by_timing(reply) != Level::kRuledOut) {
+    return false;
+  }
+  const double claimed_m = mode_s_altitude(reply.frame).value().ft * kMetresPerFoot;
+  return level_of(reply.fix, Height{claimed_m + regional_offset_.value_m,
+                                    regional_offset_.sigma_m}) == Level::kFits;
 }
 
 bool ModeSTrack::is_at_another_level(const ModeSTrack& other) const {

@@ -66,6 +66,14 @@ class ModeSTrack {
   // Whether the fix is kilometres above or below this aircraft, as a misplaced station can put it.
   [[nodiscard]] bool belies_height(const SolvedReply& reply) const;
 
+  // Whether no climb leads to the altitude in `frame` from its own, which the timing has borne out.
+  [[nodiscard]] bool is_belied_by(const Frame& frame, WallTime time) const;
+  // What the timing of a fix says of its being at this aircraft's level.
+  enum class Level : std::uint8_t { kFits, kUnknown, kRuledOut };
+  [[nodiscard]] Level level_by_timing(const SolvedReply& reply) const;
+  // Whether its altitude and its timing both put the sender above or below this aircraft.
+  [[nodiscard]] bool is_from_another_level(const SolvedReply& reply) const;
+
   // Whether the two could be one aircraft, misplaced: they are near, and neither their altitudes
   // nor the kinds of their addresses part them.
   [[nodiscard]] bool resembles(const ModeSTrack& other) const;
@@ -89,6 +97,8 @@ class ModeSTrack {
 
   // `frame` was not solved, and says nothing new.
   void renew(const Frame& frame, WallTime heard) { claims_.hear(frame, heard); }
+  // Some may have been another aircraft's.
+  void forget_claims() { claims_.forget(); }
   // `frame` was wanted, and could not be solved.
   void note_unsolved(const Frame& frame, WallTime heard) { adsb_.hear(frame, heard); }
 
