@@ -120,10 +120,11 @@ void ModeSHeights::hear_altitude(const Frame& frame, WallTime time) {
     source = {};
     return;
   }
-  if (!source.own.on_altitude(time, altitude->ft)) {
-    source.own = {};
-  }
   const double since_s = std::abs(to_seconds(time - std::exchange(source.heard, time)));
+  if (!has_both_sources(time) ||
+      !(source.own ? *source.own : source.own.emplace()).on_altitude(time, altitude->ft)) {
+    source.own.reset();
+  }
   const std::optional<Height> expected = claimed_.altitude(time);
   const double jump_m = expected ? altitude->ft * kMetresPerFoot - expected->value_m : 0;
   // A jump stays as it is. A miss that goes on growing, as 5 g can make it, is a manoeuvre.
@@ -239,8 +240,8 @@ bool ModeSHeights::may_feign_climb(WallTime time) const {
   const std::optional<double> climb = claimed_.climb_m_per_s();
   return climb && has_both_sources(time) &&
          std::ranges::none_of(sources_, [&](const Source& source) {
-           return std::abs(source.own.climb_m_per_s().value_or(HUGE_VAL) - *climb) <
-                  kLevelFlightMPerS;
+           return source.own && std::abs(source.own->climb_m_per_s().value_or(HUGE_VAL) - *climb) <
+                                    kLevelFlightMPerS;
          });
 }
 

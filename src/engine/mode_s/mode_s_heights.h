@@ -65,7 +65,7 @@ class ModeSHeights {
     std::uint8_t dissent = 0;  // How many in a row have not fitted `claimed_`, and have each other.
     float jump_m = 0;          // How far above it the last of those was.
     bool agrees = false;       // Its last altitude was taken, and has not been called in question.
-    HeightFilter own;          // Is told no other's altitudes.
+    std::optional<HeightFilter> own;  // Of its altitudes alone, while the other is heard too.
   };
 
   [[nodiscard]] static bool is_upheld(const Source& by, WallTime time);
