@@ -113,6 +113,10 @@ bool FitExchange::demand(WallTime due) {
   demanded_ = due;
   bool has_all = true;
   for (Fit& fit : std::views::values(fits_)) {
+    // The tick makes a small one sooner than a starved thread of low priority would finish it.
+    if (fit.job->due() <= due && fit.job->stations() < kFewestStationsToShare) {
+      fit.state = State::kDone;
+    }
     fit.is_demanded = fit.state != State::kDone && fit.job->due() <= due;
     has_all = has_all && !fit.is_demanded;
   }

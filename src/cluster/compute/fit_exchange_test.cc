@@ -239,6 +239,16 @@ TEST_F(FitExchangeTest, OneStuckNodeHoldsFitsUpOnlyBriefly) {
   EXPECT_EQ(fit_overtime(nodes[0].mesh, kDue + 9s), 2s);
 }
 
+TEST_F(FitExchangeTest, NoTickWaitsForAStarvedThreadToMakeASmallFit) {
+  nodes[0].computes = false;
+  begin_all(1, 55);
+  pass(1s);
+  ASSERT_EQ(nodes[0].computations.size(), 1U);
+  EXPECT_TRUE(nodes[0].fits->demand(kDue - 1ns));
+  EXPECT_EQ(nodes[0].fits->ready_until(), kDue - 1ns);
+  EXPECT_TRUE(nodes[0].fits->demand(kDue));
+}
+
 TEST(FitOvertime, IsShortInASmallNetwork) {
   TestMesh node(3, 1);
   for (const NodeId other : node.mesh.others()) {
