@@ -13,8 +13,11 @@ namespace {
 
 class Voters : public testing::TestWithParam<std::uint64_t> {
  protected:
-  void start(int nodes) {
+  void start(int nodes, bool in_three_zones = false) {
     scene.emplace(GetParam(), nodes);
+    while (in_three_zones && world().first_settings.members.back().zone != "z1") {
+      scene.emplace(world().seed + 100, nodes);
+    }
     ASSERT_TRUE(becomes_safe());
     for (const auto& [id, machine] : world().machines) {
       machine->old_copy = machine->disk.snapshot();
@@ -65,6 +68,27 @@ class Voters : public testing::TestWithParam<std::uint64_t> {
 
   std::optional<Scene> scene;
 };
+
+// Its vote passes to a node in another voter's zone, and so is given back.
+TEST_P(Voters, OneThatReturnsAsItsVotePassesOnDoesNotJoinEtcdBesideItsSuccessor) {
+  start(4, true);
+  scene->machine(2).kill();
+  run_for(9800ms + GetParam() * 100ms);
+  scene->machine(2).start();
+  const auto is_joining = [&](NodeId node) {
+    const std::string& story = world().timeline.story();
+    return story.rfind(fmt::format("n{} joins", node)) + 1 >
+           story.rfind(fmt::format("n{} votes", node)) + 1;
+  };
+  const auto both_join = [&] { return voters().size() == 4 && is_joining(2) && is_joining(4); };
+  EXPECT_FALSE(world().timeline.run_until(both_join, 2s));
+  EXPECT_TRUE(world().timeline.run_until(
+      [&] {
+        return voters() == std::vector<NodeId>{1, 2, 3};
+      },
+      20s));
+  EXPECT_TRUE(becomes_safe());
+}
 
 TEST_P(Voters, TwoGoOnByThemselvesIfTheThirdHasBeenDeadForAWhile) {
   start(3);

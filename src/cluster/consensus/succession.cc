@@ -137,7 +137,13 @@ const Peer* Succession::successor(const std::vector<Seat>& seats) const {
   });
   const bool short_of_voters = seats.size() < kVoters;
   const bool needed = short_of_voters || going.lost || going.leaving;
-  if (!needed && !going.shares_zone) {
+  // Two that join etcd together raise its quorum to three before either is of use.
+  const bool one_is_joining = std::ranges::any_of(seats, [&](const Seat& seat) {
+    const auto idle = idle_since_.find(seat.peer->id());
+    return seat.peer->responsive && !seat.ready && !seat.leaving &&
+           (idle == idle_since_.end() || view_.now() - idle->second < kTimeToJoin);
+  });
+  if (one_is_joining || (!needed && !going.shares_zone)) {
     return nullptr;
   }
   const Peer* best = nullptr;
