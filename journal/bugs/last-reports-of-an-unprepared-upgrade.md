@@ -20,3 +20,4 @@ only folders that together reach the switch (`PrepareUpgrade.DoesNotRelyOnACopyT
 disk that returns to an upgraded cluster. Syncing each tick before it is sent cannot be added to 0.3.0.
 
 **Tests.** `UnpreparedUpgrade.IsAProblemUntilAVoterIsGivenTheLastReports`, `PrepareUpgrade.StoresThemAfterAStartThatWasNotPrepared`.
+`KnownBug.AnUnpreparedUpgradeAfterACrashLeavesTheLastReportsUnstored` expects the gap that stands until the operator's step.

@@ -19,4 +19,4 @@ So a skip of a tick from before the present epoch now makes `seq` leap (`FailedJ
 always failed and was never published, which the founders cannot know. The simulation allows a leap for just that (seed 79).
 
 **Replay then differed from the feed,** as a reading of the code showed. A tick that was published can be computed, so its failure is a passing one. Such a tick is now tried again, and skipped only if that fails too
-(`FailedJob.InATickThatWasPublishedAndNeverStoredIsTriedAgain`). That costs 4 s more of silence where a tick always fails. A failure that begins with the restart and lasts is still skipped: it looks just like a tick that never worked, and waiting would stop reports for good.
+(`FailedJob.InATickThatWasPublishedAndNeverStoredIsTriedAgain`). That costs 4 s more of silence where a tick always fails. A failure that begins with the restart and lasts is still skipped: it looks just like a tick that never worked, and waiting would stop reports for good (`KnownBug.APublishedTickThatKeepsFailingAfterAllRestartIsStoredOtherwise`).

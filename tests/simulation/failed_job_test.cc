@@ -1,5 +1,6 @@
 // Jobs that fail on single nodes, as when memory runs short for a moment.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <algorithm>
 #include <array>
@@ -138,6 +139,20 @@ TEST(FailedJob, ThatFailsAgainInSuchATickMakesSeqLeap) {
   world.witness.may_differ_after_a_leap = true;  // Under a used number it is a violation.
   expect_reports_past(world, published, 15s);
   EXPECT_GT(world.witness.ticks().at(unstored).publication.first_seq, 1'000'000U);
+}
+
+// journal/bugs/published-tick-skipped.md
+TEST(KnownBug, APublishedTickThatKeepsFailingAfterAllRestartIsStoredOtherwise) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  const engine::TickNumber unstored = fail_in_an_unstored_tick(world, 2);
+  const engine::Publication sent = world.witness.ticks().at(unstored).publication;
+  world.witness.seq_may_leap = world.witness.may_differ_after_a_leap = true;
+  expect_reports_past(world, world.witness.last_tick(), 15s);
+  const auto stored = recording::Recording(scene.machine(2).disk, kDataFolder)
+                          .publications_between(unstored, unstored);
+  ASSERT_EQ(stored.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stored.front() == sent), "sent");
 }
 
 // On their way back from the checkpoint the publishers are live before they have all that they

@@ -1,5 +1,6 @@
 // A cluster that is stopped whole, and started with another engine.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
@@ -298,6 +299,23 @@ TEST(UnpreparedUpgrade, LeavesNoGapForWhichADeadVoterIsAwaited) {
   scene.world.timeline.run_for(20s);
   ASSERT_TRUE(seq_has_leapt(scene.world));
   EXPECT_TRUE(scene.remove("lose-machine", 1));
+}
+
+// journal/bugs/last-reports-of-an-unprepared-upgrade.md
+TEST(KnownBug, AnUnpreparedUpgradeAfterACrashLeavesTheLastReportsUnstored) {
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  world.witness.seq_may_leap = true;
+  const engine::TickNumber published = upgrade_stopped(world, 0s, &Machine::kill);
+  world.timeline.run_for(10s);
+  std::size_t stored = 0;
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+    const recording::Recording recording(machine->disk, kDataFolder);
+    stored = std::max(stored, recording.publications_between(1, published).size());
+  }
+  EXPECT_GE(stored + 20, published);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored, published), "stored");
 }
 
 // The voter is given them as by `wam prepare-upgrade`.
