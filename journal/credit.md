@@ -29,7 +29,7 @@ These seeds were used for tuning. Each row includes those above it.
 | new seeds 101 to 116: before | 41 (0) | 33 (0) | 21 (0) | 24 (12) | 20 (2) | 1 (7) | 0 (2) |
 | new seeds 101 to 116: now | 44 (0) | 36 (0) | 25 (0) | 30 (0) | 45 (0) | 39 (0) | 30 (2) |
 
-The price is age. At three times the oldest report went from 751 to 1,095 ms, and at five times from 1,220 to 1,464. On 6 Mbit/s the tiny world's four aircraft still have gaps of up to 4.4 s, and the late reports were up to 1,680 ms old. That is about a third of what the busiest link needs (`KnownBug.LinksWithAThirdOfTheRoomCanGiveALateReport`).
+The price is age. At three times the oldest report went from 751 to 1,095 ms, and at five times from 1,220 to 1,464. On 6 Mbit/s the tiny world's four aircraft still have gaps of up to 4.4 s, and the late reports were up to 1,680 ms old. That is about a third of what the busiest link needs. [A later change](bugs/half-links-stall-consensus.md) ended those late reports.
 
 - **Ticks are published in lumps.** After a lump, a short measure says that all is well, the window opens fully, and the next lump is later. That is probably why an earlier trial of credit failed on starved processors.
 - **Word of a queue waited in that queue,** so it came 1.4 s late.

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "engine/calibration/sites.h"
+#include "engine/tick.h"
 #include "geo/time.h"
 
 namespace wam::engine {
@@ -62,9 +63,5 @@ class Cadence {
   Duration phase_{};
   WallTime last_;
 };
-
-// No report leaves the engine later than this after its reply. The rest of the promised 1.5 s is
-// for the cluster, with room for an election.
-constexpr Duration kOldestReport = 1100ms;
 
 }  // namespace wam::engine

@@ -39,9 +39,9 @@ enum class Shedding : std::uint8_t {
   kReports,  // Lanes drop all their input. Only calibration goes on.
 };
 
-// A tick that sheds may wait 700 ms to be computed, and an older report would then be late. A lower
-// limit drops nearly everything when it is the gateways that are behind.
-constexpr Duration kOldestWhileShedding = 750ms;
+// No report leaves the engine later than this after its reply. The rest of the promised 1.5 s is
+// for the cluster, with room for an election. A cut may allow less.
+constexpr Duration kOldestReport = 1100ms;
 
 struct Tick {
   TickNumber number = 0;

@@ -105,6 +105,7 @@ struct Cut {
   serial::Edition<5> edition_5;
   Duration seq_lead{};        // Of the seq clock over tick time. See seq_leap.h.
   std::uint64_t leap_to = 0;  // The least `seq` of this tick.
+  Duration oldest_report = engine::kOldestReport;  // At the tick's time.
 
   bool operator==(const Cut&) const = default;
 

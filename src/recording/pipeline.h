@@ -34,6 +34,7 @@ struct TickOrder {
   std::optional<std::size_t> strand;
   std::uint64_t least_seq = 0;  // See seq_leap.h.
   Duration fit_overtime{};
+  Duration oldest_report = engine::kOldestReport;
 };
 
 // Valid only during the call that it is passed to.

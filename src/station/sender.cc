@@ -110,12 +110,14 @@ void Sender::on_open(net::Line line) {
   }
 }
 
-// It goes before anything else in a line's first upload.
-std::vector<Run> Sender::mark_to_show(net::Line line) {
+// The mark and the offer to thin go before anything else in a line's first upload.
+std::vector<Run> Sender::greeting(net::Line line) {
   if (line.bulk || !shown_.try_emplace(line.node, mark_).second) {
     return {};
   }
-  return {{cluster::kMarkStation, mark_.branch, mark_.tick}};
+  const cluster::ReceptionRange& offer = cluster::kOfferToThin;
+  return {{cluster::kMarkStation, mark_.branch, mark_.tick},
+          {offer.station, offer.stream, offer.first_number}};
 }
 
 // A gateway gives marks only once its history has taken account of the one that it was shown.
@@ -166,6 +168,10 @@ void Sender::set_gateways(const std::vector<recording::Member>& gateways) {
 void Sender::on_message(net::Line line, ByteView message) {
   auto receipt = unpack<cluster::Receipt>(cluster::kReceiptFormat, message);
   if (!receipt) {
+    if (auto order = unpack<cluster::Thinning>(cluster::kThinningFormat, message)) {
+      thinner_.follow(*std::move(order), switchboard_.now());
+      return;
+    }
     const auto nodes = unpack<cluster::NodeList>(cluster::kNodeListFormat, message);
     if (!nodes || !options_.on_nodes) {
       on_closed(line, "its receipt is damaged, or of another version");
@@ -177,6 +183,9 @@ void Sender::on_message(net::Line line, ByteView message) {
   const auto is_mark = [](const cluster::RefusedRange& refusal) {
     return refusal.range.station == cluster::kMarkStation;
   };
+  std::erase_if(receipt->refused, [](const cluster::RefusedRange& refusal) {
+    return refusal.range == cluster::kOfferToThin;
+  });
   if (std::erase_if(receipt->refused, is_mark) > 0) {
     mark_ = std::max(mark_, cluster::kNoMarksKnown);
   }
@@ -291,7 +300,7 @@ SteadyTime Sender::poll() {
   send_fresh(steering_.gateway());
   send_fresh(steering_.rival());
   while (const auto node = steering_.due_for_keep_alive()) {
-    const cluster::Upload keep_alive{.sent = wall_clock(), .runs = mark_to_show({*node})};
+    const cluster::Upload keep_alive{.sent = wall_clock(), .runs = greeting({*node})};
     switchboard_.send({*node}, pack(cluster::kUploadFormat, keep_alive));
     steering_.sent(*node, 0);
   }
@@ -307,8 +316,19 @@ void Sender::send_fresh(std::optional<NodeId> node) {
   if (!node) {
     return;
   }
-  const std::uint64_t count = upload(
-      {*node}, outbox_.take_fresh({*node}, switchboard_.now(), steering_.repeat_within(*node)));
+  const SteadyTime now = switchboard_.now();
+  Outbox::Taken runs = outbox_.take_fresh({*node}, now, steering_.repeat_within(*node));
+  std::vector<Run> pieces;
+  if (thinner_.has_orders(now)) {
+    for (const Run* run : runs) {
+      if (!thinner_.keeps_whole(*run, now, pieces)) {
+        on_refusal({*node}, {range_of(*run), Refusal::kTooFast});
+      }
+    }
+    runs.resize(pieces.size());
+    std::ranges::transform(pieces, runs.begin(), [](const Run& piece) { return &piece; });
+  }
+  const std::uint64_t count = upload({*node}, runs);
   if (count > 0) {
     steering_.sent(*node, count);
   }
@@ -367,7 +387,7 @@ std::uint64_t Sender::upload(net::Line line, const Outbox::Taken& runs) {
   std::uint64_t total = 0;
   for (auto run = runs.begin(); run != runs.end();) {
     BorrowedUpload message{.backlog = line.bulk, .sent = wall_clock()};
-    const std::vector<Run> marks = mark_to_show(line);
+    const std::vector<Run> marks = greeting(line);
     for (const Run& mark : marks) {
       message.runs.push_back({&mark});
     }

@@ -15,6 +15,7 @@
 #include "station/backlog_window.h"
 #include "station/outbox.h"
 #include "station/steering.h"
+#include "station/thinner.h"
 #include "station/upload_clock.h"
 
 namespace wam::station {
@@ -76,7 +77,7 @@ class Sender final : public net::Caller {
   [[nodiscard]] WallTime wall_clock() const;
   void set_upload_clock(net::Line line);
   void forget(net::Line line);
-  [[nodiscard]] std::vector<Run> mark_to_show(net::Line line);
+  [[nodiscard]] std::vector<Run> greeting(net::Line line);
   void on_mark(NodeId node, const cluster::HistoryMark& mark);
   void ask_nodes(NodeId node);
   void follow(const cluster::NodeList& nodes, std::vector<recording::Member> gateways);
@@ -96,6 +97,7 @@ class Sender final : public net::Caller {
   net::Shortlist shortlist_;
   Steering steering_;
   Outbox outbox_;
+  Thinner thinner_;
   UploadClock upload_clock_;
   SteadyTime clocked_;  // By a receipt.
   std::optional<BacklogLine> backlog_;

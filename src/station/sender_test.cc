@@ -36,6 +36,40 @@ TEST_F(Gateways, SendsNothingTwiceWhileTheGatewaySaysThatItWaitsForTheCluster) {
   expect_all_saved();
 }
 
+TEST_F(Gateways, SendsNothingTwiceWhileAStalledGatewayPutsTrafficOff) {
+  run(1s);
+  stalled = true;
+  for (int said = 0; said < 4; ++said) {
+    run(50ms);
+    wires.reply({1}, pack(cluster::kReceiptFormat, cluster::Receipt{}));
+  }
+  refusing[{1}] = Refusal::kTooFast;
+  run(1s);
+  EXPECT_EQ(received[{2}], 0);
+  wires.frozen = {1};
+  run(350ms);
+  EXPECT_GT(received[{2}], 0);
+}
+
+TEST_F(Gateways, WhatAnOrderToThinLeavesOutComesAsBacklog) {
+  wires.reply({1}, pack(cluster::kThinningFormat, cluster::Thinning{7, {100ms, 25ms, 50ms}}));
+  run(20ms, false);
+  run(900ms);  // Every arrival is at zero.
+  EXPECT_EQ(received[{1}], 0);
+  run(1s);
+  EXPECT_GT(received[{1}], 150);
+  expect_all_saved();
+  EXPECT_EQ(repeats(), 0);
+}
+
+TEST_F(Gateways, ABacklogFlowsWhereEveryReceiptIsSlow) {
+  saving_takes = 800ms;
+  run(5s);
+  load_backlog(2000);
+  run(10s);
+  EXPECT_EQ(sender->outbox().old_receptions(), 0U);
+}
+
 TEST_F(Gateways, ShowsItsNewestMarkOnEachNewLine) {
   using cluster::HistoryMark;
   const auto give = [&](NodeId node, const HistoryMark& mark) {

@@ -22,6 +22,9 @@ constexpr Duration kLateLink = 1500ms;
 constexpr Duration kMarginPerAlarm = 30ms;
 constexpr Duration kLargestMargin = 150ms;
 constexpr int kMarginFadeDivisor = 333;
+// A gateway that puts traffic off speaks for the whole cluster, and a contest would add to the
+// load. This outlasts two of an overload's long ticks.
+constexpr Duration kOverloadExcuses = 300ms;
 // After a stall, two sound gateways answer within two ticks of each other.
 constexpr Duration kGrace = 60ms;
 
@@ -56,7 +59,9 @@ std::optional<NodeId> Steering::rival() const {
 }
 
 bool Steering::is_prompt() const {
-  return gateway_ && (is_late_link() ? !open_.at(*gateway_).busy && !is_queueing()
+  // Receipts are then overdue much of the time, with no queue.
+  const bool is_always_slow = is_late_link() || saving_takes() > kMostQueueing;
+  return gateway_ && (is_always_slow ? !open_.at(*gateway_).busy && !is_queueing()
                                      : !is_failing(*gateway_, switchboard_.now()));
 }
 
@@ -76,8 +81,12 @@ Duration Steering::waited() const {
   return std::max(health.gauge.lag(now), now - health.keep_alive_sent.value_or(now));
 }
 
+// At best. An upload that just misses each sync takes as long again.
+Duration Steering::saving_takes() const { return quickest_receipt_.get() - link_length_.get(); }
+
 bool Steering::is_held_up() const {
-  return waited() > std::max(quickest_receipt_.get(), link_length_.get()) + kMostQueueing;
+  return waited() > std::max(quickest_receipt_.get(), link_length_.get()) +
+                        std::max(kMostQueueing, saving_takes());
 }
 
 bool Steering::may_be_queueing() const {
@@ -172,7 +181,9 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
   const SteadyTime now = switchboard_.now();
   Health& health = open_.at(node);
   if (saved + refused == 0 && !health.keep_alive_sent) {
-    health.excused = now;
+    health.excused_until = std::max(health.excused_until, now + kSoonestOverdue);
+  } else if (refused > 0 && !busy) {
+    health.excused_until = now + kOverloadExcuses;
   }
   // On a line that has been used, an answer cannot be matched with its keep-alive.
   if (!health.last_heard) {
@@ -218,8 +229,7 @@ Duration Steering::overdue_after() const {
 
 bool Steering::is_failing(NodeId node, SteadyTime now) const {
   const Health& health = open_.at(node);
-  return health.busy ||
-         (health.gauge.lag(now) >= overdue_after() && health.excused <= now - kSoonestOverdue);
+  return health.busy || (health.gauge.lag(now) >= overdue_after() && now >= health.excused_until);
 }
 
 // A gateway answers a keep-alive at once, also while it cannot save.

@@ -61,9 +61,9 @@ class Steering {
     std::optional<SteadyTime> keep_alive_sent;  // And not yet answered.
     std::optional<SteadyTime> last_heard;
     std::optional<SteadyTime> last_saved;
-    SteadyTime last_progress;           // Its last receipt that named anything.
-    std::optional<SteadyTime> excused;  // It said that it waits for the rest of the cluster.
-    bool busy = false;                  // By that receipt.
+    SteadyTime last_progress;  // Its last receipt that named anything.
+    SteadyTime excused_until;  // It said that it waits for the rest of the cluster.
+    bool busy = false;         // By that receipt.
   };
 
   struct Contest {
@@ -74,6 +74,7 @@ class Steering {
 
   [[nodiscard]] bool is_late_link() const;
   [[nodiscard]] Duration waited() const;  // For the gateway in use.
+  [[nodiscard]] Duration saving_takes() const;
   [[nodiscard]] bool is_held_up() const;
   [[nodiscard]] Duration overdue_after() const;
   [[nodiscard]] bool is_spent(NodeId node, SteadyTime now) const;

@@ -113,7 +113,9 @@ class Gateways : public ::testing::Test {
     cluster::Receipt receipt;
     for (const station::Run& run : upload.runs) {
       if (run.station == cluster::kMarkStation) {  // These know no marks.
-        shown[line.node] = {run.stream, run.first_number};
+        if (&run == &upload.runs.front()) {
+          shown[line.node] = {run.stream, run.first_number};
+        }
         receipt.refused.push_back({range_of(run), cluster::Refusal::kNotYourStation});
         continue;
       }

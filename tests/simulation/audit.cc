@@ -184,6 +184,7 @@ void compute_in_one_process(World& world, const std::vector<StoredTick>& history
     recording::TickOrder order{tick.cut.tick, network, deal, skipped[done]};
     order.least_seq = world.witness.allows_leap_at(done) ? least_seq(tick.cut, order.skipped) : 0;
     order.fit_overtime = tick.cut.fit_overtime;
+    order.oldest_report = tick.cut.oldest_report;
     return order;
   };
   FeedRules rules("one process", 1);

@@ -1,5 +1,4 @@
 // A delay that backlog does not cause must not hold it back.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "scene.h"
@@ -47,24 +46,10 @@ TEST_P(ABacklogDrains, OverRoutesThatHaveJustBecomeLong) {
   expect_a_minute_saved_within(30s);
 }
 
-// journal/bugs/very-slow-disks-starve-the-backlog.md
-TEST(KnownBug, ABacklogCrawlsOnDisksWhoseSyncsLastManyTicks) {
-  bool drained = true;
-  for (int seed = 1; seed <= 20 && drained; ++seed) {
-    Scene scene(seed, 3);
-    Timeline& timeline = scene.world.timeline;
-    for (const auto& [id, machine] : scene.world.machines) {
-      machine->extra_sync_time = 250ms;
-    }
-    timeline.run_for(12s);
-    Agent& agent = scene.outsiders.agents.front();
-    const Duration began = timeline.now();
-    const std::size_t ticks = scene.world.witness.ticks().size();
-    agent.add_backlog(10min, 1min);
-    drained = timeline.run_until([&] { return agent.is_saved_through(began); }, 30s);
-    ASSERT_GT(scene.world.witness.ticks().size(), ticks);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(drained), "drained");
+TEST_P(ABacklogDrains, OnDisksWhoseSyncsLastManyTicks) {
+  slow_the_disks(250ms);
+  world.timeline.run_for(12s);
+  expect_a_minute_saved_within(30s);
 }
 
 }  // namespace

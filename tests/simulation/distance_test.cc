@@ -5,6 +5,7 @@
 #include "process.h"
 #include "run.h"
 #include "scene.h"
+#include "service.h"
 
 namespace wam::simulation {
 namespace {
@@ -65,6 +66,28 @@ TEST_P(ThreeSites, WaitForNoElectionWhenEtcdsLeaderIsLost) {
     EXPECT_LE(to_ms(consumer.take_longest_silence()), 100 + 5 * GetParam()) << loss;
     world.timeline.run_for(6s);
   }
+}
+
+Service serve_late_links_through_a_flap(int seed, Duration round_trip, Duration link_delay) {
+  Scene scene(seed, 3);
+  World& world = scene.world;
+  world.wires.distances.fill(round_trip / 2);
+  for (const NodeId node : {1, 2, 3}) {
+    world.wires.path(kOutside, node).extra_delay = link_delay;
+  }
+  world.timeline.run_for(12s);
+  scene.strike("flap", 1 + seed % 3, 10s);
+  world.timeline.run_for(12s);
+  return service_between(world, 12s, 24s);
+}
+
+// journal/bugs/limits-on-age-add-up.md
+TEST(KnownBug, AFailureBetweenSitesOver60MsApartMakesTheReportsOfLateLinksLate) {
+  Duration oldest{};
+  for (int seed = 1; seed <= 40 && oldest <= 1500ms; ++seed) {
+    oldest = serve_late_links_through_a_flap(seed, 80ms, 780ms).oldest;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(oldest), 1500), "oldest");
 }
 
 // In about one run of fifty. The limit is that of the seeded runs.

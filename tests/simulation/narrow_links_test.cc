@@ -2,11 +2,13 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "audit.h"
 #include "cluster/peers/node_protocol.h"
 #include "peak_weight.h"
 #include "process.h"
 #include "run.h"
 #include "scene.h"
+#include "service.h"
 
 namespace wam::simulation {
 namespace {
@@ -145,21 +147,36 @@ TEST(FullLinks, BetweenAllNodesGiveNoSilenceAndNoLateReport) {
   EXPECT_GE(reports, 10);  // Of 40, with room for a sixth of the replies.
 }
 
-// In about one run of ten.
-TEST(KnownBug, LinksWithAThirdOfTheRoomCanGiveALateReport) {
-  Duration oldest{};
-  for (int seed = 1; seed <= 60 && oldest <= 1500ms; ++seed) {
+// Each agent uploads 12 Mbit/s. A run has 48 reports unhindered.
+TEST(FullLinks, ThatUploadsAloneWouldFillStillGiveReportsAndLoseNothing) {
+  int reports = 0;
+  for (int seed = 1; seed <= 4; ++seed) {
     Scene scene(seed, 3);
-    scene.world.timeline.run_for(5s + seed % 32 * 137ms);
-    narrow_between_nodes(scene.world, 6e6);
-    scene.world.timeline.run_for(12s);
-    for (const auto& [number, sighting] : scene.world.witness.ticks()) {
-      for (const engine::Report& report : sighting.publication.reports) {
-        oldest = std::max(oldest, Timeline::kStart + sighting.at - report.time);
+    World& world = scene.world;
+    world.timeline.run_for(5s);
+    for (const double bits_per_s : {14e6, 1e9}) {
+      for (const NodeId node : {1, 2, 3}) {
+        world.wires.inlets[node] = {bits_per_s, weigh};
       }
+      world.timeline.run_for(bits_per_s < 1e9 ? 12s : 1s);
     }
+    reports += service_between(world, 5s, 17s).reports;
+    for (const Agent& agent : scene.outsiders.agents) {
+      EXPECT_TRUE(world.timeline.run_until([&] { return agent.is_saved_through(17s); }, 20s));
+    }
+    audit_durability(world);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(oldest), 1500), "oldest");
+  EXPECT_GE(reports, 4 * 12);
+}
+
+TEST_P(NarrowLinks, ThoseWithAThirdOfTheRoomGiveNoLateReport) {
+  Scene scene(GetParam(), 3);
+  const Duration onset = 5s + GetParam() * 137ms;
+  scene.world.timeline.run_for(onset);
+  narrow_between_nodes(scene.world, 6e6);
+  scene.world.timeline.run_for(12s);
+  EXPECT_LE(to_ms(service_between(scene.world, 0s, onset + 12s).oldest), 1500);
+  EXPECT_GE(service_between(scene.world, onset, onset + 12s).reports, 16);  // Of 48.
 }
 
 TEST_P(NarrowLinks, ABacklogThatFillsThemPutsNoFreshTrafficOff) {

@@ -6,6 +6,7 @@
 #include "outsiders.h"
 #include "process.h"
 #include "scene.h"
+#include "service.h"
 
 namespace wam::simulation {
 namespace {
@@ -45,42 +46,6 @@ TEST(Overload, ShedsAtEveryLevelSavesEverythingAndEnds) {
   EXPECT_EQ(world.witness.ticks().rbegin()->second.publication.tick.shedding, Shedding::kNothing);
   world.timeline.run_for(2s);  // For the last of what was put off.
   expect_all_saved(world, outsiders);
-}
-
-struct Service {
-  int reports = 0;
-  Duration longest_silence{};
-  Duration oldest{};
-};
-
-Service service_between(const World& world, Duration from, Duration to) {
-  Service service;
-  Duration last = from;
-  for (const auto& [number, sighting] : world.witness.ticks()) {
-    if (sighting.at <= from || sighting.at > to || sighting.publication.reports.empty()) {
-      continue;
-    }
-    service.longest_silence =
-        std::max(service.longest_silence, sighting.at - std::exchange(last, sighting.at));
-    for (const engine::Report& report : sighting.publication.reports) {
-      ++service.reports;
-      service.oldest = std::max(service.oldest, Timeline::kStart + sighting.at - report.time);
-    }
-  }
-  service.longest_silence = std::max(service.longest_silence, to - last);
-  return service;
-}
-
-// Between two that are not shed whole. The tiny world has few reports, so this is the surer sign.
-Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to) {
-  Duration longest{};
-  for (const auto& [number, sighting] : world.witness.ticks()) {
-    if (sighting.at > from && sighting.at <= to &&
-        sighting.publication.tick.shedding != Shedding::kReports) {
-      longest = std::max(longest, sighting.at - std::exchange(from, sighting.at));
-    }
-  }
-  return std::max(longest, to - from);
 }
 
 int ticks_that_put_off_since(const World& world, Duration from) {

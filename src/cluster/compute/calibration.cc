@@ -53,7 +53,8 @@ struct Calibration::Stage {
       }
     }
     const std::shared_ptr<const Network> network(settings, &settings->network);
-    auto context = calibrator.step(input.cut->tick, network, common, input.cut->fit_overtime);
+    auto context = calibrator.step(input.cut->tick, network, common, input.cut->fit_overtime,
+                                   input.cut->oldest_report);
     return {input.cut,
             input.cut_hash,
             settings,

@@ -12,6 +12,8 @@ constexpr int kTicksPerSecond = 40;
 constexpr std::size_t kLatestTicks = 6;
 constexpr std::size_t kSecondsKept = 20;
 constexpr Duration kStandingQueue = 50ms;
+// A long delay is some four syncs or round trips, and any block may take one more.
+constexpr int kUnevennessDivisor = 4;
 // A delay that keeps the pace this near the least for so long is not of the backlog's making: a
 // disk has become slower, or a route longer. Other gateways see it too, and have yielded by then.
 constexpr double kNearTheLeast = 4;
@@ -49,7 +51,8 @@ bool BacklogPace::queue_stands(Duration delay) {
   if (seconds_.size() > kSecondsKept) {
     seconds_.pop_front();
   }
-  return !seconds_.empty() && least > std::ranges::min(seconds_) + kStandingQueue;
+  const Duration calm = seconds_.empty() ? least : std::ranges::min(seconds_);
+  return least > calm + std::max(kStandingQueue, calm / kUnevennessDivisor);
 }
 
 void BacklogPace::on_tick(const Signs& signs) {

@@ -24,6 +24,10 @@ constexpr Duration kBusyAfter = 1500ms;
 constexpr Duration kGiveUpAfter = 5s;
 // Just under two ticks, and well before an agent takes a receipt for overdue.
 constexpr Duration kStallAfter = 45ms;
+// Any longer, and heartbeats behind the blocks would soon be too late to keep a node in reach.
+constexpr Duration kLongestStoringOnFullLinks = 125ms;
+// Full links stop the backlog, and the queue that it made should be gone by then.
+constexpr Duration kLongestStoringAmidBacklog = 600ms;
 
 // Is owed the receipt for a piece of a run that was put off, since all of that will come again.
 constexpr ClientId kNobody = ~ClientId{0};
@@ -62,6 +66,7 @@ bool Gateway::on_message(ClientId client, const Identity& identity, ByteView mes
 void Gateway::on_closed(ClientId client) {
   chatter_.forget(client);
   marks_.on_closed(client);
+  thinning_.on_closed(client);
 }
 
 // An upload's runs are read one by one into the same memory.
@@ -72,7 +77,6 @@ bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView payl
   const SteadyTime now = mesh_.now();
   const bool busy = is_busy(upload.backlog);
   Receipt receipt;
-  std::size_t put_off = 0;
   bool allowed = true;
   bool is_keep_alive = runs == 0;
   for (std::uint64_t i = 0; i < runs && allowed; ++i) {
@@ -83,6 +87,11 @@ bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView payl
     if (i == 0 && is_mark(reading_)) {
       marks_.on_shown(client, {reading_.stream, reading_.first_number});
       is_keep_alive = runs == 1;
+      continue;
+    }
+    if (i == 1 && range_of(reading_) == kOfferToThin) {
+      thinning_.on_offer(client);
+      is_keep_alive = runs == 2;
       continue;
     }
     const auto refusal =
@@ -99,11 +108,8 @@ bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView payl
       hold_backlog(client, reading_);
     } else if (!take_fresh(client, reading_, now)) {
       receipt.refused.push_back({range_of(reading_), Refusal::kTooFast});
-      put_off += reading_.receptions.size();
+      mesh_.count("receptions_put_off", reading_.receptions.size());
     }
-  }
-  if (put_off > 0) {
-    mesh_.count("receptions_put_off", put_off);
   }
   if (busy && upload.backlog) {
     // It waits its turn with nothing. A crowd that went on sending would be most of the load.
@@ -112,7 +118,7 @@ bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView payl
   const bool sound = reader.ok() && reader.left() == 0;
   if ((sound && is_keep_alive) || !receipt.refused.empty()) {
     send(client, receipt);
-    allowed = allowed && chatter_.charge(client, Chatter::kAnswer, now);
+    allowed &= chatter_.charge(client, Chatter::kAnswer, now);
   }
   return sound && allowed;
 }
@@ -120,6 +126,11 @@ bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView payl
 // False if some of it is put off.
 bool Gateway::take_fresh(ClientId client, const UploadedRun& run, SteadyTime now) {
   marks_.on_run(client, run.station);
+  if (auto order =
+          thinning_.due(client, run.station, thins_uploads_, mesh_.settings().network, now)) {
+    order->windows = thins_uploads_ ? ration_.windows_for_agent(run) : Windows{};
+    mesh_.shell().send_to_client(client, share(pack(kThinningFormat, *order)));
+  }
   if (ration_.takes_whole(run, now, pieces_)) {
     take(client, false, run);
     return true;
@@ -209,14 +220,19 @@ void Gateway::answer(std::size_t blocks, Put put) {
   }
 }
 
+// Of the oldest block that is not yet on enough disks.
+Duration Gateway::storing_for() const {
+  const std::size_t durable = sender_.durable();
+  return durable < sealed_.size() ? mesh_.now() - sealed_[durable].at : 0s;
+}
+
 // Then no other gateway would do better.
 bool Gateway::waits_only_for_a_cut() const {
   const SteadyTime now = mesh_.now();
   const auto is_heard_voter = [this](const Peer& peer) {
     return peer.member.voter && peer.responsive && !mesh_.is_silent(peer);
   };
-  const std::size_t durable = sender_.durable();
-  if (durable == 0) {
+  if (sender_.durable() == 0) {
     return false;
   }
   const bool cuts_are_slow =
@@ -225,8 +241,7 @@ bool Gateway::waits_only_for_a_cut() const {
   const LoadNews& load = mesh_.mine().load;
   const Duration storing_takes =
       kStallAfter * (load.may_be_starved || load.pressure != Pressure::kIdle ? 2 : 1);
-  return cuts_are_slow &&
-         (durable == sealed_.size() || now - sealed_[durable].at <= storing_takes) &&
+  return cuts_are_slow && storing_for() <= storing_takes &&
          std::cmp_greater_equal(std::ranges::count_if(mesh_.peers(), is_heard_voter),
                                 mesh_.quorum());
 }
@@ -251,10 +266,18 @@ void Gateway::review_ration() {
       (starved && (!own.gateway.holds_backlog || own.load.pressure == Pressure::kStarved));
   const TickNumber published = mesh_.best_published().value_or(0);
   ration_.review(mesh_.now(), published, is_short && published >= first_settled_,
-                 mesh_.round_trip());
+                 mesh_.round_trip(), sealed_.empty() ? 0s : mesh_.now() - sealed_.front().at);
   // Cuts and results wait behind every block, so nothing joins a queue that holds them up.
-  ration_.set_closed(links_are_full && !own.load.may_be_starved && ration_.is_tight() &&
-                     sender_.durable() < sealed_.size());
+  const Duration longest_storing =
+      links_are_full && ration_.is_tight()
+          ? 0s
+          : mesh_.round_trip() +
+                (mesh_.backlog_flows() ? kLongestStoringAmidBacklog : kLongestStoringOnFullLinks);
+  const bool links_are_short = mesh_.links().are_feared() && !own.load.may_be_starved;
+  const bool closed = links_are_short && storing_for() > longest_storing;
+  ration_.set_closed(closed);
+  // Thinning itself empties the links, so it lasts as long as the ration does.
+  thins_uploads_ = closed || (ration_.is_tight() && (links_are_short || thins_uploads_));
 }
 
 void Gateway::seal() {

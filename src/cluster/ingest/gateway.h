@@ -15,6 +15,7 @@
 #include "cluster/ingest/open_block.h"
 #include "cluster/ingest/ration.h"
 #include "cluster/ingest/station_marks.h"
+#include "cluster/ingest/thinning_orders.h"
 #include "cluster/peers/mesh.h"
 
 namespace wam::cluster {
@@ -64,6 +65,7 @@ class Gateway {
   [[nodiscard]] std::optional<Duration> delay_to_publishers() const;
   void take_backlog();
   void give_up_on_sealed();
+  [[nodiscard]] Duration storing_for() const;
   [[nodiscard]] bool waits_only_for_a_cut() const;
   void ask_for_patience();
   void send(ClientId client, Receipt& receipt);
@@ -78,6 +80,8 @@ class Gateway {
   Chatter chatter_;
   StationMarks marks_;
   Ration ration_;
+  bool thins_uploads_ = false;
+  ThinningOrders thinning_;
   std::vector<UploadedRun> pieces_;  // Of the last run that was put off.
   BlockSender sender_;
   UploadedRun reading_;  // Kept between uploads only for its memory.

@@ -88,6 +88,41 @@ TEST(Gateway, AClientWhoseBacklogFindsNoRoomIsNotReadUntilThereIsSome) {
   EXPECT_EQ(rig.mesh.counters().at("receptions_taken_as_backlog"), (last - 1) * kMaxRunReceptions);
 }
 
+TEST(Gateway, BoundsItsQueueOnFullLinksThoughAnotherTakesBacklog) {
+  Rig rig(3, 1);
+  for (std::uint64_t tick = 0; tick < 50; ++tick) {
+    const SteadyTime now = rig.wires.time = rig.wires.time + engine::kTickLength;
+    for (const NodeId other : {2, 3}) {
+      rig.mesh.on_heard(other);
+      rig.mesh.on_heartbeat(other, {.hears = {1},
+                                    .links = {now},
+                                    .gateway = {.holds_backlog = true},
+                                    .engine = {.version = engine::kEngineVersion}});
+      rig.mesh.links().on_arrival(other, now - 100ms, now);
+      rig.mesh.links().on_queued(other, {{1, static_cast<NodeId>(5 - other)}}, now);
+    }
+    rig.mesh.refresh();
+    ASSERT_TRUE(rig.mesh.links().are_full());
+    ASSERT_TRUE(rig.take(Rig::upload_of(1, tick, 1)));
+    rig.gateway.seal();
+  }
+  EXPECT_LE(rig.mesh.mine().blocks.sealed, 30U);
+}
+
+TEST(ThinningOrders, GoOnlyToAnAgentThatOfferedAndEndWithOneMore) {
+  const Network network{.beacons = {{0xF00001}}};
+  const SteadyTime now;
+  ThinningOrders orders;
+  orders.on_offer(2);
+  EXPECT_FALSE(orders.due(1, 7, true, network, now));
+  EXPECT_FALSE(orders.due(2, 7, false, network, now));
+  EXPECT_THAT(orders.due(2, 7, true, network, now).value().beacons.value(), ElementsAre(0xF00001));
+  EXPECT_FALSE(orders.due(2, 7, true, network, now + 25ms));
+  EXPECT_FALSE(orders.due(2, 7, true, network, now + Thinning::kLasts / 2).value().beacons);
+  EXPECT_TRUE(orders.due(2, 7, false, network, now + 1s));
+  EXPECT_FALSE(orders.due(2, 7, false, network, now + 2s));
+}
+
 TEST(Gateway, AFloodIsSealedInSeveralBlocks) {
   Rig rig(3, 1);
   for (StationId station = 1; station <= Rig::kStations; ++station) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/ticks/age_limit.h"
 #include "engine/calibration/context.h"
 
 namespace wam::cluster {
@@ -16,6 +17,17 @@ constexpr Duration kWindowPeriod{1 << 28};
 constexpr int kShortPeriodFromPct = 60;
 // A false alarm costs little, since it ends with its cause and a slot has several replies.
 constexpr Duration kLongestStarvedQueue = 50ms;
+// Past two ticks, and the round trips of storing, offering, the cut before and its own.
+constexpr Duration kLongestWaitForACut = 125ms;
+constexpr int kRoundTripsToSettle = 4;
+// An agent hears late of a rising share, so it sends this much more.
+constexpr int kAgentsLeadPct = 12;
+
+Windows windows_that_put_off(int put_off_pct, Duration utc_less_station) {
+  const Duration period = put_off_pct < kShortPeriodFromPct ? kWindowPeriod : kWindowPeriod / 2;
+  return {period, period * (100 - put_off_pct) / 100,
+          (utc_less_station % period + period) % period};
+}
 
 }  // namespace
 
@@ -35,8 +47,8 @@ void Ration::follow(const engine::Tick& tick, SteadyTime now, const Network& net
   }
 }
 
-void Ration::review(SteadyTime now, engine::TickNumber published, bool starved,
-                    Duration round_trip) {
+void Ration::review(SteadyTime now, engine::TickNumber published, bool starved, Duration round_trip,
+                    Duration waited) {
   // What came while this node itself stood still may not have been read yet.
   const SteadyTime read_until =
       std::min(now, std::exchange(reviewed_at_, now) + 2 * engine::kTickLength);
@@ -47,8 +59,12 @@ void Ration::review(SteadyTime now, engine::TickNumber published, bool starved,
     const Credit::Reading reading = credit_.read(
         {newest.number + 1, newest.time + std::max<Duration>(read_until - followed_at_, 0s)},
         published, true, round_trip);
-    unasked_pct_ =
-        reading.overdrawn && reading.queue > kLongestStarvedQueue ? 100 - kLeastSharePct : 0;
+    const bool ticks_queue = reading.overdrawn && reading.queue > kLongestStarvedQueue;
+    const bool blocks_queue =
+        waited > kLongestWaitForACut +
+                     2 * length_after({.put_off_pct = static_cast<std::uint8_t>(put_off_pct_)}) +
+                     kRoundTripsToSettle * round_trip;
+    unasked_pct_ = ticks_queue || blocks_queue ? 100 - kLeastSharePct : 0;
   }
 }
 
@@ -62,6 +78,13 @@ Duration Ration::utc_less_station(const UploadedRun& run) const {
                   first.arrival_step_ns};
 }
 
+Windows Ration::windows_for_agent(const UploadedRun& run) const {
+  const int put_off_pct = is_tight() ? std::max(put_off_pct_, unasked_pct_) : 100 - kLeastSharePct;
+  Windows windows = windows_that_put_off(put_off_pct, utc_less_station(run));
+  windows.length += windows.period * kAgentsLeadPct / 100;
+  return windows;
+}
+
 bool Ration::takes_whole(const UploadedRun& run, SteadyTime now,
                          std::vector<UploadedRun>& pieces) const {
   const int put_off_pct = std::max(put_off_pct_, unasked_pct_);
@@ -69,31 +92,15 @@ bool Ration::takes_whole(const UploadedRun& run, SteadyTime now,
   if (closed_ || put_off_pct == 0) {
     return !closed_;
   }
-  const Duration period = put_off_pct < kShortPeriodFromPct ? kWindowPeriod : kWindowPeriod / 2;
-  const Duration window = period * (100 - put_off_pct) / 100;
   const Duration to_utc = utc_less_station(run);
+  const Windows windows = windows_that_put_off(put_off_pct, to_utc);
   // Older ones could be in no report, and leaving them is how a gateway that is behind catches up.
-  const Duration oldest = Duration{now.ns} + tick_less_steady_ - engine::kOldestWhileShedding;
-  std::int64_t arrival_ns = 0;
-  std::int64_t delivered_ns = 0;
-  std::uint64_t number = run.first_number;
-  bool in_piece = false;
-  for (const UploadedReception& reception : run.receptions) {
-    arrival_ns += reception.arrival_step_ns;
-    delivered_ns += reception.delivered_step_ns;
-    const Duration heard = Duration{arrival_ns} + to_utc;
-    const bool kept =
-        (heard >= oldest && heard % period < window) || sieve_->holds(reception.frame);
-    if (kept && in_piece) {
-      pieces.back().receptions.push_back(reception);
-    } else if (kept) {
-      const UploadedReception first{arrival_ns, delivered_ns, reception.signal_centi_dbfs,
-                                    reception.frame};
-      pieces.push_back({run.station, run.stream, number, {first}});
-    }
-    in_piece = kept;
-    ++number;
-  }
+  const Duration oldest = Duration{now.ns} + tick_less_steady_ - kOldestUnderStrain;
+  const auto keeps = [&](StationTime arrival, const Frame& frame) {
+    return (Duration{arrival.ns} + to_utc >= oldest && windows.hold(arrival)) ||
+           sieve_->holds(frame);
+  };
+  add_pieces(run, keeps, pieces);
   return !pieces.empty() && pieces.front().receptions.size() == run.receptions.size();
 }
 

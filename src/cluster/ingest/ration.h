@@ -12,7 +12,7 @@
 
 #include "cluster/ticks/credit.h"
 #include "engine/routing.h"
-#include "protocol/station_protocol.h"
+#include "protocol/windows.h"
 
 namespace wam::engine {
 class Context;
@@ -27,9 +27,10 @@ class Ration {
               std::shared_ptr<const engine::Context> calibration);
 
   // Starved machines and full links are slow to bring the very cuts that would relieve them. So a
-  // gateway that sees either puts most off by itself while the credit is overdrawn. Call it at each
-  // seal.
-  void review(SteadyTime now, engine::TickNumber published, bool starved, Duration round_trip = {});
+  // gateway that sees either puts most off by itself while the credit is overdrawn, or its own
+  // blocks queue for a cut. The oldest has `waited` so long. Call it at each seal.
+  void review(SteadyTime now, engine::TickNumber published, bool starved, Duration round_trip = {},
+              Duration waited = {});
 
   [[nodiscard]] bool is_tight() const { return put_off_pct_ > 0 || unasked_pct_ > 0; }
   // While it is, not even beacons are taken.
@@ -39,6 +40,8 @@ class Ration {
   // of it that reports and calibration need meanwhile. Its times must be in range.
   [[nodiscard]] bool takes_whole(const UploadedRun& run, SteadyTime now,
                                  std::vector<UploadedRun>& pieces) const;
+  // What the run's agent need send while this is tight or closed.
+  [[nodiscard]] Windows windows_for_agent(const UploadedRun& run) const;
 
  private:
   [[nodiscard]] Duration utc_less_station(const UploadedRun& run) const;

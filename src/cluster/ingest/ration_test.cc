@@ -83,5 +83,38 @@ TEST(Ration, TightensByItselfOnlyIfItIsStarvedAndNoCutComes) {
   EXPECT_FALSE(ration.takes_whole(run, kNow + 300ms, pieces));
 }
 
+TEST(Ration, TightensByItselfIfItIsStarvedAndCutsComeWithoutItsBlocks) {
+  Ration ration = putting_off(0);
+  ration.review(kNow, 0, true, 0s, 100ms);
+  EXPECT_FALSE(ration.is_tight());
+  ration.review(kNow, 0, false, 0s, 300ms);
+  EXPECT_FALSE(ration.is_tight());
+  ration.review(kNow, 0, true, 0s, 300ms);
+  EXPECT_TRUE(ration.is_tight());
+}
+
+TEST(Ration, AnAgentsWindowsHoldAllThatTheGatewayKeeps) {
+  for (const std::uint8_t pct : {40, 90}) {
+    const Ration ration = putting_off(pct);
+    const UploadedRun run = run_from(kNoon, 500, 77ms - 5h);
+    const Windows windows = ration.windows_for_agent(run);
+    const std::set<std::uint64_t> kept = numbers_kept(ration, run);
+    int sent = 0;
+    for (int place = 0; place < 500; ++place) {
+      const bool is_sent =
+          windows.hold(StationTime{run.receptions[0].arrival_step_ns} + place * 1ms);
+      EXPECT_TRUE(is_sent || !kept.contains(run.first_number + place)) << place;
+      sent += is_sent ? 1 : 0;
+    }
+    EXPECT_LT(sent, std::ssize(kept) + 75);
+  }
+}
+
+TEST(Ration, KeepsWordOfALostLock) {
+  UploadedRun run = run_from(kNoon - 1400ms, 100);
+  run.receptions[7].frame = kLostLock;
+  EXPECT_EQ(numbers_kept(putting_off(90), run), (std::set<std::uint64_t>{107}));
+}
+
 }  // namespace
 }  // namespace wam::cluster

@@ -106,9 +106,11 @@ void Links::review(std::span<const NodeId> in_reach, SteadyTime now) {
   }
   std::erase_if(choked_at_,
                 [now](const auto& choke) { return now - choke.second > kChokeIsRememberedFor; });
-  full_ = any && choked_at_.size() >= 2;
+  // Agents that have all fled to one gateway leave no second sender to show that they still are.
+  full_ = any && (choked_at_.size() >= 2 || feared_);
   feared_until_ = full_ ? now + kFearedFor : feared_until_;
-  were_full_ = now < std::min(feared_until_, std::max(loaded_until_, others_loaded_until_));
+  feared_ = now < feared_until_;
+  were_full_ = feared_ && now < std::max(loaded_until_, others_loaded_until_);
 }
 
 Duration Links::round_trip(NodeId other) const {

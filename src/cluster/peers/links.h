@@ -41,6 +41,7 @@ class Links {
   // Whether two nodes each fill their links to two others. Less can be bypassed.
   [[nodiscard]] bool are_full() const { return full_; }
   [[nodiscard]] bool were_full() const { return were_full_; }  // Lately, and still near it.
+  [[nodiscard]] bool are_feared() const { return feared_; }    // They were full lately.
 
  private:
   struct Link {
@@ -60,6 +61,7 @@ class Links {
   NodeId echoed_ = 0;
   bool full_ = false;
   bool were_full_ = false;
+  bool feared_ = false;
   SteadyTime feared_until_;
   SteadyTime loaded_until_;  // Some link to this node has had a short queue.
   SteadyTime others_loaded_until_;

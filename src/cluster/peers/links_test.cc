@@ -72,5 +72,19 @@ TEST_F(ThreeNodes, CallTheirLinksFullOnlyIfNoOneNodeIsTheCause) {
   EXPECT_EQ(links[1].round_trip(2), 200ms);
 }
 
+TEST_F(ThreeNodes, OneSenderIsEnoughToShowThatLinksAreStillFull) {
+  run(300ms);
+  delay_all_from(1, 100ms);
+  delay_all_from(2, 100ms);
+  run(300ms);
+  for (int burst = 0; burst < 8; ++burst) {
+    delays.clear();
+    run(800ms);
+    delay_all_from(1, 100ms);
+    run(200ms);
+    EXPECT_TRUE(links[1].are_full()) << burst;
+  }
+}
+
 }  // namespace
 }  // namespace wam::cluster

@@ -112,10 +112,11 @@ void Mesh::review_links() {
   }
 }
 
-bool Mesh::fresh_traffic_fills_links() const {
-  return links_.are_full() && std::ranges::none_of(peers(), [](const Peer& each) {
-           return each.responsive && each.news.gateway.holds_backlog;
-         });
+bool Mesh::fresh_traffic_fills_links() const { return links_.are_full() && !backlog_flows(); }
+
+bool Mesh::backlog_flows() const {
+  return std::ranges::any_of(
+      peers(), [](const Peer& each) { return each.responsive && each.news.gateway.holds_backlog; });
 }
 
 void Mesh::beat(Duration within) {

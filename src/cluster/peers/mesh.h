@@ -54,6 +54,7 @@ class Mesh : public View {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] const Links& links() const { return links_; }
   [[nodiscard]] Links& links() { return links_; }
+  [[nodiscard]] bool backlog_flows() const;  // Through any gateway.
   // Backlog fills links on purpose, and must be the first to go.
   [[nodiscard]] bool fresh_traffic_fills_links() const;
   [[nodiscard]] Blobs& blobs() { return blobs_; }

@@ -21,8 +21,13 @@ constexpr Duration kPaceOver = 400ms;
 constexpr int kRoundTripsToPublish = 3;
 // It is the work that must fall, and ticks with no traffic are as much work as this share.
 constexpr int kWorkOfTicksPct = 10;
+// A tick that is shed whole is only stored and calibrated, so it shows no more room than that.
+constexpr int kSparedBySheddingPct = 70;
 // The long tick after an election is no sign of overload, if the publishers used it to catch up.
 constexpr Duration kLongestStretch = 2 * kTickLength;
+// Ticks are published in lumps, so a queue that has just gone is likely to return.
+constexpr Duration kLongestQueueRemembered = 750ms;
+constexpr int kQueueFadeDivisor = 4;
 constexpr std::size_t kMostMarks = 200;
 
 Duration times(Duration length, engine::TickNumber ticks) {
@@ -62,9 +67,17 @@ Credit::Reading Credit::read(const engine::Tick& tick, engine::TickNumber publis
                              Duration round_trip) const {
   const Mark now = mark_of(tick, published, starved);
   const Duration length = length_after(newest());
-  const Duration no_queue = length - kTickLength + kRoundTripsToPublish * round_trip;
+  const Duration distance = kRoundTripsToPublish * round_trip;
+  const Duration no_queue = length - kTickLength + distance;
   Reading reading{.now = now.end.time, .lag = now.end.time - now.published.time - length};
   reading.queue = reading.lag - no_queue;
+  reading.recent_queue = reading.lag - distance;
+  for (const Mark& mark : marks_) {
+    const Duration queue = mark.end.time - mark.published.time - length - distance;
+    reading.recent_queue =
+        std::max(reading.recent_queue, std::min(queue, kLongestQueueRemembered) -
+                                           (now.end.time - mark.end.time) / kQueueFadeDivisor);
+  }
   if (const auto since = std::ranges::lower_bound(marks_, published, {}, &Mark::published_tick);
       since != marks_.end()) {
     reading.standstill = now.end.time - since->end.time;
@@ -105,7 +118,9 @@ Credit::Mark Credit::mark_of(const engine::Tick& tick, engine::TickNumber publis
         length, times(length_after(last.tick) + kLongestStretch, tick.number - last.tick.number));
   }
   // Gateways mostly tighten by themselves before a cut tells them to.
-  const int put_off_pct = std::max(last.tick.put_off_pct, tick.put_off_pct);
+  const int put_off_pct =
+      std::max<int>({last.tick.put_off_pct, tick.put_off_pct,
+                     tick.shedding == engine::Shedding::kReports ? kSparedBySheddingPct : 0});
   const Duration work = length - length * put_off_pct / (100 + kWorkOfTicksPct);
   return {tick, {last.end.time + length, last.end.work + work}, end_of(published), published};
 }

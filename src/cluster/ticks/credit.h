@@ -21,14 +21,15 @@ constexpr int kLeastSharePct = 4;
 class Credit {
  public:
   struct Reading {
-    Duration now{};          // A running total of the lengths of ticks.
-    Duration lag{};          // Of the ticks that wait.
-    Duration queue{};        // As much of that as long ticks and distance do not explain.
-    Duration standstill{};   // Since a tick was last published.
-    double pace = 1;         // Seconds of ticks that have lately been published in a second.
-    int share_pct = 100;     // What the window allows.
-    bool overdrawn = false;  // Even the least share is too much.
-    bool whole = true;       // Some of the ticks that wait hold all their traffic.
+    Duration now{};           // A running total of the lengths of ticks.
+    Duration lag{};           // Of the ticks that wait.
+    Duration queue{};         // As much of that as long ticks and distance do not explain.
+    Duration recent_queue{};  // The longest lag of late, less distance. It fades.
+    Duration standstill{};    // Since a tick was last published.
+    double pace = 1;          // Seconds of ticks that have lately been published in a second.
+    int share_pct = 100;      // What the window allows.
+    bool overdrawn = false;   // Even the least share is too much.
+    bool whole = true;        // Some of the ticks that wait hold all their traffic.
   };
 
   // Call with each newest tick, and the last that has been published by then.

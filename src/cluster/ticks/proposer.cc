@@ -12,6 +12,7 @@
 #include "cluster/consensus/membership.h"
 #include "cluster/consensus/pairing.h"
 #include "cluster/status/faults.h"
+#include "cluster/ticks/age_limit.h"
 #include "cluster/ticks/lost_traffic.h"
 #include "protocol/feed_protocol.h"
 #include "recording/lineage.h"
@@ -52,10 +53,15 @@ Pressure pressure_in(const Mesh& mesh) {
       return pressure;
     }
   }
-  const bool backlog_flows = std::ranges::any_of(mesh.peers(), [](const Peer& peer) {
-    return peer.responsive && peer.news.gateway.holds_backlog;
+  return mesh.links().were_full() && !mesh.backlog_flows() ? Pressure::kBusy : Pressure::kIdle;
+}
+
+// As when stations return together. It shows a few ticks before their links count as full.
+bool backlog_has_met_a_limit(const Mesh& mesh) {
+  const Duration usual_wait = 3 * engine::kTickLength + 4 * mesh.round_trip();
+  return mesh.backlog_flows() && mesh.cannot_bypass([&](const Heartbeat& news) {
+    return std::cmp_greater(news.blocks.waiting, usual_wait / engine::kTickLength);
   });
-  return mesh.links().were_full() && !backlog_flows ? Pressure::kBusy : Pressure::kIdle;
 }
 
 bool make_whole(Decision& decision, Mesh& mesh) {
@@ -186,8 +192,10 @@ Duration Proposer::patience_with_partner() const {
   // A partner that alone is far away is not waited for.
   const Duration distance = std::clamp(mesh_.links().round_trip(partner.node),
                                        2 * mesh_.round_trip(), 6 * mesh_.round_trip());
+  // A probe goes to etcd's leader and from there to another member, which a proposal does not.
+  const Duration slowness = recent_probe_ - 2 * mesh_.round_trip();
   return (is_only_hope ? kPatienceWithLastPartner : kPatienceWithPartner) +
-         std::max(2 * recent_probe_, distance) + extra_patience();
+         std::max(2 * slowness, distance) + extra_patience();
 }
 
 SteadyTime Proposer::due() {
@@ -345,7 +353,13 @@ recording::Cut Proposer::next_cut() {
   std::ranges::copy(next_skips(cut), std::back_inserter(cut.skips));
   clock_.stamp(cut, last, mesh_.now());
   recording::carry_seq_clock_on(last, cut);
-  shedder_.decide(cut.tick, heard_by_all_consumers(mesh_), pressure_in(mesh_), mesh_.round_trip());
+  const Pressure pressure = pressure_in(mesh_);
+  const Duration queue =
+      shedder_.decide(cut.tick, heard_by_all_consumers(mesh_), pressure, mesh_.round_trip());
+  const bool strained = cut.tick.shedding != engine::Shedding::kNothing ||
+                        pressure == Pressure::kStarved || mesh_.links().are_feared() ||
+                        backlog_has_met_a_limit(mesh_);
+  cut.oldest_report = age_limit({queue, mesh_.round_trip(), strained});
   cut.tick.faults = faults_of_cluster(mesh_, cut.tick.time);
   cut.fit_overtime = fit_overtime(mesh_, cut.tick.time);
   cut.floors =

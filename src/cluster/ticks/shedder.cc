@@ -53,10 +53,10 @@ Duration Shedder::lag_has_lasted(Duration now) const {
   return goes_on ? now - *lags_since_ : 0s;
 }
 
-void Shedder::decide(engine::Tick& tick, engine::TickNumber published, Pressure pressure,
-                     Duration round_trip) {
+Duration Shedder::decide(engine::Tick& tick, engine::TickNumber published, Pressure pressure,
+                         Duration round_trip) {
   if (!credit_.is_followed_by(tick)) {
-    return;
+    return {};
   }
   const engine::Tick& last = credit_.newest();
   const bool starved = pressure == Pressure::kStarved;
@@ -94,6 +94,7 @@ void Shedder::decide(engine::Tick& tick, engine::TickNumber published, Pressure 
   if (now.now - needed_at_ < kMildLevelsHold) {
     tick.shedding = std::max(tick.shedding, held);
   }
+  return now.recent_queue;
 }
 
 }  // namespace wam::cluster

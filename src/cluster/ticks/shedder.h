@@ -15,9 +15,9 @@ class Shedder {
 
   // Fills in what the tick after that sheds and puts off. It has its number and time. Traffic is
   // put off only under `pressure`, since that mends no other cause of lag. A proposal may be lost,
-  // so it bears on later ticks only once on_cut() has shown it.
-  void decide(engine::Tick& tick, engine::TickNumber published, Pressure pressure,
-              Duration round_trip = {});
+  // so it bears on later ticks only once on_cut() has shown it. Returns the recent queue.
+  Duration decide(engine::Tick& tick, engine::TickNumber published, Pressure pressure,
+                  Duration round_trip = {});
 
  private:
   [[nodiscard]] Duration lag_has_lasted(Duration now) const;

@@ -6,6 +6,8 @@
 #include <map>
 #include <utility>
 
+#include "cluster/ticks/age_limit.h"
+
 namespace wam::cluster {
 namespace {
 
@@ -34,13 +36,17 @@ class Queue {
     }
     tick_ = {tick_.number + 1, tick_.time + length};
     publish();
-    shedder_.decide(tick_, published_, pressure);
+    const Duration queue = shedder_.decide(tick_, published_, pressure);
     const bool shed = tick_.shedding == Shedding::kReports;
     free_at_ = std::max(free_at_, tick_.time) +
                std::chrono::duration_cast<Duration>(length * (shed ? 0.1 * slowdown : load));
     finished_.push_back(free_at_);
     if (!shed) {
       longest_wait = std::max(longest_wait, free_at_ - tick_.time);
+      const Duration age = age_limit(
+          {.queue = queue,
+           .strained = tick_.shedding != Shedding::kNothing || pressure == Pressure::kStarved});
+      oldest_possible = std::max(oldest_possible, age + (free_at_ - tick_.time));
       longest_silence = std::max(longest_silence, free_at_ - std::exchange(reported_at_, free_at_));
       computed_s += to_seconds(length) * taken;
     }
@@ -58,8 +64,9 @@ class Queue {
   [[nodiscard]] Shedding level() const { return tick_.shedding; }
 
   std::map<Shedding, int> ticks;
-  Duration transit{};       // What links and late copies add to every tick, shed or not.
-  Duration longest_wait{};  // Of a tick that was not shed.
+  Duration transit{};          // What links and late copies add to every tick, shed or not.
+  Duration longest_wait{};     // Of a tick that was not shed.
+  Duration oldest_possible{};  // Of a report, as it is published.
   Duration longest_silence{};
   double computed_s = 0;  // Of whole traffic.
   int most_put_off_pct = 0;
@@ -122,6 +129,15 @@ TEST(Shedder, NoTickWaitsLongAndTheEngineStaysBusy) {
     EXPECT_LT(queue.longest_wait, 1100ms) << slowdown;
     const double possible_share = (1 / slowdown - 0.1) / 0.9;
     EXPECT_GT(queue.computed_s / 20, 0.8 * possible_share) << slowdown;
+  }
+}
+
+TEST(AgeLimit, AndTheWaitOfItsTickAddUpToNoMoreThanThePromise) {
+  for (const double slowdown : {1.2, 1.5, 2.0, 2.5, 3.0}) {
+    Queue queue = at_ease();
+    EXPECT_GT(queue.oldest_possible, engine::kOldestReport);
+    queue.run(10s, slowdown);
+    EXPECT_LE(to_ms(queue.oldest_possible), 1500) << slowdown;
   }
 }
 

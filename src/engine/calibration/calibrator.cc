@@ -201,7 +201,8 @@ Calibrator& Calibrator::operator=(Calibrator&& other) noexcept = default;
 
 std::shared_ptr<const Context> Calibrator::step(const Tick& tick,
                                                 const std::shared_ptr<const Network>& network,
-                                                const CommonInput& input, Duration fit_overtime) {
+                                                const CommonInput& input, Duration fit_overtime,
+                                                Duration oldest_report) {
   State& state = *state_;
   const WallTime now = tick.time;
   const bool edited = state.revision != network->revision;
@@ -227,7 +228,7 @@ std::shared_ptr<const Context> Calibrator::step(const Tick& tick,
       tick, state.timekeeper.tie().utc_less_network, state.prompt_delay, state.table,
       state.fit.heights(), state.health, state.fit.air(), state.tiling, state.garbling.pooled(),
       find_lacks(state.records, *state.health, state.timekeeper.tie(), now), state.fit.doubts(),
-      state.others.errors()});
+      state.others.errors(), oldest_report});
 }
 
 FitJobs Calibrator::fits() const { return state_->fit.jobs(); }

@@ -27,7 +27,8 @@ class Calibrator {
   [[nodiscard]] std::shared_ptr<const Context> step(const Tick& tick,
                                                     const std::shared_ptr<const Network>& network,
                                                     const CommonInput& input,
-                                                    Duration fit_overtime = {});
+                                                    Duration fit_overtime = {},
+                                                    Duration oldest_report = kOldestReport);
   // Those that are under way after the last step. The caller should have them made meanwhile.
   [[nodiscard]] FitJobs fits() const;
 

@@ -36,6 +36,7 @@ class Context {
     std::vector<Lack> lacks;
     Doubts doubts;
     std::shared_ptr<const ClockErrors> clock_errors;  // May be null.
+    Duration oldest_report = kOldestReport;
   };
   explicit Context(Parts parts) : parts_(std::move(parts)) {}
 
@@ -61,6 +62,8 @@ class Context {
 
   // The usual delay that nine in ten of the links that are not backlogged keep within.
   [[nodiscard]] Duration prompt_delay() const { return parts_.prompt_delay; }
+  // A reply that is older than this could not reach consumers in time from this tick.
+  [[nodiscard]] Duration oldest_report() const { return parts_.oldest_report; }
 
   // Whether the tiles get all of the station's ungrouped Mode A/C receptions, or only a sample.
   [[nodiscard]] bool is_pooled(StationIndex station) const {

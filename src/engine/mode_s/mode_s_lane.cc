@@ -140,7 +140,7 @@ void ModeSLane::hear(const Context& context, const Reception& reception, Door* d
     return;
   }
   const Duration age = context.now() - arrival->time();
-  if (age > kOldestReport || age < -kFarthestAhead) {
+  if (age > context.oldest_report() || age < -kFarthestAhead) {
     ++refusals[Refusal::kTooLate];
     return;
   }

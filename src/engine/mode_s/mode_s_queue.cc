@@ -46,8 +46,9 @@ Duration ModeSQueue::patience(NetworkTime now) const {
 // waited for only once they were missed: a group that fails is tried again whenever it grows.
 NetworkTime ModeSQueue::ready_at(const Context& context, const ModeSGroup& group, bool due) const {
   const bool ample = due && group.size() >= kAmpleStations;
-  return group.heard() +
-         std::max(patience(context.now()), ample ? Duration{} : context.prompt_delay());
+  const Duration wait =
+      std::max(patience(context.now()), ample ? Duration{} : context.prompt_delay());
+  return group.heard() + std::min(wait, kMostPatience - (kOldestReport - context.oldest_report()));
 }
 
 NetworkTime ModeSQueue::next_event(const Context& context, const ModeSGroup& group,

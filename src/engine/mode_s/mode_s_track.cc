@@ -312,7 +312,7 @@ std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedRe
   if (!confirmed_) {
     return Refusal::kUnconfirmed;
   }
-  if (context.tick().time - reply.sent > kOldestReport) {
+  if (context.tick().time - reply.sent > context.oldest_report()) {
     return Refusal::kTooLate;
   }
   if (reply.fix.doubt()) {

@@ -37,8 +37,9 @@ struct Publisher::State {
   Probation probation;
   std::map<Target, WallTime> filled_until;  // The ends of seconds that gap fillers have served.
   Judge judge;
-  bool is_new = false;      // To this ledger, until the next step. Nothing is saved meanwhile.
-  std::int64_t second = 0;  // Of the last tick.
+  bool is_new = false;       // To this ledger, until the next step. Nothing is saved meanwhile.
+  std::int64_t second = 0;   // Of the last tick.
+  Duration oldest_report{};  // In this tick.
   RefusalCounts refusals;
 
   void begin_from_ledger() {
@@ -49,9 +50,8 @@ struct Publisher::State {
 
   bool publish(Report report, Publication& publication) {
     report.published = publication.tick.time;
-    if (publication.tick.shedding >= Shedding::kSurplus &&
-        report.published - report.time > kOldestWhileShedding) {
-      ++refusals[Refusal::kShed];
+    if (report.published - report.time > oldest_report) {
+      ++refusals[Refusal::kTooLate];
     } else if (const auto refusal = ledger.admit(report)) {
       ++refusals[*refusal];
     } else {
@@ -165,6 +165,7 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
   State& state = *state_;
   Publication publication{
       .tick = context.tick(), .first_seq = state.ledger.next_seq(), .lacks = context.lacks()};
+  state.oldest_report = context.oldest_report();
   state.refusals.clear();
   if (std::exchange(state.is_new, false)) {
     state.end_twins(publication);

@@ -9,22 +9,24 @@ namespace {
 
 constexpr WallTime kNoon{1'800'000'000'000'000'000};
 
-bool publishes(Duration age, Shedding shedding) {
+bool publishes(Duration age, Duration oldest_report) {
   const auto sites = std::make_shared<const Sites>(std::make_shared<const Network>());
-  const Context context(ideal_parts(sites, {.number = 1, .time = kNoon, .shedding = shedding}));
+  Context::Parts parts = ideal_parts(sites, {.number = 1, .time = kNoon});
+  parts.oldest_report = oldest_report;
+  const Context context(parts);
   LaneOutput output;
   output.mode_s.reports.push_back(
       {.target = {.id = 1}, .time = kNoon - age, .stations = {1, 2, 3, 4}});
   Publisher publisher;
   const bool published = !publisher.step(context, {&output, 1}, {}).reports.empty();
-  EXPECT_EQ(publisher.refusals().contains(Refusal::kShed), !published);
+  EXPECT_EQ(publisher.refusals().contains(Refusal::kTooLate), !published);
   return published;
 }
 
-TEST(Publisher, DropsOldReportsOnlyWhileShedding) {
-  EXPECT_TRUE(publishes(800ms, Shedding{}));
-  EXPECT_TRUE(publishes(700ms, Shedding::kSurplus));
-  EXPECT_FALSE(publishes(800ms, Shedding::kSurplus));
+TEST(Publisher, DropsReportsThatAreOlderThanTheirCutAllows) {
+  EXPECT_TRUE(publishes(800ms, kOldestReport));
+  EXPECT_TRUE(publishes(700ms, 750ms));
+  EXPECT_FALSE(publishes(800ms, 750ms));
 }
 
 TEST(Publisher, AHeightThatNothingHasBorneOutIsNullAndTheFlightLevelStays) {

@@ -149,7 +149,10 @@ class Orders {
     } else if (!network_) {
       throw Error("the cut of tick {} has no settings to start from", cut->tick.number);
     }
-    TickOrder order{.tick = cut->tick, .network = network_, .fit_overtime = cut->fit_overtime};
+    TickOrder order{.tick = cut->tick,
+                    .network = network_,
+                    .fit_overtime = cut->fit_overtime,
+                    .oldest_report = cut->oldest_report};
     if (!std::ranges::binary_search(skips_, Skip{cut->tick.number, kTrafficStage, version_})) {
       add_traffic(history_.find_blocks(*cut), order);
     }

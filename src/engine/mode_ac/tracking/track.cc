@@ -682,7 +682,7 @@ bool Track::note_age(const Detection& detection, const Context& context) {
   constexpr double kMostExtraS = 0.45;
 
   const Duration age = context.tick().time - context.to_utc(detection.sent);
-  if (age >= kOldestReport) {
+  if (age >= context.oldest_report()) {
     return false;
   }
   const double usual_s = std::max<double>(lag_s_, to_seconds(context.prompt_delay()));

@@ -1,0 +1,19 @@
+// What consumers got in a stretch of a run.
+#pragma once
+
+#include "world.h"
+
+namespace wam::simulation {
+
+struct Service {
+  int reports = 0;
+  Duration longest_silence{};
+  Duration oldest{};
+};
+
+[[nodiscard]] Service service_between(const World& world, Duration from, Duration to);
+
+// Between two that are not shed whole. The tiny world has few reports, so this is the surer sign.
+[[nodiscard]] Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to);
+
+}  // namespace wam::simulation
