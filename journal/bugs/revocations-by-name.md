@@ -5,9 +5,11 @@
 | how it showed | cause | fix |
 |---|---|---|
 | After an abandoned restore, `wam set` shut all three voters out for good. | The nodes' guard knew only serial numbers. | The guard and the ports share one `is_revoked`. |
-| An operator with a slow clock was told that a station was revoked, and its uploads were still saved. | The revocation was dated by the earliest clock, to spare later keys. | It is dated by the latest, up to a day ahead, and also lists the serial numbers in use. |
+| An operator with a slow clock was told that a station was revoked, and its uploads were still saved. | The revocation was dated by the earliest clock, to spare later keys. | It is dated by tick time, up to a day ahead, and also lists the serial numbers in use. |
 | After a restore under a fast clock, `wam replace-node` issued keys that were already revoked. | Keys were dated by the clock alone. | They are dated no earlier than their holder's last revocation. |
 | New bundles and `wam certificates` missed what an operator's bundle had revoked. | Only a node's bundle was brought up to date. | Both ask the cluster first. |
+
+Dating it by the latest clock failed: after an operator's fast clock, an authority that reached no node issued dead keys (`offline_authority_issues_dead_keys`, by a second tester).
 
 **Tests.** `Membership.NoRevocationByNameLeavesFewerThanTwoWorkingVoters`, `Keys.ARevocationFromASlowClockShutsNewKeysOut`, `Keys.ARevocationFromAFastClockLetsLaterKeysIn`, `Keys.ANewBundleListsWhatAnOperatorHasRevoked`.
 

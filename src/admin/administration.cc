@@ -29,10 +29,10 @@ void check_revocation_live(const net::ClusterFile& file, const std::vector<std::
                    net::ask(file, file.settings.members, cluster::AskStatus{}, kAnswerTime));
 }
 
-// The later of this clock and the cluster's, since either may be slow. Later keys are dated past
-// it, so one that is far ahead is not followed.
+// By tick time, which most nodes and stations bear out. Later keys are dated past it, so it is not
+// followed far ahead of this clock.
 WallTime time_of_revocation(const net::ClusterFile& file) {
-  std::vector readings{net::wall_now()};
+  std::vector<WallTime> readings;
   for (const net::Answer& answer : net::ask(file, file.settings.members, cluster::AskStatus{},
                                             kAnswerTime, net::Stragglers::kBriefly)) {
     const auto* status = answer.reply ? std::get_if<cluster::NodeStatus>(&*answer.reply) : nullptr;
@@ -40,8 +40,9 @@ WallTime time_of_revocation(const net::ClusterFile& file) {
       readings.push_back(status->tick_time);
     }
   }
-  const auto [earliest, latest] = std::ranges::minmax(readings);
-  return std::min(latest, earliest + net::kBackdating / 2) + 1s;  // Past keys of this very second.
+  const WallTime now = net::wall_now();
+  const WallTime ticks = readings.empty() ? now : std::ranges::max(readings);
+  return std::min(ticks, now + net::kBackdating / 2) + 2s;  // Past keys of this very second.
 }
 
 // A machine that is replaced takes its disk with it, and refilling the next can take days.

@@ -101,6 +101,8 @@ TEST_F(Keys, ARevocationFromAFastClockLetsLaterKeysIn) {
   up("--nodes 1");
   must("issue consumer tower --out old");
   must_with_clock(3600, "revoke consumer tower --cluster d/cluster.toml");
+  // Or an authority that has not heard of it would issue keys that are already revoked.
+  EXPECT_LT(file().settings.revoked_holders.at(0).before, net::wall_now() + 1min);
   must("issue consumer tower --out new");
   const recording::Settings settings = net::current_settings(file());
   EXPECT_TRUE(net::is_shut_out(settings, file("old").credentials(net::Role::kConsumer).holder()));
