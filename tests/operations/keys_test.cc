@@ -20,9 +20,11 @@ using testing::HasSubstr;
 class Keys : public Workbench {
  protected:
   void must_with_clock(int error_s, const std::string& arguments) const {
-    std::ofstream(path("switches")) << std::string(sizeof(faults::Switches), '\0');
+    faults::Switches switches{};
+    switches.clock_error_s = error_s;
+    std::ofstream(path("switches"))
+        .write(reinterpret_cast<const char*>(&switches), sizeof switches);
     ::setenv("WAM_SABOTAGE", path("switches").c_str(), 1);
-    faults::switches().clock_error_s = error_s;
     ::setenv("LD_PRELOAD", SABOTAGE_LIBRARY, 1);
     const Result result = wam(arguments);
     ::unsetenv("LD_PRELOAD");
