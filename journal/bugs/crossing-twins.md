@@ -12,7 +12,6 @@
 
 **What failed.** Declining every reply with no altitude hid an emergency (`stacked_twins_hide_an_emergency`). A new squawk now goes to the aircraft whose old one has ceased (`ModeSClaims.AnEmergencyOfOneOfTwo…`).
 
-**What remains.** The script still fails in five worlds, with 33 wrong squawks for 80. Those that were read come before the second aircraft has a track, or from a pair that never parts, and so is one target
-(`KnownBug.TwoOnOneAddressThatAreFirstHeardOneAboveTheOther…`).
+The script still failed in five worlds, for want of [a second track](stacked-twins.md).
 
 **Test.** `ModeSClaims.TwoOnOneAddressKeepTheirCodesAsOnePassesOverTheOther`.

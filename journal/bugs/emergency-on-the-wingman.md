@@ -17,5 +17,4 @@
 
 **Tests.** `CloseAircraft.AnEmergencyIsNotShownOnTheWingmanOnceItsSenderIsUnheard` and `CorroborationTest.BesideAWingmanAnEmergencyStandsOnlyInThePassThatReadIt`.
 
-**Open.** Two aircraft within about 80 m are [one target](wrong-mode-ac-codes.md), which may lie nearer to either. And a wingman whose replies merge with the emergency, and add pulses to it, can hide it for good
-(`KnownBug.AnEmergencyIsHiddenByAWingmanThatAddsPulsesToIt`). Writing the first test showed that, at 40 to 110 m and before this fix. No fix was tried.
+**Open.** Two aircraft within about 80 m are [one target](wrong-mode-ac-codes.md), which may lie nearer to either.

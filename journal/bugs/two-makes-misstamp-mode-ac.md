@@ -20,7 +20,9 @@ Offsets are not taken off, since only tiles can measure them and lanes have grou
 | 250 ns | 51 | 1,214 | 416 | 7,667 | 5,997 |
 | any of these, from mid-run | 106 | 1,001 | 596 | 21,982 | 21,077 |
 
+**Cost.** None at `peak` or in `corridor-all`, and 0.5 point of Mode A/C in the first 40 s of `ordinary-day`.
+
 **What failed.** Giving the gate the offset by which two stations had missed left 124 of the 635, and cost a third of the right reports.
 Calling stations alike within 150 m was nearly free, but left all the wrong reports at 250 ns.
 
-**Tests.** `TwoMakes.*`.
+**Tests.** `TwoMakes.*`. [Some cases remain](misstamps-that-remain.md).

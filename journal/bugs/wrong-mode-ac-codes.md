@@ -104,8 +104,7 @@ It now allows that either may be a false one. A climb still tells them apart, bu
 
 **Two encoders feigned a dive.** In the same run a Mode S report had 16,625 ft for 17,061. Its replies were stuck at 16,950 ft, and its ADS-B descended towards that level. One filter took both,
 and the step from one to the other was brought forward as a steep descent. With both sources heard, an unsteady rate now brings an altitude forward by 100 ft at most, or else it is null (`ModeSClaims.AStepFromOneEncoder…`).
-Taking only a swerve as unsteady left 8 wrong reports in 1,500 such flights. With an unknown rate and an old altitude too, none is left that is not `altitude_stale`. A rate for each source would be better, and was not built:
-`up_m_per_s` can still be the feigned one.
+Taking only a swerve as unsteady left 8 wrong reports in 1,500 such flights. With an unknown rate and an old altitude too, none is left that is not `altitude_stale`. The rate itself was [mended later](two-encoders-feign-a-climb.md).
 
 **A filled slot lagged.** `peak` 8810003 had 20,500 ft for 20,709 in a slot that a Mode A/C reply filled. Its altitude came from a sighting, which is smoothed and was itself brought forward by 1.9 s, in a descent that had turned into a climb.
 It is now null if a coarse encoder climbs or descends, or the sighting is over 3 s old (`Hover.ItGivesACoarseAltitude…`, `ItDoesNotBringAnOldAltitudeForward`). I guessed the age first, and that alone did not mend the run.

@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "engine/mode_ac/test_mode_ac.h"
+#include "engine/mode_ac/test_small_network.h"
 
 namespace wam::engine::test_flights {
 namespace {
@@ -66,6 +66,31 @@ TEST(FalseAltitude, LeavesASquawkThatIsNoAltitude) {
       EXPECT_EQ(stated.size(), 1U) << std::oct << squawk;
     }
   }
+}
+
+// Of one aircraft under five or six stations.
+std::ptrdiff_t misplaced_in(std::initializer_list<std::uint64_t> seeds, bool has_mode_s) {
+  std::ptrdiff_t misplaced = 0;
+  for (const std::uint64_t seed : seeds) {
+    SmallNetwork network(seed, 5 + seed % 2);
+    Flight flight = network.any_level_flight().flight;
+    flight.height_less_altitude_m = network.between(-3000, 1500);
+    const Code altitude = at_ft(static_cast<std::int32_t>(
+        (flight.path(0).z() - flight.height_less_altitude_m) / kMetresPerFoot));
+    network.sky.fly(flight, 0s, has_mode_s ? 40s : 0s);
+    for (WallTime time = kStart; !has_mode_s && time < kStart + 40s; time = time + 350ms) {
+      network.sky.send(mode_ac_frame(07000), flight.at(time), time);
+      network.sky.send(mode_ac_frame(altitude), flight.at(time + 4ms), time + 4ms);
+    }
+    misplaced += count_misplaced(publish(network.sky, 40s), flight);
+  }
+  return misplaced;
+}
+
+// journal/bugs/false-altitude-among-few.md
+TEST(KnownBug, AFalseAltitudeCanStillMoveAnAircraftThatFewStationsHear) {
+  const auto misplaced = misplaced_in({33, 47, 260, 283}, false) + misplaced_in({283, 298}, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
 }
 
 // A sound aircraft with the two codes the other way round sends the same replies:

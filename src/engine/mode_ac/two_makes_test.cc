@@ -1,7 +1,8 @@
 // journal/bugs/two-makes-misstamp-mode-ac.md
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "engine/mode_ac/test_mode_ac.h"
+#include "engine/mode_ac/test_small_network.h"
 
 namespace wam::engine::test_flights {
 namespace {
@@ -73,6 +74,28 @@ TEST(TwoMakes, TheLargerMakeGoesOnReporting) {
   const Tally tally = misstamped_by({6, 8}, 1450ns);
   EXPECT_EQ(tally.wrong, 0);
   EXPECT_GT(10 * tally.right, 9 * misstamped_by({}, 0ns).right);
+}
+
+// Of a lone aircraft, if two of six stations are late from that second on.
+std::ptrdiff_t misplaced_among_six(std::uint64_t seed, Duration late, int from_s) {
+  SmallNetwork network(seed, 6);
+  const OldAircraft aircraft = network.any_level_flight();
+  interrogate(network.sky, {&aircraft, 1}, 100ms, 60s);
+  for (Reception& one : network.sky.receptions) {
+    one.arrival.ns += one.station <= 2 && one.delivered > kStart + from_s * 1s ? late.count() : 0;
+  }
+  return count_misplaced(publish(network.sky, 60s), aircraft.flight);
+}
+
+// journal/bugs/misstamps-that-remain.md
+TEST(KnownBug, StationsThatMisstampModeAcAlikeByLittleCanMoveAnAircraft) {
+  const auto misplaced = misplaced_among_six(32, 250ns, 0) + misplaced_among_six(173, 250ns, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
+}
+
+TEST(KnownBug, StationsThatBeginToMisstampModeAcCanGoUnseenAmongSix) {
+  const auto misplaced = misplaced_among_six(14, 1450ns, 30) + misplaced_among_six(84, 1450ns, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
 }
 
 }  // namespace

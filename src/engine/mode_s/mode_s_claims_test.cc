@@ -146,14 +146,25 @@ TEST(ModeSClaims, TwoOnOneAddressThatAreFirstHeardOneAboveTheOtherAreTwoTargets)
   EXPECT_GE(std::min(with_codes.begin()->second, with_codes.rbegin()->second), 50);
 }
 
+TEST(ModeSClaims, ASquawkThatGoesToAndFroIsNull) {
+  const Flown flown(at_height(3000), [](double s, int number) {
+    return identity_reply(s < 15 && number % 2 == 0 ? kSquawk1200 : kSquawk2000);
+  });
+  for (const Report& report : flown.between(1s, 15s)) {
+    EXPECT_FALSE(report.squawk || report.former_squawk);
+  }
+  EXPECT_EQ(flown.reports.back().squawk, 02000);
+}
+
 TEST(ModeSClaims, TwoThatAlsoShareASquawkKeepTheirLevelsAsOnePassesOverTheOther) {
   std::map<Target, std::int32_t> levels_ft;
   int emergencies = 0;
   for (const Report& report :
-       reports_of_twins([](double s) { return 0.03 * (s - 30); }, 28s, true)) {
+       reports_of_twins([](double s) { return 0.02 * (s - 30); }, 36s, true)) {
     if (report.pressure_alt_ft) {
       const auto level = levels_ft.try_emplace(report.target, *report.pressure_alt_ft).first;
       EXPECT_EQ(report.pressure_alt_ft, level->second);
+      EXPECT_TRUE(level->second > 11'000 || error_m(report, at_height(3000)) < 25);
     }
     if (report.squawk == 07700) {
       EXPECT_GT(levels_ft[report.target], 11'000);
@@ -161,7 +172,7 @@ TEST(ModeSClaims, TwoThatAlsoShareASquawkKeepTheirLevelsAsOnePassesOverTheOther)
     }
   }
   EXPECT_EQ(levels_ft.size(), 2U);
-  EXPECT_GE(emergencies, 30);
+  EXPECT_GE(emergencies, 22);
 }
 
 TEST(ModeSClaims, AnEmergencyOfOneOfTwoThatFlyStackedIsShownOnThatOne) {

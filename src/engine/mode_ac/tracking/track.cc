@@ -35,6 +35,8 @@ constexpr double kSwapsPerS = 0.02;
 constexpr double kStrayingPerS = 0.1;
 // A squawk or an ident that has not been heard for so long may have been changed.
 constexpr Duration kSquawkLasts = 8s;
+// A climb of 6,000 ft a minute that begins unseen makes 90 m in this time.
+constexpr Duration kAltitudeGivesHeightFor = 3s;
 // In such clutter a reply seldom arrives without another's pulses.
 constexpr float kFillingPerS = 2 * Clutter::kThickPerS;
 
@@ -575,8 +577,9 @@ std::optional<Draft> Track::describe(const Group& used, Height offset, const Sit
   Report& report = draft.report;
   describe_codes(draft);
   const bool believed = report.pressure_alt_ft && !may_be_squawk(draft);
+  // In a crowd, garbling makes 7700 of 7000 at several stations now and then.
   if (const std::optional<Code> emergency = corroboration_.merged_emergency(time());
-      emergency && (!report.squawk || draft.squawk_in_doubt)) {
+      emergency && !is_in_crowd() && (!report.squawk || draft.squawk_in_doubt)) {
     report.squawk = emergency;
     report.squawk_stale = draft.squawk_in_doubt = false;
   }
@@ -599,6 +602,9 @@ std::optional<Draft> Track::describe(const Group& used, Height offset, const Sit
   if (believed && height) {
     const double doubt_ft = altitude_bounds_.doubt_ft(time(), steepest_ft_per_s());
     height->sigma_m = maths::hypot(height->sigma_m, doubt_ft * kMetresPerFoot / 4);
+  }
+  if (believed && time() - heights_.last_altitude() > kAltitudeGivesHeightFor) {
+    height.reset();
   }
   // Each fix is solved at the track's own height, and so stays on the side where the track began.
   if (!believed && height && (roots_.doubts(*height, level_m_) || heights.may_be_an_echo(time()))) {

@@ -1,0 +1,14 @@
+# A wingman hid a Mode A/C emergency
+
+**Found by** writing the test of [an earlier fix](emergency-on-the-wingman.md).
+
+**How it showed.** With a wingman 40 to 110 m away, 7700 was never shown.
+
+**Cause.** Most replies merged, so the track's likeliest squawk was the sum. The few lone replies of 7700 only made that null.
+
+**Fix.** A track with no sure squawk states an emergency code that five stations have read from its place in the last 20 s, in each pass whose replies still hold those pulses.
+It does not if another target was given that reply, or in a crowd, where garbling makes 7700 of 7000.
+
+**Cost.** The target may lie nearer to the wingman. A pair that never answers alone, or flies in a crowd, can still hide the code.
+
+**Test.** `CloseAircraft.AnEmergencyIsShownThoughAWingmanAddsPulsesToIt`.

@@ -1,0 +1,48 @@
+// journal/bugs/mode-ac-climb-through-a-gap.md
+#include <gtest/gtest.h>
+
+#include "engine/mode_ac/test_small_network.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+enum class Unseen : std::uint8_t {
+  kEnd,    // Of a climb with no encoder, while nothing is heard.
+  kStart,  // While only the squawk is.
+};
+
+// The climb is of 6,000 ft a minute, and the gap lasts 8 s.
+std::ptrdiff_t wrong_heights(Sky sky, OldAircraft aircraft, Unseen unseen) {
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  const bool starts = unseen == Unseen::kStart;
+  aircraft.flight.path = [=, level = aircraft.flight.path](double s) -> Eigen::Vector3d {
+    return level(s) + Eigen::Vector3d::UnitZ() * (starts == (s > 20) ? 30 * (s - 20) : 0);
+  };
+  aircraft.has_encoder = starts;
+  aircraft.answers = [=](WallTime asked) {
+    const Duration time = asked - kStart;
+    return time < 20s || time > 28s || (starts && time % 100ms % 8ms == 0ms);
+  };
+  interrogate(sky, {&aircraft, 1}, 100ms, 40s);
+  return std::ranges::count_if(publish(sky, 40s).reports, [&](const Report& report) {
+    const double true_m = vertical_at(aircraft.flight.at(report.time)).height_m;
+    return report.height_dm && std::abs(0.1 * *report.height_dm - true_m) > 150;
+  });
+}
+
+TEST(UnseenClimb, IsNotCarriedThroughAGapInWhichItEnded) {
+  for (int east_km = 10; east_km < 30; ++east_km) {
+    const OldAircraft aircraft = straight(Eigen::Vector3d(east_km, -38, 3100), {0.1, 0, 0});
+    EXPECT_EQ(wrong_heights(Sky(), aircraft, Unseen::kEnd), 0) << east_km;
+  }
+}
+
+TEST(UnseenClimb, DoesNotOutrunTheHeightOfAnOldAltitude) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SmallNetwork network(seed, 7);
+    EXPECT_EQ(wrong_heights(network.sky, network.any_level_flight(), Unseen::kStart), 0) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights
