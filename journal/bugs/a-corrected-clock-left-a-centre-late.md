@@ -6,6 +6,6 @@
 
 **Fix.** A joined feed also asks once it has been 100 ms off for 4 s, beyond the line's round trip. That alone failed the script's `--line`: nothing shows that the way to a centre has become quick. So it also asks every 20 s while the time may be 200 ms off, if a second publisher serves meanwhile.
 
-**Cost.** A new connection to one publisher each time. A centre of one node has no second, so there that case lasts until the feed connects again.
+**Cost.** A new connection to one publisher each time. A centre of one node has no second, so it is asked only while it counts as late and the other is shown. With one node the script gave 854 ms before that, and 299 ms after.
 
-**Test.** `FanOut.OneOfTwoCentresIsAskedTheTimeOnceThatHasGoneBackByLessThanASecond`, `FanOut.OneOfTwoCentresHasAVagueTimeUntilAnAnswerComesPromptly`.
+**Test.** `FanOut.OneOfTwoCentresIsAskedTheTimeOnceThatHasGoneBackByLessThanASecond`, `FanOut.OneOfTwoCentresHasAVagueTimeUntilAnAnswerComesPromptly`, `JoinedFile.OnlyACentreThatIsLeftBehindMayBreakItsSoleLineToAskTheTime`.

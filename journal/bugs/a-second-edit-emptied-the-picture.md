@@ -6,6 +6,6 @@
 
 **Fix.** An edit takes the blame if it moves sites on which the pictures agreed, by over 150 m or by more than any sites differed before.
 
-**Cost.** One centre has all the blame. If both have slipped in different areas, one of the slips is shown: `KnownBug.ASlipIsShownWhileTheOtherCentreIsBlamedForAnotherArea`.
+**Cost.** One centre had all the blame, [until that went by station](both-centres-slip.md).
 
 **Tests.** `ChoiceOfCentre.ASlipIsBlamedThoughTheOtherCentreHasMovedASilentStation` and `ASlipIsBlamedThoughAStationFailedDuringAnEarlierDispute`. `ASmallEditDoesNotTakeTheBlameForASlipThatIsUntried` guards the limit.

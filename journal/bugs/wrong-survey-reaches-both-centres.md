@@ -1,9 +1,13 @@
-# A wrong survey reaches both centres (open)
+# A wrong survey reached both centres
 
 **Found by** an independent tester (a model): `wrong_survey_reaches_both_centres`.
 
 **How it showed.** An edit that put five of twelve stations 220 m north was applied to both.
 
-**Likely cause.** The verdict took about 45 s, and the wait is 15 s. No fix was tried.
+**Cause.** The verdict took about 45 s, and the wait was 15 s.
 
-**Test.** None yet.
+**Fix.** An edit that moves a site by over 30 m is tried for 75 s. Comparing the two pictures would not have shown it: positions stayed within about 50 m of ADS-B. The script failed before and passes now.
+
+**Cost.** Such an edit takes a minute longer. A sky too thin to show a wrong survey in that time still lets it through.
+
+**Test.** `TrialOfEdit.OutlastsCalibrationOnlyIfASiteHasMovedFar` covers the choice of the wait. Only the script covers the whole command.

@@ -9,14 +9,18 @@
 #include <thread>
 
 #include "base/error.h"
+#include "feed/joining/arbiter.h"
 #include "net/loop.h"
 
 namespace wam::admin {
 namespace {
 
-// The slowest sign of a wrong survey, that ADS-B disagrees, takes up to 12 s.
+// ADS-B takes up to 12 s to show that the whole picture has moved.
 constexpr Duration kFitFor = 15s;
-constexpr Duration kFitPatience = 45s;
+// Calibration has taken 45 s to name misplaced stations.
+constexpr Duration kFitForAfterAMove = 75s;
+constexpr double kHarmlessMoveM = 30;
+constexpr Duration kFitWithin = 30s;
 constexpr Duration kAskFor = 1500ms;
 
 CentreState check_centre(const net::ClusterFile& file, Duration timeout, Scope scope) {
@@ -108,14 +112,21 @@ TwoCentres check_centres(const std::vector<net::ClusterFile>& files, Duration ti
   return both;
 }
 
-void await_fit_first_centre(const std::vector<net::ClusterFile>& files, std::uint32_t revision) {
+Duration trial_of_edit(const Network& before, const Network& after) {
+  return feed::joining::stations_moved_by(kHarmlessMoveM, before, after).empty()
+             ? kFitFor
+             : kFitForAfterAMove;
+}
+
+void await_fit_first_centre(const std::vector<net::ClusterFile>& files, std::uint32_t revision,
+                            Duration trial) {
   Health health = check_health(files.at(0), kAskFor);
   if (health.is_new() && check_health(files.at(1), kAskFor).is_new()) {
     return;
   }
-  spdlog::info("waiting until centre 1 has been fit with it for {} s", kFitFor / 1s);
+  spdlog::info("waiting until centre 1 has been fit with it for {} s", trial / 1s);
   const SteadyTime began = net::steady_now();
-  for (SteadyTime doubted = began; net::steady_now() - doubted < kFitFor;) {
+  for (SteadyTime doubted = began; net::steady_now() - doubted < trial;) {
     std::this_thread::sleep_for(500ms);
     health = check_health(files[0], kAskFor);
     if (health.cluster && health.cluster->network_revision > revision) {
@@ -124,7 +135,7 @@ void await_fit_first_centre(const std::vector<net::ClusterFile>& files, std::uin
     }
     if (!health.serving() || health.service.verdict.fitness != engine::Fitness::kFit) {
       doubted = net::steady_now();
-      if (doubted - began > kFitPatience - kFitFor) {
+      if (doubted - began > kFitWithin) {
         throw Error(
             "centre 1 is not fit with this description ({}); if the cause lies elsewhere, apply it "
             "to centre 2 alone",

@@ -34,7 +34,9 @@ struct TwoCentres {
 
 // Returns once the first centre has been fit with this revision for long enough that a wrong survey
 // would have shown, or at once if neither has ever heard a station. Otherwise throws Error.
-void await_fit_first_centre(const std::vector<net::ClusterFile>& files, std::uint32_t revision);
+void await_fit_first_centre(const std::vector<net::ClusterFile>& files, std::uint32_t revision,
+                            Duration trial);
+[[nodiscard]] Duration trial_of_edit(const Network& before, const Network& after);
 
 [[nodiscard]] std::string centres_text(const TwoCentres& both, Scope scope);
 [[nodiscard]] std::string centres_json(const TwoCentres& both);  // One line.

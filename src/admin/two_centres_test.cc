@@ -78,5 +78,13 @@ TEST(TwoCentres, OneOfAnotherReleaseIsJudgedByItsFeed) {
   EXPECT_THAT(text_of(old, fit_centre()), StartsWith("DEGRADED: centre 1 could not take over"));
 }
 
+TEST(TrialOfEdit, OutlastsCalibrationOnlyIfASiteHasMovedFar) {
+  const Network before{.stations = {{.id = 7, .name = "Cape"}}};
+  Network after{.stations = {{.id = 7, .name = "Point", .position = {0.0001, 0}}}};
+  EXPECT_EQ(trial_of_edit(before, after), 15s);
+  after.stations[0].position.lat_deg = 0.002;
+  EXPECT_GT(trial_of_edit(before, after), 60s);
+}
+
 }  // namespace
 }  // namespace wam::admin

@@ -109,12 +109,13 @@ void apply(const Arguments& arguments) {
   }
   std::optional<std::uint32_t> at_first;
   at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
-    if (index > 0 && !network_changes(net::current_settings(file).network, network).empty()) {
+    const Network before = index > 0 ? net::current_settings(file).network : network;
+    if (!network_changes(before, network).empty()) {
       if (!at_first) {
         throw Error("it waits for centre 1");
       }
       static_cast<void>(std::fflush(stdout));
-      admin::await_fit_first_centre(centres, *at_first);
+      admin::await_fit_first_centre(centres, *at_first, admin::trial_of_edit(before, network));
     }
     at_first = apply_to(file, network, arguments, centre_prefix(centres, index));
   });

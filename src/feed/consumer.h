@@ -41,6 +41,9 @@ class Consumer {
   virtual void on_silence(WallTime /*now*/) {}
   virtual void finish() {}
 
+  // Whether nobody would notice a break of a few round trips.
+  [[nodiscard]] virtual bool is_on_standby() const { return false; }
+
   // So that another can go on exactly where this one is. That is told before its first publication.
   [[nodiscard]] virtual OpenTracks open_tracks() { return {}; }
   virtual void inherit(const OpenTracks& /*tracks*/) {}

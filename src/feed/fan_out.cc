@@ -145,6 +145,10 @@ void FanOut::on_break() {
   }
 }
 
+bool FanOut::is_on_standby() const {
+  return std::ranges::any_of(outputs_, &Consumer::is_on_standby);
+}
+
 void FanOut::finish() {
   for (const auto& output : outputs_) {
     output->finish();

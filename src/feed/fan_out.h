@@ -62,6 +62,7 @@ class FanOut final : public Consumer {
   void on_gap(Gap gap) override;
   void on_break() override;
   void finish() override;
+  [[nodiscard]] bool is_on_standby() const override;
 
  private:
   [[nodiscard]] std::optional<WallTime> tick_time() const;

@@ -134,6 +134,7 @@ class JoinedRecord {
     return gaps;
   }
 
+  [[nodiscard]] const FanOut& line(CentreIndex centre) const { return feed_->lines[centre]; }
   [[nodiscard]] Gap oldest_wanted() const {
     return GapFolder(folder_.path() / "shown.jsonl").oldest_wanted_of(0).value().gap;
   }
@@ -289,6 +290,14 @@ TEST_F(JoinedFile, AGapKeepsThePlaceOfEachCentreThroughARestart) {
   start();
   EXPECT_EQ(check().size(), 1U);
   EXPECT_EQ(oldest_wanted().start, (Landmarks{{{70, 600}, {71, 400}}, time_at(600)}));
+}
+
+TEST_F(JoinedFile, OnlyACentreThatIsLeftBehindMayBreakItsSoleLineToAskTheTime) {
+  EXPECT_FALSE(line(0).is_on_standby() || line(1).is_on_standby());
+  is_cut[0] = true;
+  run_for(1s);
+  EXPECT_TRUE(line(0).is_on_standby());
+  EXPECT_FALSE(line(1).is_on_standby());
 }
 
 TEST_F(JoinedFile, HasNoGapWhereTheOtherCentreServed) {

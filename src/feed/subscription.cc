@@ -82,7 +82,8 @@ void Subscription::step() {
   outputs_.watch_for_silence(net::wall_now());
   const Duration since_asked = net::steady_now() - asked_the_time_;
   if ((outputs_.doubts_the_time() && since_asked > kAskTheTimeEvery) ||
-      (outputs_.is_vague() && since_asked > kRefineTheTimeEvery && merger_->has_a_spare())) {
+      (outputs_.is_vague() && since_asked > kRefineTheTimeEvery &&
+       (merger_->has_a_spare() || outputs_.is_on_standby()))) {
     asked_the_time_ = net::steady_now();
     merger_->ask_the_time();
     switchboard_->poll();

@@ -20,6 +20,8 @@ constexpr double kManoeuvreMPerS = 60;   // What is allowed for that meanwhile.
 constexpr Duration kLatestWitness = 1s;  // Its report could no longer be shown in time.
 // Of the difference between the sites. Some of that may be a later slip of the other centre.
 constexpr double kLeastMendingShare = 0.25;
+// A shorter move cannot break the promise unless it bends the network, which a centre sees itself.
+constexpr double kHarmlessMoveM = kPromisedM / 2;
 
 struct Comparison {
   bool agrees = false;
@@ -100,13 +102,36 @@ double largest(const std::vector<double>& all) { return all.empty() ? 0 : std::r
 
 }  // namespace
 
+std::vector<StationId> stations_moved_by(double over_m, const Network& first,
+                                         const Network& second) {
+  std::vector<StationId> ids;
+  for (const Station& station : first.stations) {
+    const auto is_it = [&](StationId id) { return id == station.id; };
+    if (largest(shifts_m(first, second, is_it)) > over_m) {
+      ids.push_back(station.id);
+    }
+  }
+  return ids;
+}
+
 Arbiter::Arbiter(const Centres& centres, const Judgement& known)
     : centres_(centres),
       dispute_(known.dispute),
       edited_(known.edited),
-      is_untried_(known.is_untried) {
+      is_untried_(known.is_untried),
+      acquittal_(known.acquittal) {
   if (!known.networks.empty()) {
     compare_sites();
+    find_strays();
+  }
+}
+
+void Arbiter::find_strays() {
+  for (const CentreIndex centre : {0, 1}) {
+    strays_[centre] = acquittal_
+                          ? stations_moved_by(kHarmlessMoveM, centres_[centre].welcome()->network,
+                                              acquittal_->network)
+                          : std::vector<StationId>{};
   }
 }
 
@@ -158,17 +183,36 @@ void Arbiter::on_welcome(CentreIndex centre, const Network* before) {
   const bool sites_differed = sites_differ_;
   compare_sites();
   told_.reset();
-  if (before == nullptr) {
-    return;
+  if (before != nullptr) {
+    on_edit(centre, *before, had_one_picture, sites_differed);
   }
-  const bool is_new = is_untried_[centre] || may_have_mended(centre, *before);
-  if (sites_differ_ && (had_one_picture || has_left_agreement(centre, *before) ||
+  find_strays();
+}
+
+void Arbiter::on_edit(CentreIndex centre, const Network& before, bool had_one_picture,
+                      bool sites_differed) {
+  if (blamed() == other_than(centre) &&
+      (!acquittal_ || (acquittal_->centre != centre && strays_[acquittal_->centre].empty()))) {
+    acquittal_ = {centre, before, sites_differed};
+  }
+  if (acquittal_ && acquittal_->centre == centre && !strays_[centre].empty() &&
+      dispute_.loser() == centre) {
+    dispute_.forget_adsb();  // It has left the description that lost.
+  }
+  for (const StationId id :
+       stations_moved_by(kHarmlessMoveM, before, centres_[centre].welcome()->network)) {
+    dispute_.forget_adsb(id);
+  }
+  const bool is_new = is_untried_[centre] || may_have_mended(centre, before);
+  if (sites_differ_ && (had_one_picture || has_left_agreement(centre, before) ||
                         (!sites_differed && !dispute_.is_general()))) {
     dispute_ = {};
+    acquittal_.reset();
     edited_ = centre;
     is_untried_ = {};
   } else if (!sites_differ_ || (is_new && is_untried_[other_than(centre)])) {
     dispute_ = {};  // Neither has the description that it was found with.
+    acquittal_.reset();
     edited_.reset();
   }
   is_untried_[centre] = is_new || !dispute_.stands();
@@ -180,8 +224,35 @@ std::optional<CentreIndex> Arbiter::blamed() const {
   return dispute_.loser() ? dispute_.loser() : edited_;
 }
 
+// Each may be wrong in an area of its own, so what was found of some sites says nothing of others.
+std::optional<CentreIndex> Arbiter::blamed_on(std::span<const StationId> stations) const {
+  if (const auto loser = dispute_.loser_on(stations)) {
+    return loser;
+  }
+  if (acquittal_ && !strays_[acquittal_->centre].empty()) {
+    const auto has_strayed = [&](CentreIndex centre) {
+      return std::ranges::any_of(
+          stations, [&](StationId id) { return std::ranges::binary_search(strays_[centre], id); });
+    };
+    const CentreIndex other = other_than(acquittal_->centre);
+    if (!has_strayed(acquittal_->centre)) {
+      return other;
+    }
+    return acquittal_->is_by_sites && !has_strayed(other) ? std::optional(acquittal_->centre)
+                                                          : std::nullopt;
+  }
+  const bool is_moved_here =
+      std::ranges::any_of(stations, [this](StationId id) { return is_moved(id); });
+  return is_moved_here && blamed() != edited_ ? std::nullopt : blamed();
+}
+
 bool Arbiter::is_wrong(CentreIndex centre) const {
   return dispute_.is_general() && blamed() == centre;
+}
+
+bool Arbiter::is_wrong_on(CentreIndex centre, std::span<const StationId> stations) const {
+  return (dispute_.is_general() || dispute_.covers(centre, stations)) &&
+         blamed_on(stations) == centre;
 }
 
 bool Arbiter::is_suspect(CentreIndex centre) const { return sites_differ_ && blamed() == centre; }
@@ -207,14 +278,16 @@ Ruling Arbiter::hear(CentreIndex centre, const engine::Report& report, const Tra
   dispute_.on_adsb(centre, report.stations, track.views[centre]->adsb);
   if (is_contradicted) {
     const bool is_isolated = !sites_differ_ && !dispute_.stands();
-    return (is_isolated ? refuted_by_adsb(track) : blamed()) == other ? Ruling::kBelieved
-                                                                      : Ruling::kDisputed;
+    const std::optional<CentreIndex> refuted = refuted_by_adsb(track);
+    const bool wins =
+        is_isolated ? refuted == other : blamed_on(report.stations) == other && refuted != centre;
+    return wins ? Ruling::kBelieved : Ruling::kDisputed;
   }
   return found.bears_out ? Ruling::kBelieved : rule_alone(centre, report.stations);
 }
 
 Ruling Arbiter::rule_alone(CentreIndex centre, std::span<const StationId> stations) const {
-  if (blamed() == other_than(centre)) {
+  if (blamed_on(stations) == other_than(centre)) {
     return Ruling::kBelieved;
   }
   if (dispute_.covers(centre, stations)) {
@@ -225,9 +298,10 @@ Ruling Arbiter::rule_alone(CentreIndex centre, std::span<const StationId> statio
 
 std::vector<StationId> Arbiter::stations_held_against(CentreIndex centre) const {
   std::vector<StationId> ids;
-  if (dispute_.stands() && blamed() != other_than(centre)) {
+  if (dispute_.stands()) {
     for (const Station& station : centres_[centre].welcome()->network.stations) {
-      if (dispute_.covers(centre, {&station.id, 1})) {
+      if (const std::span one(&station.id, 1);
+          dispute_.covers(centre, one) && blamed_on(one) != other_than(centre)) {
         ids.push_back(station.id);
       }
     }
@@ -269,7 +343,9 @@ Judgement Arbiter::judgement() const {
   return {{centres_[0].welcome()->network, centres_[1].welcome()->network},
           edited_,
           is_untried_,
-          dispute_};
+          dispute_,
+          {},
+          acquittal_};
 }
 
 std::optional<Judgement> Arbiter::take_news() {

@@ -15,6 +15,7 @@ constexpr Duration kOneLook = 1500ms;
 constexpr Duration kOneReplyWithin = 750ms;
 // With that, longer than centres that start together differ in finding their clocks.
 constexpr Duration kMuteAfter = 2500ms;
+constexpr Duration kLongestTick = 5 * engine::kTickLength;  // A longer one may have cost reports.
 constexpr Duration kAdsbLasts = 7s;  // A report repeats a comparison for so long.
 // Two positions that are over 150 m apart cannot both be borne out.
 constexpr std::uint32_t kBorneOutWithinDm = 750;
@@ -75,7 +76,7 @@ void Centre::on_publication(const engine::Publication& publication, SteadyTime m
       is_refuted_ = report.adsb == engine::AdsbVerdict::kFalse;
     }
   }
-  if (std::chrono::abs(publication.tick.time - time_) > kLateAfter) {
+  if (std::chrono::abs(publication.tick.time - time_) > kLongestTick) {
     unbroken_since_ = publication.tick.time;
   }
   stale_adsb_for_ -=
@@ -195,7 +196,11 @@ bool Centre::is_short_of(std::span<const StationId> stations, const Centre& othe
 }
 
 bool Centre::has_lost_most_of(std::span<const StationId> stations, const Centre& other) const {
-  const auto is_lost = [&](StationId id) { return has_lost(id, other) && calls_silent(id); };
+  const auto is_lost = [&](StationId id) {
+    const engine::Lack* lack = find_in(lacks_, id, &engine::Lack::station);
+    const bool is_back = lack != nullptr && time_ - lack->heard_through < kLateAfter;
+    return has_lost(id, other) && calls_silent(id) && !is_back;
+  };
   return 2 * std::ranges::count_if(stations, is_lost) > std::ssize(stations);
 }
 

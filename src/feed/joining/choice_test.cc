@@ -1,5 +1,4 @@
 // Which centre is shown, and what status says of the picture.
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "feed/joining/test_rules.h"
@@ -195,16 +194,40 @@ TEST_F(ChoiceOfCentre, ADisputeDoesNotSpreadToAnAreaWhereTheOtherGoesBlind) {
   EXPECT_THAT(unshown(sky, 1, is_east), IsEmpty());
 }
 
-TEST(KnownBug, ASlipIsShownWhileTheOtherCentreIsBlamedForAnotherArea) {
-  TestSky sky(1, 45);
+class SlipsOfBoth : public ChoiceOfCentre, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(SlipsOfBoth, NeitherIsShownAndTheAreaThatOneHasRightIs) {
+  sky.has_adsb = GetParam();
   sky.run_for(8s);
   sky.move_stations(0, TestSky::stations(1, 10), 500);
   sky.faults[0] = {.north_m = 500, .errs_in_east = false};
   sky.run_for(8s);
-  ASSERT_THAT(lines_with(sky, is_wrong), IsEmpty());
   sky.move_sites(1, 1000);
   sky.run_for(8s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lines_with(sky, is_wrong), IsEmpty()), "is_wrong");
+  const auto is_due = [](const auto& own) { return !is_wrong(own) && own.sent > 18s; };
+  EXPECT_THAT(unshown(sky, 0, is_due), IsEmpty());
+  sky.start_feed();
+  sky.run_for(5s);
+  sky.move_sites(1, 0);
+  sky.run_for(12s);
+  EXPECT_THAT(unshown(sky, 1, 31s), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAdsb, SlipsOfBoth, ::testing::Bool());
+
+TEST_F(ChoiceOfCentre, AdsbChoosesInEachAreaBetweenSurveysThatWereAlwaysWrong) {
+  sky.has_adsb = true;
+  sky.move_stations(0, TestSky::stations(1, 10), 500);
+  sky.move_stations(1, TestSky::stations(11, 20), 500);
+  sky.faults = {TestSky::Faults{.north_m = 500, .errs_in_east = false},
+                {.north_m = 500, .errs_in_west = false}};
+  sky.start_feed({});
+  sky.run_for(15s);
+  for (const CentreIndex centre : {0, 1}) {
+    EXPECT_THAT(
+        unshown(sky, centre, [](const auto& own) { return !is_wrong(own) && own.sent > 2s; }),
+        IsEmpty());
+  }
 }
 
 TEST_F(ChoiceOfCentre, ASlipOfADegreeIsKeptOutToo) {

@@ -15,6 +15,14 @@ constexpr int kMostLean = 8;
 constexpr int kClearedAfter = 3;
 constexpr int kAgreementLastsS = 11;  // Two slots en route.
 
+void vote(int& lean, CentreIndex against) {
+  lean = std::clamp(lean + (against == 1 ? 1 : -1), -kMostLean, kMostLean);
+}
+
+std::optional<CentreIndex> loser_by(int lean) {
+  return std::abs(lean) < kDecidingLean ? std::nullopt : std::optional<CentreIndex>(lean > 0);
+}
+
 }  // namespace
 
 void Dispute::set_doubt(Trial& trial, int doubt) {
@@ -28,6 +36,9 @@ void Dispute::on_agreement(Stations stations) {
   for (const StationId id : stations) {
     Trial& trial = tried_[id];
     set_doubt(trial, trial.doubt - 1);
+    if (trial.doubt == 0) {
+      forget_adsb(id);
+    }
   }
   if (!stands()) {
     lean_ = 0;
@@ -43,9 +54,12 @@ void Dispute::on_difference(Stations stations, bool is_expected,
               is_first && is_expected ? kDisputedFrom : entry->second.doubt + kDoubtOfADifference);
     borne_out_[0].erase(id);
     borne_out_[1].erase(id);
+    if (against) {
+      vote(leans_[id], *against);
+    }
   }
   if (against) {
-    lean_ = std::clamp(lean_ + (*against == 1 ? 1 : -1), -kMostLean, kMostLean);
+    vote(lean_, *against);
   }
 }
 
@@ -90,10 +104,20 @@ bool Dispute::is_agreed(StationId station) const {
 }
 
 std::optional<CentreIndex> Dispute::loser() const {
-  if (!stands() || std::abs(lean_) < kDecidingLean) {
-    return std::nullopt;
+  return stands() ? loser_by(lean_) : std::nullopt;
+}
+
+// A report between two areas may have stations that speak against each centre.
+std::optional<CentreIndex> Dispute::loser_on(Stations stations) const {
+  std::array<bool, 2> has_lost{};
+  for (const StationId id : stations) {
+    const auto lean = leans_.find(id);
+    if (const auto loser = lean != leans_.end() ? loser_by(lean->second) : std::nullopt) {
+      has_lost[*loser] = true;
+    }
   }
-  return lean_ > 0 ? 1 : 0;
+  return stands() && has_lost[0] != has_lost[1] ? std::optional<CentreIndex>(has_lost[1])
+                                                : std::nullopt;
 }
 
 }  // namespace wam::feed::joining

@@ -24,8 +24,10 @@ class Dispute {
   // It `is_expected` where the centres place a site differently. ADS-B may speak `against` one.
   void on_difference(Stations stations, bool is_expected, std::optional<CentreIndex> against);
   void on_adsb(CentreIndex centre, Stations stations, engine::AdsbVerdict verdict);
-  void age();               // Call it about once a second.
-  void forget_agreement();  // A site has been moved.
+  void age();                        // Call it about once a second.
+  void forget_agreement();           // A site has been moved.
+  void forget_adsb() { lean_ = 0; }  // On the whole.
+  void forget_adsb(StationId station) { leans_.erase(station); }
 
   [[nodiscard]] bool stands() const { return disputed_ > 0; }
   // Over most of the stations that have been tried. It then covers the untried too.
@@ -34,10 +36,11 @@ class Dispute {
   [[nodiscard]] bool covers(CentreIndex centre, Stations stations) const;
   [[nodiscard]] bool is_agreed(StationId station) const;
   [[nodiscard]] std::optional<CentreIndex> loser() const;  // By ADS-B.
+  [[nodiscard]] std::optional<CentreIndex> loser_on(Stations stations) const;
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.tried_, self.disputed_, self.lean_);
+    return std::tie(self.tried_, self.disputed_, self.lean_, self.edition_5_, self.leans_);
   }
 
  private:
@@ -51,8 +54,17 @@ class Dispute {
   std::map<StationId, Trial> tried_;
   std::size_t disputed_ = 0;  // Of those.
   int lean_ = 0;  // ADS-B's votes against the second centre, less those against the first.
+  serial::Edition<5> edition_5_;
+  std::map<StationId, int> leans_;  // The same, of the reports made with each.
   bool has_tried_lately_ = false;
   std::array<std::map<StationId, int>, 2> borne_out_;  // Reports in a row, during a dispute.
+};
+
+// The description with which one centre was found right. That says nothing for a later one.
+struct Acquittal {
+  CentreIndex centre = 0;
+  Network network;
+  bool is_by_sites = false;  // The other had others, and would be right with these.
 };
 
 // What a feed has found of two centres. Once one is lost, the next feed could not find it again.
@@ -62,6 +74,8 @@ struct Judgement {
   // Each has been edited since the pictures last differed. If it is kept out, by enough to mend it.
   std::array<bool, 2> is_untried{};
   Dispute dispute;
+  serial::Edition<5> edition_5;
+  std::optional<Acquittal> acquittal;  // Only once that centre has been edited since.
 };
 
 }  // namespace wam::feed::joining

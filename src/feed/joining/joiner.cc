@@ -194,7 +194,8 @@ void Joiner::review(SteadyTime now) {
 void Joiner::join(CentreIndex centre, const engine::Report& report, SteadyTime sent,
                   Joined& joined) {
   const bool is_preferred = centre == preferred();
-  Track& track = tracks_.follow(centre, centres_[centre], report, arbiter_.suspicion());
+  Track& track =
+      tracks_.follow(centre, centres_[centre], report, arbiter_.suspicion(report.stations));
   View& view = *track.views[centre];
   view.ruling = arbiter_.hear(centre, report, track, tracks_.skew());
   if (sent < shows_from_ ||
@@ -203,9 +204,16 @@ void Joiner::join(CentreIndex centre, const engine::Report& report, SteadyTime s
   }
   if (view.ruling != Ruling::kBelieved || !admits(track, centre, report)) {
     view.gave_way = is_preferred || view.ruling != Ruling::kBelieved;
-  } else if (arbiter_.is_wrong(other_than(centre)) || !tracks_.gives_way(track, centre)) {
+  } else if (arbiter_.is_wrong_on(other_than(centre), report.stations) ||
+             !tracks_.gives_way(track, centre)) {
     joined.origins[report.seq] = {static_cast<int>(centre + 1), report.target, report.track};
     tracks_.show(track, centre, joined.publication.reports.emplace_back(report));
+    if (may_be_unpaired(report)) {
+      for (const StationId id : report.stations) {
+        WallTime& through = mode_ac_through_[centre][id];
+        through = through - report.time > kSetBackBy ? report.time : std::max(through, report.time);
+      }
+    }
   }
 }
 
@@ -288,7 +296,7 @@ bool Joiner::may_fill(const Track& track, const engine::Report& report) const {
       (!track.shown || by_others_slots(preferred(), own->state.time, own->airspace) >=
                            end_of_slot(report.target, track.shown->time, own->airspace));
   if ((gave_way && own->ruling != Ruling::kBelieved) ||
-      (arbiter_.suspicion().blamed == preferred() &&
+      (arbiter_.suspicion(report.stations).blamed == preferred() &&
        arbiter_.rule_alone(preferred(), report.stations) != Ruling::kBelieved)) {
     return true;
   }
@@ -297,8 +305,32 @@ bool Joiner::may_fill(const Track& track, const engine::Report& report) const {
           is_needed(report.stations, report.time));
 }
 
+// Only their places pair Mode A/C targets.
+bool Joiner::may_be_unpaired(const engine::Report& report) const {
+  return report.target.kind == engine::TargetKind::kModeAc && arbiter_.sites_differ();
+}
+
+// The other centre may have shown this reply as another target's. One that has lacked some of its
+// stations may have too, but that must not keep a target out for good.
+bool Joiner::may_repeat(const Track& track, CentreIndex centre,
+                        const engine::Report& report) const {
+  const CentreIndex other = other_than(centre);
+  if (!may_be_unpaired(report) || (track.views[other] && track.views[other]->is_evidence)) {
+    return false;
+  }
+  const WallTime sent = by_others_time(centre, report.time);
+  const auto has_passed = [&](StationId id) {
+    const auto through = mode_ac_through_[other].find(id);
+    return through != mode_ac_through_[other].end() &&
+           sent - through->second < engine::kLeastSpacing && through->second - sent < kLongestWait;
+  };
+  return std::ranges::any_of(report.stations, has_passed) &&
+         (tracks_.now() - track.views[centre]->followed_since < kOldestFill ||
+          !centres_[other].lacked(report.stations, sent, centres_[centre]));
+}
+
 bool Joiner::admits(const Track& track, CentreIndex centre, const engine::Report& report) const {
-  if (centre != preferred() && !may_fill(track, report)) {
+  if ((centre != preferred() && !may_fill(track, report)) || may_repeat(track, centre, report)) {
     return false;
   }
   // Time may have been set back since.

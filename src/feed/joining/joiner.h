@@ -51,6 +51,9 @@ class Joiner {
   void review(SteadyTime now);
 
   [[nodiscard]] CentreIndex preferred() const { return preference_.centre(); }
+  [[nodiscard]] bool is_left_behind(CentreIndex centre) const {
+    return centre == standby() && centres_[centre].is_behind(centres_[preferred()]);
+  }
   // It reserves track numbers, which are given first once on_synced() says that the disk has them.
   [[nodiscard]] TrackMemory to_save();
   [[nodiscard]] TrackMemory last_to_save();  // It leaves the reserved numbers to the next feed.
@@ -77,6 +80,9 @@ class Joiner {
   void join(CentreIndex centre, const engine::Report& report, SteadyTime sent, Joined& joined);
   [[nodiscard]] bool admits(const Track& track, CentreIndex centre,
                             const engine::Report& report) const;
+  [[nodiscard]] bool may_be_unpaired(const engine::Report& report) const;
+  [[nodiscard]] bool may_repeat(const Track& track, CentreIndex centre,
+                                const engine::Report& report) const;
   [[nodiscard]] bool may_fill(const Track& track, const engine::Report& report) const;
   [[nodiscard]] bool trusts_fill(std::span<const StationId> stations) const;
   [[nodiscard]] bool is_needed(std::span<const StationId> stations, WallTime sent) const;
@@ -92,6 +98,8 @@ class Joiner {
   Preference preference_;
   std::deque<Waiting> waiting_;  // Of the centre that is not preferred.
   Tracks tracks_;
+  // While the sites differ: the last Mode A/C reply that was shown from each centre, by station.
+  std::array<std::map<StationId, WallTime>, 2> mode_ac_through_;
   Census census_;                       // At the last status.
   std::array<bool, 2> has_welcomed_{};  // This process.
   std::shared_ptr<const cluster::Welcome> welcome_;

@@ -482,6 +482,14 @@ TEST(JoiningAlone, ASurvivorGivesItsPictureThoughSitesDiffer) {
 TEST_F(Joining, OfTwoPicturesThatDifferAdsbChoosesAtOnce) {
   sky.has_adsb = true;
   sky.faults[0].north_m = 500;
+  sky.run_for(40s);
+  EXPECT_THAT(centres_shown(sky, 0s), ElementsAre(2));
+  EXPECT_EQ(missed_slots(sky, 1, 1s), 0);
+}
+
+TEST_F(Joining, SoItDoesForTheFirstAircraftThatComeIntoView) {
+  sky.has_adsb = true;
+  sky.faults[0].north_m = 500;
   let_aircraft_come(sky);
   sky.run_for(40s);
   EXPECT_THAT(centres_shown(sky, 0s), ElementsAre(2));
@@ -535,6 +543,29 @@ TEST(JoiningAlone, NeighboursThatBothCentresWithheldKeepTheirNames) {
     sky.run_for(8s);
     EXPECT_EQ(renamings(sky), 0);
     expect_promises(sky);
+  }
+}
+
+// The first centre has only the upper. The second finds the lower first, and its codes later.
+TEST_F(Joining, AnIdStaysWithItsAircraftOfAStack) {
+  for (const std::uint16_t lower_squawk : {01234, 07000}) {
+    TestSky stack(1, 0);
+    stack.aircraft = {{false, 0, 07000, 19'000, -5000, 0, 80},
+                      {false, 0, lower_squawk, 18'000, -5020, 0, 80}};
+    stack.faults = {TestSky::Faults{.cut = {1, 2}, .doubts = {1}}, {.doubts = {0, 1}}};
+    stack.run_for(8s);
+    stack.faults[1] = {.doubts = {0}, .lacks_codes_of = {1}};
+    stack.run_for(2s);
+    stack.faults[1] = {};
+    stack.run_for(10s);
+    stack.faults[0].is_dead = true;
+    stack.run_for(5s);
+    expect_promises(stack);
+    EXPECT_EQ(renamings(stack), 0);
+    EXPECT_EQ(missed_slots(stack, 1, 12s), 0);
+    for (const Line& line : stack.lines) {
+      EXPECT_EQ(line.report.target == stack.lines.front().report.target, line.aircraft == 0);
+    }
   }
 }
 

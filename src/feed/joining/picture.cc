@@ -26,6 +26,11 @@ class Picture::Input final : public Consumer {
     picture_.joiner_.on_welcome(centre_, welcome);
   }
 
+  [[nodiscard]] bool is_on_standby() const override {
+    const std::scoped_lock held(picture_.mutex_);
+    return picture_.joiner_.is_left_behind(centre_);
+  }
+
   void on_gap(Gap /*gap*/) override {
     const std::scoped_lock held(picture_.mutex_);
     picture_.coverage_.on_leap(centre_);

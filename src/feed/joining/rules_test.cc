@@ -14,6 +14,7 @@ using ::testing::IsEmpty;
 constexpr Duration kStep = 100ms;
 // A centre calls a station silent after 3 s, and the feed believes that after another look or two.
 constexpr Duration kLossShowsWithin = 6s;
+constexpr Duration kFirstTickWithin = engine::kTickLength + 80ms;  // On a line that is not slow.
 
 // What was true in one step.
 struct Moment {
@@ -22,6 +23,8 @@ struct Moment {
   Duration feed_since{};          // It has run without a stall since then.
   bool has_sound_centre = false;  // It is heard and right, and has all its stations.
   bool both_are_unheard = false;
+  // Until when the feed can have had no word that this centre, or its stations, had returned.
+  std::array<Duration, 2> away_until{};
   bool sites_differ = false;
   // No feed could tell that this centre is the right one. It has been wrong, or was edited while
   // the other's description was untried, and the two have not been seen to agree since.
@@ -47,14 +50,12 @@ class Trial {
       for (Fault& fault : faults_) {
         const bool begins = !fault.until && sky_.uniform(0, calm_s) < to_seconds(kStep);
         if (sky_.now > 8s && (begins || (fault.until && sky_.now >= *fault.until))) {
-          const Duration spell =
-              std::max(fault.shortest, kStep * std::lround(std::pow(2400, sky_.uniform(0, 1))));
+          const Duration spell = kStep * std::lround(std::pow(2400, sky_.uniform(0, 1)));
           fault.until = begins ? std::optional(sky_.now + spell) : std::nullopt;
           story_ +=
               fmt::format("{} {} {}; ", to_ms(sky_.now), fault.name, begins ? "begins" : "ends");
           fault.set(begins);
           moment_.changed = sky_.now;
-          returns_.insert(fault.until.value_or(sky_.now));
         }
       }
       sky_.run_for(kStep);
@@ -69,6 +70,7 @@ class Trial {
                   IsEmpty());
     }
     EXPECT_THAT(needlessly_wrong(), IsEmpty());
+    EXPECT_THAT(repeated_or_backdated(sky_), IsEmpty());
     EXPECT_THAT(lines_with(sky_, is_twin), IsEmpty());
     EXPECT_THAT(with_reused_numbers(sky_), IsEmpty());
     EXPECT_THAT(renamed(sky_, std::bind_front(&Trial::may_rename, this)), IsEmpty());
@@ -80,7 +82,6 @@ class Trial {
     std::string name;
     std::function<void(bool)> set;
     std::optional<Duration> until;
-    Duration shortest{};
   };
 
   static std::size_t aircraft_for(std::uint64_t seed) {
@@ -107,7 +108,6 @@ class Trial {
       faults_.push_back({fmt::format("{} of {}", name, centre), std::move(set)});
     };
     add("death", [&its](bool holds) { its.is_dead = holds; });
-    faults_.back().shortest = 300ms;  // A shorter break in its ticks loses no reception.
     add("cut line", [&its](bool holds) { its.is_paused = holds; });
     add("slow line", [&its, this](bool holds) {
       its.late = holds ? 5ms * std::lround(sky_.uniform(20, 120)) : 0ms;
@@ -148,6 +148,13 @@ class Trial {
     moment_.has_sound_centre = std::ranges::any_of(
         sky_.faults, [&](const auto& it) { return !is_unheard(it) && !is_faulty(it); });
     moment_.both_are_unheard = std::ranges::all_of(sky_.faults, is_unheard);
+    for (const CentreIndex centre : {0, 1}) {
+      const TestSky::Faults& its = sky_.faults[centre];
+      const bool is_unread = sky_.feed_stalls && moment_.away_until[centre] >= sky_.now - kStep;
+      if (is_unheard(its) || !its.cut.empty() || is_unread) {
+        moment_.away_until[centre] = sky_.now + its.late + kFirstTickWithin;
+      }
+    }
     const Duration calm_for = sky_.now - std::max(moment_.changed, moment_.feed_since);
     if (calm_for < 2s || std::ranges::any_of(sky_.faults, is_unheard)) {
       return;
@@ -207,27 +214,26 @@ class Trial {
              own.sent - then.changed < kLossShowsWithin);
   }
 
-  // A survivor's slip that was never compared is shown, as one centre's would be.
+  // A survivor's slip that was never compared is shown, as one centre's would be. That ends with
+  // the other's first tick, or its first report if it has long had none.
   [[nodiscard]] std::vector<std::string> needlessly_wrong() const {
-    std::set<std::pair<std::size_t, Duration>> right;
-    for (const std::vector<Line>& lines : sky_.published) {
+    std::map<std::pair<std::size_t, Duration>, Duration> awaited_from;
+    for (const CentreIndex centre : {0, 1}) {
       Duration before{};
-      for (const Line& own : lines) {
-        const bool had_no_reports = own.sent - std::exchange(before, own.sent) > 6s;
-        if (!is_wrong(own) && came_in_time(own) && !was_just_away(own) && !had_no_reports) {
-          right.emplace(own.aircraft, own.sent);
+      Duration reports_since{};
+      for (const Line& own : sky_.published[centre]) {
+        reports_since = own.sent - std::exchange(before, own.sent) > 6s ? own.shown : reports_since;
+        if (!is_wrong(own) && came_in_time(own)) {
+          awaited_from[{own.aircraft, own.sent}] =
+              std::min(own.shown, std::max(reports_since, at(own.shown).away_until[centre]));
         }
       }
     }
     return lines_with(sky_, [&](const Line& line) {
-      return is_wrong(line) &&
-             (at(line.sent).slip_is_known || right.contains({line.aircraft, line.sent}));
+      const auto right = awaited_from.find({line.aircraft, line.sent});
+      return is_wrong(line) && (at(line.sent).slip_is_known ||
+                                (right != awaited_from.end() && line.shown > right->second));
     });
-  }
-
-  [[nodiscard]] bool was_just_away(const Line& own) const {
-    const auto next = returns_.lower_bound(own.sent - 2s);
-    return next != returns_.end() && *next <= own.shown;
   }
 
   // Only its place shows that two centres' Mode A/C targets are one aircraft.
@@ -273,7 +279,6 @@ class Trial {
   std::vector<Moment> moments_;
   std::array<Duration, 2> edited_{};
   Duration agreed_{};
-  std::set<Duration> returns_;  // When a fault ended.
 };
 
 void try_seed(std::uint64_t seed) {

@@ -1,7 +1,9 @@
 #include "feed/joining/state_file.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 #include <algorithm>
+#include <cerrno>
 #include <utility>
 
 #include "base/error.h"
@@ -13,7 +15,7 @@ namespace {
 
 using recording::real_file_system;
 
-constexpr Format kStateFormat{{'W', 'J', 'S'}, 4, Versions::kEditions};
+constexpr Format kStateFormat{{'W', 'J', 'S'}, 5, Versions::kEditions};
 
 // The steady clock begins again with the machine.
 struct Stored {
@@ -88,6 +90,17 @@ void require_own(const std::filesystem::path& path, bool is_draft) {
   throw Error("{} is not a feed's state file, and would be written over", path.string());
 }
 
+Bytes bytes_in(const std::filesystem::path& path) {
+  const auto file = real_file_system().open(path);
+  return file ? file->read(0, file->size()) : Bytes{};
+}
+
+// Unlike a disk's fault, that does not pass by itself.
+bool is_misplaced(const std::filesystem::path& path) {
+  return ::access(absolute(path).parent_path().c_str(), W_OK) != 0 && errno != EROFS &&
+         errno != EIO;
+}
+
 Bytes envelope_of(TrackMemory memory) {
   const WallTime time = net::wall_now() - (net::steady_now() - memory.now);
   return pack(kStateFormat, Stored{time, std::move(memory)});
@@ -98,7 +111,7 @@ Bytes envelope_of(TrackMemory memory) {
 StateFile::StateFile(std::filesystem::path path, const std::filesystem::path& folder) try
     : path_(std::move(path)) {
   const bool is_named = !path_.empty();
-  for (int number = 1; !lock_; ++number) {
+  for (int number = 1;; ++number) {
     if (!is_named) {
       path_ = folder / fmt::format("feed-{}.state", number);
     } else if (number > 1) {
@@ -109,20 +122,38 @@ StateFile::StateFile(std::filesystem::path path, const std::filesystem::path& fo
     }
     require_own(path_, false);
     require_own(draft_path(), true);
-    lock_ = real_file_system().lock(path_.string() + ".lock");
+    require_own(spare_path(), true);
+    try {
+      if (try_lock()) {
+        return;
+      }
+    } catch (const Error&) {
+      if (is_misplaced(path_)) {
+        throw;
+      }
+      return;
+    }
   }
 } catch (const Error& error) {
   throw Error("{}. Name a file for this feed's track numbers with --state.", error.what());
 }
 
+bool StateFile::try_lock() {
+  lock_ = real_file_system().lock(path_.string() + ".lock");
+  return lock_ != nullptr;
+}
+
 TrackMemory StateFile::load() const {
-  const auto file = real_file_system().open(path_);
-  const Bytes bytes = file ? file->read(0, file->size()) : Bytes{};
+  const Bytes bytes = bytes_in(path_);
   if (bytes.empty()) {
     spdlog::info("{} has no track numbers to go on from", path_.string());
     return {};
   }
   std::vector<Stored> parts = parts_of(bytes);
+  if (parts.empty()) {  // As after a loss of power, which the reserve of numbers allows for.
+    spdlog::error("{} is damaged, so {} is tried", path_.string(), spare_path().string());
+    parts = parts_of(bytes_in(spare_path()));
+  }
   if (parts.empty()) {
     const auto age = std::filesystem::file_time_type::clock::now() - last_write_time(path_);
     if (std::chrono::abs(age) < Numbers::kLapsesAfter) {
@@ -154,6 +185,9 @@ void StateFile::save(TrackMemory memory) {
 }
 
 void StateFile::begin_saving(TrackMemory memory) {
+  if (!lock_ && !try_lock()) {
+    throw Error("{}: another feed is using it", path_.string());
+  }
   news_since_draft_.clear();
   reserved_in_draft_ = memory.reserved;
   draft_ = std::async(
@@ -171,6 +205,11 @@ void StateFile::begin_saving(TrackMemory memory) {
 void StateFile::end_saving() {
   auto file = draft_.get();
   file->append(news_since_draft_);
+  if (file_) {  // An earlier feed's may be damaged.
+    std::error_code has_no_links;
+    remove(spare_path(), has_no_links);
+    create_hard_link(path_, spare_path(), has_no_links);
+  }
   real_file_system().rename(draft_path(), path_);
   file_ = std::move(file);
   reserved_before_ = std::exchange(reserved_, reserved_in_draft_);

@@ -15,11 +15,12 @@ namespace wam::feed::joining {
 class StateFile {
  public:
   // With no `path`, it is the first in `folder` that no running feed has. Throws Error, also
-  // if the file is there and is something else.
+  // if the file is there and is something else. A disk that takes nothing only fails each save.
   StateFile(std::filesystem::path path, const std::filesystem::path& folder);
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-  // Empty if there is none. One that is damaged throws Error until its numbers have rested.
+  // Empty if there is none. If it is damaged, the save before stands in. Failing that, it throws
+  // Error until its numbers have rested.
   [[nodiscard]] TrackMemory load() const;
   // All throw Error. News follows a save, and outlasts a kill but not a loss of power.
   void save(TrackMemory memory);
@@ -32,6 +33,8 @@ class StateFile {
 
  private:
   [[nodiscard]] std::filesystem::path draft_path() const { return path_.string() + ".new"; }
+  [[nodiscard]] std::filesystem::path spare_path() const { return path_.string() + ".before"; }
+  [[nodiscard]] bool try_lock();  // False if another feed has it.
   void end_saving();
 
   std::filesystem::path path_;

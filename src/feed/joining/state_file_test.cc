@@ -69,6 +69,31 @@ TEST(StateFile, OneThatIsDamagedIsRefusedUntilItsNumbersHaveRested) {
   EXPECT_TRUE(file.load().tracks.empty());
 }
 
+TEST(StateFile, TheSaveBeforeStandsInForOneThatIsDamaged) {
+  const ScratchFolder folder;
+  StateFile file({}, folder.path());
+  file.save(with_track(1));
+  file.add(with_track(2));
+  file.save(with_track(2));
+  std::filesystem::resize_file(file.path(), std::filesystem::file_size(file.path()) - 1);
+  EXPECT_EQ(file.load().tracks.size(), 2U);
+}
+
+// A folder in the lock's place cannot be opened for writing, as nothing on a read-only disk can.
+TEST(StateFile, OneThatCannotBeLockedIsReadAndWrittenOnlyOnceItCanBe) {
+  const ScratchFolder folder;
+  StateFile({}, folder.path()).save(with_track(1));
+  const std::filesystem::path lock = folder.path() / "feed-1.state.lock";
+  remove(lock);
+  create_directory(lock);
+  StateFile file({}, folder.path());
+  EXPECT_THROW(file.save({}), Error);
+  EXPECT_EQ(file.load().tracks.size(), 1U);
+  remove(lock);
+  file.save({});
+  EXPECT_THROW(StateFile(file.path(), {}), Error);
+}
+
 // 0.5.0 wrote it for 12 aircraft, after the first centre's sites had been moved by 500 m.
 TEST(StateFile, OneOfTheReleaseBeforeOpensWhole) {
   const ScratchFolder folder;

@@ -43,10 +43,12 @@ class TestSky {
     Duration delay{};    // Of its receptions. Its ticks have only the rest of the skew.
     double north_m = 0;  // Of all its positions.
     bool errs_in_east = true;
+    bool errs_in_west = true;
     double shed_share = 0;  // Of replies. A few of the rest are up to 150 m off.
     std::set<StationId> cut;
     std::set<StationId> distrusted;
-    std::set<std::size_t> doubts;           // Aircraft.
+    std::set<std::size_t> doubts;  // Aircraft.
+    std::set<std::size_t> lacks_codes_of;
     std::set<std::size_t> hears_no_mode_s;  // It tracks them by Mode A/C.
   };
 
@@ -270,8 +272,11 @@ class TestSky {
     return has_adsb ? std::hypot(adsb_east_m, centres_[centre].compared_north_m) : 0;
   }
 
+  [[nodiscard]] bool errs_at(CentreIndex centre, const Aircraft& it) const {
+    return it.east_m < 0 ? faults[centre].errs_in_west : faults[centre].errs_in_east;
+  }
   [[nodiscard]] double error_m(CentreIndex centre, const Aircraft& it) const {
-    return it.east_m < 0 || faults[centre].errs_in_east ? faults[centre].north_m : 0;
+    return errs_at(centre, it) ? faults[centre].north_m : 0;
   }
 
   engine::Report report_of(CentreIndex centre, const Reply& reply) {
@@ -287,8 +292,12 @@ class TestSky {
                           .velocity = engine::Velocity{cm(it.speed_m_per_s * std::sin(it.heading)),
                                                        cm(it.speed_m_per_s * std::cos(it.heading))},
                           .accuracy = {800, 500}};
+    if (faults[centre].lacks_codes_of.contains(reply.aircraft)) {
+      report.pressure_alt_ft.reset();
+      report.squawk.reset();
+    }
     if (has_adsb && it.has_mode_s) {
-      const double distance_m = adsb_distance_m(centre);
+      const double distance_m = errs_at(centre, it) ? adsb_distance_m(centre) : adsb_east_m;
       report.adsb =
           distance_m < kFalseAdsbM ? engine::AdsbVerdict::kSound : engine::AdsbVerdict::kFalse;
       report.adsb_distance_dm = static_cast<std::uint32_t>(10 * distance_m);

@@ -64,6 +64,16 @@ inline std::vector<std::string> renamed(
   });
 }
 
+inline std::vector<std::string> repeated_or_backdated(const TestSky& sky) {
+  std::set<std::pair<std::size_t, Duration>> replies;
+  std::map<engine::Target, WallTime> times;
+  return lines_with(sky, [&](const TestSky::Line& line) {
+    const bool is_new = replies.emplace(line.aircraft, line.sent).second;
+    return std::exchange(times[line.report.target], line.report.time) >= line.report.time ||
+           !is_new;
+  });
+}
+
 inline std::vector<std::string> with_reused_numbers(const TestSky& sky) {
   std::map<std::uint32_t, const TestSky::Line*> lasts;
   return lines_with(sky, [&](const TestSky::Line& line) {

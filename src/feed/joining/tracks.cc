@@ -48,11 +48,37 @@ Cell cell_of(const View& view) {
   return {cell.x(), cell.y(), cell.z()};
 }
 
+bool are_on_other_levels(const View& one, const View& two) {
+  constexpr double kOneLevelWithinFt = 400;
+  constexpr double kSteepestFtPerS = 100;
+  const auto& [a, b] = std::tie(one.state, two.state);
+  return is_mode_ac(one.target) && a.pressure_alt_ft && b.pressure_alt_ft &&
+         std::abs(*a.pressure_alt_ft - *b.pressure_alt_ft) >
+             kOneLevelWithinFt + kSteepestFtPerS * std::abs(to_seconds(a.time - b.time));
+}
+
+// That alone parts no pair, since one centre may take up a new squawk before the other.
+bool have_other_squawks(const Track& track) {
+  const auto& [one, two] = track.views;
+  return one && two && is_mode_ac(one->target) && one->state.squawk && two->state.squawk &&
+         one->state.squawk != two->state.squawk;
+}
+
+// The aircraft of a stack share a place, so it takes a code to pair two Mode A/C targets.
+bool share_a_code(const engine::TrackState& a, const engine::TrackState& b) {
+  if (a.squawk && b.squawk && a.squawk != b.squawk) {
+    return false;
+  }
+  const bool is_discrete = a.squawk && (*a.squawk & 077) != 0;
+  return (a.pressure_alt_ft && b.pressure_alt_ft) ||
+         (a.squawk && b.squawk && (is_discrete || a.pressure_alt_ft == b.pressure_alt_ft));
+}
+
 // The log odds that `report`, which made `view`, is of the aircraft in `theirs`.
 double log_odds(const engine::Report& report, const View& view, const View& theirs,
                 Suspicion suspicion) {
   constexpr double kNever = -std::numeric_limits<double>::infinity();
-  if (theirs.target.kind != view.target.kind) {
+  if (theirs.target.kind != view.target.kind || are_on_other_levels(view, theirs)) {
     return kNever;
   }
   if (is_mode_ac(view.target)) {
@@ -257,7 +283,8 @@ std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::
   for (const Key key : keys) {
     const Track& track = memory_.tracks.at(key);
     const std::optional<View>& theirs = track.views[other];
-    if (!theirs || is_followed(track, centre)) {
+    if (!theirs || (is_followed(track, centre) &&
+                    !(have_other_squawks(track) && theirs->state.squawk == view.state.squawk))) {
       continue;
     }
     // A Mode S aircraft is no partner, but may be the likelier sender.
@@ -265,7 +292,9 @@ std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::
     const double odds = is_alike ? log_odds(report, view, *theirs, suspicion)
                                  : engine::match_log_odds(theirs->state, view.state);
     if (odds >= best_odds) {
-      best = is_alike ? std::optional(key) : std::nullopt;
+      const bool is_sure =
+          is_alike && (!is_mode_ac(view.target) || share_a_code(view.state, theirs->state));
+      best = is_sure ? std::optional(key) : std::nullopt;
       best_odds = odds;
     }
   }
@@ -284,7 +313,8 @@ void Tracks::part(Key key, CentreIndex centre, const engine::Report& report, con
   const Duration ahead = skew_.second_ahead_by();
   const Duration apart = view.state.time - theirs.state.time - (centre == 1 ? ahead : -ahead);
   if (log_odds(report, view, theirs, suspicion) >= 0 ||
-      (std::chrono::abs(apart) > kSideBySide && engine::may_overlap(theirs.state, view.state))) {
+      (std::chrono::abs(apart) > kSideBySide && !are_on_other_levels(view, theirs) &&
+       engine::may_overlap(theirs.state, view.state))) {
     return;
   }
   if (suspicion.blamed) {
@@ -309,10 +339,14 @@ Track& Tracks::follow(CentreIndex centre, const Centre& from, const engine::Repo
             .seen = memory_.now,
             .adsb = from.adsb_on(report),
             .since = report.time,
-            .is_evidence = true};
+            .is_evidence = true,
+            .followed_since = memory_.now};
   if (const auto known = by_target_[centre].find(report.target);
       known != by_target_[centre].end()) {
     const Key key = known->second;
+    if (const Track& track = memory_.tracks.at(key); is_followed(track, centre)) {
+      view.followed_since = track.views[centre]->followed_since;
+    }
     const std::optional<View>& before = memory_.tracks.at(key).views[centre];
     if (before->branch != view.branch && is_mode_ac(view.target) &&
         log_odds(report, view, *before, suspicion) < 0) {
@@ -326,7 +360,7 @@ Track& Tracks::follow(CentreIndex centre, const Centre& from, const engine::Repo
   next_key_ += is_new ? 1 : 0;
   Key key = entry->second;
   memory_.tracks[key].views[centre] = view;
-  if (!is_followed(memory_.tracks[key], other)) {
+  if (!is_followed(memory_.tracks[key], other) || have_other_squawks(memory_.tracks[key])) {
     if (const std::optional<Key> partner =
             partner_of(centre, report, memory_.tracks[key], suspicion)) {
       key = merge(key, *partner, centre);

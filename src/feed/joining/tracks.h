@@ -43,6 +43,7 @@ struct View {
   // These are not stored.
   bool is_evidence = false;  // It is known to be of the centre's present description.
   Ruling ruling = Ruling::kBelieved;
+  SteadyTime followed_since;
 
   template <class Self>
   static auto fields(Self& self) {
