@@ -9,6 +9,9 @@
 **Fix.** A bookmark keeps the tick that each centre had reached, and the fetch begins there. It ends at the later of the gap's own time and the centre's present less the time that has passed on this machine.
 Only a tick with reports ends it before the present, since time is never set back past a report. The stops in the lineage tighten the bound on a tick's true time. It never waits over 10 s for an end that lies in the future.
 
+At first a place was trusted unless `seq` had leapt since. An independent tester (a model) put a centre back on a snapshot that nobody noticed, and its part lacked 369 of 433 reports (`camp_gaps`).
+A place past the end of its branch now gives all since that end, and `.incomplete` (`GapSpan.APlaceThatASnapshotTookAway…`).
+
 **Not taken.** A place for the end too: the second centre has seldom been heard when the first tick ends a gap. A place of any age: a line that was cut for a week would fetch that week for each gap.
 
 **Limit.** A centre that had not been heard for a minute has no place, so its part begins at the time of the last report shown. That is late only if the stations' clocks were fast too, and were put right within the gap.

@@ -212,7 +212,7 @@ std::unique_ptr<recording::WritableFile> SpoolFolder::create(const SegmentCopy& 
   };
   require_name();  // The folder that has it now may hold the original.
   auto created = disk_.create(path);
-  if (own_disk_ && !is_in_refuge() && own_disk_->is_the_refuges() && links_.add(path, created)) {
+  if (own_disk_ && !is_in_refuge() && own_disk_->is_the_refuges() && links_.add(path)) {
     unsynced_.folders.insert(hold(links_.folder()));
   }
   require_name();

@@ -2,23 +2,10 @@
 
 namespace wam::station {
 
-bool SpoolLinks::add(const recording::Path& path,
-                     std::unique_ptr<recording::WritableFile>& file) const {
-  const recording::Path second = absolute(folder_ / path.filename());
+bool SpoolLinks::add(const recording::Path& file) const {
   std::error_code failure;
   create_directory(folder_, failure);
-  create_hard_link(path, second, failure);
-  // The sandbox of a systemd unit makes two mounts of one disk, and no hard link crosses those.
-  if (failure == std::errc::cross_device_link) {
-    disk_.remove(path);
-    create_symlink(second, path, failure);
-    try {
-      file = disk_.create(failure ? path : second);
-    } catch (const Error&) {
-      disk_.remove(path);
-      throw;
-    }
-  }
+  create_hard_link(file, folder_ / file.filename(), failure);
   return !failure;
 }
 

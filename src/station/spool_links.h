@@ -3,7 +3,6 @@
 // nothing. All throw Error.
 #pragma once
 
-#include <memory>
 #include <string>
 #include <utility>
 
@@ -18,8 +17,8 @@ class SpoolLinks {
 
   [[nodiscard]] const recording::Path& folder() const { return folder_; }
 
-  // `file` is new and empty, and may be replaced by another. False if the disk has no links.
-  bool add(const recording::Path& path, std::unique_ptr<recording::WritableFile>& file) const;
+  // False if the disk has no links, or the two folders are different mounts of it.
+  [[nodiscard]] bool add(const recording::Path& file) const;
   void remove(const std::string& name) const;
   // Makes files of the refuge of those that `spool` lacks, if it is covered or they have no other
   // name. The rest are of another spool.

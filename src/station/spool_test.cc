@@ -1,6 +1,7 @@
 #include "station/spool.h"
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <fstream>
 #include <set>
@@ -515,6 +516,23 @@ TEST_F(SpoolingWithARefuge, ADiskThatNothingForetoldHidesNothing) {
   restart();
   EXPECT_EQ(drain().size(), heard);
   EXPECT_EQ(spool->errors().count, 0U);
+}
+
+using KnownBug = SpoolingWithARefuge;
+
+// No link crosses the mounts of a systemd sandbox. journal/bugs/sandbox-has-no-spool-links.md
+TEST_F(KnownBug, ADiskThatNothingForetoldHidesASpoolThatHasNoLinks) {
+  create_directory(scratch.path() / "refuge");
+  const recording::Path in_the_way = scratch.write("refuge/links", "");
+  restart();
+  hear(3s, Outcome::kReleased);
+  spool.reset();
+  remove(in_the_way);
+  create_directory(mountable);
+  mount_and_list();
+  restart();
+  EXPECT_NE(spool->errors().standing.find("covers an earlier"), std::string::npos);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drain().size(), heard), "heard");
 }
 
 TEST_F(SpoolingWithARefuge, WhatIsAcknowledgedLeavesItToo) {

@@ -20,7 +20,7 @@ constexpr Duration kPlaceLasts = 1min;
 }  // namespace
 
 void Coverage::on_welcome(CentreIndex centre, const cluster::Welcome& welcome) {
-  heard_[centre].branch = welcome.lineage.empty() ? 0 : welcome.lineage.back().id;
+  heard_[centre].next_branch = welcome.lineage.empty() ? 0 : welcome.lineage.back().id;
 }
 
 void Coverage::on_publication(CentreIndex centre, const engine::Publication& publication,
@@ -34,6 +34,7 @@ void Coverage::on_publication(CentreIndex centre, const engine::Publication& pub
     heard.began.clear();
   }
   heard.made = made;
+  heard.branch = heard.next_branch;
   if (publication.verdict) {
     heard.fitness = publication.verdict->fitness;
   }

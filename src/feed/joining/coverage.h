@@ -31,7 +31,8 @@ class Coverage {
 
  private:
   struct Heard {
-    std::uint64_t branch = 0;
+    std::uint64_t next_branch = 0;
+    std::uint64_t branch = 0;  // Of `tick`.
     engine::TickNumber tick = 0;
     SteadyTime made;
     std::optional<engine::Fitness> fitness;

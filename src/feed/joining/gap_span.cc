@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "recording/lineage.h"
-
 namespace wam::feed::joining {
 namespace {
 
@@ -12,18 +10,6 @@ namespace {
 constexpr Duration kMargin = 10s;
 constexpr engine::TickNumber kMarginTicks = kMargin / engine::kTickLength;
 constexpr Duration kNearEnough = 10s;  // To read on from there is as quick as to search.
-
-std::optional<engine::TickNumber> tick_in(const recording::Lineage& lineage,
-                                          const std::vector<Place>& places) {
-  for (const Place& place : places) {
-    if (const auto branch = std::ranges::find(lineage, place.branch, &recording::Branch::id);
-        branch != lineage.end()) {
-      const auto lost = std::find_if(branch + 1, lineage.end(), recording::is_break);
-      return lost == lineage.end() ? place.tick : std::min(place.tick, lost->first_tick - 1);
-    }
-  }
-  return std::nullopt;
-}
 
 // The ticks and the stops that have followed it took time.
 WallTime latest_time_of(engine::TickNumber tick, const Bookmark& present) {
@@ -41,11 +27,20 @@ WallTime latest_time_of(engine::TickNumber tick, const Bookmark& present) {
 
 GapSpan::GapSpan(const Gap& gap, Bookmark present, WallTime now)
     : present_(std::move(present)),
-      after_(tick_in(present_.lineage, gap.start.places)),
       from_(std::min(gap.from, gap.to)),
       // Only a tick with reports was surely near the stations' time, which both centres share.
       earliest_(gap.start.reported == WallTime{} ? from_ : std::min(from_, gap.start.reported)),
-      to_(std::max({gap.from, gap.to, present_.time - (now - gap.noticed)})) {}
+      to_(std::max({gap.from, gap.to, present_.time - (now - gap.noticed)})) {
+  const recording::Lineage& lineage = present_.lineage;
+  for (const Place& place : gap.start.places) {
+    if (auto next = std::ranges::find(lineage, place.branch, &recording::Branch::id);
+        next != lineage.end()) {
+      ++next;
+      has_lost_its_place_ = next != lineage.end() && next->first_tick <= place.tick;
+      after_ = has_lost_its_place_ ? next->first_tick - 1 : place.tick;
+    }
+  }
+}
 
 engine::TickNumber GapSpan::first(engine::TickNumber least, const TimeOfTick& time_of) const {
   return after_ ? std::max(*after_, least + kMarginTicks) - kMarginTicks
@@ -54,7 +49,7 @@ engine::TickNumber GapSpan::first(engine::TickNumber least, const TimeOfTick& ti
 }
 
 bool GapSpan::is_whole_from(const engine::Tick& tick) const {
-  return after_ ? tick.number <= *after_ + 1 : tick.time <= from_;
+  return after_ ? !has_lost_its_place_ && tick.number <= *after_ + 1 : tick.time <= from_;
 }
 
 bool GapSpan::is_past(const engine::Tick& tick) const {

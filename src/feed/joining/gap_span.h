@@ -34,6 +34,7 @@ class GapSpan {
   WallTime from_;                            // If not.
   WallTime earliest_;                        // That `from_` can truly have been.
   WallTime to_;
+  bool has_lost_its_place_ = false;  // The centre was put back to before the gap.
 };
 
 // A tick from `least` on that is shortly before `time`, or else the first that there is. No report

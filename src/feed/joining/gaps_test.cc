@@ -205,6 +205,14 @@ TEST_F(GapUnderWrongClocks, EndsWhereTheCentreWasThoughTheOtherDatedItEarlier) {
   EXPECT_LE(fetch(), 22);
 }
 
+TEST(GapSpan, APlaceThatASnapshotTookAwayGivesAllSinceThatAndIsNotWhole) {
+  const recording::Lineage lineage{{.id = 1, .first_tick = 1},
+                                   {2, recording::Branch::Cause::kResumed, 5000}};
+  const GapSpan span({.start = {{{1, 9000}}}}, {1, 6000, lineage}, {});
+  EXPECT_THAT(span.first(2, {}), AllOf(Le(5000), Ge(4500)));
+  EXPECT_FALSE(span.is_whole_from({4500}));
+}
+
 TEST_F(GapUnderWrongClocks, DoesNotWaitForAnEndThatLiesInTheFuture) {
   begin_gap(0s);
   report_for(1min);
