@@ -9,10 +9,8 @@
 namespace wam::station {
 namespace {
 
-constexpr std::string_view kPrefix = "losses";
-
-std::string name_for(const LossesByCentre& losses) {
-  std::string name(kPrefix);
+std::string text_of(const LossesByCentre& losses) {
+  std::string name;
   for (const auto& [centre, own] : losses) {
     if (own != Losses{}) {
       name += fmt::format("_{:016x}_{}_{}", centre, own.overflowed, own.lost);
@@ -24,7 +22,6 @@ std::string name_for(const LossesByCentre& losses) {
 LossesByCentre losses_in(std::string name) {
   std::ranges::replace(name, '_', ' ');
   std::istringstream text(name);
-  text.ignore(kPrefix.size());
   LossesByCentre losses;
   ClusterId centre = 0;
   for (Losses own; text >> std::hex >> centre >> std::dec >> own.overflowed >> own.lost;) {
@@ -44,6 +41,11 @@ bool succeeds(Action action) try {
 
 }  // namespace
 
+LossNote::LossNote(recording::FileSystem& disk, const recording::Path& spool)
+    : disk_(disk),
+      prefix_(fmt::format("losses_{:016x}",
+                          digest(serial::encode(absolute(spool).lexically_normal().string())))) {}
+
 // There are two if a kill came as it moved from one folder to another.
 LossesByCentre LossNote::find(const std::vector<recording::Path>& folders) {
   LossesByCentre most;
@@ -51,9 +53,11 @@ LossesByCentre LossNote::find(const std::vector<recording::Path>& folders) {
     std::vector<recording::FolderEntry> entries;
     succeeds([&] { entries = disk_.list(folder); });
     for (const recording::FolderEntry& entry : entries) {
-      if (entry.name.starts_with(kPrefix) && entry.name == name_for(losses_in(entry.name))) {
+      const LossesByCentre found =
+          losses_in(entry.name.substr(std::min(prefix_.size(), entry.name.size())));
+      if (entry.name == prefix_ + text_of(found)) {
         files_.push_back(folder / entry.name);
-        for (const auto& [centre, own] : losses_in(entry.name)) {
+        for (const auto& [centre, own] : found) {
           most[centre] = {std::max(most[centre].overflowed, own.overflowed),
                           std::max(most[centre].lost, own.lost)};
         }
@@ -65,7 +69,7 @@ LossesByCentre LossNote::find(const std::vector<recording::Path>& folders) {
 
 std::optional<recording::Path> LossNote::keep(const LossesByCentre& losses,
                                               const std::vector<recording::Path>& folders) {
-  const std::string name = name_for(losses);
+  const std::string name = prefix_ + text_of(losses);
   if (files_.size() == 1 && files_.front().filename() == name) {
     return std::nullopt;
   }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "station/segment_file.h"
@@ -25,7 +26,7 @@ using LossesByCentre = std::map<ClusterId, Losses>;
 
 class LossNote {
  public:
-  explicit LossNote(recording::FileSystem& disk) : disk_(disk) {}
+  LossNote(recording::FileSystem& disk, const recording::Path& spool);
 
   // What an earlier agent left in any of them that can be read. Call it once, before keep().
   [[nodiscard]] LossesByCentre find(const std::vector<recording::Path>& folders);
@@ -37,6 +38,7 @@ class LossNote {
   void move_to(const recording::Path& file);
 
   recording::FileSystem& disk_;
+  std::string prefix_;                  // It names the spool, since several may share a refuge.
   std::vector<recording::Path> files_;  // After keep() there is one.
 };
 

@@ -35,7 +35,7 @@ SpoolFolder::SpoolFolder(recording::FileSystem& disk, recording::Path name,
       name_(own_name_),
       pair_(disk, refuge_),
       links_(disk, refuge_),
-      losses_(disk),
+      losses_(disk, own_name_),
       next_number_(
           static_cast<std::uint64_t>(std::max<std::int64_t>(net::wall_now().ns / 1000, 1))) {}
 

@@ -535,6 +535,19 @@ TEST_F(KnownBug, ADiskThatNothingForetoldHidesASpoolThatHasNoLinks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drain().size(), heard), "heard");
 }
 
+TEST_F(SpoolingWithARefuge, AnotherSpoolNeitherTakesNorClearsItsLosses) {
+  restart(500'000);
+  hear(40s, Outcome::kReleased);
+  const Losses dropped = spool->losses().at(0xA);
+  ASSERT_GT(dropped.overflowed, 0U);
+  Spool other(*files, scratch.path() / "other", 1 << 30, mounts);
+  other.set_outlets(outlets);
+  other.close();
+  EXPECT_EQ(other.losses().at(0xA), Losses{});
+  restart();
+  EXPECT_EQ(spool->losses().at(0xA), dropped);
+}
+
 TEST_F(SpoolingWithARefuge, WhatIsAcknowledgedLeavesItToo) {
   restart();
   hear(20s, Outcome::kReleased);
