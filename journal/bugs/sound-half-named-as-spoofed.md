@@ -17,6 +17,6 @@ The seeds are 1 to 300 of the tests' flight, and were the same for each row. In 
 **The mend.** Stamps show only that two groups have parted. A station is now named only if three in five say that it has moved, and one that was named in the last minute counts against its own side. The time is the median of all the others.
 In a tie no station is named, and trust ends as before. Of 60 seeds, none named a sound station, and ten named none. All 48 plays of the console's traffic, at different phases of the tick, named ten stations in the struck area.
 
-**Open.** A spoofer that takes three stations in five, with no jamming first, still has the others named. Where ADS-B is false could tell, and that is not built.
+**Open.** A spoofer that takes three stations in five, with no jamming first, still has the others named. Where ADS-B is false could tell, and that is not built. A larger majority would only move the limit. `KnownBug.SpoofingOfMostStationsIsBlamedOnTheOthers` shows it.
 
 **Tests.** `TimeSources.TheSoundHalfOfANetworkIsNotNamedAsSpoofed` and `TimeSources.ASpoofedThirdOfANetworkIsNamed`.

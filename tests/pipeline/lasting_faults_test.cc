@@ -78,6 +78,23 @@ class Ring {
     };
   }
 
+  void reflect_low_paths(std::size_t station, double late_ns, double below) {
+    const Ecef from = to_ecef(grid_.stations.at(station).position);
+    grid_.stations[station].echo_ns = [=](const Geodetic& sender) {
+      return sender.height_m < below * (to_ecef(sender) - from).norm() ? late_ns : 0;
+    };
+  }
+
+  void lower_odd_addresses() {
+    for (engine::GridFlight& flight : grid_.flights) {
+      flight.position = [high = flight.position, is_odd = flight.address % 2 == 1](double seconds) {
+        Geodetic at = high(seconds);
+        at.height_m /= is_odd ? 6 : 1;
+        return at;
+      };
+    }
+  }
+
   void hide_odd_addresses(std::size_t station) { half_blind_.insert(GridNetwork::id_of(station)); }
 
   void falsify_an_altitude(double by_m) { grid_.flights.back().altitude_error_m = by_m; }
@@ -168,6 +185,15 @@ Ring::Outcome with_a_cable(std::uint64_t seed) {
   return ring.fly(30s);
 }
 
+Ring::Outcome with_an_echo_of_low_paths(std::uint64_t seed) {
+  Ring ring(seed, 6, 8, ClockSource::kBeacon);
+  ring.reflect_low_paths(5, 600, 0.05);
+  ring.lower_odd_addresses();
+  ring.hide_odd_addresses(seed % 5);
+  ring.hide_odd_addresses((seed + 1) % 5);
+  return ring.fly(30s);
+}
+
 // Some worlds are rightly silent, so they are judged together.
 void expect_right(int least, Ring::Outcome (*world)(std::uint64_t),
                   std::initializer_list<std::uint64_t> seeds) {
@@ -211,6 +237,11 @@ TEST(KnownBug, TwoWrongSurveysWithNoBeaconCanLeaveNoMisfit) {
 
 TEST(KnownBug, ThreeEchoesOfABeaconCanAtFirstPassForFewerFaults) {
   EXPECT_NONFATAL_FAILURE(expect_right(0, with_three_echoes_of_the_beacon, {45}), "wrong");
+}
+
+// journal/bugs/echo-of-low-paths.md
+TEST(KnownBug, AnEchoOfLowPathsMovesLowAircraftThatFourStationsHear) {
+  EXPECT_NONFATAL_FAILURE(expect_right(0, with_an_echo_of_low_paths, {1}), "wrong");
 }
 
 }  // namespace

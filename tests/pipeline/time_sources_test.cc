@@ -11,7 +11,9 @@
 
 #include "base/scratch_folder.h"
 #include "engine/calibration/context.h"
+#include "engine/mode_s/test_flights.h"
 #include "feed/report_json.h"
+#include "radio/adsb.h"
 #include "radio/lost_lock.h"
 #include "radio/mode_s.h"
 #include "recording/file_ticks.h"
@@ -233,6 +235,16 @@ TEST(KnownBug, TheSpoofedHalfOfANetworkCanGoUnnamed) {
     fewest = std::min(fewest, named_as(engine::InterferenceKind::kSpoofing, flight.ticks()).size());
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(fewest, 2U), "fewest");
+}
+
+TEST(KnownBug, SpoofingOfMostStationsIsBlamedOnTheOthers) {
+  const Flight flight(all_gnss() | Settings{{"interference.station_share", 0.7},
+                                            {"interference.spoof_from_s", 12},
+                                            {"interference.spoof_until_s", 30},
+                                            {"interference.step_ns", 3000}},
+                      31, 25);
+  const std::set<StationId> named = named_as(engine::InterferenceKind::kSpoofing, flight.ticks());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(named, testing::IsSubsetOf(flight.struck)), "named");
 }
 
 TEST(TimeSources, ASpoofedThirdOfANetworkIsNamed) {
@@ -498,6 +510,78 @@ TEST(TimeSources, ARegionThatLosesAllItsClocksFindsThemAgainByGnss) {
   const Flight flight(without_adsb(), 24, 40);
   const auto slip_of = [](StationId id) { return id * 7919 % 13 * 100us; };
   expect_delivered(flight.score(run_with_slips(flight, slip_of)), 20.0 / 30);
+}
+
+TEST(TimeSources, RepliesThatARadarDrawsTwiceTimeTheStations) {
+  const Flight flight(without_adsb(), 26, 20);
+  const std::vector<Report> reports = run(flight.ticks([](FileTick& tick, Network&) {
+    for (Reception row : std::vector(tick.rows)) {
+      if (!row.frame.is_mode_ac()) {
+        row.arrival = row.arrival - 7ms;
+        tick.rows.push_back(row);
+      }
+    }
+    std::ranges::stable_sort(tick.rows, {}, &Reception::arrival);
+  }));
+  expect_delivered(flight.score(reports), 0.97);
+}
+
+TEST(TimeSources, FreeClocksStartWithStampsInWholeSamples) {
+  const Flight flight(crystals() | Settings{{"traffic.aircraft", 24}}, 27, 25);
+  const std::vector<Report> reports = run(flight.ticks([](FileTick& tick, Network&) {
+    for (Reception& row : tick.rows) {
+      row.arrival.ns -= row.arrival.ns % 1250 * 3 % 1250 / 3;  // 2.4 MHz.
+    }
+  }));
+  expect_delivered(flight.score(reports, sim::kModeS), 0.8);
+}
+
+TEST(TimeSources, FreeClocksStartThoughMostClaimsAreFalse) {
+  const Flight flight(crystals() | Settings{{"traffic.false_adsb_share", 0}}, 28, 25);
+  std::optional<Frame> first;
+  const std::vector<Report> reports = run(flight.ticks([&](FileTick& tick, Network&) {
+    for (Reception& row : tick.rows) {
+      if (adsb_position(row.frame) && row.frame.bytes[3] % 10 > 2) {
+        first = first.value_or(row.frame);  // All claim its place.
+        std::copy_n(first->bytes.begin() + 7, 4, row.frame.bytes.begin() + 7);
+        row.frame.bytes[6] ^= (row.frame.bytes[6] ^ first->bytes[6]) & 7;
+        std::fill_n(row.frame.bytes.begin() + 11, 3, 0);
+        row.frame = engine::test_flights::sealed(row.frame, 0);
+      }
+    }
+  }));
+  expect_delivered(flight.score(reports), 0.9);
+}
+
+TEST(TimeSources, FreeClocksAreFoundInASecondArea) {
+  Flight flight(without_adsb(), 29, 20);
+  // The same sky flies over a copy of the network, far to the east, in which a third run free.
+  constexpr StationId kCopy = 300;
+  const auto is_free = [](StationId id) { return id >= kCopy && id % 3 == 0; };
+  for (Station station : std::vector(flight.network.stations)) {
+    station.id += kCopy;
+    station.position.lon_deg += station.position.lon_deg < 160 ? 15 : -345;
+    station.clock = is_free(station.id) ? ClockSource::kFree : station.clock;
+    flight.network.stations.push_back(station);
+  }
+  const std::vector<Report> reports = run(flight.ticks([&](FileTick& tick, Network&) {
+    for (Reception row : std::vector(tick.rows)) {
+      if (!row.frame.is_mode_ac() && has_altitude_field(row.frame)) {
+        row.station += kCopy;
+        row.frame.bytes.at(row.frame.size - 1) ^= 0x55;  // Another address.
+        row.arrival = row.arrival + (is_free(row.station) ? row.station * 20us : 0us);
+        tick.rows.push_back(row);
+      }
+    }
+  }));
+  std::set<StationId> used;
+  for (const Report& report : reports) {
+    used.insert(report.stations.begin(), report.stations.end());
+  }
+  EXPECT_GT(std::ranges::count_if(used, is_free), 2);
+  for (const StationId id : used) {
+    EXPECT_TRUE(id >= kCopy || used.contains(id + kCopy)) << id;
+  }
 }
 
 TEST(TimeSources, HalfANetworkOnALateBackhaulDoesNotSilenceTheOtherHalf) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <ranges>
 #include <set>
 
@@ -32,14 +33,20 @@ struct Point {
 
 bool is_sought(const ClockMember& member) { return member.piece != 0; }
 
+bool is_larger(std::optional<std::uint16_t> piece, std::optional<std::uint16_t> other) {
+  return piece && (!other || *piece < *other);
+}
+
 std::optional<Ecef> place_by_timing(const Bundle& reply, double altitude_m,
                                     std::span<const ClockMember> members) {
   constexpr double kRoughNs2 = 100 * 100;
   constexpr double kRoughM = 300;
+  const auto piece_of = [&](const Stamp& stamp) { return members[stamp.station].piece; };
+  const auto best = piece_of(std::ranges::min(reply.stamps, is_larger, piece_of));
   std::vector<Timing> timings;
   std::optional<RegionTime> epoch;
   for (const Stamp& stamp : reply.stamps) {
-    if (const ClockMember& member = members[stamp.station]; !is_sought(member)) {
+    if (const ClockMember& member = members[stamp.station]; best && member.piece == best) {
       epoch = epoch.value_or(member.map.value()(stamp.arrival()));
       timings.push_back({member.position, member.height_m,
                          member.map.value().ns_after(*epoch, stamp.arrival()), kRoughNs2});
@@ -58,19 +65,49 @@ std::optional<Ecef> place_by_claim(const Frame& frame, double altitude_m, const 
                : std::nullopt;
 }
 
-bool bear_out(std::span<const Point> points, double late_ns, double ns_per_s) {
-  std::vector<double> times_s;
+std::vector<Point> those_on(std::span<const Point> points, double late_ns, double ns_per_s) {
+  std::vector<Point> near;
+  std::ranges::copy_if(points, std::back_inserter(near), [&](const Point& point) {
+    return std::abs(point.late_ns - late_ns - ns_per_s * point.s) < kToleranceNs;
+  });
+  return near;
+}
+
+// The newest point is first.
+bool are_enough(std::span<const Point> points) {
   std::set<std::optional<Address>> claimants;
   for (const Point& point : points) {
-    if (std::abs(point.late_ns - late_ns - ns_per_s * point.s) < kToleranceNs) {
-      times_s.push_back(point.s);
-      claimants.insert(point.claimed_by);
+    claimants.insert(point.claimed_by);
+  }
+  return points.size() >= kFewestPoints &&
+         std::abs(points.front().s - points.back().s) > kLeastSpanS &&
+         (claimants.contains(std::nullopt) || claimants.size() >= kFewestClaimants);
+}
+
+// The newest point is at 0. If it is off the line, the others may be from before a step.
+std::optional<RegionMap> by_most(std::span<const Point> points, RegionMap map) {
+  const auto [late_ns, ns_per_s] = median_line<Point>(points);
+  map.fraction_ns = late_ns;
+  map.rate = ns_per_s * 1e-9;
+  const std::vector<Point> near = those_on(points, late_ns, ns_per_s);
+  return std::abs(late_ns) < kToleranceNs && std::abs(ns_per_s) < kFastestNsPerS &&
+                 3 * near.size() >= 2 * points.size() && are_enough(near)
+             ? std::optional(map)
+             : std::nullopt;
+}
+
+// False claims scatter, so the honest ones show even where they are outnumbered.
+std::optional<RegionMap> by_a_minority(std::span<const Point> points, const RegionMap& map) {
+  std::vector<Point> best;
+  for (const Point& point : points) {
+    if (std::abs(point.s) > kLeastSpanS) {
+      std::vector<Point> near = those_on(points, 0, point.late_ns / point.s);
+      if (near.size() > best.size() && are_enough(near)) {
+        best = std::move(near);
+      }
     }
   }
-  return times_s.size() >= kFewestPoints && 3 * times_s.size() >= 2 * points.size() &&
-         std::ranges::max(times_s) - std::ranges::min(times_s) > kLeastSpanS &&
-         (claimants.contains(std::nullopt) || claimants.size() >= kFewestClaimants) &&
-         std::abs(ns_per_s) < kFastestNsPerS;
+  return best.size() >= 2 * kFewestPoints ? by_most(best, map) : std::nullopt;
 }
 
 }  // namespace
@@ -121,7 +158,8 @@ std::optional<RegionMap> ClockFinder::find(std::size_t member,
     heard.clear();
     for (const Stamp& other : clue.reply.stamps) {
       const ClockMember& known = members[other.station];
-      if (other.station != member && known.map && !(is_choosy && is_sought(known))) {
+      if (other.station != member && known.map &&
+          (!is_choosy || is_larger(known.piece, own.piece))) {
         heard.push_back((*known.map)(other.arrival()) +
                         round_ns(flight_ns(own) - flight_ns(known)));
       }
@@ -131,19 +169,15 @@ std::optional<RegionMap> ClockFinder::find(std::size_t member,
       points.push_back({to_seconds(stamp->arrival() - map->from),
                         -map->ns_after(median(heard), stamp->arrival()), clue.claimed_by});
     }
-    if (points.size() == kMostPoints) {
+    if (points.size() == (own.map ? 1 : 2) * kMostPoints) {
       break;
     }
   }
   if (!map || points.size() < kFewestPoints) {
     return std::nullopt;
   }
-  const auto [late_ns, ns_per_s] = median_line<Point>(points);
-  map->fraction_ns = late_ns;
-  map->rate = ns_per_s * 1e-9;
-  // The newest point is at 0. If it is off the line, the others may be from before a step.
-  const bool is_current = std::abs(late_ns) < kToleranceNs;
-  return is_current && bear_out(points, late_ns, ns_per_s) ? map : std::nullopt;
+  const auto found = by_most(std::span(points).first(std::min(points.size(), kMostPoints)), *map);
+  return found || own.map ? found : by_a_minority(points, *map);
 }
 
 std::optional<Stamp> ClockFinder::founder(std::span<const ClockMember> members) const {

@@ -25,6 +25,8 @@ constexpr double kRateWanderNs2PerS3 = 100;
 // These bound the work for each station. A small region can afford more replies, and needs them.
 constexpr Duration kSampleGapForEachMember = 3ms;
 constexpr Duration kLeastSampleGap = 25ms;
+// A reply that was repeated may have lost stations to the next, so it is only a stopgap.
+constexpr Duration kRepeatedSampleGap = 300ms;
 constexpr std::size_t kAircraftToChooseFrom = 30;
 constexpr int kWorthAReply = 10;
 // An aircraft repeats its errors until it has moved. Held clocks would average those for minutes.
@@ -564,7 +566,7 @@ bool ClockRegion::is_wanted(const Bundle& reply) const {
   int wanted_by = 0;
   for (const Stamp& stamp : reply.stamps) {
     const ClockMember& member = members()[stamp.station];
-    const Duration gap = sample_gap_of(member);
+    const Duration gap = reply.is_repeated ? kRepeatedSampleGap : sample_gap_of(member);
     if (const Duration waited = reply.came - member.sampled_at; is_known(member) && waited >= gap) {
       wanted_by += can_choose && waited < 2 * gap ? 1 : kWorthAReply;
     }
@@ -603,12 +605,13 @@ std::vector<Stamp> ClockRegion::wanted_stamps(const Bundle& reply, Address aircr
   for (const Stamp& stamp : reply.stamps | std::views::filter(has_clock)) {
     (std::chrono::abs(time_of(stamp) - middle) < kReplySpread ? stamps : strays).push_back(stamp);
   }
+  // A short frame is sent again and again, so a late link may have brought an earlier one.
+  const bool is_unique = reply.frame.size == 14 && !reply.is_repeated;
   if (stamps.size() < kFewestArrivals) {
-    failures_ += times.size() > kFewestArrivals && reply.frame.size == 14 ? 1 : 0;
+    failures_ += times.size() > kFewestArrivals && is_unique ? 1 : 0;
     return {};
   }
-  // A short frame is sent again and again, so a late link may have brought an earlier one.
-  for (const Stamp& stray : std::span(strays).first(reply.frame.size == 14 ? strays.size() : 0)) {
+  for (const Stamp& stray : std::span(strays).first(is_unique ? strays.size() : 0)) {
     strike(stray.station, stamps, aircraft, 1);
   }
   behind_ = middle - epoch();
@@ -751,6 +754,9 @@ std::vector<Stamp> ClockRegion::step(const Input& input) {
   }
   std::vector<Stamp> borne_out;
   for (const Bundle& reply : input.replies) {
+    for (const Stamp& stamp : reply.stamps) {
+      belief_.members[stamp.station].note_stamp(stamp.arrival());
+    }
     finder_.hear(reply, belief_.members);
     measure(reply, input, borne_out);
   }

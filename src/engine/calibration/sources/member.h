@@ -1,12 +1,14 @@
 // One station's clock, as one region of clocks has it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <tuple>
 #include <utility>
 #include <vector>
 
+#include "engine/calibration/health/stamp_step.h"
 #include "engine/calibration/network_time/islands.h"
 #include "engine/calibration/records.h"
 
@@ -29,6 +31,7 @@ struct ClockMember {
   bool is_acquitted = false;     // Many aircraft have timed it at once since it was last upset.
   float noise_ns2 = kFirstNoiseNs2;
   float noise_count = 10;  // How many measurements that is worth.
+  StampStep step;
 
   // The same for clocks that are known well against each other. Empty if it is of no use yet.
   std::optional<std::uint16_t> piece;
@@ -62,6 +65,11 @@ struct ClockMember {
   double height_m = 0;
   std::vector<std::size_t> nearest;  // All other members.
 
+  [[nodiscard]] double rounding_ns2() const { return step.ns() * step.ns() / 12; }
+  void note_stamp(StationTime stamp) {
+    step.note(stamp);
+    noise_ns2 = std::max(noise_ns2, static_cast<float>(rounding_ns2()));
+  }
   // Whatever its source, a clock is used only while replies bear it out.
   [[nodiscard]] bool is_fresh(WallTime now) const {
     return piece && misfits < kMisfitsToStop && now - borne_out_at < kOldestTie;
@@ -73,7 +81,7 @@ struct ClockMember {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.id, self.position, self.map, self.is_held, self.is_acquitted,
-                    self.noise_ns2, self.noise_count, self.piece, self.offset_ns2,
+                    self.noise_ns2, self.noise_count, self.step, self.piece, self.offset_ns2,
                     self.rate_ns2_per_s2, self.sampled_at, self.sought_at, self.borne_out_at,
                     self.upset_at, self.upset_since, self.strayed_at, self.distrusted_until,
                     self.measured, self.aircraft, self.taught_by, self.lean, self.scatter,

@@ -131,7 +131,7 @@ std::vector<std::vector<Bundle>> OtherSources::replies_by_region(WallTime now) {
       for (const Seat& seat : seats_[stamp.station]) {
         std::vector<Bundle>& own = replies[seat.region];
         if (own.empty() || own.back().frame != bundle.frame) {
-          own.push_back({bundle.frame, bundle.came});
+          own.push_back({bundle.frame, bundle.came, {}, bundle.is_repeated});
           own.back().stamps.reserve(bundle.stamps.size());
         }
         own.back().stamps.push_back({seat.member, stamp.hand_over});

@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "engine/calibration/clocks/path.h"
+#include "engine/calibration/reply_sampler.h"
 
 namespace wam::engine {
 namespace {
@@ -34,11 +35,14 @@ void ReplyBundler::hear(const Reception& reception, const Sites& sites, WallTime
     open_.push_back({{reception.frame, now}});
     open_.back().bundle.stamps.reserve(kUsualStamps);
   }
-  auto& [open, is_repeated] = open_[place->second];
+  auto& [open, is_muddled] = open_[place->second];
   const auto earlier = std::ranges::find(open.stamps, *station, &Stamp::station);
   if (earlier != open.stamps.end()) {
-    is_repeated =
-        is_repeated || std::chrono::abs(reception.arrival - earlier->arrival()) > kSameTransmission;
+    if (const Duration gap = std::chrono::abs(reception.arrival - earlier->arrival());
+        gap > kSameTransmission) {
+      open.is_repeated = true;
+      is_muddled = is_muddled || gap < 2 * kReplySpread;
+    }
   } else if (open.stamps.size() < kMostStamps) {
     open.stamps.push_back(
         {*station, {reception.arrival, reception.delivered, now - reception.delivered}});
@@ -49,11 +53,11 @@ void ReplyBundler::hear(const Reception& reception, const Sites& sites, WallTime
 std::vector<Bundle> ReplyBundler::take(WallTime now) {
   std::vector<Bundle> complete;
   for (; !open_.empty() && now - open_.front().bundle.came >= kOpenFor; open_.pop_front()) {
-    auto& [open, is_repeated] = open_.front();
+    auto& [open, is_muddled] = open_.front();
     for (const Stamp& stamp : open.stamps) {
       --held_[stamp.station];
     }
-    if (!is_repeated && open.stamps.size() > 1) {
+    if (!is_muddled && open.stamps.size() > 1) {
       complete.push_back(std::move(open));
     }
   }

@@ -24,13 +24,15 @@ struct Bundle {
   Frame frame;
   WallTime came;
   std::vector<Stamp> stamps;
+  bool is_repeated = false;  // So a station that missed the first may have stamped the next.
 };
 
 class ReplyBundler {
  public:
   // `reception` is a Mode S one with an altitude. An edit of the network needs a new bundler.
   void hear(const Reception& reception, const Sites& sites, WallTime now);
-  // The bundles that are complete, oldest first, but for those that a station has heard twice.
+  // The bundles that are complete, oldest first, but for those that were repeated too soon for
+  // any clock to tell the transmissions apart.
   [[nodiscard]] std::vector<Bundle> take(WallTime now);
 
   template <class Self>
@@ -41,7 +43,7 @@ class ReplyBundler {
  private:
   struct Open {
     Bundle bundle;
-    bool is_repeated = false;
+    bool is_muddled = false;
   };
 
   struct Hash {

@@ -20,7 +20,7 @@ constexpr double kRoughHeightM = 200;
 constexpr double kRoughNs2 = 50 * 50;
 constexpr double kWorstPlaceM = 3000;
 
-// A receiver is seldom noisier. The rest is a fault of its survey or stamps, which replies repeat.
+// A receiver is seldom noisier, but for rounding. The rest is a fault, which replies repeat.
 constexpr double kMostRandomNs = 80;
 constexpr double kRepeats = 20;
 
@@ -187,8 +187,8 @@ std::variant<Trial, NoTrial> try_reply(std::span<const Stamp> stamps, double alt
   trial.plain = innovation;
   trial.jolted = trial.wild | jolted_rows(innovation, heard + 1);
   for (int each = 0; each < heard; ++each) {
-    const double excess_ns2 =
-        belief.members[stamps[each].station].noise_ns2 - square(kMostRandomNs);
+    const ClockMember& member = belief.members[stamps[each].station];
+    const double excess_ns2 = member.noise_ns2 - member.rounding_ns2() - square(kMostRandomNs);
     if (excess_ns2 > 0) {
       innovation.widen(each, kRepeats * excess_ns2);
     }
