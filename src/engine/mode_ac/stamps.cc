@@ -184,6 +184,9 @@ void ModeAcStamps::learn(const Plot& plot, const std::optional<Forecast>& sender
     }
     Record& record = records_[stations[i]];
     record.offset.update(test.late_m, test.weight);
+    if (const StationIndex station = in_order.hearings[i].station; is_known_settled(station, {})) {
+      known_settled_[station] = false;
+    }
     if (clears && test.weight * square(kSharpM) > 1) {
       record.fitted = std::max(record.fitted, plot.time);
       if (++record.misses.fits >= kTellingPlots) {
