@@ -39,6 +39,9 @@ if(WAM_SANITIZE)
   # oneTBB's flow graph casts each task after it has destroyed it.
   set_source_files_properties(src/recording/pipeline.cc PROPERTIES COMPILE_OPTIONS
                               -fno-sanitize=vptr)
+  # Instrumented, its flattened functions take over seven minutes to compile.
+  set_source_files_properties(src/engine/estimation/fault_scales.cc PROPERTIES COMPILE_DEFINITIONS
+                              flatten=hot)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=address,undefined)
 endif()

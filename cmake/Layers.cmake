@@ -15,6 +15,8 @@ function(wam_tests name)
   # Under ctest, property tests repeat exactly. Run directly, they draw a new seed each time.
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES LABELS ${label} TIMEOUT 1800 ENVIRONMENT RC_PARAMS=seed=1)
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
+               ${PROJECT_SOURCE_DIR}/cmake/LongTests.cmake)
 endfunction()
 
 # wam_layer(NAME [ON layer...] [USES library...]) makes the library wam_NAME from src/NAME, and

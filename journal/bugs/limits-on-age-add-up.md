@@ -1,4 +1,4 @@
-# The limits on age added up to more than 1.5 s
+# The limits on age added up to more than 1.5 s (open)
 
 **Found by** an independent tester (a model): `backlog_on_half_full_links_gives_late_reports`, `flapping_site_gives_late_reports`, `overload_gives_late_reports`.
 
@@ -22,6 +22,7 @@ Three real nodes, and three or four spells of each. The share is of the reports 
 | a threefold overload at the peak, for 8 of 12 s | 2,096, 1,366 ms | 546, 0 | 48 to 82%, 54 to 68% |
 
 **Tests.** `AgeLimit.AndTheWaitOfItsTickAddUpToNoMoreThanThePromise`, `Publisher.DropsReportsThatAreOlderThanTheirCutAllows`, `Ration.TightensByItselfIfItIsStarvedAndCutsComeWithoutItsBlocks`.
+The counting of shed ticks and the shorter patience have no test of their own.
 
 **Cost.** A field in the cut. Between sites 56 ms apart, a link can be about 0.87 s late and still be of use, where it was 0.97 s. With half the links 0.85 s late, that took 4% of the reports with no fault.
 Links over about 0.65 s late serve no report under strain, which now begins sooner.
@@ -30,3 +31,10 @@ Links over about 0.65 s late serve no report under strain, which now begins soon
 
 **What remains (open).** So at most 500 ms is kept, and beyond 60 ms a failure can make the reports of late links late (`KnownBug.AFailureBetweenSitesOver60MsApartMakesTheReportsOfLateLinksLate`).
 The limit is a forecast, so [a deep enough overload is still late](deep-overload.md).
+
+**Stations that return together on half-full links still give late reports,** up to 2.1 s old, in five returns of eight. Before this change the tester saw up to 1.7 s, so it may have become worse.
+To see it, hold each of three real nodes' links to twice its need with `tc tbf`, and drop the packets of 50 stations for 8 s. It has no test.
+Each agent then sends its last 1.5 s at once, and the tick before that burst waits up to 1 s with no warning.
+
+An agent that kept only 200 ms as fresh while it had no line gave late reports in two returns of ten, up to 1.7 s old, on a machine that was too busy to compare by. That was not kept, since four tests then failed.
+In one, `ThreeSites.WaitForNoElectionWhenEtcdsLeaderIsLost` at 30 ms, the loss of the leader cost 2 s. The change probably only gave it other draws, so that is a lead.

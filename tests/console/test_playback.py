@@ -53,7 +53,7 @@ class Playback(unittest.TestCase):
 
         def has_enough() -> bool:
             when, frame = self.frame()
-            if frame[1] == "0" and frame[2] and frame[3]:
+            if frame[0] == "UNFIT" and frame[1] == "0" and frame[2] and frame[3]:
                 frames[when] = frame
             return len(frames) == 5
 

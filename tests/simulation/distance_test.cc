@@ -5,6 +5,7 @@
 #include "process.h"
 #include "run.h"
 #include "scene.h"
+#include "seeds.h"
 #include "service.h"
 
 namespace wam::simulation {
@@ -94,7 +95,7 @@ TEST(KnownBug, AFailureBetweenSitesOver60MsApartMakesTheReportsOfLateLinksLate) 
 TEST(KnownBug, AFlappingGatewayBetweenDistantSitesCanHoldUpReceipts) {
   const Duration limit = kLongestDelay + 5 * 40ms;
   Duration longest{};
-  for (int seed = 1; seed <= 300 && longest <= limit; ++seed) {
+  for (int seed = 1; seed <= (kSeeksRareSeeds ? 300 : 4) && longest <= limit; ++seed) {
     Scene scene(seed, 3);
     scene.world.wires.distances.fill(20ms);
     scene.world.timeline.run_for(6s);
@@ -108,7 +109,9 @@ TEST(KnownBug, AFlappingGatewayBetweenDistantSitesCanHoldUpReceipts) {
     scene.world.timeline.run_for(18s);
     longest = std::max(agent.take_longest_wait(), other.take_longest_wait());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(limit)), "longest");
+  if (kSeeksRareSeeds) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(limit)), "longest");
+  }
 }
 
 // Wherever the leader is, in some runs it is the nearest site to both others.

@@ -148,25 +148,43 @@ TEST(FullLinks, BetweenAllNodesGiveNoSilenceAndNoLateReport) {
 }
 
 // Each agent uploads 12 Mbit/s. A run has 48 reports unhindered.
+int reports_on_links_that_uploads_fill(int seed, bool agents_thin) {
+  Scene scene(seed, 3);
+  World& world = scene.world;
+  for (Agent& agent : scene.outsiders.agents) {
+    agent.client().alter_sent = agents_thin ? nullptr : drop_mark;
+  }
+  const auto run_on = [&](double bits_per_s, Duration length) {
+    for (const NodeId node : {1, 2, 3}) {
+      world.wires.inlets[node] = {bits_per_s, weigh};
+    }
+    world.timeline.run_for(length);
+  };
+  world.timeline.run_for(5s);
+  run_on(14e6, 12s);
+  run_on(1e9, 1s);
+  for (const Agent& agent : scene.outsiders.agents) {
+    EXPECT_TRUE(world.timeline.run_until([&] { return agent.is_saved_through(17s); }, 20s));
+  }
+  audit_durability(world);
+  return service_between(world, 5s, 17s).reports;
+}
+
 TEST(FullLinks, ThatUploadsAloneWouldFillStillGiveReportsAndLoseNothing) {
   int reports = 0;
   for (int seed = 1; seed <= 4; ++seed) {
-    Scene scene(seed, 3);
-    World& world = scene.world;
-    world.timeline.run_for(5s);
-    for (const double bits_per_s : {14e6, 1e9}) {
-      for (const NodeId node : {1, 2, 3}) {
-        world.wires.inlets[node] = {bits_per_s, weigh};
-      }
-      world.timeline.run_for(bits_per_s < 1e9 ? 12s : 1s);
-    }
-    reports += service_between(world, 5s, 17s).reports;
-    for (const Agent& agent : scene.outsiders.agents) {
-      EXPECT_TRUE(world.timeline.run_until([&] { return agent.is_saved_through(17s); }, 20s));
-    }
-    audit_durability(world);
+    reports += reports_on_links_that_uploads_fill(seed, true);
   }
   EXPECT_GE(reports, 4 * 12);
+}
+
+// journal/bugs/half-links-stall-consensus.md
+TEST(KnownBug, AgentsThatDoNotThinCanFillLinksAndStopReports) {
+  int reports = 48;
+  for (int seed = 1; seed <= 10 && reports >= 12; ++seed) {
+    reports = reports_on_links_that_uploads_fill(seed, false);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reports, 12), "reports");
 }
 
 TEST_P(NarrowLinks, ThoseWithAThirdOfTheRoomGiveNoLateReport) {

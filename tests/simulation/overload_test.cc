@@ -281,6 +281,22 @@ TEST(Overload, BacklogUsesOnlyWhatFreshTrafficLeaves) {
             to_ms(service_between(world, 5s, 15s).longest_silence) + 500);
 }
 
+// journal/bugs/starved-machines-set-the-pace.md
+TEST(KnownBug, ThreeSlowNodesOfNineSetThePaceForAll) {
+  World world(1, 9);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(3s);
+  for (const NodeId node : {7, 8, 9}) {
+    world.machines.at(node)->extra_compute_time = 2 * engine::kTickLength;
+  }
+  const auto sheds = [&] {
+    return world.witness.ticks().rbegin()->second.publication.tick.shedding != Shedding::kNothing;
+  };
+  ASSERT_TRUE(world.timeline.run_until(sheds, 3s));
+  world.timeline.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.timeline.run_until(sheds, 2s)), "sheds");
+}
+
 TEST(Overload, AStuckEngineStopsNoStorage) {
   World world(1, 3);
   const Outsiders outsiders{world};

@@ -7,11 +7,18 @@ if(WAM_SANITIZE_THREADS)
       ENVIRONMENT TSAN_OPTIONS=suppressions=${CMAKE_CURRENT_SOURCE_DIR}/suppressions.txt)
   endfunction()
 
+  # These take minutes here, and start no thread.
+  string(JOIN : unthreaded
+         JoinedTracks.ThePeakFits* Joining.KeepsItsPromisesThroughSeededFaults
+         Joining.NoNumberIsReused* Joining.TheReserveKeepsUp* Seeds/SpoolBySeed.*
+         Seeds/TwoCentresBySeed.* StarvedJoining.* TwoCentres.AreNeverWorse*
+         TwoCentres.OnANarrowLink*)
   set(layers net station feed console)
   foreach(layer IN LISTS layers)
     foreach(shard RANGE 5)
       threads_test(${layer}${shard} ${CMAKE_COMMAND} -E env GTEST_TOTAL_SHARDS=6
-                   GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:${layer}_test>)
+                   GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:${layer}_test>
+                   --gtest_filter=-${unthreaded})
     endforeach()
   endforeach()
   threads_test(recording recording_test --gtest_filter=*OtherThreads*)

@@ -1,0 +1,26 @@
+# Read by ctest after it has listed a program's tests. These take over 5 s in the release build, and
+# 40 times that under the sanitizers, so they start first.
+set_tests_properties(
+  AgedUpgrade.GoesOnUnbrokenAndWhatHasExpiredStaysExpired
+  AllClearAfterAPartition.WaitsForBlocksThatALostDiskHadConfirmed
+  ColdStart.AnUpgradeNeedsNoCutThatHasExpired
+  Dispute.WhatOnePublisherGetsWrongIsNeitherSentNorStored
+  FalseAltitude.IsNotStatedAsTheSquawkIfThatReadsAsAFalseOneToo
+  Feed.WaitsForReportsThatNewVotersHaveYetToFetch
+  FewStations.ALoneBeaconThatCreepsUnderOneAircraftSpoilsNoFix
+  JoinedTracks.ThePeakFitsOneAsterixSourceAfterMinutesAway
+  Joining.KeepsItsPromisesThroughSeededFaults
+  Joining.TheReserveKeepsUpWithAColdStartAndLeavesRoomAfterAKill
+  KnownBug.AFivefoldOverloadThatBeginsAmidABacklogGivesLateReports
+  KnownBug.AFlappingGatewayBetweenDistantSitesCanHoldUpReceipts
+  Lookalikes.ALoneAircraftSeldomLosesItsIdInATurn
+  Lookalikes.NoIdHopsInRandomSkies
+  MendedBug.AVoterWhoseFileNamesOnlyRetiredPeersRejoinsWithAnEmptyDisk
+  MendedBug.AgentsLetGoOfARetiredNodeBeforeItStopsSaving
+  ModeSClaims.AStepFromOneEncoderToTheOtherIsNotBroughtForwardAsAClimb
+  NetworkFit.AMisplacedBeaconsErrorIsLearnedBeforeItIsAllThatIsLeft
+  Overload.AColdStartUnderLoadPutsNoTrafficOff
+  StoppedUpgrade.NoNumberIsUsedAgainWheneverOneVoterCrashesAsTheOthersStop
+  StoredReports.ThoseThatWereOnlyInMemoryAreMadeAgainIfAllVotersRestartAtOnce
+  StoredReports.VotersThatRestartWhileNoDiskTakesThemPublishAndKeepThem
+  PROPERTIES COST 100)
