@@ -11,3 +11,5 @@ Limited to seven stations it cost `peak` 0.03 point. It was not kept: `SlowLinks
 Widening the fault's size in place of the exact ranges gained nothing.
 
 **Test.** `KnownBug.AFalseAltitudeCanStillMoveAnAircraftThatFewStationsHear`.
+
+The two tests that failed beside that trial also failed without it, so it deserves another.

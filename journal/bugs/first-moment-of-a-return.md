@@ -6,3 +6,5 @@
 Each lies within 200 ms of a centre's or its stations' return.
 
 **Cause.** Not traced. No test expects the failure yet.
+
+The campaign has since finished: 3 of 10,000 seeds fail.
