@@ -571,18 +571,23 @@ void Track::describe_codes(Draft& draft) const {
   }
 }
 
-std::optional<Draft> Track::describe(const Group& used, Height offset, const Sites& sites) const {
-  const Kinematics& motion = motion_.overall();
-  Draft draft{{.target = target(), .time = time()}};
+void Track::describe_merged_emergency(Draft& draft) const {
   Report& report = draft.report;
-  describe_codes(draft);
-  const bool believed = report.pressure_alt_ft && !may_be_squawk(draft);
   // In a crowd, garbling makes 7700 of 7000 at several stations now and then.
   if (const std::optional<Code> emergency = corroboration_.merged_emergency(time());
       emergency && !is_in_crowd() && (!report.squawk || draft.squawk_in_doubt)) {
     report.squawk = emergency;
     report.squawk_stale = draft.squawk_in_doubt = false;
   }
+}
+
+std::optional<Draft> Track::describe(const Group& used, Height offset, const Sites& sites) const {
+  const Kinematics& motion = motion_.overall();
+  Draft draft{{.target = target(), .time = time()}};
+  Report& report = draft.report;
+  describe_codes(draft);
+  const bool believed = report.pressure_alt_ft && !may_be_squawk(draft);
+  describe_merged_emergency(draft);
   Eigen::Matrix2d covariance_m2 =
       lasting_.whole_m2(motion.covariance.topLeftCorner<2, 2>()) + roots_.doubt_m2();
   // Until it is known which code is an altitude, the ellipse holds the place at either height.

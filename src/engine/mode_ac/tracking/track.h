@@ -164,6 +164,7 @@ class Track {
   [[nodiscard]] bool may_stand_on_squawk() const;
   [[nodiscard]] double untimed_height_m2(Height offset) const;
   void describe_codes(Draft& draft) const;
+  void describe_merged_emergency(Draft& draft) const;
   [[nodiscard]] std::optional<Draft> describe(const Group& used, Height offset,
                                               const Sites& sites) const;
 
