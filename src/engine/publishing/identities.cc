@@ -91,6 +91,7 @@ std::optional<Refusal> Identities::identify(Draft& draft, TileId tile, const Con
   }
   known->last = state;
   known->last_from = track;
+  known->owner = context.tiling().tile_at(state.ground());
   known->has_lookalike = draft.has_lookalike;
   known->interval = slot_length(airspace_at(state.ground(), context.sites()));
   report.target = known->target;
@@ -214,21 +215,29 @@ void Identities::detach(Known& known, TileId tile) {
   }
 }
 
-std::optional<Target> Identities::end(TileId tile, std::uint32_t id) {
+std::optional<Target> Identities::end(TileId tile, std::uint32_t id, const Tiling& tiling) {
   Known* known = fed_by({tile, id});
   if (known == nullptr) {
+    return std::nullopt;
+  }
+  if (known->owner != tiling.tile_at(known->last.ground())) {
+    forget(*known, tile);
     return std::nullopt;
   }
   detach(*known, tile);
   return known->feeders.empty() ? std::optional(known->target) : std::nullopt;
 }
 
+void Identities::forget(Known& known, TileId tile) {
+  detach(known, tile);
+  if (known.last_from.first == tile) {
+    known.last_from = {};
+  }
+}
+
 void Identities::forget(TileId tile) {
   for (Known& known : known_.rows()) {
-    detach(known, tile);
-    if (known.last_from.first == tile) {
-      known.last_from = {};
-    }
+    forget(known, tile);
   }
 }
 

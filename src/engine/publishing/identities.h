@@ -36,8 +36,9 @@ class Identities {
                                                 std::uint32_t& next_id,
                                                 const OnRenamed& on_renamed = {});
 
-  // A tile's track has ended. Gives its target, if no other track feeds that.
-  [[nodiscard]] std::optional<Target> end(TileId tile, std::uint32_t id);
+  // A tile's track has ended. Gives its target, if no other track feeds that. But if an edit of the
+  // network has given its place to another tile, the target waits to be found there.
+  [[nodiscard]] std::optional<Target> end(TileId tile, std::uint32_t id, const Tiling& tiling);
 
   // The tile has lost all its tracks. Their targets wait to be found again.
   void forget(TileId tile);
@@ -62,6 +63,7 @@ class Identities {
     WallTime began;
     WallTime accompanied;  // When it was last found to have a like wingman.
     TileTrack last_from;
+    TileId owner = 0;  // Of that place, at that time.
     Duration interval = slot_length(Airspace::kEnRoute);
     boost::container::small_vector<Feeder, 2> feeders;
     bool has_lookalike = false;  // As in its last draft.
@@ -79,6 +81,7 @@ class Identities {
   [[nodiscard]] bool may_have_crossed(Known& own, const TrackState& state);
   void rename(Known& known, const Target& to);
   void detach(Known& known, TileId tile);
+  void forget(Known& known, TileId tile);
 
   TargetTable<Known> known_;
   std::map<TileTrack, Target> targets_;

@@ -63,8 +63,8 @@ TEST_F(Border, AnAircraftKeepsItsIdAcrossItAndHasOneReportASecond) {
     EXPECT_EQ(std::ranges::count(outcomes, Outcome(1U)), 1) << to_seconds(time);
   }
   EXPECT_EQ(next_id, 2U);
-  EXPECT_FALSE(identities.end(west, 1));
-  EXPECT_EQ(identities.end(east, 1).value().id, 1U);
+  EXPECT_FALSE(identities.end(west, 1, context.tiling()));
+  EXPECT_EQ(identities.end(east, 1, context.tiling()).value().id, 1U);
 }
 
 TEST_F(Border, OnlyTheTileWhoseAreaItIsInMakesANewTarget) {
@@ -87,7 +87,7 @@ TEST_F(Border, AFormationStaysTwoTargets) {
 TEST_F(Border, AFormerIdIsNotRevivedBesideACurrentOne) {
   EXPECT_EQ(report({.tile = west, .start_east_km = -2, .squawk = 04321}, 100ms), Outcome(1U));
   EXPECT_EQ(report({.tile = west, .track = 2, .start_east_km = -2}, 200ms), Outcome(2U));
-  EXPECT_TRUE(identities.end(west, 1));
+  EXPECT_TRUE(identities.end(west, 1, context.tiling()));
   EXPECT_EQ(report({.tile = west, .track = 2, .start_east_km = -2}, 19s), Outcome(2U));
   EXPECT_EQ(report({.tile = east, .start_east_km = -1.7, .squawk = 04321}, 20s),
             Outcome(Refusal::kAmbiguous));
@@ -123,7 +123,7 @@ TEST_F(Border, ATrackThatComesUponTheOtherTilesAircraftIsNoSecondTargetThere) {
 TEST_F(Border, AnAircraftThatIsFoundAgainGetsItsIdBack) {
   const Seen first{.tile = west, .start_east_km = -20, .squawk = 04321};
   EXPECT_EQ(report(first, 100ms), Outcome(1U));
-  EXPECT_TRUE(identities.end(west, 1));
+  EXPECT_TRUE(identities.end(west, 1, context.tiling()));
   EXPECT_EQ(report({.tile = west, .track = 2, .start_east_km = -20}, 40s), Outcome(2U));
   EXPECT_EQ(report({.tile = west, .track = 3, .start_east_km = -20, .squawk = 04321}, 40s),
             Outcome(1U));
@@ -134,12 +134,12 @@ TEST_F(Border, ATargetThatComesBackInItsWingmansPlaceTakesANewId) {
   Seen wingman{.tile = west, .track = 2, .start_east_km = -20, .north_km = 0.14};
   EXPECT_EQ(report(leader, 100ms), Outcome(1U));
   EXPECT_EQ(report(wingman, 200ms), Outcome(2U));
-  EXPECT_TRUE(identities.end(west, 2));
+  EXPECT_TRUE(identities.end(west, 2, context.tiling()));
   EXPECT_EQ(report(leader, 8s), Outcome(1U));
   wingman.track = leader.track;
   EXPECT_EQ(report(wingman, 20s), Outcome(3U));
   EXPECT_EQ(report(wingman, 21s), Outcome(3U));
-  EXPECT_EQ(identities.end(west, 1).value().id, 3U);
+  EXPECT_EQ(identities.end(west, 1, context.tiling()).value().id, 3U);
 }
 
 TEST_F(Border, ATargetThatSwervesOverAnotherKeepsItsId) {

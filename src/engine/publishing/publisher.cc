@@ -122,9 +122,10 @@ struct Publisher::State {
     }
   }
 
-  void end_mode_ac(TileId tile, const TileOutput& output, Publication& publication) {
+  void end_mode_ac(TileId tile, const TileOutput& output, const Context& context,
+                   Publication& publication) {
     for (const Target& own : output.ended) {
-      if (const std::optional<Target> target = identities.end(tile, own.id)) {
+      if (const std::optional<Target> target = identities.end(tile, own.id, context.tiling())) {
         ledger.end(*target, publication.tick.time, publication.ended);
       }
     }
@@ -180,7 +181,7 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
     state.publish_mode_ac(static_cast<TileId>(tile), tiles[tile], context, publication);
   }
   for (std::size_t tile = 0; tile < tiles.size(); ++tile) {
-    state.end_mode_ac(static_cast<TileId>(tile), tiles[tile], publication);
+    state.end_mode_ac(static_cast<TileId>(tile), tiles[tile], context, publication);
   }
   for (Report& report : publication.reports) {
     report.timing = context.clocks().source_of(report.stations);

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
@@ -30,10 +29,9 @@ std::size_t track_numbers(Duration added) {
   return numbers.size();
 }
 
-TEST(KnownBug, AddingAnAirportEndsTheModeAcTracksAroundIt) {
+TEST(NewAirport, TheModeAcTracksAroundItKeepTheirNumbers) {
   ASSERT_EQ(track_numbers(0s), 1U);
-  const std::size_t numbers = track_numbers(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(numbers, 1U), "numbers");
+  EXPECT_EQ(track_numbers(15s), 1U);
 }
 
 }  // namespace
