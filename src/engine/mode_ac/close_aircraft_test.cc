@@ -86,6 +86,27 @@ TEST(CloseAircraft, AnEmergencyIsNotShownOnTheWingmanOnceItsSenderIsUnheard) {
   }
 }
 
+// journal/bugs/hopping-ids.md
+TEST(KnownBug, AnIdPassesToAWingmanInAGarbledFormation) {
+  int hopping = 0;
+  for (std::uint64_t seed = 0; seed < 18; seed += 3) {
+    const std::vector formation{sometimes_silent(outbound(07000), seed),
+                                sometimes_silent(outbound(07000, 0, 110), seed + 1),
+                                sometimes_silent(outbound(07000, 0, 220), seed + 2)};
+    const auto sender_of = [&](const Report& report) {
+      return std::ranges::min_element(
+          formation, {}, [&](const OldAircraft& one) { return error_m(report, one.flight); });
+    };
+    Sky sky = sky_of(formation, 1400ms);
+    for (const auto& [target, reports] : publish(sky, kLength).by_target()) {
+      hopping +=
+          std::ranges::adjacent_find(reports, std::not_equal_to{}, sender_of) != reports.end() ? 1
+                                                                                               : 0;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopping, 0), "hopping");
+}
+
 TEST(CloseAircraft, TheSumOfTwoSquawksIsNullOnceEitherHasAnsweredAlone) {
   // Each of the second pair reads as an altitude too.
   for (const auto& [one, other] : {std::pair{kLeader, kWingman}, {02420, 04420}}) {

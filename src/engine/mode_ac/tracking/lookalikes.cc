@@ -21,8 +21,6 @@ constexpr std::size_t kMostKept = 32;
 constexpr std::uint8_t kPassesOfWingman = 2;
 // A fighter's limit.
 constexpr double kHardestTurnMPerS2 = 90;
-// Where several radars pass, a track is seldom unheard for so long.
-constexpr Duration kSlowRadar = 3500ms;
 
 bool is_same_side(const Eigen::Vector2f& known_m, const Eigen::Vector2f& heard_m) {
   return (known_m - heard_m).norm() < kMostSwing * heard_m.norm() &&
@@ -48,21 +46,6 @@ bool Lookalikes::Silence::goes_on(const Eigen::Vector2f& next_m, Duration unhear
       maths::square(to_seconds(unheard) / to_seconds(std::max(ended - began, kBeamPass))));
   return swerve_m.norm() > kOnCourseM &&
          (next_m - scale * swerve_m).norm() < kMostChange * next_m.norm();
-}
-
-// An aircraft that has turned goes on leaving its old course. A neighbour flies along it.
-void Lookalikes::follow_leap() {
-  if (!leap_) {
-    return;
-  }
-  const double length_m = leap_->swerve_m.norm();
-  const double least_gain_m = length_m * to_seconds(last_.time - leap_->found) /
-                              to_seconds(leap_->found - leap_->left.time);
-  if (least_gain_m > kOnCourseM) {
-    const Eigen::Vector2f off_m = level_offset_m(leap_->left.at(last_.time), last_.at(last_.time));
-    is_lost_ |= off_m.dot(leap_->swerve_m) / length_m < length_m + least_gain_m / 2;
-    leap_.reset();
-  }
 }
 
 void Lookalikes::note(WallTime sent, const Eigen::Vector2f& offset_m) {
@@ -120,10 +103,6 @@ void Lookalikes::end_silence(const StraightFlight& before) {
   const bool has_settled = before.time - silence_.ended > kShortestCrossing;
   const bool is_unproved = !has_settled && !is_proved_;
   const bool is_a_turn = !has_settled && silence_.goes_on(swerve_m, last_.time - before.time);
-  if (!leap_ && !is_a_turn && swerve_m.norm() > (is_unproved ? kOnCourseM : kOneTargetM)) {
-    leap_ = {before, last_.time, swerve_m};
-    is_lost_ |= is_unproved;  // Any aircraft goes on leaving a false course.
-  }
   is_proved_ = !is_unproved || is_a_turn || swerve_m.norm() < kOnCourseM;
   silence_ = {before.time, last_.time, swerve_m,
               std::max(swerve_m.norm(), has_settled ? 0 : silence_.swerve_m.norm()),
@@ -154,12 +133,13 @@ void Lookalikes::on_reply(WallTime sent, const Forecast& place) {
   const StraightFlight before = last_.time.ns != 0 ? last_ : now;
   const Duration unheard = sent - before.time;
   last_ = now;
+  is_lost_ |= !trail_.follow(now, std::sqrt(place.level_m2()));
   std::erase_if(sides_, [&](const Side& side) {
     return !side.awaited_since && before.time - side.heard > kSideLasts;
   });
   if (unheard == 0s) {
     silence_ = {sent, sent};
-  } else if (unheard > kSlowRadar) {
+  } else if (unheard > kSlowRadarTurn) {
     end_silence(before);
   } else if (sent - silence_.ended < kBeamPass) {
     // Still vague, it may be drawn to a neighbour by the later replies of the pass.
@@ -167,7 +147,6 @@ void Lookalikes::on_reply(WallTime sent, const Forecast& place) {
     is_lost_ |= std::ranges::any_of(
         sides_, [&](const Side& side) { return is_same_side(side.offset_m, jump_m); });
   }
-  follow_leap();
   // The track is taken to have come at a steady acceleration.
   const Eigen::Vector3d bend_m = before.at(before.time) - now.at(before.time);
   for (const StraightFlight& other : std::exchange(unplaced_, {})) {
@@ -178,8 +157,9 @@ void Lookalikes::on_reply(WallTime sent, const Forecast& place) {
 }
 
 CrossingDoubt Lookalikes::judge(WallTime now) {
+  trail_.set_company(!sides_.empty());
   // The beam may have yet to reach the track's own aircraft.
-  bool waits = leap_ || awaits_a_side() ||
+  bool waits = (last_.time > forgiven_ && trail_.is_in_doubt()) || awaits_a_side() ||
                (silence_.doubt_m > kOnCourseM && now - silence_.ended < kBeamPass);
   // A track that has crossed swings from one aircraft to the other for some passes.
   waits |= was_lately_lost() && silence_.swerve_m.norm() > kOneTargetM &&
@@ -201,8 +181,8 @@ void Lookalikes::forgive() {
   // Such sides may be another aircraft's, and would then vouch for a crossing back to it.
   std::erase_if(sides_, [](const Side& side) { return side.awaited_since.has_value(); });
   is_lost_ = false;
+  forgiven_ = last_.time;
   silence_.doubt_m = 0;
-  leap_.reset();
 }
 
 bool Lookalikes::was_lately_lost() const { return last_.time - lost_ < kSideLasts; }

@@ -1,8 +1,8 @@
 // The places beside a track from which its own codes come, whether or not they have tracks. Between
 // two passes of a slow radar the track may cross to one of them, and fit it well. All the places
 // then seem to have moved. So it is the same aircraft only if each is heard again on its old side,
-// and none has appeared where the aircraft itself could be. A sudden swerve may be a crossing to
-// one that was never heard, so it waits for the turn to go on (journal/bugs/hopping-ids.md).
+// and none has appeared where the aircraft itself could be. A crossing to one that was never heard
+// shows only in its trail (journal/bugs/hopping-ids.md).
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "engine/mode_ac/tracking/crossing.h"
+#include "engine/mode_ac/tracking/trail.h"
 
 namespace wam::engine {
 
@@ -32,8 +33,8 @@ class Lookalikes {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.last_, self.silence_, self.leap_, self.is_proved_, self.is_lost_,
-                    self.lost_, self.cleared_, self.sides_, self.unplaced_);
+    return std::tie(self.last_, self.silence_, self.trail_, self.is_proved_, self.is_lost_,
+                    self.lost_, self.cleared_, self.forgiven_, self.sides_, self.unplaced_);
   }
 
  private:
@@ -60,27 +61,20 @@ class Lookalikes {
     [[nodiscard]] bool goes_on(const Eigen::Vector2f& next_m, Duration unheard) const;
   };
 
-  // A sudden swerve: the start of a turn, or a crossing to an aircraft that was never heard before.
-  struct Leap {
-    StraightFlight left;
-    WallTime found;
-    Eigen::Vector2f swerve_m = Eigen::Vector2f::Zero();
-  };
-
   void note(WallTime sent, const Eigen::Vector2f& offset_m);
   void end_silence(const StraightFlight& before);
-  void follow_leap();
   [[nodiscard]] bool awaits_a_side() const;
   [[nodiscard]] bool was_lately_lost() const;
 
   StraightFlight last_;
   Silence silence_;
-  std::optional<Leap> leap_;
+  Trail trail_;
   // Until it has once been flown on, a new track's course may be the line between two aircraft.
   bool is_proved_ = false;
   bool is_lost_ = false;
-  WallTime lost_;     // When it last may have crossed, with an id or without.
-  WallTime cleared_;  // When it last gave kNone.
+  WallTime lost_;      // When it last may have crossed, with an id or without.
+  WallTime cleared_;   // When it last gave kNone.
+  WallTime forgiven_;  // Its last reply with no id to lose.
   std::vector<Side> sides_;
   std::vector<StraightFlight> unplaced_;  // Heard while the track was not.
 };

@@ -8,18 +8,20 @@
 namespace wam::engine::test_flights {
 namespace {
 
+using Company = LikeSky::Company;
+
 struct Tally {
   std::vector<std::uint64_t> hopping;  // Seeds.
   double reported_share = 0;
   double ids_of_each = 0;
 };
 
-Tally tally(std::uint64_t first_seed, std::uint64_t skies, bool is_alone = false) {
+Tally tally(std::uint64_t first_seed, std::uint64_t skies, Company company = Company::kAny) {
   Tally all;
   double answered = 0;
   double aircraft = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + skies; ++seed) {
-    LikeSky sky(seed, is_alone);
+    LikeSky sky(seed, company);
     const LikeSky::Outcome outcome = sky.judge(sky.run());
     if (outcome.hopping > 0) {
       all.hopping.push_back(seed);
@@ -47,9 +49,32 @@ TEST(Lookalikes, NoIdHopsInRandomSkies) {
 
 // One that begins or ends a turn just as it is first reported takes a new id.
 TEST(Lookalikes, ALoneAircraftSeldomLosesItsIdInATurn) {
-  const Tally all = tally(1, 60, true);
-  EXPECT_LT(all.ids_of_each, 1.15);
+  const Tally all = tally(1, 60, Company::kNone);
+  EXPECT_LT(all.ids_of_each, 1.05);
   EXPECT_GT(all.reported_share, 0.8);
+}
+
+// Legs of a minute, and turns of 3° a second.
+Eigen::Vector3d in_holding_pattern(double s) {
+  constexpr double kLegKm = 6.6;
+  constexpr double kRadiusKm = kLegKm / std::numbers::pi;
+  const double minutes = std::fmod(s / 60, 2);
+  const double turned = std::max(0.0, minutes - 1) * std::numbers::pi;
+  const double side = std::fmod(s / 60, 4) < 2 ? 1 : -1;
+  return {side * (kLegKm * (std::min(minutes, 1.0) - 0.5) + kRadiusKm * std::sin(turned)),
+          -side * kRadiusKm * std::cos(turned), 3048};
+}
+
+TEST(Lookalikes, ALoneAircraftKeepsItsIdInAHoldingPattern) {
+  constexpr Duration kLength = 270s;
+  for (const Duration period : {4800ms, 8000ms, 10'000ms, 12'000ms}) {
+    Sky sky;
+    sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+    interrogate(sky, std::array{OldAircraft{{.path = in_holding_pattern}}}, 8s, kLength, period);
+    const Published published = publish(sky, kLength);
+    EXPECT_EQ(published.by_target().size(), 1U) << to_seconds(period);
+    EXPECT_GT(std::ssize(published.reports), kLength / period * 6 / 10) << to_seconds(period);
+  }
 }
 
 TEST(Lookalikes, NoIdHopsToANewcomerInAPassThatItsOwnAircraftMisses) {
@@ -70,9 +95,25 @@ TEST(Lookalikes, ASideFromBeforeACrossingDoesNotVouchForACrossingBack) {
 
 TEST(Lookalikes, NoIdHopsWithinOnePass) { EXPECT_EQ(hopping_skies({14520, 18086, 20747}), 0U); }
 
+TEST(Lookalikes, NoIdHopsInATurn) {
+  EXPECT_EQ(hopping_skies({1746, 5092, 9519, 9780, 10495, 303813}), 0U);
+}
+
+TEST(Lookalikes, NoIdHopsToAndFroInStraightFlight) {
+  EXPECT_EQ(hopping_skies({200675, 301484, 303387, 303624}), 0U);
+}
+
 // journal/bugs/hopping-ids.md.
-TEST(KnownBug, AnIdHopsToALikeAircraftThatIsFirstHeardInATurn) {
-  const std::size_t hopping = hopping_skies({1746, 5092, 9519, 9780, 10495, 13925});
+TEST(KnownBug, AnIdHopsToALikeAircraftThatIsFirstHeardOnItsCourseAsItTurnsAway) {
+  const std::size_t hopping = hopping_skies({13925});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopping, 0U), "hopping");
+}
+
+TEST(KnownBug, AnIdHopsToANewcomerAmidManyMissedPasses) {
+  std::size_t hopping = 0;
+  for (const std::uint64_t seed : {10478, 10752, 11156}) {
+    hopping += tally(seed, 1, Company::kNewcomers).hopping.size();
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopping, 0U), "hopping");
 }
 
@@ -93,9 +134,11 @@ TEST(Lookalikes, MixedReceptionsGiveNoFalsePlace) {
 
 // The figures of journal/bugs/hopping-ids.md. It takes ten minutes.
 TEST(Lookalikes, DISABLED_MeasureOnNewSkies) {
-  const Tally all = tally(100'001, 4000);
-  std::cout << all.hopping.size() << " skies with a hop, " << all.reported_share
-            << " of passes reported, " << all.ids_of_each << " ids for each aircraft\n";
+  for (const Company company : {Company::kAny, Company::kNewcomers}) {
+    const Tally all = tally(600'001, 4000, company);
+    std::cout << all.hopping.size() << " skies with a hop, " << all.reported_share
+              << " of passes reported, " << all.ids_of_each << " ids for each aircraft\n";
+  }
 }
 
 }  // namespace

@@ -19,11 +19,17 @@ class LikeSky {
     std::size_t hopping = 0;  // Ids whose reports are not all nearest to one aircraft.
   };
 
-  explicit LikeSky(std::uint64_t seed, bool is_alone = false) : random_(seed) {
+  enum class Company : std::uint8_t {
+    kAny,
+    kNone,
+    kNewcomers,  // Every wingman is first heard late, and all miss one pass in four.
+  };
+
+  explicit LikeSky(std::uint64_t seed, Company company = Company::kAny) : random_(seed) {
     do {
-      draw();
+      draw(company == Company::kNewcomers);
     } while (closest_m() < kClosestM);
-    aircraft.resize(is_alone ? 1 : aircraft.size());
+    aircraft.resize(company == Company::kNone ? 1 : aircraft.size());
     interrogate();
   }
 
@@ -68,9 +74,10 @@ class LikeSky {
 
   // Half of the formations turn, at up to 1 g, and half of those wheel as they do. Some drift
   // apart, some miss passes, and a wingman may be heard late or fall silent.
-  void draw() {
+  void draw(bool of_newcomers) {
     period = std::lround(between(4000, 12'000)) * 1ms;
     missed_share = one_in(2) ? 0 : between(0, 0.25);
+    missed_share = of_newcomers ? 0.25 : missed_share;
     turn_m_per_s2 = one_in(2) ? 0 : between(-10, 10);
     const double length_s = kPasses * to_seconds(period);
     const Eigen::Vector2d velocity = any_way(between(50, 220));
@@ -98,7 +105,7 @@ class LikeSky {
                                       (wheels ? turned * offset : offset) + drift * s;
         return Eigen::Vector3d{place.x() / 1000, place.y() / 1000, height_m};
       };
-      const double from_s = !leads && one_in(4) ? between(0, length_s / 2) : 0;
+      const double from_s = !leads && (of_newcomers || one_in(4)) ? between(0, length_s / 2) : 0;
       const double to_s = one_in(10) ? between(length_s / 2, length_s) : length_s;
       one.answers = [=](WallTime asked) {
         return to_seconds(asked - kStart) >= from_s && to_seconds(asked - kStart) < to_s;
