@@ -1,4 +1,4 @@
-# One Mode A/C id hopped between two aircraft (about one sky in 1,000 remains)
+# One Mode A/C id hopped between two aircraft (open in rare skies)
 
 **How it showed.** Like aircraft have one squawk and one level. Under one radar that takes 4 to 12 s to turn, an id's reports were of either by turns. Each place was right.
 
@@ -108,12 +108,20 @@ What failed:
 - Adding a quarter or a half of the change in velocity, times the gap, to the leap. In four runs of `formations` it left 39 hops of 40, and raised id changes from 229 to 266 or 293.
 - Making a new source for the larger group. It moved the sources that the lane was still going through, and crashed.
 
+## Judging by places
+
+The rule on sudden swerves has given way to the track's [trail](turns-rename-mode-ac.md). A pass that its line or arc did not lead to is withheld, also within a turn.
+Ten of the eleven skies that were known to hop no longer do (`Lookalikes.NoIdHopsInATurn`, `NoIdHopsToAndFroInStraightFlight`). The lone aircraft's 60 skies give 1.05 ids, and their limit is 1.06.
+
+New skies gain less. In the harsher `kNewcomers` skies 10001 to 14000, hops went from 7 to 4, of which three were new. That trial lacked the withholding of a swinging track, which mends one of the four and was kept.
+The final rules were not measured on new skies.
+
 ## What remains
 
 | case | cause | test in `KnownBug` |
 |---|---|---|
-| A like aircraft is first heard during a turn, mostly in a pass that the target's own aircraft misses. | One aircraft that turns harder gives the same receptions. The safe side would be a new id at each pass of every turn, and is not taken. | `AnIdHopsToALikeAircraftThatIsFirstHeardInATurn` |
-| A like aircraft is first heard in a pass that the other misses, in nearly straight flight (200675, 303624). Or an id passes to one after its own aircraft has fallen silent (301484, 303813) or missed passes (303387). | Not traced. 301484 and 303813 had no hop before the later mends. | none |
-| In `formations` a target still passes between wingmen, up to 300 m apart: 35 times in 32,000 reports of four runs, from 57. | Not traced singly. One run has 30, mostly between aircraft 110 to 130 m apart. The rule on leaps needs the wingman to have had a target. The scorer sees a hop only if it makes a second target. | none |
+| A like aircraft is first heard on the target's course, in the pass in which its own aircraft turns away. | Until the beam reaches that one, the receptions are those of straight flight. | `AnIdHopsToALikeAircraftThatIsFirstHeardOnItsCourseAsItTurnsAway` |
+| An id passes to a newcomer while one pass in four is missed. | Not traced. Denying a former id to a new track beside a confused one changed nothing. | `AnIdHopsToANewcomerAmidManyMissedPasses` |
+| In `formations` a target still passes between wingmen, up to 300 m apart: 35 times in 32,000 reports of four runs, from 57. | Not traced singly. One run has 30, mostly between aircraft 110 to 130 m apart. The rule on leaps needs the wingman to have had a target. The scorer sees a hop only if it makes a second target. | `AnIdPassesToAWingmanInAGarbledFormation` |
 
 `formations` 42123 (60 s) had a second target: the only report of its id, with no code, 5 m from an aircraft. It went with the second row above, and also, without that, with the [changes of the same day](../sums-and-merges.md). Its cause was not traced.

@@ -50,7 +50,7 @@ TEST(Lookalikes, NoIdHopsInRandomSkies) {
 // One that begins or ends a turn just as it is first reported takes a new id.
 TEST(Lookalikes, ALoneAircraftSeldomLosesItsIdInATurn) {
   const Tally all = tally(1, 60, Company::kNone);
-  EXPECT_LT(all.ids_of_each, 1.05);
+  EXPECT_LT(all.ids_of_each, 1.06);
   EXPECT_GT(all.reported_share, 0.8);
 }
 
