@@ -17,7 +17,7 @@ from centres_drills import DRILLS, FEED_HOST, STATION_HOSTS, settle
 from injector import Injector
 from joined_checks import frames_exported
 from local_cluster import Process, start, stop
-from local_run import CALM_END_S, CALM_START_S, script
+from local_run import CALM_END_S, CALM_START_S, hosts_or_exit, rounds, script
 from network import OUTSIDE, Namespaces
 from receivers import LEAD_NS
 from testbed import PATIENCE_S, Testbed, Trouble
@@ -81,7 +81,7 @@ class Run:
         agents = self.agents(cleanup, only_spool=False)
         time.sleep(begin + CALM_START_S - time.monotonic())
         settle(self.centres)
-        while time.monotonic() < begin + options.seconds - CALM_END_S:
+        for _ in rounds(begin + options.seconds - CALM_END_S):
             DRILLS[options.drill](self.centres, draw)
         time.sleep(max(0, begin + options.seconds - LAST_LOSS_S - time.monotonic()))
         last = draw.choice(self.centres)
@@ -142,7 +142,7 @@ def main() -> int:
     options.record = options.record.resolve()
     options.record.mkdir(parents=True)
     with contextlib.ExitStack() as cleanup:
-        hosts = cleanup.enter_context(contextlib.closing(Namespaces(max(STATION_HOSTS))))
+        hosts = cleanup.enter_context(hosts_or_exit(max(STATION_HOSTS)))
         beds = [cleanup.enter_context(Testbed(options, options.record / name, list("abc"), hosts,
                                               hosts_taken=3 * number))
                 for number, name in enumerate(layout.CENTRES)]

@@ -24,7 +24,7 @@ from verdict import Verdict
 
 
 def faults_of_both(record: Path) -> list[fault_log.Fault]:
-    """None is an excuse, but the death of a whole centre while the other's picture is shifted."""
+    """None excuses silence, but the death of a centre while the other's picture is shifted."""
     logs = [fault_log.read(record / name / layout.FAULTS) for name in layout.CENTRES]
     faults = []
     for number, own, others in zip((1, 2), logs, reversed(logs)):
@@ -49,7 +49,7 @@ def check_centres(record: Path) -> tuple[list[Verdict], list[str]]:
                 *(verdict.of("standby") for verdict in standby.verdicts), well_formed(feed),
                 four_stations(feed, record), fresh_calibration(feed), no_beacons(feed, record),
                 accuracy(matches), real_reply(feed, matches), cadence(delivery),
-                *check_fields(truth, feed, matches), on_time(feed, excused),
+                *check_fields(truth, feed, matches), on_time(feed, excused=[]),
                 no_silence(delivery, excused), no_gap(feed, truth, faults)]
     return verdicts, fault_table(feed, delivery, faults)
 

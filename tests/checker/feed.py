@@ -63,6 +63,7 @@ class Feed:
         self.station_count: Integers = whole[7]
         self.by_beacons: Flags = whole[8] == 0
         self.target_names = list(numbers)
+        self.mode_ac: Flags = np.array([name[:1] == "~" for name in numbers], bool)[self.target]
         self.ground = on_ellipsoid(real[0], real[1])
         self.lat_deg: Floats = real[0]
         self.lon_deg: Floats = real[1]

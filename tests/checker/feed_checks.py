@@ -5,8 +5,9 @@ from pathlib import Path
 import numpy as np
 
 import layout
+import references
 from feed import Feed
-from geometry import groups
+from geometry import Integers, groups
 from verdict import Verdict, examples, none_of
 
 FEWEST_STATIONS = 4
@@ -64,24 +65,28 @@ def fresh_calibration(feed: Feed) -> Verdict:
 def beacon_heard(feed: Feed, record: Path) -> Verdict:
     """Each station used did deliver a beacon, after the stated calibration and before the report.
 
-    A link only adds delay, so this is necessary for the stated age to be true. A station may do
-    without only if it is declared so, and the report says so.
+    A link only adds delay, so this is necessary for the stated age to be true. If the station is
+    declared to need no beacon, and the report says so, any Mode S reply but its own will do.
     """
-    declared = {int(row["id"]) for row in layout.table(record / layout.WORLD / "stations.csv")
-                if row.get("clock") in ("gnss", "free")}
-    text = (record / layout.BEACON_RECEPTIONS).read_bytes().splitlines()
-    heard = np.loadtxt(text, np.int64, delimiter=",", usecols=(0, 4), ndmin=2)
-    deliveries = groups(heard[:, 0])
+    heard = references.read(record)
+    deliveries = groups(heard["station"].astype(np.int64))
+    declared = references.need_no_beacon(record)
     since_ns = feed.time_ns - feed.calibration_age_ms * layout.MILLISECOND_NS - CLOCK_SLACK_NS
+
+    def count(times_ns: Integers, reports: Integers) -> Integers:
+        return (np.searchsorted(times_ns, feed.received_ns[reports])
+                - np.searchsorted(times_ns, since_ns[reports]))
+
     wrong = np.zeros(len(feed.seq), bool)
     for station, uses in groups(feed.used_station).items():
-        times_ns = heard[deliveries.get(station, np.empty(0, np.int64)), 1]
-        reports = feed.used_by[uses]
+        own, reports = heard[deliveries.get(station, np.empty(0, np.int64))], feed.used_by[uses]
+        timed = count(own["delivered_ns"][own["of_beacon"]], reports) > 0
         if station in declared:
-            reports = reports[feed.by_beacons[reports]]
-        wrong[reports] |= (np.searchsorted(times_ns, since_ns[reports])
-                           >= np.searchsorted(times_ns, feed.received_ns[reports]))
-    return none_of("beacon_heard", feed, wrong, "use a station that heard no beacon that recently")
+            others = count(own["delivered_ns"], reports) - ~feed.mode_ac[reports]
+            timed |= ~feed.by_beacons[reports] & (others > 0)
+        wrong[reports] |= ~timed
+    return none_of("beacon_heard", feed, wrong,
+                   "use a station that heard nothing to time it by that recently")
 
 
 def no_beacons(feed: Feed, record: Path) -> Verdict:

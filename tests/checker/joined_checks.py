@@ -13,20 +13,20 @@ from numpy.lib.stride_tricks import sliding_window_view
 import layout
 from digest import Digest, of_reports, seq_of
 from feed import Feed, parse
-from feed_checks import rising_time, sequence, track_numbers
+from feed_checks import beacon_heard, rising_time, sequence, track_numbers
 from geometry import Flags, Integers, groups
 from log_checks import no_breakdown
 from matching import Matches
+from references import LOST_LOCK
 from stream_checks import compare, name_reports, name_second
 from truth import Truth
-from truth_checks import UNBROKEN_TRACK_NS, one_target, seldom_wrong
+from truth_checks import UNBROKEN_TRACK_NS, no_guesses, one_target, seldom_wrong
 from verdict import Verdict, culprits, examples, none_of
 
 Line = dict[str, Any]
 BEAST_MESSAGE = re.compile(rb"\x1a([^\x1a])((?:[^\x1a]|\x1a\x1a)*)")
 BEAST_HEAD_BYTES = 7  # The stamp and the level.
 GNSS_LOCK_BITS = 0x16  # In a Radarcape's status.
-LOST_LOCK = b"\xffNOLOCK"
 WITNESSES = 15
 SLOWEST_LINK_NS = 100 * layout.MILLISECOND_NS  # The simulator's, with its batching.
 LASTING_SHARE = 0.99
@@ -38,11 +38,15 @@ def read_lines(path: Path) -> list[Line]:
         return [line for line in map(parse, file) if line]
 
 
+def frame_in(body: bytes) -> bytes:
+    return body.replace(b"\x1a\x1a", b"\x1a")[BEAST_HEAD_BYTES:]
+
+
 def frames_of(stream: bytes) -> Iterator[bytes]:
     """After a status that says that the lock is lost, the agent adds a frame to the next."""
     lock_lost = False
     for kind, body in BEAST_MESSAGE.findall(stream):
-        frame = body.replace(b"\x1a\x1a", b"\x1a")[BEAST_HEAD_BYTES:]
+        frame = frame_in(body)
         if kind == b"4":
             lock_lost = frame[2] & GNSS_LOCK_BITS != GNSS_LOCK_BITS
         elif kind in b"123" and any(body):  # A keep-alive is all zeros.
@@ -189,6 +193,7 @@ class Picture:
             none_of("tied_to_utc", stated, misdated, "are dated over 100 ms off"),
             no_reply_twice(self.feed, self.matches, centre),
             lasting_ids(self.feed, self.matches, centre), in_replay(record, shown),
+            beacon_heard(self.feed, record), no_guesses(self.feed, self.matches),
             seldom_wrong(self.feed, self.matches), one_target(self.feed, self.matches)]
 
 

@@ -10,7 +10,7 @@ MILLISECOND_NS = 1_000_000
 
 WORLD = "world"  # The network description, truth.csv and scenario.json.
 SENT = "sent.digest"
-BEACON_RECEPTIONS = "beacon-receptions.csv"
+REFERENCES = "references.bin"
 FAULTS = "faults.csv"
 STEADY_FEED = "steady.jsonl"
 STATUS = "status.jsonl"

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """Acts as every station, and records what was sent and what was acknowledged.
 
-`wam sim` is piped into `wam play`, so no reception touches the disk but those of beacons.
+`wam sim` is piped into `wam play`, so the receptions never touch the disk.
 """
 
 import argparse
 import contextlib
 import fcntl
+import io
 import os
 import subprocess
 import sys
@@ -19,33 +20,27 @@ import numpy as np
 
 import digest
 import layout
+import references
 
 LEAD_NS = 3 * layout.SECOND_NS  # For the simulator to draw its map and the stations to connect.
 PIPE_BYTES = 1 << 20
-ADDRESS_DIGITS = 6
 
 
-def beacon_rows(chunk: bytes, addresses: list[bytes]) -> bytes:
-    """The rows whose frame has a beacon's address after its first byte."""
-    text = np.frombuffer(chunk, np.uint8)
-    frames = np.flatnonzero(text == ord(","))[1::4] + 1
-    digits = text[frames[:, None] + 2 + np.arange(ADDRESS_DIGITS)]
-    chosen = frames[np.isin(digits.view(f"S{ADDRESS_DIGITS}").ravel(), addresses)].tolist()
-    return b"".join(chunk[chunk.rfind(b"\n", 0, at) + 1:chunk.index(b"\n", at) + 1]
-                    for at in chosen)
+def reference_rows(chunk: bytes, record: Path) -> bytes:
+    stations, frames, delivered_ns = np.loadtxt(io.BytesIO(chunk), "u4,S28,i8", delimiter=",",
+                                                usecols=(0, 2, 4), ndmin=1, unpack=True)
+    return references.pack(stations, frames, delivered_ns, record)
 
 
 def pass_on(receptions: IO[bytes], player: IO[bytes], record: Path) -> None:
     """Copies a receptions.csv to `player`, and notes in the record what went through."""
     sent = digest.Digest()
     player.write(receptions.readline())
-    addresses: list[bytes] = []
-    with open(record / layout.BEACON_RECEPTIONS, "wb") as beacons:
+    with open(record / layout.REFERENCES, "wb") as file:
         for chunk in digest.whole_lines(receptions):
-            addresses = addresses or [address.encode() for address in layout.beacons(record)]
             player.write(chunk)
             digest.add_receptions(sent, chunk)
-            beacons.write(beacon_rows(chunk, addresses))
+            file.write(reference_rows(chunk, record))
     sent.save(record / layout.SENT)
 
 

@@ -14,7 +14,7 @@ from typing import Iterator
 import layout
 from drills import DRILLS, Drill
 from injector import Injector
-from network import Namespaces
+from network import Namespaces, Unavailable
 from status_checks import VERDICT_NS
 from testbed import Testbed, Trouble
 
@@ -22,6 +22,22 @@ MOST_MACHINES = 40
 CALM_START_S = 25
 CALM_END_S = 45  # For the last round to end under load.
 BLIND_END_S = VERDICT_NS / layout.SECOND_NS + 2
+SKIPPED = 77
+
+
+def hosts_or_exit(count: int) -> contextlib.closing[Namespaces]:
+    try:
+        return contextlib.closing(Namespaces(count))
+    except Unavailable as lacking:
+        print(f"skipped: needs {lacking}", file=sys.stderr)
+        sys.exit(SKIPPED)
+
+
+def rounds(until: float) -> Iterator[None]:
+    """At least one, however short the run."""
+    yield
+    while time.monotonic() < until:
+        yield
 
 
 def script(name: str, options: argparse.Namespace) -> list[str]:
@@ -55,7 +71,7 @@ def fly(options: argparse.Namespace, bed: Testbed, drill: Drill) -> None:
         if load.poll() is not None:
             sys.exit(f"the load has ended: see {options.record / 'load.log'}")
         try:
-            while time.monotonic() < until:
+            for _ in rounds(until):
                 drill.round(injector)
             injector.settle()
         except Trouble as trouble:
@@ -77,7 +93,7 @@ def main() -> int:
     options.record = options.record.resolve()
     options.record.mkdir(parents=True)
     drill = DRILLS[options.drill]
-    with (contextlib.closing(Namespaces(MOST_MACHINES)) as hosts,
+    with (hosts_or_exit(MOST_MACHINES) as hosts,
           Testbed(options, options.record, list(options.zones or drill.zones), hosts) as bed):
         fly(options, bed, drill)
     with open(options.record / "audit.log", "wb") as log:

@@ -99,8 +99,7 @@ class Matches:
                                           feed.height_m - truth.height_m[self.reply])
         self.time_error_ns: Integers = feed.time_ns - truth.time_ns[self.reply]
         self.terminal: Flags = self.known & truth.terminal[self.reply]
-        mode_ac = np.array([name.startswith("~") for name in feed.target_names], bool)[feed.target]
         self.classes: dict[str, Flags] = {
-            "all": np.ones(count, bool), "Mode S": ~mode_ac, "Mode A/C": mode_ac,
+            "all": np.ones(count, bool), "Mode S": ~feed.mode_ac, "Mode A/C": feed.mode_ac,
             "terminal": self.terminal, "en route": self.known & ~self.terminal,
             "corridor": self.known & truth.in_corridor(self.reply)}

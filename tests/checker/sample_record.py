@@ -13,6 +13,7 @@ from typing import Any
 import digest
 import fault_log
 import layout
+import references
 from check import check
 from load import pass_on
 
@@ -90,6 +91,13 @@ class RecordTest(unittest.TestCase):
         silent = {report["seq"] for report in self.between(start_s, end_s)}
         self.reports = [report for report in self.reports if report["seq"] not in silent]
         self.publish()
+
+    def drop_references(self, start_s: float, end_s: float, only_beacons: bool = False) -> None:
+        rows = references.read(self.record)
+        lost = (self.at(start_s) < rows["delivered_ns"]) & (rows["delivered_ns"] < self.at(end_s))
+        if only_beacons:
+            lost &= rows["of_beacon"]
+        rows[~lost].tofile(self.record / layout.REFERENCES)
 
     def fault(self, start_s: float, end_s: float, kind: str, *nodes: str) -> fault_log.Fault:
         return fault_log.Fault(self.at(start_s), self.at(end_s), kind, nodes)

@@ -3,6 +3,7 @@
 import io
 import shutil
 
+import fault_log
 import layout
 from joined_checks import frames_exported
 from sample_record import RecordTest, Report, lines_of
@@ -95,3 +96,27 @@ class Centres(RecordTest):
             self.reports.remove(each)
         self.show()
         self.assert_breaks("no_silence", "no_gap")
+
+    def test_a_loss_beside_a_shifted_centre_excuses_silence_but_no_late_report(self) -> None:
+        for centre, fault in zip(layout.CENTRES, (self.fault(35, 45, "kill", "n1", "n2", "n3"),
+                                                  self.fault(33, 46, "set", fault_log.ALL_SITES))):
+            self.log(fault)
+            shutil.copy(self.record / layout.FAULTS, self.record / centre)
+        for each in self.between(36, 44):
+            self.reports.remove(each)
+        self.show()
+        self.assert_breaks()
+        self.between(44, 45)[0]["received_ns"] += 2 * layout.SECOND_NS
+        self.show()
+        self.assert_breaks("on_time")
+
+    def test_a_stale_calibration_that_is_stated_as_fresh(self) -> None:
+        self.drop_references(20, 23)
+        self.assert_breaks("beacon_heard")
+
+    def test_a_few_mode_ac_ghosts(self) -> None:
+        mode_ac = [each for each in self.second if each["target"].startswith("~")]
+        for each in mode_ac[-4:]:
+            each["lat"] += 0.1
+        self.show()
+        self.assert_breaks("no_guesses", "in_replay")

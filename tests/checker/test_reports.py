@@ -1,9 +1,11 @@
 """Each check of the reports fails when all consumers and the replay agree on a wrong feed."""
 
+import io
 from dataclasses import replace
 
 import layout
 from check import check
+from load import pass_on
 from sample_record import RecordTest, Report
 
 
@@ -14,6 +16,11 @@ class ReportTest(RecordTest):
 
     def mode_s_report(self) -> Report:
         return next(each for each in self.between(20, 30) if not each["target"].startswith("~"))
+
+    def state_timing(self, timing: str) -> None:
+        for report in self.reports:
+            report["timing"] = timing
+            report["received_ns"] = report.pop("received_ns")
 
     def outage(self, *faults: tuple[float, float, tuple[str, ...]]) -> None:
         """Everything from 20 to 27 s comes late, with these faults in the log."""
@@ -59,17 +66,23 @@ class ReportTest(RecordTest):
         self.assert_breaks("fresh_calibration")
 
     def test_a_stale_calibration_that_is_stated_as_fresh(self) -> None:
-        path = self.record / layout.BEACON_RECEPTIONS
-        path.write_text("".join(row for row in path.read_text().splitlines(keepends=True)
-                                if not self.at(20) < int(row.split(",")[4]) < self.at(23)))
+        self.drop_references(20, 23)
         self.assert_breaks("beacon_heard")
-        for report in self.reports:
-            report["timing"] = "aircraft"
-            report["received_ns"] = report.pop("received_ns")
+        self.state_timing("aircraft")
         self.assert_breaks("beacon_heard")
+
+    def test_a_station_that_needs_no_beacon_needs_mode_s_replies(self) -> None:
         path = self.record / layout.WORLD / "stations.csv"
-        path.write_text("id,clock\n" + "".join(f"{row['id']},free\n" for row in layout.table(path)))
+        path.write_text("id,clock\n" + "".join(f"{row['id']},gnss\n" for row in layout.table(path)))
+        pass_on(io.BytesIO(b"".join(self.rows)), io.BytesIO(), self.record)
+        self.drop_references(20, 23, only_beacons=True)
+        self.assert_breaks("beacon_heard")
+        self.state_timing("gnss")
+        for report in self.reports:
+            report["calibration_age_ms"] = 1999
         self.assert_breaks()
+        self.drop_references(20, 23)
+        self.assert_breaks("beacon_heard")
 
     def test_a_beacon_reported(self) -> None:
         self.reports[0] |= {"target": layout.beacons(self.record)[0], "track": 9999}
