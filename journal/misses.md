@@ -77,8 +77,8 @@ Ratios are to 5c9731b, at 24c1e586, or at 0206dd97 for live `nation`.
 
 | target | figure | cause |
 |---|---|---|
-| The whole CI in 30 minutes, with no check dropped | About 38 minutes. Three long flights run only in the release build. | [The fit makes every flight dearer](quick-gate.md), most under the sanitizers. |
-| No test is eased | Three limits on silence were: the product gives 35.6% where one asked 40, 37 and 46% for 50, and 93.4% for 95. [Others changed with the fit](tests-after-the-fit.md). | The gate withholds more. The limits on wrong answers stand. A lone Mode A/C aircraft may also have [1.15 ids, for 1.05](bugs/hopping-ids.md). |
+| The whole CI in 30 minutes, with no check dropped | About 38 minutes. | [The fit makes every flight dearer](quick-gate.md), most under the sanitizers. |
+| No test is eased | Three limits on silence were: the product gives 35.6% where one asked 40, 37 and 46% for 50, and 93.4% for 95. [Two are restored since](bugs/eased-limits.md). [Others changed with the fit](tests-after-the-fit.md). | The gate withholds more. The limits on wrong answers stand. A lone Mode A/C aircraft may also have [1.15 ids, for 1.05](bugs/hopping-ids.md). |
 | The source ends no larger, apart from new features | 30% larger, and the engine 34% | Doubts that the fit does not model each gained a rule of their own. |
 
 Lines of C++ in `src`, without tests:

@@ -6,7 +6,7 @@
 
 **Fix.** The campaign fails on every broken promise, and counts wrong reports from the first second. `--most-wrong` and `--least-delivered` replace the patterns.
 
-**Still open.** That showed 22 of the tests' draws to deliver under half. They are listed in `tests/bench/CMakeLists.txt`, and still judged on their wrong reports. Each has a faulty site or an attack,
+**Still open.** That showed 23 of the tests' draws to deliver under half. They are listed in `tests/bench/CMakeLists.txt`, and still judged on their wrong reports. Each has a faulty site or an attack,
 or is among the pooled draws; their causes are not traced one by one (`KnownBug.OneFaultySiteSilencesSomeSmallNetworks`).
 
 Draw 11002062 breaks the cadence en route. It has nine due intervals there, and aircraft that linger 300 to 400 m outside an airport's radius, within `kTerminalMarginM`

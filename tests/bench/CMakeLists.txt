@@ -33,9 +33,9 @@ if(NOT WAM_SANITIZE)
   endforeach()
 
   # These deliver under half, which is a bug: journal/bugs/silent-odd-networks.md.
-  set(silent_draws 934 2000014 2000021 9200128 10000104 11000642 11002810 11003552 11004900 13042763
-      18200033 18200106 18200114 18200145 18200210 18200274 900003124 900010073 900012165 900016007
-      900016221 900800897)
+  set(silent_draws 934 2000014 2000021 9200128 9202511 10000104 11000642 11002810 11003552 11004900
+      13042763 18200033 18200106 18200114 18200145 18200210 18200274 900003124 900010073 900012165
+      900016007 900016221 900800897)
   list(TRANSFORM silent_draws PREPEND no_silence: OUTPUT_VARIABLE excuses)
   list(APPEND excuses cadence:11002062)
   function(wam_odd_test name)
@@ -63,7 +63,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.AFaultThatBeginsAmongFewStationsSpoilsNoReports 11000506 11000642
                12000077 12000542 12000766 12001023)
   wam_odd_test(OddNetworks.AnAltitudeThatTurnsFalseSpoilsNoReport --most-wrong 0 --least-delivered
-               90 9310678)
+               95 9310678)
   wam_odd_test(OddNetworks.AFarAircraftIsNotReportedBehindItsTurn 11001510)
   wam_odd_test(OddNetworks.AFaintEchoDoesNotSpoilAFarAircraftsReports 11003552)
   wam_odd_test(OddNetworks.TheMapOfEchoesDoesNotDivergeAmongSixStations 11003820)
@@ -71,7 +71,7 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.FourCountersUnderOneIdStopNoOtherClock --most-wrong 0 --least-delivered
                95 11005746)
   wam_odd_test(OddNetworks.EllipsesThatWereFarTooSmallHold 9201218 9310182 10000132 10000266 11002818
-               11002852)
+               11002852 2000035 9202511)
   set_tests_properties(OddNetworks.EllipsesThatWereFarTooSmallHold
                        PROPERTIES FAIL_REGULAR_EXPRESSION "85% in the ellipse: [0-9]")
   # 0.4.0 delivers 99.7%.
@@ -112,6 +112,12 @@ if(NOT WAM_SANITIZE)
   # 0.4.0 delivers 100%, all of it right.
   wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell
                          "all . 1 . [1-4]?[0-9][.][0-9]*% . [0-9.]*% . 0 . 0 " 11005107)
+
+  # journal/bugs/eased-limits.md. Neither may get worse. 0.3.0 delivers 97% of the first.
+  wam_odd_test_expecting(KnownBug.AFaultyStationOnACoastCostsAFifthOfTheReports
+                         "all . 1 . [78][0-9][.][0-9]*% . [0-9.]*% . 0 . 0 " 1000914)
+  wam_odd_test_expecting(KnownBug.EllipsesAreTooSmallOffOneCoast
+                         "all . 1 . [^\n]*% . 0 . 0 . (8[5-9]|9[0-2])[.]" 2000035)
 
   # 0.4.0 delivers 97.2%, and 1.5 points less would do.
   add_test(NAME KnownSeed.AnOrdinaryDayStartsQuickly

@@ -5,7 +5,7 @@ wam_odd_test(OddNetworks.AStepOfManyGnssClocksSpoilsNoReport --most-wrong 0 9000
 wam_odd_test(OddNetworks.AFastDragOfGnssSpoilsNoReport --most-wrong 0 900003146 900003260)
 wam_odd_test(OddNetworks.DragsOfGnssUnderThinSkiesSpoilNoReport --most-wrong 0 --attack drag
              900010055 900010073 900010291 900012165 900013041 900013193 900015036 900015126
-             900016007 900016221 900017081)
+             900016007 900016221 900017081 900010064 900012161)
 wam_odd_test(OddNetworks.ADragOfGnssSpoilsNoReportBeforeItShows --most-wrong 0 --attack drag
              900010020 900010034 900011284 900012262 900013070 900016080 900020257 900020436
              900020524 900031386 900032492)

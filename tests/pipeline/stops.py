@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 SCENARIO = Path(__file__).resolve().parents[1] / "checker/faulty-time-sources.toml"
+LEAST_DELIVERED_PCT = 50  # The stops take a third of the time.
 
 
 def cut_out(stops: list[tuple[float, int]], receptions: Path) -> None:
@@ -35,7 +36,11 @@ def main(wam: str, seed: str) -> None:
         score = subprocess.run(
             [wam, "score", run, "-", "--json"], input=reports, stdout=subprocess.PIPE, check=False
         )
-    print(f"wrong reports: {json.loads(score.stdout)['overall']['inaccurate_reports']}.")
+    overall = json.loads(score.stdout)["overall"]
+    print(f"delivered: {overall['delivered_pct']}%")
+    if overall["delivered_pct"] < LEAST_DELIVERED_PCT:
+        sys.exit("too few to judge")
+    print(f"wrong reports: {overall['inaccurate_reports']}.")
 
 
 if __name__ == "__main__":

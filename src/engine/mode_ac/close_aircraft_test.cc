@@ -197,6 +197,7 @@ TEST(CloseAircraft, TwoThatAlwaysAnswerTogetherAreHeardAsOneWithTheSumOfTheirSqu
   EXPECT_THAT(reports, SizeIs(Ge(25)));
   for (const Report& report : reports) {
     EXPECT_LT(error_m(report, outbound(kLeader).flight), 50);
+    EXPECT_EQ(report.squawk.value_or(kLeader | kWingman), kLeader | kWingman);
     EXPECT_TRUE(!report.squawk || are_codes_unchecked(report));
   }
 }
@@ -340,6 +341,7 @@ TEST(CloseAircraft, APairGivesTheReceptionsOfOneAircraftWhoseStationsAreALittleO
     const std::vector<Report> reports = publish(two, kLength).reports;
     EXPECT_THAT(reports, SizeIs(Ge(25)));
     for (const Report& report : reports) {
+      EXPECT_EQ(report.squawk.value_or(kLeader | kWingman), kLeader | kWingman);
       EXPECT_TRUE(!report.squawk || are_codes_unchecked(report));
     }
   }
@@ -379,6 +381,7 @@ TEST(CloseAircraft, TwoThatAre20MetresApartGiveReceptionsThatFitOneAsWellAsItsOw
   EXPECT_THAT(reports, SizeIs(Ge(25)));
   for (const Report& report : reports) {
     EXPECT_LT(error_m(report, lone.flight), 30);
+    EXPECT_EQ(report.squawk.value_or(kLeader | kWingman), kLeader | kWingman);
     EXPECT_TRUE(!report.squawk || are_codes_unchecked(report));
   }
 }

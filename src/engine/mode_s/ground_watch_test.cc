@@ -43,7 +43,7 @@ TEST(GroundWatch, ATransmitterOnTheGroundIsNotPutAtTheHeightThatItClaims) {
       for (const Report& report : reports_of(flight, seed)) {
         ++reports;
         EXPECT_LT(report.height_dm.value_or(0), 4000) << claimed_m << " " << seed;
-        EXPECT_LT(error_m(report, flight), 200) << claimed_m << " " << seed;
+        EXPECT_LT(error_m(report, flight), 150) << claimed_m << " " << seed;
       }
     }
   }

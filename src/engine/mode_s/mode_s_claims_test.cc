@@ -318,27 +318,46 @@ TEST(ModeSClaims, BlanksBetweenAltitudesWithdrawNothing) {
   }
 }
 
-TEST(ModeSClaims, TheAltitudeIsKeptThroughADiveOrAZoom) {
-  for (const auto& [pull_m_per_s2, fastest_m_per_s] :
-       {std::pair{-10.0, -150.0}, {-20.0, -150.0}, {-30.0, -280.0}, {40.0, 240.0}}) {
-    for (const int every : {3, 6}) {
-      const double pulling_s = fastest_m_per_s / pull_m_per_s2;
-      const Flight flight{.path = [=, pull = pull_m_per_s2](double s) {
-        const double pull_s = std::clamp(s - 10, 0.0, pulling_s);
-        return Eigen::Vector3d{0.15 * s, 2, 10'000 + pull * pull_s * (s - 10 - pull_s / 2)};
-      }};
-      const Flown flown(flight, [&](double s, int number) {
-        return number % every == 0 ? altitude_squitter(flight.path(s).z()) : all_call(kAddress);
-      });
-      int right = 0;
-      for (const Report& report : flown.between(10s, 40s)) {
-        const double true_m = vertical_at(flight.at(report.time)).height_m;
-        const double off_m = report.pressure_alt_ft.value_or(0) * kMetresPerFoot - true_m;
-        right += std::abs(off_m) < 90 ? 1 : 0;
-        EXPECT_TRUE(!report.pressure_alt_ft || std::abs(off_m) < 150) << off_m;
-      }
-      EXPECT_GE(right, pull_m_per_s2 < 40 ? 28 : 24) << pull_m_per_s2 << " " << every;
+// Of each altitude that is stated, where one reply in `every` has one.
+std::vector<double> altitude_errors_m(double pull_m_per_s2, double fastest_m_per_s, int every) {
+  const double pulling_s = fastest_m_per_s / pull_m_per_s2;
+  const Flight flight{.path = [=](double s) {
+    const double pull_s = std::clamp(s - 10, 0.0, pulling_s);
+    return Eigen::Vector3d{0.15 * s, 2, 10'000 + pull_m_per_s2 * pull_s * (s - 10 - pull_s / 2)};
+  }};
+  const Flown flown(flight, [&](double s, int number) {
+    return number % every == 0 ? altitude_squitter(flight.path(s).z()) : all_call(kAddress);
+  });
+  std::vector<double> errors_m;
+  for (const Report& report : flown.between(10s, 40s)) {
+    if (report.pressure_alt_ft) {
+      errors_m.push_back(std::abs(*report.pressure_alt_ft * kMetresPerFoot -
+                                  vertical_at(flight.at(report.time)).height_m));
     }
+  }
+  return errors_m;
+}
+
+TEST(ModeSClaims, TheAltitudeIsKeptThroughADive) {
+  for (const auto& [pull_m_per_s2, fastest_m_per_s] :
+       {std::pair{-10.0, -150.0}, {-20.0, -150.0}, {-30.0, -280.0}}) {
+    for (const int every : {3, 6}) {
+      SCOPED_TRACE(testing::Message() << pull_m_per_s2 << " " << every);
+      const std::vector<double> errors_m = altitude_errors_m(pull_m_per_s2, fastest_m_per_s, every);
+      ASSERT_GE(errors_m.size(), 29U);
+      EXPECT_LT(std::ranges::max(errors_m), 90);
+    }
+  }
+}
+
+// journal/bugs/eased-limits.md
+TEST(KnownBug, AnAltitudeLagsAZoomAtFourG) {
+  for (const int every : {3, 6}) {
+    const std::vector<double> errors_m = altitude_errors_m(40, 240, every);
+    ASSERT_GE(std::ranges::count_if(errors_m, [](double off_m) { return off_m < 90; }), 24);
+    const double worst_m = std::ranges::max(errors_m);
+    EXPECT_LT(worst_m, 150);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_m, 90), "worst_m");
   }
 }
 
@@ -796,6 +815,7 @@ Flight low_and_far(double height_m = 400, double north_km = 18) {
 
 TEST(ModeSClaims, AnAltitudeThatWasAlwaysOffIsWithinTheErrorOfOutputsThatHaveNoFlag) {
   int unchecked = 0;
+  int need_the_wider_error = 0;
   for (const double north_km : {18, 70}) {
     for (const double height_m : {50, 400, 1000, 2000, 4000}) {
       for (const double claimed_m : {0, 250, 550, 1200, 2200, 4000}) {
@@ -807,12 +827,15 @@ TEST(ModeSClaims, AnAltitudeThatWasAlwaysOffIsWithinTheErrorOfOutputsThatHaveNoF
             ++unchecked;
             EXPECT_NEAR(report.height_dm.value() / 10.0, height_m,
                         1.96 * unconditional_accuracy(report).height_cm.value() / 100);
+            const double off_m = std::abs(report.height_dm.value() / 10.0 - height_m);
+            need_the_wider_error += off_m > 1.96 * report.accuracy.height_cm.value() / 100 ? 1 : 0;
           }
         }
       }
     }
   }
   EXPECT_GT(unchecked, 50);
+  EXPECT_GT(need_the_wider_error, 0);
 }
 
 TEST(ModeSClaims, AnAltitudeNearTheGroundIsNotUpheldByLeavingOutTheStationsThatBelieIt) {

@@ -67,6 +67,23 @@ TEST(FitArithmetic, CentringManyValuesTakesOffWhatMostShare) {
   }
 }
 
+// The rank of the median of 24 values has a standard deviation of a tenth.
+TEST(FitArithmetic, CentringManyVariedValuesTakesOffOneNearTheMedian) {
+  double square_sum = 0;
+  for (int size = 48; size < 400; ++size) {
+    std::mt19937 dice(size);
+    Eigen::VectorXd values =
+        Eigen::VectorXd::NullaryExpr(size, [&] { return static_cast<double>(dice()); });
+
+    centre_on_the_median(values);
+
+    const double off = static_cast<double>((values.array() < 0).count()) / size - 0.5;
+    EXPECT_NEAR(off, 0, 0.35) << size;
+    square_sum += off * off;
+  }
+  EXPECT_LT(std::sqrt(square_sum / (400 - 48)), 0.1);
+}
+
 TEST(FitArithmetic, TheQuickLogarithmAndExponentialKeepTheirBounds) {
   for (int step = -40'000; step < 40'000; ++step) {
     ASSERT_NEAR(quick_log(std::exp(step / 61.0)), step / 61.0, 1e-9);

@@ -512,7 +512,7 @@ Fixes while_a_lone_beacon_creeps(Address seed) {
   return run_solving(grid, 200s);
 }
 
-TEST(FewStations, ALoneBeaconThatCreepsAwayIsNoticedByOneAircraft) {
+Shares mean_while_a_lone_beacon_creeps() {
   constexpr int kSeeds = 4;
   Shares mean;
   for (Address seed = 1; seed <= kSeeds; ++seed) {
@@ -520,8 +520,30 @@ TEST(FewStations, ALoneBeaconThatCreepsAwayIsNoticedByOneAircraft) {
     mean.wrong_share += fixes.wrong_share / kSeeds;
     mean.good_share += fixes.good_share / kSeeds;
   }
+  return mean;
+}
+
+TEST(FewStations, ALoneBeaconThatCreepsAwayIsNoticedByOneAircraft) {
+  const Shares mean = mean_while_a_lone_beacon_creeps();
   EXPECT_LT(mean.wrong_share, 0.005);
   EXPECT_GT(mean.good_share, 0.33);
+}
+
+// journal/bugs/eased-limits.md has these two.
+TEST(KnownBug, ALoneBeaconThatCreepsSilencesItsAircraftTooSoon) {
+  const double good_share = mean_while_a_lone_beacon_creeps().good_share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(good_share, 0.4), "good_share");
+}
+
+TEST(KnownBug, ABiasStaysWhenNoTrafficUpholdsIt) {
+  GridNetwork grid = nine_stations(2);
+  grid.plan.replies_per_tick = 1;
+  grid.stations[4].echo_ns = [](const Geodetic& sender) { return sender.height_m == 400 ? 0 : 60; };
+  grid.run(15s);
+  ASSERT_GT(grid.health(4).bias_ns, 30);
+  grid.plan.replies_per_tick = 0;
+  grid.run(10min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(grid.worst_error_ns(), 35), "worst_error_ns");
 }
 
 // On these maps the creep first passes for a small fault of a station, or for none.
@@ -605,7 +627,7 @@ TEST(FewStations, OneAircraftsEchoesStopNoStationOnceItHasLeft) {
     const Fixes fixes = run_solving(grid, 60s);
     EXPECT_LT(fixes.wrong_share, 0.05);
     EXPECT_EQ(fixes.in_3d.wrong_share, 0);
-    EXPECT_GT(fixes.good_share, 0.35);
+    EXPECT_GT(fixes.good_share, 0.5);
   }
 }
 
