@@ -37,6 +37,7 @@ json::object health_of(const engine::StationHealth& station) {
   return {{"id", station.id},
           {"verdict", engine::name(station.verdict)},
           {"usable", station.usable},
+          {"since_ms", epoch_ms(station.since)},
           {"heard_ms", station.last_heard ? json::value(epoch_ms(*station.last_heard)) : nullptr},
           {"link_delay_ms", milliseconds(station.link_delay)},
           {"calibration_age_ms", milliseconds(station.calibration_age)},
@@ -100,7 +101,6 @@ json::object health_document(const Picture& picture) {
   json::array stations = list_of(health.stations, describe);
   for (std::size_t i = 0; i < std::min(stations.size(), harm.size()); ++i) {
     stations[i].as_object()["harm"] = harm[i];
-    stations[i].as_object()["since_ms"] = epoch_ms(picture.since_of(health.stations[i]));
   }
   return {{"network_key", key_of(context.network())},
           {"islands", health.islands},

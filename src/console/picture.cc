@@ -8,7 +8,6 @@ namespace {
 using Bounds = prometheus::Histogram::BucketBoundaries;
 
 constexpr Duration kStuckAfter = 5s;
-constexpr Duration kMendedAfter = 30s;       // A standing fault takes some seconds to show again.
 constexpr Duration kOtherCentreLasts = 10s;  // Longer than a sample and a rest.
 constexpr std::size_t kTicksCompared = 2 * feed::CentreSample::kLength / engine::kTickLength;
 constexpr std::size_t kSamplesKept = 10min / Picture::kBetweenSamples;
@@ -60,7 +59,6 @@ void Picture::on_published(const cluster::Published& published, Moment moment) {
     context_.reset();
     aircraft_ = {};
     histories_.clear();
-    faults_.clear();
     last_ticks_.clear();
     seen_ = {};
     sampled_ = {};
@@ -135,30 +133,10 @@ void Picture::end_second(const engine::Verdict& verdict) {
   if (seconds_.size() > kRecentSeconds) {
     seconds_.pop_front();
   }
-  date_faults();
   if (now - sampled_ >= kBetweenSamples - engine::kTickLength) {
     sampled_ = now;
     sample_stations();
   }
-}
-
-void Picture::date_faults() {
-  const engine::NetworkHealth& health = context_->health();
-  for (const engine::StationHealth& station : health.stations) {
-    if (is_fault(station.verdict) && station.verdict != engine::StationVerdict::kClockJumped) {
-      const WallTime since = since_of(station);
-      faults_[station.id] = {station.verdict, since};
-    } else if (station.verdict == engine::StationVerdict::kSound &&
-               context_->tick().time - station.since >= kMendedAfter) {
-      faults_.erase(station.id);
-    }
-  }
-}
-
-WallTime Picture::since_of(const engine::StationHealth& station) const {
-  const auto fault = faults_.find(station.id);
-  return fault != faults_.end() && fault->second.verdict == station.verdict ? fault->second.since
-                                                                            : station.since;
 }
 
 void Picture::on_other_centre(const std::optional<feed::CentreSample>& sample, SteadyTime now) {

@@ -83,8 +83,6 @@ class Picture {
   [[nodiscard]] Duration memory() const;
   // The same for emergencies, which are kept longer, and with gaps left out.
   [[nodiscard]] Duration seen() const { return seen_; }
-  // A fault keeps its date through the states that hide it, such as silence.
-  [[nodiscard]] WallTime since_of(const engine::StationHealth& station) const;
   // For each station, as in the network description. See Neighbourhoods::harm().
   [[nodiscard]] std::vector<std::uint32_t> harm() const;
 
@@ -98,16 +96,10 @@ class Picture {
   [[nodiscard]] const prometheus::Histogram& adsb_distances_m() const { return adsb_distances_m_; }
 
  private:
-  struct DatedFault {
-    engine::StationVerdict verdict = engine::StationVerdict::kSound;
-    WallTime since;
-  };
-
   void add_report(const engine::Report& report, WallTime now);
   void add_refusals(const engine::RefusalCounts& refusals);
   void end_second(const engine::Verdict& verdict);
   void sample_stations();
-  void date_faults();
 
   cluster::NodeStatus status_;
   SteadyTime status_at_;
@@ -118,7 +110,6 @@ class Picture {
   std::deque<std::shared_ptr<const engine::Publication>> last_ticks_;
   std::optional<OtherCentre> other_centre_;
   SteadyTime other_centre_at_;
-  std::map<StationId, DatedFault> faults_;
   std::optional<engine::Neighbourhoods> neighbourhoods_;
   AircraftTable aircraft_;
   std::map<StationId, std::deque<StationSample>> histories_;

@@ -41,7 +41,7 @@ json::object health_of(const Network& network, const engine::NetworkCondition& c
 json::object recorded_overview(const RecordedMoment& moment, const std::optional<PastView>& view) {
   cluster::NodeStatus status{.tick_time = moment.time, .serving = true};
   if (moment.settings && moment.verdict) {
-    status.service = cluster::in_words(*moment.verdict, *moment.settings);
+    status.service = cluster::in_words(*moment.verdict, *moment.settings, moment.time);
   }
   json::object cluster = cluster_document(status);
   json::object document =

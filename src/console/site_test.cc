@@ -286,25 +286,6 @@ TEST_F(PlayedConsole, AGapCanBeSeenMinutesLaterWithTheStationsOfItsTime) {
   EXPECT_EQ(state_then(), "usable");  // By the stored condition, which this test leaves empty.
 }
 
-TEST_F(ConsoleTest, AFaultKeepsItsDateUntilTheStationHasBeenSoundForAWhile) {
-  using enum engine::StationVerdict;
-  const auto since_after = [&](engine::StationVerdict state, int seconds) {
-    station = {.id = 7, .verdict = state};
-    station.since = tick.time;
-    for (int second = 0; second < seconds; ++second) {
-      publish();
-    }
-    return document("/api/overview").at_pointer("/picture/health/stations/0/since_ms").as_int64();
-  };
-  const auto first = since_after(kClockUnstable, 60);
-  for (const auto state : {kNoBeacon, kSilent, kClockJumped, kSound}) {
-    EXPECT_GT(since_after(state, 10), first);
-    EXPECT_EQ(since_after(kClockUnstable, 10), first);
-  }
-  since_after(kSound, 40);
-  EXPECT_GT(since_after(kClockUnstable, 10), first);
-}
-
 TEST_F(ConsoleTest, APauseDoesNotMakeANodeSeemToRememberLittle) {
   for (int second = 0; second <= 1000; ++second) {
     publish();

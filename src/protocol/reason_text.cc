@@ -83,7 +83,8 @@ std::string reason_text(const Reason& reason, const recording::Settings& setting
     case Cause::kNotTiedToUtc:
       return "report times are not tied to UTC";
     case Cause::kTickTimeWrong:
-      return "tick time is over 1 s from the agents' clocks or, without agents, from the nodes'";
+      return "tick time is over 1 s from the agents' clocks or, without agents, from the nodes', "
+             "or nearly all links are that late";
     case Cause::kOverloaded:
       return "the cluster is overloaded, and uses only part of the fresh receptions";
     case Cause::kNodeDown:
@@ -103,7 +104,7 @@ std::string reason_text(const Reason& reason, const recording::Settings& setting
       return of_nodes(reason, settings, "published other reports than the other publishers",
                       "published different reports");
     case Cause::kAircraftUnreported:
-      return share + " Mode S aircraft in view go without reports";
+      return share + " aircraft in view go without reports";
     case Cause::kStationMisstamps:
       return fmt::format("Mode A/C replies are stamped early or late by station {}",
                          fmt::join(reason.ids, ", "));
@@ -123,19 +124,33 @@ std::string interference_text(const engine::Interference& event,
                        event.area.lat_e6 * 1e-6, event.area.lon_e6 * 1e-6,
                        near_text(event.area, settings.network), event.aircraft.size());
   }
-  return fmt::format("GNSS is {} {}, for {} aircraft and {} stations",
-                     event.kind == kJamming ? "jammed" : "spoofed",
-                     area_text(event.area, settings.network), event.aircraft.size(),
-                     event.stations.size());
+  std::vector<std::string> struck;
+  if (!event.aircraft.empty()) {
+    struck.push_back(fmt::format("{} aircraft", event.aircraft.size()));
+  }
+  if (!event.stations.empty()) {
+    struck.push_back(fmt::format("{} stations", event.stations.size()));
+  }
+  return fmt::format("GNSS is {} {}, for {}", event.kind == kJamming ? "jammed" : "spoofed",
+                     area_text(event.area, settings.network), fmt::join(struck, " and "));
 }
 
-ServiceStatus in_words(const engine::Verdict& verdict, const recording::Settings& settings) {
+ServiceStatus in_words(const engine::Verdict& verdict, const recording::Settings& settings,
+                       WallTime now) {
+  constexpr Duration kEvidenceLasts = 3s;  // A verdict may be 2 s old.
   ServiceStatus status{verdict};
   for (const engine::Verdict::Reason& reason : verdict.reasons) {
     status.reasons.push_back(reason_text(reason, settings));
   }
   for (const engine::Interference& event : verdict.interference) {
-    status.interference.push_back(interference_text(event, settings));
+    const bool has_ended = now - event.seen > kEvidenceLasts;
+    status.interference.push_back(
+        has_ended ? fmt::format("the {} {} has shown no sign for {} s",
+                                event.kind == engine::InterferenceKind::kFalseTransmitter
+                                    ? "false transmitter"
+                                    : name(event.kind),
+                                area_text(event.area, settings.network), (now - event.seen) / 1s)
+                  : interference_text(event, settings));
   }
   return status;
 }

@@ -17,6 +17,6 @@ namespace wam::cluster {
                                             const recording::Settings& settings);
 
 [[nodiscard]] ServiceStatus in_words(const engine::Verdict& verdict,
-                                     const recording::Settings& settings);
+                                     const recording::Settings& settings, WallTime now);
 
 }  // namespace wam::cluster

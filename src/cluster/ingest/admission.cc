@@ -77,11 +77,11 @@ std::optional<Refusal> Admission::check(const Network& network, const Identity& 
   return std::nullopt;
 }
 
-std::vector<WallTime> Admission::agent_clocks(SteadyTime now) const {
-  std::vector<WallTime> readings;
+std::vector<AgentClock> Admission::agent_clocks(SteadyTime now) const {
+  std::vector<AgentClock> readings;
   for (const auto& [id, station] : stations_) {
     if (station.heard && now - *station.heard < kAgentClockKept) {
-      readings.push_back(station.sent + (now - *station.heard));
+      readings.push_back({id, station.sent + (now - *station.heard)});
     }
   }
   return readings;

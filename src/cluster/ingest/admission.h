@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
+#include "cluster/ingest/news.h"
 #include "protocol/identity.h"
 #include "protocol/station_protocol.h"
 
@@ -20,7 +21,7 @@ class Admission {
                                              SteadyTime now);
 
   // The wall clocks of the agents heard lately, which lag by their links' delay.
-  [[nodiscard]] std::vector<WallTime> agent_clocks(SteadyTime now) const;
+  [[nodiscard]] std::vector<AgentClock> agent_clocks(SteadyTime now) const;
 
  private:
   struct StationRecord {

@@ -35,7 +35,7 @@ class Gateway {
                   std::shared_ptr<const engine::Context> calibration = nullptr);
   void seal();  // Call once a tick.
 
-  [[nodiscard]] std::vector<WallTime> agent_clocks() const {
+  [[nodiscard]] std::vector<AgentClock> agent_clocks() const {
     return admission_.agent_clocks(mesh_.now());
   }
   void add_problems(std::vector<std::string>& problems) const { marks_.add_problems(problems); }

@@ -20,10 +20,20 @@ struct GatewayNews {
   HistoryMark lost_mark;       // The highest that a connected station shows and history lacks.
 };
 
+struct AgentClock {
+  StationId station = 0;
+  WallTime reading;
+};
+
 // What the clocks of the agents that talk to its gateway read a moment ago.
 struct AgentClocks {
-  std::uint32_t stations = 0;
-  std::vector<WallTime> quantiles;  // Each stands for an equal share of them.
+  struct Lag {
+    StationId station = 0;
+    std::int64_t behind_ms = 0;
+  };
+
+  WallTime latest;
+  std::vector<Lag> stations;
 };
 
 }  // namespace wam::cluster

@@ -11,15 +11,12 @@ namespace {
 using engine::Cause;
 
 constexpr Duration kTickTimeAlarm = 1s;
+constexpr double kPromptQuantile = 0.75;
 // Status and the alerts warn long before either. This is for when nobody has acted on that.
 constexpr Duration kDiskAlarm = 1h;
 constexpr Duration kCertificateAlarm = 7 * 24h;
 
-// By the agents' clocks, which decide whether receptions look fresh. With no agent, by the nodes'.
-bool tick_time_is_wrong(const View& view, WallTime now) {
-  if (const std::optional<WallTime> agents = agents_time(view)) {
-    return std::chrono::abs(*agents - now) > kTickTimeAlarm;
-  }
+bool most_nodes_contradict(const View& view, WallTime now) {
   int nodes = 0;
   int against = 0;
   for (const Peer& peer : view.peers()) {
@@ -30,6 +27,17 @@ bool tick_time_is_wrong(const View& view, WallTime now) {
     }
   }
   return 2 * against > nodes;
+}
+
+// By the agents' clocks, which decide whether receptions look fresh. With no agent, by the nodes'.
+bool tick_time_is_wrong(const View& view, WallTime now) {
+  const std::optional<WallTime> agents = agents_time(view);
+  if (agents && now - *agents <= kTickTimeAlarm) {
+    return *agents - now > kTickTimeAlarm;
+  }
+  // Late links make agents seem slow. It is the links if the nodes and the prompt agents agree.
+  return most_nodes_contradict(view, now) ||
+         now - agents_time(view, kPromptQuantile).value_or(now) > kTickTimeAlarm;
 }
 
 }  // namespace

@@ -15,6 +15,14 @@ using engine::ClusterFault;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+AgentClocks agents(StationId count, Duration ahead, StationId first = 1) {
+  std::vector<AgentClock> clocks;
+  for (StationId station = first; station < first + count; ++station) {
+    clocks.push_back({station, WallTime{} + ahead});
+  }
+  return summary_of(clocks);
+}
+
 // Node 1 of three, at tick time 0.
 class Faults : public testing::Test {
  protected:
@@ -57,17 +65,33 @@ TEST_F(Faults, TickTimeIsJudgedByTheAgentsWhereThereAreAny) {
   EXPECT_THAT(faults(), IsEmpty());
   news[3].wall_clock = WallTime{} + 1h;
   EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
-  news[2].agents = summary_of({WallTime{}});
+  news[2].agents = agents(1, 0s);
   EXPECT_THAT(faults(), IsEmpty());
-  news[2].agents = summary_of({WallTime{} - 5s});
+  news[2].agents = agents(1, -5s);
   EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
 }
 
 TEST_F(Faults, AMinorityOfAgentsIsOutvotedThoughMostGatewaysHearOnlyThem) {
-  mesh.claim(&Heartbeat::agents) = summary_of(std::vector(120, WallTime{}));
-  news[2].agents = news[3].agents = summary_of(std::vector(50, WallTime{} + 30s));
+  mesh.claim(&Heartbeat::agents) = agents(120, 0s);
+  news[2].agents = agents(50, 30s, 171);
+  news[3].agents = agents(50, 30s, 121);
   EXPECT_THAT(faults(), IsEmpty());
-  news[2].agents = summary_of(std::vector(80, WallTime{} + 30s));
+  news[2].agents = agents(80, 30s, 171);
+  EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
+}
+
+TEST_F(Faults, AgentsThatTryEveryGatewayHaveOneVoteEach) {
+  mesh.claim(&Heartbeat::agents) = agents(11, 0s, 10);
+  news[2].agents = news[3].agents = agents(9, -2s);
+  EXPECT_THAT(faults(), IsEmpty());
+  EXPECT_EQ(agents_time(mesh), WallTime{});
+}
+
+TEST_F(Faults, LateLinksOfMostAgentsAreNotBlamedOnATimeThatTheRestAndTheNodesShare) {
+  news[2].agents = agents(6, 0s, 15);
+  news[3].agents = agents(14, -2s);
+  EXPECT_THAT(faults(), IsEmpty());
+  news[2].wall_clock = news[3].wall_clock = WallTime{} - 2s;
   EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
 }
 

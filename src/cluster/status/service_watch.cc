@@ -94,7 +94,7 @@ void ServiceWatch::review(const NodeStatus& status) {
     mesh_.shell().log(
         now->fitness == Fitness::kFit ? Severity::kInfo : Severity::kWarning,
         fmt::format("the service is {}{}{}", name(now->fitness), now->reasons.empty() ? "" : ": ",
-                    fmt::join(in_words(*now, mesh_.settings()).reasons, "; ")));
+                    fmt::join(in_words(*now, mesh_.settings(), status.tick_time).reasons, "; ")));
   }
 }
 
@@ -112,7 +112,7 @@ std::optional<engine::Verdict> ServiceWatch::verdict(const NodeStatus& status) c
 
 void ServiceWatch::complete(NodeStatus& status) const {
   if (std::optional<engine::Verdict> known = verdict(status)) {
-    status.service = in_words(*known, mesh_.settings());
+    status.service = in_words(*known, mesh_.settings(), status.tick_time);
     if (known == published_ && !known->has(engine::Cause::kNoStationYet)) {
       name_silent(silent_, mesh_.settings().network, *status.service);
     }

@@ -6,42 +6,50 @@
 namespace wam::cluster {
 namespace {
 
-constexpr std::size_t kMostQuantiles = 31;
+constexpr std::size_t kMostVotes = 128;
+
+// A large network votes by a sample, which is the same at every gateway.
+std::uint32_t lot_of(const AgentClock& clock) { return clock.station * 0x9E3779B1U; }
+
+// Delay only makes a clock seem slow, so a station's latest reading is its best.
+void keep_one_vote_each(std::vector<AgentClock>& clocks) {
+  std::ranges::sort(clocks, {},
+                    [](const AgentClock& it) { return std::pair(lot_of(it), -it.reading.ns); });
+  clocks.erase(std::ranges::unique(clocks, {}, &AgentClock::station).begin(), clocks.end());
+  clocks.resize(std::min(clocks.size(), kMostVotes));
+}
 
 }  // namespace
 
-AgentClocks summary_of(std::vector<WallTime> readings) {
-  std::ranges::sort(readings);
-  AgentClocks clocks{static_cast<std::uint32_t>(readings.size())};
-  const std::size_t parts = std::min(readings.size(), kMostQuantiles);
-  for (std::size_t part = 0; part < parts; ++part) {
-    clocks.quantiles.push_back(readings[(2 * part + 1) * readings.size() / (2 * parts)]);
+AgentClocks summary_of(std::vector<AgentClock> clocks) {
+  keep_one_vote_each(clocks);
+  AgentClocks summary;
+  for (const AgentClock& clock : clocks) {
+    summary.latest = std::max(summary.latest, clock.reading);
   }
-  return clocks;
+  for (const auto& [station, reading] : clocks) {
+    summary.stations.push_back({station, (summary.latest - reading) / 1ms});
+  }
+  return summary;
 }
 
-std::optional<WallTime> agents_time(const View& view) {
-  std::vector<std::pair<WallTime, double>> votes;
-  double stations = 0;
+std::optional<WallTime> agents_time(const View& view, double quantile) {
+  std::vector<AgentClock> votes;
   for (const Peer& peer : view.peers()) {
-    const AgentClocks& clocks = peer.news.agents;
-    if (!peer.responsive) {
-      continue;
-    }
-    for (const WallTime reading : clocks.quantiles) {
-      votes.emplace_back(reading, clocks.stations / static_cast<double>(clocks.quantiles.size()));
-      stations += votes.back().second;
+    if (peer.responsive) {
+      for (const auto& [station, behind_ms] : peer.news.agents.stations) {
+        votes.push_back({station, peer.news.agents.latest - 1ms * behind_ms});
+      }
     }
   }
-  std::ranges::sort(votes);
-  double below = 0;
-  for (const auto& [reading, weight] : votes) {
-    below += weight;
-    if (2 * below > stations) {
-      return reading;
-    }
+  if (votes.empty()) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  keep_one_vote_each(votes);
+  const auto chosen =
+      votes.begin() + static_cast<std::ptrdiff_t>(quantile * static_cast<double>(votes.size()));
+  std::ranges::nth_element(votes, chosen, {}, &AgentClock::reading);
+  return chosen->reading;
 }
 
 }  // namespace wam::cluster

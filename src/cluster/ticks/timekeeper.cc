@@ -61,7 +61,7 @@ void Timekeeper::on_publication(const engine::Publication& publication) {
   next_seq_ = publication.first_seq + publication.reports.size();
 }
 
-void Timekeeper::poll(std::vector<WallTime> agent_clocks) {
+void Timekeeper::poll(std::vector<AgentClock> agent_clocks) {
   const SteadyTime now = mesh_.now();
   news_ = summary_of(std::move(agent_clocks));
   std::vector<WallTime> nodes{mesh_.shell().wall_clock()};

@@ -19,7 +19,7 @@ class Timekeeper {
 
   void on_publication(const engine::Publication& publication);
   // Call it several times a second. `agent_clocks` are of this node's gateway.
-  void poll(std::vector<WallTime> agent_clocks);
+  void poll(std::vector<AgentClock> agent_clocks);
 
  private:
   void look_up_newest_report();

@@ -35,10 +35,14 @@ std::int32_t square_of(const Report& report) {
 void AdsbTally::Comparisons::add(Address address, bool disagrees) {
   ++compared;
   if (disagrees) {
-    ++disagreed;
-    if (witnesses.size() < kFewestWitnessesInASquare) {
-      witnesses.insert(address);
-    }
+    add_disagreement(address);
+  }
+}
+
+void AdsbTally::Comparisons::add_disagreement(Address address) {
+  ++disagreed;
+  if (witnesses.size() < kFewestWitnessesInASquare) {
+    witnesses.insert(address);
   }
 }
 
@@ -103,13 +107,18 @@ void AdsbTally::add(const Report& report) {
   by_square_[square_of(report)].add(report.target.id, disagrees);
   const bool agrees = report.adsb == AdsbVerdict::kSound &&
                       report.adsb_distance_dm.value_or(0) <= kBearsOutWithinDm;
+  const bool tests_stations = report.stations.size() > kFewestArrivals + 1;
   const std::size_t borne_out = count_borne_out(report);
-  if (borne_out == report.stations.size()) {
-    return;
+  if (report.adsb == AdsbVerdict::kFalse && !disagrees && !tests_stations) {
+    excused_.push_back(report);
   }
   for (const StationId station : report.stations) {
+    Support& support = by_station_[station];
+    support.is_tested |= tests_stations;
+    if (!support.is_tested) {
+      support.with_adsb.add(report.target.id, report.adsb == AdsbVerdict::kFalse);
+    }
     if (!is_borne_out(station)) {
-      Support& support = by_station_[station];
       support.lead += agrees ? 1 : -1;
       if (borne_out > kFewestArrivals && ++support.shared_fixes >= kFewestSharedFixes) {
         bear_out(station);
@@ -123,6 +132,14 @@ void AdsbTally::end_period(WallTime now) {
   for (const auto& [station, support] : by_station_) {
     if (support.lead >= kFewestWitnesses && from_ - edited_ > kEditShowsAfter) {
       bear_out(station);
+    } else if (!support.is_tested && support.with_adsb.finding(kFewestWitnesses)) {
+      std::erase(borne_out_, station);
+    }
+  }
+  for (const Report& report : std::exchange(excused_, {})) {
+    if (!vouches_for(report)) {
+      everywhere_.add_disagreement(report.target.id);
+      by_square_[square_of(report)].add_disagreement(report.target.id);
     }
   }
   // The first to be borne out have had no time to bear out an area that is spoofed.

@@ -3,7 +3,8 @@
 //
 // A station is borne out once ADS-B has agreed with most of its reports, or it has shared many
 // fixes with five that are borne out. A spoofer cannot undo that. An edit of the network does, and
-// so does a survey that calibration finds wrong.
+// so does a survey that calibration finds wrong. So does ADS-B, if no fix of six stations tests the
+// station meanwhile: fewer can agree on a wrong place.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +34,7 @@ class AdsbTally {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.from_, self.revision_, self.edited_, self.everywhere_, self.by_square_,
-                    self.by_station_, self.borne_out_, self.finding_);
+                    self.by_station_, self.borne_out_, self.finding_, self.excused_);
   }
 
  private:
@@ -43,13 +44,16 @@ class AdsbTally {
     std::set<Address> witnesses;  // The first few that disagreed.
 
     void add(Address address, bool disagrees);
+    void add_disagreement(Address address);  // Of one that has been compared.
     [[nodiscard]] std::optional<Verdict::Reason> finding(std::size_t fewest_witnesses) const;
   };
 
-  // Of a station that is not borne out, in this period.
+  // Of a station, in this period.
   struct Support {
     std::int32_t lead = 0;  // Its reports that agree with ADS-B, less those that do not.
     std::uint32_t shared_fixes = 0;
+    bool is_tested = false;
+    Comparisons with_adsb;
   };
 
   [[nodiscard]] std::size_t count_borne_out(const Report& report) const;
@@ -64,7 +68,8 @@ class AdsbTally {
   Comparisons everywhere_;
   std::map<std::int32_t, Comparisons> by_square_;
   std::map<StationId, Support> by_station_;
-  std::vector<StationId> borne_out_;        // Rising.
+  std::vector<Report> excused_;       // Their ADS-B is false, and their stations were borne out.
+  std::vector<StationId> borne_out_;  // Rising.
   std::optional<Verdict::Reason> finding_;  // Of the period before.
 };
 

@@ -127,6 +127,23 @@ TEST_F(Interfering, SpoofingEverywhereLeavesItFitButAnEditThatAdsbContradictsDoe
   EXPECT_THAT(edited.interference, IsEmpty());
 }
 
+// Clocks that have gone wrong leave no six stations that agree on a place.
+TEST_F(Interfering, StationsThatAdsbContradictsAndNoFixTestsAreNoLongerTrusted) {
+  for (Report& report : reports) {
+    report.stations = {1, 2, 3, 4, 5};
+  }
+  after(7);
+  set_adsb({1, 2, 11, 12}, AdsbVerdict::kFalse);  // The other aircraft still bear them out.
+  const Verdict spoofed = after(30);
+  EXPECT_EQ(spoofed.fitness, Fitness::kFit);
+  EXPECT_EQ(spoofed.interference.size(), 1U);
+  for (Report& report : reports) {
+    report.adsb = AdsbVerdict::kFalse;
+  }
+  EXPECT_TRUE(after(11).has(Cause::kAdsbDisagrees));
+  EXPECT_THAT(after(25).interference, IsEmpty());
+}
+
 TEST_F(Interfering, AdsbThatTurnsFalseAsABeaconMovesIsNotCalledSpoofed) {
   after(7);
   BeaconHealth moved{.verdict = BeaconVerdict::kMisplaced, .survey_error = SurveyError{400}};

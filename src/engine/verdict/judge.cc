@@ -19,6 +19,8 @@ constexpr Duration kConfirmedAfter = 500ms;
 constexpr Duration kClearedAfter = 2500ms;
 // Consumers take this long without a tick for a stop, and say unfit themselves.
 constexpr Duration kStop = 1s;
+// A few ticks may be proposed amid a stop, and published only after it.
+constexpr Duration kResumedAfter = 500ms;
 
 // One or two aircraft, alone in the sky at night, say nothing about the service.
 constexpr std::size_t kFewestWitnesses = 3;
@@ -116,14 +118,18 @@ void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
   const WallTime last = std::exchange(last_tick_, tick.time);
   if (last == WallTime{}) {
     verdict_.since = tick.time;
-  } else if (tick.time - last >= kStop && verdict_.fitness != Fitness::kUnfit) {
-    verdict_ = verdict_on_silence(last);
+  } else if (tick.time - last >= kStop) {
+    resumed_ = tick.time;
+    if (verdict_.fitness != Fitness::kUnfit) {
+      verdict_ = verdict_on_silence(last);
+    }
   }
   has_shed_ |= tick.shedding >= Shedding::kSurplus;
   has_heard_ |= publication.first_seq > 1;  // This outlives a reset or an upgrade of the engine.
   adsb_.add(publication, context.network().revision);
   interference_.add(publication, adsb_);
   tally_updates(lanes, publication);
+  mode_ac_.add(lanes, publication);
   if (publication.condition) {
     decide(look(context), tick.time);
     publication.verdict = verdict_;
@@ -217,6 +223,7 @@ std::vector<Reason> Judge::look(const Context& context) {
     seen.push_back({Cause::kOverloaded});
   }
   const Reason unreported = count_unreported(context.tick().time);
+  const auto [unshown, shown] = mode_ac_.look(context.tick().time, context.network());
   const NetworkHealth& health = context.health();
   has_heard_ |= std::ranges::any_of(health.stations, [](const StationHealth& station) {
     return station.verdict != StationVerdict::kSilent &&
@@ -239,6 +246,12 @@ std::vector<Reason> Judge::look(const Context& context) {
     }
   } else if (are_owed && kOneUnreportedIn * unreported.count > unreported.of) {
     seen.push_back(unreported);
+  }
+  if (const Reason mode_ac{
+          .cause = Cause::kAircraftUnreported, .count = unshown, .of = unshown + shown};
+      unshown >= kFewestWitnesses && are_many(mode_ac) && !is_seen(mode_ac.cause)) {
+    seen.push_back(mode_ac);
+    seen.back().of += unreported.of;
   }
 
   if (!neighbourhoods_ || neighbourhoods_->revision() != context.network().revision) {
@@ -271,7 +284,8 @@ void Judge::decide(std::vector<Reason> seen, WallTime now) {
   for (Reason& reason : seen) {
     const auto [entry, is_new] = watched_.try_emplace(reason.cause);
     Watched& watched = entry->second;
-    reason.since = is_new ? now : watched.reason.since;
+    const Reason* stated = verdict_.find(reason.cause);
+    reason.since = !is_new ? watched.reason.since : stated != nullptr ? stated->since : now;
     watched.counts |= !doubt_is_allowed || now - reason.since >= kConfirmedAfter;
     watched.reason = std::move(reason);
     watched.seen = now;
@@ -280,8 +294,11 @@ void Judge::decide(std::vector<Reason> seen, WallTime now) {
     return now - entry.second.seen > (entry.second.counts ? kClearedAfter : 0s);
   });
 
-  Fitness fitness = Fitness::kFit;
-  verdict_.reasons.clear();
+  std::erase_if(verdict_.reasons, [&](const Reason& reason) {
+    return reason.cause != Cause::kNoReports || watched_.contains(reason.cause) ||
+           std::chrono::abs(now - resumed_) >= kResumedAfter;
+  });
+  Fitness fitness = verdict_.reasons.empty() ? Fitness::kFit : Fitness::kUnfit;
   for (const auto& [cause, watched] : watched_) {
     if (watched.counts) {
       fitness = std::max(fitness, fitness_with(cause));

@@ -14,6 +14,7 @@
 #include "engine/target_table.h"
 #include "engine/verdict/adsb_tally.h"
 #include "engine/verdict/interference_watch.h"
+#include "engine/verdict/unshown_plots.h"
 #include "engine/verdict/verdict.h"
 
 namespace wam::engine {
@@ -34,7 +35,7 @@ class Judge {
   static auto fields(Self& self) {
     return std::tie(self.verdict_, self.watched_, self.last_tick_, self.has_heard_, self.has_shed_,
                     self.adsb_, self.interference_, self.last_report_, self.in_view_,
-                    self.misstamping_);
+                    self.misstamping_, self.resumed_, self.mode_ac_);
   }
 
  private:
@@ -63,12 +64,14 @@ class Judge {
   Verdict verdict_;
   std::map<Cause, Watched> watched_;
   WallTime last_tick_;
+  WallTime resumed_;        // The first tick after the last stop.
   bool has_heard_ = false;  // Any station, ever.
   bool has_shed_ = false;   // Since the last verdict.
   AdsbTally adsb_;
   InterferenceWatch interference_;
   WallTime last_report_;
   TargetTable<InView> in_view_;
+  UnshownPlots mode_ac_;
   std::map<StationId, WallTime> misstamping_;             // When a tile last said so.
   std::shared_ptr<const Neighbourhoods> neighbourhoods_;  // Follows from the network.
 };

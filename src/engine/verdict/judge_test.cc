@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "engine/calibration/ideal_context.h"
+#include "engine/report_place.h"
 #include "engine/verdict/blind_areas.h"
 
 namespace wam::engine {
@@ -273,6 +274,50 @@ TEST_F(Judging, AStopOfTheTicksEndsASpellOfFitness) {
   tick.time = tick.time + 10s;
   const Verdict back = after(1);
   EXPECT_EQ(back, (Verdict{kFit, tick.time}));
+}
+
+TEST_F(Judging, TicksThatWereProposedAmidAStopAreUnfitSinceItBegan) {
+  after(5);
+  const WallTime stopped = tick.time;
+  for (const Duration gap : {1990ms, 25ms, 4000ms}) {
+    tick.time = tick.time + gap;
+    EXPECT_EQ(step({.tick = tick, .condition = NetworkCondition{}}).verdict,
+              verdict_on_silence(stopped));
+  }
+  tick.faults = {{kNoReports}};
+  EXPECT_EQ(after(2), verdict_on_silence(stopped));
+}
+
+TEST_F(Judging, ModeAcAircraftThatAreHeardWellAndNotReportedDegradeIt) {
+  add_aircraft(200, AdsbVerdict::kNotHeard);
+  const auto fly_for = [&](int seconds, std::size_t reported, float variance_m2 = 400) {
+    Verdict verdict;
+    for (int second = 0; second < seconds; ++second) {
+      lane = {};
+      reports.resize(200);
+      const auto lat_e6 =
+          static_cast<std::int32_t>(2000 * (tick.time - WallTime{} - 480'000h) / 1s);
+      for (std::int32_t id = 1; id <= 6; ++id) {
+        const Report report{.target = {TargetKind::kModeAc, static_cast<Address>(id)},
+                            .lat_e6 = lat_e6,
+                            .lon_e6 = id * 300'000};
+        lane.mode_ac.plots.push_back({.position_ecef_m = (1.001 * ground_of(report)).cast<float>(),
+                                      .spread_m2 = {variance_m2, 0, variance_m2},
+                                      .trust = Trust::kCertain});
+        reports.insert(reports.end(), reports.size() < 200 + reported ? 1 : 0, report);
+      }
+      verdict = after(1);
+    }
+    return verdict;
+  };
+  EXPECT_EQ(fly_for(30, 6).fitness, kFit);
+  EXPECT_EQ(fly_for(30, 4).fitness, kFit);
+  const Verdict verdict = fly_for(15, 0);
+  ASSERT_THAT(causes_of(verdict), ElementsAre(kAircraftUnreported));
+  EXPECT_EQ(verdict.reasons[0].count, 6);
+  EXPECT_EQ(fly_for(100, 0).since, verdict.since);
+  EXPECT_EQ(fly_for(5, 6).fitness, kFit);
+  EXPECT_EQ(fly_for(30, 0, 1e6).fitness, kFit);  // From where none could be placed.
 }
 
 }  // namespace

@@ -110,10 +110,16 @@ BeaconHealth diagnose(const BeaconRecord& beacon, bool enabled, WallTime now) {
 }
 
 bool names_misfit(StationVerdict verdict) {
-  return verdict == StationVerdict::kMisplaced || verdict == StationVerdict::kTimingFault;
+  return is_fault(verdict) && verdict != StationVerdict::kClockJumped;
 }
 
 bool names_misfit(BeaconVerdict verdict) { return verdict == BeaconVerdict::kMisplaced; }
+
+// After a dropout or a jump, a standing fault takes some seconds to show again.
+template <class Health>
+bool is_mended(const Health& health, WallTime now) {
+  return health.verdict == decltype(health.verdict)::kSound && now - health.since >= 30s;
+}
 
 // Both lists rise by `key`.
 template <class Health, class Key>
@@ -122,12 +128,12 @@ void date_verdicts(std::vector<Health>& all, const std::vector<Health>& before, 
   for (Health& health : all) {
     const auto old = std::ranges::lower_bound(before, health.*key, {}, key);
     const bool known = old != before.end() && (*old).*key == health.*key;
-    if (known && old->misfit_since && health.misfit_since) {
+    if (known && old->misfit_since && !is_mended(*old, now)) {
       health.misfit_since = old->misfit_since;
     }
     health.since = known && old->verdict == health.verdict ? old->since : now;
     if (names_misfit(health.verdict)) {
-      health.since = health.misfit_since.value_or(now);
+      health.misfit_since = health.since = health.misfit_since.value_or(now);
     }
   }
 }

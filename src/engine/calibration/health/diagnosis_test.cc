@@ -23,6 +23,18 @@ TEST(Diagnosis, AMisplacedStationKeepsItsDateThroughADropout) {
   EXPECT_EQ(look(0s, true), std::pair(StationVerdict::kMisplaced, Duration(0s)));
   EXPECT_EQ(look(30s, false), std::pair(StationVerdict::kSilent, Duration(30s)));
   EXPECT_EQ(look(60s, true), std::pair(StationVerdict::kMisplaced, Duration(0s)));
+
+  // After a long stop it has to be found again, and seems sound meanwhile.
+  station.correction.shift = {};
+  EXPECT_NE(look(110s, true).first, StationVerdict::kMisplaced);
+  station.correction.shift = {{300, 0, 0}, true};
+  EXPECT_EQ(look(120s, true), std::pair(StationVerdict::kMisplaced, Duration(0s)));
+
+  station.correction.shift = {};
+  look(130s, true);
+  health.stations.at(0).verdict = StationVerdict::kSound;
+  station.correction.shift = {{300, 0, 0}, true};
+  EXPECT_EQ(look(170s, true), std::pair(StationVerdict::kMisplaced, Duration(170s)));
 }
 
 }  // namespace

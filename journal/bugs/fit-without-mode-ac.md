@@ -1,0 +1,13 @@
+# The verdict was fit while all Mode A/C was missing
+
+**Found by** a reading of the code.
+
+**Cause.** The judge counted only what lanes withhold of Mode S aircraft. A Mode A/C aircraft with no track has no name to count.
+
+**Fix.** The judge follows the lanes' certain, precise plots that lie far from every report. Three such senders, and over a quarter of the Mode A/C aircraft, give `aircraft_unreported`.
+
+**Test.** `Judging.ModeAcAircraftThatAreHeardWellAndNotReportedDegradeIt`. No such fault was made on a running cluster.
+
+**Cost.** The publisher keeps each target's last place once more.
+
+**What is left.** [The manual](../../docs/verdict.md#what-it-does-not-see) lists it. Honest ADS-B can lag by 240 m, so its distance does not show errors under 300 m.
