@@ -69,6 +69,7 @@ class Assessor {
       findings.merge(part);
     }
     for (std::size_t i = 0; i < findings.volumes.size(); ++i) {
+      findings.volumes[i].unreported = unreported_;
       for (const Span spell : dark_.in_period(i, period_)) {
         findings.volumes[i].dark_spells.push_back(spell.to - spell.from);
       }
@@ -164,6 +165,9 @@ class Assessor {
       }
       return stays;
     });
+    for (WallTime time = from; time < judged_until_; time = time + 1s) {
+      unreported_ += service_.second_at(time).unreported;
+    }
     service_.forget_before(judged_until_ - kMargin);
   }
 
@@ -175,6 +179,7 @@ class Assessor {
   WallTime read_until_;
   WallTime heard_until_;
   WallTime judged_until_;
+  std::uint64_t unreported_ = 0;
   std::deque<std::pair<WallTime, Network>> networks_;  // Each with when it came into force.
   ServiceLog service_;
   DarkSpells dark_;

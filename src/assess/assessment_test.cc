@@ -124,6 +124,45 @@ TEST_F(Assess, AlsoWhereModeAcTracksBeginLateAndEndEarly) {
   EXPECT_NEAR(number(figures(), "/delivered_pct"), scored, (100 - scored) / 4);
 }
 
+TEST_F(Assess, StampsThatAreSecondsSlowAreNotTakenForLateLinks) {
+  fly(30);
+  const double scored = record({.alter = [](Reception& one) { one.arrival = one.arrival - 18s; }});
+  ASSERT_GT(scored, 90);
+  const json::value found = figures();
+  EXPECT_GT(number(found, "/due_intervals"), 100);
+  EXPECT_LT(number(found, "/volumes/0/measures/false_altitude_pct/value"), 0.1);
+}
+
+TEST_F(Assess, RepliesOfASecondAircraftOnAnAddressAreNoMissesOfTheFirst) {
+  fly(30);
+  const Address address = busiest_mode_s().address.value();
+  record({}, [&](engine::Report& one) {
+    one.target.twin = one.target.id == address && one.time > start + 12s ? 1 : 0;
+    return true;
+  });
+  const json::value found = figures();
+  for (const json::value& volume : found.at("volumes").as_array()) {
+    EXPECT_THAT(json::serialize(volume.at("missed_updates")),
+                Not(HasSubstr(feed::target_name({.id = address}))));
+  }
+}
+
+TEST_F(Assess, UpdatesAreNotWithinWhileTheVerdictKnewOfAircraftWithNoTrack) {
+  fly(40);
+  record({.amend = [](engine::Publication& publication) {
+    std::erase_if(publication.reports, [](const engine::Report& one) {
+      return one.target.kind == engine::TargetKind::kModeAc;
+    });
+    if (publication.verdict) {
+      publication.verdict->reasons.push_back({engine::Cause::kAircraftUnreported, {}, 6, 30});
+    }
+  }});
+  const json::value found = figures();
+  for (const char* measure : {"update_pct", "targets_under_update_limit"}) {
+    EXPECT_EQ(found.at_pointer("/volumes/0/measures").at(measure).at("result"), "not_shown");
+  }
+}
+
 using KnownBug = Assess;
 
 TEST_F(KnownBug, ModeAcAircraftThatHadNoTrackAreMissingFromAnAssessment) {

@@ -134,13 +134,14 @@ std::vector<Measure> measures_of(const VolumeTally& tally, const Limits& limits,
   // These must hold even if all that could not be seen was missed.
   const double unseen = dark_share(tally, limits.interval, period);
   if (worst_pct({tally.updated.whole - tally.updated.part, tally.updated.whole},
-                tally.perhaps_missed, unseen) > 100 - kLeastUpdatePct) {
+                tally.perhaps_missed + tally.unreported, unseen) > 100 - kLeastUpdatePct) {
     update.needed = INFINITY;
   }
-  if (worst_pct(tally.in_long_gaps, tally.perhaps_in_long_gaps, unseen) > kRarePct) {
+  if (worst_pct(tally.in_long_gaps, tally.perhaps_in_long_gaps + tally.unreported, unseen) >
+      kRarePct) {
     long_gaps.needed = INFINITY;
   }
-  if (unseen > 0 || tally.perhaps_missed > 0) {
+  if (unseen > 0 || tally.perhaps_missed + tally.unreported > 0) {
     poor_targets.needed = INFINITY;
   }
   return {
@@ -200,6 +201,7 @@ json::object volume_of(const Volume& volume, const VolumeTally& tally, Span peri
           {"dark_s",
            number(to_seconds(std::reduce(tally.dark_spells.begin(), tally.dark_spells.end())))},
           {"missed_at_unknown_level_s", tally.perhaps_missed},
+          {"unreported_anywhere_s", tally.unreported},
           {"due_intervals", tally.delivered.whole},
           {"delivered_pct", number(percent(tally.delivered))},
           {"reports", tally.referenced.whole},

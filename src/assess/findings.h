@@ -92,6 +92,9 @@ struct VolumeTally {
   std::uint64_t perhaps_missed = 0;
   std::uint64_t perhaps_in_long_gaps = 0;
   std::vector<Duration> dark_spells;  // and by any target, while the traffic could not be seen.
+  // Aircraft-seconds that the verdict called unreported. Those with no track may have been
+  // anywhere.
+  std::uint64_t unreported = 0;
 
   Ratio referenced;           // Of all reports.
   std::uint64_t refuted = 0;  // Reports whose aircraft's ADS-B the timing ruled out.

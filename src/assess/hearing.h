@@ -21,6 +21,7 @@ struct Heard {
   Frame frame;
   bool prompt = false;  // Its link was not too late for the station to be usable.
   bool backlog = false;
+  Duration link{};  // From `time` to the hand-over.
 };
 
 using HeardReply = std::span<const Heard>;  // One frame, at different stations, by rising time.

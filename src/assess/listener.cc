@@ -6,10 +6,13 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "radio/mode_s.h"
+#include "sim/scoring/score.h"
 #include "sim/scoring/usability.h"
 
 namespace wam::assess {
 namespace {
+
+constexpr Duration kUsualLink = 50ms;
 
 std::uint64_t sender_of(const Heard& heard) {
   return 2ULL * heard.key + (heard.frame.is_mode_ac() ? 1 : 0);
@@ -35,6 +38,18 @@ bool is_repeat(const Heard& a, const Heard& b) {
 // A bit error in an unguarded frame makes a new address, at one station.
 bool proves_aircraft(HeardReply reply) {
   return reply.size() > 1 && !may_have_data_parity(reply.front().frame);
+}
+
+// While only a further aircraft on its address is reported, a reply is no sign of the first.
+bool is_a_twins(HeardReply reply, const std::map<engine::Target, Flight>& flights) {
+  const Heard& heard = reply.front();
+  const auto is_reported = [&](const auto& entry) {
+    return sample_near(entry.second.track, heard.time, sim::kAircraftWarmUp) != nullptr;
+  };
+  const auto first = flights.find({.id = heard.key});
+  return std::any_of(flights.upper_bound({.id = heard.key}),
+                     flights.lower_bound({.id = heard.key + 1}), is_reported) &&
+         (first == flights.end() || !brackets(first->second.track, heard.time, kLongestBridge));
 }
 
 }  // namespace
@@ -70,7 +85,6 @@ void Listener::add(const engine::Report& report) {
 }
 
 void Listener::add(std::span<const Reception> receptions, bool backlog) {
-  constexpr Duration kUsualLink = 50ms;
   constexpr Duration kLatestLink = 120s;  // A stamp that seems later still is a free counter's.
 
   Intake& intake = intakes_.local();
@@ -90,7 +104,55 @@ void Listener::add(std::span<const Reception> receptions, bool backlog) {
     heard.frame = reception.frame;
     heard.prompt = link < sim::kLatestUsableLink;
     heard.backlog = backlog;
+    heard.link = link;
   }
+}
+
+// A station that went into reports, though all that it sent seems too late for one, has slow
+// stamps.
+void Listener::redate_slow_stamps() {
+  const auto each_reception = [&](auto visit) {
+    for (Intake& intake : intakes_) {
+      for (std::vector<Heard>& some : intake) {
+        std::ranges::for_each(some, visit);
+      }
+    }
+  };
+  struct HandOvers {
+    Span span{{kLatestTimeNs}, {}};
+    Duration least_link = Duration::max();
+  };
+  boost::unordered_flat_map<StationId, HandOvers> late;
+  each_reception([&](const Heard& one) {
+    auto& [span, least_link] = late[one.station];
+    span = {std::min(span.from, one.time + one.link), std::max(span.to, one.time + one.link)};
+    least_link = std::min(least_link, one.link);
+  });
+  for (const auto& [id, station] : stations_) {
+    if (late.contains(id) && late.at(id).least_link <= sim::kDeadline) {
+      late.erase(id);
+      slow_.erase(id);
+    }
+  }
+  const auto note_use = [&](const sim::SeenReport& report) {
+    for (const StationId id : report.stations) {
+      if (late.contains(id) && late.at(id).span.holds(report.time) &&
+          late.at(id).span.holds(report.time + report.age)) {
+        slow_.insert(id);
+      }
+    }
+  };
+  for (const Shard& shard : std::span(shards_).first(late.empty() ? 0 : kShards)) {
+    for (const auto& [target, flight] : shard.flights) {
+      std::ranges::for_each(flight.reports, note_use);
+    }
+  }
+  each_reception([&](Heard& one) {
+    if (slow_.contains(one.station)) {
+      one.time = one.time + one.link - kUsualLink;
+      one.prompt = true;
+    }
+  });
 }
 
 void Listener::gather(std::size_t index, Span slice) {
@@ -146,8 +208,9 @@ void Listener::sort_out(std::span<Heard> of_one_key, Shard& shard) {
     const std::span replies = std::span(shard.replies).subspan(earlier);
     note_shared(replies, shard);
     if (const auto known = shard.flights.find({.id = key}); known != shard.flights.end()) {
-      read_clocks(known->second, replies, stations_,
-                  [&](StationId id) -> auto& { return shard.news[id].readings; });
+      read_clocks(
+          known->second, replies,
+          stations_, [&](StationId id) -> auto& { return shard.news[id].readings; });
     }
   }
 }
@@ -176,7 +239,8 @@ void Listener::hear(Shard& shard, Span slice, const ServiceLog& service) {
   const Witnesses witnesses{stations_, service};
   for (const HeardReply reply : shard.replies) {
     const engine::Target target{.id = reply.front().key};
-    if (proves_aircraft(reply) || shard.flights.contains(target)) {
+    if ((proves_aircraft(reply) || shard.flights.contains(target)) &&
+        !is_a_twins(reply, shard.flights)) {
       hear_mode_s(reply, witnesses, flight_of(target));
     }
   }
@@ -194,6 +258,7 @@ void Listener::listen(Span slice, const ServiceLog& service) {
   for (auto& [id, station] : stations_) {
     station.mode_ac.clear();
   }
+  redate_slow_stamps();
   tbb::parallel_for(std::size_t{0}, kShards, [&](std::size_t index) { gather(index, slice); });
   tbb::parallel_for_each(stations_, [&](auto& station) { tell(station.second, slice); });
   tbb::parallel_for_each(shards_, [&](Shard& shard) { hear(shard, slice, service); });

@@ -5,6 +5,7 @@
 #include <array>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "assess/flight_log.h"
 #include "assess/hearing.h"
@@ -47,6 +48,7 @@ class Listener {
   using Intake = std::array<std::vector<Heard>, kShards>;
 
   [[nodiscard]] Flight& flight_of(const engine::Target& target);
+  void redate_slow_stamps();
   void gather(std::size_t index, Span slice);
   void sort_out(std::span<Heard> of_one_key, Shard& shard);
   void note_shared(std::span<const HeardReply> replies, Shard& shard) const;
@@ -57,6 +59,7 @@ class Listener {
   const FlightLog* log_;
   StationWatches stations_;
   std::vector<Beacon> beacons_;
+  std::set<StationId> slow_;  // Their stamps are behind UTC.
   tbb::enumerable_thread_specific<Intake> intakes_;
   std::array<Shard, kShards> shards_;
 };

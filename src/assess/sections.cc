@@ -87,6 +87,11 @@ Section measures(const json::value& volume) {
         fmt::format(" For {} s all or part of it was dark, and aircraft there are in no figure.",
                     text("dark_s"));
   }
+  if (volume.at("unreported_anywhere_s") != 0) {
+    section.note +=
+        fmt::format(" By the verdict, aircraft that may have been in it went unreported for {} s.",
+                    text("unreported_anywhere_s"));
+  }
   if (volume.at("missed_at_unknown_level_s") != 0) {
     section.note += fmt::format(
         " Targets of unknown level, which may have been in it, missed updates for {} s.",

@@ -52,6 +52,7 @@ class ServiceLog {
   struct Second {
     std::vector<StationId> unusable;  // Rising.
     bool overloaded = false;
+    std::uint32_t unreported = 0;  // Aircraft, by the verdict.
   };
 
   // Only `period` is counted. Ticks are given from `start`, which is no later.

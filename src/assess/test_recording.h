@@ -15,6 +15,7 @@ struct Mishaps {
   WallTime backlog_from;
   std::function<bool(const Reception&)> is_lost = [](const Reception&) { return false; };
   std::function<void(Reception&)> alter = [](Reception&) {};  // It stays in its tick.
+  std::function<void(engine::Publication&)> amend = [](engine::Publication&) {};
 };
 
 class TestRecorder {
@@ -32,6 +33,7 @@ class TestRecorder {
     recording::Pipeline().run([&] { return next_order(ticks); },
                               [&](const recording::TickResult& result) {
                                 engine::Publication publication = result.publication;
+                                mishaps_.amend(publication);
                                 publish(publication);
                                 recording_.append_publications({&publication, 1});
                               });

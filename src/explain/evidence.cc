@@ -82,7 +82,7 @@ Hearing judge(const engine::Context& context, const Reception& reception) {
 
 void add_own_reports(const recording::TickResult& result, Subject& subject) {
   for (const engine::Report& report : result.publication.reports) {
-    if (subject.target == without_twin(report.target)) {
+    if (subject.is(report.target)) {
       subject.reports.push_back(report);
     }
   }
@@ -146,7 +146,7 @@ class Collector {
  private:
   void take(const engine::LaneOutput& output, const engine::Context& context) {
     for (const engine::Withheld& withheld : output.mode_s.withheld) {
-      if (subject_.target == without_twin(withheld.target)) {
+      if (subject_.is(withheld.target)) {
         subject_.withheld.push_back(withheld);
       }
     }

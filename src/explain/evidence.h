@@ -58,7 +58,11 @@ struct Subject {
   Duration slot{};                                          // How often a report was due.
   std::set<Code>
       nearby_codes;  // For a Mode A/C track with no squawk: of the replies placed near it.
+  std::set<std::uint8_t> other_twins;  // Those on its address that were not asked about.
 
+  [[nodiscard]] bool is(const engine::Target& reported) const {
+    return target == without_twin(reported) && !other_twins.contains(reported.twin);
+  }
   [[nodiscard]] bool is_mode_s() const {
     return target && target->kind == engine::TargetKind::kModeS;
   }

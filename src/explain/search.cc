@@ -187,7 +187,22 @@ std::set<engine::Target> find_targets(History& history, const Query& query, cons
   return targets;
 }
 
-void add_reports(History& history, Evidence& evidence) {
+void leave_out_other_twins(const Query& query, Subject& subject) {
+  std::set<std::uint8_t> named;
+  for (const engine::Report& report : subject.reports) {
+    if (query.matches(report)) {
+      named.insert(report.target.twin);
+    }
+  }
+  for (const engine::Report& report : subject.reports) {
+    if (!named.empty() && !named.contains(report.target.twin)) {
+      subject.other_twins.insert(report.target.twin);
+    }
+  }
+  std::erase_if(subject.reports, [&](const auto& each) { return !subject.is(each.target); });
+}
+
+void add_reports(History& history, const Query& query, Evidence& evidence) {
   const Period& period = evidence.period;
   each_report(history, {period.from - kLookBack, period.to}, [&](const engine::Report& report) {
     for (Subject& subject : evidence.subjects) {
@@ -197,6 +212,7 @@ void add_reports(History& history, Evidence& evidence) {
     }
   });
   for (Subject& subject : evidence.subjects) {
+    leave_out_other_twins(query, subject);
     for (const engine::Report& report : subject.reports) {
       subject.callsign = report.callsign.empty() ? subject.callsign : report.callsign;
       if (report.squawk) {
@@ -219,7 +235,7 @@ Evidence search(History& history, const Query& query, WallTime at, Duration arou
       evidence.left_out.push_back(target);
     }
   }
-  add_reports(history, evidence);
+  add_reports(history, query, evidence);
   if (evidence.subjects.empty() && query.squawk) {
     evidence.subjects.push_back({.squawks = {*query.squawk}});
   }

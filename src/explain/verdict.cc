@@ -97,6 +97,10 @@ std::string reason_from(const Subject& subject, const Tally& heard, const Period
   if (withheld != subject.withheld.end() && distance(*withheld) <= 2 * subject.slot) {
     return refusal_text(withheld->reason, withheld->doubted);
   }
+  if (!subject.other_twins.empty()) {
+    return "another aircraft sends its address, and the replies that were heard may all be that "
+           "one's";
+  }
   if (subject.is_mode_s()) {
     return subject.reports.empty() || subject.reports.front().time > slot.from
                ? std::string(meaning_of(Refusal::kUnconfirmed))
