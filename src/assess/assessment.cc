@@ -187,6 +187,36 @@ class Assessor {
   tbb::enumerable_thread_specific<Findings> parts_;
 };
 
+void add_up(const StationRecord& later, std::vector<StationRecord>& all) {
+  auto sum = std::ranges::lower_bound(all, later.site.id, {},
+                                      [](const StationRecord& one) { return one.site.id; });
+  if (sum == all.end() || sum->site.id != later.site.id) {
+    sum = all.emplace(sum);
+  }
+  sum->site = later.site;
+  sum->enabled += later.enabled;
+  sum->silent += later.silent;
+  sum->unusable += later.unusable;
+  sum->losses += later.losses;
+  sum->reports += later.reports;
+  sum->receptions.all += later.receptions.all;
+  sum->receptions.late += later.receptions.late;
+}
+
+void append(const Assessment& later, Assessment& whole) {
+  const Span gap = whole.gaps.emplace_back(Span{whole.period.to, later.period.from});
+  whole.period.to = later.period.to;
+  whole.network = later.network;
+  whole.service.append(later.service);
+  for (const StationRecord& station : later.stations) {
+    add_up(station, whole.stations);
+  }
+  whole.findings.merge(later.findings);
+  for (VolumeTally& volume : whole.findings.volumes) {
+    volume.dark_spells.push_back(gap.to - gap.from);
+  }
+}
+
 }  // namespace
 
 Assessment assess(History& history, const Request& request) {
@@ -208,13 +238,14 @@ Assessment assess(History& history, const Request& request) {
   if (stretches.empty()) {
     throw Error("the time range is not in the recording, which runs {}", runs);
   }
-  if (stretches.size() > 1) {
-    throw Error(
-        "the time range spans a gap in the recording, which runs {}; assess each stretch with "
-        "--from and --to",
-        runs);
+  const auto assess_one = [&](Span stretch) {
+    return Assessor(history, request, asked_of(stretch), stretch).run(asked);
+  };
+  Assessment whole = assess_one(stretches.front());
+  for (const Span stretch : std::span(stretches).subspan(1)) {
+    append(assess_one(stretch), whole);
   }
-  return Assessor(history, request, asked_of(stretches.front()), stretches.front()).run(asked);
+  return whole;
 }
 
 }  // namespace wam::assess

@@ -22,12 +22,13 @@ struct Request {
 
 struct Assessment {
   Span asked;
-  Span period;  // The part of that which the recording covers.
+  Span period;  // The part of that from the recording's start to its end.
   std::vector<Volume> volumes;
   Network network;  // At the end.
   ServiceLog service;
   std::vector<StationRecord> stations;
   Findings findings;
+  std::vector<Span> gaps;  // Of the recording, within the period.
 };
 
 // Throws Error, also if the recording has nothing of that time.

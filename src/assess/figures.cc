@@ -225,13 +225,20 @@ void add_availability(const Assessment& assessment, json::object& figures) {
         json::array(outage.causes.begin(), outage.causes.end());
   }
   json::array unrecorded;
-  for (const Span span : {Span{assessment.asked.from, from}, Span{to, assessment.asked.to}}) {
+  std::vector<Span> lacking{{assessment.asked.from, from}};
+  Duration recorded = to - from;
+  for (const Span gap : assessment.gaps) {
+    lacking.push_back(gap);
+    recorded -= gap.to - gap.from;
+  }
+  lacking.push_back({to, assessment.asked.to});
+  for (const Span span : lacking) {
     if (span.from < span.to) {
       unrecorded.push_back(span_of(span));
     }
   }
-  figures["availability_pct"] = percent_of(to - from - down, to - from);
-  figures["degraded_pct"] = percent_of(assessment.service.degraded(), to - from);
+  figures["availability_pct"] = percent_of(recorded - down, recorded);
+  figures["degraded_pct"] = percent_of(assessment.service.degraded(), recorded);
   figures["outages"] = std::move(outages);
   figures["unrecorded"] = std::move(unrecorded);
 }

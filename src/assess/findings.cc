@@ -24,6 +24,8 @@ void VolumeTally::merge(const VolumeTally& other) {
             &VolumeTally::altitudes, &VolumeTally::timely_changes);
   perhaps_missed += other.perhaps_missed;
   perhaps_in_long_gaps += other.perhaps_in_long_gaps;
+  dark_spells.insert(dark_spells.end(), other.dark_spells.begin(), other.dark_spells.end());
+  unreported += other.unreported;
   refuted += other.refuted;
   by_flight_log += other.by_flight_log;
   squared_errors_dm2 += other.squared_errors_dm2;

@@ -1,6 +1,7 @@
 #include "assess/service_log.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/contains.h"
 #include "engine/verdict/interference.h"
@@ -121,6 +122,17 @@ void ServiceLog::forget_before(WallTime time) {
   });
 }
 
+void ServiceLog::append(const ServiceLog& later) {
+  earlier_outages_ = outages();
+  std::ranges::copy(later.outages(), std::back_inserter(earlier_outages_));
+  downs_.clear();
+  const std::size_t taken = std::min(later.events_.size(), kMostEvents - events_.size());
+  std::ranges::copy(std::span(later.events_).first(taken), std::back_inserter(events_));
+  events_left_out_ += later.events_left_out_ + later.events_.size() - taken;
+  engine::add_interference({.interference = later.interference_}, interference_);
+  degraded_ += later.degraded_;
+}
+
 bool ServiceLog::is_down_in(Span span) const {
   const auto down = std::ranges::upper_bound(downs_, span.from, {},
                                              [](const Outage& one) { return one.span.to; });
@@ -134,7 +146,7 @@ const ServiceLog::Second& ServiceLog::second_at(WallTime time) const {
 }
 
 std::vector<Outage> ServiceLog::outages() const {
-  std::vector<Outage> outages;
+  std::vector<Outage> outages = earlier_outages_;
   for (const Outage& down : downs_) {
     if (length_of(down.span) >= kShortestOutage && length_of(in_period(down.span)) > 0s) {
       outages.push_back({in_period(down.span), down.causes});

@@ -61,6 +61,7 @@ class ServiceLog {
   void add(const Network& network, const engine::Publication& publication);
   void no_more_ticks_before(WallTime time);
   void forget_before(WallTime time);
+  void append(const ServiceLog& later);  // All but its stations. No tick may be added after that.
 
   [[nodiscard]] bool is_down_in(Span span) const;  // However briefly.
   [[nodiscard]] const Second& second_at(WallTime time) const;
@@ -85,6 +86,7 @@ class ServiceLog {
   WallTime last_tick_;
   std::vector<engine::Cause> unfit_for_;
   std::vector<Outage> downs_;
+  std::vector<Outage> earlier_outages_;  // Each cut to its own log's period.
   std::map<std::int64_t, Second> seconds_;
   std::vector<Event> events_;
   std::map<engine::Cause, std::size_t> open_events_;

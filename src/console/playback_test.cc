@@ -67,5 +67,19 @@ TEST_F(RecordedStop, SaysWhichBeaconsWereInUseBeforeIt) {
   EXPECT_EQ(beacons.at(1).at("usable"), false);
 }
 
+TEST(RecordedAttack, IsSaidToGoOnOnlyWhileItShows) {
+  RecordedMoment moment{kStart + 1s, std::make_shared<recording::Settings>()};
+  moment.verdict = {.interference = {{.seen = kStart, .aircraft = {1, 2, 3, 4}}}};
+  const auto text = [&] {
+    return std::string(recorded_overview(moment, {})
+                           .at("cluster")
+                           .at_pointer("/verdict/interference/0/text")
+                           .as_string());
+  };
+  EXPECT_TRUE(text().ends_with("for 4 aircraft")) << text();
+  moment.time = kStart + 6s;
+  EXPECT_TRUE(text().ends_with("has shown no sign for 6 s")) << text();
+}
+
 }  // namespace
 }  // namespace wam::console

@@ -140,8 +140,40 @@ TEST_F(Recorded, EitherSideOfAGapIsAssessedAsItsArchiveAloneIs) {
     EXPECT_EQ(figures_of(assess::assess(both, request)),
               figures_of(assess::assess(alone, request)));
   }
-  EXPECT_THAT([&] { return assess::assess(both, {}); },
-              ThrowsMessage<Error>(HasSubstr("spans a gap")));
+}
+
+TEST_F(Recorded, APeriodThatSpansAGapIsTheSumOfItsSidesWithTheGapDark) {
+  recording::History both = archives_with_a_gap();
+  recording::History early = open({"early"});
+  recording::History late = open({"late"});
+  const auto figures = [](recording::History& history) {
+    return boost::json::value(figures_of(assess::assess(history, {})));
+  };
+  const std::array found{figures(both), figures(early), figures(late)};
+  for (const char* count : {"/due_intervals", "/volumes/0/reports", "/stations/0/receptions"}) {
+    const auto of = [&](int i) { return found.at(i).at_pointer(count).to_number<int>(); };
+    EXPECT_EQ(of(0), of(1) + of(2)) << count;
+  }
+  EXPECT_EQ(found[0].at_pointer("/unrecorded/0/from_ns"), found[1].at("to_ns"));
+  EXPECT_EQ(found[0].at_pointer("/unrecorded/0/to_ns"), found[2].at("from_ns"));
+  EXPECT_GE(found[0].at_pointer("/volumes/0/dark_s").as_double(), 9);
+  EXPECT_NE(found[0].at_pointer("/volumes/0/measures/targets_under_update_limit/result"), "within");
+}
+
+TEST_F(Recorded, AnAircraftIsNotCalledReportedForAnotherOnItsAddress) {
+  mishaps.amend = [&](engine::Publication& publication) {
+    for (engine::Report& report : publication.reports) {
+      if (report.target.kind == TargetKind::kModeS && report.time < start + 10s) {
+        report.target.twin = 1;
+        report.callsign = "GONE";
+      }
+    }
+  };
+  record(25);
+  recording::History history = open();
+  const explain::Evidence evidence = gather(history, explain::parse_query("GONE"), start + 19s, 3s);
+  EXPECT_THAT(verdict_on(evidence.subjects.at(0), evidence).reason,
+              HasSubstr("another aircraft sends its address"));
 }
 
 }  // namespace

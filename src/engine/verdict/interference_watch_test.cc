@@ -1,5 +1,5 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/serial.h"
 #include "engine/calibration/ideal_context.h"
@@ -89,6 +89,16 @@ TEST_F(Interfering, NeighboursThatTurnTogetherAreOneEventUntilTheyRecover) {
     EXPECT_THAT(whole[0].aircraft, ElementsAre(1, 2, 3, 11, 12, 13));
     EXPECT_NEAR(to_seconds(whole[0].seen - whole[0].since), 62, 1);
   }
+}
+
+using KnownBugOfInterference = Interfering;
+
+TEST_F(KnownBugOfInterference, AnAttackOnTwoStationsAndThreeAircraftIsNotNamed) {
+  after(7);
+  set_adsb({1, 2, 11}, AdsbVerdict::kFalse);
+  health.stations[0].gnss = health.stations[1].gnss = GnssState::kSpoofed;
+  const Verdict verdict = after(15);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.interference.size(), 1U), "interference");
 }
 
 TEST_F(Interfering, ScatteredFaultsAreNoEvent) {
