@@ -208,9 +208,8 @@ void Listener::sort_out(std::span<Heard> of_one_key, Shard& shard) {
     const std::span replies = std::span(shard.replies).subspan(earlier);
     note_shared(replies, shard);
     if (const auto known = shard.flights.find({.id = key}); known != shard.flights.end()) {
-      read_clocks(
-          known->second, replies,
-          stations_, [&](StationId id) -> auto& { return shard.news[id].readings; });
+      read_clocks(known->second, replies, stations_,
+                  [&](StationId id) -> auto& { return shard.news[id].readings; });
     }
   }
 }
