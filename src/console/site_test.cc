@@ -52,8 +52,11 @@ class ConsoleTest : public testing::Test {
         std::make_shared<engine::NetworkHealth>(engine::NetworkHealth{.stations = {station}});
     engine::LaneOutput lane;
     lane.mode_s.withheld = std::move(withheld);
-    published.push_back(
-        {tick, 1, std::move(reports), std::move(ended), engine::NetworkCondition{}, {}, verdict});
+    engine::NetworkCondition condition;
+    if (station.verdict == engine::StationVerdict::kSilent) {
+      condition.silent_stations = {station.id};
+    }
+    published.push_back({tick, 1, std::move(reports), std::move(ended), condition, {}, verdict});
     picture.on_published({std::make_shared<engine::Context>(std::move(parts)),
                           std::make_shared<engine::Publication>(published.back()),
                           {lane}},
@@ -277,13 +280,15 @@ TEST_F(PlayedConsole, AGapCanBeSeenMinutesLaterWithTheStationsOfItsTime) {
   store();
   const auto gap = document("/api/aircraft/ABCDEF").at("misses").at(0);
   EXPECT_EQ(gap.at("count"), 45);
-  const auto state_then = [&] {
-    return played(site, WallTime{} + 1ms * gap.at("first_due_ms").as_int64(), "overview")
-        .at_pointer("/picture/health/stations/0/verdict");
+  const WallTime began = WallTime{} + 1ms * gap.at("first_due_ms").as_int64();
+  const auto state_at = [&](WallTime time) {
+    return played(site, time, "overview").at_pointer("/picture/health/stations/0/verdict");
   };
-  EXPECT_EQ(state_then(), "silent");
-  pass(310s);
-  EXPECT_EQ(state_then(), "usable");  // By the stored condition, which this test leaves empty.
+  EXPECT_EQ(state_at(began), "silent");
+  EXPECT_EQ(state_at(began + 30s), "sound");
+  pass(330s);  // The node's memory of that time has gone, and the stored condition is left.
+  EXPECT_EQ(state_at(began), "silent");
+  EXPECT_EQ(state_at(began + 30s), "usable");
 }
 
 TEST_F(ConsoleTest, APauseDoesNotMakeANodeSeemToRememberLittle) {

@@ -56,7 +56,10 @@ Outcome after_an_edit(std::uint64_t seed, const std::function<double(std::size_t
   };
   Judge judge;
   for (int second = 0; second < 14; ++second) {
-    grid.run(1s);
+    grid.run(500ms);  // A second with no tick would be a stop.
+    Publication between{.tick = grid.context->tick()};
+    judge.step(*grid.context, {}, between);
+    grid.run(500ms);
     Publication publication{.tick = grid.context->tick(), .condition = NetworkCondition{}};
     judge.step(*grid.context, {}, publication);
     outcome.verdict = publication.verdict.value();
