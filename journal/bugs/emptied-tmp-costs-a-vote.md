@@ -6,9 +6,12 @@
 
 **Cause.** etcd's sockets were made once and never checked. Open connections went on, and no new one could be made.
 
-**Still open.** A node that finds a socket gone only warns in its log, unless its member has no vote yet. That one restarts in a new folder, which lies in the data folder if the temporary one is gone, as a unit's private one can be.
+**Fix.** A member with no vote restarts at once in a new folder, which lies in the data folder if the temporary one is gone, as a unit's private one can be. One that votes goes on until it has kept
+another voter out for 5 s while all the founders of a new epoch are there, and then restarts too. So it never gives up a vote while the cluster has a margin to lose.
 
-**What failed.** Restarting a voting member too. An independent tester (a model) showed with `emptied_tmp_beside_a_dead_voter.py` that this costs the quorum if another voter dies at about that time: a member
-restarts without its data, so reports stopped until the dead voter returned. That part was undone. A fix must make the sockets anew under a running etcd, or keep them where nothing deletes them.
+**Cost.** The returning voter waits 5 s longer, and a new epoch may be founded. That left 0.6 s between reports in one run of the test.
 
-**Tests.** `KnownBug.MembersWhoseSocketsAreDeletedAdmitNoRestartedVoter`, `Etcd.AMemberWhoseSocketsAreDeletedSaysSoAndKeepsItsVote`, `SocketFolder.LiesElsewhereIfThereIsNoTemporaryFolder`.
+**What failed.** Restarting a voting member at once. An independent tester (a model) showed with `emptied_tmp_beside_a_dead_voter.py` that this costs the quorum if another voter dies at about that time: a member
+restarts without its data, so reports stopped until the dead voter returned. The sockets cannot be made anew, since etcd finds them in its working folder, which is gone too. Its URLs cannot name abstract sockets.
+
+**Tests.** `Voters.restart-without-sockets`, which waited 60 s in vain without the fix; `Epochs.ASealedMemberMakesWay…`, `Etcd.AMemberWhoseSocketsAreDeletedSaysSoAndKeepsItsVote`, `SocketFolder.LiesElsewhereIfThereIsNoTemporaryFolder`.

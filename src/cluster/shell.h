@@ -53,6 +53,8 @@ class Register {
   // Whether the member votes and answers clients itself. For some seconds after joining it may vote
   // and have its swaps answered by a peer.
   [[nodiscard]] virtual bool serves() const = 0;
+  // Whether the member lives on its open connections alone, so that nobody can join through it.
+  [[nodiscard]] virtual bool is_sealed() const = 0;
   [[nodiscard]] virtual bool leads() const = 0;  // It may be a second out of date.
   // Keeps trying to remove the seat of a node that no longer votes. Only for a member that votes.
   virtual void dismiss(const recording::Member& former) = 0;

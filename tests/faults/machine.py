@@ -59,13 +59,23 @@ class Machine:
     def ended_by_itself(self) -> bool:
         return self._process is not None and self._process.poll() is not None
 
-    def kill_etcd(self) -> None:
+    def _etcd_pids(self) -> Iterator[int]:
         assert self._process
         for path in Path("/proc").glob("[0-9]*/stat"):
             with contextlib.suppress(OSError):
                 pid, program, _, parent = path.read_text().split()[:4]
                 if program == "(etcd)" and parent == str(self._process.pid):
-                    os.kill(int(pid), signal.SIGKILL)
+                    yield int(pid)
+
+    def kill_etcd(self) -> None:
+        for pid in self._etcd_pids():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+
+    def delete_etcd_sockets(self) -> None:
+        """As emptying the temporary folder does."""
+        (pid,) = self._etcd_pids()
+        shutil.rmtree(os.readlink(f"/proc/{pid}/cwd"))
 
     def set(self, switch: str, value: int) -> None:
         with self._switches.open("r+b") as file:

@@ -92,6 +92,7 @@ class SimulatedRegister final : public cluster::Register {
   void stop() override;
   [[nodiscard]] State state() const override;
   [[nodiscard]] bool serves() const override;
+  [[nodiscard]] bool is_sealed() const override { return false; }
   [[nodiscard]] bool leads() const override { return leads_; }
   void dismiss(const recording::Member& former) override;
   [[nodiscard]] bool is_dismissing() const override { return member_ && member_->dismissals > 0; }

@@ -1,5 +1,6 @@
 # With no limit on the silence, since the machine may be busy. The simulation has the limits.
-foreach(name restart-beside-dead retire-and-kill restart-in-turn lose-zone retire-and-lose-disk)
+foreach(name restart-beside-dead retire-and-kill restart-in-turn restart-without-sockets lose-zone
+             retire-and-lose-disk)
   wam_ports(port)
   add_test(NAME Voters.${name}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>

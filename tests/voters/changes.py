@@ -87,6 +87,16 @@ def lose_a_disk_while_a_vote_passes(rig: Rig) -> None:
         machine.start()
 
 
+def restart_after_sockets_are_deleted(rig: Rig) -> None:
+    for machine in rig.machines:
+        machine.delete_etcd_sockets()
+    time.sleep(3)
+    rig.machines[0].kill()
+    rig.machines[0].start()
+    time.sleep(2)
+    rig.wait_until("the all-clear", rig.is_safe)
+
+
 @dataclass
 class Case:
     strike: Callable[[Rig], None]
@@ -101,6 +111,7 @@ CASES = {
     "retire-and-kill": Case(retire_one_and_kill_another, 5, 28, 1500),
     "restart-in-turn": Case(restart_in_turn(6, 0), 3, 28, 1000),
     "restart-in-turn-60": Case(restart_in_turn(60, ETCD_AGE_S), 3, 700, 1000),
+    "restart-without-sockets": Case(restart_after_sockets_are_deleted, 3, 33, 4000),
     "lose-zone": Case(lose_a_zone_after_a_vote_has_passed, 4, 45, 1500, {4: "n1"}),
     "retire-and-lose-disk": Case(lose_a_disk_while_a_vote_passes, 5, 28, 10_000),
 }

@@ -25,6 +25,7 @@ constexpr Duration kHungAfter = 15s;
 // A former voter's seat counts towards etcd's quorum until the others have removed it.
 constexpr Duration kAwaitDismissal = 3s;
 constexpr Duration kWaitWorthTelling = 5s;  // Longer than a restart.
+constexpr Duration kAwaitAdmission = 5s;    // Through a member that is sound.
 constexpr Duration kAwaitMembers = 3s;      // For those that are running to connect.
 constexpr Duration kRestAfterFailure = 200ms;
 
@@ -93,6 +94,7 @@ void EpochKeeper::poll() {
     stand_down();
     return;
   }
+  make_way();
   follow_member();
   dismiss_former_voters();
   log_long_wait();
@@ -114,6 +116,23 @@ void EpochKeeper::stand_down() {
       (etcd().state() != Register::State::kMember || mesh_.now() - entered_ > kAwaitDismissal)) {
     etcd().stop();
     seats_.clear();
+  }
+}
+
+// A sealed member keeps its vote, which the quorum may need, until it keeps another voter out.
+// Ending it may then take a new epoch, so all who would found that must be there.
+void EpochKeeper::make_way() {
+  const auto is_kept_out = [&](const Peer& peer) {
+    return peer.responsive && log_.is_seated(peer.id()) && !peer.news.voter.working;
+  };
+  if (!etcd().is_sealed() || std::ranges::none_of(mesh_.peers(), is_kept_out) ||
+      !std::ranges::all_of(founders(), std::bind_front(&EpochKeeper::is_responsive, this))) {
+    in_the_way_since_.reset();
+    return;
+  }
+  in_the_way_since_ = in_the_way_since_.value_or(mesh_.now());
+  if (mesh_.now() - *in_the_way_since_ > kAwaitAdmission) {
+    etcd().stop();
   }
 }
 

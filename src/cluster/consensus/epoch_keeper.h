@@ -49,6 +49,7 @@ class EpochKeeper {
   [[nodiscard]] std::string wait_text() const;
   void log_long_wait();
   void stand_down();
+  void make_way();
   void follow_member();
   void dismiss_former_voters();
   void enter(Phase phase, const Epoch& epoch);
@@ -71,6 +72,7 @@ class EpochKeeper {
   SteadyTime entered_;
   std::optional<SteadyTime> answered_;
   std::optional<SteadyTime> all_stuck_since_;
+  std::optional<SteadyTime> in_the_way_since_;
   std::vector<recording::Member> seats_;  // In etcd, as far as this node has seen to it.
   std::optional<NodeId> without_;
   std::string wait_;

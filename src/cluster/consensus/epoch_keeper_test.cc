@@ -150,6 +150,25 @@ TEST_F(Epochs, AVoteIsDependableOnlyOnceItsOwnMemberServes) {
   EXPECT_FALSE(news().dependable);
 }
 
+TEST_F(Epochs, ASealedMemberMakesWayOnlyForAVoterThatIsKeptOutWhileAllAreThere) {
+  join();
+  etcd.sealed = true;
+  etcd.joined_with.clear();
+  pass(20s);
+  Heartbeat third = others.extract(3).mapped();
+  pass(20s);
+  third.voter = {.phase = VoterNews::Phase::kJoining, .epoch = third.voter.epoch, .promised = 1};
+  others[3] = third;
+  const Heartbeat second = others.extract(2).mapped();
+  pass(20s);
+  others[2] = second;
+  pass(4s);
+  EXPECT_THAT(etcd.joined_with, IsEmpty());
+  EXPECT_TRUE(news().working);
+  pass(2s);
+  EXPECT_THAT(etcd.joined_with, ElementsAre(1, 2, 3));
+}
+
 TEST_F(Epochs, AFormerVoterIsDismissedOnlyOnceItIsNoElector) {
   join();
   set_voter(3, false);

@@ -29,6 +29,7 @@ class TestRegister final : public Register {
   void stop() override { present = State::kStopped; }
   [[nodiscard]] State state() const override { return present; }
   [[nodiscard]] bool serves() const override { return port_is_open; }
+  [[nodiscard]] bool is_sealed() const override { return sealed; }
   [[nodiscard]] bool leads() const override { return is_leader; }
   void dismiss(const recording::Member& former) override { dismissed.push_back(former.id); }
   [[nodiscard]] bool is_dismissing() const override { return !dismissed.empty(); }
@@ -42,6 +43,7 @@ class TestRegister final : public Register {
 
   State present = State::kStopped;
   bool port_is_open = true;
+  bool sealed = false;
   bool is_leader = false;
   Bytes value;
   std::deque<std::function<void()>> answers;

@@ -107,6 +107,8 @@ EtcdRegister::State EtcdRegister::state() const {
 
 bool EtcdRegister::serves() const { return parts_->member && parts_->member->serves(); }
 
+bool EtcdRegister::is_sealed() const { return parts_->member && parts_->member->is_sealed(); }
+
 bool EtcdRegister::leads() const { return parts_->member && parts_->member->leads(); }
 
 void EtcdRegister::dismiss(const recording::Member& former) {

@@ -43,6 +43,7 @@ class EtcdRegister final : public cluster::Register {
   void stop() override;
   [[nodiscard]] State state() const override;
   [[nodiscard]] bool serves() const override;
+  [[nodiscard]] bool is_sealed() const override;
   [[nodiscard]] bool leads() const override;
   void dismiss(const recording::Member& former) override;
   [[nodiscard]] bool is_dismissing() const override;

@@ -68,19 +68,9 @@ TEST_F(Etcd, AMemberWhoseSocketsAreDeletedSaysSoAndKeepsItsVote) {
   found_three();
   ASSERT_NO_FATAL_FAILURE(delete_sockets_of(2));
   ASSERT_TRUE(voters[2].voting()) << voters.log();
+  EXPECT_TRUE(voters[2].is_sealed());
+  EXPECT_FALSE(voters[1].is_sealed());
   EXPECT_EQ(voters.insist(1, kFirst, kSecond), kSecond);
-}
-
-using KnownBug = Etcd;
-
-TEST_F(KnownBug, MembersWhoseSocketsAreDeletedAdmitNoRestartedVoter) {
-  found_three();
-  ASSERT_NO_FATAL_FAILURE(delete_sockets_of(1));
-  ASSERT_NO_FATAL_FAILURE(delete_sockets_of(2));
-  voters.crash(3);
-  voters[3].join(7, voters.members({1, 2, 3}));
-  const bool returns = voters.run_until([&] { return voters[3].voting(); }, 5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returns), "returns");
 }
 
 TEST(SocketFolder, LiesElsewhereIfThereIsNoTemporaryFolder) {

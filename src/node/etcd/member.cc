@@ -181,11 +181,9 @@ Task<void> Member::rest(Duration duration) {
       throw Error("{}", kSocketsLost);
     }
     // A restart would give up its vote, which may be the one that the quorum needs.
-    if (!std::exchange(warned_of_sockets_, true)) {
+    if (!std::exchange(lost_sockets_, true)) {
       options_.log(Severity::kWarning,
-                   fmt::format("etcd member can make no new connection until this node is "
-                               "restarted: {}",
-                               kSocketsLost));
+                   fmt::format("etcd member can make no new connection: {}", kSocketsLost));
     }
   }
 }

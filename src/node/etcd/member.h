@@ -34,6 +34,7 @@ class Member : public std::enable_shared_from_this<Member> {
   [[nodiscard]] cluster::Register::State state() const { return state_; }
   [[nodiscard]] bool voting() const { return voting_; }
   [[nodiscard]] bool serves() const { return voting_ && own_answers_; }
+  [[nodiscard]] bool is_sealed() const { return voting_ && lost_sockets_; }
   [[nodiscard]] bool leads() const { return voting_ && leads_; }
   void dismiss(const recording::Member& former);
   [[nodiscard]] bool is_dismissing() const { return dismissals_ > 0; }
@@ -81,7 +82,7 @@ class Member : public std::enable_shared_from_this<Member> {
   bool voting_ = false;
   bool own_answers_ = false;
   bool leads_ = false;
-  bool warned_of_sockets_ = false;
+  bool lost_sockets_ = false;
   std::string leader_known_in_;  // One of Raft's terms.
   int silent_checks_ = 0;
   int dismissals_ = 0;  // Under way.
