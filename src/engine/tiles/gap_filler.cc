@@ -36,25 +36,56 @@ constexpr std::int32_t kSameLevelFt = 150;
 constexpr double kClimbSigmaMPerS = 3;
 constexpr double kUnknownClimbSigmaMPerS = 10;
 
-std::optional<Height> height_at(WallTime time, const Report& last) {
+// How a height and a pressure altitude part: with a climb through air that is not standard, and
+// with time, as the aircraft flies into other weather.
+constexpr double kPartingPerMetre = 0.06;
+constexpr double kPartingMPerS = 0.2;
+constexpr Duration kVelocityLasts = 3s;
+
+// By whichever is newer.
+std::optional<Velocity> velocity_of(const Sighting& sighting, const Report& last) {
+  if (sighting.time <= last.time || !sighting.velocity_ecef_m_per_s) {
+    return last.velocity;
+  }
+  const Eigen::Vector3i cm_per_s = (100 * east_north_up(vector_of(sighting.position_ecef_m)) *
+                                    vector_of(*sighting.velocity_ecef_m_per_s))
+                                       .cast<int>();
+  const bool knows_climb = sighting.pressure_alt_ft && last.velocity && last.velocity->up_cm_per_s;
+  return Velocity{cm_per_s.x(), cm_per_s.y(),
+                  knows_climb ? std::optional(cm_per_s.z()) : std::nullopt};
+}
+
+std::optional<std::int32_t> climb_cm_per_s(const Sighting& sighting, const Report& last) {
+  return velocity_of(sighting, last).value_or(Velocity{}).up_cm_per_s;
+}
+
+// It follows the altitudes that were sent since the last report, and coasts only after those.
+std::optional<Height> height_at(WallTime time, const Sighting& sighting, const Report& last) {
   if (!last.height_dm) {
     return std::nullopt;
   }
-  const double seconds = to_seconds(time - last.time);
-  const auto up_cm_per_s = last.velocity ? last.velocity->up_cm_per_s : std::nullopt;
-  return Height{0.1 * *last.height_dm + 0.01 * up_cm_per_s.value_or(0) * seconds,
-                maths::hypot(0.01 * last.accuracy.height_cm.value_or(0),
-                             seconds * (up_cm_per_s ? kClimbSigmaMPerS : kUnknownClimbSigmaMPerS))};
+  const bool is_followed =
+      sighting.time > last.time && sighting.pressure_alt_ft && last.pressure_alt_ft;
+  const double climbed_m =
+      is_followed ? (*sighting.pressure_alt_ft - *last.pressure_alt_ft) * kMetresPerFoot : 0;
+  const double coasted_s = to_seconds(time - (is_followed ? sighting.time : last.time));
+  const auto up_cm_per_s = climb_cm_per_s(sighting, last);
+  const double coasted_m = coasted_s * (up_cm_per_s ? kClimbSigmaMPerS : kUnknownClimbSigmaMPerS);
+  const double parted_m =
+      kPartingPerMetre * std::abs(climbed_m) + kPartingMPerS * to_seconds(time - last.time);
+  return Height{
+      0.1 * *last.height_dm + climbed_m + 0.01 * up_cm_per_s.value_or(0) * coasted_s,
+      maths::hypot(0.01 * last.accuracy.height_cm.value_or(0), maths::hypot(coasted_m, parted_m))};
 }
 
 // To the nearest 25 ft. Empty if the rate of climb is not known.
 std::optional<std::int32_t> altitude_at(WallTime time, const Sighting& sighting,
                                         const Report& last) {
-  if (!sighting.pressure_alt_ft || !last.velocity || !last.velocity->up_cm_per_s) {
+  const auto up_cm_per_s = climb_cm_per_s(sighting, last);
+  if (!sighting.pressure_alt_ft || !up_cm_per_s) {
     return std::nullopt;
   }
-  const double climbed_ft =
-      0.01 * *last.velocity->up_cm_per_s * to_seconds(time - sighting.time) / kMetresPerFoot;
+  const double climbed_ft = 0.01 * *up_cm_per_s * to_seconds(time - sighting.time) / kMetresPerFoot;
   return *sighting.pressure_alt_ft + 25 * static_cast<std::int32_t>(std::round(climbed_ft / 25));
 }
 
@@ -64,9 +95,9 @@ bool may_lag(WallTime time, const Sighting& sighting, const Report& last) {
   constexpr Duration kAltitudeLasts = 3s;
   constexpr std::int32_t kLevelFlightCmPerS = 200;
 
-  const std::int32_t up_cm_per_s = last.velocity.value_or(Velocity{}).up_cm_per_s.value_or(0);
   return time - sighting.time > kAltitudeLasts ||
-         (!last.fine_altitude && std::abs(up_cm_per_s) > kLevelFlightCmPerS);
+         (!last.fine_altitude &&
+          std::abs(climb_cm_per_s(sighting, last).value_or(0)) > kLevelFlightCmPerS);
 }
 
 // What only Mode S replies say, for as long as it lasts. The last of them was `age` ago.
@@ -80,6 +111,10 @@ void pass_on_claims(const Report& last, Duration age, Report& report) {
   report.emergency_state = flags_last ? last.emergency_state : 0;
   report.adsb_version = last.adsb_version;
   report.adsb_lost = flags_last && last.adsb_lost;
+  if (!flags_last) {
+    report.adsb = AdsbVerdict::kNotHeard;
+    report.adsb_distance_dm.reset();
+  }
   report.fine_altitude = last.fine_altitude;
   report.address_type = last.address_type;
   report.registers.reset();
@@ -129,6 +164,7 @@ std::optional<Report> GapFiller::on_report(const Report& report, const ModeAcSta
   }
   Last& last = last_.find_or_add(report.target);
   last.mode_s = std::max(last.mode_s, report.time);
+  last.reported = std::max(last.reported, report.time);
   if (report.time > last.report.time) {
     last.report = report;
     last.report.stations.clear();
@@ -143,26 +179,26 @@ void GapFiller::on_sign_of_life(const SignOfLife& sign) {
 
 void GapFiller::on_plot(const Plot& plot, const Sighting& sighting, const Context& context) {
   const Last* known = last_.find(sighting.target);
-  const Report* last = known != nullptr ? &known->report : nullptr;
-  if (last == nullptr || last->shared_address || !sighting.velocity_ecef_m_per_s ||
-      sighting.has_jumped || plot.time - last->time > kReportLasts) {
+  if (known == nullptr || known->report.shared_address || !sighting.velocity_ecef_m_per_s ||
+      sighting.has_jumped || plot.time - known->reported > kReportLasts) {
     return;
   }
-  if (const std::optional<Slot> slot = empty_slot(*last, plot.time, plot.position(), context)) {
+  if (const std::optional<Slot> slot = empty_slot(*known, plot.time, plot.position(), context)) {
     hold(sighting.target, {*slot, plot.time, sighting.time, plot.hearings.size(),
                            UnsolvedPlot{plot, sighting, context.network().revision}});
   }
 }
 
 void GapFiller::on_follower(Report report, const Sighting& sighting, const Context& context) {
-  const Report never{.target = report.target};
+  const Last never{.target = report.target};
   Last* const known = last_.find(report.target);
-  const Report& last = known != nullptr ? known->report : never;
-  const bool near = is_near(report, sighting, known != nullptr && known->follower_has_strayed);
+  const Last& latest = known != nullptr ? *known : never;
+  const Report& last = latest.report;
+  const bool near = is_near(report, sighting, latest.follower_has_strayed);
   if (known != nullptr) {
     known->follower_has_strayed = !near;
   }
-  if (const auto slot = empty_slot(last, report.time, ground_of(report), context);
+  if (const auto slot = empty_slot(latest, report.time, ground_of(report), context);
       slot && !last.shared_address && near) {
     // Its lane may doubt the transponder's altitude, or the track may have taken a wingman's.
     const auto own_ft = altitude_at(report.time, sighting, last);
@@ -186,10 +222,10 @@ void GapFiller::on_follower(Report report, const Sighting& sighting, const Conte
   }
 }
 
-std::optional<GapFiller::Slot> GapFiller::empty_slot(const Report& last, WallTime time,
+std::optional<GapFiller::Slot> GapFiller::empty_slot(const Last& last, WallTime time,
                                                      const Ecef& position, const Context& context) {
   Cadence cadence(last.target.id);
-  cadence.reported(last.time);
+  cadence.reported(last.reported);
   if (!cadence.due(time, Airspace::kTerminal)) {
     return std::nullopt;
   }
@@ -244,24 +280,28 @@ std::optional<Report> GapFiller::release(const Target& target, const Waiting& wa
   Last& known = last_.find_or_add(target);
   Report& last = known.report;
   const auto* unsolved = std::get_if<UnsolvedPlot>(&waiting.offer);
-  std::optional<Report> report = unsolved != nullptr ? solve(*unsolved, last, stamps, context)
+  std::optional<Report> report = unsolved != nullptr ? solve(*unsolved, known, stamps, context)
                                                      : std::get<Report>(waiting.offer);
   if (report) {
     pass_on_claims(last, report->time - known.mode_s, *report);
-    last = *report;
-    last.stations.clear();
+    known.reported = report->time;
+    if (unsolved == nullptr) {
+      last = *report;
+      last.stations.clear();
+    }
   }
   return report;
 }
 
-std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Report& last,
+std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Last& known,
                                        const ModeAcStamps& stamps, const Context& context) {
   const auto& [plot, sighting, revision] = offer;
   if (revision != context.network().revision) {
     return std::nullopt;
   }
+  const Report& last = known.report;
   const TrackEstimate expected = ModeSNeighbour{.last = sighting}.predict(plot.time);
-  const std::optional<Height> height = height_at(plot.time, last);
+  const std::optional<Height> height = height_at(plot.time, sighting, last);
   const Group group = group_of(plot, context);
   const NetworkTime sent = context.to_network(plot.time);
   std::optional<Fix> fix = solve_group(group, sent, expected.position_ecef_m, height, context);
@@ -274,11 +314,14 @@ std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Report& 
     return std::nullopt;
   }
   report.time = plot.time;
+  report.velocity = plot.time - std::max(sighting.time, last.time) > kVelocityLasts
+                        ? std::nullopt
+                        : velocity_of(sighting, last);
   report.pressure_alt_ft =
       may_lag(plot.time, sighting, last) ? std::nullopt : altitude_at(plot.time, sighting, last);
   report.squawk = sighting.squawk;
   report.squawk_stale =
-      report.squawk && plot.code != report.squawk && sighting.squawk_time <= last.time;
+      report.squawk && plot.code != report.squawk && sighting.squawk_time <= known.reported;
   report.calibration_age_ms = plot.calibration_age_ms;
   report.stations = stations_used(plot, *fix, context.sites());
   return report;
@@ -287,8 +330,7 @@ std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Report& 
 // A plot that waits is made into a report from the last one.
 void GapFiller::sweep(WallTime now) {
   last_.erase_if([&](const Last& last) {
-    return std::chrono::abs(now - last.report.time) > kReportLasts &&
-           !waiting_.contains(last.target);
+    return std::chrono::abs(now - last.reported) > kReportLasts && !waiting_.contains(last.target);
   });
   std::erase_if(heard_, [now](const auto& entry) {
     return std::chrono::abs(now - entry.second) > kSquitterEvery + kOldestReport;

@@ -66,23 +66,24 @@ class GapFiller {
     std::variant<UnsolvedPlot, Report> offer;
   };
 
+  struct Last {
+    Target target;
+    Report report;      // The last that a track made, without its stations.
+    WallTime reported;  // Also by a lone plot, which measures no height or velocity.
+    WallTime mode_s;    // Of the last report from a Mode S reply.
+    bool follower_has_strayed = false;
+  };
+
   // Empty if it has a report.
-  [[nodiscard]] static std::optional<Slot> empty_slot(const Report& last, WallTime time,
+  [[nodiscard]] static std::optional<Slot> empty_slot(const Last& last, WallTime time,
                                                       const Ecef& position, const Context& context);
   [[nodiscard]] bool is_alive(const Target& target, const Waiting& waiting) const;
   void hold(const Target& target, Waiting offered);
   std::optional<Report> release(const Target& target, const Waiting& waiting,
                                 const ModeAcStamps& stamps, const Context& context);
-  [[nodiscard]] static std::optional<Report> solve(const UnsolvedPlot& offer, const Report& last,
+  [[nodiscard]] static std::optional<Report> solve(const UnsolvedPlot& offer, const Last& known,
                                                    const ModeAcStamps& stamps,
                                                    const Context& context);
-
-  struct Last {
-    Target target;
-    Report report;    // Without its stations.
-    WallTime mode_s;  // Of the last report from a Mode S reply.
-    bool follower_has_strayed = false;
-  };
 
   TargetTable<Last> last_;
   std::map<Target, Waiting> waiting_;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/calibration/ideal_context.h"
+#include "engine/mode_s/mode_s_track.h"
 #include "engine/solving/test_sky.h"
 
 namespace wam::engine {
@@ -46,7 +47,7 @@ class Hover : public testing::Test {
   }
 
   void mode_a_reply(Duration time, double east_km = 10, Duration sighted = 100ms) {
-    const Ecef from = to_ecef(place(east_km, 5, 900));
+    const Ecef from = to_ecef(place(east_km, 5, 900 + climbed_ft * kMetresPerFoot));
     Plot plot{.time = kStart + time,
               .position_ecef_m = from.cast<float>(),
               .trust = Trust::kCertain,
@@ -60,9 +61,11 @@ class Hover : public testing::Test {
   }
 
   Sighting sighting(Duration time) const {
-    const Eigen::Vector3f at = to_ecef(place(10, 5, 900)).cast<float>();
-    Sighting seen{kTarget,     kStart + time,    {at.x(), at.y(), at.z()},
-                  {{0, 0, 0}}, sighting_sigma_m, 3000};
+    const Ecef at = to_ecef(place(10, 5, 900 + climbed_ft * kMetresPerFoot));
+    const Eigen::Vector3d local{east_m_per_s, 0, 0.01 * climb_cm_per_s.value_or(0)};
+    Sighting seen{kTarget,          kStart + time,
+                  floats(at),       floats(east_north_up(at).transpose() * local),
+                  sighting_sigma_m, 3000 + climbed_ft};
     seen.squawk = own_squawk;
     return seen;
   }
@@ -94,6 +97,8 @@ class Hover : public testing::Test {
   bool is_silent = false;
   bool fine_altitude = true;
   float sighting_sigma_m = 5;
+  double east_m_per_s = 0;  // These two are for its sightings and plots.
+  std::int32_t climbed_ft = 0;
   std::optional<std::int32_t> climb_cm_per_s;
   std::optional<std::int32_t> follower_ft;
   std::optional<Code> own_squawk;
@@ -132,6 +137,24 @@ TEST_F(Hover, ItDoesNotBringAnOldAltitudeForward) {
   EXPECT_EQ(overdue(2425ms).at(0).pressure_alt_ft, 2975);
   mode_a_reply(4200ms);
   EXPECT_EQ(overdue(4425ms).at(0).pressure_alt_ft, std::nullopt);
+}
+
+TEST_F(Hover, RepliesInARowFollowItsSightingsAndNotEachOther) {
+  climb_cm_per_s = -1500;
+  EXPECT_FALSE(mode_s_report(200ms));
+  climb_cm_per_s = 0;
+  climbed_ft = -100;
+  east_m_per_s = 20;
+  for (Duration time = 2200ms; time < 20s; time += 2s) {
+    mode_a_reply(time, 10, time - 100ms);
+    const Report report = overdue(time + 225ms).at(0);
+    EXPECT_NEAR(report.height_dm.value(), 8695, 20);
+    EXPECT_EQ(report.pressure_alt_ft, 2900);
+    EXPECT_NEAR(report.velocity.value().east_cm_per_s, 2000, 2);
+    EXPECT_EQ(report.velocity.value().up_cm_per_s, 0);
+  }
+  mode_a_reply(23'200ms, 10.1, 18'200ms);
+  EXPECT_EQ(overdue(23'425ms).at(0).velocity, std::nullopt);
 }
 
 TEST_F(Hover, ItGivesACoarseAltitudeOnlyInLevelFlight) {
