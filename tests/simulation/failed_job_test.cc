@@ -9,6 +9,7 @@
 #include "cluster/compute/checkpoints.h"
 #include "engine/tiles/tiling.h"
 #include "process.h"
+#include "recording/history/replay.h"
 #include "scene.h"
 
 namespace wam::simulation {
@@ -130,29 +131,62 @@ TEST(FailedJob, InATickThatWasPublishedAndNeverStoredIsTriedAgain) {
   expect_reports_past(scene.world, scene.world.witness.last_tick(), 15s);
 }
 
-TEST(FailedJob, ThatFailsAgainInSuchATickMakesSeqLeap) {
-  Scene scene(1, 3);
-  World& world = scene.world;
-  const engine::TickNumber unstored = fail_in_an_unstored_tick(world, 2);
-  const engine::TickNumber published = world.witness.last_tick();
-  world.witness.seq_may_leap = true;
-  world.witness.may_differ_after_a_leap = true;  // Under a used number it is a violation.
-  expect_reports_past(world, published, 15s);
-  EXPECT_GT(world.witness.ticks().at(unstored).publication.first_seq, 1'000'000U);
-}
-
 // journal/bugs/published-tick-skipped.md
-TEST(KnownBug, APublishedTickThatKeepsFailingAfterAllRestartIsStoredOtherwise) {
+TEST(FailedJob, ThatKeepsFailingInSuchATickIsNotSkippedIfAConsumerHadIt) {
   Scene scene(1, 3);
   World& world = scene.world;
   const engine::TickNumber unstored = fail_in_an_unstored_tick(world, 2);
   const engine::Publication sent = world.witness.ticks().at(unstored).publication;
-  world.witness.seq_may_leap = world.witness.may_differ_after_a_leap = true;
-  expect_reports_past(world, world.witness.last_tick(), 15s);
+  expect_reports_past(world, world.witness.last_tick(), 30s);
   const auto stored = recording::Recording(scene.machine(2).disk, kDataFolder)
                           .publications_between(unstored, unstored);
   ASSERT_EQ(stored.size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stored.front() == sent), "sent");
+  EXPECT_TRUE(stored.front() == sent);
+}
+
+// All that had the tick are out of reach until it has been skipped.
+engine::TickNumber skip_a_tick_that_nobody_speaks_for(Scene& scene) {
+  World& world = scene.world;
+  const engine::TickNumber unstored = fail_in_an_unstored_tick(world, 2);
+  const engine::TickNumber published = world.witness.last_tick();
+  const auto cut_off = [&](int change) {
+    for (const NodeId node : {1, 2, 3}) {
+      world.wires.path(kOutside, node).cuts += change;
+    }
+  };
+  cut_off(1);
+  world.timeline.run_for(10s);
+  cut_off(-1);
+  world.witness.seq_may_leap = true;
+  world.witness.may_differ_after_a_leap = true;  // Under a used number it is a violation.
+  expect_reports_past(world, published, 5s);
+  return unstored;
+}
+
+TEST(FailedJob, ThatFailsAgainInATickThatNobodySpeaksForLeavesANamedGap) {
+  Scene scene(1, 3);
+  const engine::TickNumber unstored = skip_a_tick_that_nobody_speaks_for(scene);
+  EXPECT_GT(scene.world.witness.ticks().at(unstored).publication.first_seq, 1'000'000U);
+
+  std::vector<std::string> notices;
+  recording::History history(scene.machine(2).disk, std::array{recording::Path(kDataFolder)},
+                             [&](const std::string& notice) { notices.push_back(notice); });
+  const auto names_it = testing::HasSubstr(fmt::format("seq leaps at tick {}", unstored));
+  const auto ignore = [](const auto& /*settings*/, const engine::Publication& /*publication*/) {};
+  recording::read_published(history, {}, ignore);
+  EXPECT_THAT(std::exchange(notices, {}), testing::Contains(names_it));
+  recording::replay(history, {.to = history.cut(unstored + 1).tick.time}, 1, ignore);
+  EXPECT_THAT(notices, testing::Contains(names_it));
+}
+
+// journal/bugs/published-tick-skipped.md
+TEST(KnownBug, APublishedTickThatKeepsFailingIsLostIfNoDiskOrConsumerSpeaksForIt) {
+  Scene scene(1, 3);
+  const engine::TickNumber unstored = skip_a_tick_that_nobody_speaks_for(scene);
+  const auto stored = recording::Recording(scene.machine(2).disk, kDataFolder)
+                          .publications_between(unstored, unstored);
+  ASSERT_EQ(stored.size(), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stored.front().first_seq, 1'000'000U), "first_seq");
 }
 
 // On their way back from the checkpoint the publishers are live before they have all that they

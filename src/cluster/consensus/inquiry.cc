@@ -151,16 +151,27 @@ bool Inquiry::is_believed_alone(const HistoryMark& mark) const {
          (seen_by(mark) != 0 || std::ranges::count(lineage_, mark.branch, &Branch::id) != 0);
 }
 
-// A consumer names no branch, so the stop must have had time for its tick.
-bool Inquiry::was_lost_in_last_stop(const FeedNews& feed) const {
-  const auto has_passed_it = [&](const Branch& branch) {
+bool Inquiry::has_leapt_past(const FeedNews& feed) const {
+  return std::ranges::any_of(lineage_, [&](const Branch& branch) {
     return recording::is_break(branch) &&
            feed.consumed_seq + 1 < recording::seq_at_break(branch.began);
-  };
+  });
+}
+
+bool Inquiry::was_consumed_before_last_stop(TickNumber tick) const {
+  return std::ranges::any_of(view_.peers(), [&](const Peer& peer) {
+    const FeedNews& feed = peer.news.feed;
+    return tick <= feed.consumed && feed.consumed < lineage_.back().first_tick &&
+           !has_leapt_past(feed);
+  });
+}
+
+// A consumer names no branch, so the stop must have had time for its tick.
+bool Inquiry::was_lost_in_last_stop(const FeedNews& feed) const {
   const TickNumber consumed = feed.consumed;
   const Branch& present = lineage_.back();
   return present.cause == Branch::Cause::kResumed && hears_one_alone() && consumed > last_ &&
-         std::ranges::none_of(lineage_, has_passed_it) &&
+         !has_leapt_past(feed) &&
          std::cmp_less_equal(consumed - present.first_tick,
                              (present.began - present.after) / engine::kTickLength);
 }

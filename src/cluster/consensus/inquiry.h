@@ -43,6 +43,8 @@ class Inquiry {
   [[nodiscard]] bool is_vouched_for() const;  // By stations that saw the last stop begin.
   // Whether the next report goes on from disks that no stations have vouched for.
   [[nodiscard]] bool goes_on_unvouched() const;
+  // Whether a consumer says that it had the tick. No disk may know that it was published.
+  [[nodiscard]] bool was_consumed_before_last_stop(TickNumber tick) const;
   // Whether one station's word still makes `seq` leap.
   [[nodiscard]] bool hears_one_alone() const;
 
@@ -52,6 +54,7 @@ class Inquiry {
   [[nodiscard]] std::uint64_t seen_by(const HistoryMark& mark) const;
   [[nodiscard]] std::uint64_t seen_at(const Peer& peer) const;
   [[nodiscard]] bool outruns_leap(std::uint64_t seen) const;
+  [[nodiscard]] bool has_leapt_past(const FeedNews& feed) const;
   [[nodiscard]] bool was_lost_in_last_stop(const FeedNews& feed) const;
 
   const View& view_;

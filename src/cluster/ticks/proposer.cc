@@ -108,10 +108,14 @@ bool fails_for_good(const Mesh& mesh, const recording::Skip& failure, TickNumber
 }
 
 // A tick beyond the newest cut is of a history that has been replaced.
-bool was_published(const Mesh& mesh, const recording::Skip& failure, TickNumber cut) {
-  return std::ranges::any_of(mesh.peers(), [&](const Peer& peer) {
-    return failure.tick <= peer.news.ever_published && peer.news.ever_published <= cut;
-  });
+bool was_published(const Mesh& mesh, const recording::Skip& failure, const recording::Cut& cut) {
+  const auto has_seen_it = [&](const Peer& peer) {
+    return failure.tick <= peer.news.ever_published && peer.news.ever_published <= cut.tick.number;
+  };
+  const recording::Lineage& lineage = mesh.settings().lineage;
+  return std::ranges::any_of(mesh.peers(), has_seen_it) ||
+         (!lineage.empty() &&
+          Inquiry(mesh, lineage, cut).was_consumed_before_last_stop(failure.tick));
 }
 
 }  // namespace
@@ -465,8 +469,8 @@ void Proposer::add_change(recording::Cut& cut, const recording::Cut& last) {
 }
 
 // A stage skips a tick once it has failed there on two nodes and on all but one that run it, and no
-// publisher is known to have got past it. Lost traffic may have been published, and so may a tick
-// from before all nodes started, so `seq` leaps there.
+// publisher or consumer is known to have got past it. Lost traffic may have been published, and so
+// may a tick from before all nodes started, so `seq` leaps there.
 std::vector<recording::Skip> Proposer::next_skips(const recording::Cut& cut) const {
   std::set<recording::Skip> failures;
   for (const Peer& peer : mesh_.peers()) {
@@ -484,7 +488,7 @@ std::vector<recording::Skip> Proposer::next_skips(const recording::Cut& cut) con
         failure.stage == recording::kTrafficStage
             ? all_have_given_up(mesh_, failure)
             : cannot_be_published(mesh_, failure, cut.tick.number) &&
-                  !was_published(mesh_, failure, cut.tick.number) &&
+                  !was_published(mesh_, failure, cut) &&
                   (!is_from_before || fails_for_good(mesh_, failure, cut.tick.number));
     if (agreed && failure.tick > mesh_.best_published().value_or(0) &&
         !contains(recorded, failure)) {

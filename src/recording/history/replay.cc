@@ -124,6 +124,17 @@ Settings settings_before(History& history, TickNumber first) {
   return later;
 }
 
+void name_gaps(History& history, std::span<const Skip> skips, TickNumber first_shown) {
+  for (const Skip& skip : skips) {
+    if (skip.stage == kNumberingStage && skip.tick >= first_shown) {
+      history.notify(fmt::format(
+          "seq leaps at tick {}, which failed after every node had stopped; any reports that were "
+          "sent from that tick until the stop are lost, and these stand in for them",
+          skip.tick));
+    }
+  }
+}
+
 // Turns cuts into the pipeline's orders. The pipeline takes orders and gives results on different
 // threads.
 class Orders {
@@ -137,6 +148,7 @@ class Orders {
     if (start.checkpoint) {
       change_settings(0, start.checkpoint->settings);
     }
+    name_gaps(history, skips_, shown.first);
   }
 
   std::optional<TickOrder> next() {
@@ -367,6 +379,7 @@ namespace {
 void read_published_part(History& history, TickRange range, const ReplaySink& sink) {
   constexpr TickNumber kBatchTicks = 256;
   auto settings = std::make_shared<const Settings>(settings_before(history, range.first));
+  std::optional<std::uint64_t> next_seq;
   for (TickNumber tick = range.first; tick <= range.last;) {
     const TickNumber last = std::min(range.last, tick + kBatchTicks - 1);
     const std::vector<Cut> cuts = history.available_cuts(tick, last);
@@ -376,6 +389,10 @@ void read_published_part(History& history, TickRange range, const ReplaySink& si
         for (; cut != cuts.end() && cut->tick.number <= tick; ++cut) {
           settings = cut->settings ? std::make_shared<const Settings>(*cut->settings) : settings;
         }
+        if (next_seq && publication.first_seq > *next_seq) {
+          name_gaps(history, history.skips_in({tick, tick}), tick);
+        }
+        next_seq = publication.first_seq + publication.reports.size();
         sink(settings, publication);
         ++tick;
       }
