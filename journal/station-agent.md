@@ -70,4 +70,4 @@ of 90 s, and all 7,605,260 were exported, each once. The whole hour has not been
 | Let slowness cause no handshakes. | Dial no stand-in for a node that still saves, however late. Hang up on spare lines at most every 30 s. |
 | Give a connection up. | No receipt for 5.5 s while one is owed, or no answer to a keep-alive in 3 s, each past the least round trip. No connection in 6 s, or no handshake in 9 s. |
 | While nothing is saved, dial a third node in place of a second that has had its chance. | After 400 ms if it is busy or silent, and otherwise 750 ms. |
-| Send old receptions as backlog on a third connection, and only while fresh ones keep up. | Older than 1.5 s. 128 may be unacknowledged at first, twice as many after each round trip in which they were saved, and half as many when fresh receipts are 200 ms slower than at best, after which it grows by quarters: 12,288 at most, and 250,000 for all of a node's stations together. After a refusal wait 250 ms, doubling to 4 s; after one of fresh receptions, 2 s and a random time as for a third node. |
+| Send old receptions as backlog on a third connection, and only while fresh ones keep up. | Older than 1.5 s, or 100 ms once no node has been heard for 1.5 s. 128 may be unacknowledged at first, twice as many after each round trip in which they were saved, and half as many when fresh receipts are 200 ms slower than at best, after which it grows by quarters: 12,288 at most, and 250,000 for all of a node's stations together. After a refusal wait 250 ms, doubling to 4 s; after one of fresh receptions, 2 s and a random time as for a third node. |

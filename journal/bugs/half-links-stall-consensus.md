@@ -29,8 +29,7 @@ Three real nodes, 12 s at 52% and 2 s after, two or three spells a run. The shar
 
 **Tried.** The bound of 125 ms amid backlog too. In the simulation at 100 Mbit/s a backlog then put fresh traffic off, as it did in 17 runs of 60 with 300 ms and 4 with 500.
 
-At first any refusal excused a gateway, so one unknown station would have kept a concentrator with a gateway that saved nothing. A reading of the code found that
-(`Gateways.RefusalsOfAnUnknownStationDoNotExcuseAGatewayThatSavesNothing`).
+At first [any refusal excused a gateway](contests-on-a-full-link.md).
 
 **What remains (open).** Agents before 0.6.0 do not thin, so at the peak they still fill such a link (`KnownBug.AgentsThatDoNotThinCanFillLinksAndStopReports`).
 

@@ -32,9 +32,4 @@ Links over about 0.65 s late serve no report under strain, which now begins soon
 **What remains (open).** So at most 500 ms is kept, and beyond 60 ms a failure can make the reports of late links late (`KnownBug.AFailureBetweenSitesOver60MsApartMakesTheReportsOfLateLinksLate`).
 The limit is a forecast, so [a deep enough overload is still late](deep-overload.md).
 
-**Stations that return together on half-full links still give late reports,** up to 2.1 s old, in five returns of eight. Before this change the tester saw up to 1.7 s, so it may have become worse.
-To see it, hold each of three real nodes' links to twice its need with `tc tbf`, and drop the packets of 50 stations for 8 s. It has no test.
-Each agent then sends its last 1.5 s at once, and the tick before that burst waits up to 1 s with no warning.
-
-An agent that kept only 200 ms as fresh while it had no line gave late reports in two returns of ten, up to 1.7 s old, on a machine that was too busy to compare by. That was not kept, since four tests then failed.
-In one, `ThreeSites.WaitForNoElectionWhenEtcdsLeaderIsLost` at 30 ms, the loss of the leader cost 2 s. The change probably only gave it other draws, so that is a lead.
+[Stations that return together](stations-return-together.md) were a cause of their own.

@@ -11,6 +11,6 @@ And an agent sent one run at a time while receipts were overdue, which beyond 60
 
 **Tried.** A longer window in the gateway alone. The simulation then drained in time, and real processes did not.
 
-**Tests.** `ABacklogDrains.OnDisksWhoseSyncsLastManyTicks`, `Gateways.ABacklogFlowsWhereEveryReceiptIsSlow`.
+**Tests.** `ABacklogAlwaysDrains.OnDisksWhoseSyncsLastManyTicks`, `Gateways.ABacklogFlowsWhereEveryReceiptIsSlow`.
 
 **Cost.** On slow disks, or between distant sites, a backlog may add a quarter to the delay of fresh traffic.

@@ -61,22 +61,6 @@ void Dispatcher::spool(const std::vector<Run>& runs) {
   }
 }
 
-// A centre that returns would be sent the last 1.5 s all at once, and then again to a second
-// gateway. On a narrow link the other centre's fresh receptions would wait behind that.
-void Dispatcher::upload(Centre& centre, SteadyTime now) {
-  if (centre.route->sender().gateway() || !centre.last_connected) {
-    centre.last_connected = now;
-  }
-  if (centre.gathered.empty()) {
-    return;
-  }
-  if (centres_.size() > 1 && now - *centre.last_connected > Outbox::kFreshFor) {
-    centre.route->send_backlog(std::exchange(centre.gathered, {}));
-  } else {
-    centre.route->send(std::exchange(centre.gathered, {}));
-  }
-}
-
 SteadyTime Dispatcher::add_fresh(const std::vector<Run>& runs, SteadyTime now) {
   spool(runs);
   SteadyTime next = now + 2 * engine::kTickLength;
@@ -86,7 +70,9 @@ SteadyTime Dispatcher::add_fresh(const std::vector<Run>& runs, SteadyTime now) {
     }
     centre.gathered.insert(centre.gathered.end(), runs.begin(), runs.end());
     if (now + UploadClock::kEarliness >= centre.next_upload) {
-      upload(centre, now);
+      if (!centre.gathered.empty()) {
+        centre.route->send(std::exchange(centre.gathered, {}));
+      }
       centre.next_upload = centre.route->sender().next_upload();
     }
     next = std::min(next, centre.next_upload);

@@ -71,7 +71,6 @@ class Dispatcher {
     std::unique_ptr<Route> route;
     std::vector<Run> gathered;  // For its next upload.
     SteadyTime next_upload;
-    std::optional<SteadyTime> last_connected;  // Or first used.
     bool spool_has_more = true;
     Tally tally;
   };
@@ -79,7 +78,6 @@ class Dispatcher {
   void share_link();
   void on_settled(Centre& centre, const Run& run, Outcome outcome);
   void spool(const std::vector<Run>& runs);
-  void upload(Centre& centre, SteadyTime now);
 
   SpoolDesk& desk_;
   std::map<ClusterId, Centre> centres_;

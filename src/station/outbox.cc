@@ -155,13 +155,13 @@ void Outbox::closed(net::Line line) {
   }
 }
 
-void Outbox::age(SteadyTime now, std::size_t most_backlog) {
+void Outbox::age(SteadyTime now, Duration fresh_for, std::size_t most_backlog) {
   for (; !fresh_.empty(); fresh_.pop_front(), ++fresh_popped_) {
     Held* held = find(fresh_.front().key);
     if (held == nullptr || !held->fresh) {
       continue;
     }
-    if (now - fresh_.front().time < kFreshFor) {
+    if (now - fresh_.front().time < fresh_for) {
       break;
     }
     make_old(*held);

@@ -51,9 +51,9 @@ class Outbox {
                SteadyTime now);
   void closed(net::Line line);
 
-  // Moves runs that are no longer fresh to the backlog, and releases the newest part of a backlog
-  // that holds more than `most_backlog` receptions.
-  void age(SteadyTime now, std::size_t most_backlog);
+  // Moves runs that are as old as `fresh_for` to the backlog, and releases the newest part of a
+  // backlog that holds more than `most_backlog` receptions.
+  void age(SteadyTime now, Duration fresh_for, std::size_t most_backlog);
 
   [[nodiscard]] bool has_backlog() const { return !backlog_.empty(); }
   [[nodiscard]] std::size_t receptions() const { return receptions_; }

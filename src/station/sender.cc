@@ -25,6 +25,8 @@ constexpr Duration kLastBacklogReceipts = 5s;
 constexpr Duration kBacklogLinger = 5s;
 constexpr Duration kBacklogLingerWhilePaused = 25s;  // A node hangs up after 30 s of silence.
 constexpr Duration kCalmBeforeBacklog = 2s;          // After fresh receptions were refused.
+// Stations return together, and the last 1.5 s of them all would fill the nodes' links.
+constexpr Duration kFreshWhileOutOfTouch = 100ms;
 constexpr Duration kBetweenComplaints = 1s;
 constexpr Duration kAskNodesEvery = 5s;
 constexpr Duration kLeaverKeptFor = 500ms;
@@ -77,6 +79,7 @@ Sender::Sender(net::Switchboard& switchboard, const SenderOptions& options,
       shortlist_(switchboard, options.gateways, options.seed, dialling_spread(options)),
       steering_(switchboard, shortlist_),
       outbox_(std::move(on_settled)),
+      last_heard_(switchboard.now()),
       mark_(options.mark) {}
 
 void Sender::add(std::vector<Run> runs) {
@@ -166,6 +169,7 @@ void Sender::set_gateways(const std::vector<recording::Member>& gateways) {
 }
 
 void Sender::on_message(net::Line line, ByteView message) {
+  last_heard_ = switchboard_.now();
   auto receipt = unpack<cluster::Receipt>(cluster::kReceiptFormat, message);
   if (!receipt) {
     if (auto order = unpack<cluster::Thinning>(cluster::kThinningFormat, message)) {
@@ -203,6 +207,9 @@ void Sender::on_message(net::Line line, ByteView message) {
   for (const cluster::RefusedRange& refusal : receipt->refused) {
     refused += refusal.range.count;
     busy |= refusal.reason == Refusal::kBusy;
+    if (refusal.reason == Refusal::kTooFast && !line.bulk) {
+      steering_.put_off(line.node);
+    }
     on_refusal(line, refusal);
   }
   if (!receipt->refused.empty()) {
@@ -295,8 +302,11 @@ SteadyTime Sender::poll() {
        shortlist_.tend([this](NodeId node) { return steering_.needs(node); })) {
     forget({spare});
   }
-  const SteadyTime next = steering_.decide();
-  outbox_.age(switchboard_.now(), options_.most_backlog);
+  const SteadyTime next =
+      steering_.decide(backlog_flows() || (other_ != nullptr && other_->backlog_flows()));
+  const bool is_in_touch = switchboard_.now() - last_heard_ < Outbox::kFreshFor;
+  outbox_.age(switchboard_.now(), is_in_touch ? Outbox::kFreshFor : kFreshWhileOutOfTouch,
+              options_.most_backlog);
   send_fresh(steering_.gateway());
   send_fresh(steering_.rival());
   while (const auto node = steering_.due_for_keep_alive()) {
@@ -333,6 +343,8 @@ void Sender::send_fresh(std::optional<NodeId> node) {
     steering_.sent(*node, count);
   }
 }
+
+bool Sender::backlog_flows() const { return backlog_ && backlog_->gauge.unanswered() > 0; }
 
 bool Sender::holds_other_up() const {
   return other_ != nullptr && other_->steering_.is_queueing() && steering_.may_be_queueing();

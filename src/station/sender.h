@@ -86,6 +86,7 @@ class Sender final : public net::Caller {
   void complain(NodeId node, const cluster::RefusedRange& refusal);
   void on_refusal(net::Line line, const cluster::RefusedRange& refusal);
   void send_fresh(std::optional<NodeId> node);
+  [[nodiscard]] bool backlog_flows() const;
   [[nodiscard]] bool holds_other_up() const;
   void tend_backlog_line();
   void send_backlog();
@@ -99,7 +100,8 @@ class Sender final : public net::Caller {
   Outbox outbox_;
   Thinner thinner_;
   UploadClock upload_clock_;
-  SteadyTime clocked_;  // By a receipt.
+  SteadyTime clocked_;     // By a receipt.
+  SteadyTime last_heard_;  // From any node.
   std::optional<BacklogLine> backlog_;
   SteadyTime backlog_resumes_;
   Duration backlog_pause_{};

@@ -62,6 +62,17 @@ TEST_F(Gateways, WhatAnOrderToThinLeavesOutComesAsBacklog) {
   EXPECT_EQ(repeats(), 0);
 }
 
+TEST_F(Gateways, RefusalsOfAnUnknownStationDoNotExcuseAGatewayThatSavesNothing) {
+  run(1s);
+  cut_off = {1};
+  const cluster::Receipt receipt{.refused = {{{8, 1, 0, 1}, Refusal::kUnknownStation}}};
+  for (int tick = 0; tick < 12; ++tick) {
+    run(25ms);
+    wires.reply({1}, pack(cluster::kReceiptFormat, receipt));
+  }
+  EXPECT_GT(received[{2}], 0);
+}
+
 TEST_F(Gateways, ABacklogFlowsWhereEveryReceiptIsSlow) {
   saving_takes = 800ms;
   run(5s);
@@ -495,6 +506,30 @@ TEST_F(Gateways, AfterAnOutageTheOldGoAsBacklogAndTheFreshFirst) {
   EXPECT_GE((received[{3, true}]), 8500 / 5);
   EXPECT_GE(received[{3}], 1500 / 5);
   EXPECT_THAT(wires.open, ElementsAre(Line{3}));
+}
+
+TEST_F(Gateways, AStationThatReturnsSendsNoBurst) {
+  for (const NodeId node : {1, 2, 3}) {
+    wires.kill(node);
+  }
+  run(8s);
+  wires.restart(1);
+  while (received[{1}] == 0) {
+    run(5ms);
+  }
+  EXPECT_LE(received[{1}], 125 / 5);
+  expect_all_saved();
+}
+
+TEST_F(Gateways, AGatewayThatDiesAmidABacklogIsLeftAsQuickly) {
+  run(1s);
+  load_backlog(50'000);
+  run(200ms);
+  watch_from_now();
+  wires.frozen = {1};
+  run(500ms);
+  EXPECT_EQ(sender->gateway(), 2);
+  EXPECT_LE(to_ms(longest_watched), 175);
 }
 
 TEST_F(Gateways, ARefusedBacklogIsOfferedLessAndLessOften) {

@@ -182,8 +182,6 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
   Health& health = open_.at(node);
   if (saved + refused == 0 && !health.keep_alive_sent) {
     health.excused_until = std::max(health.excused_until, now + kSoonestOverdue);
-  } else if (refused > 0 && !busy) {
-    health.excused_until = now + kOverloadExcuses;
   }
   // On a line that has been used, an answer cannot be matched with its keep-alive.
   if (!health.last_heard) {
@@ -220,6 +218,10 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
   }
 }
 
+void Steering::put_off(NodeId node) {
+  open_.at(node).excused_until = switchboard_.now() + kOverloadExcuses;
+}
+
 Duration Steering::overdue_after() const {
   return std::clamp<Duration>(
       usual_receipt_ * 5 / 4 + 40ms + margin_, kSoonestOverdue,
@@ -241,7 +243,14 @@ bool Steering::has_proved(NodeId node, SteadyTime now) const {
   return open_.at(node).last_saved > contest_->began && !is_failing(node, now);
 }
 
-SteadyTime Steering::decide() {
+// The backlog then gives way, whereas a contest would double the queue.
+bool Steering::may_wait_behind_backlog(SteadyTime now) const {
+  const Health& health = open_.at(*gateway_);
+  return !health.busy && is_failing(*gateway_, now) && health.last_saved > now - overdue_after() &&
+         health.gauge.lag(now) < 2 * overdue_after();
+}
+
+SteadyTime Steering::decide(bool backlog_flows) {
   const SteadyTime now = switchboard_.now();
   const Duration elapsed = now - std::exchange(last_decided_, now);
   budget_ = std::clamp(budget_ + (contest_ ? -elapsed : elapsed / kBudgetRefillDivisor), Duration{},
@@ -259,7 +268,7 @@ SteadyTime Steering::decide() {
   }
   if (contest_) {
     judge_contest(now);
-  } else if (gateway_) {
+  } else if (gateway_ && !(backlog_flows && may_wait_behind_backlog(now))) {
     consider_contest(now);
   }
   const Duration lag = gateway_ ? open_.at(*gateway_).gauge.lag(now) : Duration{};

@@ -44,9 +44,10 @@ class Steering {
   void closed(NodeId node);
   void sent(NodeId node, std::uint64_t receptions);  // None: a keep-alive.
   void answered(NodeId node, std::uint64_t saved, std::uint64_t refused, bool busy);
+  void put_off(NodeId node);  // It has refused something as too fast.
 
   // Starts and ends contests, and returns when it may next have something to decide.
-  SteadyTime decide();
+  SteadyTime decide(bool backlog_flows);  // On the station's link, to any centre.
 
   [[nodiscard]] std::optional<NodeId> due_for_keep_alive() const;
   [[nodiscard]] std::optional<NodeId> unresponsive() const;
@@ -82,6 +83,7 @@ class Steering {
   [[nodiscard]] bool is_failing(NodeId node, SteadyTime now) const;
   [[nodiscard]] bool is_silent(NodeId node, SteadyTime now) const;
   [[nodiscard]] bool has_proved(NodeId node, SteadyTime now) const;
+  [[nodiscard]] bool may_wait_behind_backlog(SteadyTime now) const;
   void consider_contest(SteadyTime now);
   void consider_moving(NodeId other, SteadyTime now);
   void begin_contest(NodeId rival, SteadyTime now);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "scene.h"
+#include "seeds.h"
 
 namespace wam::simulation {
 namespace {
@@ -46,7 +47,10 @@ TEST_P(ABacklogDrains, OverRoutesThatHaveJustBecomeLong) {
   expect_a_minute_saved_within(30s);
 }
 
-TEST_P(ABacklogDrains, OnDisksWhoseSyncsLastManyTicks) {
+class ABacklogAlwaysDrains : public ABacklogDrains {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ABacklogAlwaysDrains, testing::Range(1, kSeeksRareSeeds ? 21 : 4));
+
+TEST_P(ABacklogAlwaysDrains, OnDisksWhoseSyncsLastManyTicks) {
   slow_the_disks(250ms);
   world.timeline.run_for(12s);
   expect_a_minute_saved_within(30s);

@@ -8,6 +8,7 @@
 #include "process.h"
 #include "run.h"
 #include "scene.h"
+#include "seeds.h"
 #include "service.h"
 
 namespace wam::simulation {
@@ -187,14 +188,44 @@ TEST(KnownBug, AgentsThatDoNotThinCanFillLinksAndStopReports) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(reports, 12), "reports");
 }
 
-TEST_P(NarrowLinks, ThoseWithAThirdOfTheRoomGiveNoLateReport) {
-  Scene scene(GetParam(), 3);
-  const Duration onset = 5s + GetParam() * 137ms;
+class AThirdOfTheRoom : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AThirdOfTheRoom, testing::Range(1, kSeeksRareSeeds ? 61 : 4));
+
+Service serve_on_a_third_of_the_room(int seed) {
+  Scene scene(seed, 3);
+  const Duration onset = 5s + seed % 32 * 137ms;
   scene.world.timeline.run_for(onset);
   narrow_between_nodes(scene.world, 6e6);
   scene.world.timeline.run_for(12s);
-  EXPECT_LE(to_ms(service_between(scene.world, 0s, onset + 12s).oldest), 1500);
-  EXPECT_GE(service_between(scene.world, onset, onset + 12s).reports, 16);  // Of 48.
+  return {.reports = service_between(scene.world, onset, onset + 12s).reports,
+          .oldest = service_between(scene.world, 0s, onset + 12s).oldest};
+}
+
+TEST_P(AThirdOfTheRoom, GivesNoLateReport) {
+  EXPECT_LE(to_ms(serve_on_a_third_of_the_room(GetParam()).oldest), 1500);
+}
+
+TEST_P(NarrowLinks, ThoseWithAThirdOfTheRoomGiveAThirdOfTheReports) {
+  EXPECT_GE(serve_on_a_third_of_the_room(GetParam()).reports, 16);  // Of 48.
+}
+
+// journal/bugs/stations-return-together.md
+TEST_P(NarrowLinks, StationsThatReturnTogetherGiveNoLateReport) {
+  Scene scene(GetParam(), 3);
+  World& world = scene.world;
+  const auto cut_stations_off = [&](int change) {
+    for (const NodeId node : {1, 2, 3}) {
+      world.wires.inlets[node] = {40e6, weigh};
+      world.wires.path(kOutside, node).cuts += change;
+    }
+  };
+  world.timeline.run_for(3s);
+  cut_stations_off(1);
+  world.timeline.run_for(8s);
+  cut_stations_off(-1);
+  world.timeline.run_for(6s);
+  EXPECT_GE(service_between(world, 11s, 17s).reports, 18);  // Of 24.
+  EXPECT_LE(to_ms(oldest_possible_since(world, 11s)), 1500);
 }
 
 TEST_P(NarrowLinks, ABacklogThatFillsThemPutsNoFreshTrafficOff) {

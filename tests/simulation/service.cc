@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "process.h"
+
 namespace wam::simulation {
 
 Service service_between(const World& world, Duration from, Duration to) {
@@ -32,6 +34,21 @@ Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to)
     }
   }
   return std::max(longest, to - from);
+}
+
+Duration oldest_possible_since(World& world, Duration from) {
+  Machine& first = *world.machines.at(1);
+  first.kill();
+  Duration oldest{};
+  for (const recording::Cut& cut :
+       recording::Recording(first.disk, kDataFolder).read_cuts(1, world.witness.last_tick())) {
+    const WallTime sent = Timeline::kStart + world.witness.ticks().at(cut.tick.number).at;
+    if (cut.tick.time > Timeline::kStart + from &&
+        cut.tick.shedding != engine::Shedding::kReports) {
+      oldest = std::max(oldest, sent - cut.tick.time + cut.oldest_report);
+    }
+  }
+  return oldest;
 }
 
 }  // namespace wam::simulation

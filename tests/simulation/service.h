@@ -16,4 +16,8 @@ struct Service {
 // Between two that are not shed whole. The tiny world has few reports, so this is the surer sign.
 [[nodiscard]] Duration longest_wait_for_a_tick(const World& world, Duration from, Duration to);
 
+// The tiny world has few reports, so this gives the oldest that any tick could have had, by its cut
+// and its wait. It kills the first node, to read its disk.
+[[nodiscard]] Duration oldest_possible_since(World& world, Duration from);
+
 }  // namespace wam::simulation

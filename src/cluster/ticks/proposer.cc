@@ -363,7 +363,8 @@ recording::Cut Proposer::next_cut() {
   const bool strained = cut.tick.shedding != engine::Shedding::kNothing ||
                         pressure == Pressure::kStarved || mesh_.links().are_feared() ||
                         backlog_has_met_a_limit(mesh_);
-  cut.oldest_report = age_limit({queue, mesh_.round_trip(), strained});
+  cut.oldest_report = age_limit(
+      {queue, mesh_.round_trip(), strained, traffic_has_just_resumed(log_.chain(), cut.tick.time)});
   cut.tick.faults = faults_of_cluster(mesh_, cut.tick.time);
   cut.fit_overtime = fit_overtime(mesh_, cut.tick.time);
   cut.floors =
