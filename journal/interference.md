@@ -16,7 +16,7 @@ Where our own error is too large to tell, the comparison is dropped. A first com
 | Any few false neighbours | Not built. With an eighth false, some 250 aircraft, seven in a row meet by chance in about one look of 1,000. |
 | **A weighted sum over the 16 nearest** | Chosen. It needs no scale. An aircraft that has just turned weighs three times one that always was false, since chance does not turn neighbours together. |
 
-Stations and aircraft are summed apart, and joined where their circles overlap: terrain shields stations from a jammer that reaches aircraft, so neither may count against the other.
+Stations and aircraft are summed apart, and joined where their circles overlap: terrain shields stations from a jammer that reaches aircraft, so neither may count against the other. A third sum of both finds attacks on a few of each.
 The area is nearly the smallest circle, since the mean of the aircraft lies at the busiest airport.
 
 In `gnss-attack` (seed 7) jamming was named after 3 s and spoofing after 4 s, each as one event, and both transmitters within 10 s of a cold start.

@@ -10,4 +10,4 @@
 
 **Cost.** The publisher keeps each target's last place once more.
 
-**What is left.** [The manual](../../docs/verdict.md#what-it-does-not-see) lists it. Honest ADS-B can lag by 240 m, so its distance does not show errors under 300 m.
+**What is left.** [The manual](../../docs/verdict.md#what-it-does-not-see) lists it.

@@ -4,10 +4,8 @@
 
 **Cause.** A station that ADS-B had once borne out stayed so until an edit. If its clock then went wrong unnoticed, ADS-B was blamed and the verdict stayed fit.
 
-**Fix.** A station that ADS-B contradicts keeps that trust only while a fix of six stations tests it, which a spoofer of ADS-B cannot prevent. Otherwise the verdict has `adsb_disagrees` within 12 s.
+**Fix.** A station that ADS-B contradicts keeps that trust only while fixes of six stations test it in two places 20 km apart, which a spoofer of ADS-B cannot prevent. One place is not enough: the clocks that a moved beacon sets agree on a wrong position near it. Otherwise the verdict has `adsb_disagrees` within 12 s.
 
-**Test.** `Interfering.StationsThatAdsbContradictsAndNoFixTestsAreNoLongerTrusted`.
+**Tests.** `Interfering.StationsThatAdsbContradictsAndNoFixTestsAreNoLongerTrusted` and `Interfering.SixStationsThatAgreeInOnePlaceOnly…`.
 
-**Cost.** Where no six stations hear an aircraft, spoofing of most aircraft now degrades the verdict.
-
-**What is left.** An error on which six stations agree is still called spoofing. Degrading for all false ADS-B would close that, and let any spoofer degrade the service.
+**Cost.** Where no six stations hear an aircraft, or all fly in one place, spoofing of most aircraft now degrades the verdict.

@@ -1,4 +1,4 @@
-# Spoofing of half a network was blamed on the other half
+# Spoofing of half a network was blamed on the other half (open)
 
 **Partly mended.** Found by `Console.interference`, which failed once after many passes. Its traffic, played 64 times to single nodes, named the sound half in 13.
 
@@ -17,6 +17,15 @@ The seeds are 1 to 300 of the tests' flight, and were the same for each row. In 
 **The mend.** Stamps show only that two groups have parted. A station is now named only if three in five say that it has moved, and one that was named in the last minute counts against its own side. The time is the median of all the others.
 In a tie no station is named, and trust ends as before. Of 60 seeds, none named a sound station, and ten named none. All 48 plays of the console's traffic, at different phases of the tick, named ten stations in the struck area.
 
-**Open.** A spoofer that takes three stations in five, with no jamming first, still has the others named. Where ADS-B is false could tell, and that is not built. A larger majority would only move the limit. `KnownBug.SpoofingOfMostStationsIsBlamedOnTheOthers` shows it.
+**A spoofed majority** then still had the others named. Beacons cannot help, since they too compare only stations with each other. Two things do. The side that lies under spoofed aircraft is named.
+With no such aircraft, the smaller side is named only if its circle holds fewer of the other side than the other's circle holds of it. For a step of 3 µs, on seeds 1000 to 1019, each with and without spoofed ADS-B:
 
-**Tests.** `TimeSources.TheSoundHalfOfANetworkIsNotNamedAsSpoofed` and `TimeSources.ASpoofedThirdOfANetworkIsNamed`.
+| stations spoofed | runs of 80 that name a sound station, before | after | that name none, before | after |
+|---|---|---|---|---|
+| 70 or 85% | 62 | 4 | 18 | 41 |
+| 25 or 35% | 0 | 0 | 4 | 9 |
+
+**Open.** If all but a corner is spoofed, and no ADS-B yet, the stamps are just those of a spoofer in that corner. `KnownBug.SpoofingOfAllButACornerIsBlamedOnTheCorner` has the recipe.
+Naming no station without aircraft would close it, and hide every attack on clocks alone.
+
+**Tests.** `TimeSources.SpoofingOfMostStationsIsNotBlamedOnTheOthers`, `Interfering.StationsAroundASpoofedMajority…`, `TimeSources.TheSoundHalfOfANetworkIsNotNamedAsSpoofed` and `TimeSources.ASpoofedThirdOfANetworkIsNamed`.

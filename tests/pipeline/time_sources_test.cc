@@ -237,14 +237,45 @@ TEST(KnownBug, TheSpoofedHalfOfANetworkCanGoUnnamed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(fewest, 2U), "fewest");
 }
 
-TEST(KnownBug, SpoofingOfMostStationsIsBlamedOnTheOthers) {
-  const Flight flight(all_gnss() | Settings{{"interference.station_share", 0.7},
-                                            {"interference.spoof_from_s", 12},
-                                            {"interference.spoof_until_s", 30},
-                                            {"interference.step_ns", 3000}},
-                      31, 25);
+Flight stepped_flight(double share, double adsb_step_m, std::uint64_t seed) {
+  return {all_gnss() | Settings{{"interference.station_share", share},
+                                {"interference.spoof_from_s", 12},
+                                {"interference.spoof_until_s", 30},
+                                {"interference.step_ns", 3000},
+                                {"interference.adsb_step_m", adsb_step_m}},
+          seed, 25};
+}
+
+TEST(TimeSources, SpoofingOfMostStationsIsNotBlamedOnTheOthers) {
+  for (const double adsb_step_m : {0, 600}) {
+    const Flight flight = stepped_flight(0.7, adsb_step_m, 31);
+    const std::set<StationId> named = named_as(engine::InterferenceKind::kSpoofing, flight.ticks());
+    EXPECT_THAT(named, testing::IsSubsetOf(flight.struck));
+    EXPECT_TRUE(adsb_step_m == 0 || named.size() > flight.struck.size() / 2);
+  }
+}
+
+TEST(KnownBug, SpoofingOfAllButACornerIsBlamedOnTheCorner) {
+  const Flight flight = stepped_flight(0.85, 0, 1001);
   const std::set<StationId> named = named_as(engine::InterferenceKind::kSpoofing, flight.ticks());
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(named, testing::IsSubsetOf(flight.struck)), "named");
+}
+
+// Nothing tells that from a whole picture that is shifted.
+TEST(TimeSources, AdsbThatHasAlwaysBeen180MOffDegradesTheVerdict) {
+  for (const double off_m : {0, 180}) {
+    const Flight flight(all_gnss() | Settings{{"traffic.most_adsb_lag_s", 1},
+                                              {"interference.station_share", 1},
+                                              {"interference.spoof_until_s", 30},
+                                              {"interference.adsb_step_m", off_m}},
+                        5, 25);
+    const std::vector<TickOrder> orders = flight.ticks();
+    auto next = orders.begin();
+    engine::Verdict last;
+    Pipeline().run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+                   [&](const TickResult& it) { last = it.publication.verdict.value_or(last); }, 1);
+    EXPECT_EQ(last.has(engine::Cause::kAdsbDisagrees), off_m > 0);
+  }
 }
 
 TEST(TimeSources, ASpoofedThirdOfANetworkIsNamed) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "engine/calibration/health/health.h"
+#include "engine/report_place.h"
 #include "engine/solving/solver.h"
 
 namespace wam::engine {
@@ -20,6 +21,7 @@ constexpr std::int32_t kFewestWitnesses = 3;
 constexpr std::size_t kFewestWitnessesInASquare = 5;
 constexpr std::uint32_t kBearsOutWithinDm = 1500;
 constexpr std::uint32_t kFewestSharedFixes = 5;
+constexpr float kFarApartM = 20'000;  // About as far as stations are, so the bearings differ well.
 
 // Half a degree each way: about the area that one beacon serves.
 std::int32_t square_of(const Report& report) {
@@ -94,29 +96,42 @@ void AdsbTally::add(const Publication& publication, std::uint64_t revision) {
   if (now - from_ >= kPeriod) {
     end_period(now);
   }
+  offsets_.add(publication);
   for (const Report& report : publication.reports) {
-    if (report.adsb != AdsbVerdict::kNotHeard) {
-      add(report);
+    note_test(report);
+    const bool is_contradicted = report.adsb == AdsbVerdict::kFalse || offsets_.is_offset(report);
+    if (is_contradicted || report.adsb == AdsbVerdict::kSound) {
+      add(report, is_contradicted);
     }
   }
 }
 
-void AdsbTally::add(const Report& report) {
-  const bool disagrees = report.adsb == AdsbVerdict::kFalse && !vouches_for(report);
+void AdsbTally::note_test(const Report& report) {
+  if (report.stations.size() <= kFewestArrivals + 1) {
+    return;
+  }
+  const Eigen::Vector3f place_m = ground_of(report).cast<float>();
+  for (const StationId station : report.stations) {
+    Support& support = by_station_[station];
+    support.tested_at_m = support.tested_at_m.isZero() ? place_m : support.tested_at_m;
+    support.is_tested |= (place_m - support.tested_at_m).norm() > kFarApartM;
+  }
+}
+
+void AdsbTally::add(const Report& report, bool is_contradicted) {
+  const bool disagrees = is_contradicted && !vouches_for(report);
   everywhere_.add(report.target.id, disagrees);
   by_square_[square_of(report)].add(report.target.id, disagrees);
-  const bool agrees = report.adsb == AdsbVerdict::kSound &&
-                      report.adsb_distance_dm.value_or(0) <= kBearsOutWithinDm;
-  const bool tests_stations = report.stations.size() > kFewestArrivals + 1;
+  const bool agrees = !is_contradicted && report.adsb_distance_dm.value_or(0) <= kBearsOutWithinDm;
   const std::size_t borne_out = count_borne_out(report);
-  if (report.adsb == AdsbVerdict::kFalse && !disagrees && !tests_stations) {
+  const auto is_tested = [&](StationId id) { return by_station_[id].is_tested; };
+  if (is_contradicted && !disagrees && !std::ranges::all_of(report.stations, is_tested)) {
     excused_.push_back(report);
   }
   for (const StationId station : report.stations) {
     Support& support = by_station_[station];
-    support.is_tested |= tests_stations;
     if (!support.is_tested) {
-      support.with_adsb.add(report.target.id, report.adsb == AdsbVerdict::kFalse);
+      support.with_adsb.add(report.target.id, is_contradicted);
     }
     if (!is_borne_out(station)) {
       support.lead += agrees ? 1 : -1;
@@ -150,6 +165,7 @@ void AdsbTally::end_period(WallTime now) {
       finding_ = there.finding(kFewestWitnessesInASquare);
     }
   }
+  offsets_.forget_old(now);
   from_ = now;
   everywhere_ = Comparisons();
   by_square_.clear();

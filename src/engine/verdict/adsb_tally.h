@@ -3,10 +3,12 @@
 //
 // A station is borne out once ADS-B has agreed with most of its reports, or it has shared many
 // fixes with five that are borne out. A spoofer cannot undo that. An edit of the network does, and
-// so does a survey that calibration finds wrong. So does ADS-B, if no fix of six stations tests the
-// station meanwhile: fewer can agree on a wrong place.
+// so does a survey that calibration finds wrong. So does ADS-B, unless fixes of six stations in two
+// places far apart test the station meanwhile. Fewer can agree on a wrong place, and so can any
+// number whose clocks are wrong alike for one place, as when a beacon there is moved.
 #pragma once
 
+#include <Eigen/Core>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -15,6 +17,7 @@
 #include <vector>
 
 #include "engine/report.h"
+#include "engine/verdict/adsb_offsets.h"
 
 namespace wam::engine {
 
@@ -34,7 +37,7 @@ class AdsbTally {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.from_, self.revision_, self.edited_, self.everywhere_, self.by_square_,
-                    self.by_station_, self.borne_out_, self.finding_, self.excused_);
+                    self.by_station_, self.borne_out_, self.finding_, self.excused_, self.offsets_);
   }
 
  private:
@@ -52,6 +55,7 @@ class AdsbTally {
   struct Support {
     std::int32_t lead = 0;  // Its reports that agree with ADS-B, less those that do not.
     std::uint32_t shared_fixes = 0;
+    Eigen::Vector3f tested_at_m = Eigen::Vector3f::Zero();  // The first such place, if any.
     bool is_tested = false;
     Comparisons with_adsb;
   };
@@ -59,16 +63,18 @@ class AdsbTally {
   [[nodiscard]] std::size_t count_borne_out(const Report& report) const;
   void bear_out(StationId station);
   [[nodiscard]] bool is_borne_out(StationId station) const;
-  void add(const Report& report);
+  void note_test(const Report& report);
+  void add(const Report& report, bool is_contradicted);
   void end_period(WallTime now);
 
+  AdsbOffsets offsets_;
   WallTime from_;  // Of the period that is being counted.
   std::optional<std::uint64_t> revision_;
   WallTime edited_;
   Comparisons everywhere_;
   std::map<std::int32_t, Comparisons> by_square_;
   std::map<StationId, Support> by_station_;
-  std::vector<Report> excused_;       // Their ADS-B is false, and their stations were borne out.
+  std::vector<Report> excused_;       // ADS-B contradicts them, and their stations were borne out.
   std::vector<StationId> borne_out_;  // Rising.
   std::optional<Verdict::Reason> finding_;  // Of the period before.
 };

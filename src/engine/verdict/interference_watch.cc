@@ -7,6 +7,7 @@
 #include "engine/verdict/adsb_tally.h"
 #include "engine/verdict/interference.h"
 #include "engine/verdict/outbreaks.h"
+#include "engine/verdict/spoofed_side.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -14,8 +15,9 @@ namespace {
 
 using enum InterferenceKind;
 
-// It takes three neighbouring stations, four aircraft that were sound a moment ago, or twelve that
-// never were, of which one in eight may be so anywhere. journal/interference.md has the trials.
+// It takes three neighbouring stations, four aircraft that were sound a moment ago, some of each,
+// or twelve that never were, of which one in eight may be so anywhere. journal/interference.md has
+// the trials.
 constexpr double kStationAstray = 0.34;
 constexpr double kJustTurned = 0.26;
 constexpr double kAlwaysSo = 0.085;
@@ -33,41 +35,6 @@ constexpr double kOneTransmitterM = 1000;
 constexpr Duration kAircraftLasts = 11s;  // Two reports en route.
 constexpr Duration kEventLasts = 10s;
 
-Interference event_of(InterferenceKind kind, std::span<const Testimony> all,
-                      std::span<const std::size_t> members) {
-  std::vector<Ecef> places_m;
-  places_m.reserve(members.size());
-  for (const std::size_t member : members) {
-    places_m.push_back(all[member].position_m);
-  }
-  return {.kind = kind, .area = circle_around(places_m)};
-}
-
-std::vector<Interference> among_stations(const Context& context, InterferenceKind kind) {
-  const GnssState sign = kind == kJamming ? GnssState::kJammed : GnssState::kSpoofed;
-  std::vector<Testimony> all;
-  std::vector<StationId> ids;
-  for (const StationHealth& station : context.health().stations) {
-    const std::optional<StationIndex> index = context.sites().index_of(station.id);
-    if (index && station.verdict != StationVerdict::kSilent &&
-        (station.gnss == sign || station.gnss == GnssState::kSound)) {
-      // A good oscillator hides jamming for minutes.
-      const double unharmed = kind == kJamming ? kUnharmed / 2 : kUnharmed;
-      all.push_back({context.sites().all()[*index].position_ecef_m,
-                     station.gnss == sign ? kStationAstray : unharmed});
-      ids.push_back(station.id);
-    }
-  }
-  std::vector<Interference> found;
-  for (const std::vector<std::size_t>& members : find_outbreaks(all, kReachM)) {
-    found.push_back(event_of(kind, all, members));
-    for (const std::size_t member : members) {
-      found.back().stations.push_back(ids[member]);
-    }
-  }
-  return found;
-}
-
 StationId nearest_station(const Context& context, const BlindArea& area) {
   const Ecef centre_m = centre_of(area);
   const auto& sites = context.sites().all();
@@ -77,6 +44,12 @@ StationId nearest_station(const Context& context, const BlindArea& area) {
 }
 
 }  // namespace
+
+struct InterferenceWatch::Witness {
+  Testimony testimony;
+  StationId station = 0;
+  Aircraft* aircraft = nullptr;
+};
 
 bool InterferenceWatch::Aircraft::has_just_turned() const { return time - sound_at < kAMomentAgo; }
 
@@ -124,31 +97,81 @@ void InterferenceWatch::add(const Publication& publication, const AdsbTally& tal
   }
 }
 
-std::vector<Interference> InterferenceWatch::among_aircraft(InterferenceKind kind) {
+auto InterferenceWatch::aircraft_on(InterferenceKind kind) -> std::vector<Witness> {
   if (std::ranges::count(aircraft_.rows(), std::optional(kind), &Aircraft::sign) == 0) {
     return {};
   }
   const bool is_transmitter = kind == kFalseTransmitter;
-  std::vector<Testimony> all;
-  std::vector<Aircraft*> witnesses;
+  std::vector<Witness> all;
   for (Aircraft& each : aircraft_.rows()) {
     if (each.sign == kind || (!each.sign && !is_transmitter)) {
       const double struck = each.has_just_turned() ? kJustTurned : kAlwaysSo;
       const double weight = each.sign ? struck : kUnharmed;
-      all.push_back({centre_of({each.lat_e6, each.lon_e6}), is_transmitter ? 1 : weight});
-      witnesses.push_back(&each);
+      all.push_back(
+          {.testimony = {centre_of({each.lat_e6, each.lon_e6}), is_transmitter ? 1 : weight},
+           .aircraft = &each});
     }
   }
-  std::vector<Interference> found;
-  for (const auto& members : find_outbreaks(all, is_transmitter ? kOneTransmitterM : kReachM)) {
-    found.push_back(event_of(kind, all, members));
+  return all;
+}
+
+auto InterferenceWatch::stations_on(InterferenceKind kind, const Context& context) const
+    -> std::vector<Witness> {
+  const GnssState sign = kind == kJamming ? GnssState::kJammed : GnssState::kSpoofed;
+  // A good oscillator hides jamming for minutes.
+  const double unharmed = kind == kJamming ? kUnharmed / 2 : kUnharmed;
+  std::vector<Witness> all;
+  Sides stations;
+  for (const StationHealth& station : context.health().stations) {
+    const std::optional<StationIndex> index = context.sites().index_of(station.id);
+    if (index && station.verdict != StationVerdict::kSilent &&
+        (station.gnss == sign || station.gnss == GnssState::kSound)) {
+      const Ecef& place_m = context.sites().all()[*index].position_ecef_m;
+      all.push_back({{place_m, station.gnss == sign ? kStationAstray : unharmed}, station.id});
+      (station.gnss == sign ? stations.astray_m : stations.sound_m).push_back(place_m);
+    }
+  }
+  if (kind == kFalseTransmitter || stations.astray_m.empty()) {
+    return {};
+  }
+  if (kind == kJamming) {
+    return all;
+  }
+  Sides aircraft;
+  for (const Aircraft& each : aircraft_.rows()) {
+    if (!each.sign || (each.sign == kSpoofing && each.has_just_turned())) {
+      (each.sign ? aircraft.astray_m : aircraft.sound_m)
+          .push_back(centre_of({each.lat_e6, each.lon_e6}));
+    }
+  }
+  const SpoofedSide side = spoofed_side(stations, aircraft, kReachM);
+  if (side == SpoofedSide::kTheOthers) {
+    for (Witness& witness : all) {
+      witness.testimony.weight = witness.testimony.weight > 0 ? unharmed : kStationAstray;
+    }
+  }
+  return side == SpoofedSide::kUnknown ? std::vector<Witness>{} : all;
+}
+
+void InterferenceWatch::find_events(InterferenceKind kind, std::span<const Witness> witnesses,
+                                    std::vector<Interference>& found) {
+  std::vector<Testimony> all;
+  std::ranges::transform(witnesses, std::back_inserter(all), &Witness::testimony);
+  const double reach_m = kind == kFalseTransmitter ? kOneTransmitterM : kReachM;
+  for (const std::vector<std::size_t>& members : find_outbreaks(all, reach_m)) {
+    Interference& event = found.emplace_back(Interference{.kind = kind});
+    std::vector<Ecef> places_m;
     for (const std::size_t member : members) {
-      Aircraft& each = *witnesses[member];
-      found.back().aircraft.push_back(each.target.id);
-      each.sound_at = each.has_just_turned() ? each.time : each.sound_at;
+      places_m.push_back(all[member].position_m);
+      if (Aircraft* each = witnesses[member].aircraft) {
+        event.aircraft.push_back(each->target.id);
+        each->sound_at = each->has_just_turned() ? each->time : each->sound_at;
+      } else {
+        event.stations.push_back(witnesses[member].station);
+      }
     }
+    event.area = circle_around(places_m);
   }
-  return found;
 }
 
 // All that overlaps an event is that event. Of two that grow together, the older goes on.
@@ -180,9 +203,18 @@ const std::vector<Interference>& InterferenceWatch::look(const Context& context)
   aircraft_.erase_if(
       [now](const Aircraft& each) { return std::chrono::abs(now - each.time) > kAircraftLasts; });
   for (const InterferenceKind kind : kInterferenceKinds) {
-    std::vector<Interference> found = among_aircraft(kind);
-    if (kind != kFalseTransmitter) {
-      std::ranges::move(among_stations(context, kind), std::back_inserter(found));
+    // An attack may strike only stations or only aircraft, or too few of either to count alone.
+    std::vector<Interference> found;
+    std::vector<Witness> aircraft = aircraft_on(kind);
+    const std::vector<Witness> stations = stations_on(kind, context);
+    find_events(kind, aircraft, found);
+    find_events(kind, stations, found);
+    std::erase_if(aircraft, [](const Witness& it) {
+      return it.aircraft->sign && !it.aircraft->has_just_turned();
+    });
+    if (!aircraft.empty() && !stations.empty()) {
+      aircraft.insert(aircraft.end(), stations.begin(), stations.end());
+      find_events(kind, aircraft, found);
     }
     carry_on(std::move(found), now);
   }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -44,7 +45,13 @@ class InterferenceWatch {
     void note_false_claim(const Report& report);
   };
 
-  [[nodiscard]] std::vector<Interference> among_aircraft(InterferenceKind kind);
+  struct Witness;  // A station or an aircraft.
+
+  [[nodiscard]] std::vector<Witness> aircraft_on(InterferenceKind kind);
+  [[nodiscard]] std::vector<Witness> stations_on(InterferenceKind kind,
+                                                 const Context& context) const;
+  static void find_events(InterferenceKind kind, std::span<const Witness> witnesses,
+                          std::vector<Interference>& found);
   void carry_on(std::vector<Interference> found, WallTime now);
 
   TargetTable<Aircraft> aircraft_;

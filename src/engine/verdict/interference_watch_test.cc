@@ -50,6 +50,14 @@ struct Interfering : ::testing::Test {
       auto parts = ideal_parts(sites, tick);
       parts.health = std::make_shared<NetworkHealth>(health);
       publication = {.tick = tick, .reports = reports, .condition = NetworkCondition{}};
+      for (Report& report : publication.reports) {
+        report.time = tick.time;
+        publication.adsb.push_back(
+            {.address = report.target.id,
+             .time = tick.time,
+             .lat_e6 = report.lat_e6 + static_cast<std::int32_t>(9 * claims_off_m.y()),
+             .lon_e6 = report.lon_e6 + static_cast<std::int32_t>(9 * claims_off_m.x())});
+      }
       judge.step(Context(std::move(parts)), {}, publication);
       add_interference(publication.verdict.value(), whole);
     }
@@ -60,6 +68,7 @@ struct Interfering : ::testing::Test {
   NetworkHealth health{.tied_to_utc = true};
   Tick tick{.time = WallTime{} + 480'000h};
   std::vector<Report> reports;
+  Eigen::Vector2d claims_off_m = Eigen::Vector2d::Zero();  // East and north.
   Judge judge;
   std::vector<Interference> whole;
 };
@@ -91,14 +100,40 @@ TEST_F(Interfering, NeighboursThatTurnTogetherAreOneEventUntilTheyRecover) {
   }
 }
 
-using KnownBugOfInterference = Interfering;
-
-TEST_F(KnownBugOfInterference, AnAttackOnTwoStationsAndThreeAircraftIsNotNamed) {
+TEST_F(Interfering, TwoStationsAndThreeAircraftAreAnEventTogether) {
   after(7);
   set_adsb({1, 2, 11}, AdsbVerdict::kFalse);
   health.stations[0].gnss = health.stations[1].gnss = GnssState::kSpoofed;
   const Verdict verdict = after(15);
+  ASSERT_EQ(verdict.interference.size(), 1U);
+  EXPECT_THAT(verdict.interference[0].stations, ElementsAre(1, 2));
+  EXPECT_THAT(verdict.interference[0].aircraft, ElementsAre(1, 2, 11));
+}
+
+using KnownBugOfInterference = Interfering;
+
+TEST_F(KnownBugOfInterference, AnAttackOnThreeAircraftAloneIsNotNamed) {
+  after(7);
+  set_adsb({1, 2, 11}, AdsbVerdict::kFalse);
+  const Verdict verdict = after(15);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.interference.size(), 1U), "interference");
+}
+
+// Calibration calls the smaller side astray, and here that is the sound rim.
+TEST_F(Interfering, StationsAroundASpoofedMajorityAreNotNamedAndAircraftShowWhichAre) {
+  after(7);
+  const auto is_on_rim = [](StationId id) { return id <= 10 || id > 90 || id % 10 <= 1; };
+  for (StationHealth& station : health.stations) {
+    station.gnss = is_on_rim(station.id) ? GnssState::kSpoofed : GnssState::kSound;
+  }
+  EXPECT_THAT(after(5).interference, IsEmpty());
+  for (Report& report : reports) {
+    report.adsb = is_on_rim(report.target.id) ? AdsbVerdict::kSound : AdsbVerdict::kFalse;
+  }
+  after(5);
+  ASSERT_EQ(whole.size(), 1U);
+  EXPECT_EQ(whole[0].stations.size(), 64U);
+  EXPECT_TRUE(std::ranges::none_of(whole[0].stations, is_on_rim));
 }
 
 TEST_F(Interfering, ScatteredFaultsAreNoEvent) {
@@ -152,6 +187,36 @@ TEST_F(Interfering, StationsThatAdsbContradictsAndNoFixTestsAreNoLongerTrusted) 
   }
   EXPECT_TRUE(after(11).has(Cause::kAdsbDisagrees));
   EXPECT_THAT(after(25).interference, IsEmpty());
+}
+
+// Clocks that a moved beacon has set agree on a wrong place for all that fly near it.
+TEST_F(Interfering, SixStationsThatAgreeInOnePlaceOnlyDoNotProveAdsbWrong) {
+  reports.resize(8);
+  for (Report& report : reports) {
+    report.lon_e6 = 179'900'000 + 10'000 * static_cast<std::int32_t>(report.target.id);
+    report.stations = {1, 2, 3, 4, 5, 6};
+  }
+  EXPECT_EQ(after(12).fitness, Fitness::kFit);
+  for (Report& report : reports) {
+    report.adsb = AdsbVerdict::kFalse;
+  }
+  EXPECT_TRUE(after(11).has(Cause::kAdsbDisagrees));
+  EXPECT_THAT(after(25).interference, IsEmpty());
+}
+
+TEST_F(Interfering, AnErrorTooSmallToMakeAdsbFalseDegradesItButALagDoesNot) {
+  const auto fitness_with = [&](double east_m, double north_m) {
+    claims_off_m = {east_m, north_m};
+    ++network.revision;
+    return after(20).fitness;
+  };
+  EXPECT_EQ(fitness_with(-190, 30), Fitness::kFit);  // All fly east at 200 m/s.
+  EXPECT_EQ(fitness_with(0, 160), Fitness::kDegraded);
+  EXPECT_EQ(fitness_with(0, 0), Fitness::kFit);
+  EXPECT_EQ(fitness_with(160, 0), Fitness::kDegraded);
+  EXPECT_EQ(fitness_with(0, 0), Fitness::kFit);
+  claims_off_m = {0, 160};  // With no edit, and stations that are tested, it is the aircraft's.
+  EXPECT_EQ(after(20).fitness, Fitness::kFit);
 }
 
 TEST_F(Interfering, AdsbThatTurnsFalseAsABeaconMovesIsNotCalledSpoofed) {
