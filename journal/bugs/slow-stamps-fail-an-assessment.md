@@ -6,10 +6,10 @@
 
 **Cause.** It took the age of a stamp, up to 120 s, for the link's delay.
 
-**Fix.** A station that went into reports, though nothing from it was under 1.5 s old, cannot have been late. It is dated by its hand-overs.
+**Fix.** A station that went into a report sooner than anything from it seems to have come cannot have been late. It is dated by its hand-overs. An agent's clock that is fast looks the same, and shows by hand-overs after their ticks.
 
-**Test.** `Assess.StampsThatAreSecondsSlowAreNotTakenForLateLinks`.
+**Tests.** `Assess.StampsThatAreSecondsSlow…` and `Assess.StampsOfSomeStationsThatAreASecondSlow…`.
 
 **Cost.** Two more passes over the receptions.
 
-**What is left.** Stamps under 1.5 s slow, and those of a station that is in no report, still pass for a link's delay.
+**What is left.** Stamps that are slow by less than a report's age, about 0.1 s, and those of a station that is in no report, cannot be told from a link's delay.

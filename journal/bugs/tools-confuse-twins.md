@@ -6,8 +6,8 @@
 
 **Cause.** Both went by the address alone.
 
-**Fix.** A callsign or a squawk picks the aircraft that had it. While only a further aircraft is reported, replies are no sign of the first.
+**Fix.** A callsign or a squawk picks the aircraft that had it. A reply counts for the aircraft whose reported place fits its stamps, or else for one that is unreported. Dropping all replies while only the second was reported, as was first tried, hid the misses of a lost one.
 
-**Tests.** `Recorded.AnAircraftIsNotCalledReportedForAnotherOnItsAddress` and `Assess.RepliesOfASecondAircraftOnAnAddress…`.
+**Tests.** `Recorded.AnAircraftIsNotCalledReportedForAnotherOnItsAddress`, `AssessTwins.OneThatIsLost…` and `Assess.RepliesOfASecondAircraftOnAnAddress…`.
 
-**Cost.** An aircraft that is lost for good, while another on its address is reported, has no misses in an assessment.
+**Cost.** Replies that under four stations time count for the reported aircraft.

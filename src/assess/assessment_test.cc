@@ -133,6 +133,37 @@ TEST_F(Assess, StampsThatAreSecondsSlowAreNotTakenForLateLinks) {
   EXPECT_LT(number(found, "/volumes/0/measures/false_altitude_pct/value"), 0.1);
 }
 
+TEST_F(Assess, StampsOfSomeStationsThatAreASecondSlowAreNotTakenForLateLinks) {
+  fly(30);
+  const StationId last_slow = network.stations.at(4).id;
+  record({.alter = [&](Reception& one) {
+    one.arrival = one.arrival - (one.station <= last_slow ? 1200ms : 0ms);
+  }});
+  const json::value found = figures();
+  for (const json::value& station : found.at("stations").as_array()) {
+    EXPECT_LT(number(station, "/late_receptions"), 0.1 * number(station, "/receptions"));
+  }
+}
+
+class AssessTwins : public Assess, public testing::WithParamInterface<std::uint8_t> {};
+
+TEST_P(AssessTwins, OneThatIsLostWhileTheOtherIsReportedHasMisses) {
+  fly(50, "shared_address_aircraft = 2\n");
+  std::optional<Address> shared;
+  record({}, [&](const engine::Report& one) {
+    shared = one.target.twin > 0 ? one.target.id : shared;
+    return one.target.id != shared || one.target.twin != GetParam() || one.time < start + 20s;
+  });
+  const std::string found = json::serialize(figures().at("volumes"));
+  const auto name = [&](std::uint8_t twin) {
+    return '"' + feed::target_name({.id = shared.value(), .twin = twin}) + '"';
+  };
+  EXPECT_THAT(found, HasSubstr(name(GetParam())));
+  EXPECT_THAT(found, Not(HasSubstr(name(1 - GetParam()))));
+}
+
+INSTANTIATE_TEST_SUITE_P(Either, AssessTwins, testing::Values(0, 1));
+
 TEST_F(Assess, RepliesOfASecondAircraftOnAnAddressAreNoMissesOfTheFirst) {
   fly(30);
   const Address address = busiest_mode_s().address.value();

@@ -60,6 +60,21 @@ Few<StationTime> times_sent(HeardReply receptions, const Heard& anchor, const Ec
   return sent;
 }
 
+const Heard& best_timed(HeardReply receptions, const StationWatches& stations) {
+  return *std::ranges::max_element(
+      receptions, {}, [&](const Heard& one) { return stations.at(one.station).readings(); });
+}
+
+// Of the three quarters that agree best. There must be kFewestToPlace.
+Duration spread_of(const Few<StationTime>& sent) {
+  const std::size_t needed = std::max(kFewestToPlace, sent.size() - sent.size() / 4);
+  Duration spread = Duration::max();
+  for (std::size_t i = needed; i <= sent.size(); ++i) {
+    spread = std::min(spread, sent[i - 1] - sent[i - needed]);
+  }
+  return spread;
+}
+
 void count(const StationWatch& station, bool prompt, bool backlog, const ServiceLog::Second& second,
            Reply& reply) {
   ++reply.heard;
@@ -96,18 +111,12 @@ void hear_position(HeardReply receptions, const Reply& reply, const StationWatch
   place->height_m = sample_near(flight.track, reply.time, 5s) != nullptr
                         ? flight.track.position_at(reply.time).height_m
                         : flight.level_ft_at(reply.time).value_or(0) * kMetresPerFoot;
-  const Heard& anchor = *std::ranges::max_element(
-      receptions, {}, [&](const Heard& one) { return stations.at(one.station).readings(); });
+  const Heard& anchor = best_timed(receptions, stations);
   const Few<StationTime> sent = times_sent(receptions, anchor, to_ecef(*place), stations);
   sim::Sample sample{reply.time};
   sample.set_position(*place);
   if (sent.size() >= kFewestToPlace) {
-    const std::size_t needed = std::max(kFewestToPlace, sent.size() - sent.size() / 4);
-    Duration spread = Duration::max();
-    for (std::size_t i = needed; i <= sent.size(); ++i) {
-      spread = std::min(spread, sent[i - 1] - sent[i - needed]);
-    }
-    if (spread > light_time(kWidestSpreadM)) {
+    if (spread_of(sent) > light_time(kWidestSpreadM)) {
       flight.refuted.push_back(reply.time);
       return;
     }
@@ -308,6 +317,27 @@ void read_clocks(const Flight& flight, std::span<const HeardReply> replies,
       }
     }
   }
+}
+
+std::optional<double> misfit_with_track_m(HeardReply receptions, const Flight& flight,
+                                          const StationWatches& stations) {
+  constexpr Duration kReportedWithin = 5s;
+  constexpr double kLeastSpreadM = 600;
+  constexpr double kSpreadMPerS = 600;  // Towards one station, and away from another.
+
+  const WallTime time = receptions.front().time;
+  const sim::Sample* nearest = sample_near(flight.track, time, kReportedWithin);
+  if (nearest == nullptr) {
+    return std::nullopt;
+  }
+  const Few<StationTime> sent = times_sent(receptions, best_timed(receptions, stations),
+                                           to_ecef(nearest->position()), stations);
+  if (sent.size() < kFewestToPlace) {
+    return 0;
+  }
+  return std::max(0.0, static_cast<double>(spread_of(sent) / 1ns) * kLightMetresPerNs -
+                           kLeastSpreadM -
+                           kSpreadMPerS * std::abs(to_seconds(time - nearest->time)));
 }
 
 void hear_mode_s(HeardReply receptions, const Witnesses& witnesses, Flight& flight) {

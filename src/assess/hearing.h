@@ -34,6 +34,11 @@ void read_clocks(const Flight& flight, std::span<const HeardReply> replies,
                  const StationWatches& stations,
                  const std::function<std::vector<ClockReading>&(StationId)>& readings_of);
 
+// By how much more the stamps disagree with the flight's reported place than its motion can
+// explain. Nought if they cannot tell. None unless it was reported about then.
+[[nodiscard]] std::optional<double> misfit_with_track_m(HeardReply receptions, const Flight& flight,
+                                                        const StationWatches& stations);
+
 struct Witnesses {
   const StationWatches& stations;
   const ServiceLog& service;

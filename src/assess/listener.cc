@@ -4,6 +4,7 @@
 #include <tbb/parallel_for_each.h>
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <limits>
 
 #include "radio/mode_s.h"
 #include "sim/scoring/score.h"
@@ -40,16 +41,29 @@ bool proves_aircraft(HeardReply reply) {
   return reply.size() > 1 && !may_have_data_parity(reply.front().frame);
 }
 
-// While only a further aircraft on its address is reported, a reply is no sign of the first.
-bool is_a_twins(HeardReply reply, const std::map<engine::Target, Flight>& flights) {
+// Of several aircraft on one address, it is the reported one whose place fits the stamps. If none
+// does, it is one that goes unreported.
+engine::Target sender_among(const std::map<engine::Target, Flight>& flights, HeardReply reply,
+                            const StationWatches& stations) {
   const Heard& heard = reply.front();
-  const auto is_reported = [&](const auto& entry) {
-    return sample_near(entry.second.track, heard.time, sim::kAircraftWarmUp) != nullptr;
-  };
-  const auto first = flights.find({.id = heard.key});
-  return std::any_of(flights.upper_bound({.id = heard.key}),
-                     flights.lower_bound({.id = heard.key + 1}), is_reported) &&
-         (first == flights.end() || !brackets(first->second.track, heard.time, kLongestBridge));
+  const engine::Target first{.id = heard.key};
+  const auto end = flights.lower_bound({.id = heard.key + 1});
+  if (flights.upper_bound(first) == end) {
+    return first;
+  }
+  std::optional<engine::Target> unreported;
+  std::optional<engine::Target> nearest;
+  double least_m = std::numeric_limits<double>::max();
+  for (const auto& [target, flight] : std::ranges::subrange(flights.lower_bound(first), end)) {
+    const std::optional<double> misfit_m = misfit_with_track_m(reply, flight, stations);
+    if (!misfit_m) {
+      unreported = unreported.value_or(target);
+    } else if (*misfit_m < least_m) {
+      least_m = *misfit_m;
+      nearest = target;
+    }
+  }
+  return least_m == 0 || !unreported ? nearest.value_or(first) : *unreported;
 }
 
 }  // namespace
@@ -108,8 +122,8 @@ void Listener::add(std::span<const Reception> receptions, bool backlog) {
   }
 }
 
-// A station that went into reports, though all that it sent seems too late for one, has slow
-// stamps.
+// A station has slow stamps if it went into a report that was out sooner than anything of its own
+// seems to have come.
 void Listener::redate_slow_stamps() {
   const auto each_reception = [&](auto visit) {
     for (Intake& intake : intakes_) {
@@ -129,22 +143,25 @@ void Listener::redate_slow_stamps() {
     least_link = std::min(least_link, one.link);
   });
   for (const auto& [id, station] : stations_) {
-    if (late.contains(id) && late.at(id).least_link <= sim::kDeadline) {
+    if (late.contains(id) && late.at(id).least_link <= 2 * kUsualLink) {
       late.erase(id);
       slow_.erase(id);
     }
   }
   const auto note_use = [&](const sim::SeenReport& report) {
     for (const StationId id : report.stations) {
-      if (late.contains(id) && late.at(id).span.holds(report.time) &&
-          late.at(id).span.holds(report.time + report.age)) {
+      if (late.contains(id) && late.at(id).least_link > report.age + kUsualLink &&
+          late.at(id).span.holds(report.time) && late.at(id).span.holds(report.time + report.age)) {
         slow_.insert(id);
       }
     }
   };
   for (const Shard& shard : std::span(shards_).first(late.empty() ? 0 : kShards)) {
     for (const auto& [target, flight] : shard.flights) {
-      std::ranges::for_each(flight.reports, note_use);
+      // A Mode A/C report may list a station for an earlier reply.
+      if (target.kind == engine::TargetKind::kModeS) {
+        std::ranges::for_each(flight.reports, note_use);
+      }
     }
   }
   each_reception([&](Heard& one) {
@@ -237,9 +254,8 @@ void Listener::tell(StationWatch& station, Span slice) {
 void Listener::hear(Shard& shard, Span slice, const ServiceLog& service) {
   const Witnesses witnesses{stations_, service};
   for (const HeardReply reply : shard.replies) {
-    const engine::Target target{.id = reply.front().key};
-    if ((proves_aircraft(reply) || shard.flights.contains(target)) &&
-        !is_a_twins(reply, shard.flights)) {
+    const engine::Target target = sender_among(shard.flights, reply, stations_);
+    if (proves_aircraft(reply) || shard.flights.contains(target)) {
       hear_mode_s(reply, witnesses, flight_of(target));
     }
   }

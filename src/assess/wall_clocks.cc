@@ -10,6 +10,8 @@ namespace {
 constexpr engine::TickNumber kStretchTicks = 100;
 // An agent whose link falls so far behind sends backlog, so a lag that lasts is its clock's.
 constexpr Duration kLeastError = 3s;
+// No link makes a hand-over later than the tick that took it.
+constexpr Duration kLeastAhead = 100ms;
 
 void keep_least(auto& lags, StationId station, Duration lag) {
   Duration& least = lags.try_emplace(station, lag).first->second;
@@ -43,7 +45,7 @@ void WallClocks::settle() {
     stretch.slow_by.clear();
     for (const auto& [station, lag] : around) {
       const Duration error = lag - lags[lags.size() / 2];
-      if (std::chrono::abs(error) > kLeastError && std::chrono::abs(lag) > kLeastError) {
+      if (std::min(error, lag) > kLeastError || std::max(error, lag) < -kLeastAhead) {
         stretch.slow_by[station] = error;
       }
     }
