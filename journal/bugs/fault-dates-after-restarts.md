@@ -8,6 +8,6 @@
 
 **Fix.** Calibration keeps the date until the site has been sound for 30 s, so every node has it. An event with no evidence for 3 s says so.
 
-**Tests.** `Diagnosis.AMisplacedStationKeepsItsDateThroughADropout` and `RecordedAttack.IsSaidToGoOnOnlyWhileItShows`.
+**Tests.** `Diagnosis.AMisplacedStationKeepsItsDateThroughADropout`, `Diagnosis.AnUnstableClockKeepsItsDate…` and `RecordedAttack.IsSaidToGoOnOnlyWhileItShows`.
 
 **Cost.** A station that passes from one standing fault to another keeps the first date.

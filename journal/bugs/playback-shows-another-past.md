@@ -15,4 +15,4 @@ What is unknown has its own words and colours. [The manual](../../docs/console.m
 
 **Cost.** The first picture reads an hour of reports, at the lowest priority. A node holds up to twelve stretches of 20 s. The last 2 s, and a time that the node failed to store, cannot be shown.
 
-**What is left.** The live page of a cluster whose voters have all restarted lacks the emergencies that were lost before. Looking back has them.
+The live page had [a like fault](restarts-forget-lost-emergencies.md).

@@ -194,6 +194,18 @@ std::vector<Unreported> AircraftTable::unreported() const {
   return all;
 }
 
+void AircraftTable::recall_emergencies(const AircraftTable& earlier) {
+  for (const auto& [key, old] : earlier.table_) {
+    Aircraft* aircraft = old.in_emergency() ? entry(old.target) : nullptr;
+    if (aircraft != nullptr && !aircraft->last) {
+      aircraft->last = old.last;
+      aircraft->former_squawks = old.former_squawks;
+      aircraft->heard = std::max(aircraft->heard, old.heard);
+      aircraft->accounted = std::max(aircraft->accounted, resumed_);
+    }
+  }
+}
+
 void AircraftTable::learn(const std::vector<Unreported>& unreported, WallTime now) {
   for (auto& [key, aircraft] : table_) {
     if (aircraft.presence == Presence::kLostOrGone) {

@@ -99,6 +99,8 @@ class AircraftTable {
   [[nodiscard]] std::vector<Unreported> unreported() const;
   // Completes one that knows only the reports, from one that knew all at the time.
   void learn(const std::vector<Unreported>& unreported, WallTime now);
+  // Takes those in an emergency of which this table has had no report.
+  void recall_emergencies(const AircraftTable& earlier);
 
   [[nodiscard]] const std::unordered_map<std::uint64_t, Aircraft>& all() const { return table_; }
 

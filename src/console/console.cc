@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "console/http_server.h"
+#include "console/recall.h"
 #include "console/site.h"
 #include "net/loop.h"
 
@@ -35,7 +36,8 @@ struct Console::Parts {
                  take_parcels();
                  return site.answer(request, net::steady_now());
                }),
-        other_centre(options.cluster_file) {}
+        other_centre(options.cluster_file),
+        recall(options.data) {}
 
   void take_parcels() {
     parcels.consume_all([this](const Parcel& parcel) {
@@ -53,6 +55,7 @@ struct Console::Parts {
     if (const auto news = other_centre.take()) {
       picture.on_other_centre(news->sample, net::steady_now());
     }
+    recall.poll(picture);
     site.remember(net::steady_now());
   }
 
@@ -74,6 +77,7 @@ struct Console::Parts {
   net::Timer timer{loop};
   HttpServer server;
   OtherCentreWatch other_centre;
+  Recall recall;
   std::jthread thread;
 };
 

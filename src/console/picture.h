@@ -62,6 +62,7 @@ class Picture {
   void on_published(const cluster::Published& published, Moment moment);
   void on_status(cluster::NodeStatus status, SteadyTime now);
   void on_other_centre(const std::optional<feed::CentreSample>& sample, SteadyTime now);
+  void recall_emergencies(const AircraftTable& earlier) { aircraft_.recall_emergencies(earlier); }
 
   // None if there is only one.
   [[nodiscard]] std::optional<OtherCentre> other_centre(SteadyTime now) const;

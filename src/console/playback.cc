@@ -1,7 +1,5 @@
 #include "console/playback.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
 #include <algorithm>
 
 namespace wam::console {
@@ -58,11 +56,7 @@ const Reel* Playback::find_or_read(WallTime time, WallTime now) {
   if (!coming_.valid()) {
     const WallTime from = time - Duration{time.ns} % kReelLength;
     const WallTime to = std::min(from + kReelLength, now - kStoredWithin);
-    coming_ = std::async(std::launch::async, [=, data = data_, stop = stop_.get_token()] {
-      constexpr int kLowestPriority = 19;  // On Linux it is the thread's own.
-      ::setpriority(PRIO_PROCESS, ::gettid(), kLowestPriority);
-      return read_reel(data, from, to, known, stop);
-    });
+    coming_ = std::async(std::launch::async, read_reel, data_, from, to, known, stop_.get_token());
   }
   return nullptr;
 }

@@ -1,5 +1,7 @@
 #include "console/reel.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
 #include <algorithm>
 
 #include "recording/history/replay.h"
@@ -16,6 +18,12 @@ constexpr TickNumber kTicksRemembered = AircraftTable::kEmergencyRemembered / en
 constexpr TickNumber kTicksToStepBack = 5min / engine::kTickLength;
 
 TickNumber back_from(TickNumber tick, TickNumber ticks) { return tick - std::min(tick, ticks); }
+
+recording::History open_at_leisure(const std::filesystem::path& data) {
+  constexpr int kLowestPriority = 19;  // On Linux it is the thread's own.
+  ::setpriority(PRIO_PROCESS, ::gettid(), kLowestPriority);
+  return {recording::real_file_system(), {&data, 1}, [](const auto&) {}};
+}
 
 // It passes over holes.
 std::shared_ptr<const Recollection> read_on(const recording::History& history, Recollection memory,
@@ -118,11 +126,17 @@ RecordedMoment Reel::at(WallTime time) const {
   return moment;
 }
 
+AircraftTable recollect_aircraft(const std::filesystem::path& data, TickNumber end,
+                                 const Network& network, const std::stop_token& stop) {
+  const engine::Sites sites(std::make_shared<const Network>(network));
+  return read_on(open_at_leisure(data), {}, end, sites, stop)->aircraft;
+}
+
 Reel read_reel(const std::filesystem::path& data, WallTime from, WallTime to,
                const Recollections& known, const std::stop_token& stop) {
   try {
     Reel reel{from, to};
-    recording::History history(recording::real_file_system(), {&data, 1}, [](const auto&) {});
+    recording::History history = open_at_leisure(data);
     read_ticks(history, reel);
     if (!reel.ticks.empty()) {
       recollect(history, known, stop, reel);

@@ -50,6 +50,13 @@ struct Reel {
   [[nodiscard]] RecordedMoment at(WallTime time) const;
 };
 
+// These two lower the priority of the calling thread for good.
+
+// Those of the hour before the tick `end`. Throws if the folder cannot be read.
+[[nodiscard]] AircraftTable recollect_aircraft(const std::filesystem::path& data,
+                                               engine::TickNumber end, const Network& network,
+                                               const std::stop_token& stop);
+
 // Reads the hour before as well, unless one of `known` lies in it.
 [[nodiscard]] Reel read_reel(const std::filesystem::path& data, WallTime from, WallTime to,
                              const Recollections& known, const std::stop_token& stop);

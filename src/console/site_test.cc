@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/scratch_folder.h"
+#include "console/recall.h"
 #include "engine/calibration/ideal_context.h"
 #include "feed/test_reports.h"
 #include "recording/recording.h"
@@ -149,6 +150,30 @@ TEST_F(PlayedConsole, ALostEmergencyIsThereLongAfterAndBeyondAHole) {
   EXPECT_EQ(
       played(restarted, tick.time, "overview").at_pointer("/picture/seen_ms").as_int64() / 1000,
       59);
+}
+
+TEST_F(PlayedConsole, ARestartedNodeShowsLiveTheEmergenciesThatWereLostBefore) {
+  report.squawk = 07700;
+  engine::Report recovered = report;
+  ++recovered.target.id;
+  publish({report, recovered}, {}, {{report.target, report.track}});
+  pass(12min);
+  store();
+
+  std::destroy_at(&picture);
+  std::construct_at(&picture);
+  tell_status(cluster::NodeState::kLive);
+  recovered.squawk = 02451;
+  recovered.time = tick.time;
+  publish({recovered});
+  pass(15s);
+  for (Recall recall(data.path()); !recall.is_done(); std::this_thread::sleep_for(1ms)) {
+    recall.poll(picture);
+  }
+  publish();
+  EXPECT_EQ(document("/api/search/ABCDEF").at_pointer("/aircraft/0/condition"), "lost_emergency");
+  EXPECT_THAT(body("/metrics"), HasSubstr("wam_aircraft_lost_in_emergency 1\n"));
+  EXPECT_EQ(document("/api/search/ABCDF0").at_pointer("/aircraft/0/squawk"), "2451");
 }
 
 TEST_F(PlayedConsole, WhatOnlyTheNodeRemembersIsUnknownOnceItHasRestarted) {

@@ -104,9 +104,11 @@ class Visit(unittest.TestCase):
         plant_hostile_name(self.sky)
         self.silent = plant_emergency(self.sky)
         self.sky.up()
-        self.sky.play()
         self.page = Browser(self.sky)
         self.page.open(f"http://localhost:{CONSOLE_PORTS[0]}/")
+        first_ns = int(self.sky.rows("receptions.csv")[0]["delivered_ns"])
+        self.began = time.time() + 1
+        self.sky.play("--shift-ns", int(self.began * 1e9) - first_ns)
 
     def see_the_emergency(self):
         self.page.await_text("#summary", "squawking an emergency")
@@ -282,7 +284,7 @@ class Visit(unittest.TestCase):
 
     def test_playback_after_a_stop(self):
         self.see_the_emergency()
-        early = time.time() + 1
+        early = self.began + SILENT_FROM_S - 2
         self.page.click("nav a[href='#stations']")
         self.page.await_text("#panel tr:nth-child(2)", "silent", seconds=2 * SILENT_FROM_S)
         late = time.time()

@@ -39,8 +39,8 @@ class Playback(unittest.TestCase):
         plant_emergency(self.sky)
         plant_outage(self.sky)
         self.sky.up()
-        self.sky.play()
         self.page = Browser(self.sky, "--window-size=1280,720")
+        self.sky.play()
         self.address = f"http://localhost:{CONSOLE_PORTS[0]}/"
         self.page.open(self.address)
 
@@ -97,9 +97,11 @@ class Playback(unittest.TestCase):
         self.page.await_text("#past", "is not a time")
 
     def lose_the_present(self) -> None:
+        shown = self.frame()
         for name in NODES:
             self.sky.cluster.kill(name)
         self.page.await_text("#past", "the present, which is unknown", 6)
+        self.assertEqual(self.frame(), shown)
         self.sky.cluster.restart("n1")
         self.page.click("#past a:last-child")
         self.page.await_text("#summary", "1 of 3 nodes")
@@ -114,6 +116,9 @@ class Playback(unittest.TestCase):
         for name in NODES[1:]:
             self.sky.cluster.restart(name)
         self.play(live, "outage-recorded")
+        self.page.open(self.address)
+        self.page.await_text("#summary", "lost in an emergency")
+        self.page.photograph("emergency-recalled")
         self.ask_for_what_is_not_recorded()
         self.assertEqual(self.page.errors(), [])
 

@@ -1,6 +1,7 @@
 // The cluster: the line of figures above the map, and the view of its nodes.
 import { element, facts, heading, sentence, table, toned } from './dom.js';
 import { otherCentreView, wordOn } from './other_centre_view.js';
+import { wantedMs } from './past_view.js';
 import { verdictOn, verdictView } from './verdict_view.js';
 import { amount, bytes, isLost, span, timeOfDay } from './words.js';
 
@@ -51,7 +52,8 @@ function pictureFigures({ plots, health, figures }) {
 /** @param {Overview} overview @param {Picture | null} picture @param {boolean} reached */
 export function summary({ cluster, node, recorded }, picture, reached) {
   const { tone, word, caption } = verdictOn(cluster);
-  if (recorded && reached) {
+  // What was recorded stays true while the present is out of reach.
+  if (recorded && (reached || cluster.time_ms === wantedMs())) {
     return [figure(word, cluster.verdict ? caption : 'no record', tone, ''),
       ...(picture && !recorded.why_empty ? pictureFigures(picture) : []),
       figure(`${timeOfDay(cluster.time_ms)} UTC`, `as ${node} recorded it`)];
