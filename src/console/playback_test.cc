@@ -16,13 +16,13 @@ using recording::sample::kStart;
 // Ticks stop after 5 s and go on at 12 s, but for one that was proposed meanwhile. All are fit.
 class RecordedStop : public testing::Test {
  protected:
-  RecordedStop() {
+  explicit RecordedStop(Duration fast_by = 0s) {
     std::vector<recording::Cut> cuts;
     std::vector<engine::Publication> publications;
     for (Duration since = 0s; since < 15s; since += 25ms) {
       if (since <= 5s || since == 7s || since >= 12s) {
         recording::Cut cut = recording::sample::cut_after(cuts.empty() ? nullptr : &cuts.back());
-        cut.tick.time = kStart + since;
+        cut.tick.time = kStart + since + (since >= 1s && since < 2s ? fast_by : 0s);
         if (cut.settings) {
           cut.settings->network.beacons = {{.address = 1}, {.address = 2}};
         }
@@ -65,6 +65,17 @@ TEST_F(RecordedStop, SaysWhichBeaconsWereInUseBeforeIt) {
   const auto beacons = recorded_overview(at(4s), {}).at("picture").at_pointer("/health/beacons");
   EXPECT_EQ(beacons.at(0).at("usable"), true);
   EXPECT_EQ(beacons.at(1).at("usable"), false);
+}
+
+// Tick time is an hour fast in the second second.
+struct RecordedLeap : RecordedStop {
+  RecordedLeap() : RecordedStop(1h) {}
+};
+
+TEST_F(RecordedLeap, HidesNothingOfTheTimeAfterItsCorrection) {
+  for (const Duration since : {500ms, 2500ms, 4500ms, 13000ms}) {
+    EXPECT_TRUE(at(since).verdict) << to_seconds(since);
+  }
 }
 
 TEST(RecordedAttack, IsSaidToGoOnOnlyWhileItShows) {

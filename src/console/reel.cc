@@ -69,6 +69,11 @@ void read_ticks(recording::History& history, Reel& reel) {
     }
     read_published(history, {std::max(first, reel.from - kVerdictLasts), reel.to},
                    [&](const auto& settings, const engine::Publication& publication) {
+                     // Where tick time was set back, the later ticks count.
+                     while (!reel.ticks.empty() &&
+                            reel.ticks.back().second.tick.time > publication.tick.time) {
+                       reel.ticks.pop_back();
+                     }
                      reel.ticks.emplace_back(settings, publication).second.adsb =
                          std::vector<engine::AdsbReport>();
                    });
