@@ -56,6 +56,9 @@ bool InterferenceWatch::Aircraft::has_just_turned() const { return time - sound_
 // A spoofed aircraft that is parked or hovers says that it is on the ground, or
 // has an altitude that is believed.
 void InterferenceWatch::Aircraft::note_false_claim(const Report& report) {
+  if (!report.velocity && sign == kFalseTransmitter) {
+    return;  // Nothing says that it has begun to move.
+  }
   const bool is_still =
       report.velocity && maths::hypot(0.01 * report.velocity->east_cm_per_s,
                                       0.01 * report.velocity->north_cm_per_s) < kStillMPerS;

@@ -255,6 +255,9 @@ TEST_F(Interfering, ATargetThatStandsWhileItsClaimFliesIsAFalseTransmitter) {
   EXPECT_EQ(whole[0].kind, kFalseTransmitter);
   EXPECT_THAT(whole[0].aircraft, ElementsAre(1));
   EXPECT_LT((centre_of(whole[0].area) - to_ecef({0, 179.9, 0})).norm(), 1);
+
+  reports[0].velocity.reset();  // As after a step of the clocks.
+  EXPECT_EQ(after(5).interference.at(0).seen, tick.time);
 }
 
 }  // namespace
