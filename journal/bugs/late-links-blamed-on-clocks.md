@@ -1,4 +1,4 @@
-# Late links were blamed on the clocks
+# Late links were blamed on the clocks (open)
 
 **Found by** an independent tester (a model): `late_links_blamed_on_clocks`.
 
@@ -10,4 +10,7 @@
 
 **Tests.** `Faults.AgentsThatTryEveryGatewayHaveOneVoteEach` and `Faults.LateLinksOfMostAgents…`.
 
-**Cost.** Over 128 stations vote by a fixed sample. If over three quarters of the links are late, nothing tells that from fast nodes, and the reason's text names both.
+**Cost.** Over 128 stations vote by a fixed sample.
+
+**Open.** If over three quarters of the links are late, the readings are those of fast nodes, and the reason's text names both. Round trips to the agents could tell, and are not measured.
+`KnownBugOfFaults.LateLinksOfNearlyAllAgentsGiveTickTimeWrong` has the recipe.

@@ -2,6 +2,7 @@
 #include "cluster/status/faults.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/peers/test_mesh.h"
 #include "cluster/status/service_watch.h"
@@ -93,6 +94,14 @@ TEST_F(Faults, LateLinksOfMostAgentsAreNotBlamedOnATimeThatTheRestAndTheNodesSha
   EXPECT_THAT(faults(), IsEmpty());
   news[2].wall_clock = news[3].wall_clock = WallTime{} - 2s;
   EXPECT_THAT(faults(), ElementsAre(ClusterFault{kTickTimeWrong}));
+}
+
+using KnownBugOfFaults = Faults;
+
+TEST_F(KnownBugOfFaults, LateLinksOfNearlyAllAgentsGiveTickTimeWrong) {
+  news[2].agents = agents(2, 0s, 19);
+  news[3].agents = agents(18, -2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(faults(), IsEmpty()), "faults");
 }
 
 TEST_F(Faults, CertificatesInUseCountAndAnExpiredOneEndsTheMargin) {
