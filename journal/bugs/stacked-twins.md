@@ -9,6 +9,6 @@
 **Fix.** So does a reply whose altitude and timing both put it at another level than a track whose own the timing has borne out. Both tracks then forget their codes, and the timing assigns replies that have no altitude.
 Where the timing cannot tell, there is still one target, and a squawk that goes to and fro is null.
 
-**Cost.** A pilot who returns to a code within 13 s has no squawk for 13 s.
+**Cost.** A pilot who goes to and fro between two codes, and [returns twice](returning-squawk-is-null.md) within 13 s, has no squawk for 13 s.
 
 **Tests.** `ModeSClaims.TwoOnOneAddressThatAreFirstHeardOneAboveTheOtherAreTwoTargets` and `ASquawkThatGoesToAndFroIsNull`.

@@ -79,8 +79,9 @@ void ModeSClaims::hear(const Frame& frame, WallTime time) {
   if (source == raw::kSquitter) {
     address_type_ = address_type_of(frame);
   }
+  const FlightStatus status = mode_s_status(frame);
   if (const std::optional<Code> code = mode_s_squawk(frame)) {
-    hear_squawk(source, *code, time);
+    hear_squawk(source, *code, status.alert.value_or(false), time);
   }
   if (const std::optional<int> state = adsb_emergency(frame)) {
     emergency_.hear(0, static_cast<std::uint8_t>(*state), time);
@@ -91,7 +92,7 @@ void ModeSClaims::hear(const Frame& frame, WallTime time) {
   if (has_callsign_field(frame)) {
     callsign_.hear(source, mode_s_callsign(frame).value_or(""), time);
   }
-  hear_status(source, mode_s_status(frame), time);
+  hear_status(source, status, time);
 }
 
 void ModeSClaims::forget() { address_type_ = std::exchange(*this, {}).address_type_; }
@@ -102,14 +103,18 @@ void ModeSClaims::note_partial_hearing(WallTime now) {
   }
 }
 
-void ModeSClaims::hear_squawk(raw::Source source, Code code, WallTime time) {
+void ModeSClaims::hear_squawk(raw::Source source, Code code, bool alert, WallTime time) {
   if (const auto* former = best_squawk(time); former != nullptr && former->value != code) {
     squawk_changed_ = time;
   }
   if (const Squawk::Statement& last = squawk_.of(source);
       source == raw::kReply && last.value != code) {
     const bool returns = code == left_squawk_.value && time - left_squawk_.heard < kRadarTurn;
-    squawk_returned_ = returns ? time : squawk_returned_;
+    // A pilot may undo a change, and the transponder then alerts.
+    if (const bool again = std::exchange(last_change_returned_, returns);
+        returns && (again || !alert)) {
+      squawk_returned_ = time;
+    }
     left_squawk_ = last;
   }
   squawk_.hear(source, code, time);

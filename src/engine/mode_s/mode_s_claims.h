@@ -45,13 +45,13 @@ class ModeSClaims {
     return std::tie(self.words_, self.address_type_, self.squawk_changed_, self.change_missed_,
                     self.alert_ended_, self.adsb_version_, self.heard_, self.squawk_,
                     self.callsign_, self.emergency_, self.alert_, self.ident_, self.on_ground_,
-                    self.left_squawk_, self.squawk_returned_);
+                    self.left_squawk_, self.last_change_returned_, self.squawk_returned_);
   }
 
  private:
   using Squawk = FieldClaim<Code, 2>;
 
-  void hear_squawk(raw::Source source, Code code, WallTime time);
+  void hear_squawk(raw::Source source, Code code, bool alert, WallTime time);
   void hear_status(raw::Source source, const FlightStatus& status, WallTime time);
   [[nodiscard]] const Squawk::Statement* best_squawk(WallTime now) const;
 
@@ -60,6 +60,7 @@ class ModeSClaims {
   WallTime squawk_changed_;
   // Replies that go to and fro between two codes are of two aircraft that nothing else tells apart.
   Squawk::Statement left_squawk_;
+  bool last_change_returned_ = false;
   WallTime squawk_returned_;
   // The last sign that a change of squawk may have gone unheard: an alert, or a gap in hearing.
   WallTime change_missed_;

@@ -17,6 +17,7 @@ constexpr Address kAddress = 0x4CA1B2;
 constexpr std::uint32_t kSquawk1200 = 0x0808;
 constexpr std::uint32_t kSquawk2000 = 0x0200;
 constexpr std::uint32_t kSquawk7700 = 0x0AAA;
+constexpr std::uint32_t kAlertStatus = 2;
 constexpr int kDf17 = 17 << 3 | 5;
 
 Frame squitter(std::uint64_t message, int first_byte = kDf17) {
@@ -147,13 +148,26 @@ TEST(ModeSClaims, TwoOnOneAddressThatAreFirstHeardOneAboveTheOtherAreTwoTargets)
 }
 
 TEST(ModeSClaims, ASquawkThatGoesToAndFroIsNull) {
-  const Flown flown(at_height(3000), [](double s, int number) {
-    return identity_reply(s < 15 && number % 2 == 0 ? kSquawk1200 : kSquawk2000);
-  });
-  for (const Report& report : flown.between(1s, 15s)) {
-    EXPECT_FALSE(report.squawk || report.former_squawk);
+  for (const std::uint32_t status : {0U, kAlertStatus}) {
+    const Flown flown(at_height(3000), [=](double s, int number) {
+      return identity_reply(s < 15 && number % 2 == 0 ? kSquawk1200 : kSquawk2000, status);
+    });
+    for (const Report& report : flown.between(1s, 15s)) {
+      EXPECT_FALSE(report.squawk || report.former_squawk);
+    }
+    EXPECT_EQ(flown.reports.back().squawk, 02000);
   }
-  EXPECT_EQ(flown.reports.back().squawk, 02000);
+}
+
+TEST(ModeSClaims, ASquawkThatItsPilotReturnsToIsStated) {
+  for (const std::uint32_t passing : {kSquawk1200, kSquawk7700}) {
+    const Flown flown(at_height(3000), [=](double s, int /*number*/) {
+      return identity_reply(s > 5 && s < 10 ? passing : kSquawk2000, s > 5 ? kAlertStatus : 0);
+    });
+    for (const Report& report : flown.between(11s, 25s)) {
+      EXPECT_EQ(report.squawk, 02000);
+    }
+  }
 }
 
 TEST(ModeSClaims, TwoThatAlsoShareASquawkKeepTheirLevelsAsOnePassesOverTheOther) {
