@@ -1,15 +1,17 @@
-# A false altitude moves an aircraft that few stations hear (open)
+# A false altitude moved an aircraft that few stations heard (open for Mode A/C)
 
 **Found by** an independent tester (a model), [with four stations](false-altitude-among-four.md).
 
 **How it showed.** Of 2,400 random flights under four to seven stations, four in five had an encoder that was 300 to 3,000 m off. They gave 344 reports over 150 m off, and up to 1.6 km.
 
-**Cause.** The gate weighs a false altitude only for Mode S and four stations. It goes by the slopes at the false height, which near the stations' level say nothing of the true one.
+**Cause.** The gate weighed a false altitude only for Mode S and four stations. It went by the slopes at the false height, which near the stations' level say nothing of the true one.
 
-**Tried.** In every fix with an altitude, the gate was given untested threats of 300, 1,000 and 5,000 m, each by the exact change in every range. That left 78 of the 344, and cost the sound flights 2% of their reports.
-Limited to seven stations it cost `peak` 0.03 point. It was not kept: `SlowLinks.AModeAcReplyWaitsForItsFifthStation` and `TimeSources.EditsCostNoClock…` failed in that build, for reasons not traced.
-Widening the fault's size in place of the exact ranges gained nothing.
+**Fix.** Every fix by an altitude and up to seven stations is weighed for errors of 300, 1,000 and 5,000 m, each by the exact change in every range.
 
-**Test.** `KnownBug.AFalseAltitudeCanStillMoveAnAircraftThatFewStationsHear`.
+**Cost.** Sound Mode S flights under four to six random stations lose 3% of their reports, and `peak` 0.03 point. A lone aircraft loses all while its stations could not show such an error.
 
-The two tests that failed beside that trial also failed without it, so it deserves another.
+**What failed.** Widening the fault's size in place of the exact ranges gained nothing.
+
+**Test.** `FalseAltitude.MovesNoAircraftThatFewStationsHear`.
+
+**Still open.** Of 400 Mode A/C flights with a false altitude under five or six stations, four give 14 reports up to 258 m off: `KnownBug.AFalseAltitudeCanStillMoveAModeAcAircraftThatFewStationsHear`.

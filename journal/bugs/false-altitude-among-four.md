@@ -11,6 +11,6 @@
 **Cost.** With true altitudes, the script's four-station aircraft get 1,189 reports for 1,362, and two of the twenty get hardly any. A trial on 100 new odd networks lost 0.06 point.
 The same rule for five stations lost 0.26 point, and was left out.
 
-**Still open.** One of the 20 worlds has seven wrong reports, and no test. Five stations can fit a false altitude too.
+[Five to seven stations](false-altitude-among-few.md) can fit a false altitude too.
 
 **Test.** `Risk.AFalseAltitudeThatFourStationsFitMovesNoFixThatPasses`.

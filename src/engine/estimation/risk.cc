@@ -4,7 +4,6 @@
 #include <array>
 #include <bit>
 #include <cmath>
-#include <limits>
 
 #include "engine/calibration/fit/arithmetic.h"
 #include "engine/calibration/sources/clock_errors.h"
@@ -41,15 +40,11 @@ constexpr double kMostIndependentClocks = 10;
 struct Glitch {
   double sigma_m;
   double chance;
-  double allowed = kWorstGlitchRisk;
-  double most_evidence = std::numeric_limits<double>::infinity();
 };
 constexpr std::array<Glitch, 3> kGlitches{{{30, 2e-2}, {200, 1e-3}, {2000, 1e-4}}};
-// An encoder's stuck line spoils every fix of its aircraft, and four stations may never show it.
-// Where they do, the altitude's glitches already compete for that evidence.
-constexpr std::array<Glitch, 2> kFalseAltitudes{
-    {{1000, 3e-3, kWorstUntestedRisk, 0}, {5000, 2e-3, kWorstUntestedRisk, 0}}};
-constexpr int kSpareToTestAnAltitude = 2;
+// An encoder's stuck line spoils every fix of its aircraft, and few stations may never show it.
+constexpr std::array<Glitch, 3> kFalseAltitudes{{{300, 2e-3}, {1000, 3e-3}, {5000, 2e-3}}};
+constexpr int kSpareToTestAnAltitude = 5;
 // Under this chi-square, the residuals add nothing to the odds of any.
 constexpr double kQuietChiSquare = 4;
 constexpr double kLogEarlyShare = -3;  // Most glitches are echoes, which are late.
@@ -69,17 +64,15 @@ double suspicion_by_plots(std::span<const Threat> threats) {
 
 // `visible` is the information that the residuals hold about that measurement's error.
 void add_glitches(const Fault& fault, double pull, double visible, const Vector3d& gain,
-                  double evidence, Stories& stories, std::span<const Glitch> sizes = kGlitches) {
+                  double evidence, Stories& stories) {
   const Vector4d effect(gain.x(), gain.y(), gain.z(), 0);
-  for (const Glitch& glitch : sizes) {
+  for (const Glitch& glitch : kGlitches) {
     const double sharpness = 1 + square(glitch.sigma_m) * std::max(visible, 0.0);
     const double left_m2 = square(glitch.sigma_m) / sharpness;
     const double fit = evidence + 0.5 * square(pull) * left_m2;
     const FixError error{effect * (left_m2 * pull), left_m2 * effect * effect.transpose()};
     if (fit > 0.5 * log_from_below(sharpness) || !stories.is_harmless(error)) {
-      stories.add(fault, glitch.chance,
-                  std::min(fit - 0.5 * quick_log(sharpness), glitch.most_evidence), glitch.allowed,
-                  error);
+      stories.add(fault, glitch.chance, fit - 0.5 * quick_log(sharpness), kWorstGlitchRisk, error);
     }
   }
 }
@@ -94,6 +87,22 @@ void add_glitches(const LinearFix& linear, const Residuals& fix, double evidence
                    fix.weight[i] - slope.dot(fix.covariance_m2 * slope), linear.gain.row(i),
                    evidence + (&fix != &linear.used && fix.pull[i] < 0 ? kLogEarlyShare : 0),
                    stories);
+    }
+  }
+}
+
+// Near the stations' level, the slopes at the fix say nothing of the ranges from far above it. So
+// each size goes by the chord to a height that much greater.
+void add_false_altitudes(const Fix& fix, std::span<const Timing> timings,
+                         std::vector<Threat>& threats) {
+  const Vector3d up = rough_axes(fix.position_ecef_m).row(2);
+  for (const auto& [sigma_m, chance] : kFalseAltitudes) {
+    Threat& threat = threats.emplace_back(Threat{{FaultKind::kAltitude}, chance, true});
+    threat.mean_m.setZero(std::ssize(timings));
+    threat.spread_m.setZero(std::ssize(timings), 3);
+    for (Eigen::Index i = 0; i < std::ssize(timings); ++i) {
+      const Vector3d away_m = fix.position_ecef_m - timings[i].station_ecef_m;
+      threat.spread_m(i, 0) = (away_m + sigma_m * up).norm() - away_m.norm();
     }
   }
 }
@@ -133,19 +142,16 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * aside.transpose().lazyProduct(aside);
   const double echo_m2 = square(kUnseenEchoSigmaM) * linear.gain.col(2).cwiseAbs2().maxCoeff();
   lasting_m2(2, 2) += mode_ac ? 0 : echo_m2;
+  if (!fix.height_is_own && fix.spare < kSpareToTestAnAltitude) {
+    add_false_altitudes(fix, timings, exposure.threats);
+  }
   weigh_faults(exposure, linear, stories, lasting_m2);
   const Residuals& used = linear.used;
-  const auto doubt_altitude = [&](std::span<const Glitch> sizes) {
-    add_glitches({FaultKind::kAltitude}, used.height_pull,
-                 used.height_weight - square(used.height_weight) * used.covariance_m2(2, 2),
-                 linear.height_gain, 0, stories, sizes);
-  };
   if (!mode_ac && fix.chi_square > kQuietChiSquare) {
     add_glitches(linear, used, 0, stations, stories);
-    doubt_altitude(kGlitches);
-  }
-  if (!mode_ac && !fix.height_is_own && fix.spare < kSpareToTestAnAltitude) {
-    doubt_altitude(kFalseAltitudes);
+    add_glitches({FaultKind::kAltitude}, used.height_pull,
+                 used.height_weight - square(used.height_weight) * used.covariance_m2(2, 2),
+                 linear.height_gain, 0, stories);
   }
   // Among few stations, the one that was left out may be sound, and the echo another's.
   if (linear.all && fix.spare < kSpareToTellWhich) {

@@ -88,6 +88,9 @@ void Stories::add(const Fault& fault, double chance, double evidence, double all
   const double level_m2 =
       kMinorShare * aside_m2.trace() + (1 - kMinorShare) * square(major_sigma_m(aside_m2));
   add_to(sums_[kPlace], level_m, level_m2, noise_m2_, usual_risk_);
+  if (fault.kind == FaultKind::kAltitude) {  // The timing and the map are then right.
+    return;
+  }
   // The promise of a report with a height is in three dimensions, and one fault moves all three.
   // What the place misses by itself is no fault of the height.
   const double aside = chance_of_miss(level_m, level_m2 + noise_m2_);
