@@ -1,4 +1,4 @@
-# A Mode A/C aircraft whose fifth station was on a slower link was never reported (one case open)
+# A Mode A/C aircraft whose fifth station was on a slower link was never reported
 
 **Found by** an independent tester (a model): `mode_ac_on_mixed_links_is_never_reported`.
 
@@ -18,5 +18,4 @@ Now 417 to 419 of the slots are filled, with one, two or four slow links of five
 It did not change in `ordinary-day` or `formations`.
 Solving `dense-radio` takes the same CPU.
 
-**Still open.** Since tiles [measure that stations stamp alike](two-makes-misstamp-mode-ac.md), one of the test's ten cases gives 5 reports of 10: `KnownBug.ASlowLinkOfAPooledStationCostsModeAcReports`. The tester's script fills 416 slots.
-The likely cause, not confirmed: the track takes the four prompt receptions from the pool, the gate on risk withholds that fix, and the late plot of five then counts as a repeat.
+For a time one of the test's ten cases gave half of its reports, as [five sound stations](five-sound-stations-lose-mode-ac.md) did.

@@ -27,5 +27,4 @@ Calling stations alike within 150 m was nearly free, but left all the wrong repo
 
 **Tests.** `TwoMakes.*`. [Some cases remain](misstamps-that-remain.md).
 
-**Cost on five stations (open).** A second tester (a model) found 497 of 528 slots filled for 528 on five sound `gnss` stations, and 450 for 512 on five with beacons and 50 ns of noise. The worst world fell from 33 to 0.
-It was not bisected. One suspect is `doubts_stamps_`, which stays set in `passed_by_luck`.
+It also [silenced five sound stations](five-sound-stations-lose-mode-ac.md) at first.

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/contains.h"
+#include "engine/mode_ac/tracking/neighbour.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -19,6 +21,8 @@ constexpr std::array kTwoMakesChances{0.001, 0.03, 0.5};
 constexpr double kOffsetSigmaM = 300;
 // A split is ruled out if its offset is under this, with three deviations.
 constexpr double kAlikeM = 45;
+// Only replies that fit become plots, so an offset that shows at all is larger than it seems.
+constexpr double kUnseenM = 14;
 // The likeliest splits of a fix share that chance, since a make tends to have its own area.
 constexpr std::size_t kMostThreats = 8;
 
@@ -28,7 +32,8 @@ constexpr double kChanceFitOffM = 3000;
 // With one fewer to spare, the same stations must fit at two places.
 constexpr int kProvingSpare = 3;
 constexpr float kElsewhereM = 1500;
-constexpr Duration kTrialLasts = 2min;
+// What calibration leaves of a station's errors in all directions alike.
+constexpr double kLastingSigmaM = 3;
 constexpr std::size_t kMostTrials = 64;
 
 // Calls `visit` with the later stations of each split, and which of `parts` those are. The last
@@ -43,14 +48,24 @@ void each_split(std::span<const StationMask> parts, Visit visit) {
 }
 
 bool rules_out(const StampEvidence::Test& test) {
-  return std::abs(test.late_m) + 3 / std::sqrt(test.weight) < kAlikeM;
+  return std::abs(test.late_m) + 3 / std::sqrt(test.weight) < kAlikeM &&
+         std::abs(test.late_m) < kUnseenM;
 }
 
-// The log of the likelihood ratio for an offset.
-double evidence_of(const StampEvidence::Test& test) {
-  const double left_m2 = 1 / (1 / square(kOffsetSigmaM) + test.weight);
-  return 0.5 * (square(test.weight * test.late_m) * left_m2 +
-                maths::log(left_m2 / square(kOffsetSigmaM)));
+// The offset of a split, given a test of it.
+struct Offset {
+  double left_m2;
+  double mean_m;
+  double evidence;  // The log of the likelihood ratio, against no offset.
+
+  explicit Offset(const StampEvidence::Test& test)
+      : left_m2(1 / (1 / square(kOffsetSigmaM) + test.weight)),
+        mean_m(test.weight * test.late_m * left_m2),
+        evidence(0.5 * (square(mean_m) / left_m2 + maths::log(left_m2 / square(kOffsetSigmaM)))) {}
+};
+
+bool is_near(const Eigen::Vector3f& place_ecef_m, const Ecef& other) {
+  return level_distance_m2(place_ecef_m.cast<double>(), other) < square(kElsewhereM);
 }
 
 }  // namespace
@@ -85,16 +100,73 @@ Makes::Parts Makes::parts_of(Stations stations, StationMask used) const {
 }
 
 Makes::Trial& Makes::trial_of(Stations stations, const Plot& plot) {
+  const auto same = std::ranges::find_if(trials_, [&](const Trial& trial) {
+    return std::ranges::equal(trial.stations, stations) &&
+           is_near(trial.place_ecef_m, plot.position());
+  });
+  if (same != trials_.end()) {
+    std::rotate(same, same + 1, trials_.end());
+    return trials_.back();
+  }
   if (trials_.size() >= kMostTrials) {
-    trials_.erase(
-        std::ranges::min_element(trials_, {}, [](const auto& each) { return each.second.last; }));
+    trials_.erase(trials_.begin());
   }
-  Trial& trial = trials_[{stations.begin(), stations.end()}];
-  if (std::chrono::abs(plot.time - trial.began) > kTrialLasts) {
-    trial = {.began = plot.time, .first_place_ecef_m = plot.position_ecef_m};
+  return trials_.emplace_back(Trial{{stations.begin(), stations.end()}, plot.position_ecef_m});
+}
+
+// A second place is one more test of offsets of kilometres.
+int Makes::tests_of(Stations stations, const StampResiduals& residuals) const {
+  const bool fitted_elsewhere = std::ranges::any_of(trials_, [&](const Trial& trial) {
+    for (StationMask left = residuals.used(); left != 0; left &= left - 1) {
+      if (!contains(trial.stations, stations[std::countr_zero(left)])) {
+        return false;
+      }
+    }
+    return !is_near(trial.place_ecef_m, residuals.place());
+  });
+  return residuals.spare() + static_cast<int>(fitted_elsewhere);
+}
+
+// Of all trials together. Another station counts with one of its make, or else may be off by
+// itself.
+StampEvidence Makes::evidence_on(Stations stations) const {
+  boost::container::static_vector<Make, kMostHearings> makes;
+  std::ranges::transform(stations, std::back_inserter(makes),
+                         [&](StationId station) { return make_of(station); });
+  const auto row_of = [&](StationId station) {
+    const auto row = std::ranges::find(stations, station) - stations.begin();
+    const Make make = row == std::ssize(stations) ? make_of(station) : kUnknown;
+    return make != kUnknown ? std::ranges::find(makes, make) - makes.begin() : row;
+  };
+  StampEvidence all;
+  for (const Trial& trial : trials_) {
+    boost::container::static_vector<std::pair<Eigen::Index, Eigen::Index>, kMostHearings> shared;
+    boost::container::static_vector<Eigen::Index, kMostHearings> others;
+    for (Eigen::Index i = 0; i < std::ssize(trial.stations); ++i) {
+      if (const auto row = row_of(trial.stations[i]); row < std::ssize(stations)) {
+        shared.emplace_back(i, row);
+      } else {
+        others.push_back(i);
+      }
+    }
+    if (shared.size() < kFewestArrivals) {
+      continue;
+    }
+    StampEvidence own = trial.evidence;
+    for (const Eigen::Index other : others) {
+      own.allow_for(other, kChanceFitOffM);
+    }
+    for (const auto& [i, row] : shared) {
+      all.pull[row] += own.pull[i];
+      for (const auto& [j, column] : shared) {
+        all.visible(row, column) += own.visible(i, j);
+      }
+    }
   }
-  trial.last = plot.time;
-  return trial;
+  for (Eigen::Index row = 0; row < std::ssize(stations); ++row) {
+    all.allow_for(row, kLastingSigmaM);
+  }
+  return all;
 }
 
 void Makes::join(StationId one, StationId other) {
@@ -113,18 +185,17 @@ void Makes::learn(Stations stations, const StampResiduals& residuals, const Plot
     return;
   }
   // Lasting errors do not average out, so only the last few plots count.
-  Trial& trial = trial_of(stations, plot);
-  auto& [visible, pull] = trial.evidence;
+  auto& [visible, pull] = trial_of(stations, plot).evidence;
   visible = (1 - kUsualLastingShare) * visible + residuals.evidence().visible;
   pull = (1 - kUsualLastingShare) * pull + residuals.evidence().pull;
-  if (residuals.spare() < kProvingSpare &&
-      (plot.position_ecef_m - trial.first_place_ecef_m).norm() < kElsewhereM) {
+  if (tests_of(stations, residuals) < kProvingSpare) {
     return;
   }
+  const StampEvidence evidence = evidence_on(stations);
   // For each part, a bit for those that no open split takes from it.
   std::vector<std::uint32_t> together(parts.size(), UINT32_MAX);
   each_split(parts, [&](StationMask late, std::uint32_t side) {
-    if (!rules_out(trial.evidence.test(late))) {
+    if (!rules_out(evidence.test(late))) {
       for (std::size_t i = 0; i < parts.size(); ++i) {
         together[i] &= (side >> i & 1U) != 0 ? side : ~side;
       }
@@ -135,40 +206,36 @@ void Makes::learn(Stations stations, const StampResiduals& residuals, const Plot
       join(stations[std::countr_zero(parts[first])], stations[std::countr_zero(parts[i])]);
     }
   }
+  std::erase_if(trials_, [&](const Trial& trial) { return are_alike(trial.stations); });
 }
 
-void Makes::forget(Stations stations) {
+void Makes::dissolve(Stations stations) {
+  std::vector<StationId> members(stations.begin(), stations.end());
   for (const StationId station : stations) {
-    makes_.erase(station);
-  }
-  std::erase_if(trials_, [&](const auto& trial) {
-    return std::ranges::find_first_of(trial.first, stations) != trial.first.end();
-  });
-}
-
-void Makes::dissolve(StationId station) {
-  std::vector<StationId> members;
-  for (const auto& [member, make] : makes_) {
-    if (make == make_of(station)) {
-      members.push_back(member);
+    const Make ended = make_of(station);
+    for (auto& [member, make] : makes_) {
+      if (make == ended && make != kUnknown) {
+        members.push_back(member);
+        make = kUnknown;
+      }
     }
   }
-  forget(members);
+  std::erase_if(trials_, [&](const Trial& trial) {
+    return std::ranges::find_first_of(trial.stations, members) != trial.stations.end();
+  });
 }
 
 void Makes::add_threats(Stations stations, const StampResiduals& residuals, Off off,
                         Exposure& exposure) const {
   const Parts parts = parts_of(stations, residuals.used());
+  const StampEvidence earlier = evidence_on(stations);
+  const StampEvidence all{earlier.visible + residuals.evidence().visible,
+                          earlier.pull + residuals.evidence().pull};
   std::vector<std::pair<double, StationMask>> splits;  // Each by its smaller side.
   each_split(parts, [&](StationMask late, std::uint32_t /*side*/) {
     const StationMask early = residuals.used() ^ late;
     const StationMask fewer = std::popcount(late) < std::popcount(early) ? late : early;
-    // ModeAcStamps weighs one such station, by evidence that holds if all others are sound.
-    if (off == Off::kNone && std::has_single_bit(fewer) &&
-        make_of(stations[std::countr_zero(fewer)]) == kUnknown) {
-      return;
-    }
-    const double evidence = evidence_of(residuals.evidence().test(fewer));
+    const double evidence = Offset(all.test(fewer)).evidence;
     splits.emplace_back(std::isfinite(evidence) ? evidence : 0, fewer);
   });
   if (splits.empty()) {
@@ -179,16 +246,20 @@ void Makes::add_threats(Stations stations, const StampResiduals& residuals, Off 
 
   const double chance = kTwoMakesChances.at(static_cast<std::size_t>(off));
   for (const auto& [evidence, late] : likeliest) {
-    Threat& threat = add_stamp_threat(stations, std::countr_zero(late),
-                                      chance / static_cast<double>(likeliest.size()), exposure);
+    const Offset offset(earlier.test(late));
+    const double odds = chance / static_cast<double>(likeliest.size()) *
+                        maths::exp(std::min(offset.evidence, 50.0));
+    Threat& threat =
+        add_stamp_threat(stations, std::countr_zero(late), odds / (1 + odds), exposure);
     for (StationMask left = late; left != 0; left &= left - 1) {
-      threat.spread_m(std::countr_zero(left), 0) = kOffsetSigmaM;
+      threat.mean_m[std::countr_zero(left)] = offset.mean_m;
+      threat.spread_m(std::countr_zero(left), 0) = std::sqrt(offset.left_m2);
     }
   }
   // Offsets of kilometres are beyond that linear model.
   Threat& far =
       add_stamp_threat(stations, std::countr_zero(splits.front().second), chance, exposure);
-  for (int spare = 0; spare < residuals.spare(); ++spare) {
+  for (int tests = tests_of(stations, residuals); tests > 0; --tests) {
     far.chance *= kChanceFit;
   }
   for (Eigen::Index row = 0; row < far.mean_m.size(); ++row) {

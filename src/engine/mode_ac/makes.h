@@ -3,11 +3,10 @@
 // Stations that are off together can fit a wrong place with the rest, though each alone would stand
 // out. So two count as alike only once replies have ruled out every split of its stations into an
 // earlier and a later part that would put them on different sides. The gate on risk is given the
-// splits of a fix that nothing has ruled out.
+// likeliest splits of a fix, each as far as the plots from all places have left it open.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <map>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -30,10 +29,8 @@ class Makes {
 
   // `stations` are in the same order whenever they are the same.
   void learn(Stations stations, const StampResiduals& residuals, const Plot& plot);
-  // Those stations have turned out not to be all alike.
-  void forget(Stations stations);
-  // Nor may any others of its make be.
-  void dissolve(StationId station);
+  // Those stations have turned out not to be all alike, nor then may any others of their makes be.
+  void dissolve(Stations stations);
 
   // Of the stations nearby, those that have been seen to be off.
   enum class Off : std::uint8_t { kNone, kFew, kSeveral };
@@ -52,22 +49,23 @@ class Makes {
   static constexpr Make kUnknown = 0;
   using Parts = std::vector<StationMask>;
 
-  // The last few plots of one set of stations that are not known to be alike.
+  // The last few plots from one place, by one set of stations that are not known to be alike.
   struct Trial {
-    WallTime began;
-    WallTime last;
-    Eigen::Vector3f first_place_ecef_m = Eigen::Vector3f::Zero();
+    std::vector<StationId> stations;
+    Eigen::Vector3f place_ecef_m = Eigen::Vector3f::Zero();
     StampEvidence evidence;
   };
 
   [[nodiscard]] Make make_of(StationId station) const;
   [[nodiscard]] Parts parts_of(Stations stations, StationMask used) const;
   [[nodiscard]] Trial& trial_of(Stations stations, const Plot& plot);
+  [[nodiscard]] StampEvidence evidence_on(Stations stations) const;
+  [[nodiscard]] int tests_of(Stations stations, const StampResiduals& residuals) const;
   void join(StationId one, StationId other);
 
   boost::container::flat_map<StationId, Make> makes_;
   Make last_make_ = kUnknown;
-  std::map<std::vector<StationId>, Trial> trials_;
+  std::vector<Trial> trials_;  // The one that last had a plot is last.
 };
 
 }  // namespace wam::engine

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
@@ -7,7 +6,6 @@ namespace wam::engine::test_flights {
 namespace {
 
 constexpr StationId kHearers = 5;
-constexpr StationId kNorthWest = 4;
 
 std::size_t reports_with_slow_link(std::optional<StationId> slow, bool is_pooled) {
   Sky sky;
@@ -26,21 +24,10 @@ TEST(SlowLinks, AModeAcReplyWaitsForItsFifthStation) {
     const std::size_t on_prompt_links = reports_with_slow_link(std::nullopt, is_pooled);
     ASSERT_GE(on_prompt_links, 8U);
     for (StationId slow = 1; slow <= kHearers; ++slow) {
-      if (is_pooled && slow == kNorthWest) {
-        continue;  // The known bug below.
-      }
       EXPECT_EQ(reports_with_slow_link(slow, is_pooled), on_prompt_links)
           << "station " << slow << (is_pooled ? ", pooled" : "");
     }
   }
-}
-
-// journal/bugs/mode-ac-on-a-slower-link.md
-TEST(KnownBug, ASlowLinkOfAPooledStationCostsModeAcReports) {
-  const std::size_t on_prompt_links = reports_with_slow_link(std::nullopt, true);
-  const std::size_t reports = reports_with_slow_link(kNorthWest, true);
-  ASSERT_GT(reports, 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reports, on_prompt_links), "reports");
 }
 
 }  // namespace

@@ -29,33 +29,37 @@ int spare_of(StationMask used, int known) {
 
 StampResiduals::StampResiduals(const Plot& plot, const std::optional<Forecast>& sender,
                                const Context& context)
-    : used_((StationMask{1} << plot.hearings.size()) - 1),
+    : place_(plot.position()),
+      used_((StationMask{1} << plot.hearings.size()) - 1),
       spare_(spare_of(used_, sender ? 3 : static_cast<int>(plot.may_be_altitude))) {
-  const Ecef position = plot.position();
   const Timings timings =
-      timings_of(group_of(plot, context), context.to_network(plot.time), Prior{position}, context);
+      timings_of(group_of(plot, context), context.to_network(plot.time), Prior{place_}, context);
   if (sender) {
-    fit(timings, position, sender->covariance_m2.inverse(),
-        rough_axes(position) * (sender->position - position));
+    fit(timings, sender->covariance_m2.inverse(), rough_axes(place_) * (sender->position - place_));
+  } else if (const auto coded =
+                 plot.may_be_altitude ? height_of(plot.code, place_, context) : std::nullopt) {
+    fit(timings, height_information(true), {0, 0, coded->value_m - vertical_at(place_).height_m});
   } else {
-    fit(timings, position, height_information(plot.may_be_altitude));
+    fit(timings, height_information(false));
   }
 }
 
 StampResiduals::StampResiduals(const Timings& timings, const Fix& fix)
-    : used_(fix.used), spare_(spare_of(used_, static_cast<int>(!fix.height_is_own))) {
-  fit(timings, fix.position_ecef_m, height_information(!fix.height_is_own));
+    : place_(fix.position_ecef_m),
+      used_(fix.used),
+      spare_(spare_of(used_, static_cast<int>(!fix.height_is_own))) {
+  fit(timings, height_information(!fix.height_is_own));
 }
 
-void StampResiduals::fit(const Timings& timings, const Ecef& about, const Eigen::Matrix3d& known,
+void StampResiduals::fit(const Timings& timings, const Eigen::Matrix3d& known,
                          const Eigen::Vector3d& known_m) {
-  const double height_m = vertical_at(about).height_m;
-  const Eigen::Matrix3d axes = rough_axes(about);
+  const double height_m = vertical_at(place_).height_m;
+  const Eigen::Matrix3d axes = rough_axes(place_);
   StampEvidence::Column weights = StampEvidence::Column::Zero();
   StampEvidence::Column sent_m = weights;
   for (StationMask left = used_; left != 0; left &= left - 1) {
     const int row = std::countr_zero(left);
-    const Cue cue = cue_of(timings[row], about, height_m, axes);
+    const Cue cue = cue_of(timings[row], place_, height_m, axes);
     rows_.row(row) = cue.direction.homogeneous();
     weights[row] = 1 / cue.variance_m2;
     sent_m[row] = cue.sent_m;
@@ -69,6 +73,13 @@ void StampResiduals::fit(const Timings& timings, const Ecef& about, const Eigen:
   evidence_.pull = weights.cwiseProduct(sent_m) - gains.lazyProduct(gradient);
   evidence_.visible = -gains.lazyProduct(slopes.transpose());
   evidence_.visible.diagonal() += weights;
+}
+
+void StampEvidence::allow_for(Eigen::Index station, double sigma_m) {
+  const Column shared = visible.col(station);
+  const Column gain = shared / (shared[station] + 1 / maths::square(sigma_m));
+  pull -= gain * double{pull[station]};
+  visible -= gain * shared.transpose();
 }
 
 StampEvidence::Test StampEvidence::test(StationMask late) const {

@@ -28,6 +28,8 @@ struct StampEvidence {
   Column pull = Column::Zero();
 
   [[nodiscard]] Test test(StationMask late) const;
+  // What is left if that station also has an unknown error of this size, which all replies share.
+  void allow_for(Eigen::Index station, double sigma_m);
 };
 
 // By least squares about the reply's place, in east, north, up and the send time.
@@ -38,6 +40,7 @@ class StampResiduals {
   // `fix` was solved from `timings`.
   StampResiduals(const Timings& timings, const Fix& fix);
 
+  [[nodiscard]] const Ecef& place() const { return place_; }
   [[nodiscard]] StationMask used() const { return used_; }
   // Measurements beyond the four unknowns.
   [[nodiscard]] int spare() const { return spare_; }
@@ -46,9 +49,10 @@ class StampResiduals {
   [[nodiscard]] double eastward(Eigen::Index station) const { return rows_(station, 0); }
 
  private:
-  void fit(const Timings& timings, const Ecef& about, const Eigen::Matrix3d& known,
+  void fit(const Timings& timings, const Eigen::Matrix3d& known,
            const Eigen::Vector3d& known_m = Eigen::Vector3d::Zero());
 
+  Ecef place_;
   StationMask used_;
   int spare_;
   Eigen::Matrix<double, kMostHearings, 4> rows_ = decltype(rows_)::Zero();

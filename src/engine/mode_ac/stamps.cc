@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/contains.h"
 #include "engine/estimation/risk.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/mode_ac/degarbling/overlap.h"
@@ -29,9 +30,8 @@ constexpr Duration kRetestedAfter = 5s;
 
 // A plot tells so much if it gives the offset, or its own place, to within this.
 constexpr double kSharpM = 60;
-// A miss is beyond the solver's own test, and no longer than a frame.
+// A miss is beyond the solver's own test.
 constexpr double kLeastMissM = 60;
-constexpr double kMostMissM = 40'000;
 constexpr double kSameMissM = 150;
 // A stray reception may join or miss one plot by chance.
 constexpr std::uint8_t kTellingPlots = 3;
@@ -50,25 +50,6 @@ std::vector<StationId> stations_of(const Plot& plot, const Context& context) {
     ids.push_back(context.sites()[hearing.station].id);
   }
   return ids;
-}
-
-// How late `leftover` is, if it may be of the plot's reply.
-std::optional<double> miss_m(const Plot& plot, const Leftover& leftover, const Context& context) {
-  const ClockTable& clocks = context.clocks();
-  // Another island's plots are all missed alike, by the offset between the two.
-  if (plot.code != leftover.code || plot.trust == Trust::kDoubtful ||
-      clocks.island_of(plot.hearings.front().station) != clocks.island_of(leftover.station) ||
-      plot.covariance_m2().trace() > square(kSharpM) ||
-      std::ranges::count(plot.hearings, leftover.station, &Hearing::station) > 0) {
-    return std::nullopt;
-  }
-  const Ecef position = plot.position();
-  const double late_m =
-      cue_of(timing_of(leftover, context.to_network(plot.time), Prior{position}, context), position,
-             vertical_at(position).height_m, rough_axes(position))
-          .sent_m;
-  return std::abs(late_m) > kLeastMissM && std::abs(late_m) < kMostMissM ? std::optional(late_m)
-                                                                         : std::nullopt;
 }
 
 // Two parked aircraft with one squawk answer a radar the same time apart for as long as they stand,
@@ -154,10 +135,7 @@ bool ModeAcStamps::is_settled(StationIndex station, WallTime now, const Context&
 
 void ModeAcStamps::learn(const Plot& plot, const std::optional<Forecast>& sender,
                          const Context& context) {
-  // With one measurement to spare, an offset of kilometres may fit at some other place.
-  const bool has_two_spare =
-      sender || plot.hearings.size() + (plot.may_be_altitude ? 1 : 0) >= kFewestArrivals + 2;
-  if (plot.trust == Trust::kDoubtful || !has_two_spare) {
+  if (plot.trust == Trust::kDoubtful) {
     return;
   }
   if (std::ranges::all_of(
@@ -172,9 +150,13 @@ void ModeAcStamps::learn(const Plot& plot, const std::optional<Forecast>& sender
   const StampResiduals residuals(in_order, sender, context);
   const auto is_off = [&](StationId station) { return records_[station].offset.is_off(); };
   if (makes_.are_alike(stations) && std::ranges::count_if(stations, is_off) > 1) {
-    makes_.forget(stations);
+    makes_.dissolve(stations);
   }
   makes_.learn(stations, residuals, plot);
+  // With one measurement to spare, an offset of kilometres may fit at some other place.
+  if (residuals.spare() < 2) {
+    return;
+  }
   // Stations of two makes may have fitted at a wrong place, which clears none of them.
   const bool clears = makes_.are_alike(stations) || how_many_off(plot.time) != Makes::Off::kSeveral;
   for (std::size_t i = 0; i < stations.size(); ++i) {
@@ -209,13 +191,9 @@ void ModeAcStamps::learn(const Leftover& leftover, std::span<const Plot> plots,
     return;
   }
   for (const Plot& plot : plots) {
-    if (const std::optional<double> by_m = miss_m(plot, leftover, context)) {
+    if (const std::optional<double> by_m = miss_m(plot, leftover, context);
+        by_m && std::abs(*by_m) > kLeastMissM && plot.covariance_m2().trace() <= square(kSharpM)) {
       record.misses.add(*by_m, heard, plot.position(), site.position_ecef_m);
-      // One station may have an echo. If several miss, some receivers have been changed.
-      if (record.misses.expose(heard) && is_of_its_make(leftover, plot, context) &&
-          how_many_off(heard) == Makes::Off::kSeveral) {
-        makes_.dissolve(site.id);
-      }
       if (is_known_settled(leftover.station, {})) {
         known_settled_[leftover.station] = false;
       }
@@ -224,33 +202,12 @@ void ModeAcStamps::learn(const Leftover& leftover, std::span<const Plot> plots,
   }
 }
 
-void ModeAcStamps::look_for_another_make(const Plot& plot, std::span<const Leftover> leftovers,
-                                         const Context& context) {
-  constexpr std::size_t kTellingStations = 3;
-
-  if (plot.spacing_m < kMostMissM) {  // They may have heard a neighbour with the same code.
-    return;
+void ModeAcStamps::hear_dissent(std::span<const Plot> plots, std::span<const Leftover> leftovers,
+                                const Context& context) {
+  const std::vector<StationId> involved = dissent_.hear(plots, leftovers, context);
+  if (!involved.empty() && how_many_off(context.tick().time) != Makes::Off::kNone) {
+    makes_.dissolve(involved);
   }
-  std::vector<double> misses_m;
-  for (const Leftover& leftover : leftovers) {
-    if (const std::optional<double> by_m = miss_m(plot, leftover, context);
-        by_m && is_of_its_make(leftover, plot, context)) {
-      misses_m.push_back(*by_m);
-    }
-  }
-  std::ranges::sort(misses_m);
-  for (std::size_t i = kTellingStations; i <= misses_m.size(); ++i) {
-    if (misses_m[i - 1] - misses_m[i - kTellingStations] < kResidualWindowM) {
-      makes_.dissolve(context.sites()[plot.hearings.front().station].id);
-    }
-  }
-}
-
-bool ModeAcStamps::is_of_its_make(const Leftover& leftover, const Plot& plot,
-                                  const Context& context) const {
-  std::vector<StationId> stations = stations_of(plot, context);
-  stations.push_back(context.sites()[leftover.station].id);
-  return makes_.are_alike(stations);
 }
 
 // Each size of offset is weighed against none, by Bayes's rule. It stays untested, since one
@@ -291,9 +248,13 @@ void ModeAcStamps::add_shared_threats(std::span<const StationId> stations, const
 // In a large tile, a few always have echoes.
 Makes::Off ModeAcStamps::how_many_off(WallTime now) const {
   constexpr std::ptrdiff_t kOneIn = 8;
-  const auto count = std::ranges::count_if(records_, [&](const auto& each) {
-    return each.second.misses.expose(now) || each.second.offset.is_off();
-  });
+  std::vector<StationId> off = dissent_.dissenters(now);
+  for (const auto& [station, record] : records_) {
+    if ((record.misses.expose(now) || record.offset.is_off()) && !contains(off, station)) {
+      off.push_back(station);
+    }
+  }
+  const std::ptrdiff_t count = std::ssize(off);
   if (count <= std::ssize(records_) / (2 * kOneIn)) {
     return Makes::Off::kNone;
   }

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "engine/calibration/context.h"
+#include "engine/mode_ac/dissent.h"
 #include "engine/mode_ac/makes.h"
 #include "engine/mode_ac/mode_ac_output.h"
 #include "engine/mode_ac/tracking/kinematics.h"
@@ -30,10 +31,10 @@ class ModeAcStamps {
   void learn(const Plot& plot, const std::optional<Forecast>& sender, const Context& context);
   // A reception that is far off is left over from its reply's plot, and always by the same time.
   void learn(const Leftover& leftover, std::span<const Plot> plots, const Context& context);
-  // Receivers that were changed together may go on fitting each other. They are then left over from
-  // the plots of the rest, all by the same time.
-  void look_for_another_make(const Plot& plot, std::span<const Leftover> leftovers,
-                             const Context& context);
+  // Receivers that were changed may go on fitting some others. What is left over then ends the
+  // proof.
+  void hear_dissent(std::span<const Plot> plots, std::span<const Leftover> leftovers,
+                    const Context& context);
 
   // `exposure` has a row for each of `stations`.
   void add_threats(std::span<const StationId> stations, WallTime now, Exposure& exposure) const;
@@ -51,7 +52,7 @@ class ModeAcStamps {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.records_, self.makes_);
+    return std::tie(self.records_, self.makes_, self.dissent_);
   }
 
  private:
@@ -89,12 +90,11 @@ class ModeAcStamps {
     return now <= known_until_ && station < known_settled_.size() && known_settled_[station];
   }
   [[nodiscard]] bool is_settled(StationIndex station, WallTime now, const Context& context) const;
-  [[nodiscard]] bool is_of_its_make(const Leftover& leftover, const Plot& plot,
-                                    const Context& context) const;
   [[nodiscard]] Makes::Off how_many_off(WallTime now) const;
 
   boost::container::flat_map<StationId, Record> records_;
   Makes makes_;
+  Dissent dissent_;
   // By StationIndex, some of those that are settled up to `known_until_`. Nearly every reception
   // asks that, and a record is seldom still in the cache.
   std::vector<bool> known_settled_;

@@ -32,6 +32,14 @@ struct Tally {
   std::ptrdiff_t wrong = 0;
 };
 
+Tally tally_of(std::span<const Report> reports, std::span<const OldAircraft> all) {
+  const auto wrong = std::ranges::count_if(reports, [&](const Report& report) {
+    return std::ranges::all_of(all,
+                               [&](const auto& one) { return error_m(report, one.flight) > 150; });
+  });
+  return {std::ssize(reports) - wrong, wrong};
+}
+
 Tally misstamped_by(const std::set<StationId>& stations, Duration late, Duration from = 0s) {
   Sky sky = lossy_sky();
   std::vector<OldAircraft> all;
@@ -44,12 +52,7 @@ Tally misstamped_by(const std::set<StationId>& stations, Duration late, Duration
     one.arrival.ns +=
         stations.contains(one.station) && one.delivered > kStart + from ? late.count() : 0;
   }
-  const std::vector<Report> reports = publish(sky, 40s).reports;
-  const auto wrong = std::ranges::count_if(reports, [&](const Report& report) {
-    return std::ranges::all_of(all,
-                               [&](const auto& one) { return error_m(report, one.flight) > 150; });
-  });
-  return {std::ssize(reports) - wrong, wrong};
+  return tally_of(publish(sky, 40s).reports, all);
 }
 
 std::ptrdiff_t wrong_if_half_are(Duration late, Duration from = 0s) {
@@ -76,26 +79,65 @@ TEST(TwoMakes, TheLargerMakeGoesOnReporting) {
   EXPECT_GT(10 * tally.right, 9 * misstamped_by({}, 0ns).right);
 }
 
-// Of a lone aircraft, if two of six stations are late from that second on.
-std::ptrdiff_t misplaced_among_six(std::uint64_t seed, Duration late, int from_s) {
-  SmallNetwork network(seed, 6);
-  const OldAircraft aircraft = network.any_level_flight();
-  interrogate(network.sky, {&aircraft, 1}, 100ms, 60s);
-  for (Reception& one : network.sky.receptions) {
-    one.arrival.ns += one.station <= 2 && one.delivered > kStart + from_s * 1s ? late.count() : 0;
+struct Misstamp {
+  StationId stations = 0;  // The first so many.
+  Duration late = 0ns;
+  Duration from = 0s;
+};
+
+// Of a minute of level flights under a random network.
+Tally tally_of(std::uint64_t seed, std::size_t stations, int aircraft, const Misstamp& fault = {}) {
+  SmallNetwork network(seed, stations);
+  std::vector<OldAircraft> all;
+  for (int i = 0; i < aircraft; ++i) {
+    all.push_back(network.any_level_flight());
+    interrogate(network.sky, {&all.back(), 1}, 100ms * (i + 1), 60s);
   }
-  return count_misplaced(publish(network.sky, 60s), aircraft.flight);
+  for (Reception& one : network.sky.receptions) {
+    const bool is_off = one.station <= fault.stations && one.delivered > kStart + fault.from;
+    one.arrival.ns += is_off ? fault.late.count() : 0;
+  }
+  return tally_of(publish(network.sky, 60s).reports, all);
+}
+
+TEST(TwoMakes, NorDoTwoOfSixThatMisstampByLittle) {
+  for (const std::uint64_t seed : {32, 173}) {
+    EXPECT_EQ(tally_of(seed, 6, 1, {2, 250ns}).wrong, 0) << seed;
+  }
+}
+
+TEST(TwoMakes, NorDoTwoOfSixThatBeginToThoughNeitherMakeThenGivesAPlot) {
+  for (const std::uint64_t seed : {14, 84}) {
+    EXPECT_EQ(tally_of(seed, 6, 1, {2, 1450ns, 30s}).wrong, 0) << seed;
+  }
+}
+
+TEST(TwoMakes, AChangeMovesNoAircraftInSmallNetworks) {
+  for (std::uint64_t seed = 1; seed <= 18; ++seed) {
+    const Duration late = std::array{500ns, 1450ns, 20'300ns}[seed % 3];
+    EXPECT_EQ(tally_of(seed, 5 + seed % 2, 2, {2, late, 20s}).wrong, 0) << seed;
+  }
+}
+
+// No one reply of these rules out two makes.
+TEST(TwoMakes, FiveSoundStationsReportALoneAircraft) {
+  for (const std::uint64_t seed : {30, 39, 62, 71, 120, 145}) {
+    EXPECT_GE(tally_of(seed, 5, 1).right, 55) << seed;
+  }
+}
+
+TEST(TwoMakes, FiveSoundStationsGoOnBesideOneThatMisstamps) {
+  for (const std::uint64_t seed : {11, 17, 57, 90, 107, 138}) {
+    const Tally tally = tally_of(seed, 6, 3, {1, 1450ns});
+    EXPECT_EQ(tally.wrong, 0) << seed;
+    EXPECT_GE(tally.right, 3 * 55) << seed;
+  }
 }
 
 // journal/bugs/misstamps-that-remain.md
-TEST(KnownBug, StationsThatMisstampModeAcAlikeByLittleCanMoveAnAircraft) {
-  const auto misplaced = misplaced_among_six(32, 250ns, 0) + misplaced_among_six(173, 250ns, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
-}
-
-TEST(KnownBug, StationsThatBeginToMisstampModeAcCanGoUnseenAmongSix) {
-  const auto misplaced = misplaced_among_six(14, 1450ns, 30) + misplaced_among_six(84, 1450ns, 30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
+TEST(KnownBug, TwoOfFiveStationsThatMisstampModeAcCanFitALoneAircraftElsewhere) {
+  const auto wrong = tally_of(8, 5, 1, {2, 500ns}).wrong + tally_of(50, 5, 1, {2, 500ns}).wrong;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "wrong");
 }
 
 }  // namespace

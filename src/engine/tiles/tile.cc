@@ -72,6 +72,7 @@ struct Tile::State {
     });
     std::erase_if(joined.leftovers, std::not_fn(is_known));
     stamps.prepare(context);
+    stamps.hear_dissent(joined.plots, joined.leftovers, context);
     std::bitset<kCodeCount> plotted;
     for (const Plot& plot : joined.plots) {
       plotted.set(plot.code % kCodeCount);
@@ -81,10 +82,6 @@ struct Tile::State {
       if (plotted[leftover.code % kCodeCount]) {
         stamps.learn(leftover, joined.plots, context);
       }
-    }
-    if (!joined.plots.empty()) {  // One in a tick is enough.
-      stamps.look_for_another_make(joined.plots[context.tick().number % joined.plots.size()],
-                                   joined.leftovers, context);
     }
     std::erase_if(joined.leftovers, [](const Leftover& one) { return one.stands_for == 0; });
   }
