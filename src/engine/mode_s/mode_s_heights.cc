@@ -35,6 +35,8 @@ constexpr Duration kFresh = 2s;
 // A pull of 2 g leaves an altitude by 300 ft in this.
 constexpr Duration kStale = 3s;
 constexpr double kLevelFlightMPerS = 2;
+// An altitude that is brought forward by more is over 150 m off if the climb has been reversed.
+constexpr double kFarthestCarriedM = 75;
 
 // In chi-square. journal/claims.md has the measurements.
 constexpr double kCredible = 1;
@@ -222,6 +224,11 @@ std::int32_t ModeSHeights::stated_ft(WallTime time) const {
          sent_.step_ft * static_cast<int>(std::lround(climbed_m / kMetresPerFoot / sent_.step_ft));
 }
 
+bool ModeSHeights::is_carried_too_far(WallTime time) const {
+  return !is_followed_ && claimed_.altitude(time) &&
+         std::abs(stated_ft(time) - sent_.ft) * kMetresPerFoot > kFarthestCarriedM;
+}
+
 bool ModeSHeights::has_both_sources(WallTime time) const {
   return time - std::min(sources_[0].heard, sources_[1].heard) < kSourceLasts;
 }
@@ -321,8 +328,11 @@ void ModeSHeights::on_fix(WallTime time, const Fix& fix, std::optional<Height> a
   if (!timed) {
     timed = ceiling_below(fix, altitude->value_m + regional_offset.value_m);
   }
+  is_followed_ = false;
   if (timed) {
     const double above_m = timed->value_m - altitude->value_m - regional_offset.value_m;
+    is_followed_ = fix.timed_height &&
+                   std::abs(above_m - above_then_m_) + 2 * timed->sigma_m < 2 * kFarthestCarriedM;
     has_left_ = timed->sigma_m < kSameLevelM / 2 && std::abs(above_m - above_then_m_) > kSameLevelM;
     // A site in doubt may have been corrected to suit the false altitude, so it cannot acquit it.
     const double site_m2 = doubt_m_ != 0 && fix.risk ? fix.risk->timed_height_m2 : 0;
@@ -363,6 +373,7 @@ std::optional<Height> ModeSHeights::doubted(WallTime now, Height regional_offset
 
 bool ModeSHeights::is_unsettled() const {
   return check_.misfit(last_altitude(), 0) > kSuspicious ||
+         is_carried_too_far(claimed_.last_altitude() + kStale) ||
          (!withdrawn_ && last_altitude() - std::max(blank_at_, swerved_at_) < kSourceLasts) ||
          std::ranges::any_of(sources_, [&](const Source& source) {
            return !source.agrees && last_altitude() - source.heard < kSourceLasts;
@@ -399,7 +410,7 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
   // Between a radar's passes, a hard manoeuvre outruns any altitude that is brought forward.
   const Duration age = time - claimed_.last_altitude();
   const bool is_outrun =
-      age > kFresh / 2 && (time - swerved_at_ < kSourceLasts ||
+      age > kFresh / 2 && (time - swerved_at_ < kSourceLasts || is_carried_too_far(time) ||
                            check_.misfit(time, 0) > kSuspicious || (has_left_ && age > kFresh));
   if (is_outrun || may_overshoot(time)) {
     report.pressure_alt_ft.reset();

@@ -55,7 +55,7 @@ class ModeSHeights {
                     self.stood_at_m_, self.doubted_at_, self.doubt_m_, self.timed_share_,
                     self.blank_at_, self.swerved_at_, self.standing_, self.withdrawn_, self.wavers_,
                     self.velocity_at_, self.geometric_above_m_, self.above_then_m_, self.has_left_,
-                    self.lacks_integrity_);
+                    self.is_followed_, self.lacks_integrity_);
   }
 
  private:
@@ -72,6 +72,7 @@ class ModeSHeights {
   [[nodiscard]] double reach_m(const Source& source, const Source& other, WallTime time) const;
   // As sent, and the whole steps that it has climbed since. There must be a recent altitude.
   [[nodiscard]] std::int32_t stated_ft(WallTime time) const;
+  [[nodiscard]] bool is_carried_too_far(WallTime time) const;
   [[nodiscard]] bool has_both_sources(WallTime time) const;
   [[nodiscard]] bool may_overshoot(WallTime time) const;
   [[nodiscard]] bool may_feign_climb(WallTime time) const;
@@ -96,10 +97,11 @@ class ModeSHeights {
   float timed_share_ = 0;      // Of recent fixes: those whose timing gave a height.
   std::uint8_t standing_ = 0;  // Altitudes that have agreed, with no source against them.
   bool withdrawn_ = false;
-  bool wavers_ = false;     // It has little standing, and the last altitude did not fit.
-  float above_then_m_ = 0;  // As `check_` had it at the last altitude.
-  bool has_left_ = false;   // The last fix was far from that.
-  WallTime velocity_at_;    // The last in ADS-B.
+  bool wavers_ = false;       // It has little standing, and the last altitude did not fit.
+  float above_then_m_ = 0;    // As `check_` had it at the last altitude.
+  bool has_left_ = false;     // The last fix was far from that.
+  bool is_followed_ = false;  // Its timing alone showed that it was near.
+  WallTime velocity_at_;      // The last in ADS-B.
   std::optional<float> geometric_above_m_;  // Its height less the altitude of `claimed_`.
   bool lacks_integrity_ = false;            // ADS-B's last position stated no bound on its error.
 };

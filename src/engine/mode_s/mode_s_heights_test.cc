@@ -20,6 +20,34 @@ Frame coarse_altitude_reply(Address address, double altitude_ft) {
   return short_frame(4, fields.at(100 * std::lround(altitude_ft / 100)), address);
 }
 
+TEST(ModeSHeights, ASteepDescentIsNotCarriedThroughAPullOut) {
+  std::size_t heights = 0;
+  for (int phase = 0; phase < 12; ++phase) {
+    const Flight flight{.path = [=](double s) {
+      const double from_s = std::abs(s - 30 - 0.4 * phase);
+      return Eigen::Vector3d{-25 + 0.2 * s, 2,
+                             2500 + (from_s < 3 ? 10 * from_s * from_s : 60 * from_s - 90)};
+    }};
+    Sky sky;
+    sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+    for (int number = 0; number < 100; ++number) {
+      const WallTime sent = kStart + number * 480ms;
+      sky.send(number % 10 == 0
+                   ? altitude_reply(flight.address, vertical_at(flight.at(sent)).height_m)
+                   : all_call(flight.address),
+               flight.at(sent), sent);
+    }
+    for (const Report& report : sky.run(48s).mode_s.reports) {
+      if (report.height_dm && report.time > kStart + 10s) {
+        ++heights;
+        EXPECT_NEAR(0.1 * *report.height_dm, vertical_at(flight.at(report.time)).height_m, 150)
+            << phase;
+      }
+    }
+  }
+  EXPECT_GT(heights, 40U);
+}
+
 // It is en route, where few replies are solved.
 TEST(ModeSHeights, ACoarseAltitudeDoesNotLagADescentThatSteepens) {
   std::mt19937_64 random(1);

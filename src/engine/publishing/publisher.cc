@@ -36,6 +36,11 @@ struct Publisher::State {
   Identities identities;
   Probation probation;
   std::map<Target, WallTime> filled_until;  // The ends of seconds that gap fillers have served.
+  struct Heard {
+    ModeAEmergency emergency;
+    WallTime reported;
+  };
+  std::map<Target, Heard> emergencies;
   Judge judge;
   bool is_new = false;       // To this ledger, until the next step. Nothing is saved meanwhile.
   std::int64_t second = 0;   // Of the last tick.
@@ -46,6 +51,29 @@ struct Publisher::State {
     identities = Identities(ledger);
     probation = Probation(ledger);
     is_new = true;
+  }
+
+  void note_emergencies(const TileOutput& output) {
+    for (const ModeAEmergency& emergency : output.emergencies) {
+      ModeAEmergency& known = emergencies[emergency.target].emergency;
+      known = emergency.time > known.time ? emergency : known;
+    }
+  }
+
+  // A squawk that has just come in Mode S is surely this aircraft's, and so goes first.
+  void state_emergency(Report& report) {
+    const auto found = emergencies.find(report.target);
+    if (found == emergencies.end()) {
+      return;
+    }
+    auto& [emergency, reported] = found->second;
+    if (report.squawk && !report.squawk_stale) {
+      emergencies.erase(found);
+      return;
+    }
+    report.squawk = emergency.code;
+    report.squawk_stale = emergency.time <= std::exchange(reported, report.time);
+    report.former_squawk.reset();
   }
 
   bool publish(Report report, Publication& publication) {
@@ -149,6 +177,9 @@ struct Publisher::State {
     std::erase_if(filled_until, [now](const auto& entry) {
       return std::chrono::abs(now - entry.second) > kOldestReport;
     });
+    std::erase_if(emergencies, [now](const auto& entry) {
+      return std::chrono::abs(now - entry.second.emergency.time) > kModeAEmergencyLasts;
+    });
     identities.sweep(now);
     probation.sweep(now);
     ledger.sweep(now, publication.ended);
@@ -172,6 +203,7 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
     state.end_twins(publication);
   }
   for (const TileOutput& output : tiles) {
+    state.note_emergencies(output);
     state.fill_gaps(output, context, publication);
   }
   for (const LaneOutput& output : lanes) {
@@ -184,6 +216,7 @@ Publication Publisher::step(const Context& context, std::span<const LaneOutput> 
     state.end_mode_ac(static_cast<TileId>(tile), tiles[tile], context, publication);
   }
   for (Report& report : publication.reports) {
+    state.state_emergency(report);
     report.timing = context.clocks().source_of(report.stations);
     if (report.height_unchecked) {  // The stages before need it, to tell aircraft apart.
       drop_height(report);
@@ -232,6 +265,7 @@ Bytes Publisher::save() const {
   writer.put(state_->identities);
   writer.put(state_->probation);
   writer.put(state_->filled_until);
+  writer.put(state_->emergencies);
   writer.put(state_->judge);
   return writer.take();
 }
@@ -247,6 +281,7 @@ std::optional<Publisher> Publisher::load(ByteView saved) {
   reader.get(publisher.state_->identities);
   reader.get(publisher.state_->probation);
   reader.get(publisher.state_->filled_until);
+  reader.get(publisher.state_->emergencies);
   reader.get(publisher.state_->judge);
   if (!reader.ok() || reader.left() != 0) {
     return std::nullopt;

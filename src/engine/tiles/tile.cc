@@ -35,6 +35,7 @@ void append(const std::vector<Item>& part, std::vector<Item>& all) {
 struct Tile::State {
   ModeAcTracker tracker;
   GapFiller gap_filler;
+  ModeAEmergencies emergencies;
   ModeAcStamps stamps;
   std::uint32_t next_id = 1;
   std::int64_t second = 0;  // Of the last tick.
@@ -42,7 +43,8 @@ struct Tile::State {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.tracker, self.gap_filler, self.stamps, self.next_id, self.second);
+    return std::tie(self.tracker, self.gap_filler, self.emergencies, self.stamps, self.next_id,
+                    self.second);
   }
 
   void join(std::span<const TileInput* const> inputs) {
@@ -118,6 +120,7 @@ struct Tile::State {
     if (const std::int64_t present = Duration{now.ns} / 1s;
         std::exchange(second, present) != present) {
       gap_filler.sweep(now);
+      emergencies.sweep(now);
     }
     return reports;
   }
@@ -158,6 +161,11 @@ TileOutput Tile::step(const Context& context, std::span<const TileInput* const> 
                        context);
   }
 
+  for (const auto& [plot, sighting] : yield.of_mode_s) {
+    if (const auto emergency = state.emergencies.on_plot(*plot, *sighting)) {
+      output.emergencies.push_back(*emergency);
+    }
+  }
   output.gap_fillers = state.fill_gaps(inputs, yield, context);
   std::erase_if(output.gap_fillers,
                 [&](const Report& report) { return tiling.tile_at(ground_of(report)) != id_; });

@@ -13,6 +13,7 @@
 #include "engine/mode_ac/draft.h"
 #include "engine/refusal.h"
 #include "engine/report.h"
+#include "engine/tiles/mode_a_emergencies.h"
 
 namespace wam::engine {
 
@@ -27,6 +28,7 @@ struct TileOutput {
   std::vector<Draft> drafts;
   std::vector<Target> ended;
   std::vector<Report> gap_fillers;  // Of Mode S aircraft, for slots that their lanes leave empty.
+  std::vector<ModeAEmergency> emergencies;
   RefusalCounts refusals;
   std::vector<StationId> misstamping;  // Once a second: stations whose Mode A/C stamps are off.
   std::uint32_t work_us = 0;  // About what the step cost. Counted, not timed, so copies agree.

@@ -1,0 +1,11 @@
+# An aircraft whose Mode S two or three stations hear has no report (open)
+
+**Found by** an independent tester (a model): `weak_mode_s_hides_an_aircraft`.
+
+**How it shows.** Eight stations hear an aircraft's Mode A/C on a quiet channel, and three its Mode S. None of 378 due slots has a report. With one such station, or none, all have.
+
+**Cause.** Two hyperbolas can cross twice, so the lane gives only a rumour. That withholds the Mode A/C track that matches it, so that one aircraft never has two names. Only a sighting lets a track report under the address.
+
+**What failed.** Letting plots stand in with no Mode S report before them gave nothing, since there is no sighting. A fix must let the Mode A/C track choose between the crossings, and take the address.
+
+**Test.** `KnownBug.AnAircraftWhoseModeSOnlyThreeStationsHear…`.

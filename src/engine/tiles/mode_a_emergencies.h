@@ -1,0 +1,49 @@
+// Finds emergency codes in the Mode A replies of Mode S aircraft, whose lanes learn a squawk only
+// if a radar asks for it in Mode S. No altitude has such a code. A plain value that serial.h can
+// encode.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "engine/mode_ac/mode_ac_output.h"
+#include "engine/mode_s/mode_s_output.h"
+
+namespace wam::engine {
+
+// A turn of the slowest radar.
+constexpr Duration kModeAEmergencyLasts = 13s;
+
+struct ModeAEmergency {
+  Target target;
+  WallTime time;  // Of the last reply that carried it.
+  Code code = 0;
+
+  bool operator==(const ModeAEmergency&) const = default;
+};
+
+class ModeAEmergencies {
+ public:
+  // `plot` has been attributed to the aircraft of `sighting`. Garbling or a wingman can give it the
+  // code, so that takes two passes, with no other squawk of its own between them.
+  [[nodiscard]] std::optional<ModeAEmergency> on_plot(const Plot& plot, const Sighting& sighting);
+
+  void sweep(WallTime now);
+
+  template <class Self>
+  static auto fields(Self& self) {
+    return std::tie(self.runs_);
+  }
+
+ private:
+  struct Run {
+    Code code = 0;
+    WallTime first;
+    WallTime last;
+  };
+
+  std::map<Target, Run> runs_;
+};
+
+}  // namespace wam::engine
