@@ -15,3 +15,6 @@ nodes that others accuse, the most accused first, so that a false accusation los
 
 **Still open.** A feed that starts from an old bundle may hear the revoked node first, which can then accuse the others. A client that reaches no sound node cannot know. Demanding two publishers that agree
 would close that, and would silence a feed that reaches only one.
+
+**After a restore that is given up.** An independent tester (a model) showed that a feed which has reached the restored nodes refuses the old ones, until it restarts (`displays_refuse_the_old_nodes_after_the_way_back`).
+The restore revokes their keys. A thief who runs those keys while the restored nodes are down gives the feed the same input, so it keeps refusing, as agents do. The guide now says to restart it.

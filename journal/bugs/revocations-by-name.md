@@ -11,7 +11,10 @@
 
 Dating it by the latest clock failed: after an operator's fast clock, an authority that reached no node issued dead keys (`offline_authority_issues_dead_keys`, by a second tester).
 
-**Tests.** `Membership.NoRevocationByNameLeavesFewerThanTwoWorkingVoters`, `Keys.ARevocationFromASlowClockShutsNewKeysOut`, `Keys.ARevocationFromAFastClockLetsLaterKeysIn`, `Keys.ANewBundleListsWhatAnOperatorHasRevoked`.
+Tick time alone then missed young keys while the cluster's clock was slow, and the command said that it had revoked all (`slow_cluster_revokes_nothing`, by a third). A fast operator and a slow cluster give it the same readings.
+So it revokes up to tick time, which is right in both, and without the authority's list it then fails and names the difference.
+
+**Tests.** `Keys.ARevocationThatMayHaveMissedTheNewestKeys…`, `Membership.NoRevocationByNameLeavesFewerThanTwoWorkingVoters`, `Keys.ARevocationFromASlowClockShutsNewKeysOut`, `Keys.ARevocationFromAFastClockLetsLaterKeysIn`, `Keys.ANewBundleListsWhatAnOperatorHasRevoked`.
 
 **Cost.** `wam issue` and `wam certificates` wait 2 s if the nodes' addresses swallow packets.
 

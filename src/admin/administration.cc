@@ -166,7 +166,7 @@ void Administration::revoke_certificates(const std::vector<std::string>& serials
   change([&](Settings& settings) { revoke(settings, serials); });
 }
 
-void Administration::revoke_holder(net::Role role, const std::string& name) {
+WallTime Administration::revoke_holder(net::Role role, const std::string& name) {
   refresh();
   std::vector<std::string> serials = serials_of(role, name);
   std::ranges::move(serials_seen(file_, role, name), std::back_inserter(serials));
@@ -180,6 +180,7 @@ void Administration::revoke_holder(net::Role role, const std::string& name) {
     revoke(settings, serials);
     revoke_all_of(settings, role, name, now);
   });
+  return now;
 }
 
 void Administration::add(const Member& member, const std::filesystem::path& folder) {

@@ -25,8 +25,9 @@ class Administration {
   // The serial numbers of all that is known to have been issued to this holder. Some may repeat.
   [[nodiscard]] std::vector<std::string> serials_of(net::Role role, const std::string& name) const;
   void revoke_certificates(const std::vector<std::string>& serials);
-  // Also shuts out its certificates that the authority has no record of.
-  void revoke_holder(net::Role role, const std::string& name);
+  // Also shuts out its certificates that the authority has no record of, if they were issued
+  // before the time that it returns.
+  WallTime revoke_holder(net::Role role, const std::string& name);
 
   // These write the node's bundle to `folder`.
   void add(const recording::Member& member, const std::filesystem::path& folder);

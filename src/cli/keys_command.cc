@@ -12,6 +12,7 @@
 #include "cli/operator_options.h"
 #include "commands.h"
 #include "net/keys.h"
+#include "net/loop.h"
 #include "net/members.h"
 #include "net/operator_client.h"
 
@@ -130,6 +131,7 @@ void revoke_holder(const KeyOptions& options) {
   bool is_known = std::ranges::any_of(centres, [&](const net::ClusterFile& file) {
     return !admin::Administration(file.path).serials_of(role, options.name).empty();
   });
+  Duration uncovered{};
   at_each_centre(centres, [&](std::size_t index, const net::ClusterFile& file) {
     is_known = is_known || (role == net::Role::kStation && is_a_station(file, options.name));
     if (!is_known && (!options.unlisted || role == net::Role::kNode)) {
@@ -138,10 +140,23 @@ void revoke_holder(const KeyOptions& options) {
       }
       refuse_unlisted();
     }
-    admin::Administration(file.path).revoke_holder(role, options.name);
+    const WallTime began = net::wall_now();
+    const Duration behind =
+        began - admin::Administration(file.path).revoke_holder(role, options.name);
+    if (behind > 0s && !net::has_authority(file)) {
+      uncovered = std::max(uncovered, behind);
+      return;
+    }
     fmt::print("{}Revoked every certificate of {} {}\n", centre_prefix(centres, index),
                options.role, options.name);
   });
+  if (uncovered > 0s) {
+    throw Error(
+        "the cluster's time is {} s behind this machine's, so keys that were issued in that time "
+        "may still work; the others are revoked. Correct the wrong clock and run this again, or "
+        "run it beside the authority",
+        uncovered / 1s + 2);
+  }
 }
 
 void revoke(const KeyOptions& options) {

@@ -19,15 +19,20 @@ using testing::HasSubstr;
 
 class Keys : public Workbench {
  protected:
-  void must_with_clock(int error_s, const std::string& arguments) const {
+  [[nodiscard]] Result with_clock(int error_s, const std::string& arguments) const {
     faults::Switches switches{};
     switches.clock_error_s = error_s;
     std::ofstream(path("switches"))
         .write(reinterpret_cast<const char*>(&switches), sizeof switches);
     ::setenv("WAM_SABOTAGE", path("switches").c_str(), 1);
     ::setenv("LD_PRELOAD", SABOTAGE_LIBRARY, 1);
-    const Result result = wam(arguments);
+    Result result = wam(arguments);
     ::unsetenv("LD_PRELOAD");
+    return result;
+  }
+
+  void must_with_clock(int error_s, const std::string& arguments) const {
+    const Result result = with_clock(error_s, arguments);
     EXPECT_EQ(result.code, 0) << result.text;
   }
 };
@@ -120,6 +125,19 @@ TEST_F(Keys, ARevocationFromASlowClockShutsNewKeysOut) {
   const recording::Settings settings = net::current_settings(file());
   EXPECT_TRUE(net::is_shut_out(settings, file("old").credentials(net::Role::kConsumer).holder()));
   EXPECT_FALSE(net::is_shut_out(settings, file("new").credentials(net::Role::kConsumer).holder()));
+}
+
+// The command cannot tell this from a slow cluster, in which its own clock is the right one.
+TEST_F(Keys, ARevocationThatMayHaveMissedTheNewestKeysFailsAndShutsTheOthersOut) {
+  up("--nodes 1");
+  must("issue operator night --out night");
+  must("issue consumer tower --out old");
+  const Result result =
+      with_clock(3600, "revoke consumer tower --unlisted --cluster night/cluster.toml");
+  EXPECT_NE(result.code, 0);
+  EXPECT_THAT(result.text, HasSubstr("may still work"));
+  EXPECT_TRUE(net::is_shut_out(net::current_settings(file()),
+                               file("old").credentials(net::Role::kConsumer).holder()));
 }
 
 TEST_F(KnownBug, IdleKeysFromAFastClockEscapeAnOperatorsRevocation) {
