@@ -118,6 +118,17 @@ auto InterferenceWatch::aircraft_on(InterferenceKind kind) -> std::vector<Witnes
   return all;
 }
 
+// Those whose ADS-B has always been false say nothing of an attack.
+Sides InterferenceWatch::aircraft_by_spoofing() const {
+  Sides sides;
+  for (const Aircraft& each : aircraft_.rows()) {
+    if (!each.sign || (each.sign == kSpoofing && each.has_just_turned())) {
+      (each.sign ? sides.astray_m : sides.sound_m).push_back(centre_of({each.lat_e6, each.lon_e6}));
+    }
+  }
+  return sides;
+}
+
 auto InterferenceWatch::stations_on(InterferenceKind kind, const Context& context) const
     -> std::vector<Witness> {
   const GnssState sign = kind == kJamming ? GnssState::kJammed : GnssState::kSpoofed;
@@ -140,14 +151,7 @@ auto InterferenceWatch::stations_on(InterferenceKind kind, const Context& contex
   if (kind == kJamming) {
     return all;
   }
-  Sides aircraft;
-  for (const Aircraft& each : aircraft_.rows()) {
-    if (!each.sign || (each.sign == kSpoofing && each.has_just_turned())) {
-      (each.sign ? aircraft.astray_m : aircraft.sound_m)
-          .push_back(centre_of({each.lat_e6, each.lon_e6}));
-    }
-  }
-  const SpoofedSide side = spoofed_side(stations, aircraft, kReachM);
+  const SpoofedSide side = spoofed_side(stations, aircraft_by_spoofing(), kReachM);
   if (side == SpoofedSide::kTheOthers) {
     for (Witness& witness : all) {
       witness.testimony.weight = witness.testimony.weight > 0 ? unharmed : kStationAstray;

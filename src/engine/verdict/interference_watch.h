@@ -15,6 +15,7 @@ namespace wam::engine {
 
 class AdsbTally;
 class Context;
+struct Sides;
 
 class InterferenceWatch {
  public:
@@ -48,6 +49,7 @@ class InterferenceWatch {
   struct Witness;  // A station or an aircraft.
 
   [[nodiscard]] std::vector<Witness> aircraft_on(InterferenceKind kind);
+  [[nodiscard]] Sides aircraft_by_spoofing() const;
   [[nodiscard]] std::vector<Witness> stations_on(InterferenceKind kind,
                                                  const Context& context) const;
   static void find_events(InterferenceKind kind, std::span<const Witness> witnesses,
