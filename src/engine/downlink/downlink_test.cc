@@ -143,6 +143,25 @@ TEST_F(Downlink, AnAdvisoryFromElsewhereOnTheSameAddressIsNotThisAircrafts) {
   EXPECT_FALSE(advisory(all[0].advisory.value().bits).value().terminated);
 }
 
+TEST_F(Downlink, ARegisterThatARadarAsksForTwiceIsReported) {
+  const auto all_hear = sky.link;
+  // A bit for each station that hears the first reply, and for each that hears the second.
+  const std::array<std::pair<unsigned, unsigned>, 4> hearers{
+      {{0xFF, 0xFF}, {0x03, 0x03}, {0x03, 0xFC}, {0x01, 0x02}}};
+  Duration time = 5s;
+  for (const auto& [first, second] : hearers) {
+    for (const auto& [after, mask] : {std::pair(0us, first), std::pair(1200us, second)}) {
+      sky.link = [mask](StationId id, WallTime /*sent*/) {
+        return (mask >> (id - 1) & 1) != 0 ? std::optional<Duration>(30ms) : std::nullopt;
+      };
+      send(comm_b(kIntention), time + after);
+    }
+    time += 8s;
+  }
+  sky.link = all_hear;
+  EXPECT_EQ(registers(35s).size(), hearers.size());
+}
+
 TEST_F(Downlink, AnAdvisoryComesByRadarByAcasOrByAdsb) {
   send(comm_b(kClimb), 6s);
   send(long_frame(short_frame(16, 0, 0), kClimb, kAddress), 9s);

@@ -69,6 +69,7 @@ void RegisterInbox::add_copy(const Context& context, const Reception& reception,
     const Copy copy{arrival->time(), reception.station, arrival->island()};
     if (reply.copies.empty() ||
         (copy.island == reply.copies[0].island &&
+         std::ranges::count(reply.copies, copy.station, &Copy::station) == 0 &&
          std::chrono::abs(copy.arrived - reply.copies[0].arrived) < kSameReply)) {
       reply.copies.push_back(copy);
     }
@@ -82,10 +83,11 @@ bool RegisterInbox::is_from_elsewhere(const Sites& sites, const Reply& reply,
   const double height_m = report.pressure_alt_ft.value_or(20'000) * kMetresPerFoot;
   const double doubt_m = report.pressure_alt_ft ? 1000 : 7000;
   const Ecef ours = to_ecef({report.lat_e6 * 1e-6, report.lon_e6 * 1e-6, height_m});
-  const auto range_m = [&](const Copy& copy) {
+  const auto site = [&](const Copy& copy) {
     const std::optional<StationIndex> index = sites.index_of(copy.station);
-    return index ? (sites[*index].position_ecef_m - ours).norm() : 0;
+    return index ? sites[*index].position_ecef_m : ours;
   };
+  const auto range_m = [&](const Copy& copy) { return (site(copy) - ours).norm(); };
   const double slack_m =
       2 * (doubt_m + kFastMPerS * std::abs(to_seconds(report.time - reply.first_heard)));
   int against = 0;
@@ -93,7 +95,10 @@ bool RegisterInbox::is_from_elsewhere(const Sites& sites, const Reply& reply,
     for (auto other = reply.copies.begin(); other != one; ++other) {
       const double lag_m =
           static_cast<double>((one->arrived - other->arrived) / 1ns) * kLightMetresPerNs;
-      against += std::abs(range_m(*one) - range_m(*other) - lag_m) > slack_m ? 1 : -1;
+      // No place gives a longer lag, so those are two replies, as when a radar asks again.
+      if (std::abs(lag_m) < (site(*one) - site(*other)).norm() + slack_m) {
+        against += std::abs(range_m(*one) - range_m(*other) - lag_m) > slack_m ? 1 : -1;
+      }
     }
   }
   return against > 0;

@@ -38,7 +38,7 @@ class RegisterInbox {
     StationId first_from = 0;
     Frame frame;
     WallTime first_heard;
-    std::vector<Copy> copies;  // The first few of that time.
+    std::vector<Copy> copies;  // The first few of that time, each from another station.
 
     auto operator<=>(const Reply&) const = default;
   };
