@@ -46,6 +46,90 @@ TEST(ModeSIdentity, AnotherAircraftOnTheAddressInheritsNoSquawk) {
   EXPECT_GT(of_second, 8);
 }
 
+// With no position.
+Frame altitude_squitter(Address address, double altitude_m) {
+  const std::uint64_t field = frame_bits(altitude_reply(address, altitude_m), 20, 13);
+  Frame frame = short_frame(17, address, 0);
+  frame.size = 14;
+  frame.bytes[4] = 0;
+  frame.bytes[5] = static_cast<std::uint8_t>(field >> 7 << 2 | (field >> 4 & 3));
+  frame.bytes[6] = static_cast<std::uint8_t>(field << 4);
+  return sealed(frame, 0);
+}
+
+// Sixty draws of one aircraft, which `fly` sends for 45 s. Each must be one target, and reported.
+class LoneAircraft : public testing::Test {
+ protected:
+  double between(double low, double high) {
+    return low + (high - low) * std::ldexp(static_cast<double>(random_()), -64);
+  }
+
+  static void expect_one_target(const std::function<void(Sky&)>& fly) {
+    constexpr int kDraws = 60;
+    std::size_t reported = 0;
+    for (int draw = 0; draw < kDraws; ++draw) {
+      Sky sky;
+      sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+      fly(sky);
+      const std::vector<Report> reports = sky.run(45s).mode_s.reports;
+      reported += reports.size();
+      EXPECT_TRUE(std::ranges::none_of(reports, [](const Report& each) {
+        return each.target.twin != 0 || each.shared_address;
+      })) << draw;
+    }
+    EXPECT_GE(reported, 42U * kDraws);
+  }
+
+ private:
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(LoneAircraft, OneOfTwoEncodersThatSticksMakesNoSecondTarget) {
+  expect_one_target([&](Sky& sky) {
+    const Eigen::Vector3d start{between(-18, 15), between(-18, 18), 4000};
+    const Eigen::Vector3d velocity{0.06, 0, between(0, 1) < 0.5 ? -35.0 : 35.0};
+    const Flight flight{.path = [=](double s) { return Eigen::Vector3d(start + s * velocity); }};
+    const double recovers_s = between(25, 36);
+    for (WallTime time = kStart; time < kStart + 45s;
+         time = time + Duration{std::lround(between(1e7, 4e8))}) {
+      const double s = to_seconds(time - kStart);
+      const double stuck_m = flight.path(s > 20 && s < recovers_s ? 20 : s).z();
+      const std::array frames{
+          altitude_reply(flight.address,
+                         100 * kMetresPerFoot * std::round(stuck_m / kMetresPerFoot / 100)),
+          altitude_squitter(flight.address, flight.path(s).z()), all_call(flight.address)};
+      sky.send(frames.at(static_cast<std::size_t>(between(0, 2.5))), flight.at(time), time);
+    }
+  });
+}
+
+// A track that lags a hard turn misses the replies to one pass of a radar, as it does these.
+TEST_F(LoneAircraft, StrayFixesThatTakeTheFirstAltitudeOfAClimbMakeNoSecondTarget) {
+  expect_one_target([&](Sky& sky) {
+    const Eigen::Vector3d start{between(-18, 15), between(-18, 18), 3000};
+    const double climb_m_per_s = between(25, 60);
+    const Flight flight{.path = [=](double s) {
+      return Eigen::Vector3d(start +
+                             Eigen::Vector3d{0.06 * s, 0, climb_m_per_s * std::max(s - 18, 0.0)});
+    }};
+    const Flight stray{.path = [&, off_km = between(0.2, 0.4)](double s) {
+      return Eigen::Vector3d(flight.path(s) + Eigen::Vector3d{0, off_km, 0});
+    }};
+    for (WallTime time = kStart; time < kStart + 45s; time = time + 750ms) {
+      sky.send(all_call(flight.address), flight.at(time), time);
+      if ((time - kStart) % 4500ms == 0s) {
+        const Frame frame =
+            altitude_reply(flight.address, flight.path(to_seconds(time - kStart)).z());
+        const Flight& seen = time == kStart + 22'500ms ? stray : flight;
+        for (const Duration after : {7ms, 14ms, 21ms}) {
+          sky.send(frame, seen.at(time + after), time + after);
+        }
+        sky.send(all_call(flight.address), flight.at(time + 11ms), time + 11ms);
+      }
+    }
+  });
+}
+
 // How many reports twelve flights get. None may be at its image.
 int reports_across_a_line_of_stations() {
   using test_sky::place;

@@ -12,15 +12,14 @@
 namespace wam::engine {
 namespace {
 
-// A bound on the work for one address, whatever is sent under it.
-constexpr std::size_t kMostAircraft = 12;
-
 // One reply never makes a target, because a bit error can turn its address into another. A fix
 // counts 1, or 2 if parity guards its address. The same error rarely repeats, and hardly ever soon.
 constexpr int kQuickEvidence = 3;
 constexpr Duration kQuickly = 2s;
 constexpr int kSlowEvidence = 6;
 constexpr int kTwinEvidence = 10;
+// Stray fixes part from their aircraft's track too, but only for a moment.
+constexpr int kTwinPartings = 3;
 // Where garbling leaves few replies solvable, this many others, with no longer gaps, vouch for the
 // address. One well tested fix is then enough, or two of any kind.
 constexpr std::uint8_t kVouchingReplies = 5;
@@ -169,13 +168,28 @@ std::optional<Refusal> ModeSSender::locate_alone(const Context& context, const M
   return std::nullopt;
 }
 
+// Whether it is known to be more than a stray piece of another's track.
+bool ModeSSender::is_distinct(const Aircraft& aircraft) {
+  return aircraft.track.confirmed() ||
+         (aircraft.evidence >= kQuickEvidence && std::ranges::max(aircraft.partings) > 0);
+}
+
+// Until `newcomer` was known to be distinct, its replies and those of its stack went to either.
+void ModeSSender::start_afresh(const Aircraft& newcomer, const SolvedReply& reply) {
+  const Stack stack = stack_at(reply);
+  for (Aircraft& each : aircraft_) {
+    if (contains(stack, &newcomer) && contains(stack, &each)) {
+      each.track.forget_claims();
+    }
+  }
+}
+
 // The aircraft that the reply fits, if one of them is passing over another.
 ModeSSender::Stack ModeSSender::stack_at(const SolvedReply& reply) const {
   Stack stack;
   bool has_two_levels = false;
   for (const Aircraft& one : aircraft_) {
-    if (aircraft_.size() > 1 && (one.track.confirmed() || one.evidence >= kQuickEvidence) &&
-        one.track.miss(reply) < 1) {
+    if (aircraft_.size() > 1 && is_distinct(one) && one.track.miss(reply) < 1) {
       has_two_levels |= std::ranges::any_of(stack, [&](const Aircraft* other) {
         return one.track.is_at_another_level(other->track);
       });
@@ -294,17 +308,22 @@ bool ModeSSender::shares_address(const ModeSTrack& track) const {
 void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
                         LaneOutput& output) {
   ModeSTrack& track = aircraft.track;
-  if (!track.confirmed()) {
-    const int before = std::exchange(
-        aircraft.evidence,
-        static_cast<std::uint8_t>(std::min(aircraft.evidence + evidence_of(reply), 255)));
-    // Until now the replies of these went to either.
-    const Stack stack = before < kQuickEvidence ? stack_at(reply) : Stack{};
-    for (Aircraft& each : aircraft_) {
-      if (contains(stack, &aircraft) && contains(stack, &each)) {
-        each.track.forget_claims();
-      }
+  for (Aircraft& each : aircraft_) {
+    if (each.track.confirmed()) {
+      continue;
     }
+    const bool was_distinct = is_distinct(each);
+    if (&each == &aircraft) {
+      each.evidence = static_cast<std::uint8_t>(std::min(each.evidence + evidence_of(reply), 255));
+    } else if (track.confirmed() && each.track.cannot_have_sent(reply)) {
+      std::uint8_t& partings = each.partings.at(track.target().twin);
+      partings = static_cast<std::uint8_t>(std::min(partings + 1, kTwinPartings));
+    }
+    if (!was_distinct && is_distinct(each)) {
+      start_afresh(each, reply);
+    }
+  }
+  if (!track.confirmed()) {
     confirm_if_real(aircraft);
   }
   if (reply.fix.left_out > 0) {
@@ -355,9 +374,12 @@ void ModeSSender::confirm_if_real(Aircraft& candidate) {
   Aircraft* any = nullptr;
   for (Aircraft& other : aircraft_) {
     if (other.track.confirmed()) {
-      taken |= 1U << other.track.target().twin;
+      const std::uint8_t twin = other.track.target().twin;
+      const bool may_share_replies =
+          other.track.last_fix() >= candidate.born && candidate.partings.at(twin) < kTwinPartings;
+      taken |= 1U << twin;
       any = &other;
-      alike = other.track.resembles(candidate.track) ? &other : alike;
+      alike = may_share_replies || other.track.resembles(candidate.track) ? &other : alike;
     }
   }
   const int usual = now - candidate.born < kQuickly || is_real() ? kQuickEvidence : kSlowEvidence;
@@ -375,6 +397,7 @@ void ModeSSender::confirm_if_real(Aircraft& candidate) {
     candidate.track.confirm(former->track.target().twin);
     former->track.retire();
     former->evidence = 0;
+    former->partings = {};
   }
 }
 

@@ -2,6 +2,7 @@
 // and decides whose each is. A plain value that serial.h can encode.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -55,11 +56,16 @@ class ModeSSender {
   void read(serial::Reader& reader);
 
  private:
+  // A bound on the work for one address, whatever is sent under it.
+  static constexpr std::size_t kMostAircraft = 12;
+
   struct Aircraft {
     ModeSTrack track;
     // While it is unconfirmed: when it was first heard, and the evidence that it is real.
     WallTime born;
     std::uint8_t evidence = 0;
+    // For each twin: how many of its replies since then this one cannot have sent, up to a few.
+    std::array<std::uint8_t, kMostAircraft> partings{};
   };
 
   template <class Self>
@@ -71,6 +77,8 @@ class ModeSSender {
   [[nodiscard]] std::optional<Refusal> locate_alone(const Context& context, const ModeSGroup& group,
                                                     Witnesses& witnesses, LaneOutput& output);
   [[nodiscard]] Aircraft* nearest(const SolvedReply& reply);
+  [[nodiscard]] static bool is_distinct(const Aircraft& aircraft);
+  void start_afresh(const Aircraft& newcomer, const SolvedReply& reply);
   using Stack = std::vector<const Aircraft*>;
   [[nodiscard]] Stack stack_at(const SolvedReply& reply) const;
   [[nodiscard]] static const Aircraft* owner_by_timing(const Stack& stack,

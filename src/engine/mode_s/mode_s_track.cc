@@ -24,6 +24,7 @@ constexpr Duration kUnbrokenHearing = 3s;
 // A turn at 45 degrees of bank, and 20,000 ft a minute.
 constexpr double kSteepTurnMPerS2 = 10;
 constexpr double kSteepestClimbMPerS = 100;
+constexpr double kUnseenClimbMPerS = kSteepestClimbMPerS / 4;  // As a standard deviation.
 constexpr double kHardTurnMPerS2 = 30;
 constexpr double kDraggedM = 200;
 constexpr double kDraggedMPerS = 30;
@@ -75,16 +76,20 @@ bool has_gnss_clocks(const Context& context) {
   return errors != nullptr && !errors->on_gnss.empty();
 }
 
-ModeSTrack::Level level_of(const Fix& fix, const std::optional<Height>& level) {
+// A station that was left out may be the one that shows the height.
+std::optional<Height> timed_by_all(const Fix& fix) {
+  return fix.left_out == 0 ? fix.timed_height : std::nullopt;
+}
+
+ModeSTrack::Level level_of(const std::optional<Height>& timed, const std::optional<Height>& level) {
   constexpr double kFittingSigmas = 2.5;
   constexpr double kRulingOutSigmas = 4;
 
-  // A station that was left out may be the one that shows the height.
-  if (!level || !fix.timed_height || fix.left_out > 0) {
+  if (!level || !timed) {
     return ModeSTrack::Level::kUnknown;
   }
-  const double sigmas = std::abs(fix.timed_height->value_m - level->value_m) /
-                        maths::hypot(fix.timed_height->sigma_m, level->sigma_m);
+  const double sigmas =
+      std::abs(timed->value_m - level->value_m) / maths::hypot(timed->sigma_m, level->sigma_m);
   if (sigmas > kRulingOutSigmas) {
     return ModeSTrack::Level::kRuledOut;
   }
@@ -163,16 +168,32 @@ bool ModeSTrack::is_belied_by(const Frame& frame, WallTime time) const {
 }
 
 ModeSTrack::Level ModeSTrack::level_by_timing(const SolvedReply& reply) const {
-  return level_of(reply.fix, heights_.believed(reply.sent).hint(reply.sent, regional_offset_));
+  return level_of(timed_by_all(reply.fix),
+                  heights_.believed(reply.sent).hint(reply.sent, regional_offset_));
 }
 
 bool ModeSTrack::is_from_another_level(const SolvedReply& reply) const {
   if (!is_belied_by(reply.frame, reply.sent) || level_by_timing(reply) != Level::kRuledOut) {
     return false;
   }
-  const double claimed_m = mode_s_altitude(reply.frame).value().ft * kMetresPerFoot;
-  return level_of(reply.fix, Height{claimed_m + regional_offset_.value_m,
-                                    regional_offset_.sigma_m}) == Level::kFits;
+  const Height claimed{
+      mode_s_altitude(reply.frame).value().ft * kMetresPerFoot + regional_offset_.value_m,
+      regional_offset_.sigma_m};
+  return level_of(timed_by_all(reply.fix), claimed) == Level::kFits &&
+         level_of(timed_level(reply.sent), claimed) == Level::kRuledOut;
+}
+
+bool ModeSTrack::cannot_have_sent(const SolvedReply& reply) const {
+  return miss(reply) >= 1 ||
+         level_of(timed_by_all(reply.fix), timed_level(reply.sent)) == Level::kRuledOut;
+}
+
+std::optional<Height> ModeSTrack::timed_level(WallTime time) const {
+  if (!timed_level_) {
+    return std::nullopt;
+  }
+  const double unseen_m = kUnseenClimbMPerS * to_seconds(time - timed_level_->time);
+  return Height{timed_level_->height.value_m, maths::hypot(timed_level_->height.sigma_m, unseen_m)};
 }
 
 bool ModeSTrack::is_at_another_level(const ModeSTrack& other) const {
@@ -265,6 +286,10 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
 void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
   if (raw::altitude_mask(reply.frame) != 0) {
     altitude_tried_ = reply.sent;
+  }
+  if (const std::optional<Height> timed = timed_by_all(reply.fix);
+      timed && mode_s_altitude(reply.frame) && !is_belied_by(reply.frame, reply.sent)) {
+    timed_level_ = {reply.sent, *timed};
   }
   heights_.hear(reply.frame, reply.sent);
   if (reply.sent - surveyed_ >= kSurveyEvery || filter_.fixes() < kYoungFixes) {

@@ -71,8 +71,11 @@ class ModeSTrack {
   // What the timing of a fix says of its being at this aircraft's level.
   enum class Level : std::uint8_t { kFits, kUnknown, kRuledOut };
   [[nodiscard]] Level level_by_timing(const SolvedReply& reply) const;
-  // Whether its altitude and its timing both put the sender above or below this aircraft.
+  // Whether its altitude and its timing both put the sender at a level where the timing of this
+  // aircraft's own replies says that it is not. Altitudes alone may differ by a faulty encoder.
   [[nodiscard]] bool is_from_another_level(const SolvedReply& reply) const;
+  // Whether the timing alone puts the sender where this aircraft could not have got to.
+  [[nodiscard]] bool cannot_have_sent(const SolvedReply& reply) const;
 
   // Whether the two could be one aircraft, misplaced: they are near, and neither their altitudes
   // nor the kinds of their addresses part them.
@@ -126,7 +129,7 @@ class ModeSTrack {
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
                     self.spot_ecef_m_, self.filter_, self.clearance_, self.roots_, self.ground_,
                     self.heights_, self.claims_, self.adsb_, self.doubted_, self.reported_,
-                    self.course_, self.jumps_);
+                    self.course_, self.jumps_, self.timed_level_);
   }
 
  private:
@@ -136,6 +139,12 @@ class ModeSTrack {
     Eigen::Vector3f velocity_ecef_m_per_s = Eigen::Vector3f::Zero();
   };
 
+  struct TimedLevel {
+    WallTime time;
+    Height height;
+  };
+
+  [[nodiscard]] std::optional<Height> timed_level(WallTime time) const;
   [[nodiscard]] bool has_leapt(const SolvedReply& reply) const;
   [[nodiscard]] WallTime wanted_from(WallTime due, Shedding shedding) const;
   [[nodiscard]] bool may_be_another(const SolvedReply& reply) const;
@@ -162,6 +171,7 @@ class ModeSTrack {
   std::optional<Course> reported_;  // By the last report that had a velocity.
   CourseWatch course_;
   JumpWatch jumps_;
+  std::optional<TimedLevel> timed_level_;  // Of the last reply that had its own altitude.
 };
 
 }  // namespace wam::engine
