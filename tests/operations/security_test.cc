@@ -1,4 +1,5 @@
 // Who gets an answer on which port. The client here is plain OpenSSL, and checks nothing itself.
+#include <gtest/gtest-spi.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
@@ -223,6 +224,18 @@ TEST_F(StolenKeys, AreRefusedByAFeedThatHasHeardOfTheirRevocation) {
   callers.clear();  // The feed may have started only now, and then dials before it has heard.
   EXPECT_FALSE(feed_turns_to_the_thief());
   EXPECT_GT(thief->failed_handshakes(), 0);
+}
+
+using KnownBugOfKeys = StolenKeys;
+
+// journal/bugs/clients-trust-a-revoked-node.md
+TEST_F(KnownBugOfKeys, AFeedFromAnOldBundleThatReachesNoSoundNodeTurnsToAThief) {
+  revoke_and_listen();
+  ::kill(-group_of("n1"), SIGKILL);
+  ::kill(-group_of("n2"), SIGKILL);
+  start("feed --cluster early/cluster.toml");
+  const bool has_called = net::run_until(loop, [&] { return !callers.empty(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_called), "has_called");
 }
 
 TEST_F(StolenKeys, GiveAnOperatorNoFalseSettings) {
