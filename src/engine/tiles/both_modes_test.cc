@@ -10,6 +10,7 @@ namespace {
 constexpr Code kOwn = 02451;
 constexpr Code kEmergency = 07700;
 constexpr std::uint32_t kOwnInModeS = 0x1312;
+constexpr std::uint32_t k7000InModeS = 0x0A80;
 
 OldAircraft light_aircraft() { return straight({-2, 1, 2000}, {0.07, 0, 0}, kOwn); }
 
@@ -22,9 +23,10 @@ std::vector<Report> between(std::vector<Report> reports, Duration from, Duration
   return reports;
 }
 
-void ask_squawk_in_mode_s(Sky& sky, const Flight& flight, Duration until) {
+void ask_squawk_in_mode_s(Sky& sky, const Flight& flight, Duration until,
+                          std::uint32_t field = kOwnInModeS) {
   for (WallTime time = kStart + 1s; time < kStart + until; time = time + 4300ms) {
-    sky.send(short_frame(5, kOwnInModeS, flight.address), flight.at(time), time);
+    sky.send(short_frame(5, field, flight.address), flight.at(time), time);
   }
 }
 
@@ -59,19 +61,35 @@ TEST(BothModes, AWingmansEmergencyIsNotGivenToAnAircraftThatSendsItsOwnSquawk) {
   }
 }
 
-TEST(KnownBug, AnAircraftWhoseModeSOnlyThreeStationsHearIsNotReportedByItsModeAc) {
-  const auto reports_if_heard_by = [](StationId stations) {
-    const OldAircraft aircraft = light_aircraft();
-    Sky sky;
-    sky.fly(aircraft.flight, 0s, 30s);
-    ask_squawk_in_mode_s(sky, aircraft.flight, 30s);
-    std::erase_if(sky.receptions, [&](const Reception& one) { return one.station > stations; });
-    interrogate(sky, {&aircraft, 1}, 100ms, 30s);
-    return publish(sky, 30s).reports.size();
-  };
-  EXPECT_GT(reports_if_heard_by(0), 8U);
-  const std::size_t reports = reports_if_heard_by(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reports, 8U), "reports");
+// All eight stations hear its Mode A/C.
+std::vector<Report> reports_if_mode_s_reaches(StationId stations, Code squawk) {
+  OldAircraft aircraft = light_aircraft();
+  aircraft.squawk = [=](double) { return squawk; };
+  Sky sky;
+  sky.fly(aircraft.flight, 0s, 40s);
+  ask_squawk_in_mode_s(sky, aircraft.flight, 40s, squawk == kOwn ? kOwnInModeS : k7000InModeS);
+  std::erase_if(sky.receptions, [&](const Reception& one) { return one.station > stations; });
+  interrogate(sky, {&aircraft, 1}, 100ms, 40s);
+  return publish(sky, 40s).reports;
+}
+
+TEST(BothModes, AnAircraftWhoseModeSReachesTooFewStationsIsPlacedByItsModeAc) {
+  for (const StationId stations : {2, 3}) {
+    const std::vector<Report> reports = reports_if_mode_s_reaches(stations, kOwn);
+    ASSERT_GE(reports.size(), 32U);  // Of 40 slots.
+    for (const Report& report : reports) {
+      EXPECT_EQ(report.target, (Target{TargetKind::kModeS, light_aircraft().flight.address}));
+      EXPECT_LT(error_m(report, light_aircraft().flight), 50);
+      EXPECT_NEAR(report.pressure_alt_ft.value_or(6562), 6562, 100);
+    }
+    EXPECT_TRUE(reports.back().pressure_alt_ft);
+  }
+}
+
+TEST(KnownBug, WeakModeSNamesNoAircraftWhoseSquawkIsShared) {
+  const std::vector<Report> reports = reports_if_mode_s_reaches(3, 07000);
+  ASSERT_FALSE(reports.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reports.back().target.kind, TargetKind::kModeS), "kModeS");
 }
 
 }  // namespace
