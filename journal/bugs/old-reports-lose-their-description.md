@@ -9,8 +9,9 @@
 **Fix.** Before cuts are deleted, the settings then in force go into the file `kept-settings`. An archive takes those of its oldest reports too.
 Repeating them in a cut of each span would have reached new nodes by repair, but settings in a cut are a change to consensus, the engine and every consumer.
 
-**Limit.** Repair does not copy the file. A node that is added after the edit lacks it until the reports from before the edit have expired, so a feed that catches up from that node may get the later description.
+At first repair did not copy the file, so a node that was added after the edit lacked it, and so did the cluster once every disk had been replaced. A node whose cuts reach its floor now asks for the settings in force there, and looks again once in a span.
+Only a node with no earlier cuts answers, since another may lack a cut that changed them. A dead node is not awaited, because 0.5.0 kept none.
 
 **Cost.** One small file. While the newest edit is within the retention, cuts are read once more as they expire.
 
-**Test.** `Archives.ReportsThatOutliveTheirReceptionsKeepTheirDescription`.
+**Tests.** `Archives.ReportsThatOutliveTheirReceptionsKeepTheirDescription`, `Floors.KeepTheSettingsOfTheOldestReportsThoughEveryDiskIsReplaced` and `SettingsThatNoNodeKeptAreNotAwaitedFromADeadNode`.

@@ -423,6 +423,10 @@ std::optional<Settings> Recording::kept_settings_by(TickNumber tick) const {
   return recording::kept_settings_by(parts_->files, parts_->folder, tick);
 }
 
+void Recording::keep_settings(const Settings& settings) {
+  recording::keep_settings(parts_->files, parts_->folder, settings);
+}
+
 void Recording::lower_floors(Floors floors) { parts_->save_floors(this->floors().at_most(floors)); }
 
 Footprint Recording::footprint_from(TickNumber span_start) const {

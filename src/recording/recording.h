@@ -134,6 +134,7 @@ class Recording {
   void delete_below(Floors floors);                     // The spans that lie wholly below them.
   void lower_floors(Floors floors);                     // To at most these.
   [[nodiscard]] std::optional<Settings> kept_settings_by(engine::TickNumber tick) const;
+  void keep_settings(const Settings& settings);  // Those in force at the floor of the cuts.
   [[nodiscard]] Footprint footprint_from(engine::TickNumber span_start) const;
 
   // What audits have found of the ticks up to `last`, in upkeep's own encoding.

@@ -4,6 +4,8 @@
 #include <map>
 #include <ranges>
 
+#include "base/error.h"
+#include "recording/past_settings.h"
 #include "recording/report_log.h"
 #include "recording/seq_leap.h"
 
@@ -177,6 +179,37 @@ std::optional<TickNumber> wanted_checkpoint(const Recording& recording, TickNumb
              : std::nullopt;
 }
 
+// No cut that is kept has the settings of the oldest ticks. They pass to each later floor through
+// the cuts, so only a node whose cuts reach its floor takes them. It looks again once in a span,
+// since a floor that rises over cuts which it lacks makes it forget them.
+void audit_settings(Recording& recording, TickNumber floor, const Stretch& chunk,
+                    const Supply& supply, Findings& findings) try {
+  const bool is_due = (chunk.first <= floor && floor <= chunk.last) ||
+                      chunk.last == recording::last_tick_of(recording::span_of(chunk.last));
+  const TickNumber first = is_due && !findings.disk_full ? recording.first_tick() : 0;
+  if (first <= 1 || first > floor || recording.kept_settings_by(first)) {
+    return;
+  }
+  if (supply.settings && supply.settings->first == first) {
+    recording.keep_settings(supply.settings->second);
+  } else {
+    findings.wants.settings = first;
+  }
+} catch (const Error&) {
+  // That file must not hold up the repair of history. The next span tries again.
+}
+
+// A node that has earlier cuts may lack one since then that changed them.
+void gather_settings(const Recording& recording, TickNumber tick, Supply& supply) try {
+  auto settings =
+      recording.first_tick() >= tick ? recording::settings_at(recording, tick) : std::nullopt;
+  if (settings && settings->since.tick <= tick) {
+    supply.settings.emplace(tick, std::move(*settings));
+  }
+} catch (const Error&) {
+  // Another node is asked.
+}
+
 }  // namespace
 
 Findings audit_receptions(Recording& recording, const Duties& duties, Floors floors,
@@ -188,6 +221,7 @@ Findings audit_receptions(Recording& recording, const Duties& duties, Floors flo
   findings.restored.blocks = supply.blocks.size();
   findings.rest_is_absent = supply.no_read_failed;
   findings.disk_full = recording.disk_use().free_bytes == 0;
+  audit_settings(recording, floors.cuts(), chunk, supply, findings);
   return findings;
 }
 
@@ -237,6 +271,9 @@ Supply gather(const Recording& recording, const Wants& wants, std::string& failu
   }
   if (wants.checkpoint) {
     supply.checkpoint = checkpoint_by(recording, *wants.checkpoint, failure);
+  }
+  if (wants.settings) {
+    gather_settings(recording, *wants.settings, supply);
   }
   supply.no_read_failed = failure.empty();
   return supply;

@@ -1,5 +1,6 @@
 // What has expired stays expired, and nothing else passes for it.
 #include "cluster/upkeep/test_world.h"
+#include "recording/past_settings.h"
 
 namespace wam::cluster::upkeep {
 namespace {
@@ -64,6 +65,38 @@ TEST(Floors, KeepTheirCheckpointThoughEveryVoterIsReplaced) {
   for (const NodeId id : {4, 5, 6}) {
     EXPECT_TRUE(world[id].recording->checkpoint_between(kSpanTicks, kSpanTicks + 640));
   }
+}
+
+TEST(Floors, KeepTheSettingsOfTheOldestReportsThoughEveryDiskIsReplaced) {
+  World world(3);
+  world.settings.retention = {5s, 110s};
+  world.run(1s);
+  world.edits = true;
+  world.run(110s);
+  const recording::Settings oldest = world.settings;
+  world.edits = true;
+  world.run(125s);
+  ASSERT_EQ(world.cuts.back().floors, (Floors{2 * kSpanTicks, kSpanTicks}));
+  world.settings.retention = {1h, 1h};
+  wipe_each_on_the_all_clear(world);
+  for (const NodeId id : {1, 2, 3}) {
+    ASSERT_EQ(world[id].recording->first_tick(), kSpanTicks);
+    EXPECT_TRUE(settings_at(*world[id].recording, kSpanTicks) == oldest);
+  }
+}
+
+TEST(Floors, SettingsThatNoNodeKeptAreNotAwaitedFromADeadNode) {
+  World world(4);
+  world.settings.retention = {10s, 10s};
+  world.run(140s);
+  for (const NodeId id : {1, 2, 3, 4}) {
+    ASSERT_TRUE(world[id].recording->kept_settings_by(kSpanTicks));
+    world[id].disk.remove("data/kept-settings");
+  }
+  world[4].stop();
+  world[1].wipe();
+  world.run(30s);
+  EXPECT_THAT(world.summary(1).problems, IsEmpty());
 }
 
 TEST(Floors, AFirstCheckpointThatWasNeverMadeIsNotAwaitedFromADeadNode) {

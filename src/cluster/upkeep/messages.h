@@ -12,7 +12,7 @@
 
 namespace wam::cluster {
 
-constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 4};
+constexpr Format kUpkeepFormat{{'W', 'U', 'K'}, 5};
 
 }  // namespace wam::cluster
 
@@ -43,20 +43,23 @@ struct Wants {
   std::vector<WantedBlock> blocks;
   std::vector<TickNumber> publications;
   std::optional<TickNumber> checkpoint;  // The earliest of `first`'s span, up to this tick.
+  std::optional<TickNumber> settings;    // Those in force at this, the floor of the cuts.
 
   bool operator==(const Wants&) const = default;
 
   // An answer that is of use lowers this, though cuts may name further blocks.
   [[nodiscard]] std::pair<std::size_t, std::size_t> size() const {
-    return {cuts, blocks.size() + publications.size() + (checkpoint ? 1 : 0)};
+    return {cuts, blocks.size() + publications.size() + (checkpoint ? 1 : 0) + (settings ? 1 : 0)};
   }
-  [[nodiscard]] bool any() const {
+  [[nodiscard]] bool any_history() const {
     return cuts != 0 || !blocks.empty() || !publications.empty() || checkpoint;
   }
-  // The span's first checkpoint, which may never have been made.
-  [[nodiscard]] bool only_an_early_checkpoint() const {
-    return publications.empty() && checkpoint &&
-           *checkpoint != recording::last_tick_of(recording::span_of(*checkpoint));
+  [[nodiscard]] bool any() const { return any_history() || settings; }
+  // A span's first checkpoint may never have been made, and releases before 0.6.0 kept no settings.
+  [[nodiscard]] bool may_never_have_been_stored() const {
+    return !any_history() ||
+           (publications.empty() && checkpoint &&
+            *checkpoint != recording::last_tick_of(recording::span_of(*checkpoint)));
   }
 };
 
@@ -66,6 +69,7 @@ struct Supply {
   std::vector<recording::Block> blocks;
   std::vector<engine::Publication> publications;
   std::optional<recording::Checkpoint> checkpoint;
+  std::optional<std::pair<TickNumber, recording::Settings>> settings;  // In force at that tick.
   bool no_read_failed = false;  // Only then does an empty answer mean "absent".
 };
 

@@ -130,7 +130,7 @@ void Repairer::run_audit(Fetcher::Fetched fetched) {
 }
 
 void Repairer::count(const Findings& findings) {
-  if (task_->scrub && !task_->findings && findings.wants.any()) {
+  if (task_->scrub && !task_->findings && findings.wants.any_history()) {
     ++counters_["scrub_faults_found"];
   }
   counters_["cuts_repaired"] += findings.restored.cuts;
@@ -215,7 +215,7 @@ void Repairer::give_up() {
     blame_disk(task_->findings->read_failure);
   } else if (parts != 0 && task_->may_come) {
     retry_later();
-  } else if (awaited.empty() || wants.only_an_early_checkpoint() ||
+  } else if (awaited.empty() || wants.may_never_have_been_stored() ||
              (parts != 0 && parts == task_->findings->passed_over)) {
     const Findings& found = *task_->findings;
     finish({.lost = parts - found.passed_over - found.perhaps_passed_over + found.to_prepare,

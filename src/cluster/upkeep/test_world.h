@@ -183,6 +183,7 @@ class World {
   Duration clock_jump{};
   std::uint64_t loss_percent = 0;
   bool busy = false;
+  bool edits = false;                         // The next cut has a new revision of the network.
   std::optional<recording::Upgrade> upgrade;  // The cuts carry it until its switch.
   Floors next_floors;                         // The next cut has at least these.
 
@@ -193,6 +194,11 @@ class World {
     if (cut.settings) {
       recording::add_branch(settings.lineage, random_(),
                             cuts.empty() ? engine::Tick{} : cuts.back().tick, cut.tick);
+    }
+    if (std::exchange(edits, false)) {
+      ++settings.network.revision;
+      settings.since = {cut.epoch, cut.tick.number};
+      cut.settings = settings;
     }
     const StorageNews told = news(live.front());
     const Floors floors = cuts.empty() ? Floors{} : cuts.back().floors;
@@ -216,7 +222,9 @@ class World {
         recording.append_publications(std::vector{sample::publication(tick)});
       }
       if (settings.member(id)->voter && (*this)[id].checkpoints && tick % 640 == 0) {
-        recording.save_checkpoint(sample::checkpoint(cut));
+        recording::Checkpoint checkpoint = sample::checkpoint(cut);
+        checkpoint.settings.since = settings.since;
+        recording.save_checkpoint(checkpoint);
       }
     }
     cuts.push_back(std::move(cut));
