@@ -37,6 +37,6 @@ fstab is still read, by the same call, since it alone knows of a disk that no ag
 **Tests.** `SpoolingWithARefuge`, where the former `KnownBug` now gets every reception. `SpoolingBeforeAPlannedMount` covers a refuge that cannot be written.
 
 **What no agent can know** is that a disk will come which no table names and none has seen. It need not know. While the spool is on the refuge's disk, each file has a hard link in the refuge, and an agent that finds its spool covered sends those
-(`SpoolingWithARefuge.ADiskThatNothingForetoldHidesNothing`). That [does not reach the packaged unit](sandbox-has-no-spool-links.md).
+(`SpoolingWithARefuge.ADiskThatNothingForetoldHidesNothing`). The packaged unit [needs another way](sandbox-has-no-spool-links.md).
 Spooling in the refuge outright would have moved every default spool. The cost is one link, one unlink and one more sync of a folder for each file.
 Later agents still warn, since files of an earlier release, or of a spool on a third disk, have no links.

@@ -518,10 +518,8 @@ TEST_F(SpoolingWithARefuge, ADiskThatNothingForetoldHidesNothing) {
   EXPECT_EQ(spool->errors().count, 0U);
 }
 
-using KnownBug = SpoolingWithARefuge;
-
-// No link crosses the mounts of a systemd sandbox. journal/bugs/sandbox-has-no-spool-links.md
-TEST_F(KnownBug, ADiskThatNothingForetoldHidesASpoolThatHasNoLinks) {
+// No link crosses the mounts of a systemd sandbox, so the unit's `uncover-spool` moves the files.
+TEST_F(SpoolingWithARefuge, WhatIsMovedToItFromUnderADiskIsSent) {
   create_directory(scratch.path() / "refuge");
   const recording::Path in_the_way = scratch.write("refuge/links", "");
   restart();
@@ -530,9 +528,26 @@ TEST_F(KnownBug, ADiskThatNothingForetoldHidesASpoolThatHasNoLinks) {
   remove(in_the_way);
   create_directory(mountable);
   mount_and_list();
+  for (const recording::FolderEntry& file : files->list(covered)) {
+    if (std::isdigit(file.name.front()) != 0) {
+      rename(covered / file.name, scratch.path() / "refuge" / file.name);
+    }
+  }
   restart();
-  EXPECT_NE(spool->errors().standing.find("covers an earlier"), std::string::npos);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drain().size(), heard), "heard");
+  EXPECT_EQ(drain().size(), heard);
+}
+
+// journal/bugs/containers-volume-hides-a-missing-disk.md
+TEST(KnownBug, AContainersVolumeHidesThatItsDiskIsMissing) {
+  ScratchFolder folder;
+  const net::MountTables tables{folder.path() / "noted", {}, folder.path() / "mounts"};
+  const std::string root = "1 0 0:9 / / rw - overlay overlay rw\n";
+  folder.write("mounts", root + "2 1 8:2 / /volume rw - ext4 /dev/b rw\n");
+  ASSERT_TRUE(net::note_mount("/volume/spool", tables));
+  // The host's empty mount point.
+  folder.write("mounts", root + "2 1 8:1 /srv/wam /volume rw - ext4 /dev/a rw\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(net::require_mounted("/volume/spool", tables), Error),
+                          "throws nothing");
 }
 
 TEST_F(SpoolingWithARefuge, AnotherSpoolNeitherTakesNorClearsItsLosses) {

@@ -7,3 +7,7 @@ if(NOT WAM_SANITIZE)
   set_tests_properties(Packaging.TheDebianPackagesRunTheMainJob PROPERTIES LABELS processes
                                                                            TIMEOUT 300)
 endif()
+
+add_test(NAME Packaging.TheUnitUncoversASpoolThatADiskHides
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-uncover-spool)
+set_tests_properties(Packaging.TheUnitUncoversASpoolThatADiskHides PROPERTIES SKIP_RETURN_CODE 77)
