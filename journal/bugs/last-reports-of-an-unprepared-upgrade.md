@@ -14,10 +14,15 @@ With real nodes of 0.3.0 that were all killed, 3 of 824 reports were missing bef
 An independent tester (a model) found that the first version stored ticks as empty if it was given a copy that ended early. The old program now gets
 only folders that together reach the switch (`PrepareUpgrade.DoesNotRelyOnACopyThatEndsBeforeTheSwitch`).
 
-**Cost.** One voter's restart. `seq` has leapt by then.
+A voter now also takes the step by itself, before it opens a folder of an earlier engine, if the old program is in `programs` beside it, where the guide has it kept.
+
+**Cost.** The old program's replay, of up to 16 s of traffic, at a voter's first start. The step by hand costs one voter's restart, and `seq` has leapt by then.
+
+**What remains** is a node that has no old program, or lacks a block of those ticks. Two worlds give it the same disks: in one the old voters sent the ticks after their last stored one and then crashed, and in the other they crashed first.
+The new engine cannot compute what the old one would have sent, so it leaps, and status names the step. That works for as long as the receptions are kept. Holding them for longer would let a forgotten warning fill the disks.
 
 **Rejected.** Refusing to start until the folder is prepared. It takes the same step by the operator, and darkens the displays until then. It would also shut out an old
 disk that returns to an upgraded cluster. Syncing each tick before it is sent cannot be added to 0.3.0.
 
-**Tests.** `UnpreparedUpgrade.IsAProblemUntilAVoterIsGivenTheLastReports`, `PrepareUpgrade.StoresThemAfterAStartThatWasNotPrepared`.
-`KnownBug.AnUnpreparedUpgradeAfterACrashLeavesTheLastReportsUnstored` expects the gap that stands until the operator's step.
+**Tests.** `UnpreparedUpgrade.IsAProblemUntilAVoterIsGivenTheLastReports`, `PrepareUpgrade.StoresThemAfterAStartThatWasNotPrepared`, `PrepareUpgrade.ANodeDoesItByItselfWithTheProgramThatWasKept`.
+`KnownBug.AnUnpreparedUpgradeAfterACrashLeavesTheLastReportsUnstored` expects the gap that stands with no old program.

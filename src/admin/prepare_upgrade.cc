@@ -1,5 +1,6 @@
 #include "admin/prepare_upgrade.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -237,6 +238,30 @@ PreparedUpgrade after_the_start(const Path& old_program, std::span<const Path> f
   return done;
 }
 
+// For a voter's folder that an earlier engine has left, and that nobody has prepared.
+std::optional<Path> program_to_prepare(const Path& folder) try {
+  recording::FileSystem& files = recording::real_file_system();
+  const Path programs = (absolute(folder) / "").parent_path().parent_path() / "programs";
+  if (files.list(programs).empty() || files.list(folder / recording::kReportsFolder).empty()) {
+    return std::nullopt;
+  }
+  const auto head = recording::CutStore(files, folder).head();
+  if (!head || head->engine_version >= engine::kEngineVersion) {
+    return std::nullopt;
+  }
+  const auto last = recording::read_value<recording::LastReports>(
+      files, folder / recording::kLastReportsFile, recording::kLastReportsFormat);
+  const bool is_prepared = last && !last->computed.empty() &&
+                           last->engine_version == head->engine_version &&
+                           last->computed.back().tick.number >= head->tick.number;
+  const Path program =
+      programs / ("wam-" + recording::first_release_of_engine(head->engine_version));
+  std::error_code none;
+  return !is_prepared && exists(program, none) ? std::optional(program) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;  // The node says what is wrong with its own folder.
+}
+
 }  // namespace
 
 PreparedUpgrade prepare_upgrade(const Path& old_program, std::span<const Path> folders) {
@@ -245,6 +270,21 @@ PreparedUpgrade prepare_upgrade(const Path& old_program, std::span<const Path> f
   return history.head().engine_version == engine::kEngineVersion
              ? after_the_start(old_program, folders, history)
              : before_the_start(old_program, folders, history);
+}
+
+void prepare_own_upgrade(const Path& folder) {
+  const std::optional<Path> program = program_to_prepare(folder);
+  if (!program) {
+    return;
+  }
+  static_cast<void>(claim(folder));
+  try {
+    const PreparedUpgrade done = prepare_upgrade(*program, {&folder, 1});
+    spdlog::info("{} has computed {} reports that were not stored", program->string(),
+                 done.reports);
+  } catch (const Error& failure) {
+    spdlog::warn("the upgrade goes on unprepared: {}", failure.what());
+  }
 }
 
 }  // namespace wam::admin

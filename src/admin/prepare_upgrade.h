@@ -22,4 +22,9 @@ struct PreparedUpgrade {
 PreparedUpgrade prepare_upgrade(const recording::Path& old_program,
                                 std::span<const recording::Path> folders);
 
+// For a node, before it opens its folder. If that is of an earlier engine and has not been
+// prepared, does so with `programs/wam-RELEASE` beside it, where there is one. A failure of that is
+// logged. Throws Error if the folder is in use.
+void prepare_own_upgrade(const recording::Path& folder);
+
 }  // namespace wam::admin

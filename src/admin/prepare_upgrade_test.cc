@@ -36,17 +36,21 @@ class PrepareUpgrade : public testing::Test {
     ++reports.back().seq;
   }
 
-  PreparedUpgrade prepare(int exit_code = 0) {
+  void write_program(const Path& program, int exit_code = 0) {
     std::string lines = "[info] a line of its log\n";
     for (const engine::Report& report : reports) {
       feed::append_json(report, lines);
     }
-    const Path program = scratch.path() / "old-wam";
+    create_directories(program.parent_path());
     std::ofstream(program)
         << "#!/bin/sh\nshift 4\n/bin/cp -rL \"$1\" \"$0.given\"\n/bin/cat <<'END'\n"
         << lines << "END\nexit " << exit_code;
     std::filesystem::permissions(program, std::filesystem::perms::owner_all);
-    return prepare_upgrade(program, folders);
+  }
+
+  PreparedUpgrade prepare(int exit_code = 0) {
+    write_program(scratch.path() / "old-wam", exit_code);
+    return prepare_upgrade(scratch.path() / "old-wam", folders);
   }
 
   // As a start of this release with no preparation leaves the folder.
@@ -90,6 +94,25 @@ TEST_F(PrepareUpgrade, KeepsEveryTickFromTheLastStoredToTheHead) {
   EXPECT_EQ(last.computed.back().tick, head);
   ASSERT_EQ(last.computed.back().reports.size(), 1U);
   EXPECT_EQ(last.computed.back().reports[0].seq, 290U);
+}
+
+TEST_F(PrepareUpgrade, ANodeDoesItByItselfWithTheProgramThatWasKept) {
+  write_program(scratch.path() / "programs/wam-0.3.0");
+  prepare_own_upgrade(folders[0]);
+  write_program(scratch.path() / "programs/wam-0.2.0", 2);
+  prepare_own_upgrade(folders[0]);
+  EXPECT_FALSE(exists(folders[0] / recording::kLastReportsFile));
+
+  write_program(scratch.path() / "programs/wam-0.2.0");
+  prepare_own_upgrade(folders[0] / "");
+  const auto last =
+      recording::Recording(recording::real_file_system(), folders[0]).last_reports().value();
+  EXPECT_EQ(last.computed.back().reports.at(0).seq, 290U);
+
+  const Path sign_of_a_run = scratch.path() / "programs/wam-0.2.0.given";
+  ASSERT_GT(remove_all(sign_of_a_run), 0U);
+  prepare_own_upgrade(folders[0]);
+  EXPECT_FALSE(exists(sign_of_a_run));
 }
 
 TEST_F(PrepareUpgrade, GivesItsFileToTheFoldersOwner) {

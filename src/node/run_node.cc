@@ -7,6 +7,7 @@
 
 #include "admin/history_note.h"
 #include "admin/network_edit.h"
+#include "admin/prepare_upgrade.h"
 #include "admin/restoration.h"
 #include "base/error.h"
 #include "console/console.h"
@@ -72,6 +73,7 @@ class RunningNode {
       : watchdog_(watchdog), bundle_(file) {
     loop_.on_stop_signal([this] { loop_.stop(); });
     // The recording locks the folder, so a second node on it fails before it can touch anything.
+    patiently([&] { admin::prepare_own_upgrade(command.data); });
     patiently([&] { recording_.emplace(recording::real_file_system(), command.data); });
     prepare_recording(*recording_, file, file.member_named(command.name));
     group_.emplace(command.data / "pid");
