@@ -8,6 +8,9 @@
 
 **Fix.** The edit is tried on the second centre's settings before the first is changed.
 
-**Cost.** One more request. A rebuilt centre still takes such a folder if it is named alone, or the other is out of reach (`KnownBug.ARebuiltCentreByItselfTakesAStaleFolder`).
+That did not help a rebuilt centre that was named alone, or whose partner was out of reach. A folder that speaks only of other clusters is now taken if one of its notes is of the very description in force, and otherwise needs `--undo`.
+It keeps the note that its last edit replaced, so that the second centre can still follow the first.
 
-**Test.** `RunAsOne.test_an_edit_that_the_second_would_refuse_does_not_reach_the_first`.
+**Cost.** One more request. A folder that is newer than the one that a centre was rebuilt from needs `--undo` too, since nothing shows which is the later.
+
+**Tests.** `RevisionsAcrossABreak.ARebuiltCentreTakesOnlyAFolderThatBeganWithItsDescription`, `RunAsOne.test_an_edit_that_the_second_would_refuse_does_not_reach_the_first`.

@@ -1,7 +1,6 @@
 #include "admin/changes.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <csignal>
@@ -178,15 +177,22 @@ TEST_F(RevisionsAcrossABreak, AnEditOfALostOneNeedsUndo) {
   EXPECT_NO_THROW(apply({}));
 }
 
-using KnownBug = RevisionsAcrossABreak;
-
-TEST_F(KnownBug, ARebuiltCentreByItselfTakesAStaleFolder) {
+TEST_F(RevisionsAcrossABreak, ARebuiltCentreTakesOnlyAFolderThatBeganWithItsDescription) {
+  const auto apply = [&](Consent consent) {
+    recording::Settings rebuilt = lost_2;
+    rebuilt.network.revision = 1;
+    ++rebuilt.cluster;
+    edit_network(rebuilt, lost_3.network, edited_from(folder.path(), rebuilt), consent);
+  };
+  EXPECT_NO_THROW(apply({}));
   note_revision(folder.path(), first);
-  recording::Settings rebuilt = edited(first, 1, {}, 101);
-  ++rebuilt.cluster;
-  const auto noted = revision_of(folder.path(), rebuilt.cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(edit_network(rebuilt, first.network, noted, {}), Error),
-                          "throws nothing");
+  EXPECT_THAT([&] { apply({}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("of another cluster")));
+  EXPECT_NO_THROW(apply({.undo = true}));
+  note_revision(folder.path(), lost_2);
+  EXPECT_NO_THROW(apply({}));
+  note_revision(folder.path(), lost_3);  // The other centre has taken the edit.
+  EXPECT_NO_THROW(apply({}));
 }
 
 TEST_F(RevisionsAcrossABreak, OneIsKeptForEachHistory) {

@@ -21,6 +21,8 @@ namespace {
 
 constexpr const char* kRevisionFile = "revision.txt";
 constexpr const char* kReferenceFile = "reference.csv";
+// In place of a cluster, in the line that the last edit has replaced.
+constexpr std::uint64_t kBeforeTheLastEdit = 0;
 
 Digest digest_of(const Network& network) { return digest(serial::encode(network)); }
 
@@ -53,6 +55,12 @@ void refuse_undoing(const recording::Settings& settings, const Network& wanted,
   constexpr const char* kRemedy =
       "`wam changes` lists the edits; make yours again in a copy from `wam network save`, or add "
       "--undo if this is meant";
+  if (edited_from && edited_from->is_of_another_cluster) {
+    throw Error(
+        "this is an edit of revision {} of another cluster, whose description was not the one in "
+        "force here; {}",
+        edited_from->number, kRemedy);
+  }
   if (edited_from && edited_from->number < settings.network.revision) {
     throw Error("this is an edit of revision {}, and revision {} is in force; {}",
                 edited_from->number, settings.network.revision, kRemedy);
@@ -96,11 +104,37 @@ std::optional<Revision> revision_of(const std::filesystem::path& folder, std::ui
   return revision;
 }
 
+std::optional<Revision> edited_from(const std::filesystem::path& folder,
+                                    const recording::Settings& settings) {
+  if (auto own = revision_of(folder, settings.cluster)) {
+    return own;
+  }
+  std::optional<Revision> foreign;
+  Network in_force = settings.network;
+  for (const auto& [cluster, line] : lines_by_cluster(folder)) {
+    const Revision noted = revision_of(folder, cluster).value_or(Revision{});
+    in_force.revision = noted.number;
+    if (noted.is_of(in_force)) {
+      return Revision{settings.network.revision};
+    }
+    if (noted.contents) {
+      foreign = {.number = noted.number, .is_of_another_cluster = true};
+    }
+  }
+  return foreign;
+}
+
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings) {
   std::string text =
       fmt::format("{} {:016x} {:016x} {} {}\n", settings.network.revision, settings.cluster,
                   digest_of(settings.network), settings.since.epoch, settings.since.tick);
-  for (const auto& [cluster, line] : lines_by_cluster(folder)) {
+  std::map<std::uint64_t, std::string> others = lines_by_cluster(folder);
+  if (const auto before = revision_of(folder, settings.cluster);
+      before && before->contents && !before->is_of(settings.network)) {
+    others[kBeforeTheLastEdit] = fmt::format("{} {:016x} {:016x} 0 0", before->number,
+                                             kBeforeTheLastEdit, *before->contents);
+  }
+  for (const auto& [cluster, line] : others) {
     text += cluster != settings.cluster ? line + '\n' : "";
   }
   recording::replace_file(folder / kRevisionFile, text);

@@ -18,6 +18,7 @@ struct Revision {
   std::uint32_t number = 0;
   std::optional<Digest> contents;
   std::optional<recording::Position> in_force_at;
+  bool is_of_another_cluster = false;
 
   [[nodiscard]] bool is_of(const Network& network) const;  // Surely.
 };
@@ -25,6 +26,10 @@ struct Revision {
 // None if the folder does not say, or speaks of another cluster.
 [[nodiscard]] std::optional<Revision> revision_of(const std::filesystem::path& folder,
                                                   std::uint64_t cluster);
+// As that. Where the folder speaks only of other clusters, as it does of one that has been rebuilt,
+// only its contents can show that it began with the description in force.
+[[nodiscard]] std::optional<Revision> edited_from(const std::filesystem::path& folder,
+                                                  const recording::Settings& settings);
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings);
 // The description, its reference point, and that note.
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings);
@@ -41,7 +46,7 @@ struct Consent {
   bool undo = false;
 };
 
-// `edited_from` is revision_of() the folder that `wanted` came from.
+// `edited_from` is that of the folder that `wanted` came from.
 void edit_network(recording::Settings& settings, Network wanted,
                   const std::optional<Revision>& edited_from, Consent consent);
 

@@ -27,9 +27,11 @@ CentreState check_centre(const net::ClusterFile& file, Duration timeout, Scope s
   // Both samples begin at once, so that they cover the same time.
   auto sample = std::async(std::launch::async, feed::sample_centre, file, net::Role::kOperator,
                            scope == Scope::kService, std::stop_token());
-  Health health = check_health(file, timeout);
-  require_same_release(file, health, timeout);
-  return {std::move(health), sample.get()};
+  CentreState centre{check_health(file, timeout), sample.get()};
+  if (!centre.sample.welcome) {  // Otherwise that names its release, and its feed says how it is.
+    require_same_release(file, centre.health, timeout);
+  }
+  return centre;
 }
 
 std::string headline(const TwoCentres& both, Scope scope) {

@@ -62,14 +62,14 @@ void check(const Arguments& arguments) {
 std::uint32_t apply_to(const net::ClusterFile& file, const Network& network,
                        const Arguments& arguments, const std::string& prefix) {
   admin::Administration cluster(file.path);
-  const auto edited_from = admin::revision_of(arguments.folder, cluster.file().settings.cluster);
   std::vector<std::string> made;
   recording::Settings in_force;
   cluster.change([&](recording::Settings& settings) {
     if (auto changes = network_changes(settings.network, network); !changes.empty()) {
       made = std::move(changes);
     }
-    admin::edit_network(settings, network, edited_from, arguments.consent);
+    admin::edit_network(settings, network, admin::edited_from(arguments.folder, settings),
+                        arguments.consent);
     in_force = settings;
   });
   print_lines(made, prefix);
@@ -83,7 +83,7 @@ std::uint32_t apply_to(const net::ClusterFile& file, const Network& network,
   return in_force.network.revision;
 }
 
-// A first centre that was rebuilt knows of no earlier edit, so it could not refuse to undo one.
+// The second centre may know of an edit that the first has never had.
 void try_on_second_centre(const std::vector<net::ClusterFile>& centres, const Network& network,
                           const Arguments& arguments) {
   recording::Settings settings;
@@ -93,7 +93,7 @@ void try_on_second_centre(const std::vector<net::ClusterFile>& centres, const Ne
     return;  // It is named when its turn comes.
   }
   try {
-    admin::edit_network(settings, network, admin::revision_of(arguments.folder, settings.cluster),
+    admin::edit_network(settings, network, admin::edited_from(arguments.folder, settings),
                         arguments.consent);
   } catch (const Error& error) {
     throw Error("done at neither centre\ncentre 2: {}", error.what());
