@@ -8,6 +8,6 @@
 
 **Fix.** A line of fstab is also met by the very mount that it asks for: the subvolume of that name or id, or the folder to which its source leads. To count every subvolume as a disk would note one that a sandbox has bound, and miss it outside the sandbox.
 
-**Not covered.** A nested subvolume that fstab mounts where it lies, as the default one, with neither `subvol=` nor `subvolid=`.
+A line with neither `subvol=` nor `subvolid=` asks for the default one, so any whole subvolume of the device that it names will do. That needs the device's node, which a sandbox without devices lacks. Both were tried only on made-up tables.
 
 **Tests.** `Mounts.ASubvolumeThatIsMountedWhereItLiesIsNotMissed` and `FstabMayBindAFolderOntoItselfThroughALink`.

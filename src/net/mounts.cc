@@ -3,6 +3,7 @@
 #include <libmount.h>
 #include <mntent.h>
 #include <algorithm>
+#include <cstdlib>
 #include <deque>
 #include <memory>
 #include <string>
@@ -69,6 +70,22 @@ Table read_table(const Path& file) {
 
 bool lists(const Table& table, const Path& point) {
   return std::ranges::find(table, point, &Entry::point) != table.end();
+}
+
+// Of a line of fstab, which may name it by a link, a label or a UUID. Empty if it is absent.
+std::string device_of(const Entry& planned) {
+  const std::unique_ptr<char, decltype(&std::free)> path(
+      mnt_resolve_spec(planned.source.c_str(), nullptr), std::free);
+  return path ? path.get() : "";
+}
+
+// A line that names none asks for the default subvolume of its device, which may be any.
+bool asks_for_subvolume(const Entry& planned, const Entry& mount) {
+  if (planned.subvolume.empty() && planned.subvolume_id.empty()) {
+    return device_of(planned) == mount.source;
+  }
+  return mount.subvolume == planned.subvolume ||
+         (!planned.subvolume_id.empty() && mount.subvolume_id == planned.subvolume_id);
 }
 
 struct Way {
@@ -152,10 +169,9 @@ struct Survey {
       if (mount.point != point) {
         return false;
       }
-      const bool is_that_subvolume =
-          !mount.subvolume.empty() && mount.root.relative_path() == mount.subvolume &&
-          (mount.subvolume == planned.subvolume ||
-           (!planned.subvolume_id.empty() && mount.subvolume_id == planned.subvolume_id));
+      const bool is_that_subvolume = !mount.subvolume.empty() &&
+                                     mount.root.relative_path() == mount.subvolume &&
+                                     asks_for_subvolume(planned, mount);
       return is_that_subvolume ||
              (planned.source.starts_with('/') && follow(planned.source, present).end == point);
     });

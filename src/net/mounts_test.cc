@@ -127,6 +127,10 @@ TEST_F(Mounts, ASubvolumeThatIsMountedWhereItLiesIsNotMissed) {
     folder.write("fstab", fmt::format("UUID=2 /var btrfs {} 0 0\n", option));
     expect_refusal("fstab", "/var/spool", "/var");
   }
+  folder.write("fstab", "/dev/a /var btrfs defaults 0 0\n");
+  EXPECT_EQ(require_mounted("/var/spool", tables), "/");
+  folder.write("fstab", "/dev/b /var btrfs defaults 0 0\n");
+  expect_refusal("fstab", "/var/spool", "/var");
 }
 
 TEST_F(Mounts, ADiskThatALaterMountCoversIsMissed) {
