@@ -6,6 +6,6 @@
 
 **Cause.** Only replay made NOGO from a gap between ticks. A file got it only from the feed's own clock.
 
-**Fix.** A file gets one for each second between two ticks that it has not been told of, counted from its bookmark. A feed that restarts within the stop may repeat some.
+**Fix.** A file gets one for each second between two ticks that it has not been told of, counted from its bookmark. That [had two faults of its own](nogo-told-twice-or-ahead.md).
 
 **Test.** `FanOut.AFileThatCatchesUpIsToldOfEachSecondOfAStopOnce`, which failed before.

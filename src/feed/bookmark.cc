@@ -1,5 +1,6 @@
 #include "feed/bookmark.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace wam::feed {
@@ -28,6 +29,11 @@ WallTime time_of(const Bookmark& bookmark) {
     }
   }
   return bookmark.lineage.empty() ? WallTime{} : bookmark.lineage.front().began;
+}
+
+std::optional<WallTime> told_until(const Bookmark& bookmark) {
+  const WallTime time = std::max(bookmark.time, bookmark.told_until);
+  return time != WallTime{} ? std::optional(time) : std::nullopt;
 }
 
 Gap gap_after(const Bookmark& bookmark, WallTime to) {

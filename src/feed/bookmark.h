@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -18,6 +19,7 @@ using OpenTracks = std::map<std::pair<std::uint8_t, std::uint8_t>, std::vector<s
 struct Place {
   std::uint64_t branch = 0;  // The newest that was then known.
   engine::TickNumber tick = 0;
+  std::optional<std::uint8_t> centre;  // Of two, from 0.
 
   bool operator==(const Place&) const = default;
 };
@@ -26,6 +28,7 @@ struct Place {
 struct Landmarks {
   std::vector<Place> places;  // Of those that had lately been heard.
   WallTime reported;          // The time of the last tick with reports, or zero.
+  WallTime seen;              // By this machine's clock, or zero.
 
   bool operator==(const Landmarks&) const = default;
 };
@@ -39,6 +42,7 @@ struct Bookmark {
   OpenTracks open_tracks;  // Only in a file's.
   serial::Edition<5> edition_5;
   Landmarks landmarks;  // Only in a picture.
+  WallTime told_until;  // Only in a file's: it has been told of a silence up to then.
 };
 
 // Between two ticks that a consumer got. It may lack anything that was published in that time.
@@ -59,6 +63,9 @@ struct Gap {
 
 // For an older bookmark of a cluster, it is the earliest that the last tick can have been.
 [[nodiscard]] WallTime time_of(const Bookmark& bookmark);
+
+// A stop after this time has yet to be told. None for an older bookmark.
+[[nodiscard]] std::optional<WallTime> told_until(const Bookmark& bookmark);
 
 [[nodiscard]] Gap gap_after(const Bookmark& bookmark, WallTime to);
 

@@ -33,15 +33,19 @@ std::optional<WallTime> FanOut::tick_time() const {
   return offset_ns_ ? std::optional(WallTime{clock_().ns + *offset_ns_}) : std::nullopt;
 }
 
-void FanOut::set_tick_time(WallTime time) { offset_ns_ = time.ns - clock_().ns; }
+void FanOut::set_tick_time(WallTime time) {
+  offset_ns_ = time.ns - clock_().ns;
+  told_until_ = std::min<std::optional<WallTime>>(told_until_, time);  // A clock was fast.
+}
 
 void FanOut::watch_for_silence(WallTime wall_clock) {
   silence_due_ = std::max(silence_due_, passed_on_ + kSilenceAfter);
   if (clock_() >= silence_due_) {
     silence_due_ = std::max(silence_due_, clock_() - kSilenceAfter / 2) + kSilenceAfter;
-    told_until_ = std::max(told_until_, tick_time());
+    const WallTime now = tick_time().value_or(wall_clock);
+    told_until_ = told_until_ ? std::max(*told_until_, now) : tick_time();
     for (const auto& output : outputs_) {
-      output->on_silence(tick_time().value_or(wall_clock));
+      output->on_silence(now);
     }
   }
 }
@@ -67,10 +71,7 @@ void FanOut::on_publication(const engine::Publication& publication) {
   }
   if (wants_ == Wants::kEverything) {
     passed_on_ = clock_();
-    for (const auto& output : outputs_) {
-      tell_silence(*output, told_until_, publication.tick.time);
-    }
-    told_until_ = std::max<std::optional<WallTime>>(told_until_, publication.tick.time);
+    tell_stop_before(publication.tick.time);
   } else {
     note_lateness(publication.tick.time);
   }
@@ -79,6 +80,20 @@ void FanOut::on_publication(const engine::Publication& publication) {
   } else {
     pass_on(publication);
   }
+}
+
+// A step of tick time is no stop, which cannot outlast the time since the last tick was made.
+void FanOut::tell_stop_before(WallTime tick) {
+  if (last_tick_ && tick < last_tick_->first) {
+    set_tick_time(tick);
+  }
+  const WallTime end =
+      last_tick_ ? std::min(tick, last_tick_->first + (clock_() - last_tick_->second)) : tick;
+  for (const auto& output : outputs_) {
+    tell_silence(*output, told_until_, end);
+  }
+  told_until_ = std::max<std::optional<WallTime>>(told_until_, tick);
+  last_tick_.emplace(tick, when(tick));
 }
 
 void FanOut::note_lateness(WallTime tick) {

@@ -36,6 +36,7 @@ class FanOut final : public Consumer {
 
   // The outputs have had the ticks up to this time, so a stop after it has yet to be told.
   void set_told_until(std::optional<WallTime> time) { told_until_ = time; }
+  [[nodiscard]] std::optional<WallTime> told_until() const { return told_until_; }
 
   // Call it several times a second. `wall_clock` serves until the cluster's time is known.
   void watch_for_silence(WallTime wall_clock);
@@ -68,6 +69,7 @@ class FanOut final : public Consumer {
   [[nodiscard]] std::optional<WallTime> tick_time() const;
   void set_tick_time(WallTime time);
   void pass_on(const engine::Publication& publication);
+  void tell_stop_before(WallTime tick);
   void note_lateness(WallTime tick);
   void pass_on_current(engine::Publication publication);
 
@@ -78,6 +80,7 @@ class FanOut final : public Consumer {
   std::optional<std::int64_t> offset_ns_;
   std::optional<Bookmark> gap_from_;
   std::optional<WallTime> told_until_;
+  std::optional<std::pair<WallTime, SteadyTime>> last_tick_;  // Its time, and when that was.
   bool doubts_the_time_ = false;
   std::optional<SteadyTime> off_since_;  // Every word on the time since then has been behind ours.
   bool is_vague_ = false;

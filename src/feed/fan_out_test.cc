@@ -155,6 +155,19 @@ TEST(FanOut, FollowsTickTimeBackOnlyOnAPromptAnswer) {
   EXPECT_FALSE(display.fan_out.doubts_the_time());
 }
 
+TEST(FanOut, AStepOfTickTimeIsNoStopAndHidesNoLaterOne) {
+  Rig rig(kEverything);
+  rig.receive(0s);
+  rig.now = rig.now + 1500ms;
+  for (const Duration set_back : {-1h, 0h}) {
+    rig.set_back = set_back;
+    rig.receive(0s);
+  }
+  rig.now = rig.now + 2500ms;
+  rig.receive(0s);
+  EXPECT_THAT(rig.silences, ElementsAre(1s, 2500ms, 3500ms));
+}
+
 TEST(FanOut, AFileThatCatchesUpIsToldOfEachSecondOfAStopOnce) {
   Rig rig(kEverything);
   rig.receive(0s);

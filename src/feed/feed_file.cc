@@ -142,13 +142,13 @@ void FeedFile::add(std::string_view block) {
   }
 }
 
-void FeedFile::write(const std::optional<Bookmark>& reached) {
+bool FeedFile::write(const std::optional<Bookmark>& reached) {
   const std::string bytes = std::exchange(unwritten_, {});
   // The tail may be the only copy, so it stays until the cluster shows that it has another. And
   // only the old bookmark leads to a moved file's tail.
   const bool awaits_tail = has_tail_ || (!marks_ && !in_moved_file_.empty());
   if (awaits_tail && (!reached || reached->last_tick == written_->feed.last_tick)) {
-    return;
+    return false;
   }
   if (written_ && !marks_) {
     replace_marks();
@@ -177,6 +177,7 @@ void FeedFile::write(const std::optional<Bookmark>& reached) {
     }
     throw;
   }
+  return true;
 }
 
 void FeedFile::save() {

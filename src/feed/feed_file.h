@@ -55,8 +55,9 @@ class FeedFile {
   void add(std::string_view block);
   // It is kept with the bookmark that passes it, so that both last or neither does.
   void add(const Gap& gap) { unwritten_gaps_.push_back(gap); }
-  // Writes what has been added, which is all that comes before `reached`.
-  void write(const std::optional<Bookmark>& reached);
+  // Writes what has been added, which is all that comes before `reached`. False if it drops that,
+  // since the file keeps its tail until a later tick has come.
+  bool write(const std::optional<Bookmark>& reached);
   // Makes that last through a loss of power, and moves the bookmark there. If it cannot, the file
   // goes back to the bookmark.
   void save();

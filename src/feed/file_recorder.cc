@@ -82,8 +82,11 @@ void FileRecorder::write() {
   std::optional<Bookmark> reached = supply_->bookmark();
   if (reached) {
     reached->open_tracks = writer_->open_tracks();
+    reached->told_until = outputs_.told_until().value_or(WallTime{});
   }
-  file_.write(reached);
+  if (!file_.write(reached)) {
+    outputs_.set_told_until(told_until(file_.bookmark().value()));
+  }
 }
 
 // Until a saved bookmark is past a gap, a failure would make that gap longer.

@@ -289,7 +289,9 @@ TEST_F(JoinedFile, AGapKeepsThePlaceOfEachCentreThroughARestart) {
   is_cut = {};
   start();
   EXPECT_EQ(check().size(), 1U);
-  EXPECT_EQ(oldest_wanted().start, (Landmarks{{{70, 600}, {71, 400}}, time_at(600)}));
+  const Landmarks start = oldest_wanted().start;
+  EXPECT_EQ(start, (Landmarks{{{70, 600, 0}, {71, 400, 1}}, time_at(600), start.seen}));
+  EXPECT_LT(std::chrono::abs(net::wall_now() - start.seen), 10min);
 }
 
 TEST_F(JoinedFile, OnlyACentreThatIsLeftBehindMayBreakItsSoleLineToAskTheTime) {

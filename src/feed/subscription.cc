@@ -55,8 +55,7 @@ void Subscription::rewind(const Bookmark& present, engine::TickNumber tick) {
 void Subscription::connect(MergerOptions options) {
   in_picture_.reset();
   outputs_.set_gap_from(std::nullopt);
-  const bool is_dated = options.bookmark && options.bookmark->time != WallTime{};
-  outputs_.set_told_until(is_dated ? std::optional(options.bookmark->time) : std::nullopt);
+  outputs_.set_told_until(options.bookmark ? told_until(*options.bookmark) : std::nullopt);
   options.members = members_ = known_.get();
   options.waits = outputs_.wants() == FanOut::Wants::kEverything;
   options.seed = std::random_device{}();

@@ -103,6 +103,32 @@ class FeedFiles(OnCluster):
         self.assertEqual(numbers, [json.loads(line)["seq"] for line in stored[:len(numbers)]])
         self.assertGreater(numbers[-1], 10**15)
 
+    def test_a_feed_that_restarts_in_a_stop_tells_no_second_of_it_twice(self) -> None:
+        def times_s() -> list[float]:
+            """After the FSPEC come the source and the type of the message."""
+            fields = (block[next(at for at in range(3, 9) if not block[at] & 1) + 4:]
+                      for block in blocks_in(self.file.read_bytes(), 19))
+            return [int.from_bytes(it[:3], "big") / 128 for it in fields]
+
+        def await_statuses(count: int) -> None:
+            goal = len(times_s()) + count
+            eventually(lambda: len(times_s()) >= goal)
+
+        self.start(WAM, "play", self.flight, "--cluster", self.second.file)
+        options = ("--format", "none", "--asterix-file", self.file, "--cluster", self.second.file)
+        feed = self.record(*options[4:])
+        self.second.kill("n1")
+        await_statuses(4)
+        stop(feed)
+        feed = self.start(WAM, "feed", *options)
+        await_statuses(2)
+        self.second.restart("n1")
+        self.await_more_reports()
+        stop(feed)
+        told = times_s()
+        steps_s = [(b - a + 43_200) % 86_400 - 43_200 for a, b in zip(told, told[1:])]
+        self.assertGreater(min(steps_s), -1)
+
     def test_a_file_is_finished_if_that_fell_due_while_no_feed_ran(self) -> None:
         self.start(WAM, "play", self.flight, *self.to_cluster)
         stop(self.record(*self.to_cluster))

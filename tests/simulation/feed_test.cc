@@ -162,6 +162,34 @@ TEST(Feed, WaitsForReportsThatNewVotersHaveYetToFetch) {
   }
 }
 
+// An unprepared upgrade leaves some ticks unstored.
+TEST(Feed, ARewindToATickThatNoNodeStoresGoesOnAtTheNextThatIsStored) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  world.witness.seq_may_leap = true;
+  world.timeline.run_for(6s);
+  while (world.witness.last_tick() % 20 != 5) {  // Between two stores.
+    world.timeline.run_for(5ms);
+  }
+  const engine::TickNumber unstored = world.witness.last_tick();
+  world.engine_version = engine::kEngineVersion + 1;
+  for (const auto& [id, machine] : world.machines) {
+    machine->kill();
+    machine->engine_version = world.engine_version;
+  }
+  for (const auto& [id, machine] : world.machines) {
+    machine->start();
+  }
+  world.timeline.run_for(30s);
+  const feed::Bookmark before{world.witness.next_seq(), unstored - 1, world.settings().lineage};
+  const Listener gap(world, {.bookmark = before, .rewinds = true});
+  world.timeline.run_for(10s);
+  ASSERT_EQ(gap.error, "");
+  ASSERT_FALSE(gap.ticks.empty());
+  EXPECT_GT(gap.ticks.front(), unstored);
+  EXPECT_LT(gap.ticks.front(), unstored + 100);
+}
+
 TEST(Feed, ASeqInTheFutureIsAnErrorThoughAVoterIsDown) {
   Scene scene(1, 3);
   scene.world.timeline.run_for(5s);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/publish/feed_packing.h"
+#include "recording/layout.h"
 #include "recording/lineage.h"
 #include "recording/past_settings.h"
 #include "recording/seq_leap.h"
@@ -43,6 +44,15 @@ std::vector<engine::Publication> read_from_tick(const recording::Recording& reco
       found, [&](const engine::Publication& each) { return each.tick.number != first++; });
   found.erase(gap, found.end());
   return found;
+}
+
+// The first from `tick` on that is stored, or one from which to look further.
+TickNumber next_stored(const recording::Recording& recording, TickNumber tick) {
+  std::string failure;  // What could be read will do.
+  tick = std::max(tick, recording.floors().reports);
+  const TickNumber last = recording::last_tick_of(recording::span_of(tick));
+  const std::vector<TickNumber> stored = recording.published_ticks(tick, last, &failure);
+  return stored.empty() ? last + 1 : stored.front();
 }
 
 // From the tick that holds the report, or that leaps over it.
@@ -346,6 +356,7 @@ void FeedServer::read_stored(ClientId client, Subscriber& subscriber) {
         if (found.empty()) {
           stored.lacking =
               from.next_tick ? from.next_tick : first_tick_lacking(recording, *from.next_seq);
+          stored.goes_on_at = from.next_tick ? next_stored(recording, *from.next_tick + 1) : 0;
         }
         for (engine::Publication& publication : found) {
           if (publication.first_seq > *stored.after.next_seq) {
@@ -378,7 +389,10 @@ void FeedServer::on_stored(ClientId client, const std::optional<Stored>& stored,
     turn_away_at_leap(client, *stored->leap);
     return;
   } else if (*subscriber.next_seq >= oldest.first_seq && !(wants_a_tick && may_come)) {
-    subscriber.next_tick = oldest.tick.number;
+    // Where a report is wanted, the ticks before the recent ones have none.
+    subscriber.next_tick = wants_a_tick && stored && stored->goes_on_at > 0
+                               ? std::min(stored->goes_on_at, oldest.tick.number)
+                               : oldest.tick.number;
   } else {
     const bool absent = stored && !waited && !may_come;
     turn_away(client,

@@ -69,6 +69,7 @@ class FeedServer {
     Place after;
     std::optional<engine::Publication> leap;  // Comes next, if there are no messages.
     std::optional<TickNumber> lacking;        // The first tick that is wanted, if that is not here.
+    TickNumber goes_on_at = 0;                // After that.
   };
 
   struct Described {

@@ -64,11 +64,12 @@ bool Coverage::needs_the_other(const Joined::Lead& lead, SteadyTime now) const {
 
 std::vector<Place> Coverage::places_at(SteadyTime made) const {
   std::vector<Place> places;
-  for (const Heard& heard : heard_) {
+  for (const std::uint8_t centre : {0, 1}) {
+    const Heard& heard = heard_[centre];
     const auto since = static_cast<engine::TickNumber>(std::max<Duration>(heard.made - made, 0s) /
                                                        engine::kTickLength);
     if (heard.tick > since && made - heard.made < kPlaceLasts) {
-      places.push_back({heard.branch, heard.tick - since});
+      places.push_back({heard.branch, heard.tick - since, centre});
     }
   }
   return places;

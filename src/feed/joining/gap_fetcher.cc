@@ -61,7 +61,7 @@ class PastReader {
   }
 
   // False if the centre lacks a part of it.
-  bool read(const Gap& gap) {
+  bool read(const Gap& gap, CentreIndex centre) {
     bool is_whole = true;
     // The first tick has no reports, and none before it to go on from.
     for (engine::TickNumber least = 2;; least = window_->last.number + 1) {
@@ -69,16 +69,17 @@ class PastReader {
       subscription_.start(std::nullopt);
       await_first();
       present_ = subscription_.bookmark().value();
-      const GapSpan span(gap, present_, net::wall_now());
+      const GapSpan span(gap, centre, present_, net::wall_now());
       const auto first = span.first(least, [this](auto tick) { return time_of(tick); });
       window_->span = span;
-      is_whole &= span.is_whole_from(go_to(first));
       try {
+        is_whole &= span.is_whole_from(go_to(first));
         while (!window_->is_over) {
           step();
         }
         return is_whole && !window_->has_a_leap;
       } catch (const BrokenFeed&) {
+        rethrow_unless_a_tick_came();
         is_whole = false;
         outputs_.on_break();
       }
@@ -106,8 +107,20 @@ class PastReader {
   }
 
   std::optional<WallTime> time_of(engine::TickNumber tick) {
-    const engine::Tick found = go_to(tick);
+    try {
+      go_to(tick);
+    } catch (const BrokenFeed&) {
+      rethrow_unless_a_tick_came();
+    }
+    const engine::Tick found = window_->first.value();
     return found.number == tick ? std::optional(found.time) : std::nullopt;
+  }
+
+  // The step that brings the first tick may also reach a break after it.
+  void rethrow_unless_a_tick_came() const {
+    if (!window_->first) {
+      throw;
+    }
   }
 
   Outlet::Signals& signals_;
@@ -149,7 +162,7 @@ class GapFetcher final : public Outlet {
     const auto centre = bundle_.get();
     const bool is_whole =
         PastReader(centre->file, centre->members, name_, std::move(writer), signals)
-            .read(wanted.gap);
+            .read(wanted.gap, centre_);
     draft.sync();
     spdlog::log(is_whole ? spdlog::level::info : spdlog::level::err,
                 "{} has {} that centre {} published in that gap",

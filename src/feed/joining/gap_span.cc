@@ -1,7 +1,10 @@
 #include "feed/joining/gap_span.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
+
+#include "recording/lineage.h"
 
 namespace wam::feed::joining {
 namespace {
@@ -25,7 +28,7 @@ WallTime latest_time_of(engine::TickNumber tick, const Bookmark& present) {
 
 }  // namespace
 
-GapSpan::GapSpan(const Gap& gap, Bookmark present, WallTime now)
+GapSpan::GapSpan(const Gap& gap, CentreIndex centre, Bookmark present, WallTime now)
     : present_(std::move(present)),
       from_(std::min(gap.from, gap.to)),
       // Only a tick with reports was surely near the stations' time, which both centres share.
@@ -38,18 +41,33 @@ GapSpan::GapSpan(const Gap& gap, Bookmark present, WallTime now)
       ++next;
       has_lost_its_place_ = next != lineage.end() && next->first_tick <= place.tick;
       after_ = has_lost_its_place_ ? next->first_tick - 1 : place.tick;
+    } else if (place.centre == centre && !lineage.empty()) {
+      // Unless the lineage no longer goes back so far.
+      has_lost_its_place_ = lineage.front().first_tick <= place.tick;
     }
   }
+  if (gap.start.seen != WallTime{}) {
+    const WallTime began = present_.time - (now - gap.start.seen);
+    from_ = std::min(from_, began);
+    earliest_ = std::min(earliest_, began);
+    counted_from_ = *std::ranges::partition_point(
+        std::views::iota(engine::TickNumber{0}, present_.last_tick + 1),
+        [&](auto tick) { return latest_time_of(tick, present_) < began - kMargin; });
+  }
+  has_lost_its_place_ |= !after_ && std::ranges::any_of(lineage, [this](const auto& branch) {
+    return recording::is_break(branch) && branch.after < to_ && branch.began > from_;
+  });
 }
 
 engine::TickNumber GapSpan::first(engine::TickNumber least, const TimeOfTick& time_of) const {
   return after_ ? std::max(*after_, least + kMarginTicks) - kMarginTicks
-                : find_tick_before(earliest_ - kMargin, least, {present_.last_tick, present_.time},
-                                   time_of);
+                : std::min(std::max(counted_from_, least),
+                           find_tick_before(earliest_ - kMargin, least,
+                                            {present_.last_tick, present_.time}, time_of));
 }
 
 bool GapSpan::is_whole_from(const engine::Tick& tick) const {
-  return after_ ? !has_lost_its_place_ && tick.number <= *after_ + 1 : tick.time <= from_;
+  return !has_lost_its_place_ && (after_ ? tick.number <= *after_ + 1 : tick.time <= from_);
 }
 
 bool GapSpan::is_past(const engine::Tick& tick) const {
@@ -58,7 +76,8 @@ bool GapSpan::is_past(const engine::Tick& tick) const {
 }
 
 bool GapSpan::holds(const engine::Tick& tick) const {
-  return (after_ || tick.time >= earliest_ - kMargin) && !is_past(tick);
+  return (after_ || tick.number >= counted_from_ || tick.time >= earliest_ - kMargin) &&
+         !is_past(tick);
 }
 
 // Time may yet be set back into the gap, but never past a report.

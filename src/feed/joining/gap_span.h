@@ -3,10 +3,12 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <optional>
 
 #include "engine/report.h"
 #include "feed/bookmark.h"
+#include "feed/joining/centre.h"
 
 namespace wam::feed::joining {
 
@@ -16,7 +18,7 @@ using TimeOfTick = std::function<std::optional<WallTime>(engine::TickNumber)>;
 class GapSpan {
  public:
   // The centre was at `present` when this machine's clock said `now`, which is after the gap.
-  GapSpan(const Gap& gap, Bookmark present, WallTime now);
+  GapSpan(const Gap& gap, CentreIndex centre, Bookmark present, WallTime now);
 
   // Where to begin reading: not before `least`.
   [[nodiscard]] engine::TickNumber first(engine::TickNumber least, const TimeOfTick& time_of) const;
@@ -33,8 +35,10 @@ class GapSpan {
   std::optional<engine::TickNumber> after_;  // The last tick before the gap, if that is known.
   WallTime from_;                            // If not.
   WallTime earliest_;                        // That `from_` can truly have been.
+  // By counting back from the present, for as long as this machine's clock has run since.
+  engine::TickNumber counted_from_ = std::numeric_limits<engine::TickNumber>::max();
   WallTime to_;
-  bool has_lost_its_place_ = false;  // The centre was put back to before the gap.
+  bool has_lost_its_place_ = false;  // The centre was put back to before the gap's end.
 };
 
 // A tick from `least` on that is shortly before `time`, or else the first that there is. No report

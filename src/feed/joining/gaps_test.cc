@@ -116,7 +116,7 @@ class GapUnderWrongClocks : public ::testing::Test {
 
   // Expects every report of the gap. Returns how many others are fetched.
   int fetch() {
-    const GapSpan span(gap, {1, history_.size(), lineage_, {}, history_.back().tick.time}, now);
+    const GapSpan span(gap, 0, {1, history_.size(), lineage_, {}, history_.back().tick.time}, now);
     report_for(11s);
     TickNumber tick = span.first(2, [&](TickNumber it) { return history_.at(it - 1).tick.time; });
     EXPECT_TRUE(span.is_whole_from(history_.at(tick - 1).tick));
@@ -172,6 +172,28 @@ TEST_F(GapUnderWrongClocks, BeginsAtThePicturesLastReportForACentreThatWasNotHea
   EXPECT_LE(fetch(), 27);
 }
 
+TEST_F(GapUnderWrongClocks, IsWholeForACentreThatWasNotHeardThoughFastClocksDatedTheLastReport) {
+  begin_gap(2min);
+  gap.start = {.reported = gap.from, .seen = now};
+  report_for(3min);
+  end_gap(0s);
+  stop_for(100h);
+  report_for(1min);
+  EXPECT_LE(fetch(), 27);
+}
+
+TEST_F(GapUnderWrongClocks, IsWholeForACentreThatWasNotHeardAndReturnsWithSlowClocks) {
+  be_blind_for(3min);
+  begin_gap(0s);
+  gap.start = {.reported = now, .seen = now};
+  fast_by = -2min;
+  report_for(1min);
+  fast_by = 0s;
+  report_for(1min);
+  end_gap(0s);
+  EXPECT_LE(fetch(), 22);
+}
+
 TEST_F(GapUnderWrongClocks, GoesOnPastAFastBootThoughTheCentreHasSinceBeenPaused) {
   begin_gap(0s);
   fast_by = 1h;
@@ -208,9 +230,31 @@ TEST_F(GapUnderWrongClocks, EndsWhereTheCentreWasThoughTheOtherDatedItEarlier) {
 TEST(GapSpan, APlaceThatASnapshotTookAwayGivesAllSinceThatAndIsNotWhole) {
   const recording::Lineage lineage{{.id = 1, .first_tick = 1},
                                    {2, recording::Branch::Cause::kResumed, 5000}};
-  const GapSpan span({.start = {{{1, 9000}}}}, {1, 6000, lineage}, {});
+  const GapSpan span({.start = {{{1, 9000}}}}, 0, {1, 6000, lineage}, {});
   EXPECT_THAT(span.first(2, {}), AllOf(Le(5000), Ge(4500)));
   EXPECT_FALSE(span.is_whole_from({4500}));
+}
+
+TEST(GapSpan, APlaceOnABranchThatASnapshotTookAwayIsNotWhole) {
+  const recording::Lineage lineage{{.id = 1, .first_tick = 1},
+                                   {3, recording::Branch::Cause::kResumed, 5000}};
+  const Gap gap{kTestMidnight, kTestMidnight + 15s, {}, {{{2, 9000, 1}}}};
+  const engine::Tick before{4500, kTestMidnight - 1min};
+  EXPECT_FALSE(GapSpan(gap, 1, {1, 6000, lineage}, {}).is_whole_from(before));
+  EXPECT_TRUE(GapSpan(gap, 0, {1, 6000, lineage}, {}).is_whole_from(before));
+}
+
+TEST(GapSpan, ARestoreThatSpansItIsNotWholeThoughThereIsNoPlace) {
+  const auto is_whole_if_restored = [](Duration to, Duration at) {
+    const recording::Lineage lineage{
+        {.id = 1, .first_tick = 1},
+        {3, recording::Branch::Cause::kRestored, 5000, kTestMidnight + at, kTestMidnight + to}};
+    return GapSpan({kTestMidnight, kTestMidnight + 15s}, 1, {1, 6000, lineage}, {})
+        .is_whole_from({4500, kTestMidnight - 1min});
+  };
+  EXPECT_FALSE(is_whole_if_restored(-50s, 1min));
+  EXPECT_TRUE(is_whole_if_restored(20s, 1min));
+  EXPECT_TRUE(is_whole_if_restored(-50s, -20s));
 }
 
 TEST_F(GapUnderWrongClocks, DoesNotWaitForAnEndThatLiesInTheFuture) {

@@ -38,6 +38,7 @@ class Picture::Input final : public Consumer {
 
   void on_publication(const engine::Publication& publication) override {
     const std::scoped_lock held(picture_.mutex_);
+    picture_.joiner_.review(picture_.clock_());
     const SteadyTime made = feed_.when(publication.tick.time);
     // The picture has long gone on without these reports, but the end of a track is always news.
     const bool is_overtaken = made + FanOut::kCurrentFor < picture_.coverage_.reached();
@@ -106,6 +107,7 @@ class Picture::Tap final : public Supply {
     if (entry.step) {
       after.time = entry.step->whole_through;
       after.landmarks.places = entry.step->places;
+      after.landmarks.seen = net::wall_now() - (picture_.clock_() - entry.made);
       if (!entry.publication.reports.empty()) {
         after.landmarks.reported = after.time;
       }
