@@ -1,10 +1,18 @@
-# A joined feed can miss a slot, or show one more report of a slip, as a centre returns (open)
+# A joined feed missed a slot, or showed one more report of a slip, as a centre returned
 
-**Found by** `TwoCentres.AreNeverWorseThanTheBetterOne`, in a campaign from seed 100001 that was not finished.
+**Found by** `TwoCentres.AreNeverWorseThanTheBetterOne`.
 
-**Recipe.** Run it with `WAM_JOINING_SEEDS=1`, and `WAM_JOINING_FIRST_SEED` of 100178 or 109169 (one or two slots are missed) or 101305 (one wrong report).
-Each lies within 200 ms of a centre's or its stations' return.
+| seed | cause | fix |
+|---|---|---|
+| 100178 | A centre returned blind, and led because it was the earlier. Until its first look at its stations it seemed to lack none, so the other's report could not fill in. | After a break in its ticks, a centre may lack any station until it has looked. |
+| 109169 | One withheld report of a slip replaced the place by which a Mode A/C target is paired. The other centre's target was then taken for its double, and withheld for 12 s. | A target whose last report was not believed is also paired by the last that was shown. |
+| 200838 | A centre's report came too late to be shown. Once it led again, its silence for the rest of that slot was taken for doubt. | The other centre may fill such a slot. |
+| 204078 | The same, for a report from before the feed started. | So it may a slot that began before a break in the ticks of a centre that followed the aircraft. |
+| 1157 | After a stall of the feed, a survivor's slip was read and shown before the ticks of the centre that had returned meanwhile. The test had been widened to allow that. | While the sites differ, the preferred centre's ticks wait for 250 ms after a stall. The test allows for no stall again. |
+| 101305 | The test was wrong. It allows a slip that was never compared until the other centre's first tick can have come. It reckoned that by the line's delay before the return, and here the line became slow at that instant. | It takes the delay after the return. |
 
-**Cause.** Not traced. No test expects the failure yet.
+In the last, the feed gets the same ticks up to that report if the centre stays blind and the survivor's edit is right. The report is then due.
 
-The campaign has since finished: 3 of 10,000 seeds fail.
+**Cost.** 250 ms, once after a stall, while the sites differ.
+
+**Test.** The same, which now always runs the first five seeds.

@@ -8,6 +8,6 @@
 
 **Fix.** A pair needs a level or a squawk in common, and no code at odds. Levels over 400 ft apart part it. Other squawks do not, since one centre may take up a new one first, but they free it for a partner that has the same.
 
-**Cost.** A target with no code at one centre is not paired until it has one. If the other centre fails first, it is withheld for 12 s and gets a new id.
+**Cost.** [Targets with no codes](codeless-target-lost-at-a-change-of-centre.md) needed another rule.
 
 **Test.** `Joining.AnIdStaysWithItsAircraftOfAStack`.

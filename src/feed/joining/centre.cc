@@ -77,6 +77,9 @@ void Centre::on_publication(const engine::Publication& publication, SteadyTime m
     }
   }
   if (std::chrono::abs(publication.tick.time - time_) > kLongestTick) {
+    has_looked_ = false;
+  }
+  if (!std::exchange(has_looked_, has_looked_ || publication.condition)) {
     unbroken_since_ = publication.tick.time;
   }
   stale_adsb_for_ -=

@@ -49,6 +49,7 @@ class Centre {
   }
   [[nodiscard]] bool is_mute() const;  // It has ticks, but only the other has reports.
 
+  [[nodiscard]] bool is_unbroken_since(WallTime time) const { return unbroken_since_ <= time; }
   [[nodiscard]] SteadyTime reached() const { return reached_; }  // When its last tick was made.
   [[nodiscard]] WallTime time() const { return time_; }          // Of that.
   [[nodiscard]] const std::shared_ptr<const cluster::Welcome>& welcome() const { return welcome_; }
@@ -92,6 +93,7 @@ class Centre {
   bool is_heard_ = false;
   Duration unheard_for_{};
   WallTime unbroken_since_;  // It has had every tick, and its present sites, since then.
+  bool has_looked_ = false;  // Since its last break. Until then, it may lack any station.
   SteadyTime reported_;
   // Of the other's reports since then: the first, and the first that came long after that.
   std::optional<std::pair<SteadyTime, SteadyTime>> unanswered_;

@@ -1,4 +1,5 @@
 // Which centre is shown, and what status says of the picture.
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "feed/joining/test_rules.h"
@@ -165,6 +166,21 @@ TEST_F(ChoiceOfCentre, ASmallEditDoesNotTakeTheBlameForASlipThatIsUntried) {
   sky.faults = {TestSky::Faults{.north_m = 500, .errs_in_east = false}, {}};
   sky.run_for(10s);
   EXPECT_EQ(sky.status.verdict.value().fitness_among({1, 2, 3, 4, 5}), Fitness::kUnfit);
+}
+
+// journal/bugs/both-centres-edited-unseen.md
+TEST(KnownBug, NeitherCentreIsShownIfBothWereEditedUnseenAndOneSlipped) {
+  TestSky sky(1, 15);
+  sky.run_for(8s);
+  sky.stop_feed();
+  sky.move_sites(0, 100);
+  sky.move_sites(1, 600);
+  sky.run_for(2s);
+  sky.start_feed();
+  sky.run_for(12s);
+  EXPECT_THAT(lines_with(sky, is_wrong), IsEmpty());
+  EXPECT_EQ(sky.statuses.back().fitness, Fitness::kUnfit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unshown(sky, 0, 15s), IsEmpty()), "unshown");
 }
 
 TEST_F(ChoiceOfCentre, ASmallEditOfEachCentreDoesNotEndADispute) {

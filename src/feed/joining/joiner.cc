@@ -94,6 +94,9 @@ TrackMemory Joiner::take_news() {
 }
 
 void Joiner::on_welcome(CentreIndex centre, const cluster::Welcome& welcome) {
+  if (centre == preferred()) {
+    hear_what_was_put_off();
+  }
   const auto before = centres_[centre].welcome();  // It is replaced below.
   const bool is_edit = before && has_moved_sites(before->network, welcome.network);
   if (is_edit) {
@@ -142,6 +145,21 @@ void Joiner::describe() {
 }
 
 void Joiner::on_publication(CentreIndex centre, engine::Publication publication, SteadyTime made) {
+  if (centre == preferred() &&
+      (!put_off_.empty() || (arbiter_.sites_differ() && has_just_resumed()))) {
+    put_off_.push_back({std::move(publication), made});
+  } else {
+    hear(centre, std::move(publication), made);
+  }
+}
+
+void Joiner::hear_what_was_put_off() {
+  for (Waiting& waiting : std::exchange(put_off_, {})) {
+    hear(preferred(), std::move(waiting.publication), waiting.made);
+  }
+}
+
+void Joiner::hear(CentreIndex centre, engine::Publication publication, SteadyTime made) {
   centres_[centre].on_publication(publication, made);
   centres_[other_than(centre)].on_others_publication(publication, made,
                                                      reviewed_ - std::exchange(heard_, reviewed_));
@@ -177,9 +195,10 @@ void Joiner::review(SteadyTime now) {
   if (now - std::exchange(reviewed_, now) > Centre::kLateAfter) {
     resumed_ = now;
   }
-  if (now - resumed_ < Centre::kLateAfter) {
+  if (has_just_resumed()) {
     return;
   }
+  hear_what_was_put_off();
   if (const auto why = preference_.review(centres_, arbiter_, now)) {
     spdlog::warn("the picture now comes from centre {}, as centre {} {}", preferred() + 1,
                  standby() + 1, *why);
@@ -198,8 +217,9 @@ void Joiner::join(CentreIndex centre, const engine::Report& report, SteadyTime s
       tracks_.follow(centre, centres_[centre], report, arbiter_.suspicion(report.stations));
   View& view = *track.views[centre];
   view.ruling = arbiter_.hear(centre, report, track, tracks_.skew());
-  if (sent < shows_from_ ||
-      (!is_preferred && centres_[preferred()].reached() - sent > kOldestFill)) {
+  view.is_too_old =
+      sent < shows_from_ || (!is_preferred && centres_[preferred()].reached() - sent > kOldestFill);
+  if (view.is_too_old) {
     return;
   }
   if (view.ruling != Ruling::kBelieved || !admits(track, centre, report)) {
@@ -288,10 +308,10 @@ bool Joiner::trusts_fill(std::span<const StationId> stations) const {
 
 bool Joiner::may_fill(const Track& track, const engine::Report& report) const {
   const CentreIndex other = standby();
-  // The preferred centre's own report of this slot has given way to this one.
+  // The preferred centre's own report of this slot has given way to this one, or was too old.
   const std::optional<View>& own = track.views[preferred()];
   const bool gave_way =
-      own && own->gave_way &&
+      own && (own->gave_way || own->is_too_old) &&
       by_others_time(other, report.time) - own->state.time < engine::slot_length(own->airspace) &&
       (!track.shown || by_others_slots(preferred(), own->state.time, own->airspace) >=
                            end_of_slot(report.target, track.shown->time, own->airspace));
@@ -300,9 +320,14 @@ bool Joiner::may_fill(const Track& track, const engine::Report& report) const {
        arbiter_.rule_alone(preferred(), report.stations) != Ruling::kBelieved)) {
     return true;
   }
+  // Its silence is no doubt if it may have served this slot in a tick that the feed did not get.
+  const WallTime slot_ago =
+      by_others_time(other, report.time) - engine::slot_length(track.views[other]->airspace);
+  const bool may_be_unheard = own && !own->ended && own->state.time < slot_ago &&
+                              !centres_[preferred()].is_unbroken_since(slot_ago);
   return trusts_fill(report.stations) &&
-         ((gave_way && track.shown && track.shown->centre == other) ||
-          is_needed(report.stations, report.time));
+         ((gave_way && (own->is_too_old || (track.shown && track.shown->centre == other))) ||
+          may_be_unheard || is_needed(report.stations, report.time));
 }
 
 // Only their places pair Mode A/C targets.

@@ -47,7 +47,7 @@ class Joiner {
   void on_welcome(CentreIndex centre, const cluster::Welcome& welcome);
   // `made` is when that centre's tick time was that of the tick.
   void on_publication(CentreIndex centre, engine::Publication publication, SteadyTime made);
-  // Call it after each publication, and several times a second.
+  // Call it before and after each publication, and several times a second.
   void review(SteadyTime now);
 
   [[nodiscard]] CentreIndex preferred() const { return preference_.centre(); }
@@ -72,6 +72,9 @@ class Joiner {
 
   [[nodiscard]] CentreIndex standby() const { return other_than(preferred()); }
   [[nodiscard]] TrackMemory memory() const;
+  [[nodiscard]] bool has_just_resumed() const { return reviewed_ - resumed_ < Centre::kLateAfter; }
+  void hear(CentreIndex centre, engine::Publication publication, SteadyTime made);
+  void hear_what_was_put_off();
   void describe();
   void log_differences();
   [[nodiscard]] Duration others_lead() const;
@@ -97,6 +100,9 @@ class Joiner {
   Arbiter arbiter_;
   Preference preference_;
   std::deque<Waiting> waiting_;  // Of the centre that is not preferred.
+  // Of the preferred one, while the sites differ: after a stall, its witness may be back and
+  // unread.
+  std::deque<Waiting> put_off_;
   Tracks tracks_;
   // While the sites differ: the last Mode A/C reply that was shown from each centre, by station.
   std::array<std::map<StationId, WallTime>, 2> mode_ac_through_;

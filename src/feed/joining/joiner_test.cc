@@ -569,6 +569,20 @@ TEST_F(Joining, AnIdStaysWithItsAircraftOfAStack) {
   }
 }
 
+TEST_F(Joining, ALoneAircraftWithNoCodesKeepsItsIdThroughAChangeOfCentre) {
+  for (const bool first_has_them : {false, true}) {
+    TestSky lone(1, 0);
+    lone.aircraft = {{false, 0, 04410, 6000, -5000, 0, 80}};
+    lone.faults[1].lacks_codes_of = {0};
+    lone.faults[0].lacks_codes_of = first_has_them ? std::set<std::size_t>{} : std::set{0UL};
+    lone.run_for(10s);
+    lone.faults[0].is_dead = true;
+    lone.run_for(20s);
+    EXPECT_EQ(renamings(lone), 0);
+    EXPECT_EQ(missed_slots(lone, 1, 2s), 0);
+  }
+}
+
 TEST_F(Joining, TwoAircraftOnOneAddressKeepTheirNames) {
   const std::size_t first = add(true, 9000);
   const std::size_t second = add(true, 14'000);

@@ -150,9 +150,11 @@ class Trial {
     moment_.both_are_unheard = std::ranges::all_of(sky_.faults, is_unheard);
     for (const CentreIndex centre : {0, 1}) {
       const TestSky::Faults& its = sky_.faults[centre];
-      const bool is_unread = sky_.feed_stalls && moment_.away_until[centre] >= sky_.now - kStep;
-      if (is_unheard(its) || !its.cut.empty() || is_unread) {
-        moment_.away_until[centre] = sky_.now + its.late + kFirstTickWithin;
+      const bool is_away = is_unheard(its) || !its.cut.empty();
+      away_at_[centre] = is_away ? sky_.now : away_at_[centre];
+      // Its first tick takes the line as that is after the return.
+      if (is_away || away_at_[centre] == sky_.now - kStep) {
+        moment_.away_until[centre] = away_at_[centre] + its.late + kFirstTickWithin;
       }
     }
     const Duration calm_for = sky_.now - std::max(moment_.changed, moment_.feed_since);
@@ -278,6 +280,7 @@ class Trial {
   Moment moment_;
   std::vector<Moment> moments_;
   std::array<Duration, 2> edited_{};
+  std::array<Duration, 2> away_at_{};
   Duration agreed_{};
 };
 
@@ -299,8 +302,13 @@ TEST(TwoCentres, AreNeverWorseThanTheBetterOne) {
   for (std::uint64_t seed = first; seed < first + setting("WAM_JOINING_SEEDS", 30); ++seed) {
     try_seed(seed);
   }
-  try_seed(5320);  // A centre with only aircraft en route seemed to have no reports.
-  try_seed(5684);  // Names stayed with the targets of a slip that had been undone.
+  try_seed(5320);    // A centre with only aircraft en route seemed to have no reports.
+  try_seed(5684);    // Names stayed with the targets of a slip that had been undone.
+  try_seed(1157);    // After a stall of the feed, a slip was read before the centre that was back.
+  try_seed(100178);  // A centre that returned blind kept the other's report out.
+  try_seed(109169);  // One report of a slip hid a Mode A/C aircraft for 12 s.
+  try_seed(200838);  // A report that came too late to be shown kept the other centre's out.
+  try_seed(204078);  // So did one from before the feed started.
   spdlog::set_level(spdlog::level::info);
 }
 

@@ -73,19 +73,28 @@ std::vector<Stored> parts_of(ByteView bytes) {
   }
 }
 
-// A loss of power may leave a draft empty, or as zeros.
-void require_own(const std::filesystem::path& path, bool is_draft) {
+Bytes start_of(const std::filesystem::path& path) {
+  std::error_code unknown;
+  const auto file = is_regular_file(path, unknown) ? real_file_system().open(path) : nullptr;
+  return file ? file->read(0, std::min<std::size_t>(file->size(), kStateFormat.tag.size()))
+              : Bytes{};
+}
+
+// A loss of power may leave a draft empty, or as zeros. A file is only damaged if its `twin`, the
+// save before or after, is a feed's.
+void require_own(const std::filesystem::path& path, bool is_draft,
+                 const std::filesystem::path& twin = {}) {
   std::error_code unknown;
   const auto status = std::filesystem::status(path, unknown);
   if (!exists(status)) {
     return;
   }
-  if (const auto file = is_regular_file(status) ? real_file_system().open(path) : nullptr) {
-    const Bytes start = file->read(0, std::min<std::size_t>(file->size(), kStateFormat.tag.size()));
-    if (std::equal(start.begin(), start.end(), kStateFormat.tag.begin()) ||
-        (is_draft && start == Bytes(start.size()))) {
-      return;
-    }
+  if (const Bytes start = start_of(path);
+      is_regular_file(status) &&
+      (std::equal(start.begin(), start.end(), kStateFormat.tag.begin()) ||
+       (is_draft && start == Bytes(start.size())) ||
+       std::ranges::equal(start_of(twin), kStateFormat.tag))) {
+    return;
   }
   throw Error("{} is not a feed's state file, and would be written over", path.string());
 }
@@ -120,9 +129,9 @@ StateFile::StateFile(std::filesystem::path path, const std::filesystem::path& fo
     if (std::error_code unknown; is_symlink(path_, unknown) && exists(path_, unknown)) {
       path_ = canonical(path_);
     }
-    require_own(path_, false);
+    require_own(path_, false, spare_path());
     require_own(draft_path(), true);
-    require_own(spare_path(), true);
+    require_own(spare_path(), true, path_);
     try {
       if (try_lock()) {
         return;

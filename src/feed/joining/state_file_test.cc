@@ -79,6 +79,19 @@ TEST(StateFile, TheSaveBeforeStandsInForOneThatIsDamaged) {
   EXPECT_EQ(file.load().tracks.size(), 2U);
 }
 
+TEST(StateFile, EitherSaveShowsThatTheOtherIsOnlyDamagedAtItsStart) {
+  for (const char* damaged : {"feed-1.state", "feed-1.state.before"}) {
+    ScratchFolder folder;
+    {
+      StateFile file({}, folder.path());
+      file.save(with_track(1));
+      file.save(with_track(1));
+    }
+    folder.write(damaged, "VJS");
+    EXPECT_EQ(StateFile({}, folder.path()).load().tracks.size(), 1U);
+  }
+}
+
 // A folder in the lock's place cannot be opened for writing, as nothing on a read-only disk can.
 TEST(StateFile, OneThatCannotBeLockedIsReadAndWrittenOnlyOnceItCanBe) {
   const ScratchFolder folder;

@@ -159,16 +159,15 @@ class TestSky {
   void run_for(Duration span) {
     for (const Duration end = now + span; now < end; now += kStep) {
       fly();
+      review();
       for (const CentreIndex centre : {0, 1}) {
         if ((now + centre * 10ms) % engine::kTickLength == 0s && !faults[centre].is_dead) {
           tick(centre);
         }
         deliver(centre);
       }
+      review();
       if (joiner && !feed_stalls) {
-        const CentreIndex before = joiner->preferred();
-        joiner->review(steady(now));
-        changes += joiner->preferred() != before ? 1 : 0;
         save();
       }
     }
@@ -234,6 +233,14 @@ class TestSky {
     if (joiner) {
       joiner->on_welcome(centre, {.network = own_networks[centre].value_or(network),
                                   .lineage = {{centres_[centre].branch}}});
+    }
+  }
+
+  void review() {
+    if (joiner && !feed_stalls) {
+      const CentreIndex before = joiner->preferred();
+      joiner->review(steady(now));
+      changes += joiner->preferred() != before ? 1 : 0;
     }
   }
 

@@ -74,6 +74,18 @@ bool share_a_code(const engine::TrackState& a, const engine::TrackState& b) {
          (a.squawk && b.squawk && (is_discrete || a.pressure_alt_ft == b.pressure_alt_ft));
 }
 
+// A first report has no codes, and level flight with a squawk that reads as an altitude never does.
+// If only one has none, they may be about to come.
+bool can_share_no_code(const View& a, const View& b) {
+  constexpr Duration kCodesComeWithin = 3s;
+  const auto has_none = [](const View& it) {
+    return !it.state.squawk && !it.state.pressure_alt_ft;
+  };
+  return (has_none(a) && has_none(b)) ||
+         (!(a.state.squawk && b.state.squawk && a.state.squawk != b.state.squawk) &&
+          std::min(a.state.time - a.since, b.state.time - b.since) >= kCodesComeWithin);
+}
+
 // The log odds that `report`, which made `view`, is of the aircraft in `theirs`.
 double log_odds(const engine::Report& report, const View& view, const View& theirs,
                 Suspicion suspicion) {
@@ -92,6 +104,17 @@ double log_odds(const engine::Report& report, const View& view, const View& thei
                                        !is_recent(theirs.state.time, view.state.time);
   return theirs.target.id == view.target.id && is_near ? kOneAircraftLogOdds + 1 / (1 + apart_m)
                                                        : kNever;
+}
+
+// A report that was not believed may be of a slip, and must not hide where the aircraft was before.
+double log_odds_or_as_shown(const engine::Report& report, const View& view, View theirs,
+                            Suspicion suspicion) {
+  const double odds = log_odds(report, view, theirs, suspicion);
+  if (theirs.ruling == Ruling::kBelieved || !theirs.shown) {
+    return odds;
+  }
+  theirs.state = *theirs.shown;
+  return std::max(odds, log_odds(report, view, theirs, suspicion));
 }
 
 // Of two that have been shown.
@@ -258,6 +281,18 @@ std::vector<Tracks::Key> Tracks::around(const Cell& cell) const {
   return keys;
 }
 
+// No third track is where `view` is, as one of a stack would be.
+bool Tracks::are_alone(const Track& one, const Track& two, const View& view) const {
+  return std::ranges::none_of(around(cell_of(view)), [&](Key key) {
+    const Track& third = memory_.tracks.at(key);
+    const auto is_there = [&](CentreIndex centre) {
+      return is_followed(third, centre) &&
+             engine::match_log_odds(third.views[centre]->state, view.state) > 0;
+    };
+    return &third != &one && &third != &two && (is_there(0) || is_there(1));
+  });
+}
+
 // Among the tracks that this centre does not follow, the one that the other last had there.
 // It must be far likelier than the partner that `own` has, which may only have been withheld.
 std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::Report& report,
@@ -289,11 +324,12 @@ std::optional<Tracks::Key> Tracks::partner_of(CentreIndex centre, const engine::
     }
     // A Mode S aircraft is no partner, but may be the likelier sender.
     const bool is_alike = theirs->target.kind == view.target.kind;
-    const double odds = is_alike ? log_odds(report, view, *theirs, suspicion)
+    const double odds = is_alike ? log_odds_or_as_shown(report, view, *theirs, suspicion)
                                  : engine::match_log_odds(theirs->state, view.state);
     if (odds >= best_odds) {
       const bool is_sure =
-          is_alike && (!is_mode_ac(view.target) || share_a_code(view.state, theirs->state));
+          is_alike && (!is_mode_ac(view.target) || share_a_code(view.state, theirs->state) ||
+                       (can_share_no_code(view, *theirs) && are_alone(own, track, view)));
       best = is_sure ? std::optional(key) : std::nullopt;
       best_odds = odds;
     }
@@ -354,6 +390,7 @@ Track& Tracks::follow(CentreIndex centre, const Centre& from, const engine::Repo
     } else {
       part(key, centre, report, view, suspicion);
     }
+    view.shown = before ? before->shown : std::nullopt;
     view.since = before ? std::min(before->since, view.since) : view.since;
   }
   const auto [entry, is_new] = by_target_[centre].try_emplace(report.target, next_key_);
@@ -532,6 +569,7 @@ void Tracks::show(Track& track, CentreIndex centre, engine::Report& report) {
   lapsed_.erase(track.number);
   track.shown = {static_cast<std::uint8_t>(centre), report.time, memory_.now, report.stations,
                  track.number};
+  track.views[centre]->shown = track.views[centre]->state;
   report.target = track.name;
   report.track = track.number;
 }

@@ -42,8 +42,10 @@ struct View {
   bool gave_way = false;  // To the other centre, which was filling in or had to bear it out.
   // These are not stored.
   bool is_evidence = false;  // It is known to be of the centre's present description.
+  bool is_too_old = false;   // To be shown.
   Ruling ruling = Ruling::kBelieved;
   SteadyTime followed_since;
+  std::optional<engine::TrackState> shown;  // The last of these that the feed showed.
 
   template <class Self>
   static auto fields(Self& self) {
@@ -131,6 +133,7 @@ class Tracks {
   [[nodiscard]] bool is_long_past(SteadyTime time) const;
   [[nodiscard]] bool is_over(const Track& track) const;
   [[nodiscard]] std::vector<Key> around(const Cell& cell) const;
+  [[nodiscard]] bool are_alone(const Track& one, const Track& two, const View& view) const;
   [[nodiscard]] std::optional<Key> partner_of(CentreIndex centre, const engine::Report& report,
                                               const Track& own, Suspicion suspicion) const;
   [[nodiscard]] std::vector<Key> rivals_of(const Track& track, CentreIndex centre) const;
