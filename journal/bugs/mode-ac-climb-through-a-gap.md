@@ -10,6 +10,5 @@
 
 **What failed.** Testing the old altitude by the timing removed 2 wrong reports of 13.
 
-**What remains.** If Mode C alone is lost just as a climb of 6,000 ft a minute begins, the pressure altitude can be 400 ft behind for a report.
-
-**Tests.** `UnseenClimb.DoesNotOutrun…`. `IsNotCarriedThroughAGap…` passes without the fix too, so that half rests on 600 random flights, of which two had a wrong height before and none after.
+**The pressure altitude** could still be 550 ft behind, if Mode C alone was lost as the climb began. Its bounds now allow for a pull of 2 g, so it is null after 3 s (`UnseenClimb.DoesNotOutrunAnOldAltitude`).
+That takes the altitude from 0.8 point of Mode A/C reports in `corridor-half`, and 0.4 on an ordinary day.

@@ -12,11 +12,13 @@ enum class Unseen : std::uint8_t {
 };
 
 // The climb is of 6,000 ft a minute, and the gap lasts 8 s.
-std::ptrdiff_t wrong_heights(Sky sky, OldAircraft aircraft, Unseen unseen) {
+std::vector<Report> reports_of(Sky sky, OldAircraft& aircraft, Unseen unseen, double pull_s = 0) {
   sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
   const bool starts = unseen == Unseen::kStart;
   aircraft.flight.path = [=, level = aircraft.flight.path](double s) -> Eigen::Vector3d {
-    return level(s) + Eigen::Vector3d::UnitZ() * (starts == (s > 20) ? 30 * (s - 20) : 0);
+    const double climbed_s =
+        s < 20 + pull_s && s > 20 ? (s - 20) * (s - 20) / (2 * pull_s) : s - 20 - pull_s / 2;
+    return level(s) + Eigen::Vector3d::UnitZ() * (starts == (s > 20) ? 30 * climbed_s : 0);
   };
   aircraft.has_encoder = starts;
   aircraft.answers = [=](WallTime asked) {
@@ -24,7 +26,11 @@ std::ptrdiff_t wrong_heights(Sky sky, OldAircraft aircraft, Unseen unseen) {
     return time < 20s || time > 28s || (starts && time % 100ms % 8ms == 0ms);
   };
   interrogate(sky, {&aircraft, 1}, 100ms, 40s);
-  return std::ranges::count_if(publish(sky, 40s).reports, [&](const Report& report) {
+  return publish(sky, 40s).reports;
+}
+
+std::ptrdiff_t wrong_heights(const Sky& sky, OldAircraft aircraft, Unseen unseen) {
+  return std::ranges::count_if(reports_of(sky, aircraft, unseen), [&](const Report& report) {
     const double true_m = vertical_at(aircraft.flight.at(report.time)).height_m;
     return report.height_dm && std::abs(0.1 * *report.height_dm - true_m) > 150;
   });
@@ -41,6 +47,18 @@ TEST(UnseenClimb, DoesNotOutrunTheHeightOfAnOldAltitude) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SmallNetwork network(seed, 7);
     EXPECT_EQ(wrong_heights(network.sky, network.any_level_flight(), Unseen::kStart), 0) << seed;
+  }
+}
+
+// It begins with a pull of 2 g.
+TEST(UnseenClimb, DoesNotOutrunAnOldAltitude) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SmallNetwork network(seed, 7);
+    OldAircraft aircraft = network.any_level_flight();
+    for (const Report& report : reports_of(network.sky, aircraft, Unseen::kStart, 3)) {
+      const double true_ft = vertical_at(aircraft.flight.at(report.time)).height_m / kMetresPerFoot;
+      EXPECT_NEAR(report.pressure_alt_ft.value_or(true_ft), true_ft, 200) << seed;
+    }
   }
 }
 

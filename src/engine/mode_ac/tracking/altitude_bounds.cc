@@ -91,8 +91,12 @@ void AltitudeBounds::hear(const CodeReading& reading, WallTime time, double ft_p
 
 double AltitudeBounds::farthest_ft(std::int32_t from_ft, WallTime time, double ft_per_s) const {
   constexpr double kSteepening = 1.25;
-  return std::max(from_ft - lowest_ft_, highest_ft_ - from_ft) +
-         std::max(ft_per_s, kSteepening * seen_ft_per_s_) * to_seconds(time - time_);
+  constexpr double kPullFtPerS2 = 32;  // A pull of 2 g, or a push to none.
+
+  const double seconds = to_seconds(time - time_);
+  const double mean_ft_per_s =
+      std::max({ft_per_s, kSteepening * seen_ft_per_s_, kPullFtPerS2 * seconds / 2});
+  return std::max(from_ft - lowest_ft_, highest_ft_ - from_ft) + mean_ft_per_s * seconds;
 }
 
 std::optional<std::int32_t> AltitudeBounds::safe_ft(std::int32_t expected_ft, WallTime time,

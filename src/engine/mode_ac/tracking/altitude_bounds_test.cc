@@ -39,9 +39,9 @@ TEST(AltitudeBounds, OneStrangersReceptionDoesNotHideADescent) {
   const CodeReading reading = read_code(receptions, 400);
   ASSERT_EQ(reading.code, gillham_code(8700));
   AltitudeBounds bounds;
-  bounds.hear(read_by(3, 8700), kStart, 25);
-  bounds.hear(reading, kStart + 5s, 25);
-  EXPECT_FALSE(bounds.safe_ft(8700, kStart + 9s, 25));
+  bounds.hear(read_by(3, 8700), kStart, 50);
+  bounds.hear(reading, kStart + 2500ms, 50);
+  EXPECT_FALSE(bounds.safe_ft(8700, kStart + 4500ms, 50));
 }
 
 // 8,100 ft is 8,000 ft with one more pulse, and a descent from there would soon be 200 ft below it.
@@ -49,12 +49,12 @@ TEST(AltitudeBounds, AStepThatOnlyGainsAPulseIsInDoubtWhileMostReceptionsAreGarb
   CodeReading garbled = read_by(2, 8100);
   garbled.variants = 6;
   AltitudeBounds bounds;
-  bounds.hear(read_by(6, 8000), kStart, 25);
-  bounds.hear(garbled, kStart + 2s, 25);
-  bounds.hear(garbled, kStart + 5s, 25);
-  EXPECT_FALSE(bounds.safe_ft(8100, kStart + 10s, 25));
-  bounds.hear(read_by(6, 8100), kStart + 10s, 25);
-  EXPECT_EQ(bounds.safe_ft(8100, kStart + 15s, 25), 8100);
+  bounds.hear(read_by(6, 8000), kStart, 50);
+  bounds.hear(garbled, kStart + 1s, 50);
+  bounds.hear(garbled, kStart + 2500ms, 50);
+  EXPECT_FALSE(bounds.safe_ft(8100, kStart + 5s, 50));
+  bounds.hear(read_by(6, 8100), kStart + 5s, 50);
+  EXPECT_EQ(bounds.safe_ft(8100, kStart + 7500ms, 50), 8100);
 }
 
 // 23,300 and 23,500 ft read as 23,400 ft together.
