@@ -5,7 +5,7 @@
 **The skies.** `tracking/test_like_aircraft.h` draws two or three like aircraft, 120 to 1,500 m apart, for 18 passes. Half of the skies turn at up to 1 g, and half miss up to one pass in four.
 A wingman may be heard late, drift or fall silent. Replies do not garble each other. A sky has a hop if one id's reports are not all nearest to one aircraft.
 
-    build/engine_test --gtest_also_run_disabled_tests --gtest_filter='Lookalikes.*MeasureOnNewSkies'
+    WAM_LIKE_SKIES=4000 build/engine_test --gtest_filter='Lookalikes.FewIdsHop*'
 
 ## Causes
 

@@ -1,7 +1,9 @@
 // The join while either centre, and the feed itself, get too little CPU.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 #include <cstdlib>
+#include <numeric>
 
 #include "feed/joining/test_centres.h"
 
@@ -71,10 +73,22 @@ std::size_t seconds_served(const std::vector<Line>& lines) {
 struct Served {
   std::size_t joined = 0;
   std::size_t better_centre = 0;
+  std::size_t offered = 0;  // By the better centre, of the reports that reached the feed in time.
 };
 
+Served served_by(const TestSky& sky) {
+  Served served{seconds_served(sky.lines)};
+  for (std::vector<Line> lines : sky.published) {
+    served.better_centre = std::max(served.better_centre, seconds_served(lines));
+    std::erase_if(
+        lines, [](const Line& line) { return line.shown == 0s || line.shown - line.sent > 750ms; });
+    served.offered = std::max(served.offered, seconds_served(lines));
+  }
+  return served;
+}
+
 // Each trouble comes and goes by itself, so they overlap in every way.
-void starve(std::uint64_t seed, Served& served) {
+Served starve(std::uint64_t seed) {
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   constexpr Duration kStep = 50ms;
   TestSky sky(seed, 45);
@@ -106,22 +120,38 @@ void starve(std::uint64_t seed, Served& served) {
   }
   expect_no_second_target(sky);
   expect_lasting_numbers(sky);
-  served.joined += seconds_served(sky.lines);
-  served.better_centre +=
-      std::max(seconds_served(sky.published[0]), seconds_served(sky.published[1]));
+  return served_by(sky);
 }
+
+constexpr std::uint64_t kServesLess = 9;
 
 // WAM_JOINING_SEEDS gives more.
 TEST(StarvedJoining, GivesNoSecondTargetAndNoOtherNumber) {
   spdlog::set_level(spdlog::level::err);
   const char* const more = std::getenv("WAM_JOINING_SEEDS");
-  Served served;
-  for (std::uint64_t seed = 1; seed <= (more != nullptr ? std::stoull(more) : 30); ++seed) {
-    starve(seed, served);
+  std::vector<std::uint64_t> seeds(more != nullptr ? std::stoull(more) : 30);
+  std::iota(seeds.begin(), seeds.end(), 1);
+  seeds.push_back(138);   // A late Mode S report met a Mode A/C target that had just begun.
+  seeds.push_back(1211);  // The Mode A/C replies of a Mode S aircraft took a lost neighbour's name.
+  Served all;
+  for (const std::uint64_t seed : seeds) {
+    const Served served = starve(seed);
+    all.joined += served.joined;
+    all.better_centre += served.better_centre;
+    // Later seeds have more cases of the known bug below.
+    if (seed <= 30 && seed != kServesLess) {
+      EXPECT_GE(served.joined, served.offered) << "seed " << seed;
+    }
   }
-  starve(138, served);   // A late Mode S report met a Mode A/C target that had just begun.
-  starve(1211, served);  // The Mode A/C replies of a Mode S aircraft took a lost neighbour's name.
-  EXPECT_GE(served.joined, served.better_centre);
+  EXPECT_GE(all.joined, all.better_centre);
+  spdlog::set_level(spdlog::level::info);
+}
+
+// journal/bugs/starved-join-serves-less.md
+TEST(KnownBug, AStarvedJoinCanServeLessThanItsBetterCentre) {
+  spdlog::set_level(spdlog::level::err);
+  const Served served = starve(kServesLess);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(served.joined, served.offered), "joined");
   spdlog::set_level(spdlog::level::info);
 }
 

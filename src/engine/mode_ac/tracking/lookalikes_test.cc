@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <iostream>
 
 #include "engine/mode_ac/tracking/test_like_aircraft.h"
@@ -132,12 +133,17 @@ TEST(Lookalikes, MixedReceptionsGiveNoFalsePlace) {
   EXPECT_EQ(misplaced, 0);
 }
 
-// The figures of journal/bugs/hopping-ids.md. It takes ten minutes.
-TEST(Lookalikes, DISABLED_MeasureOnNewSkies) {
-  for (const Company company : {Company::kAny, Company::kNewcomers}) {
-    const Tally all = tally(600'001, 4000, company);
+// WAM_LIKE_SKIES gives more: 4,000 for the figures of journal/bugs/hopping-ids.md.
+TEST(Lookalikes, FewIdsHopInSkiesThatNoRuleWasChosenOn) {
+  const char* const more = std::getenv("WAM_LIKE_SKIES");
+  const std::uint64_t skies = more != nullptr ? std::stoull(more) : 15;
+  for (const auto& [company, least_share] :
+       {std::pair{Company::kAny, 0.45}, {Company::kNewcomers, 0.3}}) {
+    const Tally all = tally(600'001, skies, company);
     std::cout << all.hopping.size() << " skies with a hop, " << all.reported_share
               << " of passes reported, " << all.ids_of_each << " ids for each aircraft\n";
+    EXPECT_LE(all.hopping.size(), skies / 500);
+    EXPECT_GT(all.reported_share, least_share);
   }
 }
 
