@@ -1,4 +1,4 @@
-# A wingman hid a Mode A/C emergency
+# A wingman hid a Mode A/C emergency (some cases open)
 
 **Found by** writing the test of [an earlier fix](emergency-on-the-wingman.md).
 
@@ -9,6 +9,12 @@
 **Fix.** A track with no sure squawk states an emergency code that five stations have read from its place in the last 20 s, in each pass whose replies still hold those pulses.
 It does not if another target was given that reply, or in a crowd, where garbling makes 7700 of 7000.
 
-**Cost.** The target may lie nearer to the wingman. A pair that never answers alone, or flies in a crowd, can still hide the code.
+**Cost.** The target may lie nearer to the wingman. At first the code could also [stay on the wingman](emergency-stays-on-the-wingman.md).
+
+| still open | test in `KnownBug` |
+|---|---|
+| The sender never answers alone, so its code is never heard. | `AnEmergencyWhoseSenderNeverAnswersAloneIsHidden` |
+| The pair flies in a crowd. | `AWingmanHidesAnEmergencyInACrowd` |
+| At 110 m apart, the code is shown under one id and then another. | `AnEmergencyBesideAWingmanCanBeShownUnderTwoIdsInTurn` |
 
 **Test.** `CloseAircraft.AnEmergencyIsShownThoughAWingmanAddsPulsesToIt`.

@@ -1,4 +1,4 @@
-# A false altitude moved an aircraft that few stations heard (open for Mode A/C)
+# A false altitude moved an aircraft that few stations heard
 
 **Found by** an independent tester (a model), [with four stations](false-altitude-among-four.md).
 
@@ -6,12 +6,11 @@
 
 **Cause.** The gate weighed a false altitude only for Mode S and four stations. It went by the slopes at the false height, which near the stations' level say nothing of the true one.
 
-**Fix.** Every fix by an altitude and up to seven stations is weighed for errors of 300, 1,000 and 5,000 m, each by the exact change in every range.
+**Fix.** Every fix by an altitude and up to seven stations is weighed for errors of 300, 1,000 and 5,000 m, each by the exact change in every range. A Mode A/C track is withheld while most of its fixes are so doubted, since noise lets some through.
+Of 400 flights of each kind under five or six stations, none now has a wrong report, where twelve had 86.
 
 **Cost.** Sound Mode S flights under four to six random stations lose 3% of their reports, and `peak` 0.03 point. A lone aircraft loses all while its stations could not show such an error.
 
 **What failed.** Widening the fault's size in place of the exact ranges gained nothing.
 
 **Test.** `FalseAltitude.MovesNoAircraftThatFewStationsHear`.
-
-**Still open.** Of 400 Mode A/C flights with a false altitude under five or six stations, four give 14 reports up to 258 m off: `KnownBug.AFalseAltitudeCanStillMoveAModeAcAircraftThatFewStationsHear`.

@@ -212,20 +212,85 @@ TEST(KnownBug, TwoThatHaveNotYetAnsweredAloneAreGivenTheSumOfTheirSquawks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sums, 0), "sums");
 }
 
+struct Shown {
+  int reports = 0;
+  std::set<Target> targets;
+};
+
+Shown emergency_beside_a_wingman(Code code, int aside_m, std::uint64_t seed) {
+  const OldAircraft sender = sometimes_silent(outbound(code), seed);
+  Sky sky = sky_of({sender, sometimes_silent(outbound(kWingman, 0, aside_m), seed + 1)});
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  EXPECT_THAT(reports, SizeIs(Ge(15))) << aside_m;
+  Shown shown;
+  for (const Report& report : reports) {
+    if (report.squawk == code) {
+      ++shown.reports;
+      shown.targets.insert(report.target);
+      EXPECT_LT(error_m(report, sender.flight), 100) << aside_m;
+    }
+  }
+  return shown;
+}
+
 TEST(CloseAircraft, AnEmergencyIsShownThoughAWingmanAddsPulsesToIt) {
+  EXPECT_GE(emergency_beside_a_wingman(07700, 60, 1).reports, 15);
   for (int aside_m = 20; aside_m <= 150; aside_m += 10) {
     const Code code = aside_m % 20 == 0 ? 07700 : 07500;
-    const OldAircraft sender = sometimes_silent(outbound(code), aside_m);
-    Sky sky = sky_of({sender, sometimes_silent(outbound(kWingman, 0, aside_m), aside_m + 1)});
-    int shown = 0;
-    for (const Report& report : publish(sky, kLength).reports) {
-      if (report.squawk == code) {
-        ++shown;
-        EXPECT_LT(error_m(report, sender.flight), 100) << aside_m;
+    EXPECT_GE(emergency_beside_a_wingman(code, aside_m, aside_m).reports, 14) << aside_m;
+  }
+}
+
+// Flight level 202 is 7710.
+TEST(CloseAircraft, AnEmergencyDoesNotStayOnAWingmanWhoseOwnCodeHoldsItsPulses) {
+  const WallTime unheard = kStart + 15s;
+  for (const auto& [squawk, feet] : {std::pair{kWingman, 20'250}, {07712, 10'000}}) {
+    for (int aside_m = 20; aside_m <= 110; aside_m += 30) {
+      OldAircraft leader = sometimes_silent(at_level(feet, 07700), aside_m);
+      leader.answers = [=, answers = leader.answers](WallTime asked) {
+        return asked < unheard && answers(asked);
+      };
+      Sky sky = sky_of({leader, sometimes_silent(at_level(feet, squawk, aside_m), aside_m + 1)});
+      const std::vector<Report> reports = publish(sky, kLength).reports;
+      ASSERT_GT(reports.back().time, unheard + 10s);
+      for (const Report& report : reports) {
+        EXPECT_FALSE(report.squawk == 07700 && report.time > unheard) << feet << " " << aside_m;
       }
     }
-    EXPECT_GE(shown, 8) << aside_m;
   }
+}
+
+TEST(CloseAircraft, AnEmergencyIsShownThoughItsSenderAlsoAnswersInMode2) {
+  OldAircraft aircraft = outbound(07700);
+  aircraft.squawk = [](double s) { return std::lround(s * 1000) % 100 == 0 ? 03617 : 07700; };
+  Sky sky = sky_of({aircraft});
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  EXPECT_THAT(reports, SizeIs(Ge(25)));
+  EXPECT_EQ(std::ranges::count(reports, 07700, &Report::squawk), std::ssize(reports));
+}
+
+// journal/bugs/emergency-hidden-by-a-wingman.md
+TEST(KnownBug, AnEmergencyWhoseSenderNeverAnswersAloneIsHidden) {
+  Sky sky = sky_of({outbound(07700), outbound(kWingman, 0, 20)});
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  ASSERT_THAT(reports, SizeIs(Ge(15)));
+  const auto shown = std::ranges::count(reports, 07700, &Report::squawk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, 0), "shown");
+}
+
+TEST(KnownBug, AnEmergencyBesideAWingmanCanBeShownUnderTwoIdsInTurn) {
+  const std::size_t ids = emergency_beside_a_wingman(07500, 110, 110).targets.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids, 1U), "ids");
+}
+
+TEST(KnownBug, AWingmanHidesAnEmergencyInACrowd) {
+  Sky sky = sky_of(
+      {sometimes_silent(outbound(07700), 1), sometimes_silent(outbound(kWingman, 0, 60), 2)});
+  add_clutter(sky, kLength);
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  ASSERT_THAT(reports, SizeIs(Ge(15)));
+  const auto shown = std::ranges::count(reports, 07700, &Report::squawk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, 0), "shown");
 }
 
 // In these, both answer every interrogation, so neither squawk is ever heard alone.

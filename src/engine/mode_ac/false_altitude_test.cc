@@ -88,14 +88,8 @@ std::ptrdiff_t misplaced_in(std::initializer_list<std::uint64_t> seeds, bool has
 }
 
 TEST(FalseAltitude, MovesNoAircraftThatFewStationsHear) {
-  EXPECT_EQ(misplaced_in({283, 399}, false), 0);
+  EXPECT_EQ(misplaced_in({33, 47, 260, 283, 350, 399}, false), 0);
   EXPECT_EQ(misplaced_in({33, 102, 162, 260, 283, 298, 350}, true), 0);
-}
-
-// journal/bugs/false-altitude-among-few.md
-TEST(KnownBug, AFalseAltitudeCanStillMoveAModeAcAircraftThatFewStationsHear) {
-  const auto misplaced = misplaced_in({33, 47, 260, 350}, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
 }
 
 // A sound aircraft with the two codes the other way round sends the same replies:

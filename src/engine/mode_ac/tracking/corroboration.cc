@@ -275,12 +275,34 @@ void Corroboration::note_emergency(Code code, std::size_t stations, WallTime tim
   }
 }
 
-std::optional<Code> Corroboration::merged_emergency(WallTime now) const {
-  const auto is_sum = [&](const Read& read) {
-    return is_part_of(read.code, emergency_) && read.code != kCodeCount - 1 &&
-           now - read.time <= kBeamPass;
+// By the parts of `sum` that have come alone. One must be the wingman's, which would otherwise pass
+// for the sum itself. And its sender may have changed to another that makes the same sum.
+bool Corroboration::needs_the_emergency(Code sum, WallTime now) const {
+  bool has_complement = false;
+  Code others = 0;
+  const auto take = [&](Code part, WallTime time) {
+    if (now - time < kPartLasts && part != emergency_ && is_part_of(sum, part)) {
+      has_complement = has_complement || (part | emergency_) == sum;
+      others |= part;
+    }
   };
-  return now - emergency_at_ < kPartLasts && std::ranges::any_of(read_, is_sum)
+  for (const Read& read : read_) {
+    take(read.code, read.time);
+  }
+  for (const Stranger& stranger : strangers_) {
+    take(stranger.code, stranger.time);
+  }
+  return has_complement && others != sum;
+}
+
+std::optional<Code> Corroboration::emergency(WallTime now, const OwnCodes& own) const {
+  const auto is_sum = [&](const Read& read) {
+    return now - read.time <= kBeamPass && is_part_of(read.code, emergency_) &&
+           read.code != kCodeCount - 1 && !is_own_level(read.code, own) &&
+           needs_the_emergency(read.code, now);
+  };
+  const Duration age = now - emergency_at_;
+  return age <= kBeamPass || (age < kPartLasts && std::ranges::any_of(read_, is_sum))
              ? std::optional(emergency_)
              : std::nullopt;
 }

@@ -57,9 +57,10 @@ class Corroboration {
   // Whether it may be a neighbour's, or the sum of two.
   [[nodiscard]] bool has_rival(Code squawk, WallTime now) const;
   [[nodiscard]] bool has_rival_level(const OwnCodes& own, WallTime now) const;
-  // An emergency code that has lately come alone from its place, if this pass's replies still hold
-  // its pulses. A wingman may add others to nearly all.
-  [[nodiscard]] std::optional<Code> merged_emergency(WallTime now) const;
+  // An emergency code that has come alone from its place in this pass. Or one that did lately, if
+  // this pass's replies are its sum with a wingman's squawk.
+  [[nodiscard]] std::optional<Code> emergency(WallTime now, const OwnCodes& own) const;
+  [[nodiscard]] WallTime emergency_at() const { return emergency_at_; }
 
   template <class Self>
   static auto fields(Self& self) {
@@ -108,6 +109,7 @@ class Corroboration {
 
   // Whether the codes show a second aircraft at its place.
   [[nodiscard]] bool has_wingman(Code squawk, WallTime now) const;
+  [[nodiscard]] bool needs_the_emergency(Code sum, WallTime now) const;
   void note_clean(const CodeReading& reading, WallTime time, const OwnCodes& own, Read& read);
   void note_emergency(Code code, std::size_t stations, WallTime time);
   void note_step(std::int32_t feet, WallTime time);

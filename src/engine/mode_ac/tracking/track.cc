@@ -194,7 +194,8 @@ void Track::update(const Assignment& reply, const Scene& scene) {
     weigh_with_dissent(reply, scene, *fix);
     count_in(doubted_share_, fix->doubt().has_value());
     if (const std::optional<Doubt> doubt = fix->doubt()) {
-      doubts_stamps_ = doubt->fault.kind == FaultKind::kFrameOffset;
+      doubt_lasts_ =
+          doubt->fault.kind == FaultKind::kFrameOffset || doubt->fault.kind == FaultKind::kAltitude;
     }
     // A dated pulse gives a range, which the fix lacks.
     turns_.on_fix(sent, detection.interrogation == nullptr
@@ -236,9 +237,10 @@ void Track::update(const Assignment& reply, const Scene& scene) {
   const bool is_read = reading.intact > 0 && is_own(reading.code, own_codes());
   const bool may_have_gone = seconds > (is_read ? kLongSilenceS : kShortSilenceS) &&
                              detection.plot == nullptr && reply.has_close_neighbour;
-  // A wrong survey or stamp spoils every fix alike, and noise lets one through now and then.
+  // A wrong survey, stamp or altitude spoils every fix alike, and noise lets one through now and
+  // then.
   const bool passed_by_luck =
-      2 * doubted_share_ > 1 && (doubts_stamps_ || has_an_untested_station(group, context));
+      2 * doubted_share_ > 1 && (doubt_lasts_ || has_an_untested_station(group, context));
   if (fix && !fix->doubt() && !passed_by_luck && !may_have_gone && !turns_.is_blind() &&
       score_.at(sent) >= TrackScore::kConfirming && sent - began_ >= kLeastAge && timely &&
       !slot_has_draft && (correlation_.mode_s || due(sent)) && is_sure_of(reply, *fix, context)) {
@@ -571,14 +573,17 @@ void Track::describe_codes(Draft& draft) const {
   }
 }
 
-void Track::describe_merged_emergency(Draft& draft) const {
-  Report& report = draft.report;
-  // In a crowd, garbling makes 7700 of 7000 at several stations now and then.
-  if (const std::optional<Code> emergency = corroboration_.merged_emergency(time());
-      emergency && !is_in_crowd() && (!report.squawk || draft.squawk_in_doubt)) {
-    report.squawk = emergency;
-    report.squawk_stale = draft.squawk_in_doubt = false;
+// A wingman's squawk, or a military code of its own, leaves the filter undecided. In a crowd,
+// garbling makes 7700 of 7000 at several stations now and then.
+std::optional<Draft> Track::take_draft() {
+  if (draft_ && !is_in_crowd() && (!draft_->report.squawk || draft_->squawk_in_doubt)) {
+    if (const std::optional<Code> emergency = corroboration_.emergency(time(), own_codes())) {
+      draft_->report.squawk = emergency;
+      draft_->report.squawk_stale = corroboration_.emergency_at() <= cadence_.last_report();
+      draft_->squawk_in_doubt = false;
+    }
   }
+  return std::exchange(draft_, std::nullopt);
 }
 
 std::optional<Draft> Track::describe(const Group& used, Height offset, const Sites& sites) const {
@@ -587,7 +592,6 @@ std::optional<Draft> Track::describe(const Group& used, Height offset, const Sit
   Report& report = draft.report;
   describe_codes(draft);
   const bool believed = report.pressure_alt_ft && !may_be_squawk(draft);
-  describe_merged_emergency(draft);
   Eigen::Matrix2d covariance_m2 =
       lasting_.whole_m2(motion.covariance.topLeftCorner<2, 2>()) + roots_.doubt_m2();
   // Until it is known which code is an altitude, the ellipse holds the place at either height.

@@ -76,7 +76,7 @@ class Track {
   void on_merged(const Track& other);  // Which is dropped.
   // The report that this tick's replies allow, if the track is confirmed and is sure of one of
   // them. Take it in the same tick.
-  [[nodiscard]] std::optional<Draft> take_draft() { return std::exchange(draft_, std::nullopt); }
+  [[nodiscard]] std::optional<Draft> take_draft();
   [[nodiscard]] bool has_draft() const { return draft_.has_value(); }
   void on_reported(WallTime sent, const Context& context);
   void on_ended() { cadence_ = {}; }  // Its target has, and the track goes on.
@@ -131,7 +131,7 @@ class Track {
                     self.lag_s_, self.clutter_, self.garbled_share_, self.strange_share_,
                     self.doubted_share_, self.run_code_, self.run_, self.replies_, self.en_route_,
                     self.dropped_, self.altitude_watch_, self.other_level_, self.standing_misfit_,
-                    self.turns_, self.course_, self.doubts_stamps_);
+                    self.turns_, self.course_, self.doubt_lasts_);
   }
 
  private:
@@ -164,7 +164,6 @@ class Track {
   [[nodiscard]] bool may_stand_on_squawk() const;
   [[nodiscard]] double untimed_height_m2(Height offset) const;
   void describe_codes(Draft& draft) const;
-  void describe_merged_emergency(Draft& draft) const;
   [[nodiscard]] std::optional<Draft> describe(const Group& used, Height offset,
                                               const Sites& sites) const;
 
@@ -200,12 +199,12 @@ class Track {
   // Of its recent replies, those that gained pulses, and those that cannot have been its own.
   float garbled_share_ = 0;
   float strange_share_ = 0;
-  float doubted_share_ = 0.5;   // Of its fixes, by the gate on risk.
-  bool doubts_stamps_ = false;  // That was the last such doubt.
-  Code run_code_ = 0;           // The last that was not its altitude.
-  std::uint8_t run_ = 0;        // Of the replies that have read so, those not yet counted above.
-  std::uint8_t replies_ = 0;    // Counted round and round.
-  bool en_route_ = false;       // Until its next report, at least.
+  float doubted_share_ = 0.5;  // Of its fixes, by the gate on risk.
+  bool doubt_lasts_ = false;   // The last such doubt was of a stamp or the altitude.
+  Code run_code_ = 0;          // The last that was not its altitude.
+  std::uint8_t run_ = 0;       // Of the replies that have read so, those not yet counted above.
+  std::uint8_t replies_ = 0;   // Counted round and round.
+  bool en_route_ = false;      // Until its next report, at least.
   bool dropped_ = false;
   std::optional<Draft> draft_;
   double draft_doubt_ = 0;  // As in SureReceptions.
