@@ -9,6 +9,6 @@ Nothing asked where the timing put the track's own replies.
 
 **Fix.** A reply is from another level only if the timing of the track's last reply with its own altitude rules that level out too. One aircraft cannot be timed at two heights. None of the 100 gets a second target.
 
-**Cost.** None in reports. Of 320 pairs that do share an address and cross, 48 have some wrong id, level or code, where 47 had.
+**Cost.** None was measured.
 
 **Test.** `LoneAircraft.OneOfTwoEncodersThatSticksMakesNoSecondTarget`.

@@ -1,6 +1,7 @@
 // One transmitter is one target, with its own data, at the one place that fits.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <set>
 
 #include "engine/mode_s/test_flights.h"
 
@@ -128,6 +129,76 @@ TEST_F(LoneAircraft, StrayFixesThatTakeTheFirstAltitudeOfAClimbMakeNoSecondTarge
       }
     }
   });
+}
+
+constexpr std::array<Code, 2> kTwinSquawks{01200, 02000};
+
+// Of two aircraft on one address, of which the second is the higher, and is heard from
+// `second_from`.
+std::vector<Report> reports_of_two(Sky sky, const std::array<Flight, 2>& flights,
+                                   Duration second_from = 0s) {
+  constexpr std::array<std::uint32_t, 2> kFields{0x0808, 0x0200};
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  for (int i = 0; i < 2; ++i) {
+    const Flight& flight = flights.at(i);
+    sky.fly(flight, i * second_from, 60s);
+    for (WallTime time = kStart + i * (second_from + 200ms) + 3ms; time < kStart + 60s;
+         time = time + 510ms) {
+      sky.send(short_frame(5, kFields.at(i), flight.address), flight.at(time), time);
+    }
+  }
+  return sky.run(60s).mode_s.reports;
+}
+
+// Due east, so as to pass over `place` after 40 s.
+Flight passing(const Eigen::Vector3d& place, double km_per_s) {
+  return {.path = [=](double s) {
+    return Eigen::Vector3d(place + Eigen::Vector3d{km_per_s * (s - 40), 0, 0});
+  }};
+}
+
+TEST(ModeSIdentity, TwoFarApartInHeightKeepTheirSquawksAsTheyCross) {
+  const std::vector<Geodetic> all = eight_stations();
+  for (const double east_km : {-20.0, -8.0, 12.0, 22.0}) {
+    for (const double north_km : {-15.0, 0.0, 15.0}) {
+      SCOPED_TRACE(testing::Message() << east_km << " " << north_km);
+      int with_own = 0;
+      for (const Report& report : reports_of_two(Sky({all.begin(), all.begin() + 5}),
+                                                 {passing({east_km, north_km, 2000}, 0.08),
+                                                  passing({east_km, north_km, 8000}, -0.15)})) {
+        if (report.time > kStart + 10s && report.pressure_alt_ft) {
+          EXPECT_EQ(report.squawk, kTwinSquawks.at(report.pressure_alt_ft > 15'000 ? 1 : 0));
+          ++with_own;
+        }
+      }
+      EXPECT_GT(with_own, 50);
+    }
+  }
+}
+
+TEST(KnownBug, TwoStackedOnOneAddressAreOneTargetWhereTheTimingCannotTellTheirLevels) {
+  std::set<Target> targets;
+  for (const Report& report :
+       reports_of_two(Sky(), {passing({-18, 15, 600}, 0.06), passing({-18, 15, 905}, 0.06)})) {
+    targets.insert(report.target);
+  }
+  ASSERT_FALSE(targets.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(targets.size(), 2U), "targets");
+}
+
+TEST(KnownBug, ATrackCanTakeTheSquawkOfAnAircraftThatIsFirstHeardBesideItOnItsAddress) {
+  int with_others = 0;
+  for (const double east_km : {-20.0, -8.0, 12.0, 22.0}) {
+    for (const Report& report : reports_of_two(
+             Sky(), {passing({east_km, 15, 1500}, 0.06), passing({east_km, 15.2, 1805}, 0.08)},
+             30s)) {
+      with_others += report.pressure_alt_ft &&
+                             report.squawk == kTwinSquawks.at(report.pressure_alt_ft > 5400 ? 0 : 1)
+                         ? 1
+                         : 0;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(with_others, 0), "with_others");
 }
 
 // How many reports twelve flights get. None may be at its image.

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
-#include "base/contains.h"
 #include "engine/mode_s/mode_s_solving.h"
 #include "radio/mode_s.h"
 
@@ -105,14 +105,20 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
     return reason;
   }
 
+  const WallTime heard = context.to_utc(group.heard());
+  const ModeSStack stack = stack_for(group.frame(), heard, witnesses);
+  const ModeSTrack* const owner = stack.owner();
+  if (owner == nullptr && stack.has_two_levels()) {
+    return Refusal::kAmbiguous;
+  }
+
   for (Aircraft& aircraft : aircraft_) {
     // Each fix that confirms a track must stand on its own.
-    if (!aircraft.track.confirmed() ||
+    if (!aircraft.track.confirmed() || (owner != nullptr && owner != &aircraft.track) ||
         is_from_another_level(aircraft.track, group, witnesses, context)) {
       continue;
     }
-    auto result =
-        solve_on_track(aircraft.track, group.frame(), context.to_utc(group.heard()), witnesses);
+    auto result = solve_on_track(aircraft.track, group.frame(), heard, witnesses);
     if (auto* fix = std::get_if<Fix>(&result)) {
       const WallTime sent = witnesses.sent(*fix);
       fix->height_is_own = !aircraft.track.heights().believed(sent).altitude(sent);
@@ -122,10 +128,7 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       }
       const SolvedReply reply{group.frame(), witnesses, *fix, sent,
                               try_claim(aircraft.track, witnesses, *fix)};
-      if (may_be_eithers(reply)) {
-        break;  // Its own height may tell.
-      }
-      if (nearest(reply) == &aircraft) {
+      if (nearest(reply, owner) == &aircraft) {
         follow(context, aircraft, reply, output);
         return std::nullopt;
       }
@@ -134,11 +137,12 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       return Refusal::kPoorGeometry;
     }
   }
-  return locate_alone(context, group, witnesses, output);
+  return locate_alone(context, group, owner, witnesses, output);
 }
 
 std::optional<Refusal> ModeSSender::locate_alone(const Context& context, const ModeSGroup& group,
-                                                 Witnesses& witnesses, LaneOutput& output) {
+                                                 const ModeSTrack* owner, Witnesses& witnesses,
+                                                 LaneOutput& output) {
   const bool trust_altitude =
       aircraft_.size() != 1 || !aircraft_.front().track.heights().disbelieves();
   auto result = solve_alone(context, trust_altitude ? mode_s_altitude(group.frame()) : std::nullopt,
@@ -149,10 +153,7 @@ std::optional<Refusal> ModeSSender::locate_alone(const Context& context, const M
   Fix& fix = std::get<Fix>(result);
   witnesses.weigh(kind_of(group.frame()), fix);
   const SolvedReply reply{group.frame(), witnesses, fix, witnesses.sent(fix)};
-  if (may_be_eithers(reply)) {
-    return Refusal::kAmbiguous;
-  }
-  if (Aircraft* aircraft = nearest(reply)) {
+  if (Aircraft* aircraft = nearest(reply, owner)) {
     if (!is_tested(fix) && aircraft->track.belies_height(reply)) {
       return Refusal::kImplausible;
     }
@@ -171,92 +172,41 @@ std::optional<Refusal> ModeSSender::locate_alone(const Context& context, const M
 // Whether it is known to be more than a stray piece of another's track.
 bool ModeSSender::is_distinct(const Aircraft& aircraft) {
   return aircraft.track.confirmed() ||
-         (aircraft.evidence >= kQuickEvidence && std::ranges::max(aircraft.partings) > 0);
+         (aircraft.evidence > 0 && std::ranges::max(aircraft.partings) > 0);
 }
 
-// Until `newcomer` was known to be distinct, its replies and those of its stack went to either.
-void ModeSSender::start_afresh(const Aircraft& newcomer, const SolvedReply& reply) {
-  const Stack stack = stack_at(reply);
-  for (Aircraft& each : aircraft_) {
-    if (contains(stack, &newcomer) && contains(stack, &each)) {
-      each.track.forget_claims();
+// Until `newcomer` was known to be distinct, its replies and those of any above or below it went to
+// either.
+void ModeSSender::start_afresh(Aircraft& newcomer) {
+  for (Aircraft& other : aircraft_) {
+    if (is_distinct(other) && other.track.is_at_another_level(newcomer.track) &&
+        other.track.is_within_reach_of(newcomer.track)) {
+      other.track.forget_claims();
+      newcomer.track.forget_claims();
     }
   }
 }
 
-// The aircraft that the reply fits, if one of them is passing over another.
-ModeSSender::Stack ModeSSender::stack_at(const SolvedReply& reply) const {
-  Stack stack;
-  bool has_two_levels = false;
-  for (const Aircraft& one : aircraft_) {
-    if (aircraft_.size() > 1 && is_distinct(one) && one.track.miss(reply) < 1) {
-      has_two_levels |= std::ranges::any_of(stack, [&](const Aircraft* other) {
-        return one.track.is_at_another_level(other->track);
-      });
-      stack.push_back(&one);
+ModeSStack ModeSSender::stack_for(const Frame& frame, WallTime heard,
+                                  const Witnesses& witnesses) const {
+  ModeSStack stack(frame, heard);
+  if (std::ranges::count_if(aircraft_, is_distinct) > 1) {
+    for (const Aircraft& each : aircraft_ | std::views::filter(is_distinct)) {
+      stack.try_on(each.track, witnesses);
     }
   }
-  return has_two_levels ? stack : Stack{};
-}
-
-const ModeSSender::Aircraft* ModeSSender::owner_by_timing(const Stack& stack,
-                                                          const SolvedReply& reply) {
-  const auto level = [&](const Aircraft* one) { return one->track.level_by_timing(reply); };
-  const auto fitting = std::ranges::find(stack, ModeSTrack::Level::kFits, level);
-  return fitting != stack.end() &&
-                 std::ranges::count(stack, ModeSTrack::Level::kRuledOut, level) + 1 ==
-                     std::ssize(stack)
-             ? *fitting
-             : nullptr;
-}
-
-// A squawk tells only if the others are known to have another. A new one is whose old one has been
-// outdated by an alert, or has ceased while another's went on.
-const ModeSSender::Aircraft* ModeSSender::owner_by_squawk(const Stack& stack,
-                                                          const SolvedReply& reply) {
-  const std::optional<Code> code = mode_s_squawk(reply.frame);
-  if (!code) {
-    return nullptr;
-  }
-  const auto squawk = [&](const Aircraft* one) { return one->track.claims().squawk(reply.sent); };
-  const auto may_send = [&](const Aircraft* one) { return squawk(one).value_or(*code) == *code; };
-  if (const auto count = std::ranges::count_if(stack, may_send); count > 0) {
-    return count == 1 ? *std::ranges::find_if(stack, may_send) : nullptr;
-  }
-  const auto heard = [](const Aircraft* one) { return one->track.claims().squawk_time(); };
-  const auto [stalest, latest] = std::ranges::minmax(stack, {}, heard);
-  return heard(latest) - heard(stalest) > kQuickly &&
-                 std::ranges::count(stack, squawk(stalest), squawk) == 1
-             ? stalest
-             : nullptr;
-}
-
-const ModeSSender::Aircraft* ModeSSender::owner_in(const Stack& stack, const SolvedReply& reply) {
-  if (const std::optional<PressureAltitude> claim = mode_s_altitude(reply.frame)) {
-    return std::ranges::min(stack, {}, [&](const Aircraft* one) {
-      const auto level = one->track.heights().believed(reply.sent).altitude(reply.sent);
-      return level ? std::abs(level->value_m - claim->ft * kMetresPerFoot) : HUGE_VAL;
-    });
-  }
-  const Aircraft* const owner = owner_by_timing(stack, reply);
-  return owner != nullptr ? owner : owner_by_squawk(stack, reply);
-}
-
-bool ModeSSender::may_be_eithers(const SolvedReply& reply) const {
-  const Stack stack = stack_at(reply);
-  return !stack.empty() && owner_in(stack, reply) == nullptr;
+  return stack;
 }
 
 // A confirmed track has the first claim, so that a stray candidate beside it starves.
-ModeSSender::Aircraft* ModeSSender::nearest(const SolvedReply& reply) {
+ModeSSender::Aircraft* ModeSSender::nearest(const SolvedReply& reply, const ModeSTrack* owner) {
   Aircraft* best = nullptr;
-  std::tuple<bool, bool, double> least;
-  const Stack stack = stack_at(reply);
-  const Aircraft* const owner = stack.empty() ? nullptr : owner_in(stack, reply);
+  std::pair<bool, double> least;
   for (Aircraft& aircraft : aircraft_) {
     const double miss = aircraft.track.miss(reply);
-    const std::tuple rank(&aircraft != owner, !aircraft.track.confirmed(), miss);
+    const std::pair rank(!aircraft.track.confirmed(), miss);
     if (miss < 1 && (best == nullptr || rank < least) &&
+        (owner == nullptr || owner == &aircraft.track) &&
         !aircraft.track.is_from_another_level(reply)) {
       best = &aircraft;
       least = rank;
@@ -320,7 +270,7 @@ void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const Solved
       partings = static_cast<std::uint8_t>(std::min(partings + 1, kTwinPartings));
     }
     if (!was_distinct && is_distinct(each)) {
-      start_afresh(each, reply);
+      start_afresh(each);
     }
   }
   if (!track.confirmed()) {

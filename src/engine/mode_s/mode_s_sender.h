@@ -12,6 +12,7 @@
 #include "engine/lane_output.h"
 #include "engine/mode_s/mode_s_group.h"
 #include "engine/mode_s/mode_s_sketch.h"
+#include "engine/mode_s/mode_s_stack.h"
 #include "engine/mode_s/mode_s_track.h"
 #include "engine/prefetch.h"
 
@@ -75,18 +76,14 @@ class ModeSSender {
   }
 
   [[nodiscard]] std::optional<Refusal> locate_alone(const Context& context, const ModeSGroup& group,
-                                                    Witnesses& witnesses, LaneOutput& output);
-  [[nodiscard]] Aircraft* nearest(const SolvedReply& reply);
+                                                    const ModeSTrack* owner, Witnesses& witnesses,
+                                                    LaneOutput& output);
   [[nodiscard]] static bool is_distinct(const Aircraft& aircraft);
-  void start_afresh(const Aircraft& newcomer, const SolvedReply& reply);
-  using Stack = std::vector<const Aircraft*>;
-  [[nodiscard]] Stack stack_at(const SolvedReply& reply) const;
-  [[nodiscard]] static const Aircraft* owner_by_timing(const Stack& stack,
-                                                       const SolvedReply& reply);
-  [[nodiscard]] static const Aircraft* owner_by_squawk(const Stack& stack,
-                                                       const SolvedReply& reply);
-  [[nodiscard]] static const Aircraft* owner_in(const Stack& stack, const SolvedReply& reply);
-  [[nodiscard]] bool may_be_eithers(const SolvedReply& reply) const;
+  void start_afresh(Aircraft& newcomer);
+  [[nodiscard]] ModeSStack stack_for(const Frame& frame, WallTime heard,
+                                     const Witnesses& witnesses) const;
+  // Only `owner` may have it, if that is not null.
+  [[nodiscard]] Aircraft* nearest(const SolvedReply& reply, const ModeSTrack* owner);
   void follow(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
               LaneOutput& output);
   void weigh(const Context& context, Aircraft& aircraft, const SolvedReply& reply,

@@ -15,9 +15,6 @@ constexpr double kWorstFixSigmaM = 400;
 constexpr Height kStratosphere{30'000, 5000};
 constexpr std::size_t kFewestForABalloon = 7;
 
-// A sound fix is so about once in 1,000.
-bool is_strained(const Fix& fix) { return fix.chi_square > 12 + 2 * fix.spare; }
-
 // A false height also fits, once the stations that show it are left out. One may have had an echo.
 bool blames_stations(const Fix& at_altitude, int left_out_unaided) {
   return at_altitude.left_out > left_out_unaided + 1;

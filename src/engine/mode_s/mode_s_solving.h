@@ -8,6 +8,11 @@
 
 namespace wam::engine {
 
+// A sound fix is so about once in 1,000.
+[[nodiscard]] inline bool is_strained(const Fix& fix) {
+  return fix.chi_square > 12 + 2 * fix.spare;
+}
+
 // One spare measurement misses a bad station whose error moves the fix most.
 [[nodiscard]] inline bool is_tested(const Fix& fix) { return fix.spare >= 2; }
 

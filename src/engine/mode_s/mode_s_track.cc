@@ -81,19 +81,22 @@ std::optional<Height> timed_by_all(const Fix& fix) {
   return fix.left_out == 0 ? fix.timed_height : std::nullopt;
 }
 
-ModeSTrack::Level level_of(const std::optional<Height>& timed, const std::optional<Height>& level) {
+// What the timing says of its being at a level.
+enum class Level : std::uint8_t { kFits, kUnknown, kRuledOut };
+
+Level level_of(const std::optional<Height>& timed, const std::optional<Height>& level) {
   constexpr double kFittingSigmas = 2.5;
   constexpr double kRulingOutSigmas = 4;
 
   if (!level || !timed) {
-    return ModeSTrack::Level::kUnknown;
+    return Level::kUnknown;
   }
   const double sigmas =
       std::abs(timed->value_m - level->value_m) / maths::hypot(timed->sigma_m, level->sigma_m);
   if (sigmas > kRulingOutSigmas) {
-    return ModeSTrack::Level::kRuledOut;
+    return Level::kRuledOut;
   }
-  return sigmas < kFittingSigmas ? ModeSTrack::Level::kFits : ModeSTrack::Level::kUnknown;
+  return sigmas < kFittingSigmas ? Level::kFits : Level::kUnknown;
 }
 
 }  // namespace
@@ -167,13 +170,11 @@ bool ModeSTrack::is_belied_by(const Frame& frame, WallTime time) const {
          own.is_checked(time, regional_offset_);
 }
 
-ModeSTrack::Level ModeSTrack::level_by_timing(const SolvedReply& reply) const {
-  return level_of(timed_by_all(reply.fix),
-                  heights_.believed(reply.sent).hint(reply.sent, regional_offset_));
-}
-
 bool ModeSTrack::is_from_another_level(const SolvedReply& reply) const {
-  if (!is_belied_by(reply.frame, reply.sent) || level_by_timing(reply) != Level::kRuledOut) {
+  if (!is_belied_by(reply.frame, reply.sent) ||
+      level_of(timed_by_all(reply.fix),
+               heights_.believed(reply.sent).hint(reply.sent, regional_offset_)) !=
+          Level::kRuledOut) {
     return false;
   }
   const Height claimed{
@@ -203,13 +204,19 @@ bool ModeSTrack::is_at_another_level(const ModeSTrack& other) const {
   return own_ft && other_ft && std::abs(*own_ft - *other_ft) > kOtherLevelFt;
 }
 
-bool ModeSTrack::resembles(const ModeSTrack& other) const {
+double ModeSTrack::distance_m(const ModeSTrack& other) const {
   const WallTime time = std::max(last_fix(), other.last_fix());
-  if (is_at_another_level(other) ||
-      claims_.has_icao_address() != other.claims_.has_icao_address()) {
-    return false;
-  }
-  return level_m(filter_.position_at(time), other.filter_.position_at(time)) < kDoubleImageM;
+  return level_m(filter_.position_at(time), other.filter_.position_at(time));
+}
+
+bool ModeSTrack::is_within_reach_of(const ModeSTrack& other) const {
+  return distance_m(other) < kGateFloorM + kFastestMPerS * to_seconds(kUnbrokenHearing);
+}
+
+bool ModeSTrack::resembles(const ModeSTrack& other) const {
+  return !is_at_another_level(other) &&
+         claims_.has_icao_address() == other.claims_.has_icao_address() &&
+         distance_m(other) < kDoubleImageM;
 }
 
 bool ModeSTrack::is_beyond_climb_of(const ModeSTrack& other) const {

@@ -68,9 +68,6 @@ class ModeSTrack {
 
   // Whether no climb leads to the altitude in `frame` from its own, which the timing has borne out.
   [[nodiscard]] bool is_belied_by(const Frame& frame, WallTime time) const;
-  // What the timing of a fix says of its being at this aircraft's level.
-  enum class Level : std::uint8_t { kFits, kUnknown, kRuledOut };
-  [[nodiscard]] Level level_by_timing(const SolvedReply& reply) const;
   // Whether its altitude and its timing both put the sender at a level where the timing of this
   // aircraft's own replies says that it is not. Altitudes alone may differ by a faulty encoder.
   [[nodiscard]] bool is_from_another_level(const SolvedReply& reply) const;
@@ -81,6 +78,8 @@ class ModeSTrack {
   // nor the kinds of their addresses part them.
   [[nodiscard]] bool resembles(const ModeSTrack& other) const;
   [[nodiscard]] bool is_at_another_level(const ModeSTrack& other) const;
+  // Whether either could take the other's reply after a short silence.
+  [[nodiscard]] bool is_within_reach_of(const ModeSTrack& other) const;
 
   // Whether their altitudes are too far apart for one aircraft to have had both.
   [[nodiscard]] bool is_beyond_climb_of(const ModeSTrack& other) const;
@@ -145,6 +144,7 @@ class ModeSTrack {
   };
 
   [[nodiscard]] std::optional<Height> timed_level(WallTime time) const;
+  [[nodiscard]] double distance_m(const ModeSTrack& other) const;
   [[nodiscard]] bool has_leapt(const SolvedReply& reply) const;
   [[nodiscard]] WallTime wanted_from(WallTime due, Shedding shedding) const;
   [[nodiscard]] bool may_be_another(const SolvedReply& reply) const;
