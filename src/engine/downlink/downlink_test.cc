@@ -309,6 +309,31 @@ TEST(RegisterChoice, AnAltitudeThatBothPanelsHoldIsNoRegistration) {
   }
 }
 
+TEST_F(Downlink, ASelectedAltitudeThatSpellsARegistrationIsBorneOutByTheLast) {
+  constexpr std::uint64_t kCruiseFt = 27'000;
+  const auto intention = [](std::uint64_t panel_ft, std::uint64_t fms_ft) {
+    return comm_b(field((panel_ft + 8) / 16, 2, 13) | field((fms_ft + 8) / 16, 15, 26) |
+                  field(2132, 28, 39));
+  };
+  Duration time = 5s;
+  std::vector<RegisterBits> sent;
+  for (std::uint64_t panel_ft = kCruiseFt; panel_ft >= 3000; panel_ft -= 1000, time += 2s) {
+    send(intention(panel_ft, kCruiseFt), time);
+    sent.push_back(register_of(intention(panel_ft, kCruiseFt)));
+  }
+  ASSERT_GT(std::ranges::count_if(sent, may_be_registration), 3);
+  std::uint64_t registration = 1;
+  for (const char sign : std::string_view("N60XXU ")) {
+    registration = registration << 6 | (sign & 0x3F);
+  }
+  send(comm_b(registration << 13), time);
+  std::vector<RegisterBits> reported;
+  for (const Registers& each : registers(time + 3s)) {
+    reported.push_back(each.vertical_intention.value().bits);
+  }
+  EXPECT_EQ(reported, sent);
+}
+
 TEST(KnownBug, ASelectedAltitudeThatAlsoSpellsARegistrationIsLeftOut) {
   const Report report{.pressure_alt_ft = 26'000, .velocity = Velocity{16'000, 16'000}};
   int left_out = 0;

@@ -55,6 +55,15 @@ Fit fit(const VerticalIntention& values) {
                 std::abs(*values.pressure_setting_hpa - 1000) < 70);
 }
 
+// The flight does not bear out 4,0. Its own two altitudes do, if they agree. So does the last, if
+// only the panel has changed since.
+bool is_borne_out(const VerticalIntention& values, const RegisterBits& last_bits) {
+  const VerticalIntention last = vertical_intention(last_bits).value_or(VerticalIntention{});
+  return values.selected_alt_ft == values.fms_alt_ft ||
+         (last.fms_alt_ft && last.fms_alt_ft == values.fms_alt_ft &&
+          last.pressure_setting_hpa == values.pressure_setting_hpa);
+}
+
 Fit fit(const TrackAndTurn& values, const Report& report, double age_s) {
   constexpr double kLevelTurnKtPerS = 20;  // Speed times rate of turn, over bank: about g.
   if (std::abs(values.roll_deg.value_or(0)) > kSteepestBankDeg) {
@@ -100,7 +109,8 @@ Fit fit(const HeadingAndSpeed& values, const Report& report, double age_s) {
 
 }  // namespace
 
-RegisterPlace choose_register(const Register& heard, const Report& report) {
+RegisterPlace choose_register(const Register& heard, const Report& report,
+                              const RegisterBits& last_intention) {
   const double age_s = heard.age_ds / 10.0;
   const auto intention = vertical_intention(heard.bits);
   const auto turn = track_and_turn(heard.bits);
@@ -115,9 +125,8 @@ RegisterPlace choose_register(const Register& heard, const Report& report) {
     possible += fits == Fit::kNo ? 0 : 1;
     chosen = fits == Fit::kYes ? place : chosen;
   }
-  // The flight does not bear out 4,0. Its own two altitudes do, if they agree.
   const bool in_doubt = chosen == &Registers::vertical_intention &&
-                        intention.value().selected_alt_ft != intention.value().fms_alt_ft &&
+                        !is_borne_out(intention.value(), last_intention) &&
                         may_be_registration(heard.bits);
   return possible == 1 && !in_doubt ? chosen : nullptr;
 }

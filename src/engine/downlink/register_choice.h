@@ -8,7 +8,9 @@ namespace wam::engine {
 
 using RegisterPlace = std::optional<Register> Registers::*;
 
-// That of 4,0, 5,0 or 6,0. Null for another register, and when in doubt.
-[[nodiscard]] RegisterPlace choose_register(const Register& heard, const Report& report);
+// That of 4,0, 5,0 or 6,0. Null for another register, and when in doubt. `last_intention` is the
+// last 4,0 that was chosen for this aircraft.
+[[nodiscard]] RegisterPlace choose_register(const Register& heard, const Report& report,
+                                            const RegisterBits& last_intention = {});
 
 }  // namespace wam::engine

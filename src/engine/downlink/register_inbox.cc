@@ -160,7 +160,7 @@ void RegisterInbox::empty_into(const Sites& sites, Report& report) {
   std::ranges::sort(advisories_);
   for (const Reply& reply : replies_ | std::views::filter(is_usable)) {
     const Register heard = aged(register_of(reply.frame), report.time - reply.confirmed);
-    if (const RegisterPlace place = choose_register(heard, report)) {
+    if (const RegisterPlace place = choose_register(heard, report, intention_)) {
       take(place, heard, reply.confirmed);
     }
   }
@@ -175,6 +175,9 @@ void RegisterInbox::empty_into(const Sites& sites, Report& report) {
       keep_threat(found.advisory->bits, heard.bits);
     }
     take(&Registers::advisory, heard, reply.confirmed);
+  }
+  if (found.vertical_intention) {
+    intention_ = found.vertical_intention->bits;
   }
   if (found != Registers{}) {
     report.registers = found;

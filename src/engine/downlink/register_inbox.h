@@ -20,7 +20,7 @@ class RegisterInbox {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.replies_, self.advisories_, self.reported_);
+    return std::tie(self.replies_, self.advisories_, self.reported_, self.intention_);
   }
 
  private:
@@ -52,6 +52,7 @@ class RegisterInbox {
   std::vector<Reply> advisories_;
   // For each register, when the last that went into a report was heard. Slow links bring it again.
   std::array<WallTime, 4> reported_{};
+  RegisterBits intention_{};  // The last 4,0 that went into one.
 };
 
 }  // namespace wam::engine
