@@ -1,11 +1,17 @@
-# An echo that begins behind a bursty link is found late (open)
+# A track followed an echo that began where its fixes could not test the station
 
 **Found by** an independent tester (a model): `strait` with `--fault=crane`.
 
-**Recipe.** Among about 120 `beacon` stations, one begins to hear a sector 600 m late. Its link, and three others in ten, deliver in bursts 0.8 s apart. A low aircraft in that sector is heard by it and three others.
+**Seen.** Among about 120 `beacon` stations, one began to hear a sector 600 m late. An aircraft that it and three others heard had up to 28 reports in a row 290 to 413 m off, stating 8 m.
 
-**Seen.** Up to 13 reports in a row were 413 m off, stating 8 m. On even links the same worlds had none, and one.
+**Cause.** The bursty link in the first finds was not it. That aircraft's place took up all of the echo, so its replies fitted, and the fit learned of the echo only when another aircraft entered the sector.
+The one sign was the track's leap of 390 m. Fixes that agreed half a second later were taken to bear that out, though they had the same echo.
 
-**Cause.** Not found. In the one trace, the fit adopted the echo only 40 s after it began, though its replies misfitted grossly. No fix was tried.
+**Fix.** `EchoWatch` asks of each leap whether a longer path to one station explains it. If so, reports that this echo would move by 100 m are withheld. That ends when the track leaps back, when a fix can test the station, or after 2 minutes.
+A track that supplants one which a leap has lost takes the watch over.
 
-**Test.** None yet.
+**Tried.** Watching from a track's first fix silenced one that had begun in a clock's step and then leapt to the truth.
+
+**Result and cost.** 40 such worlds have no wrong report for 31, and 0.7% fewer reports. Mode A/C tracks have no such watch.
+
+**Test.** `ModeSJumps.AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport`.

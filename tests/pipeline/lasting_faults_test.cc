@@ -226,6 +226,10 @@ TEST(LastingFaults, ACableIsNotTakenForAnEchoThatSilencesAircraftWithFourStation
   expect_right(300, with_a_cable, {14, 17});
 }
 
+TEST(LastingFaults, AnEchoOfLowPathsMovesNoAircraftThatFourStationsHear) {
+  expect_right(300, with_an_echo_of_low_paths, {1, 2, 3});
+}
+
 // journal/bugs/lasting-faults-that-remain.md has these three.
 TEST(KnownBug, AnEchoAmongFiveStationsWithNoBeaconCanPassForAnother) {
   EXPECT_NONFATAL_FAILURE(expect_right(0, with_an_echo, {136}), "wrong");
@@ -237,11 +241,6 @@ TEST(KnownBug, TwoWrongSurveysWithNoBeaconCanLeaveNoMisfit) {
 
 TEST(KnownBug, ThreeEchoesOfABeaconCanAtFirstPassForFewerFaults) {
   EXPECT_NONFATAL_FAILURE(expect_right(0, with_three_echoes_of_the_beacon, {45}), "wrong");
-}
-
-// journal/bugs/echo-of-low-paths.md
-TEST(KnownBug, AnEchoOfLowPathsMovesLowAircraftThatFourStationsHear) {
-  EXPECT_NONFATAL_FAILURE(expect_right(0, with_an_echo_of_low_paths, {1}), "wrong");
 }
 
 }  // namespace

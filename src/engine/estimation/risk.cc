@@ -184,7 +184,8 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
 Exposure& exposure_of(const Fix& fix, std::span<const StationId> stations, SignalKind kind,
                       const Context& context) {
   thread_local Exposure exposure;
-  context.doubts().expose(context.sites(), stations, fix.position_ecef_m, kind, exposure);
+  context.doubts().expose(context.sites(), stations, fix.position_ecef_m, kind, exposure,
+                          fix.height_is_own);
   if (const ClockErrors* const errors = context.clock_errors()) {
     errors->add_to(exposure, fix, stations, context.sites());
   }

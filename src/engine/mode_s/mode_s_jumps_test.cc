@@ -9,12 +9,25 @@ namespace {
 
 constexpr Duration kReturn = 16s;
 
+// The last two lie the same way, so they test only each other.
+Sky four_stations() {
+  using test_sky::place;
+  return Sky({place(-40, -30, 20), place(-35, 41, 700), place(48, 5, 90), place(90, 8, 5)});
+}
+
+void delay(Sky& sky, StationId station, Duration late, Duration lasts) {
+  for (Reception& row : sky.receptions) {
+    const Duration since{row.arrival.ns - (kStart + kReturn).ns};
+    if (row.station == station && since >= 0s && since < lasts) {
+      row.arrival = row.arrival + late;
+    }
+  }
+}
+
 // Of an aircraft that four stations hear from kReturn on. For `lasts`, one of them is `late`.
 std::vector<Report> reports_on_return(const Flight& flight, bool is_known, StationId station,
                                       Duration late, Duration lasts) {
-  // The last two lie the same way, so they test only each other.
-  using test_sky::place;
-  Sky sky({place(-40, -30, 20), place(-35, 41, 700), place(48, 5, 90), place(90, 8, 5)});
+  Sky sky = four_stations();
   const auto errors = std::make_shared<const ClockErrors>(ClockErrors{.on_gnss = {station}});
   sky.adjust = [&, map = calm_weather()](Context::Parts& parts) {
     parts.heights = map;
@@ -28,12 +41,7 @@ std::vector<Report> reports_on_return(const Flight& flight, bool is_known, Stati
     sky.send(has_altitude ? altitude_reply(flight.address, 3000) : all_call(flight.address),
              flight.at(time), time);
   }
-  for (Reception& row : sky.receptions) {
-    const Duration since{row.arrival.ns - (kStart + kReturn).ns};
-    if (row.station == station && since >= 0s && since < lasts) {
-      row.arrival = row.arrival + late;
-    }
-  }
+  delay(sky, station, late, lasts);
   std::vector<Report> reports = sky.run(kReturn + 3s).mode_s.reports;
   std::erase_if(reports, [](const Report& report) { return report.time < kStart + kReturn - 1s; });
   return reports;
@@ -64,6 +72,26 @@ TEST(ModeSJumps, AClockThatStepsInAGapSpoilsNoReport) { expect_right_reports(tru
 
 TEST(ModeSJumps, AClockThatStepsAsATrackBeginsSpoilsNoReport) {
   expect_right_reports(false, 300ms);
+}
+
+TEST(ModeSJumps, AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport) {
+  const Flight flight{.path = [](double s) { return Eigen::Vector3d{-10 + 0.15 * s, 4, 3000}; }};
+  for (const StationId station : {1, 2}) {
+    for (const Duration lasts : {300ms, 2000ms, 20'000ms}) {
+      SCOPED_TRACE(testing::Message() << station << " for " << to_seconds(lasts));
+      Sky sky = four_stations();
+      sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+      const Duration end = kReturn + lasts + 10s;
+      sky.fly(flight, 0s, end);
+      delay(sky, station, 1500ns, lasts);
+      const std::vector<Report> reports = sky.run(end).mode_s.reports;
+      for (const Report& report : reports) {
+        EXPECT_LT(error_m(report, flight), 150);
+      }
+      ASSERT_FALSE(reports.empty());
+      EXPECT_GT(reports.back().time, kStart + end - 6s);
+    }
+  }
 }
 
 TEST(ModeSJumps, ATurnInAGapIsReportedAtOnceIfStationsAreToSpare) {

@@ -274,7 +274,7 @@ void ModeSSender::weigh(const Context& context, Aircraft& aircraft, const Solved
     }
   }
   if (!track.confirmed()) {
-    confirm_if_real(aircraft);
+    confirm_if_real(aircraft, reply);
   }
   if (reply.fix.left_out > 0) {
     output.refusals[Refusal::kBadResidual] += reply.fix.left_out;
@@ -317,7 +317,7 @@ bool ModeSSender::contested(const ModeSTrack& track, const Fix& fix) const {
 
 bool ModeSSender::is_real() const { return unsolved_ == kVouchingReplies; }
 
-void ModeSSender::confirm_if_real(Aircraft& candidate) {
+void ModeSSender::confirm_if_real(Aircraft& candidate, const SolvedReply& reply) {
   const WallTime now = candidate.track.last_fix();
   std::uint32_t taken = 0;
   Aircraft* alike = nullptr;
@@ -345,6 +345,7 @@ void ModeSSender::confirm_if_real(Aircraft& candidate) {
     candidate.track.confirm(static_cast<std::uint8_t>(std::countr_one(taken)));
   } else if (now - former->track.last_fix() > kSupplantedAfter) {
     candidate.track.confirm(former->track.target().twin);
+    candidate.track.succeed(former->track, reply);
     former->track.retire();
     former->evidence = 0;
     former->partings = {};

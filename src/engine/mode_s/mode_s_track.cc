@@ -286,8 +286,14 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
   clearance_.on_fix(filter_, reply.fix);
   if (filter_.fixes() >= kYoungFixes) {
     course_.follow(filter_.course());
+    echoes_.on_fix(reply.fix, reply.witnesses.timings(), filter_.course());
   }
   take_in(context, reply);
+}
+
+void ModeSTrack::succeed(const ModeSTrack& former, const SolvedReply& reply) {
+  echoes_ = former.echoes_;
+  echoes_.on_fix(reply.fix, reply.witnesses.timings(), filter_.course());
 }
 
 void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
@@ -369,7 +375,7 @@ std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedRe
   adsb_.describe(report);
   heights_.check_by_geometric(regional_offset_, report);
   reply.witnesses.describe(reply.fix, report);
-  if (jumps_.in_doubt() || course_.may_be_dragged(report.stations, context)) {
+  if (jumps_.in_doubt() || echoes_.in_doubt() || course_.may_be_dragged(report.stations, context)) {
     return Refusal::kOffTrack;
   }
   if (!allow_for_dating(context, report)) {
@@ -402,7 +408,7 @@ std::optional<Sighting> ModeSTrack::sight() {
                     heights.pressure_alt_ft(time),
                     claims_.squawk(time),
                     claims_.squawk_time()};
-  sighting.has_jumped = jumps_.in_doubt();
+  sighting.has_jumped = jumps_.in_doubt() || echoes_.in_doubt();
   if (const auto level = filter_.velocity_m_per_s()) {
     const Eigen::Vector3d local{level->x(), level->y(), heights.climb_m_per_s().value_or(0)};
     sighting.velocity_ecef_m_per_s =

@@ -9,6 +9,7 @@
 #include "engine/cadence.h"
 #include "engine/calibration/context.h"
 #include "engine/estimation/clearance.h"
+#include "engine/estimation/echo_watch.h"
 #include "engine/estimation/jump_watch.h"
 #include "engine/estimation/root_watch.h"
 #include "engine/estimation/track_filter.h"
@@ -88,6 +89,8 @@ class ModeSTrack {
   void note_stray(const SolvedReply& reply);
   // `reply` must be later than the last.
   void follow(const Context& context, const SolvedReply& reply);
+  // It has just taken `reply`, and is the same aircraft: an echo may be what lost that track.
+  void succeed(const ModeSTrack& former, const SolvedReply& reply);
 
   // Reports `reply`, which it has just followed, if a report is due. Says why if it will not.
   std::optional<Refusal> report(const Context& context, const SolvedReply& reply, bool shared,
@@ -128,7 +131,7 @@ class ModeSTrack {
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
                     self.spot_ecef_m_, self.filter_, self.clearance_, self.roots_, self.ground_,
                     self.heights_, self.claims_, self.adsb_, self.doubted_, self.reported_,
-                    self.course_, self.jumps_, self.timed_level_);
+                    self.course_, self.jumps_, self.echoes_, self.timed_level_);
   }
 
  private:
@@ -171,6 +174,7 @@ class ModeSTrack {
   std::optional<Course> reported_;  // By the last report that had a velocity.
   CourseWatch course_;
   JumpWatch jumps_;
+  EchoWatch echoes_;
   std::optional<TimedLevel> timed_level_;  // Of the last reply that had its own altitude.
 };
 

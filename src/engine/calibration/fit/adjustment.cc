@@ -316,7 +316,8 @@ void Adjustment::allow_for_an_exception(const StoredReply& reply, int row, Block
   constexpr double kLogOddsOfOneAircraft = -4;
   for (const std::size_t i : stations_[reply.hearings[row].index].faults) {
     const AdoptedFault& echo = story_.faults[i];
-    if (!is_a_strong_echo(echo)) {
+    // A delay has none, or it could stand in for any fault while the search begins.
+    if (!may_be_a_reflection(echo) || echo.fault.kind == FaultKind::kDelay) {
       continue;
     }
     const double sign = slope_of(echo.fault, block.sights[row]).isZero() ? 1 : -1;

@@ -203,6 +203,21 @@ void add_disagreements(std::span<const Disagreement> all, std::span<const Sight>
   }
 }
 
+void add_reflections(std::span<const RegionDoubts::Reflection> all, const Sight& sight,
+                     std::optional<float> rise, int row, Exposure& exposure) {
+  for (const auto& [chance, size_m, tested] : all) {
+    if (!rise || !tested.has(sight.bearing, *rise)) {
+      const Eigen::Index rows = exposure.own_m2.size();
+      exposure.threats.push_back({{FaultKind::kSectorEcho, sight.station},
+                                  chance,
+                                  true,
+                                  ByStation<1>::Zero(rows),
+                                  ByStation<3>::Zero(rows, 3)});
+      exposure.threats.back().spread_m(row, 0) = size_m;
+    }
+  }
+}
+
 }  // namespace
 
 void RegionDoubts::add(Live fault, std::span<const std::uint32_t> columns,
@@ -241,7 +256,7 @@ void RegionDoubts::add_direct(Live fault) {
 }
 
 void RegionDoubts::sort_local() {
-  for (auto& [local, reaches] : unknowns) {
+  for (auto& [local, reaches, reflections] : unknowns) {
     std::ranges::stable_sort(local, std::greater{}, &Local::reach_m);
     local.shrink_to_fit();
     reaches.shrink_to_fit();
@@ -324,8 +339,8 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
 }
 
 [[gnu::flatten]] void Doubts::expose(const Sites& sites, std::span<const StationId> stations,
-                                     const Ecef& aircraft, SignalKind kind,
-                                     Exposure& exposure) const {
+                                     const Ecef& aircraft, SignalKind kind, Exposure& exposure,
+                                     bool height_is_own) const {
   exposure.covariance_m2.setZero(std::ssize(stations), std::ssize(stations));
   exposure.own_m2.setZero(std::ssize(stations));
   exposure.threats.clear();
@@ -379,6 +394,11 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
       prefetch_line(region.unknowns[*column].reaches.data());
       standings[row] = region.standings[*column];
       exposure.own_m2[row] = standings[row].own_m2;
+      if (const auto& all = region.unknowns[*column].reflections; !all.empty()) {
+        const float rise = rise_of(sights.back().towards, site.position_ecef_m);
+        add_reflections(all, sights.back(), height_is_own ? std::nullopt : std::optional(rise), row,
+                        exposure);
+      }
     }
     std::uint32_t column = air + 2;
     for (const Fault& fault : region.adopted) {

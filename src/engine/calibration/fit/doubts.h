@@ -13,6 +13,7 @@
 
 #include "engine/calibration/atmosphere/height_map.h"
 #include "engine/calibration/fit/fault.h"
+#include "engine/calibration/fit/tested_paths.h"
 #include "engine/calibration/sites.h"
 #include "engine/solving/solver.h"
 
@@ -91,10 +92,17 @@ struct RegionDoubts {
     bool untested = false;
     Fault fault;
   };
+  // On any path but those tested, the station may be off by about so much.
+  struct Reflection {
+    float chance = 0;
+    float size_m = 0;
+    TestedPaths tested;
+  };
   // All that a fix reads of one unknown is side by side, since none of it is in the cache.
   struct Unknown {
     std::vector<Local> local;  // By falling reach.
     std::vector<Reach> reaches;
+    std::vector<Reflection> reflections;
   };
   struct Standing {
     float own_m2 = 0;
@@ -227,9 +235,9 @@ class Doubts {
       : regions_(std::move(regions)), homes_(std::move(homes)) {}
 
   // For a fix of `aircraft` by `stations`, of which there are at most kMostArrivals. It reuses the
-  // memory of `exposure`.
+  // memory of `exposure`. A height that is by timing alone may be what an echo has made of it.
   void expose(const Sites& sites, std::span<const StationId> stations, const Ecef& aircraft,
-              SignalKind kind, Exposure& exposure) const;
+              SignalKind kind, Exposure& exposure, bool height_is_own = false) const;
 
   // Whether the fit has found that this aircraft's timing contradicts its altitude.
   [[nodiscard]] bool has_false_altitude(Address aircraft) const;

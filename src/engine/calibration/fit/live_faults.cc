@@ -4,6 +4,8 @@
 #include <boost/container/small_vector.hpp>
 #include <map>
 
+#include "engine/calibration/fit/reflectors.h"
+
 namespace wam::engine {
 namespace {
 
@@ -227,6 +229,72 @@ void add_faults_at_large(const Adjustment& adjustment, RegionDoubts& doubts) {
   }
 }
 
+// The stations that may hear some senders much later than others. A misfit often shows that of
+// several alike, and the story has only one of them.
+class Reflections {
+ public:
+  explicit Reflections(const Adjustment& adjustment) : adjustment_(adjustment) {
+    // The replies that showed it begin have been dropped.
+    constexpr double kUsualM = 250;
+    const Story& story = adjustment.story();
+    for (const auto& [fault, suspicion] : story.suspects) {
+      if (fault.kind == FaultKind::kSectorEcho && suspicion.is_chief &&
+          story.stirring.contains(fault) && story.find(fault) == nullptr &&
+          adjustment.evidence().site_of(fault) != nullptr) {
+        note({.fault = fault, .value_m = {kUsualM, 0, 0}}, 1);
+      }
+    }
+  }
+
+  void note(const Candidate& candidate, double all_odds) {
+    for (const Branch& branch : candidate.branches) {
+      if (branch.size && branch.log_ratio > 0 && !candidate.is_another_size()) {
+        note({candidate.fault, *branch.size, branch.mean_m}, odds_of(branch) / all_odds);
+      }
+    }
+  }
+
+  void add_to(RegionDoubts& doubts) const {
+    for (const AdoptedFault& adopted : adjustment_.story().faults) {
+      add(adopted, 1, doubts);
+    }
+    for (const auto& [station, rivals] : unadopted_) {
+      add(rivals.best, rivals.chance, doubts);
+    }
+  }
+
+ private:
+  struct Rivals {
+    double chance = 0;
+    double best_chance = 0;
+    AdoptedFault best;
+  };
+
+  void note(const AdoptedFault& echo, double chance) {
+    if (may_be_a_reflection(echo)) {
+      Rivals& own = unadopted_[{echo.fault.subject, echo.value_m.x() > 0}];
+      own = chance > own.best_chance ? Rivals{own.chance, chance, echo} : own;
+      own.chance += chance;
+    }
+  }
+
+  void add(const AdoptedFault& echo, double chance, RegionDoubts& doubts) const {
+    constexpr double kShareOfOtherPaths = 0.3;
+    constexpr double kLeastThatMatters = 1e-3;
+    // Ample to withhold what it could spoil, and too little to widen an ellipse.
+    constexpr double kMostChance = 0.04;
+    if (chance > kLeastThatMatters && may_be_a_reflection(echo)) {
+      const auto station = Evidence::find(adjustment_.evidence().stations, echo.fault.subject);
+      doubts.unknowns[station.value()].reflections.push_back(
+          {static_cast<float>(std::min(kShareOfOtherPaths * chance, kMostChance)),
+           static_cast<float>(echo.size_m()), tested_paths(echo, adjustment_)});
+    }
+  }
+
+  const Adjustment& adjustment_;
+  std::map<std::pair<StationId, bool>, Rivals> unadopted_;  // By whether aircraft are late.
+};
+
 }  // namespace
 
 RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing) {
@@ -259,15 +327,17 @@ RegionDoubts live_faults(const Adjustment& adjustment, const Weighing& weighing)
       rivals_odds[*candidate.instead_of] += odds_of_all(candidate);
     }
   }
+  Reflections reflections(adjustment);
   for (const Candidate& candidate : weighing.candidates()) {
     if (!candidate.fault.is_of_an_aircraft() ||
         (candidate.instead_of && !candidate.instead_of->is_of_an_aircraft())) {
-      add_live(
-          candidate,
-          1 + (candidate.instead_of ? rivals_odds[*candidate.instead_of] : odds_of_all(candidate)),
-          weighing, columns, adjustment, doubts);
+      const double all_odds =
+          1 + (candidate.instead_of ? rivals_odds[*candidate.instead_of] : odds_of_all(candidate));
+      add_live(candidate, all_odds, weighing, columns, adjustment, doubts);
+      reflections.note(candidate, all_odds);
     }
   }
+  reflections.add_to(doubts);
   doubts.sort_local();
   return doubts;
 }

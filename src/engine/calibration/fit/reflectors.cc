@@ -16,17 +16,23 @@ constexpr double kStrongM = 50;
 constexpr double kMostByOneReply = 7;
 constexpr double kToMoveAnEdge = 3;
 constexpr double kToRuleOut = 5;
+// A reply speaks for so many bearings to each side. Few reflectors fit between two such.
+constexpr std::size_t kReach = 12;
 
 using ByBearing = std::array<double, kBearingCount>;
 
 struct Witness {
   std::size_t bearing = 0;
   double log_odds = 0;  // That it had the echo.
+  float rise = 0;
+  bool stands_alone = false;  // It does not owe its fit to a rival explanation.
 };
 
-// The replies of the station that has that fault of the story.
-std::vector<Witness> witnesses_of(std::size_t index, const Adjustment& adjustment) {
-  const AdoptedFault& echo = adjustment.story().faults[index];
+// The replies of the station that has that fault.
+std::vector<Witness> witnesses_of(const AdoptedFault& echo, const Adjustment& adjustment) {
+  const AdoptedFault* const adopted = adjustment.story().find(echo.fault);
+  const int column =
+      adopted != nullptr ? adjustment.fault_column(adopted - adjustment.story().faults.data()) : -1;
   const std::vector<StoredReply>& replies = adjustment.evidence().replies;
   std::vector<Witness> witnesses;
   for (std::size_t reply = 0; reply < replies.size(); ++reply) {
@@ -39,12 +45,17 @@ std::vector<Witness> witnesses_of(std::size_t index, const Adjustment& adjustmen
     const Block& block = adjustment.blocks()[reply];
     double taken_off = 0;
     for (const Term& term : block.terms) {
-      taken_off +=
-          term.row == row && term.column == adjustment.fault_column(index) ? term.factor : 0;
+      taken_off += term.row == row && term.column == column ? term.factor : 0;
     }
     const double sign = taken_off > 0 ? -1 : 1;
     const double gain = block.gain_if_moved(row, -sign * echo.value_m.x());
-    witnesses.push_back({own->bearing, sign * std::clamp(gain, -kMostByOneReply, kMostByOneReply)});
+    const Ecef& station = adjustment.evidence().stations[own->index].position;
+    const auto is_of_another = [&](const Term& term) { return term.row != row; };
+    const bool stands_alone =
+        !adjustment.story().doubts_altitude(replies[reply].aircraft) &&
+        (adopted != nullptr || std::ranges::none_of(block.terms, is_of_another));
+    witnesses.push_back({own->bearing, sign * std::clamp(gain, -kMostByOneReply, kMostByOneReply),
+                         rise_of(block.sights[row].towards, station), stands_alone});
   }
   return witnesses;
 }
@@ -89,7 +100,7 @@ struct Extent {
 
 Extent extent_of(const Arc& arc, std::span<const Witness> witnesses) {
   ByBearing odds{};
-  for (const auto& [bearing, log_odds] : witnesses) {
+  for (const auto& [bearing, log_odds, rise, stands_alone] : witnesses) {
     odds.at(bearing) += log_odds;
   }
   // The edges lie between the bearing that most surely has it, and the one that most surely has
@@ -123,6 +134,61 @@ bool is_a_strong_echo(const AdoptedFault& adopted) {
   return adopted.fault.kind == FaultKind::kSectorEcho && adopted.size_m() > kStrongM;
 }
 
+bool may_be_a_reflection(const AdoptedFault& adopted) {
+  const FaultKind kind = adopted.fault.kind;
+  return adopted.size_m() > kStrongM && (kind == FaultKind::kSectorEcho ||
+                                         kind == FaultKind::kPathEcho || kind == FaultKind::kDelay);
+}
+
+// What hides one path hides the lower ones too. So a direct reply vouches for higher paths, and a
+// reflected one for lower. It takes one on each side, and none nearby that says otherwise.
+TestedPaths tested_paths(const AdoptedFault& echo, const Adjustment& adjustment) {
+  const bool is_adopted = adjustment.story().find(echo.fault) != nullptr;
+  const auto has_it = [&](std::size_t bearing) {
+    return is_adopted &&
+           slope_of(echo.fault, {.station = echo.fault.subject, .bearing = bearing}).x() != 0;
+  };
+  // Rises are counted upwards where the story has paths direct, and else downwards.
+  const auto way = [&](std::size_t bearing) {
+    return has_it(bearing) == (echo.value_m.x() < 0) ? 1.0F : -1.0F;
+  };
+  std::array<float, kBearingCount> agrees_from{};
+  std::array<float, kBearingCount> differs_to{};
+  agrees_from.fill(2);
+  differs_to.fill(-2);
+  const std::vector<Witness> witnesses = witnesses_of(echo, adjustment);
+  const auto agreement = [&](const Witness& one) {
+    return has_it(one.bearing) ? one.log_odds : -one.log_odds;
+  };
+  for (const Witness& one : witnesses) {
+    for (std::size_t step = 0; step <= 2 * kReach && agreement(one) < -kToMoveAnEdge; ++step) {
+      const std::size_t bearing = (one.bearing + kBearingCount - kReach + step) % kBearingCount;
+      differs_to.at(bearing) = std::max(differs_to.at(bearing), way(bearing) * one.rise);
+    }
+  }
+  for (const auto& one : witnesses) {
+    const float rise = way(one.bearing) * one.rise;
+    if (agreement(one) > kToMoveAnEdge && rise > differs_to.at(one.bearing) && one.stands_alone) {
+      agrees_from.at(one.bearing) = std::min(agrees_from.at(one.bearing), rise);
+    }
+  }
+  TestedPaths tested;
+  for (std::size_t bearing = 0; bearing < kBearingCount; ++bearing) {
+    float from = differs_to.at(bearing);
+    for (const std::size_t step : {std::size_t{1}, kBearingCount - 1}) {
+      float least = 2;
+      for (std::size_t reach = 0; reach <= kReach; ++reach) {
+        const std::size_t other = (bearing + reach * step) % kBearingCount;
+        least = way(other) == way(bearing) ? std::min(least, agrees_from.at(other)) : least;
+      }
+      from = std::max(from, least);
+    }
+    tested.by_bearing.at(bearing) =
+        way(bearing) > 0 ? TestedPaths::Rises{from, 1} : TestedPaths::Rises{-1, -from};
+  }
+  return tested;
+}
+
 std::optional<Story> with_better_edges(const Adjustment& adjustment) {
   const std::vector<AdoptedFault>& faults = adjustment.story().faults;
   std::optional<Story> story;
@@ -132,8 +198,8 @@ std::optional<Story> with_better_edges(const Adjustment& adjustment) {
     if (!is_a_strong_echo(faults[index]) || std::ranges::count(moved, fault.subject) > 0) {
       continue;
     }
-    fault.detail =
-        extent_of(Arc::of(fault.detail), witnesses_of(index, adjustment)).likeliest.detail();
+    fault.detail = extent_of(Arc::of(fault.detail), witnesses_of(faults[index], adjustment))
+                       .likeliest.detail();
     if (adjustment.story().find(fault) == nullptr) {
       (story ? *story : story.emplace(adjustment.story())).faults[index].fault = fault;
       moved.push_back(fault.subject);
@@ -150,10 +216,10 @@ std::vector<std::array<StrongEcho, kSectorCount>> strong_echoes(const Adjustment
     if (!is_a_strong_echo(echo)) {
       continue;
     }
-    const std::vector<Witness> witnesses = witnesses_of(index, adjustment);
+    const std::vector<Witness> witnesses = witnesses_of(echo, adjustment);
     const auto [likeliest, least, most] = extent_of(Arc::of(echo.fault.detail), witnesses);
     std::bitset<kSectorCount> has_an_exception;
-    for (const auto& [bearing, log_odds] : witnesses) {
+    for (const auto& [bearing, log_odds, rise, stands_alone] : witnesses) {
       if ((likeliest.covers(bearing) ? -log_odds : log_odds) > kToMoveAnEdge) {
         has_an_exception.set(bearing / kBearingsInASector);
       }

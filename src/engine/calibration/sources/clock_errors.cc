@@ -158,6 +158,9 @@ double ClockErrors::Piece::misled_m(StationId station) const {
   const auto place = std::ranges::lower_bound(stations, station) - stations.begin();
   double most_m = 0;
   for (const OpenFault& open : open_faults) {
+    if (!open.is_likely) {
+      continue;
+    }
     for (const auto& [chance, mean_m, spread_m, second] : open.sizes) {
       if (chance < FeltFaults::kLikely) {
         continue;

@@ -673,13 +673,13 @@ void ClockRegion::allow_for_faults() {
   }
 }
 
-std::vector<OpenFault> ClockRegion::open_faults() const {
+std::vector<OpenFault> ClockRegion::open_faults(std::span<const std::size_t> clocks) const {
   // A crowd of aircraft acquits nearly all in a moment, and has too many fixes to weigh meanwhile.
   if (aircraft_.size() > kAircraftToChooseFrom &&
       stepped_at_ - std::max(usable_since_, upheaval_at_) < kAircraftCountFor) {
     return {};
   }
-  return belief_.faults.open_faults(members());
+  return belief_.faults.open_faults(members(), clocks);
 }
 
 void ClockRegion::measure(const Bundle& reply, const Input& input, std::vector<Stamp>& borne_out) {

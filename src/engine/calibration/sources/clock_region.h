@@ -51,7 +51,7 @@ class ClockRegion {
   // Clocks here have just stepped, or may have in a stop, and that one has not been measured since.
   [[nodiscard]] bool may_have_stepped(std::size_t member) const;
   // What may have misled its clocks, which are by member.
-  [[nodiscard]] std::vector<OpenFault> open_faults() const;
+  [[nodiscard]] std::vector<OpenFault> open_faults(std::span<const std::size_t> clocks) const;
   // As OtherSources::check_corrections(), for one member and its record.
   void check_correction(std::size_t member, StationRecord& station) const;
   [[nodiscard]] double apart_ns2(std::size_t one, std::size_t other) const {

@@ -91,16 +91,22 @@ void add_learned(const auto& effects, const Equations& equations, Rows<3>& slope
   }
 }
 
-OpenFault::Size prior_of(const Fault& fault, const FaultSize& size,
-                         std::span<const ClockMember> members) {
-  OpenFault::Size prior{size.chance, {size.mean_m, 0, 0}};
-  prior.spread_m(0, 0) = size.sigma_m;
+std::vector<OpenFault::Size> priors_of(const Fault& fault, std::span<const ClockMember> members) {
+  Eigen::Matrix3d axes = Eigen::Matrix3d::Zero();
+  axes(0, 0) = 1;
   if (fault.kind == FaultKind::kStationPlace) {
     const auto member = std::ranges::lower_bound(members, fault.subject, {}, &ClockMember::id);
-    prior.spread_m = east_north_up(member->position).transpose() *
-                     Eigen::Vector3d(size.sigma_m, size.sigma_m, size.upward_sigma_m).asDiagonal();
+    axes = east_north_up(member->position).transpose();
   }
-  return prior;
+  std::vector<OpenFault::Size> priors;
+  priors.reserve(sizes_of(fault.kind).size() + 1);
+  for (const FaultSize& size : sizes_of(fault.kind)) {
+    priors.push_back(
+        {size.chance,
+         {size.mean_m, 0, 0},
+         axes * Eigen::Vector3d(size.sigma_m, size.sigma_m, size.upward_sigma_m).asDiagonal()});
+  }
+  return priors;
 }
 
 }  // namespace
@@ -160,9 +166,10 @@ void LastingFaults::reopen() {
 void LastingFaults::advance(double seconds) {
   for (Suspect& suspect : suspects_) {
     auto effects = effects_of(suspect);
-    for (std::size_t clock = 0; JointFilter::offset_of(clock) < effects.rows(); ++clock) {
-      effects.row(JointFilter::offset_of(clock)) +=
-          seconds * effects.row(JointFilter::rate_of(clock));
+    for (auto axis : effects.colwise()) {
+      for (std::size_t clock = 0; JointFilter::offset_of(clock) < axis.size(); ++clock) {
+        axis[JointFilter::offset_of(clock)] += seconds * axis[JointFilter::rate_of(clock)];
+      }
     }
   }
 }
@@ -293,16 +300,14 @@ Eigen::Vector3d LastingFaults::allowed_m(const Fault& fault) const {
   return own != nullptr ? Eigen::Vector3d(own->allowed_m - own->moved_m) : Eigen::Vector3d::Zero();
 }
 
-std::vector<OpenFault> LastingFaults::open_faults(std::span<const ClockMember> members) const {
+std::vector<OpenFault> LastingFaults::open_faults(std::span<const ClockMember> members,
+                                                  std::span<const std::size_t> clocks) const {
   std::vector<OpenFault> all;
+  all.reserve(suspects_.size());
   std::vector<const FaultEvidence*> evidence;
   for (const Suspect& suspect : suspects_) {
     evidence.push_back(&suspect.evidence);
-    const Fault& fault = suspect.fault;
-    OpenFault& open = all.emplace_back(OpenFault{fault});
-    for (const FaultSize& size : sizes_of(fault.kind)) {
-      open.sizes.push_back(prior_of(fault, size, members));
-    }
+    OpenFault& open = all.emplace_back(OpenFault{suspect.fault, priors_of(suspect.fault, members)});
     if (suspect.earlier.chance > kWorthRemembering) {
       open.sizes.push_back(suspect.earlier);
     }
@@ -310,9 +315,12 @@ std::vector<OpenFault> LastingFaults::open_faults(std::span<const ClockMember> m
     open.moved_m = suspect.moved_m;
     const auto effects = effects_of(suspect);
     open.weather_m.leftCols(effects.cols()) = effects.topRows<JointFilter::kWeatherTerms>();
-    for (std::size_t member = 0; member < members.size(); ++member) {
-      open.clocks_m.emplace_back(Eigen::RowVector3d::Zero()).head(effects.cols()) =
-          kLightMetresPerNs * effects.row(JointFilter::offset_of(member));
+    open.clocks_m.assign(clocks.size(), Eigen::RowVector3d::Zero());
+    for (int axis = 0; axis < effects.cols(); ++axis) {
+      for (std::size_t place = 0; place < clocks.size(); ++place) {
+        open.clocks_m[place][axis] =
+            kLightMetresPerNs * effects(JointFilter::offset_of(clocks[place]), axis);
+      }
     }
   }
   const double none = weigh_together(all, evidence);

@@ -59,8 +59,9 @@ class LastingFaults {
   // How much of it the estimates allow for beyond the fit's move, and so must the residuals.
   [[nodiscard]] Eigen::Vector3d allowed_m(const Fault& fault) const;
 
-  // Their clocks are by member.
-  [[nodiscard]] std::vector<OpenFault> open_faults(std::span<const ClockMember> members) const;
+  // With their effects on the `clocks` of those members.
+  [[nodiscard]] std::vector<OpenFault> open_faults(std::span<const ClockMember> members,
+                                                   std::span<const std::size_t> clocks = {}) const;
 
   template <class Self>
   static auto fields(Self& self) {

@@ -121,6 +121,7 @@ void keep(const Size& size, double factor, OpenFault& open) {
   if (const double chance = size.chance * factor; chance > kRuledOut) {
     open.sizes.emplace_back(size).chance = chance;
     open.largest_m = std::max(open.largest_m, size.mean_m.norm() + size.spread_m.norm());
+    open.is_likely = open.is_likely || chance >= FeltFaults::kLikely;
     open.is_gross = open.is_gross || (chance > FeltFaults::kLikely &&
                                       (size.mean_m - open.allowed_m).norm() > kGrossM);
   }
@@ -145,6 +146,7 @@ double weigh_together(std::span<OpenFault> all, std::span<const FaultEvidence* c
   for (std::size_t i = 0; i < all.size(); ++i) {
     priors.clear();
     priors.swap(all[i].sizes);
+    all[i].sizes.reserve(priors.size() + 1);
     // If another fault explains the misfits, this one may be there too, as far as it is unseen.
     for (Size& size : priors) {
       if (size.chance * (1 - none) > kRuledOut) {

@@ -37,8 +37,9 @@ struct OpenFault {
 
   Fault fault;
   std::vector<Size> sizes;
-  double largest_m = 0;   // Of their means plus their spreads.
-  bool is_gross = false;  // It may well be too large for the slopes below to hold.
+  double largest_m = 0;    // Of their means plus their spreads.
+  bool is_likely = false;  // In some size.
+  bool is_gross = false;   // It may well be too large for the slopes below to hold.
   // How much of it the clocks allow for, and how much the arrivals do.
   Eigen::Vector3d allowed_m = Eigen::Vector3d::Zero();
   Eigen::Vector3d moved_m = Eigen::Vector3d::Zero();

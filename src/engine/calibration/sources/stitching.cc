@@ -254,13 +254,7 @@ ClockErrors::Piece errors_of(const ClockRegion& region, std::uint16_t piece) {
     }
   }
   errors.centre = region.centre();
-  errors.open_faults = region.open_faults();
-  for (OpenFault& open : errors.open_faults) {
-    for (std::size_t place = 0; place < members.size(); ++place) {
-      open.clocks_m[place] = open.clocks_m[members[place]];
-    }
-    open.clocks_m.resize(members.size());
-  }
+  errors.open_faults = region.open_faults(members);
   return errors;
 }
 
