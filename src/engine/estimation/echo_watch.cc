@@ -84,6 +84,12 @@ std::optional<std::pair<Eigen::Index, double>> cause_of(const Leap& leap, const 
   return cause;
 }
 
+// Most echoes pass at once. A course from after the leap has the echo in it.
+bool has_ended(double late_m, bool course_is_older, const Test& by_course) {
+  return course_is_older ? by_course.log_ratio(late_m) < 0
+                         : by_course.log_ratio(-late_m) > kDecisive / 2;
+}
+
 }  // namespace
 
 void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Course& course) {
@@ -101,20 +107,17 @@ void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Co
       echo_ = {timings[cause->first].station_ecef_m.cast<float>(),
                static_cast<float>(cause->second), time};
     }
-    for (Eigen::Index row = 0; row < std::ssize(timings) && echo_; ++row) {
-      if ((timings[row].station_ecef_m.cast<float>() - echo_->station_ecef_m).norm() > 1) {
-        continue;
-      }
+    const auto own = std::ranges::find_if(timings, [&](const Timing& each) {
+      return echo_ && (each.station_ecef_m.cast<float>() - echo_->station_ecef_m).norm() <= 1;
+    });
+    if (echo_ && own != timings.end()) {
+      const Eigen::Index row = own - timings.begin();
       const Eigen::Vector2d gain = linear.gain.row(row).head<2>();
-      const double late_m = echo_->late_m;
-      // Most echoes pass at once. A course from after the leap has the echo in it.
-      const bool has_ended = before_.time < echo_->since
-                                 ? leap.test(gain).log_ratio(late_m) < 0
-                                 : leap.test(gain).log_ratio(-late_m) > kDecisive / 2;
-      if (has_ended || by_residuals(linear.used, row).rules_out(late_m)) {
+      if (has_ended(echo_->late_m, before_.time < echo_->since, leap.test(gain)) ||
+          by_residuals(linear.used, row).rules_out(echo_->late_m)) {
         echo_.reset();
       }
-      in_doubt_ = echo_ && gain.norm() * late_m > kHarmfulM;
+      in_doubt_ = echo_ && gain.norm() * echo_->late_m > kHarmfulM;
     }
   }
   if (!has_leapt && !fix.doubt()) {

@@ -203,17 +203,19 @@ void add_disagreements(std::span<const Disagreement> all, std::span<const Sight>
   }
 }
 
-void add_reflections(std::span<const RegionDoubts::Reflection> all, const Sight& sight,
-                     std::optional<float> rise, int row, Exposure& exposure) {
+// For the last of `sights`.
+void add_reflections(std::span<const RegionDoubts::Reflection> all, std::span<const Sight> sights,
+                     const Site& site, bool height_is_own, Exposure& exposure) {
+  const Sight& sight = sights.back();
   for (const auto& [chance, size_m, tested] : all) {
-    if (!rise || !tested.has(sight.bearing, *rise)) {
+    if (height_is_own || !tested.has(sight.bearing, rise_of(sight.towards, site.position_ecef_m))) {
       const Eigen::Index rows = exposure.own_m2.size();
       exposure.threats.push_back({{FaultKind::kSectorEcho, sight.station},
                                   chance,
                                   true,
                                   ByStation<1>::Zero(rows),
                                   ByStation<3>::Zero(rows, 3)});
-      exposure.threats.back().spread_m(row, 0) = size_m;
+      exposure.threats.back().spread_m(std::ssize(sights) - 1, 0) = size_m;
     }
   }
 }
@@ -394,11 +396,7 @@ void FeltFaults::select(const ByStation<1>& gains, double map_gain, double least
       prefetch_line(region.unknowns[*column].reaches.data());
       standings[row] = region.standings[*column];
       exposure.own_m2[row] = standings[row].own_m2;
-      if (const auto& all = region.unknowns[*column].reflections; !all.empty()) {
-        const float rise = rise_of(sights.back().towards, site.position_ecef_m);
-        add_reflections(all, sights.back(), height_is_own ? std::nullopt : std::optional(rise), row,
-                        exposure);
-      }
+      add_reflections(region.unknowns[*column].reflections, sights, site, height_is_own, exposure);
     }
     std::uint32_t column = air + 2;
     for (const Fault& fault : region.adopted) {
