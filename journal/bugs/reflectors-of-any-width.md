@@ -20,6 +20,6 @@ Of 300 draws of `bench/odd_networks.py --focus echo --seed 18200001`, one misses
 
 **Cost,** with the gate's other changes. At first [a cable's delay passed for an echo](cable-taken-for-an-echo.md). The 137 draws of `--known`, cut to 600 s, deliver 74.1% for 74.9%. None misses, and 14 reports are wrong for 11.
 
-**Still open.** In draw 18200285, an echo of 62 m covers a station's beacons. It passes for a small move and another station's echo, and four reports of one aircraft are up to 222 m off.
+In draw 18200285, an echo of 62 m covers a station's beacons. It passed for a small move and another station's echo, and four reports were up to 222 m off, until [an aircraft could share a beacon's echo](echo-of-low-paths.md).
 
-**Tests.** `Reflector.*`, `OddNetworks.AReflectorOfAnyWidthSpoilsNoReports`, `KnownBug.AReflectorThatPassesForTwoOtherFaultsSpoilsReports`.
+**Tests.** `Reflector.*`, `OddNetworks.AReflectorOfAnyWidthSpoilsNoReports`, `OddNetworks.AReflectorThatPassesForTwoOtherFaultsSpoilsNoReport`.

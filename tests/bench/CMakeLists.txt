@@ -96,9 +96,8 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.AnEchoThatNoReplyCanTestSpoilsNoRunOfReports --most-wrong 3 15330137)
   wam_odd_test(OddNetworks.AReflectorOfAnyWidthSpoilsNoReports --focus echo 18200011 18200014
                18200052 18200263)
-  # journal/bugs/reflectors-of-any-width.md
-  wam_odd_test_expecting(KnownBug.AReflectorThatPassesForTwoOtherFaultsSpoilsReports
-                         "four wrong in a row: 18200285" --focus echo 18200285)
+  wam_odd_test(OddNetworks.AReflectorThatPassesForTwoOtherFaultsSpoilsNoReport --most-wrong 0
+               --focus echo 18200285)
   wam_odd_test(OddNetworks.AMisplacedBeaconUnderModeAcAloneSpoilsNoReports --focus mode-ac 18200033
                18200106 18200114 18200145 18200210 18200274)
   # journal/bugs/mode-ac-drops-dissent.md
