@@ -6,8 +6,10 @@
 
 **Cause.** The tiles put those replies down to the address, and no code that was read in Mode A reached a Mode S report.
 
-**Fix.** A tile tells the publisher of an emergency code that such replies carry in two passes, with none of the aircraft's own squawk between them. A squawk that has just come in Mode S goes first.
+**Fix.** A tile tells the publisher of an emergency code that such replies carry for 4 s, with no other code but the aircraft's level, while no radar asks its squawk in Mode S. Any other code ends it.
 
-**Tests.** `BothModes.AnEmergencyThatOnlyModeARepliesCarry…`, which failed before, and `BothModes.AWingmansEmergency…`.
+**What failed.** At first two passes were enough, and only the squawk from Mode S spoke against them. Another tester showed a neighbour's 7700 on 79 of 98 reports of an aircraft 1,000 ft below (`emergency_lands_on_a_mode_s_neighbour`).
 
-**Cost.** The code lingers for up to 13 s after it ends, marked stale. Other new squawks in Mode A are still not taken, since half of them read as altitudes: the last from Mode S stays, marked stale, until it expires.
+**Tests.** `BothModes.AnEmergencyThatOnlyModeARepliesCarry…`, which failed before, `BothModes.AWingmansEmergency…` and `BothModes.NorToOne…`.
+
+**Cost.** The code shows 4 to 12 s late, or up to 17 s after the last Mode S radar. An aircraft that also answers Mode 2 does not show it. Other new squawks in Mode A are still not taken, since half of them read as altitudes: the last from Mode S stays, marked stale, until it expires.

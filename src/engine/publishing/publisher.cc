@@ -68,7 +68,9 @@ struct Publisher::State {
     }
     auto& [emergency, reported] = found->second;
     if (report.squawk && !report.squawk_stale) {
-      emergencies.erase(found);
+      emergency.code.reset();
+    }
+    if (!emergency.code) {
       return;
     }
     report.squawk = emergency.code;

@@ -203,7 +203,7 @@ void GapFiller::on_follower(Report report, const Sighting& sighting, const Conte
     // Its lane may doubt the transponder's altitude, or the track may have taken a wingman's.
     const auto own_ft = altitude_at(report.time, sighting, last);
     const std::int32_t feet = report.pressure_alt_ft.value_or(0);
-    if ((latest.mode_s.ns != 0 && !last.pressure_alt_ft) ||
+    if ((last.time.ns != 0 && !last.pressure_alt_ft) ||
         std::abs(feet - own_ft.value_or(sighting.pressure_alt_ft.value_or(feet))) > kSameLevelFt) {
       report.pressure_alt_ft.reset();
     }
@@ -212,7 +212,7 @@ void GapFiller::on_follower(Report report, const Sighting& sighting, const Conte
       report.squawk.reset();
       report.squawk_stale = false;
     }
-    if (latest.mode_s.ns != 0 && !(last.pressure_alt_ft && last.height_dm)) {
+    if (last.time.ns != 0 && !(last.pressure_alt_ft && last.height_dm)) {
       drop_height(report);
     }
     const Target target = report.target;

@@ -5,25 +5,31 @@
 namespace wam::engine {
 namespace {
 
-constexpr Duration kLongestPass = 200ms;
+// A turn of an approach radar, in which a second transponder at its place would have shown.
+constexpr Duration kAloneFor = 4s;
+
+bool is_own_level(Code code, const Sighting& sighting) {
+  const std::optional<std::int32_t> feet = gillham_altitude_ft(code);
+  return feet && std::abs(*feet - sighting.pressure_alt_ft.value_or(*feet)) <= 2 * gillham::kStepFt;
+}
 
 }  // namespace
 
 std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
                                                         const Sighting& sighting) {
-  if (plot.code == sighting.squawk) {
-    runs_.erase(sighting.target);
-    return std::nullopt;
-  }
-  if (!is_emergency(plot.code) || plot.garbled) {
-    return std::nullopt;
+  const bool is_asked = sighting.squawk && plot.time - sighting.squawk_time < kModeAEmergencyLasts;
+  if (is_asked || !is_emergency(plot.code) || plot.garbled) {
+    const bool is_refuted = is_asked || (plot.code != 0 && !is_own_level(plot.code, sighting));
+    return is_refuted && runs_.erase(sighting.target) > 0
+               ? std::optional(ModeAEmergency{sighting.target, plot.time, std::nullopt})
+               : std::nullopt;
   }
   Run& run = runs_[sighting.target];
-  if (run.code != plot.code || (sighting.squawk && sighting.squawk_time > run.first)) {
+  if (run.code != plot.code) {
     run = {plot.code, plot.time, plot.time};
   }
   run.last = std::max(run.last, plot.time);
-  if (run.last - run.first < kLongestPass) {
+  if (run.last - run.first < kAloneFor) {
     return std::nullopt;
   }
   return ModeAEmergency{sighting.target, run.last, run.code};

@@ -17,8 +17,8 @@ constexpr Duration kModeAEmergencyLasts = 13s;
 
 struct ModeAEmergency {
   Target target;
-  WallTime time;  // Of the last reply that carried it.
-  Code code = 0;
+  WallTime time;             // Of the last reply that told.
+  std::optional<Code> code;  // Empty if it has ended, or was another's.
 
   bool operator==(const ModeAEmergency&) const = default;
 };
@@ -26,7 +26,7 @@ struct ModeAEmergency {
 class ModeAEmergencies {
  public:
   // `plot` has been attributed to the aircraft of `sighting`. Garbling or a wingman can give it the
-  // code, so that takes two passes, with no other squawk of its own between them.
+  // code, so it must come for a while with no other but its level, and no squawk in Mode S.
   [[nodiscard]] std::optional<ModeAEmergency> on_plot(const Plot& plot, const Sighting& sighting);
 
   void sweep(WallTime now);

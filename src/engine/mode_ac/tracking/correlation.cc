@@ -374,29 +374,6 @@ double mode_s_log_odds(const Track& track, const Snapshot& own, const ModeSNeigh
          companion_evidence(track, neighbour.target, time);
 }
 
-// Garbling makes phantoms of an aircraft's own receptions, and those lie on its hyperbolas too.
-Correlated against_rumours(const Track& track, const TrackTable& table) {
-  constexpr double kSurely = 4;  // It takes a discrete squawk and the hyperbolas.
-
-  const Snapshot lasting = snapshot_of(track, track.time(), kCodeLastsAlone);
-  const double hiding = hiding_evidence(track);
-  Correlated found;
-  for (const Rumour& rumour : table.rumours()) {
-    if (rumour.time < track.correlation().cleared - kNewsDelay) {
-      continue;
-    }
-    if (const double log_odds = rumour_log_odds(track, lasting, rumour, hiding);
-        log_odds > possible_for(track)) {
-      if (found.rumour != nullptr || log_odds - hiding < kSurely ||
-          track.clutter_per_s() >= Clutter::kThickPerS) {
-        return {Identity::kDoubtful};
-      }
-      found.rumour = &rumour;
-    }
-  }
-  return found;
-}
-
 Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& table) {
   const WallTime time = track.time();
   Correlation& known = track.correlation();
@@ -435,13 +412,19 @@ Identity against_mode_s(Track& track, const Snapshot& own, const TrackTable& tab
     known.cleared = {};
     return Identity::kOther;
   }
+  const Snapshot lasting = snapshot_of(track, time, kCodeLastsAlone);
+  const double hiding = hiding_evidence(track);
+  const bool rumoured = std::ranges::any_of(table.rumours(), [&](const Rumour& rumour) {
+    return rumour.time >= known.cleared - kNewsDelay &&
+           rumour_log_odds(track, lasting, rumour, hiding) > possible;
+  });
   known.cleared = best > 0 ? WallTime{} : known.cleared;
-  return best > possible ? Identity::kDoubtful : Identity::kOwn;
+  return best > possible || rumoured ? Identity::kDoubtful : Identity::kOwn;
 }
 
 }  // namespace
 
-Correlated correlate(std::uint32_t row, bool sure, TrackTable& table, const Context& context) {
+Identity correlate(std::uint32_t row, bool sure, TrackTable& table, const Context& context) {
   Track& track = table.tracks()[row];
   const Snapshot own = snapshot_of(track, track.time());
   const bool confirmed = track.score().at(track.time()) >= TrackScore::kConfirming;
@@ -459,13 +442,10 @@ Correlated correlate(std::uint32_t row, bool sure, TrackTable& table, const Cont
   if (!track.dropped()) {
     identity = std::max(identity, against_mode_s(track, own, table));
   }
-  const Correlated heard =
-      identity == Identity::kOwn ? against_rumours(track, table) : Correlated{};
-  identity = std::max(identity, heard.identity);
   if (identity == Identity::kOwn && is_a_beacon(track, own, context)) {
-    return {Identity::kOther};
+    return Identity::kOther;
   }
-  if (identity == Identity::kOwn && confirmed && heard.rumour == nullptr) {
+  if (identity == Identity::kOwn && confirmed) {
     track.correlation().cleared = track.time();
   }
   Correlation& known = track.correlation();
@@ -474,7 +454,7 @@ Correlated correlate(std::uint32_t row, bool sure, TrackTable& table, const Cont
     if (crowd.blends_into_track()) {
       identity = Identity::kDoubtful;
     } else if (!known.substance.judge(crowd.phantom_odds(), has_squawk(track))) {
-      return {Identity::kDoubtful};
+      return Identity::kDoubtful;
     } else {
       known.shown = {known.shown.first.ns == 0 ? track.time() : known.shown.first, track.time()};
     }
@@ -482,7 +462,7 @@ Correlated correlate(std::uint32_t row, bool sure, TrackTable& table, const Cont
   if (identity != Identity::kOwn) {
     known.substance.doubt();
   }
-  return {identity, identity == Identity::kOwn ? heard.rumour : nullptr};
+  return identity;
 }
 
 }  // namespace wam::engine

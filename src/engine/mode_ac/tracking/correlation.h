@@ -15,15 +15,9 @@ enum class Identity : std::uint8_t {
   kOther,     // One is. If that is a track, the two have been merged.
 };
 
-struct Correlated {
-  Identity identity = Identity::kOwn;
-  // With kOwn: it is surely this Mode S aircraft, which is not placed and so is no target yet.
-  const Rumour* rumour = nullptr;
-};
-
 // As of the last reply of the track in `row`, which is `sure` if it could be reported. Brings the
 // track's correlation up to date.
-[[nodiscard]] Correlated correlate(std::uint32_t row, bool sure, TrackTable& table,
-                                   const Context& context);
+[[nodiscard]] Identity correlate(std::uint32_t row, bool sure, TrackTable& table,
+                                 const Context& context);
 
 }  // namespace wam::engine

@@ -11,7 +11,6 @@
 #include "engine/mode_ac/initiation/local_traffic.h"
 #include "engine/mode_ac/tracking/correlation.h"
 #include "engine/mode_ac/two_places.h"
-#include "engine/mode_s/mode_s_track.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -307,17 +306,6 @@ class ModeAcTracker::Step {
     }
   }
 
-  // The track itself says where on its hyperbolas the aircraft is.
-  void offer_to_gaps(const Rumour& rumour, const Track& track, Report report) {
-    report.target = rumour.target;
-    yield_.of_followers.emplace_back(std::move(report),
-                                     Sighting{.target = rumour.target,
-                                              .time = rumour.time,
-                                              .position_ecef_m = floats(track.motion().position()),
-                                              .pressure_alt_ft = rumour.pressure_alt_ft,
-                                              .squawk = rumour.squawk});
-  }
-
   void on_mode_s(ModeSNeighbour& neighbour, const Assignment& reply) {
     neighbour.on_reply(reply.reading, context_.to_utc(reply.detection->sent));
     offer_to_gaps(neighbour, reply);
@@ -481,13 +469,13 @@ class ModeAcTracker::Step {
       return;
     }
     const Target before_merging = track.target();
-    const auto [identity, rumour] = correlate(row, draft.has_value(), table_, context_);
+    const Identity identity = correlate(row, draft.has_value(), table_, context_);
     if (!track.dropped() && track.target() != before_merging) {
       watch(track, draft.has_value());
       in_doubt = draft && may_have_crossed(track);
     }
     const Correlation& correlation = track.correlation();
-    if (((correlation.mode_s && correlation.sure) || rumour != nullptr) && track.was_reported()) {
+    if (correlation.mode_s && correlation.sure && track.was_reported()) {
       yield_.ended.push_back(track.target());  // Or displays would coast it beside the address.
       track.on_ended();
     }
@@ -498,8 +486,6 @@ class ModeAcTracker::Step {
                     track.clutter_per_s());
     } else if (identity != Identity::kOwn || has_left(track, draft->report)) {
       ++refusals_[Refusal::kAmbiguous];
-    } else if (rumour != nullptr) {
-      offer_to_gaps(*rumour, track, std::move(draft->report));
     } else if (in_doubt && !is_emergency(draft->report.squawk.value_or(0))) {
       draft->report.target = track.target();
       tracker_.held_.push_back({std::move(*draft), ground_below(track.motion().position())});
