@@ -85,7 +85,8 @@ None had a reply twice, a time that fell, a second target, a renumbered track, a
 | 9106 | the first away for 60 s | 99.86% | 499 ms | 0 |
 
 With times apart the benchmark exits 1, since the worst 5 s are 0.8 and 0.7 point under the run with no fault. The starved runs had the same 99.1%, so it is no want of CPU.
-The scorer fits one grid of slots to each aircraft, and the two centres' grids differ, but I did not check that this is all of it.
+The scorer fits one grid of slots to each aircraft, and the two centres' grids differ, and that is at least half of it. With no cluster and no feed, two runs of `wam solve` of this seed, 300 ms apart, have 99.76 and 99.82%.
+The first up to 15 s and the second from 14.5 s, which is more than any feed could show without repeats, have 99.38%. Spliced at 15 s they have 97.27%. The feed's 99.05% lies between.
 Status named the difference in description or release in each run that had one, when asked 4 s after an edit, or 11 to 15 s into the run.
 The centre that was away had caught up 17 s after its return, and each export had all 13,100,144 receptions. Ten minutes were not tried again.
 

@@ -20,3 +20,9 @@ if(NOT WAM_SANITIZE)
   wam_stops_test(Stops.TwoClocksThatStepSpoilNoReport 8622 0)
   wam_stops_test(Stops.AFixAndItsPredictionAreNotWrongAlike 8606 0)
 endif()
+
+# journal/bugs/wrong-survey-reaches-both-centres.md
+add_test(NAME KnownBug.AWrongSurveyUnderAFewAircraftPassesItsTrial
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/try-wrong-survey $<TARGET_FILE:wam>)
+set_tests_properties(KnownBug.AWrongSurveyUnderAFewAircraftPassesItsTrial
+                     PROPERTIES LABELS unit PASS_REGULAR_EXPRESSION "it passes the trial")

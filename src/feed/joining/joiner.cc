@@ -340,7 +340,8 @@ bool Joiner::may_be_unpaired(const engine::Report& report) const {
 bool Joiner::may_repeat(const Track& track, CentreIndex centre,
                         const engine::Report& report) const {
   const CentreIndex other = other_than(centre);
-  if (!may_be_unpaired(report) || (track.views[other] && track.views[other]->is_evidence)) {
+  if (report.target.kind != engine::TargetKind::kModeAc ||
+      (track.views[other] && track.views[other]->is_evidence)) {
     return false;
   }
   const WallTime sent = by_others_time(centre, report.time);

@@ -252,6 +252,17 @@ class Trial {
                            (!is_same_track && line.sent - last.sent > 6s)));
   }
 
+  // An aircraft may fly into an area that is in doubt, with no change of the faults.
+  [[nodiscard]] bool withholds_at(Duration time) const {
+    return std::ranges::any_of(std::array{0, 1}, [&](CentreIndex centre) {
+      const auto is_in_doubt = [&](const Line& own) {
+        return !is_wrong(own) && at(own.sent).is_in_doubt[centre] && own.sent < time &&
+               time - own.sent < 6s;
+      };
+      return !unshown(sky_, centre, is_in_doubt).empty();
+    });
+  }
+
   // Each holds for 8 s in which the feed had ticks throughout.
   [[nodiscard]] std::vector<std::string> false_statuses() const {
     std::vector<std::string> texts;
@@ -265,7 +276,7 @@ class Trial {
       const bool is_whole = shown.size() == sky_.aircraft.size();
       const bool is_unfit = fitness == engine::Fitness::kUnfit;
       if (time - sky_.statuses[i - 8].shown < 9s && time - at(time).changed > 9s &&
-          (is_whole ? is_unfit && at(time).has_sound_centre
+          (is_whole ? is_unfit && at(time).has_sound_centre && !withholds_at(time)
                     : fitness == engine::Fitness::kFit || (shown.empty() && !is_unfit))) {
         texts.push_back(
             fmt::format("{} at {} ms, with {} aircraft", name(fitness), to_ms(time), shown.size()));
@@ -309,6 +320,7 @@ TEST(TwoCentres, AreNeverWorseThanTheBetterOne) {
   try_seed(109169);  // One report of a slip hid a Mode A/C aircraft for 12 s.
   try_seed(200838);  // A report that came too late to be shown kept the other centre's out.
   try_seed(204078);  // So did one from before the feed started.
+  try_seed(305058);  // A reply was shown twice just after a slip had been undone.
   spdlog::set_level(spdlog::level::info);
 }
 
