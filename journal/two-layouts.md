@@ -88,7 +88,8 @@ With times apart the benchmark exits 1, since the worst 5 s are 0.8 and 0.7 poin
 The scorer fits one grid of slots to each aircraft, and the two centres' grids differ, and that is at least half of it. With no cluster and no feed, two runs of `wam solve` of this seed, 300 ms apart, have 99.76 and 99.82%.
 The first up to 15 s and the second from 14.5 s, which is more than any feed could show without repeats, have 99.38%. Spliced at 15 s they have 97.27%. The feed's 99.05% lies between.
 Status named the difference in description or release in each run that had one, when asked 4 s after an edit, or 11 to 15 s into the run.
-The centre that was away had caught up 17 s after its return, and each export had all 13,100,144 receptions. Ten minutes were not tried again.
+The centre that was away had caught up 17 s after its return, and each export had all 13,100,144 receptions. Ten minutes were not tried again at the peak.
+With six nodes and 400 aircraft on 44 stations (seed 12, three cores), they gave 99.8% and 377 ms. The centre had caught up 19 s after its return, and each export had all 12,185,939 receptions. So the 51% does not come of the absence's length alone, and is not traced further.
 
 The layouts, with seed 9107 and 60 ms between sites:
 
