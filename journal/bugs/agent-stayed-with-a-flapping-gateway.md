@@ -27,4 +27,7 @@ With no distance the longest wait of those seeds was 243 ms before any change.
 
 **Test.** `Gateways.WithNoBudgetLeftOneThatFallsBehindIsLeftForARivalThatOvertookIt` waits 1,551 ms without the change.
 
-**Open.** The two runs in a hundred that remain were not traced (`KnownBug.AFlappingGatewayBetweenDistantSitesCanHoldUpReceipts`).
+**Two more causes,** from traces of the runs that remained. Between distant sites a contest needed 0.9 s of the budget of 1.5 s, so an agent sat with most of that unspent. While the trouble is new, it now needs only enough to send everything once more.
+And a trial of a better gateway could spend the whole budget while the cluster started. None now begins unless the gateway in use is saving.
+
+**Open.** That leaves 2 runs of 300 over 800 ms, where there were 9 (`KnownBug.AFlappingGatewayBetweenDistantSitesCanHoldUpReceipts`). In those traced, the flapping gateway won contests until the budget was truly gone.

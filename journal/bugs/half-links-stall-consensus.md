@@ -31,6 +31,16 @@ Three real nodes, 12 s at 52% and 2 s after, two or three spells a run. The shar
 
 At first [any refusal excused a gateway](contests-on-a-full-link.md).
 
-**What remains (open).** Agents before 0.6.0 do not thin, so at the peak they still fill such a link (`KnownBug.AgentsThatDoNotThinCanFillLinksAndStopReports`).
+**Links that suddenly had a third of the room still stalled,** as `AThirdOfTheRoom.GivesNoLateReport` showed once it had its 60 seeds back: for 5 to 8 s in four runs, and with other draws reports were up to 2.1 s old in three of 120.
+
+| cause | fix |
+|---|---|
+| Links count as full once two senders are choked. The second shows only as its messages arrive, 600 ms late behind what agents sent it again. | A gateway bounds its queue as soon as any other has been choked. |
+| Blocks that had no answer for 1 s were sent again, into the queue that held them. | None is sent again while links are full. |
+
+No report is now over 1.4 s old in 180 seeds. Having the first choked gateway turn its agents away as well gained next to nothing, and was not kept.
+
+**What remains (open).** Ticks then go on, but so little is taken in that a few aircraft have gaps of over 1.5 s, and over 3 s in four runs of 180 (`KnownBug.LinksWithAThirdOfTheRoomLeaveGapsInTheReportsOfAFewAircraft`).
+Agents before 0.6.0 do not thin, so at the peak they still fill such a link (`KnownBug.AgentsThatDoNotThinCanFillLinksAndStopReports`).
 
 Gateways also dropped a station's word of a lost lock if it fell outside a window. They now keep it (`Ration.KeepsWordOfALostLock`).

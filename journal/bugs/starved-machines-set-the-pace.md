@@ -5,9 +5,12 @@
 **Cause.** A tick needs two of the three copies of every unit. Slow nodes in different zones share some units, and evening out the load never parts them all.
 In the simulation, three nodes of nine that take 50 ms more for each job keep about half of all traffic put off for as long as that lasts.
 
-**Tried.** Moving units so that none has two copies on nodes that are 1.5 times as slow as the median. It changed nothing in the simulation, probably because slowness never shows there:
-a node's handicap grows only while its results come late, and they are never late for a tick that waits for them. Real nodes also time their work, but it was not tried on those, and was not kept.
+**Fix.** A node's handicap grew only while its results came after their tick, which they never do for a tick that waits for them. It now also grows while they come 60 ms after the first copy, beyond the distance, and by time rather than by ticks.
+A node that is a quarter slower than the median is a *laggard*, and no unit has two copies on laggards if the zones allow it.
 
-**To try.** Judge a node by how long each tick waited for it.
+**Test.** `Overload.ThreeSlowNodesOfNineSoonStopSettingThePace`. In six seeds, shedding ends 9 to 10 s after the nodes slow down, where it lasted for all of 30 s. It has not been tried on real nodes.
 
-**Test.** `KnownBug.ThreeSlowNodesOfNineSetThePaceForAll`.
+**Cost.** Units leave a late node after about 1 s, where it took 2 s.
+
+**What remains (open).** The same run of the target has three machines that were silent for 5.5 s when a voter was lost, at over three times their capacity (seed 9701). To see it, run `bench/separate_machines.py` as [that page](../the-target.md) says.
+That was before the limits on age and the bounds on gateways' queues. The simulation does not show it: in 36 such runs no tick waited 1 s (`Overload.TheLossOfAVoterAmidItGivesNoSilenceAndNoLateReport`).

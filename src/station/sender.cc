@@ -302,8 +302,7 @@ SteadyTime Sender::poll() {
        shortlist_.tend([this](NodeId node) { return steering_.needs(node); })) {
     forget({spare});
   }
-  const SteadyTime next =
-      steering_.decide(backlog_flows() || (other_ != nullptr && other_->backlog_flows()));
+  const SteadyTime next = steering_.decide();
   const bool is_in_touch = switchboard_.now() - last_heard_ < Outbox::kFreshFor;
   outbox_.age(switchboard_.now(), is_in_touch ? Outbox::kFreshFor : kFreshWhileOutOfTouch,
               options_.most_backlog);
@@ -343,8 +342,6 @@ void Sender::send_fresh(std::optional<NodeId> node) {
     steering_.sent(*node, count);
   }
 }
-
-bool Sender::backlog_flows() const { return backlog_ && backlog_->gauge.unanswered() > 0; }
 
 bool Sender::holds_other_up() const {
   return other_ != nullptr && other_->steering_.is_queueing() && steering_.may_be_queueing();

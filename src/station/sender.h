@@ -86,7 +86,6 @@ class Sender final : public net::Caller {
   void complain(NodeId node, const cluster::RefusedRange& refusal);
   void on_refusal(net::Line line, const cluster::RefusedRange& refusal);
   void send_fresh(std::optional<NodeId> node);
-  [[nodiscard]] bool backlog_flows() const;
   [[nodiscard]] bool holds_other_up() const;
   void tend_backlog_line();
   void send_backlog();

@@ -133,7 +133,7 @@ Duration Steering::repeat_within(NodeId to) const {
     return to == rival() && open_.at(to).gauge.unanswered() == 0 ? now - contest_->began
                                                                  : Duration{};
   }
-  if (now - std::max(last_prompt_receipt_, last_idle_) < kTroubleIsNewFor) {
+  if (trouble_is_new(now)) {
     return Duration::max();
   }
   return contest_ ? now - contest_->began + overdue_after() : Duration{};
@@ -189,7 +189,7 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
   } else if (health.keep_alive_sent && !health.used) {
     link_length_.note(now - *health.keep_alive_sent, now);
   }
-  health.keep_alive_sent.reset();
+  health.keep_alive_took = now - std::exchange(health.keep_alive_sent, {}).value_or(now);
   health.last_heard = now;
   const std::optional<Duration> took = health.gauge.answered(saved + refused, now);
   if (saved + refused > 0) {
@@ -243,14 +243,7 @@ bool Steering::has_proved(NodeId node, SteadyTime now) const {
   return open_.at(node).last_saved > contest_->began && !is_failing(node, now);
 }
 
-// The backlog then gives way, whereas a contest would double the queue.
-bool Steering::may_wait_behind_backlog(SteadyTime now) const {
-  const Health& health = open_.at(*gateway_);
-  return !health.busy && is_failing(*gateway_, now) && health.last_saved > now - overdue_after() &&
-         health.gauge.lag(now) < 2 * overdue_after();
-}
-
-SteadyTime Steering::decide(bool backlog_flows) {
+SteadyTime Steering::decide() {
   const SteadyTime now = switchboard_.now();
   const Duration elapsed = now - std::exchange(last_decided_, now);
   budget_ = std::clamp(budget_ + (contest_ ? -elapsed : elapsed / kBudgetRefillDivisor), Duration{},
@@ -268,11 +261,31 @@ SteadyTime Steering::decide(bool backlog_flows) {
   }
   if (contest_) {
     judge_contest(now);
-  } else if (gateway_ && !(backlog_flows && may_wait_behind_backlog(now))) {
+  } else if (gateway_) {
     consider_contest(now);
   }
   const Duration lag = gateway_ ? open_.at(*gateway_).gauge.lag(now) : Duration{};
   return now + (contest_ || lag >= overdue_after() ? kGrace / 3 : overdue_after() - lag);
+}
+
+// The gateway still saves, and even keep-alives to the other are slow. So the queue is probably on
+// the station's own link, where a contest would double it.
+bool Steering::shares_its_queue(NodeId other, SteadyTime now) const {
+  const Health& health = open_.at(*gateway_);
+  const Health& others = open_.at(other);
+  return !health.busy && health.last_saved > now - overdue_after() &&
+         health.gauge.lag(now) < 2 * overdue_after() &&
+         std::max(others.keep_alive_took, now - others.keep_alive_sent.value_or(now)) >
+             link_length_.get() + kGrace;
+}
+
+bool Steering::trouble_is_new(SteadyTime now) const {
+  return now - std::max(last_prompt_receipt_, last_idle_) < kTroubleIsNewFor;
+}
+
+// One that is cut short still shows whether the rival overtakes, which in a slow cluster none does.
+bool Steering::can_afford_contest(SteadyTime now) const {
+  return budget_ > overdue_after() + (trouble_is_new(now) ? kGrace : overdue_after());
 }
 
 void Steering::consider_contest(SteadyTime now) {
@@ -290,11 +303,16 @@ void Steering::consider_contest(SteadyTime now) {
         shortlist_.prefers(*other, *gateway_) && shortlist_.is_sound(*other);
     if (better_is_back && !health.last_saved && health.gauge.unanswered() == 0) {
       gateway_ = other;  // The worse merely connected first.
-    } else if (better_is_back && budget_ > kFullBudget * 3 / 4 && health.gauge.unanswered() > 0) {
+    } else if (better_is_back && budget_ > kFullBudget * 3 / 4 && health.gauge.unanswered() > 0 &&
+               health.last_saved >
+                   now - overdue_after()) {  // In a stall a trial would spend the budget.
       begin_contest(*other, now);
       orderly_until_ = now + 3 * overdue_after();
     }
-  } else if (budget_ > 2 * overdue_after()) {
+  } else if (can_afford_contest(now)) {
+    if (shares_its_queue(*other, now)) {
+      return;
+    }
     budget_ -= std::min(lag, overdue_after());  // For what is sent again at once.
     margin_ = std::min(margin_ + kMarginPerAlarm, kLargestMargin);
     begin_contest(*other, now);

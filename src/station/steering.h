@@ -47,7 +47,7 @@ class Steering {
   void put_off(NodeId node);  // It has refused something as too fast.
 
   // Starts and ends contests, and returns when it may next have something to decide.
-  SteadyTime decide(bool backlog_flows);  // On the station's link, to any centre.
+  SteadyTime decide();
 
   [[nodiscard]] std::optional<NodeId> due_for_keep_alive() const;
   [[nodiscard]] std::optional<NodeId> unresponsive() const;
@@ -60,6 +60,7 @@ class Steering {
     bool used = false;  // For receptions.
     std::optional<SteadyTime> last_sent;
     std::optional<SteadyTime> keep_alive_sent;  // And not yet answered.
+    Duration keep_alive_took{};
     std::optional<SteadyTime> last_heard;
     std::optional<SteadyTime> last_saved;
     SteadyTime last_progress;  // Its last receipt that named anything.
@@ -83,7 +84,9 @@ class Steering {
   [[nodiscard]] bool is_failing(NodeId node, SteadyTime now) const;
   [[nodiscard]] bool is_silent(NodeId node, SteadyTime now) const;
   [[nodiscard]] bool has_proved(NodeId node, SteadyTime now) const;
-  [[nodiscard]] bool may_wait_behind_backlog(SteadyTime now) const;
+  [[nodiscard]] bool shares_its_queue(NodeId other, SteadyTime now) const;
+  [[nodiscard]] bool trouble_is_new(SteadyTime now) const;
+  [[nodiscard]] bool can_afford_contest(SteadyTime now) const;
   void consider_contest(SteadyTime now);
   void consider_moving(NodeId other, SteadyTime now);
   void begin_contest(NodeId rival, SteadyTime now);

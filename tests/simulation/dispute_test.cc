@@ -70,6 +70,16 @@ std::vector<std::uint32_t> disagreeing(World& world, NodeId asked) {
   return {};
 }
 
+// journal/bugs/wrong-publisher-went-unnamed.md
+TEST(Dispute, APublisherThatGoesWrongJustBeforeACheckpointIsNamed) {
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(5s);
+  world.engine_faults.push_back(
+      {2 * cluster::kCheckpointTicks - 30, recording::kPublisherStage, 2, true});
+  EXPECT_TRUE(world.timeline.run_until([&] { return !disagreeing(world, 2).empty(); }, 10s));
+}
+
 // With the third voter up, and with it down.
 TEST(Dispute, WhatOnePublisherGetsWrongIsNeitherSentNorStored) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {

@@ -198,6 +198,7 @@ Service serve_on_a_third_of_the_room(int seed) {
   narrow_between_nodes(scene.world, 6e6);
   scene.world.timeline.run_for(12s);
   return {.reports = service_between(scene.world, onset, onset + 12s).reports,
+          .longest_silence = service_between(scene.world, onset, onset + 12s).longest_silence,
           .oldest = service_between(scene.world, 0s, onset + 12s).oldest};
 }
 
@@ -207,6 +208,15 @@ TEST_P(AThirdOfTheRoom, GivesNoLateReport) {
 
 TEST_P(NarrowLinks, ThoseWithAThirdOfTheRoomGiveAThirdOfTheReports) {
   EXPECT_GE(serve_on_a_third_of_the_room(GetParam()).reports, 16);  // Of 48.
+}
+
+// journal/bugs/half-links-stall-consensus.md
+TEST(KnownBug, LinksWithAThirdOfTheRoomLeaveGapsInTheReportsOfAFewAircraft) {
+  Duration longest{};
+  for (int seed = 1; seed <= 20 && longest <= 1500ms; ++seed) {
+    longest = serve_on_a_third_of_the_room(seed).longest_silence;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), 1500), "longest");
 }
 
 // journal/bugs/stations-return-together.md

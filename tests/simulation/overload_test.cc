@@ -216,6 +216,33 @@ TEST(Overload, AColdStartUnderLoadPutsNoTrafficOff) {
   EXPECT_EQ(put_off, 0);
 }
 
+// journal/bugs/slow-recovery-from-a-cold-start.md
+TEST(KnownBug, TheCostOfAColdStartsFirstSecondsPutsTrafficOffForLong) {
+  World world(1, 3);
+  const Outsiders outsiders{world};
+  ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > 0; }, 5s));
+  slow_down(world, 2.6 * 0.8);
+  world.timeline.run_for(2s);
+  slow_down(world, 0.8);
+  const Duration eased = world.timeline.now();
+  world.timeline.run_for(8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ticks_that_put_off_since(world, eased + 2s), 0), "put_off");
+}
+
+// journal/bugs/starved-machines-set-the-pace.md
+TEST(Overload, TheLossOfAVoterAmidItGivesNoSilenceAndNoLateReport) {
+  for (const NodeId node : {1, 2, 3}) {
+    Scene scene(node, 3);
+    scene.world.timeline.run_for(5s);
+    slow_down(scene.world, 3);
+    scene.world.timeline.run_for(8s);
+    scene.strike("pause", node, 20s);
+    scene.world.timeline.run_for(8s);
+    EXPECT_LE(to_ms(longest_wait_for_a_tick(scene.world, 13s, 21s)), 1500);
+    EXPECT_LE(to_ms(service_between(scene.world, 13s, 21s).oldest), 1500);
+  }
+}
+
 // The others take over the units of two nodes at once, with a tenth of their processors to spare.
 class LoadedCluster : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LoadedCluster, testing::Range(2, 22));
@@ -282,7 +309,7 @@ TEST(Overload, BacklogUsesOnlyWhatFreshTrafficLeaves) {
 }
 
 // journal/bugs/starved-machines-set-the-pace.md
-TEST(KnownBug, ThreeSlowNodesOfNineSetThePaceForAll) {
+TEST(Overload, ThreeSlowNodesOfNineSoonStopSettingThePace) {
   World world(1, 9);
   const Outsiders outsiders{world};
   world.timeline.run_for(3s);
@@ -294,7 +321,7 @@ TEST(KnownBug, ThreeSlowNodesOfNineSetThePaceForAll) {
   };
   ASSERT_TRUE(world.timeline.run_until(sheds, 3s));
   world.timeline.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.timeline.run_until(sheds, 2s)), "sheds");
+  EXPECT_FALSE(world.timeline.run_until(sheds, 2s));
 }
 
 TEST(Overload, AStuckEngineStopsNoStorage) {

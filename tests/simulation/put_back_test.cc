@@ -1,6 +1,5 @@
 // Every node starts on an older disk, or an empty one, with no `wam restore`.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
@@ -10,6 +9,7 @@
 #include "recording/history/history.h"
 #include "recording/layout.h"
 #include "recording/lineage.h"
+#include "service.h"
 #include "world.h"
 
 namespace wam::simulation {
@@ -364,20 +364,23 @@ TEST(PutBack, ALostHistorysCutsWithoutItsSettingsReplaceNothing) {
 }
 
 // A promise does not say whose history it is of, so it is kept, by a new epoch.
-TEST(KnownBug, AVotersDiskWithOnlyALostHistorysPromiseHoldsReportsUp) {
-  World world(1, 3);
-  const Outsiders outsiders{world};
-  world.timeline.run_for(6s);
-  const std::uint64_t founding = world.settings().lineage.at(0).id;
-  Machine& machine = *world.machines.at(3);
-  machine.kill();
-  machine.disk.restore({});
-  recording::Recording(machine.disk, kDataFolder).save_promise(world.settings().since.epoch + 3600);
-  machine.start();
-  world.timeline.run_for(12s);
-  EXPECT_EQ(world.settings().lineage.at(0).id, founding);
-  EXPECT_TRUE(world.process(1)->node().status().serving);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.settings().lineage.size(), 1U), "lineage");
+TEST(PutBack, AVotersDiskWithOnlyALostHistorysPromiseHoldsNoReportUp) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    World world(seed, 3);
+    const Outsiders outsiders{world};
+    world.timeline.run_for(6s);
+    const std::uint64_t founding = world.settings().lineage.at(0).id;
+    Machine& machine = *world.machines.at(3);
+    machine.kill();
+    machine.disk.restore({});
+    recording::Recording(machine.disk, kDataFolder)
+        .save_promise(world.settings().since.epoch + 3600);
+    machine.start();
+    world.timeline.run_for(12s);
+    EXPECT_EQ(world.settings().lineage.at(0).id, founding);
+    EXPECT_TRUE(world.process(1)->node().status().serving);
+    EXPECT_LE(to_ms(longest_wait_for_a_tick(world, 6s, 18s)), 1000) << seed;
+  }
 }
 
 // As on an archive that ends before a later start of the cluster.

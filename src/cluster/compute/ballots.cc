@@ -66,7 +66,7 @@ std::vector<Ballots::Dissent> Ballots::add(NodeId node, const Results& results, 
     }
     Box& box = boxes[result.unit];
     box.opened = box.votes.empty() ? now : box.opened;
-    const Vote vote{node, result.digests, result.work_us};
+    const Vote vote{node, result.digests, result.work_us, now - box.opened};
     if (const Parcel* held = box.parcel_for(vote, results.readers);
         result.output && (held == nullptr || (results.readers & ~held->readers).any())) {
       box.parcels.push_back({result.digests.output, results.readers, *result.output});
@@ -130,6 +130,7 @@ Ballots::Count Ballots::count(const Need& need) const {
       if (vote.digests == leading.digests) {
         taken.witnesses.push_back(vote.node);
         taken.work_us.push_back(vote.work_us);
+        taken.delays.push_back(vote.delay);
       }
     }
   }

@@ -44,6 +44,7 @@ class Ballots {
     Digest state = 0;
     boost::container::small_vector<NodeId, 3> witnesses;
     boost::container::small_vector<std::uint32_t, 3> work_us;  // Of each witness.
+    boost::container::small_vector<Duration, 3> delays;        // Likewise, since the first copy.
   };
 
   struct Count {
@@ -71,6 +72,7 @@ class Ballots {
     NodeId node = 0;
     ResultDigests digests;
     std::uint32_t work_us = 0;
+    Duration delay{};
   };
   struct Parcel {
     Digest whole = 0;

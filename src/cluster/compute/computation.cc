@@ -268,8 +268,10 @@ void Computation::stop_what_is_lost() {
     publisher_disputed_at_ = mesh_.now();
     stop_all();  // It may be the calibrator that is wrong.
   }
+  // One that is contradicted falls behind too, but must be found in dispute and named.
   if (publishing_ && (publishing_->failed() || !mesh_.is_voter() ||
-                      is_left_behind(publishing_->next_tick(), publishing_->last_progress()))) {
+                      (!publishing_->is_contradicted() &&
+                       is_left_behind(publishing_->next_tick(), publishing_->last_progress())))) {
     publishing_.reset();
   }
 }

@@ -1,10 +1,9 @@
 #include "cluster/compute/cost_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
-
-#include "base/contains.h"
 
 namespace wam::cluster {
 namespace {
@@ -14,27 +13,39 @@ constexpr std::size_t kTicksAveraged = 256;
 constexpr std::size_t kFewestTicks = 40;
 // Until a node has done much more work than this in that time, it counts as average.
 constexpr double kPriorUs = 100'000;
-// In each tick. It doubles in 6 s of being late, and halves in a minute, so that it settles where a
+// In each 25 ms. It doubles in 3.5 s of being late, and halves in 35 s, so that it settles where a
 // node is late in one tick of ten.
-constexpr double kHandicapGrows = 1.003;
-constexpr double kHandicapFades = 1.0003;
+constexpr double kHandicapGrows = 1.005;
+constexpr double kHandicapFades = 1.0005;
 constexpr double kMostHandicap = 4;
+// In an overload ticks are long, and some are shed whole.
+constexpr Duration kLongestCounted = 500ms;
+
+bool came_in_time(const Ballots::Taken& taken, const CostMeter::Expected& from) {
+  const auto witness = std::ranges::find(taken.witnesses, from.node);
+  return witness != taken.witnesses.end() &&
+         taken.delays[witness - taken.witnesses.begin()] < kSecondCopyWait + from.round_trip;
+}
 
 }  // namespace
 
-void CostMeter::add(std::span<const Ballots::Taken> of_tick, std::span<const Expected> expected) {
+void CostMeter::add(std::span<const Ballots::Taken> of_tick, WallTime time,
+                    std::span<const Expected> expected) {
+  const Duration length =
+      std::clamp(time - std::exchange(last_tick_, time), engine::kTickLength, kLongestCounted);
+  const double usual_ticks = to_seconds(length) / to_seconds(engine::kTickLength);
   ticks_ = std::min(ticks_ + 1, kTicksAveraged);
   constexpr double kKept = 1 - 1.0 / kTicksAveraged;
   for (auto& [node, compared] : compared_) {
     compared = {compared.own_us * kKept, compared.mean_us * kKept,
-                std::max(compared.handicap / kHandicapFades, 1.0)};
+                std::max(compared.handicap / std::pow(kHandicapFades, usual_ticks), 1.0)};
   }
   for (const Expected& node : expected) {
     const auto in_time = std::ranges::count_if(
-        of_tick, [&](const Ballots::Taken& taken) { return contains(taken.witnesses, node.node); });
+        of_tick, [&](const Ballots::Taken& taken) { return came_in_time(taken, node); });
     if (std::cmp_less(4 * in_time, 3 * node.units.count())) {
       double& handicap = compared_[node.node].handicap;
-      handicap = std::min(handicap * kHandicapGrows, kMostHandicap);
+      handicap = std::min(handicap * std::pow(kHandicapGrows, usual_ticks), kMostHandicap);
     }
   }
   for (std::size_t unit = 0; unit < of_tick.size(); ++unit) {

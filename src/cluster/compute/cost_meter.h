@@ -15,15 +15,18 @@ class CostMeter {
   struct Expected {
     NodeId node = 0;
     UnitSet units;
+    Duration round_trip{};
   };
 
   // The results of one tick by unit, and the units that each node should have sent.
-  void add(std::span<const Ballots::Taken> of_tick, std::span<const Expected> expected);
+  void add(std::span<const Ballots::Taken> of_tick, WallTime time,
+           std::span<const Expected> expected);
 
   [[nodiscard]] bool has_measured() const;
   [[nodiscard]] const Costs& costs() const { return costs_; }
   // The time that the node takes, over the mean of its own and its partners' for the same units.
-  // Results that come too late bring no times, so it also rises while many are late.
+  // Results that come too late bring no times, so it also rises while many are late, or keep a
+  // tick waiting.
   [[nodiscard]] double slowness_of(NodeId node) const;
 
  private:
@@ -36,6 +39,7 @@ class CostMeter {
   Costs costs_{};
   std::map<NodeId, Compared> compared_;
   std::size_t ticks_ = 0;
+  WallTime last_tick_;
 };
 
 }  // namespace wam::cluster

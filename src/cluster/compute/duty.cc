@@ -36,14 +36,15 @@ void Planner::adopt(Plan plan) {
   pass_on_at_ = mesh_.now() + kPassOnAfter;
 }
 
-void Planner::on_results(std::span<const Ballots::Taken> of_tick) {
+void Planner::on_results(std::span<const Ballots::Taken> of_tick, WallTime time) {
   boost::container::small_vector<CostMeter::Expected, 24> expected;
   for (const Peer& peer : mesh_.peers()) {
     const EngineNews& news = peer.news.engine;
     if (!peer.responsive || news.computed == 0) {
       settled_in_.erase(peer.id());
     } else if (settled_in_.contains(peer.id())) {
-      expected.push_back({peer.id(), units_for(plan_, peer.id())});
+      expected.push_back(
+          {peer.id(), units_for(plan_, peer.id()), mesh_.links().round_trip(peer.id())});
     } else if (news.live.any() && news.live == news.wanted) {
       settled_in_.insert(peer.id());
     }
@@ -52,7 +53,7 @@ void Planner::on_results(std::span<const Ballots::Taken> of_tick) {
   if (!mesh_.mine().feed.live) {
     expected.clear();
   }
-  meter_.add(of_tick, {expected.data(), expected.size()});
+  meter_.add(of_tick, time, {expected.data(), expected.size()});
 }
 
 // The voter that knows most: one that publishes has the costs, and one that hears more nodes can

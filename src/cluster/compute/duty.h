@@ -25,7 +25,7 @@ class Planner {
   Planner(Mesh& mesh, PlanRevision& followed) : mesh_(mesh), followed_(followed) {}
 
   void on_plan(const Plan& plan);
-  void on_results(std::span<const Ballots::Taken> of_tick);
+  void on_results(std::span<const Ballots::Taken> of_tick, WallTime time);
   void review();
   [[nodiscard]] Duty duty() const;
 

@@ -54,11 +54,23 @@ class Table {
     if (!std::ranges::all_of(seats, is_voter, &Seat::node)) {
       vote_ = kVoteShare * std::reduce(costs_.begin(), costs_.end());
     }
+    std::vector<double> slownesses;
     for (std::size_t seat = 0; seat < seats.size(); ++seat) {
       for (const UnitId unit : ids_of(seats[seat].units)) {
         loads_[seat] += costs_[unit];
       }
+      if (seats[seat].node.available) {
+        slownesses.push_back(seats[seat].slowness);
+      }
     }
+    std::ranges::sort(slownesses);
+    usual_slowness_ = slownesses.empty() ? 1 : slownesses[(slownesses.size() - 1) / 2];
+  }
+
+  // A tick waits for the second copy of every unit, so two that are far slower than the median must
+  // share none.
+  [[nodiscard]] bool lags(std::size_t seat) const {
+    return seats_[seat].slowness > (1 + kUneven) * usual_slowness_;
   }
 
   [[nodiscard]] double cost(UnitId unit) const { return costs_[unit]; }
@@ -77,12 +89,15 @@ class Table {
     }
   }
 
-  // The unit that would leave the two most alike, among those that lose no zone by the move.
+  // The unit that would leave the two most alike, among those that by the move lose no zone,
+  // and gain no second laggard.
   [[nodiscard]] std::optional<UnitId> best_to_move(std::size_t from, std::size_t to) const {
     UnitSet movable = seats_[from].units & ~seats_[to].units;
-    for (const Seat& other : seats_) {
-      if (same_zone(*other.node.member, *seats_[to].node.member) &&
-          !same_zone(*other.node.member, *seats_[from].node.member)) {
+    for (std::size_t seat = 0; seat < seats_.size(); ++seat) {
+      const Seat& other = seats_[seat];
+      if ((same_zone(*other.node.member, *seats_[to].node.member) &&
+           !same_zone(*other.node.member, *seats_[from].node.member)) ||
+          (seat != from && lags(seat) && lags(to))) {
         movable &= ~other.units;
       }
     }
@@ -119,6 +134,7 @@ class Table {
   std::span<Seat> seats_;
   Costs costs_{};
   double vote_ = 0;
+  double usual_slowness_ = 1;
   std::vector<double> loads_;
 };
 
@@ -141,7 +157,11 @@ void place_units(std::span<Seat> seats, const Costs& costs, std::size_t copies,
   Chosen chosen;
   for (const UnitId unit : units) {
     const auto rank = [&](std::size_t seat) {
-      return std::tuple(!seats[seat].units[unit], !seats[seat].live[unit], table.load(seat));
+      const bool is_second_laggard =
+          table.lags(seat) &&
+          std::ranges::any_of(chosen, [&](std::size_t other) { return table.lags(other); });
+      return std::tuple(is_second_laggard, !seats[seat].units[unit], !seats[seat].live[unit],
+                        table.load(seat));
     };
     for (chosen.clear(); chosen.size() < copies + (disputed[unit] ? 1 : 0);) {
       // Turning the start from round to round pairs each node with many others.

@@ -37,7 +37,8 @@ struct Seat {
 };
 
 // Gives each unit `copies` available nodes (one more if it is `disputed`), in different zones where
-// there are enough. A copy stays where it is if it can, and a new one goes to the least loaded.
+// there are enough, and then with at most one that is far slower than most. A copy stays where it
+// is if it can, and a new one goes to the least loaded.
 void place_units(std::span<Seat> seats, const Costs& costs, std::size_t copies,
                  const UnitSet& disputed);
 

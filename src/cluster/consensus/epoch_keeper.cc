@@ -285,12 +285,17 @@ bool EpochKeeper::should_pledge() {
            given->founders != needed || given->ordered != without_.has_value();
   }
   all_stuck_since_ = all_stuck_since_.value_or(mesh_.now());
-  const bool no_members = std::ranges::none_of(
-      needed, [&](NodeId voter) { return mesh_.peer(voter)->news.voter.phase == Phase::kMember; });
+  const auto count_in = [&](Phase phase) {
+    return static_cast<std::size_t>(std::ranges::count(
+        needed, phase, [&](NodeId voter) { return mesh_.peer(voter)->news.voter.phase; }));
+  };
+  // A pledge has left too few members to go on, so patience would only be silence.
+  const bool is_over = count_in(Phase::kPledged) > 0 && count_in(Phase::kMember) < mesh_.quorum();
   const bool starting = news_.pledge && !answered_ && mesh_.now() - entered_ < kStartPatience;
   const Duration patience =
       kQuorumPatience + (is_settling() && !news_.leads ? kLeaderGoesFirstBy : Duration{});
-  return no_members || (!starting && mesh_.now() - *all_stuck_since_ > patience);
+  return count_in(Phase::kMember) == 0 ||
+         (!starting && (is_over || mesh_.now() - *all_stuck_since_ > patience));
 }
 
 void EpochKeeper::pledge() {

@@ -159,9 +159,9 @@ std::vector<NodeId> BlockSender::likely_holders(const Pending& pending) const {
 bool BlockSender::is_queued_for(const Pending& pending, NodeId store) const {
   const auto found = progress_.find(store);
   const Progress progress = found != progress_.end() ? found->second : Progress{};
+  const bool is_recent = mesh_.now() - std::max(pending.sent, progress.at) < kLongestInQueue;
   return contains(pending.sent_to, store) && progress.number <= pending.sent_after &&
-         (&pending != &pending_.back() || mesh_.links().were_full()) &&
-         mesh_.now() - std::max(pending.sent, progress.at) < kLongestInQueue;
+         (mesh_.links().were_full() || (&pending != &pending_.back() && is_recent));
 }
 
 void BlockSender::retry() {

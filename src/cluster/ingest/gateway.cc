@@ -273,7 +273,12 @@ void Gateway::review_ration() {
           ? 0s
           : mesh_.round_trip() +
                 (mesh_.backlog_flows() ? kLongestStoringAmidBacklog : kLongestStoringOnFullLinks);
-  const bool links_are_short = mesh_.links().are_feared() && !own.load.may_be_starved;
+  // If this is the second to choke, the queues would be seconds long before that was known.
+  const bool another_was_choked = std::ranges::any_of(mesh_.peers(), [&](const Peer& peer) {
+    return peer.id() != mesh_.self() && mesh_.links().was_choked(peer.id());
+  });
+  const bool links_are_short =
+      (mesh_.links().are_feared() || another_was_choked) && !own.load.may_be_starved;
   const bool closed = links_are_short && storing_for() > longest_storing;
   ration_.set_closed(closed);
   // Thinning itself empties the links, so it lasts as long as the ration does.

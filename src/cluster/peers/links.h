@@ -42,6 +42,8 @@ class Links {
   [[nodiscard]] bool are_full() const { return full_; }
   [[nodiscard]] bool were_full() const { return were_full_; }  // Lately, and still near it.
   [[nodiscard]] bool are_feared() const { return feared_; }    // They were full lately.
+  // Whether it has lately filled its links to two others.
+  [[nodiscard]] bool was_choked(NodeId sender) const { return choked_at_.contains(sender); }
 
  private:
   struct Link {

@@ -159,7 +159,7 @@ void Publishing::poll(const CutLog& log, const SharedBasis& basis, ResultInbox& 
 
 void Publishing::note_results(const Step& step) {
   if (step.basis->cut->tick.shedding != engine::Shedding::kReports) {
-    planner_.on_results(step.results);
+    planner_.on_results(step.results, step.basis->cut->tick.time);
   }
   const auto alone = std::ranges::count_if(
       step.results, [](const Ballots::Taken& taken) { return taken.witnesses.size() < 2; });

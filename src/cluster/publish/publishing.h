@@ -37,8 +37,9 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   [[nodiscard]] bool failed() const { return failed_; }  // At next_step(). It is then of no use.
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool is_stepping() const { return busy_; }
-  // Another publisher has made something else of next_tick(), and none the same, for a second.
-  [[nodiscard]] bool is_disputed() const;
+  // Another publisher has made something else of next_tick(), and none the same.
+  [[nodiscard]] bool is_contradicted() const { return contradicted_since_.has_value(); }
+  [[nodiscard]] bool is_disputed() const;  // It has been so for a second.
 
   void on_slices() { builder_.poll(); }
   void on_digests(NodeId node, const PublishedDigests& theirs);

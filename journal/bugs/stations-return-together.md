@@ -1,0 +1,23 @@
+# Stations that returned together gave late reports
+
+**Found by** an independent tester (a model): `backlog_on_half_full_links_gives_late_reports`.
+
+**How it showed.** Each node's link had twice the room that it needed, and 50 stations were cut off for 8 s. As they returned, reports were up to 2.1 s old.
+
+**Cause.** Each agent sent its last 1.5 s at once, as fresh. The oldest of it came first and made reports that were already 1 s old, and their tick then waited up to 1 s behind the rest.
+No sign of strain comes before that tick.
+
+**Fix.** An agent that has heard from no node for 1.5 s keeps only 100 ms as fresh, and sends the rest as backlog. This replaces a like rule that held only with two centres.
+Older agents and TCP's buffers still send a burst, so for 1.5 s after a lull in all traffic, cuts allow only reports under 400 ms old.
+
+| | oldest report, before and now | reports |
+|---|---|---|
+| real nodes, a cut of 8 s, 6 and 10 returns | 1,784, 605 ms | 2,420, 2,480 in 10 s |
+| real nodes, a cut of 2 s, 8 and 6 returns | 1,239, 464 ms | 2,360, 2,350 in 10 s |
+| the simulation, 30 seeds: runs in which some tick could have had a late report | 29, 2 | 10, 21 in 6 s |
+
+Those two are of the backlog that follows, as it fills the links.
+
+**Tests.** `NarrowLinks.StationsThatReturnTogetherGiveNoLateReport`, `Gateways.AStationThatReturnsSendsNoBurst`.
+
+**Cost.** After a lull of 1.2 s, links over about 0.3 s late serve no report for 1.5 s.
