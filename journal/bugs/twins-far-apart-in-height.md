@@ -8,8 +8,8 @@
 
 **Fix.** `ModeSStack` solves it at each aircraft's own height, and compares the fits. The three counts are now 0, 0 and 3.
 A candidate joins in as soon as the timing has [parted it](hard-turn-makes-a-twin.md) from a track, and tracks at other levels within 2.25 km then forget their codes.
-Of 1,200 varied pairs, 121 have some wrong id, level or code, where 191 had. [The rest](newcomer-on-an-address.md) is open.
+Of 1,200 varied pairs, 121 have some wrong id, level or code, where 191 had. Of 480 new draws, 45 have, where 63 had. [The rest](newcomer-on-an-address.md) is open.
 
-**Cost.** One more solve of a reply for each aircraft on a shared address. No reports.
+**Cost.** One more solve of a reply for each aircraft on a shared address. Such pairs have as many reports to within 0.2%.
 
 **Test.** `ModeSIdentity.TwoFarApartInHeightKeepTheirSquawksAsTheyCross`.
