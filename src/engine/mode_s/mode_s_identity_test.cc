@@ -176,6 +176,27 @@ TEST(ModeSIdentity, TwoFarApartInHeightKeepTheirSquawksAsTheyCross) {
   }
 }
 
+TEST(ModeSIdentity, OneThatIsHeardOnlyAtARadarsPassesKeepsItsNameWhenATwinAppears) {
+  for (const double north_km : {5.0, 30.0}) {
+    for (Duration appears = 20s; appears < 25s; appears += 700ms) {
+      SCOPED_TRACE(testing::Message() << north_km << " km, " << to_seconds(appears) << " s");
+      const Flight first = passing({0, -15, 1500}, 0.06);
+      Sky sky;
+      sky.fly(first, 0s, 10s);
+      for (WallTime time = kStart + 11s; time < kStart + 40s; time = time + 4800ms) {
+        sky.send(altitude_reply(first.address, 1500), first.at(time), time);
+      }
+      sky.fly(passing({0, north_km - 15, 3300}, 0.06), appears, 40s);
+      int of_second = 0;
+      for (const Report& report : sky.run(40s).mode_s.reports) {
+        ASSERT_EQ(report.target.twin == 0, error_m(report, first) < 500);
+        of_second += report.target.twin;
+      }
+      EXPECT_GE(of_second, 8);
+    }
+  }
+}
+
 TEST(KnownBug, TwoStackedOnOneAddressAreOneTargetWhereTheTimingCannotTellTheirLevels) {
   std::set<Target> targets;
   for (const Report& report :

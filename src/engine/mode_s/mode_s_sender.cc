@@ -317,6 +317,17 @@ bool ModeSSender::contested(const ModeSTrack& track, const Fix& fix) const {
 
 bool ModeSSender::is_real() const { return unsolved_ == kVouchingReplies; }
 
+// Two that could have shared one aircraft's replies are not parted by altitudes that a faulty
+// encoder or a new climb explains. One that has fallen silent can show nothing more.
+bool ModeSSender::may_be_one(const Aircraft& candidate, const ModeSTrack& confirmed) {
+  const ModeSTrack& track = candidate.track;
+  const bool is_silent = track.last_fix() - confirmed.last_fix() > kSupplantedAfter;
+  return confirmed.resembles(track) ||
+         (confirmed.last_fix() >= candidate.born && confirmed.is_within_reach_of(track) &&
+          candidate.partings.at(confirmed.target().twin) < kTwinPartings &&
+          !(is_silent && confirmed.is_beyond_climb_of(track)));
+}
+
 void ModeSSender::confirm_if_real(Aircraft& candidate, const SolvedReply& reply) {
   const WallTime now = candidate.track.last_fix();
   std::uint32_t taken = 0;
@@ -324,12 +335,9 @@ void ModeSSender::confirm_if_real(Aircraft& candidate, const SolvedReply& reply)
   Aircraft* any = nullptr;
   for (Aircraft& other : aircraft_) {
     if (other.track.confirmed()) {
-      const std::uint8_t twin = other.track.target().twin;
-      const bool may_share_replies =
-          other.track.last_fix() >= candidate.born && candidate.partings.at(twin) < kTwinPartings;
-      taken |= 1U << twin;
+      taken |= 1U << other.track.target().twin;
       any = &other;
-      alike = may_share_replies || other.track.resembles(candidate.track) ? &other : alike;
+      alike = may_be_one(candidate, other.track) ? &other : alike;
     }
   }
   const int usual = now - candidate.born < kQuickly || is_real() ? kQuickEvidence : kSlowEvidence;

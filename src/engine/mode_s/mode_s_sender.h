@@ -94,6 +94,7 @@ class ModeSSender {
   void announce(ModeSTrack& track, bool undisputed, ModeSOutput& output);
   [[nodiscard]] bool contested(const ModeSTrack& track, const Fix& fix) const;
   [[nodiscard]] bool is_real() const;
+  [[nodiscard]] static bool may_be_one(const Aircraft& candidate, const ModeSTrack& confirmed);
   void confirm_if_real(Aircraft& candidate, const SolvedReply& reply);
   void refuse(Refusal reason, RefusalCounts& refusals);
   void explain_absence(WallTime heard, Refusal reason, ModeSOutput& output);
