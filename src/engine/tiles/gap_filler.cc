@@ -78,6 +78,15 @@ std::optional<Height> height_at(WallTime time, const Sighting& sighting, const R
       maths::hypot(0.01 * last.accuracy.height_cm.value_or(0), maths::hypot(coasted_m, parted_m))};
 }
 
+// No lane can check the altitudes that it follows, and an encoder may have stuck.
+bool is_borne_out(Height height, Duration since_report, const Fix& fix) {
+  constexpr Duration kCheckLasts = 3s;
+  constexpr double kPromisedM = 150;
+  const std::optional<Height>& timed = fix.timed_height;
+  return since_report < kCheckLasts ||
+         (timed && std::abs(timed->value_m - height.value_m) + 2 * timed->sigma_m < kPromisedM);
+}
+
 // To the nearest 25 ft. Empty if the rate of climb is not known.
 std::optional<std::int32_t> altitude_at(WallTime time, const Sighting& sighting,
                                         const Report& last) {
@@ -314,6 +323,8 @@ std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Last& kn
     return std::nullopt;
   }
   report.time = plot.time;
+  report.height_unchecked |=
+      report.height_dm && !is_borne_out(*height, plot.time - last.time, *fix);
   report.velocity = plot.time - std::max(sighting.time, last.time) > kVelocityLasts
                         ? std::nullopt
                         : velocity_of(sighting, last);

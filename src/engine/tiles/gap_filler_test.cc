@@ -47,7 +47,7 @@ class Hover : public testing::Test {
   }
 
   void mode_a_reply(Duration time, double east_km = 10, Duration sighted = 100ms) {
-    const Ecef from = to_ecef(place(east_km, 5, 900 + climbed_ft * kMetresPerFoot));
+    const Ecef from = to_ecef(place(east_km, 5, 900 + climbed_ft * kMetresPerFoot + untold_m));
     Plot plot{.time = kStart + time,
               .position_ecef_m = from.cast<float>(),
               .trust = Trust::kCertain,
@@ -99,6 +99,7 @@ class Hover : public testing::Test {
   float sighting_sigma_m = 5;
   double east_m_per_s = 0;  // These two are for its sightings and plots.
   std::int32_t climbed_ft = 0;
+  double untold_m = 0;  // By its altitude.
   std::optional<std::int32_t> climb_cm_per_s;
   std::optional<std::int32_t> follower_ft;
   std::optional<Code> own_squawk;
@@ -155,6 +156,16 @@ TEST_F(Hover, RepliesInARowFollowItsSightingsAndNotEachOther) {
   }
   mode_a_reply(23'200ms, 10.1, 18'200ms);
   EXPECT_EQ(overdue(23'425ms).at(0).velocity, std::nullopt);
+}
+
+TEST_F(Hover, AHeightThatFollowsAStuckEncoderIsNotCalledChecked) {
+  for (Duration time = 2200ms; time < 20s; time += 2s) {
+    untold_m = 12 * to_seconds(time);
+    mode_a_reply(time, 10, time - 100ms);
+    for (const Report& report : overdue(time + 225ms)) {
+      EXPECT_TRUE(!report.height_dm || report.height_unchecked || untold_m < 150) << untold_m;
+    }
+  }
 }
 
 TEST_F(Hover, ItGivesACoarseAltitudeOnlyInLevelFlight) {
