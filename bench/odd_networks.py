@@ -372,7 +372,9 @@ def chosen_draw(options: argparse.Namespace, seed: int) -> Draw:
 
 def measure(options: argparse.Namespace, seed: int) -> Score:
     draw = chosen_draw(options, seed)
-    draw = draw._replace(seconds=min(draw.seconds, options.seconds))
+    draw = draw._replace(
+        seconds=min(draw.seconds, options.seconds), stops=max(draw.stops, options.stops)
+    )
     result: Score = draw._asdict()
     variant = "" if options.mode_ac_share == USUAL_MODE_AC_SHARE else f"-{options.mode_ac_share}"
     with harness.scratch_folder(options) as name:
@@ -570,6 +572,7 @@ def main() -> int:
     parser.add_argument("--attack", choices=ATTACKS, help="draw only such attacks on GNSS")
     focuses = "; ".join(f"{name}: {meaning}" for name, meaning in FOCUSES.items())
     parser.add_argument("--focus", choices=FOCUSES, help=f"draw only one kind. {focuses}")
+    parser.add_argument("--stops", type=int, default=0, help="of the cluster in a draw, at least")
     parser.add_argument("--most-wrong", type=int, default=math.inf, help="reports in one draw")
     parser.add_argument("--least-delivered", type=float, default=0, help="per cent, in each draw")
     parser.add_argument(

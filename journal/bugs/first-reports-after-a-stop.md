@@ -30,6 +30,6 @@ Five patterns of `--shed` on its seed did not reproduce it. With no GNSS clocks,
 **Open.** In seed 8606 one report is 151 m off, on nine stations. Its prediction was only 38 m from that fix, so nothing jumped. One station was still 80 m late 2 s afterwards.
 [The drills after the mend](../independent-check.md) found more. `multiple` 9305 had four Mode S reports 161 to 196 m off, after a stop of 20 s amid spoofing, where 6889bb11 gave one. `flicker` 9303 had a Mode A/C report 209 m off. Neither is traced.
 
-Of 600 thin skies in which GNSS steps or is dragged around a stop of 3 to 20 s, three have one wrong report each. They are the draws of `--attack step` from 901300001 and `--attack drag` from 901400001, with `stops=1`: 901300028, 901400109 and 901400254.
+Of 600 thin skies in which GNSS steps or is dragged around a stop of 3 to 20 s, three have one wrong report each. They are the draws of `--attack step` from 901300001 and `--attack drag` from 901400001, with `--stops 1`: 901300028, 901400109 and 901400254.
 
-**Tests.** `TimeSources.TheFirstReportsAfterAStopAreRight`, `ModeSJumps.*` and `Stops.*`.
+**Tests.** `TimeSources.TheFirstReportsAfterAStopAreRight`, `ModeSJumps.*` and `Stops.*`. `KnownBug.AFirstReportAfterAStopAmidADragOfGnssCanBeWrong` has the last two draws.

@@ -7,6 +7,7 @@
 **Cause.** So few aircraft acquit few stations. Each of the seven regions then weighs the place and the echoes of up to 64 stations at every review and every stitching, and copies their effects for the gate. A profile puts most of the time there. It is what [keeps such skies right](clocks-learn-a-lasting-error.md).
 
 **Tried.** Weighing a fault with one number in one dimension is kept. That build took 9 and 11 s, beside 14 and 13 s before it, on a busy machine. Weighing once for each region, and copying only what a piece feels, saved under 8% more, and was dropped.
+Copying only the effects that a piece needs, and setting priors up once for each site, is kept too: 13 s for 17 s on a busy machine, where 0.5.0 took 1.5 s.
 Weighing less often was not tried, since the gate would then go by stale doubts.
 
 **Test.** None, since it would have to time the processor.

@@ -4,6 +4,6 @@
 
 | world | with over three wrong reports | the most | likely cause | `KnownBug` test |
 |---|---|---|---|---|
-| An echo of 600 ns among five `gnss` stations, and no beacon | 9 | 32 | Traced in two like worlds. In one the fit took an echo off a sound station for 15 s, which no suspect stands for. In the other an aircraft flew into the echo where its place took up all of it. | `AnEchoAmongFiveStationsWithNoBeaconCanPassForAnother` |
+| An echo of 600 ns among five `gnss` stations, and no beacon | 1 of seeds 201 to 300, since [its edges are fitted](echo-ruled-out-at-its-edge.md) | 15, in seed 188 | Not traced. Reports were up to 184 m off in the first 25 s. | `AnEchoAmongFiveStationsWithNoBeaconCanPassForAnother` |
 | Two of six surveyed 200 m off, and no beacon | 1 | 10 | In a like world the replies had no misfit yet, and reports were up to 163 m off. | `TwoWrongSurveysWithNoBeaconCanLeaveNoMisfit` |
 | The only beacon reaches three of seven by echoes | 1 | 10 | Not traced. The first replies may fit fewer faults. | `ThreeEchoesOfABeaconCanAtFirstPassForFewerFaults` |

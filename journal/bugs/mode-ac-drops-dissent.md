@@ -18,6 +18,6 @@ In the other draws most fixes were withheld, but each was a new try at the gate,
 
 The script now has no report. Raising the beacon's odds thirtyfold in the second step gained nothing.
 
-**Still open.** Draws 18200037 and 18200063 miss. A real cure would give Mode A/C replies to the fit, which could then also correct the beacon.
+Draws 18200037 and 18200063 missed until the gate's later changes for Mode A/C, and are now silent. A real cure would give Mode A/C replies to the fit, which could then also correct the beacon.
 
-**Tests.** `OddNetworks.AMisplacedBeaconUnderModeAcAloneSpoilsNoReports`, `KnownBug.AMisplacedBeaconThatModeAcFixesHardlyShowSpoilsReports`.
+**Tests.** `OddNetworks.AMisplacedBeaconUnderModeAcAloneSpoilsNoReports`, `OddNetworks.AMisplacedBeaconThatModeAcFixesHardlyShowSpoilsNoReport`.

@@ -14,6 +14,10 @@ wam_odd_test_expecting(KnownBug.ADragOfGnssThatAFewAircraftCannotSeeSpoilsReport
                        "all . 9 . [^\n]*% . [0-9] . ([1-9]|1[0-2]) . " --attack drag
                        900030176 900030405 900030850 900030903 900030906 900030939
                        900031117 900031689 900032663)
+# journal/bugs/first-reports-after-a-stop.md
+wam_odd_test_expecting(KnownBug.AFirstReportAfterAStopAmidADragOfGnssCanBeWrong
+                       "all . 2 . [^\n]*% . [0-9] . [12] . " --attack drag --stops 1 901400109
+                       901400254)
 wam_odd_test(OddNetworks.ASquawkThatReadsAsAnAltitudeMakesNoTargetOffACoast --most-wrong 0 --attack
              drag 900052482)
 wam_odd_test(OddNetworks.ANewModeAcTrackWaitsForRoughClocks --attack drag 900017124)

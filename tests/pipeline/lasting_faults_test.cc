@@ -210,6 +210,10 @@ TEST(LastingFaults, TenAircraftDoNotAcquitAStationWithAnEchoAmongFive) {
   expect_right(300, with_an_echo, {59, 88});
 }
 
+TEST(LastingFaults, AnEchoAmongFiveStationsIsNotRuledOutByAnAircraftAtItsEdge) {
+  expect_right(150, with_an_echo, {76, 136});
+}
+
 TEST(LastingFaults, TwoWrongSurveysDoNotPassForOneFault) {
   expect_right(300, with_two_wrong_surveys, {146, 171});
 }
@@ -232,7 +236,7 @@ TEST(LastingFaults, AnEchoOfLowPathsMovesNoAircraftThatFourStationsHear) {
 
 // journal/bugs/lasting-faults-that-remain.md has these three.
 TEST(KnownBug, AnEchoAmongFiveStationsWithNoBeaconCanPassForAnother) {
-  EXPECT_NONFATAL_FAILURE(expect_right(0, with_an_echo, {136}), "wrong");
+  EXPECT_NONFATAL_FAILURE(expect_right(0, with_an_echo, {188}), "wrong");
 }
 
 TEST(KnownBug, TwoWrongSurveysWithNoBeaconCanLeaveNoMisfit) {

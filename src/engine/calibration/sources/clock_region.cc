@@ -128,7 +128,10 @@ bool is_followed(const ClockMember& member, WallTime now) {
 }
 
 // The wider reflectors stand for the narrower ones too.
-void suspect_site(const Sight& sight, LastingFaults& faults) {
+void suspect_site(const Sight& sight, std::size_t stations, LastingFaults& faults) {
+  if (stations <= LastingFaults::kFewStations) {
+    faults.suspect({FaultKind::kSectorEcho, sight.station, slice_at(sight.bearing).detail()});
+  }
   faults.suspect({FaultKind::kStationPlace, sight.station});
   for (std::uint32_t direction = kSectorCount; direction < kEchoDirections; ++direction) {
     if (const Arc arc = arc_towards(direction); arc.covers(sight.bearing)) {
@@ -653,7 +656,7 @@ void ClockRegion::learn(std::span<const Stamp> stamps, const Trial& trial, Addre
     if (has_many && is_well_taught) {
       member.is_acquitted = member.is_acquitted || belief_.faults.acquit(member.id);
     } else if (!member.is_acquitted) {
-      suspect_site(trial.sights[row], belief_.faults);
+      suspect_site(trial.sights[row], members().size(), belief_.faults);
     }
   }
   // Clocks that many other aircraft time would show its altitude up.

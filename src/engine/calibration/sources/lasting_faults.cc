@@ -4,6 +4,9 @@
 #include <cmath>
 #include <utility>
 
+#include "engine/calibration/fit/arithmetic.h"
+#include "geo/maths.h"
+
 namespace wam::engine {
 namespace {
 
@@ -20,10 +23,11 @@ constexpr double kLeastMisplacedM = 50;
 constexpr double kLeastFalseAltitudeM = 150;
 constexpr double kWorthRemembering = 0.01;
 
-// Pairs of places are weighed among at most so many stations, since that goes by their square.
-constexpr std::size_t kMostToPair = 12;
+bool is_a_slice(const Fault& fault) {
+  return fault.kind == FaultKind::kSectorEcho && Arc::of(fault.detail).width == slice_at(0).width;
+}
 
-// A station's place, as one measurement bears on it.
+// A station's place or a slice of its horizon, as one measurement bears on it.
 struct SeenPlace {
   Fault fault;
   Rows<3> slopes;
@@ -107,6 +111,51 @@ std::vector<OpenFault::Size> priors_of(const Fault& fault, std::span<const Clock
          axes * Eigen::Vector3d(size.sigma_m, size.sigma_m, size.upward_sigma_m).asDiagonal()});
   }
   return priors;
+}
+
+// Some of a station's slices, which follow each other round its horizon.
+struct Run {
+  double log_ratio = 0;
+  std::size_t first = 0;
+  std::size_t count = 0;
+  double information = 0;
+  double pull = 0;
+};
+
+// `slices` are suspects, by rising bearing.
+std::vector<Run> best_runs(const auto& slices) {
+  constexpr double kUsualEchoM = 200;
+  constexpr double kLeastLogRatio = 1;
+  constexpr std::size_t kMostRuns = 6;
+  const auto count = std::ssize(slices);
+  Eigen::MatrixXd information = Eigen::MatrixXd::Zero(count, count);
+  for (Eigen::Index one = 0; one < count; ++one) {
+    const FaultEvidence& evidence = slices[one].evidence;
+    information(one, one) = evidence.information(0, 0);
+    for (const auto& [fault, shared] : evidence.shared) {
+      const auto other = find_fault(slices, fault) - slices.data();
+      information(one, other) = information(other, one) = shared(0, 0);
+    }
+  }
+  std::vector<Run> runs;
+  for (std::size_t first = 0; first < slices.size(); ++first) {
+    Eigen::VectorXd with_run = Eigen::VectorXd::Zero(count);
+    for (Run run{.first = first}; run.count + 1 < slices.size();) {
+      const auto next = static_cast<Eigen::Index>((first + run.count++) % slices.size());
+      run.information += 2 * with_run[next] + information(next, next);
+      run.pull += slices[next].evidence.pull.x();
+      with_run += information.col(next);
+      const double sharpness = 1 + kUsualEchoM * kUsualEchoM * std::max(run.information, 0.0);
+      run.log_ratio =
+          (maths::square(kUsualEchoM * run.pull) / sharpness - quick_log(sharpness)) / 2;
+      if (run.log_ratio > kLeastLogRatio && run.information > 0) {
+        runs.push_back(run);
+      }
+    }
+  }
+  std::ranges::stable_sort(runs, std::greater{}, &Run::log_ratio);
+  runs.resize(std::min(runs.size(), kMostRuns));
+  return runs;
 }
 
 }  // namespace
@@ -215,6 +264,7 @@ void LastingFaults::learn(const JointFilter& filter, const Equations& equations,
     }
   }
   std::vector<SeenPlace> places;
+  std::map<StationId, std::vector<SeenPlace>> slices;
   for (Suspect& suspect : suspects_) {
     const int axes = suspect.fault.dimensions();
     auto& [information, pull, shared] = suspect.evidence;
@@ -232,8 +282,10 @@ void LastingFaults::learn(const JointFilter& filter, const Equations& equations,
       pull *= kept;
     }
     add_learned(effects, equations, slopes);
-    if (axes == 3 && filter.states() <= JointFilter::offset_of(kMostToPair)) {
+    if (axes == 3 && filter.states() <= JointFilter::offset_of(kFewStations)) {
       pair_up({suspect.fault, slopes, kept}, innovation, places, shared);
+    } else if (is_a_slice(suspect.fault)) {
+      pair_up({suspect.fault, slopes, kept}, innovation, slices[suspect.fault.subject], shared);
     }
     for (int axis = 0; axis < axes; ++axis) {
       const Rows<1> weighed = innovation.weigh(slopes.col(axis));
@@ -300,12 +352,53 @@ Eigen::Vector3d LastingFaults::allowed_m(const Fault& fault) const {
   return own != nullptr ? Eigen::Vector3d(own->allowed_m - own->moved_m) : Eigen::Vector3d::Zero();
 }
 
+// One aircraft on the wrong side of an edge would rule out an echo that is there.
+std::vector<LastingFaults::Suspect> LastingFaults::fitted_echoes() const {
+  std::vector<Suspect> echoes;
+  for (auto first = suspects_.begin(); first != suspects_.end();) {
+    const auto last = std::find_if(first, suspects_.end(), [&](const Suspect& each) {
+      return !is_a_slice(each.fault) || each.fault.subject != first->fault.subject;
+    });
+    const std::span slices(first, last);
+    first = std::max(last, first + 1);
+    for (const Run& run : slices.empty() ? std::vector<Run>{} : best_runs(slices)) {
+      Suspect echo{slices[run.first].fault, slices[run.first].effects};
+      Arc arc = Arc::of(echo.fault.detail);
+      for (std::size_t i = 1; i < run.count; ++i) {
+        const Suspect& slice = slices[(run.first + i) % slices.size()];
+        const Arc own = Arc::of(slice.fault.detail);
+        arc.width = (own.first + kBearingCount - arc.first) % kBearingCount + own.width;
+        effects_of(echo) += effects_of(slice);
+      }
+      echo.fault.detail = arc.detail();
+      echo.evidence.information(0, 0) = run.information;
+      echo.evidence.pull.x() = run.pull;
+      echoes.push_back(std::move(echo));
+    }
+  }
+  return echoes;
+}
+
 std::vector<OpenFault> LastingFaults::open_faults(std::span<const ClockMember> members,
                                                   std::span<const std::size_t> clocks) const {
-  std::vector<OpenFault> all;
-  all.reserve(suspects_.size());
-  std::vector<const FaultEvidence*> evidence;
+  const std::vector<Suspect> fitted = fitted_echoes();
+  std::vector<const Suspect*> weighed;
   for (const Suspect& suspect : suspects_) {
+    if (!is_a_slice(suspect.fault)) {
+      weighed.push_back(&suspect);
+    }
+  }
+  for (const Suspect& echo : fitted) {
+    const auto at = std::ranges::lower_bound(weighed, echo.fault, {}, &Suspect::fault);
+    if (at == weighed.end() || (*at)->fault != echo.fault) {
+      weighed.insert(at, &echo);
+    }
+  }
+  std::vector<OpenFault> all;
+  all.reserve(weighed.size());
+  std::vector<const FaultEvidence*> evidence;
+  for (const Suspect* const each : weighed) {
+    const Suspect& suspect = *each;
     evidence.push_back(&suspect.evidence);
     OpenFault& open = all.emplace_back(OpenFault{suspect.fault, priors_of(suspect.fault, members)});
     if (suspect.earlier.chance > kWorthRemembering) {

@@ -26,8 +26,17 @@ struct ReplySights {
   std::span<const Sight> rows;
 };
 
+// An echo over any arc is the sum of those over its slices. They stand for no fault by themselves.
+[[nodiscard]] constexpr Arc slice_at(std::size_t bearing) {
+  constexpr std::size_t kWidth = 4;
+  return {bearing - bearing % kWidth, kWidth};
+}
+
 class LastingFaults {
  public:
+  // Among at most so many, pairs of places are weighed, and echoes with their edges fitted.
+  static constexpr std::size_t kFewStations = 12;
+
   // Follows it from the next measurement on, unless it does already.
   void suspect(const Fault& fault);
   // Many aircraft time that station, so its faults show in their fixes, and the fit finds them.
@@ -84,6 +93,8 @@ class LastingFaults {
   };
 
   void forget_an_aircraft();
+  // Of the arcs that the slices make up, those that the replies tell for most.
+  [[nodiscard]] std::vector<Suspect> fitted_echoes() const;
 
   std::vector<Suspect> suspects_;  // By rising fault.
 };
