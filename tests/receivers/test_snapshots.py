@@ -9,7 +9,9 @@ import shutil
 import signal
 import time
 import unittest
+from unittest import mock
 
+from machine import SWITCHES
 from receivers_to_asterix import rows_of, start_agents
 from test_edges import BASE_PORT, WAM, OnCluster, eventually, wam
 
@@ -99,6 +101,25 @@ class Snapshots(OnCluster):
             for report in reports:
                 self.assertEqual(named.setdefault(report["seq"], report), report)
         print(f"{len(named)} numbers, each of one report")
+
+
+class Copies(OnCluster):
+    SECONDS = 5
+
+    def test_a_node_syncs_the_copy_that_it_starts_on(self) -> None:
+        """The preloaded library marks each file that is synced."""
+        self.assertEqual(wam("play", self.flight, *self.to_cluster).returncode, 0)
+        self.cluster.stop()
+        data = self.cluster.folders["n1"]
+        shutil.copytree(data.rename(self.folder / "original"), data)
+        reports = list((data / "reports").iterdir())
+        self.assertTrue(reports)
+        switches = self.folder / "switches"
+        switches.write_bytes(bytes(8 * len(SWITCHES)))
+        preload = {"LD_PRELOAD": os.environ["SABOTAGE"], "WAM_SABOTAGE": str(switches)}
+        with mock.patch.dict(os.environ, preload):
+            self.cluster.restart("n1")
+        eventually(lambda: all("user.synced" in os.listxattr(file) for file in reports))
 
 
 if __name__ == "__main__":
