@@ -191,7 +191,8 @@ TEST_F(RevisionsAcrossABreak, ARebuiltCentreTakesOnlyAFolderThatBeganWithItsDesc
   EXPECT_NO_THROW(apply({.undo = true}));
   note_revision(folder.path(), lost_2);
   EXPECT_NO_THROW(apply({}));
-  note_revision(folder.path(), lost_3);  // The other centre has taken the edit.
+  note_ancestor(folder.path(), lost_2.network);  // The other centre has taken the edit.
+  note_revision(folder.path(), lost_3);
   EXPECT_NO_THROW(apply({}));
 }
 

@@ -21,8 +21,6 @@ namespace {
 
 constexpr const char* kRevisionFile = "revision.txt";
 constexpr const char* kReferenceFile = "reference.csv";
-// In place of a cluster, in the line that the last edit has replaced.
-constexpr std::uint64_t kBeforeTheLastEdit = 0;
 
 Digest digest_of(const Network& network) { return digest(serial::encode(network)); }
 
@@ -117,7 +115,7 @@ std::optional<Revision> edited_from(const std::filesystem::path& folder,
     if (noted.is_of(in_force)) {
       return Revision{settings.network.revision};
     }
-    if (noted.contents) {
+    if (noted.contents && noted.contents != cluster) {
       foreign = {.number = noted.number, .is_of_another_cluster = true};
     }
   }
@@ -128,16 +126,15 @@ void note_revision(const std::filesystem::path& folder, const recording::Setting
   std::string text =
       fmt::format("{} {:016x} {:016x} {} {}\n", settings.network.revision, settings.cluster,
                   digest_of(settings.network), settings.since.epoch, settings.since.tick);
-  std::map<std::uint64_t, std::string> others = lines_by_cluster(folder);
-  if (const auto before = revision_of(folder, settings.cluster);
-      before && before->contents && !before->is_of(settings.network)) {
-    others[kBeforeTheLastEdit] = fmt::format("{} {:016x} {:016x} 0 0", before->number,
-                                             kBeforeTheLastEdit, *before->contents);
-  }
-  for (const auto& [cluster, line] : others) {
+  for (const auto& [cluster, line] : lines_by_cluster(folder)) {
     text += cluster != settings.cluster ? line + '\n' : "";
   }
   recording::replace_file(folder / kRevisionFile, text);
+}
+
+// Its line has the contents in place of a cluster.
+void note_ancestor(const std::filesystem::path& folder, const Network& network) {
+  note_revision(folder, {.cluster = digest_of(network), .network = network});
 }
 
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings) {

@@ -31,6 +31,8 @@ struct Revision {
 [[nodiscard]] std::optional<Revision> edited_from(const std::filesystem::path& folder,
                                                   const recording::Settings& settings);
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings);
+// The folder has been taken as an edit of `network`, so a centre that still has that may follow.
+void note_ancestor(const std::filesystem::path& folder, const Network& network);
 // The description, its reference point, and that note.
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings);
 

@@ -63,10 +63,12 @@ std::uint32_t apply_to(const net::ClusterFile& file, const Network& network,
                        const Arguments& arguments, const std::string& prefix) {
   admin::Administration cluster(file.path);
   std::vector<std::string> made;
+  Network before;
   recording::Settings in_force;
   cluster.change([&](recording::Settings& settings) {
     if (auto changes = network_changes(settings.network, network); !changes.empty()) {
       made = std::move(changes);
+      before = settings.network;
     }
     admin::edit_network(settings, network, admin::edited_from(arguments.folder, settings),
                         arguments.consent);
@@ -76,6 +78,9 @@ std::uint32_t apply_to(const net::ClusterFile& file, const Network& network,
   fmt::print("{}{}revision {} is in force\n", prefix, made.empty() ? "nothing to change: " : "",
              in_force.network.revision);
   try {
+    if (!made.empty()) {
+      admin::note_ancestor(arguments.folder, before);
+    }
     admin::note_revision(arguments.folder, in_force);
   } catch (const Error& error) {
     spdlog::warn("the folder cannot remember its revision: {}", error.what());
@@ -92,11 +97,17 @@ void try_on_second_centre(const std::vector<net::ClusterFile>& centres, const Ne
   } catch (const Error&) {
     return;  // It is named when its turn comes.
   }
+  const Network before = settings.network;
   try {
     admin::edit_network(settings, network, admin::edited_from(arguments.folder, settings),
                         arguments.consent);
   } catch (const Error& error) {
     throw Error("done at neither centre\ncentre 2: {}", error.what());
+  }
+  try {
+    admin::note_ancestor(arguments.folder, before);
+  } catch (const Error&) {
+    // Nor can the first centre's note be written then, which is told.
   }
 }
 

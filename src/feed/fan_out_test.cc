@@ -168,6 +168,16 @@ TEST(FanOut, AStepOfTickTimeIsNoStopAndHidesNoLaterOne) {
   EXPECT_THAT(rig.silences, ElementsAre(1s, 2500ms, 3500ms));
 }
 
+TEST(FanOut, AFileThatResumesBeforeTheClusterIsToldOfTheWholeStopInOrder) {
+  Rig rig(kEverything);
+  rig.fan_out.set_told_until(rig.tick_time());
+  rig.now = rig.now + 6s;
+  rig.fan_out.watch_for_silence(WallTime{});
+  rig.now = rig.now + 1500ms;
+  rig.receive(0s);
+  EXPECT_THAT(rig.silences, ElementsAre(1s, 2s, 3s, 4s, 5s, 6s, 7s));
+}
+
 TEST(FanOut, AFileThatCatchesUpIsToldOfEachSecondOfAStopOnce) {
   Rig rig(kEverything);
   rig.receive(0s);

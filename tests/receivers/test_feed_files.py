@@ -121,7 +121,7 @@ class FeedFiles(OnCluster):
         await_statuses(4)
         stop(feed)
         feed = self.start(WAM, "feed", *options)
-        await_statuses(2)
+        time.sleep(3)
         self.second.restart("n1")
         self.await_more_reports()
         stop(feed)

@@ -121,6 +121,15 @@ class RunAsOne(OnTwoCentres):
         self.assertIn("done at neither centre\ncentre 2: this is an edit of", refused.stderr)
         self.assertNotIn("centre 1:", refused.stdout)
 
+    def test_the_first_edit_of_a_folder_with_no_note_reaches_both(self):
+        edited = self.folder / "edited"
+        self.assertEqual(wam("network", "save", edited, *self.to_both).returncode, 0)
+        (edited / "revision.txt").unlink()
+        self.rename_first(edited, "edited")
+        applied = self.apply(edited)
+        self.assertEqual(applied.returncode, 0, applied.stderr)
+        self.assertIn("centre 2: revision 2 is in force", applied.stdout)
+
     def test_a_survey_that_moves_most_stations_by_kilometres_does_not_reach_the_second(self):
         """Calibration corrects them, so reports go on."""
         self.start(WAM, "sim", "small", "--seconds", 120, *self.to_both)

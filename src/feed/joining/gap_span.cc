@@ -41,7 +41,7 @@ GapSpan::GapSpan(const Gap& gap, CentreIndex centre, Bookmark present, WallTime 
       ++next;
       has_lost_its_place_ = next != lineage.end() && next->first_tick <= place.tick;
       after_ = has_lost_its_place_ ? next->first_tick - 1 : place.tick;
-    } else if (place.centre == centre && !lineage.empty()) {
+    } else if (!after_ && place.centre == centre && !lineage.empty()) {
       // Unless the lineage no longer goes back so far.
       has_lost_its_place_ = lineage.front().first_tick <= place.tick;
     }

@@ -244,6 +244,12 @@ TEST(GapSpan, APlaceOnABranchThatASnapshotTookAwayIsNotWhole) {
   EXPECT_TRUE(GapSpan(gap, 0, {1, 6000, lineage}, {}).is_whole_from(before));
 }
 
+TEST(GapSpan, APlaceIsKnownByItsBranchThoughTheCentresHaveChangedPlaces) {
+  const recording::Lineage lineage{{.id = 1, .first_tick = 1}};
+  const Gap gap{.start = {{{1, 5000, 0}, {2, 9000, 1}}}};
+  EXPECT_TRUE(GapSpan(gap, 1, {1, 6000, lineage}, {}).is_whole_from({4500}));
+}
+
 TEST(GapSpan, ARestoreThatSpansItIsNotWholeThoughThereIsNoPlace) {
   const auto is_whole_if_restored = [](Duration to, Duration at) {
     const recording::Lineage lineage{
