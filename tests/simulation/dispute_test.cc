@@ -76,7 +76,7 @@ TEST(Dispute, APublisherThatGoesWrongJustBeforeACheckpointIsNamed) {
   const Outsiders outsiders{world};
   world.timeline.run_for(5s);
   world.engine_faults.push_back(
-      {2 * cluster::kCheckpointTicks - 30, recording::kPublisherStage, 2, true});
+      {2 * cluster::kCheckpointTicks - 33, recording::kPublisherStage, 2, true});
   EXPECT_TRUE(world.timeline.run_until([&] { return !disagreeing(world, 2).empty(); }, 10s));
 }
 

@@ -179,6 +179,29 @@ TEST(FullLinks, ThatUploadsAloneWouldFillStillGiveReportsAndLoseNothing) {
   EXPECT_GE(reports, 4 * 12);
 }
 
+// journal/bugs/restart-amid-full-links.md
+TEST(KnownBug, ANodeThatRestartsAmidFullLinksCanStopReports) {
+  Duration longest{};
+  for (int seed = 1; seed <= (kSeeksRareSeeds ? 60 : 1) && longest <= 1500ms; ++seed) {
+    Scene scene(seed, 3);
+    World& world = scene.world;
+    world.timeline.run_for(5s);
+    for (const NodeId node : {1, 2, 3}) {
+      world.wires.inlets[node] = {14e6, weigh};
+    }
+    Machine& machine = scene.machine(1 + seed % 3);
+    world.timeline.run_for(3s);
+    machine.kill();
+    world.timeline.run_for(3s);
+    machine.start();
+    world.timeline.run_for(4s);
+    longest = longest_wait_for_a_tick(world, 8s, 15s);
+  }
+  if (kSeeksRareSeeds) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), 1500), "longest");
+  }
+}
+
 // journal/bugs/half-links-stall-consensus.md
 TEST(KnownBug, AgentsThatDoNotThinCanFillLinksAndStopReports) {
   int reports = 48;
