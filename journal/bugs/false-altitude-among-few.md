@@ -1,4 +1,4 @@
-# A false altitude moved an aircraft that few stations heard
+# A false altitude moved an aircraft that few stations heard (single reports open)
 
 **Found by** an independent tester (a model), [with four stations](false-altitude-among-four.md).
 
@@ -6,11 +6,20 @@
 
 **Cause.** The gate weighed a false altitude only for Mode S and four stations. It went by the slopes at the false height, which near the stations' level say nothing of the true one.
 
-**Fix.** Every fix by an altitude and up to seven stations is weighed for errors of 300, 1,000 and 5,000 m, each by the exact change in every range. A Mode A/C track is withheld while most of its fixes are so doubted, since noise lets some through.
-Of 400 flights of each kind under five or six stations, none now has a wrong report, where twelve had 86.
+**Fix.** Every fix by an altitude and up to six stations is weighed for errors of 300, 1,000 and 5,000 m, or as much as its track's timing has left open, each by the exact change in every range. A Mode A/C track is withheld while most of its fixes are so doubted, since noise lets some through.
 
-**Cost.** Sound Mode S flights under four to six random stations lose 3% of their reports, and `peak` 0.03 point. A lone aircraft loses all while its stations could not show such an error.
+| 200 new flights of each kind | wrong before | after | worst after | sound flights' reports, before | after |
+|---|---|---|---|---|---|
+| Mode A/C, five or six stations | 38 | 2 | 172 m | 6,428 | 6,404 |
+| Mode S, five or six | 28 | 2 | 169 m | 7,452 | 7,338 |
+| Mode S, four | 2 | 2 | 197 m | 5,090 | 5,111 |
 
-**What failed.** Widening the fault's size in place of the exact ranges gained nothing.
+**Cost.** In one run each, `corridor-half` lost 0.01 point and `ordinary-day` none. A faulty station off a coast (odd network 1000914) now leaves about 75% of the reports for 79%.
+A lone aircraft loses all while its stations could not show such an error (`KnownBug.ASoundAircraftIsWithheldWhileFourStations…`).
+
+**What failed.** Widening the fault's size in place of the exact ranges gained nothing. Ignoring the track's earlier fixes cost Mode S 0.2 point on an ordinary day.
+Half of the present odds let 5 wrong reports of 400 flights through under four stations, and 33 under five or six.
 
 **Test.** `FalseAltitude.MovesNoAircraftThatFewStationsHear`.
+
+**Still open.** Noise lets one or two such reports through in one flight of 150: `KnownBug.AFalseAltitudeCanStillMoveAFewModeAcReports`.

@@ -26,7 +26,7 @@ Each row is of the same 160 new worlds of five to eight stations and one to four
 
 **Cost.** After a change an aircraft needs five stations of one make, as it always did from the start. With three of eight stations 250 ns late, and no report wrong, 476 of 527 slots are filled for 511.
 
-**What failed.** Blaming all five stations of a reply that fits nowhere silenced the five sound ones beside one that misstamps. Dropping the evidence at every new run of misses left too little to prove anything.
+**What failed.** Blaming all five stations of a reply that fits nowhere silenced the five sound ones beside one that misstamps. In a crowd, garbled replies of several aircraft pass for one that fits nowhere, which cost `corridor-half` 0.7 point of Mode A/C. So those count only in quiet ticks (`Dissent.*`). Dropping the evidence at every new run of misses left too little to prove anything.
 
 **Tests.** `TwoMakes.NorDoTwoOfSix*` and `AChangeMovesNoAircraftInSmallNetworks`.
 

@@ -325,6 +325,16 @@ std::optional<Height> HeightFilter::above_altitude(WallTime time, Height regiona
                           offset_.lasting_variance + square(regional_offset.sigma_m))};
 }
 
+// The encoder may have stuck since, as the aircraft began to climb.
+std::optional<double> HeightFilter::altitude_doubt_m(WallTime time) const {
+  if (offset_.time.ns == 0) {
+    return std::nullopt;
+  }
+  return std::sqrt(square(offset_.value_m) + offset_.noise_variance + offset_.lasting_variance +
+                   offset_.echo_variance +
+                   square(kUsualClimbMPerS * to_seconds(time - offset_.time)));
+}
+
 std::optional<double> HeightFilter::climb_m_per_s() const {
   const Level& level = altitude_.time >= timed_.time ? altitude_ : timed_;
   if (level.time.ns == 0 || level.rate_variance > square(kKnownClimbMPerS)) {

@@ -50,6 +50,8 @@ class HeightFilter {
   [[nodiscard]] std::optional<std::int32_t> pressure_alt_ft(WallTime time) const;
   // How much higher the timing puts the aircraft than its altitude does. Empty if it says nothing.
   [[nodiscard]] std::optional<Height> above_altitude(WallTime time, Height regional_offset) const;
+  // For Fix: how false the altitude may be by now. Empty if the timing has never said.
+  [[nodiscard]] std::optional<double> altitude_doubt_m(WallTime time) const;
   [[nodiscard]] std::optional<double> climb_m_per_s() const;
   [[nodiscard]] WallTime last_altitude() const {
     return altitude_.time;

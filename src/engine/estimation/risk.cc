@@ -44,7 +44,9 @@ struct Glitch {
 constexpr std::array<Glitch, 3> kGlitches{{{30, 2e-2}, {200, 1e-3}, {2000, 1e-4}}};
 // An encoder's stuck line spoils every fix of its aircraft, and few stations may never show it.
 constexpr std::array<Glitch, 3> kFalseAltitudes{{{300, 2e-3}, {1000, 3e-3}, {5000, 2e-3}}};
-constexpr int kSpareToTestAnAltitude = 5;
+constexpr int kSpareToTestAnAltitude = 4;
+// With two to spare, the aircraft's earlier fixes would have exposed about half of them.
+constexpr double kUnexposedShare = 0.5;
 // Under this chi-square, the residuals add nothing to the odds of any.
 constexpr double kQuietChiSquare = 4;
 constexpr double kLogEarlyShare = -3;  // Most glitches are echoes, which are late.
@@ -96,8 +98,12 @@ void add_glitches(const LinearFix& linear, const Residuals& fix, double evidence
 void add_false_altitudes(const Fix& fix, std::span<const Timing> timings,
                          std::vector<Threat>& threats) {
   const Vector3d up = rough_axes(fix.position_ecef_m).row(2);
-  for (const auto& [sigma_m, chance] : kFalseAltitudes) {
-    Threat& threat = threats.emplace_back(Threat{{FaultKind::kAltitude}, chance, true});
+  for (const auto& [size_m, chance] : kFalseAltitudes) {
+    const double sigma_m = std::min(size_m, fix.altitude_doubt_m.value_or(size_m));
+    // Half of them are too high, if the aircraft has room to be so far below.
+    const double room = std::clamp((fix.height.value_m - kLowestSeaM) / sigma_m, 0.0, 1.0);
+    const double share = (1 + room) / 2 * (fix.spare > 1 ? kUnexposedShare : 1);
+    Threat& threat = threats.emplace_back(Threat{{FaultKind::kAltitude}, share * chance, true});
     threat.mean_m.setZero(std::ssize(timings));
     threat.spread_m.setZero(std::ssize(timings), 3);
     for (Eigen::Index i = 0; i < std::ssize(timings); ++i) {

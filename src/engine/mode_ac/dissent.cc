@@ -15,6 +15,8 @@ constexpr double kMostMissM = 40'000;
 constexpr Duration kLongestGap = 300us;
 // Among more in a tick, too many are of a neighbour's reply with the same code.
 constexpr std::size_t kMostLeftovers = 256;
+// With no plot to tell, a crowd's garbled replies would often pass for one that fits nowhere.
+constexpr std::size_t kMostToBeOfOneReply = 64;
 
 // A station dissents from its third miss in a row.
 constexpr float kGain = 0.125F;
@@ -76,7 +78,7 @@ std::vector<StationId> Dissent::hear(std::span<const Plot> plots,
     for (const Hearing& hearing : plot.hearings) {
       note_fit(id_of(hearing), now);
     }
-    if (plot.spacing_m < kMostMissM || plot.hearings.size() == kMostHearings) {
+    if (plot.in_crowd() || plot.spacing_m < kMostMissM || plot.hearings.size() == kMostHearings) {
       continue;
     }
     for (const Leftover& other : std::ranges::equal_range(rest, plot.code, {}, &Leftover::code)) {
@@ -85,6 +87,9 @@ std::vector<StationId> Dissent::hear(std::span<const Plot> plots,
         std::ranges::transform(plot.hearings, std::back_inserter(involved), id_of);
       }
     }
+  }
+  if (leftovers.size() > kMostToBeOfOneReply) {
+    return involved;
   }
   const auto are_apart = [](const Leftover& one, const Leftover& next) {
     return one.code != next.code || next.time - one.time > kLongestGap;

@@ -92,6 +92,24 @@ TEST(FalseAltitude, MovesNoAircraftThatFewStationsHear) {
   EXPECT_EQ(misplaced_in({33, 102, 162, 260, 283, 298, 350}, true), 0);
 }
 
+// These two are in journal/bugs/false-altitude-among-few.md.
+TEST(KnownBug, AFalseAltitudeCanStillMoveAFewModeAcReports) {
+  const auto misplaced = misplaced_in({2015}, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misplaced, 0), "misplaced");
+}
+
+TEST(KnownBug, ASoundAircraftIsWithheldWhileFourStationsCouldNotShowAFalseAltitude) {
+  std::ptrdiff_t withheld = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SmallNetwork network(seed, 4);
+    network.sky.fly(network.any_level_flight().flight, 0s, 20s);
+    withheld += std::ranges::count_if(network.sky.run(20s).mode_s.withheld, [](const auto& one) {
+      return one.doubted && one.doubted->kind == FaultKind::kAltitude;
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(withheld, 0), "withheld");
+}
+
 // A sound aircraft with the two codes the other way round sends the same replies:
 // journal/bugs/wrong-mode-ac-codes.md.
 TEST(KnownBug, AFalseAltitudeIsStatedAsTheSquawkIfThatReadsAsTheTrueOne) {

@@ -45,6 +45,7 @@ std::variant<Fix, NoFix> solve_on_track(const ModeSTrack& track, const Frame& fr
   if (fix == nullptr || !options.height) {
     return result;
   }
+  fix->altitude_doubt_m = track.heights().believed(heard).altitude_doubt_m(heard);
   const bool strained = is_tested(*fix) && is_strained(*fix);
   // And one that came from the timing would hide that it is a mirror image's.
   const bool own_guide = fix->timed_height && track.heights().last_altitude().ns == 0;

@@ -113,8 +113,9 @@ struct Fix {
   double level_m = 0;                         // The height of the highest station.
   std::optional<Rival> rival;                 // Without a prior it is under 150 m aside.
   bool height_is_own =
-      false;                 // It was solved at a height that earlier fixes gave, with no altitude.
-  std::optional<Risk> risk;  // The solver leaves both to its caller.
+      false;  // It was solved at a height that earlier fixes gave, with no altitude.
+  std::optional<double> altitude_doubt_m;  // How false its altitude may be, by earlier fixes.
+  std::optional<Risk> risk;                // The solver leaves these three to its caller.
 
   [[nodiscard]] std::optional<Doubt> doubt() const { return risk ? risk->of_place : std::nullopt; }
 };

@@ -191,6 +191,7 @@ void Track::update(const Assignment& reply, const Scene& scene) {
       reply.members, position, Height{height_m, 2 * height_sigma_m + offset.sigma_m}, context);
   if (fix) {
     fix->height_is_own = !heights_.altitude(sent);
+    fix->altitude_doubt_m = heights_.altitude_doubt_m(sent);
     weigh_with_dissent(reply, scene, *fix);
     count_in(doubted_share_, fix->doubt().has_value());
     if (const std::optional<Doubt> doubt = fix->doubt()) {
