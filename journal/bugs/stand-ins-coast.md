@@ -12,6 +12,8 @@ The verdict on ADS-B lapses with the other flags.
 
 **What failed.** That followed a stuck encoder, 405 m off, as another tester showed (`stand_in_follows_a_stuck_encoder`). After 3 s the height is now null unless the plot's timing bears it out.
 
+One report in its five worlds is still 162 m off.
+
 **Tests.** `Hover.RepliesInARowFollowItsSightingsAndNotEachOther` and `Hover.AHeightThatFollowsAStuckEncoder…`. Its fixture's sightings now climb as its reports do.
 
 **Cost.** Those null heights. Before that rule, in the script's 12 worlds no height is over 26 m off and no heading over 14°, and the aircraft has 14 to 44 reports.
