@@ -15,7 +15,7 @@ But such a fault only shows that the station hears some senders later than other
 | A height by timing alone says nothing of the path. | The echo lifted a track whose altitude it had discredited to where paths were tested: 88 in a row. |
 | An aircraft may share the echo of a beacon's path. | Its misfit moved another station: 50 wrong reports in one world. |
 | Each station that could explain the same misfits is doubted too, by its odds. | 44 in one world, while the fit blamed a neighbour. |
-| So is the chief suspect of a change, whose evidence has been dropped. | 9 in draw 2000100231. |
+| So is the chief suspect of a change, whose evidence has been dropped. | Draw 2000100231 has 9 for 6. Before the whole fix it had 16. |
 
 **Tried.** Letting an aircraft be an exception to a delay too made the search lose its way among three echoes of one beacon. Four times the prior of a strong echo mended no further world.
 
@@ -28,6 +28,8 @@ But such a fault only shows that the station hears some senders later than other
 | 40 of about 120 stations with an echo of low paths | 13 for 125 | none |
 | 20 of seven stations, and 20 of 120, with no fault | none | none, and 0.02% |
 
-**Still open.** While only one aircraft has shown a misfit, the fit may blame the wrong station, and give the right one under 1 in 1,000. Two large worlds then had 6 and 10 wrong reports in a row, up to 323 m off.
+On new seeds, 40 small worlds with an echo over a sector have 1 wrong report for 63, and 30 large ones 1 for 148. They lose 0.2% and 1.2% of their reports.
+166 odd networks from 2000200001, cut to 120 s, have no wrong report before or after, and deliver 76.09% for 76.14%.
+`corridor-half` and `ordinary-day`, seed 901, lose under 0.02 point. [One case stays open](echo-blamed-on-neighbours.md).
 
 **Test.** `LastingFaults.AnEchoOfLowPathsMovesNoAircraftThatFourStationsHear`.

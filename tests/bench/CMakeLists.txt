@@ -103,6 +103,9 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.AMisplacedBeaconThatModeAcFixesHardlyShowSpoilsNoReport --most-wrong 0
                --focus mode-ac 18200037)
 
+  # journal/bugs/echo-that-no-reply-shows.md
+  wam_odd_test_expecting(KnownBug.AnEchoThatNoReplyShowsMovesAircraftOutsideTheStations
+                         "four wrong in a row: 2000000152" 2000000152)
   wam_odd_test_expecting(KnownBug.OneFaultySiteSilencesSomeSmallNetworks
                          "under half delivered: [0-9]" 11002810 11004900)
   wam_odd_test_expecting(KnownBug.AnAircraftThatLingersJustOutsideTerminalAirspaceKeepsItsRate

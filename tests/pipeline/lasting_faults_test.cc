@@ -185,9 +185,10 @@ Ring::Outcome with_a_cable(std::uint64_t seed) {
   return ring.fly(30s);
 }
 
+template <int Aircraft, int LateNs>
 Ring::Outcome with_an_echo_of_low_paths(std::uint64_t seed) {
-  Ring ring(seed, 6, 8, ClockSource::kBeacon);
-  ring.reflect_low_paths(5, 600, 0.05);
+  Ring ring(seed, 6, Aircraft, ClockSource::kBeacon);
+  ring.reflect_low_paths(5, LateNs, 0.05);
   ring.lower_odd_addresses();
   ring.hide_odd_addresses(seed % 5);
   ring.hide_odd_addresses((seed + 1) % 5);
@@ -231,7 +232,7 @@ TEST(LastingFaults, ACableIsNotTakenForAnEchoThatSilencesAircraftWithFourStation
 }
 
 TEST(LastingFaults, AnEchoOfLowPathsMovesNoAircraftThatFourStationsHear) {
-  expect_right(300, with_an_echo_of_low_paths, {1, 2, 3});
+  expect_right(300, with_an_echo_of_low_paths<8, 600>, {1, 2, 3});
 }
 
 // journal/bugs/lasting-faults-that-remain.md has these three.
@@ -245,6 +246,12 @@ TEST(KnownBug, TwoWrongSurveysWithNoBeaconCanLeaveNoMisfit) {
 
 TEST(KnownBug, ThreeEchoesOfABeaconCanAtFirstPassForFewerFaults) {
   EXPECT_NONFATAL_FAILURE(expect_right(0, with_three_echoes_of_the_beacon, {45}), "wrong");
+}
+
+// journal/bugs/echo-blamed-on-neighbours.md
+TEST(KnownBug, AnEchoOfLowPathsUnderFewAircraftCanBeBlamedOnNeighbours) {
+  const auto world = with_an_echo_of_low_paths<4, 900>;
+  EXPECT_NONFATAL_FAILURE(expect_right(0, world, {59}), "wrong");
 }
 
 }  // namespace
