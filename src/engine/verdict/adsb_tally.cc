@@ -55,6 +55,21 @@ std::optional<Reason> AdsbTally::Comparisons::finding(std::size_t fewest_witness
   return Reason{.cause = Cause::kAdsbDisagrees, .count = disagreed, .of = compared};
 }
 
+void AdsbTally::Support::note_test(const Eigen::Vector3f& place_m) {
+  constexpr float kOnePlaceM = 1000;  // This bounds the list.
+  bool is_new = true;
+  for (const Eigen::Vector3f& other_m : tested_at_m) {
+    const float apart_m = (place_m - other_m).norm();
+    is_tested |= apart_m > kFarApartM;
+    is_new &= apart_m > kOnePlaceM;
+  }
+  if (is_tested) {
+    tested_at_m.clear();
+  } else if (is_new) {
+    tested_at_m.push_back(place_m);
+  }
+}
+
 bool AdsbTally::is_borne_out(StationId station) const {
   return std::ranges::binary_search(borne_out_, station);
 }
@@ -73,16 +88,20 @@ void AdsbTally::bear_out(StationId station) {
   }
 }
 
+void AdsbTally::doubt(StationId station) {
+  std::erase(borne_out_, station);
+  untested_.erase(station);
+}
+
 void AdsbTally::note_health(const NetworkHealth& health) {
   for (const StationHealth& station : health.stations) {
     if (station.survey_error) {
-      std::erase(borne_out_, station.id);
+      doubt(station.id);
     }
   }
   for (const BeaconHealth& beacon : health.beacons) {
     if (beacon.survey_error) {
-      std::erase_if(borne_out_,
-                    [&](StationId id) { return std::ranges::binary_search(beacon.heard_by, id); });
+      std::ranges::for_each(beacon.heard_by, [&](StationId id) { doubt(id); });
     }
   }
 }
@@ -92,6 +111,7 @@ void AdsbTally::add(const Publication& publication, std::uint64_t revision) {
   if (std::exchange(revision_, revision).value_or(revision) != revision) {
     edited_ = now;
     borne_out_.clear();
+    untested_.clear();
   }
   if (now - from_ >= kPeriod) {
     end_period(now);
@@ -112,9 +132,7 @@ void AdsbTally::note_test(const Report& report) {
   }
   const Eigen::Vector3f place_m = ground_of(report).cast<float>();
   for (const StationId station : report.stations) {
-    Support& support = by_station_[station];
-    support.tested_at_m = support.tested_at_m.isZero() ? place_m : support.tested_at_m;
-    support.is_tested |= (place_m - support.tested_at_m).norm() > kFarApartM;
+    by_station_[station].note_test(place_m);
   }
 }
 
@@ -145,10 +163,12 @@ void AdsbTally::add(const Report& report, bool is_contradicted) {
 void AdsbTally::end_period(WallTime now) {
   const bool had_any = !borne_out_.empty();
   for (const auto& [station, support] : by_station_) {
-    if (support.lead >= kFewestWitnesses && from_ - edited_ > kEditShowsAfter) {
+    if ((support.is_tested && untested_.erase(station) > 0) ||
+        (support.lead >= kFewestWitnesses && from_ - edited_ > kEditShowsAfter)) {
       bear_out(station);
-    } else if (!support.is_tested && support.with_adsb.finding(kFewestWitnesses)) {
-      std::erase(borne_out_, station);
+    } else if (!support.is_tested && support.with_adsb.finding(kFewestWitnesses) &&
+               std::erase(borne_out_, station) > 0) {
+      untested_.insert(station);
     }
   }
   for (const Report& report : std::exchange(excused_, {})) {

@@ -37,7 +37,8 @@ class AdsbTally {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.from_, self.revision_, self.edited_, self.everywhere_, self.by_square_,
-                    self.by_station_, self.borne_out_, self.finding_, self.excused_, self.offsets_);
+                    self.by_station_, self.borne_out_, self.finding_, self.excused_, self.offsets_,
+                    self.untested_);
   }
 
  private:
@@ -55,13 +56,16 @@ class AdsbTally {
   struct Support {
     std::int32_t lead = 0;  // Its reports that agree with ADS-B, less those that do not.
     std::uint32_t shared_fixes = 0;
-    Eigen::Vector3f tested_at_m = Eigen::Vector3f::Zero();  // The first such place, if any.
+    std::vector<Eigen::Vector3f> tested_at_m;  // Until two lie far apart.
     bool is_tested = false;
     Comparisons with_adsb;
+
+    void note_test(const Eigen::Vector3f& place_m);
   };
 
   [[nodiscard]] std::size_t count_borne_out(const Report& report) const;
   void bear_out(StationId station);
+  void doubt(StationId station);
   [[nodiscard]] bool is_borne_out(StationId station) const;
   void note_test(const Report& report);
   void add(const Report& report, bool is_contradicted);
@@ -76,6 +80,7 @@ class AdsbTally {
   std::map<StationId, Support> by_station_;
   std::vector<Report> excused_;       // ADS-B contradicts them, and their stations were borne out.
   std::vector<StationId> borne_out_;  // Rising.
+  std::set<StationId> untested_;      // They are borne out again as soon as they are tested.
   std::optional<Verdict::Reason> finding_;  // Of the period before.
 };
 

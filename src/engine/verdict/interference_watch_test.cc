@@ -204,6 +204,25 @@ TEST_F(Interfering, SixStationsThatAgreeInOnePlaceOnlyDoNotProveAdsbWrong) {
   EXPECT_THAT(after(25).interference, IsEmpty());
 }
 
+TEST_F(Interfering, TestsInTwoPlacesCountInAnyOrderAndGiveTrustBack) {
+  reports.resize(6);
+  const auto fly_apart = [&](std::int32_t step_e6) {
+    for (Report& report : reports) {
+      const auto stack = static_cast<std::int32_t>(report.target.id % 3);  // The middle one first.
+      report.lon_e6 = 179'500'000 + step_e6 * stack;
+      report.stations = {1, 2, 3, 4, 5, 6};
+    }
+  };
+  fly_apart(130'000);
+  after(12);
+  set_adsb({1, 2, 3, 4, 5, 6}, AdsbVerdict::kFalse);
+  EXPECT_EQ(after(20).fitness, Fitness::kFit);
+  fly_apart(10'000);
+  EXPECT_EQ(after(15).fitness, Fitness::kDegraded);
+  fly_apart(130'000);
+  EXPECT_EQ(after(15).fitness, Fitness::kFit);
+}
+
 TEST_F(Interfering, AnErrorTooSmallToMakeAdsbFalseDegradesItButALagDoesNot) {
   const auto fitness_with = [&](double east_m, double north_m) {
     claims_off_m = {east_m, north_m};
