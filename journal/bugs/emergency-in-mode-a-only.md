@@ -10,8 +10,8 @@
 
 **What failed.** At first two passes were enough, and only the squawk from Mode S spoke against them. Another tester showed a neighbour's 7700 on 79 of 98 reports of an aircraft 1,000 ft below (`emergency_lands_on_a_mode_s_neighbour`).
 
-**Tests.** `BothModes.AnEmergencyThatOnlyModeARepliesCarry…`, which failed before, `BothModes.AWingmansEmergency…` and `BothModes.NorToOne…`.
+**Tests.** `BothModes.AnEmergencyThatOnlyModeARepliesCarry…`, which failed before, `BothModes.AWingmansEmergency…` and `BothModes.AWingmansEmergencyIsNotGivenToOne…`.
 
 **Still open.** In one of that script's two worlds of an aircraft that overtakes 30 m above, one report of 99 has its emergency.
 
-**Cost.** The code shows 4 to 12 s late, or up to 17 s after the last Mode S radar. An aircraft that also answers Mode 2 does not show it. Other new squawks in Mode A are still not taken, since half of them read as altitudes: the last from Mode S stays, marked stale, until it expires.
+**Cost.** The code shows 4 to 12 s late, or up to 17 s after the last Mode S radar. An aircraft that also answers Mode 2 gives the input of two at one place, so its squawk is null (`mode_2_cancels_an_emergency`, `KnownBug.AModeSAircraftsEmergencyInModeA…`). Other new squawks in Mode A are still not taken, since half of them read as altitudes: the last from Mode S stays, marked stale, until it expires.

@@ -60,7 +60,8 @@ struct Publisher::State {
     }
   }
 
-  // A squawk that has just come in Mode S is surely this aircraft's, and so goes first.
+  // A squawk that has just come in Mode S is surely this aircraft's, and so goes first. An older
+  // one is null while the emergency is in doubt.
   void state_emergency(Report& report) {
     const auto found = emergencies.find(report.target);
     if (found == emergencies.end()) {
@@ -68,13 +69,11 @@ struct Publisher::State {
     }
     auto& [emergency, reported] = found->second;
     if (report.squawk && !report.squawk_stale) {
-      emergency.code.reset();
-    }
-    if (!emergency.code) {
+      emergencies.erase(found);
       return;
     }
     report.squawk = emergency.code;
-    report.squawk_stale = emergency.time <= std::exchange(reported, report.time);
+    report.squawk_stale = emergency.code && emergency.time <= std::exchange(reported, report.time);
     report.former_squawk.reset();
   }
 

@@ -59,7 +59,22 @@ TEST(BothModes, AWingmansEmergencyIsNotGivenToAnAircraftThatSendsItsOwnSquawk) {
   }
 }
 
-TEST(BothModes, NorToOneThatNoRadarAsksInModeS) {
+// Its own Mode 2 code, or the squawk of an aircraft at its place: nothing tells which.
+TEST(KnownBug, AModeSAircraftsEmergencyInModeAIsNullBesideAMode2Code) {
+  OldAircraft aircraft = light_aircraft();
+  aircraft.squawk = [](double s) { return s > 10 ? kEmergency : kOwn; };
+  const OldAircraft mode_2 = straight({-2, 1, 2000}, {0.07, 0, 0}, 03617);
+  Sky sky;
+  sky.fly(aircraft.flight, 0s, 45s);
+  ask_squawk_in_mode_s(sky, aircraft.flight, 8s);
+  interrogate(sky, {&aircraft, 1}, 100ms, 45s, 1700ms);
+  interrogate(sky, {&mode_2, 1}, 102ms, 45s, 1700ms);
+  const std::vector<Report> reports = between(publish(sky, 45s).reports, 30s, 45s);
+  EXPECT_EQ(std::ranges::count(reports, kOwn, &Report::squawk), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reports.back().squawk, kEmergency), "kEmergency");
+}
+
+TEST(BothModes, AWingmansEmergencyIsNotGivenToOneThatNoRadarAsksInModeS) {
   for (const double above_m : {0, 305}) {
     const OldAircraft leader = light_aircraft();
     const OldAircraft other =

@@ -18,7 +18,7 @@ bool is_own_level(Code code, const Sighting& sighting) {
 std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
                                                         const Sighting& sighting) {
   const bool is_asked = sighting.squawk && plot.time - sighting.squawk_time < kModeAEmergencyLasts;
-  if (is_asked || !is_emergency(plot.code) || plot.garbled) {
+  if (is_asked || !is_emergency(plot.code)) {
     const bool is_refuted = is_asked || (plot.code != 0 && !is_own_level(plot.code, sighting));
     return is_refuted && runs_.erase(sighting.target) > 0
                ? std::optional(ModeAEmergency{sighting.target, plot.time, std::nullopt})
