@@ -10,16 +10,16 @@
 
 | 200 new flights of each kind | wrong before | after | worst after | sound flights' reports, before | after |
 |---|---|---|---|---|---|
-| Mode A/C, five or six stations | 38 | 2 | 172 m | 6,428 | 6,404 |
-| Mode S, five or six | 28 | 2 | 169 m | 7,452 | 7,338 |
-| Mode S, four | 2 | 2 | 197 m | 5,090 | 5,111 |
+| Mode A/C, five or six stations | 38 | 3 | 179 m | 6,428 | 6,462 |
+| Mode S, five or six | 28 | 2 | 177 m | 7,452 | 7,398 |
+| Mode S, four | 2 | 4 | 197 m | 5,090 | 5,321 |
 
 **Cost.** In one run each, `corridor-half` lost 0.01 point and `ordinary-day` none. A faulty station off a coast (odd network 1000914) now leaves about 75% of the reports for 79%.
-A lone aircraft loses all while its stations could not show such an error (`KnownBug.ASoundAircraftIsWithheldWhileFourStations…`).
+A lone aircraft loses all while its stations could not show such an error (`KnownBug.ASoundAircraftIsWithheldWhileFourStations…`). A second tester (a model) showed such aircraft, which had been placed within 40 m (`sound_aircraft_are_withheld`).
 
 **What failed.** Widening the fault's size in place of the exact ranges gained nothing. Ignoring the track's earlier fixes cost Mode S 0.2 point on an ordinary day.
 Half of the present odds let 5 wrong reports of 400 flights through under four stations, and 33 under five or six.
 
 **Test.** `FalseAltitude.MovesNoAircraftThatFewStationsHear`.
 
-**Still open.** Noise lets one or two such reports through in one flight of 150: `KnownBug.AFalseAltitudeCanStillMoveAFewModeAcReports`.
+**Still open.** Noise lets up to three such reports through in one flight of 100: `KnownBug.AFalseAltitudeCanStillMoveAFewModeAcReports`.

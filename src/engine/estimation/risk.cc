@@ -102,7 +102,7 @@ void add_false_altitudes(const Fix& fix, std::span<const Timing> timings,
     const double sigma_m = std::min(size_m, fix.altitude_doubt_m.value_or(size_m));
     // Half of them are too high, if the aircraft has room to be so far below.
     const double room = std::clamp((fix.height.value_m - kLowestSeaM) / sigma_m, 0.0, 1.0);
-    const double share = (1 + room) / 2 * (fix.spare > 1 ? kUnexposedShare : 1);
+    const double share = sigma_m / size_m * (1 + room) / 2 * (fix.spare > 1 ? kUnexposedShare : 1);
     Threat& threat = threats.emplace_back(Threat{{FaultKind::kAltitude}, share * chance, true});
     threat.mean_m.setZero(std::ssize(timings));
     threat.spread_m.setZero(std::ssize(timings), 3);

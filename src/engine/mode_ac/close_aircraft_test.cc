@@ -260,6 +260,31 @@ TEST(CloseAircraft, AnEmergencyDoesNotStayOnAWingmanWhoseOwnCodeHoldsItsPulses) 
   }
 }
 
+// The number of reports, from so long after the start.
+std::ptrdiff_t false_emergencies(Duration from) {
+  std::ptrdiff_t count = 0;
+  for (const Code other : {04500, 02600, 04700}) {
+    for (const int aside_m : {20, 40, 60}) {
+      Sky sky = sky_of({sometimes_silent(outbound(07000), aside_m),
+                        sometimes_silent(outbound(other, 0, aside_m), aside_m + 1)});
+      count += std::ranges::count_if(publish(sky, kLength).reports, [=](const Report& report) {
+        return report.time >= kStart + from && is_emergency(report.squawk.value_or(0));
+      });
+    }
+  }
+  return count;
+}
+
+TEST(CloseAircraft, TwoSquawksThatAddUpToAnEmergencyShowNoneOnceEachHasAnsweredAlone) {
+  EXPECT_EQ(false_emergencies(15s), 0);
+}
+
+// journal/bugs/emergency-stays-on-the-wingman.md
+TEST(KnownBug, TwoSquawksThatAddUpToAnEmergencyShowItUntilEachHasAnsweredAlone) {
+  const std::ptrdiff_t shown = false_emergencies(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
+}
+
 TEST(CloseAircraft, AnEmergencyIsShownThoughItsSenderAlsoAnswersInMode2) {
   OldAircraft aircraft = outbound(07700);
   aircraft.squawk = [](double s) { return std::lround(s * 1000) % 100 == 0 ? 03617 : 07700; };

@@ -295,7 +295,25 @@ bool Corroboration::needs_the_emergency(Code sum, WallTime now) const {
   return has_complement && others != sum;
 }
 
+// As 7500 is of 7000 and 4500. A faint reply loses pulses too, but not at several stations alike.
+bool Corroboration::is_sum_of_lone_squawks(Code code, WallTime now) const {
+  constexpr Duration kLasts = 1min;
+
+  Code parts = 0;
+  for (const Read& read : read_) {
+    parts |= is_part_of(code, read.code) && now - read.clean < kLasts ? read.code : 0;
+  }
+  for (const Stranger& one : strangers_) {
+    const bool tells = one.receptions == Aside::kTellingStations && now - one.time < kLasts;
+    parts |= tells && is_part_of(code, one.code) ? one.code : 0;
+  }
+  return parts == code;
+}
+
 std::optional<Code> Corroboration::emergency(WallTime now, const OwnCodes& own) const {
+  if (is_sum_of_lone_squawks(emergency_, now)) {
+    return std::nullopt;
+  }
   const auto is_sum = [&](const Read& read) {
     return now - read.time <= kBeamPass && is_part_of(read.code, emergency_) &&
            read.code != kCodeCount - 1 && !is_own_level(read.code, own) &&
@@ -347,7 +365,7 @@ bool Corroboration::has_rival(Code squawk, WallTime now) const {
   }
   // An emergency must be shown, but by the next pass the track may have gone over to the wingman.
   if (is_emergency(squawk) && now - read->time <= kBeamPass) {
-    return false;
+    return is_sum_of_lone_squawks(squawk, now);
   }
   return std::ranges::any_of(read_, outweighs) || has_wingman(squawk, now) ||
          has_doubtful_pulse(squawk, now) ||

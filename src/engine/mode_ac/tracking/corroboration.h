@@ -110,6 +110,7 @@ class Corroboration {
   // Whether the codes show a second aircraft at its place.
   [[nodiscard]] bool has_wingman(Code squawk, WallTime now) const;
   [[nodiscard]] bool needs_the_emergency(Code sum, WallTime now) const;
+  [[nodiscard]] bool is_sum_of_lone_squawks(Code code, WallTime now) const;
   void note_clean(const CodeReading& reading, WallTime time, const OwnCodes& own, Read& read);
   void note_emergency(Code code, std::size_t stations, WallTime time);
   void note_step(std::int32_t feet, WallTime time);
