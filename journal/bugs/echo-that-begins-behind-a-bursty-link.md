@@ -8,10 +8,12 @@
 The one sign was the track's leap of 390 m. Fixes that agreed half a second later were taken to bear that out, though they had the same echo.
 
 **Fix.** `EchoWatch` asks of each leap whether a longer path to one station explains it. If so, reports that this echo would move by 100 m are withheld. That ends when the track leaps back, when a fix can test the station, or after 2 minutes.
+The fixes after the leap must keep the old velocity, as they do not after a turn.
 A track that supplants one which a leap has lost takes the watch over.
 
 **Tried.** Watching from a track's first fix silenced one that had begun in a clock's step and then leapt to the truth.
+Without the test of velocity, an independent tester's `manoeuvre_is_taken_for_an_echo` had hard turns and stray stamps silence sound aircraft for up to 114 s. They are now as they were without the watch.
 
-**Result and cost.** 40 such worlds have no wrong report for 31, and 0.7% fewer reports. Mode A/C tracks have no such watch.
+**Result and cost.** 40 such worlds have no wrong report for 31, and 0.7% fewer reports. Mode A/C tracks have no such watch, and [it misses an echo that begins in a gap](echo-that-begins-in-a-gap.md).
 
-**Test.** `ModeSJumps.AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport`.
+**Tests.** `ModeSJumps.AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport`, `ModeSJumps.AHardTurnIsNotTakenForAnEcho`.

@@ -20,6 +20,9 @@ constexpr double kManoeuvreMPerS2 = 7;
 constexpr Duration kCourseLasts = 6s;
 // The log of the likelihood ratio that shows an echo, or rules it out.
 constexpr double kDecisive = 10;
+// An echo is a step, so the fixes after it keep their old velocity.
+constexpr Duration kStaysFor = 1s;
+constexpr double kUsualTurnMPerS2 = 3;
 // By then an aircraft is on another path.
 constexpr Duration kEchoLasts = 2min;
 
@@ -84,6 +87,14 @@ std::optional<std::pair<Eigen::Index, double>> cause_of(const Leap& leap, const 
   return cause;
 }
 
+Course shifted(Course course, WallTime time, const Fix& fix) {
+  course.velocity_variance +=
+      static_cast<float>(square(kUsualTurnMPerS2 * to_seconds(time - course.time)));
+  course.time = time;
+  course.position_m = fix.position_ecef_m.cast<float>();
+  return course;
+}
+
 // Most echoes pass at once. A course from after the leap has the echo in it.
 bool has_ended(double late_m, bool course_is_older, const Test& by_course) {
   return course_is_older ? by_course.log_ratio(late_m) < 0
@@ -96,7 +107,7 @@ void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Co
   const WallTime time = course.time;
   const Leap leap(before_, time, fix);
   const bool has_leapt = leap.off_m.norm() > kHarmfulM && leap.chi_square() > 2 * kDecisive;
-  if (echo_ && time - echo_->since > kEchoLasts) {
+  if (echo_ && time - echo_->shifted.time > (echo_->has_stayed ? kEchoLasts : kCourseLasts)) {
     echo_.reset();
   }
   in_doubt_ = false;
@@ -105,7 +116,7 @@ void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Co
     if (const auto cause = has_leapt && !echo_ ? cause_of(leap, linear) : std::nullopt;
         cause && cause->second > 0) {
       echo_ = {timings[cause->first].station_ecef_m.cast<float>(),
-               static_cast<float>(cause->second), time};
+               static_cast<float>(cause->second), shifted(before_, time, fix)};
     }
     const auto own = std::ranges::find_if(timings, [&](const Timing& each) {
       return echo_ && (each.station_ecef_m.cast<float>() - echo_->station_ecef_m).norm() <= 1;
@@ -113,8 +124,12 @@ void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Co
     if (echo_ && own != timings.end()) {
       const Eigen::Index row = own - timings.begin();
       const Eigen::Vector2d gain = linear.gain.row(row).head<2>();
-      if (has_ended(echo_->late_m, before_.time < echo_->since, leap.test(gain)) ||
-          by_residuals(linear.used, row).rules_out(echo_->late_m)) {
+      echo_->has_stayed = time - echo_->shifted.time > kStaysFor;
+      if (Leap(echo_->shifted, time, fix).chi_square() > kDecisive) {
+        echo_.reset();
+        before_ = course;
+      } else if (has_ended(echo_->late_m, before_.time < echo_->shifted.time, leap.test(gain)) ||
+                 by_residuals(linear.used, row).rules_out(echo_->late_m)) {
         echo_.reset();
       }
       in_doubt_ = echo_ && gain.norm() * echo_->late_m > kHarmfulM;

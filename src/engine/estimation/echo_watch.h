@@ -30,7 +30,8 @@ class EchoWatch {
   struct Suspect {
     Eigen::Vector3f station_ecef_m;
     float late_m = 0;
-    WallTime since;
+    Course shifted;  // The old course, from where the leap ended. A turn would leave it.
+    bool has_stayed = false;
   };
 
   Course before_;  // The last that a sound fix kept to.

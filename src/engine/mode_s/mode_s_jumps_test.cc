@@ -1,4 +1,5 @@
 // One station is wrong just when no prediction can show it.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/calibration/sources/clock_errors.h"
@@ -74,6 +75,15 @@ TEST(ModeSJumps, AClockThatStepsAsATrackBeginsSpoilsNoReport) {
   expect_right_reports(false, 300ms);
 }
 
+// journal/bugs/echo-that-begins-in-a-gap.md
+TEST(KnownBug, AnEchoThatBeginsInAGapOfFixesIsFollowed) {
+  const Flight flight{.path = [](double s) { return Eigen::Vector3d{-10 + 0.15 * s, 4, 3000}; }};
+  const auto wrong =
+      std::ranges::count_if(reports_on_return(flight, true, 1, 1500ns, 3s),
+                            [&](const Report& report) { return error_m(report, flight) > 150; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "wrong");
+}
+
 TEST(ModeSJumps, AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport) {
   const Flight flight{.path = [](double s) { return Eigen::Vector3d{-10 + 0.15 * s, 4, 3000}; }};
   for (const StationId station : {1, 2}) {
@@ -90,6 +100,25 @@ TEST(ModeSJumps, AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport) {
       }
       ASSERT_FALSE(reports.empty());
       EXPECT_GT(reports.back().time, kStart + end - 6s);
+    }
+  }
+}
+
+// It pulls 6 g sideways while unheard, and then eases back to its old heading.
+TEST(ModeSJumps, AHardTurnIsNotTakenForAnEcho) {
+  for (const double side : {-1, 1}) {
+    for (const double east_km : {-25, -10, 0}) {
+      Sky sky = four_stations();
+      sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+      const Flight flight{.path = [=](double s) {
+        const double hard_s = std::clamp(s - 12, 0.0, 2.5);
+        const double easy_s = std::clamp(s - 14.5, 0.0, 15.0);
+        const double aside_m = 30 * hard_s * hard_s + (150 - 5 * easy_s) * easy_s;
+        return Eigen::Vector3d{east_km + 0.24 * s, 2 + side * aside_m / 1000, 3000};
+      }};
+      sky.fly(flight, 0s, 12s);
+      sky.fly(flight, 14'500ms, 50s);
+      EXPECT_GT(sky.run(50s).mode_s.reports.back().time, kStart + 43s) << side << " " << east_km;
     }
   }
 }
