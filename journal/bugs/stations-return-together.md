@@ -8,7 +8,7 @@
 No sign of strain comes before that tick.
 
 **Fix.** An agent that has heard from no node for 1.5 s keeps only 100 ms as fresh, and sends the rest as backlog. This replaces a like rule that held only with two centres.
-Older agents and TCP's buffers still send a burst, so for 1.5 s after a lull in all traffic, cuts allow only reports under 400 ms old.
+Older agents and TCP's buffers still send a burst, so for 1.5 s after all stations were silent, cuts allow only reports under 400 ms old.
 
 | | oldest report, before and now | reports |
 |---|---|---|
@@ -20,4 +20,7 @@ Those two are of the backlog that follows, as it fills the links.
 
 **Tests.** `NarrowLinks.StationsThatReturnTogetherGiveNoLateReport`, `Gateways.AStationThatReturnsSendsNoBurst`.
 
-**Cost.** After a lull of 1.2 s, links over about 0.3 s late serve no report for 1.5 s.
+At first any 1.2 s with no receptions counted. An independent tester (a model) showed with `quiet_sky_is_silenced` that a nearly empty sky on slow links then had no reports at all.
+Keep-alives now count as word from a station (`Proposing.OnlyStationsThatWereAwayLowerTheLimitOnAgeAndAQuietSkyDoesNot`).
+
+**Cost.** After all stations were silent for 1.2 s, links over about 0.3 s late serve no report for 1.5 s.

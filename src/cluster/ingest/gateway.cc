@@ -22,6 +22,7 @@ constexpr std::size_t kMaxBlockReceptions = 1 << 17;
 // Longer than any election. By then the receptions are too old for a report anyway.
 constexpr Duration kBusyAfter = 1500ms;
 constexpr Duration kGiveUpAfter = 5s;
+constexpr Duration kStationsAwayAfter = 1200ms;  // Over two keep-alives.
 // Just under two ticks, and well before an agent takes a receipt for overdue.
 constexpr Duration kStallAfter = 45ms;
 // Any longer, and heartbeats behind the blocks would soon be too late to keep a node in reach.
@@ -75,6 +76,7 @@ bool Gateway::on_upload(ClientId client, const Identity& identity, ByteView payl
   const Upload upload{.backlog = reader.next<bool>(), .sent = reader.next<WallTime>()};
   const std::uint64_t runs = reader.varint();
   const SteadyTime now = mesh_.now();
+  hears_stations_until_ = now + kStationsAwayAfter;
   const bool busy = is_busy(upload.backlog);
   Receipt receipt;
   bool allowed = true;
@@ -293,6 +295,7 @@ void Gateway::seal() {
       (waits_only_for_a_cut() || mesh_.links().are_full())) {
     ask_for_patience();
   }
+  news_.hears_stations = mesh_.now() < hears_stations_until_;
   review_ration();
   sender_.retry();
   take_backlog();

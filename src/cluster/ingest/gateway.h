@@ -99,6 +99,7 @@ class Gateway {
   TickNumber first_settled_ = ~TickNumber{0};
   bool shedding_ = false;
   SteadyTime settled_at_;
+  SteadyTime hears_stations_until_;
   SteadyTime asked_for_patience_at_;
 };
 

@@ -15,9 +15,10 @@ struct BlockCounts {
 };
 
 struct GatewayNews {
-  bool holds_backlog = false;  // A block does that has waited within the last half second.
-  std::uint8_t vouching = 0;   // Its stations that saw the last stop begin, up to kWitnesses.
-  HistoryMark lost_mark;       // The highest that a connected station shows and history lacks.
+  bool hears_stations = false;  // One has lately sent something, if only a keep-alive.
+  bool holds_backlog = false;   // A block does that has waited within the last half second.
+  std::uint8_t vouching = 0;    // Its stations that saw the last stop begin, up to kWitnesses.
+  HistoryMark lost_mark;        // The highest that a connected station shows and history lacks.
 };
 
 struct AgentClock {

@@ -18,32 +18,10 @@ constexpr Duration kWaitWithNoQueue = 40ms;
 // Nearly all reports of a long tick are older, so a lower limit would only be silence.
 constexpr Duration kLeastLimit = 400ms;
 
-// Longer than any failure that reports are to stay on time through.
-constexpr Duration kLull = 1200ms;
-// By then the stations that return together have done so, or their load shows as strain.
-constexpr Duration kResumingTakes = 1500ms;
-
-bool has_blocks(const recording::Cut& cut) {
-  return std::ranges::any_of(cut.gateways, [](const auto& gateway) { return gateway.count > 0; });
-}
-
 }  // namespace
 
-bool traffic_has_just_resumed(const Chain& chain, WallTime now) {
-  WallTime next_traffic = now;
-  for (const Chain::Link* link = chain.top();
-       link != nullptr && now - next_traffic < kResumingTakes;
-       link = chain.at(link->cut->tick.number - 1)) {
-    if (next_traffic - link->cut->tick.time > kLull) {
-      return true;
-    }
-    next_traffic = has_blocks(*link->cut) ? link->cut->tick.time : next_traffic;
-  }
-  return false;
-}
-
 Duration age_limit(const Prospect& prospect) {
-  if (prospect.resumed) {
+  if (prospect.stations_return) {
     return kLeastLimit;
   }
   const Duration wait =

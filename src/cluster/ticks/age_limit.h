@@ -3,7 +3,6 @@
 // prospect.
 #pragma once
 
-#include "cluster/consensus/chain.h"
 #include "geo/time.h"
 
 namespace wam::cluster {
@@ -12,15 +11,12 @@ struct Prospect {
   Duration queue{};       // Of ticks that wait for the publishers, at its longest of late.
   Duration round_trip{};  // Between the voters.
   bool strained = false;  // Processors or links are short, so the queue may grow at any moment.
-  bool resumed = false;   // Traffic has, after a lull.
+  // Stations send all that they have held back at once, and nothing shows how much is on its way.
+  bool stations_return = false;
 };
 
 // A strained cluster reports nothing that is older than this at its tick.
 constexpr Duration kOldestUnderStrain = 750ms;
-
-// Stations that return send all that they have held back at once, and nothing shows how much is on
-// its way. `now` is the time of the tick after the chain's top.
-[[nodiscard]] bool traffic_has_just_resumed(const Chain& chain, WallTime now);
 
 [[nodiscard]] Duration age_limit(const Prospect& prospect);
 

@@ -29,6 +29,10 @@ constexpr Duration kPatienceWithPartner = 30ms;
 constexpr Duration kPatienceWithLastPartner = 300ms;
 constexpr Duration kRetryGap = 10ms;
 constexpr Duration kProbePeriod = 800ms;  // Each costs the three members 3 ms of CPU.
+// By then the stations that return together have done so, or their load shows as strain.
+constexpr Duration kReturningTakes = 1500ms;
+
+bool hears_stations(const Peer& peer) { return peer.alive && peer.news.gateway.hears_stations; }
 
 // Each consumer listens to two of the three publishers, which need not include the best.
 TickNumber heard_by_all_consumers(const Mesh& mesh) {
@@ -222,6 +226,9 @@ SteadyTime Proposer::due() {
 std::optional<SteadyTime> Proposer::poll() {
   succession_.poll();
   departures_.poll();
+  if (std::ranges::none_of(mesh_.peers(), hears_stations)) {
+    stations_return_until_ = mesh_.now() + kReturningTakes;
+  }
   if (const Chain::Link* top = log_.chain().top(); top != nullptr) {
     shedder_.on_cut(top->cut->tick, heard_by_all_consumers(mesh_));
   }
@@ -363,8 +370,8 @@ recording::Cut Proposer::next_cut() {
   const bool strained = cut.tick.shedding != engine::Shedding::kNothing ||
                         pressure == Pressure::kStarved || mesh_.links().are_feared() ||
                         backlog_has_met_a_limit(mesh_);
-  cut.oldest_report = age_limit(
-      {queue, mesh_.round_trip(), strained, traffic_has_just_resumed(log_.chain(), cut.tick.time)});
+  cut.oldest_report =
+      age_limit({queue, mesh_.round_trip(), strained, mesh_.now() < stations_return_until_});
   cut.tick.faults = faults_of_cluster(mesh_, cut.tick.time);
   cut.fit_overtime = fit_overtime(mesh_, cut.tick.time);
   cut.floors =

@@ -66,6 +66,7 @@ class Proposer {
   Tenure tenure_;
   Offers offers_;
   Shedder shedder_;
+  SteadyTime stations_return_until_;
   std::optional<recording::Settings> change_;
   Handovers handovers_;
   bool swapping_ = false;

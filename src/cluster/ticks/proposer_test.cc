@@ -107,6 +107,21 @@ TEST_F(Proposing, AFailureThatNoLongerStandsGivesNoSkip) {
   EXPECT_THAT(log.chain().skips_up_to(log.settled()), ElementsAre(failure));
 }
 
+TEST_F(Proposing, OnlyStationsThatWereAwayLowerTheLimitOnAgeAndAQuietSkyDoesNot) {
+  const auto limit_after = [this](Duration time) {
+    for (const SteadyTime end = shell.time + time; shell.time < end;) {
+      others[2].engine.published = top().tick.number;
+      run(engine::kTickLength);
+    }
+    return top().oldest_report;
+  };
+  join();
+  EXPECT_EQ(limit_after(5s), 400ms);
+  others[2].gateway.hears_stations = true;
+  EXPECT_EQ(limit_after(1s), 400ms);
+  EXPECT_GT(limit_after(1s), 400ms);
+}
+
 TEST_F(Proposing, FourElectorsBecomeThree) {
   join();
   decide({{1, 2, 3, 4}});
