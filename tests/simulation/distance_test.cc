@@ -62,9 +62,12 @@ TEST_P(ThreeSites, WaitForNoElectionWhenEtcdsLeaderIsLost) {
   Consumer& consumer = scene.outsiders.consumers.front();
   for (int loss = 0; loss < 3; ++loss) {
     consumer.take_longest_silence();
-    scene.strike("pause", world.etcd.leader().value(), 2s);
+    // The catalogue's pause at times lasts a minute, which would make the next loss a second one.
+    const auto leader = world.process(world.etcd.leader().value())->life();
+    leader->pause();
     world.timeline.run_for(2s);
     EXPECT_LE(to_ms(consumer.take_longest_silence()), 100 + 5 * GetParam()) << loss;
+    leader->resume();
     world.timeline.run_for(6s);
   }
 }
