@@ -75,15 +75,9 @@ bool share_a_code(const engine::TrackState& a, const engine::TrackState& b) {
 }
 
 // A first report has no codes, and level flight with a squawk that reads as an altitude never does.
-// If only one has none, they may be about to come.
+// Centres with other stations may each have another aircraft of a stack.
 bool can_share_no_code(const View& a, const View& b) {
-  constexpr Duration kCodesComeWithin = 3s;
-  const auto has_none = [](const View& it) {
-    return !it.state.squawk && !it.state.pressure_alt_ft;
-  };
-  return (has_none(a) && has_none(b)) ||
-         (!(a.state.squawk && b.state.squawk && a.state.squawk != b.state.squawk) &&
-          std::min(a.state.time - a.since, b.state.time - b.since) >= kCodesComeWithin);
+  return a.codeless_from != 0 && a.codeless_from == b.codeless_from;
 }
 
 // The log odds that `report`, which made `view`, is of the aircraft in `theirs`.
@@ -283,11 +277,14 @@ std::vector<Tracks::Key> Tracks::around(const Cell& cell) const {
 
 // No third track is where `view` is, as one of a stack would be.
 bool Tracks::are_alone(const Track& one, const Track& two, const View& view) const {
+  engine::TrackState place = view.state;
+  place.squawk.reset();
+  place.pressure_alt_ft.reset();
   return std::ranges::none_of(around(cell_of(view)), [&](Key key) {
     const Track& third = memory_.tracks.at(key);
     const auto is_there = [&](CentreIndex centre) {
       return is_followed(third, centre) &&
-             engine::match_log_odds(third.views[centre]->state, view.state) > 0;
+             engine::match_log_odds(third.views[centre]->state, place) > 0;
     };
     return &third != &one && &third != &two && (is_there(0) || is_there(1));
   });
@@ -377,6 +374,9 @@ Track& Tracks::follow(CentreIndex centre, const Centre& from, const engine::Repo
             .since = report.time,
             .is_evidence = true,
             .followed_since = memory_.now};
+  if (is_mode_ac(view.target) && !report.squawk && !report.pressure_alt_ft) {
+    view.codeless_from = digest(serial::encode(report.stations));
+  }
   if (const auto known = by_target_[centre].find(report.target);
       known != by_target_[centre].end()) {
     const Key key = known->second;

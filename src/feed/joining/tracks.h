@@ -45,6 +45,7 @@ struct View {
   bool is_too_old = false;   // To be shown.
   Ruling ruling = Ruling::kBelieved;
   SteadyTime followed_since;
+  Digest codeless_from = 0;                 // Of its stations, if it has no codes.
   std::optional<engine::TrackState> shown;  // The last of these that the feed showed.
 
   template <class Self>
