@@ -238,7 +238,7 @@ PreparedUpgrade after_the_start(const Path& old_program, std::span<const Path> f
   return done;
 }
 
-// For a voter's folder that an earlier engine has left, and that nobody has prepared.
+// For a voter's folder that an earlier engine has left in a crash, and that nobody has prepared.
 std::optional<Path> program_to_prepare(const Path& folder) try {
   recording::FileSystem& files = recording::real_file_system();
   const Path programs = (absolute(folder) / "").parent_path().parent_path() / "programs";
@@ -254,10 +254,13 @@ std::optional<Path> program_to_prepare(const Path& folder) try {
   const bool is_prepared = last && !last->computed.empty() &&
                            last->engine_version == head->engine_version &&
                            last->computed.back().tick.number >= head->tick.number;
+  const bool stopped_cleanly =
+      last && last->sent_through && last->engine_version == head->engine_version;
   const Path program =
       programs / ("wam-" + recording::first_release_of_engine(head->engine_version));
   std::error_code none;
-  return !is_prepared && exists(program, none) ? std::optional(program) : std::nullopt;
+  return !is_prepared && !stopped_cleanly && exists(program, none) ? std::optional(program)
+                                                                   : std::nullopt;
 } catch (const Error&) {
   return std::nullopt;  // The node says what is wrong with its own folder.
 }

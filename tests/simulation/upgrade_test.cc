@@ -128,6 +128,49 @@ TEST_P(ColdUpgrade, SeqGoesOnAfterACleanStop) {
   }
 }
 
+// As if `wam prepare-upgrade` had found a report in each tick that was never sent.
+void prepare_after_a_clean_stop(World& world, Machine& machine) {
+  const std::vector<Path> folders{kDataFolder};
+  recording::History history(machine.disk, folders, [](const auto&) {});
+  const auto& [last_sent, sighting] = *world.witness.ticks().rbegin();
+  ASSERT_LT(last_sent, history.head().tick.number);
+  std::vector<engine::Publication> computed;
+  engine::Report report = targets_from(world, 1).begin()->second;
+  report.seq = world.witness.next_seq();
+  for (auto tick = history.last_published() + 1; tick <= history.head().tick.number; ++tick) {
+    if (tick <= last_sent) {
+      computed.push_back(world.witness.ticks().at(tick).publication);
+    } else {
+      report.time = report.published = history.cut(tick).tick.time;
+      computed.push_back(
+          {.tick = history.cut(tick).tick, .first_seq = report.seq, .reports = {report}});
+      ++report.seq;
+    }
+  }
+  recording::Recording recording(machine.disk, kDataFolder);
+  recording::LastReports last = recording.last_reports().value();
+  last.computed = std::move(computed);
+  recording.save_last_reports(last);
+}
+
+// The other two show that those ticks were never sent, and may settle that first.
+TEST(StoppedUpgrade, TicksThatOneVoterComputesAfterACleanStopTakeNoNumberTwice) {
+  for (NodeId prepared = 1; prepared <= 3; ++prepared) {
+    SCOPED_TRACE(prepared);
+    World world(1, 3);
+    const Outsiders outsiders{world};
+    for (const auto& [id, machine] : world.machines) {
+      machine->extra_compute_time = 10ms;
+    }
+    expect_unbroken(world, upgrade_stopped(world, 0s, [&](Machine& machine) {
+                      machine.stop_cleanly();
+                      if (machine.id == prepared) {
+                        prepare_after_a_clean_stop(world, machine);
+                      }
+                    }));
+  }
+}
+
 // As `wam prepare-upgrade` does, with a cut more that never lasted.
 TEST_P(ColdUpgrade, SeqGoesOnAfterACrashIfTheLastTicksAreComputed) {
   World world(1, GetParam());

@@ -84,10 +84,10 @@ void DiskHandover::poll(const CutLog& log) {
   }
   take_computed(last_old->cut->tick);
   if (const SharedCut with_ledger = find_ledger(log, switch_at)) {
-    store_unsent(log, *with_ledger);
+    store_last_ticks(log, *with_ledger);
     finished_switch_ = switch_at;
     stored_ = {};
-  } else if (!storing_ && mesh_.now() >= send_at_) {
+  } else if (mesh_.now() >= send_at_) {
     send_at_ = mesh_.now() + kHandOverAgainAfter;
     mesh_.send(mesh_.voters(),
                Handover{switch_at, pack(engine::kLedgerFormat, stored_.ledger), stored_.known,
@@ -106,11 +106,12 @@ void DiskHandover::take_computed(const engine::Tick& last_old) {
   for (const engine::Publication& publication : computed) {
     stored_.follow(publication);
   }
-  store(std::move(computed));
+  computed_ = std::move(computed);
 }
 
-// The ticks that the old engine never published have no reports, and are stored as such.
-void DiskHandover::store_unsent(const CutLog& log, const recording::Cut& with_ledger) {
+// Only the settled ledger says which ticks the old engine never published. Those have no reports,
+// whatever this node has computed for them, since the new engine uses their numbers.
+void DiskHandover::store_last_ticks(const CutLog& log, const recording::Cut& with_ledger) {
   const recording::Upgrade& upgrade = *with_ledger.upgrade;
   const auto ledger = unpack<engine::Ledger>(engine::kLedgerFormat, *upgrade.ledger);
   if (!ledger) {
@@ -119,20 +120,20 @@ void DiskHandover::store_unsent(const CutLog& log, const recording::Cut& with_le
   mesh_.shell().log(Severity::kInfo,
                     fmt::format("engine version {} takes over in tick {}, from seq {}",
                                 upgrade.to_version, *upgrade.switch_at, ledger->next_seq()));
-  std::vector<engine::Publication> unsent;
+  std::vector<engine::Publication> last = std::exchange(computed_, {});
   for (const recording::Skip& skip : with_ledger.skips) {
     const Chain::Link* link = log.chain().at(skip.tick);
     if (skip.engine_version == upgrade.from_version && link != nullptr) {
-      unsent.push_back({.tick = link->cut->tick, .first_seq = ledger->next_seq()});
+      std::erase_if(last, [&](const auto& one) { return one.tick.number >= skip.tick; });
+      last.push_back({.tick = link->cut->tick, .first_seq = ledger->next_seq()});
     }
   }
-  if (!unsent.empty()) {
-    store(std::move(unsent));
+  if (!last.empty()) {
+    store(std::move(last));
   }
 }
 
 void DiskHandover::store(std::vector<engine::Publication> publications) {
-  storing_ = true;
   jobs_.write(
       Queue::kReports,
       [publications = std::move(publications)](recording::Recording& recording) {
@@ -140,7 +141,6 @@ void DiskHandover::store(std::vector<engine::Publication> publications) {
         recording.sync_publications();
       },
       [this](const std::string& error) {
-        storing_ = false;
         if (!error.empty()) {
           mesh_.shell().log(Severity::kError,
                             "cannot store the earlier engine's last reports: " + error);

@@ -38,14 +38,14 @@ class DiskHandover {
 
  private:
   void take_computed(const engine::Tick& last_old);
-  void store_unsent(const CutLog& log, const recording::Cut& with_ledger);
+  void store_last_ticks(const CutLog& log, const recording::Cut& with_ledger);
   void store(std::vector<engine::Publication> publications);
 
   Mesh& mesh_;
   Jobs& jobs_;
   StoredLedger stored_;
+  std::vector<engine::Publication> computed_;  // They are in `stored_`, and not yet stored.
   TickNumber finished_switch_ = 0;
-  bool storing_ = false;
   SteadyTime send_at_;
 };
 
