@@ -1,6 +1,6 @@
 # A false altitude moved an aircraft that four stations heard
 
-**Found by** an independent tester (a model): `t-engine/false_altitude_moves_a_four_station_aircraft`.
+**Found by** an independent tester (a model): `false_altitude_moves_a_four_station_aircraft`.
 
 **Seen.** With an altitude 4,000 ft too high, 3 of 20 worlds had 92 wrong positions, by up to 339 m.
 
