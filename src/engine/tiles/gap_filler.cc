@@ -324,7 +324,7 @@ std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Last& kn
   }
   report.time = plot.time;
   report.height_unchecked |=
-      report.height_dm && !is_borne_out(*height, plot.time - last.time, *fix);
+      height && report.height_dm && !is_borne_out(*height, plot.time - last.time, *fix);
   report.velocity = plot.time - std::max(sighting.time, last.time) > kVelocityLasts
                         ? std::nullopt
                         : velocity_of(sighting, last);
