@@ -295,6 +295,8 @@ def stop_cluster(draw: Draw, folder: Path, dice: random.Random) -> None:
     """What is delivered in a stop of 3 to 20 s never reaches the engine, and no report is due."""
     truth = read_rows(folder / "truth.csv")
     receptions = read_rows(folder / "receptions.csv")
+    if not receptions:
+        return
     start_ns = int(receptions[0]["delivered_ns"])
     for stop in range(draw.stops):
         from_s = draw.seconds * stop / draw.stops + dice.uniform(15, 30)
