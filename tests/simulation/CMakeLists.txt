@@ -41,8 +41,9 @@ function(broken_copy bug source)
                      DEPENDS ${script} ${PROJECT_SOURCE_DIR}/src/${source})
 endfunction()
 
-# planted_bug(BUG SOURCE FAULT SYMPTOM [NODES]) builds the simulation with a broken copy of SOURCE,
-# which the linker takes in place of the library's, and requires that fault to bring out the symptom.
+# planted_bug(BUG SOURCE FAULT SYMPTOM [NODES [SEEDS]]) builds the simulation with a broken copy of
+# SOURCE, which the linker takes in place of the library's, and requires that fault to bring out the
+# symptom.
 function(planted_bug bug source fault symptom)
   broken_copy(${bug} ${source})
   add_executable(${bug} ${bug}.cc)
@@ -65,8 +66,9 @@ if(NOT WAM_SANITIZE)
               "differs|history went on|${lost}")
   planted_bug(start_an_epoch_without_all_voters cluster/consensus/epoch_keeper.cc stale-majority
               "differs|${lost}")
+  # This one took 161 seeds to show, and the others under ten.
   planted_bug(take_the_founders_from_the_settings cluster/consensus/epoch_keeper.cc
-              retire-and-lose-a-disk "differs|history went on|history was restored|${lost}" 5)
+              retire-and-lose-a-disk "differs|history went on|history was restored|${lost}" 5 800)
   planted_bug(forget_the_promised_epoch cluster/consensus/epoch_keeper.cc
               slow-clocks-and-power-loss "differs|history went on|other results|no recovery|${lost}")
   planted_bug(follow_any_higher_epoch cluster/consensus/history_guard.cc lost-history

@@ -105,8 +105,8 @@ bool EtcdGroup::serves(const EtcdMember& member) const {
 bool EtcdGroup::reaches_leader_through_a_peer(const EtcdMember& member) const {
   return std::ranges::any_of(seats_, [&](const auto& seat) {
     return seat.first != member.node && std::ranges::binary_search(member.peers, seat.first) &&
-           seat.second && port_is_open(*seat.second) && serves(*seat.second) &&
-           wires_.joins(member.node, seat.first);
+           seat.second && port_is_open(*seat.second) && !seat.second->is_sealed &&
+           serves(*seat.second) && wires_.joins(member.node, seat.first);
   });
 }
 
@@ -150,6 +150,14 @@ void EtcdGroup::hold_elections() {
   }
 }
 
+void EtcdGroup::seal_members() {
+  for (const auto& [node, member] : seats_) {
+    if (member) {
+      member->is_sealed = true;
+    }
+  }
+}
+
 void EtcdGroup::commit(Action action) {
   if (leader() != nullptr) {
     action();
@@ -185,6 +193,12 @@ std::optional<NodeId> EtcdModel::leader() const {
     }
   }
   return std::nullopt;
+}
+
+void EtcdModel::delete_sockets() {
+  for (auto& [founding, group] : groups_) {
+    group.seal_members();
+  }
 }
 
 SimulatedRegister::SimulatedRegister(EtcdModel& model, NodeId node, std::shared_ptr<Life> life)

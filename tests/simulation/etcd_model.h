@@ -22,6 +22,7 @@ struct EtcdMember {
   bool voting = false;
   // One that caught up by snapshot votes at once, and opens its port for clients only later.
   std::optional<Duration> port_opens_at;
+  bool is_sealed = false;     // Its sockets are deleted, so it takes no new connection.
   int dismissals = 0;         // Under way.
   std::vector<NodeId> peers;  // Those whose ports it knows.
 
@@ -40,6 +41,7 @@ class EtcdGroup {
   void step_join(const std::shared_ptr<EtcdMember>& member, const std::vector<NodeId>& voters);
   void dismiss(NodeId former);
   void hold_elections();
+  void seal_members();
 
   // The leader, if it has a quorum.
   [[nodiscard]] const EtcdMember* leader() const;
@@ -73,6 +75,7 @@ class EtcdModel {
   EtcdGroup& found(std::uint64_t token, const std::vector<NodeId>& founders, NodeId node);
   [[nodiscard]] EtcdGroup* find(std::uint64_t token);
   [[nodiscard]] std::optional<NodeId> leader() const;
+  void delete_sockets();  // Of every member.
 
   Wires& wires;
   double mishap_percent = 0;    // Of swaps, for each of: lost, late, reply lost.
@@ -92,7 +95,7 @@ class SimulatedRegister final : public cluster::Register {
   void stop() override;
   [[nodiscard]] State state() const override;
   [[nodiscard]] bool serves() const override;
-  [[nodiscard]] bool is_sealed() const override { return false; }
+  [[nodiscard]] bool is_sealed() const override { return member_ && member_->is_sealed; }
   [[nodiscard]] bool leads() const override { return leads_; }
   void dismiss(const recording::Member& former) override;
   [[nodiscard]] bool is_dismissing() const override { return member_ && member_->dismissals > 0; }

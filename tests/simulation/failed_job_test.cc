@@ -137,7 +137,7 @@ TEST(FailedJob, ThatKeepsFailingInSuchATickIsNotSkippedIfAConsumerHadIt) {
   World& world = scene.world;
   const engine::TickNumber unstored = fail_in_an_unstored_tick(world, 2);
   const engine::Publication sent = world.witness.ticks().at(unstored).publication;
-  expect_reports_past(world, world.witness.last_tick(), 30s);
+  expect_reports_past(world, world.witness.last_tick(), 15s);
   const auto stored = recording::Recording(scene.machine(2).disk, kDataFolder)
                           .publications_between(unstored, unstored);
   ASSERT_EQ(stored.size(), 1U);
@@ -145,9 +145,11 @@ TEST(FailedJob, ThatKeepsFailingInSuchATickIsNotSkippedIfAConsumerHadIt) {
 }
 
 // All that had the tick are out of reach until it has been skipped.
-engine::TickNumber skip_a_tick_that_nobody_speaks_for(Scene& scene) {
+// Returns it as it was sent.
+engine::Publication skip_a_tick_that_nobody_speaks_for(Scene& scene) {
   World& world = scene.world;
   const engine::TickNumber unstored = fail_in_an_unstored_tick(world, 2);
+  engine::Publication sent = world.witness.ticks().at(unstored).publication;
   const engine::TickNumber published = world.witness.last_tick();
   const auto cut_off = [&](int change) {
     for (const NodeId node : {1, 2, 3}) {
@@ -160,12 +162,12 @@ engine::TickNumber skip_a_tick_that_nobody_speaks_for(Scene& scene) {
   world.witness.seq_may_leap = true;
   world.witness.may_differ_after_a_leap = true;  // Under a used number it is a violation.
   expect_reports_past(world, published, 5s);
-  return unstored;
+  return sent;
 }
 
 TEST(FailedJob, ThatFailsAgainInATickThatNobodySpeaksForLeavesANamedGap) {
   Scene scene(1, 3);
-  const engine::TickNumber unstored = skip_a_tick_that_nobody_speaks_for(scene);
+  const engine::TickNumber unstored = skip_a_tick_that_nobody_speaks_for(scene).tick.number;
   EXPECT_GT(scene.world.witness.ticks().at(unstored).publication.first_seq, 1'000'000U);
 
   std::vector<std::string> notices;
@@ -182,11 +184,11 @@ TEST(FailedJob, ThatFailsAgainInATickThatNobodySpeaksForLeavesANamedGap) {
 // journal/bugs/published-tick-skipped.md
 TEST(KnownBug, APublishedTickThatKeepsFailingIsLostIfNoDiskOrConsumerSpeaksForIt) {
   Scene scene(1, 3);
-  const engine::TickNumber unstored = skip_a_tick_that_nobody_speaks_for(scene);
+  const engine::Publication sent = skip_a_tick_that_nobody_speaks_for(scene);
   const auto stored = recording::Recording(scene.machine(2).disk, kDataFolder)
-                          .publications_between(unstored, unstored);
+                          .publications_between(sent.tick.number, sent.tick.number);
   ASSERT_EQ(stored.size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stored.front().first_seq, 1'000'000U), "first_seq");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stored.front() == sent), "sent");
 }
 
 // On their way back from the checkpoint the publishers are live before they have all that they

@@ -1,4 +1,5 @@
 // How long reports stop when voters fail, restart or change.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -7,6 +8,8 @@
 #include "cluster/consensus/electorate.h"
 #include "process.h"
 #include "scene.h"
+#include "seeds.h"
+#include "service.h"
 
 namespace wam::simulation {
 namespace {
@@ -202,6 +205,33 @@ TEST_P(Voters, MayRestartInTurnAsSoonAsStatusHasNoProblem) {
         [&] { return world().process(asked)->node().status().problems.empty(); }, 15s));
   }
   EXPECT_LT(take_silence_ms(), 1000);
+}
+
+// journal/bugs/emptied-tmp-costs-a-vote.md
+TEST_P(Voters, OneMayRestartAfterEtcdsSocketsAreDeleted) {
+  start(3);
+  world().etcd.delete_sockets();
+  run_for(3s);
+  scene->strike("kill", 1 + GetParam() % 3, 10ms);
+  run_for(2s);
+  EXPECT_TRUE(becomes_safe());
+  run_for(1s);
+  EXPECT_LE(take_silence_ms(), 4000);  // As in tests/voters.
+}
+
+TEST(KnownBug, ARestartAfterEtcdsSocketsAreDeletedStopsReportsWhileEtcdIsFounded) {
+  Duration longest{};
+  for (std::uint64_t seed = 13; seed <= (kSeeksRareSeeds ? 80 : 13) && longest <= 1500ms; ++seed) {
+    Scene scene(seed, 3);
+    scene.world.timeline.run_for(5s);
+    scene.world.etcd.delete_sockets();
+    scene.strike("kill", 1, 10ms);
+    scene.world.timeline.run_for(12s);
+    longest = longest_wait_for_a_tick(scene.world, 5s, 17s);
+  }
+  if (kSeeksRareSeeds) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), 1500), "longest");
+  }
 }
 
 TEST_P(Voters, AVoteReturnsToItsZoneBeforeTheAllClear) {

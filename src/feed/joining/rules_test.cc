@@ -322,6 +322,7 @@ TEST(TwoCentres, AreNeverWorseThanTheBetterOne) {
   try_seed(200838);  // A report that came too late to be shown kept the other centre's out.
   try_seed(204078);  // So did one from before the feed started.
   try_seed(305058);  // A reply was shown twice just after a slip had been undone.
+  try_seed(306680);  // Both aircraft flew into an area in doubt, so "unfit" was true at once.
   spdlog::set_level(spdlog::level::info);
 }
 

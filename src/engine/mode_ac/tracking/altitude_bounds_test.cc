@@ -38,23 +38,39 @@ TEST(AltitudeBounds, OneStrangersReceptionDoesNotHideADescent) {
   }
   const CodeReading reading = read_code(receptions, 400);
   ASSERT_EQ(reading.code, gillham_code(8700));
-  AltitudeBounds bounds;
-  bounds.hear(read_by(3, 8700), kStart, 50);
-  bounds.hear(reading, kStart + 2500ms, 50);
-  EXPECT_FALSE(bounds.safe_ft(8700, kStart + 4500ms, 50));
+  for (const auto& [pass, ft_per_s] : {std::pair{2500ms, 50}, {5000ms, 25}}) {
+    AltitudeBounds bounds;
+    bounds.hear(read_by(3, 8700), kStart, ft_per_s);
+    ASSERT_EQ(bounds.safe_ft(8700, kStart + 2s, ft_per_s), 8700);
+    bounds.hear(reading, kStart + pass, ft_per_s);
+    EXPECT_FALSE(bounds.safe_ft(8700, kStart + pass + 2s, ft_per_s)) << ft_per_s;
+  }
 }
 
 // 8,100 ft is 8,000 ft with one more pulse, and a descent from there would soon be 200 ft below it.
 TEST(AltitudeBounds, AStepThatOnlyGainsAPulseIsInDoubtWhileMostReceptionsAreGarbled) {
   CodeReading garbled = read_by(2, 8100);
   garbled.variants = 6;
+  for (const auto& [pass, ft_per_s] : {std::pair{2500ms, 50}, {5000ms, 25}}) {
+    SCOPED_TRACE(ft_per_s);
+    AltitudeBounds bounds;
+    bounds.hear(read_by(6, 8000), kStart, ft_per_s);
+    bounds.hear(garbled, kStart + pass * 2 / 5, ft_per_s);
+    bounds.hear(garbled, kStart + pass, ft_per_s);
+    EXPECT_FALSE(bounds.safe_ft(8100, kStart + pass + 2500ms, ft_per_s));
+    bounds.hear(read_by(6, 8100), kStart + 2 * pass, ft_per_s);
+    EXPECT_EQ(bounds.safe_ft(8100, kStart + 2 * pass + 2500ms, ft_per_s), 8100);
+  }
+}
+
+// From level flight, a pull of 2 g gains 150 ft in 3.06 s.
+TEST(AltitudeBounds, ALevelIsCarriedUntilAnUnseenPullCouldHaveLeftIt) {
   AltitudeBounds bounds;
-  bounds.hear(read_by(6, 8000), kStart, 50);
-  bounds.hear(garbled, kStart + 1s, 50);
-  bounds.hear(garbled, kStart + 2500ms, 50);
-  EXPECT_FALSE(bounds.safe_ft(8100, kStart + 5s, 50));
-  bounds.hear(read_by(6, 8100), kStart + 5s, 50);
-  EXPECT_EQ(bounds.safe_ft(8100, kStart + 7500ms, 50), 8100);
+  bounds.hear(read_by(6, 8100), kStart, 25);
+  EXPECT_EQ(bounds.safe_ft(8100, kStart + 3s, 25), 8100);
+  for (const Duration age : {3100ms, 4000ms, 5000ms}) {
+    EXPECT_FALSE(bounds.safe_ft(8100, kStart + age, 25)) << to_ms(age);
+  }
 }
 
 // 23,300 and 23,500 ft read as 23,400 ft together.
