@@ -1,4 +1,4 @@
-# Adding an airport ended the Mode A/C tracks around it
+# Adding an airport ended the Mode A/C tracks around it (open in part)
 
 **Found by** an independent tester (a model): `sky5/adding_an_airport_ends_mode_ac_tracks`.
 
@@ -10,4 +10,4 @@
 
 **Test.** `NewAirport.TheModeAcTracksAroundItKeepTheirNumbers`.
 
-**What remains.** The new tile still needs two or three passes to find each aircraft, so the gap is as it was. A target that it never finds ends after 60 s.
+**What remains.** The new tile still needs two or three passes to find each aircraft, so the gap is as it was: 5.6 s in `KnownBug.AddingAnAirportLeavesAGap…`. A target that it never finds ends after 60 s.

@@ -9,5 +9,12 @@
 **Still open.** That showed 23 of the tests' draws to deliver under half. They are listed in `tests/bench/CMakeLists.txt`, and still judged on their wrong reports. Each has a faulty site or an attack,
 or is among the pooled draws; their causes are not traced one by one (`KnownBug.OneFaultySiteSilencesSomeSmallNetworks`).
 
+Two give no report at all, so their other tests show only that nothing is wrong. Each has a test that expects the silence:
+
+| draw | 0.5.0 delivers | `KnownBug` test |
+|---|---|---|
+| 9202511 | 23%, none wrong | `AStationWhoseStampsGoByLevel…` |
+| [18200037](mode-ac-drops-dissent.md), with `--focus mode-ac` | 22%, and 7 wrong | `AMisplacedBeaconSilencesASky…` |
+
 Draw 11002062 breaks the cadence en route. It has nine due intervals there, and aircraft that linger 300 to 400 m outside an airport's radius, within `kTerminalMarginM`
 (`KnownBug.AnAircraftThatLingersJustOutside…`). A margin that went by speed would narrow that.

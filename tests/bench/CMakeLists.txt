@@ -110,9 +110,14 @@ if(NOT WAM_SANITIZE)
                          "under half delivered: [0-9]" 11002810 11004900)
   wam_odd_test_expecting(KnownBug.AnAircraftThatLingersJustOutsideTerminalAirspaceKeepsItsRate
                          "another promise broken: 11002062" 11002062)
+  set(right_and_under_half "all . 1 . [1-4]?[0-9][.][0-9]*% . [0-9.]*% . 0 . 0 ")
+  wam_odd_test_expecting(KnownBug.AStationWhoseStampsGoByLevelSilencesACoastOfFive
+                         "${right_and_under_half}" 9202511)
+  wam_odd_test_expecting(KnownBug.AMisplacedBeaconSilencesASkyOfModeAcAlone
+                         "${right_and_under_half}" --focus mode-ac 18200037)
   # 0.4.0 delivers 100%, all of it right.
   wam_odd_test_expecting(KnownBug.ALoneBeaconWhoseCreepNoAircraftCouldSeeSilencesItsCell
-                         "all . 1 . [1-4]?[0-9][.][0-9]*% . [0-9.]*% . 0 . 0 " 11005107)
+                         "${right_and_under_half}" 11005107)
 
   # journal/bugs/eased-limits.md. Neither may get worse. 0.3.0 delivers 97% of the first.
   wam_odd_test_expecting(KnownBug.AFaultyStationOnACoastCostsAFifthOfTheReports

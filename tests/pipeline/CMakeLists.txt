@@ -26,3 +26,22 @@ add_test(NAME KnownBug.AWrongSurveyUnderAFewAircraftPassesItsTrial
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/try-wrong-survey $<TARGET_FILE:wam>)
 set_tests_properties(KnownBug.AWrongSurveyUnderAFewAircraftPassesItsTrial
                      PROPERTIES LABELS unit PASS_REGULAR_EXPRESSION "it passes the trial")
+
+# journal/bugs/silences-in-thin-worlds.md
+if(NOT WAM_SANITIZE)
+  function(wam_thin_world_bug case name)
+    add_test(NAME KnownBug.${name}
+             COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
+                     ${CMAKE_CURRENT_SOURCE_DIR}/thin_worlds.py ${case}
+                     --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
+    set_tests_properties(KnownBug.${name} PROPERTIES LABELS unit TIMEOUT 600)
+  endfunction()
+  wam_thin_world_bug(faulty-site AFaultySiteSilencesANetworkWithNoBeaconAndFewAircraft)
+  wam_thin_world_bug(swapped-ids TwoStationsUnderEachOthersIdsSilenceANetworkWithNoBeacon)
+  wam_thin_world_bug(a-second-slow StampsThatAreAllASecondSlowSilenceAirliners)
+  wam_thin_world_bug(four-stations AircraftThatOnlyFourStationsHearLoseReportsToTheGate)
+  wam_thin_world_bug(three-of-seven ThreeLateStationsOfSevenSilenceTheirNetwork)
+  wam_thin_world_bug(whole-samples StampsInWholeSamplesLoseReportsToTheGate)
+  # journal/bugs/misplaced-station-is-acquitted.md
+  wam_thin_world_bug(acquitted-site AMisplacedStationWithNoBeaconCanBeAcquittedAndSpoilReports)
+endif()
