@@ -7,6 +7,6 @@ km.
 
 **Cause.** A position is decoded alone, in the zone nearest our own position.
 
-**Fix.** The ADS-B reporter already decodes pairs, for CAT021. Where its place lies over 300 km from ours, a false claim gets that distance. For the 3 s after a leap it has no place, and the distance can still be too small.
+**Fix.** The ADS-B reporter already decodes pairs, for CAT021. Where its place lies over 300 km from ours, a false claim gets that distance. In a sender's first seconds, and for 3 s after a leap, a pair may be two senders'. If it lies that far the distance is then left out. Without that the script still had one wrong report.
 
-**Test.** `ModeSGnss.AClaimFromAnotherZoneOfAdsbHasItsTrueDistance`.
+**Test.** `ModeSGnss.AClaimFromAnotherZoneOfAdsbHasItsTrueDistance`, `…HasNoDistanceUntilItsPlaceIsSure`.

@@ -145,14 +145,20 @@ void AdsbReporter::follow(Kind parity, const Heard& heard, const Geodetic& stati
   }
 }
 
-std::optional<Geodetic> AdsbReporter::place(Kind parity) const {
+// It is wrong if two senders made the pair.
+std::optional<Geodetic> AdsbReporter::place_of_pair(Kind parity) const {
   const Heard& own = last_[parity];
   const Heard& other = last_[parity ^ 1];
-  if (!in_step_[kEven] || !in_step_[kOdd] || own.time - leapt_ < kSettledAfter ||
-      std::chrono::abs(own.time - other.time) > kLongestPair) {
+  if (std::chrono::abs(own.time - other.time) > kLongestPair) {
     return std::nullopt;
   }
   return locate_pair(compact(own.bits), compact(other.bits));
+}
+
+std::optional<Geodetic> AdsbReporter::place(Kind parity) const {
+  const bool is_settled =
+      in_step_[kEven] && in_step_[kOdd] && last_[parity].time - leapt_ >= kSettledAfter;
+  return is_settled ? place_of_pair(parity) : std::nullopt;
 }
 
 AdsbReport AdsbReporter::report(const Frame& frame, WallTime time, const Geodetic& place) const {
@@ -196,10 +202,11 @@ AdsbVerdict AdsbReporter::check(const AdsbReport& report) const {
 void AdsbReporter::correct_distance(Report& report) const {
   constexpr double kHalfAZoneM = 300'000;
   const std::optional<Geodetic> claimed =
-      report.adsb == AdsbVerdict::kFalse ? place(kEven) : std::nullopt;
+      report.adsb == AdsbVerdict::kFalse ? place_of_pair(kEven) : std::nullopt;
   const double distance_m = claimed ? (to_ecef(*claimed) - ground_of(report)).norm() : 0;
   if (distance_m > kHalfAZoneM) {
-    report.adsb_distance_dm = static_cast<std::uint32_t>(10 * distance_m);
+    report.adsb_distance_dm =
+        place(kEven) ? std::optional(static_cast<std::uint32_t>(10 * distance_m)) : std::nullopt;
   }
 }
 

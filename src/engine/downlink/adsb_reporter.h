@@ -59,6 +59,7 @@ class AdsbReporter {
 
   [[nodiscard]] static Kind kind_of(const Frame& frame);
   void follow(Kind parity, const Heard& heard, const Geodetic& station);
+  [[nodiscard]] std::optional<Geodetic> place_of_pair(Kind parity) const;
   [[nodiscard]] std::optional<Geodetic> place(Kind parity) const;
   [[nodiscard]] AdsbReport report(const Frame& frame, WallTime time, const Geodetic& place) const;
   [[nodiscard]] AdsbVerdict check(const AdsbReport& report) const;

@@ -39,7 +39,7 @@ struct Receiver {
 };
 
 // It is low and far out, where the timing cannot check its altitude.
-std::vector<Report> reports_with(const Receiver& gnss) {
+std::vector<Report> reports_with(const Receiver& gnss, Duration from = 10s) {
   const Flight flight{.path = [](double s) {
     return Eigen::Vector3d{-22 + 0.05 * s, 10, kAltitudeM};
   }};
@@ -58,7 +58,7 @@ std::vector<Report> reports_with(const Receiver& gnss) {
              flight.at(time + 200ms), time + 200ms);
   }
   std::vector<Report> reports = sky.run(40s).mode_s.reports;
-  std::erase_if(reports, [](const Report& report) { return report.time < kStart + 10s; });
+  std::erase_if(reports, [=](const Report& report) { return report.time < kStart + from; });
   EXPECT_GE(reports.size(), 25U);
   return reports;
 }
@@ -81,6 +81,18 @@ TEST(ModeSGnss, AClaimFromAnotherZoneOfAdsbHasItsTrueDistance) {
   EXPECT_NEAR(distance_km(1), 111, 5);
   EXPECT_NEAR(distance_km(4), 444, 20);
   EXPECT_NEAR(distance_km(-15), 1665, 30);
+}
+
+TEST(ModeSGnss, AClaimFromAnotherZoneOfAdsbHasNoDistanceUntilItsPlaceIsSure) {
+  int unknown = 0;
+  for (const Report& report : reports_with({.north_error_deg = 4}, 0s)) {
+    if (report.adsb_distance_dm) {
+      EXPECT_NEAR(*report.adsb_distance_dm / 1e4, 444, 20);
+    } else if (report.adsb == AdsbVerdict::kFalse) {
+      ++unknown;
+    }
+  }
+  EXPECT_GT(unknown, 0);
 }
 
 }  // namespace
