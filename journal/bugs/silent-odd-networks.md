@@ -15,6 +15,3 @@ Two give no report at all, so their other tests show only that nothing is wrong.
 |---|---|---|
 | 9202511 | 23%, none wrong | `AStationWhoseStampsGoByLevel…` |
 | [18200037](mode-ac-drops-dissent.md), with `--focus mode-ac` | 22%, and 7 wrong | `AMisplacedBeaconSilencesASky…` |
-
-Draw 11002062 breaks the cadence en route. It has nine due intervals there, and aircraft that linger 300 to 400 m outside an airport's radius, within `kTerminalMarginM`
-(`KnownBug.AnAircraftThatLingersJustOutside…`). A margin that went by speed would narrow that.

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <tuple>
 
 #include "engine/calibration/sites.h"
@@ -22,10 +23,13 @@ constexpr Duration slot_length(Airspace airspace) {
 
 // The 1 s rate reaches this far beyond an airport's radius, so that the slot in which an aircraft
 // crosses the edge is served whichever side it is counted on: a second of flight, and our error.
-constexpr double kTerminalMarginM = 700;
-
-[[nodiscard]] inline Airspace airspace_at(const Ecef& position, const Sites& sites) {
-  return sites.near_airport(position, kTerminalMarginM) ? Airspace::kTerminal : Airspace::kEnRoute;
+[[nodiscard]] inline Airspace airspace_at(const Ecef& position, const Sites& sites,
+                                          std::optional<double> speed_m_per_s = std::nullopt) {
+  constexpr double kFastestMPerS = 550;
+  constexpr double kPromisedM = 150;
+  const double margin_m =
+      std::min(speed_m_per_s.value_or(kFastestMPerS), kFastestMPerS) + kPromisedM;
+  return sites.near_airport(position, margin_m) ? Airspace::kTerminal : Airspace::kEnRoute;
 }
 
 // Between a target's reports: two steps of ASTERIX's 1/128 s, so that time rises after rounding.

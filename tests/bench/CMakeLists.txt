@@ -37,7 +37,6 @@ if(NOT WAM_SANITIZE)
       13042763 18200033 18200106 18200114 18200145 18200210 18200274 900003124 900010073 900012165
       900016007 900016221 900800897 18200037)
   list(TRANSFORM silent_draws PREPEND no_silence: OUTPUT_VARIABLE excuses)
-  list(APPEND excuses cadence:11002062)
   function(wam_odd_test name)
     add_test(NAME ${name}
              COMMAND ${PROJECT_SOURCE_DIR}/bench/odd_networks.py ${ARGN} --jobs 1
@@ -108,8 +107,10 @@ if(NOT WAM_SANITIZE)
                          "four wrong in a row: 2000000152" 2000000152)
   wam_odd_test_expecting(KnownBug.OneFaultySiteSilencesSomeSmallNetworks
                          "under half delivered: [0-9]" 11002810 11004900)
+  wam_odd_test(OddNetworks.ASlowAircraftJustOutsideTerminalAirspaceHasTheRateEnRoute 11002062
+               2000900153)
   wam_odd_test_expecting(KnownBug.AnAircraftThatLingersJustOutsideTerminalAirspaceKeepsItsRate
-                         "another promise broken: 11002062" 11002062)
+                         "another promise broken: 2000900083" 2000900083)
   set(right_and_under_half "all . 1 . [1-4]?[0-9][.][0-9]*% . [0-9.]*% . 0 . 0 ")
   wam_odd_test_expecting(KnownBug.AStationWhoseStampsGoByLevelSilencesACoastOfFive
                          "${right_and_under_half}" 9202511)

@@ -311,7 +311,9 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
         heights_.believed(reply.sent).pressure_alt_ft(reply.sent);
     regional_offset_ = regional_offset(
         context, position, altitude_ft ? *altitude_ft * kMetresPerFoot : reply.fix.height.value_m);
-    airspace_ = airspace_at(position, context.sites());
+    const auto velocity = filter_.velocity_m_per_s();
+    airspace_ = airspace_at(position, context.sites(),
+                            velocity ? std::optional(velocity->norm()) : std::nullopt);
     surveyed_ = reply.sent;
     if (level_m(position, spot_ecef_m_.cast<double>()) >
         kSpotM + kGateSigmas * std::sqrt(reply.fix.covariance_m2.trace())) {

@@ -16,21 +16,6 @@
 
 namespace wam::engine {
 
-namespace {
-
-// A slow aircraft would spend many seconds in the margin that a fast one needs.
-Airspace airspace_of(const Report& report, const Sites& sites) {
-  constexpr double kPromisedM = 150;
-  double margin_m = kTerminalMarginM;
-  if (const std::optional<Velocity>& velocity = report.velocity) {
-    const double second_m = 0.01 * maths::hypot(velocity->east_cm_per_s, velocity->north_cm_per_s);
-    margin_m = std::min(margin_m, second_m + kPromisedM);
-  }
-  return sites.near_airport(ground_of(report), margin_m) ? Airspace::kTerminal : Airspace::kEnRoute;
-}
-
-}  // namespace
-
 struct Publisher::State {
   Ledger ledger;
   Identities identities;
@@ -142,7 +127,8 @@ struct Publisher::State {
       }
       if (refusal) {
         ++refusals[*refusal];
-      } else if (probation.is_due(report, airspace_of(report, context.sites()))) {
+      } else if (probation.is_due(report, airspace_at(ground_of(report), context.sites(),
+                                                      speed_m_per_s(report)))) {
         publish(std::move(report), publication);
       }
     }

@@ -238,7 +238,7 @@ std::optional<GapFiller::Slot> GapFiller::empty_slot(const Last& last, WallTime 
   if (!cadence.due(time, Airspace::kTerminal)) {
     return std::nullopt;
   }
-  const Airspace airspace = airspace_at(position, context.sites());
+  const Airspace airspace = airspace_at(position, context.sites(), speed_m_per_s(last.report));
   if (!cadence.due(time, airspace)) {
     return std::nullopt;
   }
