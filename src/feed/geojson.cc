@@ -1,6 +1,7 @@
 #include "feed/geojson.h"
 
 #include <fmt/format.h>
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_from.hpp>
 #include <cstdlib>
@@ -45,16 +46,7 @@ void GeoJsonTracks::on_publication(const engine::Publication& publication) {
 
 void GeoJsonTracks::add(const engine::Report& report) {
   Piece& piece = pieces_[report.target];
-  std::string& out = piece.coordinates;
-  out += out.empty() ? "[" : ",[";
-  append_decimal({report.lon_e6, 6}, out);
-  out += ',';
-  append_decimal({report.lat_e6, 6}, out);
-  if (report.height_dm) {
-    out += ',';
-    append_decimal({*report.height_dm, 1}, out);
-  }
-  out += ']';
+  piece.positions.push_back({report.lon_e6, report.lat_e6, report.height_dm});
   piece.times_ms.push_back(to_ms(report.time - WallTime{}));
   piece.last = report;
   const std::string_view emergency = emergency_name(report);
@@ -99,13 +91,37 @@ void GeoJsonTracks::end(const engine::Target& target) {
   for (const auto& [name, times_ms] : piece.flagged_ms) {
     properties[name] = boost::json::value_from(times_ms);
   }
+  // Readers take a missing third number for 0 m, so a line has one in every position or in none.
+  const auto heights = static_cast<std::size_t>(std::ranges::count_if(
+      piece.positions, [](const Position& it) { return it.height_dm.has_value(); }));
+  const bool has_all_heights = heights == piece.positions.size();
+  std::string coordinates;
+  std::string heights_m;
+  for (const auto& [lon_e6, lat_e6, height_dm] : piece.positions) {
+    coordinates += coordinates.empty() ? "[" : ",[";
+    append_decimal({lon_e6, 6}, coordinates);
+    coordinates += ',';
+    append_decimal({lat_e6, 6}, coordinates);
+    std::string& out = has_all_heights ? coordinates : heights_m;
+    out += out.empty() ? "" : ",";
+    if (height_dm) {
+      append_decimal({*height_dm, 1}, out);
+    } else {
+      out += "null";
+    }
+    coordinates += ']';
+  }
+  std::string properties_text = boost::json::serialize(properties);
+  if (heights > 0 && !has_all_heights) {
+    properties_text.insert(properties_text.size() - 1, R"(,"heights_m":[)" + heights_m + ']');
+  }
   const std::string geometry =
       piece.times_ms.size() == 1
-          ? fmt::format(R"({{"type":"Point","coordinates":{}}})", piece.coordinates)
-          : fmt::format(R"({{"type":"LineString","coordinates":[{}]}})", piece.coordinates);
+          ? fmt::format(R"({{"type":"Point","coordinates":{}}})", coordinates)
+          : fmt::format(R"({{"type":"LineString","coordinates":[{}]}})", coordinates);
   sink_(fmt::format(R"({}{{"type":"Feature","properties":{},"geometry":{}}})",
-                    std::exchange(first_feature_, false) ? "\n" : ",\n",
-                    boost::json::serialize(properties), geometry));
+                    std::exchange(first_feature_, false) ? "\n" : ",\n", properties_text,
+                    geometry));
 }
 
 void GeoJsonTracks::finish() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,8 +22,14 @@ class GeoJsonTracks final : public Consumer {
   void finish() override;
 
  private:
+  struct Position {
+    std::int32_t lon_e6 = 0;
+    std::int32_t lat_e6 = 0;
+    std::optional<std::int32_t> height_dm;
+  };
+
   struct Piece {
-    std::string coordinates;
+    std::vector<Position> positions;
     std::vector<std::int64_t> times_ms;
     engine::Report last;
     // Of the positions at which each flag was set, by its name.

@@ -223,6 +223,15 @@ TEST(Writer, GeoJsonCutsATrackAtLongitude180) {
   EXPECT_EQ(features[1].at("geometry").at("type"), "Point");
 }
 
+TEST(Writer, GeoJsonGivesNoLineWithAHeightAtOnlySomePositions) {
+  engine::Report with_none = at(2, 5);
+  with_none.height_dm.reset();
+  const auto line = boost::json::parse(written({OutputFormat::kGeoJson}, {at(1, 5), with_none}))
+                        .at_pointer("/features/0");
+  EXPECT_EQ(line.at_pointer("/geometry/coordinates"), boost::json::parse("[[5.0,1.0],[5.0,2.0]]"));
+  EXPECT_EQ(line.at_pointer("/properties/heights_m"), boost::json::parse("[10800.0,null]"));
+}
+
 TEST(Writer, GeoJsonOfNothingIsStillGeoJson) {
   EXPECT_TRUE(
       boost::json::parse(written({OutputFormat::kGeoJson}, {})).at("features").as_array().empty());
