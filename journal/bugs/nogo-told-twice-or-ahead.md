@@ -8,6 +8,6 @@
 
 **Fix.** The bookmark keeps how far a silence has been told. A stop is no longer than the time that has passed here since the last tick was made, and the mark follows tick time when that is set back.
 
-**Cost.** A file that has had no feed for over 5 s gets its NOGO only with the next tick, which shows whether the cluster ran meanwhile. To go on from the present at once left a whole outage untold (the tester's `outage_has_no_nogo`; `FanOut.AFileThatResumesBeforeTheCluster…`). A feed that resumes just before a fast tick, like a replay, has no measure of the stop but the ticks.
+**Cost.** A file that resumes gets its NOGO only with the next tick, which shows whether the cluster ran meanwhile. [An exception for quick restarts](nogo-came-before-earlier-reports.md) failed. To go on from the present at once left a whole outage untold (the tester's `outage_has_no_nogo`; `FanOut.AFileThatResumesBeforeTheCluster…`). A feed that resumes just before a fast tick, like a replay, has [no measure of the stop](a-step-of-tick-time-reads-as-a-stop.md) but the ticks.
 
 **Tests.** `FeedFiles.test_a_feed_that_restarts_in_a_stop_tells_no_second_of_it_twice`, `FanOut.AStepOfTickTimeIsNoStopAndHidesNoLaterOne`.

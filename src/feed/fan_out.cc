@@ -7,7 +7,6 @@ namespace wam::feed {
 namespace {
 
 constexpr Duration kSilenceAfter = 1s;
-constexpr Duration kLongestRestart = 5s;
 constexpr Duration kDoubtAfter = 1s;
 // A centre whose time is further off than this for so long could be taken for late.
 constexpr Duration kCloseWithin = 100ms;
@@ -45,14 +44,11 @@ void FanOut::watch_for_silence(WallTime wall_clock) {
     silence_due_ = std::max(silence_due_, clock_() - kSilenceAfter / 2) + kSilenceAfter;
     const WallTime now = tick_time().value_or(wall_clock);
     // Only the next tick can tell whether the cluster ran while a file had no feed.
-    const bool resumes = wants_ == Wants::kEverything && told_until_ && !last_tick_;
-    if (resumes && now - *told_until_ > kLongestRestart) {
+    if (wants_ == Wants::kEverything && told_until_ && !last_tick_) {
       return;
     }
-    const auto before = resumes ? told_until_ : std::nullopt;
     told_until_ = told_until_ ? std::max(*told_until_, now) : tick_time();
     for (const auto& output : outputs_) {
-      tell_silence(*output, before, now - kSilenceAfter / 2);
       output->on_silence(now);
     }
   }

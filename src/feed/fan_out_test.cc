@@ -168,6 +168,16 @@ TEST(FanOut, AStepOfTickTimeIsNoStopAndHidesNoLaterOne) {
   EXPECT_THAT(rig.silences, ElementsAre(1s, 2500ms, 3500ms));
 }
 
+// journal/bugs/a-step-of-tick-time-reads-as-a-stop.md
+TEST(KnownBug, AFileThatCatchesUpTakesAForwardStepOfTickTimeForAStop) {
+  Rig rig(kEverything);
+  const WallTime before = rig.tick_time() - 2min;
+  rig.fan_out.set_told_until(before);
+  rig.fan_out.on_publication({.tick = {1, before}});
+  rig.fan_out.on_publication({.tick = {2, before + 1min}});  // It was made 25 ms later.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.silences.size(), 0U), "silences");
+}
+
 TEST(FanOut, AFileThatResumesBeforeTheClusterIsToldOfTheWholeStopInOrder) {
   Rig rig(kEverything);
   rig.fan_out.set_told_until(rig.tick_time());
@@ -176,6 +186,19 @@ TEST(FanOut, AFileThatResumesBeforeTheClusterIsToldOfTheWholeStopInOrder) {
   rig.now = rig.now + 1500ms;
   rig.receive(0s);
   EXPECT_THAT(rig.silences, ElementsAre(1s, 2s, 3s, 4s, 5s, 6s, 7s));
+}
+
+TEST(FanOut, AFileThatResumesAtOnceInAStopGetsTheTicksThatItLacksBeforeTheStop) {
+  Rig rig(kEverything);
+  rig.fan_out.set_told_until(rig.tick_time());
+  for (int second = 0; second < 5; ++second) {
+    rig.now = rig.now + 1s;
+    rig.fan_out.watch_for_silence(WallTime{});
+  }
+  for (const Duration waited : {4500ms, 3500ms, 0ms}) {
+    rig.receive(waited);
+  }
+  EXPECT_THAT(rig.silences, ElementsAre(2500ms, 3500ms, 4500ms));
 }
 
 TEST(FanOut, AFileThatCatchesUpIsToldOfEachSecondOfAStopOnce) {
