@@ -15,7 +15,7 @@ A place past the end of its branch now gives all since that end, and `.incomplet
 **Not taken.** A place for the end too: the second centre has seldom been heard when the first tick ends a gap. A place of any age: a line that was cut for a week would fetch that week for each gap.
 
 A centre that had not been heard for a minute has no place. Its part began at the time of the last report shown, which was late if the stations' clocks were fast, or its own slow. The bookmark now has this machine's clock too, and the part begins at the earlier of two ticks:
-the one found by time, and the one found by counting back from the centre's present, less its stops. A wrong date misleads the first. Only a step of this machine's clock, or a stop that a wrong clock measured, misleads the second.
+the one found by time, and the one found by counting back from the centre's present, less its stops. A wrong date misleads the first. Only a step of this machine's clock across a reboot, or a stop that a wrong clock measured, misleads the second.
 
 **Cost.** Bookmarks are of version 5, and each wanted part has a small file beside it. A part may begin up to a minute early. Under an empty sky the fetch reads on to the present.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A place says whose it is. With no place, any break in the lineage that overlaps the gap makes the part incomplete.
 
-**Cost.** A whole part is called incomplete if its centre was long unheard, and this machine's clock is put forward within the gap.
+**Cost.** [A step of this machine's clock](a-clock-step-made-a-whole-part-incomplete.md) could then make a whole part incomplete.
 
 **Tests.** `GapSpan.APlaceOnABranchThatASnapshotTookAwayIsNotWhole` and `ARestoreThatSpansItIsNotWholeThoughThereIsNoPlace`.

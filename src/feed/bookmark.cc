@@ -5,6 +5,11 @@
 
 namespace wam::feed {
 
+Duration operator-(const MachineTime& later, const MachineTime& earlier) {
+  return !later.boot.empty() && later.boot == earlier.boot ? later.steady - earlier.steady
+                                                           : later.wall - earlier.wall;
+}
+
 Bookmark bookmark_in_picture(std::uint64_t run, engine::TickNumber last_tick, WallTime time) {
   return {
       .next_seq = last_tick + 1, .last_tick = last_tick, .lineage = {{.id = run}}, .time = time};

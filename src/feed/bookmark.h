@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -24,11 +25,23 @@ struct Place {
   bool operator==(const Place&) const = default;
 };
 
+// What this machine's clocks said at one instant.
+struct MachineTime {
+  WallTime wall;  // Zero if nothing is known.
+  SteadyTime steady;
+  std::string boot;  // Since which `steady` counts. Empty if that is not known.
+
+  bool operator==(const MachineTime&) const = default;
+};
+
+// Within one boot, no step of the wall clock affects it.
+[[nodiscard]] Duration operator-(const MachineTime& later, const MachineTime& earlier);
+
 // How far the centres had got at some tick of a picture.
 struct Landmarks {
   std::vector<Place> places;  // Of those that had lately been heard.
   WallTime reported;          // The time of the last tick with reports, or zero.
-  WallTime seen;              // By this machine's clock, or zero.
+  MachineTime seen;
 
   bool operator==(const Landmarks&) const = default;
 };
@@ -51,7 +64,7 @@ struct Gap {
   WallTime to;
   serial::Edition<5> edition_5;
   Landmarks start;
-  WallTime noticed;  // By this machine's clock. Only a file's has it.
+  MachineTime noticed;  // Only a file's has it.
 
   bool operator==(const Gap&) const = default;
 };

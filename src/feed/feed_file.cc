@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "feed/envelopes.h"
+#include "net/loop.h"
 
 namespace wam::feed {
 namespace {
@@ -58,6 +59,11 @@ std::string boot_id() {
   std::string id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
   return id;
+}
+
+MachineTime machine_time(Duration ago) {
+  static const std::string kBoot = boot_id();
+  return {net::wall_now() - ago, net::steady_now() - ago, kBoot};
 }
 
 std::string time_in_name(WallTime time) {

@@ -33,6 +33,7 @@ struct FileMark {
 
 // Differs after each start of the machine. Empty if it is not known.
 [[nodiscard]] std::string boot_id();
+[[nodiscard]] MachineTime machine_time(Duration ago = {});
 
 [[nodiscard]] std::string time_in_name(WallTime time);  // As 20270108T130000Z.
 

@@ -17,7 +17,7 @@ FileRecorder::FileRecorder(const OutletOptions& options, const std::filesystem::
       outputs_(fan_out_for(options, FanOut::Wants::kEverything)),
       supply_(options.supply(loop_, name_, outputs_)) {
   outputs_.add(gap_watcher([this, format](Gap gap) {
-    gap.noticed = net::wall_now();
+    gap.noticed = machine_time();
     file_.add(gap);
     if (format == OutputFormat::kJson) {
       file_.add(fmt::format("{{\"gap_from_ns\":{},\"gap_to_ns\":{}}}\n", gap.from.ns, gap.to.ns));

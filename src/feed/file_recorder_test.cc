@@ -291,7 +291,9 @@ TEST_F(JoinedFile, AGapKeepsThePlaceOfEachCentreThroughARestart) {
   EXPECT_EQ(check().size(), 1U);
   const Landmarks start = oldest_wanted().start;
   EXPECT_EQ(start, (Landmarks{{{70, 600, 0}, {71, 400, 1}}, time_at(600), start.seen}));
-  EXPECT_LT(std::chrono::abs(net::wall_now() - start.seen), 10min);
+  EXPECT_LT(std::chrono::abs(net::wall_now() - start.seen.wall), 10min);
+  EXPECT_LT(std::chrono::abs(net::steady_now() - start.seen.steady), 10min);
+  EXPECT_EQ(start.seen.boot, boot_id());
 }
 
 TEST_F(JoinedFile, OnlyACentreThatIsLeftBehindMayBreakItsSoleLineToAskTheTime) {

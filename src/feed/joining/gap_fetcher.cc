@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "feed/feed_file.h"
 #include "feed/joining/gap_span.h"
 #include "net/output_file.h"
 
@@ -69,7 +70,7 @@ class PastReader {
       subscription_.start(std::nullopt);
       await_first();
       present_ = subscription_.bookmark().value();
-      const GapSpan span(gap, centre, present_, net::wall_now());
+      const GapSpan span(gap, centre, present_, machine_time());
       const auto first = span.first(least, [this](auto tick) { return time_of(tick); });
       window_->span = span;
       try {

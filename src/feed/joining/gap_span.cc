@@ -28,7 +28,7 @@ WallTime latest_time_of(engine::TickNumber tick, const Bookmark& present) {
 
 }  // namespace
 
-GapSpan::GapSpan(const Gap& gap, CentreIndex centre, Bookmark present, WallTime now)
+GapSpan::GapSpan(const Gap& gap, CentreIndex centre, Bookmark present, const MachineTime& now)
     : present_(std::move(present)),
       from_(std::min(gap.from, gap.to)),
       // Only a tick with reports was surely near the stations' time, which both centres share.
@@ -46,7 +46,7 @@ GapSpan::GapSpan(const Gap& gap, CentreIndex centre, Bookmark present, WallTime 
       has_lost_its_place_ = lineage.front().first_tick <= place.tick;
     }
   }
-  if (gap.start.seen != WallTime{}) {
+  if (gap.start.seen.wall != WallTime{}) {
     const WallTime began = present_.time - (now - gap.start.seen);
     from_ = std::min(from_, began);
     earliest_ = std::min(earliest_, began);

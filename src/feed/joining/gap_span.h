@@ -17,8 +17,8 @@ using TimeOfTick = std::function<std::optional<WallTime>(engine::TickNumber)>;
 
 class GapSpan {
  public:
-  // The centre was at `present` when this machine's clock said `now`, which is after the gap.
-  GapSpan(const Gap& gap, CentreIndex centre, Bookmark present, WallTime now);
+  // The centre was at `present` when this machine's clocks said `now`, which is after the gap.
+  GapSpan(const Gap& gap, CentreIndex centre, Bookmark present, const MachineTime& now);
 
   // Where to begin reading: not before `least`.
   [[nodiscard]] engine::TickNumber first(engine::TickNumber least, const TimeOfTick& time_of) const;

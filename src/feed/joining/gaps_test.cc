@@ -1,6 +1,7 @@
 #include "feed/joining/gaps.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/scratch_folder.h"
 #include "feed/joining/gap_span.h"
@@ -19,7 +20,7 @@ TEST(GapFolder, EachCentresPartIsWantedUntilItIsFinished) {
   const GapFolder folder(scratch.path() / "shown");
   EXPECT_FALSE(folder.oldest_wanted_of(0));
   folder.add({kTestMidnight + 1h, kTestMidnight + 2h});
-  const Gap set_back{kTestMidnight + 9s, kTestMidnight - 1500ms, {}, {{{7, 900}}}, kTestMidnight};
+  const Gap set_back{kTestMidnight + 9s, kTestMidnight - 1500ms, {}, {{{7, 900}}}, {kTestMidnight}};
   folder.add(set_back);
   folder.keep_tail(kTestMidnight - 1h, Bytes(3));
   static_cast<void>(scratch.write("shown.gaps/0 notes.centre-1.wanted", ""));
@@ -103,6 +104,8 @@ class GapUnderWrongClocks : public ::testing::Test {
                         history_.size() + 1, now + fast_by, history_.back().tick.time});
   }
 
+  [[nodiscard]] MachineTime here() const { return {now + feed_fast_by, {now.ns}, "boot"}; }
+
   // The picture's time may be the other centre's.
   void begin_gap(Duration picture_fast_by) {
     after_ = history_.size();
@@ -111,12 +114,13 @@ class GapUnderWrongClocks : public ::testing::Test {
   void end_gap(Duration picture_fast_by) {
     through_ = history_.size();
     gap.to = now + picture_fast_by;
-    gap.noticed = now;
+    gap.noticed = here();
   }
 
   // Expects every report of the gap. Returns how many others are fetched.
   int fetch() {
-    const GapSpan span(gap, 0, {1, history_.size(), lineage_, {}, history_.back().tick.time}, now);
+    const GapSpan span(gap, 0, {1, history_.size(), lineage_, {}, history_.back().tick.time},
+                       here());
     report_for(11s);
     TickNumber tick = span.first(2, [&](TickNumber it) { return history_.at(it - 1).tick.time; });
     EXPECT_TRUE(span.is_whole_from(history_.at(tick - 1).tick));
@@ -136,6 +140,7 @@ class GapUnderWrongClocks : public ::testing::Test {
 
   WallTime now = kTestMidnight;
   Duration fast_by{};
+  Duration feed_fast_by{};
   Gap gap;
 
  private:
@@ -174,7 +179,7 @@ TEST_F(GapUnderWrongClocks, BeginsAtThePicturesLastReportForACentreThatWasNotHea
 
 TEST_F(GapUnderWrongClocks, IsWholeForACentreThatWasNotHeardThoughFastClocksDatedTheLastReport) {
   begin_gap(2min);
-  gap.start = {.reported = gap.from, .seen = now};
+  gap.start = {.reported = gap.from, .seen = here()};
   report_for(3min);
   end_gap(0s);
   stop_for(100h);
@@ -185,13 +190,43 @@ TEST_F(GapUnderWrongClocks, IsWholeForACentreThatWasNotHeardThoughFastClocksDate
 TEST_F(GapUnderWrongClocks, IsWholeForACentreThatWasNotHeardAndReturnsWithSlowClocks) {
   be_blind_for(3min);
   begin_gap(0s);
-  gap.start = {.reported = now, .seen = now};
+  gap.start = {.reported = now, .seen = here()};
   fast_by = -2min;
   report_for(1min);
   fast_by = 0s;
   report_for(1min);
   end_gap(0s);
   EXPECT_LE(fetch(), 22);
+}
+
+TEST_F(GapUnderWrongClocks, IsWholeForACentreThatWasNotHeardThoughTheFeedsClockIsPutForward) {
+  feed_fast_by = -1h;
+  begin_gap(0s);
+  gap.start = {.reported = now, .seen = here()};
+  report_for(1min);
+  feed_fast_by = 0s;
+  end_gap(0s);
+  EXPECT_LE(fetch(), 27);
+}
+
+TEST_F(GapUnderWrongClocks, IsWholeThoughTheFeedsClockIsPutForwardBeforeTheFetch) {
+  begin_gap(0s);
+  report_for(3min);
+  end_gap(-2min);
+  feed_fast_by = 1h;
+  report_for(1min);
+  EXPECT_LE(fetch(), 22);
+}
+
+// journal/bugs/a-clock-step-made-a-whole-part-incomplete.md
+TEST(KnownBug, AWholePartIsIncompleteIfTheFeedsMachineRestartsWithItsClockPutForward) {
+  const recording::Lineage lineage{{.id = 1, .first_tick = 1}};
+  const WallTime now = kTestMidnight + 15s;
+  const Gap gap{.from = kTestMidnight,
+                .to = now,
+                .start = {.seen = {.wall = kTestMidnight - 1h, .boot = "first"}}};
+  const GapSpan span(gap, 0, {1, 6000, lineage, {}, now}, {.wall = now, .boot = "second"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(span.is_whole_from({2, now - 150s})), "is_whole_from");
 }
 
 TEST_F(GapUnderWrongClocks, GoesOnPastAFastBootThoughTheCentreHasSinceBeenPaused) {

@@ -3,6 +3,8 @@
 #include <random>
 #include <utility>
 
+#include "feed/feed_file.h"
+
 namespace wam::feed::joining {
 namespace {
 
@@ -107,7 +109,7 @@ class Picture::Tap final : public Supply {
     if (entry.step) {
       after.time = entry.step->whole_through;
       after.landmarks.places = entry.step->places;
-      after.landmarks.seen = net::wall_now() - (picture_.clock_() - entry.made);
+      after.landmarks.seen = machine_time(picture_.clock_() - entry.made);
       if (!entry.publication.reports.empty()) {
         after.landmarks.reported = after.time;
       }
