@@ -7,6 +7,7 @@
 #include "outsiders.h"
 #include "process.h"
 #include "recording/history/replay.h"
+#include "recording/history/restore.h"
 #include "scene.h"
 #include "seeds.h"
 #include "world.h"
@@ -192,6 +193,68 @@ TEST_P(ColdUpgrade, SeqGoesOnAfterACrashIfTheLastTicksAreComputed) {
                     last.computed.push_back(voided);
                     recording::Recording(machine.disk, kDataFolder).save_last_reports(last);
                   }));
+}
+
+recording::Cut restoring_cut_for(Machine& machine) {
+  const std::vector<Path> folders{kDataFolder};
+  recording::History history(machine.disk, folders, [](const auto&) {});
+  return recording::restoring_cut(history, recording::settings_to_restore(history), 7,
+                                  history.head().tick.time + 500ms, 0);
+}
+
+// As `wam prepare-upgrade` does after a crash, and then the first start on a bundle of `wam
+// restore`. A node that starts a second time before the switch prepares the restore's own tick too.
+void prepare_and_restore(Machine& machine, bool prepares_again) {
+  const std::vector<Path> folders{kDataFolder};
+  recording::History history(machine.disk, folders, [](const auto&) {});
+  recording::LastReports last{engine::kEngineVersion};
+  recording::replay_ticks(history, {history.last_published() + 1, history.head().tick.number},
+                          [&](const auto& publication) { last.computed.push_back(publication); });
+  const recording::Cut cut = restoring_cut_for(machine);
+  if (const engine::Publication& before = last.computed.back(); prepares_again) {
+    last.computed.push_back(
+        {.tick = cut.tick, .first_seq = before.first_seq + before.reports.size()});
+  }
+  recording::Recording recording(machine.disk, kDataFolder);
+  recording.save_last_reports(last);
+  recording::add_restoring_cut(recording, cut);
+}
+
+TEST(RestoredUpgrade, KeepsEveryReportOfTheCopyAndLeaps) {
+  for (const bool prepares_again : {false, true}) {
+    SCOPED_TRACE(prepares_again);
+    World world(1, 1);
+    const Outsiders outsiders{world};
+    world.witness.seq_may_leap = true;
+    const engine::TickNumber last_old = upgrade_stopped(world, 0s, [&](Machine& machine) {
+      machine.kill();
+      prepare_and_restore(machine, prepares_again);
+    });
+    EXPECT_THAT(world.process(1)->node().status().problems,
+                testing::Not(testing::Contains(HasSubstr("sound copy"))));
+    world.machines.at(1)->kill();
+    const auto stored = recording::Recording(world.machines.at(1)->disk, kDataFolder)
+                            .publications_between(1, last_old + 200);
+    ASSERT_EQ(stored.size(), last_old + 200);
+    EXPECT_EQ(stored.at(last_old - 1), world.witness.ticks().at(last_old).publication);
+    EXPECT_GT(stored.back().first_seq, 1'000'000'000U);
+  }
+}
+
+// journal/bugs/restore-across-an-upgrade-dropped-reports.md
+TEST(KnownBug, ARestoreAcrossAnUpgradeMissesTicksThatACleanStopNeverSent) {
+  World world(1, 1);
+  const Outsiders outsiders{world};
+  world.witness.seq_may_leap = true;
+  world.machines.at(1)->extra_compute_time = 10ms;
+  upgrade_stopped(world, 0s, [](Machine& machine) {
+    machine.stop_cleanly();
+    const recording::Cut cut = restoring_cut_for(machine);
+    recording::Recording recording(machine.disk, kDataFolder);
+    recording::add_restoring_cut(recording, cut);
+  });
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(world.process(1)->node().status().problems, testing::IsEmpty()), "sound copy");
 }
 
 TEST_P(ColdUpgrade, SeqLeapsIfTheVotersCrashedSinceTheirLastCleanStop) {

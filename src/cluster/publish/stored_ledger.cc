@@ -12,6 +12,16 @@ namespace {
 constexpr TickNumber kTicksPerRead = 256;
 constexpr Duration kHandOverAgainAfter = 100ms;
 
+// The last that the earlier engine can have run. `wam restore` adds a tick in that engine's name.
+// No ledger may follow that one, or `seq` would not leap past the lost history's numbers.
+const Chain::Link* last_tick_run(const Chain& chain, TickNumber switch_at) {
+  const Chain::Link* link = chain.at(switch_at - 1);
+  while (link != nullptr && link->cut->leap_to != 0 && link->cut->gateways.empty()) {
+    link = chain.at(link->cut->tick.number - 1);
+  }
+  return link;
+}
+
 }  // namespace
 
 void StoredLedger::follow(const engine::Publication& publication) {
@@ -78,11 +88,13 @@ void DiskHandover::poll(const CutLog& log) {
     return;
   }
   const TickNumber switch_at = *upgrade->switch_at;
-  const Chain::Link* last_old = log.chain().at(switch_at - 1);
-  if (switch_at == finished_switch_ || switch_at > log.settled() || last_old == nullptr) {
+  if (switch_at == finished_switch_ || switch_at > log.settled() ||
+      log.chain().at(switch_at - 1) == nullptr) {
     return;
   }
-  take_computed(last_old->cut->tick);
+  if (const Chain::Link* last_old = last_tick_run(log.chain(), switch_at)) {
+    take_computed(last_old->cut->tick);
+  }
   if (const SharedCut with_ledger = find_ledger(log, switch_at)) {
     store_last_ticks(log, *with_ledger);
     finished_switch_ = switch_at;
@@ -126,6 +138,13 @@ void DiskHandover::store_last_ticks(const CutLog& log, const recording::Cut& wit
     if (skip.engine_version == upgrade.from_version && link != nullptr) {
       std::erase_if(last, [&](const auto& one) { return one.tick.number >= skip.tick; });
       last.push_back({.tick = link->cut->tick, .first_seq = ledger->next_seq()});
+    }
+  }
+  if (const Chain::Link* run = last_tick_run(log.chain(), *upgrade.switch_at);
+      run != nullptr && run->cut->tick == stored_.known) {
+    for (TickNumber tick = stored_.known.number + 1; tick < *upgrade.switch_at; ++tick) {
+      last.push_back(
+          {.tick = log.chain().at(tick)->cut->tick, .first_seq = stored_.ledger.next_seq()});
     }
   }
   if (!last.empty()) {
