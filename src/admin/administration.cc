@@ -6,6 +6,7 @@
 
 #include "admin/changes.h"
 #include "admin/kept_network.h"
+#include "admin/restoration.h"
 #include "admin/set_up.h"
 #include "base/error.h"
 #include "base/folder_lock.h"
@@ -100,7 +101,17 @@ void revoke_retired(const net::ClusterFile& file, Settings& settings) {
 Administration::Administration(const std::filesystem::path& cluster_file)
     : file_(net::read_cluster_file(cluster_file)) {}
 
-void Administration::refresh() { record(net::current_settings(file_)); }
+// Those of an abandoned restore revoke the old nodes' keys, and the file never forgets a
+// revocation.
+void Administration::refresh() {
+  if (Settings settings = net::current_settings(file_); are_of_abandoned_restore(settings, file_)) {
+    spdlog::warn(
+        "the cluster file is from before a restore, and a restored node answers; stop that if the "
+        "restore was given up");
+  } else {
+    record(std::move(settings));
+  }
+}
 
 void Administration::change(const std::function<void(Settings&)>& edit) {
   change_with(file_, edit);

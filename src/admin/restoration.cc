@@ -17,6 +17,7 @@
 #include "net/operator_client.h"
 #include "recording/history/restore.h"
 #include "recording/history/time_text.h"
+#include "recording/lineage.h"
 #include "recording/seq_leap.h"
 #include "recording/settings_log.h"
 #include "recording/whole_file.h"
@@ -125,10 +126,21 @@ std::optional<std::string> earlier_way_back(const net::ClusterFile& file, const 
   }
 }
 
+std::optional<recording::Cut> last_cut_of(const net::ClusterFile& file) {
+  return recording::read_value<recording::Cut>(
+      recording::real_file_system(), file.path.parent_path() / kRestoreFile, recording::kCutFormat);
+}
+
+// The cluster file from before the restore has been put back.
+bool is_abandoned(const Settings& restored, const net::ClusterFile& file) {
+  return !std::ranges::all_of(restored.revoked, [&](const std::string& serial) {
+    return contains(file.settings.revoked, serial);
+  });
+}
+
 // The nodes of the last restore may have run without a word to this folder.
 std::uint64_t highest_seq_seen(const net::ClusterFile& file) {
-  const auto earlier = recording::read_value<recording::Cut>(
-      recording::real_file_system(), file.path.parent_path() / kRestoreFile, recording::kCutFormat);
+  const auto earlier = last_cut_of(file);
   return std::max(bundle_note(file).seq_clock, earlier ? recording::seq_clock(*earlier) : 0);
 }
 
@@ -189,17 +201,19 @@ std::optional<recording::Cut> restoring_cut_of(const net::ClusterFile& file) {
   if (!fs::is_regular_file(path)) {
     return std::nullopt;
   }
-  auto cut = recording::read_value<recording::Cut>(recording::real_file_system(), path,
-                                                   recording::kCutFormat);
+  auto cut = last_cut_of(file);
   if (!cut || !cut->settings || cut->settings->lineage.empty() ||
       cut->settings->cluster != file.settings.cluster) {
     throw Error("{}: is damaged, or another cluster's; copy the bundle again", path.string());
   }
-  // The cluster file from before the restore has been put back, so the restore is off.
-  const bool is_off = !std::ranges::all_of(cut->settings->revoked, [&](const std::string& serial) {
-    return contains(file.settings.revoked, serial);
-  });
-  return is_off ? std::nullopt : cut;
+  return is_abandoned(*cut->settings, file) ? std::nullopt : cut;
+}
+
+bool are_of_abandoned_restore(const Settings& settings, const net::ClusterFile& file) {
+  const auto cut = last_cut_of(file);
+  return cut && cut->settings && is_abandoned(*cut->settings, file) &&
+         std::ranges::count(settings.lineage, recording::last_branch(*cut->settings),
+                            &recording::Branch::id) > 0;
 }
 
 }  // namespace wam::admin

@@ -25,5 +25,8 @@ Restoration restore_cluster(net::ClusterFile& file, recording::History& history,
 
 // The cut that a restore left beside this cluster file, if one did.
 [[nodiscard]] std::optional<recording::Cut> restoring_cut_of(const net::ClusterFile& file);
+// Whether they stem from a restore that this folder made, and has since gone back on.
+[[nodiscard]] bool are_of_abandoned_restore(const recording::Settings& settings,
+                                            const net::ClusterFile& file);
 
 }  // namespace wam::admin

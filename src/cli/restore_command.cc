@@ -45,7 +45,8 @@ void restore(const RestoreOptions& options) {
   } else if (!options.nodes.empty()) {
     fmt::print("Stations, consumers and operators learn the new addresses from {}.\n", stays->name);
   }
-  fmt::print("To stay with the old nodes instead, copy {} over the cluster file.\n", done.way_back);
+  fmt::print("To stay with the old nodes, stop any new ones and copy {} over the cluster file.\n",
+             done.way_back);
   if (done.as_found != done.way_back) {
     fmt::print("If the nodes of the last restore were started, {} leads back to those.\n",
                done.as_found);

@@ -162,6 +162,18 @@ TEST_F(Restore, ThatIsAbandonedLeavesAWayBackAndIsNotRepeatedBesideTheOldNodes) 
   EXPECT_THAT(operate("restore d/n1 d/n2 d/n3").text, HasSubstr("still runs"));
 }
 
+TEST_F(Restore, ThatIsAbandonedTeachesTheAdminFolderNothingThoughANodeStillRuns) {
+  stop_all();
+  copy("d/cluster.toml", "before.toml");
+  must("restore d/n1 d/n2 d/n3");
+  copy("d/n3", "d/bundles/n3/data");
+  start_from_bundle("d/bundles/n3", "n3");
+  ASSERT_TRUE(eventually([&] { return operate("changes").code == 0; }));
+  copy("before.toml", "d/cluster.toml");
+  EXPECT_THAT(operate("certificates").text, HasSubstr("a restored node answers"));
+  EXPECT_EQ(read("d/cluster.toml"), read("before.toml"));
+}
+
 TEST_F(Restore, FromAnArchiveOnOneNodeWithARevocationThatCameAfterIt) {
   archive_the_end();
   must("issue consumer late --out late");
