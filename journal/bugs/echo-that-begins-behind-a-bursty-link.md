@@ -14,6 +14,6 @@ A track that supplants one which a leap has lost takes the watch over.
 **Tried.** Watching from a track's first fix silenced one that had begun in a clock's step and then leapt to the truth.
 Without the test of velocity, an independent tester's `manoeuvre_is_taken_for_an_echo` had hard turns and stray stamps silence sound aircraft for up to 114 s. They are now as they were without the watch.
 
-**Result and cost.** 40 such worlds have no wrong report for 31, and 0.7% fewer reports. Mode A/C tracks have no such watch, and [it misses an echo that begins in a gap](echo-that-begins-in-a-gap.md).
+**Result and cost.** 40 such worlds have no wrong report for 31, and 0.7% fewer reports. Mode A/C tracks have no such watch. It has since been [rebuilt on arrivals](echo-that-begins-with-a-misfit.md).
 
 **Tests.** `ModeSJumps.AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport`, `ModeSJumps.AHardTurnIsNotTakenForAnEcho`.

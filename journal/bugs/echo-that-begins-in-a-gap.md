@@ -1,12 +1,25 @@
-# An echo that begins while a track has no sound fix is followed (open)
+# An echo is followed if it begins while an aircraft is unheard, and its replies fit (open)
 
-**Found by** an independent tester (a model): `echo_that_begins_is_still_followed`.
+**Found by** variations of an independent tester's (a model's) `echo_that_begins_is_still_followed`, whose own worlds [are mended](echo-that-begins-with-a-misfit.md).
 
-**Recipe.** From 50 s, one of seven stations hears the paths under 3° in a sector of 17° late by 150 to 350 m. Low aircraft are heard by it and three others.
+**Recipe.** Four stations hear a low aircraft, and one of them hears it 300 m late. That begins before the aircraft is first heard, or in a gap of over 4 s. The aircraft is where a move of its own would explain the delay.
 
-**Seen.** In about 5 worlds of 12, an aircraft has no report for 25 to 115 s, and then up to 132 wrong ones in a row, up to 1 km off.
+**Seen.** Its reports are 170 to 360 m off for as long as it stays so placed: 83 in a row in the test.
 
-**Likely cause.** While its fixes can test the station they misfit, and are refused. The fit adopts no echo for so few low replies among high ones that deny it, since none of its faults goes by elevation.
-Once the aircraft's place takes the echo up, its last course is too old for [the watch on leaps](echo-that-begins-behind-a-bursty-link.md). This was not traced, and no fix was tried.
+**Two worlds with one input.** The stations are at (0, 0), (28, 10), (-20, 22) and (-8, -30) km east and north, and 150, 90, 260 and 120 m up.
 
-**Test.** `KnownBug.AnEchoThatBeginsInAGapOfFixesIsFollowed` has the gap, without the fit.
+| world | the aircraft, 1,000 m up | the last station |
+|---|---|---|
+| with the fault | at (-10.2, -4.5) km | 300 m late |
+| sound | about 180 m from there | on time |
+
+The four paths of the two worlds differ by 4 m in all, beyond a common offset, and each arrival has 6 m of noise. To check that, fit east, north and the offset to the first world's paths by least squares.
+A product that reports the sound aircraft therefore reports the other. It could only withhold every fix that cannot test one of its stations, which is much of what four stations give.
+
+**Not tried.** These would narrow it, where there is such evidence.
+
+- Other aircraft may show that station's echo. Lanes share nothing, so that must go through the fit, which has no fault that goes by elevation.
+- After a gap of under about 10 s, the velocities on both sides say where the aircraft should be. By estimate that shows shifts of 250 m, and holds each turning aircraft for 2 s after a gap.
+- ADS-B shows the shift, but a spoofer could then silence any aircraft that four stations hear.
+
+**Tests.** `KnownBug.AnEchoThatBeginsInAGapOfFixesIsFollowed`, `KnownBug.AnAircraftThatIsFirstHeardByAnEchoThatDoesNotShowIsMisplaced`.

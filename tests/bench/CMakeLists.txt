@@ -93,6 +93,8 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.ATrackThatCoastsThroughDoubtSpoilsNoReport --most-wrong 0 11009303)
 
   wam_odd_test(OddNetworks.AnEchoThatNoReplyCanTestSpoilsNoRunOfReports --most-wrong 3 15330137)
+  wam_odd_test(OddNetworks.AnEchoThatTheSolverFirstLeavesOutSpoilsNoReport --most-wrong 0
+               2000700135)
   wam_odd_test(OddNetworks.AReflectorOfAnyWidthSpoilsNoReports --focus echo 18200011 18200014
                18200052 18200263)
   wam_odd_test(OddNetworks.AReflectorThatPassesForTwoOtherFaultsSpoilsNoReport --most-wrong 0

@@ -2,9 +2,11 @@
 
 #include <Eigen/LU>
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
-#include "engine/estimation/linear_fix.h"
+#include "engine/calibration/fit/doubts.h"
 #include "engine/estimation/track_filter.h"
+#include "engine/solving/limits.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -14,129 +16,264 @@ using maths::square;
 
 // With the noise of a fix, a shift of this much may break the promise.
 constexpr double kHarmfulM = 100;
+// The gate allows for a fainter echo anyway.
+constexpr double kFaintM = 40;
+constexpr double kLongestEchoM = 5000;
 // A course is good to these, at one standard deviation, and for so long.
-constexpr double kCourseM = 15;
+constexpr double kCourseM = 10;
 constexpr double kManoeuvreMPerS2 = 7;
+constexpr double kClimbMPerS = 15;
 constexpr Duration kCourseLasts = 6s;
 // The log of the likelihood ratio that shows an echo, or rules it out.
 constexpr double kDecisive = 10;
-// An echo is a step, so the fixes after it keep their old velocity.
+// An echo is a step, so the replies after it keep their old velocity.
 constexpr Duration kStaysFor = 1s;
 constexpr double kUsualTurnMPerS2 = 3;
-// By then an aircraft is on another path.
-constexpr Duration kEchoLasts = 2min;
+// Once it has stayed, one reply may deny it by a glitch of its own.
+constexpr std::uint8_t kDenials = 8;
+// So long after a reply last showed it, an aircraft is on another path.
+constexpr Duration kEchoLasts = 5min;
 
-// The log of the likelihood ratio that a station is late by x is pull x - visible x^2 / 2.
-struct Test {
-  double pull = 0;
-  double visible = 0;
+// The arrivals of one reply, against those that a course predicts. All is linear about that.
+class Trial {
+ public:
+  Trial(const Bearings& from, WallTime time, std::span<const Timing> timings)
+      : from_(from), time_(time), seconds_(to_seconds(time - from.course.time)) {
+    place_ = from.course.position_m.cast<double>() +
+             seconds_ * from.course.velocity_m_per_s.cast<double>();
+    axes_ = rough_axes(place_);
+    const double height_m = vertical_at(place_).height_m;
+    const Eigen::Index count = std::ssize(timings);
+    ByStation<4> rows(count, 4);
+    ByStation<1> late_m(count);
+    weight_.resize(count);
+    for (Eigen::Index i = 0; i < count; ++i) {
+      const Timing& timing = timings[i];
+      const Eigen::Vector3d away_m = place_ - timing.station_ecef_m;
+      const double range_m = std::max(away_m.norm(), 1.0);
+      rows.row(i) << (axes_ * away_m / range_m).transpose(), 1;
+      late_m[i] = timing.time_ns * kLightMetresPerNs -
+                  radio_path_m(range_m, timing.station_height_m, height_m, timing.air);
+      weight_[i] = 1 / (timing.variance_ns2 * square(kLightMetresPerNs));
+    }
+    late_m.array() -= late_m.mean();
+    slope_ = weight_.asDiagonal() * rows;
+    const double flight_m2 = square(kCourseM) + square(seconds_) * from.course.velocity_variance +
+                             square(0.5 * kManoeuvreMPerS2 * square(seconds_));
+    Eigen::Matrix4d information = rows.transpose().lazyProduct(slope_);
+    information.topLeftCorner<2, 2>() +=
+        (from.level_m2.cast<double>() + flight_m2 * Eigen::Matrix2d::Identity()).inverse();
+    information(2, 2) += 1 / (from.height_m2 + square(kClimbMPerS * seconds_));
+    covariance_m2_ = information.inverse();
+    step_m_ = covariance_m2_ * slope_.transpose().lazyProduct(late_m);
+    pull_ = weight_.cwiseProduct(late_m) - slope_.lazyProduct(step_m_);
+    chi_square_ = pull_.dot(late_m);
+  }
 
-  [[nodiscard]] double log_ratio(double late_m) const {
-    return late_m * (pull - 0.5 * visible * late_m);
+  // By how much that row is late, if it is the only one.
+  [[nodiscard]] double late_m(Eigen::Index row) const { return pull_[row] / visible(row); }
+  [[nodiscard]] double log_ratio(Eigen::Index row, double late_m) const {
+    return late_m * (pull_[row] - 0.5 * visible(row) * late_m);
   }
-  // With nothing visible, the pull is only what the solver left unsettled.
-  [[nodiscard]] bool rules_out(double late_m) const {
-    return log_ratio(late_m) < -kDecisive && visible * square(late_m) > kDecisive;
+  [[nodiscard]] bool fits(Eigen::Index row, double late_m) const {
+    return chi_square_ - 2 * log_ratio(row, late_m) <
+           chi_square_limit(static_cast<int>(pull_.size()) - 1);
   }
-  [[nodiscard]] double late_m() const { return pull / std::max(visible, 1e-12); }
-  [[nodiscard]] Test operator+(const Test& other) const {
-    return {pull + other.pull, visible + other.visible};
+
+  // The old course, from where the aircraft is if that row is late.
+  [[nodiscard]] Bearings onset(Eigen::Index row) const {
+    const Eigen::Vector4d step_m =
+        step_m_ - covariance_m2_ * slope_.row(row).transpose() * late_m(row);
+    Bearings onset = from_;
+    onset.course.time = time_;
+    onset.course.position_m = (place_ + axes_.transpose() * step_m.head<3>()).cast<float>();
+    onset.course.velocity_variance += static_cast<float>(square(kUsualTurnMPerS2 * seconds_));
+    onset.height_m2 += static_cast<float>(square(kClimbMPerS * seconds_));
+    return onset;
   }
+
+ private:
+  [[nodiscard]] double visible(Eigen::Index row) const {
+    const Eigen::Vector4d slope = slope_.row(row);
+    return std::max(weight_[row] - slope.dot(covariance_m2_ * slope), 1e-12);
+  }
+
+  const Bearings& from_;
+  WallTime time_;
+  double seconds_;
+  Ecef place_;
+  Eigen::Matrix3d axes_;
+  ByStation<1> weight_;
+  ByStation<4> slope_;
+  ByStation<1> pull_;
+  Eigen::Matrix4d covariance_m2_;
+  Eigen::Vector4d step_m_;
+  double chi_square_ = 0;
 };
 
-Test by_residuals(const Residuals& used, Eigen::Index row) {
-  const Eigen::Vector4d slope = used.slope.row(row);
-  return {used.pull[row], used.weight[row] - slope.dot(used.covariance_m2 * slope)};
+std::optional<Eigen::Index> row_of(const Eigen::Vector3f& station_ecef_m,
+                                   std::span<const Timing> timings) {
+  const auto own = std::ranges::find_if(timings, [&](const Timing& each) {
+    return (each.station_ecef_m.cast<float>() - station_ecef_m).norm() <= 1;
+  });
+  return own != timings.end() ? std::optional(own - timings.begin()) : std::nullopt;
 }
 
-// Of a fix from a course, east and north.
-struct Leap {
-  Eigen::Vector2d off_m = Eigen::Vector2d::Zero();
-  Eigen::Matrix2d weight = Eigen::Matrix2d::Zero();
-
-  Leap(const Course& from, WallTime time, const Fix& fix) {
-    if (time - from.time > kCourseLasts) {
-      return;
-    }
-    const double seconds = to_seconds(time - from.time);
-    off_m = rough_axes(fix.position_ecef_m).topRows<2>() *
-            (fix.position_ecef_m - from.position_m.cast<double>() -
-             seconds * from.velocity_m_per_s.cast<double>());
-    const double flight_m2 = square(kCourseM) + square(seconds) * from.velocity_variance +
-                             square(0.5 * kManoeuvreMPerS2 * square(seconds));
-    weight = (2 * fix.covariance_m2 + flight_m2 * Eigen::Matrix2d::Identity()).inverse();
-  }
-
-  [[nodiscard]] Test test(const Eigen::Vector2d& gain) const {
-    return {gain.dot(weight * off_m), gain.dot(weight * gain)};
-  }
-  [[nodiscard]] double chi_square() const { return off_m.dot(weight * off_m); }
-};
-
-// The row that explains the leap best, and by how much it is late. Empty if none explains it.
-std::optional<std::pair<Eigen::Index, double>> cause_of(const Leap& leap, const LinearFix& linear) {
-  std::optional<std::pair<Eigen::Index, double>> cause;
-  double best = std::max(0.5 * leap.chi_square() - kDecisive, kDecisive);
-  for (Eigen::Index row = 0; row < linear.gain.rows(); ++row) {
-    const Test test = by_residuals(linear.used, row) + leap.test(linear.gain.row(row).head<2>());
-    if (const double log_ratio = test.log_ratio(test.late_m()); log_ratio > best) {
-      best = log_ratio;
-      cause = {row, test.late_m()};
-    }
-  }
-  return cause;
+bool fits(const std::optional<Fix>& fix) {
+  return fix && fix->chi_square < chi_square_limit(fix->spare);
 }
 
-Course shifted(Course course, WallTime time, const Fix& fix) {
-  course.velocity_variance +=
-      static_cast<float>(square(kUsualTurnMPerS2 * to_seconds(time - course.time)));
-  course.time = time;
-  course.position_m = fix.position_ecef_m.cast<float>();
-  return course;
+// Whether the first fits, and the second does so decisively worse.
+bool beats(const std::optional<Fix>& one, const std::optional<Fix>& other) {
+  return one && fits(one) && (!other || other->chi_square > one->chi_square + 2 * kDecisive);
 }
 
-// Most echoes pass at once. A course from after the leap has the echo in it.
-bool has_ended(double late_m, bool course_is_older, const Test& by_course) {
-  return course_is_older ? by_course.log_ratio(late_m) < 0
-                         : by_course.log_ratio(-late_m) > kDecisive / 2;
+double level_m(const Ecef& one, const Ecef& other) {
+  return (rough_axes(one).topRows<2>() * (one - other)).norm();
+}
+
+// All that is known of an aircraft that has no course.
+Bearings anywhere_near(const Fix& fix, WallTime time, Height height) {
+  constexpr float kAnyM2 = 1e8;
+  const Eigen::Vector3d up = rough_axes(fix.position_ecef_m).row(2);
+  const Ecef place = fix.position_ecef_m + (height.value_m - fix.height.value_m) * up;
+  return {{time, place.cast<float>()},
+          kAnyM2 * Eigen::Matrix2f::Identity(),
+          static_cast<float>(square(height.sigma_m))};
 }
 
 }  // namespace
 
-void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Course& course) {
-  const WallTime time = course.time;
-  const Leap leap(before_, time, fix);
-  const bool has_leapt = leap.off_m.norm() > kHarmfulM && leap.chi_square() > 2 * kDecisive;
-  if (echo_ && time - echo_->shifted.time > (echo_->has_stayed ? kEchoLasts : kCourseLasts)) {
-    echo_.reset();
-  }
-  in_doubt_ = false;
-  if (has_leapt || echo_) {
-    const LinearFix linear(fix, timings, false, 0);
-    if (const auto cause = has_leapt && !echo_ ? cause_of(leap, linear) : std::nullopt;
-        cause && cause->second > 0) {
-      echo_ = {timings[cause->first].station_ecef_m.cast<float>(),
-               static_cast<float>(cause->second), shifted(before_, time, fix)};
-    }
-    const auto own = std::ranges::find_if(timings, [&](const Timing& each) {
-      return echo_ && (each.station_ecef_m.cast<float>() - echo_->station_ecef_m).norm() <= 1;
-    });
-    if (echo_ && own != timings.end()) {
-      const Eigen::Index row = own - timings.begin();
-      const Eigen::Vector2d gain = linear.gain.row(row).head<2>();
-      echo_->has_stayed = time - echo_->shifted.time > kStaysFor;
-      if (Leap(echo_->shifted, time, fix).chi_square() > kDecisive) {
-        echo_.reset();
-        before_ = course;
-      } else if (has_ended(echo_->late_m, before_.time < echo_->shifted.time, leap.test(gain)) ||
-                 by_residuals(linear.used, row).rules_out(echo_->late_m)) {
-        echo_.reset();
-      }
-      in_doubt_ = echo_ && gain.norm() * echo_->late_m > kHarmfulM;
+bool EchoWatch::has_suspects(WallTime now) const {
+  return std::ranges::any_of(suspects_, [&](const Suspect& each) { return now < each.until; });
+}
+
+Height EchoWatch::height_at(WallTime time) const {
+  return {height_.value_m,
+          maths::hypot(height_.sigma_m, kClimbMPerS * to_seconds(time - height_at_))};
+}
+
+std::optional<Fix> EchoWatch::solved(std::span<const Timing> timings, const Suspect* suspect,
+                                     std::optional<Height> height) const {
+  constexpr double kAny = 1e6;
+  boost::container::static_vector<Timing, kMostArrivals> all(timings.begin(), timings.end());
+  SolveOptions options{
+      .height = height, .worst_sigma_m = kAny, .most_exclusions = 0, .worst_misfit = kAny};
+  if (suspect != nullptr) {
+    if (const auto row = row_of(suspect->station_ecef_m, timings)) {
+      all[*row].time_ns -= suspect->late_m / kLightMetresPerNs;
     }
   }
-  if (!has_leapt && !fix.doubt()) {
-    before_ = course;
+  if (!before_.course.position_m.isZero()) {
+    options.prior = Prior{before_.course.position_m.cast<double>()};
+  }
+  const auto result = solve({all.data(), all.size()}, options);
+  const Fix* const fix = std::get_if<Fix>(&result);
+  return fix != nullptr ? std::optional(*fix) : std::nullopt;
+}
+
+// Each station whose being late explains the arrivals about as well as anything does.
+void EchoWatch::suspect_any(const Bearings& from, WallTime time, std::span<const Timing> timings) {
+  const Trial trial(from, time, timings);
+  const auto log_ratio = [&](Eigen::Index row) { return trial.log_ratio(row, trial.late_m(row)); };
+  double least = kDecisive;
+  for (Eigen::Index row = 0; row < std::ssize(timings); ++row) {
+    least = std::max(least, log_ratio(row) - kDecisive / 2);
+  }
+  for (Eigen::Index row = 0; row < std::ssize(timings); ++row) {
+    if (const double late_m = trial.late_m(row); late_m > kFaintM && late_m < kLongestEchoM &&
+                                                 log_ratio(row) > least &&
+                                                 trial.fits(row, late_m)) {
+      suspects_.push_back({timings[row].station_ecef_m.cast<float>(), static_cast<float>(late_m),
+                           trial.onset(row), time + kCourseLasts});
+    }
+  }
+  height_ = {vertical_at(from.course.position_m.cast<double>()).height_m,
+             std::sqrt(from.height_m2)};
+  height_at_ = from.course.time;
+}
+
+void EchoWatch::try_again(Suspect& suspect, WallTime time, std::span<const Timing> timings,
+                          std::uint32_t corrected) const {
+  const std::optional<Eigen::Index> row = row_of(suspect.station_ecef_m, timings);
+  // The fit sees no step. It may put the misfit down to another station, and so hide it.
+  if (!row ||
+      (suspect.has_stayed && suspect.was_seen_to_step && (corrected & ~(1U << *row)) != 0)) {
+    return;
+  }
+  const std::optional<Fix> with = solved(timings, &suspect, height_at(time));
+  const std::optional<Fix> without = solved(timings, nullptr, height_at(time));
+  const bool shows = beats(with, without);
+  // The altitude may be what is false.
+  bool is_denied =
+      beats(without, with) || (!fits(without) && timings.size() > kFewestArrivals &&
+                               beats(solved(timings, nullptr, {}), solved(timings, &suspect, {})));
+  const Duration age = time - suspect.onset.course.time;
+  if (fits(without) && age < kCourseLasts) {
+    // Most echoes pass at once, and a turn leaves that course.
+    const Trial trial(suspect.onset, time, timings);
+    is_denied =
+        is_denied || trial.log_ratio(*row, suspect.late_m) < 0 || !trial.fits(*row, suspect.late_m);
+  }
+  if (fits(without) && before_.course.time > suspect.onset.course.time &&
+      time - before_.course.time < kCourseLasts) {
+    // A later course has the echo in it, so its end is a step back.
+    is_denied =
+        is_denied || Trial(before_, time, timings).log_ratio(*row, -suspect.late_m) > kDecisive / 2;
+  }
+  suspect.denials = is_denied ? suspect.denials + 1 : 0;
+  if (suspect.denials >= (suspect.has_stayed ? kDenials : 1)) {
+    suspect.until = {};
+  } else if (!is_denied && age > kStaysFor && (shows || !suspect.has_stayed)) {
+    suspect.has_stayed = true;
+    suspect.until = time + kEchoLasts;
+  }
+}
+
+void EchoWatch::on_reply(WallTime time, std::span<const Timing> timings,
+                         std::optional<Height> stated, std::uint32_t corrected) {
+  if (stated && !suspects_.empty() && suspects_.front().onset.had_altitude) {
+    height_ = *stated;
+    height_at_ = time;
+  }
+  for (Suspect& suspect : suspects_) {
+    if (time < suspect.until) {
+      try_again(suspect, time, timings, corrected);
+    }
+  }
+  const bool had_suspects = !suspects_.empty();
+  std::erase_if(suspects_, [&](const Suspect& each) { return time >= each.until; });
+  if (had_suspects && suspects_.empty()) {
+    before_.course.time = {};  // Or a turn would pass for a step again.
+  }
+  const bool has_a_course = time - before_.course.time < kCourseLasts;
+  has_stepped_ = has_a_course && !Trial(before_, time, timings).fits(0, 0);
+  if (has_stepped_ && suspects_.empty()) {
+    suspect_any(before_, time, timings);
+    if (suspects_.size() == 1) {
+      suspects_.front().was_seen_to_step = true;
+    }
+  }
+  // With no course to go by, four stations cannot tell a false altitude from an echo.
+  if ((has_stepped_ || !has_a_course) && suspects_.empty() && stated && before_.had_altitude &&
+      timings.size() == kFewestArrivals) {
+    if (const std::optional<Fix> fix = solved(timings, nullptr, stated); fix && !fits(fix)) {
+      suspect_any(anywhere_near(*fix, time, *stated), time, timings);
+    }
+  }
+}
+
+void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Course& course,
+                       bool is_steady) {
+  in_doubt_ = std::ranges::any_of(suspects_, [&](const Suspect& suspect) {
+    const std::optional<Fix> right = solved(timings, &suspect, height_at(course.time));
+    return !right ||
+           level_m(right->position_ecef_m, course.position_m.cast<double>()) > kHarmfulM ||
+           level_m(right->position_ecef_m, fix.position_ecef_m) > kHarmfulM;
+  });
+  if (is_steady && !has_stepped_ && !fix.doubt()) {
+    before_ = {course, fix.covariance_m2.cast<float>(),
+               static_cast<float>(square(fix.height.sigma_m)), !fix.height_is_own};
   }
 }
 

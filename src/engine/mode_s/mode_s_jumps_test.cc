@@ -104,6 +104,56 @@ TEST(ModeSJumps, AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport) {
   }
 }
 
+struct Outcome {
+  int wrong = 0;
+  int reported_at_the_end = 0;
+};
+
+// In each world a low aircraft circles among four stations, from `from` until 100 s. For `lasts`
+// from kReturn, station 4 is 300 m late. On some headings the replies then misfit their altitude,
+// and on others a wrong place or height takes the echo up.
+Outcome circle_in_an_echo(std::initializer_list<int> worlds, Duration from, Duration lasts) {
+  using test_sky::place;
+  constexpr Duration kEnd = 100s;
+  Outcome outcome;
+  for (const int world : worlds) {
+    const Flight flight{.path = [=](double s) {
+      const double turn = world + s / 60;
+      return Eigen::Vector3d{world % 4 * 5 - 8 + 5 * std::cos(turn),
+                             world % 3 * 6 - 6 + 5 * std::sin(turn), 1000};
+    }};
+    Sky sky({place(0, 0, 150), place(28, 10, 90), place(-20, 22, 260), place(-8, -30, 120)});
+    sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+    sky.fly(flight, from, kEnd);
+    delay(sky, 4, 1000ns, lasts);
+    const std::vector<Report> reports = sky.run(kEnd).mode_s.reports;
+    outcome.wrong += static_cast<int>(std::ranges::count_if(
+        reports, [&](const Report& report) { return error_m(report, flight) > 150; }));
+    outcome.reported_at_the_end +=
+        static_cast<int>(!reports.empty() && reports.back().time > kStart + kEnd - 3s);
+  }
+  return outcome;
+}
+
+TEST(ModeSJumps, AnEchoThatBeginsWithAMisfitSpoilsNoLaterReport) {
+  EXPECT_EQ(circle_in_an_echo({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, 0s, 100s).wrong, 0);
+}
+
+TEST(ModeSJumps, ReportsReturnWhenAnEchoEnds) {
+  const Outcome outcome = circle_in_an_echo({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, 0s, 50s);
+  EXPECT_EQ(outcome.wrong, 0);
+  EXPECT_EQ(outcome.reported_at_the_end, 12);
+}
+
+TEST(ModeSJumps, AnAircraftThatIsFirstHeardByAnEchoThatShowsHasNoWrongReport) {
+  EXPECT_EQ(circle_in_an_echo({0, 1, 2, 3, 5, 7, 8, 10, 11}, kReturn, 100s).wrong, 0);
+}
+
+// journal/bugs/echo-that-begins-in-a-gap.md
+TEST(KnownBug, AnAircraftThatIsFirstHeardByAnEchoThatDoesNotShowIsMisplaced) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(circle_in_an_echo({4, 6, 9}, kReturn, 100s).wrong, 0), "wrong");
+}
+
 // It pulls 6 g sideways while unheard, and then eases back to its old heading.
 TEST(ModeSJumps, AHardTurnIsNotTakenForAnEcho) {
   for (const double side : {-1, 1}) {

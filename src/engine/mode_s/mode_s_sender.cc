@@ -119,6 +119,7 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       continue;
     }
     auto result = solve_on_track(aircraft.track, group.frame(), heard, witnesses);
+    aircraft.track.listen(group.frame(), heard, witnesses);
     if (auto* fix = std::get_if<Fix>(&result)) {
       const WallTime sent = witnesses.sent(*fix);
       fix->height_is_own = !aircraft.track.heights().believed(sent).altitude(sent);
@@ -137,7 +138,25 @@ std::optional<Refusal> ModeSSender::locate(const Context& context, const ModeSGr
       return Refusal::kPoorGeometry;
     }
   }
+  if (confirmed_count() == 0) {
+    listen(context, group.frame(), heard, witnesses);
+  }
   return locate_alone(context, group, owner, witnesses, output);
+}
+
+// An echo may be why the address has no track.
+void ModeSSender::listen(const Context& context, const Frame& frame, WallTime heard,
+                         const Witnesses& witnesses) {
+  const std::span<const Timing> timings = witnesses.timings();
+  EchoWatch watch = std::move(untracked_echoes_).value_or(EchoWatch{});
+  std::optional<Height> stated;
+  if (const std::optional<PressureAltitude> altitude = mode_s_altitude(frame)) {
+    const Timing& nearest = *std::ranges::min_element(timings, {}, &Timing::time_ns);
+    stated = stated_height(
+        frame, regional_offset(context, nearest.station_ecef_m, altitude->ft * kMetresPerFoot));
+  }
+  watch.on_reply(heard, timings, stated, witnesses.corrected());
+  untracked_echoes_ = watch.has_suspects(heard) ? std::optional(std::move(watch)) : std::nullopt;
 }
 
 std::optional<Refusal> ModeSSender::locate_alone(const Context& context, const ModeSGroup& group,
@@ -351,9 +370,12 @@ void ModeSSender::confirm_if_real(Aircraft& candidate, const SolvedReply& reply)
   Aircraft* former = lone_and_silent ? any : alike;
   if (former == nullptr) {
     candidate.track.confirm(static_cast<std::uint8_t>(std::countr_one(taken)));
+    if (const std::optional<EchoWatch> lost = std::exchange(untracked_echoes_, std::nullopt)) {
+      candidate.track.succeed(*lost, reply);
+    }
   } else if (now - former->track.last_fix() > kSupplantedAfter) {
     candidate.track.confirm(former->track.target().twin);
-    candidate.track.succeed(former->track, reply);
+    candidate.track.succeed(former->track.echoes(), reply);
     former->track.retire();
     former->evidence = 0;
     former->partings = {};
@@ -402,6 +424,15 @@ void ModeSSender::plan(Shedding shedding) {
   }
 }
 
+void ModeSSender::drop_expired(WallTime now) {
+  if (sketch_ && sketch_->expired(now)) {
+    sketch_.reset();
+  }
+  if (untracked_echoes_ && !untracked_echoes_->has_suspects(now)) {
+    untracked_echoes_.reset();
+  }
+}
+
 bool ModeSSender::sweep(const Context& context, ModeSOutput& output) {
   const std::size_t before = aircraft_.size();
   const WallTime now = context.tick().time;
@@ -417,9 +448,7 @@ bool ModeSSender::sweep(const Context& context, ModeSOutput& output) {
   if (std::chrono::abs(now - last_unsolved_) > kVouchingGap + kOldestReport) {
     unsolved_ = 0;
   }
-  if (sketch_ && sketch_->expired(now)) {
-    sketch_.reset();
-  }
+  drop_expired(now);
   const bool is_beacon = context.sites().is_beacon(address_);  // By an edit of the network.
   for (std::size_t i = 0; i < aircraft_.size();) {
     ModeSTrack& track = aircraft_[i].track;
@@ -430,6 +459,9 @@ bool ModeSSender::sweep(const Context& context, ModeSOutput& output) {
       }
       ++i;
       continue;
+    }
+    if (track.confirmed() && track.echoes().has_suspects(now)) {
+      untracked_echoes_ = track.echoes();
     }
     const Target target = track.target();
     const bool announced = track.announced();

@@ -50,7 +50,7 @@ class ModeSSender {
   [[nodiscard]] Address address() const { return address_; }
   [[nodiscard]] bool is_one_aircraft() const { return aircraft_.size() == 1; }
   [[nodiscard]] bool empty() const {
-    return aircraft_.empty() && unsolved_ == 0 && !sketch_ && !uncalibrated_;
+    return aircraft_.empty() && unsolved_ == 0 && !sketch_ && !uncalibrated_ && !untracked_echoes_;
   }
 
   void write(serial::Writer& writer) const;
@@ -72,12 +72,15 @@ class ModeSSender {
   template <class Self>
   static auto saved(Self& self) {
     return std::tie(self.address_, self.reason_, self.unsolved_, self.planned_for_, self.aircraft_,
-                    self.explained_, self.last_unsolved_, self.uncalibrated_, self.sketch_);
+                    self.explained_, self.last_unsolved_, self.uncalibrated_, self.sketch_,
+                    self.untracked_echoes_);
   }
 
   [[nodiscard]] std::optional<Refusal> locate_alone(const Context& context, const ModeSGroup& group,
                                                     const ModeSTrack* owner, Witnesses& witnesses,
                                                     LaneOutput& output);
+  void listen(const Context& context, const Frame& frame, WallTime heard,
+              const Witnesses& witnesses);
   [[nodiscard]] static bool is_distinct(const Aircraft& aircraft);
   void start_afresh(Aircraft& newcomer);
   [[nodiscard]] ModeSStack stack_for(const Frame& frame, WallTime heard,
@@ -98,6 +101,7 @@ class ModeSSender {
   void confirm_if_real(Aircraft& candidate, const SolvedReply& reply);
   void refuse(Refusal reason, RefusalCounts& refusals);
   void explain_absence(WallTime heard, Refusal reason, ModeSOutput& output);
+  void drop_expired(WallTime now);
   void plan(Shedding shedding);
 
   Address address_ = 0;
@@ -109,8 +113,9 @@ class ModeSSender {
   ModeSWants wants_;    // Follows from the tracks.
   WallTime explained_;  // When it was last said why an address that is heard has no track.
   WallTime last_unsolved_;
-  std::optional<WallTime> uncalibrated_;  // When it was last heard so, if that was lately.
-  std::optional<ModeSSketch> sketch_;     // While replies are heard and not solved.
+  std::optional<WallTime> uncalibrated_;       // When it was last heard so, if that was lately.
+  std::optional<ModeSSketch> sketch_;          // While replies are heard and not solved.
+  std::optional<EchoWatch> untracked_echoes_;  // While no track is confirmed.
 };
 
 }  // namespace wam::engine

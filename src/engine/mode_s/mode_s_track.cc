@@ -106,6 +106,13 @@ std::array<float, 3> floats(const Eigen::Vector3d& vector) {
           static_cast<float>(vector.z())};
 }
 
+std::optional<Height> stated_height(const Frame& frame, Height regional_offset) {
+  const std::optional<PressureAltitude> altitude = mode_s_altitude(frame);
+  return altitude ? std::optional(Height{altitude->ft * kMetresPerFoot + regional_offset.value_m,
+                                         regional_offset.sigma_m})
+                  : std::nullopt;
+}
+
 Height regional_offset(const Context& context, const Ecef& position, double pressure_alt_m) {
   return context.heights().at(position, pressure_alt_m).of_one_aircraft();
 }
@@ -255,6 +262,11 @@ bool ModeSTrack::has_leapt(const SolvedReply& reply) const {
              kGateSigmas * std::sqrt(reply.fix.covariance_m2.trace());
 }
 
+void ModeSTrack::listen(const Frame& frame, WallTime heard, const Witnesses& witnesses) {
+  echoes_.on_reply(heard, witnesses.timings(), stated_height(frame, regional_offset_),
+                   witnesses.corrected());
+}
+
 void ModeSTrack::note_stray(const SolvedReply& reply) {
   if (reply.fix.rival && reply.fix.rival->is_expected) {
     roots_.on_fix(reply.fix, 0);
@@ -286,14 +298,15 @@ void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
   clearance_.on_fix(filter_, reply.fix);
   if (filter_.fixes() >= kYoungFixes) {
     course_.follow(filter_.course());
-    echoes_.on_fix(reply.fix, reply.witnesses.timings(), filter_.course());
   }
+  echoes_.on_fix(reply.fix, reply.witnesses.timings(), filter_.course(),
+                 filter_.fixes() >= kYoungFixes && !jumps_.in_doubt());
   take_in(context, reply);
 }
 
-void ModeSTrack::succeed(const ModeSTrack& former, const SolvedReply& reply) {
-  echoes_ = former.echoes_;
-  echoes_.on_fix(reply.fix, reply.witnesses.timings(), filter_.course());
+void ModeSTrack::succeed(const EchoWatch& former, const SolvedReply& reply) {
+  echoes_ = former;
+  echoes_.on_fix(reply.fix, reply.witnesses.timings(), filter_.course(), false);
 }
 
 void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {

@@ -40,6 +40,9 @@ struct SolvedReply {
 [[nodiscard]] Height regional_offset(const Context& context, const Ecef& position,
                                      double pressure_alt_m);
 
+// By the altitude in `frame`, if it has one.
+[[nodiscard]] std::optional<Height> stated_height(const Frame& frame, Height regional_offset);
+
 // As a Sighting holds them.
 [[nodiscard]] std::array<float, 3> floats(const Eigen::Vector3d& vector);
 
@@ -85,12 +88,14 @@ class ModeSTrack {
   // Whether their altitudes are too far apart for one aircraft to have had both.
   [[nodiscard]] bool is_beyond_climb_of(const ModeSTrack& other) const;
 
+  // A reply that may be this aircraft's, before any fix of it is followed.
+  void listen(const Frame& frame, WallTime heard, const Witnesses& witnesses);
   // `reply` was solved from this track's prediction, and is not where the aircraft could be.
   void note_stray(const SolvedReply& reply);
   // `reply` must be later than the last.
   void follow(const Context& context, const SolvedReply& reply);
-  // It has just taken `reply`, and is the same aircraft: an echo may be what lost that track.
-  void succeed(const ModeSTrack& former, const SolvedReply& reply);
+  // It has just taken `reply`, and is the aircraft that `former` has watched so far.
+  void succeed(const EchoWatch& former, const SolvedReply& reply);
 
   // Reports `reply`, which it has just followed, if a report is due. Says why if it will not.
   std::optional<Refusal> report(const Context& context, const SolvedReply& reply, bool shared,
@@ -114,6 +119,7 @@ class ModeSTrack {
   [[nodiscard]] bool is_ambiguous() const;
   [[nodiscard]] const TrackFilter& filter() const { return filter_; }
   [[nodiscard]] const ModeSHeights& heights() const { return heights_; }
+  [[nodiscard]] const EchoWatch& echoes() const { return echoes_; }
   [[nodiscard]] const ModeSClaims& claims() const { return claims_; }
 
   [[nodiscard]] const Target& target() const { return target_; }

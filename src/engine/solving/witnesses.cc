@@ -60,9 +60,12 @@ std::size_t Witnesses::keep_one_island() {
 }
 
 void Witnesses::face(const Ecef& aircraft) {
+  constexpr int kStrongNs = 150;
+  corrected_ = 0;
   for (std::size_t i = 0; i < arrivals_.size(); ++i) {
     const Arrival& arrival = arrivals_[i];
     const auto echo = context_.clocks().echo_towards(arrival.station(), aircraft);
+    corrected_ |= (std::abs(echo.late_ns) + echo.sigma_ns > kStrongNs ? 1U : 0U) << i;
     const double doubt_ns2 = echo.sigma_ns * echo.sigma_ns;
     timings_[i].time_ns = static_cast<double>((arrival.time() - epoch_).count()) - echo.late_ns;
     timings_[i].variance_ns2 = arrival.variance_ns2() + doubt_ns2;

@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 #include "engine/calibration/context.h"
@@ -29,6 +30,9 @@ class Witnesses {
     return {timings_.data(), timings_.size()};
   }
 
+  // A bit for each of timings() that face() has moved or blurred by a strong echo of the fit's.
+  [[nodiscard]] std::uint32_t corrected() const { return corrected_; }
+
   // Whether aircraft have yet to bear out the surveys of most of them.
   [[nodiscard]] bool are_mostly_untested() const;
 
@@ -47,6 +51,7 @@ class Witnesses {
   NetworkTime epoch_;
   boost::container::static_vector<Arrival, kMostArrivals> arrivals_;
   boost::container::static_vector<Timing, kMostArrivals> timings_;
+  std::uint32_t corrected_ = 0;
 };
 
 inline void Witnesses::add(const Arrival& arrival) {

@@ -1,0 +1,34 @@
+# An echo that began with a misfit was followed once a wrong place or height took it up
+
+**Found by** an independent tester (a model): `echo_that_begins_is_still_followed`, and by `bench/odd_networks.py 2000700135`.
+
+**Seen.** From 50 s, one of seven stations heard low paths 150 to 350 m late. An aircraft that it and three others heard had no report for 25 to 115 s, and then up to 151 wrong ones in a row, up to 1.3 km off.
+In the draw, six stations heard an aircraft, and it had 75.
+
+**Cause.** [The watch on leaps](echo-that-begins-behind-a-bursty-link.md) saw only fixes that the track took, and only leaps of 100 m from a course under 6 s old. Traces showed four ways past it.
+
+| at first | later |
+|---|---|
+| The replies misfitted their altitude, and gave no fix or a coarse one. | The aircraft flew on to where its place took the echo up. |
+| The same. | A height of 6 to 10 km took it up, and the altitude was disbelieved. |
+| The same, for 30 s. | The track ended, and the next had no watch. |
+| The solver left the late station out, as in the draw. | It kept that one, and left out a sound one. |
+
+The fit put such replies down to false altitudes, or to an early echo at a neighbour, since high aircraft deny an echo of the whole sector.
+
+**Fix.** `EchoWatch` tries the arrivals of every reply against the track's course, whether or not they give a fix. A step of one station names that station and the size.
+Each later reply is solved at its own altitude with that echo and without it. A report waits while the first of those is 100 m from the track.
+Where there is no course, a misfit among four stations casts that doubt on each that could explain it. The address keeps the watch while it has no track.
+
+| also | without it |
+|---|---|
+| Only a reply that fits its altitude can show that the echo has ended. | A track at a false height seemed to step back: 17 wrong reports. |
+| Nor can one that the fit has corrected at another station. | That correction hid the echo: 35 in a row. |
+| The doubt lasts 5 minutes, and not 2. | Slow aircraft were still in the echo: 29 in a row. |
+| A course counts only once its place is borne out. | The end of an echo on a first fix passed for another station's step, and silenced the track. |
+
+**Result and cost.** On the tester's 48 worlds with an echo, on which it was developed, there are 4 wrong reports for 1,841, and 0.6% fewer right ones of the low aircraft. Its 12 worlds with none lose nothing.
+An aircraft with a false altitude that only four stations have heard gives the same replies as one in an echo, so it now waits too. [Echoes that never show remain](echo-that-begins-in-a-gap.md).
+
+**Tests.** `ModeSJumps.AnEchoThatBeginsWithAMisfitSpoilsNoLaterReport`, `ModeSJumps.ReportsReturnWhenAnEchoEnds`, `ModeSJumps.AnAircraftThatIsFirstHeardByAnEchoThatShowsHasNoWrongReport`,
+`OddNetworks.AnEchoThatTheSolverFirstLeavesOutSpoilsNoReport`.
