@@ -1,13 +1,15 @@
 # A restored history was synced on no disk
 
-**Found by** an independent tester (a model): `restored_history_is_never_synced`.
+**Found by** an independent tester (a model): `restored_history_is_never_synced`, and then `moved_folders_are_never_synced`.
 
 **How it showed.** An archive was copied to each node, and the restored cluster gave the all-clear. All lost power 8 s after the copy, and the old history was then empty files.
 
 **Cause.** `cp` does not sync, and a node synced only its newest files. The audit read the rest from memory.
 
-**Fix.** A node that starts on a copy syncs every file of it first.
+**Fix.** At every start a node syncs each file and folder whose inode changed within 10 minutes of the latest such change. The kernel has written older ones back.
 
-**Cost.** That start waits for the copy to reach the disk. A copy is known by its archive's label or by the birth of its folder, so one of a data folder on a file system with no birth times is not synced.
+**Cost.** A start waits for a copy to reach the disk, and otherwise makes a few dozen more syncs.
 
-**Test.** `Copies.test_a_node_syncs_the_copy_that_it_starts_on`.
+**Tried.** Syncing only a folder that was known to be a copy. That missed one whose `origin` was deleted, as the guide has it for a move, and one that was put back into its own emptied folder: a loss of power then emptied every file of reports. `syncfs` would wait for all else on that disk.
+
+**Tests.** `Copies` in `tests/receivers/test_snapshots.py`.

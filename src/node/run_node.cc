@@ -13,7 +13,6 @@
 #include "console/console.h"
 #include "net/certificate.h"
 #include "net/cluster_file.h"
-#include "net/files.h"
 #include "net/loop.h"
 #include "net/members.h"
 #include "net/openssl.h"
@@ -22,6 +21,7 @@
 #include "node/node_log.h"
 #include "node/process.h"
 #include "node/real_shell.h"
+#include "node/recent_files.h"
 #include "recording/history/restore.h"
 
 namespace wam::node {
@@ -50,24 +50,6 @@ void patiently(Attempt attempt) {
   }
 }
 
-// Whoever made a copy may not have synced it, and audits would vouch for what only memory holds.
-void sync_copy(const std::filesystem::path& folder) {
-  recording::FileSystem& disk = recording::real_file_system();
-  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
-    try {
-      if (entry.is_directory()) {
-        net::sync_tree(entry.path());
-      } else if (entry.is_regular_file()) {
-        disk.sync_file(entry.path());
-      }
-    } catch (const std::runtime_error& failure) {  // As for another user's `lost+found`.
-      spdlog::warn("a part of the copied data folder cannot be synced: {}", failure.what());
-    }
-  }
-  disk.sync_folder(folder);
-  disk.make_folder(folder);
-}
-
 void prepare_recording(recording::Recording& recording, const net::ClusterFile& file,
                        const recording::Member& self) {
   if (const auto cut = admin::restoring_cut_of(file)) {
@@ -94,9 +76,7 @@ class RunningNode {
     // The recording locks the folder, so a second node on it fails before it can touch anything.
     patiently([&] { admin::prepare_own_upgrade(command.data); });
     patiently([&] { recording_.emplace(recording::real_file_system(), command.data); });
-    if (recording_->note_origin() == recording::Origin::kCopy) {
-      sync_copy(command.data);
-    }
+    sync_recent_files(command.data);
     prepare_recording(*recording_, file, file.member_named(command.name));
     group_.emplace(command.data / "pid");
     const CallerLimits limits = caller_limits(raise_descriptor_limit());

@@ -107,11 +107,19 @@ class Copies(OnCluster):
     SECONDS = 5
 
     def test_a_node_syncs_the_copy_that_it_starts_on(self) -> None:
+        self.check_that_a_copy_is_synced()
+
+    def test_a_node_syncs_a_moved_folder_that_passes_for_its_own(self) -> None:
+        self.check_that_a_copy_is_synced("origin")
+
+    def check_that_a_copy_is_synced(self, *left_out: str) -> None:
         """The preloaded library marks each file that is synced."""
         self.assertEqual(wam("play", self.flight, *self.to_cluster).returncode, 0)
         self.cluster.stop()
         data = self.cluster.folders["n1"]
         shutil.copytree(data.rename(self.folder / "original"), data)
+        for name in left_out:
+            (data / name).unlink()
         reports = list((data / "reports").iterdir())
         self.assertTrue(reports)
         switches = self.folder / "switches"
