@@ -10,6 +10,4 @@
 
 **What failed.** A new reason or end time makes no new revision, and was still undone (`restore_undoes_a_new_end_time`, `EditedCluster.KeepsANewEndOfMaintenance…`).
 
-**What remains.** A centre that is made from `wam network save` has the station disabled, with no reason.
-
 **Test.** `EditedCluster.KeepsWhyAStationIsDisabledThroughARestore`.

@@ -18,8 +18,6 @@ constexpr const char* kInForce = "network";
 constexpr const char* kComing = "network.new";
 constexpr const char* kLineageFile = "lineage";
 constexpr Format kLineageFormat{{'W', 'K', 'L'}, 1};
-constexpr const char* kMaintenanceFile = "maintenance";
-constexpr Format kMaintenanceFormat{{'W', 'K', 'M'}, 1};
 
 // A point in some history. 0.4.0 kept no lineage.
 struct Moment {
@@ -58,11 +56,6 @@ std::optional<Kept> kept_in(const fs::path& folder, std::uint64_t cluster) {
   return Kept{*revision,
               {revision->in_force_at.value_or(recording::Position{}),
                lineage.value_or(recording::Lineage{})}};
-}
-
-std::optional<std::vector<recording::Maintenance>> maintenance_in(const fs::path& folder) {
-  return recording::read_value<std::vector<recording::Maintenance>>(
-      recording::real_file_system(), folder / kMaintenanceFile, kMaintenanceFormat);
 }
 
 // A description is written beside the last, its revision at the end, and then takes its place. This
@@ -132,8 +125,6 @@ void keep_network_in_force(const net::ClusterFile& file, const recording::Settin
   files.make_folder(coming);
   recording::replace_file(files, coming / kLineageFile, kLineageFormat,
                           serial::encode(settings.lineage));
-  recording::replace_file(files, coming / kMaintenanceFile, kMaintenanceFormat,
-                          serial::encode(settings.maintenance));
   write_revision(coming, settings);
   // Blanks at the ends of a name do not survive, and that must not pass for damage.
   recording::Settings as_read = settings;
@@ -185,8 +176,6 @@ void take_newer_network(const net::ClusterFile& file, recording::Settings& of_co
     const std::optional<Geodetic> point = recording::reference_point(of_copy);
     read_revision(*best, of_copy);
     of_copy.reference_point = point;
-    of_copy.maintenance = maintenance_in(*best).value_or(of_copy.maintenance);
-    end_maintenance_of_enabled(of_copy);
   }
 }
 

@@ -21,6 +21,8 @@ namespace {
 
 constexpr const char* kRevisionFile = "revision.txt";
 constexpr const char* kReferenceFile = "reference.csv";
+constexpr const char* kMaintenanceFile = "maintenance";
+constexpr Format kMaintenanceFormat{{'W', 'K', 'M'}, 1};
 
 Digest digest_of(const Network& network) { return digest(serial::encode(network)); }
 
@@ -140,6 +142,7 @@ void note_ancestor(const std::filesystem::path& folder, const Network& network) 
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings) {
   replace_network(folder, settings.network);
   write_reference_point(folder, settings);
+  write_maintenance(folder, settings);
   net::sync_tree(folder);
   note_revision(folder, settings);
 }
@@ -152,8 +155,25 @@ void write_reference_point(const std::filesystem::path& folder,
   }
 }
 
+void write_maintenance(const std::filesystem::path& folder, const recording::Settings& settings) {
+  recording::replace_file(recording::real_file_system(), folder / kMaintenanceFile,
+                          kMaintenanceFormat, serial::encode(settings.maintenance));
+}
+
+std::optional<std::vector<recording::Maintenance>> maintenance_in(
+    const std::filesystem::path& folder) {
+  // A user's folder may hold anything else of that name.
+  if (!std::filesystem::is_regular_file(folder / kMaintenanceFile)) {
+    return std::nullopt;
+  }
+  return recording::read_value<std::vector<recording::Maintenance>>(
+      recording::real_file_system(), folder / kMaintenanceFile, kMaintenanceFormat);
+}
+
 void read_revision(const std::filesystem::path& folder, recording::Settings& settings) {
   settings.network = read_network(folder);
+  settings.maintenance = maintenance_in(folder).value_or(settings.maintenance);
+  end_maintenance_of_enabled(settings);
   if (const auto revision = revision_of(folder, settings.cluster)) {
     settings.network.revision = revision->number;
   }

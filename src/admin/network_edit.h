@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "net/cluster_file.h"
@@ -33,14 +34,18 @@ struct Revision {
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings);
 // The folder has been taken as an edit of `network`, so a centre that still has that may follow.
 void note_ancestor(const std::filesystem::path& folder, const Network& network);
-// The description, its reference point, and that note.
+// The description, its reference point, the maintenance of its stations, and that note.
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings);
 
 void write_reference_point(const std::filesystem::path& folder,
                            const recording::Settings& settings);
+void write_maintenance(const std::filesystem::path& folder, const recording::Settings& settings);
+// None if the folder does not say.
+[[nodiscard]] std::optional<std::vector<recording::Maintenance>> maintenance_in(
+    const std::filesystem::path& folder);
 
 // Gives `settings` the folder's description, at the revision that it has noted, and its reference
-// point if it has one.
+// point and maintenance if it has them.
 void read_revision(const std::filesystem::path& folder, recording::Settings& settings);
 
 struct Consent {

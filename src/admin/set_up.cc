@@ -67,6 +67,9 @@ net::ClusterFile create_cluster(const fs::path& folder, recording::Settings sett
   if (file.settings.reference_point) {
     write_reference_point(file.network_folder, file.settings);
   }
+  if (!file.settings.maintenance.empty()) {
+    write_maintenance(file.network_folder, file.settings);
+  }
   net::sync_tree(file.network_folder);  // No node starts without it.
   net::make_keys(file);
   net::write_cluster_file(file);

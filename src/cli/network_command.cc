@@ -146,6 +146,9 @@ void save(const Arguments& arguments) {
   }
   write_network(arguments.folder, network, EnabledColumn::kAlways);
   admin::write_reference_point(arguments.folder, all.front());
+  if (!all.front().maintenance.empty()) {
+    admin::write_maintenance(arguments.folder, all.front());
+  }
   for (const recording::Settings& settings : all) {
     admin::note_revision(arguments.folder, settings);
   }

@@ -2,6 +2,7 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/network_edit.h"
 #include "admin/restoration.h"
 #include "geo/network_csv.h"
 #include "net/loop.h"
@@ -35,6 +36,15 @@ class EditedCluster : public Workbench {
     ASSERT_EQ(ending_of_one(), "up exited with code 0");
   }
 
+  recording::Settings founded_from(const std::string& description) {
+    stop();
+    fs::remove_all(path("d"));
+    fs::remove_all(path("net"));
+    fs::rename(path(description), path("net"));
+    up("--nodes 1");
+    return net::current_settings(file());
+  }
+
   recording::Settings restored() {
     stop();
     must("restore archive");
@@ -58,12 +68,24 @@ TEST_F(EditedCluster, KeepsItsReferencePointThroughARestore) {
 
 TEST_F(EditedCluster, GivesItsReferencePointToACentreThatIsMadeFromItsDescription) {
   must("network save saved");
-  stop();
-  fs::remove_all(path("d"));
-  fs::remove_all(path("net"));
-  fs::rename(path("saved"), path("net"));
-  up("--nodes 1");
-  EXPECT_EQ(recording::reference_point(net::current_settings(file())), point);
+  EXPECT_EQ(recording::reference_point(founded_from("saved")), point);
+}
+
+TEST_F(EditedCluster, TellsACentreThatIsMadeFromItsDescriptionWhyStationsAreStillDisabled) {
+  must("network disable 3 --reason antenna --until 1h");
+  const auto maintenance = net::current_settings(file()).maintenance;
+  ASSERT_EQ(maintenance.size(), 1U);
+  must("network disable 7 --reason mast --until 1h");
+  must("network save saved");
+  Network edited = read_network(path("saved"));
+  edited.stations.back().enabled = true;
+  replace_network(path("saved"), edited);
+  EXPECT_EQ(founded_from("saved").maintenance, maintenance);
+
+  recording::Settings in_a_new_bundle;
+  must("issue node n1 --out renewed");
+  admin::read_revision(file("renewed").network_folder, in_a_new_bundle);
+  EXPECT_EQ(in_a_new_bundle.maintenance, maintenance);
 }
 
 TEST_F(EditedCluster, KeepsWhyAStationIsDisabledThroughARestore) {
