@@ -94,7 +94,7 @@ bool AdsbCheck::is_lost() const {
   return awaited_ > (withdrawn_ ? kWithdrawnAfter : patience);
 }
 
-void AdsbCheck::compare(const Frame& frame, const TrackFilter& track) {
+void AdsbCheck::compare(const Frame& frame, const Fix& fix, const TrackFilter& track) {
   if (!doubted_ && track.time() - compared_ < kAdsbCheckEvery) {
     return;
   }
@@ -107,11 +107,16 @@ void AdsbCheck::compare(const Frame& frame, const TrackFilter& track) {
   if (!claimed) {
     return;
   }
-  const Eigen::Vector3d miss_ecef_m = to_ecef(*claimed) - ours.position_ecef_m;
-  const double distance_m = miss_ecef_m.norm();
-  const AdsbVerdict verdict = judge((rough_axes(ours.position_ecef_m) * miss_ecef_m).head<2>(),
-                                    track.velocity_m_per_s(), major_sigma_m(ours.covariance_m2));
-  if (verdict == AdsbVerdict::kNotHeard) {
+  const Ecef claimed_m = to_ecef(*claimed);
+  const auto judge_from = [&](const Ecef& place_m, const Eigen::Matrix2d& covariance_m2) {
+    return judge((rough_axes(place_m) * (claimed_m - place_m)).head<2>(), track.velocity_m_per_s(),
+                 major_sigma_m(covariance_m2));
+  };
+  const AdsbVerdict verdict = judge_from(ours.position_ecef_m, ours.covariance_m2);
+  // Fixes in doubt hardly steer a track, so in a turn it can be the track that has strayed.
+  if (verdict == AdsbVerdict::kNotHeard ||
+      (verdict == AdsbVerdict::kFalse &&
+       judge_from(fix.position_ecef_m, fix.covariance_m2) == AdsbVerdict::kSound)) {
     return;
   }
   // It takes two comparisons to accuse an aircraft, and two to clear it.
@@ -120,7 +125,7 @@ void AdsbCheck::compare(const Frame& frame, const TrackFilter& track) {
   if (!doubted_) {
     verdict_ = verdict;
     compared_ = track.time();
-    distance_dm_ = static_cast<std::uint32_t>(10 * distance_m);
+    distance_dm_ = static_cast<std::uint32_t>(10 * (claimed_m - ours.position_ecef_m).norm());
   }
 }
 

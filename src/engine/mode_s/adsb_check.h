@@ -17,8 +17,8 @@ class AdsbCheck {
   void hear(const Frame& frame, WallTime time);
   // The aircraft was in view for `span` from `from`, so a position that was wanted would have come.
   void note_listening(WallTime from, Duration span);
-  // `track` has just taken this reply's fix.
-  void compare(const Frame& frame, const TrackFilter& track);
+  // `track` has just taken `fix`, which is this reply's.
+  void compare(const Frame& frame, const Fix& fix, const TrackFilter& track);
 
   // Whether the next position should be solved, to show that they go on.
   [[nodiscard]] bool wants_position(WallTime now) const;

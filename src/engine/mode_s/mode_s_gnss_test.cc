@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <numbers>
 
+#include "engine/mode_s/adsb_check.h"
 #include "engine/mode_s/test_flights.h"
 
 namespace wam::engine::test_flights {
@@ -30,6 +31,44 @@ Frame position_of_type(std::uint64_t type, const Geodetic& place, bool odd) {
       type << 51 | ((n & 0x7F0) << 1 | 0x10 | (n & 0xF)) << 36 | (odd ? 1ULL << 34 : 0) |
       steps(place.lat_deg, 60) << 17 |
       steps(place.lon_deg, std::floor(2 * std::numbers::pi / std::acos(1 - spread))));
+}
+
+// After 10 s it turns at 4 g, and its fixes, which are exact, are in doubt.
+int times_called_false(double claimed_north_km) {
+  const auto place_at = [](double s, double north_km) {
+    const double turn = 0.2 * std::max(s - 10, 0.0);
+    return test_sky::place(0.2 * std::min(s, 10.0) + std::sin(turn), north_km + 1 - std::cos(turn),
+                           kAltitudeM);
+  };
+  std::optional<TrackFilter> track;
+  AdsbCheck check;
+  int times = 0;
+  for (int number = 0; number < 64; ++number) {
+    const double s = 0.25 * number;
+    Report report{.time = kStart + 250ms * number};
+    Fix fix{.position_ecef_m = to_ecef(place_at(s, 0)),
+            .covariance_m2 = 400 * Eigen::Matrix2d::Identity(),
+            .spare = 1};
+    if (s > 10) {
+      fix.risk = {.lasting_m2 = Eigen::Matrix2d::Zero(), .of_place = Doubt{.off_m = 1000}};
+    }
+    if (track) {
+      track->update(report.time, fix);
+    } else {
+      track.emplace(report.time, fix);
+    }
+    const Frame frame = position_of_type(11, place_at(s, s > 10 ? claimed_north_km : 0), false);
+    check.hear(frame, report.time);
+    check.compare(frame, fix, *track);
+    check.describe(report);
+    times += report.adsb == AdsbVerdict::kFalse ? 1 : 0;
+  }
+  return times;
+}
+
+TEST(ModeSGnss, ATrackThatMissesATurnDoesNotMakeHonestAdsbFalse) {
+  EXPECT_EQ(times_called_false(0), 0);
+  EXPECT_GE(times_called_false(0.6), 10);
 }
 
 struct Receiver {

@@ -353,7 +353,7 @@ void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
     claims_.note_partial_hearing(reply.sent);
   }
   adsb_.hear(reply.frame, reply.sent);
-  adsb_.compare(reply.frame, filter_);
+  adsb_.compare(reply.frame, reply.fix, filter_);
 }
 
 std::optional<Refusal> ModeSTrack::report(const Context& context, const SolvedReply& reply,
