@@ -60,10 +60,24 @@ void add_faults_of_nodes(const Tick& tick, std::vector<Reason>& seen) {
   }
 }
 
-void add_network_faults(const NetworkHealth& health, std::vector<Reason>& seen) {
+// A strained cluster limits the age of reports, and lanes then drop what slower links bring.
+std::vector<StationHealth> within_limit_on_age(const Context& context) {
+  std::vector<StationHealth> stations = context.health().stations;
+  for (StationHealth& station : stations) {
+    station.usable &= station.link_delay <= context.oldest_report();
+  }
+  return stations;
+}
+
+// A link near the limit on age still brings some receptions in time. So an area that only the limit
+// blinds is not called blind, which could make the service unfit.
+void add_network_faults(const Context& context, const Neighbourhoods& neighbourhoods,
+                        std::uint32_t blind_stations, std::vector<Reason>& seen) {
+  const NetworkHealth& health = context.health();
+  const std::vector<StationHealth> in_time = within_limit_on_age(context);
   Reason stations{Cause::kStationsLost};
   Reason unheard{};
-  for (const StationHealth& station : health.stations) {
+  for (const StationHealth& station : in_time) {
     if (station.verdict != StationVerdict::kDisabled) {
       unheard.of = ++stations.of;
       stations.count += station.usable ? 0 : 1;
@@ -75,7 +89,8 @@ void add_network_faults(const NetworkHealth& health, std::vector<Reason>& seen) 
     beacons.of += beacon.verdict == BeaconVerdict::kDisabled ? 0 : 1;
     beacons.count += beacon.verdict == BeaconVerdict::kSilent ? 1 : 0;
   }
-  if (are_many(stations)) {
+  if (are_many(stations) ||
+      (in_time != health.stations && neighbourhoods.blind_areas(in_time).count > blind_stations)) {
     seen.push_back(stations);
   }
   // A beacon that nobody listens to is not known to be silent.
@@ -257,14 +272,14 @@ std::vector<Reason> Judge::look(const Context& context) {
   if (!neighbourhoods_ || neighbourhoods_->revision() != context.network().revision) {
     neighbourhoods_ = std::make_shared<const Neighbourhoods>(context.network());
   }
-  Reason blind = neighbourhoods_->blind_areas(health.stations);
+  const Reason blind = neighbourhoods_->blind_areas(health.stations);
   if (is_mostly_blind(blind.count, blind.of)) {
     seen.push_back({.cause = Cause::kMostlyBlind, .count = blind.count, .of = blind.of});
   }
   if (blind.count > 0) {
-    seen.push_back(std::move(blind));
+    seen.push_back(blind);
   }
-  add_network_faults(health, seen);
+  add_network_faults(context, *neighbourhoods_, blind.count, seen);
   name_sites_in_doubt(seen);
   name_if_many_are_misplaced(health.stations, &StationHealth::id, Cause::kStationInDoubt, seen);
   name_if_many_are_misplaced(health.beacons, &BeaconHealth::address, Cause::kBeaconInDoubt, seen);

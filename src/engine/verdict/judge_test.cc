@@ -57,6 +57,7 @@ class Judging : public testing::Test {
     auto parts =
         ideal_parts(std::make_shared<Sites>(std::make_shared<const Network>(network)), tick);
     parts.health = std::make_shared<NetworkHealth>(health);
+    parts.oldest_report = oldest_report;
     judge.step(Context(std::move(parts)), {&lane, 1}, publication);
     return publication;
   }
@@ -76,6 +77,7 @@ class Judging : public testing::Test {
   Network network;
   NetworkHealth health{.tied_to_utc = true};
   Tick tick{.time = WallTime{} + 480'000h};
+  Duration oldest_report = kOldestReport;
   std::vector<Report> reports;
   LaneOutput lane;
   Judge judge;
@@ -136,6 +138,27 @@ TEST_F(Judging, ABlindCornerIsDegradedAndSaysWhere) {
   const std::vector<std::uint32_t> harm = Neighbourhoods(network).harm(health.stations);
   EXPECT_GT(harm[11], harm[33]);
   EXPECT_EQ(harm[99], 0U);
+}
+
+TEST_F(Judging, StationsThatTheLimitOnAgeShutsOutDegradeItIfManyOrTogether) {
+  const auto with_slow_links = [&](auto which) {
+    for (StationHealth& station : health.stations) {
+      station.link_delay = which(station.id) ? 800ms : 50ms;
+    }
+    return after(5);
+  };
+  const auto half = [](StationId id) { return id % 2 == 0; };
+  EXPECT_EQ(with_slow_links(half).fitness, kFit);
+  oldest_report = 750ms;
+  const Verdict verdict = with_slow_links(half);
+  EXPECT_EQ(verdict.fitness, kDegraded);
+  ASSERT_THAT(causes_of(verdict), ElementsAre(kStationsLost));
+  EXPECT_EQ(verdict.reasons[0].count, 50);
+  EXPECT_EQ(with_slow_links([](StationId id) { return id % 7 == 0; }).fitness, kFit);
+  const auto corner = [](StationId id) { return id <= 40 && (id - 1) % 10 < 4; };
+  EXPECT_THAT(causes_of(with_slow_links(corner)), ElementsAre(kStationsLost));
+  oldest_report = kOldestReport;
+  EXPECT_EQ(after(3).fitness, kFit);
 }
 
 TEST_F(Judging, StationsOnDifferentTimeScalesOrAtOneSiteDoNotAddUp) {
