@@ -191,9 +191,30 @@ TEST_F(RevisionsAcrossABreak, ARebuiltCentreTakesOnlyAFolderThatBeganWithItsDesc
   EXPECT_NO_THROW(apply({.undo = true}));
   note_revision(folder.path(), lost_2);
   EXPECT_NO_THROW(apply({}));
-  note_ancestor(folder.path(), lost_2.network);  // The other centre has taken the edit.
+  note_ancestor(folder.path(), lost_2.network, true);  // The other centre has taken the edit.
   note_revision(folder.path(), lost_3);
   EXPECT_NO_THROW(apply({}));
+}
+
+TEST_F(RevisionsAcrossABreak, AFolderWithNoNoteUndoesNoEditThoughANewCentreHasTakenIt) {
+  recording::Settings standby = lost_2;
+  standby.network.revision = 1;
+  ++standby.cluster;
+  const auto apply_to = [&](recording::Settings settings, const Network& wanted) {
+    const Network before = settings.network;
+    const std::optional<Revision> origin = edited_from(folder.path(), settings);
+    edit_network(settings, wanted, origin, {});
+    note_ancestor(folder.path(), before, origin.has_value());
+    note_revision(folder.path(), settings);
+  };
+  Network wanted = lost_2.network;
+  wanted.stations.front().name = "as it once was";
+  apply_to(standby, wanted);
+  EXPECT_THAT([&] { apply_to(lost_2, wanted); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("may undo an edit")));
+  wanted = lost_2.network;
+  wanted.stations.push_back({99, "new", {51, 8, 1}});
+  EXPECT_NO_THROW(apply_to(lost_2, wanted));
 }
 
 TEST_F(RevisionsAcrossABreak, OneIsKeptForEachHistory) {

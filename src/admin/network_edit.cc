@@ -110,18 +110,20 @@ std::optional<Revision> edited_from(const std::filesystem::path& folder,
     return own;
   }
   std::optional<Revision> foreign;
+  bool may_follow = false;
   Network in_force = settings.network;
   for (const auto& [cluster, line] : lines_by_cluster(folder)) {
     const Revision noted = revision_of(folder, cluster).value_or(Revision{});
     in_force.revision = noted.number;
-    if (noted.is_of(in_force)) {
+    if (noted.contents == ~cluster) {
+      may_follow |= noted.is_of(in_force);
+    } else if (noted.is_of(in_force)) {
       return Revision{settings.network.revision};
-    }
-    if (noted.contents && noted.contents != cluster) {
+    } else if (noted.contents && noted.contents != cluster) {
       foreign = {.number = noted.number, .is_of_another_cluster = true};
     }
   }
-  return foreign;
+  return may_follow ? std::nullopt : foreign;
 }
 
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings) {
@@ -134,9 +136,10 @@ void note_revision(const std::filesystem::path& folder, const recording::Setting
   recording::replace_file(folder / kRevisionFile, text);
 }
 
-// Its line has the contents in place of a cluster.
-void note_ancestor(const std::filesystem::path& folder, const Network& network) {
-  note_revision(folder, {.cluster = digest_of(network), .network = network});
+// Its line has the contents in place of a cluster, inverted if it is not known.
+void note_ancestor(const std::filesystem::path& folder, const Network& network, bool is_known) {
+  const Digest contents = digest_of(network);
+  note_revision(folder, {.cluster = is_known ? contents : ~contents, .network = network});
 }
 
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings) {

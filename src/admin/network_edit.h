@@ -33,7 +33,9 @@ struct Revision {
                                                   const recording::Settings& settings);
 void note_revision(const std::filesystem::path& folder, const recording::Settings& settings);
 // The folder has been taken as an edit of `network`, so a centre that still has that may follow.
-void note_ancestor(const std::filesystem::path& folder, const Network& network);
+// Unless the folder `is_known` to be one, that centre still asks whether it would undo its own
+// edits.
+void note_ancestor(const std::filesystem::path& folder, const Network& network, bool is_known);
 // The description, its reference point, the maintenance of its stations, and that note.
 void write_revision(const std::filesystem::path& folder, const recording::Settings& settings);
 

@@ -64,14 +64,15 @@ std::uint32_t apply_to(const net::ClusterFile& file, const Network& network,
   admin::Administration cluster(file.path);
   std::vector<std::string> made;
   Network before;
+  std::optional<admin::Revision> origin;
   recording::Settings in_force;
   cluster.change([&](recording::Settings& settings) {
+    origin = admin::edited_from(arguments.folder, settings);
     if (auto changes = network_changes(settings.network, network); !changes.empty()) {
       made = std::move(changes);
       before = settings.network;
     }
-    admin::edit_network(settings, network, admin::edited_from(arguments.folder, settings),
-                        arguments.consent);
+    admin::edit_network(settings, network, origin, arguments.consent);
     in_force = settings;
   });
   print_lines(made, prefix);
@@ -79,7 +80,7 @@ std::uint32_t apply_to(const net::ClusterFile& file, const Network& network,
              in_force.network.revision);
   try {
     if (!made.empty()) {
-      admin::note_ancestor(arguments.folder, before);
+      admin::note_ancestor(arguments.folder, before, origin.has_value());
     }
     admin::note_revision(arguments.folder, in_force);
   } catch (const Error& error) {
@@ -98,14 +99,14 @@ void try_on_second_centre(const std::vector<net::ClusterFile>& centres, const Ne
     return;  // It is named when its turn comes.
   }
   const Network before = settings.network;
+  const std::optional<admin::Revision> origin = admin::edited_from(arguments.folder, settings);
   try {
-    admin::edit_network(settings, network, admin::edited_from(arguments.folder, settings),
-                        arguments.consent);
+    admin::edit_network(settings, network, origin, arguments.consent);
   } catch (const Error& error) {
     throw Error("done at neither centre\ncentre 2: {}", error.what());
   }
   try {
-    admin::note_ancestor(arguments.folder, before);
+    admin::note_ancestor(arguments.folder, before, origin.has_value());
   } catch (const Error&) {
     // Nor can the first centre's note be written then, which is told.
   }
