@@ -6,7 +6,7 @@
 
 **Fix.** The judge follows the lanes' certain, precise plots that lie far from every report. Three such senders, and over a quarter of the Mode A/C aircraft, give `aircraft_unreported`.
 
-**Test.** `Judging.ModeAcAircraftThatAreHeardWellAndNotReportedDegradeIt`. No such fault was made on a running cluster.
+**Test.** `Judging.ModeAcAircraftThatAreHeardWellAndNotReportedDegradeIt`. On a running cluster it [did not work at first](live-verdict-had-no-plots.md).
 
 **Cost.** The publisher keeps each target's last place once more.
 

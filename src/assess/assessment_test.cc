@@ -194,6 +194,16 @@ TEST_F(Assess, UpdatesAreNotWithinWhileTheVerdictKnewOfAircraftWithNoTrack) {
   }
 }
 
+TEST_F(Assess, NorWhileTheVerdictKnewOfRepliesThatFitNoPlace) {
+  fly(40);
+  record({.amend = [](engine::Publication& publication) {
+    if (publication.verdict) {
+      publication.verdict->reasons.push_back({engine::Cause::kStationMisstamps, {}, 6, 6});
+    }
+  }});
+  EXPECT_EQ(figures().at_pointer("/volumes/0/measures/update_pct/result"), "not_shown");
+}
+
 using KnownBug = Assess;
 
 TEST_F(KnownBug, ModeAcAircraftThatHadNoTrackAreMissingFromAnAssessment) {

@@ -63,10 +63,11 @@ void ServiceLog::add(const Network& network, const engine::Publication& publicat
   }
   if (const std::optional<engine::Verdict>& verdict = publication.verdict) {
     unfit_for_.clear();
-    if (const auto* unreported = verdict->find(engine::Cause::kAircraftUnreported)) {
-      second.unreported = unreported->count;
-    }
     for (const engine::Verdict::Reason& reason : verdict->reasons) {
+      if (reason.cause == engine::Cause::kAircraftUnreported ||
+          reason.cause == engine::Cause::kStationMisstamps) {
+        second.unreported = std::max(second.unreported, reason.count);
+      }
       if (fitness_with(reason.cause) == engine::Fitness::kUnfit) {
         unfit_for_.push_back(reason.cause);
       }

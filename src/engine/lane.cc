@@ -43,6 +43,10 @@ void Lane::step(const Context& context, std::span<const Reception> receptions, L
   state_->mode_ac.prefetch();
   const auto candidates = state_->mode_s.find_senders(receptions, output.refusals);
   state_->mode_ac.step(context, receptions, output.mode_ac, output.refusals);
+  // Mode S has yet to add its own.
+  const auto misfits = output.refusals.find(Refusal::kInconsistent);
+  output.mode_ac_sample.take(output.mode_ac.plots,
+                             misfits != output.refusals.end() ? misfits->second : 0);
   state_->mode_s.step(context, candidates, output);
 }
 

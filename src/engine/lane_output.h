@@ -6,13 +6,15 @@
 #include "engine/mode_ac/mode_ac_output.h"
 #include "engine/mode_s/mode_s_output.h"
 #include "engine/refusal.h"
+#include "engine/verdict/mode_ac_sample.h"
 
 namespace wam::engine {
 
 struct LaneOutput {
   ModeSOutput mode_s;
-  ModeAcOutput mode_ac;
+  ModeAcOutput mode_ac;    // For the tiles. A cluster's publishers do not get it.
   RefusalCounts refusals;  // In this tick.
+  ModeAcSample mode_ac_sample;
 
   bool operator==(const LaneOutput&) const = default;
 
@@ -24,6 +26,7 @@ struct LaneOutput {
     clear_each(mode_s);
     clear_each(mode_ac);
     refusals.clear();
+    mode_ac_sample.take({}, 0);
   }
 };
 

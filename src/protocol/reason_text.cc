@@ -106,6 +106,9 @@ std::string reason_text(const Reason& reason, const recording::Settings& setting
     case Cause::kAircraftUnreported:
       return share + " aircraft in view go without reports";
     case Cause::kStationMisstamps:
+      if (reason.ids.empty()) {
+        return "most Mode A/C replies fit no place, as when stations stamp them early or late";
+      }
       return fmt::format("Mode A/C replies are stamped early or late by station {}",
                          fmt::join(reason.ids, ", "));
     case Cause::kStationInDoubt:

@@ -145,6 +145,7 @@ void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
   interference_.add(publication, adsb_);
   tally_updates(lanes, publication);
   mode_ac_.add(lanes, publication);
+  misfits_.add(lanes, tick.time);
   if (publication.condition) {
     decide(look(context), tick.time);
     publication.verdict = verdict_;
@@ -228,6 +229,9 @@ Reason Judge::name_misstamping(const NetworkHealth& health, WallTime now) {
     }
   }
   std::ranges::sort(reason.ids);
+  if (const std::uint32_t aircraft = misfits_.look(now); aircraft >= kFewestWitnesses) {
+    reason.count = reason.of = aircraft;
+  }
   return reason;
 }
 
@@ -283,7 +287,8 @@ std::vector<Reason> Judge::look(const Context& context) {
   name_sites_in_doubt(seen);
   name_if_many_are_misplaced(health.stations, &StationHealth::id, Cause::kStationInDoubt, seen);
   name_if_many_are_misplaced(health.beacons, &BeaconHealth::address, Cause::kBeaconInDoubt, seen);
-  if (Reason named = name_misstamping(health, context.tick().time); !named.ids.empty()) {
+  if (Reason named = name_misstamping(health, context.tick().time);
+      !named.ids.empty() || named.count > 0) {
     seen.push_back(std::move(named));
   }
   adsb_.note_health(health);

@@ -14,6 +14,7 @@
 #include "engine/target_table.h"
 #include "engine/verdict/adsb_tally.h"
 #include "engine/verdict/interference_watch.h"
+#include "engine/verdict/misfit_replies.h"
 #include "engine/verdict/unshown_plots.h"
 #include "engine/verdict/verdict.h"
 
@@ -35,7 +36,7 @@ class Judge {
   static auto fields(Self& self) {
     return std::tie(self.verdict_, self.watched_, self.last_tick_, self.has_heard_, self.has_shed_,
                     self.adsb_, self.interference_, self.last_report_, self.in_view_,
-                    self.misstamping_, self.resumed_, self.mode_ac_);
+                    self.misstamping_, self.resumed_, self.mode_ac_, self.misfits_);
   }
 
  private:
@@ -72,6 +73,7 @@ class Judge {
   WallTime last_report_;
   TargetTable<InView> in_view_;
   UnshownPlots mode_ac_;
+  MisfitReplies misfits_;
   std::map<StationId, WallTime> misstamping_;             // When a tile last said so.
   std::shared_ptr<const Neighbourhoods> neighbourhoods_;  // Follows from the network.
 };

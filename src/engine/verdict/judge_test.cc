@@ -58,7 +58,7 @@ class Judging : public testing::Test {
         ideal_parts(std::make_shared<Sites>(std::make_shared<const Network>(network)), tick);
     parts.health = std::make_shared<NetworkHealth>(health);
     parts.oldest_report = oldest_report;
-    judge.step(Context(std::move(parts)), {&lane, 1}, publication);
+    judge.step(Context(std::move(parts)), lanes, publication);
     return publication;
   }
 
@@ -79,7 +79,8 @@ class Judging : public testing::Test {
   Tick tick{.time = WallTime{} + 480'000h};
   Duration oldest_report = kOldestReport;
   std::vector<Report> reports;
-  LaneOutput lane;
+  std::array<LaneOutput, 8> lanes;
+  LaneOutput& lane = lanes.front();
   Judge judge;
 };
 
@@ -329,6 +330,8 @@ TEST_F(Judging, ModeAcAircraftThatAreHeardWellAndNotReportedDegradeIt) {
                                       .trust = Trust::kCertain});
         reports.insert(reports.end(), reports.size() < 200 + reported ? 1 : 0, report);
       }
+      // As a cluster's publisher gets it.
+      lane.mode_ac_sample.take(std::exchange(lane.mode_ac, {}).plots, 0);
       verdict = after(1);
     }
     return verdict;
@@ -341,6 +344,22 @@ TEST_F(Judging, ModeAcAircraftThatAreHeardWellAndNotReportedDegradeIt) {
   EXPECT_EQ(fly_for(100, 0).since, verdict.since);
   EXPECT_EQ(fly_for(5, 6).fitness, kFit);
   EXPECT_EQ(fly_for(30, 0, 1e6).fitness, kFit);  // From where none could be placed.
+}
+
+TEST_F(Judging, ModeAcRepliesOfSeveralAircraftThatNearlyAllFitNoPlaceDegradeIt) {
+  const auto hear = [&](std::size_t codes, std::uint32_t misfits, std::uint32_t plots) {
+    for (std::size_t i = 0; i < lanes.size(); ++i) {
+      lanes[i].mode_ac_sample = {.plots = i == 0 ? plots : 0, .misfits = i < codes ? misfits : 0};
+    }
+    return after(20);
+  };
+  EXPECT_EQ(hear(4, 50, 0).fitness, kFit);  // Two aircraft.
+  EXPECT_EQ(hear(0, 0, 0).fitness, kFit);
+  EXPECT_EQ(hear(8, 2, 10).fitness, kFit);
+  const Verdict verdict = hear(8, 4, 1);
+  ASSERT_THAT(causes_of(verdict), ElementsAre(kStationMisstamps));
+  EXPECT_EQ(verdict.reasons[0].count, 4);
+  EXPECT_EQ(hear(0, 0, 0).fitness, kFit);
 }
 
 }  // namespace

@@ -10,13 +10,11 @@
 namespace wam::engine {
 namespace {
 
-constexpr float kWorstSigmaM = 50;  // From further out, a track may rightly be withheld.
 constexpr Duration kShownFor = slot_length(Airspace::kEnRoute) + kOldestReport;
 constexpr float kFastestMPerS = 300;
 constexpr float kNearM = 2000;                // What an airliner flies while it is shown.
 constexpr Duration kSlowestRadar = 13s;       // For one turn.
 constexpr std::uint32_t kSecondsToStart = 6;  // Sooner than this, a track may be on probation.
-constexpr std::size_t kMostPlotsOfALane = 8;  // In a tick. A sample will do in a crowd.
 constexpr std::size_t kMostSenders = 500;
 
 // Tells whether a place is within kNearM of any that was added, and may say so up to five times as
@@ -54,14 +52,8 @@ void UnshownPlots::add(std::span<const LaneOutput> lanes, const Publication& pub
                                          ground_of(report).cast<float>()};
   }
   for (const LaneOutput& lane : lanes) {
-    const std::size_t most = plots_m_.size() + kMostPlotsOfALane;
-    for (const Plot& plot : lane.mode_ac.plots) {
-      if (plots_m_.size() < most && plot.trust == Trust::kCertain &&
-          plot.covariance_m2().trace() < kWorstSigmaM * kWorstSigmaM) {
-        const Geodetic place = to_geodetic(plot.position());
-        plots_m_.emplace_back(to_ecef({place.lat_deg, place.lon_deg, 0}).cast<float>());
-      }
-    }
+    const std::vector<Eigen::Vector3f>& places_m = lane.mode_ac_sample.ground_m;
+    plots_m_.insert(plots_m_.end(), places_m.begin(), places_m.end());
   }
 }
 
