@@ -14,6 +14,7 @@ It does not if another target was given that reply, or in a crowd, where garblin
 | still open | test in `KnownBug` |
 |---|---|
 | The sender never answers alone, so its code is never heard. | `AnEmergencyWhoseSenderNeverAnswersAloneIsHidden` |
+| The wingman's squawk, as 7712, holds the code's pulses. Their sum is then the wingman's own reply, so the code shows only in passes in which its sender answers alone. Keeping it for longer [left it on the wingman](emergency-stays-on-the-wingman.md). | `AnEmergencyIsSeldomShownBesideAWingmanWhoseSquawkHoldsItsPulses` |
 | The pair flies in a crowd. | `AWingmanHidesAnEmergencyInACrowd` |
 | At 110 m apart, the code is shown under one id and then another. | `AnEmergencyBesideAWingmanCanBeShownUnderTwoIdsInTurn` |
 

@@ -285,6 +285,49 @@ TEST(KnownBug, TwoSquawksThatAddUpToAnEmergencyShowItUntilEachHasAnsweredAlone) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
 }
 
+// 7300 and 7400 add up to 7700.
+TEST(CloseAircraft, TheCodesThatAKnobPassesOnItsWayToAnEmergencyAreNotTakenForItsParts) {
+  for (const double click_s : {0.5, 1.0, 1.5}) {
+    OldAircraft aircraft = outbound(07000);
+    aircraft.squawk = [=](double s) {
+      return static_cast<Code>(07000 +
+                               0100 * std::clamp(static_cast<int>((s - 5) / click_s), 0, 7));
+    };
+    Sky sky = sky_of({aircraft});
+    std::vector<Report> reports = publish(sky, kLength).reports;
+    std::erase_if(reports, [](const Report& report) { return report.time < kStart + 20s; });
+    EXPECT_THAT(reports, SizeIs(Ge(8)));
+    EXPECT_EQ(std::ranges::count(reports, 07700, &Report::squawk), std::ssize(reports)) << click_s;
+  }
+}
+
+TEST(CloseAircraft, AnEmergencyIsShownSoonThoughItsSendersFormerSquawkMadeTheSameSum) {
+  std::vector pair{sometimes_silent(outbound(07000), 1),
+                   sometimes_silent(outbound(04700, 0, 20), 2)};
+  pair[0].squawk = [](double s) { return s < 15 ? 07000 : 07700; };
+  Sky sky;
+  interrogate(sky, pair, 100ms, 50s);
+  merge_at_stations(sky);
+  const std::vector<Report> reports = publish(sky, 50s).reports;
+  const auto shown_between = [&](Duration from, Duration to) {
+    return std::ranges::count_if(reports, [=](const Report& report) {
+      return report.time > kStart + from && report.time < kStart + to && report.squawk == 07700;
+    });
+  };
+  EXPECT_EQ(shown_between(10s, 15s), 0);
+  EXPECT_GE(shown_between(36s, 50s), 5);
+}
+
+// Their sum is the wingman's own squawk. journal/bugs/emergency-hidden-by-a-wingman.md
+TEST(KnownBug, AnEmergencyIsSeldomShownBesideAWingmanWhoseSquawkHoldsItsPulses) {
+  Sky sky =
+      sky_of({sometimes_silent(outbound(07700), 1), sometimes_silent(outbound(07712, 0, 20), 2)});
+  const std::vector<Report> reports = publish(sky, kLength).reports;
+  ASSERT_THAT(reports, SizeIs(Ge(15)));
+  const auto shown = std::ranges::count(reports, 07700, &Report::squawk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(2 * shown, std::ssize(reports)), "shown");
+}
+
 TEST(CloseAircraft, AnEmergencyIsShownThoughItsSenderAlsoAnswersInMode2) {
   OldAircraft aircraft = outbound(07700);
   aircraft.squawk = [](double s) { return std::lround(s * 1000) % 100 == 0 ? 03617 : 07700; };

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstdlib>
 #include <utility>
+#include <vector>
 
 #include "engine/mode_ac/degarbling/search_gate.h"
 #include "engine/mode_ac/tracking/altitude_bounds.h"
@@ -15,6 +16,8 @@ namespace {
 
 // Two aircraft whose replies merge answer alone only now and then.
 constexpr Duration kPartLasts = 20s;
+// Those that add up to an emergency are remembered for longer.
+constexpr Duration kLoneSquawkLasts = 1min;
 // One that climbs or descends leaves its neighbour's level sooner.
 constexpr Duration kOtherLevelLasts = 10s;
 
@@ -91,6 +94,7 @@ void Corroboration::note(const CodeReading& reading, WallTime time, bool stands_
     *read = {reading.code, time};
   }
   const Duration gap = time - read->time;
+  read->since = read->since.ns == 0 || gap > kLoneSquawkLasts ? time : read->since;
   read->stood_alone = read->stood_alone || stands_alone;
   read->two_radars = read->two_radars || (gap > kBeamPass && gap < kQuickestTurn);
   read->receptions = static_cast<float>(read->receptions_at(time) + reading.intact);
@@ -224,6 +228,8 @@ void Corroboration::note(const Aside& reply, WallTime time, const OwnCodes& own)
   const std::size_t earlier = time - stranger->time < kPartLasts ? stranger->receptions : 0;
   stranger->receptions = static_cast<std::uint8_t>(
       std::min<std::size_t>(earlier + reply.stations, Aside::kTellingStations));
+  stranger->since = time - stranger->time > kLoneSquawkLasts ? time : stranger->since;
+  stranger->has_a_target = stranger->has_a_target || reply.has_a_target;
   stranger->time = std::max(stranger->time, time);
   stranger->at_its_place = reply.at_its_place ? time : stranger->at_its_place;
   if (stranger->receptions == Aside::kTellingStations) {
@@ -296,18 +302,45 @@ bool Corroboration::needs_the_emergency(Code sum, WallTime now) const {
 }
 
 // As 7500 is of 7000 and 4500. A faint reply loses pulses too, but not at several stations alike.
+// A knob passes 7300 and 7400 on its way to 7700, so of the codes that ended before the pass in
+// which that began, no two are added together.
 bool Corroboration::is_sum_of_lone_squawks(Code code, WallTime now) const {
-  constexpr Duration kLasts = 1min;
+  WallTime began = now;
+  const auto note_start = [&](const auto& one) {
+    if (one.code == code && now - one.time < kLoneSquawkLasts) {
+      began = std::min(began, one.since);
+    }
+  };
+  std::ranges::for_each(read_, note_start);
+  std::ranges::for_each(strangers_, note_start);
 
-  Code parts = 0;
+  // Its sender may have left a part for the sum itself, which several radars show sooner.
+  const auto* const sum = std::ranges::find(read_, code, &Read::code);
+  const Duration lasts = sum != read_.end() && sum->two_radars ? kPartLasts : kLoneSquawkLasts;
+  Code beside = 0;
+  Code in_first_pass = 0;
+  std::vector<Code> former;
+  const auto take = [&](Code part, WallTime time, bool is_anothers) {
+    if (!is_part_of(code, part) || now - time >= lasts) {
+      return;
+    }
+    if (is_anothers || time > began) {
+      beside |= part;
+    } else {
+      former.push_back(part);
+      in_first_pass |= began - time < kBeamPass ? part : 0;
+    }
+  };
   for (const Read& read : read_) {
-    parts |= is_part_of(code, read.code) && now - read.clean < kLasts ? read.code : 0;
+    take(read.code, read.clean, false);
   }
   for (const Stranger& one : strangers_) {
-    const bool tells = one.receptions == Aside::kTellingStations && now - one.time < kLasts;
-    parts |= tells && is_part_of(code, one.code) ? one.code : 0;
+    if (one.receptions == Aside::kTellingStations) {
+      take(one.code, one.time, one.has_a_target);
+    }
   }
-  return parts == code;
+  former.push_back(in_first_pass);
+  return std::ranges::any_of(former, [&](Code part) { return (part | beside) == code; });
 }
 
 std::optional<Code> Corroboration::emergency(WallTime now, const OwnCodes& own) const {

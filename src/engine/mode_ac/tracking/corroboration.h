@@ -80,6 +80,7 @@ class Corroboration {
     bool stood_alone = false;
     bool two_radars = false;
     bool disputed = false;  // Some of its pulses have been read without the rest.
+    WallTime since;         // When it was first read, after a minute or more without it.
 
     [[nodiscard]] double receptions_at(WallTime now) const;
   };
@@ -88,6 +89,8 @@ class Corroboration {
     std::uint8_t receptions = 0;  // Up to the number that is needed.
     WallTime time;
     WallTime at_its_place;
+    WallTime since;  // As for a Read.
+    bool has_a_target = false;
   };
 
   // Of the receptions of one squawk, each fading with its age.
