@@ -7,7 +7,7 @@
 | Blanks between altitudes | One blank withdrew the altitude. | A blank withdraws only an altitude that is over 2 s old, and altitudes are solved closely for 13 s after one. | 121 to 147 of 147 |
 | A dive at 30,000 ft a minute | The filter allowed 100 m/s from the last altitude, whatever the climb. After a surprise it also widened its rate by only 8 m/s, so it never caught up with a pull. | The 100 m/s count from the expected altitude, and the rate widens with the miss. A miss that goes on growing, as up to 5 g explain, is no jump. | 103 to 116 of 117 |
 
-**Tests.** `ModeSClaims.BlanksBetweenAltitudesWithdrawNothing` and `TheAltitudeIsKeptThroughADiveOrAZoom`.
+**Tests.** `ModeSClaims.BlanksBetweenAltitudesWithdrawNothing` and `TheAltitudeIsKeptThroughADive`.
 
 **Under one radar,** with 4.2 s between altitudes, 33 of 156 reports in dives of 1 and 2 g were over 300 ft off. The filter took each miss for a step, and never learned the rate.
 A miss after over 3 s now sets the rate, and during a manoeuvre an altitude is brought forward for only 1 s. Two are over 300 ft off, in the seconds before anything shows the pull, and half have no altitude

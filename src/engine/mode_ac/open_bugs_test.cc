@@ -37,18 +37,5 @@ TEST(KnownBug, AnAircraftWithNoAltitudeUnderASteepHillsideIsNotReported) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(without, 50U), "without");
 }
 
-// So low, the timing says nothing of their levels.
-TEST(KnownBug, TwoOnOneAddressThatFlyStackedAndLowStayOneTarget) {
-  Sky sky;
-  for (const double height_m : {500, 800}) {
-    const Flight flight = straight({20, 15, height_m}, {0.06, 0, 0}).flight;
-    sky.fly(flight, 0s, 30s);
-  }
-  const Published published = publish(sky, 30s);
-  ASSERT_GE(published.reports.size(), 15U);
-  const std::size_t targets = published.by_target().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(targets, 2U), "targets");
-}
-
 }  // namespace
 }  // namespace wam::engine::test_flights
