@@ -14,11 +14,26 @@ using maths::square;
 // Enough to follow an aircraft that climbs away from a stuck encoder, a few seconds behind.
 constexpr double kDriftM2PerS = 200;
 constexpr double kOutlierSigmas2 = 9;
+// Standard deviations. Twice the first is 3,000 ft a minute, and twice the second is the promise.
+constexpr double kUnseenClimbMPerS = 8;
+constexpr double kFarthestUnseenM = 75;
 
 }  // namespace
 
 double AltitudeCheck::noise_variance(WallTime now) const {
   return noise_variance_ + kDriftM2PerS * std::abs(to_seconds(now - time_));
+}
+
+// A climb adds up with time, not with its root.
+double AltitudeCheck::unseen_m(WallTime now) const {
+  return unseen_m_ + kUnseenClimbMPerS * std::abs(to_seconds(now - time_));
+}
+
+bool AltitudeCheck::is_current(WallTime now) const { return unseen_m(now) < kFarthestUnseenM; }
+
+void AltitudeCheck::loosen(double by_m) {
+  noise_variance_ += static_cast<float>(square(by_m));
+  unseen_m_ = static_cast<float>(maths::hypot(unseen_m_, by_m / 2));
 }
 
 void AltitudeCheck::measure(WallTime time, Height above, double lasting_share,
@@ -38,6 +53,8 @@ void AltitudeCheck::measure(WallTime time, Height above, double lasting_share,
   own += far_off ? square(miss_m) : 0;
   const double gain = own / (own + variance);
   const double lasting = lasting_share * variance;
+  const double unseen = unseen_m(time);
+  unseen_m_ = static_cast<float>(unseen * above.sigma_m / maths::hypot(unseen, above.sigma_m));
   time_ = time;
   regional_variance_ = static_cast<float>(square(regional_sigma_m));
   above_m_ += static_cast<float>(gain * miss_m);

@@ -21,11 +21,13 @@ class AltitudeCheck {
   void shift(double up_m) { above_m_ -= static_cast<float>(up_m); }
 
   // The claim has moved by this, and the aircraft may not have.
-  void loosen(double by_m) { noise_variance_ += static_cast<float>(by_m * by_m); }
+  void loosen(double by_m);
 
   // All that the timing has said is against the claim, and the next fix will tell if that was an
   // echo.
   [[nodiscard]] bool has_only_an_outlier() const { return time_.ns == 0 && outlier_side_ != 0; }
+  // Whether the timing has said enough of late to show an encoder that stuck in a climb, or leapt.
+  [[nodiscard]] bool is_current(WallTime now) const;
   [[nodiscard]] double above_m() const { return above_m_; }
   // The chi-square of the aircraft's being so far above its claim. Nought if nothing is known.
   [[nodiscard]] double misfit(WallTime now, double above_m) const;
@@ -35,17 +37,19 @@ class AltitudeCheck {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.time_, self.above_m_, self.noise_variance_, self.lasting_variance_,
-                    self.regional_variance_, self.outlier_side_);
+                    self.regional_variance_, self.unseen_m_, self.outlier_side_);
   }
 
  private:
   [[nodiscard]] double noise_variance(WallTime now) const;
+  [[nodiscard]] double unseen_m(WallTime now) const;
 
   WallTime time_;  // Zero before the first measurement.
   float above_m_ = 0;
   float noise_variance_ = 0;    // What more fixes would average away.
   float lasting_variance_ = 0;  // What they would not.
   float regional_variance_ = 0;
+  float unseen_m_ = 0;  // How far it may have left its claim unseen, as a standard deviation.
   std::int8_t outlier_side_ = 0;  // Of the last fix: 1 far above, -1 far below.
 };
 

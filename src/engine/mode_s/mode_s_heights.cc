@@ -78,6 +78,11 @@ bool allows(const Fix& fix, Height claimed) {
              kSuspicious * (maths::square(fix.height.sigma_m) + maths::square(claimed.sigma_m));
 }
 
+// Steps of 100 ft show a change in the rate of climb only seconds later.
+Duration stale_after(bool is_fine, std::optional<double> climb_m_per_s) {
+  return !is_fine && std::abs(climb_m_per_s.value_or(0)) > kLevelFlightMPerS ? kFresh : kStale;
+}
+
 }  // namespace
 
 bool ModeSHeights::is_upheld(const Source& by, WallTime time) {
@@ -172,15 +177,21 @@ void ModeSHeights::hear_velocity(const Frame& frame, WallTime time) {
   }
 }
 
+bool ModeSHeights::is_checked(WallTime time, Height regional_offset) const {
+  const HeightFilter& heights = believed(time);
+  return heights.is_checked(time, regional_offset) &&
+         (!heights.altitude(time) || check_.is_current(time));
+}
+
 bool ModeSHeights::wants_geometric(WallTime now, Height regional_offset) const {
   return now - sources_[1].heard < kGeometricLasts && now - velocity_at_ > kGeometricEvery &&
-         !believed(now).is_checked(now, regional_offset);
+         !is_checked(now, regional_offset);
 }
 
 void ModeSHeights::check_by_geometric(Height regional_offset, Report& report) const {
   const WallTime time = report.time;
   if (!geometric_above_m_ || time - velocity_at_ > kGeometricLasts ||
-      report.adsb == AdsbVerdict::kFalse || believed(time).is_checked(time, regional_offset)) {
+      report.adsb == AdsbVerdict::kFalse || is_checked(time, regional_offset)) {
     return;
   }
   const Height own = claimed_.height(time, regional_offset).value();
@@ -390,6 +401,7 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
   if (!describe_motion(track, place, believed(time), regional_offset, report)) {
     return false;
   }
+  report.height_unchecked = report.height_dm && !is_checked(time, regional_offset);
   const std::optional<Height> altitude = believed(time).altitude(time);
   // An old altitude is stated as stale, but not one that an old rate of climb has made up.
   const bool has_coasted = believed(time).has_coasted_too_long(time) &&
@@ -419,10 +431,7 @@ bool ModeSHeights::describe(const TrackFilter& track, const TrackEstimate& place
   if (report.pressure_alt_ft) {
     report.pressure_alt_ft = stated_ft(time);
     report.fine_altitude = sent_.step_ft == 25;
-    // Steps of 100 ft show a change in the rate of climb only seconds later.
-    const bool lags =
-        !report.fine_altitude && std::abs(claimed_.climb_m_per_s().value_or(0)) > kLevelFlightMPerS;
-    report.altitude_stale = age > (lags ? kFresh : kStale);
+    report.altitude_stale = age > stale_after(report.fine_altitude, claimed_.climb_m_per_s());
   }
   if (check_.has_only_an_outlier()) {
     return describe_place(place, std::nullopt, report);

@@ -70,6 +70,8 @@ class ModeSHeights {
 
   [[nodiscard]] static bool is_upheld(const Source& by, WallTime time);
   [[nodiscard]] double reach_m(const Source& source, const Source& other, WallTime time) const;
+  // As HeightFilter's, which remembers the timing for far longer than an encoder takes to fail.
+  [[nodiscard]] bool is_checked(WallTime time, Height regional_offset) const;
   // As sent, and the whole steps that it has climbed since. There must be a recent altitude.
   [[nodiscard]] std::int32_t stated_ft(WallTime time) const;
   [[nodiscard]] bool is_carried_too_far(WallTime time) const;

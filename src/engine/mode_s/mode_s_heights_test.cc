@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <ranges>
 
 #include "engine/mode_s/test_flights.h"
 
@@ -77,6 +78,65 @@ TEST(ModeSHeights, ACoarseAltitudeDoesNotLagADescentThatSteepens) {
       }
     }
     EXPECT_GE(stated, 5) << phase;
+  }
+}
+
+// The timing has long borne its altitude out. Then it is hardly heard, and its encoder sticks.
+TEST(ModeSHeights, AHeightIsUncheckedOnceTheTimingHasSaidNothingForAWhile) {
+  for (const Duration unheard : {14s, 20s, 26s}) {
+    const Flight flight{.path = [](double s) {
+      return Eigen::Vector3d{-4 + 0.1 * s, 2, 5000 - 12 * s};
+    }};
+    Sky sky;
+    sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+    sky.link = [](StationId station, WallTime sent) {
+      return sent < kStart + 20s || station <= 4 ? std::optional<Duration>(30ms) : std::nullopt;
+    };
+    for (Duration time = 0s; time < 25s + unheard; time += 200ms) {
+      if (time < 20s || time > 20s + unheard || time % 6s == 0s) {
+        sky.send(altitude_reply(flight.address, flight.path(std::min(to_seconds(time), 20.0)).z()),
+                 flight.at(kStart + time), kStart + time);
+      }
+    }
+    int checked = 0;
+    const std::vector<Report> reports = sky.run(25s + unheard).mode_s.reports;
+    ASSERT_GT(reports.back().time, kStart + 20s + unheard);
+    for (const Report& report : reports) {
+      if (report.height_dm && !report.height_unchecked) {
+        ++checked;
+        EXPECT_NEAR(0.1 * *report.height_dm, vertical_at(flight.at(report.time)).height_m, 150);
+      }
+    }
+    EXPECT_GE(checked, 17);
+  }
+}
+
+// At each pass a radar asks for the altitude and the squawk, and nothing else draws either.
+TEST(ModeSHeights, BothAnswersOfARadarsPassAreHeardHoweverCloseTheyCome) {
+  const Flight flight{.path = [](double s) { return Eigen::Vector3d{40 + 0.1 * s, 2, 6000}; }};
+  const auto with_alert = [&](Frame frame) {
+    frame.bytes[0] |= 2;
+    return sealed(frame, flight.address);
+  };
+  for (const Duration gap : {-8ms, -2ms, -1ms, 1ms, 2ms, 8ms}) {
+    Sky sky;
+    const auto send = [&](const Frame& frame, Duration time) {
+      sky.send(frame, flight.at(kStart + time), kStart + time);
+    };
+    for (Duration time = 300ms; time < 100s; time += 900ms) {
+      send(all_call(flight.address), time);
+    }
+    for (Duration time = 1s; time < 100s; time += 4800ms) {
+      send(with_alert(altitude_reply(flight.address, 6000)), time);
+      send(with_alert(short_frame(5, 0x0AAA, flight.address)), time + gap);
+    }
+    const std::vector<Report> reports = sky.run(100s).mode_s.reports;
+    ASSERT_GE(reports.size(), 18U);
+    for (const Report& report : reports | std::views::drop(3)) {
+      EXPECT_EQ(report.squawk, 07700) << to_ms(gap);
+      EXPECT_FALSE(report.squawk_stale) << to_ms(gap);
+      EXPECT_TRUE(report.pressure_alt_ft) << to_ms(gap);
+    }
   }
 }
 

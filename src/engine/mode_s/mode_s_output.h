@@ -25,8 +25,8 @@ struct Sighting {
   WallTime squawk_time;  // When a reply last carried it.
   // The address is real and is this aircraft's alone, so a report may go out under it.
   bool confirmed = false;
-  // One fix put it here, and nothing has borne that out. No report may lean on it.
-  bool has_jumped = false;
+  // Its lane would not report it here, so no report may lean on it.
+  bool is_in_doubt = false;
 
   bool operator==(const Sighting&) const = default;
 };

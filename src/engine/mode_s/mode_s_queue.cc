@@ -115,7 +115,15 @@ void ModeSQueue::advance(const Context& context, ModeSSender& sender, LaneOutput
       return true;
     }
     if (std::chrono::abs(context.now() - group.heard()) <= kOldestReport) {
-      return !sender.wants().to_solve(group.frame(), context.to_utc(group.heard()));
+      const WallTime heard = context.to_utc(group.heard());
+      if (sender.wants().to_solve(group.frame(), heard)) {
+        return false;
+      }
+      // An earlier reply has served in its place, as a radar's first question does at every pass.
+      if (sender.wants().to_note(group.frame(), heard)) {
+        sender.renew_squawk(group.frame(), heard);
+      }
+      return true;
     }
     sender.give_up(context, group, output);
     return true;

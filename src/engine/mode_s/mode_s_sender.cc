@@ -236,8 +236,7 @@ ModeSSender::Aircraft* ModeSSender::nearest(const SolvedReply& reply, const Mode
 
 void ModeSSender::follow(const Context& context, Aircraft& aircraft, const SolvedReply& reply,
                          LaneOutput& output) {
-  // Late stations may bring a second group of a reply that was solved without them.
-  if (reply.sent > aircraft.track.last_fix() + kSameReply) {
+  if (aircraft.track.is_new(reply)) {
     aircraft.track.follow(context, reply);
     weigh(context, aircraft, reply, output);
   }

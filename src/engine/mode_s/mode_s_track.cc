@@ -76,9 +76,11 @@ bool has_gnss_clocks(const Context& context) {
   return errors != nullptr && !errors->on_gnss.empty();
 }
 
-// A station that was left out may be the one that shows the height.
+// A station that was left out may be the one that shows the height. And one under the stations may
+// be the mirror image's, to which a false altitude leads the solver.
 std::optional<Height> timed_by_all(const Fix& fix) {
-  return fix.left_out == 0 ? fix.timed_height : std::nullopt;
+  const bool is_above = fix.timed_height && fix.timed_height->value_m > fix.level_m;
+  return fix.left_out == 0 && is_above ? fix.timed_height : std::nullopt;
 }
 
 // What the timing says of its being at a level.
@@ -277,6 +279,12 @@ bool ModeSTrack::is_ambiguous() const {
   return (roots_.doubt_m2() + ground_.doubt_m2()).trace() > maths::square(kWorstHorizontalSigmaM);
 }
 
+// A radar may ask for the altitude and the squawk in quick succession.
+bool ModeSTrack::is_new(const SolvedReply& reply) const {
+  constexpr Duration kShortestReply = 64us;
+  return reply.sent - last_fix() > (reply.frame == last_frame_ ? kSameReply : kShortestReply);
+}
+
 void ModeSTrack::follow(const Context& context, const SolvedReply& reply) {
   if (may_be_another(reply)) {
     heights_ = {};
@@ -310,6 +318,7 @@ void ModeSTrack::succeed(const EchoWatch& former, const SolvedReply& reply) {
 }
 
 void ModeSTrack::take_in(const Context& context, const SolvedReply& reply) {
+  last_frame_ = reply.frame;
   if (raw::altitude_mask(reply.frame) != 0) {
     altitude_tried_ = reply.sent;
   }
@@ -423,7 +432,8 @@ std::optional<Sighting> ModeSTrack::sight() {
                     heights.pressure_alt_ft(time),
                     claims_.squawk(time),
                     claims_.squawk_time()};
-  sighting.has_jumped = jumps_.in_doubt() || echoes_.in_doubt();
+  sighting.is_in_doubt =
+      filter_.in_doubt() || jumps_.in_doubt() || echoes_.in_doubt() || is_ambiguous();
   if (const auto level = filter_.velocity_m_per_s()) {
     const Eigen::Vector3d local{level->x(), level->y(), heights.climb_m_per_s().value_or(0)};
     sighting.velocity_ecef_m_per_s =
@@ -458,7 +468,7 @@ ModeSWants ModeSTrack::wants(Shedding shedding) const {
     known.want_velocity();
   }
   return {.any_from = wanted_from(due, shedding),
-          .altitude_from = std::max(altitude_from, last_fix() + kSameReply),
+          .altitude_from = std::max(altitude_from, last_fix()),
           .due_from = is_in_haste ? due : WallTime{kLatestTimeNs},
           .squawk_from = claims_.squawk_wanted_from(),
           .known = known};

@@ -92,7 +92,9 @@ class ModeSTrack {
   void listen(const Frame& frame, WallTime heard, const Witnesses& witnesses);
   // `reply` was solved from this track's prediction, and is not where the aircraft could be.
   void note_stray(const SolvedReply& reply);
-  // `reply` must be later than the last.
+  // Late stations may bring a second group of a reply that was solved without them.
+  [[nodiscard]] bool is_new(const SolvedReply& reply) const;
+  // `reply` must be new.
   void follow(const Context& context, const SolvedReply& reply);
   // It has just taken `reply`, and is the aircraft that `former` has watched so far.
   void succeed(const EchoWatch& former, const SolvedReply& reply);
@@ -137,7 +139,7 @@ class ModeSTrack {
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
                     self.spot_ecef_m_, self.filter_, self.clearance_, self.roots_, self.ground_,
                     self.heights_, self.claims_, self.adsb_, self.doubted_, self.reported_,
-                    self.course_, self.jumps_, self.echoes_, self.timed_level_);
+                    self.course_, self.jumps_, self.echoes_, self.timed_level_, self.last_frame_);
   }
 
  private:
@@ -167,6 +169,7 @@ class ModeSTrack {
   WallTime accounted_;       // Empty slots before this have been noted.
   WallTime surveyed_;        // When the airspace and the regional offset were last looked up.
   WallTime altitude_tried_;  // The last reply of a kind that holds an altitude, usable or not.
+  Frame last_frame_;
   Height regional_offset_;
   Eigen::Vector3f spot_ecef_m_ = Eigen::Vector3f::Zero();  // It has not been seen to leave it.
   TrackFilter filter_;

@@ -27,7 +27,7 @@ constexpr Duration kLongestUnproved = 700ms;
 constexpr Duration kReportLasts = 11s;
 
 // The fix must be within four standard deviations of the track, and so near it that the promise
-// would hold even if the reply were a neighbour's.
+// would hold even if the reply were a neighbour's, or the track had strayed.
 constexpr double kFarthestDistance2 = 16;
 constexpr double kHarmlessMissM = 100;
 constexpr std::int32_t kSameLevelFt = 150;
@@ -137,7 +137,7 @@ std::optional<TrackEstimate> combine(const TrackEstimate& expected, const Fix& f
   const Eigen::Matrix2d gain = fix.covariance_m2 * sharpness;
   const Eigen::Vector2d pull_m = gain * miss_m;
   if (miss_m.dot(sharpness * miss_m) > kFarthestDistance2 ||
-      (miss_m - pull_m).squaredNorm() > square(kHarmlessMissM)) {
+      std::max(pull_m.norm(), (miss_m - pull_m).norm()) > kHarmlessMissM) {
     return std::nullopt;
   }
   return TrackEstimate{fix.position_ecef_m + level.transpose() * pull_m,
@@ -189,7 +189,7 @@ void GapFiller::on_sign_of_life(const SignOfLife& sign) {
 void GapFiller::on_plot(const Plot& plot, const Sighting& sighting, const Context& context) {
   const Last* known = last_.find(sighting.target);
   if (known == nullptr || known->report.shared_address || !sighting.velocity_ecef_m_per_s ||
-      sighting.has_jumped || plot.time - known->reported > kReportLasts) {
+      sighting.is_in_doubt || plot.time - known->reported > kReportLasts) {
     return;
   }
   if (const std::optional<Slot> slot = empty_slot(*known, plot.time, plot.position(), context)) {
