@@ -4,13 +4,6 @@ Independent testers (models) saw each of these while they worked on 0.6.0. None 
 
 | what was seen | where |
 |---|---|
-| Heights were 477 m off. | An encoder that stuck en route. |
-| A cancelled 7700 lasted 44 s, though Mode A replies said otherwise. | A Mode S aircraft that had left the cover of Mode S radars. |
-| One report was 238 m off while stating 33 m. | A glider, with no fault. |
-| The verdict stayed fit while no Mode A/C was reported. | Stations that misstamp Mode A/C. |
-| The verdict stayed fit while a third of the reports were dropped. | The cut's limit on age, on full links. |
-| Honest ADS-B was called false twice, and an inertial drift raised `adsb_disagrees`. | Random skies. |
-| A true emergency was seldom shown. | A wingman that squawks 7712. |
 | Reports were 2.4 s old. | One node on a narrow link, and a short time with half the room on all. |
 | The admin folder refused the old nodes after `wam certificates`. | A restore that was given up, with one restored node left running. |
 | A file that caught up had a wrong CAT019. | Nodes that were given no data in a restore. |

@@ -14,4 +14,4 @@
 
 **Still open.** In one of that script's two worlds of an aircraft that overtakes 30 m above, one report of 99 has its emergency.
 
-**Cost.** The code shows 4 to 12 s late, or up to 17 s after the last Mode S radar. An aircraft that also answers Mode 2 gives the input of two at one place, so its squawk is null (`mode_2_cancels_an_emergency`, `KnownBug.AModeSAircraftsEmergencyInModeA…`). Other new squawks in Mode A are still not taken, since half of them read as altitudes: the last from Mode S stays, marked stale, until it expires.
+**Cost.** The code shows 4 to 12 s late, or up to 17 s after the last Mode S radar. An aircraft that also answers Mode 2 gives the input of two at one place, so its squawk is null (`mode_2_cancels_an_emergency`, `KnownBug.AModeSAircraftsEmergencyInModeA…`). Other new squawks in Mode A are still not taken, since half of them read as altitudes: they only [withdraw the last from Mode S](cancelled-emergency-came-back.md).

@@ -46,7 +46,7 @@ struct Publisher::State {
   }
 
   // A squawk that has just come in Mode S is surely this aircraft's, and so goes first. An older
-  // one is null while the emergency is in doubt.
+  // one is null while Mode A replies belie it.
   void state_emergency(Report& report) {
     const auto found = emergencies.find(report.target);
     if (found == emergencies.end()) {
@@ -55,6 +55,9 @@ struct Publisher::State {
     auto& [emergency, reported] = found->second;
     if (report.squawk && !report.squawk_stale) {
       emergencies.erase(found);
+      return;
+    }
+    if (!emergency.code && report.squawk != emergency.belied) {
       return;
     }
     report.squawk = emergency.code;

@@ -10,6 +10,7 @@ namespace {
 constexpr Code kOwn = 02451;
 constexpr Code kEmergency = 07700;
 constexpr std::uint32_t kOwnInModeS = 0x1312;
+constexpr std::uint32_t kEmergencyInModeS = 0x0AAA;
 
 OldAircraft light_aircraft() { return straight({-2, 1, 2000}, {0.07, 0, 0}, kOwn); }
 
@@ -22,9 +23,10 @@ std::vector<Report> between(std::vector<Report> reports, Duration from, Duration
   return reports;
 }
 
-void ask_squawk_in_mode_s(Sky& sky, const Flight& flight, Duration until) {
+void ask_squawk_in_mode_s(Sky& sky, const Flight& flight, Duration until,
+                          std::uint32_t field = kOwnInModeS) {
   for (WallTime time = kStart + 1s; time < kStart + until; time = time + 4300ms) {
-    sky.send(short_frame(5, kOwnInModeS, flight.address), flight.at(time), time);
+    sky.send(short_frame(5, field, flight.address), flight.at(time), time);
   }
 }
 
@@ -46,6 +48,71 @@ TEST(BothModes, AnEmergencyThatOnlyModeARepliesCarryIsShownWhileItLasts) {
   }
 }
 
+TEST(BothModes, ASquawkFromModeSIsNullOnceModeARepliesCarryOnlyOthers) {
+  for (const auto& [before, field] :
+       {std::pair{kEmergency, kEmergencyInModeS}, {kOwn, kOwnInModeS}}) {
+    OldAircraft aircraft = light_aircraft();
+    aircraft.squawk = [before](double s) { return s < 22 ? before : Code{07000}; };
+    Sky sky;
+    sky.fly(aircraft.flight, 0s, 50s);
+    ask_squawk_in_mode_s(sky, aircraft.flight, 8s, field);
+    interrogate(sky, {&aircraft, 1}, 100ms, 50s, 1700ms);
+    const std::vector<Report> reports = publish(sky, 50s).reports;
+    for (const Report& report : between(reports, 5s, 22s)) {
+      EXPECT_EQ(report.squawk, before);
+    }
+    for (const Report& report : between(reports, 30s, 50s)) {
+      EXPECT_EQ(report.squawk, std::nullopt) << before;
+    }
+  }
+}
+
+TEST(BothModes, AnEmergencyFromModeSIsNotWithdrawnByAMode2CodeOrByBeingAskedAgain) {
+  const OldAircraft aircraft = straight({-2, 1, 2000}, {0.07, 0, 0}, kEmergency);
+  const OldAircraft mode_2 = straight({-2, 1, 2000}, {0.07, 0, 0}, 03617);
+  for (const bool has_mode_2 : {false, true}) {
+    Sky sky;
+    sky.fly(aircraft.flight, 0s, 45s);
+    for (const WallTime asked : {kStart + 2s, kStart + 17s, kStart + 32s}) {
+      sky.send(short_frame(5, kEmergencyInModeS, aircraft.flight.address),
+               aircraft.flight.at(asked), asked);
+    }
+    interrogate(sky, {&aircraft, 1}, 100ms, 45s, 1700ms);
+    interrogate(sky, {&mode_2, has_mode_2 ? 1U : 0U}, 102ms, 45s, 1700ms);
+    for (const Report& report : between(publish(sky, 45s).reports, 3s, 45s)) {
+      EXPECT_EQ(report.squawk, kEmergency) << has_mode_2;
+    }
+  }
+}
+
+// It begins to circle at 2 g, as its fixes become too coarse to show that.
+TEST(BothModes, AModeAcReplyDoesNotStandInForATrackThatMayHaveMissedATurn) {
+  const OldAircraft glider{{.path = [](double s) {
+    const double turned = 0.5 * std::max(s - 15, 0.0);
+    return Eigen::Vector3d{0.04 * std::min(s, 15.0) + 0.08 * std::sin(turned),
+                           2 - 0.08 * std::cos(turned), 2000};
+  }}};
+  Sky sky;
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) {
+    parts.heights = map;
+    const auto sites = std::make_shared<const Sites>(parts.clocks->sites());
+    const double sigma_ns = parts.tick.time > kStart + 15s ? 600 : 20;
+    parts.clocks =
+        std::make_shared<const ClockTable>(sites, ideal_clocks(*sites, parts.tick.time, sigma_ns));
+  };
+  const Flight& flight = glider.flight;
+  for (WallTime time = kStart; time < kStart + 30s; time = time + 1800ms) {
+    sky.send(altitude_reply(flight.address, 2000), flight.at(time), time);
+    sky.send(all_call(flight.address), flight.at(time + 900ms), time + 900ms);
+  }
+  interrogate(sky, {&glider, 1}, 100ms, 30s);
+  const std::vector<Report> reports = publish(sky, 30s).reports;
+  EXPECT_GE(reports.size(), 13U);
+  for (const Report& report : reports) {
+    EXPECT_LT(error_m(report, glider.flight), 100) << to_seconds(report.time - kStart);
+  }
+}
+
 TEST(BothModes, AWingmansEmergencyIsNotGivenToAnAircraftThatSendsItsOwnSquawk) {
   const OldAircraft leader = light_aircraft();
   const OldAircraft wingman = straight({-2, 1.03, 2000}, {0.07, 0, 0}, kEmergency);
@@ -57,6 +124,33 @@ TEST(BothModes, AWingmansEmergencyIsNotGivenToAnAircraftThatSendsItsOwnSquawk) {
   for (const Report& report : between(publish(sky, 30s).reports, 5s, 30s)) {
     EXPECT_EQ(report.squawk, kOwn);
   }
+}
+
+// Their replies merge, but in one pass of five one of them answers alone.
+TEST(BothModes, TheSumOfItsSquawkAndAWingmansIsNoEmergencyWhileEitherAnswersAloneAtTimes) {
+  for (const Code alone : {07000, 04500}) {
+    OldAircraft pair = light_aircraft();
+    pair.squawk = [=](double s) {
+      return static_cast<int>(s / 1.7) % 5 == 1 ? alone : Code{07500};
+    };
+    Sky sky;
+    sky.fly(pair.flight, 0s, 45s);
+    interrogate(sky, {&pair, 1}, 100ms, 45s, 1700ms);
+    for (const Report& report : between(publish(sky, 45s).reports, 5s, 45s)) {
+      EXPECT_EQ(report.squawk, std::nullopt) << alone;
+    }
+  }
+}
+
+// Neither ever answers alone. journal/bugs/wingman-gives-mode-s-an-emergency.md
+TEST(KnownBug, AModeSAircraftShowsAnEmergencyThatIsItsSumWithAWingman) {
+  const OldAircraft pair = straight({-2, 1, 2000}, {0.07, 0, 0}, 07000 | 04500);
+  Sky sky;
+  sky.fly(pair.flight, 0s, 20s);
+  interrogate(sky, {&pair, 1}, 100ms, 20s, 1700ms);
+  const auto shown =
+      std::ranges::count(between(publish(sky, 20s).reports, 5s, 20s), 07500, &Report::squawk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
 }
 
 // Its own Mode 2 code, or the squawk of an aircraft at its place: nothing tells which.

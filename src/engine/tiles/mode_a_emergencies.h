@@ -1,6 +1,6 @@
 // Finds emergency codes in the Mode A replies of Mode S aircraft, whose lanes learn a squawk only
-// if a radar asks for it in Mode S. No altitude has such a code. A plain value that serial.h can
-// encode.
+// if a radar asks for it in Mode S. No altitude has such a code. Any other new one may be a false
+// altitude, and only withdraws the old. A plain value that serial.h can encode.
 #pragma once
 
 #include <map>
@@ -17,8 +17,9 @@ constexpr Duration kModeAEmergencyLasts = 13s;
 
 struct ModeAEmergency {
   Target target;
-  WallTime time;             // Of the last reply that told.
-  std::optional<Code> code;  // Empty if it has ended, or was another's.
+  WallTime time;               // Of the last reply that told.
+  std::optional<Code> code;    // Empty if it has ended, or was another's.
+  std::optional<Code> belied;  // The squawk from Mode S, if that is no longer to be stated.
 
   bool operator==(const ModeAEmergency&) const = default;
 };
@@ -33,7 +34,7 @@ class ModeAEmergencies {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.runs_);
+    return std::tie(self.runs_, self.accompanied_);
   }
 
  private:
@@ -44,6 +45,8 @@ class ModeAEmergencies {
   };
 
   std::map<Target, Run> runs_;
+  // When an emergency code was last followed by a part of it, or by the squawk from Mode S.
+  std::map<Target, WallTime> accompanied_;
 };
 
 }  // namespace wam::engine

@@ -1,0 +1,15 @@
+# A wingman's pulses gave a Mode S aircraft a false emergency (one case open)
+
+**Found by** an independent tester (a model): `wingman_gives_mode_s_a_false_emergency`. 0.5.0, which took no code from Mode A, did not have it.
+
+**How it showed.** An aircraft on 7000, which no radar asked in Mode S, flew 30 m from one on 4500. Its address had 7500 in 238 of 876 reports, though each answered one pulse in ten alone.
+
+**Cause.** A lone reply only ended [the run of emergency replies](emergency-in-mode-a-only.md), and 4 s of merged ones began another.
+
+**Fix.** When a part of the code, or the squawk from Mode S, follows it, no emergency is taken from Mode A for 30 s. That leaves 7 of the 876. A wingman's own 7700 is on 46 of 877 reports, where it was on 351.
+
+**Test.** `BothModes.TheSumOfItsSquawkAndAWingmansIsNoEmergencyWhileEitherAnswersAloneAtTimes`.
+
+**Cost.** A true emergency in Mode A is null beside such a wingman, until a radar asks for it in Mode S.
+
+**Still open.** Until one of the two answers alone, the replies are those of a true emergency, and it is shown. If neither ever does, that is 844 of 877 reports (`KnownBug.AModeSAircraftShowsAnEmergencyThatIsItsSumWithAWingman`).
