@@ -348,7 +348,8 @@ bool Joiner::may_repeat(const Track& track, CentreIndex centre,
   const auto has_passed = [&](StationId id) {
     const auto through = mode_ac_through_[other].find(id);
     return through != mode_ac_through_[other].end() &&
-           sent - through->second < engine::kLeastSpacing && through->second - sent < kLongestWait;
+           sent - through->second < engine::kLeastSpacing + tracks_.skew().error() &&
+           through->second - sent < kLongestWait;
   };
   return std::ranges::any_of(report.stations, has_passed) &&
          (tracks_.now() - track.views[centre]->followed_since < kOldestFill ||

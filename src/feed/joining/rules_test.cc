@@ -1,6 +1,5 @@
 // Two centres are never worse than the better one, through faults of both, of their lines and of
 // the feed, which overlap in every way.
-#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 #include <cstdlib>
 
@@ -323,12 +322,8 @@ TEST(TwoCentres, AreNeverWorseThanTheBetterOne) {
   try_seed(204078);  // So did one from before the feed started.
   try_seed(305058);  // A reply was shown twice just after a slip had been undone.
   try_seed(306680);  // Both aircraft flew into an area in doubt, so "unfit" was true at once.
+  try_seed(407484);  // And so it was where the skew was known only to 58 ms.
   spdlog::set_level(spdlog::level::info);
-}
-
-// journal/bugs/reply-of-a-slip-shown-again.md
-TEST(KnownBug, AReplyThatASlipHasShownCanComeAgainFromABacklog) {
-  EXPECT_NONFATAL_FAILURE(try_seed(407484), "repeated_or_backdated");
 }
 
 }  // namespace
