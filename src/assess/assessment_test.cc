@@ -216,6 +216,21 @@ TEST_F(KnownBug, ModeAcAircraftThatHadNoTrackAreMissingFromAnAssessment) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(number(found, "/delivered_pct"), scored, 0.5), "scored");
 }
 
+// journal/bugs/assessment-misses-untracked-aircraft.md
+TEST_F(KnownBug, AnAssessmentPassesUpdatesThatAnUntrackedAircraftSpoils) {
+  fly(60);
+  std::optional<engine::Target> hidden;  // As a wingman is, with no word in the verdict.
+  const double scored = record({}, [&](const engine::Report& one) {
+    if (!hidden && one.target.kind == engine::TargetKind::kModeAc) {
+      hidden = one.target;
+    }
+    return one.target != hidden;
+  });
+  ASSERT_LT(scored, 96);
+  const json::value result = figures().at_pointer("/volumes/0/measures/update_pct/result");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, "within"), "result");
+}
+
 TEST_F(Assess, AlsoWhereClocksAreFreeCounters) {
   fly(50, "[clocks]\ncounter_share = 1\n");
   const double scored = record({}, [](const engine::Report& one) { return one.seq % 37 != 0; });
