@@ -2,9 +2,9 @@
 
 **Found by** variations of an independent tester's (a model's) `echo_that_begins_is_still_followed`, whose own worlds [are mended](echo-that-begins-with-a-misfit.md).
 
-**Recipe.** Four stations hear a low aircraft, and one of them hears it 300 m late. That begins before the aircraft is first heard, or in a gap of over 4 s. The aircraft is where a move of its own would explain the delay.
+**Recipe.** Four stations hear a low aircraft, and one of them hears it 300 m late. That begins before the aircraft is first heard, or in a gap of over about 10 s. The aircraft is where a move of its own would explain the delay.
 
-**Seen.** Its reports are 170 to 360 m off for as long as it stays so placed: 83 in a row in the test.
+**Seen.** Its reports are off for as long as it stays so placed: 83 in a row by about 180 m in the test. Five of 16 worlds made for this had runs of 17 to 98, up to 1.1 km off. Those five were not traced.
 
 **Two worlds with one input.** The stations are at (0, 0), (28, 10), (-20, 22) and (-8, -30) km east and north, and 150, 90, 260 and 120 m up.
 
@@ -19,7 +19,6 @@ A product that reports the sound aircraft therefore reports the other. It could 
 **Not tried.** These would narrow it, where there is such evidence.
 
 - Other aircraft may show that station's echo. Lanes share nothing, so that must go through the fit, which has no fault that goes by elevation.
-- After a gap of under about 10 s, the velocities on both sides say where the aircraft should be. By estimate that shows shifts of 250 m, and holds each turning aircraft for 2 s after a gap.
 - ADS-B shows the shift, but a spoofer could then silence any aircraft that four stations hear.
 
-**Tests.** `KnownBug.AnEchoThatBeginsInAGapOfFixesIsFollowed`, `KnownBug.AnAircraftThatIsFirstHeardByAnEchoThatDoesNotShowIsMisplaced`.
+**Test.** `KnownBug.AnAircraftThatIsFirstHeardByAnEchoThatDoesNotShowIsMisplaced`.

@@ -19,6 +19,7 @@ The fit put such replies down to false altitudes, or to an early echo at a neigh
 **Fix.** `EchoWatch` tries the arrivals of every reply against the track's course, whether or not they give a fix. A step of one station names that station and the size.
 Each later reply is solved at its own altitude with that echo and without it. A report waits while the first of those is 100 m from the track.
 Where there is no course, a misfit among four stations casts that doubt on each that could explain it. The address keeps the watch while it has no track.
+After a gap, a turn can hide the step. If an echo could explain where the track comes back, it waits 2 s for its new velocity. The two velocities then say where it should be, for a gap of up to 15 s.
 
 | also | without it |
 |---|---|
@@ -27,8 +28,20 @@ Where there is no course, a misfit among four stations casts that doubt on each 
 | The doubt lasts 5 minutes, and not 2. | Slow aircraft were still in the echo: 29 in a row. |
 | A course counts only once its place is borne out. | The end of an echo on a first fix passed for another station's step, and silenced the track. |
 
-**Result and cost.** On the tester's 48 worlds with an echo, on which it was developed, there are 4 wrong reports for 1,841, and 0.6% fewer right ones of the low aircraft. Its 12 worlds with none lose nothing.
+**Result and cost.** On new seeds, eight worlds to a row, each with ten low aircraft that four stations hear:
+
+| the echo | wrong reports | right reports lost |
+|---|---|---|
+| Covers 0.7 to 3° of elevation. | 0 for 861 | 1.2% |
+| Covers what is under 3° in one sector. | 0 for 133 | 0.1% |
+| As the first, and begins in a gap of 8 s. | 0 for 459 | 19% |
+| The same, with a gap of 20 s. | 89 for 518 | 12% |
+| As the first, and six of the ten are first heard after it begins. | 136 for 714 | 13% |
+
+With no course, several stations are suspect, so some right reports wait too. Of the worlds on which it was developed, one with a gap of 8 s still has five wrong in a row.
+With no echo, the tester's worlds lose nothing, and hard turns under 1%. Turning aircraft that are unheard for 4 to 13 s after every 15 s lose up to 1.6%.
+Before the rule for gaps, 150 draws of `--focus echo --seed 2000801001` had 1 wrong report for 5, and delivered 83.33% for 83.34%. 87 draws from 2000800001, cut to 160 s, had none for 3, and lost 0.01 point.
 An aircraft with a false altitude that only four stations have heard gives the same replies as one in an echo, so it now waits too. [Echoes that never show remain](echo-that-begins-in-a-gap.md).
 
 **Tests.** `ModeSJumps.AnEchoThatBeginsWithAMisfitSpoilsNoLaterReport`, `ModeSJumps.ReportsReturnWhenAnEchoEnds`, `ModeSJumps.AnAircraftThatIsFirstHeardByAnEchoThatShowsHasNoWrongReport`,
-`OddNetworks.AnEchoThatTheSolverFirstLeavesOutSpoilsNoReport`.
+`ModeSJumps.AnEchoThatBeginsInAShortGapSpoilsNoReport`, `ModeSJumps.ATurnInAGapIsNotTakenForAnEcho`, `OddNetworks.AnEchoThatTheSolverFirstLeavesOutSpoilsNoReport`.

@@ -3,8 +3,9 @@
 #include <Eigen/LU>
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <utility>
 
-#include "engine/calibration/fit/doubts.h"
+#include "engine/estimation/linear_fix.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/solving/limits.h"
 #include "geo/maths.h"
@@ -34,13 +35,24 @@ constexpr std::uint8_t kDenials = 8;
 // So long after a reply last showed it, an aircraft is on another path.
 constexpr Duration kEchoLasts = 5min;
 
+// After a longer silence, a turn can hide a step. The velocities on both sides of it tell more, if
+// they are no farther apart than the second of these. The later one takes the third to measure.
+constexpr Duration kShortestGap = 3s;
+constexpr Duration kLongestBridge = 18s;
+constexpr Duration kVelocityTakes = 2s;
+constexpr double kChangeOfTurnMPerS2 = 2;
+
+Ecef place_at(const Course& course, WallTime time) {
+  return course.position_m.cast<double>() +
+         to_seconds(time - course.time) * course.velocity_m_per_s.cast<double>();
+}
+
 // The arrivals of one reply, against those that a course predicts. All is linear about that.
 class Trial {
  public:
   Trial(const Bearings& from, WallTime time, std::span<const Timing> timings)
       : from_(from), time_(time), seconds_(to_seconds(time - from.course.time)) {
-    place_ = from.course.position_m.cast<double>() +
-             seconds_ * from.course.velocity_m_per_s.cast<double>();
+    place_ = place_at(from.course, time);
     axes_ = rough_axes(place_);
     const double height_m = vertical_at(place_).height_m;
     const Eigen::Index count = std::ssize(timings);
@@ -140,6 +152,46 @@ Bearings anywhere_near(const Fix& fix, WallTime time, Height height) {
   return {{time, place.cast<float>()},
           kAnyM2 * Eigen::Matrix2f::Identity(),
           static_cast<float>(square(height.sigma_m))};
+}
+
+// Whether its residuals rule out, at each station, an echo that would have moved it by `off_m`.
+bool rules_out_echoes(const Fix& fix, std::span<const Timing> timings,
+                      const Eigen::Vector2d& off_m) {
+  const LinearFix linear(fix, timings, false, 0);
+  const Residuals& used = linear.used;
+  for (Eigen::Index row = 0; row < std::ssize(timings); ++row) {
+    const Eigen::Vector2d gain = linear.gain.row(row).head<2>();
+    const Eigen::Vector4d slope = used.slope.row(row);
+    const double visible = used.weight[row] - slope.dot(used.covariance_m2 * slope);
+    const double late_m = gain.dot(off_m) / std::max(gain.squaredNorm(), 1e-12);
+    if (late_m * gain.norm() > kHarmfulM &&
+        late_m * (used.pull[row] - 0.5 * visible * late_m) > -kDecisive) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Where a steady acceleration leads from `before`, if it gives the velocity from `after` to `fix`.
+Bearings bridged(Bearings before, const Course& after, const Fix& fix, WallTime time) {
+  const double seconds = to_seconds(time - before.course.time);
+  const double measured_s = to_seconds(time - after.time);
+  const Eigen::Matrix<double, 2, 3> level = rough_axes(fix.position_ecef_m).topRows<2>();
+  const Eigen::Vector3d velocity =
+      (fix.position_ecef_m - after.position_m.cast<double>()) / measured_s;
+  const Eigen::Vector3d change =
+      level.transpose() * level * (velocity - before.course.velocity_m_per_s.cast<double>());
+  const double lever_s = square(seconds) / (2 * seconds - measured_s);
+  const double turn_m2 = square(kChangeOfTurnMPerS2 * square(seconds) / 8) +
+                         square(seconds - lever_s) * before.course.velocity_variance;
+  const Eigen::Matrix2d velocity_m2 = 2 * fix.covariance_m2 / square(measured_s);
+  before.level_m2 +=
+      (square(lever_s) * velocity_m2 + turn_m2 * Eigen::Matrix2d::Identity()).cast<float>();
+  before.height_m2 += static_cast<float>(square(kClimbMPerS * seconds));
+  before.course = {time, (place_at(before.course, time) + lever_s * change).cast<float>(),
+                   before.course.velocity_m_per_s + change.cast<float>(),
+                   static_cast<float>(velocity_m2.trace() + square(kUsualTurnMPerS2 * measured_s))};
+  return before;
 }
 
 }  // namespace
@@ -263,14 +315,38 @@ void EchoWatch::on_reply(WallTime time, std::span<const Timing> timings,
   }
 }
 
+void EchoWatch::bridge(const Fix& fix, std::span<const Timing> timings, WallTime time,
+                       bool is_steady) {
+  if (time - std::exchange(fixed_at_, time) > kShortestGap && !gap_) {
+    gap_ = Gap{before_};
+  }
+  if (!gap_) {
+    return;
+  }
+  const Course& old = gap_->before.course;
+  const Ecef& place = fix.position_ecef_m;
+  if (time - old.time > kLongestBridge || !suspects_.empty() || fix.spare > 1 ||
+      rules_out_echoes(fix, timings,
+                       rough_axes(place).topRows<2>() * (place - place_at(old, time)))) {
+    gap_.reset();
+  } else if (is_steady && !gap_->after) {
+    gap_->after = Course{time, fix.position_ecef_m.cast<float>()};
+  } else if (is_steady && time - gap_->after->time > kVelocityTakes) {
+    suspect_any(bridged(gap_->before, *gap_->after, fix, time), time, timings);
+    gap_.reset();
+  }
+}
+
 void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Course& course,
                        bool is_steady) {
-  in_doubt_ = std::ranges::any_of(suspects_, [&](const Suspect& suspect) {
-    const std::optional<Fix> right = solved(timings, &suspect, height_at(course.time));
-    return !right ||
-           level_m(right->position_ecef_m, course.position_m.cast<double>()) > kHarmfulM ||
-           level_m(right->position_ecef_m, fix.position_ecef_m) > kHarmfulM;
-  });
+  bridge(fix, timings, course.time, is_steady);
+  in_doubt_ =
+      gap_ || std::ranges::any_of(suspects_, [&](const Suspect& suspect) {
+        const std::optional<Fix> right = solved(timings, &suspect, height_at(course.time));
+        return !right ||
+               level_m(right->position_ecef_m, course.position_m.cast<double>()) > kHarmfulM ||
+               level_m(right->position_ecef_m, fix.position_ecef_m) > kHarmfulM;
+      });
   if (is_steady && !has_stepped_ && !fix.doubt()) {
     before_ = {course, fix.covariance_m2.cast<float>(),
                static_cast<float>(square(fix.height.sigma_m)), !fix.height_is_own};

@@ -44,7 +44,7 @@ class EchoWatch {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.before_, self.suspects_, self.height_, self.height_at_, self.has_stepped_,
-                    self.in_doubt_);
+                    self.fixed_at_, self.gap_, self.in_doubt_);
   }
 
  private:
@@ -58,6 +58,13 @@ class EchoWatch {
     bool was_seen_to_step = false;  // And no other station's being late explained that.
   };
 
+  // The track has come back from a silence far off its course, and its fixes test little.
+  struct Gap {
+    Bearings before;
+    std::optional<Course> after;  // By its first steady fix.
+  };
+
+  void bridge(const Fix& fix, std::span<const Timing> timings, WallTime time, bool is_steady);
   void suspect_any(const Bearings& from, WallTime time, std::span<const Timing> timings);
   void try_again(Suspect& suspect, WallTime time, std::span<const Timing> timings,
                  std::uint32_t corrected) const;
@@ -70,6 +77,8 @@ class EchoWatch {
   std::vector<Suspect> suspects_;
   Height height_;  // While there are any. The track's own may have followed the echo.
   WallTime height_at_;
+  WallTime fixed_at_;
+  std::optional<Gap> gap_;
   bool has_stepped_ = false;  // The last reply did not keep to `before_`.
   bool in_doubt_ = false;
 };

@@ -4,6 +4,7 @@
 
 #include "engine/calibration/sources/clock_errors.h"
 #include "engine/mode_s/test_flights.h"
+#include "geo/maths.h"
 
 namespace wam::engine::test_flights {
 namespace {
@@ -75,13 +76,38 @@ TEST(ModeSJumps, AClockThatStepsAsATrackBeginsSpoilsNoReport) {
   expect_right_reports(false, 300ms);
 }
 
-// journal/bugs/echo-that-begins-in-a-gap.md
-TEST(KnownBug, AnEchoThatBeginsInAGapOfFixesIsFollowed) {
+// Unheard from 9 s until kReturn, and then heard for 20 s, with station 1 `late`.
+std::vector<Report> reports_after_a_gap(const Flight& flight, Duration late) {
+  Sky sky = four_stations();
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  sky.fly(flight, 0s, 9s);
+  sky.fly(flight, kReturn, kReturn + 20s);
+  delay(sky, 1, late, 20s);
+  std::vector<Report> reports = sky.run(kReturn + 20s).mode_s.reports;
+  std::erase_if(reports, [](const Report& report) { return report.time < kStart + kReturn - 1s; });
+  return reports;
+}
+
+TEST(ModeSJumps, AnEchoThatBeginsInAShortGapSpoilsNoReport) {
   const Flight flight{.path = [](double s) { return Eigen::Vector3d{-10 + 0.15 * s, 4, 3000}; }};
-  const auto wrong =
-      std::ranges::count_if(reports_on_return(flight, true, 1, 1500ns, 3s),
-                            [&](const Report& report) { return error_m(report, flight) > 150; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, 0), "wrong");
+  for (const auto& reports :
+       {reports_on_return(flight, true, 1, 1500ns, 3s), reports_after_a_gap(flight, 1500ns)}) {
+    for (const Report& report : reports) {
+      EXPECT_LT(error_m(report, flight), 150);
+    }
+  }
+}
+
+TEST(ModeSJumps, ATurnInAGapIsNotTakenForAnEcho) {
+  for (int way = 0; way < 12; ++way) {
+    const Flight flight{.path = [=](double s) {
+      const double aside_km =
+          0.004 * maths::square(std::clamp(s - 9, 0.0, 12.0)) + 0.096 * std::max(s - 21, 0.0);
+      return Eigen::Vector3d{-10 + 0.15 * s + aside_km * std::cos(way / 2.0),
+                             4 + aside_km * std::sin(way / 2.0), 3000};
+    }};
+    EXPECT_GE(reports_after_a_gap(flight, 0ns).size(), 14U) << way;
+  }
 }
 
 TEST(ModeSJumps, AnEchoThatBeginsWhereNoFixCanTestItSpoilsNoReport) {
