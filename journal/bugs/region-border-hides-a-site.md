@@ -13,4 +13,8 @@ A region is fitted again when a station of its rim changes. A beacon belongs to 
 
 **Result.** The two scripts give 8,356 and 8,326 reports, and none is wrong. The cost is in [the next entry](slow-links-never-tested.md).
 
+**Later.** The second script's world 4 fell to 88%, under its limit of 90%, with gaps of up to 94 s and no wrong report. The station is corrected at 3 s, and the regions agree.
+Two low aircraft, which four stations hear, are withheld because their altitudes could be false. With no fault and no border the longest gap is 51 s.
+That is [`four-stations`](silences-in-thin-worlds.md), which is open. The gate was not loosened.
+
 **Tests.** `RegionBorder.*`, `Rim.*`.

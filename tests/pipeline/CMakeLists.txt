@@ -29,12 +29,15 @@ set_tests_properties(KnownBug.AWrongSurveyUnderAFewAircraftPassesItsTrial
 
 # journal/bugs/silences-in-thin-worlds.md
 if(NOT WAM_SANITIZE)
-  function(wam_thin_world_bug case name)
-    add_test(NAME KnownBug.${name}
+  function(wam_thin_world case name)
+    add_test(NAME ${name}
              COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
                      ${CMAKE_CURRENT_SOURCE_DIR}/thin_worlds.py ${case}
                      --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
-    set_tests_properties(KnownBug.${name} PROPERTIES LABELS unit TIMEOUT 600)
+    set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600)
+  endfunction()
+  function(wam_thin_world_bug case name)
+    wam_thin_world(${case} KnownBug.${name})
   endfunction()
   wam_thin_world_bug(faulty-site AFaultySiteSilencesANetworkWithNoBeaconAndFewAircraft)
   wam_thin_world_bug(swapped-ids TwoStationsUnderEachOthersIdsSilenceANetworkWithNoBeacon)
@@ -43,5 +46,6 @@ if(NOT WAM_SANITIZE)
   wam_thin_world_bug(three-of-seven ThreeLateStationsOfSevenSilenceTheirNetwork)
   wam_thin_world_bug(whole-samples StampsInWholeSamplesLoseReportsToTheGate)
   # journal/bugs/misplaced-station-is-acquitted.md
-  wam_thin_world_bug(acquitted-site AMisplacedStationWithNoBeaconCanBeAcquittedAndSpoilReports)
+  wam_thin_world(acquitted-site LastingFaults.AProvedSurveyDoesNotGiveWayToAnEchoThatIsNotThere)
+  wam_thin_world(echo-that-is-not-there LastingFaults.AnEchoThatIsNotThereWithholdsNoReports)
 endif()

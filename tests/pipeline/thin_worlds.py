@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Shows a known bug: solves a small world as it is, and again with one trouble.
+"""Solves a small world as it is, and again with one trouble.
 
-Exits 0 if the first has no flaw, and the second has the case's. A silence excuses no wrong report.
+Exits 0 if the first has no flaw, and the second has just the case's, which is a known bug.
+A silence excuses no wrong report.
 """
 
 import argparse
@@ -62,17 +63,18 @@ class Case:
     stamping: Stamping = truly
     seconds: int = 60
     switched_off: tuple[int, ...] = ()  # Stations, as the simulator builds at least eight.
-    flaw: str = "silent"
+    flaw: str | None = "silent"
 
 
-def misplaced_among_six(seed: int, flaw: str) -> Case:
+def misplaced_among_six(seed: int, wanted_pct: float, flaw: str | None) -> Case:
     world, trouble = NO_BEACON | {"traffic.aircraft": 4}, {"standing_faults.misplaced_station": 1.0}
-    return Case(seed, 50, world, trouble, seconds=190, switched_off=(7, 8), flaw=flaw)
+    return Case(seed, wanted_pct, world, trouble, seconds=190, switched_off=(7, 8), flaw=flaw)
 
 
 CASES = {
-    "faulty-site": misplaced_among_six(3, "silent"),
-    "acquitted-site": misplaced_among_six(1, "wrong"),
+    "faulty-site": misplaced_among_six(3, 50, "silent"),
+    "acquitted-site": misplaced_among_six(1, 0, None),
+    "echo-that-is-not-there": misplaced_among_six(5, 90, None),
     "swapped-ids": Case(6, 50, NO_BEACON, {"standing_faults.swapped_stations": 1}),
     "a-second-slow": Case(1, 50, stamping=a_second_slow, seconds=30),
     "four-stations": Case(

@@ -12,7 +12,8 @@ namespace {
 
 // With more aircraft than this, the one that was heard longest ago has been outweighed.
 constexpr std::ptrdiff_t kMostAircraft = 16;
-// Evidence fades as newer comes, and not under an empty sky.
+// Evidence fades as newer comes, and not under an empty sky. It fades alike for every fault, or one
+// that no reply bears on any longer would come to lead those that replies still test.
 constexpr double kEvidenceLastsS = 300;
 constexpr Duration kMostFadingAtOnce = 4s;
 // Replies also repeat small errors that none of these faults stands for.
@@ -31,16 +32,14 @@ bool is_a_slice(const Fault& fault) {
 struct SeenPlace {
   Fault fault;
   Rows<3> slopes;
-  double kept = 1;  // Of its earlier evidence.
 };
 
 // Adds to what `own` shares with each of `places`. It then joins them, with its slopes weighed.
 void pair_up(SeenPlace own, const Innovation& innovation, std::vector<SeenPlace>& places,
              std::map<Fault, Eigen::Matrix3d>& shared) {
   for (const SeenPlace& other : places) {
-    Eigen::Matrix3d& sum = shared.try_emplace(other.fault, Eigen::Matrix3d::Zero()).first->second;
-    sum = std::sqrt(own.kept * other.kept) * sum +
-          kReplyCountsFor * own.slopes.transpose().lazyProduct(other.slopes);
+    shared.try_emplace(other.fault, Eigen::Matrix3d::Zero()).first->second +=
+        kReplyCountsFor * own.slopes.transpose().lazyProduct(other.slopes);
   }
   for (auto column : own.slopes.colwise()) {
     column = innovation.weigh(column);
@@ -249,10 +248,25 @@ void LastingFaults::rearrange(std::span<const std::optional<std::size_t>> from) 
   }
 }
 
+void LastingFaults::fade(WallTime now) {
+  const Duration gap = now - std::exchange(faded_at_, now);
+  const double kept = 1 - to_seconds(std::clamp(gap, {}, kMostFadingAtOnce)) / kEvidenceLastsS;
+  for (Suspect& suspect : suspects_) {
+    suspect.evidence.information *= kept;
+    suspect.evidence.pull *= kept;
+    for (auto& [fault, shared] : suspect.evidence.shared) {
+      shared *= kept;
+    }
+  }
+}
+
 void LastingFaults::learn(const JointFilter& filter, const Equations& equations,
                           const Innovation& innovation, const ReplySights& sights) {
   if (suspects_.empty()) {
     return;
+  }
+  if (!sights.rows.empty()) {
+    fade(sights.came);
   }
   const Eigen::MatrixXd crossed = filter.crossed_with(equations);
   Rows<1> unallowed = equations.residuals;
@@ -271,21 +285,12 @@ void LastingFaults::learn(const JointFilter& filter, const Equations& equations,
     suspect.effects.resize(static_cast<std::size_t>(filter.states()) * axes);
     auto effects = effects_of(suspect);
     Rows<3> slopes = direct_slopes(suspect.fault, sights, equations.residuals.size());
-    const bool is_seen = !slopes.isZero(0);
-    suspect.seen_at = is_seen ? sights.came : suspect.seen_at;
-    double kept = 1;
-    // An aircraft that has gone must not explain the misfits for ever.
-    if (is_seen || (suspect.fault.is_of_an_aircraft() && !sights.rows.empty())) {
-      const Duration gap = sights.came - std::exchange(suspect.faded_at, sights.came);
-      kept -= to_seconds(std::clamp(gap, {}, kMostFadingAtOnce)) / kEvidenceLastsS;
-      information *= kept;
-      pull *= kept;
-    }
+    suspect.seen_at = slopes.isZero(0) ? suspect.seen_at : sights.came;
     add_learned(effects, equations, slopes);
     if (axes == 3 && filter.states() <= JointFilter::offset_of(kFewStations)) {
-      pair_up({suspect.fault, slopes, kept}, innovation, places, shared);
+      pair_up({suspect.fault, slopes}, innovation, places, shared);
     } else if (is_a_slice(suspect.fault)) {
-      pair_up({suspect.fault, slopes, kept}, innovation, slices[suspect.fault.subject], shared);
+      pair_up({suspect.fault, slopes}, innovation, slices[suspect.fault.subject], shared);
     }
     for (int axis = 0; axis < axes; ++axis) {
       const Rows<1> weighed = innovation.weigh(slopes.col(axis));

@@ -74,7 +74,7 @@ class LastingFaults {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.suspects_);
+    return std::tie(self.suspects_, self.faded_at_);
   }
 
  private:
@@ -84,7 +84,6 @@ class LastingFaults {
     std::vector<double> effects;
     FaultEvidence evidence;  // Against there being no fault at all, whatever is allowed for.
     WallTime seen_at;        // When a reply last bore on it directly.
-    WallTime faded_at;
     Eigen::Vector3d allowed_m = Eigen::Vector3d::Zero();  // Both as in OpenFault.
     Eigen::Vector3d moved_m = Eigen::Vector3d::Zero();
     // Its likeliest size at the last review, and before the evidence was last dropped.
@@ -93,10 +92,12 @@ class LastingFaults {
   };
 
   void forget_an_aircraft();
+  void fade(WallTime now);
   // Of the arcs that the slices make up, those that the replies tell for most.
   [[nodiscard]] std::vector<Suspect> fitted_echoes() const;
 
   std::vector<Suspect> suspects_;  // By rising fault.
+  WallTime faded_at_;
 };
 
 }  // namespace wam::engine
