@@ -106,6 +106,16 @@ void Spool::review_accounts() {
   for (const auto& [outlet, centre] : outlets_) {
     wanted[centre] = outlet;
   }
+  // A kill may have torn the file that named the absent centre, and spared the note of its losses.
+  if (accounts_.empty() && absent_centre() == kUnknownCentre) {
+    for (const auto& [centre, losses] : LossesByCentre(inherited_)) {
+      if (!wanted.contains(centre)) {
+        inherited_[kUnknownCentre].overflowed += losses.overflowed;
+        inherited_[kUnknownCentre].lost += losses.lost;
+        inherited_.erase(centre);
+      }
+    }
+  }
   Losses so_far;  // Of a centre with no name. A new one may be that.
   if (const auto unknown = accounts_.find(kUnknownCentre);
       unknown != accounts_.end() && !unknown->second.outlet) {

@@ -316,5 +316,12 @@ TEST_P(SpoolBySeed, EveryReceptionReachesEachCentreOrIsCountedAsLostForIt) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpoolBySeed, testing::Range<std::uint64_t>(1, 41));
 
+TEST(SpoolAfterAKill, KeepsTheLossesOfAnAbsentCentreWhoseNameWasTorn) {
+  for (const std::uint64_t seed : {7'040'920, 7'050'708}) {
+    SCOPED_TRACE(seed);
+    AnySpoolFaults(seed).go();
+  }
+}
+
 }  // namespace
 }  // namespace wam::station
