@@ -1,5 +1,6 @@
 #include "recording/recording.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 #include <atomic>
@@ -84,6 +85,17 @@ TEST(Recording, WorksOnARealDisk) {
   EXPECT_EQ(recording.read_cuts(1, 99), cuts);
   EXPECT_EQ(*recording.read_block({1, 7}, 7)->traffic, *sample::block({1, 7}).traffic);
   EXPECT_EQ(recording.newest_checkpoint()->cut, cuts[9].hash());
+}
+
+// journal/bugs/deleted-folder-is-not-made-again.md
+TEST(KnownBug, AFolderThatIsDeletedUnderARunningNodeIsNotMadeAgain) {
+  const ScratchFolder scratch;
+  const std::vector<Cut> cuts = sample::chain(4);
+  Recording recording(real_file_system(), scratch.path());
+  recording.append_cuts(cuts);
+  std::filesystem::remove_all(scratch.path() / kCutsFolder);
+  static_cast<void>(recording.audit_log());  // Upkeep notices losses so.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(recording.append_cuts(cuts)), "cannot open");
 }
 
 TEST(Recording, AHeavyTickIsPackedInSeveralPieces) {

@@ -111,6 +111,35 @@ TEST(Feed, AFeedThatCatchesUpAcrossAnEditHasEachTicksOwnDescription) {
   }
 }
 
+// journal/bugs/refilled-voter-misdescribes-the-past.md
+TEST(KnownBug, AVoterThatIsBeingRefilledCanGiveOldReportsAnotherDescription) {
+  Scene scene(1, 3);
+  World& world = scene.world;
+  for (const std::uint32_t revision : {2, 3}) {
+    world.timeline.run_for(20s);
+    scene.outsiders.operators.emplace_back(
+        world, [=](recording::Settings& settings) { settings.network.revision = revision; }, [] {});
+  }
+  world.timeline.run_for(20s);
+  Machine& refilled = scene.machine(3);
+  refilled.kill();
+  refilled.disk.restore({});
+  for (const NodeId other : {1, 2}) {
+    scene.machine(other).disk.fail_reads("cuts/");  // As if the copying took hours.
+  }
+  refilled.start();
+  world.timeline.run_for(20s);
+  for (const NodeId other : {1, 2}) {
+    scene.machine(other).disk.fail_reads("reports/");  // So that the third serves.
+  }
+  const Listener listener(world, {.from_seq = 1});
+  world.timeline.run_for(20s);
+  const auto tick_at_30_s = std::ranges::find(listener.ticks, 30s / engine::kTickLength);
+  ASSERT_NE(tick_at_30_s, listener.ticks.end());
+  const std::uint32_t revision = listener.revisions.at(tick_at_30_s - listener.ticks.begin());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision, 2U), "revision");
+}
+
 TEST(Feed, WaitsForReportsThatNewVotersHaveYetToFetch) {
   Scene scene(1, 3);
   World& world = scene.world;

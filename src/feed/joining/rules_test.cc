@@ -1,5 +1,6 @@
 // Two centres are never worse than the better one, through faults of both, of their lines and of
 // the feed, which overlap in every way.
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 #include <cstdlib>
 
@@ -324,6 +325,16 @@ TEST(TwoCentres, AreNeverWorseThanTheBetterOne) {
   try_seed(306680);  // Both aircraft flew into an area in doubt, so "unfit" was true at once.
   try_seed(407484);  // And so it was where the skew was known only to 58 ms.
   spdlog::set_level(spdlog::level::info);
+}
+
+// journal/bugs/guard-against-repeats-costs-a-report.md
+TEST(KnownBug, TheGuardAgainstRepeatsOfASlipCanCostAModeAcReport) {
+  EXPECT_NONFATAL_FAILURE(try_seed(901269), "unshown");
+}
+
+// journal/bugs/fit-while-one-of-two-aircraft-is-missing.md
+TEST(KnownBug, AJoinedFeedCanSayFitWhileAnAircraftIsMissingAfterASlip) {
+  EXPECT_NONFATAL_FAILURE(try_seed(807460), "false_statuses");
 }
 
 }  // namespace
