@@ -38,6 +38,50 @@ std::map<Code, int> stated_squawks(double true_ft, Code squawk,
   return stated;
 }
 
+// The timing bears its altitude out. From 25 s only `stations` hear it, and at 40 s its encoder
+// sticks in a descent.
+double worst_height_m(const std::set<StationId>& stations) {
+  const Flight flight = straight({-2, 0, 4000}, {0.1, 0, -12}).flight;
+  Sky sky;
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  sky.link = [&](StationId station, WallTime sent) {
+    const bool hears = sent < kStart + 25s || stations.contains(station);
+    return hears ? std::optional<Duration>(30ms) : std::nullopt;
+  };
+  for (Duration pass = 100ms; pass < 75s; pass += 1300ms) {
+    const double sent_m = flight.path(std::min(to_seconds(pass), 40.0)).z();
+    const Code altitude = at_ft(static_cast<std::int32_t>(sent_m / kMetresPerFoot));
+    for (int pulse = 0; pulse < 4; ++pulse) {
+      const WallTime time = kStart + pass + pulse * 4ms;
+      sky.send(mode_ac_frame(pulse % 2 == 0 ? 07000 : altitude), flight.at(time), time);
+    }
+  }
+  int heights = 0;
+  double worst_m = 0;
+  for (const Report& report : publish(sky, 75s).reports) {
+    if (report.height_dm) {
+      ++heights;
+      const double true_m = vertical_at(flight.at(report.time)).height_m;
+      worst_m = std::max(worst_m, std::abs(0.1 * *report.height_dm - true_m));
+    }
+  }
+  EXPECT_GE(heights, 15);
+  return worst_m;
+}
+
+TEST(FalseAltitude, GivesNoHeightIfTheEncoderSticksOnceFewStationsHearIt) {
+  EXPECT_LT(worst_height_m({1, 2, 4, 6}), 150);
+  EXPECT_LT(worst_height_m({1, 2, 3, 8}), 150);
+  EXPECT_LT(worst_height_m({4, 6, 7, 8}), 150);
+}
+
+// journal/bugs/check-of-an-altitude-never-aged.md
+TEST(KnownBug, AHeightFollowsAStuckEncoderUntilCoarseTimingCatchesUp) {
+  const double worst_m = worst_height_m({1, 4, 7, 8});
+  EXPECT_LT(worst_m, 200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_m, 150), "worst_m");
+}
+
 TEST(FalseAltitude, IsNotStatedAsTheSquawkIfThatReadsAsAFalseOneToo) {
   std::uint64_t seed = 0;
   for (const std::int32_t true_ft : {15'000, 38'000}) {

@@ -139,6 +139,13 @@ bool is_unexpected(const CodeReading& reading, const OwnCodes& own) {
          (reading.timing == TimingSays::kNoAltitude || !gillham_altitude_ft(reading.code));
 }
 
+// An encoder may stick long after the timing has borne it out. AltitudeWatch widens the error once
+// the timing is one standard deviation away, which must be well within the promise.
+bool can_show_a_false_altitude(const std::optional<Height>& timed) {
+  constexpr double kVaguestM = 125;
+  return timed && timed->sigma_m < kVaguestM;
+}
+
 }  // namespace
 
 Track::Track(MotionMixture motion, DetectionRates rates, double score)
@@ -623,7 +630,9 @@ std::optional<Draft> Track::describe(const Group& used, Height offset, const Sit
   if (!describe_place({motion_.position(), covariance_m2}, height, report)) {
     return std::nullopt;
   }
-  report.height_unchecked = report.height_dm && !heights.is_checked(time(), offset);
+  report.height_unchecked =
+      report.height_dm && !(heights.is_checked(time(), offset) &&
+                            can_show_a_false_altitude(timed_heights_.height(time(), offset)));
   if (motion.covariance(3, 3) + motion.covariance(4, 4) < 2 * square(kKnownVelocityMPerS)) {
     report.velocity = {centimetres(motion.mean[3]), centimetres(motion.mean[4]), std::nullopt};
     if (const std::optional<double> climb = heights.climb_m_per_s(); climb && height) {
