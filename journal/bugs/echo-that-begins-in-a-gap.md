@@ -4,7 +4,8 @@
 
 **Recipe.** Four stations hear a low aircraft, and one of them hears it 300 m late. That begins before the aircraft is first heard, or in a gap of over about 10 s. The aircraft is where a move of its own would explain the delay.
 
-**Seen.** Its reports are off for as long as it stays so placed: 83 in a row by about 180 m in the test. Five of 16 worlds made for this had runs of 17 to 98, up to 1.1 km off. Those five were not traced.
+**Seen.** Its reports are off for as long as it stays so placed: 83 in a row by about 180 m in the test. Nine of 28 worlds made for this, with gaps of 20 or 30 s or new aircraft, have runs of 5 to 98, up to 1.1 km off.
+Three were looked into. In two the replies fitted. In the third they should have misfitted by 83 m, and the likely cause is that the fit had already put that down to another station.
 
 **Two worlds with one input.** The stations are at (0, 0), (28, 10), (-20, 22) and (-8, -30) km east and north, and 150, 90, 260 and 120 m up.
 

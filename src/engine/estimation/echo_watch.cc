@@ -245,12 +245,9 @@ void EchoWatch::suspect_any(const Bearings& from, WallTime time, std::span<const
   height_at_ = from.course.time;
 }
 
-void EchoWatch::try_again(Suspect& suspect, WallTime time, std::span<const Timing> timings,
-                          std::uint32_t corrected) const {
+void EchoWatch::try_again(Suspect& suspect, WallTime time, std::span<const Timing> timings) const {
   const std::optional<Eigen::Index> row = row_of(suspect.station_ecef_m, timings);
-  // The fit sees no step. It may put the misfit down to another station, and so hide it.
-  if (!row ||
-      (suspect.has_stayed && suspect.was_seen_to_step && (corrected & ~(1U << *row)) != 0)) {
+  if (!row) {
     return;
   }
   const std::optional<Fix> with = solved(timings, &suspect, height_at(time));
@@ -288,23 +285,25 @@ void EchoWatch::on_reply(WallTime time, std::span<const Timing> timings,
     height_ = *stated;
     height_at_ = time;
   }
-  for (Suspect& suspect : suspects_) {
-    if (time < suspect.until) {
-      try_again(suspect, time, timings, corrected);
+  // The fit sees no step. It may put the misfit down to another station, and so hide it.
+  for (const Suspect& suspect : suspects_) {
+    if (const auto row = row_of(suspect.station_ecef_m, timings)) {
+      corrected &= ~(1U << *row);
     }
   }
-  const bool had_suspects = !suspects_.empty();
-  std::erase_if(suspects_, [&](const Suspect& each) { return time >= each.until; });
-  if (had_suspects && suspects_.empty()) {
+  for (Suspect& suspect : suspects_) {
+    if (time < suspect.until && (!suspect.has_stayed || corrected == 0)) {
+      try_again(suspect, time, timings);
+    }
+  }
+  if (!suspects_.empty() && !has_suspects(time)) {
+    suspects_.clear();
     before_.course.time = {};  // Or a turn would pass for a step again.
   }
   const bool has_a_course = time - before_.course.time < kCourseLasts;
   has_stepped_ = has_a_course && !Trial(before_, time, timings).fits(0, 0);
   if (has_stepped_ && suspects_.empty()) {
     suspect_any(before_, time, timings);
-    if (suspects_.size() == 1) {
-      suspects_.front().was_seen_to_step = true;
-    }
   }
   // With no course to go by, four stations cannot tell a false altitude from an echo.
   if ((has_stepped_ || !has_a_course) && suspects_.empty() && stated && before_.had_altitude &&
@@ -340,13 +339,16 @@ void EchoWatch::bridge(const Fix& fix, std::span<const Timing> timings, WallTime
 void EchoWatch::on_fix(const Fix& fix, std::span<const Timing> timings, const Course& course,
                        bool is_steady) {
   bridge(fix, timings, course.time, is_steady);
-  in_doubt_ =
-      gap_ || std::ranges::any_of(suspects_, [&](const Suspect& suspect) {
-        const std::optional<Fix> right = solved(timings, &suspect, height_at(course.time));
-        return !right ||
-               level_m(right->position_ecef_m, course.position_m.cast<double>()) > kHarmfulM ||
-               level_m(right->position_ecef_m, fix.position_ecef_m) > kHarmfulM;
-      });
+  const auto spoils = [&](const Suspect& suspect) {
+    if (course.time >= suspect.until) {
+      return false;
+    }
+    const std::optional<Fix> right = solved(timings, &suspect, height_at(course.time));
+    return !right ||
+           level_m(right->position_ecef_m, course.position_m.cast<double>()) > kHarmfulM ||
+           level_m(right->position_ecef_m, fix.position_ecef_m) > kHarmfulM;
+  };
+  in_doubt_ = gap_ || std::ranges::any_of(suspects_, spoils);
   if (is_steady && !has_stepped_ && !fix.doubt()) {
     before_ = {course, fix.covariance_m2.cast<float>(),
                static_cast<float>(square(fix.height.sigma_m)), !fix.height_is_own};

@@ -55,7 +55,6 @@ class EchoWatch {
     WallTime until;
     std::uint8_t denials = 0;  // By the last replies.
     bool has_stayed = false;
-    bool was_seen_to_step = false;  // And no other station's being late explained that.
   };
 
   // The track has come back from a silence far off its course, and its fixes test little.
@@ -66,15 +65,14 @@ class EchoWatch {
 
   void bridge(const Fix& fix, std::span<const Timing> timings, WallTime time, bool is_steady);
   void suspect_any(const Bearings& from, WallTime time, std::span<const Timing> timings);
-  void try_again(Suspect& suspect, WallTime time, std::span<const Timing> timings,
-                 std::uint32_t corrected) const;
+  void try_again(Suspect& suspect, WallTime time, std::span<const Timing> timings) const;
   // With the suspect's echo taken off, or else as they are.
   [[nodiscard]] std::optional<Fix> solved(std::span<const Timing> timings, const Suspect* suspect,
                                           std::optional<Height> height) const;
   [[nodiscard]] Height height_at(WallTime time) const;
 
-  Bearings before_;  // The last that a sound fix kept to.
-  std::vector<Suspect> suspects_;
+  Bearings before_;                // The last that a sound fix kept to.
+  std::vector<Suspect> suspects_;  // Of one onset. Those that are cleared stay until all are.
   Height height_;  // While there are any. The track's own may have followed the echo.
   WallTime height_at_;
   WallTime fixed_at_;
