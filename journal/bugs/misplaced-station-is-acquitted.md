@@ -20,6 +20,8 @@ In many other worlds such echoes only kept reports in doubt.
 | This one, seeds 1 to 200 | 44 | 0 | 67.2% | 75.0% |
 | The same for 20 minutes, seeds 301 to 312 | 71 | 0 | 65.5% | 74.2% |
 | With the true survey, for 20 minutes, seeds 301 to 308 | 0 | 0 | 93.7% | 93.7% |
+| Five or six stations with an echo, two wrong surveys or a far false altitude: `lasting_faults_test.cc`, seeds 1001 to 1060 | 3 | 3 | 33,248 reports | 33,177 |
+| Odd networks from 2000850001: the first 150 with declared clocks, and few stations or aircraft | 2 | 2 | 77.1% | 77.1% |
 
 **Cost.** Seed 1 delivers 5%, since its aircraft place the station only to 85 m. Four other seeds of the 200 lose 4 to 13 points, and two of the long ones 12 and 19.
 What was known of a station that is silent for many minutes, while others are heard, now fades too.

@@ -107,6 +107,8 @@ if(NOT WAM_SANITIZE)
   # journal/bugs/echo-that-no-reply-shows.md
   wam_odd_test_expecting(KnownBug.AnEchoThatNoReplyShowsMovesAircraftOutsideTheStations
                          "four wrong in a row: 2000000152" 2000000152)
+  wam_odd_test_expecting(KnownBug.AMisplacedStationAmongFiveCanSpoilAReportBeforeItIsNamed
+                         "over 0.5% wrong: 2000900963" 2000900963)
   wam_odd_test_expecting(KnownBug.OneFaultySiteSilencesSomeSmallNetworks
                          "under half delivered: [0-9]" 11002810 11004900)
   wam_odd_test(OddNetworks.ASlowAircraftJustOutsideTerminalAirspaceHasTheRateEnRoute 11002062
