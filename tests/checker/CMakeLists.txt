@@ -4,3 +4,12 @@ foreach(suite IN ITEMS streams reports status centres)
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(checker.${suite} PROPERTIES ENVIRONMENT WAM=$<TARGET_FILE:wam>)
 endforeach()
+
+# One round on a small world, in network namespaces, and so on ports, of its own. It runs alone,
+# since the checker holds it to the real deadlines (journal/drills-in-ci.md).
+add_test(NAME checker.drill_of_one_cluster
+         COMMAND sh -c [[folder=$(mktemp -d) && "$@" "$folder/record" && rm -r "$folder"]] sh
+                 ${CMAKE_CURRENT_SOURCE_DIR}/run --wam $<TARGET_FILE:wam> --scenario small
+                 --seed 1 --drill wipe-in-turn --seconds 60)
+set_tests_properties(checker.drill_of_one_cluster PROPERTIES LABELS processes TIMEOUT 400
+                     RUN_SERIAL ON SKIP_RETURN_CODE 77)

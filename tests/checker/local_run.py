@@ -71,8 +71,10 @@ def fly(options: argparse.Namespace, bed: Testbed, drill: Drill) -> None:
         if load.poll() is not None:
             sys.exit(f"the load has ended: see {options.record / 'load.log'}")
         try:
-            for _ in rounds(until):
+            for done, _ in enumerate(rounds(until)):
                 drill.round(injector)
+                if done == 0 and time.monotonic() > until + CALM_END_S:
+                    raise Trouble("the traffic ended before one round had")
             injector.settle()
         except Trouble as trouble:
             (options.record / layout.TROUBLE).write_text(str(trouble))
