@@ -7,6 +7,7 @@
 **Cause.** Computed ticks count only if they reach the old engine's last tick. `wam restore` adds a tick in that engine's name, after they were computed.
 
 **Fix.** They need only reach the last tick that the old engine can have run, and the restore's tick is stored empty. No ledger follows that tick, even if it was prepared too, so `seq` always leaps.
+At first that tick was known by a field that 0.5.0's own `wam restore` does not write (an independent tester's `restored_by_the_old_release_drops_reports`). It is now known by its break, and by having no proposer.
 
 **Cost.** None. The log still says of that leap that `wam prepare-upgrade` would have prevented it.
 

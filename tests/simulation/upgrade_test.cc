@@ -204,13 +204,14 @@ recording::Cut restoring_cut_for(Machine& machine) {
 
 // As `wam prepare-upgrade` does after a crash, and then the first start on a bundle of `wam
 // restore`. A node that starts a second time before the switch prepares the restore's own tick too.
-void prepare_and_restore(Machine& machine, bool prepares_again) {
+void prepare_and_restore(Machine& machine, bool prepares_again, bool by_old_release) {
   const std::vector<Path> folders{kDataFolder};
   recording::History history(machine.disk, folders, [](const auto&) {});
   recording::LastReports last{engine::kEngineVersion};
   recording::replay_ticks(history, {history.last_published() + 1, history.head().tick.number},
                           [&](const auto& publication) { last.computed.push_back(publication); });
-  const recording::Cut cut = restoring_cut_for(machine);
+  recording::Cut cut = restoring_cut_for(machine);
+  cut.leap_to = by_old_release ? 0 : cut.leap_to;
   if (const engine::Publication& before = last.computed.back(); prepares_again) {
     last.computed.push_back(
         {.tick = cut.tick, .first_seq = before.first_seq + before.reports.size()});
@@ -221,14 +222,14 @@ void prepare_and_restore(Machine& machine, bool prepares_again) {
 }
 
 TEST(RestoredUpgrade, KeepsEveryReportOfTheCopyAndLeaps) {
-  for (const bool prepares_again : {false, true}) {
-    SCOPED_TRACE(prepares_again);
+  for (const int variant : {0, 1, 2}) {
+    SCOPED_TRACE(variant);
     World world(1, 1);
     const Outsiders outsiders{world};
     world.witness.seq_may_leap = true;
     const engine::TickNumber last_old = upgrade_stopped(world, 0s, [&](Machine& machine) {
       machine.kill();
-      prepare_and_restore(machine, prepares_again);
+      prepare_and_restore(machine, variant == 1, variant == 2);
     });
     EXPECT_THAT(world.process(1)->node().status().problems,
                 testing::Not(testing::Contains(HasSubstr("sound copy"))));

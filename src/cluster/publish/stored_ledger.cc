@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/ticks/upgrade.h"
+#include "recording/seq_leap.h"
 
 namespace wam::cluster {
 namespace {
@@ -12,11 +13,12 @@ namespace {
 constexpr TickNumber kTicksPerRead = 256;
 constexpr Duration kHandOverAgainAfter = 100ms;
 
-// The last that the earlier engine can have run. `wam restore` adds a tick in that engine's name.
-// No ledger may follow that one, or `seq` would not leap past the lost history's numbers.
+// The last that the earlier engine can have run. `wam restore` adds a tick in that engine's name,
+// which no node proposed. No ledger may follow that one, or `seq` would not leap past the lost
+// history's numbers.
 const Chain::Link* last_tick_run(const Chain& chain, TickNumber switch_at) {
   const Chain::Link* link = chain.at(switch_at - 1);
-  while (link != nullptr && link->cut->leap_to != 0 && link->cut->gateways.empty()) {
+  while (link != nullptr && link->cut->proposer == 0 && recording::least_seq(*link->cut, {}) != 0) {
     link = chain.at(link->cut->tick.number - 1);
   }
   return link;
