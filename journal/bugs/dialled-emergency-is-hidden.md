@@ -1,4 +1,4 @@
-# An emergency that was dialled a click at a time was null for a minute
+# An emergency that was dialled a click at a time was null for a minute (one case open)
 
 **Found by** an independent tester (a model): `dialled_emergency_is_hidden`. 0.5.0 did not have it.
 
@@ -8,9 +8,11 @@
 
 **Fix.** Parts are added together only if they have come since the pass in which the emergency code began, or from another target. One earlier code at a time may join them. Now 0 of 24 are hidden, at clicks of 0.5 to 2 s.
 
-**A former squawk.** A change from 7000 to 7700 beside a wingman on 4700 was hidden as long (`old_squawk_and_wingman_hide_an_emergency`). Under two radars or more a part now lasts 20 s, and the code shows after 8 to 23 s.
-Under one radar it can still take a minute, since a pair may go as long without answering alone.
+**Test.** `CloseAircraft.TheCodesThatAKnobPassesOnItsWayToAnEmergencyAreNotTakenForItsParts`.
 
-**Tests.** `CloseAircraft.TheCodesThatAKnobPassesOnItsWayToAnEmergencyAreNotTakenForItsParts` and `AnEmergencyIsShownSoonThoughItsSendersFormerSquawkMadeTheSameSum`.
+**Cost.** In 150 worlds of close pairs whose squawks add up to an emergency code, 72 of 6,760 reports show it, where 70 did.
 
-**Cost.** In 150 worlds of close pairs whose squawks add up to an emergency code, 75 of 6,760 reports show it, where 70 did.
+**Still open.** A change from 7000 to 7700 beside a wingman on 4700 is null for up to 62 s, since the two made that sum before (`old_squawk_and_wingman_hide_an_emergency`, `KnownBug.AnEmergencyIsNullForAMinute…`).
+
+**What failed.** Forgetting a part after 20 s under two radars showed that code in 8 to 23 s. But pairs that closed up and no longer answered alone then showed a false 7500 in 268 of 310 reports (`formation_gives_a_false_hijack`).
+It was undone, and `CloseAircraft.TwoSquawksThatAddUpToAnEmergencyShowNoneLongAfter…` guards that.

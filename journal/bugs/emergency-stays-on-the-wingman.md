@@ -14,7 +14,7 @@ Parts that make the same sum without the emergency end it. The code is stale unl
 **What remains.** Those three are single reports under one radar, as the pair parts. Two have the sender's place and the wingman's altitude, and one is 328 m from the sender.
 Counting only replies from the track's own level mended none, and cost 2% of the true ones.
 
-**A sum that is an emergency.** A second tester (a model) then found that 7000 and 4500 together were shown as 7500 in every report (`sum_of_two_squawks_is_an_emergency`). The code is now null for [20 s to a minute](dialled-emergency-is-hidden.md) after parts that make it up have come alone
+**A sum that is an emergency.** A second tester (a model) then found that 7000 and 4500 together were shown as 7500 in every report (`sum_of_two_squawks_is_an_emergency`). The code is now null for [a minute](dialled-emergency-is-hidden.md) after parts that make it up have come alone
 (`CloseAircraft.TwoSquawksThatAddUpToAnEmergency…`). In that tester's 50 worlds this leaves 38 such reports of 722, and there were 54 before the fix above. Until both have, the replies are those of a true emergency beside a wingman, and it is shown (open: `KnownBug.TwoSquawksThatAddUpToAnEmergency…`).
 
 **Tests.** `CloseAircraft.AnEmergencyDoesNotStayOnAWingmanWhoseOwnCodeHoldsItsPulses` and `AnEmergencyIsShownThoughItsSenderAlsoAnswersInMode2`.

@@ -1,4 +1,4 @@
-# A low aircraft whose encoder failed to -1,000 ft was shown as two
+# A low aircraft whose encoder failed to -1,000 ft was shown as two (its cost is open)
 
 **Found by** an independent tester (a model): `mirror_image_becomes_a_twin`. 0.5.0 did not have it.
 
@@ -10,4 +10,4 @@
 
 **Test.** `ModeSClaims.ALowAircraftWhoseEncoderFailsToItsLowestReadingStaysOneTarget`.
 
-**Cost.** Two aircraft on one address that fly stacked, one of them below the stations, stay one target.
+**Cost.** Two aircraft on one address that fly stacked, one of them below the stations, stay one target whose altitude may be either's, as in 0.5.0 (`twin_under_mountain_stations`, `KnownBug.ATwinThatFliesUnderStationsOnMountains…`).

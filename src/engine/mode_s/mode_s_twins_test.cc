@@ -1,5 +1,7 @@
 // Two senders on one address: flights through a whole lane.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <set>
 
 #include "engine/mode_s/test_scripts.h"
 
@@ -138,6 +140,29 @@ TEST(ModeSClaims, ALowAircraftWhoseEncoderFailsToItsLowestReadingStaysOneTarget)
     EXPECT_GE(reports.size(), 30U);
     EXPECT_EQ(std::ranges::count(reports, true, &Report::shared_address), 0) << height_m;
   }
+}
+
+// journal/bugs/mirror-image-makes-a-twin.md
+TEST(KnownBug, ATwinThatFliesUnderStationsOnMountainsIsNotToldApart) {
+  const auto targets_over = [](double ground_m) {
+    std::vector<Geodetic> stations{test_sky::place(0, 0, ground_m + 50)};
+    for (int i = 0; i < 9; ++i) {
+      stations.push_back(test_sky::place(8 * std::cos(0.7 * i), 8 * std::sin(0.7 * i),
+                                         ground_m + 20 * (i * 4 % 9)));
+    }
+    Sky sky(stations);
+    sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+    sky.fly(at_height(4000), 0s, 40s);
+    sky.fly(at_height(1000), 10s, 40s);
+    std::set<Target> targets;
+    for (const Report& report : sky.run(40s).mode_s.reports) {
+      targets.insert(report.target);
+    }
+    return targets.size();
+  };
+  EXPECT_EQ(targets_over(100), 2U);
+  const std::size_t targets = targets_over(2000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(targets, 2U), "targets");
 }
 
 }  // namespace

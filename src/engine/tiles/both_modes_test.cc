@@ -142,6 +142,18 @@ TEST(BothModes, TheSumOfItsSquawkAndAWingmansIsNoEmergencyWhileEitherAnswersAlon
   }
 }
 
+TEST(BothModes, TheOldSquawkIsNotStatedAgainWhileAnEmergencyIsInDoubt) {
+  OldAircraft aircraft = light_aircraft();
+  aircraft.squawk = [](double s) { return s < 20 || (s > 23 && s < 25) ? kOwn : kEmergency; };
+  Sky sky;
+  sky.fly(aircraft.flight, 0s, 65s);
+  ask_squawk_in_mode_s(sky, aircraft.flight, 2s);
+  interrogate(sky, {&aircraft, 1}, 100ms, 65s, 1700ms);
+  const std::vector<Report> reports = between(publish(sky, 65s).reports, 27s, 65s);
+  EXPECT_EQ(std::ranges::count(reports, kOwn, &Report::squawk), 0);
+  EXPECT_EQ(reports.back().squawk, kEmergency);
+}
+
 // Neither ever answers alone. journal/bugs/wingman-gives-mode-s-an-emergency.md
 TEST(KnownBug, AModeSAircraftShowsAnEmergencyThatIsItsSumWithAWingman) {
   const OldAircraft pair = straight({-2, 1, 2000}, {0.07, 0, 0}, 07000 | 04500);

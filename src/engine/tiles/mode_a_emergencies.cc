@@ -28,6 +28,16 @@ std::optional<Code> news_in(Code code, const Sighting& sighting) {
   return belies ? std::optional(kOtherSquawk) : std::nullopt;
 }
 
+// If it follows `emergency`.
+bool shows_a_wingman(Code code, Code emergency, const Sighting& sighting) {
+  return !is_emergency(code) && (holds(emergency, code) || code == sighting.squawk);
+}
+
+// An emergency code among others puts an ordinary squawk in doubt, but not an emergency's.
+std::optional<Code> ordinary_squawk(const Sighting& sighting) {
+  return is_emergency(sighting.squawk.value_or(0)) ? std::nullopt : sighting.squawk;
+}
+
 }  // namespace
 
 std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
@@ -40,8 +50,7 @@ std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
   const auto found = runs_.find(sighting.target);
   const auto former = found != runs_.end() ? std::optional(found->second.code) : std::nullopt;
   const bool was_emergency = is_emergency(former.value_or(0));
-  if (was_emergency && !is_asked && !is_emergency(plot.code) &&
-      (holds(*former, plot.code) || plot.code == sighting.squawk)) {
+  if (was_emergency && !is_asked && shows_a_wingman(plot.code, *former, sighting)) {
     accompanied_[sighting.target] = plot.time;
   }
   if (!news) {
@@ -50,7 +59,7 @@ std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
     run = {*news, plot.time, plot.time};
   } else if (run.last = std::max(run.last, plot.time); run.last - run.first >= kAloneFor) {
     if (was_emergency && accompanied_.contains(sighting.target)) {
-      return std::nullopt;
+      return ModeAEmergency{sighting.target, run.last, std::nullopt, ordinary_squawk(sighting)};
     }
     return ModeAEmergency{sighting.target, run.last, was_emergency ? news : std::nullopt,
                           sighting.squawk};
@@ -58,11 +67,9 @@ std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
   if (!former || former == news || (was_emergency && is_emergency(plot.code))) {
     return std::nullopt;
   }
-  // An emergency code among others puts an ordinary squawk in doubt, but not an emergency's.
-  const bool is_doubted = !is_asked && (was_emergency || is_emergency(plot.code)) &&
-                          !is_emergency(sighting.squawk.value_or(0));
+  const bool is_doubted = !is_asked && (was_emergency || is_emergency(plot.code));
   return ModeAEmergency{sighting.target, plot.time, std::nullopt,
-                        is_doubted ? sighting.squawk : std::nullopt};
+                        is_doubted ? ordinary_squawk(sighting) : std::nullopt};
 }
 
 void ModeAEmergencies::sweep(WallTime now) {

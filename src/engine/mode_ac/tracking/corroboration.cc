@@ -314,14 +314,11 @@ bool Corroboration::is_sum_of_lone_squawks(Code code, WallTime now) const {
   std::ranges::for_each(read_, note_start);
   std::ranges::for_each(strangers_, note_start);
 
-  // Its sender may have left a part for the sum itself, which several radars show sooner.
-  const auto* const sum = std::ranges::find(read_, code, &Read::code);
-  const Duration lasts = sum != read_.end() && sum->two_radars ? kPartLasts : kLoneSquawkLasts;
   Code beside = 0;
   Code in_first_pass = 0;
   std::vector<Code> former;
   const auto take = [&](Code part, WallTime time, bool is_anothers) {
-    if (!is_part_of(code, part) || now - time >= lasts) {
+    if (!is_part_of(code, part) || now - time >= kLoneSquawkLasts) {
       return;
     }
     if (is_anothers || time > began) {
