@@ -45,6 +45,30 @@ TEST_P(NarrowLinks, ANodeThatHasBeenBehindIsSoonFitToStandInForAnother) {
   EXPECT_LE(to_ms(timeline.true_time() - newest.publication.tick.time), to_ms(kLongestDelay));
 }
 
+// The longest wait for a receipt, while a node flaps on links with ample room.
+Duration wait_amid_flapping(int seed) {
+  Scene scene(seed, 3);
+  for (const NodeId node : {1, 2, 3}) {
+    scene.world.wires.inlets[node] = {200e6, weigh};
+  }
+  Agent& agent = scene.outsiders.agents.front();
+  Agent& other = scene.outsiders.agents.back();
+  scene.world.timeline.run_for(6s);
+  EXPECT_TRUE(scene.world.timeline.run_until(
+      [&] { return agent.is_saved_through(5s) && other.is_saved_through(5s); }, 30s));
+  agent.take_longest_wait();
+  other.take_longest_wait();
+  scene.strike("flap", 1 + seed % 3, 5s);
+  scene.world.timeline.run_for(13s);
+  return std::max(agent.take_longest_wait(), other.take_longest_wait());
+}
+
+TEST(AmpleLinks, AreNotTakenForFullByAFlappingNode) {
+  for (int seed = 1; seed <= (kSeeksRareSeeds ? 20 : 1); ++seed) {
+    EXPECT_LE(to_ms(wait_amid_flapping(seed)), to_ms(kLongestDelay)) << seed;
+  }
+}
+
 // Says whether it was a full copy again within 10 s, and how long the feed was silent at most.
 std::pair<bool, Duration> return_after_4s(int seed, bool as_only_gateway = false) {
   Scene scene(seed, 3);

@@ -81,7 +81,7 @@ std::optional<QueuedLinks> Links::queued(SteadyTime now) const {
                                                                         : std::nullopt;
 }
 
-void Links::review(std::span<const NodeId> in_reach, SteadyTime now) {
+void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyTime now) {
   std::map<NodeId, std::size_t> queues;  // By sender.
   for (auto& [node, link] : links_) {
     if (now - link.told_at > kWordLasts || !contains(in_reach, node)) {
@@ -99,7 +99,7 @@ void Links::review(std::span<const NodeId> in_reach, SteadyTime now) {
   bool any = false;
   for (const auto& [sender, count] : queues) {
     const bool counts = !links_.contains(sender) || contains(in_reach, sender);
-    if (counts && count >= std::min<std::size_t>(2, in_reach.size())) {
+    if (counts && count >= std::min<std::size_t>(2, others)) {
       choked_at_[sender] = now;
       any = true;
     }

@@ -34,8 +34,9 @@ class Links {
   void on_arrival(NodeId from, SteadyTime sent, SteadyTime now);  // Of any live message.
   void on_queued(NodeId from, const QueuedLinks& queued, SteadyTime now);
   [[nodiscard]] std::optional<QueuedLinks> queued(SteadyTime now) const;
-  // Call it often. `in_reach` are the other nodes that are responsive.
-  void review(std::span<const NodeId> in_reach, SteadyTime now);
+  // Call it often. `in_reach` are the other nodes that are responsive. `others` is how many
+  // this node or one of those hears, so that its own broken links do not pass for absent nodes.
+  void review(std::span<const NodeId> in_reach, std::size_t others, SteadyTime now);
 
   [[nodiscard]] Duration round_trip(NodeId other) const;  // With no queue. Zero until it is known.
   // Whether two nodes each fill their links to two others. Less can be bypassed.

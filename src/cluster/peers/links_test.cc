@@ -23,7 +23,7 @@ struct ThreeNodes : testing::Test {
         }
       }
       for (auto& [node, own] : links) {
-        own.review(others(node), clock_of(node, now));
+        own.review(others(node), others(node).size(), clock_of(node, now));
       }
     }
   }

@@ -97,15 +97,17 @@ void Mesh::refresh() {
 void Mesh::review_links() {
   boost::container::small_vector<NodeId, 48> in_reach;
   boost::container::small_vector<Duration, 4> to_voters;
+  std::size_t most_heard = 0;
   for (const Peer& other : peers()) {
     if (other.responsive && other.id() != self()) {
       in_reach.push_back(other.id());
+      most_heard = std::max(most_heard, other.news.hears.size());
     }
     if (other.responsive && other.member.voter) {
       to_voters.push_back(links_.round_trip(other.id()));
     }
   }
-  links_.review({in_reach.data(), in_reach.size()}, now());
+  links_.review({in_reach.data(), in_reach.size()}, std::max(in_reach.size(), most_heard), now());
   std::ranges::sort(to_voters);
   if (to_voters.size() >= quorum()) {
     round_trip_ = std::min(to_voters[quorum() - 1], kLongestRoundTrip);

@@ -1,0 +1,15 @@
+# A flapping node took its own broken links for full ones
+
+**Found by** the simulation: seeds 8816392 and 8817883 at cbce0b06, the two failures of 10,000.
+
+**How it showed.** One node lost all its links every few tenths of a second, on links with ample room. It put its agents' receptions off, so they missed their reports and were saved 3 to 8 s later, as backlog. Nothing was lost.
+
+**Cause.** A sender counts as choked when two nodes see its messages queue, or one if only one other is in reach. As the flapping node came back, one peer was in reach, and its messages had waited. So that peer counted as choked, and the gateway closed.
+
+**Fix.** One node's word is enough only if the peer that is in reach hears no third node either.
+
+**Test.** `AmpleLinks.AreNotTakenForFullByAFlappingNode`. Of 150 seeds of it, 37 were over the limit before, and none is now.
+
+**Cost.** With the link between two of three nodes cut, neither of those finds by itself that the other links are full.
+
+**What remains.** With the seeded runs' own flaps, on links of 100 to 1,000 Mbit/s, 1 run of 300 still had a wait of 4.3 s, where 29 had. It is not traced.
