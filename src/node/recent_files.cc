@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <algorithm>
 #include <ctime>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "recording/file_system.h"
@@ -20,17 +22,21 @@ struct Entry {
   std::time_t changed = 0;  // No tool can carry this time over from the original.
 };
 
-void list(const std::filesystem::path& path, std::vector<Entry>& entries) {
+using Inodes = std::set<std::pair<dev_t, ino_t>>;
+
+// Links are followed, and may lead back.
+void list(const std::filesystem::path& path, Inodes& seen, std::vector<Entry>& entries) {
   struct stat status = {};
   if (::stat(path.c_str(), &status) != 0 ||
-      (!S_ISDIR(status.st_mode) && !S_ISREG(status.st_mode))) {
+      (!S_ISDIR(status.st_mode) && !S_ISREG(status.st_mode)) ||
+      !seen.emplace(status.st_dev, status.st_ino).second) {
     return;
   }
   const bool is_folder = S_ISDIR(status.st_mode);
   if (is_folder) {
     std::error_code unreadable;  // As is another user's `lost+found`.
     for (const auto& inside : std::filesystem::directory_iterator(path, unreadable)) {
-      list(inside.path(), entries);
+      list(inside.path(), seen, entries);
     }
     if (unreadable) {
       return;
@@ -43,7 +49,8 @@ void list(const std::filesystem::path& path, std::vector<Entry>& entries) {
 
 void sync_recent_files(const std::filesystem::path& folder) {
   std::vector<Entry> entries;
-  list(folder, entries);
+  Inodes seen;
+  list(folder, seen, entries);
   if (entries.empty()) {
     return;
   }
