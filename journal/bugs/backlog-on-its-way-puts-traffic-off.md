@@ -3,7 +3,7 @@
 **Open.** Nothing is lost: what is put off comes again as backlog, too late for a report.
 
 **How it showed.** `NarrowLinks.ABacklogThatFillsThemPutsNoFreshTrafficOff` failed on its seed 1 at 24e9d07d, with 30 receptions put off. It failed none of 160 seeds at 53231f74,
-and later 2 of 300 and 4 of 400. So it fails about one seed in a hundred, and any change to the engine may make one of its three seeds do so.
+and later 2 of 300 and 4 of 400. At 0.6.0 it is 6 of 200. So it fails a few seeds in a hundred, and any change to the engine may make one of its three seeds do so.
 
 **Cause,** by a trace of that seed. Full links are blamed on fresh traffic unless some gateway has taken backlog that was unsettled in the last half second. But backlog fills a link from the moment that an agent sends it.
 The gateways had last taken some 0.7 s before, and the agents' next uploads were still arriving. In the model one upload takes 200 ms of the link. For one tick the links were full and no gateway knew why.

@@ -303,7 +303,7 @@ TEST_P(NarrowLinks, ABacklogThatFillsThemPutsNoFreshTrafficOff) {
   }
 }
 
-// In two runs of five. At the 100 Mbit/s above, it is one of a hundred.
+// In two runs of five. At the 100 Mbit/s above, it is three of a hundred.
 TEST(KnownBug, ABacklogOnNarrowLinksCanPutFreshTrafficOff) {
   std::uint64_t put_off = 0;
   for (int seed = 1; seed <= 30 && put_off == 0; ++seed) {

@@ -98,8 +98,9 @@ void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyT
   }
   bool any = false;
   for (const auto& [sender, count] : queues) {
-    const bool counts = !links_.contains(sender) || contains(in_reach, sender);
-    if (counts && count >= std::min<std::size_t>(2, others)) {
+    const bool is_self = !links_.contains(sender);
+    const std::size_t receivers = is_self ? in_reach.size() : others;
+    if ((is_self || contains(in_reach, sender)) && count >= std::min<std::size_t>(2, receivers)) {
       choked_at_[sender] = now;
       any = true;
     }
