@@ -8,6 +8,9 @@
 
 **Fix.** That exception is gone. A file that resumes is told nothing before its first tick, and then each second of the stop in its place.
 
+That laid bare an older fault (an independent tester's `resumed_file_misses_a_stop`). A node that is not yet live sends its stored ticks, but not the time. The feed dated the last of them as just made, and took the stop after it for a step of tick time, so the file had no NOGO at all.
+A tick now bounds a stop only if the cluster had told the time when it came.
+
 **Cost.** After a feed's restart, the file does not grow until the cluster publishes again. Displays get their NOGO as before.
 
-**Test.** `FanOut.AFileThatResumesAtOnceInAStopGetsTheTicksThatItLacksBeforeTheStop`.
+**Tests.** `FanOut.AFileThatResumesAtOnceInAStopGetsTheTicksThatItLacksBeforeTheStop` and `AFileThatGetsOldTicksBeforeTheTimeIsToldOfTheStopAfterThem`.

@@ -91,13 +91,14 @@ void FanOut::tell_stop_before(WallTime tick) {
   if (last_tick_ && tick < last_tick_->first) {
     set_tick_time(tick);
   }
-  const WallTime end =
-      last_tick_ ? std::min(tick, last_tick_->first + (clock_() - last_tick_->second)) : tick;
+  const WallTime end = last_tick_ && last_tick_->second
+                           ? std::min(tick, last_tick_->first + (clock_() - *last_tick_->second))
+                           : tick;
   for (const auto& output : outputs_) {
     tell_silence(*output, told_until_, end);
   }
   told_until_ = std::max<std::optional<WallTime>>(told_until_, tick);
-  last_tick_.emplace(tick, when(tick));
+  last_tick_.emplace(tick, was_told_the_time_ ? std::optional(when(tick)) : std::nullopt);
 }
 
 void FanOut::note_lateness(WallTime tick) {
@@ -142,6 +143,7 @@ void FanOut::on_time(WallTime time, Duration within, Duration round_trip) {
   const WallTime latest = time + within;
   const WallTime now = std::clamp(tick_time().value_or(latest), time, latest);
   set_tick_time(now);
+  was_told_the_time_ = true;
   is_vague_ = wants_ == Wants::kToKeepUp && now - time > 2 * kCloseWithin;
   const Duration unexplained = now - time - round_trip;
   off_since_ =

@@ -80,7 +80,9 @@ class FanOut final : public Consumer {
   std::optional<std::int64_t> offset_ns_;
   std::optional<Bookmark> gap_from_;
   std::optional<WallTime> told_until_;
-  std::optional<std::pair<WallTime, SteadyTime>> last_tick_;  // Its time, and when that was.
+  // Its time, and when that was. Only the cluster's word on the time can tell: a tick may be old.
+  std::optional<std::pair<WallTime, std::optional<SteadyTime>>> last_tick_;
+  bool was_told_the_time_ = false;
   bool doubts_the_time_ = false;
   std::optional<SteadyTime> off_since_;  // Every word on the time since then has been behind ours.
   bool is_vague_ = false;

@@ -26,10 +26,12 @@ struct Rig {
     Rig& rig;
   };
 
-  explicit Rig(FanOut::Wants wants, Duration each_way = {})
+  explicit Rig(FanOut::Wants wants, std::optional<Duration> each_way = 0s)
       : fan_out([this] { return now; }, wants) {
     fan_out.add(std::make_unique<Output>(*this));
-    fan_out.on_time(tick_time() - each_way, 2 * each_way, 2 * each_way);
+    if (each_way) {
+      fan_out.on_time(tick_time() - *each_way, 2 * *each_way, 2 * *each_way);
+    }
   }
 
   [[nodiscard]] WallTime tick_time() const { return test_report().time + elapsed() - set_back; }
@@ -199,6 +201,18 @@ TEST(FanOut, AFileThatResumesAtOnceInAStopGetsTheTicksThatItLacksBeforeTheStop) 
     rig.receive(waited);
   }
   EXPECT_THAT(rig.silences, ElementsAre(2500ms, 3500ms, 4500ms));
+}
+
+// A node that has just started sends what it has stored, and tells the time only once it is live.
+TEST(FanOut, AFileThatGetsOldTicksBeforeTheTimeIsToldOfTheStopAfterThem) {
+  Rig rig(kEverything, std::nullopt);
+  const WallTime stopped = rig.tick_time();
+  rig.fan_out.set_told_until(stopped - 500ms);
+  rig.now = rig.now + 3400ms;
+  rig.fan_out.on_publication({.tick = {1, stopped}});
+  rig.now = rig.now + 100ms;
+  rig.receive(0s);
+  EXPECT_THAT(rig.silences, ElementsAre(1s, 2s, 3s));
 }
 
 TEST(FanOut, AFileThatCatchesUpIsToldOfEachSecondOfAStopOnce) {
