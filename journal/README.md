@@ -150,6 +150,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 ## Testing and checks
 
 - [Leads that nobody has followed](leads.md)
+- [The checker's drills in CI](drills-in-ci.md)
 - [The simulator: slices, hearing and what `heard_by` means](simulator.md)
 - [The scorer: matching reports to aircraft, and the grid's phase](scoring.md)
 - [Simulating an ordinary day, and scoring it fairly](ordinary-day.md)
