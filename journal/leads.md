@@ -13,6 +13,5 @@ Independent testers (models) saw each of these while they worked on 0.6.0. None 
 | Over 90% of reports were withheld. | Reflections 70 µs late on 80% of replies. |
 | A lone Mode A/C jet had four ids. | A random sky. |
 | A joined feed gave 1.213 reports an interval en route. | One run. |
-| A logins file with trailing spaces was refused, with a misleading message. | |
 
 Draw 2000900178 of `bench/odd_networks.py`, with an echo that begins in a sector, has one wrong report and delivers 42%.

@@ -76,7 +76,7 @@ std::vector<Line> read_lines(const std::filesystem::path& path,
   }
   std::vector<Line> lines;
   for (std::string text; std::getline(file, text);) {
-    text.erase(text.find_last_not_of('\r') + 1);
+    text.erase(text.find_last_not_of(" \t\r") + 1);
     const std::size_t colon = text.find(':');
     if (text.empty() || text.starts_with('#')) {
       lines.push_back({.secret = text});

@@ -43,6 +43,12 @@ TEST_F(LoginFile, ANewUserLeavesTheOthersAndTheComments) {
   }
 }
 
+TEST_F(LoginFile, SpacesAtTheEndsOfLinesChangeNothing) {
+  std::string lines = text();
+  lines.insert(lines.find_last_not_of('\n') + 1, " \t\r\n ");
+  EXPECT_EQ(Logins(folder.write("logins", lines)).check(kRight, "x", kStart), kAccepted);
+}
+
 TEST_F(LoginFile, ANewPasswordReplacesTheUsersOldOneAndIsNotStored) {
   const std::string password = make_login(file, "a");
   EXPECT_EQ(password.size(), 32U);
