@@ -8,7 +8,7 @@ In the simulation, three nodes of nine that take 50 ms more for each job keep ab
 **Fix.** A node's handicap grew only while its results came after their tick, which they never do for a tick that waits for them. It now also grows while they come 60 ms after the first copy, beyond the distance, and by time rather than by ticks.
 A node that is a quarter slower than the median is a *laggard*, and no unit has two copies on laggards if the zones allow it.
 
-**Test.** `Overload.ThreeSlowNodesOfNineSoonStopSettingThePace`. In six seeds, shedding ends 9 to 10 s after the nodes slow down, where it lasted for all of 30 s. It has not been tried on real nodes.
+**Test.** `Overload.ThreeSlowNodesOfNineSoonStopSettingThePace`. In six seeds, shedding ends 9 to 10 s after the nodes slow down, where it lasted for all of 30 s. On six real nodes it took about 10 s too, but [not if the slow ones are voters](starved-voters-set-the-pace.md).
 
 **Cost.** Units leave a late node after about 1 s, where it took 2 s.
 

@@ -45,7 +45,19 @@ if(NOT WAM_SANITIZE)
   wam_thin_world_bug(four-stations AircraftThatOnlyFourStationsHearLoseReportsToTheGate)
   wam_thin_world_bug(three-of-seven ThreeLateStationsOfSevenSilenceTheirNetwork)
   wam_thin_world_bug(whole-samples StampsInWholeSamplesLoseReportsToTheGate)
+  # journal/bugs/second-copies-cost-reports.md
+  wam_thin_world_bug(second-copies LateSecondCopiesOfRepliesCostReportsWithNoBeacon)
   # journal/bugs/misplaced-station-is-acquitted.md
   wam_thin_world(acquitted-site LastingFaults.AProvedSurveyDoesNotGiveWayToAnEchoThatIsNotThere)
   wam_thin_world(echo-that-is-not-there LastingFaults.AnEchoThatIsNotThereWithholdsNoReports)
+endif()
+
+# journal/bugs/far-aircraft-degrade-the-verdict.md
+if(NOT WAM_SANITIZE)
+  add_test(NAME KnownBug.AirlinersFarOutsideASoundNetworkDegradeItsVerdict
+           COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/bench
+                   ${CMAKE_CURRENT_SOURCE_DIR}/far_aircraft.py
+                   --wam $<TARGET_FILE:wam> --judge $<TARGET_FILE:wam>)
+  set_tests_properties(KnownBug.AirlinersFarOutsideASoundNetworkDegradeItsVerdict
+                       PROPERTIES LABELS unit TIMEOUT 600)
 endif()

@@ -248,6 +248,17 @@ TEST(KnownBug, ThreeEchoesOfABeaconCanAtFirstPassForFewerFaults) {
   EXPECT_NONFATAL_FAILURE(expect_right(0, with_three_echoes_of_the_beacon, {45}), "wrong");
 }
 
+// journal/bugs/low-echo-silences-low-aircraft.md
+TEST(KnownBug, AnEchoOfLowPathsSilencesTheAircraftThatFourStationsHear) {
+  const auto sound = with_an_echo_of_low_paths<8, 0>;
+  const auto echoed = with_an_echo_of_low_paths<8, 600>;
+  const Ring::Outcome without = sound(1);
+  const Ring::Outcome with = echoed(1);
+  EXPECT_GE(without.right, 190);
+  EXPECT_EQ(without.wrong + with.wrong, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(with.right, without.right * 3 / 4), "with.right");
+}
+
 // journal/bugs/echo-blamed-on-neighbours.md
 TEST(KnownBug, AnEchoOfLowPathsUnderFewAircraftCanBeBlamedOnNeighbours) {
   const auto world = with_an_echo_of_low_paths<4, 900>;

@@ -6,6 +6,7 @@ A silence excuses no wrong report.
 """
 
 import argparse
+import random
 import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -34,6 +35,7 @@ TWENTY_STATIONS: Settings = {
     "traffic.aircraft": 60,
     "traffic.mode_ac_share": 0.15,
 }
+LEAST_SOUND_PCT = 50
 BEACON_PREFIX = "F10"  # Of the simulator's addresses.
 
 
@@ -64,6 +66,7 @@ class Case:
     seconds: int = 60
     switched_off: tuple[int, ...] = ()  # Stations, as the simulator builds at least eight.
     flaw: str | None = "silent"
+    copied_share: float = 0  # Of receptions, which come again by a reflection.
 
 
 def misplaced_among_six(seed: int, wanted_pct: float, flaw: str | None) -> Case:
@@ -84,6 +87,7 @@ CASES = {
         3, 50, {"traffic.aircraft": 8}, stamping=aircraft_late_at_three, switched_off=(8,)
     ),
     "whole-samples": Case(1, 97, TWENTY_STATIONS, stamping=in_whole_samples),
+    "second-copies": Case(2, 97, NO_BEACON | {"traffic.aircraft": 8}, copied_share=0.3),
 }
 
 
@@ -97,6 +101,19 @@ def restamp(receptions: Path, stamping: Stamping, switched_off: tuple[int, ...])
                 print(station, stamp, frame, *rest, sep=",", file=file)
 
 
+def add_copies(receptions: Path, share: float) -> None:
+    """Each station has a reflector of its own, which is 60 to 200 us further."""
+    heading, *rows = receptions.read_text().splitlines()
+    dice = random.Random(1)
+    with receptions.open("w") as file:
+        print(heading, file=file)
+        for station, stamp_ns, *rest in (row.split(",") for row in rows):
+            print(station, stamp_ns, *rest, sep=",", file=file)
+            if dice.random() < share:
+                late_ns = 40_000 + 20_000 * int(station)
+                print(station, int(stamp_ns) + late_ns, *rest, sep=",", file=file)
+
+
 def flaw_of(options: argparse.Namespace, case: Case, troubled: bool) -> str | None:
     settings = EIGHT_STATIONS | case.world | (case.trouble if troubled else {})
     with harness.scratch_folder(options) as scratch:
@@ -105,11 +122,14 @@ def flaw_of(options: argparse.Namespace, case: Case, troubled: bool) -> str | No
         seed, seconds = options.seed or case.seed, options.seconds or case.seconds
         harness.simulate(options.judge, str(scenario), seed, seconds, run)
         restamp(run / "receptions.csv", case.stamping if troubled else truly, case.switched_off)
+        if troubled and case.copied_share:
+            add_copies(run / "receptions.csv", case.copied_share)
         harness.run(options.wam, "solve", run, "--threads", 1, out=reports)
         overall = harness.score(options.judge, run, reports)["overall"]
     delivered, wrong = overall["delivered_four_pct"], overall["inaccurate_reports"]
     print(f"{'troubled' if troubled else 'sound'}: {delivered}% delivered, {wrong} wrong")
-    return "wrong" if wrong else "silent" if delivered < case.wanted_pct else None
+    wanted_pct = case.wanted_pct if troubled else max(case.wanted_pct, LEAST_SOUND_PCT)
+    return "wrong" if wrong else "silent" if delivered < wanted_pct else None
 
 
 def main() -> int:

@@ -324,6 +324,29 @@ TEST(Overload, ThreeSlowNodesOfNineSoonStopSettingThePace) {
   EXPECT_FALSE(world.timeline.run_until(sheds, 2s));
 }
 
+// Whether traffic is shed 15 to 17 s after two nodes of six have slowed down for good.
+bool still_sheds_with_slow(std::initializer_list<NodeId> nodes) {
+  World world(1, 6);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(3s);
+  for (const NodeId node : nodes) {
+    world.machines.at(node)->extra_compute_time = 2 * engine::kTickLength;
+  }
+  world.timeline.run_for(15s);
+  return world.timeline.run_until(
+      [&] {
+        return world.witness.ticks().rbegin()->second.publication.tick.shedding !=
+               Shedding::kNothing;
+      },
+      2s);
+}
+
+// journal/bugs/starved-voters-set-the-pace.md
+TEST(KnownBug, TwoSlowVotersOfSixNodesKeepSettingThePace) {
+  EXPECT_FALSE(still_sheds_with_slow({4, 5}));  // These have no vote.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(still_sheds_with_slow({1, 2})), "still_sheds");
+}
+
 TEST(Overload, AStuckEngineStopsNoStorage) {
   World world(1, 3);
   const Outsiders outsiders{world};

@@ -180,6 +180,71 @@ TEST(KnownBug, AnAircraftThatIsFirstHeardByAnEchoThatDoesNotShowIsMisplaced) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(circle_in_an_echo({4, 6, 9}, kReturn, 100s).wrong, 0), "wrong");
 }
 
+// Of an aircraft that circles among four stations, and sends an all-call each second and its
+// altitude every five.
+double longest_silence_s(int world, const std::function<void(Sky&)>& trouble) {
+  using test_sky::place;
+  constexpr Duration kEnd = 120s;
+  const Flight flight{.path = [=](double s) {
+    const double turn = world + s / 60;
+    return Eigen::Vector3d{world % 4 * 5 - 8 + 5 * std::cos(turn),
+                           world % 3 * 6 - 6 + 5 * std::sin(turn), 3000};
+  }};
+  Sky sky({place(0, 0, 150), place(28, 10, 90), place(-20, 22, 260), place(-8, -30, 120)});
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  for (WallTime time = kStart; time < kStart + kEnd; time = time + 1s) {
+    sky.send(all_call(flight.address), flight.at(time), time);
+    if (const WallTime asked = time + 400ms; (time - kStart) % 5s == 0s) {
+      sky.send(altitude_reply(flight.address, 3000), flight.at(asked), asked);
+    }
+  }
+  trouble(sky);
+  WallTime last = kStart;
+  Duration longest{};
+  for (const Report& report : sky.run(kEnd).mode_s.reports) {
+    EXPECT_LT(error_m(report, flight), 150);
+    longest = std::max(longest, report.time - std::exchange(last, report.time));
+  }
+  return to_seconds(std::max(longest, kStart + kEnd - last));
+}
+
+// journal/bugs/passing-echo-silences-for-minutes.md has these two.
+TEST(KnownBug, AnEchoOfFourSecondsSilencesAnAircraftThatFourStationsHearForMinutes) {
+  for (const int world : {2, 3, 5}) {
+    const auto echo = [=](Sky& sky) { delay(sky, 1 + world % 4, 1000ns, 4s); };
+    EXPECT_LT(longest_silence_s(world, [](Sky&) {}), 2);
+    const double silence_s = longest_silence_s(world, echo);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(silence_s, 30), "silence_s");
+  }
+}
+
+// Calibration takes the noise of those stations to be `believed_ns`. It is truly 146 ns.
+void stamp_half_in_steps_of_500_ns(Sky& sky, double believed_ns) {
+  for (Reception& row : sky.receptions) {
+    row.arrival.ns = row.station % 2 == 1 ? (row.arrival.ns + 250) / 500 * 500 : row.arrival.ns;
+  }
+  sky.adjust = [=, map = calm_weather()](Context::Parts& parts) {
+    parts.heights = map;
+    const auto sites = std::make_shared<const Sites>(parts.clocks->sites());
+    std::vector<StationClock> clocks = ideal_clocks(*sites, parts.tick.time, 20);
+    const std::vector<StationClock> coarse = ideal_clocks(*sites, parts.tick.time, believed_ns);
+    for (const std::size_t index : {0, 2}) {
+      clocks[index] = coarse[index];
+    }
+    parts.clocks = std::make_shared<const ClockTable>(sites, clocks);
+  };
+}
+
+TEST(KnownBug, CoarseStampsPassForAnEchoAndSilenceAnAircraftThatFourStationsHear) {
+  const auto known = [](Sky& sky) { stamp_half_in_steps_of_500_ns(sky, 146); };
+  const auto underrated = [](Sky& sky) { stamp_half_in_steps_of_500_ns(sky, 60); };
+  for (const int world : {17, 21}) {
+    EXPECT_LT(longest_silence_s(world, known), 5);
+    const double silence_s = longest_silence_s(world, underrated);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(silence_s, 30), "silence_s");
+  }
+}
+
 // It pulls 6 g sideways while unheard, and then eases back to its old heading.
 TEST(ModeSJumps, AHardTurnIsNotTakenForAnEcho) {
   for (const double side : {-1, 1}) {

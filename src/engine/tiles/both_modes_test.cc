@@ -165,6 +165,39 @@ TEST(KnownBug, AModeSAircraftShowsAnEmergencyThatIsItsSumWithAWingman) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
 }
 
+// A lone aircraft's knob overshoots 7700, or not, in one pass. The same journal file has this.
+TEST(KnownBug, AModeSAircraftsEmergencyInModeAIsNullFor30SAfterAPartOfItsCode) {
+  const auto nulls_after = [](Code at_24_s) {
+    OldAircraft aircraft = light_aircraft();
+    aircraft.squawk = [=](double s) {
+      return s < 20 ? kOwn : s > 23 && s < 25 ? at_24_s : kEmergency;
+    };
+    Sky sky;
+    sky.fly(aircraft.flight, 0s, 50s);
+    ask_squawk_in_mode_s(sky, aircraft.flight, 2s);
+    interrogate(sky, {&aircraft, 1}, 100ms, 50s, 1700ms);
+    const std::vector<Report> reports = between(publish(sky, 50s).reports, 35s, 50s);
+    EXPECT_EQ(std::ranges::count(reports, kOwn, &Report::squawk), 0);
+    return std::ranges::count_if(reports, [](const Report& each) { return !each.squawk; });
+  };
+  EXPECT_EQ(nulls_after(kEmergency), 0);
+  const auto nulls = nulls_after(07000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(nulls, 0), "nulls");
+}
+
+// The leader squawks 7000, so their merged replies read 7700. It answers alone from 20 to 23 s.
+TEST(KnownBug, AModeSAircraftShowsItsWingmansEmergencyWhileTheirRepliesMerge) {
+  OldAircraft pair = light_aircraft();
+  pair.squawk = [](double s) { return s > 20 && s < 23 ? Code{07000} : kEmergency; };
+  Sky sky;
+  sky.fly(pair.flight, 0s, 45s);
+  interrogate(sky, {&pair, 1}, 100ms, 45s, 1700ms);
+  const std::vector<Report> reports = publish(sky, 45s).reports;
+  EXPECT_EQ(std::ranges::count(between(reports, 25s, 45s), kEmergency, &Report::squawk), 0);
+  const auto shown = std::ranges::count(between(reports, 5s, 20s), kEmergency, &Report::squawk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
+}
+
 // Its own Mode 2 code, or the squawk of an aircraft at its place: nothing tells which.
 TEST(KnownBug, AModeSAircraftsEmergencyInModeAIsNullBesideAMode2Code) {
   OldAircraft aircraft = light_aircraft();
