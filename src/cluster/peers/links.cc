@@ -1,6 +1,7 @@
 #include "cluster/peers/links.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/contains.h"
 
@@ -16,6 +17,8 @@ constexpr Duration kLoadedFor = 300ms;  // From one window of rationed traffic t
 constexpr Duration kWordLasts = 150ms;
 // Agents that leave one full gateway take this long to fill the next.
 constexpr Duration kChokeIsRememberedFor = 2s;
+// While its own links come and go, a node sees queues that no sender has caused.
+constexpr Duration kReachSettlesAfter = 1s;
 
 }  // namespace
 
@@ -96,10 +99,14 @@ void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyT
       ++queues[sender];
     }
   }
+  if (std::exchange(in_reach_, in_reach.size()) != in_reach.size()) {
+    reach_in_doubt_until_ = now + kReachSettlesAfter;
+  }
   bool any = false;
   for (const auto& [sender, count] : queues) {
     const bool is_self = !links_.contains(sender);
-    const std::size_t receivers = is_self ? in_reach.size() : others;
+    const std::size_t receivers =
+        is_self || now >= reach_in_doubt_until_ ? in_reach.size() : others;
     if ((is_self || contains(in_reach, sender)) && count >= std::min<std::size_t>(2, receivers)) {
       choked_at_[sender] = now;
       any = true;

@@ -62,6 +62,8 @@ class Links {
   std::map<NodeId, Link> links_;
   std::map<NodeId, SteadyTime> choked_at_;  // By sender, this node included.
   NodeId echoed_ = 0;
+  std::size_t in_reach_ = 0;
+  SteadyTime reach_in_doubt_until_;
   bool full_ = false;
   bool were_full_ = false;
   bool feared_ = false;

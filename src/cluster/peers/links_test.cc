@@ -86,5 +86,21 @@ TEST_F(ThreeNodes, OneSenderIsEnoughToShowThatLinksAreStillFull) {
   }
 }
 
+// Node 1 hears only node 2, which hears both others.
+TEST(Links, OnePeersQueueCountsOnceTheReachHasSettled) {
+  const std::vector<NodeId> in_reach{2};
+  Links links;
+  const auto is_choked_at = [&](Duration time) {
+    const SteadyTime now = SteadyTime{} + 1h + time;
+    links.on_news(2, 2, {now}, 1, now);
+    links.on_arrival(2, now - 100ms, now);
+    links.review(in_reach, 2, now);
+    return links.was_choked(2);
+  };
+  EXPECT_FALSE(is_choked_at(0s));
+  EXPECT_FALSE(is_choked_at(500ms));
+  EXPECT_TRUE(is_choked_at(1500ms));
+}
+
 }  // namespace
 }  // namespace wam::cluster
