@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "audit.h"
@@ -27,6 +28,11 @@ TEST(Simulation, EverySizeOfClusterEqualsOneProcess) {
   for (const int nodes : {1, 3, 5, 12}) {
     expect_to_pass({.nodes = nodes, .faults = {"kill"}});
   }
+}
+
+// journal/bugs/needless-leap-after-a-put-back-disk.md
+TEST(KnownBug, APowerLossWithADiskPutBackCanLeapThoughNothingWasLost) {
+  EXPECT_THAT(run({.seed = 8831951}).failure.value_or(""), testing::HasSubstr("seq leaps"));
 }
 
 class EachFault : public testing::TestWithParam<std::size_t> {};

@@ -1,0 +1,10 @@
+# `seq` leapt after a loss of power, though nothing was lost (open)
+
+**Found by** the simulation: seed 8831951.
+
+**How it showed.** In its first 5 s, a cluster of 12 began to retire a voter, with most disks stalled. Then all lost power, and one voter's disk was spoilt. When it started again, `seq` leapt, and the feed went on with the next tick.
+With the leap allowed, the run passes every other check, so no reception or report was lost and no number was used twice.
+
+**Cause.** The founders took their folders for copies, and a start on copies always leaps. Why they did is not traced. No fix has been tried, since a needless leap is the safe side of that doubt.
+
+**Test.** `KnownBug.APowerLossWithADiskPutBackCanLeapThoughNothingWasLost`. It rests on one seed, which a change to the cluster may send on another course.
