@@ -154,6 +154,23 @@ TEST(BothModes, TheOldSquawkIsNotStatedAgainWhileAnEmergencyIsInDoubt) {
   EXPECT_EQ(reports.back().squawk, kEmergency);
 }
 
+TEST(BothModes, AFormerEmergencyDoesNotReturnBecauseAReplyLostAPulse) {
+  constexpr Code kHijack = 07500;
+  OldAircraft aircraft = light_aircraft();
+  aircraft.squawk = [](double s) {
+    return s < 20 ? kEmergency : s > 27 && s < 29 ? Code{07400} : kHijack;
+  };
+  Sky sky;
+  sky.fly(aircraft.flight, 0s, 55s);
+  ask_squawk_in_mode_s(sky, aircraft.flight, 2s, kEmergencyInModeS);
+  interrogate(sky, {&aircraft, 1}, 100ms, 55s, 1700ms);
+  const std::vector<Report> reports = publish(sky, 55s).reports;
+  EXPECT_EQ(std::ranges::count(between(reports, 27s, 55s), kEmergency, &Report::squawk), 0);
+  for (const Report& report : between(reports, 37s, 55s)) {
+    EXPECT_EQ(report.squawk, kHijack);
+  }
+}
+
 // Neither ever answers alone. journal/bugs/wingman-gives-mode-s-an-emergency.md
 TEST(KnownBug, AModeSAircraftShowsAnEmergencyThatIsItsSumWithAWingman) {
   const OldAircraft pair = straight({-2, 1, 2000}, {0.07, 0, 0}, 07000 | 04500);

@@ -33,11 +33,6 @@ bool shows_a_wingman(Code code, Code emergency, const Sighting& sighting) {
   return !is_emergency(code) && (holds(emergency, code) || code == sighting.squawk);
 }
 
-// An emergency code among others puts an ordinary squawk in doubt, but not an emergency's.
-std::optional<Code> ordinary_squawk(const Sighting& sighting) {
-  return is_emergency(sighting.squawk.value_or(0)) ? std::nullopt : sighting.squawk;
-}
-
 }  // namespace
 
 std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
@@ -58,8 +53,10 @@ std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
   } else if (Run& run = runs_[sighting.target]; former != news) {
     run = {*news, plot.time, plot.time};
   } else if (run.last = std::max(run.last, plot.time); run.last - run.first >= kAloneFor) {
-    if (was_emergency && accompanied_.contains(sighting.target)) {
-      return ModeAEmergency{sighting.target, run.last, std::nullopt, ordinary_squawk(sighting)};
+    // One that has an emergency in Mode S can be given no false alarm.
+    if (was_emergency && accompanied_.contains(sighting.target) &&
+        !is_emergency(sighting.squawk.value_or(0))) {
+      return ModeAEmergency{sighting.target, run.last, std::nullopt, sighting.squawk};
     }
     return ModeAEmergency{sighting.target, run.last, was_emergency ? news : std::nullopt,
                           sighting.squawk};
@@ -67,9 +64,11 @@ std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
   if (!former || former == news || (was_emergency && is_emergency(plot.code))) {
     return std::nullopt;
   }
-  const bool is_doubted = !is_asked && (was_emergency || is_emergency(plot.code));
+  // An emergency code among others puts the squawk from Mode S in doubt, unless it is that squawk.
+  const Code emergency = was_emergency ? *former : plot.code;
+  const bool is_doubted = !is_asked && is_emergency(emergency) && emergency != sighting.squawk;
   return ModeAEmergency{sighting.target, plot.time, std::nullopt,
-                        is_doubted ? ordinary_squawk(sighting) : std::nullopt};
+                        is_doubted ? sighting.squawk : std::nullopt};
 }
 
 void ModeAEmergencies::sweep(WallTime now) {
