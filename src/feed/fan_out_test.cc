@@ -180,6 +180,31 @@ TEST(KnownBug, AFileThatCatchesUpTakesAForwardStepOfTickTimeForAStop) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rig.silences.size(), 0U), "silences");
 }
 
+// The feed is paused for 10 s, of which the cluster runs for so long. Returns the file's NOGOs.
+std::vector<Duration> silences_after_a_pause(Duration cluster_runs_for) {
+  Rig rig(kEverything);
+  rig.receive(0s);
+  rig.now = rig.now + 10s;
+  rig.fan_out.watch_for_silence(WallTime{});
+  for (Duration made = 1s; made <= cluster_runs_for; made += 1s) {
+    rig.receive(10s - made);
+  }
+  rig.now = rig.now + 500ms;
+  rig.receive(0s);
+  return rig.silences;
+}
+
+// journal/bugs/paused-feeds-file-runs-back.md
+TEST(KnownBug, APausedFeedsFileHasANogoAheadOfTheTicksThatWaited) {
+  const std::vector<Duration> silences = silences_after_a_pause(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(silences, ElementsAre()), "has 1 element");
+}
+
+TEST(KnownBug, APausedFeedsFileLacksTheNogosOfAStopDuringThePause) {
+  const std::vector<Duration> silences = silences_after_a_pause(7s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(silences, ElementsAre(8s, 9s, 10s)), "has 1 element");
+}
+
 TEST(FanOut, AFileThatResumesBeforeTheClusterIsToldOfTheWholeStopInOrder) {
   Rig rig(kEverything);
   rig.fan_out.set_told_until(rig.tick_time());

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <random>
 
 #include "station/test_agents.h"
@@ -321,6 +322,30 @@ TEST(SpoolAfterAKill, KeepsTheLossesOfAnAbsentCentreWhoseNameWasTorn) {
     SCOPED_TRACE(seed);
     AnySpoolFaults(seed).go();
   }
+}
+
+// journal/bugs/torn-pair-counts-losses-for-both.md
+TEST(KnownBug, ATornNoteOfTwoCentresCountsTheLossesOfOneForBoth) {
+  TestAgents agents;
+  agents.most_bytes = 200'000;
+  agents.centres.at(kA).is_up = true;
+  agents.start();
+  agents.run(1s);
+  agents.reload({kA});
+  agents.run(2min);
+  std::set<std::int64_t> never_written = agents.kill();
+  for (const recording::Path& folder : {agents.disks.spool(), agents.disks.refuge()}) {
+    std::filesystem::resize_file(folder / kForTwoFile, 0);
+  }
+  agents.start({kA});
+  agents.run(2s);
+  never_written.merge(agents.kill());
+  agents.start();
+  agents.drain();
+  agents.stop();
+  EXPECT_THAT(agents.missing(kA), testing::IsSubsetOf(never_written));
+  EXPECT_GT(agents.centres.at(kB).counted, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(agents.centres.at(kA).counted, 0U), "counted");
 }
 
 }  // namespace
