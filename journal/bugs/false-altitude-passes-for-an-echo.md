@@ -2,7 +2,7 @@
 
 **Found by** `LastingFaults.ClocksThatAFarFalseAltitudeHasTaughtAreNotUsed`. It is a cost of [the watch on echoes](echo-that-begins-with-a-misfit.md).
 
-**How it showed.** Five `gnss` stations hear four aircraft, of which one states an altitude 10,000 ft too low. Seed 119 gave 33 right reports in 150 s, all of that aircraft, and now gives none.
+**How it showed.** Five `gnss` stations hear four aircraft, of which one states an altitude 10,000 ft too low. Seed 119 gave 33 right reports in 150 s, all of that aircraft, and now its whole sky has none.
 Seeds 104 to 135 give 6,496 for 6,894. None is wrong, before or after.
 
 **Cause.** While only four stations are of use, a false altitude gives the replies of an echo, so each station that could explain them is suspect for 5 minutes. The replies of five do not clear them all.

@@ -6,14 +6,14 @@
 
 **Cause.** A sender counts as choked when two nodes see its messages queue, or one if only one other is in reach. As the flapping node came back, one peer was in reach, and its messages had waited. So that peer counted as choked, and the gateway closed.
 
-**Fix.** For 1 s after the number in reach has changed, a node's own word about a peer is enough only if that peer hears no third node either.
+**Fix.** For 200 ms after the number in reach has changed, and for 1 s after none was, a node's own word about a peer is enough only if that peer hears no third node either.
 
 **Tried.** The same rule for a peer's word about this node. It is not needed, and it made seed 1 of `NarrowLinks.ABacklogThatFillsThemPutsNoFreshTrafficOff` fail. [That bug](backlog-on-its-way-puts-traffic-off.md) shows in 6 or 7 seeds of 200 with either rule, or with none.
 
-At first the rule had no limit in time. An independent tester (a model) showed with `full_links` that, with the link between two of three nodes cut, full links then went unnoticed: 4 s of silence, and reports up to 7.5 s old.
+At first the rule had no limit in time. An independent tester (a model) showed with `full_links` that, with the link between two of three nodes cut, full links then went unnoticed: 4 s of silence, and reports up to 7.5 s old. With 1 s after every change, another showed with `more_links` up to 12 s of silence on full links while one pair's link flapped. With the present times that was 1.5 s at most, in five spells, and 1.2 s with no such rule.
 
-**Tests.** `Links.OnePeersQueueCountsOnceTheReachHasSettled`, and `AmpleLinks.AreNotTakenForFullByAFlappingNode`. Of 150 seeds of the latter, 37 were over the limit before, and none is now.
+**Tests.** `Links.OnePeersQueueCountsOnceTheReachHasSettled`, and `AmpleLinks.AreNotTakenForFullByAFlappingNode`. Of 150 seeds of the latter, 37 were over the limit before, and one is now.
 
-**Cost.** Links that fill just as two nodes lose each other are noticed up to 1 s later.
+**Cost.** Links that fill just as two nodes lose each other are noticed later, which can add a few tenths of a second of silence.
 
-**What remains.** With the seeded runs' own flaps, on links of 100 to 1,000 Mbit/s, 1 run of 300 still had a wait of 4.3 s, where 29 had. It is not traced.
+**What remains.** That one seed, which is not traced. With the first form of the rule, 1 of 300 runs of the seeded runs' own flaps had a wait of 4.3 s, where 29 had.

@@ -18,7 +18,8 @@ constexpr Duration kWordLasts = 150ms;
 // Agents that leave one full gateway take this long to fill the next.
 constexpr Duration kChokeIsRememberedFor = 2s;
 // While its own links come and go, a node sees queues that no sender has caused.
-constexpr Duration kReachSettlesAfter = 1s;
+constexpr Duration kPeersLeaveWithin = 200ms;
+constexpr Duration kPeersReturnWithin = 1s;
 
 }  // namespace
 
@@ -99,8 +100,9 @@ void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyT
       ++queues[sender];
     }
   }
-  if (std::exchange(in_reach_, in_reach.size()) != in_reach.size()) {
-    reach_in_doubt_until_ = now + kReachSettlesAfter;
+  if (std::exchange(in_reach_, in_reach.size()) != in_reach.size() || in_reach.empty()) {
+    reach_in_doubt_until_ = std::max(
+        reach_in_doubt_until_, now + (in_reach.empty() ? kPeersReturnWithin : kPeersLeaveWithin));
   }
   bool any = false;
   for (const auto& [sender, count] : queues) {

@@ -97,9 +97,14 @@ TEST(Links, OnePeersQueueCountsOnceTheReachHasSettled) {
     links.review(in_reach, 2, now);
     return links.was_choked(2);
   };
+  links.review({}, 0, SteadyTime{} + 1h);
   EXPECT_FALSE(is_choked_at(0s));
   EXPECT_FALSE(is_choked_at(500ms));
   EXPECT_TRUE(is_choked_at(1500ms));
+
+  links = {};  // It has not been cut off from both.
+  EXPECT_FALSE(is_choked_at(0s));
+  EXPECT_TRUE(is_choked_at(250ms));
 }
 
 }  // namespace
