@@ -51,7 +51,7 @@ choice. Figures here are as they were measured at the time; the current ones are
 - [Stations that did not hear the reply](sure-receptions.md)
 - [Height in a storm](height-in-a-storm.md)
 - [Figures of earlier releases](earlier-figures.md)
-- [Accuracy before 0.5.0's last changes](earlier-accuracy.md)
+- [Accuracy before 0.5.0's last changes](earlier-accuracy.md), and [that of 0.5.0](accuracy-0.5.0.md)
 - [What the second generator's horizontal errors are made of](error-budget.md)
 
 ## The cluster

@@ -16,4 +16,4 @@ At first the rule had no limit in time. An independent tester (a model) showed w
 
 **Cost.** Links that fill just as two nodes lose each other are noticed later, which can add a few tenths of a second of silence.
 
-**What remains.** That one seed, which is not traced. With the first form of the rule, 1 of 300 runs of the seeded runs' own flaps had a wait of 4.3 s, where 29 had.
+**What remains.** That one seed, which is not traced (`KnownBug.AFlappingNodeOnAmpleLinksCanStillHoldUpReceipts`). With the first form of the rule, 1 of 300 runs of the seeded runs' own flaps had a wait of 4.3 s, where 29 had.

@@ -12,4 +12,4 @@
 
 **Test.** `OddNetworks.ASlowAircraftJustOutsideTerminalAirspaceHasTheRateEnRoute`.
 
-**Still open.** The other three have 9 to 16 due intervals en route (`KnownBug.AnAircraftThatLingersJustOutside…`). Some margin must stay, since an aircraft that is placed 150 m outside may be inside, and too many reports are safer than too few.
+**Still open.** The other three have 9 to 16 due intervals en route (`KnownBug.AnAircraftThatLingersJustOutside…`). Eight of 2,000 new draws break the promise too, and were not traced one by one. Some margin must stay, since an aircraft that is placed 150 m outside may be inside, and too many reports are safer than too few.

@@ -104,6 +104,9 @@ if(NOT WAM_SANITIZE)
   wam_odd_test(OddNetworks.AMisplacedBeaconThatModeAcFixesHardlyShowSpoilsNoReport --most-wrong 0
                --focus mode-ac 18200037)
 
+  # journal/bugs/faults-that-begin-in-new-draws.md
+  wam_odd_test_expecting(KnownBug.AFaultThatBeginsInMidRunCanSpoilARunOfReports
+                         "four wrong in a row: 2001000339 2001000658" 2001000339 2001000658)
   # journal/bugs/echo-that-no-reply-shows.md
   wam_odd_test_expecting(KnownBug.AnEchoThatNoReplyShowsMovesAircraftOutsideTheStations
                          "four wrong in a row: 2000000152" 2000000152)

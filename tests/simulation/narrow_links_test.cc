@@ -69,6 +69,12 @@ TEST(AmpleLinks, AreNotTakenForFullByAFlappingNode) {
   }
 }
 
+// In one run of 150. journal/bugs/flapping-node-took-links-for-full.md
+TEST(KnownBug, AFlappingNodeOnAmpleLinksCanStillHoldUpReceipts) {
+  const Duration longest = wait_amid_flapping(51);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestDelay)), "longest");
+}
+
 // Says whether it was a full copy again within 10 s, and how long the feed was silent at most.
 std::pair<bool, Duration> return_after_4s(int seed, bool as_only_gateway = false) {
   Scene scene(seed, 3);
