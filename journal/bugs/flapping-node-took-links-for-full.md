@@ -10,7 +10,7 @@
 
 **Tried.** The same rule for a peer's word about this node. It is not needed, and it made seed 1 of `NarrowLinks.ABacklogThatFillsThemPutsNoFreshTrafficOff` fail. [That bug](backlog-on-its-way-puts-traffic-off.md) shows in 6 or 7 seeds of 200 with either rule, or with none.
 
-At first the rule had no limit in time. An independent tester (a model) showed with `full_links` that, with the link between two of three nodes cut, full links then went unnoticed: 4 s of silence, and reports up to 7.5 s old. With 1 s after every change, another showed with `more_links` up to 12 s of silence on full links while one pair's link flapped. With the present times that was 1.5 s at most, in five spells, and 1.2 s with no such rule.
+At first the rule had no limit in time. An independent tester (a model) showed with `full_links` that, with the link between two of three nodes cut, full links then went unnoticed: 4 s of silence, and reports up to 7.5 s old. With 1 s after every change, another showed with `more_links` up to 12 s of silence on full links while one pair's link flapped. With the present times that was 1.5 s at most, in five spells, and 1.2 s with no such rule. Three more spells, on cores with no idle time, had under 1 s of silence, but 2 to 26 reports up to 1.7 s old.
 
 **Tests.** `Links.OnePeersQueueCountsOnceTheReachHasSettled`, and `AmpleLinks.AreNotTakenForFullByAFlappingNode`. Of 150 seeds of the latter, 37 were over the limit before, and one is now.
 

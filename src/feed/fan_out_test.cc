@@ -181,12 +181,12 @@ TEST(KnownBug, AFileThatCatchesUpTakesAForwardStepOfTickTimeForAStop) {
 }
 
 // The feed is paused for 10 s, of which the cluster runs for so long. Returns the file's NOGOs.
-std::vector<Duration> silences_after_a_pause(Duration cluster_runs_for) {
+std::vector<Duration> silences_after_a_pause(Duration ticks_go_on_for) {
   Rig rig(kEverything);
   rig.receive(0s);
   rig.now = rig.now + 10s;
   rig.fan_out.watch_for_silence(WallTime{});
-  for (Duration made = 1s; made <= cluster_runs_for; made += 1s) {
+  for (Duration made = 1s; made <= ticks_go_on_for; made += 1s) {
     rig.receive(10s - made);
   }
   rig.now = rig.now + 500ms;

@@ -85,6 +85,13 @@ std::optional<QueuedLinks> Links::queued(SteadyTime now) const {
                                                                         : std::nullopt;
 }
 
+void Links::note_reach(std::size_t in_reach, SteadyTime now) {
+  if (std::exchange(in_reach_, in_reach) != in_reach || in_reach == 0) {
+    reach_in_doubt_until_ = std::max(
+        reach_in_doubt_until_, now + (in_reach == 0 ? kPeersReturnWithin : kPeersLeaveWithin));
+  }
+}
+
 void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyTime now) {
   std::map<NodeId, std::size_t> queues;  // By sender.
   for (auto& [node, link] : links_) {
@@ -100,10 +107,7 @@ void Links::review(std::span<const NodeId> in_reach, std::size_t others, SteadyT
       ++queues[sender];
     }
   }
-  if (std::exchange(in_reach_, in_reach.size()) != in_reach.size() || in_reach.empty()) {
-    reach_in_doubt_until_ = std::max(
-        reach_in_doubt_until_, now + (in_reach.empty() ? kPeersReturnWithin : kPeersLeaveWithin));
-  }
+  note_reach(in_reach.size(), now);
   bool any = false;
   for (const auto& [sender, count] : queues) {
     const bool is_self = !links_.contains(sender);

@@ -59,6 +59,8 @@ class Links {
     [[nodiscard]] bool is_queued() const;
   };
 
+  void note_reach(std::size_t in_reach, SteadyTime now);
+
   std::map<NodeId, Link> links_;
   std::map<NodeId, SteadyTime> choked_at_;  // By sender, this node included.
   NodeId echoed_ = 0;
