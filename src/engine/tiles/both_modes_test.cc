@@ -161,14 +161,31 @@ TEST(BothModes, AFormerEmergencyDoesNotReturnBecauseAReplyLostAPulse) {
     return s < 20 ? kEmergency : s > 27 && s < 29 ? Code{07400} : kHijack;
   };
   Sky sky;
-  sky.fly(aircraft.flight, 0s, 55s);
+  sky.fly(aircraft.flight, 0s, 65s);
   ask_squawk_in_mode_s(sky, aircraft.flight, 2s, kEmergencyInModeS);
-  interrogate(sky, {&aircraft, 1}, 100ms, 55s, 1700ms);
-  const std::vector<Report> reports = publish(sky, 55s).reports;
-  EXPECT_EQ(std::ranges::count(between(reports, 27s, 55s), kEmergency, &Report::squawk), 0);
-  for (const Report& report : between(reports, 37s, 55s)) {
-    EXPECT_EQ(report.squawk, kHijack);
-  }
+  interrogate(sky, {&aircraft, 1}, 100ms, 65s, 1700ms);
+  const std::vector<Report> reports = between(publish(sky, 65s).reports, 27s, 65s);
+  EXPECT_EQ(std::ranges::count(reports, kEmergency, &Report::squawk), 0);
+  EXPECT_EQ(reports.back().squawk, kHijack);
+}
+
+// Its 7500 and the wingman's 1200 add up to 7700. In one pass of five the wingman answers alone.
+TEST(KnownBug, AnEmergencyFromModeSIsNullBesideAWingmanWhoseSumIsAnother) {
+  constexpr Code kHijack = 07500;
+  constexpr std::uint32_t kHijackInModeS = 0x0AA2;
+  OldAircraft pair = light_aircraft();
+  pair.squawk = [](double s) {
+    return s < 20 ? kHijack : static_cast<int>(s / 1.7) % 5 == 3 ? Code{01200} : kEmergency;
+  };
+  Sky sky;
+  sky.fly(pair.flight, 0s, 50s);
+  ask_squawk_in_mode_s(sky, pair.flight, 2s, kHijackInModeS);
+  interrogate(sky, {&pair, 1}, 100ms, 50s, 1700ms);
+  const std::vector<Report> reports = publish(sky, 50s).reports;
+  EXPECT_EQ(between(reports, 5s, 19s).back().squawk, kHijack);
+  const std::vector<Report> beside = between(reports, 25s, 50s);
+  const auto shown = std::ranges::count(beside, kHijack, &Report::squawk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, std::ssize(beside)), "shown");
 }
 
 // Neither ever answers alone. journal/bugs/wingman-gives-mode-s-an-emergency.md

@@ -53,9 +53,7 @@ std::optional<ModeAEmergency> ModeAEmergencies::on_plot(const Plot& plot,
   } else if (Run& run = runs_[sighting.target]; former != news) {
     run = {*news, plot.time, plot.time};
   } else if (run.last = std::max(run.last, plot.time); run.last - run.first >= kAloneFor) {
-    // One that has an emergency in Mode S can be given no false alarm.
-    if (was_emergency && accompanied_.contains(sighting.target) &&
-        !is_emergency(sighting.squawk.value_or(0))) {
+    if (was_emergency && accompanied_.contains(sighting.target) && news != sighting.squawk) {
       return ModeAEmergency{sighting.target, run.last, std::nullopt, sighting.squawk};
     }
     return ModeAEmergency{sighting.target, run.last, was_emergency ? news : std::nullopt,
