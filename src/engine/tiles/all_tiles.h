@@ -23,6 +23,14 @@ struct AllTiles {
 
   [[nodiscard]] std::vector<TileOutput> step(const Context& context,
                                              std::span<const LaneOutput> lanes) {
+    return step(
+        context, lanes, [] {}, [] {});
+  }
+
+  // The same, with calls for a benchmark: once the inputs are dealt, and after each tile.
+  [[nodiscard]] std::vector<TileOutput> step(const Context& context,
+                                             std::span<const LaneOutput> lanes,
+                                             const auto& after_dealing, const auto& after_tile) {
     dealers.resize(lanes.size());
     std::array<std::vector<const TileInput*>, kTileCount> inputs;
     for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
@@ -30,10 +38,12 @@ struct AllTiles {
         inputs.at(input.tile).push_back(&input);
       }
     }
+    after_dealing();
     std::vector<TileOutput> outputs;
     outputs.reserve(kTileCount);
     for (std::size_t id = 0; id < kTileCount; ++id) {
       outputs.push_back(tiles[id].step(context, inputs.at(id)));
+      after_tile();
     }
     return outputs;
   }
