@@ -14,7 +14,7 @@
 namespace wam::engine {
 
 // Rises whenever the same ticks could give other reports, or saved state changes its layout.
-constexpr std::uint32_t kEngineVersion = 6;
+constexpr std::uint32_t kEngineVersion = 7;
 
 // Two copies of 96 lanes divide evenly among 3, 4, 6, 8, 12, 16 and 24 nodes.
 constexpr std::size_t kLaneCount = 96;

@@ -10,7 +10,8 @@ namespace wam::recording {
 
 // As "0.1.0". Empty for an engine of a later release.
 [[nodiscard]] inline std::string first_release_of_engine(std::uint32_t version) {
-  constexpr std::array kFirstReleases{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"};
+  constexpr std::array kFirstReleases{"0.1.0", "0.2.0", "0.3.0", "0.4.0",
+                                      "0.5.0", "0.6.0", "0.7.0"};
   return version == 0 || version > kFirstReleases.size() ? "" : kFirstReleases[version - 1];
 }
 
