@@ -88,11 +88,15 @@ enum class Special : std::uint8_t {
   kFarAway,
   kBalloon,
   kImpostor,
+  kNewcomer,
+  kUnderOneRadar,
+  kStranger,
 };
 
 constexpr auto kSpecialNames = std::to_array<std::string_view>(
     {"stacked", "gliders", "in_formation", "in_circuits", "hovering", "taxiing", "standing",
-     "vehicles", "site_monitors", "far_away", "balloons", "impostors"});
+     "vehicles", "site_monitors", "far_away", "balloons", "impostors", "newcomers",
+     "under_one_radar", "strangers"});
 
 // What a transponder or its crew does now and then. A scenario gives the share of flights with
 // each.

@@ -30,8 +30,9 @@ Aircraft::Aircraft(const World& world, Dispatcher& dispatcher, std::uint32_t slo
       random_(world.seed, Stream::kAircraft, number_),
       sortie_(dispatcher.dispatch(slot, generation, now_s, random_)),
       quirks_(world.scenario, sortie_.role, {world.seed, Stream::kQuirk, number_}, now_s),
-      interrogations_(world, !sortie_.role.mode_ac_only),
-      born_s_(now_s) {
+      interrogations_(world, !sortie_.role.mode_ac_only, sortie_.role.under_one_radar),
+      born_s_(now_s),
+      busy_until_s_(sortie_.role.silent_for_s > 0 ? now_s + sortie_.role.silent_for_s : 0) {
   const Role& role = sortie_.role;
   const bool gillham = random_.chance(0.12);
   const bool adsb = random_.chance(world.scenario.adsb_share);

@@ -45,10 +45,10 @@ class Aircraft {
   double satellite_height_error_m_ = 0;
 
   double born_s_;
+  double busy_until_s_;
   double next_squawk_s_ = kForever;
   double alert_until_s_ = 0;
   double next_mode_s_s_ = kForever;
-  double busy_until_s_ = 0;
   std::vector<Prompt> prompts_;
 };
 

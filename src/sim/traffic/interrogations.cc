@@ -33,7 +33,8 @@ void Interrogations::look_for_radars(double start_s, const Flight& flight, Rando
     return;
   }
   sweeps_.clear();
-  for (const std::size_t radar : nearest(world_->radars, flight.at(0).point, kRadarsInRange)) {
+  const std::size_t in_range = under_one_radar_ ? 1 : kRadarsInRange;
+  for (const std::size_t radar : nearest(world_->radars, flight.at(0).point, in_range)) {
     aim(sweeps_.emplace_back(Sweep{&world_->radars[radar]}), start_s, flight, random);
   }
   next_search_s_ = start_s + kRadarSearchGapS * random.uniform(0.5, 1.5);
@@ -69,7 +70,7 @@ void Interrogations::answer(double start_s, const Flight& flight, Random& random
       answer(sweep, start_s, flight, random, prompts);
     }
     if (sweep.centre_s + sweep.half_dwell_s < end_s) {
-      aim(sweep, end_s + sweep.radar->turn_s / 2, flight, random);
+      aim(sweep, end_s + sweep.radar->turn_s * (under_one_radar_ ? 1.5 : 0.5), flight, random);
     }
   }
 }

@@ -21,7 +21,8 @@ struct Prompt {
 class Interrogations {
  public:
   // `world` must outlive it.
-  Interrogations(const World& world, bool mode_s) : world_(&world), mode_s_(mode_s) {}
+  Interrogations(const World& world, bool mode_s, bool under_one_radar = false)
+      : world_(&world), mode_s_(mode_s), under_one_radar_(under_one_radar) {}
 
   // Call both for each slice, in this order, with `flight` at that slice.
   void look_for_radars(double start_s, const Flight& flight, Random& random);
@@ -42,6 +43,7 @@ class Interrogations {
 
   const World* world_;
   bool mode_s_;
+  bool under_one_radar_;  // Only every second pass of the nearest reaches it.
   double next_search_s_ = 0;
   std::vector<Sweep> sweeps_;
 };

@@ -23,6 +23,8 @@ struct Role {
   // Its height is set by the ground or its companions, so the altimeter's error shows in its
   // altitude instead.
   bool by_sight = false;
+  bool under_one_radar = false;  // And that one turns half as fast as the others.
+  double silent_for_s = 0;       // At first.
 };
 
 struct Sortie {

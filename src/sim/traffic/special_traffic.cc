@@ -1,6 +1,7 @@
 #include "sim/traffic/special_traffic.h"
 
 #include <algorithm>
+#include <array>
 
 namespace wam::sim {
 namespace {
@@ -22,6 +23,8 @@ int party_size(std::uint64_t seed, Special kind) {
       return 2 + static_cast<int>(random.below(3));
     case Special::kInCircuit:
       return 3 + static_cast<int>(random.below(4));
+    case Special::kStranger:
+      return 2;
     default:
       return 1;
   }
@@ -82,6 +85,11 @@ class PartyPlanner {
         return far_away();
       case Special::kImpostor:
         return impostor();
+      case Special::kNewcomer:
+      case Special::kUnderOneRadar:
+        return newcomer();
+      case Special::kStranger:
+        return stranger();
       case Special::kBalloon:
         break;
     }
@@ -292,6 +300,35 @@ class PartyPlanner {
     return {{{start, 50 * kLevelM, speed},
              {start + wind * rise_s, float_m, speed},
              {start + wind * 3 * rise_s, float_m, speed}}};
+  }
+
+  void switch_on_in_flight() {
+    role_.mode_ac_only = true;
+    role_.silent_for_s = own_.uniform(12, 40);
+  }
+
+  // Of every three, one is light, one flies an airway and one turns hard.
+  Route newcomer() {
+    constexpr std::array kKinds{FlightKind::kLowAndSlow, FlightKind::kAirway,
+                                FlightKind::kFastTurning};
+    switch_on_in_flight();
+    role_.under_one_radar = kind_ == Special::kUnderOneRadar;
+    return routes_.plan(kKinds.at(static_cast<std::size_t>(party_) % kKinds.size()), 0, outing_);
+  }
+
+  // The second of a pair switches on 300 m to 20 km from the first, with its code and altitude.
+  // In every other pair the first has Mode S.
+  Route stranger() {
+    const FlightKind kind = outing_.chance(0.5) ? FlightKind::kAirway : FlightKind::kLowAndSlow;
+    Route route = routes_.plan(kind, 0, outing_);
+    role_.code = static_cast<Code>(1 + outing_.below(07000));
+    role_.mode_ac_only = party_ % 2 == 0;
+    if (member_ == 1) {
+      switch_on_in_flight();
+      const Point way = heading(own_.angle());
+      shift(route, way * own_.log_uniform(300, 20'000), 0);
+    }
+    return route;
   }
 
   const World& world_;

@@ -248,5 +248,39 @@ TEST(Radio, RepliesGarbleAtStationsThatDoNotDecodeThem) {
             1);
 }
 
+TEST(SpecialTraffic, NewcomersSwitchOnInFlightAndOneRadarAsksThemSeldom) {
+  const Day day(12, "special_traffic = {newcomers = 6, under_one_radar = 6}", 70);
+  std::map<std::uint32_t, std::vector<double>> passes_s;
+  std::map<std::uint32_t, double> last_s;
+  for (const Reply& reply : day.replies) {
+    EXPECT_TRUE(reply.frame.is_mode_ac());
+    if (reply.sent_s > std::exchange(last_s[reply.aircraft], reply.sent_s) + 0.1) {
+      passes_s[reply.aircraft].push_back(reply.sent_s);
+    }
+  }
+  for (std::uint32_t aircraft = 1; aircraft <= 12; ++aircraft) {
+    const std::vector<double>& times = passes_s[aircraft];
+    ASSERT_GT(times.size(), 1U) << aircraft;
+    EXPECT_THAT(times.front(), AllOf(Gt(12), Lt(52)));
+    const double between_s = (times.back() - times.front()) / static_cast<double>(times.size() - 1);
+    EXPECT_EQ(between_s > 5, aircraft > 6) << aircraft << ": " << between_s;
+  }
+}
+
+TEST(SpecialTraffic, AStrangerSwitchesOnWithAnothersCodeAndAltitude) {
+  const Day day(8, "special_traffic.strangers = 8");
+  std::set<std::uint32_t> strangers;
+  day.for_pairs(1, [&](const Reply& reply, const Reply& other, double apart_m) {
+    if (reply.aircraft % 2 == 0 && other.aircraft + 1 == reply.aircraft) {
+      strangers.insert(reply.aircraft);
+      EXPECT_GT(reply.sent_s, 12);
+      EXPECT_EQ(reply.squawk, other.squawk);
+      EXPECT_NEAR(reply.pressure_alt_ft, other.pressure_alt_ft, 300);
+      EXPECT_THAT(apart_m, AllOf(Gt(50), Lt(21'000)));
+    }
+  });
+  EXPECT_THAT(strangers, testing::IsSupersetOf({2U, 4U, 6U, 8U}));
+}
+
 }  // namespace
 }  // namespace wam::sim
