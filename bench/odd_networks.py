@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import harness
+import odd_builds
 from harness import Score
 
 CLASSES = ("overall", "mode_s", "mode_ac", "terminal", "en_route")
@@ -31,6 +32,7 @@ FEWEST_DRAWS_TO_POOL = 30
 FIRST_SEED_WITH_MID_RUN_FAULTS = 10_000_000  # A seed's draw never changes.
 FIRST_SEED_WITH_SOURCES = 900_000_000
 FIRST_SEED_WITH_EVERY_KIND = 2_000_000_000
+FIRST_SEED_WITH_REAL_BUILDS = 3_000_000_000
 KNOWN = Path(__file__).with_name("odd_networks_known.txt")
 RECEPTIONS_A_DRAW = 400_000
 USUAL_MODE_AC_SHARE = 0.15
@@ -84,6 +86,7 @@ class Draw(NamedTuple):
     seconds: int
     focus: str = ""
     stops: int = 0
+    built: str = ""  # Of odd_builds.KINDS, with spaces between.
 
 
 def log_uniform(dice: random.Random, least: int, most: int) -> int:
@@ -184,6 +187,20 @@ def draw_of_any_kind(seed: int) -> Draw:
     return draw._replace(stops=dice.choice((0, 0, min(draw.seconds // 60, 3))))
 
 
+def really_built(draw: Draw, kinds: list[str]) -> Draw:
+    """Dozens of receivers hear each reply of an airfield or a town, so those draws are small."""
+    dice = random.Random(f"built {draw.seed}")
+    draw = draw._replace(built=" ".join(kinds), seconds=min(draw.seconds, 300))
+    if "airfield" in kinds or "town" in kinds:
+        draw = draw._replace(aircraft=min(draw.aircraft, 40), seconds=min(draw.seconds, 90))
+    if "chance" in kinds:
+        draw = draw._replace(stations=max(draw.stations, dice.randint(10, 20)))
+    if "low-echo" in kinds:
+        faulty = dice.choice(("from-the-start", "from-the-start", "mid-run"))
+        draw = draw._replace(faulty=faulty, fault="low_echo")
+    return draw._replace(stops=min(draw.stops, draw.seconds // 60))
+
+
 def attack_of(draw: Draw, dice: random.Random) -> dict[str, float]:
     size, least, most = ATTACKS[draw.clocks]
     return GNSS | {
@@ -235,6 +252,7 @@ def scenario_of(draw: Draw, dice: random.Random, mode_ac_share: float) -> str:
         settings["mid_run_faults.latest_s"] = span_s / 2
     elif draw.faulty != "none":
         settings[f"standing_faults.{draw.fault}"] = 1
+    settings |= odd_builds.settings_of(draw.built.split(), settings, dice)
     return "".join(f"{key} = {value}\n" for key, value in settings.items())
 
 
@@ -312,21 +330,26 @@ def stop_cluster(draw: Draw, folder: Path, dice: random.Random) -> None:
 
 
 def pick_stations(draw: Draw, folder: Path, dice: random.Random) -> None:
-    """Takes the others out of the network and the truth. A faulty station always stays."""
+    """Takes the others out of the network and the truth. A faulty station always stays.
+
+    Added receivers stay with their site, and make no report due.
+    """
     stations = read_rows(folder / "stations.csv")
     if len(stations) <= draw.stations:
         return
-    faulty = faulty_stations(draw, folder)
+    added = odd_builds.added_receivers(folder)
+    faulty = {added.get(station) or station for station in faulty_stations(draw, folder)}
     unfit = unfitness(draw.layout, read_rows(folder / "airports.csv"), dice)
-    stations.sort(key=lambda station: (station["id"] not in faulty, unfit(station)))
-    stations = sorted(stations[: draw.stations], key=lambda station: int(station["id"]))
-    write_rows(folder / "stations.csv", stations)
+    own = [station for station in stations if station["id"] not in added]
+    own.sort(key=lambda station: (station["id"] not in faulty, unfit(station)))
+    sites = {station["id"] for station in own[: draw.stations]}
+    kept = sites | {station for station, site in added.items() if site is None or site in sites}
+    write_rows(folder / "stations.csv", [each for each in stations if each["id"] in kept])
 
-    kept = {station["id"] for station in stations}
     truth = read_rows(folder / "truth.csv")
     for reply in truth:
         heard = [station for station in reply["stations"].split() if station in kept]
-        reply["heard_by"] = str(min(len(heard), int(reply["heard_by"])))
+        reply["heard_by"] = str(min(len(sites.intersection(heard)), int(reply["heard_by"])))
         reply["stations"] = " ".join(heard)
     if truth:
         write_rows(folder / "truth.csv", truth)
@@ -365,6 +388,15 @@ def write_draw(options: argparse.Namespace, draw: Draw, folder: Path) -> None:
 
 
 def chosen_draw(options: argparse.Namespace, seed: int) -> Draw:
+    draw = plain_draw(options, seed)
+    if options.built:
+        return really_built(draw, options.built)
+    if seed >= FIRST_SEED_WITH_REAL_BUILDS:
+        return really_built(draw, odd_builds.kinds_of(seed))
+    return draw
+
+
+def plain_draw(options: argparse.Namespace, seed: int) -> Draw:
     if options.attack:
         return attacked_draw_of(seed, options.attack)
     if options.focus:
@@ -476,6 +508,7 @@ def kinds_of(result: Score) -> list[str]:
         "aircraft: " + ("1 to 3" if aircraft < 4 else "4 to 29" if aircraft < 30 else "from 30"),
         *(f"{key}: {result[key]}" for key in ("layout", "sky", "clocks", "faulty")),
         *([f"focus: {result['focus']}"] if result["focus"] else []),
+        *(f"built: {kind}" for kind in result["built"].split()),
         *(["stops"] if result["stops"] else []),
         *(["time: over an hour"] if result["seconds"] >= 3600 else []),
     ]
@@ -574,6 +607,10 @@ def main() -> int:
     parser.add_argument("--attack", choices=ATTACKS, help="draw only such attacks on GNSS")
     focuses = "; ".join(f"{name}: {meaning}" for name, meaning in FOCUSES.items())
     parser.add_argument("--focus", choices=FOCUSES, help=f"draw only one kind. {focuses}")
+    builds = "; ".join(f"{name}: {meaning}" for name, (_, meaning) in odd_builds.KINDS.items())
+    parser.add_argument(
+        "--built", choices=odd_builds.KINDS, action="append", help=f"in every draw. {builds}"
+    )
     parser.add_argument("--stops", type=int, default=0, help="of the cluster in a draw, at least")
     parser.add_argument("--most-wrong", type=int, default=math.inf, help="reports in one draw")
     parser.add_argument("--least-delivered", type=float, default=0, help="per cent, in each draw")

@@ -30,6 +30,7 @@ enum class Stream : std::uint8_t {
   kParty,
   kQuirk,
   kSatellites,
+  kDetection,
 };
 
 // SplitMix64: eight bytes of state, so it is cheap to start one for each thing simulated.

@@ -143,6 +143,16 @@ json::object describe(const World& world, WallTime start) {
                            {"spoof_from_ns", after(start, attack.spoof_from_s).ns},
                            {"spoof_until_ns", after(start, attack.spoof_until_s).ns}};
   }
+  json::array added;
+  for (const Site& site : world.sites) {
+    if (site.host) {
+      added.push_back({{"station", site.id},
+                       {site.on_hosts_mast ? "beside" : "near", world.sites[*site.host].id}});
+    }
+  }
+  if (!added.empty()) {
+    run["added_receivers"] = std::move(added);
+  }
   json::array faults;
   for (const Fault& fault : world.faults) {
     if (fault.kind != FaultKind::kLinkStall && fault.kind != FaultKind::kBackhaulStall) {

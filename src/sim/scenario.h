@@ -52,6 +52,7 @@ enum class FaultKind : std::uint8_t {
   kCableStep,
   kSectorEcho,
   kPathEcho,
+  kLowEcho,
 };
 
 constexpr auto kFaultNames = std::to_array<std::string_view>(
@@ -63,7 +64,7 @@ constexpr auto kFaultNames = std::to_array<std::string_view>(
      "out_of_order",   "fed_back",          "moved_station",   "swapped_stations",
      "frame_stamp",    "level_stamp",       "jabber",          "untimed_frames",
      "bias_step",      "area_scatter",      "moving_station",  "moving_beacon",
-     "cable_step",     "sector_echo",       "path_echo"});
+     "cable_step",     "sector_echo",       "path_echo",       "low_echo"});
 
 constexpr bool is_episode(FaultKind kind) {
   return kind < FaultKind::kMisplacedStation || kind == FaultKind::kBiasStep ||
@@ -71,7 +72,7 @@ constexpr bool is_episode(FaultKind kind) {
 }
 
 constexpr bool begins_mid_run(FaultKind kind) {
-  return kind >= FaultKind::kMovingStation && kind <= FaultKind::kPathEcho;
+  return kind >= FaultKind::kMovingStation && kind <= FaultKind::kLowEcho;
 }
 
 // Traffic that random routes lack. A scenario gives how many aircraft there are of each.
@@ -151,8 +152,14 @@ struct Scenario {
   int airports = 12;
   int hubs = 1;               // Of each dozen airports, those that are as busy as the largest.
   double survey_error_m = 1;  // One standard deviation along each axis.
+  // Receivers that are added to `stations`.
+  double shared_site_share = 0;  // Of the sites: those with from two to that many.
+  int most_at_a_site = 3;
+  int airfield_sensors = 0;
+  int town_receivers = 0;
 
-  int aircraft = 3000;  // The corridor's included.
+  int aircraft = 3000;    // The corridor's included.
+  double outside_km = 0;  // How far the traffic reaches beyond the stations' map.
   double mode_ac_share = 0.1;
   double false_adsb_share = 0.005;
   double adsb_share = 0.75;    // Of Mode S aircraft.
@@ -171,7 +178,8 @@ struct Scenario {
   double classic_radar_share = 0.15;  // Radars that Mode S aircraft answer in Mode A/C.
   int fewest_hearing = 6;
   int most_hearing = 12;
-  int most_reached = 0;  // Stations that a reply can garble others at, if more than hear it.
+  int most_reached = 0;         // Stations that a reply can garble others at, if more than hear it.
+  double median_detection = 1;  // The share of an aircraft's replies that a station in view hears.
   double bit_error_share = 0.0001;
 
   double multipath_share = 0.01;  // Of receptions.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "sim/traffic/reply.h"
@@ -36,8 +37,10 @@ struct Paths {
     double s_per_m = 0;
     double echo_s = 0;
     bool detoured = false;  // Once its site's detour has set in.
+    float detection = 1;    // The chance that a reply which is strong enough is heard.
   };
-  std::vector<Path> all;
+  std::vector<Path> all;    // To the map's own sites.
+  std::vector<Path> added;  // To the receivers that were added to them.
   std::uint32_t aircraft = 0;
   double stale_s = 0;
   bool reach_share = true;
@@ -57,12 +60,15 @@ class Propagation {
  private:
   [[nodiscard]] std::size_t cell_of(const Point& point) const;
   [[nodiscard]] Paths::Path path(const Place& from, std::size_t site, double level_dbfs) const;
+  [[nodiscard]] std::optional<double> level_at(const Reply& reply, std::size_t index) const;
+  [[nodiscard]] float detection(const Reply& reply, std::size_t index, double level_dbfs) const;
   void trace(const Reply& reply, Paths& paths) const;
 
   const World& world_;
   std::vector<bool> in_share_;
   Eigen::Vector2i cells_;
-  std::vector<std::vector<std::size_t>> sites_near_;  // By cell of the map.
+  std::vector<std::vector<std::size_t>> sites_near_;  // The map's own, by cell of the map.
+  std::vector<std::vector<std::size_t>> added_to_;    // By host.
 };
 
 }  // namespace wam::sim

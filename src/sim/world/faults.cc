@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "base/error.h"
+#include "sim/world/added_receivers.h"
 #include "sim/world/layout.h"
 
 namespace wam::sim {
@@ -78,15 +80,45 @@ class FaultPlanner {
       const std::size_t victim = draw_sound(struck);
       if (begins_mid_run(kind_)) {
         plant_onset(victim);
-        continue;
+      } else {
+        const double size =
+            kind_ == kSwappedStations ? swap_surveys(victim, draw_sound(struck)) : inflict(victim);
+        world_.faults.push_back({.kind = kind_, .victim = victim, .size = size});
       }
-      const double size =
-          kind_ == kSwappedStations ? swap_surveys(victim, draw_sound(struck)) : inflict(victim);
-      world_.faults.push_back({.kind = kind_, .victim = victim, .size = size});
+      if (!strikes_beacon(kind_)) {
+        spread_over_mast(world_.faults.back(), struck);
+      }
     }
   }
 
  private:
+  // A reflector or a move strikes all receivers on a mast. So do three wrong surveys in four: the
+  // fourth is a slip in one row.
+  void spread_over_mast(Fault fault, std::set<std::size_t>& struck) {
+    const std::vector<std::size_t> all = on_one_mast(world_, fault.victim);
+    const bool of_survey =
+        kind_ == kMisplacedStation || kind_ == kMovedStation || kind_ == kStationInFeet;
+    const bool of_paths = begins_mid_run(kind_) && kind_ != kCableStep;
+    if (all.size() == 1 || !(of_paths || (of_survey && random_.chance(0.75)))) {
+      return;
+    }
+    const Site& first = world_.sites[all.front()];
+    const Point off_m = world_.map.place_of(first.surveyed).point - first.place.point;
+    for (const std::size_t mate : std::span(all).subspan(1)) {
+      Site& site = world_.sites[mate];
+      if (of_survey) {
+        site.surveyed =
+            world_.map.place(site.place.point + off_m, first.surveyed.height_m).geodetic;
+      } else {
+        site.move = first.move;
+        site.detour = first.detour;
+      }
+      struck.insert(mate);
+      fault.victim = mate;
+      world_.faults.push_back(fault);
+    }
+  }
+
   std::size_t draw_sound(std::set<std::size_t>& struck) {
     const std::size_t choices = strikes_beacon(kind_) ? world_.masts.size() : stations();
     if (struck.size() == choices) {
@@ -210,9 +242,12 @@ class FaultPlanner {
     detour = {.start_s = start_s, .late_s = random_.log_uniform(100e-9, 2e-6)};
     if (kind_ == kCableStep) {
       detour.late_s *= random_.sign();
-    } else if (kind_ == kSectorEcho) {
+    } else if (kind_ == kSectorEcho || kind_ == kLowEcho) {
       detour.towards = heading(random_.angle());
       detour.half_arc = random_.uniform(15, 60) * kRadiansPerDegree;
+      if (kind_ == kLowEcho) {
+        detour.ceiling_slope = random_.log_uniform(1, 8) * kRadiansPerDegree;
+      }
     } else {
       const auto heard = those(world_.masts.size(), [&](std::size_t mast) {
         return std::ranges::count(world_.masts[mast].listeners, victim) > 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 
+#include "sim/world/added_receivers.h"
 #include "sim/world/survey_layout.h"
 
 namespace wam::sim {
@@ -274,6 +275,9 @@ void lay_out(World& world) {
   world.masts.resize(
       std::lround(world.scenario.beacon_share * static_cast<double>(world.masts.size())));
   world.interfered = interfered_area(world);
+  if (!is_surveyed) {
+    add_receivers(world);
+  }
 }
 
 }  // namespace wam::sim

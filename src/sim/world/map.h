@@ -64,6 +64,7 @@ class Map {
 
   // The map spans -half_size to half_size.
   [[nodiscard]] const Point& half_size() const { return half_size_; }
+  void widen(double margin_m) { half_size_ += Point::Constant(margin_m); }
   [[nodiscard]] Point clamp(const Point& point) const;
   [[nodiscard]] Point anywhere(Random& random) const;
   [[nodiscard]] Point on_land(Random& random) const;

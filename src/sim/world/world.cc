@@ -36,6 +36,7 @@ World::World(Scenario chosen, std::uint64_t chosen_seed, double seconds,
       weather(seed, map, scenario.storm) {
   lay_out(*this);
   plant_faults(*this, seconds);
+  map.widen(1000 * scenario.outside_km);
 }
 
 std::int64_t World::default_start_ns() const {

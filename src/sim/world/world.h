@@ -47,6 +47,7 @@ struct Detour {
   std::optional<Address> beacon;
   Point towards = Point::UnitX();
   double half_arc = kPi;
+  double ceiling_slope = kForever;  // Paths that rise more steeply clear the reflector.
 };
 
 enum class ClockKind : std::uint8_t { kDisciplined, kCrystal, kCounter, kGnss };
@@ -63,6 +64,9 @@ struct Site {
   double untimed_share = 0;  // Of frames, those that untimed ones follow on its Beast port.
   std::size_t backhaul = 0;
   bool stowaway = false;  // A second receiver that sends under another station's id.
+  // Of one that was added to the map's own sites: the nearest of those.
+  std::optional<std::size_t> host;
+  bool on_hosts_mast = false;
   Move move;
   Detour detour;
   std::shared_ptr<const Viewshed> viewshed;  // Only with a model of the terrain.
