@@ -23,6 +23,7 @@ constexpr std::uint32_t kTiePointTag = 33922;
 constexpr std::uint32_t kGeoKeysTag = 34735;
 constexpr std::uint32_t kMetadataTag = 42112;
 constexpr std::uint32_t kNoDataTag = 42113;
+constexpr int kVerticalSystem = 4096;  // A key.
 constexpr std::size_t kMostCells = 500'000'000;
 constexpr const char* kRemedy = "`gdalwarp -t_srs EPSG:4326 -ot Float32` converts it";
 
@@ -133,8 +134,18 @@ class GeoTiff {
     return otherwise;
   }
 
+  // GDAL keeps a scale and an offset in its notes. With a vertical datum it keeps them as the third
+  // axis of the grid, where other files have values that mean nothing.
+  [[nodiscard]] Scaling scaling_with(float no_data) const {
+    const auto scale = list<double>(kPixelScaleTag, TIFF_DOUBLE);
+    const auto tie = list<double>(kTiePointTag, TIFF_DOUBLE);
+    const bool has_axis = geo_key(kVerticalSystem) != 0 && scale.size() > 2;
+    const double step = has_axis && scale[2] != 0 ? scale[2] : 1;
+    const double origin = has_axis ? tie[5] - tie[2] * step : 0;
+    return {noted("scale", step), noted("offset", origin), unit_m(), no_data};
+  }
+
   [[nodiscard]] double unit_m() const {
-    constexpr int kVerticalSystem = 4096;
     constexpr int kVerticalUnit = 4099;
     // EPSG's codes. Its feet differ by millionths.
     constexpr int kMetre = 9001;
@@ -206,7 +217,7 @@ class GeoTiff {
     const std::string no_data = text(kNoDataTag);
     const auto none =
         static_cast<float>(no_data.empty() ? -32768 : std::strtod(no_data.c_str(), nullptr));
-    const Scaling scaling{noted("scale", 1.0), noted("offset", 0.0), unit_m(), none};
+    const Scaling scaling = scaling_with(none);
     const std::size_t stride =
         has_alpha() && field<std::uint16_t>(TIFFTAG_PLANARCONFIG) == PLANARCONFIG_CONTIG ? 2 : 1;
     std::vector<Sample> buffer(width * height * stride);

@@ -88,6 +88,8 @@ struct Saved {
   std::string role = "description";
   std::string note = "ground";
   std::array<std::uint16_t, 2> key{4096, 5773};
+  double z_scale = 0;
+  std::array<double, 6> tie{};
 };
 
 std::vector<std::int16_t> heights_of(Saved saved) {
@@ -118,8 +120,8 @@ std::vector<std::int16_t> heights_of(Saved saved) {
   }
   const std::uint16_t alpha = EXTRASAMPLE_UNASSALPHA;
   TIFFSetField(file, TIFFTAG_EXTRASAMPLES, bands - 1, &alpha);
-  add(33550, TIFF_DOUBLE, std::array<double, 3>{1, 1, 0});
-  add(33922, TIFF_DOUBLE, std::array<double, 6>{});
+  add(33550, TIFF_DOUBLE, std::array<double, 3>{1, 1, saved.z_scale});
+  add(33922, TIFF_DOUBLE, saved.tie);
   add(34735, TIFF_SHORT,
       std::array<std::uint16_t, 12>{1, 1, 1, 2, 1024, 0, 1, 2, saved.key[0], 0, 1, saved.key[1]});
   add(42112, TIFF_ASCII,
@@ -142,6 +144,14 @@ TEST(Terrain, FollowsADeclaredScaleOffsetOrUnit) {
   EXPECT_THAT(heights_of({.key = {4099, 9002}}), ElementsAre(305, -30));
   EXPECT_THAT([] { return heights_of({.role = "unittype", .note = "fathom"}); },
               ThrowsMessage<Error>(HasSubstr("fathom")));
+}
+
+TEST(Terrain, FollowsTheGridsThirdAxisIfItHasAVerticalDatum) {
+  EXPECT_THAT(heights_of({.z_scale = 0.1}), ElementsAre(100, -10));
+  EXPECT_THAT(heights_of({.z_scale = 1, .tie = {0, 0, 0, 0, 0, 500}}), ElementsAre(1500, 400));
+  EXPECT_THAT(heights_of({.z_scale = 2, .tie = {0, 0, 100, 0, 0, 500}}), ElementsAre(2300, 100));
+  EXPECT_THAT(heights_of({.role = "scale", .note = "0.1", .z_scale = 1}), ElementsAre(100, -10));
+  EXPECT_THAT(heights_of({.key = {2048, 4326}, .z_scale = 0.1}), ElementsAre(1000, -100));
 }
 
 TEST(Terrain, MayBeSparseOrHaveAnAlphaBandOrASeaFloor) {
