@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "recording/file_ticks.h"
 #include "recording/recording.h"
@@ -16,6 +17,7 @@ struct Mishaps {
   std::function<bool(const Reception&)> is_lost = [](const Reception&) { return false; };
   std::function<void(Reception&)> alter = [](Reception&) {};  // It stays in its tick.
   std::function<void(engine::Publication&)> amend = [](engine::Publication&) {};
+  sim::Span overload;  // As an outage, but the ticks go on, and take in one second in ten.
 };
 
 class TestRecorder {
@@ -46,19 +48,33 @@ class TestRecorder {
       std::erase_if(tick->rows, mishaps_.is_lost);
       std::ranges::for_each(tick->rows, mishaps_.alter);
       engine::Traffic traffic = recording::traffic_of(*tick, *network_);
-      if (!mishaps_.outage.holds(tick->tick.time)) {
-        tick->tick.number = last_.tick.number + 1;
-        add_cut(tick->tick, traffic);
-        return recording::order_of(std::move(*tick), network_);
-      }
       for (engine::Batch& batch : traffic.batches) {
-        batch.backlog = true;
+        batch.first_number = (numbers_[batch.station] += batch.count) - batch.count;
       }
-      if (!traffic.batches.empty()) {
-        backlog_.push_back(std::move(traffic));
+      const WallTime time = tick->tick.time;
+      if (mishaps_.outage.holds(time)) {
+        put_off(std::move(traffic));
+        continue;
       }
+      tick->tick.put_off_pct = mishaps_.overload.holds(time) ? 90 : 0;
+      if (mishaps_.overload.holds(time) && (time - mishaps_.overload.from) % 10s < 9s) {
+        put_off(std::exchange(traffic, {}));
+        tick->rows.clear();
+      }
+      tick->tick.number = last_.tick.number + 1;
+      add_cut(tick->tick, traffic);
+      return recording::order_of(std::move(*tick), network_);
     }
     return std::nullopt;
+  }
+
+  void put_off(engine::Traffic traffic) {
+    for (engine::Batch& batch : traffic.batches) {
+      batch.backlog = true;
+    }
+    if (!traffic.batches.empty()) {
+      backlog_.push_back(std::move(traffic));
+    }
   }
 
   void add_cut(const engine::Tick& tick, const engine::Traffic& traffic) {
@@ -98,6 +114,7 @@ class TestRecorder {
   std::vector<recording::Cut> cuts_;
   std::vector<recording::Block> blocks_;
   std::vector<engine::Traffic> backlog_;
+  std::map<StationId, std::uint64_t> numbers_;
 };
 
 }  // namespace wam::assess

@@ -117,7 +117,7 @@ std::string stations_text(const Subject& subject, const Evidence& evidence) {
                               : ", counting Mode A replies with this code, whoever sent them";
   return fmt::format("\nFrom {} to {}{}\n{}", time_text(evidence.period.from),
                      time_text(evidence.period.to), subject.is_mode_s() ? "" : counted,
-                     stations.empty() ? "no station heard it\n" : table_text(rows));
+                     stations.empty() ? "no reception of it was found\n" : table_text(rows));
 }
 
 std::string outcome(const Subject& subject, const Evidence& evidence, const Period& second) {

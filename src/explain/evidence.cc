@@ -5,6 +5,7 @@
 #include "engine/cadence.h"
 #include "explain/plot_gate.h"
 #include "explain/search.h"
+#include "explain/unsaved.h"
 #include "radio/mode_s.h"
 #include "recording/history/replay.h"
 #include "recording/pipeline.h"
@@ -12,9 +13,11 @@
 namespace wam::explain {
 namespace {
 
-// How long after the period backlog is looked for: always, and while the answer hangs on it.
+// How long after the period backlog is looked for: always, and while the answer hangs on it. It
+// waits for an overload to end, so that time is counted only towards the last of these.
 constexpr Duration kBacklogWithin = 30s;
 constexpr Duration kAwaitedBacklogWithin = 10min;
+constexpr Duration kPutOffBacklogWithin = 1h;
 // A working station hears something in this time, if only a beacon.
 constexpr Duration kMoment = 1s;
 // A Mode A reply may be a track's if it is this near its report, plus what it could have flown.
@@ -181,47 +184,88 @@ std::set<Code> codes_placed_near(recording::History& history, const Period& peri
   return codes;
 }
 
-// Those that served an aircraft of which nothing came in time.
-std::set<StationId> awaited_stations(const Evidence& evidence) {
-  std::set<StationId> stations;
-  for (const Subject& subject : evidence.subjects) {
-    const engine::Report* report = subject.report_nearest(evidence.at);
-    if (report != nullptr && std::ranges::none_of(subject.hearings, [&](const Hearing& hearing) {
-          return std::chrono::abs(hearing.time - evidence.at) < subject.slot / 2;
-        })) {
-      stations.insert(report->stations.begin(), report->stations.end());
-    }
-  }
-  return stations;
-}
-
 // The engine is never shown these.
-void add_backlog(recording::History& history, Evidence& evidence) {
-  const std::set<StationId> awaited = awaited_stations(evidence);
-  for (const Station& station : evidence.network.stations) {
-    if (station.enabled) {
-      evidence.silent.insert(station.id);
+class BacklogSearch {
+ public:
+  explicit BacklogSearch(Evidence& evidence) : evidence_(evidence) {
+    for (const Station& station : evidence.network.stations) {
+      if (station.enabled) {
+        evidence.silent.insert(station.id);
+      }
+    }
+    for (const Subject& subject : evidence.subjects) {
+      const Period slot = subject.slot_around(evidence.at);
+      unsaved_.emplace_back(slot);
+      const engine::Report* report = subject.report_nearest(evidence.at);
+      if (report != nullptr && std::ranges::none_of(subject.hearings, [&](const Hearing& hearing) {
+            return slot.contains(hearing.time);
+          })) {
+        awaited_.insert(report->stations.begin(), report->stations.end());
+      }
     }
   }
-  const auto note = [&](const Reception& reception, bool backlog, WallTime tick) {
-    if (std::chrono::abs(reception.delivered - evidence.at) < kMoment / 2 ||
-        (!backlog && std::chrono::abs(tick - evidence.at) < kMoment / 2)) {
-      evidence.silent.erase(reception.station);
+
+  // Returns whether the cluster was putting work off.
+  bool read(recording::History& history, const Period& period) {
+    bool overloaded = false;
+    each_batch(history, period, [&](const auto& batch, auto receptions, const engine::Tick& tick) {
+      overloaded = overloaded || tick.put_off_pct > 0;
+      for (Unsaved& each : unsaved_) {
+        each.note(batch);
+      }
+      for (const Reception& reception : receptions) {
+        note(reception, batch.backlog, tick.time);
+      }
+    });
+    for (std::size_t i = 0; i < unsaved_.size(); ++i) {
+      evidence_.subjects[i].unsaved = unsaved_[i].stations();
     }
-    for (Subject& subject : evidence.subjects) {
-      if (backlog && may_have_sent(subject, reception.frame)) {
+    return overloaded;
+  }
+
+  [[nodiscard]] bool answer_hangs_on_more() const {
+    const auto is_open = [&](const Subject& subject) {
+      const engine::Report* report = subject.report_nearest(evidence_.at);
+      return !subject.unsaved.empty() &&
+             (report == nullptr || !subject.slot_around(evidence_.at).contains(report->time));
+    };
+    return std::ranges::any_of(evidence_.subjects, is_open) ||
+           std::ranges::any_of(awaited_,
+                               [&](StationId id) { return evidence_.silent.contains(id); });
+  }
+
+ private:
+  void note(const Reception& reception, bool backlog, WallTime tick) {
+    if (std::chrono::abs(reception.delivered - evidence_.at) < kMoment / 2 ||
+        (!backlog && std::chrono::abs(tick - evidence_.at) < kMoment / 2)) {
+      evidence_.silent.erase(reception.station);
+    }
+    if (!backlog || !evidence_.period.contains(reception.delivered)) {
+      return;
+    }
+    for (Subject& subject : evidence_.subjects) {
+      if (may_have_sent(subject, reception.frame)) {
         subject.hearings.push_back({reception.delivered, reception.station, reception.frame,
                                     Fate::kBacklog, tick - reception.delivered});
       }
     }
-  };
-  const auto is_silent = [&](StationId id) { return evidence.silent.contains(id); };
+  }
+
+  Evidence& evidence_;
+  std::set<StationId> awaited_;   // They served an aircraft of which nothing came in time.
+  std::vector<Unsaved> unsaved_;  // For each subject.
+};
+
+void add_backlog(recording::History& history, Evidence& evidence) {
+  BacklogSearch search(evidence);
   const WallTime end = evidence.period.to;
-  each_reception(history, {evidence.period.from, end + kBacklogWithin}, note);
-  for (Duration after = kBacklogWithin;
-       after < kAwaitedBacklogWithin && std::ranges::any_of(awaited, is_silent);
-       after += kBacklogWithin) {
-    each_reception(history, {end + after, end + after + kBacklogWithin}, note);
+  const WallTime last = std::min(end + kPutOffBacklogWithin, history.head().tick.time);
+  search.read(history, {evidence.period.from, end + kBacklogWithin});
+  Duration in_vain = kBacklogWithin;
+  for (WallTime from = end + kBacklogWithin;
+       from < last && in_vain < kAwaitedBacklogWithin && search.answer_hangs_on_more();
+       from = from + kBacklogWithin) {
+    in_vain += search.read(history, {from, from + kBacklogWithin}) ? 0s : kBacklogWithin;
   }
 }
 

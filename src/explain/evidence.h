@@ -59,6 +59,7 @@ struct Subject {
   std::set<Code>
       nearby_codes;  // For a Mode A/C track with no squawk: of the replies placed near it.
   std::set<std::uint8_t> other_twins;  // Those on its address that were not asked about.
+  std::set<StationId> unsaved;         // Some of what these heard in the slot was not found.
 
   [[nodiscard]] bool is(const engine::Target& reported) const {
     return target == without_twin(reported) && !other_twins.contains(reported.twin);
@@ -70,8 +71,17 @@ struct Subject {
   [[nodiscard]] const std::set<Code>& codes() const {
     return squawks.empty() ? nearby_codes : squawks;
   }
+  [[nodiscard]] Period slot_around(WallTime time) const {
+    return {time - slot / 2, time + slot / 2};
+  }
   // Null if it has none.
   [[nodiscard]] const engine::Report* report_nearest(WallTime time) const;
+};
+
+// Ticks in which gateways left a share of the fresh receptions with the agents.
+struct Overload {
+  Period period;
+  int put_off_pct = 0;
 };
 
 struct Evidence {
@@ -80,6 +90,7 @@ struct Evidence {
   Network network;
   engine::NetworkHealth health;  // At that moment.
   std::vector<Period> stalls;    // With no tick, or no room to save anything.
+  std::vector<Overload> overloads;
   std::vector<Subject> subjects;
   std::vector<engine::Target> left_out;  // That also match, beyond the most that are explained.
   std::set<StationId> silent;  // Enabled, yet nothing that they heard at that moment was found.

@@ -111,6 +111,9 @@ void find_times(History& history, Duration around, Evidence& evidence) {
   evidence.stalls = stalls_in(cuts);
   for (std::size_t i = 1; i < cuts.size(); ++i) {
     const Period step{cuts[i - 1].tick.time, cuts[i].tick.time};
+    if (const int share = cuts[i - 1].tick.put_off_pct; share > 0) {
+      evidence.overloads.push_back({step, share});
+    }
     if (step.contains(at) && cuts[i - 1].engine_version != engine::kEngineVersion) {
       throw Error("this program has engine version {}, and only what ran then can explain it: {}",
                   engine::kEngineVersion, recording::release_of_engine(cuts[i - 1].engine_version));
@@ -174,11 +177,13 @@ std::set<engine::Target> find_targets(History& history, const Query& query, cons
     }
   });
   std::map<Address, int> namings;
-  each_reception(history, period, [&](const Reception& heard, bool, WallTime) {
-    const auto sender = heard.frame.is_mode_ac() ? std::nullopt : mode_s_sender(heard.frame);
-    if (sender && query.is_named_in(heard.frame) &&
-        (sender->verified || ++namings[sender->address] >= kFramesToName)) {
-      targets.insert({engine::TargetKind::kModeS, sender->address});
+  each_batch(history, period, [&](const auto&, std::span<const Reception> receptions, const auto&) {
+    for (const Reception& heard : receptions) {
+      const auto sender = heard.frame.is_mode_ac() ? std::nullopt : mode_s_sender(heard.frame);
+      if (sender && query.is_named_in(heard.frame) &&
+          (sender->verified || ++namings[sender->address] >= kFramesToName)) {
+        targets.insert({engine::TargetKind::kModeS, sender->address});
+      }
     }
   });
   if (targets.empty() && query.target) {
@@ -255,17 +260,14 @@ recording::TimeRange ticks_to_replay(History& history, const Period& period) {
   return {period.from, end};
 }
 
-void each_reception(History& history, const Period& period,
-                    const std::function<void(const Reception&, bool, WallTime)>& visit) {
+void each_batch(History& history, const Period& period, const VisitBatch& visit) {
   for (const Cut& cut : cuts_in(history, period)) {
     history.each_block(cut, [&](const engine::Traffic& traffic) {
       std::span<const Reception> rest = traffic.receptions;
       for (const engine::Batch& batch : traffic.batches) {
         const auto own = rest.first(std::min<std::size_t>(batch.count, rest.size()));
         rest = rest.subspan(own.size());
-        for (const Reception& reception : own) {
-          visit(reception, batch.backlog, cut.tick.time);
-        }
+        visit(batch, own, cut.tick);
       }
     });
   }

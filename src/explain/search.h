@@ -13,9 +13,9 @@ namespace wam::explain {
 [[nodiscard]] recording::TimeRange ticks_to_replay(recording::History& history,
                                                    const Period& period);
 
-// Calls `visit` on each reception in the ticks of the period, saying whether it came as backlog.
-void each_reception(
-    recording::History& history, const Period& period,
-    const std::function<void(const Reception&, bool backlog, WallTime tick)>& visit);
+// Calls `visit` on each batch in the ticks of the period, with its receptions and its tick.
+using VisitBatch =
+    std::function<void(const engine::Batch&, std::span<const Reception>, const engine::Tick&)>;
+void each_batch(recording::History& history, const Period& period, const VisitBatch& visit);
 
 }  // namespace wam::explain

@@ -63,6 +63,8 @@ Verdict verdict_on_unheard(const Subject& subject, const Evidence& evidence) {
   Verdict verdict{nullptr, std::string(meaning_of(Refusal::kNotHeard))};
   if (!subject.is_mode_s() && subject.codes().empty()) {
     verdict.reason = "its code is not known, and no reply was placed near its track";
+  } else if (!subject.unsaved.empty()) {
+    verdict.reason = "none of its receptions was saved, and some of that time are missing";
   } else if (!evidence.silent.empty()) {
     verdict.reason += ", unless a silent one did";
   }
@@ -120,6 +122,22 @@ std::string reason_from(const Subject& subject, const Tally& heard, const Period
       "{} replies were placed, and the tracker held them back; it does so for a new track, for "
       "replies that two aircraft could have sent, and for those of a Mode S aircraft",
       placed);
+}
+
+// 0 unless what was put off can have cost the aircraft its report.
+int put_off_pct(const Subject& subject, const Evidence& evidence, const Tally& heard) {
+  const Period slot = subject.slot_around(evidence.at);
+  const bool was_held_back =
+      !subject.unsaved.empty() || std::ranges::any_of(subject.hearings, [&](const Hearing& each) {
+        return each.fate == Fate::kBacklog && slot.contains(each.time);
+      });
+  int most = 0;
+  for (const Overload& overload : evidence.overloads) {
+    if (overload.period.from < slot.to && slot.from < overload.period.to) {
+      most = std::max(most, overload.put_off_pct);
+    }
+  }
+  return was_held_back && heard.best_reply < kFewestArrivals ? most : 0;
 }
 
 void add_neighbouring_reports(const Subject& subject, WallTime at, Verdict& verdict) {
@@ -187,10 +205,14 @@ Verdict verdict_on(const Subject& subject, const Evidence& evidence) {
     return {nearest};
   }
 
-  const Period slot{at - subject.slot / 2, at + subject.slot / 2};
+  const Period slot = subject.slot_around(at);
   const Tally heard = tally(subject, slot);
   Verdict verdict = heard.stations.empty() ? verdict_on_unheard(subject, evidence)
                                            : Verdict{nullptr, reason_from(subject, heard, slot)};
+  if (const int share = put_off_pct(subject, evidence, heard); share > 0) {
+    verdict.reason =
+        fmt::format("the cluster was overloaded, and put off up to {}% of the receptions", share);
+  }
   for (const Period& stall : evidence.stalls) {
     if (stall.contains(at)) {
       verdict.reason =
@@ -206,6 +228,11 @@ Verdict verdict_on(const Subject& subject, const Evidence& evidence) {
   for (const auto& [fate, stations] : heard.refused) {
     verdict.details.push_back(fmt::format("Station{} {}: {}", stations.size() > 1 ? "s" : "",
                                           fmt::join(stations, ", "), phrase_for(fate)));
+  }
+  if (!subject.unsaved.empty()) {
+    verdict.details.push_back(fmt::format(
+        "Station{} {}: some receptions of that time were lost, or are still with the agent",
+        subject.unsaved.size() > 1 ? "s" : "", fmt::join(subject.unsaved, ", ")));
   }
   add_neighbouring_reports(subject, at, verdict);
   return verdict;

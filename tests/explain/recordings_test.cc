@@ -121,6 +121,33 @@ TEST_F(Recorded, StationsWhoseBacklogHasNotComeAreNotSaidToHaveHeardNothing) {
               HasSubstr("unless a silent one"));
 }
 
+TEST_F(Recorded, WhatAnOverloadPutOffIsSoughtUntilItIsSaved) {
+  mishaps = {.backlog_from = start + 57s, .overload = {start + 15s, start + 24s}};
+  record(70);
+  recording::History history = open();
+  for (const explain::Query& query :
+       {last_reported(TargetKind::kModeS, 15s), explain::parse_query("000123")}) {
+    const explain::Evidence evidence = gather(history, query, start + 19s, 5s);
+    const explain::Subject& subject = evidence.subjects.at(0);
+    EXPECT_THAT(subject.unsaved, testing::IsEmpty());
+    EXPECT_EQ(verdict_on(subject, evidence).reason,
+              subject.reports.empty()
+                  ? "no station heard the aircraft"
+                  : "the cluster was overloaded, and put off up to 90% of the receptions");
+  }
+}
+
+TEST_F(Recorded, WhatAnOverloadPutOffIsNotCalledUnheardIfItWasNeverSaved) {
+  mishaps = {.backlog_from = start + 1h, .overload = {start + 15s, start + 24s}};
+  record(30);
+  recording::History history = open();
+  const explain::Evidence evidence =
+      gather(history, last_reported(TargetKind::kModeS, 15s), start + 19s, 5s);
+  const explain::Verdict verdict = verdict_on(evidence.subjects.at(0), evidence);
+  EXPECT_THAT(verdict.reason, HasSubstr("overloaded"));
+  EXPECT_THAT(verdict.details, testing::Contains(HasSubstr("still with the agent")));
+}
+
 TEST_F(Recorded, EitherSideOfAGapIsExplained) {
   recording::History history = archives_with_a_gap();
   const explain::Query query = last_reported(TargetKind::kModeS, 18s);
