@@ -72,6 +72,29 @@ TEST(Ration, KeepsOnlyTheBeaconsOfWhatIsTooOldForAReport) {
   EXPECT_EQ(numbers_kept(putting_off(1), run), (std::set<std::uint64_t>{107, 400}));
 }
 
+TEST(Ration, KeepsTheCalibratorsSampleWhereAircraftMayTimeTheStations) {
+  UploadedRun run = run_from(kNoon - 500ms, 500);
+  std::set<std::uint64_t> sample;
+  for (std::size_t place = 0; place < run.receptions.size(); ++place) {
+    const auto low = static_cast<std::uint8_t>(place);
+    const Frame altitude_reply{
+        7, {4 << 3, 0, 0x07, 0x18, 1, static_cast<std::uint8_t>(place >> 8), low}};
+    run.receptions[place].frame = altitude_reply;
+    if (engine::route_of({.delivered = kNoon - 500ms + place * 1ms, .frame = altitude_reply})
+            .common) {
+      sample.insert(run.first_number + place);
+    }
+  }
+  ASSERT_GT(sample.size(), 15U);
+  Ration ration;
+  ration.follow({.time = kNoon, .put_off_pct = 96}, kNow,
+                {.stations = {{.id = 1, .clock = ClockSource::kGnss}}}, nullptr);
+  const auto kept = numbers_kept(ration, run);
+  EXPECT_TRUE(std::ranges::includes(kept, sample));
+  EXPECT_LE(kept.size(), sample.size() + 25);
+  EXPECT_LE(numbers_kept(putting_off(96), run).size(), 25U);
+}
+
 TEST(Ration, TightensByItselfOnlyIfItIsStarvedAndNoCutComes) {
   Ration ration = putting_off(0);
   const UploadedRun run = run_from(kNoon, 300);
