@@ -19,6 +19,7 @@ struct GatewayNews {
   bool holds_backlog = false;   // A block does that has waited within the last half second.
   std::uint8_t vouching = 0;    // Its stations that saw the last stop begin, up to kWitnesses.
   HistoryMark lost_mark;        // The highest that a connected station shows and history lacks.
+  std::uint32_t stations = 0;   // That have sent it fresh traffic in the last seconds.
 };
 
 struct AgentClock {

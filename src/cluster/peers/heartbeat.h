@@ -11,6 +11,7 @@
 #include "cluster/peers/links.h"
 #include "cluster/publish/news.h"
 #include "cluster/status/news.h"
+#include "cluster/ticks/news.h"
 #include "cluster/upkeep/news.h"
 
 namespace wam::cluster {
@@ -43,6 +44,7 @@ struct Heartbeat {
   StorageNews storage;
   MarginNews margin;
   ServiceNews service;
+  Warmth warmth;
 };
 
 }  // namespace wam::cluster

@@ -1,0 +1,40 @@
+# What times the stations is kept, and a cold engine is let in gradually
+
+## Problem
+
+At 5040e8bf, `nation-attacked` gave no report in 70 s on two centres of three machines, and 0 and 5% on two of six. Traces showed the calibrator's one thread 10 to 20 s behind, while 96% of the traffic was put off and half of the cores idled.
+
+`wam solve`, thinning its input as gateways would, showed why. This is one copy of the engine, in cores. Steady, the three stages take 0.2, 1.0 and 0.7.
+
+| input | calibrator, from 4 s | lanes, worst second | tiles, worst second |
+|---|---|---|---|
+| all, from a cold start | 0.2; 1.6 in the first second | **13.9** | **5.0** |
+| 4% from 1 to 14 s, as 0.6.0 did | **0.4 to 0.7** | 15.9 | **4.6, when it ends** |
+| the same, but the calibrator's sample is kept | 0.2 | 15.0 | 4.2 |
+| the sample and 4% for 2 s, then all | 0.2 | 2.3 | 7.9 |
+| the same, then rising evenly for 6 s | 0.2 | **1.1** | **1.2** |
+
+So a cold start is a tenfold overload, in ticks that are cut before any lag shows. Shedding then took away the sample that times GNSS stations, which made the calibrator dearer, and its end was a second cold start for the tiles.
+
+## The sample
+
+Gateways keep it wherever a station is `gnss` or `free`. By itself that took the worst 5 s of a quarter of `nation-attacked`, on three single cores, from 81.7 to 96.9%, and from 90.1 to 96.1%.
+
+| which sample | verdict |
+|---|---|
+| The network's own, as in the prototype | In a network of 100 stations that is nearly all of Mode S, so little could be put off. |
+| Always the large networks' one frame in 16 (kept) | It is part of every smaller network's, and needs no knowledge of the network. |
+
+That also settles agents that thin. They send the sample unasked, so the order is unchanged, and agents of 0.6.0 read it as before. The price is 2.5% of the traffic on full links, also where beacons time every station.
+
+## The ramp
+
+The prototype began a fixed ramp whenever cuts had held no blocks for 1.5 s. With the sample and a new rule for the share, it took that quarter from 89.8 to 98.3%, and from 93.4 to 98.6%. But it would miss a network that returns beside
+one station that never left, and the end of an overload. It would also silence a small network, or a large one after an outage of 2 s, which leaves the engine warm.
+
+So two figures follow what the engine has lately had, in stations' worth: one for the clocks, and one for the tracks. They rise at a fifth of the stations heard each second, and fall at a tenth. The share may not pass the second.
+
+- **They aim at twice what comes.** Otherwise the dip as a gateway is lost, or any mild overload, would be followed by a ramp. Half of the replies keep nearly every track up.
+- **They count stations, not receptions.** Agents that thin would hide the rate, and its return would pass for a cold start.
+- **They travel in heartbeats,** so that a voter that has just started does not take the cluster for cold. In the cut they would be simpler, but part of the recording's format for good.
+- An edit needs no rule of its own. Stations that it adds or enables are simply more stations heard, and the rest keep their clocks.

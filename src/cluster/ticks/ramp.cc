@@ -1,0 +1,78 @@
+#include "cluster/ticks/ramp.h"
+
+#include <algorithm>
+
+#include "cluster/ticks/credit.h"
+
+namespace wam::cluster {
+namespace {
+
+// Of the stations that are heard. The clocks are ready halfway, and the traffic rises from then on,
+// so a cold start takes 7.5 s.
+constexpr double kRisePerS = 0.2;
+constexpr double kTimedEnough = 0.5;
+// A track outlives its last reply by some seconds.
+constexpr double kFallPerS = 0.1;
+// Half of the replies keep nearly every track up, and so the other half then brings no burst.
+constexpr double kReadyForTimes = 2;
+// Any more between two ticks is a stop, in which the engine hears nothing.
+constexpr Duration kLongestTick = 1s;
+constexpr engine::TickNumber kMostTicksUnseen = 20;
+
+float towards(double warmth, double target, double stations, Duration time) {
+  const double scale = std::max(stations, warmth) * to_seconds(time);
+  return static_cast<float>(
+      std::clamp(target, warmth - kFallPerS * scale, warmth + kRisePerS * scale));
+}
+
+// Its time is then that from which the tick's traffic counts.
+Warmth as_it_begins(Warmth warmth, const recording::Cut& cut, double stations) {
+  const bool is_reset =
+      cut.rising_since > warmth.tick || (cut.upgrade && cut.upgrade->switch_at > warmth.tick);
+  if (is_reset || warmth.tick == 0 || cut.tick.time < warmth.time) {
+    return {.time = cut.tick.time};
+  }
+  const Duration stop = cut.tick.time - warmth.time;
+  if (stop <= kLongestTick) {
+    return warmth;
+  }
+  return {warmth.tick, cut.tick.time, towards(warmth.timed, 0, stations, stop),
+          towards(warmth.tracked, 0, stations, stop)};
+}
+
+}  // namespace
+
+bool reaches(const Warmth& warmth, const recording::Cut& cut) {
+  return warmth.tick > 0 && warmth.tick <= cut.tick.number + kMostTicksUnseen &&
+         cut.tick.number <= warmth.tick + kMostTicksUnseen;
+}
+
+Warmth warmth_after(const Warmth& before, const recording::Cut& cut, std::size_t stations) {
+  const auto heard = static_cast<double>(stations);
+  const Warmth begun = as_it_begins(before, cut, heard);
+  const Duration length = cut.tick.time - begun.time;
+  const double share =
+      cut.tick.shedding == engine::Shedding::kReports ? 0 : 1 - cut.tick.put_off_pct / 100.0;
+  return {cut.tick.number, cut.tick.time,
+          towards(begun.timed, kReadyForTimes * heard, heard, length),
+          towards(begun.tracked, kReadyForTimes * heard * share, heard, length)};
+}
+
+void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations) {
+  if (stations <= kMostStationsAtOnce) {
+    return;
+  }
+  const auto heard = static_cast<double>(stations);
+  const Warmth ready = as_it_begins(before, cut, heard);
+  const bool has_clocks = ready.timed >= kTimedEnough * heard;
+  const int share_pct = std::max(static_cast<int>(100 * ready.tracked / heard), kLeastSharePct);
+  engine::Tick& tick = cut.tick;
+  if (!has_clocks || share_pct < 100) {
+    tick.put_off_pct = static_cast<std::uint8_t>(
+        std::max<int>(tick.put_off_pct, 100 - (has_clocks ? share_pct : kLeastSharePct)));
+    tick.shedding = std::max(tick.shedding,
+                             has_clocks ? engine::Shedding::kSurplus : engine::Shedding::kReports);
+  }
+}
+
+}  // namespace wam::cluster

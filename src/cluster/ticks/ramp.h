@@ -1,0 +1,29 @@
+// Lets a large network's traffic into a cold engine gradually. Lanes are ten times as dear until
+// the clocks have settled, and tiles five times if every aircraft is new at once, in ticks that are
+// cut before any lag shows. So the clocks get a head start, and the share then rises evenly.
+//
+// The engine is cold at a start, when its stages are reset, and when stations return or an overload
+// ends after it has long had little traffic. See journal/ramp.md.
+#pragma once
+
+#include <cstddef>
+
+#include "cluster/ticks/news.h"
+#include "recording/cut.h"
+
+namespace wam::cluster {
+
+// No more stations than this are ever held back. The customer's peak has 220.
+constexpr std::size_t kMostStationsAtOnce = 240;
+
+// Whether `warmth` is recent enough to be carried on to that cut.
+[[nodiscard]] bool reaches(const Warmth& warmth, const recording::Cut& cut);
+
+// `stations` is how many are heard.
+[[nodiscard]] Warmth warmth_after(const Warmth& before, const recording::Cut& cut,
+                                  std::size_t stations);
+
+// Makes the next cut shed at least what the engine is not ready for.
+void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations);
+
+}  // namespace wam::cluster
