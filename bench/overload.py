@@ -2,7 +2,8 @@
 """Overloads a cluster on this machine for a while, by letting each node run only part of the time.
 
 Prints each second's reports, oldest report and largest node, then the overload's figures and the
-score. Exits 1 on a broken promise, a long silence, or a replay that differs from the feed.
+score. Exits 1 on a broken promise, a long silence, a node that grows too large, a slow recovery, or
+a replay that differs from the feed.
 """
 
 import argparse
@@ -25,6 +26,9 @@ BEFORE_S = 15
 AFTER_S = 10
 SLICE_S = 0.02
 LONGEST_MS = 1500  # Of a silence, and of a report's age.
+LARGEST_NODE_BYTES = 1.5e9
+RECOVERY_S = 5
+WHOLE = 0.97  # Of the reports of the seconds before. Their number varies by a point or two.
 
 
 def allow_cores(group: int, cores: set[int]) -> None:
@@ -54,8 +58,8 @@ def cores_in(meters: list[Meter]) -> float:
 
 def fly(
     options: argparse.Namespace, folder: Path, cluster: LocalCluster
-) -> tuple[int, list[Meter]]:
-    """Returns when the run began, and what the cluster used in each second."""
+) -> tuple[int, list[Meter], float]:
+    """Returns when the run began, what the cluster used in each second, and when all was saved."""
     log, run = folder / "clients.log", folder / "run"
     sim = (options.judge, "sim", options.scenario, "--seed", options.seed, "--seconds")
     seconds = BEFORE_S + options.seconds + AFTER_S
@@ -69,7 +73,8 @@ def fly(
         cleanup.callback(stop, feed)
         start_ns = time.time_ns() + LEAD_NS
         flight = (*sim, seconds, "--start-ns", start_ns)
-        stations = start(*flight, *to_cluster, log=log)
+        more = ["--connections-per-station"] if options.connections_per_station else []
+        stations = start(*flight, *to_cluster, *more, log=log)
         cleanup.callback(stop, stations)
         for second in range(seconds):
             meters.append(Meter(cluster))
@@ -84,13 +89,14 @@ def fly(
         harness.progress("waiting until every reception is acknowledged")
         if stations.wait() != 0:
             harness.fail(f"wam sim exited with {stations.returncode}:\n{log.read_text()}")
+        saved_s = time.time() - start_ns / 1e9
         time.sleep(1.5)  # The last reports' deadline.
     harness.run(*flight, "--out", run, "--no-receptions")
-    return start_ns, meters
+    return start_ns, meters, saved_s
 
 
 def print_seconds(feed: Path, start_ns: int, meters: list[Meter]) -> bool:
-    """Returns whether there was a long silence."""
+    """Returns whether there was a long silence, a node too large or a slow recovery."""
     ages_ms = defaultdict(list)
     received_ms = set()
     with feed.open() as lines:
@@ -114,7 +120,14 @@ def print_seconds(feed: Path, start_ns: int, meters: list[Meter]) -> bool:
         f"{cores_during / cores_before:.0%} of the processor time gave {kept / usual:.0%} of the "
         f"reports; longest silence {silence_ms} ms, {late} late"
     )
-    return bool(silence_ms > LONGEST_MS)
+    largest = max(use.peak_bytes for meter in meters for use in meter.use.values())
+    recovered = range(during.stop + RECOVERY_S, len(meters))
+    after = sum(len(ages_ms[second]) for second in recovered) / len(recovered)
+    print(
+        f"from {RECOVERY_S} s after it, {after / usual:.0%} of the reports; "
+        f"the largest node was {largest / 1e6:.0f} MB"
+    )
+    return silence_ms > LONGEST_MS or largest > LARGEST_NODE_BYTES or after < WHOLE * usual
 
 
 def main() -> int:
@@ -123,16 +136,21 @@ def main() -> int:
     parser.add_argument(
         "--times", type=float, default=3, help="the load over the capacity; at most a core a node"
     )
+    parser.add_argument("--connections-per-station", action="store_true", help="for wam sim")
+    parser.add_argument("--no-replay", action="store_true", help="do not compare it with the feed")
     options = parser.parse_args()
     with harness.keepable_folder(options) as folder:
         cluster = LocalCluster(options.wam, folder / "data", nodes=options.nodes)
-        start_ns, meters = fly(options, folder, cluster)
-        silent = print_seconds(folder / "feed.jsonl", start_ns, meters)
+        start_ns, meters, saved_s = fly(options, folder, cluster)
+        failed = print_seconds(folder / "feed.jsonl", start_ns, meters)
+        print(f"every reception was saved {saved_s - len(meters):.0f} s after the last")
         figures = harness.score(options.judge, folder / "run", folder / "feed.jsonl")
         harness.print_score(figures)
-        unreplayed = count_unreplayed(options.wam, folder, list(cluster.folders.values()))
-        print(f"{unreplayed} reports not replayed")
-        return 1 if figures["broken"] or silent or unreplayed else 0
+        if not options.no_replay:
+            unreplayed = count_unreplayed(options.wam, folder, list(cluster.folders.values()))
+            print(f"{unreplayed} reports not replayed")
+            failed |= unreplayed > 0
+        return 1 if figures["broken"] or failed else 0
 
 
 if __name__ == "__main__":
