@@ -102,7 +102,9 @@ void AdsbReporter::hear(const Context& context, const Reception& reception,
     return;
   }
   if (kind > kOdd) {
-    last_[kind] = {*time, register_of(frame)};
+    if (const Heard heard{*time, register_of(frame)}; is_believed(kind, heard, reception.station)) {
+      last_[kind] = heard;
+    }
     return;
   }
   if (!adsb_position(frame)) {
@@ -124,6 +126,21 @@ void AdsbReporter::hear(const Context& context, const Reception& reception,
     airspace_ = airspace_at(position, context.sites());
     cadence_.reported(*time);
   }
+}
+
+// A decoder that repairs a frame wrongly gives it sound parity, but not the same bits twice. So a
+// new status or advisory needs another station's copy, or its next broadcast.
+bool AdsbReporter::is_believed(Kind kind, const Heard& heard, StationId station) {
+  if (kind < kStatus || kind > kAdvisory) {
+    return true;
+  }
+  const auto repeats = [&](const Heard& before) {
+    return heard.bits == before.bits && heard.time - before.time < kQualityLasts;
+  };
+  const Alarm last = std::exchange(alarms_[kind - kStatus], {heard, station});
+  return repeats(last_[kind]) ||
+         (repeats(last.heard) &&
+          (station != last.station || heard.time > last.heard.time + kSameReply));
 }
 
 void AdsbReporter::follow(Kind parity, const Heard& heard, const Geodetic& station) {

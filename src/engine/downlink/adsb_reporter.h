@@ -27,8 +27,8 @@ class AdsbReporter {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.last_, self.in_step_, self.airspace_, self.cadence_, self.leapt_,
-                    self.last_place_, self.ours_);
+    return std::tie(self.last_, self.alarms_, self.in_step_, self.airspace_, self.cadence_,
+                    self.leapt_, self.last_place_, self.ours_);
   }
 
  private:
@@ -48,6 +48,11 @@ class AdsbReporter {
     WallTime time;
     RegisterBits bits{};
   };
+  // The last of a kind that may raise an alarm, believed or not.
+  struct Alarm {
+    Heard heard;
+    StationId station = 0;
+  };
   struct Ours {
     WallTime time;
     std::int32_t lat_e6 = 0;
@@ -58,6 +63,7 @@ class AdsbReporter {
   };
 
   [[nodiscard]] static Kind kind_of(const Frame& frame);
+  [[nodiscard]] bool is_believed(Kind kind, const Heard& heard, StationId station);
   void follow(Kind parity, const Heard& heard, const Geodetic& station);
   [[nodiscard]] std::optional<Geodetic> place_of_pair(Kind parity) const;
   [[nodiscard]] std::optional<Geodetic> place(Kind parity) const;
@@ -65,6 +71,7 @@ class AdsbReporter {
   [[nodiscard]] AdsbVerdict check(const AdsbReport& report) const;
 
   std::array<Heard, kOther> last_;
+  std::array<Alarm, kAdvisory - kStatus + 1> alarms_;
   // Whether the last position of each parity lay within reach of the one before it.
   std::array<bool, 2> in_step_{};
   Airspace airspace_ = Airspace::kTerminal;

@@ -386,6 +386,24 @@ TEST_F(Downlink, OneStationIsEnoughForAdsb) {
   }
 }
 
+TEST_F(Downlink, AnEmergencyThatOneStationHeardOnceIsNotPassedOn) {
+  constexpr std::uint64_t kSound = std::uint64_t{kAdsbEmergencyStatus} << 48;
+  constexpr std::uint64_t kHijack = kSound | 5ULL << 45;
+  broadcast(flight, 0s, 16s);
+  send(squitter(kSound), 2100ms);
+  sky.link = [](StationId id, WallTime /*sent*/) {
+    return id == 1 ? std::optional<Duration>(30ms) : std::nullopt;
+  };
+  send(squitter(kHijack), 5100ms);
+  send(squitter(kSound), 7100ms);
+  send(squitter(kHijack), 10'100ms);
+  send(squitter(kHijack), 10'900ms);
+  for (const AdsbReport& report : between(run(16s).adsb, 4s, 14s)) {
+    EXPECT_EQ(adsb_emergency(as_squitter(report.status.value().bits)),
+              report.time < kStart + 10'900ms ? 0 : 5);
+  }
+}
+
 TEST_F(Downlink, Version1sCodeJoinsItsEmergencyStatus) {
   constexpr std::uint64_t kPulsesOf7700 = 0xAAA;
   broadcast(flight, 0s, 12s);
