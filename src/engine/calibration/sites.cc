@@ -6,12 +6,15 @@
 #include <utility>
 
 #include "engine/calibration/ground.h"
+#include "engine/solving/station_choice.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
 
 Sites::Sites(std::shared_ptr<const Network> network)
-    : network_(std::move(network)), ground_m_(lowest_ground_m(*network_)) {
+    : network_(std::move(network)),
+      ground_m_(lowest_ground_m(*network_)),
+      spacing_m_(spacings_m(*network_)) {
   for (const Station& station : network_->stations) {
     const Ecef position = to_ecef(station.position);
     sites_.push_back({position, east_north_up(position).topRows<2>().cast<float>(),

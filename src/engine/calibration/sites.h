@@ -47,6 +47,9 @@ class Sites {
   // How low the ground around it may be.
   [[nodiscard]] float ground_m(StationIndex index) const { return ground_m_[index]; }
 
+  // How far it stands from the others: solving/station_choice.h.
+  [[nodiscard]] float spacing_m(StationIndex index) const { return spacing_m_[index]; }
+
   // Finds disabled stations too.
   [[nodiscard]] std::optional<StationIndex> index_of(StationId id) const {
     for (std::uint32_t at = first_slot(id);; ++at) {
@@ -87,6 +90,7 @@ class Sites {
   std::shared_ptr<const Network> network_;
   std::vector<Site> sites_;
   std::vector<float> ground_m_;
+  std::vector<float> spacing_m_;
   std::vector<Slot> slots_;  // Open addressing, at most a quarter full.
   std::uint32_t slot_mask_ = 0;
   std::vector<Circle> airports_;  // By rising z.

@@ -6,6 +6,7 @@
 
 #include "engine/cadence.h"
 #include "engine/select.h"
+#include "engine/solving/station_choice.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -171,23 +172,29 @@ Burst::Company Burst::company_around(std::uint32_t seed) {
 }
 
 Members Burst::choose_members(std::span<const std::uint32_t> gathered, std::uint32_t seed) const {
-  constexpr std::size_t kNearest = 8;
-  constexpr std::size_t kSpread = kMostHearings - kNearest;
-  // The farthest stations hear weakly, and through the most air.
-  constexpr std::size_t kMostConsidered = kNearest + 5 * kSpread;
-  boost::container::static_vector<std::uint32_t, kMostConsidered> best;
   const IslandId island = island_of(seed);
-  for (std::size_t i = 0; i < gathered.size() && best.size() < kMostConsidered; ++i) {
-    if (island_of(gathered[i]) == island) {
-      best.push_back(gathered[i]);
+  Members members;
+  const auto worth = [&](std::uint32_t place) {
+    return worth_of(context_->sites().spacing_m(stations_[place]),
+                    static_cast<float>(at_m(place) - at_m(gathered.front())));
+  };
+  float least = 0;  // No member is worth less.
+  for (const std::uint32_t place : gathered) {
+    if (island_of(place) != island) {
+      continue;
     }
-  }
-  if (best.size() <= kMostHearings) {
-    return {best.begin(), best.end()};
-  }
-  Members members(best.begin(), best.begin() + kNearest);
-  for (std::size_t i = 0; i < kSpread; ++i) {
-    members.push_back(best[kNearest + i * (best.size() - kNearest) / kSpread]);
+    if (members.size() == kMostHearings) {
+      if (worth(place) <= least) {
+        continue;
+      }
+      const auto worst = std::ranges::min_element(members, {}, worth);
+      least = worth(*worst);
+      if (worth(place) <= least) {
+        continue;
+      }
+      members.erase(worst);
+    }
+    members.push_back(place);
   }
   return members;
 }

@@ -95,8 +95,7 @@ class Burst {
   Company company_after(std::uint32_t seed);
   Company company_around(std::uint32_t seed);
 
-  // Of those on the time scale of `seed`: the nearest stations, which reveal height, and a spread
-  // of the others, which widen the base.
+  // Of those on the time scale of `seed`, the ones that are worth most. By rising time.
   [[nodiscard]] Members choose_members(std::span<const std::uint32_t> gathered,
                                        std::uint32_t seed) const;
 
