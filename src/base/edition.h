@@ -5,7 +5,7 @@
 
 namespace wam::serial {
 
-constexpr std::uint8_t kNewestEdition = 5;
+constexpr std::uint8_t kNewestEdition = 6;
 
 // A member that takes no bytes. The members after it came with edition `kNumber`: an earlier
 // edition is written without them, and read with their defaults.

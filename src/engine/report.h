@@ -119,6 +119,9 @@ struct Report {
   bool time_unchecked = false;
   bool altitude_stale = false;  // It was last sent so long ago that a manoeuvre may have outrun it.
   std::optional<Registers> registers;
+  serial::Edition<6> edition_6;
+  // Of a Mode S target: its squawk is an emergency code that only Mode A replies have carried.
+  bool squawk_from_mode_a = false;
 
   bool operator==(const Report&) const = default;
 };

@@ -26,4 +26,13 @@ std::optional<std::int32_t> unconditional_altitude_ft(const Report& report) {
   return report.altitude_stale ? std::nullopt : report.pressure_alt_ft;
 }
 
+std::optional<std::uint16_t> unconditional_squawk(const Report& report) {
+  return report.squawk_from_mode_a ? std::nullopt : report.squawk;
+}
+
+Emergency unconditional_emergency(const Report& report) {
+  return report.squawk_from_mode_a && report.emergency == Emergency::kNone ? Emergency::kGeneral
+                                                                           : report.emergency;
+}
+
 }  // namespace wam::engine

@@ -1,5 +1,5 @@
 // What holds of a report whichever way its doubts fall. It is for outputs whose readers do not know
-// `height_unchecked`, `time_unchecked` and `altitude_stale`: journal/outputs-without-flags.md.
+// its flags of doubt: journal/outputs-without-flags.md.
 #pragma once
 
 #include <cstdint>
@@ -15,11 +15,15 @@ namespace wam::engine {
 // No output states an altitude's error, so one that is stale is left out.
 [[nodiscard]] std::optional<std::int32_t> unconditional_altitude_ft(const Report& report);
 
+// A code from Mode A is not stated as an address's own. It shows as an emergency with no name.
+[[nodiscard]] std::optional<std::uint16_t> unconditional_squawk(const Report& report);
+[[nodiscard]] Emergency unconditional_emergency(const Report& report);
+
 // Mode A/C replies from one place may be either of two aircraft's, or merge into one with the
-// pulses of both. Nothing that is received can rule that out, so the kind of the target says it.
+// pulses of both. Nothing that is received can rule that out, so the source of the code says it.
 [[nodiscard]] inline bool are_codes_unchecked(const Report& report) {
-  return report.target.kind == TargetKind::kModeAc &&
-         (report.squawk || report.pressure_alt_ft || report.ident);
+  return report.squawk_from_mode_a || (report.target.kind == TargetKind::kModeAc &&
+                                       (report.squawk || report.pressure_alt_ft || report.ident));
 }
 
 }  // namespace wam::engine

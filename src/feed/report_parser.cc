@@ -57,6 +57,8 @@ void read_flags(const Fields& fields, engine::Report& report) {
   report.time_unchecked = fields.get<bool>("time_unchecked").value_or(false);
   report.altitude_stale = fields.get<bool>("altitude_stale").value_or(false);
   report.squawk_stale = fields.get<bool>("squawk_stale").value_or(false);
+  report.squawk_from_mode_a = report.target.kind == engine::TargetKind::kModeS &&
+                              fields.get<bool>("codes_unchecked").value_or(false);
   report.shared_address = fields.get<bool>("shared_address").value_or(false);
   if (fields.get<bool>("non_icao_address").value_or(false)) {
     report.address_type = engine::AddressType::kNonIcao;

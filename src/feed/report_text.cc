@@ -138,7 +138,7 @@ void append_sbs(const engine::Report& report, std::string& out, std::optional<Wa
   if (report.velocity && report.velocity->up_cm_per_s) {
     append_decimal({std::lround(*report.velocity->up_cm_per_s * 0.6 / kMetresPerFoot)}, out);
   }
-  put_squawk(out, report.squawk);
+  put_squawk(out, engine::unconditional_squawk(report));
   const bool is_mode_s = report.target.kind == engine::TargetKind::kModeS;
   put_flag(out, report.alert, is_mode_s);
   put_flag(out, !emergency_name(report).empty(), report.squawk.has_value());

@@ -131,6 +131,11 @@ TEST(Writer, EveryFormatThatCanHoldThemHasTheStateOfAdsbAndTheFlags) {
             R"("codes_unchecked":true)",
             ",,0,0,0,1\n",
             "codes_unchecked_ms",
+            '\x08'},
+           {{.squawk = 07500, .squawk_from_mode_a = true},
+            R"("codes_unchecked":true)",
+            ",,0,0,0,1\n",
+            "codes_unchecked_ms",
             '\x08'}}) {
     report.track = 1;
     report.time = report.published = test_report().time;
@@ -145,6 +150,12 @@ TEST(Writer, EveryFormatThatCanHoldThemHasTheStateOfAdsbAndTheFlags) {
 TEST(Writer, SbsLeavesOutAReportThatItsUncheckedTimeCouldPut150MOff) {
   const engine::Report report{.track = 1, .accuracy = {.major_cm = 12'500}, .time_unchecked = true};
   EXPECT_EQ(written({OutputFormat::kSbs}, {report}), "");
+}
+
+TEST(Writer, SbsFlagsAnEmergencyFromModeAAndStatesNoCodeForIt) {
+  engine::Report report = test_report();
+  report.squawk_from_mode_a = true;
+  EXPECT_THAT(written({OutputFormat::kSbs}, {report}), ::testing::EndsWith(",1000,,0,-1,0,0\r\n"));
 }
 
 TEST(Writer, SbsHasNoAltitudeThatIsStale) {

@@ -16,8 +16,8 @@
 namespace wam::cluster {
 
 // A consumer is answered in the version that it subscribes in.
-constexpr Format kSubscribeFormat{{'W', 'S', 'B'}, 5, Versions::kEditions};
-constexpr Format kFeedFormat{{'W', 'F', 'D'}, 5, Versions::kEditions};
+constexpr Format kSubscribeFormat{{'W', 'S', 'B'}, 6, Versions::kEditions};
+constexpr Format kFeedFormat{{'W', 'F', 'D'}, 6, Versions::kEditions};
 
 // A consumer leaves a publisher that is further behind another than this.
 constexpr engine::TickNumber kMostTicksBehind = 1s / engine::kTickLength;

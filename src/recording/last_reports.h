@@ -13,7 +13,7 @@
 namespace wam::recording {
 
 constexpr const char* kLastReportsFile = "last-reports";
-constexpr Format kLastReportsFormat{{'W', 'D', 'L'}, 4, Versions::kEditions};
+constexpr Format kLastReportsFormat{{'W', 'D', 'L'}, 6, Versions::kEditions};
 
 struct LastReports {
   std::uint32_t engine_version = 0;

@@ -48,6 +48,16 @@ TEST(FeedPacking, AVersionThatCannotFlagAnUncheckedTimeGetsErrorsThatCoverTheWay
   EXPECT_EQ(as_read(climbing_east, 4), climbing_east);
 }
 
+TEST(FeedPacking, AVersionThatCannotFlagASquawkFromModeAGetsAnEmergencyWithNoName) {
+  const engine::Report own{.squawk = 07500};
+  const engine::Report guessed{.squawk = 07500, .squawk_from_mode_a = true};
+  for (std::uint8_t version = 2; version < 6; ++version) {
+    EXPECT_EQ(as_read(own, version), own);
+    EXPECT_EQ(as_read(guessed, version), engine::Report{.emergency = engine::Emergency::kGeneral});
+  }
+  EXPECT_EQ(as_read(guessed, 6), guessed);
+}
+
 TEST(FeedPacking, AVersionWithNoClocksSeesThatAStationIsDisabled) {
   const Welcome by_beacon{.network = {.stations = {{.id = 1, .enabled = false}}}};
   Welcome by_gnss = by_beacon;

@@ -53,6 +53,13 @@ struct Publisher::State {
       return;
     }
     auto& [emergency, reported] = found->second;
+    if (report.squawk_from_mode_a) {  // By a Mode A/C track that follows it.
+      if (report.squawk == emergency.sum) {
+        report.squawk.reset();
+        report.squawk_stale = report.squawk_from_mode_a = false;
+      }
+      return;
+    }
     if (report.squawk && !report.squawk_stale) {
       emergencies.erase(found);
       return;
@@ -60,6 +67,7 @@ struct Publisher::State {
     if (!emergency.code && report.squawk != emergency.belied) {
       return;
     }
+    report.squawk_from_mode_a = emergency.code && emergency.code != report.squawk;
     report.squawk = emergency.code;
     report.squawk_stale = emergency.code && emergency.time <= std::exchange(reported, report.time);
     report.former_squawk.reset();

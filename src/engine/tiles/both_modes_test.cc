@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/mode_ac/test_mode_ac.h"
+#include "engine/unconditional.h"
 
 namespace wam::engine::test_flights {
 namespace {
@@ -41,9 +42,11 @@ TEST(BothModes, AnEmergencyThatOnlyModeARepliesCarryIsShownWhileItLasts) {
     const std::vector<Report> reports = publish(sky, 55s).reports;
     for (const Report& report : between(reports, 26s, 35s)) {
       EXPECT_EQ(report.squawk, kEmergency) << asked_until / 1s;
+      EXPECT_TRUE(are_codes_unchecked(report));
     }
     for (const Report& report : between(reports, 40s, 55s)) {
       EXPECT_NE(report.squawk, kEmergency);
+      EXPECT_FALSE(are_codes_unchecked(report));
     }
   }
 }
@@ -81,6 +84,7 @@ TEST(BothModes, AnEmergencyFromModeSIsNotWithdrawnByAMode2CodeOrByBeingAskedAgai
     interrogate(sky, {&mode_2, has_mode_2 ? 1U : 0U}, 102ms, 45s, 1700ms);
     for (const Report& report : between(publish(sky, 45s).reports, 3s, 45s)) {
       EXPECT_EQ(report.squawk, kEmergency) << has_mode_2;
+      EXPECT_FALSE(are_codes_unchecked(report));
     }
   }
 }
@@ -151,7 +155,9 @@ TEST(BothModes, TheOldSquawkIsNotStatedAgainWhileAnEmergencyIsInDoubt) {
   interrogate(sky, {&aircraft, 1}, 100ms, 65s, 1700ms);
   const std::vector<Report> reports = between(publish(sky, 65s).reports, 27s, 65s);
   EXPECT_EQ(std::ranges::count(reports, kOwn, &Report::squawk), 0);
-  EXPECT_EQ(reports.back().squawk, kEmergency);
+  for (const Report& report : between(reports, 33s, 65s)) {
+    EXPECT_EQ(report.squawk, kEmergency);
+  }
 }
 
 TEST(BothModes, AFormerEmergencyDoesNotReturnBecauseAReplyLostAPulse) {
@@ -166,11 +172,13 @@ TEST(BothModes, AFormerEmergencyDoesNotReturnBecauseAReplyLostAPulse) {
   interrogate(sky, {&aircraft, 1}, 100ms, 65s, 1700ms);
   const std::vector<Report> reports = between(publish(sky, 65s).reports, 27s, 65s);
   EXPECT_EQ(std::ranges::count(reports, kEmergency, &Report::squawk), 0);
-  EXPECT_EQ(reports.back().squawk, kHijack);
+  for (const Report& report : between(reports, 37s, 65s)) {
+    EXPECT_EQ(report.squawk, kHijack);
+  }
 }
 
 // Its 7500 and the wingman's 1200 add up to 7700. In one pass of five the wingman answers alone.
-TEST(KnownBug, AnEmergencyFromModeSIsNullBesideAWingmanWhoseSumIsAnother) {
+TEST(BothModes, AnEmergencyFromModeSStaysBesideAWingmanWhoseSumIsAnother) {
   constexpr Code kHijack = 07500;
   constexpr std::uint32_t kHijackInModeS = 0x0AA2;
   OldAircraft pair = light_aircraft();
@@ -181,26 +189,57 @@ TEST(KnownBug, AnEmergencyFromModeSIsNullBesideAWingmanWhoseSumIsAnother) {
   sky.fly(pair.flight, 0s, 50s);
   ask_squawk_in_mode_s(sky, pair.flight, 2s, kHijackInModeS);
   interrogate(sky, {&pair, 1}, 100ms, 50s, 1700ms);
-  const std::vector<Report> reports = publish(sky, 50s).reports;
-  EXPECT_EQ(between(reports, 5s, 19s).back().squawk, kHijack);
-  const std::vector<Report> beside = between(reports, 25s, 50s);
-  const auto shown = std::ranges::count(beside, kHijack, &Report::squawk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, std::ssize(beside)), "shown");
+  for (const Report& report : between(publish(sky, 50s).reports, 5s, 50s)) {
+    EXPECT_EQ(report.squawk, kHijack);
+    EXPECT_FALSE(are_codes_unchecked(report));
+  }
 }
 
-// Neither ever answers alone. journal/bugs/wingman-gives-mode-s-an-emergency.md
-TEST(KnownBug, AModeSAircraftShowsAnEmergencyThatIsItsSumWithAWingman) {
+// If neither ever answers alone, these are the very receptions of a true hijack.
+TEST(BothModes, AnEmergencyThatMayBeItsSumWithAWingmanIsUnchecked) {
   const OldAircraft pair = straight({-2, 1, 2000}, {0.07, 0, 0}, 07000 | 04500);
   Sky sky;
   sky.fly(pair.flight, 0s, 20s);
   interrogate(sky, {&pair, 1}, 100ms, 20s, 1700ms);
-  const auto shown =
-      std::ranges::count(between(publish(sky, 20s).reports, 5s, 20s), 07500, &Report::squawk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
+  for (const Report& report : between(publish(sky, 20s).reports, 8s, 20s)) {
+    EXPECT_EQ(report.squawk, 07500);
+    EXPECT_TRUE(are_codes_unchecked(report));
+  }
 }
 
-// A lone aircraft's knob overshoots 7700, or not, in one pass. The same journal file has this.
-TEST(KnownBug, AModeSAircraftsEmergencyInModeAIsNullFor30SAfterAPartOfItsCode) {
+// They answer in turn as the wingman closes in, and from 22 s only together.
+TEST(BothModes, TheSumWithAWingmanThatWasHeardBeforeIsNoEmergency) {
+  constexpr std::uint32_t kVfrInModeS = 0x0A80;
+  for (const Duration asked_until : {0s, 2s}) {
+    OldAircraft pair = light_aircraft();
+    pair.squawk = [](double s) -> Code {
+      return s > 22 ? 07500 : s > 15 && static_cast<int>(s / 1.7) % 2 == 1 ? 04500 : 07000;
+    };
+    Sky sky;
+    sky.fly(pair.flight, 0s, 45s);
+    ask_squawk_in_mode_s(sky, pair.flight, asked_until, kVfrInModeS);
+    interrogate(sky, {&pair, 1}, 100ms, 45s, 1700ms);
+    const std::vector<Report> reports = between(publish(sky, 45s).reports, 5s, 45s);
+    EXPECT_EQ(reports.front().squawk == 07000, asked_until > 0s);
+    EXPECT_EQ(std::ranges::count(reports, 07500, &Report::squawk), 0) << asked_until / 1s;
+  }
+}
+
+TEST(BothModes, CodesThatAKnobPassesOnItsWayAreNoWingmans) {
+  OldAircraft aircraft = light_aircraft();
+  aircraft.squawk = [](double s) -> Code {
+    return s < 10 ? 07000 : s < 12 ? 07100 : s < 14 ? 07400 : 07500;
+  };
+  Sky sky;
+  sky.fly(aircraft.flight, 0s, 30s);
+  interrogate(sky, {&aircraft, 1}, 100ms, 30s, 1700ms);
+  for (const Report& report : between(publish(sky, 30s).reports, 22s, 30s)) {
+    EXPECT_EQ(report.squawk, 07500);
+  }
+}
+
+// A lone aircraft's knob overshoots 7700, or not, in one pass. No sum with its squawk is 7700.
+TEST(BothModes, AnEmergencyThatNoSumExplainsIsShownSoonAfterAPartOfItsCode) {
   const auto nulls_after = [](Code at_24_s) {
     OldAircraft aircraft = light_aircraft();
     aircraft.squawk = [=](double s) {
@@ -215,12 +254,11 @@ TEST(KnownBug, AModeSAircraftsEmergencyInModeAIsNullFor30SAfterAPartOfItsCode) {
     return std::ranges::count_if(reports, [](const Report& each) { return !each.squawk; });
   };
   EXPECT_EQ(nulls_after(kEmergency), 0);
-  const auto nulls = nulls_after(07000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(nulls, 0), "nulls");
+  EXPECT_EQ(nulls_after(07000), 0);
 }
 
 // The leader squawks 7000, so their merged replies read 7700. It answers alone from 20 to 23 s.
-TEST(KnownBug, AModeSAircraftShowsItsWingmansEmergencyWhileTheirRepliesMerge) {
+TEST(BothModes, AWingmansEmergencyIsUncheckedUntilTheLeaderAnswersAloneAndThenNull) {
   OldAircraft pair = light_aircraft();
   pair.squawk = [](double s) { return s > 20 && s < 23 ? Code{07000} : kEmergency; };
   Sky sky;
@@ -228,8 +266,10 @@ TEST(KnownBug, AModeSAircraftShowsItsWingmansEmergencyWhileTheirRepliesMerge) {
   interrogate(sky, {&pair, 1}, 100ms, 45s, 1700ms);
   const std::vector<Report> reports = publish(sky, 45s).reports;
   EXPECT_EQ(std::ranges::count(between(reports, 25s, 45s), kEmergency, &Report::squawk), 0);
-  const auto shown = std::ranges::count(between(reports, 5s, 20s), kEmergency, &Report::squawk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
+  for (const Report& report : between(reports, 8s, 20s)) {
+    EXPECT_EQ(report.squawk, kEmergency);
+    EXPECT_TRUE(are_codes_unchecked(report));
+  }
 }
 
 // Its own Mode 2 code, or the squawk of an aircraft at its place: nothing tells which.

@@ -8,6 +8,7 @@
 #include "engine/estimation/describe.h"
 #include "engine/mode_ac/grouping/plotting.h"
 #include "engine/report_place.h"
+#include "engine/tiles/mode_a_emergencies.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -216,11 +217,7 @@ void GapFiller::on_follower(Report report, const Sighting& sighting, const Conte
         std::abs(feet - own_ft.value_or(sighting.pressure_alt_ft.value_or(feet))) > kSameLevelFt) {
       report.pressure_alt_ft.reset();
     }
-    // The squawk may be a wingman's too, and no output would say so of a Mode S target.
-    if (report.squawk != sighting.squawk && !is_emergency(report.squawk.value_or(0))) {
-      report.squawk.reset();
-      report.squawk_stale = false;
-    }
+    put_on_address(sighting, report);
     if (last.time.ns != 0 && !(last.pressure_alt_ft && last.height_dm)) {
       drop_height(report);
     }
@@ -331,6 +328,7 @@ std::optional<Report> GapFiller::solve(const UnsolvedPlot& offer, const Last& kn
   report.pressure_alt_ft =
       may_lag(plot.time, sighting, last) ? std::nullopt : altitude_at(plot.time, sighting, last);
   report.squawk = sighting.squawk;
+  report.squawk_from_mode_a = false;
   report.squawk_stale =
       report.squawk && plot.code != report.squawk && sighting.squawk_time <= known.reported;
   report.calibration_age_ms = plot.calibration_age_ms;

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <tuple>
+#include <vector>
 
 #include "engine/mode_ac/mode_ac_output.h"
 #include "engine/mode_s/mode_s_output.h"
@@ -20,9 +21,14 @@ struct ModeAEmergency {
   WallTime time;               // Of the last reply that told.
   std::optional<Code> code;    // Empty if it has ended, or was another's.
   std::optional<Code> belied;  // The squawk from Mode S, if that is no longer to be stated.
+  std::optional<Code> sum;     // An emergency code that a known wingman's pulses explain.
 
   bool operator==(const ModeAEmergency&) const = default;
 };
+
+// For the report of a Mode A/C track that follows the aircraft of `sighting`. Its squawk may be a
+// wingman's, so only the one from Mode S stays, or an emergency's, which is flagged.
+void put_on_address(const Sighting& sighting, Report& report);
 
 class ModeAEmergencies {
  public:
@@ -34,7 +40,7 @@ class ModeAEmergencies {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.runs_, self.accompanied_);
+    return std::tie(self.runs_, self.parts_);
   }
 
  private:
@@ -44,9 +50,12 @@ class ModeAEmergencies {
     WallTime last;
   };
 
+  void note_part(Code code, WallTime time, const Target& target);
+  [[nodiscard]] bool is_a_sum(Code emergency, const Sighting& sighting) const;
+
   std::map<Target, Run> runs_;
-  // When an emergency code was last followed by a part of it, or by the squawk from Mode S.
-  std::map<Target, WallTime> accompanied_;
+  // The recent codes that have no pulse beyond 7700's, with gaps or not.
+  std::map<Target, std::vector<Run>> parts_;
 };
 
 }  // namespace wam::engine
