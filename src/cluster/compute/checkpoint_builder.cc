@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/ticks/credit.h"
+#include "cluster/ticks/tick_length.h"
 
 namespace wam::cluster {
 namespace {
@@ -60,8 +60,10 @@ bool CheckpointBuilder::fetch_more(Building& building) {
       }
     }
   }
+  const Duration tick_length =
+      length_after(checkpoint.tick, usual_tick_length(mesh_.settings().network));
   blobs.seek(BlobUse::kCheckpoint, wanted,
-             {.per_megabyte = length_after(checkpoint.tick) * 1'000'000 / kBytesPerTick});
+             {.per_megabyte = tick_length * 1'000'000 / kBytesPerTick});
   return blobs.misses(BlobUse::kCheckpoint) <= kMostMisses;
 }
 

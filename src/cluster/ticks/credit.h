@@ -8,13 +8,9 @@
 
 #include <deque>
 
-#include "engine/tick.h"
+#include "cluster/ticks/tick_length.h"
 
 namespace wam::cluster {
-
-// Much of a node's work is for each tick or each round of the stations, whatever they hold. So the
-// less is taken in, the fewer blocks and ticks are made. This is the length of those after `tick`.
-[[nodiscard]] Duration length_after(const engine::Tick& tick);
 
 constexpr int kLeastSharePct = 4;
 

@@ -1,0 +1,16 @@
+#include "cluster/ticks/tick_length.h"
+
+#include <algorithm>
+
+namespace wam::cluster {
+
+Duration usual_tick_length(const Network& /*network*/) { return engine::kTickLength; }
+
+Duration length_after(const engine::Tick& tick, Duration usual) {
+  if (tick.put_off_pct < 30) {
+    return usual;
+  }
+  return std::max(engine::kTickLength * (tick.put_off_pct < 60 ? 2 : 4), usual);
+}
+
+}  // namespace wam::cluster
