@@ -12,6 +12,7 @@
 #include "net/loop.h"
 #include "net/mounts.h"
 #include "recording/history/archive.h"
+#include "recording/history/backup_note.h"
 #include "recording/history/time_text.h"
 #include "recording/whole_file.h"
 
@@ -65,11 +66,15 @@ void note_disk(const recording::Path& out, const net::MountTables& tables) {
 
 // Without its disk, a backup would land on the machine that it is to outlive.
 void check_disk(const ArchiveArguments& arguments) {
-  const recording::Path& source = arguments.history.folders.front();
+  const HistoryOptions& history = arguments.history;
+  const recording::Path source = history.folders.empty()
+                                     ? absolute(history.cluster_file).parent_path()
+                                     : history.folders.front();
   const net::MountTables tables{.noted = source / "archive-disks"};
   static_cast<void>(net::require_mounted(arguments.out, tables));
   const bool is_the_machines = device_of(arguments.out) == device_of("/");
-  if (!is_the_machines && device_of(arguments.out) != device_of(source)) {
+  if (!is_the_machines &&
+      (history.folders.empty() || device_of(arguments.out) != device_of(source))) {
     note_disk(arguments.out, tables);
   } else if (!arguments.history.times.from) {
     spdlog::warn("{} is on {} own disk, so it is no backup of that; is the right one mounted?",
@@ -77,9 +82,27 @@ void check_disk(const ArchiveArguments& arguments) {
   }
 }
 
+// So that status can give the backup's age. A running node has a file with its process id.
+void note_backup(const HistoryOptions& options, const OpenHistory& opened, WallTime until) {
+  recording::FileSystem& files = recording::real_file_system();
+  if (opened.cluster() != nullptr && opened.cluster()->note_backup(until)) {
+    return;
+  }
+  for (const recording::Path& folder : options.folders) {
+    try {
+      if (files.open(folder / "pid")) {
+        recording::write_backup_note(files, folder, until);
+      }
+    } catch (const Error& error) {
+      spdlog::warn("{}, so `wam status` will not know of this backup", error.what());
+    }
+  }
+}
+
 void archive(const ArchiveArguments& arguments) {
   const WallTime now = net::wall_now();
-  recording::History history = arguments.history.open();
+  const OpenHistory opened(arguments.history);
+  recording::History& history = *opened;
   check_disk(arguments);
   const WallTime end = history.head().tick.time;
   recording::TimeRange times = arguments.history.times;
@@ -105,6 +128,9 @@ void archive(const ArchiveArguments& arguments) {
       }
       fmt::print("it holds {}\n", stretch_text(made, stretch));
       next = stretch.last + 1;
+    }
+    if (!arguments.history.times.from) {
+      note_backup(arguments.history, opened, made.head().tick.time);
     }
   }
   // A timer that reads the folder of a dead node must not go on succeeding.

@@ -35,7 +35,8 @@ void run(const Arguments& arguments) {
   if (arguments.html && !is_directory(std::filesystem::absolute(*arguments.html).parent_path())) {
     throw Error("--html {}: there is no such folder", *arguments.html);
   }
-  recording::History history = arguments.history.open();
+  const OpenHistory opened(arguments.history);
+  recording::History& history = *opened;
   const boost::json::value figures = assess::figures_of(assess::assess(history, request));
   net::OutputFile("-").write(arguments.json ? boost::json::serialize(figures) + "\n"
                                             : assess::tables_of(figures));

@@ -18,7 +18,8 @@ struct Arguments {
 
 void run(const Arguments& arguments) {
   const explain::Query query = explain::parse_query(arguments.target);
-  recording::History history = arguments.history.open();
+  const OpenHistory opened(arguments.history);
+  recording::History& history = *opened;
   // By default, a moment so long ago that a report for it would have been made by now.
   const WallTime at = arguments.at.value_or(history.head().tick.time - 5s);
   const explain::Evidence evidence =
@@ -32,7 +33,7 @@ void add_explain_command(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command = app.add_subcommand(
       "explain", "Say from the recording why an aircraft was or was not reported");
-  arguments->history.add_folders_to(*command);
+  arguments->history.add_sources_to(*command);
   command
       ->add_option("--target", arguments->target,
                    "An address, a callsign, a squawk, or a Mode A/C target such as '~00002A'")

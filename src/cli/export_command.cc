@@ -29,7 +29,8 @@ void clear_spare_bits(Frame& frame) {
 }
 
 void export_receptions(const ExportArguments& arguments) {
-  recording::History history = arguments.history.open();
+  const OpenHistory opened(arguments.history);
+  recording::History& history = *opened;
   net::OutputFile out("-");
   std::string text(kReceptionsHeader);
   std::uint64_t rows = 0;

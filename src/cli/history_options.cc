@@ -20,23 +20,39 @@ void add_time_option(CLI::App& command, const char* name, std::optional<WallTime
   command.add_option_function<std::string>(name, set, meaning)->type_name("TIME");
 }
 
-void HistoryOptions::add_folders_to(CLI::App& command) {
+CLI::Option* HistoryOptions::add_folders_to(CLI::App& command) {
+  return command.add_option(
+      "DATA", folders, "The nodes' data folders, any one of which may be missing, or an archive");
+}
+
+void HistoryOptions::add_sources_to(CLI::App& command) {
+  add_folders_to(command);
   command
-      .add_option("DATA", folders,
-                  "The nodes' data folders, any one of which may be missing, or an archive")
-      ->required();
+      .add_option("--cluster", cluster_file,
+                  "Read the running nodes' folders, in place of DATA or as well")
+      ->type_name("FILE");
 }
 
 void HistoryOptions::add_to(CLI::App& command) {
-  add_folders_to(command);
+  add_sources_to(command);
   add_time_option(command, "--from", times.from,
                   "Start at this tick time: 2027-01-15T08:00:00Z, or nanoseconds since 1970");
   add_time_option(command, "--to", times.to, "Stop before this tick time");
 }
 
-recording::History HistoryOptions::open() const {
-  return {recording::real_file_system(), folders,
-          [](const std::string& sentence) { spdlog::warn("{}", sentence); }};
+OpenHistory::OpenHistory(const HistoryOptions& options) {
+  const auto warn = [](const std::string& sentence) { spdlog::warn("{}", sentence); };
+  recording::FileSystem& local = recording::real_file_system();
+  if (!options.cluster_file.empty()) {
+    cluster_ = std::make_unique<admin::ClusterFolders>(
+        net::read_cluster_file(options.cluster_file), local, warn,
+        [](const std::string& sentence) { spdlog::info("{}", sentence); });
+    history_ = cluster_->history(options.folders);
+  } else if (!options.folders.empty()) {
+    history_ = std::make_unique<recording::History>(local, options.folders, warn);
+  } else {
+    throw CLI::RequiredError("DATA or --cluster");
+  }
 }
 
 void TickProgress::reached(const engine::Tick& tick) {

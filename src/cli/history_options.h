@@ -1,10 +1,11 @@
-// What the commands that read data folders have in common.
+// What the commands that read history have in common.
 #pragma once
 
 #include <CLI/CLI.hpp>
 #include <chrono>
 #include <vector>
 
+#include "admin/cluster_folders.h"
 #include "recording/history/history.h"
 
 namespace wam::cli {
@@ -14,12 +15,26 @@ void add_time_option(CLI::App& command, const char* name, std::optional<WallTime
 
 struct HistoryOptions {
   std::vector<recording::Path> folders;
+  recording::Path cluster_file;  // Or empty.
   recording::TimeRange times;
 
   // `this` must outlive `command`.
   void add_to(CLI::App& command);
-  void add_folders_to(CLI::App& command);  // With no --from and --to.
-  [[nodiscard]] recording::History open() const;
+  void add_sources_to(CLI::App& command);          // With no --from and --to.
+  CLI::Option* add_folders_to(CLI::App& command);  // Nor --cluster.
+};
+
+// The history that the options name.
+class OpenHistory {
+ public:
+  explicit OpenHistory(const HistoryOptions& options);
+
+  [[nodiscard]] recording::History& operator*() const { return *history_; }
+  [[nodiscard]] admin::ClusterFolders* cluster() const { return cluster_.get(); }  // Or null.
+
+ private:
+  std::unique_ptr<admin::ClusterFolders> cluster_;
+  std::unique_ptr<recording::History> history_;
 };
 
 // Says on standard error, every few seconds, how far a command has got.

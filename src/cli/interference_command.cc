@@ -23,7 +23,8 @@ struct InterferenceArguments {
 };
 
 void list_interference(const InterferenceArguments& arguments) {
-  recording::History history = arguments.history.open();
+  const OpenHistory opened(arguments.history);
+  recording::History& history = *opened;
   std::vector<engine::Interference> events;
   std::vector<std::shared_ptr<const recording::Settings>> names;  // As each event began.
   TickProgress progress;

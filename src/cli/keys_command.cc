@@ -20,7 +20,7 @@ namespace wam::cli {
 namespace {
 
 constexpr const char* kRoles =
-    "node, station, concentrator, consumer, viewer, maintainer or operator";
+    "node, station, concentrator, consumer, viewer, archivist, maintainer or operator";
 constexpr const char* kNames = "A node's name, a station's id, or a label for the others";
 
 struct KeyOptions {

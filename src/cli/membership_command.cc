@@ -1,8 +1,10 @@
 // wam add-node, retire-node, replace-node and go-on-without: change who the nodes are.
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <memory>
 
 #include "admin/administration.h"
+#include "admin/member_advice.h"
 #include "cli/operator_options.h"
 #include "commands.h"
 #include "net/members.h"
@@ -25,8 +27,12 @@ void say_how_to_start(const recording::Member& member, const std::string& bundle
 
 void add(const MembershipOptions& options) {
   const recording::Member member = net::parse_member(options.node);
-  admin::Administration(options.cluster).add(member, options.out);
+  admin::Administration cluster(options.cluster);
+  cluster.add(member, options.out);
   say_how_to_start(member, options.out);
+  for (const std::string& sentence : admin::advice_on_members(cluster.file().settings.members)) {
+    spdlog::warn("{}", sentence);
+  }
 }
 
 void replace(const MembershipOptions& options) {

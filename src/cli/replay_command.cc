@@ -21,7 +21,8 @@ struct ReplayArguments {
 };
 
 void replay(const ReplayArguments& arguments) {
-  recording::History history = arguments.history.open();
+  const OpenHistory opened(arguments.history);
+  recording::History& history = *opened;
   net::OutputFile out("-");
   const auto writer =
       feed::make_writer(arguments.output, [&](std::string_view bytes) { out.write(bytes); });

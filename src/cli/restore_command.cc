@@ -20,7 +20,8 @@ struct RestoreOptions {
 
 void restore(const RestoreOptions& options) {
   net::ClusterFile file = net::read_cluster_file(options.cluster);
-  recording::History history = options.history.open();
+  const OpenHistory opened(options.history);
+  recording::History& history = *opened;
   const admin::Restoration done = admin::restore_cluster(file, history, options.nodes);
   const recording::Settings& settings = file.settings;
   fmt::print("History goes on after {} (tick {}), with network revision {}.\n",
@@ -59,7 +60,7 @@ void add_restore_command(CLI::App& app) {
   const auto options = std::make_shared<RestoreOptions>();
   CLI::App* command = app.add_subcommand(
       "restore", "Make bundles with which a cluster that is gone goes on from a copy of its data");
-  options->history.add_folders_to(*command);
+  options->history.add_folders_to(*command)->required();
   add_cluster_option(*command, options->cluster);
   command->add_option("--node", options->nodes, "Once for each node that has a new address")
       ->allow_extra_args(false)

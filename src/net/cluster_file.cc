@@ -248,12 +248,13 @@ KeyFiles ClusterFile::etcd_keys(std::string_view node_name) const {
 Credentials ClusterFile::credentials(Role role, std::string_view name) const {
   const fs::path folder = folder_of(role, name);
   if (std::error_code failure; !fs::exists(folder, failure) && !failure) {
-    for (const Role lesser : {Role::kMaintainer, Role::kViewer}) {
+    for (const Role lesser : {Role::kMaintainer, Role::kArchivist, Role::kViewer}) {
       if (role == Role::kOperator && fs::exists(folder_of(lesser))) {
         return credentials(lesser);
       }
     }
-    for (const Role greater : {Role::kViewer, Role::kMaintainer, Role::kOperator}) {
+    for (const Role greater :
+         {Role::kViewer, Role::kArchivist, Role::kMaintainer, Role::kOperator}) {
       if (role == Role::kConsumer && fs::exists(folder_of(greater))) {
         return credentials(greater);
       }
@@ -270,6 +271,21 @@ Credentials ClusterFile::station_credentials(StationId station) const {
     return credentials(Role::kConcentrator);
   }
   return credentials(Role::kStation, name);
+}
+
+Credentials ClusterFile::history_credentials() const {
+  std::vector<fs::path> folders{folder_of(Role::kArchivist), folder_of(Role::kOperator)};
+  for (const recording::Member& member : settings.members) {
+    folders.push_back(folder_of(Role::kNode, member.name));
+  }
+  for (const fs::path& folder : folders) {
+    if (std::error_code failure; fs::exists(folder, failure) || failure) {
+      return Credentials(KeyFiles::in(folder));
+    }
+  }
+  throw Error(
+      "{}: none of these keys may read history; `wam issue archivist NAME` makes a bundle that may",
+      keys_folder.string());
 }
 
 ClusterFile ClusterFile::in(const fs::path& folder, recording::Settings settings) {

@@ -30,11 +30,13 @@ struct ClusterFile {
   // and 127.0.0.1, serves for both ends of a connection, and has the serial number of the node's.
   [[nodiscard]] KeyFiles etcd_keys(std::string_view node_name) const;
 
-  // These throw Error, which says how to get the keys that are missing. A maintainer's or viewer's
+  // These throw Error, which says how to get the keys that are missing. A lesser role's
   // stand in for an operator's, and the nodes refuse what they may not do.
   [[nodiscard]] Credentials credentials(Role role, std::string_view name = {}) const;
   // The station's own if they are here, and otherwise the concentrator's.
   [[nodiscard]] Credentials station_credentials(StationId station) const;
+  // An archivist's, an operator's or a node's.
+  [[nodiscard]] Credentials history_credentials() const;
 };
 
 // Throws Error, which names the file, the line and the cause.

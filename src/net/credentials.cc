@@ -14,8 +14,9 @@
 namespace wam::net {
 namespace {
 
-constexpr std::array<std::string_view, 8> kRoleNames{
-    "node", "station", "concentrator", "consumer", "operator", "maintainer", "viewer", "authority"};
+constexpr std::array<std::string_view, 9> kRoleNames{"node",     "station",   "concentrator",
+                                                     "consumer", "operator",  "maintainer",
+                                                     "viewer",   "authority", "archivist"};
 
 std::string watchword_of(const X509& authority) {
   std::array<std::uint8_t, EVP_MAX_MD_SIZE> sum{};

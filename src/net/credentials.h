@@ -23,7 +23,12 @@ enum class Role : std::uint8_t {
   kMaintainer,
   kViewer,
   kAuthority,  // Never in a bundle: a command that has the authority's key makes one for itself.
+  kArchivist,  // A viewer who may also read history.
 };
+
+[[nodiscard]] constexpr bool may_read_history(Role role) {
+  return role == Role::kArchivist || role == Role::kOperator || role == Role::kNode;
+}
 
 [[nodiscard]] std::string_view role_name(Role role);
 [[nodiscard]] std::optional<Role> role_named(std::string_view name);

@@ -76,8 +76,9 @@ class Dialler::State : public std::enable_shared_from_this<State> {
   void shake_hands(Descriptor connected) {
     timer_.cancel();
     attempts_.clear();
-    auto tls = std::make_unique<TlsSession>(credentials_, TlsSession::Side::kClient,
-                                            [this](const Holder& peer) { return admit(peer); });
+    auto tls = std::make_unique<TlsSession>(
+        credentials_, TlsSession::Side::kClient, [this](const Holder& peer) { return admit(peer); },
+        options_.reads_history);
     handshake_.emplace(loop_, std::move(connected), std::move(tls), options_.handshake_timeout,
                        [this](std::unique_ptr<SecureSocket> socket, const std::string& failure) {
                          if (socket) {

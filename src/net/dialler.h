@@ -27,6 +27,7 @@ struct DiallerOptions {
   Duration first_retry = 50ms;
   Duration longest_retry = 1s;
   std::vector<std::string> revoked;  // Serial numbers of nodes' certificates to refuse.
+  bool reads_history = false;        // The connection is for protocol/history_protocol.h alone.
 };
 
 // Each is optional.

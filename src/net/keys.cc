@@ -19,8 +19,11 @@ fs::path etcd_authority_folder(const ClusterFile& file) { return authority_folde
 fs::path issued_folder(const ClusterFile& file) { return authority_folder(file) / "issued"; }
 
 // The way back from an upgrade is a restore by the earlier release. Up to 0.4.0, that fails at a
-// listed ".crt" whose role it does not know.
+// listed ".crt" whose role it does not know, and up to 0.6.0 at such a ".pem".
 const char* listed_suffix(Role role) {
+  if (role == Role::kArchivist) {
+    return ".cer";
+  }
   return role == Role::kViewer || role == Role::kMaintainer ? ".pem" : ".crt";
 }
 
@@ -110,7 +113,7 @@ std::vector<Holder> issued_keys(const ClusterFile& issuer) {
   std::vector<Holder> holders;
   for (const fs::directory_entry& entry : fs::directory_iterator(issued_folder(issuer))) {
     const fs::path suffix = entry.path().extension();
-    if ((suffix == ".crt" || suffix == ".pem") &&
+    if ((suffix == ".crt" || suffix == ".pem" || suffix == ".cer") &&
         entry.file_size() > 0) {  // Not of a failed write.
       holders.push_back(read_holder(entry.path()));
     }

@@ -15,6 +15,7 @@ namespace {
 
 // Claims are offered as protocols, in ALPN (RFC 7301). No server ever selects one.
 constexpr std::string_view kUrgent = "wam-urgent";
+constexpr std::string_view kHistory = "wam-history";
 
 void offer(Bytes& protocols, std::string_view name) {
   protocols.push_back(static_cast<std::uint8_t>(name.size()));
@@ -70,7 +71,9 @@ struct TlsSession::Callbacks {
     const auto has = [&](std::string_view name) {
       return !std::ranges::search(ByteView(offered, size), name).empty();
     };
-    session.claims_ = {.is_urgent = has(kUrgent), .is_insider = has(session.watchword_)};
+    session.claims_ = {.is_urgent = has(kUrgent),
+                       .is_insider = has(session.watchword_),
+                       .reads_history = has(kHistory)};
     return session.holds_ ? SSL_CLIENT_HELLO_RETRY : SSL_CLIENT_HELLO_SUCCESS;
   }
 
@@ -99,7 +102,7 @@ struct TlsSession::Callbacks {
   }
 };
 
-TlsSession::TlsSession(const Credentials& credentials, Side side, Admit admit)
+TlsSession::TlsSession(const Credentials& credentials, Side side, Admit admit, bool reads_history)
     : ssl_(SSL_new(credentials.context()), SSL_free),
       watchword_(credentials.watchword()),
       admit_(std::move(admit)) {
@@ -117,6 +120,9 @@ TlsSession::TlsSession(const Credentials& credentials, Side side, Admit admit)
     if (const Role role = credentials.holder().role;
         role != Role::kStation && role != Role::kConcentrator) {
       offer(protocols, kUrgent);
+    }
+    if (reads_history) {
+      offer(protocols, kHistory);
     }
     SSL_set_alpn_protos(ssl_.get(), protocols.data(), static_cast<unsigned>(protocols.size()));
   } else {

@@ -22,6 +22,7 @@ class TlsSession {
   struct Claims {
     bool is_urgent = false;   // All but stations are.
     bool is_insider = false;  // It has the cluster's watchword.
+    bool reads_history = false;
   };
 
   // TLS 1.3 allows AES-GCM about 24 million records on one key. OpenSSL leaves the counting to us,
@@ -31,7 +32,8 @@ class TlsSession {
   // Judges a peer whose certificate the authority has signed. Called only during the handshake.
   using Admit = std::function<Verdict(const Holder&)>;
 
-  TlsSession(const Credentials& credentials, Side side, Admit admit);
+  // Only a client can claim that it `reads_history`.
+  TlsSession(const Credentials& credentials, Side side, Admit admit, bool reads_history = false);
   ~TlsSession();
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;

@@ -56,6 +56,7 @@ cluster::Identity identity_of(const net::Holder& holder) {
     case Role::kMaintainer:
       return {Kind::kMaintainer};
     case Role::kViewer:
+    case Role::kArchivist:
       return {Kind::kViewer};
     case Role::kAuthority:
       return {Kind::kAuthority};
@@ -84,6 +85,9 @@ void Port::apply(const recording::Settings& settings, const recording::Settings&
     return now(holder) || (holder.role != net::Role::kNode && once(holder));
   };
   listener_.set_revoked(is_barred_);
+  if (handlers_.history != nullptr) {
+    handlers_.history->set_barred(is_barred_);
+  }
   listener_.set_members(settings.members);
   drop_those_shut_out();
 }
@@ -182,6 +186,10 @@ void Port::close(ClientId client) {
 
 void Port::accept(std::unique_ptr<net::SecureSocket> socket, const net::Holder& holder) {
   if (is_barred_ && is_barred_(holder)) {  // Since its handshake.
+    return;
+  }
+  if (socket->tls->claims().reads_history && handlers_.history != nullptr) {
+    handlers_.history->accept(std::move(socket));
     return;
   }
   if (!make_room(holder)) {

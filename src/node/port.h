@@ -14,6 +14,7 @@
 
 #include "cluster/node.h"
 #include "net/listener.h"
+#include "node/history_server.h"
 #include "node/station_lines.h"
 
 namespace wam::node {
@@ -24,6 +25,7 @@ struct PortHandlers {
   std::function<void(cluster::ClientId, const cluster::Identity&)> on_client_opened;
   std::function<void(cluster::ClientId, ByteView)> on_client_message;
   std::function<void(cluster::ClientId)> on_client_closed;
+  HistoryServer* history = nullptr;  // Takes over those who call to read history.
 };
 
 struct PortOptions {

@@ -34,7 +34,8 @@ std::size_t raise_descriptor_limit() {
 CallerLimits caller_limits(std::size_t descriptors) {
   return {.clients = std::min(PortOptions{}.max_clients, descriptors / 2),
           .handshakes = std::min(net::ListenerOptions{}.max_handshakes, descriptors / 8),
-          .console_connections = std::min(console::Options{}.max_connections, descriptors / 16)};
+          .console_connections = std::min(console::Options{}.max_connections, descriptors / 16),
+          .history_descriptors = descriptors / 8};
 }
 
 }  // namespace wam::node

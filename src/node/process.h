@@ -26,6 +26,7 @@ struct CallerLimits {
   std::size_t clients = 0;
   std::size_t handshakes = 0;
   std::size_t console_connections = 0;
+  std::size_t history_descriptors = 0;  // Connections of readers, and their open files.
 };
 
 // Callers of all kinds together may not take the descriptors that other nodes and the recording

@@ -10,13 +10,13 @@
 namespace wam::recording {
 namespace {
 
-constexpr const char* kKeptFile = "kept-settings";
 constexpr Format kKeptFormat{{'W', 'D', 'P'}, 5, Versions::kEditions};
 
 using Kept = std::vector<Settings>;  // Oldest first.
 
 Kept read_kept(FileSystem& files, const Path& folder, const OnReadError& on_error = {}) {
-  return read_value<Kept>(files, folder / kKeptFile, kKeptFormat, on_error).value_or(Kept{});
+  return read_value<Kept>(files, folder / kKeptSettingsFile, kKeptFormat, on_error)
+      .value_or(Kept{});
 }
 
 // None if a cut is missing that may have changed them.
@@ -55,7 +55,7 @@ void keep_settings(FileSystem& files, const Path& folder, const Settings& settin
   const auto place = std::ranges::lower_bound(kept, settings.since, {}, &Settings::since);
   if (place == kept.end() || place->since != settings.since) {
     kept.insert(place, settings);
-    replace_file(files, folder / kKeptFile, kKeptFormat, serial::encode(kept));
+    replace_file(files, folder / kKeptSettingsFile, kKeptFormat, serial::encode(kept));
   }
 }
 
@@ -68,7 +68,7 @@ void keep_only_settings_of(TickNumber tick, FileSystem& files, const Path& folde
     kept.insert(kept.begin(), *settings);
   }
   if (kept != before) {
-    replace_file(files, folder / kKeptFile, kKeptFormat, serial::encode(kept));
+    replace_file(files, folder / kKeptSettingsFile, kKeptFormat, serial::encode(kept));
   }
 }
 

@@ -8,6 +8,8 @@
 
 namespace wam::recording {
 
+constexpr const char* kKeptSettingsFile = "kept-settings";
+
 // The newest that came into force by `tick`. A cut that is still here may have replaced them.
 [[nodiscard]] std::optional<Settings> kept_settings_by(FileSystem& files, const Path& folder,
                                                        TickNumber tick,

@@ -18,6 +18,8 @@ namespace {
 
 // A skip is recorded within seconds of its tick, unless the nodes that would report it are down.
 constexpr TickNumber kSkipHorizon = 1h / engine::kTickLength;
+// No longer than an operator would call the present.
+constexpr TickNumber kListingTicks = 3s / engine::kTickLength;
 // A running node moves a block at most twice: it sets it aside, and packs it.
 constexpr int kBlockSearches = 3;
 // A repaired block lies in another pack than its neighbours.
@@ -80,8 +82,11 @@ std::optional<engine::Traffic> FoundBlock::decode() {
   return block ? decode_traffic(*block) : std::nullopt;
 }
 
-History::History(FileSystem& files, std::span<const Path> folders, Notify notify)
+History::History(FileSystem& files, std::span<const Path> folders, Notify notify, Source source)
     : files_(files), notify_(std::move(notify)) {
+  if (source == Source::kCluster && folders.size() > 2) {
+    most_failing_ = (folders.size() - 1) / 2;
+  }
   // Nodes may be running. In this order, whatever is seen rests on things that are seen too.
   for (const Path& path : folders) {
     Folder& folder = folders_.emplace_back();
@@ -100,7 +105,7 @@ History::History(FileSystem& files, std::span<const Path> folders, Notify notify
     folder.cuts.emplace(files, folder.path, folder.on_read_error);
   }
   for (Folder& folder : folders_) {
-    folder.blocks.emplace(files, folder.path, folder.on_read_error);
+    folder.blocks = std::make_unique<BlockStore>(files, folder.path, folder.on_read_error);
     for (SpanFiles* kind :
          {&folder.reports->files(), &folder.cuts->files(), &folder.blocks->packs().files()}) {
       kind->hold_oldest(std::min(kMostHeldOfAKind, kMostHeldOfAKind * 4 / folders_.size()));
@@ -108,6 +113,9 @@ History::History(FileSystem& files, std::span<const Path> folders, Notify notify
   }
   read_labels();
   find_ends();
+  if (source == Source::kCluster) {
+    end_where_two_folders_do();
+  }
   floors_ = {kept(&Floors::receptions).front().first, kept(&Floors::reports).front().first};
   require_one_history();
 }
@@ -118,10 +126,12 @@ void History::do_without(const Folder& folder, const Error& error) {
   const bool has_twin = std::ranges::any_of(folders_, [&](Folder& other) {
     return other.path != folder.path && !other.is_archive && other.cuts->files().bytes() != 0;
   });
-  if (folder.is_archive || !has_twin || (failing_ != nullptr && failing_ != &folder)) {
+  const std::scoped_lock held(failing_mutex_);
+  if (folder.is_archive || !has_twin ||
+      (!failing_.contains(&folder) && failing_.size() == most_failing_)) {
     throw Error(error);
   }
-  if (std::exchange(failing_, &folder) == nullptr) {
+  if (failing_.insert(&folder).second) {
     notify_(fmt::format("{}; the other folders stand in for this one", error.what()));
   }
 }
@@ -201,6 +211,31 @@ void History::find_ends() {
                         with_cuts, settings_.members.size()));
   }
   eras_.push_back(era(head_.epoch));
+}
+
+// The folders were listed one after another, so the last may alone have the last few ticks. One
+// that is further ahead than that has no peer that is up to date, and counts by itself.
+void History::end_where_two_folders_do() {
+  const auto runner_up = [&](const engine::Tick& best, const auto& end_of) {
+    std::vector<engine::Tick> ends;
+    for (const Folder& folder : folders_) {
+      if (folder.head && folder.head->epoch == head_.epoch &&
+          end_of(folder).number + kListingTicks > best.number) {
+        ends.push_back(end_of(folder));
+      }
+    }
+    std::ranges::sort(ends, std::greater{}, &engine::Tick::number);
+    return ends.size() > 1 ? ends[1] : best;
+  };
+  const engine::Tick end = runner_up(head_.tick, [](const Folder& one) { return one.head->tick; });
+  const engine::Tick published =
+      runner_up(last_published_, [](const Folder& one) { return one.last_published; });
+  last_published_ = end == head_.tick ? published : std::min(published, end, by_number);
+  for (const Folder& folder : folders_) {
+    if (folder.head && folder.head->position() == Position{head_.epoch, end.number}) {
+      head_ = *folder.head;
+    }
+  }
 }
 
 // What was published was settled, so it is in no dead fork. After a restore from an older copy, or
@@ -439,7 +474,12 @@ void History::find_block(BlockId id, const Cut& cut, const Accept& accept) {
       return;
     }
     for (Folder& folder : folders_) {
-      folder.blocks.emplace(files_, folder.path, folder.on_read_error);
+      const auto list_again = [&] {
+        return std::make_unique<BlockStore>(files_, folder.path, folder.on_read_error);
+      };
+      if (auto blocks = try_read(folder.on_read_error, list_again)) {
+        folder.blocks = std::move(*blocks);
+      }
     }
   }
   fail_missing(fmt::format("block {:016x}/{} of tick {} ({})", id.source, id.number,

@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <span>
@@ -57,10 +59,18 @@ struct FoundBlocks {
   bool begin_afresh = false;
 };
 
+enum class Source : std::uint8_t {
+  kFolders,
+  // Those of running nodes, which may die while they are read. History then ends with the last tick
+  // that two of them hold, and reads may fail in any that are fewer than half.
+  kCluster,
+};
+
 class History {
  public:
   // Throws Error if the folders hold no cut, or belong to different clusters or histories.
-  History(FileSystem& files, std::span<const Path> folders, Notify notify);
+  History(FileSystem& files, std::span<const Path> folders, Notify notify,
+          Source source = Source::kFolders);
   History(const History&) = delete;
   History& operator=(const History&) = delete;
 
@@ -124,7 +134,7 @@ class History {
     std::optional<ReportLog> reports;
     std::optional<CheckpointStore> checkpoints;
     std::optional<CutStore> cuts;
-    std::optional<BlockStore> blocks;
+    std::unique_ptr<BlockStore> blocks;
     std::deque<std::shared_ptr<PackReader>> readers;  // The newest first.
     Floors floors{1, 1};
     bool is_archive = false;
@@ -149,6 +159,7 @@ class History {
   [[nodiscard]] TickNumber floor_of_nodes(TickNumber Floors::*floor) const;
   void read_labels();
   void find_ends();
+  void end_where_two_folders_do();
   void require_one_history();
   [[nodiscard]] bool is_replaced(const Folder& folder, const Folder& other) const;
   [[nodiscard]] std::optional<Era> era_before(const Cut& start) const;
@@ -160,7 +171,9 @@ class History {
   FileSystem& files_;
   Notify notify_;
   std::deque<Folder> folders_;
-  const Folder* failing_ = nullptr;  // The one in which reads have failed.
+  std::size_t most_failing_ = 1;
+  std::mutex failing_mutex_;
+  std::set<const Folder*> failing_;  // Those in which reads have failed.
   Cut head_;
   Settings settings_;
   Floors floors_{1, 1};
