@@ -58,7 +58,7 @@ class Calibration : public std::enable_shared_from_this<Calibration> {
   [[nodiscard]] TickNumber next_tick() const { return next_tick_; }
   [[nodiscard]] bool busy() const { return busy_; }
   [[nodiscard]] bool failed() const { return failed_; }  // At next_tick(). It is then of no use.
-  void step(Input input);
+  void step(std::vector<Input> inputs);  // From next_tick() on. Only the last may save.
 
   [[nodiscard]] TickNumber first_kept() const;
   [[nodiscard]] SharedBasis at(TickNumber tick) const;  // Null unless it is kept.

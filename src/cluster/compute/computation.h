@@ -63,10 +63,11 @@ class Computation {
   void stop_computing();
   void stop_all();
   void stop_what_is_lost();
-  void stop_units();
+  void stop_units(const UnitSet& were_covered);
   void start_what_is_missing();
   void start_from_checkpoint(const std::vector<StageId>& stages);
-  void copy_units(const UnitSet& units);
+  [[nodiscard]] TickNumber first_useful_snapshot() const;
+  void copy_units(const UnitSet& at_leisure, const UnitSet& at_once);
   void forget_the_past();
 
   [[nodiscard]] bool may_compute(TickNumber tick) const;
@@ -74,10 +75,14 @@ class Computation {
   [[nodiscard]] std::optional<BlockSupply::Gathered> traffic_of(TickNumber tick,
                                                                 const LaneSet& lanes);
   [[nodiscard]] bool has_begun(const recording::Skip& step) const;
+  [[nodiscard]] bool serial_stages_come_first() const;
   [[nodiscard]] bool awaits_stragglers(TickNumber tick, const UnitSet& units) const;
   void heed_skips();
   void step_calibration();
+  [[nodiscard]] TickNumber last_of_job_from(TickNumber tick) const;
+  [[nodiscard]] std::optional<Crew::Input> input_of(TickNumber tick, UnitSet& units);
   void step_units(TickNumber tick, const UnitSet& units);
+  void step_publisher();
   void on_yield(const Crew::Yield& yield);
   void note_failure(TickNumber tick, StageId stage);
   void tell();
@@ -110,7 +115,7 @@ class Computation {
   UnitSet from_the_past_;  // The publishers wait for results that no copy has kept.
   UnitSet newcomers_;      // They have not yet been live here.
   SteadyTime calibration_began_;
-  // When a node last asked for results from before the unit started here.
+  // When a node last asked in vain for results from before the unit started here.
   std::array<SteadyTime, kUnitCount> past_wanted_at_{};
   std::pair<TickNumber, SteadyTime> calibrated_;  // The next tick, and since when it has been.
   std::pair<TickNumber, SteadyTime> published_;   // The last tick, and since when more is owed.

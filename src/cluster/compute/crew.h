@@ -23,12 +23,16 @@ class Crew : public std::enable_shared_from_this<Crew> {
     std::size_t state_bytes = 0;  // When it was last saved.
   };
 
-  struct Order {
+  struct Input {
     SharedBasis basis;
-    UnitSet units;  // Lanes or tiles, all waiting for that tick.
-    std::vector<SharedBytes> inputs;
+    std::vector<SharedBytes> parts;  // As UnitStep::inputs.
     UnitSet skipping;
     UnitSet saving;
+  };
+
+  struct Order {
+    UnitSet units;               // Lanes or tiles, all waiting for the first tick.
+    std::vector<Input> ticks;    // Consecutive.
     bool in_background = false;  // It gets one thread.
   };
 
@@ -65,7 +69,7 @@ class Crew : public std::enable_shared_from_this<Crew> {
   struct Underway;
 
   void run_jobs(const std::shared_ptr<Underway>& underway);
-  void finish(const Underway& underway);
+  void finish(const Underway& underway, const UnitStep& step);
   void stop_waiting(const UnitSet& units);
 
   Jobs& jobs_;

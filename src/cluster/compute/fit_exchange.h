@@ -3,6 +3,7 @@
 // make the fit itself.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -35,6 +36,8 @@ class FitExchange : public std::enable_shared_from_this<FitExchange> {
   [[nodiscard]] std::optional<WallTime> ready_until() const;
   // Whether a tick that needs those due up to then can be computed. If not, it hurries them.
   [[nodiscard]] bool demand(WallTime due);
+  // A tick that has been cut needs those due up to then, so they get full priority.
+  void hurry(WallTime due);
 
   void on_fetch(NodeId node, const FetchFit& fetch);
   void on_answer(NodeId node, const FitAnswer& answer);
@@ -46,6 +49,9 @@ class FitExchange : public std::enable_shared_from_this<FitExchange> {
     SteadyTime since;
     State state = State::kSought;
     bool is_demanded = false;
+    bool is_hurried = false;  // It is being made or loaded at full priority.
+    bool was_fetched = false;
+    SharedBytes fetched;  // Until it is loaded.
     std::vector<NodeId> asked;
     std::vector<NodeId> declined;
     std::map<NodeId, FitResult> results;  // They agree.
@@ -61,13 +67,15 @@ class FitExchange : public std::enable_shared_from_this<FitExchange> {
     SteadyTime since;
   };
 
-  // The nodes that could make it, in the order in which it falls to them.
+  // The two to which it falls. This node is left out if it is far behind them, or has begun it.
   [[nodiscard]] std::vector<NodeId> makers_of(const Fit& fit) const;
   void seek(Fit& fit);
   void advance();
+  [[nodiscard]] bool is_urgent(const Fit& fit) const { return fit.job->due() <= hurried_until_; }
+  void compute(Fit& fit, std::function<void()> work, std::function<void(bool)> done);
   void make(Fit& fit);
   void fetch_results();
-  void take(Fit& fit, SharedBytes blob);
+  void load(Fit& fit);
   void finish(const std::shared_ptr<engine::FitJob>& job, State state);
   [[nodiscard]] bool try_to_answer(const Request& request);
 
@@ -76,8 +84,10 @@ class FitExchange : public std::enable_shared_from_this<FitExchange> {
   TickNumber tick_ = 0;  // 0 while it follows no calibrator.
   WallTime time_;
   std::optional<WallTime> demanded_;
+  WallTime hurried_until_;
   SteadyTime reviewed_;
-  std::size_t making_ = 0;
+  std::size_t aside_ = 0;    // Jobs under way at low priority,
+  std::size_t hurried_ = 0;  // and at full.
   std::map<Digest, Fit> fits_;
   std::map<Digest, Kept> kept_;  // Those made here.
   std::vector<Request> requests_;

@@ -43,6 +43,11 @@ class FittingNode : public TestShell {
   void compute(std::function<void()> work, std::function<void(bool)> done) override {
     computations.emplace_back(std::move(work), std::move(done));
   }
+  void compute_aside(std::function<void()> work, std::function<void(bool)> done) override {
+    if (!starves_low_priority) {
+      compute(std::move(work), std::move(done));
+    }
+  }
 
   [[nodiscard]] std::uint64_t count_of(const std::string& name) const {
     return mesh.counters().contains(name) ? mesh.counters().at(name) : 0;
@@ -52,6 +57,7 @@ class FittingNode : public TestShell {
   std::vector<std::pair<std::function<void()>, std::function<void(bool)>>> computations;
   bool is_up = true;
   bool computes = true;
+  bool starves_low_priority = false;
   bool crashes = false;
   Mesh mesh;
   recording::MemoryFileSystem disk;
@@ -247,6 +253,56 @@ TEST_F(FitExchangeTest, NoTickWaitsForAStarvedThreadToMakeASmallFit) {
   EXPECT_TRUE(nodes[0].fits->demand(kDue - 1ns));
   EXPECT_EQ(nodes[0].fits->ready_until(), kDue - 1ns);
   EXPECT_TRUE(nodes[0].fits->demand(kDue));
+}
+
+TEST_F(FitExchangeTest, AFitThatATickNeedsIsMadeOrLoadedAtFullPriority) {
+  for (FittingNode& node : nodes) {
+    node.starves_low_priority = true;
+  }
+  begin_all(1);
+  pass(200ms);
+  for (FittingNode& node : nodes) {
+    node.fits->hurry(kDue - 1ns);
+  }
+  pass(200ms);
+  EXPECT_EQ(count_of("fits_hurried"), 0U);
+  for (FittingNode& node : nodes) {
+    node.fits->hurry(kDue);
+  }
+  pass(200ms);
+  EXPECT_TRUE(all_are_ready());
+  EXPECT_GT(count_of("fits_fetched"), 0U);
+}
+
+TEST_F(FitExchangeTest, AMakerThatIsTooSlowForATickTakesTheFitFromTwoOthers) {
+  begin_all(1);
+  FittingNode& slow = a_maker();
+  slow.starves_low_priority = true;
+  slow.computations.clear();
+  pass(1s);
+  slow.fits->hurry(kDue);
+  ASSERT_EQ(std::exchange(slow.computations, {}).size(), 1U);
+  pass(300ms);
+  EXPECT_GE(slow.fits->ready_until(), kDue);
+  EXPECT_EQ(slow.count_of("fits_fetched"), 1U);
+}
+
+TEST(FitOvertime, IsLongForANodeThatTheOthersCannotDoWithout) {
+  FittingNode node(1);
+  const auto hear = [&](NodeId other, UnitSet live, WallTime fitted_until) {
+    node.mesh.on_heard(other);
+    node.mesh.on_heartbeat(other, {.hears = {1},
+                                   .engine = {.version = engine::kEngineVersion,
+                                              .live = live,
+                                              .fitted_until = fitted_until}});
+    node.mesh.refresh();
+  };
+  hear(2, 3, kDue);
+  hear(3, 3, kDue + 9s);
+  hear(4, 1, kDue + 9s);
+  EXPECT_EQ(fit_overtime(node.mesh, kDue + 9s), 9s);
+  hear(4, 3, kDue + 9s);
+  EXPECT_EQ(fit_overtime(node.mesh, kDue + 9s), 2s);
 }
 
 TEST(FitOvertime, IsShortInASmallNetwork) {

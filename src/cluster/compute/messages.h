@@ -55,6 +55,7 @@ struct FetchResults {
   Channel channel = Channel::kLive;
   bool also_as_they_come = false;  // Send the outputs of those ticks that are still to be computed.
   UnitSet digests_only;            // Of `units`.
+  bool was_in_vain = false;        // Every node has been asked for the first tick before.
 };
 
 // A stage's state after a tick.

@@ -89,7 +89,8 @@ void ResultInbox::seek(const Ballots::Need& need, bool past) {
         nodes.push_back(peer.id());
       }
     }
-    ask(nodes, fetch, now - wait.since < kPatience);
+    fetch.was_in_vain = wait.has_asked_all;
+    wait.has_asked_all |= ask(nodes, fetch, now - wait.since < kPatience);
   }
   if (past) {
     return;
@@ -117,7 +118,7 @@ UnitSet ResultInbox::supplied_by_others_than(NodeId node) const {
   return units;
 }
 
-void ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch, bool shares_out) {
+bool ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch, bool shares_out) {
   for (const Asked& asked : asked_) {
     const FetchResults& earlier = asked.fetch;
     if (earlier.first <= fetch.first && fetch.first <= earlier.last &&
@@ -135,6 +136,7 @@ void ResultInbox::ask(std::span<const NodeId> nodes, FetchResults fetch, bool sh
     }
     mesh_.count(fetch.also_as_they_come ? "outputs_asked_of_second_copy" : "results_fetched");
   }
+  return fetch.units.any();
 }
 
 void ResultInbox::keep(TickNumber first, TickNumber last) {

@@ -34,6 +34,7 @@ class ResultInbox {
   struct Wait {
     SteadyTime since;
     SteadyTime look_at;
+    bool has_asked_all = false;
   };
   struct Asked {
     FetchResults fetch;
@@ -44,7 +45,8 @@ class ResultInbox {
 
   void seek(const Ballots::Need& need, bool past);
   [[nodiscard]] UnitSet supplied_by_others_than(NodeId node) const;
-  void ask(std::span<const NodeId> nodes, FetchResults fetch, bool shares_out);
+  // False if all of it has been asked for already.
+  bool ask(std::span<const NodeId> nodes, FetchResults fetch, bool shares_out);
 
   Mesh& mesh_;
   MadeHere made_here_;

@@ -30,10 +30,11 @@ void SnapshotSupply::on_snapshots(NodeId node, const Snapshots& saved) {
   }
 }
 
-const SnapshotSupply::Snapshot* SnapshotSupply::newest_agreed(UnitId unit) const {
+const SnapshotSupply::Snapshot* SnapshotSupply::newest_agreed(UnitId unit, TickNumber until) const {
   const Snapshot* newest = nullptr;
   for (const Snapshot& each : known_[unit]) {
-    if (each.witnesses.size() >= 2 && (newest == nullptr || each.tick > newest->tick)) {
+    if (each.witnesses.size() >= 2 && each.tick <= until &&
+        (newest == nullptr || each.tick > newest->tick)) {
       newest = &each;
     }
   }
@@ -59,6 +60,22 @@ void SnapshotSupply::begin_move(const UnitSet& units, TickNumber since) {
   }
 }
 
+std::optional<TickNumber> SnapshotSupply::tick_of(UnitId unit, TickNumber since,
+                                                  TickNumber until) const {
+  const Snapshot* snapshot = newest_agreed(unit, until);
+  return snapshot != nullptr && snapshot->tick >= since &&
+                 !mesh_.in_reach(snapshot->witnesses).empty()
+             ? std::optional(snapshot->tick)
+             : std::nullopt;
+}
+
+bool SnapshotSupply::begin_rescue(UnitId unit, TickNumber since, TickNumber until) {
+  if (!moving_.contains(unit) && tick_of(unit, since, until)) {
+    moving_[unit] = *newest_agreed(unit, until);
+  }
+  return moving_.contains(unit);
+}
+
 std::vector<SavedState> SnapshotSupply::take_moved(const UnitSet& units) {
   Blobs& blobs = mesh_.blobs();
   const bool is_in_vain = blobs.misses(BlobUse::kMove) > kMostMisses;
@@ -73,6 +90,9 @@ std::vector<SavedState> SnapshotSupply::take_moved(const UnitSet& units) {
     } else if (units[unit] && !is_in_vain && !holders.empty()) {
       wanted.push_back({snapshot.name, holders});
       return false;
+    } else if (units[unit]) {
+      std::erase_if(known_[unit],
+                    [&](const Snapshot& each) { return each.tick <= entry.second.tick; });
     }
     return true;
   });

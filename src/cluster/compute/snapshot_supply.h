@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/peers/mesh.h"
@@ -18,6 +19,11 @@ class SnapshotSupply {
 
   // Begins to fetch the freshest few of these, if they are from `since` on and none is on its way.
   void begin_move(const UnitSet& units, TickNumber since);
+  // Of the freshest that two have made, from `since` to `until`.
+  [[nodiscard]] std::optional<TickNumber> tick_of(UnitId unit, TickNumber since,
+                                                  TickNumber until) const;
+  // Begins to fetch that one, however many are on their way. False if there is none to be had.
+  [[nodiscard]] bool begin_rescue(UnitId unit, TickNumber since, TickNumber until);
   // Those of `units` that have come. Any others are no longer fetched.
   [[nodiscard]] std::vector<SavedState> take_moved(const UnitSet& units);
 
@@ -32,7 +38,7 @@ class SnapshotSupply {
     Blobs::Holders witnesses;
   };
 
-  [[nodiscard]] const Snapshot* newest_agreed(UnitId unit) const;
+  [[nodiscard]] const Snapshot* newest_agreed(UnitId unit, TickNumber until = ~TickNumber{0}) const;
 
   Mesh& mesh_;
   std::array<std::vector<Snapshot>, kUnitCount> known_;

@@ -37,5 +37,16 @@ TEST_F(SnapshotsOfALane, NoCopyStartsFromAStateThatOnlyOneNodeHasMade) {
   EXPECT_EQ(*move().at(0).saved, Bytes{7});
 }
 
+TEST_F(SnapshotsOfALane, ARescueTakesTheFreshestThatIsAgreedAndPublished) {
+  for (const TickNumber tick : {40, 60, 80}) {
+    saved_by(2, tick, static_cast<std::uint8_t>(tick));
+    saved_by(3, tick, static_cast<std::uint8_t>(tick));
+  }
+  saved_by(2, 70, 70);
+  EXPECT_FALSE(supply.begin_rescue(0, 61, 79));
+  ASSERT_TRUE(supply.begin_rescue(0, 40, 79));
+  EXPECT_EQ(supply.take_moved(1).at(0).tick, 60U);
+}
+
 }  // namespace
 }  // namespace wam::cluster

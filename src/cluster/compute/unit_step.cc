@@ -155,26 +155,29 @@ class TileStepper {
 // The counted work misjudges some lanes eightfold, and the timed work lacks what helpers did. The
 // time includes waiting for a processor, so that a crowded machine is given less, but not a pause.
 template <class Stepper>
-void work_with(UnitStep& step) {
-  std::optional<Stepper> stepper;
-  ThreadTime began = step.thread_time();
-  for (std::size_t index = step.next_task++; index < step.tasks.size(); index = step.next_task++) {
-    Task& task = step.tasks[index];
-    (stepper ? *stepper : stepper.emplace(step))(task);
-    const ThreadTime ended = step.thread_time();
-    const auto timed_us = static_cast<std::uint32_t>(
-        std::min(ended.now - began.now, kMostWaiting * (ended.used - began.used)) / 1us);
-    began = ended;
-    if (task.result) {
-      task.result->work_us = std::max(task.result->work_us, timed_us);
+void work_with(UnitSteps& steps) {
+  std::vector<std::optional<Stepper>> steppers(steps.ticks.size());
+  ThreadTime began = steps.thread_time();
+  for (std::size_t index = steps.next_task++; index < steps.units(); index = steps.next_task++) {
+    for (std::size_t tick = 0; tick < steps.ticks.size(); ++tick) {
+      Task& task = steps.ticks[tick].tasks[index];
+      std::optional<Stepper>& stepper = steppers[tick];
+      (stepper ? *stepper : stepper.emplace(steps.ticks[tick]))(task);
+      const ThreadTime ended = steps.thread_time();
+      const auto timed_us = static_cast<std::uint32_t>(
+          std::min(ended.now - began.now, kMostWaiting * (ended.used - began.used)) / 1us);
+      began = ended;
+      if (task.result) {
+        task.result->work_us = std::max(task.result->work_us, timed_us);
+      }
     }
   }
 }
 
 }  // namespace
 
-void UnitStep::work() {
-  if (is_lane(tasks.front().id)) {
+void UnitSteps::work() {
+  if (is_lane(ticks.front().tasks.front().id)) {
     work_with<LaneStepper>(*this);
   } else {
     work_with<TileStepper>(*this);

@@ -1,4 +1,4 @@
-// One tick of some lanes, or of some tiles, as the compute threads see it.
+// One or more ticks of some lanes, or of some tiles, as the compute threads see them.
 #pragma once
 
 #include <atomic>
@@ -33,10 +33,15 @@ struct UnitStep {
   std::vector<Task> tasks;
   UnitHook after_unit_step;
   engine::ForEach for_each;
+};
+
+struct UnitSteps {
+  std::vector<UnitStep> ticks;  // Consecutive, and with the same units in the same order.
   std::function<ThreadTime()> thread_time;
   std::atomic<std::size_t> next_task = 0;
 
-  // Does tasks until none is left. Several threads may call it at once.
+  [[nodiscard]] std::size_t units() const { return ticks.front().tasks.size(); }
+  // Takes units through all the ticks until none is left. Several threads may call it at once.
   void work();
 };
 

@@ -44,9 +44,10 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   void on_slices() { builder_.poll(); }
   void on_digests(NodeId node, const PublishedDigests& theirs);
   void review();
-  // While it is idle. `basis` is of next_step().
-  void poll(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox,
-            std::span<const StageId> skipped);
+  // While it is idle, for next_step() and the ticks after it. False if some input is missing.
+  [[nodiscard]] bool prepare(const CutLog& log, const SharedBasis& basis, ResultInbox& inbox,
+                             std::span<const StageId> skipped);
+  void step();  // Through those that are prepared, if any.
 
  private:
   struct Stage;
@@ -64,6 +65,7 @@ class Publishing : public std::enable_shared_from_this<Publishing> {
   std::shared_ptr<Stage> stage_;
   TickNumber next_tick_;
   PublisherCheck check_;
+  std::vector<std::shared_ptr<Step>> prepared_;
   std::deque<std::shared_ptr<Step>> held_;  // From next_tick_ on.
   std::optional<SteadyTime> contradicted_since_;
   bool busy_ = false;
