@@ -32,6 +32,7 @@ struct SimOptions {
   std::filesystem::path out;
   bool no_receptions = false;
   bool overwrite = false;
+  bool tape = false;
   std::vector<std::filesystem::path> clusters;
   std::uint16_t beast_port = 0;
   bool score = false;
@@ -140,12 +141,17 @@ void run_sim(const SimOptions& options) {
   std::optional<sim::RunFiles> files;
   if (!options.out.empty()) {
     using enum sim::RunFiles::Contents;
-    files.emplace(options.out, world, start, options.no_receptions ? kNoReceptions : kEverything);
+    files.emplace(options.out, world, start,
+                  options.no_receptions || options.tape ? kNoReceptions : kEverything);
   }
   sim::Simulation simulation(world, start, options.seconds,
                              {options.share[0] - 1, options.share[1]});
   if (options.live()) {
     fly_live(options, world, simulation, files, start);
+  } else if (options.tape) {
+    sim::ReceptionStream stream(simulation, [&](const sim::Slice& slice) { files->append(slice); });
+    station::write_tape(options.out / station::kTapeFile,
+                        [&](Reception& reception) { return stream.next(reception); });
   } else {
     fly_to_files(simulation, *files, start, options.seconds);
   }
@@ -183,12 +189,16 @@ void add_sim_command(CLI::App& app) {
                              ->description(
                                  "Fly live into this cluster, made from the same seed's network; "
                                  "twice for two centres");
+  CLI::Option* tape =
+      command->add_flag("--tape", options->tape, "Write the receptions for wam play --tape")
+          ->needs(out)
+          ->excludes(cluster);
   command
       ->add_option("--beast-port", options->beast_port,
                    "Fly live onto loopback ports from this one up, listed in beast.csv")
       ->check(CLI::Range(1, 65'535))
       ->needs(out)
-      ->excludes(cluster);
+      ->excludes(cluster, tape);
   command->add_flag("--score", options->score,
                     "Keep a running score of the live feed on standard input");
   command->add_option("--start-ns", options->start_ns, "When the run starts (live default: now)")

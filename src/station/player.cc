@@ -4,10 +4,12 @@
 #include <unistd.h>
 #include <algorithm>
 #include <cstdio>
+#include <tuple>
 #include <utility>
 
 #include "base/error.h"
 #include "station/player_centre.h"
+#include "station/shift.h"
 
 namespace wam::station {
 namespace {
@@ -54,11 +56,26 @@ class Player {
     Reception reception;
     more_ = next(reception);
     connect();
-    start(reception);
+    start(more_ ? std::optional(reception.delivered) : std::nullopt);
     for (; more_ && !stopped_; more_ = next(reception)) {
       deal(reception);
     }
     pass_on();
+    return finish();
+  }
+
+  bool run(const Tape& tape) {
+    keeps_all_in_memory_ = false;
+    connect();
+    start(tape.first_delivered());
+    for (PlayerCentre& centre : centres_) {
+      centre.play(tape, shift_);
+    }
+    return finish();
+  }
+
+ private:
+  bool finish() {
     while (!stopped_ && last().unacknowledged() > 0) {
       wait();
     }
@@ -74,7 +91,6 @@ class Player {
     return !stopped_;
   }
 
- private:
   [[nodiscard]] const PlayerCentre& first() const {
     return *std::ranges::min_element(centres_, {}, &PlayerCentre::unacknowledged);
   }
@@ -96,22 +112,14 @@ class Player {
     }
   }
 
-  void start(const Reception& first) {
-    shift_ = options_.shift.value_or(more_ ? net::wall_now() - first.delivered : Duration{});
+  void start(std::optional<WallTime> first) {
+    shift_ = options_.shift.value_or(first ? net::wall_now() - *first : Duration{});
     fmt::print("shift_ns {}\n", shift_.count());
     static_cast<void>(std::fflush(stdout));
-    if (const Duration lead = WallTime{shifted(first.delivered.ns)} - net::wall_now();
+    if (const Duration lead = first ? shifted({}, *first, shift_).second - net::wall_now() : 0s;
         lead > kProgressEvery) {
       spdlog::info("the first reception is due in {:.0f} s", to_seconds(lead));
     }
-  }
-
-  [[nodiscard]] std::int64_t shifted(std::int64_t ns) const {
-    ns += shift_.count();
-    if (more_ && (ns < 0 || ns >= kLatestTimeNs)) {
-      throw Error("a shift of {} ns puts a reception before 1970 or after 2115", shift_.count());
-    }
-    return ns;
   }
 
   // The centre that is ahead sets the pace. No report rests on the past, so for that the other is
@@ -127,11 +135,8 @@ class Player {
   }
 
   void deal(Reception reception) {
-    // A counter starts anywhere, and may have no room to go back. Its offset means nothing.
-    if (reception.arrival.ns + shift_.count() >= 0) {
-      reception.arrival.ns = shifted(reception.arrival.ns);
-    }
-    reception.delivered.ns = shifted(reception.delivered.ns);
+    std::tie(reception.arrival, reception.delivered) =
+        shifted(reception.arrival, reception.delivered, shift_);
     if (reception.delivered >= batch_ends_ || in_batch_ == kBatchReceptions) {
       pass_on();
       while (!stopped_ && is_too_far_ahead(reception.delivered)) {
@@ -163,7 +168,7 @@ class Player {
     bool one_is_idle = false;
     for (PlayerCentre& centre : centres_) {
       centre.watch(now);
-      if (centres_.size() > 1) {
+      if (centres_.size() > 1 && keeps_all_in_memory_) {
         centre.drop_while_over(memory_);
       }
       status_.add(centre.status());
@@ -202,6 +207,7 @@ class Player {
   net::Loop loop_;
   bool stopped_ = false;
   bool more_ = false;
+  bool keeps_all_in_memory_ = true;
   Duration shift_{};
   WallTime batch_ends_;
   std::uint64_t in_batch_ = 0;
@@ -219,6 +225,11 @@ class Player {
 bool play(const std::vector<net::ClusterFile>& centres, const PlayOptions& options,
           const std::vector<Station>& stations, const std::function<bool(Reception&)>& next) {
   return Player(centres, options, stations).run(next);
+}
+
+bool play(const std::vector<net::ClusterFile>& centres, const PlayOptions& options,
+          const std::vector<Station>& stations, const Tape& tape) {
+  return Player(centres, options, stations).run(tape);
 }
 
 }  // namespace wam::station

@@ -10,6 +10,7 @@
 #include "net/cluster_file.h"
 #include "radio/reception.h"
 #include "station/gateway_plan.h"
+#include "station/tape.h"
 
 namespace wam::station {
 
@@ -32,5 +33,8 @@ struct PlayOptions {
 [[nodiscard]] bool play(const std::vector<net::ClusterFile>& centres, const PlayOptions& options,
                         const std::vector<Station>& stations,
                         const std::function<bool(Reception&)>& next);
+// The same, with no limit on what is unacknowledged.
+[[nodiscard]] bool play(const std::vector<net::ClusterFile>& centres, const PlayOptions& options,
+                        const std::vector<Station>& stations, const Tape& tape);
 
 }  // namespace wam::station

@@ -67,6 +67,19 @@ void PlayerCentre::pass_on() {
   }
 }
 
+void PlayerCentre::play(const Tape& tape, Duration shift) {
+  std::vector<std::vector<TapeHead>> heads(shards_.size());
+  for (const StationId station : tape.stations()) {
+    if (const auto shard = shard_of(station)) {
+      heads[*shard].emplace_back(tape, station, shift);
+      dealt_ += tape.receptions_of(station);
+    }
+  }
+  for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
+    shards_[shard].add(std::move(heads[shard]));
+  }
+}
+
 void PlayerCentre::watch(SteadyTime now) {
   const std::uint64_t saved_before = std::exchange(status_, {}).saved;
   for (Shard& shard : shards_) {

@@ -18,9 +18,10 @@ class PlayerCentre {
                const std::vector<Station>& stations, std::optional<std::size_t> number,
                const Shard::Acked& acked);
 
-  void deal(const Reception& reception);  // It ignores other programs' stations.
-  void pass_on();                         // To the threads.
-  void watch(SteadyTime now);             // Updates the rest. Throws what has stopped a thread.
+  void deal(const Reception& reception);        // It ignores other programs' stations.
+  void pass_on();                               // To the threads.
+  void play(const Tape& tape, Duration shift);  // In place of those two.
+  void watch(SteadyTime now);  // Updates the rest. Throws what has stopped a thread.
   void drop_while_over(std::uint64_t most_waiting);  // As of the last watch().
 
   [[nodiscard]] const Uplink::Status& status() const { return status_; }

@@ -41,6 +41,8 @@ class Sender final : public net::Caller {
   void add(std::vector<Run> runs);
   void add_backlog(std::vector<Run> runs);  // Old, whatever the wall clock says.
 
+  void limit_backlog(std::size_t receptions) { options_.most_backlog = receptions; }
+
   void on_open(net::Line line) override;
   void on_message(net::Line line, ByteView message) override;
   void on_closed(net::Line line, const std::string& reason) override;

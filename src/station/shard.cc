@@ -27,6 +27,11 @@ void Shard::add(std::vector<Reception> receptions) {
   waiting_.push_back(std::move(receptions));
 }
 
+void Shard::add(std::vector<TapeHead> heads) {
+  const std::scoped_lock lock(mutex_);
+  heads_ = std::move(heads);
+}
+
 Uplink::Status Shard::status() {
   if (thread_.wait_for(0s) == std::future_status::ready) {
     thread_.get();
@@ -74,6 +79,9 @@ bool Shard::hand_over_what_is_due() {
 
 bool Shard::take_batch() {
   const std::scoped_lock lock(mutex_);
+  for (TapeHead& head : std::exchange(heads_, {})) {
+    uplink_.hand_over(std::move(head));
+  }
   if (waiting_.empty()) {
     return false;
   }

@@ -29,6 +29,7 @@ class Shard {
   Shard& operator=(const Shard&) = delete;
 
   void add(std::vector<Reception> receptions);                // At least one.
+  void add(std::vector<TapeHead> heads);                      // Once.
   void set_dropping(bool dropping) { dropping_ = dropping; }  // What becomes due.
 
   // What it counts as saved has been written. Throws whatever has stopped the thread.
@@ -48,6 +49,7 @@ class Shard {
 
   std::mutex mutex_;
   std::deque<std::vector<Reception>> waiting_;
+  std::vector<TapeHead> heads_;
   Uplink::Status status_{.connected = false};
 
   std::atomic<bool> dropping_ = false;

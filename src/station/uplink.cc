@@ -10,6 +10,11 @@ namespace {
 // gateway an upload.
 constexpr Duration kStep = 4ms;
 
+// A few of a sender's windows.
+std::size_t most_backlog_of(std::size_t crowd) {
+  return std::clamp<std::size_t>(1'000'000 / (crowd + 1), 2048, 50'000);
+}
+
 }  // namespace
 
 void Uplink::Status::add(const Status& other) {
@@ -32,6 +37,7 @@ Uplink::Uplink(net::Loop& loop, const net::ClusterFile& cluster, const GatewayPl
       cluster_(cluster),
       plan_(plan),
       connections_per_station_(connections_per_station),
+      most_backlog_(most_backlog_of(connections_per_station ? plan.crowd() : 0)),
       on_saved_(std::move(on_saved)),
       undialled_(stations) {
   dial_more();
@@ -70,12 +76,40 @@ void Uplink::connect(Group& group, StationId station) {
                                : cluster_.credentials(net::Role::kConcentrator),
       LinkOptions{
           .station = station, .nodes = nodes_in(cluster_), .shared = !connections_per_station_},
-      [this](const Run& run, Outcome outcome) { on_settled(run, outcome); });
+      std::bind_front(&Uplink::on_settled, this, std::ref(group)));
 }
 
 void Uplink::hand_over(const Reception& reception) {
   group_of(reception.station).runs.add(reception);
   ++counts_.handed_over;
+}
+
+void Uplink::hand_over(TapeHead head) {
+  Group& group = group_of(head.station());
+  group.link->sender().limit_backlog(most_backlog_);
+  group.heads.push_back(std::move(head));
+}
+
+void Uplink::play_tapes(Group& group) {
+  std::vector<Run> runs;
+  if (std::size_t held = group.link->sender().outbox().old_receptions();
+      held < most_backlog_ / 2 && std::exchange(group.has_put_back, false)) {
+    for (TapeHead& head : group.heads) {
+      for (std::size_t taken = 1; taken > 0 && held < most_backlog_ * 3 / 4; held += taken) {
+        taken = head.take_again(runs);
+      }
+    }
+    group.has_put_back = !runs.empty();
+    group.link->send_backlog(std::exchange(runs, {}));
+  }
+  const WallTime now = net::wall_now();
+  for (TapeHead& head : group.heads) {
+    head.take_until(now, runs);
+  }
+  if (!runs.empty()) {
+    counts_.handed_over += receptions_in(runs);
+    group.link->send(std::move(runs));
+  }
 }
 
 SteadyTime Uplink::flush() {
@@ -87,6 +121,8 @@ SteadyTime Uplink::flush() {
     if (now + UploadClock::kEarliness >= group.next_upload) {
       if (!group.runs.empty()) {
         group.link->send(group.runs.take());
+      } else if (!group.heads.empty()) {
+        play_tapes(group);
       }
       group.next_upload =
           connections_per_station_ ? group.link->sender().next_upload() : now + kStep;
@@ -102,7 +138,12 @@ void Uplink::drop() {
   }
 }
 
-void Uplink::on_settled(const Run& run, Outcome outcome) {
+void Uplink::on_settled(Group& group, const Run& run, Outcome outcome) {
+  if (outcome == Outcome::kReleased) {
+    std::ranges::find(group.heads, run.station, &TapeHead::station)->put_back(run);
+    group.has_put_back = true;
+    return;
+  }
   (outcome == Outcome::kSaved ? counts_.saved : counts_.rejected) += run.receptions.size();
   if (outcome == Outcome::kSaved) {
     on_saved_(run);

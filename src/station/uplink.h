@@ -1,5 +1,5 @@
 // Gets the receptions of many stations acknowledged by a cluster, over TLS. It keeps in memory all
-// that is unacknowledged. Use it on its loop's thread.
+// that is unacknowledged, unless it is on a tape. Use it on its loop's thread.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -13,6 +13,7 @@
 
 #include "station/gateway_plan.h"
 #include "station/link.h"
+#include "station/tape.h"
 
 namespace wam::station {
 
@@ -46,6 +47,7 @@ class Uplink {
   // connections of its own sends when its agent would. A reception counts as fresh by its
   // `delivered` and this machine's wall clock.
   void hand_over(const Reception& reception);
+  void hand_over(TapeHead head);  // Its receptions, as they become due.
   SteadyTime flush();
   void drop();  // What is not yet sent, when no more can be kept.
 
@@ -54,6 +56,8 @@ class Uplink {
  private:
   struct Group {
     RunMaker runs{new_stream()};
+    std::vector<TapeHead> heads;
+    bool has_put_back = false;
     std::unique_ptr<Link> link;
     SteadyTime next_upload;
   };
@@ -61,12 +65,14 @@ class Uplink {
   void dial_more();
   Group& group_of(StationId station);
   void connect(Group& group, StationId station);
-  void on_settled(const Run& run, Outcome outcome);
+  void play_tapes(Group& group);
+  void on_settled(Group& group, const Run& run, Outcome outcome);
 
   net::Loop& loop_;
   const net::ClusterFile& cluster_;
   const GatewayPlan& plan_;
   bool connections_per_station_;
+  std::size_t most_backlog_;  // Of a group that plays tapes.
   std::function<void(const Run&)> on_saved_;
   std::vector<StationId> undialled_;
   std::map<std::size_t, Group> groups_;
