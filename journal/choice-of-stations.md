@@ -12,5 +12,21 @@ One sensor of an airfield then has the distance to the next site, and the others
 | Drop the member nearest to another, as receptions come. | The result hangs on the order of delivery, and a group would have to carry its members' places. Not built. |
 | Farthest-point order, in place of lots. | A station added 1,000 km away could reorder all the rest. By lot, a spacing depends only on stations within 100 km. Not built. |
 
+Where a stage has its own reason to prefer stations, as whose turn it is, `widen_base()` keeps that order and only makes sure that about half stand 10 km apart. So a network that is spread out keeps its choice.
+
+| change, each on top of the last | Mode A/C, 20 sensors | Mode S, 40 sensors | with a height | a town of 80, no beacon |
+|---|---|---|---|---|
+| 0.6.0 | 0 to 75% | 31 to 94% | 0 to 11% | 16 to 31% |
+| Fixes choose by spacing over range | 100% | 96 to 100% | 39 to 54% | |
+| A Mode S group holds 12, for 20 | | 95 to 100% | 38 to 55% | |
+| A region's stamps and rim widen their base | | | | 100% |
+| So does the fit's sample | | 100% | 91 to 95% | |
+
+The missing heights were first put down to the gate, which counts 20 clocks as less independent than 10. That was wrong, as the third row shows. The fit was a fourth place that chose by rank: the first 32 to hear, and then by turn, so it seldom saw the outer sites together.
+Twelve stayed all the same. It costs nothing here, bounds a fix as in Mode A/C, and takes 128 bytes off each waiting reply.
+The blind search of Mode A/C still takes the 11 nearest as partners. With 60 sensors it found every aircraft that was tried, so it was left.
+
+On 66 [really built](../docs/simulator.md#real-builds) odd networks, Mode A/C delivery went from 76.7 to 82.2%, and that of all from the start from 74.8 to 77.8%, with no more wrong reports. One draw, 3070010004, fell from 89 to 83%.
+
 **A due reply no longer goes ahead on any five stations.** The first five to deliver were mostly on the airfield, and their coarse fix used the reply up.
 At first five had to stand apart. That raised the median age at `peak` from 66 to 72 ms, because a station whose nearer neighbour did not hear counts as crowded. Now five or most must.

@@ -1,9 +1,11 @@
 #include "engine/calibration/fit/intake.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 
 #include "engine/solving/solver.h"
+#include "engine/solving/station_choice.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -14,14 +16,22 @@ constexpr Duration kUntestedSampleGap = 50ms;
 struct Member {
   const ReplySample* sample = nullptr;
   const StationRecord* station = nullptr;
+  float spacing_m = 0;
 };
 using Members = boost::container::static_vector<Member, kMostArrivals>;
+
+// The first may all stand on one airfield. Those that stay are put back in the order of time.
+void keep_first(std::size_t count, auto& members) {
+  widen_base(members, count, kMostHearings / 2, [](const Member& one) { return one.spacing_m; });
+  members.resize(std::min(members.size(), count));
+  std::ranges::sort(members, {}, &Member::sample);
+}
 
 // None if a station has heard the frame twice, so that it may be of two replies.
 Members members_of(std::span<const ReplySample> samples, const Records& records,
                    const Sites& sites) {
-  Members all;
-  for (const ReplySample& sample : samples.first(std::min(samples.size(), kMostArrivals))) {
+  boost::container::small_vector<Member, kMostArrivals> all;
+  for (const ReplySample& sample : samples) {
     if (const std::optional<StationIndex> index = sites.index_of(sample.station)) {
       const StationRecord& station = records.stations[*index];
       prefetch_line(&station.clock);
@@ -29,19 +39,23 @@ Members members_of(std::span<const ReplySample> samples, const Records& records,
       prefetch_line(&station.correction);
       prefetch_line(&station.correction.is_tested);
       prefetch_line(&station.unsettled_at);
-      all.push_back({&sample, &station});
+      all.push_back({&sample, &station, sites.spacing_m(*index)});
     }
   }
+  if (all.size() > kMostArrivals) {
+    keep_first(kMostArrivals, all);
+  }
   Members members;
-  for (const auto& [own, station] : all) {
-    const ReplySample& sample = *own;
+  for (const Member& member : all) {
+    const ReplySample& sample = *member.sample;
+    const StationRecord* const station = member.station;
     if (station->clock.refusal || !station->adjusted || !station->clock.age_at(sample.arrival) ||
         station->is_unsettled()) {
       continue;
     }
     const auto earlier = std::ranges::find(members, station, &Member::station);
     if (earlier == members.end()) {
-      members.push_back({&sample, station});
+      members.push_back(member);
     } else if (sample.arrival - earlier->sample->arrival > kSameTransmission) {
       return {};
     }
@@ -51,7 +65,7 @@ Members members_of(std::span<const ReplySample> samples, const Records& records,
 
 bool is_wanted(const Members& members, WallTime now) {
   std::size_t wanting = 0;
-  for (const auto& [sample, station] : members) {
+  for (const auto& [sample, station, spacing_m] : members) {
     const Duration gap = now - station->sampled_at;
     if (gap > (station->correction.is_tested ? kLongestSampleGap : kUntestedSampleGap)) {
       return true;
@@ -74,10 +88,10 @@ void keep_one_island(Members& members) {
       std::ranges::remove_if(members, [&](const Member& one) { return island_of(one) != largest; })
           .begin(),
       members.end());
-  while (members.size() > kMostHearings) {
-    members.erase(
-        std::ranges::max_element(members.begin() + kFewestArrivals, members.end(), {},
-                                 [](const Member& one) { return one.station->sampled_at; }));
+  if (members.size() > kMostHearings) {
+    std::ranges::stable_sort(members.begin() + kFewestArrivals, members.end(), {},
+                             [](const Member& one) { return one.station->sampled_at; });
+    keep_first(kMostHearings, members);
   }
 }
 
@@ -94,7 +108,7 @@ std::optional<StoredReply> take_in(std::span<const ReplySample> samples, const R
   StoredReply reply{now, first.aircraft, first.kind,
                     static_cast<float>(first.altitude_ft * kMetresPerFoot), first.roughly};
   std::vector<PartId> parts;
-  for (const auto& [sample, station] : members) {
+  for (const auto& [sample, station, spacing_m] : members) {
     const AdjustedClock& clock = *station->adjusted;
     const auto part = std::ranges::find(parts, clock.part) - parts.begin();
     if (part == std::ssize(parts)) {
