@@ -119,6 +119,31 @@ TEST(TrackFilter, OneWildFixBarelyMovesTheTrackAndAnOldOneNotAtAll) {
   EXPECT_TRUE(filter.in_doubt());
 }
 
+// Straight flight at 200 m/s, with a fix of that deviation so often. The last is `off_m` aside.
+TrackFilter after_steady_fixes(double sigma_m, Duration gap, double off_m = 0) {
+  const Ecef origin = to_ecef({36, -5, 3000});
+  const Eigen::Matrix<double, 3, 2> level = east_north_up(origin).topRows<2>().transpose();
+  TrackFilter filter(kStart, fix_at(origin));
+  for (int i = 1; i <= 20; ++i) {
+    Fix fix =
+        fix_at(origin + level * Eigen::Vector2d{200 * to_seconds(i * gap), i < 20 ? 0 : off_m});
+    fix.covariance_m2 = sigma_m * sigma_m * Eigen::Matrix2d::Identity();
+    filter.update(kStart + i * gap, fix);
+  }
+  return filter;
+}
+
+TEST(TrackFilter, AGapIsNoTurnIfASharpFixThenLiesOnCourse) {
+  EXPECT_LT(after_steady_fixes(10, 4s).velocity_variance(),
+            0.7 * after_steady_fixes(10, 4s, 100).velocity_variance());
+}
+
+TEST(TrackFilter, CoarseFixesThatBearItsPlaceOutLeaveNoDoubtOfATurn) {
+  EXPECT_FALSE(after_steady_fixes(65, 2s).in_doubt());
+  EXPECT_TRUE(after_steady_fixes(65, 2s, 200).in_doubt());
+  EXPECT_TRUE(after_steady_fixes(110, 2s).in_doubt());
+}
+
 TEST(TrackFilter, ACoarseFixAfterAGapDoesNotVouchForStraightFlight) {
   const Ecef place = to_ecef({45, 10, 5000});
   TrackFilter filter(kStart, fix_at(place));

@@ -1,4 +1,5 @@
 // Which stations a reply is solved from, when more hear it than can be used together.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "engine/mode_s/test_flights.h"
@@ -37,6 +38,74 @@ TEST(ModeSGroup, AnAirportsManyStationsDoNotKeepOutTheRest) {
   }
   Sky sky(stations);
   EXPECT_GE(good_reports(sky, 3000), 14);
+}
+
+// Five outer sites, and 40 sensors on an airfield that deliver first.
+TEST(ModeSGroup, AnAirfieldsSensorsTakeNoOuterSitesPlace) {
+  std::vector<Geodetic> stations = eight_stations();
+  stations.erase(stations.begin() + 4, stations.begin() + 7);
+  for (int i = 0; i < 40; ++i) {
+    stations.push_back(place(0.5 * (i % 8) - 2, 0.1 * (i * 7 % 30), 55 + i));
+  }
+  Sky sky(stations);
+  sky.link = [](StationId id, WallTime) { return id <= 5 ? 45ms : 5ms; };
+  sky.fly({}, 0s, 20s);
+  const std::vector<Report> reports = sky.run(20s).mode_s.reports;
+  EXPECT_GE(reports.size(), 19U);
+  for (const Report& report : reports) {
+    EXPECT_THAT(report.stations, testing::Contains(testing::Le(5U)).Times(testing::Ge(4)));
+  }
+}
+
+// Replies time the first station's clock. `measured` gives its last measurement, as of a tick.
+void time_one_by_replies(Sky& sky, const std::function<WallTime(WallTime)>& measured) {
+  set_clocks(sky, [=](std::vector<StationClock>& clocks) {
+    clocks[0].source = TimeSource::kGnss;
+    clocks[0].measured_count = 1;
+    clocks[0].measured[0] = {measured({clocks[0].station_at.ns}).ns};
+  });
+}
+
+// It replies every 2.5 s, and only each reply measures the fourth clock, 400 ms later.
+TEST(ModeSGroup, AThinlyHeardAircraftsReplyWaitsForTheClockThatItMeasures) {
+  constexpr Duration kGap = 2500ms;
+  std::vector<Geodetic> stations = eight_stations();
+  stations.resize(5);
+  Sky sky(stations);
+  time_one_by_replies(sky, [&](WallTime now) {
+    const WallTime known = now - 400ms;
+    return known - (known - kStart + kGap) % kGap;
+  });
+  const Flight flight;
+  sky.fly(flight, 0s, 1500ms);
+  for (WallTime time = kStart + kGap; time < kStart + 30s; time = time + kGap) {
+    sky.send(altitude_reply(flight.address, 3000), flight.at(time), time);
+  }
+  std::vector<Report> reports = sky.run(30s).mode_s.reports;
+  std::erase_if(reports, [](const Report& report) { return report.time < kStart + 4s; });
+  EXPECT_EQ(reports.size(), 10U);
+  for (const Report& report : reports) {
+    EXPECT_EQ(report.stations.size(), 5U);
+    EXPECT_LT(report.calibration_age_ms, 2000);
+    EXPECT_LT(report.published - report.time, 500ms);
+  }
+}
+
+TEST(ModeSGroup, AWellHeardAircraftDoesNotWaitForAClockThatHasLapsed) {
+  std::vector<Geodetic> stations = eight_stations();
+  stations.resize(6);
+  Sky sky(stations);
+  time_one_by_replies(sky, [](WallTime now) { return now - 5s; });
+  const Flight flight;
+  for (WallTime time = kStart; time < kStart + 20s; time = time + 310ms) {
+    sky.send(altitude_reply(flight.address, 3000), flight.at(time), time);
+  }
+  const std::vector<Report> reports = sky.run(20s).mode_s.reports;
+  ASSERT_GE(reports.size(), 19U);
+  for (const Report& report : std::span(reports).subspan(1)) {
+    EXPECT_LT(report.published - report.time, 100ms);
+    EXPECT_GT(report.stations.front(), 1U);
+  }
 }
 
 // Six stations around the aircraft, and twelve with a time scale of their own on a coast 150 km
