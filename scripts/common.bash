@@ -1,6 +1,9 @@
 # shellcheck shell=bash
 # What scripts/build, scripts/test and scripts/lint share. Source it from the repository's root.
 
+# Checkouts in different folders then share the compiler's cache.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
+
 # How many compilers to run at once: JOBS, or one for each core as far as memory allows.
 job_count() {
   local -r kib_per_job=1500000 # The largest translation units need about this much.
