@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "engine/calibration/ground.h"
@@ -45,18 +46,29 @@ void Sites::index_stations() {
   }
 }
 
+// A row of antennas that are each near the next does not become one place.
 void Sites::join_places() {
-  const auto z_m = [&](StationIndex index) { return sites_[index].position_ecef_m.z(); };
-  std::vector<StationIndex> by_z(sites_.size());
-  std::iota(by_z.begin(), by_z.end(), 0);
-  std::ranges::stable_sort(by_z, {}, z_m);
-  for (std::size_t i = 0; i < by_z.size(); ++i) {
-    Site& site = sites_[by_z[i]];
-    for (std::size_t j = i; j-- > 0 && z_m(by_z[i]) - z_m(by_z[j]) < kSamePlaceM;) {
-      const Site& other = sites_[by_z[j]];
-      if ((site.position_ecef_m - other.position_ecef_m).norm() < kSamePlaceM) {
-        site.place = other.place;
-        break;
+  shared_sites_.resize(sites_.size());
+  std::multimap<double, StationIndex> leaders;  // By z.
+  for (const bool enabled : {true, false}) {
+    for (StationIndex index = 0; index < sites_.size(); ++index) {
+      if (network_->stations[index].enabled != enabled) {
+        continue;
+      }
+      Site& site = sites_[index];
+      const double z_m = site.position_ecef_m.z();
+      const auto near = std::ranges::subrange(leaders.lower_bound(z_m - kSamePlaceM),
+                                              leaders.upper_bound(z_m + kSamePlaceM));
+      const auto leader = std::ranges::find_if(near, [&](const auto& each) {
+        return (sites_[each.second].position_ecef_m - site.position_ecef_m).norm() < kSamePlaceM;
+      });
+      if (leader == near.end()) {
+        leaders.emplace(z_m, index);
+        continue;
+      }
+      site.place = leader->second;
+      if (enabled) {
+        shared_sites_[index] = shared_sites_[site.place] = sites_[site.place].id;
       }
     }
   }

@@ -24,8 +24,8 @@ struct alignas(kCacheLineBytes) Site {
   Eigen::Matrix<float, 2, 3> east_north;  // Turns a vector from ECEF into these two.
   double height_m = 0;
   StationId id = 0;
-  // The same for stations that stand within Sites::kSamePlaceM of each other. They add a
-  // measurement but no geometry, so count distinct places, not stations.
+  // The first enabled station within Sites::kSamePlaceM that leads a place, or else itself. The
+  // stations of one place share its survey and its echoes, so count places, not stations.
   StationIndex place = 0;
 };
 
@@ -43,6 +43,9 @@ class Sites {
   [[nodiscard]] std::size_t size() const { return sites_.size(); }
   [[nodiscard]] std::span<const Site> all() const { return sites_; }
   [[nodiscard]] const Site& operator[](StationIndex index) const { return sites_[index]; }
+
+  // The id of the first station of its place, if several enabled ones share that. Else 0.
+  [[nodiscard]] StationId shared_site(StationIndex index) const { return shared_sites_[index]; }
 
   // How low the ground around it may be.
   [[nodiscard]] float ground_m(StationIndex index) const { return ground_m_[index]; }
@@ -91,6 +94,7 @@ class Sites {
   std::vector<Site> sites_;
   std::vector<float> ground_m_;
   std::vector<float> spacing_m_;
+  std::vector<StationId> shared_sites_;
   std::vector<Slot> slots_;  // Open addressing, at most a quarter full.
   std::uint32_t slot_mask_ = 0;
   std::vector<Circle> airports_;  // By rising z.

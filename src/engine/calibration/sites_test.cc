@@ -31,6 +31,18 @@ TEST(Sites, StationsAFewMetresApartAreOnePlace) {
   EXPECT_NE(sites[0].place, sites[1].place);
 }
 
+TEST(Sites, ASharedSiteGoesByItsFirstEnabledStationAndIsNoChain) {
+  constexpr double kSixtyMetres = 0.00054;
+  const Sites sites = sites_of({.stations = {{1, "", {0, 0, 10}, false},
+                                             {2, "", {0, 0, 10}},
+                                             {3, "", {0, kSixtyMetres, 10}},
+                                             {4, "", {0, 2 * kSixtyMetres, 10}}}});
+  EXPECT_EQ(sites.shared_site(0), 0U);
+  EXPECT_EQ(sites.shared_site(1), 2U);
+  EXPECT_EQ(sites.shared_site(2), 2U);
+  EXPECT_EQ(sites.shared_site(3), 0U);
+}
+
 TEST(Sites, AnAirportsRadiusIsAlongTheGround) {
   const Sites sites =
       sites_of({.airports = {{"on", {0, 0, 500}, 50}, {"off", {10, 0, 0}, 50, false}}});

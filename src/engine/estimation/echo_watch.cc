@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
+#include "engine/calibration/sites.h"
 #include "engine/estimation/linear_fix.h"
 #include "engine/estimation/track_filter.h"
 #include "engine/solving/limits.h"
@@ -123,10 +124,11 @@ class Trial {
   double chi_square_ = 0;
 };
 
+// Any receiver at its site has the same echo.
 std::optional<Eigen::Index> row_of(const Eigen::Vector3f& station_ecef_m,
                                    std::span<const Timing> timings) {
   const auto own = std::ranges::find_if(timings, [&](const Timing& each) {
-    return (each.station_ecef_m.cast<float>() - station_ecef_m).norm() <= 1;
+    return (each.station_ecef_m.cast<float>() - station_ecef_m).norm() < Sites::kSamePlaceM;
   });
   return own != timings.end() ? std::optional(own - timings.begin()) : std::nullopt;
 }

@@ -4,13 +4,42 @@
 #include <bit>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
+#include <cmath>
 #include <optional>
 #include <tuple>
+#include <utility>
 
 #include "engine/estimation/describe.h"
 #include "engine/estimation/risk.h"
 
 namespace wam::engine {
+
+// Two that differ show that one is wrong, so both stay for the solver to judge.
+bool Witnesses::merges(const Arrival& arrival) {
+  constexpr double kAgreeingSigmas = 4;
+  const Sites& sites = context_.sites();
+  const Timing own = timing_of(arrival);
+  for (std::size_t i = 0; i < arrivals_.size(); ++i) {
+    const Arrival& other = arrivals_[i];
+    if (sites[other.station()].place != sites[arrival.station()].place ||
+        other.island() != arrival.island() ||
+        std::abs(own.time_ns - timings_[i].time_ns) >
+            (own.station_ecef_m - timings_[i].station_ecef_m).norm() / kLightMetresPerNs +
+                kAgreeingSigmas * std::sqrt(own.variance_ns2 + other.variance_ns2())) {
+      continue;
+    }
+    // A track is steadier if its fixes keep to one receiver.
+    const ClockTable& clocks = context_.clocks();
+    if (std::pair(clocks.is_untested(arrival.station()), 2 * arrival.variance_ns2()) >=
+        std::pair(clocks.is_untested(other.station()), other.variance_ns2())) {
+      return true;
+    }
+    arrivals_.erase(arrivals_.begin() + static_cast<std::ptrdiff_t>(i));
+    timings_.erase(timings_.begin() + static_cast<std::ptrdiff_t>(i));
+    return false;
+  }
+  return false;
+}
 
 Witnesses Witnesses::on(IslandId island) const {
   Witnesses part(context_);

@@ -17,6 +17,7 @@ class Witnesses {
   explicit Witnesses(const Context& context) : context_(context) {}
 
   // In the order of rising station id, each station once. Ignored beyond kMostArrivals.
+  // Receivers at one site that agree make one measurement, since they share its faults.
   void add(const Arrival& arrival);
 
   // Call before solving. Keeps only the island that places the sender best, or else the one with
@@ -44,6 +45,9 @@ class Witnesses {
   void describe(const Fix& fix, Report& report) const;
 
  private:
+  [[nodiscard]] Timing timing_of(const Arrival& arrival) const;
+  // Whether it repeats an arrival at its site. The better of the two then stays.
+  [[nodiscard]] bool merges(const Arrival& arrival);
   [[nodiscard]] Witnesses on(IslandId island) const;
   [[nodiscard]] double sigma_m() const;
 
@@ -54,20 +58,28 @@ class Witnesses {
   std::uint32_t corrected_ = 0;
 };
 
+inline Timing Witnesses::timing_of(const Arrival& arrival) const {
+  const Site& site = context_.sites()[arrival.station()];
+  return {site.position_ecef_m,
+          site.height_m,
+          static_cast<double>((arrival.time() - epoch_).count()),
+          arrival.variance_ns2(),
+          static_cast<float>(arrival.lasting_ns2()),
+          context_.air(),
+          context_.sites().ground_m(arrival.station())};
+}
+
 inline void Witnesses::add(const Arrival& arrival) {
-  if (arrivals_.size() == kMostArrivals) {
+  const bool follows_another = context_.sites()[arrival.station()].place != arrival.station();
+  if (arrivals_.size() == kMostArrivals || (follows_another && merges(arrival))) {
     return;
   }
   if (arrivals_.empty()) {
     epoch_ = arrival.time();
   }
-  const Site& site = context_.sites()[arrival.station()];
   context_.clocks().prefetch_echoes(arrival.station());
   arrivals_.push_back(arrival);
-  timings_.push_back({site.position_ecef_m, site.height_m,
-                      static_cast<double>((arrival.time() - epoch_).count()),
-                      arrival.variance_ns2(), static_cast<float>(arrival.lasting_ns2()),
-                      context_.air(), context_.sites().ground_m(arrival.station())});
+  timings_.push_back(timing_of(arrival));
 }
 
 }  // namespace wam::engine

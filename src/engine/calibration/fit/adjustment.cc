@@ -168,20 +168,23 @@ void Adjustment::lay_out_sites() {
   }
   for (std::size_t i = 0; i < story_.faults.size(); ++i) {
     const AdoptedFault& adopted = story_.faults[i];
-    const SurveyedSite* const site = evidence_->site_of(adopted.fault);
-    if (site == nullptr) {
-      continue;
+    const auto strike = [&](Place& place) {
+      if (adopted.fault.is_random()) {
+        place.scatter_m2 = square(adopted.prior().sigma_m);
+        return;
+      }
+      place.faults.push_back(i);
+      if (adopted.fault.dimensions() == 3) {
+        place.position += adopted.value_m;
+        place.height_m = vertical_at(place.position).height_m;
+      }
+    };
+    for (const int station : evidence_->struck_by(adopted.fault)) {
+      strike(stations_[station]);
     }
-    Place& place = adopted.fault.is_of_a_station() ? stations_[site - evidence_->stations.data()]
-                                                   : beacons_[site - evidence_->beacons.data()];
-    if (adopted.fault.is_random()) {
-      place.scatter_m2 = square(adopted.prior().sigma_m);
-      continue;
-    }
-    place.faults.push_back(i);
-    if (adopted.fault.dimensions() == 3) {
-      place.position += adopted.value_m;
-      place.height_m = vertical_at(place.position).height_m;
+    if (const SurveyedSite* const site = evidence_->site_of(adopted.fault);
+        site != nullptr && !adopted.fault.is_of_a_station()) {
+      strike(beacons_[site - evidence_->beacons.data()]);
     }
   }
 }
@@ -202,8 +205,11 @@ std::optional<Ecef> Adjustment::seed(const StoredReply& reply) const {
   for (const StoredHearing& hearing : reply.hearings) {
     const Place& station = stations_[hearing.index];
     if (station.scatter_m2 < kRoughNs2) {
-      const AdoptedFault* const delay = story_.find({FaultKind::kDelay, hearing.station});
-      const double bias_m = station.bias_m + (delay != nullptr ? delay->value_m.x() : 0);
+      double bias_m = station.bias_m;
+      for (const std::size_t i : station.faults) {
+        const AdoptedFault& adopted = story_.faults[i];
+        bias_m += adopted.fault.kind == FaultKind::kDelay ? adopted.value_m.x() : 0;
+      }
       timings.push_back({station.position, station.height_m,
                          (hearing.late_m - bias_m) / kLightMetresPerNs, kRoughNs2});
     }
@@ -273,7 +279,8 @@ double Adjustment::add_air(const Place& station, double range_m, double height_m
     block.sights.push_back({hearing.station, std::nullopt, towards, hearing.bearing, reply.kind,
                             (evidence_->stations[hearing.index].usual_centi_dbfs -
                              static_cast<float>(hearing.signal_centi_dbfs)) *
-                                1e-3});
+                                1e-3,
+                            evidence_->stations[hearing.index].site});
     block.stations[row] = hearing.index;
     block.residuals_m[row] = hearing.late_m - station.bias_m - add_faults(station, row, block);
     block.residuals_m[row] -= add_air(station, range_m, vertical.height_m, block.per_air_m[row]);
@@ -340,7 +347,7 @@ void Adjustment::linearise(const PathError& path, Block& block) const {
   const SurveyedSite& to = evidence_->stations[index];
   const double range_m = std::max((beacon.position - station.position).norm(), 1.0);
   block.sights = {{path.station, path.beacon, (beacon.position - station.position) / range_m, 0,
-                   path.kind, (to.usual_centi_dbfs - path.signal_centi_dbfs) / 1e3}};
+                   path.kind, (to.usual_centi_dbfs - path.signal_centi_dbfs) / 1e3, to.site}};
   block.timed = 1;
   block.weather_column = weather_column();
   block.stations[0] = static_cast<std::uint16_t>(index);

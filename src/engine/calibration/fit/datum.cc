@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "geo/maths.h"
 
@@ -28,19 +29,23 @@ struct Group {
 };
 
 // Those whose places are unknown: an edit has just moved them, or the story finds their timing
-// grossly wrong, and so may be making up for wrong places.
-std::map<StationId, Fault> unplaced_stations(const Story& story) {
+// grossly wrong, and so may be making up for wrong places. One stands for each site.
+std::map<StationId, Fault> unplaced_stations(const Story& story, const Evidence& evidence) {
   std::map<StationId, Fault> stations;
+  const auto add = [&](const Fault& fault) {
+    const SurveyedSite* const station = evidence.site_of(fault);
+    stations.emplace(fault.at(station != nullptr ? station->site : 0).subject, fault);
+  };
   for (const auto& [id, own] : story.stations) {
     if (own.is_edited) {
-      stations.emplace(id, Fault{FaultKind::kStationPlace, id});
+      add({FaultKind::kStationPlace, id});
     }
   }
   for (const AdoptedFault& each : story.faults) {
     const Fault& fault = each.fault;
     if (fault.is_of_a_station() && fault.kind != FaultKind::kStationPlace &&
         fault.kind != FaultKind::kSectorEcho && each.size_m() > kGrossM) {
-      stations.emplace(fault.subject, fault);
+      add(fault);
     }
   }
   return stations;
@@ -50,14 +55,16 @@ std::map<StationId, Fault> unplaced_stations(const Story& story) {
 Group sites_on_their_surveys(const Story& story, const Evidence& evidence,
                              std::span<const RegionDoubts::Standing> standings,
                              const std::map<StationId, Fault>& unplaced) {
-  Group kept;
+  std::set<StationId> sites;
   for (std::size_t index = 0; index < standings.size(); ++index) {
-    const StationId id = evidence.stations[index].id;
-    if (standings[index].is_heard && !unplaced.contains(id) &&
-        story.find({FaultKind::kStationPlace, id}) == nullptr) {
-      ++kept.stations;
+    const SurveyedSite& station = evidence.stations[index];
+    const Fault place{FaultKind::kStationPlace, station.id};
+    if (standings[index].is_heard && !unplaced.contains(place.at(station.site).subject) &&
+        story.find(place) == nullptr && story.find(place.at(station.site)) == nullptr) {
+      sites.insert(place.at(station.site).subject);
     }
   }
+  Group kept{.stations = static_cast<double>(sites.size())};
   for (const SurveyedSite& beacon : evidence.beacons) {
     kept.beacons += story.find({FaultKind::kBeaconPlace, beacon.id}) == nullptr ? 1 : 0;
   }
@@ -72,9 +79,9 @@ std::vector<RivalDatum> rival_datums(const Story& story, const Evidence& evidenc
   std::erase_if(moved, [](const AdoptedFault& each) {
     return each.fault.dimensions() != 3 || each.prior().in_feet;
   });
-  const std::map<StationId, Fault> unplaced = unplaced_stations(story);
+  const std::map<StationId, Fault> unplaced = unplaced_stations(story, evidence);
   const Group kept = sites_on_their_surveys(story, evidence, standings, unplaced);
-  const Group all{static_cast<double>(evidence.stations.size()),
+  const Group all{static_cast<double>(evidence.site_count()),
                   static_cast<double>(evidence.beacons.size())};
   std::vector<RivalDatum> rivals;
   // A quarter of the sites then reach the 1% that the gate allows, and one in five does not.

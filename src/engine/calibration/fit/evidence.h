@@ -2,6 +2,7 @@
 // and altitudes are as sent, so nothing that has been learned can hide a fault. All are in metres.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -66,8 +67,14 @@ struct SurveyedSite {
   bool own = false;       // Else it is on the region's rim.
   bool is_far = false;    // Its beacons contradict its survey, so only replies tell its bias.
   bool is_out = false;  // It is left out of reports, so a change of it spoils no other's evidence.
+  StationId site = 0;   // As in Sites::shared_site(). A reply has one hearing for a site.
   float usual_centi_dbfs = 0;
+
+  [[nodiscard]] bool leads_its_site() const { return site == 0 || site == id; }
 };
+
+// Places in Evidence::stations, rising.
+using StationSet = boost::container::small_vector<int, 4>;
 
 // The station's clock less what that path says of it, but for a constant of the beacon's.
 struct PathError {
@@ -91,6 +98,8 @@ struct Evidence {
   [[nodiscard]] static std::optional<std::size_t> find(const std::vector<SurveyedSite>& sites,
                                                        std::uint32_t id);
   [[nodiscard]] const SurveyedSite* site_of(const Fault& fault) const;
+  [[nodiscard]] StationSet struck_by(const Fault& fault) const;
+  [[nodiscard]] std::size_t site_count() const;
   [[nodiscard]] std::size_t band_of(const StoredReply& reply) const;
   [[nodiscard]] std::size_t hearing_count() const;
 

@@ -62,7 +62,7 @@ Eigen::Vector3d slope_of(const Fault& fault, const Sight& sight) {
   if (fault.is_of_an_aircraft() && sight.station == 0) {
     return Eigen::Vector3d::UnitX();
   }
-  if (!fault.is_of_a_station() || fault.subject != sight.station) {
+  if (!fault.strikes(sight.station, sight.site)) {
     return Eigen::Vector3d::Zero();
   }
   if (fault.kind == FaultKind::kStationPlace) {

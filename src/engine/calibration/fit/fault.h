@@ -62,8 +62,17 @@ struct Fault {
   FaultKind kind = FaultKind::kStationPlace;
   std::uint32_t subject = 0;  // A station's id, or the address of a beacon or an aircraft.
   std::uint32_t detail = 0;
+  bool of_site = false;  // All receivers at a shared site have it. `subject` is the first of them.
 
   auto operator<=>(const Fault&) const = default;
+
+  // `site` is as in Sight, in both of these.
+  [[nodiscard]] Fault at(StationId site) const {
+    return site != 0 ? Fault{kind, site, detail, true} : *this;
+  }
+  [[nodiscard]] bool strikes(StationId station, StationId site) const {
+    return subject == (of_site ? site : station) && is_of_a_station();
+  }
 
   [[nodiscard]] bool is_of_an_aircraft() const {
     return kind == FaultKind::kAltitudeOffset || kind == FaultKind::kAltitude;
@@ -87,6 +96,7 @@ struct Sight {
   std::size_t bearing = 0;
   std::optional<SignalKind> kind;  // Empty for any Mode S frame.
   double weakness = 0;             // Below the station's usual level, in tens of decibels.
+  StationId site = 0;              // As in Sites::shared_site().
 
   [[nodiscard]] std::size_t sector() const { return bearing / kBearingsInASector; }
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
+#include <tuple>
+#include <utility>
 
 #include "engine/solving/solver.h"
 #include "engine/solving/station_choice.h"
@@ -17,6 +19,7 @@ struct Member {
   const ReplySample* sample = nullptr;
   const StationRecord* station = nullptr;
   float spacing_m = 0;
+  StationId site = 0;
 };
 using Members = boost::container::static_vector<Member, kMostArrivals>;
 
@@ -39,7 +42,7 @@ Members members_of(std::span<const ReplySample> samples, const Records& records,
       prefetch_line(&station.correction);
       prefetch_line(&station.correction.is_tested);
       prefetch_line(&station.unsettled_at);
-      all.push_back({&sample, &station, sites.spacing_m(*index)});
+      all.push_back({&sample, &station, sites.spacing_m(*index), sites.shared_site(*index)});
     }
   }
   if (all.size() > kMostArrivals) {
@@ -63,9 +66,28 @@ Members members_of(std::span<const ReplySample> samples, const Records& records,
   return members;
 }
 
+// Receivers at one site share its faults, and would bear each other out. The first that hears is
+// tested first, since fixes then use it. After that they take turns.
+void keep_one_for_each_site(Members& members) {
+  const auto rank = [](const Member& one) {
+    const StationRecord& station = *one.station;
+    return std::tuple(station.correction.is_tested ? station.sampled_at : WallTime{}, station.id);
+  };
+  const Members all = std::exchange(members, {});
+  for (const Member& member : all) {
+    const auto mate =
+        member.site != 0 ? std::ranges::find(members, member.site, &Member::site) : members.end();
+    if (mate == members.end()) {
+      members.push_back(member);
+    } else if (rank(member) < rank(*mate)) {
+      *mate = member;
+    }
+  }
+}
+
 bool is_wanted(const Members& members, WallTime now) {
   std::size_t wanting = 0;
-  for (const auto& [sample, station, spacing_m] : members) {
+  for (const auto& [sample, station, spacing_m, site] : members) {
     const Duration gap = now - station->sampled_at;
     if (gap > (station->correction.is_tested ? kLongestSampleGap : kUntestedSampleGap)) {
       return true;
@@ -100,6 +122,7 @@ void keep_one_island(Members& members) {
 std::optional<StoredReply> take_in(std::span<const ReplySample> samples, const Records& records,
                                    const Sites& sites, WallTime now) {
   Members members = members_of(samples, records, sites);
+  keep_one_for_each_site(members);
   if (members.size() < kFewestArrivals || !is_wanted(members, now)) {
     return std::nullopt;
   }
@@ -108,7 +131,7 @@ std::optional<StoredReply> take_in(std::span<const ReplySample> samples, const R
   StoredReply reply{now, first.aircraft, first.kind,
                     static_cast<float>(first.altitude_ft * kMetresPerFoot), first.roughly};
   std::vector<PartId> parts;
-  for (const auto& [sample, station, spacing_m] : members) {
+  for (const auto& [sample, station, spacing_m, site] : members) {
     const AdjustedClock& clock = *station->adjusted;
     const auto part = std::ranges::find(parts, clock.part) - parts.begin();
     if (part == std::ssize(parts)) {

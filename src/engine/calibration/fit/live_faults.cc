@@ -36,6 +36,7 @@ std::vector<int> kept_columns(const Adjustment& adjustment, RegionDoubts& doubts
   for (const SurveyedSite& station : adjustment.evidence().stations) {
     columns.push_back(static_cast<int>(columns.size()));
     doubts.stations.push_back(station.id);
+    doubts.sites.push_back(station.site);
   }
   columns.push_back(adjustment.air_column());
   columns.push_back(adjustment.air_column() + 1);
@@ -194,7 +195,7 @@ void add_live(const Candidate& candidate, double all_odds, const Weighing& weigh
   boost::container::small_vector<RegionDoubts::Effect, 16> effects;
   for (int i = 0; i < std::ssize(columns); ++i) {
     const bool is_its_own =
-        i < stations && live.is_direct && doubts.stations[i] == live.fault.subject;
+        i < stations && live.is_direct && live.fault.strikes(doubts.stations[i], doubts.sites[i]);
     if (worst_m[i] > RegionDoubts::kNegligibleM || is_its_own) {
       moved.push_back(i);
       effects.push_back({static_cast<float>(effect.offset[columns[i]]),
@@ -224,7 +225,7 @@ void add_faults_at_large(const Adjustment& adjustment, RegionDoubts& doubts) {
       RegionDoubts::Size echo{kChanceAtLarge, true, Eigen::Vector3f::Zero(),
                               Eigen::Matrix3f::Zero()};
       echo.spread_m(0, 0) = static_cast<float>(size_m);
-      doubts.add_direct({{FaultKind::kScatter, fault.subject}, true, {echo}});
+      doubts.add_direct({{FaultKind::kScatter, fault.subject, 0, fault.of_site}, true, {echo}});
     }
   }
 }
@@ -284,10 +285,12 @@ class Reflections {
     // Ample to withhold what it could spoil, and too little to widen an ellipse.
     constexpr double kMostChance = 0.04;
     if (chance > kLeastThatMatters && may_be_a_reflection(echo)) {
-      const auto station = Evidence::find(adjustment_.evidence().stations, echo.fault.subject);
-      doubts.unknowns[station.value()].reflections.push_back(
-          {static_cast<float>(std::min(kShareOfOtherPaths * chance, kMostChance)),
-           static_cast<float>(echo.size_m()), tested_paths(echo, adjustment_)});
+      const RegionDoubts::Reflection reflection{
+          static_cast<float>(std::min(kShareOfOtherPaths * chance, kMostChance)),
+          static_cast<float>(echo.size_m()), tested_paths(echo, adjustment_)};
+      for (const int station : adjustment_.evidence().struck_by(echo.fault)) {
+        doubts.unknowns[station].reflections.push_back(reflection);
+      }
     }
   }
 

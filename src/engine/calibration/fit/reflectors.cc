@@ -37,7 +37,9 @@ std::vector<Witness> witnesses_of(const AdoptedFault& echo, const Adjustment& ad
   std::vector<Witness> witnesses;
   for (std::size_t reply = 0; reply < replies.size(); ++reply) {
     const std::vector<StoredHearing>& hearings = replies[reply].hearings;
-    const auto own = std::ranges::find(hearings, echo.fault.subject, &StoredHearing::station);
+    const auto own = std::ranges::find_if(hearings, [&](const StoredHearing& each) {
+      return echo.fault.strikes(each.station, adjustment.evidence().stations[each.index].site);
+    });
     if (own == hearings.end()) {
       continue;
     }
@@ -146,7 +148,9 @@ TestedPaths tested_paths(const AdoptedFault& echo, const Adjustment& adjustment)
   const bool is_adopted = adjustment.story().find(echo.fault) != nullptr;
   const auto has_it = [&](std::size_t bearing) {
     return is_adopted &&
-           slope_of(echo.fault, {.station = echo.fault.subject, .bearing = bearing}).x() != 0;
+           slope_of(echo.fault,
+                    {.station = echo.fault.subject, .bearing = bearing, .site = echo.fault.subject})
+                   .x() != 0;
   };
   // Rises are counted upwards where the story has paths direct, and else downwards.
   const auto way = [&](std::size_t bearing) {
@@ -225,11 +229,15 @@ std::vector<std::array<StrongEcho, kSectorCount>> strong_echoes(const Adjustment
       }
     }
     for (std::size_t sector = 0; sector < kSectorCount; ++sector) {
-      StrongEcho& own = all[Evidence::find(stations, echo.fault.subject).value()].at(sector);
-      own.late_m += 2 * bearings_in(sector, likeliest) > kBearingsInASector ? echo.value_m.x() : 0;
-      if (has_an_exception[sector] ||
-          (bearings_in(sector, least) < kBearingsInASector && bearings_in(sector, most) > 0)) {
-        own.variance_m2 += maths::square(echo.value_m.x());
+      const bool is_covered = 2 * bearings_in(sector, likeliest) > kBearingsInASector;
+      const bool is_unsure =
+          has_an_exception[sector] ||
+          (bearings_in(sector, least) < kBearingsInASector && bearings_in(sector, most) > 0);
+      const StrongEcho own{is_covered ? echo.value_m.x() : 0,
+                           is_unsure ? maths::square(echo.value_m.x()) : 0};
+      for (const int station : adjustment.evidence().struck_by(echo.fault)) {
+        all[station].at(sector).late_m += own.late_m;
+        all[station].at(sector).variance_m2 += own.variance_m2;
       }
     }
   }

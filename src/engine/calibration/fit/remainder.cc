@@ -136,11 +136,11 @@ double share_of_step(const std::vector<SectorSample>& samples) {
 
 // The story counts a faint echo that it has adopted as taken off, but fixes go by the map. Where
 // few stations test it, the map may take off less.
-double left_of_adopted_m(const Story& story, StationId station, std::size_t sector,
+double left_of_adopted_m(const Story& story, const SurveyedSite& station, std::size_t sector,
                          double taken_m) {
   double adopted_m = 0;
   for (const AdoptedFault& each : story.faults) {
-    if (each.fault.kind == FaultKind::kSectorEcho && each.fault.subject == station &&
+    if (each.fault.kind == FaultKind::kSectorEcho && each.fault.strikes(station.id, station.site) &&
         !is_a_strong_echo(each) && Arc::of(each.fault.detail).covers(sector * kBearingsInASector)) {
       adopted_m += each.value_m.x();
     }
@@ -174,11 +174,11 @@ void map_echoes(const Adjustment& adjustment, const std::vector<Sectors>& sample
                              (chance * late_m - echoes.at(sector).late_ns * kLightMetresPerNs);
       // The gate knows the rivals only of what the story has adopted.
       const double unvouched_m = std::max(chance * late_m - short_m - kFaintM, 0.0);
-      const double left_m2 =
-          std::max(square(short_m) + square(unvouched_m) +
-                       chance * (variance_m2 + (1 - chance) * square(late_m)) +
-                       std::min(ratio, 1 / ratio) * story.roughness_m2,
-                   square(left_of_adopted_m(story, id, sector, chance * late_m - short_m)));
+      const double left_m2 = std::max(square(short_m) + square(unvouched_m) +
+                                          chance * (variance_m2 + (1 - chance) * square(late_m)) +
+                                          std::min(ratio, 1 / ratio) * story.roughness_m2,
+                                      square(left_of_adopted_m(story, evidence.stations[station],
+                                                               sector, chance * late_m - short_m)));
       echoes.at(sector) = {static_cast<std::int16_t>(std::clamp(chance * late_m - short_m,
                                                                 -kLongestEchoM, kLongestEchoM) /
                                                      kLightMetresPerNs),

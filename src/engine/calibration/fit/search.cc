@@ -290,7 +290,9 @@ Story timed_by_aircraft(const Evidence& evidence, const Story& story) {
     loose.stations[id].drifts_until = station.drifts_until;
   }
   for (const SurveyedSite& station : evidence.stations) {
-    loose.faults.push_back({{FaultKind::kDelay, station.id}, kGrossDelay});
+    if (station.leads_its_site()) {
+      loose.faults.push_back({Fault{FaultKind::kDelay, station.id}.at(station.site), kGrossDelay});
+    }
   }
   loose = Adjustment(evidence, std::move(loose)).story();
   const auto apart_m = [&](const AdoptedFault& one) {
@@ -317,10 +319,10 @@ std::vector<Story> fresh_starts(const Fault& fault, const Conclusion& from) {
   const Evidence& evidence = from.adjustment->evidence();
   std::vector<Story> starts{story};
   starts.front().drop(fault);
-  if (evidence.stations.size() <= std::min(kSmallRegionStations, story.faults.size())) {
+  if (evidence.site_count() <= std::min(kSmallRegionStations, story.faults.size())) {
     starts.front() = from_nothing(story);
   }
-  if (evidence.stations.size() > kSmallRegionStations) {
+  if (evidence.site_count() > kSmallRegionStations) {
     return starts;
   }
   const auto start_larger = [&](AdoptedFault alone) {
@@ -362,7 +364,7 @@ Conclusion search(Evidence& evidence, const Story& story,
   const bool reconsiders = reconsidered && found.find(*reconsidered) != nullptr;
   std::vector<Story> starts =
       reconsiders ? fresh_starts(*reconsidered, best) : std::vector<Story>{};
-  if (evidence.stations.size() <= kSmallRegionStations && !evidence.paths.empty() &&
+  if (evidence.site_count() <= kSmallRegionStations && !evidence.paths.empty() &&
       !evidence.replies.empty() && has_a_new_gross_fault(reconsiders ? Story{} : story, found)) {
     starts.insert(starts.begin(), timed_by_aircraft(evidence, found));
   }

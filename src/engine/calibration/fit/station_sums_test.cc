@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/contains.h"
+
 namespace wam::engine {
 namespace {
 
@@ -45,7 +47,7 @@ Eigen::MatrixX4d slopes_of(const Pattern& pattern, const Block& block) {
   for (int row = 0; row < block.timed; ++row) {
     const Sight& sight = block.sights[row];
     for (int value = 0; value < (pattern.moves ? 3 : 4); ++value) {
-      if (block.stations[row] == pattern.station) {
+      if (contains(pattern.stations, int{block.stations[row]})) {
         slopes(row, value) = pattern.moves
                                  ? -sight.towards[value]
                                  : slope_of(faults_of_stamps(sight.station)[value], sight).x();
@@ -90,7 +92,7 @@ TEST(StationSums, GiveEachOnsetWhatItsRepliesGiveOneByOne) {
   StationSums sums(adjustment);
   Tally tally(covariance);
   Pattern pattern{
-      .station = 2,
+      .stations = {2},
       .clocks = {{2, {Two{-0.5, 0.2}, Two{0.1, 0}}}, {5, {Two{0.3, -0.7}, Two{0.4, 0}}}}};
 
   for (Duration span = 1s; span <= 512s; span *= 2) {

@@ -30,9 +30,9 @@ void Tally::clear() {
                      [&](int column, double factor) { add_term(column, factor * trusted); });
 }
 
-void Tally::add(const Parabolas& own) {
-  own_.gradient += own.gradient;
-  std::ranges::transform(own_.information, own.information, own_.information.begin(), std::plus{});
+void Parabolas::operator+=(const Parabolas& more) {
+  gradient += more.gradient;
+  std::ranges::transform(information, more.information, information.begin(), std::plus{});
 }
 
 [[gnu::flatten]] Parabolas Tally::parabolas() {

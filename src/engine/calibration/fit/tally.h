@@ -14,6 +14,8 @@ namespace wam::engine {
 struct Parabolas {
   FourByFour information{};
   Four gradient;
+
+  void operator+=(const Parabolas& more);
 };
 
 class Tally {
@@ -26,7 +28,7 @@ class Tally {
   // One measurement, which grows by `slopes`. No other of its block may.
   void add(const Block& block, int row, const Four& slopes);
   // Or the sums over many: among the values, and between those and each of `columns`.
-  void add(const Parabolas& own);
+  void add(const Parabolas& own) { own_ += own; }
   template <class TermAt>
   void add_cross(std::span<const int> columns, TermAt term_at) {
     Four* const cross = cross_.data();
