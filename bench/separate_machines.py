@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs a load on separate machines, at one centre or two, through the loss of some.
 
-`prepare` makes a kit, which holds the programs too. Copy it and this folder to every machine, and
-start `run` on each with the same options. Then `score` on the consumer, and `check` on a node.
+`prepare` makes a kit, which holds the programs too. Copy it and this folder to every machine. Make
+a `tape` on the senders and the consumer; it serves every kit of that scenario, seed and length.
+Start `run` on each machine with the same options. Then `score` and `check` on the consumer.
 """
 
 import argparse
@@ -24,6 +25,7 @@ import harness
 from local_cluster import LocalCluster, Meter, start, stop
 
 LINGER_S = 8  # For the last acknowledgements.
+TAPE_START_S = 1_700_000_000
 METRICS_URL = "http://127.0.0.1:7403/metrics"
 
 
@@ -81,6 +83,25 @@ def prepare(options: argparse.Namespace) -> None:
         clusters.append(f"--cluster={folder / 'cluster.toml'}")
     for role in ("concentrator", "consumer"):
         harness.run(kit.wam, "issue", role, "bench", *clusters, "--out", kit.folder / role)
+    harness.run(
+        kit.wam, "issue", "archivist", "bench", clusters[-1], "--out", kit.folder / "archivist"
+    )
+
+
+def tape(options: argparse.Namespace) -> None:
+    kit = Kit(options.kit)
+    when = ("--seconds", kit.plan.seconds, "--start-ns", TAPE_START_S * 10**9)
+    made = subprocess.run(
+        [str(word) for word in (*kit.sim, *when, "--out", options.tape, "--tape")],
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    print(made.stderr.splitlines()[-1])  # How many receptions there are.
+    sys.exit(made.returncode)
+
+
+def shift_for(start_s: int) -> str:
+    return f"--shift-ns={(start_s - TAPE_START_S) * 10**9}"
 
 
 def stolen_s() -> float:
@@ -119,27 +140,28 @@ def serve(kit: Kit, options: argparse.Namespace, centre: int, name: str) -> None
             return
     time.sleep(LINGER_S)
     try:
-        print(f"{receptions_put_off()} receptions put off")
+        print(f"{receptions_put_off()} receptions put off", flush=True)
+        time.sleep(options.stay)
     finally:
         stop(node)
 
 
 def send(kit: Kit, options: argparse.Namespace) -> None:
-    """A lost centre acknowledges nothing, so the simulator then has to be stopped."""
+    """A lost centre acknowledges nothing, so the player then has to be stopped."""
     bundle = kit.bundle("concentrator", options.data)
     share = f"--share={kit.plan.senders.index(options.host) + 1}/{len(kit.plan.senders)}"
-    when = ("--seconds", kit.plan.seconds, "--start-ns", options.start * 10**9)
-    log = options.out / "sim.log"
-    sim = start(*kit.sim, *when, share, "--cluster", bundle, "--connections-per-station", log=log)
+    how = ("--tape", shift_for(options.start), share, "--connections-per-station")
+    log = options.out / "play.log"
+    player = start(kit.wam, "play", options.tape, *how, "--cluster", bundle, log=log)
     with contextlib.suppress(subprocess.TimeoutExpired):
-        sim.wait(options.start + kit.plan.seconds + LINGER_S - time.time())
-    stop(sim)
+        player.wait(options.start + kit.plan.seconds + LINGER_S - time.time())
+    stop(player)
     used = resource.getrusage(resource.RUSAGE_CHILDREN)
     counts = [line for line in log.read_text().splitlines() if "handed over" in line]
     centres = len(kit.plan.centres)
     print(*counts[-centres:], sep="\n")
     print(f"{(used.ru_utime + used.ru_stime) / kit.plan.seconds:.2f} cores")
-    sys.exit(sim.returncode)
+    sys.exit(player.returncode)
 
 
 def listen(kit: Kit, options: argparse.Namespace) -> None:
@@ -156,6 +178,8 @@ def run(options: argparse.Namespace) -> None:
     kit = Kit(options.kit)
     options.data.mkdir(parents=True)
     options.out.mkdir(parents=True, exist_ok=True)
+    if options.host not in kit.plan.senders:
+        os.environ["WAM_TRACE"] = str(options.out / "trace")
     for centre, hosts in enumerate(kit.plan.centres, 1):
         if options.host in hosts:
             serve(kit, options, centre, f"n{hosts.index(options.host) + 1}")
@@ -167,25 +191,21 @@ def run(options: argparse.Namespace) -> None:
 
 def score(options: argparse.Namespace) -> None:
     kit = Kit(options.kit)
-    start_ns = int((options.data / "start").read_text()) * 10**9
-    truth = options.data / "truth"
-    when = ("--seconds", kit.plan.seconds, "--start-ns", start_ns)
-    log = options.data / "truth.log"
-    start(*kit.sim, *when, "--out", truth, "--no-receptions", log=log).wait()
-    print(log.read_text().splitlines()[-1])  # How many receptions were sent.
-    figures = harness.score(kit.wam, truth, options.data / "feed.jsonl", "--shift-ns=0")
-    shutil.rmtree(truth)
+    shift = shift_for(int((options.data / "start").read_text()))
+    figures = harness.score(kit.wam, options.tape, options.data / "feed.jsonl", shift)
+    shutil.move(options.tape / "score.json", options.data)
     harness.print_score(figures)
     sys.exit(1 if figures["broken"] else 0)
 
 
 def check(options: argparse.Namespace) -> None:
-    """Replay fails if its reports differ from those that were published."""
-    wam = Kit(options.kit).wam
-    export = subprocess.Popen([wam, "export", "--unsorted", *options.nodes], stdout=subprocess.PIPE)
+    """Of the last centre. Replay fails if its reports differ from those that were published."""
+    kit = Kit(options.kit)
+    wam, cluster = kit.wam, f"--cluster={kit.bundle('archivist', options.data / 'check')}"
+    export = subprocess.Popen([wam, "export", "--unsorted", cluster], stdout=subprocess.PIPE)
     rows = int(subprocess.check_output(["wc", "-l"], stdin=export.stdout)) - 1
     print(f"{rows} receptions exported", flush=True)
-    harness.run(wam, "replay", "--format=none", *options.nodes)
+    harness.run(wam, "replay", "--format=none", cluster)
     print("replay equals what was published")
     sys.exit(export.wait())
 
@@ -193,7 +213,9 @@ def check(options: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    steps = {step: commands.add_parser(step.__name__) for step in (prepare, run, score, check)}
+    steps = {
+        step: commands.add_parser(step.__name__) for step in (prepare, tape, run, score, check)
+    }
     for step, options in steps.items():
         options.add_argument("kit", type=Path, help="a folder")
         options.set_defaults(step=step)
@@ -211,9 +233,14 @@ def main() -> None:
     add("--lose", default="", metavar="HOST,...", help="nodes that fall silent for good")
     add("--lose-at", type=int, default=35, metavar="SECONDS")
     add("--data", type=Path, required=True, help="a new folder")
-    add("--out", type=Path, required=True, help="a folder for logs")
-    steps[score].add_argument("--data", type=Path, required=True, help="the consumer's")
-    steps[check].add_argument("nodes", type=Path, nargs="+", help="folders named `node`")
+    add("--out", type=Path, required=True, help="a folder for logs and traces")
+    add(
+        "--stay", type=int, default=0, metavar="SECONDS", help="of nodes after the run, for `check`"
+    )
+    for step in (tape, run, score):
+        steps[step].add_argument("--tape", type=Path, required=True, help="a folder")
+    for step in (score, check):
+        steps[step].add_argument("--data", type=Path, required=True, help="the consumer's")
     arguments = parser.parse_args()
     arguments.step(arguments)
 
