@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -57,9 +58,10 @@ class Pool {
     auto operator<=>(const Place&) const = default;
   };
 
-  // `stations` are those that leftovers come from. Without `long_memory` it keeps only what is
-  // young enough for a report.
-  void begin_tick(std::span<const StationIndex> stations, bool long_memory, const Context& context);
+  // `stations` are those that leftovers come from. Unless one `needs_memory`, it keeps only what
+  // is young enough for a report.
+  void begin_tick(std::span<const StationIndex> stations,
+                  const std::function<bool(StationIndex)>& needs_memory, const Context& context);
   // Ignores a reception that it holds already. A plot goes in only where the clutter is such that
   // neighbours search. Returns how many there was no room for.
   [[nodiscard]] std::size_t add(std::span<const Leftover> leftovers,
@@ -94,7 +96,7 @@ class Pool {
   [[nodiscard]] std::optional<NetworkTime> oldest_news(StationIndex station) const {
     return stations_[station].oldest_news;
   }
-  void mark_read(std::span<const StationIndex> stations);
+  void mark_read();
 
   // Start to fetch from memory what is known of a station, and once that is there, its newest
   // entry.
@@ -118,6 +120,7 @@ class Pool {
   void set_inflow(Station& station, float per_s);
 
   std::vector<Station> stations_;  // By StationIndex.
+  std::vector<StationIndex> with_news_;
   int thick_stations_ = 0;
   NetworkTime newest_pair_;
 };

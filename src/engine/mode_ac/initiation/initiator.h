@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/mode_ac/initiation/discovery.h"
+#include "engine/mode_ac/interrogations/sweeps.h"
 
 namespace wam::engine {
 
@@ -33,11 +34,12 @@ class Initiator {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.savings_);
+    return std::tie(self.savings_, self.since_beams_);
   }
 
  private:
-  std::int64_t savings_ = 0;  // Beyond those that it begins with.
+  std::int64_t savings_ = 0;           // Beyond those that it begins with.
+  Duration since_beams_ = kUsualTurn;  // Since one was last searched, up to a turn.
 };
 
 }  // namespace wam::engine

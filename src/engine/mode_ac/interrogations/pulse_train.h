@@ -37,7 +37,7 @@ struct Volley {
 [[nodiscard]] std::span<const Pool::Entry> entries_around(NetworkTime heard, StationIndex station,
                                                           const Pool& pool);
 
-// The next that `stations` heard, if there is one before `until`.
+// The next that `stations` heard, if there is one before `until`. The busiest come first.
 [[nodiscard]] std::optional<Volley> next_volley(const Volley& last, NetworkTime until,
                                                 std::span<const StationIndex> stations,
                                                 const Pool& pool);

@@ -90,7 +90,8 @@ class Crowd : public testing::Test {
       for (int i = 0; context.tick().number == 2 && i < 8 * 500; ++i) {
         leftovers.push_back({context.now() - 7s + i * 1ms, static_cast<StationIndex>(i % 8), 400});
       }
-      pool_.begin_tick(stations, true, context);
+      pool_.begin_tick(
+          stations, [](StationIndex /*station*/) { return true; }, context);
       ASSERT_EQ(pool_.add(leftovers, {}, context), 0U);
       const NetworkTime to = context.now() - 35ms;
       sweeps_.follow(to - kTickLength, to, stations, pool_, context);
