@@ -98,10 +98,6 @@ class Pool {
   }
   void mark_read();
 
-  // A copy of the free entries from `from` on, less those within `reach` of any of `times`, which
-  // rise.
-  [[nodiscard]] Pool without(std::span<const NetworkTime> times, Duration reach, NetworkTime from) const;
-
   // Start to fetch from memory what is known of a station, and once that is there, its newest
   // entry.
   void prefetch_station(StationIndex station) const;
