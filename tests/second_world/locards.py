@@ -97,7 +97,7 @@ def figures(truth: Truth, lines: list[str]) -> dict[str, float]:
         if replies is None or time_ns < first_ns:
             continue
         near = bisect_left(replies, (time_ns,))
-        reply = min(replies[max(near - 1, 0):near + 1], key=lambda it: abs(it.time_ns - time_ns))
+        _, reply = min((abs(it.time_ns - time_ns), it) for it in replies[max(near - 1, 0):near + 1])
         ends = to_ecef(np.array([[reply.lat, reply.lon, 0], [report["lat"], report["lon"], 0]]))
         errors_m.append(float(np.linalg.norm(ends[0] - ends[1])))
         ages_ms.append((report["published_ns"] - time_ns) / 1e6)

@@ -13,6 +13,7 @@ struct Draft {
   bool altitude_in_doubt = false;
   bool needs_new_id = false;   // It may be on another aircraft's line, and must not take that id.
   bool has_lookalike = false;  // As in Lookalikes::may_be_confused().
+  std::optional<float> solved_at_m;  // The track's height, however vague.
 
   bool operator==(const Draft&) const = default;
 };

@@ -98,7 +98,7 @@ bool Probation::passes(const Draft& draft, History& history) const {
   const bool steady =
       count_up(history.reports, kNeededWithOneCode) && (report.squawk || has_altitude);
   if (history.reports < kNeededReports) {
-    return !places_.has_neighbour(report);
+    return !places_.has_neighbour(report, draft.solved_at_m);
   }
   const bool definite =
       has_altitude || report.accuracy.major_cm < (report.squawk ? kVagueCm : kSharpCm);

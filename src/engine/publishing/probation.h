@@ -29,7 +29,8 @@ class Probation {
   [[nodiscard]] std::optional<Refusal> admit(Draft& draft);
   // For a report that was admitted: whether it is the first of its slot.
   [[nodiscard]] bool is_due(const Report& report, Airspace airspace) const;
-  void on_published(const Report& report);  // Of any target.
+  void on_published(const Report& report);                       // Of any target.
+  void forget(const Target& target) { places_.forget(target); }  // Its track has ended.
   // The new id takes over the history and the place of the old, which must be ended.
   void rename(const Target& from, const Target& to);
 

@@ -22,6 +22,7 @@ class OnProbation : public testing::Test {
     bool squawk_in_doubt = false;
     Velocity velocity;
     std::uint32_t major_cm = 1200;
+    std::optional<float> solved_at_m;
   };
 
   // What is published of `seen` in the next second.
@@ -36,7 +37,9 @@ class OnProbation : public testing::Test {
     } else {
       lane.mode_s.reports.push_back(report_of(leader));
     }
-    tile.drafts.push_back({report_of(seen), seen.squawk_in_doubt});
+    tile.drafts.push_back({.report = report_of(seen),
+                           .squawk_in_doubt = seen.squawk_in_doubt,
+                           .solved_at_m = seen.solved_at_m});
     publisher = Publisher::load(publisher.save()).value();
     const std::vector<Report> reports = publisher.step(context, {&lane, 1}, tiles).reports;
     return reports.size() == 2 ? std::optional(reports.back()) : std::nullopt;
@@ -76,6 +79,17 @@ TEST_F(OnProbation, ANewIdBesideAnotherTargetWaitsForItsThirdReport) {
   EXPECT_FALSE(next({}));
   EXPECT_FALSE(next({}));
   EXPECT_TRUE(next({}));
+}
+
+TEST_F(OnProbation, OneWithNoCodeIsNoPhantomFartherAsideThanItsHeightCouldPutIt) {
+  const auto level_m = static_cast<float>(leader.altitude_ft.value() * kMetresPerFoot);
+  Seen seen{.north_km = 1,
+            .squawk = std::nullopt,
+            .altitude_ft = std::nullopt,
+            .solved_at_m = level_m + 1000};
+  EXPECT_FALSE(next(seen));
+  seen.solved_at_m = level_m + 150;
+  EXPECT_TRUE(next(seen));
 }
 
 TEST_F(OnProbation, OrForItsNinthIfItIsVagueAndHasNoAltitude) {

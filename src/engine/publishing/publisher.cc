@@ -151,7 +151,11 @@ struct Publisher::State {
   void end_mode_ac(TileId tile, const TileOutput& output, const Context& context,
                    Publication& publication) {
     for (const Target& own : output.ended) {
-      if (const std::optional<Target> target = identities.end(tile, own.id, context.tiling())) {
+      if (own.kind == TargetKind::kModeS) {  // It answers only Mode A/C now, and gets a new id.
+        ledger.end(own, publication.tick.time, publication.ended);
+        probation.forget(own);
+      } else if (const std::optional<Target> target =
+                     identities.end(tile, own.id, context.tiling())) {
         ledger.end(*target, publication.tick.time, publication.ended);
       }
     }

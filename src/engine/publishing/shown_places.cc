@@ -39,6 +39,20 @@ bool are_told_apart(const TrackState& shown, const TrackState& own) {
              kOneLevelFt + kSteepFtPerS * std::abs(to_seconds(own.time - shown.time));
 }
 
+// How far from `shown` a phantom of it could lie. A wrong height moves a fix sideways by about as
+// much at the most, so one that is at its level has not been moved far.
+double phantom_reach_m(const TrackState& shown, const TrackState& own,
+                       std::optional<float> solved_at_m) {
+  if (own.squawk && own.pressure_alt_ft) {
+    return kMixedM;
+  }
+  if (!solved_at_m || !shown.pressure_alt_ft) {
+    return kAsideM;
+  }
+  return std::min(kMixedM + std::abs(*solved_at_m - *shown.pressure_alt_ft * kMetresPerFoot),
+                  kAsideM);
+}
+
 // The report's velocity allows for a turn since, but may come from a hop between aircraft.
 double least_distance_m(const TrackState& shown, const TrackState& own) {
   TrackState place = own;
@@ -74,6 +88,12 @@ void ShownPlaces::add(const Report& report, const Codes& codes) {
                                        report.lon_e6, report.velocity, codes};
 }
 
+void ShownPlaces::forget(const Target& target) {
+  for (auto& [band, places] : bands_) {
+    places.erase_if([&](const Place& place) { return place.target == target; });
+  }
+}
+
 void ShownPlaces::rename(const Target& from, const Target& to) {
   for (auto& [band, places] : bands_) {
     places.rename(from, to);
@@ -107,9 +127,9 @@ bool ShownPlaces::any_around(const Report& report, Test test) const {
       [&](const auto& band) { return std::ranges::any_of(band.second.rows(), passes); });
 }
 
-bool ShownPlaces::has_neighbour(const Report& report) const {
-  return any_around(report, [](const TrackState& other, const TrackState& own) {
-    return least_distance_m(other, own) < (own.squawk && own.pressure_alt_ft ? kMixedM : kAsideM);
+bool ShownPlaces::has_neighbour(const Report& report, std::optional<float> solved_at_m) const {
+  return any_around(report, [&](const TrackState& other, const TrackState& own) {
+    return least_distance_m(other, own) < phantom_reach_m(other, own, solved_at_m);
   });
 }
 

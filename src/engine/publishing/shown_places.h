@@ -24,6 +24,7 @@ class ShownPlaces {
   };
 
   void add(const Report& report, const Codes& codes);
+  void forget(const Target& target);
   void rename(const Target& from, const Target& to);
 
   // Whether `report` is well off the line on which its own target was last shown.
@@ -31,7 +32,7 @@ class ShownPlaces {
 
   // These ask of the other targets that a display still shows at the time of `report`.
   // Whether one is so near that `report` may have been made from its replies.
-  [[nodiscard]] bool has_neighbour(const Report& report) const;
+  [[nodiscard]] bool has_neighbour(const Report& report, std::optional<float> solved_at_m) const;
   // Whether one is so near that its replies mix with another's there.
   [[nodiscard]] bool has_close_neighbour(const Report& report) const;
   // Whether one as near has had no report from `since` on, and may be this aircraft.

@@ -85,6 +85,19 @@ void ModeSNeighbour::on_sighting(const Sighting& sighting) {
         change_m_per_s.norm() / std::max(to_seconds(sighting.time - last.time), 1.0));
   }
   last = sighting;
+  only_mode_ac.reset();
+}
+
+void ModeSNeighbour::note_mode_ac(WallTime time, bool is_plain) {
+  only_mode_ac = is_plain
+                     ? std::optional(std::pair(only_mode_ac ? only_mode_ac->first : time, time))
+                     : std::nullopt;
+}
+
+bool ModeSNeighbour::has_lost_mode_s() const {
+  // Five squitters. Its lane also takes up to 2.1 s to want the next, and 0.6 s to miss it.
+  constexpr Duration kSilentFor = 5 * kSquitterEvery;
+  return only_mode_ac && only_mode_ac->second - only_mode_ac->first >= kSilentFor;
 }
 
 void ModeSNeighbour::on_reply(const CodeReading& reading, WallTime time) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "engine/estimation/track_filter.h"
 #include "engine/mode_ac/degarbling/code_reading.h"
@@ -39,6 +40,8 @@ struct ModeSNeighbour {
   float acceleration_m_per_s2 = 0;  // Between its last two sightings.
   WallTime overdue_at;              // When it was last sighted late.
   WallTime stranger_at;             // When it was last given a reply that it cannot have sent.
+  // The first and last of its replies on a quiet channel, since its address was last heard.
+  std::optional<std::pair<WallTime, WallTime>> only_mode_ac;
   Footprint footprint;
   Answers answers;
 
@@ -51,6 +54,10 @@ struct ModeSNeighbour {
   void on_sighting(const Sighting& sighting);
   // For each reply that is put down to it, or to a track that follows it.
   void on_reply(const CodeReading& reading, WallTime time);
+  // For each that is put down to it. `is_plain` if its Mode S replies would have been heard too.
+  void note_mode_ac(WallTime time, bool is_plain);
+  // It goes on answering Mode A/C, and no station hears its address.
+  [[nodiscard]] bool has_lost_mode_s() const;
   // Whether a reply with `code` at its place shows where it is, if it has not gone. `clutter_per_s`
   // is as in Clutter, and 0 if it is not known.
   [[nodiscard]] bool is_shown_by(std::optional<Code> code, WallTime time,
