@@ -24,8 +24,8 @@ class GarblingMeter {
   // `reception` reads 7777.
   void hear(const Reception& reception, const Sites& sites);
 
-  // Call several times a second.
-  void choose(Duration since_last, Shedding shedding);
+  // Call several times a second. The last two are the tick's.
+  void choose(Duration since_last, Shedding shedding, int put_off_pct = 0);
 
   // By StationIndex: whether the lanes hand over all of its leftovers.
   [[nodiscard]] const std::shared_ptr<const std::vector<std::uint8_t>>& pooled() const {

@@ -25,14 +25,14 @@ class Garbling : public testing::Test {
 
   // `per_s` gives each station's rate of 7777, which must be a multiple of 10.
   void hear(int seconds, const std::function<int(StationIndex)>& per_s,
-            Shedding shedding = Shedding::kNothing) {
+            Shedding shedding = Shedding::kNothing, int put_off_pct = 0) {
     for (int step = 0; step < 10 * seconds; ++step) {
       for (StationIndex station = 0; station < kStations; ++station) {
         for (int i = 0; i < per_s(station) / 10; ++i) {
           meter.hear({.station = sites[station].id}, sites);
         }
       }
-      meter.choose(100ms, shedding);
+      meter.choose(100ms, shedding, put_off_pct);
     }
   }
 
@@ -64,6 +64,16 @@ TEST_F(Garbling, OverloadKeepsTheCrowdAndSparesTheRest) {
   EXPECT_EQ(pooled(), 15);
   hear(1, per_s);
   EXPECT_EQ(pooled(), kStations);
+}
+
+TEST_F(Garbling, ALargeNetworkIsNotPooledWholeAsItStartsOrEndsAnOverload) {
+  meter.choose(24h, Shedding::kNothing);
+  hear(1, [](StationIndex) { return 50; });
+  EXPECT_EQ(pooled(), 0);
+  hear(
+      20, [](StationIndex) { return 10; }, Shedding::kSurplus, 80);
+  hear(1, [](StationIndex) { return 50; });
+  EXPECT_EQ(pooled(), 0);
 }
 
 TEST_F(Garbling, AStationIsPooledWithinSecondsAndStaysThroughADip) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <bitset>
+#include <boost/range/adaptor/indirected.hpp>
 #include <cmath>
 #include <utility>
 
@@ -127,6 +129,33 @@ int Makes::tests_of(Stations stations, const StampResiduals& residuals) const {
   return residuals.spare() + static_cast<int>(fitted_elsewhere);
 }
 
+// A trial bears on no split unless it has a station outside the largest part.
+std::vector<const Makes::Trial*> Makes::trials_of_splits(Stations stations,
+                                                         std::span<const Make> makes) const {
+  constexpr std::size_t kBits = 4096;  // Ids that share one only cost time.
+
+  const Make usual = *std::ranges::max_element(
+      makes, {}, [&](Make make) { return make == kUnknown ? 0 : std::ranges::count(makes, make); });
+  std::bitset<kBits> outside;
+  for (std::size_t row = 0; row < stations.size(); ++row) {
+    if (makes[row] == kUnknown) {
+      outside.set(stations[row] % kBits);
+    }
+  }
+  for (const auto& [station, make] : makes_) {
+    if (make != usual && make != kUnknown && contains(makes, make)) {
+      outside.set(station % kBits);
+    }
+  }
+  std::vector<const Trial*> bearing;
+  for (const Trial& trial : trials_) {
+    if (std::ranges::any_of(trial.stations, [&](StationId one) { return outside[one % kBits]; })) {
+      bearing.push_back(&trial);
+    }
+  }
+  return bearing;
+}
+
 // Of all trials together. Another station counts with one of its make, or else may be off by
 // itself.
 StampEvidence Makes::evidence_on(Stations stations) const {
@@ -139,7 +168,9 @@ StampEvidence Makes::evidence_on(Stations stations) const {
     return make != kUnknown ? std::ranges::find(makes, make) - makes.begin() : row;
   };
   StampEvidence all;
-  for (const Trial& trial : trials_) {
+  const std::vector<const Trial*> bearing =
+      trials_of_splits(stations, {makes.data(), makes.size()});
+  for (const Trial& trial : bearing | boost::adaptors::indirected) {
     boost::container::static_vector<std::pair<Eigen::Index, Eigen::Index>, kMostHearings> shared;
     boost::container::static_vector<Eigen::Index, kMostHearings> others;
     for (Eigen::Index i = 0; i < std::ssize(trial.stations); ++i) {

@@ -59,6 +59,8 @@ class Makes {
   [[nodiscard]] Make make_of(StationId station) const;
   [[nodiscard]] Parts parts_of(Stations stations, StationMask used) const;
   [[nodiscard]] Trial& trial_of(Stations stations, const Plot& plot);
+  [[nodiscard]] std::vector<const Trial*> trials_of_splits(Stations stations,
+                                                           std::span<const Make> makes) const;
   [[nodiscard]] StampEvidence evidence_on(Stations stations) const;
   [[nodiscard]] int tests_of(Stations stations, const StampResiduals& residuals) const;
   void join(StationId one, StationId other);

@@ -44,33 +44,6 @@ bool is_worth_trying(const Manoeuvre& manoeuvre, const Forecast& expected, bool 
 
 }  // namespace
 
-const ModeSNeighbour* plain_sender_of(const Plot& plot, const TrackTable& table) {
-  constexpr double kGateVariances = 4;  // Of both axes together.
-
-  const Eigen::Vector3f ground_m = ground_below(plot.position());
-  const ModeSNeighbour* sender = nullptr;
-  int count = 0;
-  table.mode_s_near(ground_m, [&](const ModeSNeighbour& neighbour, std::uint32_t /*row*/) {
-    const std::optional<std::int32_t> feet = gillham_altitude_ft(plot.code);
-    const std::optional<std::int32_t>& own_ft = neighbour.last.pressure_alt_ft;
-    const bool has_code = plot.code == neighbour.last.squawk ||
-                          (feet && own_ft && std::abs(*feet - *own_ft) <= gillham::kStepFt);
-    sender = has_code ? &neighbour : sender;
-    count += has_code ? 1 : 0;
-  });
-  table.tracks_near(ground_m, [&](const Track& /*track*/, std::uint32_t /*row*/) { count += 2; });
-  if (sender == nullptr || count != 1 || sender->is_faint(plot.time) ||
-      !sender->last.velocity_ecef_m_per_s) {
-    return nullptr;
-  }
-  const Forecast expected = sender->in_steady_flight(plot.time);
-  const double reach_m2 = kGateVariances * (expected.level_m2() + plot.covariance_m2().trace());
-  return level_distance_m2(expected.position, plot.position()) <
-                 std::min(reach_m2, square(kLinearM))
-             ? sender
-             : nullptr;
-}
-
 Contest::Contest(const Detection& detection, const Scene& scene)
     : detection_(&detection),
       scene_(&scene),

@@ -34,10 +34,6 @@ struct Decision {
 
 using Asides = boost::container::small_vector<std::pair<std::uint32_t, Aside>, 4>;
 
-// The Mode S aircraft that sent `plot`, if it is alone there and has that place and code. This
-// spares most plots their contest.
-[[nodiscard]] const ModeSNeighbour* plain_sender_of(const Plot& plot, const TrackTable& table);
-
 // Making one only reads the scene, and is most of the work. `detection` must outlive it.
 class Contest {
  public:

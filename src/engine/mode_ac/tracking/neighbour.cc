@@ -75,7 +75,9 @@ bool ModeSNeighbour::is_faint(WallTime time) const {
 }
 
 void ModeSNeighbour::on_sighting(const Sighting& sighting) {
-  if (last.time.ns != 0 && sighting.time - last.time > kLateSighting) {
+  if (last.time.ns == 0) {
+    first_sighted = sighting.time;
+  } else if (sighting.time - last.time > kLateSighting) {
     overdue_at = sighting.time;
   }
   if (last.velocity_ecef_m_per_s && sighting.velocity_ecef_m_per_s && sighting.time > last.time) {

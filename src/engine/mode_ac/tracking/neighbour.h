@@ -37,6 +37,7 @@ constexpr Duration kSquitterEvery = 1s;
 struct ModeSNeighbour {
   Target target;
   Sighting last;
+  WallTime first_sighted;
   float acceleration_m_per_s2 = 0;  // Between its last two sightings.
   WallTime overdue_at;              // When it was last sighted late.
   WallTime stranger_at;             // When it was last given a reply that it cannot have sent.

@@ -96,6 +96,7 @@ class TrackTable {
 
  private:
   [[nodiscard]] bool has_room_for_unconfirmed(const Ecef& position) const;
+  [[nodiscard]] bool is_idle(const Track& track, WallTime now) const;
   void on_sighting(const Sighting& sighting);
   void count_codes();
   void index();

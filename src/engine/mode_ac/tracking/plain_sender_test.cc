@@ -1,0 +1,34 @@
+// A Mode S aircraft's Mode A/C replies must cost its tile next to nothing.
+#include <gtest/gtest.h>
+
+#include "engine/mode_ac/test_mode_ac.h"
+
+namespace wam::engine::test_flights {
+namespace {
+
+// Whether any tile has gone on updating a track after `from`.
+bool is_tracked(Sky& sky, Duration from, Duration length) {
+  constexpr std::uint32_t kUpdateUs = 15;
+  Lane lane(0);
+  AllTiles tiles;
+  bool tracked = false;
+  sky.each_tick(length, [&](const Context& context, std::span<const Reception> heard) {
+    const LaneOutput output = lane.step(context, heard);
+    for (const TileOutput& tile : tiles.step(context, {&output, 1})) {
+      tracked |= context.tick().time > kStart + from && tile.work_us >= kUpdateUs;
+    }
+  });
+  return tracked;
+}
+
+TEST(PlainSender, ATrackEndsOnceItFollowsAModeSAircraftThatIsHeardWell) {
+  const OldAircraft aircraft = straight({-2, 1, 2000}, {0.07, 0, 0});
+  Sky sky;
+  interrogate(sky, {&aircraft, 1}, 100ms, 30s);
+  EXPECT_TRUE(is_tracked(sky, 20s, 30s));
+  sky.fly(aircraft.flight, 8s, 30s);
+  EXPECT_FALSE(is_tracked(sky, 20s, 30s));
+}
+
+}  // namespace
+}  // namespace wam::engine::test_flights
