@@ -26,7 +26,12 @@ struct GroupingState {
   SourceTable sources;
   std::int64_t budget = 0;  // In positions tried. Grouping stops when it is spent.
   float usual_hearers = 0;  // A running mean of the groups' sizes, in which fragments count little.
+
+  void count_hearers(std::size_t count);  // Of one reply.
 };
+
+// How far the height of a place that was found blind may be off.
+constexpr double kGuessHeightSigmaM = 1000;
 
 // Lives for one step of one lane, and a thread has one at a time.
 class BurstGrouper {
@@ -36,6 +41,10 @@ class BurstGrouper {
 
   // Marks the receptions that it takes as gone, and brings the sources up to date.
   void group(std::span<Waiting> run);
+  // The same for the one reply that `guess` has found, perhaps by `source`, from the reception at
+  // `seed`. False if it is left in doubt, and nothing is taken.
+  [[nodiscard]] bool plot_beyond_doubt(std::span<Waiting> run, std::uint32_t seed,
+                                       const Guess& guess, Source* source);
 
  private:
   void try_sources();
@@ -46,7 +55,7 @@ class BurstGrouper {
   [[nodiscard]] bool skip_served(const Guess& guess, std::uint32_t seed);
 
   [[nodiscard]] std::variant<Reply, NoFix> solve(const Members& members, const Hint& hint);
-  [[nodiscard]] std::size_t fewest_found_blind(bool in_use) const;
+  [[nodiscard]] std::size_t fewest_found_blind(Code code, bool in_use) const;
   [[nodiscard]] bool is_in_use_near(std::uint32_t seed) const;
   [[nodiscard]] bool crowded(std::size_t size) const;
   [[nodiscard]] Trust trust_in(const Reply& reply, double chance) const;
@@ -58,7 +67,6 @@ class BurstGrouper {
   [[nodiscard]] bool is_beside(const Source& source, const Guess& guess,
                                std::span<const std::uint32_t> gathered) const;
   void remember(const Reply& reply, Source* source);
-  [[nodiscard]] Source* source_near(NetworkTime time, const Ecef& position, double height_sigma_m);
   [[nodiscard]] NetworkTime served_until(NetworkTime sent, const Reply& reply) const;
 
   const Context& context_;

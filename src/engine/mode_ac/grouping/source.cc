@@ -21,9 +21,6 @@ constexpr double kLeastHeightSigmaM = 150;
 // A difference of two arrivals moves by up to twice the aircraft's error, and by their own noise.
 constexpr double kToleranceSigmas = 3;
 constexpr double kLeastToleranceM = 60;
-// A vaguer source gathers other aircraft's receptions, and the solves that then fail are dear. The
-// blind search finds its replies for less.
-constexpr double kWidestToleranceM = 600;
 
 struct Implied {
   double sent_m = 0;

@@ -21,6 +21,9 @@ class Source {
   static constexpr Duration kLasts = 7s;
   static constexpr std::size_t kMostEars = 8;
   static constexpr std::size_t kFewestAgreeing = 3;
+  // A vaguer source gathers other aircraft's receptions, and the solves that then fail are dear.
+  // The blind search finds its replies for less.
+  static constexpr double kWidestToleranceM = 600;
 
   // `group` is the reply behind `fix`, the nearest station first.
   void update(NetworkTime time, const Fix& fix, const Group& group);
@@ -51,6 +54,10 @@ class Source {
   // In its first pass after a silence. It may then have come upon a neighbour with the same code,
   // and so may the aircraft's track, which needs the plots of both.
   [[nodiscard]] bool is_just_found(NetworkTime time) const;
+  // Whether it is, and has gathered that neighbour's reply: so many of the receptions miss it.
+  [[nodiscard]] bool is_beside(NetworkTime time, std::size_t missing, std::size_t gathered) const {
+    return is_just_found(time) && 3 * missing > gathered;
+  }
 
   template <class Self>
   static auto fields(Self& self) {

@@ -1,10 +1,13 @@
 #include "engine/mode_ac/grouping/source_table.h"
 
 #include <algorithm>
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <functional>
 
+#include "engine/mode_ac/grouping/quads.h"
 #include "engine/prefetch.h"
+#include "geo/maths.h"
 
 namespace wam::engine {
 namespace {
@@ -24,11 +27,26 @@ bool SourceTable::follow(const Sites& sites) {
   return false;
 }
 
-SourceTable::Key SourceTable::key_of(const Source& source) const {
-  Key key{};
+void SourceTable::index(Shelf& shelf, std::size_t row) const {
+  const Source& source = shelf.sources[row];
+  Key& key = row < shelf.keys.size() ? shelf.keys[row] : shelf.keys.emplace_back();
   key.fill(static_cast<std::uint16_t>(station_count_));
   std::ranges::copy(source.ears(), key.begin());
-  return key;
+  if (row == shelf.places.size() * Places::kCount) {
+    shelf.places.emplace_back().x_m.fill(kOutInSpaceM);
+  }
+  auto& [x_m, y_m, z_m] = shelf.places[row / Places::kCount];
+  x_m[row % Places::kCount] = source.last_position_m().x();
+  y_m[row % Places::kCount] = source.last_position_m().y();
+  z_m[row % Places::kCount] = source.last_position_m().z();
+}
+
+void SourceTable::index_all(Shelf& shelf) const {
+  shelf.keys.clear();
+  shelf.places.clear();
+  for (std::size_t row = 0; row < shelf.sources.size(); ++row) {
+    index(shelf, row);
+  }
 }
 
 void SourceTable::open(Code code) {
@@ -40,8 +58,7 @@ std::size_t SourceTable::count() const {
   return has_open_shelf() ? shelves_[open_].sources.size() : 0;
 }
 
-template <class Value, class Test>
-std::span<Source* const> SourceTable::choose(std::vector<Value> Shelf::*list, const Test& test) {
+std::span<Source* const> SourceTable::heard_by(const Burst& burst) {
   if (!has_open_shelf()) {
     return {};
   }
@@ -50,10 +67,15 @@ std::span<Source* const> SourceTable::choose(std::vector<Value> Shelf::*list, co
   room.resize(std::max(room.size(), sources.size()));
   Source** const chosen = room.data();
   std::size_t count = 0;
-  const Value* value = (shelves_[open_].*list).data();
+  const Key* key = shelves_[open_].keys.data();
   for (Source& source : sources) {
+    std::size_t present = 0;
+#pragma GCC unroll 8
+    for (const StationIndex ear : *key++) {
+      present += static_cast<std::size_t>(burst.last_at(ear) != Burst::kNowhere);
+    }
     chosen[count] = &source;
-    count += static_cast<std::size_t>(test(*value++));
+    count += static_cast<std::size_t>(present >= Source::kFewestAgreeing);
   }
   for (const Source* source : std::span(chosen, count)) {
     prefetch_value(*source);
@@ -61,30 +83,40 @@ std::span<Source* const> SourceTable::choose(std::vector<Value> Shelf::*list, co
   return {chosen, count};
 }
 
-std::span<Source* const> SourceTable::heard_by(const Burst& burst) {
-  return choose(&Shelf::keys, [&](const Key& key) {
-    std::size_t present = 0;
-#pragma GCC unroll 8
-    for (const StationIndex ear : key) {
-      present += static_cast<std::size_t>(burst.last_at(ear) != Burst::kNowhere);
-    }
-    return present >= Source::kFewestAgreeing;
-  });
-}
-
-std::span<Source* const> SourceTable::near(const Ecef& position) {
+Source* SourceTable::nearest(NetworkTime time, const Ecef& position, double height_sigma_m) {
   // No source flies further, or is further misplaced, while it lasts.
   constexpr float kFarM = 10'000;
-  return choose(&Shelf::positions_m,
-                [rough = position.cast<float>().eval()](const Eigen::Vector3f& last_m) {
-                  return (last_m - rough).squaredNorm() < kFarM * kFarM;
-                });
+
+  if (!has_open_shelf()) {
+    return nullptr;
+  }
+  const Eigen::Vector3f rough = position.cast<float>();
+  Source* best = nullptr;
+  double least = 1;
+  std::size_t first_row = 0;
+  for (const Places& some : shelves_[open_].places) {
+    const auto are_near = [&](std::size_t i) {
+      return squares_from(rough, &some.x_m[i], &some.y_m[i], &some.z_m[i]) < kFarM * kFarM;
+    };
+    const WholeQuad low = are_near(0);
+    const WholeQuad high = are_near(kQuadWidth);
+    for (std::uint32_t left = any(low | high) ? bits_of(low) | bits_of(high) << kQuadWidth : 0;
+         left != 0; left &= left - 1) {
+      Source& source = shelves_[open_].sources[first_row + std::countr_zero(left)];
+      const double apart = (source.position_at(time) - position).squaredNorm() /
+                           maths::square(source.tolerance_m(time) + height_sigma_m);
+      if (apart < least) {
+        least = apart;
+        best = &source;
+      }
+    }
+    first_row += Places::kCount;
+  }
+  return best;
 }
 
 void SourceTable::refresh(const Source& source) {
-  auto& [keys, positions_m, sources] = shelves_[open_];
-  keys[&source - sources.data()] = key_of(source);
-  positions_m[&source - sources.data()] = source.last_position_m();
+  index(shelves_[open_], static_cast<std::size_t>(&source - shelves_[open_].sources.data()));
 }
 
 Source* SourceTable::add() {
@@ -97,15 +129,16 @@ Source* SourceTable::add() {
     shelves_.emplace(shelves_.begin() + place);
   }
   ++source_count_;
-  shelves_[open_].keys.push_back(key_of({}));
-  shelves_[open_].positions_m.emplace_back(Eigen::Vector3f::Zero());
-  return &shelves_[open_].sources.emplace_back();
+  Source& source = shelves_[open_].sources.emplace_back();
+  refresh(source);
+  return &source;
 }
 
 void SourceTable::prefetch() const { engine::prefetch(std::span(codes_)); }
 
 void SourceTable::prefetch(std::span<const Code> codes) const {
   constexpr std::size_t kMostKeys = 128;  // The processor fetches the rest of a list by itself.
+  constexpr std::size_t kMostPlaces = kMostKeys / Places::kCount;
   constexpr std::size_t kMostSources = 3;
 
   boost::container::small_vector<const Shelf*, 64> wanted;
@@ -118,6 +151,7 @@ void SourceTable::prefetch(std::span<const Code> codes) const {
   }
   for (const Shelf* shelf : wanted) {
     engine::prefetch(std::span(shelf->keys).first(std::min(shelf->keys.size(), kMostKeys)));
+    engine::prefetch(std::span(shelf->places).first(std::min(shelf->places.size(), kMostPlaces)));
     if (shelf->sources.size() <= kMostSources) {
       engine::prefetch(std::span(shelf->sources));
     }
@@ -127,19 +161,14 @@ void SourceTable::prefetch(std::span<const Code> codes) const {
 // An empty shelf stays, since a lane has only some forty codes.
 void SourceTable::expire(NetworkTime now) {
   source_count_ = 0;
-  for (auto& [keys, positions_m, sources] : shelves_) {
-    std::size_t count = 0;
-    for (std::size_t i = 0; i < sources.size(); ++i) {
-      if (std::chrono::abs(now - sources[i].time()) <= Source::kLasts) {
-        keys[count] = keys[i];
-        positions_m[count] = positions_m[i];
-        sources[count++] = sources[i];
-      }
+  for (Shelf& shelf : shelves_) {
+    const auto is_old = [now](const Source& source) {
+      return std::chrono::abs(now - source.time()) > Source::kLasts;
+    };
+    if (std::erase_if(shelf.sources, is_old) > 0) {
+      index_all(shelf);
     }
-    keys.resize(count);
-    positions_m.resize(count);
-    sources.resize(count);
-    source_count_ += count;
+    source_count_ += shelf.sources.size();
   }
 }
 
@@ -159,12 +188,11 @@ void SourceTable::read(serial::Reader& reader) {
     return;
   }
   shelves_.resize(codes_.size());
-  for (auto& [keys, positions_m, sources] : shelves_) {
-    reader.get(sources);
-    source_count_ += sources.size();
-    for (const Source& source : sources) {
-      keys.push_back(key_of(source));
-      positions_m.push_back(source.last_position_m());
+  for (Shelf& shelf : shelves_) {
+    reader.get(shelf.sources);
+    index_all(shelf);
+    source_count_ += shelf.sources.size();
+    for (const Source& source : shelf.sources) {
       if (std::ranges::any_of(source.ears(),
                               [this](StationIndex ear) { return ear >= station_count_; })) {
         reader.fail();

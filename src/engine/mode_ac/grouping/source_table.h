@@ -26,8 +26,8 @@ class SourceTable {
   // Those that have three ears in the burst. The rest are not even fetched from memory. Valid until
   // the next call on this thread.
   [[nodiscard]] std::span<Source* const> heard_by(const Burst& burst);
-  // Those that may by now be near `position`. Valid as above.
-  [[nodiscard]] std::span<Source* const> near(const Ecef& position);
+  // Null unless one may then have been at `position`.
+  [[nodiscard]] Source* nearest(NetworkTime time, const Ecef& position, double height_sigma_m);
 
   // Call after updating one of them.
   void refresh(const Source& source);
@@ -37,7 +37,7 @@ class SourceTable {
 
   // Starts to fetch from memory what open() will need.
   void prefetch() const;
-  // And what heard_by() will, for each of these rising codes.
+  // And what heard_by() and nearest() will, for each of these rising codes.
   void prefetch(std::span<const Code> codes) const;
 
   void expire(NetworkTime now);
@@ -50,16 +50,24 @@ class SourceTable {
   // all of its code's.
   using Key = std::array<std::uint16_t, Source::kMostEars>;
 
+  // Where some sources last were. Those past the last are out in space.
+  struct Places {
+    static constexpr std::size_t kCount = 8;
+
+    std::array<float, kCount> x_m{};
+    std::array<float, kCount> y_m{};
+    std::array<float, kCount> z_m{};
+  };
+
   // One code's, side by side.
   struct Shelf {
     std::vector<Key> keys;
-    std::vector<Eigen::Vector3f> positions_m;
+    std::vector<Places> places;
     std::vector<Source> sources;
   };
 
-  [[nodiscard]] Key key_of(const Source& source) const;
-  template <class Value, class Test>
-  [[nodiscard]] std::span<Source* const> choose(std::vector<Value> Shelf::*list, const Test& test);
+  void index(Shelf& shelf, std::size_t row) const;  // It may be one past the last so far.
+  void index_all(Shelf& shelf) const;
   [[nodiscard]] bool has_open_shelf() const {
     return open_ < codes_.size() && codes_[open_] == open_code_;
   }

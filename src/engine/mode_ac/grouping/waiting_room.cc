@@ -1,10 +1,8 @@
 #include "engine/mode_ac/grouping/waiting_room.h"
 
+#include <hwy/contrib/sort/vqsort.h>
 #include <algorithm>
-#include <array>
-#include <boost/container/small_vector.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
-#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -18,101 +16,22 @@ using Stage = Waiting::Stage;
 
 // A sort key holds the code, the nanoseconds since the oldest time allowed, and a place in a list.
 constexpr int kPlaceBits = 20;
+constexpr std::uint64_t kPlaceCount = std::uint64_t{1} << kPlaceBits;
 constexpr int kTimeBits = 32;
 static_assert(kOldestReport + kLongestFlight < Duration{std::int64_t{1} << kTimeBits});
 
-constexpr auto earlier = [](const Waiting& a, const Waiting& b) {
-  return a.time != b.time ? a.time < b.time
-                          : std::tuple(a.station, a.arrival, +a.code, a.signal_centi_dbfs) <
-                                std::tuple(b.station, b.arrival, +b.code, b.signal_centi_dbfs);
-};
-
-// One stable pass of a radix sort.
-template <class Digit>
-void scatter(std::span<const std::uint64_t> from, std::span<std::uint32_t> starts, Digit digit,
-             std::span<std::uint64_t> to) {
-  for (const std::uint64_t key : from) {
-    to[starts[digit(key)]++] = key;
-  }
-}
-
-// Many are sorted by radix, from the lowest digit up. Nearly all are from the 33 ms before
-// `end_ns`, which takes three digits. The keys must come by rising place.
-void sort_keys(std::span<std::uint64_t> keys, std::uint64_t end_ns) {
-  constexpr std::size_t kFewestForRadix = 100;
-  constexpr std::size_t kDigits = 3;
-  constexpr std::array<int, kDigits + 1> kFirstBits{0, 8, 16, 25};
-
-  if (keys.size() < kFewestForRadix) {
+// No two are equal, so every processor gives one order.
+void sort_keys(std::span<std::uint64_t> keys) {
+  constexpr std::size_t kFewestForVectors = 32;
+  if (keys.size() < kFewestForVectors) {
     boost::sort::pdqsort_branchless(keys.begin(), keys.end());
-    return;
-  }
-  thread_local std::vector<std::uint64_t> room;
-  room.resize(std::max(room.size(), keys.size()));
-  const std::span spare = std::span(room).first(keys.size());
-  const auto code_of = [](std::uint64_t key) { return key >> (kTimeBits + kPlaceBits); };
-  const auto time_of = [start_ns = end_ns - (1U << kFirstBits.back())](std::uint64_t key) {
-    return static_cast<std::uint32_t>((key >> kPlaceBits) - start_ns);
-  };
-  const auto digit = [&](std::size_t which) {
-    return [=](std::uint64_t key) {
-      return time_of(key) % (1U << kFirstBits[which + 1]) >> kFirstBits[which];
-    };
-  };
-
-  // A lane has only some forty codes.
-  thread_local std::array<std::uint32_t, kCodeCount> by_code{};  // All zero between calls.
-  boost::container::small_vector<Code, 128> codes;
-  std::array<std::array<std::uint32_t, 512>, kDigits> starts{};
-  std::size_t late = 0;
-  std::size_t prompt = 0;
-  for (const std::uint64_t key : keys) {
-    if (by_code[code_of(key)]++ == 0) {
-      codes.push_back(static_cast<Code>(code_of(key)));
-    }
-    if (time_of(key) >> kFirstBits.back() != 0) {
-      spare[late++] = key;
-      continue;
-    }
-    keys[prompt++] = key;
-#pragma GCC unroll 3
-    for (std::size_t which = 0; which < kDigits; ++which) {
-      ++starts[which][digit(which)(key)];
-    }
-  }
-  std::ranges::sort(spare.first(late), {},
-                    [](std::uint64_t key) { return key << (64 - kTimeBits - kPlaceBits); });
-  std::span from = keys.first(prompt);
-  std::span to = spare.subspan(late);
-#pragma GCC unroll 3
-  for (std::size_t which = 0; which < kDigits; ++which) {
-    const std::span counts =
-        std::span(starts[which]).first(1U << (kFirstBits[which + 1] - kFirstBits[which]));
-    std::exclusive_scan(counts.begin(), counts.end(), counts.begin(), 0U);
-    scatter(from, counts, digit(which), to);
-    std::swap(from, to);
-  }
-  std::ranges::sort(codes);
-  for (std::uint32_t start = 0; const Code code : codes) {
-    start += std::exchange(by_code[code], start);
-  }
-  scatter(spare, by_code, code_of, keys);
-  for (const Code code : codes) {
-    by_code[code] = 0;
+  } else {
+    thread_local const hwy::Sorter sorter;
+    sorter(keys.data(), keys.size(), hwy::SortAscending());
   }
 }
 
 constexpr auto is_gone = [](const Waiting& waiting) { return waiting.stage == Stage::kGone; };
-
-// The receptions at the front that have one code, and no gap as long as a reply's flight.
-std::span<Waiting> first_run(std::span<Waiting> sorted) {
-  std::size_t end = 1;
-  while (end < sorted.size() && sorted[end].code == sorted[0].code &&
-         sorted[end].time - sorted[end - 1].time < kLongestFlight) {
-    ++end;
-  }
-  return sorted.first(end);
-}
 
 // Of a reception that came twice, what has had its turn stays.
 std::span<Waiting> without_repeats(std::span<Waiting> run, RefusalCounts& refusals) {
@@ -173,14 +92,23 @@ std::vector<Waiting> read_list(Stage stage, serial::Reader& reader) {
 
 }  // namespace
 
+std::span<Waiting> first_run(std::span<Waiting> sorted) {
+  std::size_t end = 1;
+  while (end < sorted.size() && sorted[end].code == sorted[0].code &&
+         sorted[end].time - sorted[end - 1].time < kLongestFlight) {
+    ++end;
+  }
+  return sorted.first(end);
+}
+
 void WaitingRoom::look(NetworkTime now, NetworkTime horizon, const Visitor& visit,
-                       RefusalCounts& refusals, const Preview& preview) {
+                       RefusalCounts& refusals, const Filter& filter) {
   thread_local std::vector<Waiting> leftovers;
   leftovers.clear();
   NetworkTime earliest = now;
   std::span<Waiting> rest = take_ripe(now - kOldestReport, horizon);
-  if (preview) {
-    preview(rest);
+  if (filter) {
+    rest = filter(rest);
   }
   while (!rest.empty()) {
     std::span<Waiting> run = first_run(rest);
@@ -203,7 +131,7 @@ void WaitingRoom::look(NetworkTime now, NetworkTime horizon, const Visitor& visi
 
 // By code, and then by time. Valid until the next call on this thread.
 std::span<Waiting> WaitingRoom::take_ripe(NetworkTime oldest, NetworkTime horizon) {
-  static_assert(kMostWaiting < std::size_t{1} << kPlaceBits);
+  static_assert(kMostWaiting < kPlaceCount);
   thread_local std::vector<std::uint64_t> all_keys;
   thread_local std::vector<Waiting> all_ripe;
   thread_local std::vector<Waiting> all_sorted;
@@ -238,9 +166,9 @@ std::span<Waiting> WaitingRoom::take_ripe(NetworkTime oldest, NetworkTime horizo
   for (Waiting& waiting : std::span(ripe, count)) {
     waiting.stage = static_cast<Stage>(waiting.time <= horizon);
   }
-  sort_keys({keys, count}, ripe_ns);
+  sort_keys({keys, count});
   for (std::size_t i = 0; i < count; ++i) {
-    sorted[i] = ripe[keys[i] % (std::uint64_t{1} << kPlaceBits)];
+    sorted[i] = ripe[keys[i] % kPlaceCount];
   }
   return {sorted, count};
 }
@@ -282,19 +210,24 @@ void WaitingRoom::keep(std::vector<Waiting>& leftovers, NetworkTime changed_from
     refusals[Refusal::kOverflow] += leftovers.size();
     return;
   }
+  thread_local std::vector<std::uint64_t> keys;
+  keys.clear();
   for (Waiting& waiting : leftovers) {
     waiting.stage = Stage::kLeftOver;
+    keys.push_back(static_cast<std::uint64_t>((waiting.time - changed_from).count()) << kPlaceBits |
+                   keys.size());
   }
-  std::ranges::sort(leftovers, earlier);
+  sort_keys(keys);
   // From the back, which needs no other memory and stops where the new ones do.
   std::ptrdiff_t old = std::ssize(left_over_);
   left_over_.resize(left_over_.size() + leftovers.size());
-  for (auto place = left_over_.rbegin(); !leftovers.empty(); ++place) {
-    if (old > unchanged && earlier(leftovers.back(), left_over_[old - 1])) {
+  for (auto place = left_over_.rbegin(); !keys.empty(); ++place) {
+    const Waiting& last = leftovers[keys.back() % kPlaceCount];
+    if (old > unchanged && last.time < left_over_[old - 1].time) {
       *place = left_over_[--old];
     } else {
-      *place = leftovers.back();
-      leftovers.pop_back();
+      *place = last;
+      keys.pop_back();
     }
   }
 }

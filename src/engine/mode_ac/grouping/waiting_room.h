@@ -43,14 +43,18 @@ struct Waiting {
   bool ident : 1 = false;
 };
 
+// The receptions at the front that have one code, and no gap as long as a reply's flight.
+[[nodiscard]] std::span<Waiting> first_run(std::span<Waiting> sorted);
+
 // A plain value that serial.h can encode. Start another when the network description changes.
 class WaitingRoom {
  public:
   // Receptions of one code, by rising time and without repeats: some that are due, and all within
   // a reply's flight of them. The visitor marks as gone those that need not stay.
   using Visitor = std::function<void(std::span<Waiting>)>;
-  // Is shown all of a look's receptions first, by code.
-  using Preview = std::function<void(std::span<const Waiting>)>;
+  // Is given all of a look's receptions first, by code and then by time, and returns those that
+  // are left.
+  using Filter = std::function<std::span<Waiting>(std::span<Waiting>)>;
 
   // `station` and `time` are the reception's, calibrated. False if too many are waiting.
   bool add(const Reception& reception, StationIndex station, NetworkTime time) {
@@ -69,7 +73,7 @@ class WaitingRoom {
 
   // Gives their turn to the receptions up to `horizon`, which is not after `now`.
   void look(NetworkTime now, NetworkTime horizon, const Visitor& visit, RefusalCounts& refusals,
-            const Preview& preview = {});
+            const Filter& filter = {});
 
   // Starts to fetch from memory what add() and look() will need.
   void prefetch() const;

@@ -1,0 +1,53 @@
+# Making Mode A/C lanes and tiles cheaper
+
+**Problem.** Mode A/C was over half of the engine's CPU on `nation`. Of 3.3 million receptions a second, seven in ten are clean replies of
+Mode S aircraft, and 400 reports are due. A profile showed that the cost followed all that was heard: 375,000 sources tried, 20,000 plots,
+9,400 contests and 5,000 updates of tracks a second.
+
+**Choice.** Each lane places a well-heard reply from its own first arrivals, and drops it if a source of its own is served there. Nothing
+flows back from tiles or other lanes. Tiles settle more plots without a contest, and test stamps by turns.
+
+Times are CPU in ms for each second of `nation`, on a machine whose speed varied by a third. Each is scaled to a run in which decoding the
+blocks took 23 ms. *First* is the first 10 s, and *later* is from second 12 on.
+
+## A table of known aircraft, or none
+
+A prototype had made Mode A/C 2.6 times cheaper with a table of all known aircraft, shared by the lanes, and a door that let in 1.8 ms of every
+16.8 unless a tile asked for more.
+
+| | the table and the door | first arrivals (kept) |
+|---|---|---|
+| new messages and saved state | 0.8 MB/s to every node; a table in checkpoints | none |
+| a late unit | holds up all lanes, or opens the door | holds up nobody |
+| a newcomer under one slow radar | waited 45 s, for 23 | is plotted from its first reply |
+| a cold start | no gain until the table fills | the same cost as later |
+| a climber's next code, a turn | needs the table's prediction | needs nothing |
+| receptions that are calibrated and sorted | three in ten | all |
+
+The last row is the price. No door is safe without the arrival times: a mask by code and station hides a stranger, and one by time hides half
+of a slow radar's passes.
+
+## Tiles
+
+| change | first | later | why it gains |
+|---|---|---|---|
+| before, without the corridor's tile | 2,110 | 505 | |
+| A follower ends once its Mode S aircraft is heard well. Stamps are tested by turns. | 1,510 | 365 | Followers made at a cold start took their aircraft's plots for good: 2,700 updates a second. A station was tested 240 times a second. |
+| A plot at a Mode S aircraft that has no velocity or squawk yet starts no track. A track over 400 m away is no rival. The meter of garbling counts only time that was heard. | 790 | 275 | Tracks begun in the first 10 s fell from 5,000 to 1,500. The meter took its first 25 ms for 4 s, so every station was pooled for two seconds. It did the same when an overload ended. |
+| A test of makes skips the trials that bear on no split. | 695 | 255 | |
+
+## Lanes
+
+| design | later | |
+|---|---|---|
+| before | 495 | Sources 145, the blind search 125, intake and sorting 225. |
+| First arrivals, on the grouper's own lists | 510 | My guess was 160. Each of 380,000 seeds a second scanned its company one by one, and all that was taken still went through the grouper's loops. |
+| The same as a sieve before grouping, four receptions at a time. Highway's sort for the radix sort. No blind search of 7777 in dense radio. | 350 | |
+
+The sieve takes 2.28 million receptions a second, as 82,000 replies. It leaves 3,000 well-heard replies a second to the sources, since their
+first arrivals were mixed.
+
+Highway sorts 860 keys in 3.7 ns each with AVX-512 and 7.9 with AVX2, where the radix sort took 10. A call costs 400 ns, so short lists do without.
+
+**Failed:** keeping leftovers for slow links only if their code has a source. Nearly every code has one somewhere, so it dropped one in seven,
+and the test cost more than that saved.
