@@ -11,6 +11,7 @@
 
 #include "base/scratch_folder.h"
 #include "engine/calibration/context.h"
+#include "engine/calibration/sources/clock_errors.h"
 #include "engine/mode_s/test_flights.h"
 #include "feed/report_json.h"
 #include "radio/adsb.h"
@@ -718,6 +719,83 @@ TEST(TimeSources, StampsThatAreNonsenseOrMillisecondsOffGnssDoNoHarm) {
     }
   }));
   expect_delivered(flight.score(reports), 0.97);
+}
+
+// What the gate is given in each tick.
+std::vector<engine::ClockErrors> clock_errors_of(const Flight& flight) {
+  const std::vector<TickOrder> orders = flight.ticks();
+  std::vector<engine::ClockErrors> all;
+  auto next = orders.begin();
+  Pipeline().run([&] { return next != orders.end() ? std::optional(*next++) : std::nullopt; },
+                 [&](const TickResult& result) { all.push_back(*result.context.clock_errors()); },
+                 1);
+  return all;
+}
+
+std::size_t suspected_stations(const engine::ClockErrors& errors) {
+  std::set<StationId> stations;
+  for (const auto& open : errors.open_faults) {
+    for (const engine::OpenFault& each : open->faults) {
+      if (each.fault.is_of_a_station()) {
+        stations.insert(each.fault.subject);
+      }
+    }
+  }
+  return stations.size();
+}
+
+Settings six_hearers() {
+  return all_gnss() | Settings{{"radio.fewest_hearing", 6}, {"radio.most_hearing", 6}};
+}
+
+TEST(TimeSources, EvidenceAcquitsStationsThoughOnlySixHearEachReply) {
+  const auto all =
+      clock_errors_of(Flight(six_hearers() | Settings{{"traffic.aircraft", 150}}, 3, 20));
+
+  EXPECT_GE(all.back().homes.size(), 18U);
+  EXPECT_LE(suspected_stations(all.back()), 4U);
+}
+
+TEST(TimeSources, StationsThatBeaconsTimeAreNoSuspectsOnceTheFitHasTestedThem) {
+  const Settings thin = six_hearers() | Settings{{"traffic.aircraft", 7}};
+
+  EXPECT_GE(suspected_stations(clock_errors_of(Flight(thin, 3, 60)).back()), 15U);
+  EXPECT_LE(suspected_stations(
+                clock_errors_of(Flight(thin | Settings{{"beacons.share", 1}}, 3, 60)).back()),
+            4U);
+}
+
+TEST(TimeSources, TicksShareTheirListsOfOpenFaults) {
+  const auto all =
+      clock_errors_of(Flight(six_hearers() | Settings{{"traffic.aircraft", 15}}, 3, 20));
+  std::set<std::shared_ptr<const engine::OpenFaults>> lists;
+  for (const engine::ClockErrors& errors : std::span(all).last(10s / engine::kTickLength)) {
+    lists.insert(errors.open_faults.at(0));
+  }
+
+  EXPECT_GE(lists.size(), 5U);
+  EXPECT_LE(lists.size(), 20U);
+}
+
+TEST(TimeSources, RegionsGiveTheSameBytesInAnyOrder) {
+  const Flight flight(attacked() | three_regions(), 17, 10);
+  const engine::ForEach backwards = [](std::size_t count, const auto& job) {
+    while (count > 0) {
+      job(--count);
+    }
+  };
+  engine::Calibrator one;
+  engine::Calibrator other;
+  engine::TickInput input;
+  for (const TickOrder& order : flight.ticks()) {
+    input.clear();
+    order.deal(input);
+    static_cast<void>(one.step(order.tick, order.network, input.common));
+    static_cast<void>(
+        other.step(order.tick, order.network, input.common, {}, engine::kOldestReport, backwards));
+  }
+  EXPECT_GT(one.save().size(), 200'000U);
+  EXPECT_TRUE(one.save() == other.save());
 }
 
 TEST(TimeSources, EditsCostNoClockAndALoadedCopyStaysTheSame) {

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "engine/calibration/fit/fit_job.h"
+#include "engine/for_each.h"
 #include "engine/routing.h"
 #include "engine/tick.h"
 
@@ -23,12 +24,13 @@ class Calibrator {
   Calibrator& operator=(Calibrator&& other) noexcept;
 
   // `network` is the description in force, which has changed if its revision has. Fits come into
-  // force once they are `fit_overtime` past due.
+  // force once they are `fit_overtime` past due. The result does not depend on `for_each`.
   [[nodiscard]] std::shared_ptr<const Context> step(const Tick& tick,
                                                     const std::shared_ptr<const Network>& network,
                                                     const CommonInput& input,
                                                     Duration fit_overtime = {},
-                                                    Duration oldest_report = kOldestReport);
+                                                    Duration oldest_report = kOldestReport,
+                                                    const ForEach& for_each = one_by_one);
   // Those that are under way after the last step. The caller should have them made meanwhile.
   [[nodiscard]] FitJobs fits() const;
 

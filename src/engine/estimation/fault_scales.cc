@@ -241,6 +241,12 @@ struct Scales {
     for (const Threat& threat : exposure.threats) {
       add(threat);
     }
+    if (exposure.open_faults) {
+      exposure.open_faults(fix.gain, fix.height_gain, kHarmlessM,
+                           [this](const Fault& fault, Sizes sizes, Lateness& lateness) {
+                             add(fault, sizes, lateness);
+                           });
+    }
     for (int row = 0; row < gains.size(); ++row) {
       add_local(exposure.faults, row, gains[row]);
     }

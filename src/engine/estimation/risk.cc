@@ -192,6 +192,7 @@ Exposure& exposure_of(const Fix& fix, std::span<const StationId> stations, Signa
   thread_local Exposure exposure;
   context.doubts().expose(context.sites(), stations, fix.position_ecef_m, kind, exposure,
                           fix.height_is_own);
+  exposure.open_faults = nullptr;
   if (const ClockErrors* const errors = context.clock_errors()) {
     errors->add_to(exposure, fix, stations, context.sites());
   }

@@ -5,7 +5,8 @@
 
 namespace wam::engine {
 
-void measure_by_beacons(const Records& records, std::size_t turn, ClockBelief& belief) {
+void measure_by_beacons(const Records& records, std::size_t turn, WallTime now,
+                        ClockBelief& belief) {
   const std::vector<ClockMember>& members = belief.members;
   constexpr double kWildSigmas = 4;
   // Their errors last for some seconds, and each pair may be compared from both ends.
@@ -15,13 +16,12 @@ void measure_by_beacons(const Records& records, std::size_t turn, ClockBelief& b
     return records.stations[members[member].index];
   };
   const auto part_of = [&](std::size_t member) {
-    const StationRecord& record = record_of(member);
-    const bool counts = record.adjusted && record.source == TimeSource::kBeacon &&
-                        !record.clock.refusal && !record.is_barred() && record.correction.is_tested;
-    return counts ? std::optional(record.adjusted->part) : std::nullopt;
+    return members[member].is_anchored ? std::optional(record_of(member).adjusted->part)
+                                       : std::nullopt;
   };
   for (std::size_t index = 0; index < members.size(); ++index) {
-    if ((members[index].piece && (index + turn) % kTurns != 0) || !part_of(index)) {
+    if ((members[index].piece && (index + turn) % kTurns != 0) || !part_of(index) ||
+        (members[index].is_acquitted && members[index].is_followed(now))) {
       continue;
     }
     const ClockMember& member = members[index];

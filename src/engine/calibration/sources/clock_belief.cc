@@ -1,7 +1,7 @@
 #include "engine/calibration/sources/clock_belief.h"
 
 #include <algorithm>
-#include <boost/pending/disjoint_sets.hpp>
+#include <bit>
 
 #include "geo/maths.h"
 
@@ -9,31 +9,44 @@ namespace wam::engine {
 namespace {
 
 using maths::square;
-using Piece = std::vector<std::size_t>;  // Rising.
+using Pieces = boost::container::static_vector<ClockSet, kMostClocks>;
 
 // Clocks are of one piece if their difference is known to this.
 constexpr double kLinkNs = 70;
 
+// What all clocks share is taken out once it has grown to this, which is little beside kJustFound.
+constexpr JointFilter::Spread kMostShared{100 * 100, 100 * 100};
+
 // Largest first.
-std::vector<Piece> pieces_of(const ClockBelief& belief) {
-  const std::vector<ClockMember>& members = belief.members;
-  boost::disjoint_sets_with_storage<> sets(members.size());
-  for (std::size_t one = 0; one < members.size(); ++one) {
-    for (std::size_t other = 0; other < one && members[one].map; ++other) {
-      if (members[other].map && belief.apart_ns2(one, other) < square(kLinkNs)) {
-        sets.union_set(one, other);
-      }
+Pieces pieces_of(const ClockBelief& belief) {
+  Pieces pieces;
+  for (std::size_t member = 0; member < belief.members.size(); ++member) {
+    if (!belief.members[member].map) {
+      continue;
     }
-  }
-  std::vector<Piece> pieces(members.size());
-  for (std::size_t member = 0; member < members.size(); ++member) {
-    if (members[member].map) {
-      pieces[sets.find_set(member)].push_back(member);
+    const ClockSet near = belief.filter.lower_within(member, square(kLinkNs));
+    ClockSet joined = only(member);
+    for (ClockSet& piece : pieces) {
+      joined |= (piece & near) != 0 ? std::exchange(piece, 0) : 0;
     }
+    pieces.erase(std::ranges::remove(pieces, 0).begin(), pieces.end());
+    pieces.push_back(joined);
   }
-  std::erase(pieces, Piece{});
-  std::ranges::stable_sort(pieces, std::greater{}, &Piece::size);
+  std::ranges::sort(pieces, {}, [](ClockSet piece) {
+    return std::pair(-std::popcount(piece), std::countr_zero(piece));
+  });
   return pieces;
+}
+
+ClockSet nearest_in(ClockSet piece, const ClockMember& member) {
+  ClockSet around = 0;
+  std::size_t count = 0;
+  for (auto other = member.nearest.begin();
+       count < kNearestStations && other != member.nearest.end(); ++other) {
+    around |= piece & only(*other);
+    count += piece >> *other & 1;
+  }
+  return around;
 }
 
 }  // namespace
@@ -80,8 +93,9 @@ void ClockBelief::add_clock(std::size_t member, StationTime time, int row,
 
 void ClockBelief::learn(const Equations& equations, const Innovation& innovation,
                         const ReplySights& sights) {
-  faults.learn(filter, equations, innovation, sights);
-  correct(filter.update(equations, innovation));
+  const FilterUpdate update = filter.update(equations, innovation);
+  faults.learn(equations, update, sights);
+  correct(update.errors);
 }
 
 void ClockBelief::correct(const Eigen::VectorXd& errors) {
@@ -97,34 +111,28 @@ void ClockBelief::correct(const Eigen::VectorXd& errors) {
 }
 
 void ClockBelief::settle() {
-  const std::vector<Piece> pieces = pieces_of(*this);
+  const Pieces pieces = pieces_of(*this);
   if (pieces.empty()) {
     return;
   }
-  const std::size_t reference = pieces.front().front();
-  filter.refer_to(reference);
-  for (ClockMember& member : members) {
-    member.piece.reset();
+  const std::size_t reference = std::countr_zero(pieces.front());
+  if (const JointFilter::Spread shared = filter.spread_of(reference);
+      shared.offset_ns2 > kMostShared.offset_ns2 ||
+      shared.rate_ns2_per_s2 > kMostShared.rate_ns2_per_s2) {
+    filter.refer_to(reference);
   }
-  for (std::size_t piece = 0; piece < pieces.size() && pieces[piece].size() >= kFewestArrivals;
-       ++piece) {
-    for (const std::size_t member : pieces[piece]) {
-      members[member].piece = static_cast<std::uint16_t>(piece);
-    }
-  }
+  faults.refer_to(reference);
   for (std::size_t index = 0; index < members.size(); ++index) {
     ClockMember& member = members[index];
-    if (member.piece) {
-      boost::container::static_vector<std::size_t, kNearestStations> around;
-      for (const std::size_t other : member.nearest) {
-        if (around.size() < kNearestStations && members[other].piece == member.piece) {
-          around.push_back(other);
-        }
-      }
-      member.offset_ns2 =
-          static_cast<float>(filter.variance_ns2(index, {around.data(), around.size()}));
-      member.rate_ns2_per_s2 =
-          static_cast<float>(filter.rate_variance(index, {around.data(), around.size()}));
+    const auto piece =
+        std::ranges::find_if(pieces, [&](ClockSet each) { return (each & only(index)) != 0; });
+    member.piece.reset();
+    if (piece != pieces.end() && std::popcount(*piece) >= static_cast<int>(kFewestArrivals)) {
+      member.piece = static_cast<std::uint16_t>(piece - pieces.begin());
+      const auto [offset_ns2, rate_ns2_per_s2] =
+          filter.spread_against(index, nearest_in(*piece, member));
+      member.offset_ns2 = static_cast<float>(offset_ns2);
+      member.rate_ns2_per_s2 = static_cast<float>(rate_ns2_per_s2);
     } else if (member.map && !(apart_ns2(index, reference) < square(2 * kElsewhereNs))) {
       member.map.reset();
       member.is_held = false;

@@ -2,16 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
-#include <cstring>
 #include <numeric>
 
-// ThreadSanitizer cannot start a program that chooses its functions while it is loaded.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
-#define WAM_ALSO_FOR_AVX2 [[gnu::target_clones("default", "avx2")]]
-#else
-#define WAM_ALSO_FOR_AVX2
-#endif
+#include "engine/wide.h"
 
 namespace wam::engine {
 namespace {
@@ -24,64 +19,59 @@ constexpr double kWeatherMemoryS = 20'000;
 // The two loops below are most of a region's work. Each number has its own sum, in a fixed order,
 // so the width of the processor's registers changes no bit.
 constexpr int kLanes = 8;
-using Four = double __attribute__((vector_size(4 * sizeof(double))));
 
-// Sets kLanes numbers to the sum of as many from each column, times its factor.
-[[gnu::always_inline]] inline void sum_lanes(const double* from, Eigen::Index stride,
-                                             std::span<const double> factors, Four& low,
-                                             Four& high) {
-  low = high = Four{};
-  for (const double factor : factors) {
-    Four own;
-    std::memcpy(&own, from, sizeof own);
-    low += factor * own;
-    std::memcpy(&own, from + 4, sizeof own);
-    high += factor * own;
-    from += stride;
-  }
-}
-
-[[gnu::always_inline]] inline void subtract(const Four& amounts, double* from) {
-  Four own;
-  std::memcpy(&own, from, sizeof own);
-  own -= amounts;
-  std::memcpy(from, &own, sizeof own);
-}
-
-// The columns have a multiple of kLanes rows.
-WAM_ALSO_FOR_AVX2 void mix_columns(const Eigen::MatrixXd& columns, std::span<const double> factors,
-                                   double* mixed) {
-  for (Eigen::Index row = 0; row < columns.rows(); row += kLanes) {
-    Four low;
-    Four high;
-    sum_lanes(columns.data() + row, columns.rows(), factors, low, high);
-    std::memcpy(mixed + row, &low, sizeof low);
-    std::memcpy(mixed + row + 4, &high, sizeof high);
-  }
-}
-
-// Takes the products of the first `parts` columns with themselves from a lower triangle.
-WAM_ALSO_FOR_AVX2 void subtract_squares(const Eigen::MatrixXd& columns, int parts, int size,
-                                        double* triangle) {
-  const Eigen::Index stride = columns.rows();
-  const double* const all = columns.data();
-  std::array<double, kMostRows> factors{};
-  for (Eigen::Index row = 0; row < size; triangle += ++row) {
-    for (int part = 0; part < parts; ++part) {
-      factors[part] = all[part * stride + row];
-    }
-    for (Eigen::Index first = 0; first <= row; first += kLanes) {
-      Four low;
-      Four high;
-      sum_lanes(all + first, stride, std::span(factors).first(parts), low, high);
-      if (first + kLanes > row + 1) {  // The rest is of the next row.
-        const auto last = static_cast<double>(row - first);
-        low = Four{0, 1, 2, 3} <= last ? low : Four{};
-        high = Four{4, 5, 6, 7} <= last ? high : Four{};
+// Both have a multiple of kLanes rows. Each column of `mixed` is `columns` times that of `mixes`.
+void mix_columns(const Eigen::MatrixXd& columns, const Rows<Eigen::Dynamic>& mixes, double* mixed) {
+  run_widest([&](auto bytes) {
+    using Lanes = Wide<double, bytes>;
+    const Eigen::Index stride = columns.rows();
+    for (const auto& factors : mixes.colwise()) {
+      for (Eigen::Index row = 0; row < stride; row += Lanes::kSize, mixed += Lanes::kSize) {
+        Lanes sum;
+        for (Eigen::Index column = 0; column < factors.size(); ++column) {
+          sum.add_times(factors[column], columns.data() + column * stride + row);
+        }
+        sum.store(mixed);
       }
-      subtract(low, triangle + first);
-      subtract(high, triangle + first + 4);
     }
+  });
+}
+
+// Takes the products of the columns with themselves from a lower triangle. A stripe of the columns
+// stays in registers while it goes down the rows.
+template <int Parts>
+void subtract_some(const double* columns, Eigen::Index stride, int size, double* triangle) {
+  run_widest([=](auto bytes) {
+    using Lanes = Wide<double, bytes>;
+    constexpr std::array<double, kLanes> kPlaces{0, 1, 2, 3, 4, 5, 6, 7};
+    Lanes places;
+    places.load(kPlaces.data());
+    for (int first = 0; first < size; first += Lanes::kSize) {
+      std::array<Lanes, Parts> stripe;
+      unrolled<Parts>([&](int part) { stripe[part].load(columns + part * stride + first); });
+      double* to = triangle + first * (first + 1) / 2 + first;
+      for (int row = first; row < size; to += ++row) {
+        Lanes sum;
+        unrolled<Parts>(
+            [&](int part) { sum.add_times(columns[part * stride + row], stripe[part]); });
+        if (row - first < Lanes::kSize) {  // The rest is of the next row.
+          sum.all = places.all <= static_cast<double>(row - first) ? sum.all : Lanes{}.all;
+        }
+        Lanes own;
+        own.load(to);
+        own.all -= sum.all;
+        own.store(to);
+      }
+    }
+  });
+}
+
+void subtract_squares(const Eigen::MatrixXd& columns, int size, double* triangle) {
+  static constexpr std::array kByParts{subtract_some<1>, subtract_some<2>, subtract_some<3>,
+                                       subtract_some<4>, subtract_some<5>};
+  for (Eigen::Index part = 0; part < columns.cols(); part += kByParts.size()) {
+    kByParts.at(std::min<std::size_t>(columns.cols() - part, kByParts.size()) - 1)(
+        &columns(0, part), columns.rows(), size, triangle);
   }
 }
 
@@ -220,22 +210,37 @@ void JointFilter::refer_to(std::size_t clock) {
   }
 }
 
-double JointFilter::variance_against(int derivative, std::size_t clock,
-                                     std::span<const std::size_t> others) const {
-  const int own = offset_of(clock) + derivative;
-  double with_own = 0;
-  double among = 0;
-  for (std::size_t i = 0; i < others.size(); ++i) {
-    const int one = offset_of(others[i]) + derivative;
-    with_own += between(one, own);
-    double with_earlier = 0;
-    for (const std::size_t other : others.first(i)) {
-      with_earlier += between(one, offset_of(other) + derivative);
-    }
-    among += between(one, one) + 2 * with_earlier;
+ClockSet JointFilter::lower_within(std::size_t clock, double ns2) const {
+  const double* const own = &covariance_[start_of(offset_of(clock))];
+  const double room_ns2 = ns2 - own[offset_of(clock)];
+  ClockSet near = 0;
+  for (std::size_t other = 0; other < clock; ++other) {
+    const int state = offset_of(other);
+    near |= ClockSet{covariance_[start_of(state) + state] - 2 * own[state] < room_ns2} << other;
   }
-  const double share = 1 / static_cast<double>(others.size());
-  return std::max(between(own, own) + share * (share * among - 2 * with_own), 0.0);
+  return near;
+}
+
+JointFilter::Spread JointFilter::spread_against(std::size_t clock, ClockSet others) const {
+  const double share = 1 / static_cast<double>(std::popcount(others));
+  boost::container::static_vector<std::pair<int, double>, kMostClocks> terms;
+  Spread sum;
+  for (ClockSet left = others | only(clock); left != 0; left &= left - 1) {
+    const std::size_t each = std::countr_zero(left);
+    const int state = offset_of(each);
+    const double factor = (each == clock ? 1 : 0) - ((others & only(each)) != 0 ? share : 0);
+    const double* const offsets = &covariance_[start_of(state)];
+    const double* const rates = &covariance_[start_of(state + 1) + 1];
+    Spread with_lower;
+    for (const auto& [lower, own] : terms) {
+      with_lower.offset_ns2 += own * offsets[lower];
+      with_lower.rate_ns2_per_s2 += own * rates[lower];
+    }
+    sum.offset_ns2 += factor * (2 * with_lower.offset_ns2 + factor * offsets[state]);
+    sum.rate_ns2_per_s2 += factor * (2 * with_lower.rate_ns2_per_s2 + factor * rates[state]);
+    terms.emplace_back(state, factor);
+  }
+  return {std::max(sum.offset_ns2, 0.0), std::max(sum.rate_ns2_per_s2, 0.0)};
 }
 
 Innovation JointFilter::compare(const Equations& equations) const {
@@ -277,25 +282,26 @@ Eigen::MatrixXd JointFilter::crossed_with(const Equations& equations) const {
 
 // The weights are split into one independent measurement for each spare row, by Cholesky's method
 // with pivoting. Eigen's large products work in blocks that depend on the processor.
-Eigen::VectorXd JointFilter::update(const Equations& equations, const Innovation& innovation) {
+FilterUpdate JointFilter::update(const Equations& equations, const Innovation& innovation) {
   const Eigen::MatrixXd crossed = crossed_with(equations);
-  const Eigen::Index padded = crossed.rows();
-  const Eigen::Index count = crossed.cols();
   Rows<Eigen::Dynamic> left = innovation.weights_;
-  Eigen::MatrixXd gains(padded, innovation.spare());
-  Rows<1> measured(innovation.spare());
+  FilterUpdate update;
+  update.mixes.resize(crossed.cols(), innovation.spare());
   int parts = 0;
   for (int pivot = 0; parts < innovation.spare() && left.diagonal().maxCoeff(&pivot) > kLeastWeight;
        ++parts) {
     const Rows<1> mix = left.col(pivot) / std::sqrt(left(pivot, pivot));
     left -= mix.lazyProduct(mix.transpose());
-    mix_columns(crossed, {mix.data(), static_cast<std::size_t>(count)}, &gains(0, parts));
-    measured[parts] = mix.dot(innovation.residuals_);
+    update.mixes.col(parts) = mix;
   }
-  subtract_squares(gains, parts, size_, covariance_.data());
-  Eigen::VectorXd errors(padded);
-  mix_columns(gains, {measured.data(), static_cast<std::size_t>(parts)}, errors.data());
-  return errors;
+  update.mixes.conservativeResize(Eigen::NoChange, parts);
+  update.gains.resize(crossed.rows(), parts);
+  mix_columns(crossed, update.mixes, update.gains.data());
+  subtract_squares(update.gains, size_, covariance_.data());
+  update.errors.resize(crossed.rows());
+  mix_columns(update.gains, update.mixes.transpose().lazyProduct(innovation.residuals_),
+              update.errors.data());
+  return update;
 }
 
 }  // namespace wam::engine

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -14,6 +15,11 @@
 #include "engine/calibration/atmosphere/height_map.h"
 
 namespace wam::engine {
+
+// Some of a filter's clocks, with a bit for each.
+using ClockSet = std::uint64_t;
+constexpr std::size_t kMostClocks = 64;
+[[nodiscard]] constexpr ClockSet only(std::size_t clock) { return ClockSet{1} << clock; }
 
 constexpr int kMostRows = 13;
 template <int Columns>
@@ -45,11 +51,6 @@ class Innovation {
   // Chi-square for each spare row.
   [[nodiscard]] double mean_square() const;
 
-  // What the update makes of other residuals. The states' errors are crossed_with() times that.
-  [[nodiscard]] Rows<1> weigh(const Rows<1>& residuals) const {
-    return weights_.lazyProduct(residuals);
-  }
-
   void widen(int row, double variance);
   void leave_out(int row);
 
@@ -61,6 +62,14 @@ class Innovation {
   Rows<Eigen::Dynamic> weights_;
   Rows<1> residuals_;
   int spare_ = 0;
+};
+
+// An update, split into independent parts of unit variance.
+struct FilterUpdate {
+  Rows<Eigen::Dynamic> mixes;  // Of the rows, for each part.
+  // The covariance of each state with each part. Further rows of zeros may follow the states'.
+  Eigen::MatrixXd gains;
+  Eigen::VectorXd errors;  // Each state's, as far as the update shows it.
 };
 
 // The states are the weather's terms in metres, and each clock's offset in ns and rate in ns/s.
@@ -97,20 +106,16 @@ class JointFilter {
     const int b = offset_of(other);
     return std::max(between(a, a) - 2 * between(a, b) + between(b, b), 0.0);
   }
-  // Of that clock's offset less the mean of the others'.
-  [[nodiscard]] double variance_ns2(std::size_t clock, std::span<const std::size_t> others) const {
-    return variance_against(0, clock, others);
-  }
-  [[nodiscard]] double rate_variance(std::size_t clock, std::span<const std::size_t> others) const {
-    return variance_against(1, clock, others);
+  // The lower clocks for which that is under `ns2`.
+  [[nodiscard]] ClockSet lower_within(std::size_t clock, double ns2) const;
+  // Of that clock less the mean of the others.
+  [[nodiscard]] Spread spread_against(std::size_t clock, ClockSet others) const;
+  [[nodiscard]] Spread spread_of(std::size_t clock) const {
+    return {between(offset_of(clock), offset_of(clock)), between(rate_of(clock), rate_of(clock))};
   }
 
-  [[nodiscard]] int states() const { return size_; }
-  // The covariance of each state with each row. Further rows of zeros may follow the states'.
-  [[nodiscard]] Eigen::MatrixXd crossed_with(const Equations& equations) const;
   [[nodiscard]] Innovation compare(const Equations& equations) const;
-  // Returns each state's error, as far as that shows it.
-  [[nodiscard]] Eigen::VectorXd update(const Equations& equations, const Innovation& innovation);
+  [[nodiscard]] FilterUpdate update(const Equations& equations, const Innovation& innovation);
 
   template <class Self>
   static auto fields(Self& self) {
@@ -126,9 +131,8 @@ class JointFilter {
   [[nodiscard]] double between(int one, int other) const {
     return covariance_[start_of(std::max(one, other)) + std::min(one, other)];
   }
+  [[nodiscard]] Eigen::MatrixXd crossed_with(const Equations& equations) const;
   void add_column(int state, double factor, std::span<double> sum) const;
-  [[nodiscard]] double variance_against(int derivative, std::size_t clock,
-                                        std::span<const std::size_t> others) const;
 
   int size_;
   std::vector<double> covariance_;

@@ -49,7 +49,7 @@ TEST(JointFilter, AgreesWithADenseKalmanFilter) {
         dense * slopes.transpose() *
         (slopes * dense * slopes.transpose() + MatrixXd::Identity(kRows, kRows)).inverse();
     dense -= gain * slopes * dense;
-    const Eigen::VectorXd errors = filter.update(equations, filter.compare(equations));
+    const Eigen::VectorXd errors = filter.update(equations, filter.compare(equations)).errors;
     ASSERT_LT((errors.head(kSize) - gain * equations.residuals).norm(), 1e-6) << round;
   }
 }

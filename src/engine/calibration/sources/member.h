@@ -2,15 +2,17 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <tuple>
 #include <utility>
-#include <vector>
 
 #include "engine/calibration/health/stamp_step.h"
 #include "engine/calibration/network_time/islands.h"
 #include "engine/calibration/records.h"
+#include "engine/calibration/sources/joint_filter.h"
 
 namespace wam::engine {
 
@@ -18,7 +20,27 @@ namespace wam::engine {
 using RegionTime = Instant<struct OfRegion>;
 using RegionMap = TimeMap<StationTime, RegionTime>;
 
-using RecentAircraft = std::vector<std::pair<Address, WallTime>>;  // The last few, oldest first.
+// Replies alone follow a clock that so many aircraft have timed in this long.
+constexpr std::size_t kAircraftToFollowBy = 8;
+constexpr Duration kAircraftCountFor = 4s;
+
+// The last few different ones.
+struct RecentAircraft {
+  std::array<Address, kAircraftToFollowBy> addresses{};
+  std::array<WallTime, kAircraftToFollowBy> times{};
+
+  void note(Address aircraft, WallTime now) {
+    std::size_t place = std::ranges::find(addresses, aircraft) - addresses.begin();
+    if (place == addresses.size()) {
+      place = std::ranges::min_element(times) - times.begin();
+    }
+    addresses[place] = aircraft;
+    times[place] = now;
+  }
+  [[nodiscard]] bool are_many(WallTime now) const {
+    return now - std::ranges::min(times) < kAircraftCountFor;
+  }
+};
 
 struct ClockMember {
   static constexpr float kFirstNoiseNs2 = 40 * 40;
@@ -29,6 +51,7 @@ struct ClockMember {
   std::optional<RegionMap> map;  // Empty until the clock is found.
   bool is_held = false;          // Its rate is taken from GNSS, and not left to the replies.
   bool is_acquitted = false;     // Many aircraft have timed it at once since it was last upset.
+  bool is_anchored = false;      // As in beacon_evidence.h, at the last step.
   float noise_ns2 = kFirstNoiseNs2;
   float noise_count = 10;  // How many measurements that is worth.
   StampStep step;
@@ -40,6 +63,7 @@ struct ClockMember {
 
   WallTime sampled_at;
   WallTime sought_at;
+  WallTime suspected_at;  // When a reply could last have taught a fault of its site to a clock.
   WallTime borne_out_at;
   WallTime upset_at;          // When the replies last contradicted it.
   WallTime upset_since;       // Again and again.
@@ -63,7 +87,8 @@ struct ClockMember {
   StationIndex index = 0;
   ClockSource source = ClockSource::kBeacon;
   double height_m = 0;
-  std::vector<std::size_t> nearest;  // All other members.
+  float spacing_m = 0;
+  boost::container::static_vector<std::uint8_t, kMostClocks> nearest;  // All other members.
 
   [[nodiscard]] double rounding_ns2() const { return step.ns() * step.ns() / 12; }
   void note_stamp(StationTime stamp) {
@@ -74,6 +99,11 @@ struct ClockMember {
   [[nodiscard]] bool is_fresh(WallTime now) const {
     return piece && misfits < kMisfitsToStop && now - borne_out_at < kOldestTie;
   }
+  // By replies alone.
+  [[nodiscard]] bool is_followed(WallTime now) const {
+    constexpr float kWellFollowedNs = 25;
+    return piece && offset_ns2 < kWellFollowedNs * kWellFollowedNs && aircraft.are_many(now);
+  }
   [[nodiscard]] bool trusts_gnss(WallTime now) const {
     return source == ClockSource::kGnss && now >= distrusted_until;
   }
@@ -81,12 +111,12 @@ struct ClockMember {
   template <class Self>
   static auto fields(Self& self) {
     return std::tie(self.id, self.position, self.map, self.is_held, self.is_acquitted,
-                    self.noise_ns2, self.noise_count, self.step, self.piece, self.offset_ns2,
-                    self.rate_ns2_per_s2, self.sampled_at, self.sought_at, self.borne_out_at,
-                    self.upset_at, self.upset_since, self.strayed_at, self.distrusted_until,
-                    self.measured, self.aircraft, self.taught_by, self.lean, self.scatter,
-                    self.strikes, self.struck_by, self.misfits, self.jolts, self.jolted_at,
-                    self.jolted_by, self.drifted_at);
+                    self.is_anchored, self.noise_ns2, self.noise_count, self.step, self.piece,
+                    self.offset_ns2, self.rate_ns2_per_s2, self.sampled_at, self.sought_at,
+                    self.suspected_at, self.borne_out_at, self.upset_at, self.upset_since,
+                    self.strayed_at, self.distrusted_until, self.measured, self.aircraft,
+                    self.taught_by, self.lean, self.scatter, self.strikes, self.struck_by,
+                    self.misfits, self.jolts, self.jolted_at, self.jolted_by, self.drifted_at);
   }
 };
 

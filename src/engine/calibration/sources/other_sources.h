@@ -2,6 +2,7 @@
 // none of those it does nothing.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -10,6 +11,7 @@
 
 #include "engine/calibration/sources/gnss_watch.h"
 #include "engine/calibration/sources/stitching.h"
+#include "engine/for_each.h"
 
 namespace wam::engine {
 
@@ -21,7 +23,8 @@ class OtherSources {
   // For a sampled Mode S reception, or kLostLock.
   void hear(const Reception& reception, const Sites& sites, WallTime now);
   // Measures the clocks by the replies that are complete.
-  void study(Records& records, const ClockTable& table, Air air, WallTime now);
+  void study(Records& records, const ClockTable& table, Air air, WallTime now,
+             const ForEach& for_each);
 
   // The fit goes by these clocks, which a fault may have misled. This takes back what it has just
   // put in force, where their own test of the site does not agree.
@@ -36,7 +39,7 @@ class OtherSources {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.bundler_, self.regions_, self.watch_, self.errors_);
+    return std::tie(self.bundler_, self.regions_, self.watch_, self.errors_, self.newer_faults_);
   }
 
  private:
@@ -47,6 +50,8 @@ class OtherSources {
   std::vector<ClockRegion> regions_;
   GnssWatch watch_;
   std::shared_ptr<const ClockErrors> errors_ = std::make_shared<const ClockErrors>();
+  // By region. They hold for clocks that the next stitching will be the first to read.
+  std::map<std::size_t, std::shared_ptr<const OpenFaults>> newer_faults_;
 
   std::vector<Seats> seats_;  // By station. They follow from the network.
   std::vector<std::optional<AdjustedClock>> previous_;

@@ -89,17 +89,18 @@ std::optional<Fix> place_by_a_few(Timings timings, const Height& height) {
 
 std::variant<Fix, NoTrial> place(std::span<const Stamp> stamps, double height_m,
                                  const ClockBelief& belief, Air air) {
-  boost::container::static_vector<std::size_t, kMostRows> all;
+  ClockSet all = 0;
   for (const Stamp& stamp : stamps) {
-    all.push_back(stamp.station);
+    all |= only(stamp.station);
   }
   Timings timings;
-  const RegionTime first = belief.members[all.front()].map.value()(stamps.front().arrival());
+  const RegionTime first =
+      belief.members[stamps.front().station].map.value()(stamps.front().arrival());
   for (const Stamp& stamp : stamps) {
     const ClockMember& member = belief.members[stamp.station];
-    const double clock_ns2 =
-        member.piece ? member.offset_ns2
-                     : belief.filter.variance_ns2(stamp.station, {all.data(), all.size()});
+    const double clock_ns2 = member.piece
+                                 ? member.offset_ns2
+                                 : belief.filter.spread_against(stamp.station, all).offset_ns2;
     timings.push_back({belief.place_of(member), member.height_m,
                        member.map.value().ns_after(first, stamp.arrival()),
                        kRoughNs2 + member.noise_ns2 + clock_ns2, std::nullopt, air});
