@@ -134,6 +134,7 @@ TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
     const Eigen::Vector3d away_m = bounded.aircraft - sites[0].position_ecef_m;
     const auto region = std::make_shared<RegionDoubts>();
     region->stations = bounded.stations;
+    region->sites.resize(bounded.stations.size());
     region->standings.resize(count, {0, true, true});
     region->covariance.resize((count + 2) * (count + 3) / 2);
     region->unknowns.resize(count + 2);
