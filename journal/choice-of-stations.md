@@ -24,7 +24,9 @@ Where a stage has its own reason to prefer stations, as whose turn it is, `widen
 
 The missing heights were first put down to the gate, which counts 20 clocks as less independent than 10. That was wrong, as the third row shows. The fit was a fourth place that chose by rank: the first 32 to hear, and then by turn, so it seldom saw the outer sites together.
 Twelve stayed all the same. It costs nothing here, bounds a fix as in Mode A/C, and takes 128 bytes off each waiting reply.
-The blind search of Mode A/C still takes the 11 nearest as partners. With 60 sensors it found every aircraft that was tried, so it was left.
+The blind search of Mode A/C was a fifth: its partners were the 11 nearest to the seed. It passed the script, where every station hears every reply, and was left at first.
+But with `--built airfield`, draws 2071000019 and 2071000020 delivered 65 and 79% of Mode A/C. With six partners that stand apart, tried first, they deliver 74 and 87%, and the first has more reports than without its airfield.
+Counting no more than 12 hearers in what makes a group a fragment gained nothing.
 
 On 66 [really built](../docs/simulator.md#real-builds) odd networks, Mode A/C delivery went from 76.7 to 82.2%, and that of all from the start from 74.8 to 77.8%, with no more wrong reports. One draw, 3070010004, fell from 89 to 83%.
 

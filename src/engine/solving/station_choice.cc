@@ -28,7 +28,7 @@ std::vector<float> spacings_m(const Network& network) {
   std::vector<float> spacings(network.stations.size());
   for (auto own = by_z.begin(); own != by_z.end(); ++own) {
     double nearest_m2 = maths::square(kWidestM);
-    const auto look_along = [&](auto other, auto end) {
+    const auto look_along = [&](auto other, const auto& end) {
       for (; other != end && maths::square(other->position.z() - own->position.z()) < nearest_m2;
            ++other) {
         if (other->lot < own->lot) {

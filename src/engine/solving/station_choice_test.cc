@@ -66,17 +66,27 @@ TEST(StationChoice, ABaseIsWidenedOnlyAsFarAsItLacks) {
   EXPECT_THAT(widened({1, 2, 3, 4, 3e4}, 2), ElementsAre(1, 2, 3e4));
 }
 
+std::ptrdiff_t mode_ac_reports(int sensors, const Eigen::Vector3d& start) {
+  Sky sky(airfield_among_sites(sensors));
+  sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
+  const OldAircraft aircraft = straight(start, {0, -0.1, 0}, 04321);
+  interrogate(sky, {&aircraft, 1}, 100ms, 20s);
+  return std::ranges::count_if(publish(sky, 20s).reports, [&](const Report& report) {
+    return error_m(report, aircraft.flight) < 150;
+  });
+}
+
+// The first report may come a second later.
 TEST(StationChoice, AnAirfieldsSensorsDoNotSilenceModeAc) {
-  for (const int sensors : {3, 20, 60}) {
-    for (const double east_km : {-4, 12, 25}) {
-      Sky sky(airfield_among_sites(sensors));
-      sky.adjust = [map = calm_weather()](Context::Parts& parts) { parts.heights = map; };
-      const OldAircraft aircraft = straight({east_km, 9, 2500}, {0, -0.1, 0}, 04321);
-      interrogate(sky, {&aircraft, 1}, 100ms, 20s);
-      const auto right = std::ranges::count_if(publish(sky, 20s).reports, [&](const Report& it) {
-        return error_m(it, aircraft.flight) < 150;
-      });
-      EXPECT_GE(right, 17) << sensors << " sensors, " << east_km << " km east";
+  for (const double east_km : {-45, -26, -18, -4, 12, 20, 25}) {
+    for (const double height_m : {600, 2500}) {
+      const Eigen::Vector3d start{east_km, 9, height_m};
+      const std::ptrdiff_t with_few = mode_ac_reports(3, start);
+      EXPECT_GE(with_few, 4);
+      for (const int sensors : {20, 60}) {
+        EXPECT_GE(mode_ac_reports(sensors, start), with_few - 1)
+            << sensors << " at " << start.transpose();
+      }
     }
   }
 }

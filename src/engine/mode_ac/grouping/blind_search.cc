@@ -6,6 +6,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cmath>
 
+#include "engine/solving/station_choice.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -15,6 +16,9 @@ using maths::square;
 
 // Stations that hear one reply stand in a cluster. After a gap this wide they hear another.
 constexpr double kWidestGapM = 200'000;
+
+constexpr std::size_t kMostPartners = kMostHearings - 1;
+constexpr std::ptrdiff_t kPartnersApart = 6;
 
 constexpr double kMiddleHeightM = 3000;
 constexpr double kHighestM = 20'000;
@@ -84,7 +88,9 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed) {
   const IslandId island = burst.island_of(seed);
   offers_.resize(std::max(offers_.size(), keys_.size()));
   double reached_m = 0;
-  for (std::size_t first = 0, end = 0; first < keys_.size() && partners_.size() < kMostHearings - 1;
+  std::ptrdiff_t apart = 0;
+  for (std::size_t first = 0, end = 0;
+       first < keys_.size() && (partners_.size() < kMostPartners || apart < kPartnersApart);
        first = end) {
     for (; end < keys_.size() && keys_[end] / kField == keys_[first] / kField; ++end) {
       const auto place = static_cast<std::uint32_t>(keys_[end] % kField);
@@ -100,7 +106,16 @@ void BlindSearch::start(Burst& burst, std::uint32_t seed) {
       break;
     }
     reached_m = baseline_m;
-    partners_.push_back({axes_ * offset_m, std::span(offers_).subspan(first, end - first)});
+    partners_.push_back({axes_ * offset_m, std::span(offers_).subspan(first, end - first),
+                         burst.station_spacing_m(offers_[first].place)});
+    apart += stands_apart(partners_.back().spacing_m) ? 1 : 0;
+  }
+  // The nearest may all stand on the seed's airfield, and three of those give no guess.
+  if (partners_.size() > kMostPartners || 2 * apart < std::ssize(partners_)) {
+    const auto spacing_m = [](const Partner& partner) { return partner.spacing_m; };
+    widen_base(partners_, kMostPartners, kPartnersApart, spacing_m);
+    partners_.resize(std::min(partners_.size(), kMostPartners));
+    std::ranges::stable_partition(partners_, stands_apart, spacing_m);
   }
 }
 

@@ -44,6 +44,7 @@ class BlindSearch {
   struct Partner {
     Eigen::Vector3d local_m;  // East, north and up from the seed's station.
     std::span<const Offer> offers;
+    float spacing_m = 0;
   };
   struct Candidate {
     Eigen::Vector3d local_m;
@@ -61,7 +62,7 @@ class BlindSearch {
   Eigen::Matrix3d axes_;
   std::vector<std::uint64_t> keys_;
   std::vector<Offer> offers_;
-  boost::container::static_vector<Partner, kMostHearings - 1> partners_;  // Nearest first.
+  std::vector<Partner> partners_;  // Nearest first, unless most of those stand close together.
   std::size_t scanned_count_ = 0;
   std::size_t next_triple_ = 0;
   int trials_ = 0;

@@ -175,7 +175,7 @@ Members Burst::choose_members(std::span<const std::uint32_t> gathered, std::uint
   const IslandId island = island_of(seed);
   Members members;
   const auto worth = [&](std::uint32_t place) {
-    return worth_of(context_->sites().spacing_m(stations_[place]),
+    return worth_of(station_spacing_m(place),
                     static_cast<float>(at_m(place) - at_m(gathered.front())));
   };
   float least = 0;  // No member is worth less.

@@ -66,6 +66,9 @@ class Burst {
   [[nodiscard]] IslandId island_of(std::uint32_t place) const {
     return context_->clocks().island_of(run_[place].station);
   }
+  [[nodiscard]] float station_spacing_m(std::uint32_t place) const {
+    return context_->sites().spacing_m(stations_[place]);
+  }
   // It belongs to a group.
   [[nodiscard]] bool taken(std::uint32_t place) const {
     return run_[place].stage == Waiting::Stage::kGone;
