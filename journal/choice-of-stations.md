@@ -31,4 +31,6 @@ Counting no more than 12 hearers in what makes a group a fragment gained nothing
 On 66 [really built](../docs/simulator.md#real-builds) odd networks, Mode A/C delivery went from 76.7 to 82.2%, and that of all from the start from 74.8 to 77.8%, with no more wrong reports. One draw, 3070010004, fell from 89 to 83%.
 
 **A due reply no longer goes ahead on any five stations.** The first five to deliver were mostly on the airfield, and their coarse fix used the reply up.
-At first five had to stand apart. That raised the median age at `peak` from 66 to 72 ms, because a station whose nearer neighbour did not hear counts as crowded. Now five or most must.
+At first five had to stand apart. That raised the median age at `peak` from 66 to 72 ms, because a station whose nearer neighbour did not hear counts as crowded. Then five or most had to, which gave 67 ms, and still changed enough replies of a sparse sky to take `Learning.TheFitsRegionsDoNotDriftApart` from 94.25 to 93.99% inside their ellipses. For this rule 4 km now counts as apart, which gives 94.16%, and leaves the three scripts at 100%.
+
+**Left.** Beside 20 sensors or more, the first Mode A/C report of `StationChoice.AnAirfieldsSensorsDoNotSilenceModeAc` comes a second later than beside three. It is not traced.
