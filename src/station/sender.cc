@@ -2,7 +2,11 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <array>
 #include <utility>
+
+#include "base/contains.h"
+#include "protocol/upload_pace.h"
 
 namespace wam::station {
 namespace {
@@ -35,6 +39,8 @@ constexpr Duration kLeaverKeptFor = 500ms;
 // each.
 constexpr Duration kStandInSpreadEach = 30ms;
 constexpr Duration kLeastStandInSpread = 2500ms;
+
+constexpr std::array kOffers{cluster::kOfferToThin, cluster::kOfferToKeepPace};
 
 Duration dialling_spread(const SenderOptions& options) {
   return std::max(kLeastStandInSpread, kStandInSpreadEach * static_cast<int>(options.crowd));
@@ -109,18 +115,21 @@ void Sender::on_open(net::Line line) {
     shortlist_.opened(line.node);
     steering_.opened(line.node);
     shown_.erase(line.node);
+    paces_[line.node] = engine::kTickLength;
     ask_nodes(line.node);
   }
 }
 
-// The mark and the offer to thin go before anything else in a line's first upload.
+// The mark and the offers go before anything else in a line's first upload.
 std::vector<Run> Sender::greeting(net::Line line) {
   if (line.bulk || !shown_.try_emplace(line.node, mark_).second) {
     return {};
   }
-  const cluster::ReceptionRange& offer = cluster::kOfferToThin;
-  return {{cluster::kMarkStation, mark_.branch, mark_.tick},
-          {offer.station, offer.stream, offer.first_number}};
+  std::vector<Run> runs{{cluster::kMarkStation, mark_.branch, mark_.tick}};
+  for (const cluster::ReceptionRange& offer : kOffers) {
+    runs.push_back({offer.station, offer.stream, offer.first_number});
+  }
+  return runs;
 }
 
 // A gateway gives marks only once its history has taken account of the one that it was shown.
@@ -176,6 +185,10 @@ void Sender::on_message(net::Line line, ByteView message) {
       thinner_.follow(*std::move(order), switchboard_.now());
       return;
     }
+    if (const auto pace = unpack<cluster::UploadPace>(cluster::kUploadPaceFormat, message)) {
+      paces_[line.node] = pace->period;
+      return;
+    }
     const auto nodes = unpack<cluster::NodeList>(cluster::kNodeListFormat, message);
     if (!nodes || !options_.on_nodes) {
       on_closed(line, "its receipt is damaged, or of another version");
@@ -188,7 +201,7 @@ void Sender::on_message(net::Line line, ByteView message) {
     return refusal.range.station == cluster::kMarkStation;
   };
   std::erase_if(receipt->refused, [](const cluster::RefusedRange& refusal) {
-    return refusal.range == cluster::kOfferToThin;
+    return contains(kOffers, refusal.range);
   });
   if (std::erase_if(receipt->refused, is_mark) > 0) {
     mark_ = std::max(mark_, cluster::kNoMarksKnown);
@@ -231,6 +244,8 @@ void Sender::on_message(net::Line line, ByteView message) {
 void Sender::set_upload_clock(net::Line line) {
   const SteadyTime now = switchboard_.now();
   if (line.node == gateway() && now - std::exchange(clocked_, now) > engine::kTickLength / 2) {
+    upload_clock_.set_period(paces_[line.node]);
+    steering_.set_tick_length(upload_clock_.period());
     upload_clock_.on_receipt(now, switchboard_.least_round_trip(line));
   }
 }

@@ -101,6 +101,7 @@ class Sender final : public net::Caller {
   Outbox outbox_;
   Thinner thinner_;
   UploadClock upload_clock_;
+  std::map<NodeId, Duration> paces_;
   SteadyTime clocked_;     // By a receipt.
   SteadyTime last_heard_;  // From any node.
   std::optional<BacklogLine> backlog_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <random>
 
+#include "protocol/upload_pace.h"
 #include "station/test_gateways.h"
 
 namespace wam::station {
@@ -49,6 +50,18 @@ TEST_F(Gateways, SendsNothingTwiceWhileAStalledGatewayPutsTrafficOff) {
   wires.frozen = {1};
   run(350ms);
   EXPECT_GT(received[{2}], 0);
+}
+
+TEST_F(Gateways, UploadsAndWaitsForReceiptsAtThePaceThatItIsTold) {
+  run(1s);
+  wires.reply({1}, pack(cluster::kUploadPaceFormat, cluster::UploadPace{100ms}));
+  run(60ms);
+  EXPECT_GT(sender->next_upload(), wires.now() + 30ms);
+  stalled = true;
+  run(180ms);
+  EXPECT_EQ(repeats(), 0);
+  run(120ms);
+  EXPECT_GT(repeats(), 0);
 }
 
 TEST_F(Gateways, WhatAnOrderToThinLeavesOutComesAsBacklog) {

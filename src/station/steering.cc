@@ -181,7 +181,8 @@ void Steering::answered(NodeId node, std::uint64_t saved, std::uint64_t refused,
   const SteadyTime now = switchboard_.now();
   Health& health = open_.at(node);
   if (saved + refused == 0 && !health.keep_alive_sent) {
-    health.excused_until = std::max(health.excused_until, now + kSoonestOverdue);
+    health.excused_until =
+        std::max(health.excused_until, now + kSoonestOverdue + 2 * longer_ticks_);
   }
   // On a line that has been used, an answer cannot be matched with its keep-alive.
   if (!health.last_heard) {
@@ -224,7 +225,7 @@ void Steering::put_off(NodeId node) {
 
 Duration Steering::overdue_after() const {
   return std::clamp<Duration>(
-      usual_receipt_ * 5 / 4 + 40ms + margin_, kSoonestOverdue,
+      usual_receipt_ * 5 / 4 + 40ms + longer_ticks_ + margin_, kSoonestOverdue + 2 * longer_ticks_,
       std::max(kLatestOverdue,
                std::min(link_length_.get(), quickest_receipt_.get()) + kLongLinkSlack));
 }
@@ -353,7 +354,8 @@ void Steering::judge_contest(SteadyTime now) {
     contest_->second_choice_proved = now;
   }
   const bool second_won = contest_->second_choice_proved &&
-                          now - *contest_->second_choice_proved >= kGrace && is_failing(first, now);
+                          now - *contest_->second_choice_proved >= kGrace + 2 * longer_ticks_ &&
+                          is_failing(first, now);
   if (has_proved(first, now)) {
     gateway_ = first;
   } else if (second_won) {

@@ -11,6 +11,7 @@
 #include <map>
 #include <optional>
 
+#include "engine/tick.h"
 #include "net/shortlist.h"
 #include "station/gauge.h"
 #include "station/recent_least.h"
@@ -40,6 +41,7 @@ class Steering {
   // Whether `node` is in use, or still owes a receipt.
   [[nodiscard]] bool needs(NodeId node) const;
 
+  void set_tick_length(Duration length) { longer_ticks_ = length - engine::kTickLength; }
   void opened(NodeId node);
   void closed(NodeId node);
   void sent(NodeId node, std::uint64_t receptions);  // None: a keep-alive.
@@ -103,6 +105,7 @@ class Steering {
   RecentLeast quickest_receipt_;
   RecentLeast link_length_;  // By keep-alives, which wait for no disk.
   Duration margin_{};
+  Duration longer_ticks_{};  // Than the shortest.
   Duration budget_;
   SteadyTime last_decided_;
   SteadyTime last_saved_;  // On any line, even one that has closed since.

@@ -13,6 +13,21 @@ TEST(UploadClock, UploadsOnceATickWithNoReceiptToGoBy) {
   EXPECT_EQ(UploadClock().next(now), now + kTickLength);
 }
 
+TEST(UploadClock, FindsTheRoundsAnewWhenTheyComeLessOften) {
+  const SteadyTime round = SteadyTime{} + 1h;
+  UploadClock clock;
+  clock.on_receipt(round - kTickLength, 0s);
+  clock.set_period(50ms);
+  clock.on_receipt(round, 0s);
+  const SteadyTime upload = clock.next(round);
+  EXPECT_EQ(upload, round + 50ms - 2 * UploadClock::kMargin);
+  EXPECT_EQ(clock.next(upload), upload + 50ms);
+  for (const Duration absurd : {0h, -1h, 1h}) {
+    clock.set_period(absurd);
+    EXPECT_LE(clock.next(round), round + 100ms);
+  }
+}
+
 // Receipts are up to 2 ms late, and now and then by anything. The gateway's rounds move once.
 TEST(UploadClock, AnUploadArrivesShortlyBeforeARound) {
   std::minstd_rand random(1);

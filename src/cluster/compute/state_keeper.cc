@@ -1,9 +1,9 @@
 #include "cluster/compute/state_keeper.h"
 
 #include <algorithm>
-#include <array>
 
 #include "cluster/compute/checkpoints.h"
+#include "cluster/ticks/tick_length.h"
 
 namespace wam::cluster {
 namespace {
@@ -12,25 +12,30 @@ namespace {
 // average.
 constexpr std::size_t kTurns = 4;
 
-UnitSet whose_turn(TickNumber tick) {
-  static const auto kByTick = [] {
-    std::array<UnitSet, kSnapshotTicks> by_tick;
-    for (std::size_t unit = 0; unit < kUnitCount; ++unit) {
-      by_tick.at(unit % kTurns * kSnapshotTicks / kTurns).set(unit);
+UnitSet whose_turn(TickNumber tick, TickNumber period) {
+  UnitSet units;
+  for (std::size_t turn = 0; turn < kTurns; ++turn) {
+    for (std::size_t unit = turn; turn * period / kTurns == tick % period && unit < kUnitCount;
+         unit += kTurns) {
+      units.set(unit);
     }
-    return by_tick;
-  }();
-  return kByTick.at(tick % kSnapshotTicks);
+  }
+  return units;
 }
 
 }  // namespace
+
+TickNumber StateKeeper::period() const {
+  return kSnapshotTicks / (usual_tick_length(mesh_.settings().network) / engine::kTickLength);
+}
 
 UnitSet StateKeeper::due_to(const Peer& peer, TickNumber tick) const {
   const EngineNews& news = peer.news.engine;
   if (!peer.responsive || peer.id() == mesh_.self() || news.computed + kSnapshotTicks < tick) {
     return {};
   }
-  return news.wanted & ~news.live & whose_turn(tick);
+  const UnitSet lacking = news.wanted & ~news.live;
+  return lacking.any() ? lacking & whose_turn(tick, period()) : lacking;
 }
 
 UnitSet StateKeeper::snapshots_due(TickNumber tick) const {

@@ -10,12 +10,13 @@
 
 namespace wam::cluster {
 
-constexpr TickNumber kSnapshotTicks = 20;
+constexpr TickNumber kSnapshotTicks = 20;  // Of the shortest length.
 
 class StateKeeper {
  public:
   StateKeeper(Mesh& mesh, const SkipsHeeded& skips) : mesh_(mesh), skips_(skips) {}
 
+  [[nodiscard]] TickNumber period() const;  // Of snapshots.
   [[nodiscard]] UnitSet snapshots_due(TickNumber tick) const;
   void on_yield(const Crew::Yield& yield);
 

@@ -13,6 +13,7 @@
 #include "cluster/ingest/block_sender.h"
 #include "cluster/ingest/chatter.h"
 #include "cluster/ingest/open_block.h"
+#include "cluster/ingest/pacer.h"
 #include "cluster/ingest/ration.h"
 #include "cluster/ingest/station_marks.h"
 #include "cluster/ingest/thinning_orders.h"
@@ -56,6 +57,7 @@ class Gateway {
   };
 
   [[nodiscard]] bool on_upload(ClientId client, const Identity& identity, ByteView payload);
+  [[nodiscard]] bool take_greeting(ClientId client, std::uint64_t place, const UploadedRun& run);
   [[nodiscard]] bool is_busy(bool backlog) const;
   [[nodiscard]] bool take_fresh(ClientId client, const UploadedRun& run, SteadyTime now);
   void hold_backlog(ClientId client, const UploadedRun& run);
@@ -82,6 +84,7 @@ class Gateway {
   Ration ration_;
   bool thins_uploads_ = false;
   ThinningOrders thinning_;
+  Pacer pacer_{mesh_.shell()};
   std::vector<UploadedRun> pieces_;  // Of the last run that was put off.
   BlockSender sender_;
   UploadedRun reading_;  // Kept between uploads only for its memory.
