@@ -20,7 +20,6 @@ namespace {
 
 constexpr std::size_t kMostRecordBytes = 15;
 constexpr std::size_t kMostHeadBytes = 11;
-constexpr std::size_t kFewestFrames = 256;
 
 template <class T>
 void make_room(std::vector<T>& all, std::size_t size) {
@@ -59,24 +58,22 @@ class BitWriter {
 }  // namespace
 
 void BlockSorter::expect(std::size_t receptions, std::size_t deliveries, std::size_t pieces) {
-  expected_receptions_ = std::max(receptions, expected_receptions_ - expected_receptions_ / 8);
   // A run takes about twice the bytes of an offset.
   header_.has_delivery_offsets = deliveries > pieces + receptions / 2;
 }
 
-void BlockSorter::begin() {
+void BlockSorter::begin(std::size_t least_frames) {
   receptions_ = 0;
   survey_ = {};
   pieces_.clear();
   runs_.clear();
-  frames_.reset(std::max(expected_receptions_ / 2, kFewestFrames));
+  frames_.clear(least_frames);
 }
 
 void BlockSorter::make_room_for(std::size_t more) {
   if (receptions_ + more > entries_.size()) {
     ensure(receptions_ + more <= low_bits(kMostIndexBits), "a block's receptions can be numbered");
     entries_.resize(receptions_ + more);
-    frames_.make_room(entries_.size());
   }
 }
 
@@ -114,42 +111,27 @@ void BlockSorter::make_room_for(std::size_t more) {
   ensure(pieces.empty(), "every piece is in a batch");
 }
 
-void BlockSorter::number_frames() {
-  std::uint32_t count = 0;
-  for (std::uint32_t place = 0; place < receptions_; ++place) {
-    const std::uint32_t earlier = frames_.earlier(place);
-    entries_[place].frame = count;
-    entries_[place].frame = entries_[earlier].frame;
-    count += earlier == place ? 1 : 0;
-  }
-  places_.assign(count, {});
-  for (std::uint32_t place = 0; place < receptions_; ++place) {
-    Place& frame = places_[entries_[place].frame];
-    ++frame.receptions;
-    frame.met = place;
-  }
-}
-
 void BlockSorter::place_frames(const Network* network) {
   const auto beacons =
       network != nullptr ? std::optional<engine::BeaconSieve>(*network) : std::nullopt;
   section_entries_ = section_frames_ = {};
   Reception model;
-  for (Place& place : places_) {
-    const FrameMemory::Met& met = frames_.at(place.met);
+  places_.clear();
+  for (const FrameMemory::Met& met : frames_.met()) {
+    Place& place = places_.emplace_back();
     met.frame.copy_to(model);
-    model.delivered = time_in(met.period);
+    model.delivered = time_in(static_cast<std::uint32_t>(met.kind >> 1));
     const engine::Route route = engine::route_of(model, beacons ? &*beacons : nullptr);
     place.from_beacon = !route.lane;
-    if (const bool backlog = met.kind != 0; !backlog) {
+    if (const bool backlog = met.kind % 2 != 0; !backlog) {
       place.section = route.lane ? kFirstLane + *route.lane : kCommon;
       place.also_common = route.lane && route.common;
     }
     place.frame = section_frames_[place.section].count++;
-    section_entries_[place.section].count += place.receptions;
+    section_entries_[place.section].count += met.tally;
     if (place.also_common) {
       place.common_frame = section_frames_[kCommon].count++;
-      section_entries_[kCommon].count += place.receptions;
+      section_entries_[kCommon].count += met.tally;
     }
   }
 }
@@ -169,8 +151,8 @@ void BlockSorter::sort_into_sections(std::span<const PieceId> pieces) {
   make_room(sections_, kSectionCount * kMostHeadBytes + (frames + 1) * sizeof(Spelling) +
                            entries * kMostRecordBytes);
 
-  for (const Place& place : places_) {
-    Spelling frame = frames_.at(place.met).frame;
+  for (auto met = frames_.met().begin(); const Place& place : places_) {
+    Spelling frame = met++->frame;
     frame.head |= place.from_beacon ? Spelling::kFromBeacon : 0;
     sorted_frames_[section_frames_[place.section].first + place.frame] = frame;
     if (place.also_common) {
@@ -247,7 +229,6 @@ Bytes BlockSorter::finish(std::span<const Batch> batches, std::span<const PieceI
   header_.signal_step = static_cast<std::uint8_t>(step);
   header_.signal_bits = static_cast<std::uint8_t>(bits_to_number(signals));
   put_batches(batches, pieces);
-  number_frames();
   place_frames(network);
   sort_into_sections(pieces);
 
@@ -269,7 +250,7 @@ Bytes BlockSorter::sort(const engine::Traffic& traffic, const Network* network) 
     deliveries += all[i].delivered != all[i - 1].delivered ? 1 : 0;
   }
   expect(all.size(), deliveries, traffic.batches.size());
-  begin();
+  begin(all.size() / 4);
   make_room_for(all.size());
   std::vector<PieceId> pieces;
   auto reception = all.begin();

@@ -71,8 +71,6 @@ class BlockSorter {
   };
   // Where a frame's receptions go, and its number there.
   struct Place {
-    std::uint32_t met = 0;  // One of its receptions.
-    std::uint32_t receptions = 0;
     std::uint32_t frame = 0;
     std::uint32_t common_frame = 0;
     std::uint8_t section = 0;
@@ -89,16 +87,14 @@ class BlockSorter {
   static constexpr int kCoarseSignalStep = 10;  // Many sources give tenths of a decibel.
 
   void expect(std::size_t receptions, std::size_t deliveries, std::size_t pieces);
-  void begin();
+  void begin(std::size_t least_frames = 0);
   void make_room_for(std::size_t more);
   void put_batches(std::span<const engine::Batch> batches, std::span<const PieceId> pieces);
-  void number_frames();
   void place_frames(const Network* network);
   void sort_into_sections(std::span<const PieceId> pieces);
   [[nodiscard]] std::uint8_t* write_section(std::size_t section, std::uint8_t* to);
 
   sorted::Header header_;
-  std::size_t expected_receptions_ = 0;
   std::size_t receptions_ = 0;
   Survey survey_;
   std::vector<Piece> pieces_;
@@ -150,9 +146,12 @@ template <class Next>
     survey.deliveries += heard.delivered != last_delivered ? 1 : 0;
     last_delivered = heard.delivered;
     const auto period = engine::routing_period({.delivered = heard.delivered});
-    frames_.add(place, {heard.frame, static_cast<std::uint32_t>(period), backlog ? 1U : 0U});
+    const std::uint32_t frame = frames_.number_of(
+        heard.frame, static_cast<std::uint64_t>(period) << 1 | (backlog ? 1U : 0U));
+    ++frames_.met()[frame].tally;
     const std::uint64_t signal = static_cast<std::uint16_t>(heard.signal_centi_dbfs);
-    entries_[place] = {runs - 1, 0, offset | later << sorted::kOffsetBits | signal << kSignalAt};
+    entries_[place] = {runs - 1, frame,
+                       offset | later << sorted::kOffsetBits | signal << kSignalAt};
   }
   survey_ = survey;
   receptions_ += count;

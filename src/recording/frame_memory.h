@@ -1,69 +1,59 @@
-// Finds the frames that an encoder has met before, so that one heard by many stations is spelled
-// out once. A frame whose slot has been taken by another simply counts as new.
-//
-// Add many frames, and only then ask about them. Neither step has a branch or waits for the frame
-// before, so the processor fetches many slots at once.
+// Numbers the frames that an encoder meets, so that one heard by many stations is spelled out once.
+// A frame whose slot has been taken by another simply counts as new.
 #pragma once
 
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "recording/sorted_layout.h"
 
 namespace wam::recording {
 
-// Keeps its memory from use to use.
+// Keeps its memory from use to use, and expects about as many frames as the last time.
 class FrameMemory {
  public:
   struct Met {
     sorted::Spelling frame;
-    std::uint32_t period = 0;  // Frames are the same only if these two are as well.
-    std::uint32_t kind = 0;
+    std::uint64_t kind = 0;   // Frames are the same only if this is as well.
+    std::uint32_t tally = 0;  // The encoder's.
   };
 
-  // Forgets all frames, and gets ready for about this many different ones.
-  void reset(std::size_t frames) {
-    const std::size_t slots = std::bit_ceil(std::clamp<std::size_t>(frames * 8, 2, kMostSlots));
-    slots_.assign(slots, 0);
-    shift_ = 64 - std::countr_zero(slots);
+  FrameMemory() { clear(); }
+
+  void clear(std::size_t least_expected = 0) {
+    expected_ = std::max({least_expected, met_.size(), expected_ - expected_ / 8, kFewestFrames});
+    slots_.assign(std::bit_ceil(std::min(expected_ * 8, kMostSlots)), kNone);
+    shift_ = 64 - std::countr_zero(slots_.size());
+    met_.clear();
   }
 
-  void make_room(std::size_t places) {
-    met_.resize(std::max(met_.size(), places));
-    alike_.resize(met_.size());
-  }
-
-  // Places rise from 0, one by one.
-  void add(std::uint32_t place, const Met& met) {
-    const std::uint64_t mixed = met.frame.head ^ std::rotl(met.frame.tail + met.kind, 29);
+  // A new frame gets the next number, from 0.
+  [[nodiscard]] std::uint32_t number_of(sorted::Spelling frame, std::uint64_t kind) {
+    const std::uint64_t mixed = frame.head ^ std::rotl(frame.tail + kind, 29);
     std::uint32_t& slot = slots_[(mixed ^ mixed >> 32) * 0x9E3779B97F4A7C15 >> shift_];
-    met_[place] = met;
-    alike_[place] = slot;
-    slot = place;
+    if (slot == kNone || ((met_[slot].frame.head ^ frame.head) |
+                          (met_[slot].frame.tail ^ frame.tail) | (met_[slot].kind ^ kind)) != 0)
+        [[unlikely]] {
+      slot = static_cast<std::uint32_t>(met_.size());
+      met_.push_back({frame, kind});
+    }
+    return slot;
   }
 
-  [[nodiscard]] const Met& at(std::uint32_t place) const { return met_[place]; }
-
-  // An earlier place of the same frame, or else this one.
-  [[nodiscard]] std::uint32_t earlier(std::uint32_t place) const {
-    const std::uint32_t alike = alike_[place];
-    const Met& one = met_[place];
-    const Met& other = met_[alike];
-    const std::uint64_t difference = (one.frame.head ^ other.frame.head) |
-                                     (one.frame.tail ^ other.frame.tail) |
-                                     (one.period ^ other.period) | (one.kind ^ other.kind);
-    return alike + ((place - alike) & (0 - static_cast<std::uint32_t>(difference != 0)));
-  }
+  [[nodiscard]] std::span<Met> met() { return met_; }  // By number.
 
  private:
+  static constexpr std::uint32_t kNone = ~std::uint32_t{0};
+  static constexpr std::size_t kFewestFrames = 256;
   static constexpr std::size_t kMostSlots = 1 << 17;
 
   std::vector<std::uint32_t> slots_;
   int shift_ = 0;
+  std::size_t expected_ = 0;
   std::vector<Met> met_;
-  std::vector<std::uint32_t> alike_;
 };
 
 }  // namespace wam::recording

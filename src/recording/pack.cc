@@ -195,8 +195,7 @@ void PackWriter::clear() {
   receptions_ = 0;
   std::ranges::for_each(streams_, &serial::Writer::clear);
   links_.clear();
-  frames_.reset(kUsualFrames);
-  numbers_.clear();
+  frames_.clear(kUsualFrames);
   spelled_out_.clear();
 }
 
@@ -230,21 +229,12 @@ bool PackWriter::add(BlockId id, const Layout& layout) {
   links_.pack(layout.links, streams_[kLinks]);
   streams_[kTimes].raw(layout.times);
   spelled_out_.resize(std::max(spelled_out_.size(), sections_.size()));
-  auto place = static_cast<std::uint32_t>(numbers_.size());
-  numbers_.resize(place + block_frames_.size());
-  frames_.make_room(numbers_.size());
-  std::span<const Spelling> frames = block_frames_;
-  for (std::size_t section = 0; section < sections_.size(); ++section) {
-    const auto& [head, records] = sections_[section];
+  for (const auto& [head, records] : sections_) {
     streams_[kRecordCounts].put(head.records);
     if (head.records > 0) {
       streams_[kFrameCounts].put(head.frames);
       streams_[kRunBits].put(head.run_bits);
       streams_[kRecords].raw(records);
-      for (const Spelling frame : frames.first(head.frames)) {
-        frames_.add(place++, {.frame = frame, .kind = static_cast<std::uint32_t>(section)});
-      }
-      frames = frames.subspan(head.frames);
       receptions_ += head.records;
     }
   }
@@ -255,22 +245,18 @@ bool PackWriter::add(BlockId id, const Layout& layout) {
 [[gnu::flatten]] void PackWriter::put_frames() {
   spelled_.resize(std::max(spelled_.size(), block_frames_.size() * sizeof(Spelling)));
   std::uint8_t* to = spelled_.data();
-  auto place = static_cast<std::uint32_t>(numbers_.size() - block_frames_.size());
-  for (std::size_t section = 0; section < sections_.size(); ++section) {
-    std::uint32_t spelled_out = spelled_out_[section];
-    for (const std::uint32_t end = place + sections_[section].head.frames; place < end; ++place) {
-      const std::uint32_t earlier = frames_.earlier(place);
-      numbers_[place] = spelled_out;
-      numbers_[place] = numbers_[earlier];
-      const auto is_new = static_cast<std::uint32_t>(earlier == place);
-      to += (frames_.at(place).frame.write(to) - to) * is_new;
-      spelled_out += is_new;
-    }
-    std::uint32_t known = std::exchange(spelled_out_[section], spelled_out);
-    for (const std::uint32_t number :
-         std::span(numbers_).first(place).last(sections_[section].head.frames)) {
-      streams_[kRepeats].varint(known - number);
-      known += static_cast<std::uint32_t>(number == known);
+  auto frame = block_frames_.begin();
+  for (std::uint32_t section = 0; section < sections_.size(); ++section) {
+    std::uint32_t& known = spelled_out_[section];
+    for (const auto end = frame + sections_[section].head.frames; frame != end; ++frame) {
+      const std::size_t next = frames_.met().size();
+      const std::uint32_t number = frames_.number_of(*frame, section);
+      FrameMemory::Met& met = frames_.met()[number];
+      streams_[kRepeats].varint(number == next ? 0 : known - met.tally);
+      if (number == next) {
+        met.tally = known++;
+        to = frame->write(to);
+      }
     }
   }
   streams_[kFrames].raw({spelled_.data(), to});

@@ -78,8 +78,7 @@ class PackWriter {
   std::array<serial::Writer, packed::kStreamCount> streams_;
   serial::Writer body_;
   packed::LinkMemory links_;
-  FrameMemory frames_;
-  std::vector<std::uint32_t> numbers_;      // In its section, of each of `frames_`.
+  FrameMemory frames_;                      // Their tallies are their numbers in their sections.
   std::vector<std::uint32_t> spelled_out_;  // How many frames of each section have been.
   std::vector<sorted::Section> sections_;   // These three are of one block.
   std::vector<sorted::Spelling> block_frames_;
