@@ -150,6 +150,39 @@ beacons.most_per_s = 1
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
 }
 
+// Eight sites hear twelve aircraft. So do the `added` receivers, which stand close together.
+Flown among_receivers(std::string_view added, std::string_view clocks = "") {
+  return fly(fmt::format(R"(
+network.area_km2 = 20000
+network.stations = 8
+network.hubs = 1
+network.airports = 1
+network.{}
+traffic.aircraft = 12
+traffic.mode_ac_share = 0
+{}
+)",
+                         added, clocks),
+             6, 40);
+}
+
+TEST(Learning, AnAirfieldsSensorsCostNoReportsAndNoHeights) {
+  const Flown few = among_receivers("airfield_sensors = 3");
+  const Flown many = among_receivers("airfield_sensors = 40");
+  ASSERT_GT(few.five_stations.total().value(), 0.9);
+  ASSERT_GT(few.with_height.value(), 0.5);
+  EXPECT_GT(many.five_stations.total().value(), few.five_stations.total().value().value() - 0.01);
+  EXPECT_GT(many.with_height.value(), few.with_height.value().value() - 0.05);
+}
+
+TEST(Learning, ATownOfReceiversIsTimedWithNoBeacon) {
+  constexpr std::string_view kGnss = "beacons.share = 0\nclocks = { declare = 1, gnss_share = 1 }";
+  const auto few = among_receivers("town_receivers = 3", kGnss).five_stations.total().value();
+  ASSERT_GT(few, 0.9);
+  EXPECT_GT(among_receivers("town_receivers = 80", kGnss).five_stations.total().value(),
+            *few - 0.01);
+}
+
 // Nothing is faulty, but half of the stations have a reflector, which delays by up to 400 ns.
 Flown amid_reflectors(int aircraft, std::uint64_t seed, double seconds) {
   return fly(fmt::format(R"(
