@@ -210,6 +210,23 @@ void Judge::name_sites_in_doubt(std::vector<Reason>& seen) const {
   }
 }
 
+// An overloaded cluster is late to read sound stations, so it cannot tell that any are newly lost.
+// Blind areas stay, since they speak of the service.
+void Judge::excuse_stations_in_overload(std::vector<Reason>& seen, WallTime now) const {
+  constexpr Duration kLateBeforeShedding = 5s;
+  if (!watched_.contains(Cause::kOverloaded) &&
+      std::ranges::count(seen, Cause::kOverloaded, &Reason::cause) == 0) {
+    return;
+  }
+  const Reason* overload = verdict_.find(Cause::kOverloaded);
+  const WallTime began = overload != nullptr ? overload->since : now;
+  std::erase_if(seen, [&](const Reason& reason) {
+    const Reason* stated = verdict_.find(reason.cause);
+    return (reason.cause == Cause::kStationsLost || reason.cause == Cause::kBeaconsLost) &&
+           (stated == nullptr || began - stated->since < kLateBeforeShedding);
+  });
+}
+
 void Judge::note_misstamping(std::span<const StationId> stations, WallTime now) {
   for (const StationId station : stations) {
     misstamping_[station] = now;
@@ -284,6 +301,7 @@ std::vector<Reason> Judge::look(const Context& context) {
     seen.push_back(blind);
   }
   add_network_faults(context, *neighbourhoods_, blind.count, seen);
+  excuse_stations_in_overload(seen, context.tick().time);
   name_sites_in_doubt(seen);
   name_if_many_are_misplaced(health.stations, &StationHealth::id, Cause::kStationInDoubt, seen);
   name_if_many_are_misplaced(health.beacons, &BeaconHealth::address, Cause::kBeaconInDoubt, seen);

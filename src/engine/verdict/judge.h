@@ -57,6 +57,7 @@ class Judge {
 
   void tally_updates(std::span<const LaneOutput> lanes, const Publication& publication);
   [[nodiscard]] Verdict::Reason count_unreported(WallTime now);
+  void excuse_stations_in_overload(std::vector<Verdict::Reason>& seen, WallTime now) const;
   void name_sites_in_doubt(std::vector<Verdict::Reason>& seen) const;
   [[nodiscard]] Verdict::Reason name_misstamping(const NetworkHealth& health, WallTime now);
   [[nodiscard]] std::vector<Verdict::Reason> look(const Context& context);

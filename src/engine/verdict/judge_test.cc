@@ -223,6 +223,16 @@ TEST_F(Judging, MostAircraftOfOneAreaDisagreeingDegradesIt) {
   EXPECT_THAT(causes_of(after(12)), ElementsAre(kAdsbDisagrees));
 }
 
+TEST_F(Judging, AnOverloadBlamesNoStationsThatWereNotLostBeforeIt) {
+  tick.shedding = Shedding::kSurplus;
+  set_stations(StationVerdict::kLate, [](StationId id) { return id % 3 == 0; });
+  EXPECT_FALSE(after(10).has(kStationsLost));
+  tick.shedding = Shedding::kNothing;
+  EXPECT_TRUE(after(15).has(kStationsLost));
+  tick.shedding = Shedding::kSurplus;
+  EXPECT_TRUE(after(10).has(kStationsLost));
+}
+
 TEST_F(Judging, AircraftInViewThatGoWithoutReportsDegradeIt) {
   add_aircraft(80, AdsbVerdict::kNotHeard);
   const auto withhold = [&](Address count, Refusal reason) {
