@@ -68,6 +68,9 @@ interface Cluster {
   engine_version: number;
   retention_ms: number;
   nodes: ClusterNode[];
+  load: ClusterLoad;
+  archived_until_ms: number | null;
+  events?: { text: string; from_ms: number; to_ms: number | null }[];  // Not from the recording.
   other_centre?: OtherCentre;
 }
 
@@ -92,6 +95,25 @@ interface ClusterNode {
   disk_used_bytes: number;
   disk_free_bytes: number;
   disk_lasts_ms: number | null;
+  load: NodeLoad | null;
+}
+
+interface NodeLoad {
+  cores: number;
+  cores_used: number;
+  kept_from_running_pct: number;
+  memory_bytes: number;
+  sync_ms: number;
+  link_queue_ms: number;
+  step_ms: Record<string, number | null>;
+}
+
+interface ClusterLoad {
+  receptions_per_s: number;
+  put_off_pct: number;
+  capacity_used_pct: number | null;
+  capacity_used_with_one_lost_pct: number | null;
+  shortages: { node: string; resource: string; text: string }[];
 }
 
 interface CountedReason { reason: string; count: number }
@@ -206,6 +228,6 @@ interface Coverage { key: string; down: number; cells: GeoJSON.FeatureCollection
 // What the page makes of them.
 
 type Tone = 'good' | 'warn' | 'bad' | 'odd' | 'dim' | 'plain';
-type Station = Place & StationHealth;
+type Station = Place & StationHealth & { attack?: Interference };
 type Beacon = Place & BeaconHealth;
 interface Ground { time_ms: number; stations: Map<number, Station>; beacons: Beacon[] }

@@ -74,6 +74,34 @@ groups:
         annotations:
           summary: The cluster is shedding work.
 
+      - alert: WamNearCapacity
+        expr: max(wam_capacity_used_with_one_lost_ratio or wam_capacity_used_ratio) >= 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            With one node lost, the fullest would use {{ $value | humanizePercentage }} of its CPU.
+
+      - alert: WamNodeShort
+        expr: max by (member, resource) (wam_member_short) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.member }} is short of {{ $labels.resource }}.
+
+      - alert: WamFeedGone
+        expr: max by (holder) (wam_feed_connected) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The feed of consumer {{ $labels.holder }} is connected to no node.
+
+      - alert: WamArchiveOld
+        expr: min(wam_archive_age_seconds) > 3 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: The last good archive lacks the last {{ $value | humanizeDuration }}.
+
       - alert: WamNodeClockWrong
         expr: abs(wam_clock_error_seconds) > 1
         for: 2m
@@ -98,8 +126,11 @@ groups:
           summary: The node at {{ $labels.instance }} cannot save receptions, or soon will not.
 
       # Every voter sees every station, so take one answer. Links stall for seconds every day.
+      # In an overload it is the nodes that are late, so stations and beacons are not blamed.
       - alert: WamStationStale
-        expr: max by (station, name) (wam_station_usable) == 0
+        expr: >-
+          max by (station, name) (wam_station_usable) == 0
+          unless on () wam_verdict_reason{cause="overloaded"}
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -112,7 +143,9 @@ groups:
           summary: A station is still disabled after the end of its maintenance.
 
       - alert: WamStationsLost
-        expr: max(avg by (instance) (wam_station_usable)) < 0.75
+        expr: >-
+          max(avg by (instance) (wam_station_usable)) < 0.75
+          unless on () wam_verdict_reason{cause="overloaded"}
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -126,7 +159,9 @@ groups:
           summary: The clock or survey of station {{ $labels.station }} is wrong.
 
       - alert: WamBeaconLost
-        expr: max by (beacon, name) (wam_beacon_usable) == 0
+        expr: >-
+          max by (beacon, name) (wam_beacon_usable) == 0
+          unless on () wam_verdict_reason{cause="overloaded"}
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -9,6 +9,7 @@
 #include "admin/history_note.h"
 #include "base/error.h"
 #include "cluster/bundle_note.h"
+#include "cluster/status/shortages.h"
 #include "geo/durations.h"
 #include "net/certificate.h"
 #include "net/keys.h"
@@ -27,6 +28,8 @@ using net::Answer;
 constexpr Duration kExpiryWarning = 60 * 24h;
 constexpr std::size_t kExpiriesNamed = 5;
 constexpr Duration kBreakShownFor = 7 * 24h;
+constexpr Duration kFeedMissedAfter = 10s;  // It has had time to move to other nodes.
+constexpr Duration kOldestBackup = 3h;      // The hourly timer has failed twice.
 
 const NodeStatus* status_in(const Answer& answer) {
   return answer.reply ? std::get_if<NodeStatus>(&*answer.reply) : nullptr;
@@ -202,6 +205,45 @@ void warn_of_unchecked_time(Health& health) {
   }
 }
 
+void add_load(Health& health) {
+  const std::vector<cluster::MemberStatus> accounts = health.own_accounts();
+  health.load = judge_load(accounts);
+  health.load.put_off_pct = health.cluster->load.put_off_pct;
+  std::ranges::move(shortage_texts(health.load.shortages, accounts),
+                    std::back_inserter(health.warnings));
+}
+
+void warn_of_feeds(Health& health) {
+  std::map<std::string, WallTime> last_seen;
+  for (const NodeHealth& node : health.nodes) {
+    for (const cluster::FeedStatus& feed :
+         node.status ? node.status->feeds : std::vector<cluster::FeedStatus>{}) {
+      last_seen[feed.holder] = std::max(
+          last_seen[feed.holder], feed.is_connected ? health.cluster->tick_time : feed.last_seen);
+    }
+  }
+  for (const auto& [holder, seen] : last_seen) {
+    if (const Duration gone = health.cluster->tick_time - seen; gone >= kFeedMissedAfter) {
+      health.warnings.push_back(fmt::format(
+          "the feed of consumer {0} has been gone for {1} (if for good: `wam revoke consumer {0}`)",
+          holder, duration_text(round_duration(gone))));
+    }
+  }
+}
+
+void add_backup(Health& health) {
+  for (const NodeHealth& node : health.nodes) {
+    if (node.status) {
+      health.backed_up_until = std::max(health.backed_up_until, node.status->backed_up_until);
+    }
+  }
+  const WallTime now = health.cluster->tick_time;
+  if (const Duration age = now - health.backed_up_until.value_or(now); age > kOldestBackup) {
+    health.warnings.push_back(
+        fmt::format("the last good archive lacks the last {}", duration_text(round_duration(age))));
+  }
+}
+
 // The operator's own, and where the authority is at hand, all that are not revoked.
 std::vector<net::Holder> known_certificates(const net::ClusterFile& file) {
   std::vector<net::Holder> known =
@@ -247,6 +289,16 @@ bool Health::all_live() const {
          });
 }
 
+std::vector<cluster::MemberStatus> Health::own_accounts() const {
+  std::vector<cluster::MemberStatus> accounts;
+  for (const NodeHealth& node : nodes) {
+    if (auto entry = node.own || !cluster ? node.own : entry_of(*cluster, node.member.id)) {
+      accounts.push_back(std::move(*entry));
+    }
+  }
+  return accounts;
+}
+
 Health judge_health(const std::vector<Answer>& answers, const std::vector<net::Holder>& issued,
                     WallTime now) {
   Health health{.service = service_in(answers, now)};
@@ -274,6 +326,9 @@ Health judge_health(const std::vector<Answer>& answers, const std::vector<net::H
     warn_of_breaks(*health.cluster, health.warnings);
     warn_of_an_unvouched_start(health);
     warn_of_unchecked_time(health);
+    add_load(health);
+    warn_of_feeds(health);
+    add_backup(health);
   }
   return health;
 }

@@ -22,6 +22,8 @@ struct Health {
   std::vector<NodeHealth> nodes;
   std::optional<cluster::NodeStatus> cluster;  // From the node that knows best.
   cluster::ServiceStatus service;              // From a publisher, if one answers.
+  cluster::ClusterLoad load;                   // From each node's own account.
+  std::optional<WallTime> backed_up_until;
   std::vector<std::string> problems;
   std::vector<std::string> warnings;  // To be dealt with, though nothing is wrong yet.
 
@@ -37,6 +39,8 @@ struct Health {
   [[nodiscard]] std::optional<std::string> weakness() const;  // Why the next is false.
   [[nodiscard]] bool survives_one_failure() const { return !weakness(); }
   [[nodiscard]] bool all_live() const;
+  // Of one that does not answer, what another has last heard from it.
+  [[nodiscard]] std::vector<cluster::MemberStatus> own_accounts() const;
 };
 
 // `answers` are to AskStatus. Warns of the certificates that expire soon: those in use, and those

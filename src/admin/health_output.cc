@@ -6,7 +6,9 @@
 #include <boost/json/value_from.hpp>
 #include <ranges>
 
+#include "admin/load_output.h"
 #include "base/table_text.h"
+#include "console/load_document.h"
 #include "console/verdict_document.h"
 #include "geo/durations.h"
 #include "net/members.h"
@@ -84,6 +86,16 @@ std::string newest_tick(const cluster::NodeStatus& cluster) {
                      to_ms(cluster.since_last_tick));
 }
 
+std::string backup_text(const Health& health) {
+  if (!health.backed_up_until) {
+    return "no archive is known to back the recording up\n";
+  }
+  const Duration age = std::max<Duration>(health.cluster->tick_time - *health.backed_up_until, 1s);
+  return fmt::format("the last good archive goes up to {}, {} ago\n",
+                     recording::time_text(*health.backed_up_until),
+                     duration_text(round_duration(age)));
+}
+
 Duration longest_of(const Health& health, const char* counter) {
   std::uint64_t seconds = 0;
   for (const NodeHealth& node : health.nodes) {
@@ -148,6 +160,7 @@ json::object node_json(const NodeHealth& node) {
          {"disk_used_bytes", own->disk.used_bytes},
          {"disk_free_bytes", own->disk.free_bytes},
          {"disk_lasts_s", own->disk_lasts ? json::value(*own->disk_lasts / 1s) : json::value()},
+         {"load", console::load_document(own->load)},
          {"counters", json::value_from(node.status->counters)}});
   }
   return object;
@@ -183,10 +196,10 @@ std::string health_text(const Health& health, Scope scope) {
                                                 "free", "full in", "clock", "duties"}};
     std::ranges::transform(health.nodes, std::back_inserter(rows), row_of);
     text += fmt::format(
-        "\n{}\n{}; engine {}; network revision {}\n"
+        "\n{}\n{}{}; engine {}; network revision {}\n"
         "live copies of each lane: at least {} of {}; receptions are kept for {}, reports for {}\n",
-        table_text(rows), newest_tick(*cluster), cluster->engine_version, cluster->network_revision,
-        cluster->fewest_live_copies, cluster->lane_copies,
+        table_text(rows), load_text(health), newest_tick(*cluster), cluster->engine_version,
+        cluster->network_revision, cluster->fewest_live_copies, cluster->lane_copies,
         duration_text(cluster->retention.receptions), duration_text(cluster->retention.reports));
     if (const Duration limit = longest_of(health, cluster::kUnreadLimitSeconds); limit > 0s) {
       const Duration unread = longest_of(health, cluster::kUnreadSeconds) + 1s;
@@ -194,6 +207,7 @@ std::string health_text(const Health& health, Scope scope) {
           "damage on a disk is unknown for the last {} at most; the all-clear allows {}\n",
           duration_text(round_duration(unread)), duration_text(round_duration(limit)));
     }
+    text += backup_text(health);
     if (const auto origin = origin_of(health)) {
       text += recording::branch_text(*origin) + '\n';
     }
@@ -211,17 +225,21 @@ json::object health_object(const Health& health) {
                       {"problems", json::value_from(health.problems)},
                       {"warnings", json::value_from(health.warnings)}};
   if (const auto& cluster = health.cluster) {
-    object.insert({{"epoch", cluster->settled.epoch},
-                   {"tick", cluster->settled.tick},
-                   {"tick_time_ns", cluster->tick_time.ns},
-                   {"since_last_tick_ms", to_ms(cluster->since_last_tick)},
-                   {"shedding", cluster->shedding != engine::Shedding::kNothing},
-                   {"engine_version", cluster->engine_version},
-                   {"network_revision", cluster->network_revision},
-                   {"lane_copies", cluster->lane_copies},
-                   {"fewest_live_copies", cluster->fewest_live_copies},
-                   {"receptions_retention_s", cluster->retention.receptions / 1s},
-                   {"reports_retention_s", cluster->retention.reports / 1s}});
+    object.insert(
+        {{"epoch", cluster->settled.epoch},
+         {"tick", cluster->settled.tick},
+         {"tick_time_ns", cluster->tick_time.ns},
+         {"since_last_tick_ms", to_ms(cluster->since_last_tick)},
+         {"shedding", cluster->shedding != engine::Shedding::kNothing},
+         {"engine_version", cluster->engine_version},
+         {"network_revision", cluster->network_revision},
+         {"lane_copies", cluster->lane_copies},
+         {"fewest_live_copies", cluster->fewest_live_copies},
+         {"receptions_retention_s", cluster->retention.receptions / 1s},
+         {"reports_retention_s", cluster->retention.reports / 1s},
+         {"load", console::load_document(health.load, health.own_accounts())},
+         {"archived_until_ns",
+          health.backed_up_until ? json::value(health.backed_up_until->ns) : json::value()}});
     if (const auto origin = origin_of(health)) {
       object["history"] = history_json(*origin);
     }

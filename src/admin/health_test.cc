@@ -76,6 +76,24 @@ class HealthOfThree : public testing::Test {
   std::vector<net::Answer> answers;
 };
 
+TEST_F(HealthOfThree, AFeedIsMissedOnlyIfNoNodeHasIt) {
+  status_of(0).tick_time = now + 1h;
+  status_of(0).feeds = {{"tower", false, now + 55min}};
+  status_of(1).feeds = {{"tower", true, now + 59min}};
+  EXPECT_THAT(health().warnings, testing::IsEmpty());
+  status_of(1).feeds = {{"tower", false, now + 58min}};
+  EXPECT_THAT(health().warnings, ElementsAre(HasSubstr("consumer tower has been gone for 2m")));
+}
+
+TEST_F(HealthOfThree, TheArchiveIsAsNewAsAnyNodeKnows) {
+  EXPECT_THAT(health_text(health(), Scope::kService), HasSubstr("no archive is known"));
+  status_of(0).backed_up_until = now - 5h;
+  EXPECT_THAT(health().warnings, ElementsAre("the last good archive lacks the last 5h"));
+  status_of(2).backed_up_until = now - 20min;
+  EXPECT_THAT(health().warnings, testing::IsEmpty());
+  EXPECT_THAT(health_text(health(), Scope::kService), HasSubstr("Z, 20m ago\n"));
+}
+
 TEST_F(HealthOfThree, AnExpiringCertificateIsAWarningOnly) {
   status_of(1).certificates = {{"node", "n2", "12", now + 240h}};
   EXPECT_TRUE(health().healthy());

@@ -10,6 +10,7 @@
 #include "cluster/bundle_note.h"
 #include "cluster/publish/published.h"
 #include "cluster/shell.h"
+#include "cluster/status/machine_news.h"
 #include "engine/report.h"
 #include "protocol/identity.h"
 #include "protocol/operator_protocol.h"
@@ -29,6 +30,8 @@ struct NodeOptions {
 
   // Called on the node's thread for each tick that this node publishes while it is live.
   std::function<void(const SharedPublished&)> on_published;
+
+  std::function<MachineNews()> machine;  // Optional, and called at every tick.
 
   // Tests of upgrades let one build pose as another.
   std::uint32_t engine_version = engine::kEngineVersion;

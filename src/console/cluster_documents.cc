@@ -2,6 +2,7 @@
 
 #include "console/documents.h"
 #include "console/json_values.h"
+#include "console/load_document.h"
 #include "console/verdict_document.h"
 #include "engine/calibration/order_statistics.h"
 
@@ -20,7 +21,8 @@ json::object node_of(const cluster::MemberStatus& node) {
           {"clock_error_ms", to_ms(node.clock_error)},
           {"disk_used_bytes", node.disk.used_bytes},
           {"disk_free_bytes", node.disk.free_bytes},
-          {"disk_lasts_ms", milliseconds(node.disk_lasts)}};
+          {"disk_lasts_ms", milliseconds(node.disk_lasts)},
+          {"load", load_document(node.load)}};
 }
 
 json::value quantile(std::vector<float>& values, double share) {
@@ -65,7 +67,21 @@ json::object cluster_document(const cluster::NodeStatus& status) {
           {"fewest_live_copies", status.fewest_live_copies},
           {"engine_version", status.engine_version},
           {"retention_ms", to_ms(status.retention.receptions)},
+          {"load", load_document(status.load, status.members)},
+          {"archived_until_ms",
+           status.backed_up_until ? json::value(epoch_ms(*status.backed_up_until)) : nullptr},
           {"nodes", std::move(nodes)}};
+}
+
+json::array events_document(const EventLog& log) {
+  json::array events;
+  for (const Event& event : log.events()) {
+    events.push_back(
+        json::object{{"text", event.text},
+                     {"from_ms", epoch_ms(event.from)},
+                     {"to_ms", event.goes_on ? nullptr : json::value(epoch_ms(event.seen))}});
+  }
+  return events;
 }
 
 json::object other_centre_document(const OtherCentre& other) {

@@ -14,7 +14,7 @@
 
 namespace wam::console {
 
-constexpr int kDocumentsVersion = 6;
+constexpr int kDocumentsVersion = 7;
 
 // One short row for each aircraft that is tracked or lost.
 [[nodiscard]] boost::json::array plots_document(const AircraftTable& table, WallTime now);
@@ -31,6 +31,7 @@ constexpr int kDocumentsVersion = 6;
 [[nodiscard]] boost::json::array history_document(const std::deque<StationSample>& history);
 
 [[nodiscard]] boost::json::object cluster_document(const cluster::NodeStatus& status);
+[[nodiscard]] boost::json::array events_document(const EventLog& log);
 [[nodiscard]] boost::json::object other_centre_document(const OtherCentre& other);
 [[nodiscard]] boost::json::object figures_document(Figures figures);
 

@@ -87,6 +87,55 @@ void add_interference(const engine::Verdict& verdict, Scrape& out) {
   }
 }
 
+void add_load(const cluster::NodeStatus& status, Scrape& out) {
+  const cluster::ClusterLoad& load = status.load;
+  out.gauge("wam_receptions_per_second", "Saved by the whole cluster.", load.saved_per_s);
+  out.gauge("wam_put_off_ratio", "Of fresh receptions, left with the agents.",
+            load.put_off_pct / 100.0);
+  if (load.capacity_used_pct) {
+    out.gauge("wam_capacity_used_ratio", "Of the fullest node's CPU.",
+              *load.capacity_used_pct / 100.0);
+  }
+  if (load.capacity_used_with_one_lost_pct) {
+    out.gauge("wam_capacity_used_with_one_lost_ratio", "The same, after the worst loss of a node.",
+              *load.capacity_used_with_one_lost_pct / 100.0);
+  }
+  for (const cluster::MemberStatus& node : status.members) {
+    for (const cluster::Shortage& shortage : load.shortages) {
+      if (shortage.node == node.member.id) {
+        const std::string resource(cluster::kLackNames.at(static_cast<std::size_t>(shortage.lack)));
+        out.gauge("wam_member_short", "That member is short of that resource.", 1,
+                  {{"member", node.member.name}, {"resource", resource}});
+      }
+    }
+  }
+}
+
+void add_load(const cluster::NodeLoad& load, Scrape& out) {
+  const cluster::MachineLoad& machine = load.machine;
+  out.gauge("wam_node_receptions_per_second", "Saved by this node's gateway.", load.saved_per_s);
+  out.gauge("wam_cores", "That this node may use.", machine.cpu_allowed_pct / 100.0);
+  out.gauge("wam_cores_free", "Of those.", machine.cpu_free_pct / 100.0);
+  for (std::size_t job = 0; job < cluster::kJobNames.size(); ++job) {
+    out.gauge("wam_cores_used", "By this node and its etcd member.",
+              machine.cpu_pct.at(job) / 100.0, {{"work", std::string(cluster::kJobNames.at(job))}});
+  }
+  out.gauge("wam_kept_from_running_ratio", "Of the time, waiting for a core or standing still.",
+            machine.kept_from_running_pct() / 100.0);
+  out.gauge("wam_memory_bytes", "Of this node and its etcd member.", machine.memory_mb * 1e6);
+  out.gauge("wam_memory_allowed_bytes", "By the machine or the control group.",
+            machine.memory_allowed_mb * 1e6);
+  out.gauge("wam_sync_seconds", "The mean time of a sync.", machine.sync_us / 1e6);
+  out.gauge("wam_link_queue_seconds", "The longest on a link from another node.",
+            load.longest_queue_ms() / 1e3);
+  for (std::size_t step = 0; step < cluster::kStepNames.size(); ++step) {
+    if (const std::optional<std::uint32_t> us = load.step_us.at(step)) {
+      out.gauge("wam_step_seconds", "The mean time of that step of a tick.", *us / 1e6,
+                {{"step", std::string(cluster::kStepNames.at(step))}});
+    }
+  }
+}
+
 void add_cluster(const cluster::NodeStatus& status, Scrape& out) {
   if (status.service) {
     add_verdict(*status.service, out);
@@ -98,6 +147,15 @@ void add_cluster(const cluster::NodeStatus& status, Scrape& out) {
     out.gauge("wam_certificate_lasts_seconds", "This node's, and the shortest of its clients'.",
               to_seconds(certificate.expires - status.tick_time),
               {{"role", certificate.role}, {"holder", certificate.name}});
+  }
+  add_load(status, out);
+  for (const cluster::FeedStatus& feed : status.feeds) {
+    out.gauge("wam_feed_connected", "That consumer is connected to this node.", feed.is_connected,
+              {{"holder", feed.holder}});
+  }
+  if (status.backed_up_until) {
+    out.gauge("wam_archive_age_seconds", "How much the last good archive lacks.",
+              to_seconds(status.tick_time - *status.backed_up_until));
   }
   out.gauge("wam_lane_copies", "The setting.", status.lane_copies);
   out.gauge("wam_survives_one_failure", "Any one more node could fail.",
@@ -133,6 +191,9 @@ void add_node(const cluster::MemberStatus& own, Scrape& out) {
   out.gauge("wam_disk_free_bytes", "For the recording.", own.disk.free_bytes);
   out.gauge("wam_disk_lasts_seconds", "Until the disk is full; infinite if the retention fits.",
             own.disk_lasts ? to_seconds(*own.disk_lasts) : std::numeric_limits<double>::infinity());
+  if (own.load) {
+    add_load(*own.load, out);
+  }
 }
 
 void add_reports(const Picture& picture, Scrape& out) {

@@ -33,6 +33,7 @@ Picture::Picture()
 void Picture::on_status(cluster::NodeStatus status, SteadyTime now) {
   status_ = std::move(status);
   status_at_ = now;
+  event_log_.on_status(status_);
 }
 
 const cluster::MemberStatus* Picture::own_status() const {

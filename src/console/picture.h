@@ -12,6 +12,7 @@
 
 #include "cluster/publish/published.h"
 #include "console/aircraft_table.h"
+#include "console/event_log.h"
 #include "console/other_centre.h"
 #include "engine/calibration/context.h"
 #include "engine/verdict/blind_areas.h"
@@ -69,6 +70,7 @@ class Picture {
 
   [[nodiscard]] const cluster::NodeStatus& status() const { return status_; }
   [[nodiscard]] const cluster::MemberStatus* own_status() const;
+  [[nodiscard]] const EventLog& event_log() const { return event_log_; }
   [[nodiscard]] Duration status_age(SteadyTime now) const { return now - status_at_; }
   // The node's thread is running.
   [[nodiscard]] bool alive(SteadyTime now) const;
@@ -104,6 +106,7 @@ class Picture {
 
   cluster::NodeStatus status_;
   SteadyTime status_at_;
+  EventLog event_log_;
   std::shared_ptr<const engine::Context> context_;
   SteadyTime published_at_;
   WallTime watching_since_;

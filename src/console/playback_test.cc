@@ -54,10 +54,10 @@ class RecordedStop : public testing::Test {
 
 TEST_F(RecordedStop, IsNotShownAsFitForLongerThanAFeedSaidSo) {
   for (const Duration since : {4500ms, 5900ms, 12100ms}) {
-    EXPECT_TRUE(at(since).verdict) << at(since).why_empty;
+    EXPECT_EQ(at(since).verdict.value().fitness, engine::Fitness::kFit) << at(since).why_empty;
   }
   for (const Duration since : {6100ms, 7100ms, 9000ms, 11900ms}) {
-    EXPECT_FALSE(at(since).verdict) << to_seconds(since);
+    EXPECT_EQ(at(since).verdict, engine::verdict_on_silence(kStart + 5s)) << to_seconds(since);
   }
 }
 

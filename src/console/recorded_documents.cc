@@ -40,8 +40,9 @@ json::object health_of(const Network& network, const engine::NetworkCondition& c
 
 json::object recorded_overview(const RecordedMoment& moment, const std::optional<PastView>& view) {
   cluster::NodeStatus status{.tick_time = moment.time, .serving = true};
-  if (moment.settings && moment.verdict) {
-    status.service = cluster::in_words(*moment.verdict, *moment.settings, moment.time);
+  if (const recording::Settings none; moment.verdict) {
+    status.service =
+        cluster::in_words(*moment.verdict, moment.settings ? *moment.settings : none, moment.time);
   }
   json::object cluster = cluster_document(status);
   json::object document =

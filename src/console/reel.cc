@@ -59,6 +59,25 @@ void recollect(const recording::History& history, const Recollections& known,
   reel.before = read_on(history, *reel.long_before, first, *reel.sites, stop);
 }
 
+// A lone tick may be proposed amid a stop, and published only after it.
+void find_stops(recording::History& history, Reel& reel) {
+  constexpr TickNumber kLoneTicks = 8;
+  const std::vector<recording::Cut> cuts = history.available_cuts(
+      std::max<TickNumber>(back_from(history.last_tick_before(reel.from), kLoneTicks), 1),
+      history.last_tick_before(reel.to) + kLoneTicks);
+  for (std::size_t i = 1; i < cuts.size(); ++i) {
+    const engine::Tick& last = cuts[i - 1].tick;
+    const engine::Tick& next = cuts[i].tick;
+    if (next.number != last.number + 1 || next.time - last.time < kStop) {
+      continue;
+    }
+    if (reel.stops.empty() || last.time - reel.stops.back().second >= kStop) {
+      reel.stops.emplace_back(last.time, next.time);
+    }
+    reel.stops.back().second = next.time;
+  }
+}
+
 // Those before a hole are kept.
 void read_ticks(recording::History& history, Reel& reel) {
   try {
@@ -67,6 +86,7 @@ void read_ticks(recording::History& history, Reel& reel) {
       reel.failure = fmt::format("Its recording begins at {}.", recording::time_text(first));
       return;
     }
+    find_stops(history, reel);
     read_published(history, {std::max(first, reel.from - kVerdictLasts), reel.to},
                    [&](const auto& settings, const engine::Publication& publication) {
                      // Where tick time was set back, the later ticks count.
@@ -124,6 +144,14 @@ RecordedMoment Reel::at(WallTime time) const {
   }
   // A lone tick was proposed amid a stop, and published only after it.
   if (!moment.settings || recent_ticks < 2) {
+    for (const auto& [last, next] : stops) {
+      if (last <= time && time < next + kStop) {
+        return {.time = time,
+                .verdict = engine::verdict_on_silence(last),
+                .why_empty = fmt::format("The cluster had stopped, from {} to {}.",
+                                         recording::time_text(last), recording::time_text(next))};
+      }
+    }
     return {.time = time, .why_empty = "This node has nothing that was published then. " + failure};
   }
   moment.aircraft = std::move(memory.aircraft);

@@ -44,7 +44,8 @@ struct Reel {
   // These three are null if it has no tick.
   std::shared_ptr<const engine::Sites> sites;
   std::shared_ptr<const Recollection> before;
-  std::shared_ptr<const Recollection> long_before;  // It makes a step back cheap.
+  std::shared_ptr<const Recollection> long_before;   // It makes a step back cheap.
+  std::vector<std::pair<WallTime, WallTime>> stops;  // From one tick to the next.
   std::string failure;
 
   [[nodiscard]] RecordedMoment at(WallTime time) const;

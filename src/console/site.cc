@@ -205,6 +205,7 @@ json::object Site::overview_without_aircraft(SteadyTime now) const {
                         {"cluster", cluster_document(picture_.status())},
                         {"status_age_ms", to_ms(picture_.status_age(now))},
                         {"picture", nullptr}};
+  document["cluster"].as_object()["events"] = events_document(picture_.event_log());
   if (const auto other = picture_.other_centre(now)) {
     document["cluster"].as_object()["other_centre"] = other_centre_document(*other);
   }

@@ -13,13 +13,14 @@
 #include "base/envelope.h"
 #include "engine/tick.h"
 #include "protocol/identity.h"
+#include "protocol/load.h"
 #include "recording/recording.h"
 #include "recording/settings.h"
 
 namespace wam::cluster {
 
 constexpr Format kOperatorRequestFormat{{'W', 'O', 'Q'}, 4};
-constexpr Format kOperatorReplyFormat{{'W', 'O', 'R'}, 4};
+constexpr Format kOperatorReplyFormat{{'W', 'O', 'R'}, 5};
 
 enum class NodeState : std::uint8_t { kDown, kCatchingUp, kLive, kOutOfService };
 
@@ -43,6 +44,14 @@ struct MemberStatus {
   recording::DiskUse disk;
   std::optional<Duration> disk_lasts;  // None if the retention fits.
   bool repairing = false;
+  std::optional<NodeLoad> load;
+};
+
+// A consumer that is connected to the node, or was for some time in the last day.
+struct FeedStatus {
+  std::string holder;
+  bool is_connected = false;
+  WallTime last_seen;
 };
 
 struct ServiceStatus {
@@ -82,6 +91,9 @@ struct NodeStatus {
   recording::Lineage lineage;
   std::uint64_t seq_clock = 0;       // See recording/seq_leap.h.
   std::vector<std::string> revoked;  // As in the settings. Not for the console.
+  ClusterLoad load;
+  std::vector<FeedStatus> feeds;
+  std::optional<WallTime> backed_up_until;
 };
 
 struct AskStatus {};

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "recording/file_system.h"
+#include "recording/sync_time.h"
 
 namespace wam::recording {
 namespace {
@@ -100,7 +101,10 @@ class OpenFile final : public ReadableFile, public WritableFile, public FileLock
     checked("shorten", path_, [&] { return ::ftruncate(descriptor_, static_cast<off_t>(size)); });
   }
 
-  void sync() override { finish_sync(::fdatasync(descriptor_)); }
+  void sync() override {
+    const SyncTime timed;
+    finish_sync(::fdatasync(descriptor_));
+  }
   void sync_names() { finish_sync(::fsync(descriptor_)); }
 
   bool try_lock() {

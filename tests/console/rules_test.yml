@@ -298,3 +298,71 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="WamInaccurate",alertstate="firing",severity="critical"}'
             value: 1
+  - name: WamNearCapacity
+    interval: 1m
+    input_series:
+      - series: 'wam_capacity_used_ratio{instance="a"}'
+        values: 0.5x14
+      - series: 'wam_capacity_used_with_one_lost_ratio{instance="a"}'
+        values: 0.69x6 0.7x7
+    promql_expr_test:
+      - {eval_time: 6m, expr: 'ALERTS{alertname="WamNearCapacity"}'}
+      - eval_time: 13m
+        expr: 'ALERTS{alertname="WamNearCapacity"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamNearCapacity",alertstate="firing",severity="warning"}'
+            value: 1
+  - name: WamNodeShort
+    interval: 1m
+    input_series:
+      - series: 'wam_member_short{instance="a",member="n2",resource="disk"}'
+        values: _ _ 1x5
+    promql_expr_test:
+      - {eval_time: 1m, expr: 'ALERTS{alertname="WamNodeShort"}'}
+      - eval_time: 5m
+        expr: 'ALERTS{alertname="WamNodeShort"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamNodeShort",alertstate="firing",severity="warning",member="n2",resource="disk"}'
+            value: 1
+  - name: WamFeedGone
+    interval: 1m
+    input_series:
+      - series: 'wam_feed_connected{instance="a",holder="tower"}'
+        values: 1 0x4
+      - series: 'wam_feed_connected{instance="b",holder="tower"}'
+        values: 1 1 1 0 0
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'ALERTS{alertname="WamFeedGone"}'}
+      - eval_time: 4m
+        expr: 'ALERTS{alertname="WamFeedGone"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamFeedGone",alertstate="firing",severity="critical",holder="tower"}'
+            value: 1
+  - name: WamArchiveOld
+    interval: 1m
+    input_series:
+      - series: 'wam_archive_age_seconds{instance="was-down"}'
+        values: 90000x4
+      - series: 'wam_archive_age_seconds{instance="b"}'
+        values: 10700+60x4
+    promql_expr_test:
+      - {eval_time: 1m, expr: 'ALERTS{alertname="WamArchiveOld"}'}
+      - eval_time: 2m
+        expr: 'ALERTS{alertname="WamArchiveOld"}'
+        exp_samples:
+          - labels: 'ALERTS{alertname="WamArchiveOld",alertstate="firing",severity="warning"}'
+            value: 1
+  - name: An overload blames no station or beacon
+    interval: 1m
+    input_series:
+      - series: 'wam_station_usable{instance="a",station="1",name="cape"}'
+        values: 0x4
+      - series: 'wam_beacon_usable{instance="a",beacon="F00001",name="mast"}'
+        values: 0x4
+      - series: 'wam_verdict_reason{instance="a",cause="overloaded"}'
+        values: 1 1 1 stale
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'ALERTS{alertname=~"WamStation.*|WamBeaconLost"}'}
+      - eval_time: 4m
+        expr: 'count(ALERTS{alertname=~"WamStation.*|WamBeaconLost",alertstate="firing"})'
+        exp_samples: [{labels: '{}', value: 3}]

@@ -1,14 +1,17 @@
-"""A real Prometheus scrapes a cluster, with the shipped rules, while three things go wrong."""
+"""A real Prometheus scrapes a cluster, with the shipped rules, while four things go wrong."""
 
 import re
 import subprocess
+import time
 import unittest
 
 import harness
+from local_cluster import start, stop
 from prometheus import ROOT, RULES, TARGETS, query, start_prometheus
 from sky import LOCAL, WAM, Sky, eventually
 
 SILENT_FROM_S = 20
+FEED_COUNTS_AFTER_S = 15
 
 
 def firing():
@@ -52,7 +55,8 @@ class Alerts(unittest.TestCase):
         with LOCAL.open(f"http://{TARGETS[0]}/metrics", timeout=5) as response:
             text = response.read()
         subprocess.run(["promtool", "check", "metrics"], input=text, check=True)
-        for name in set(re.findall(r"wam_\w+", RULES.read_text())) - {"wam_verdict_reason"}:
+        only_in_trouble = {"wam_verdict_reason", "wam_member_short"}
+        for name in set(re.findall(r"wam_\w+", RULES.read_text())) - only_in_trouble:
             self.assertEqual(len(query(f"count({name})")), 1, name)
         for name in re.findall(r"# TYPE (\w+)", text.decode()):
             self.assertIn(f"`{name}`", (ROOT / "docs/monitoring.md").read_text())
@@ -65,16 +69,24 @@ class Alerts(unittest.TestCase):
         sky.up()
         start_prometheus(sky, "1s")
         sky.play()
+        feed = start(WAM, "feed", "--cluster", sky.cluster.file, log=sky.folder / "feed.log")
+        sky.callback(stop, feed)
+        settled_at = time.monotonic() + FEED_COUNTS_AFTER_S
         eventually(lambda: len(query("wam_adsb_distance_meters_count > 50")) == 3, "reports flow")
+        harness.run(WAM, "archive", "--cluster", sky.cluster.file, "--to", time.time_ns(),
+                    "--out", sky.folder / "backup")
+        eventually(lambda: query("wam_archive_age_seconds < 60"), "the archive's age is known")
         self.check_the_metrics(station)
         quiet = 'ALERTS{alertname=~"WamNodeDown|WamDiskFilling|WamNotServing|WamUnfit|WamDegraded"}'
         eventually(lambda: not query(quiet), "none is even pending")
         self.assertEqual(firing(), set())
 
         keep_for_longer_than_fits(sky)
+        time.sleep(max(0, settled_at - time.monotonic()))
+        stop(feed)
         sky.cluster.kill("n3")
         expected = {("WamNodeDown", TARGETS[2]), ("WamStationStale", station["id"])}
-        expected |= {("WamDegraded", "node_down")}
+        expected |= {("WamDegraded", "node_down"), ("WamFeedGone", None)}
         expected |= {("WamDiskFilling", target) for target in TARGETS[:2]}
         eventually(lambda: firing() >= expected, f"{expected} fire", seconds=90)
         self.assertEqual(firing(), expected)

@@ -60,6 +60,23 @@ class Interference(unittest.TestCase):
         self.page.await_text("#panel", words)
         self.page.photograph(kind)
 
+    def see_a_spoofed_station(self) -> None:
+        banner = self.page.text("#verdict")
+        self.assertLess(banner.index("GNSS is spoofed"), banner.index("a transmitter"), banner)
+
+        def struck() -> list[int]:
+            status = json.loads(wam("status", "--cluster", self.sky.cluster.file, "--json"))
+            events = status["verdict"]["interference"]
+            return [one for it in events if it["kind"] == "spoofing" for one in it["stations"]]
+
+        station = eventually(struck, "stations are named")[0]
+        self.page.evaluate(f"location.hash = 'stations/{station}'")
+        self.page.await_text("#panel", "Used in reports")
+        self.page.await_text("#panel", "GNSS is spoofed within", 5)
+        self.assertNotIn("No fault is known", self.page.text("#panel"))
+        self.page.photograph("spoofed-station")
+        self.page.evaluate("location.hash = 'cluster'")
+
     def check_asterix(self, pcap: Path, from_ns: int, to_ns: int) -> None:
         said = [((at_ns - from_ns) / 1e9, record["019_550_NOGO"][0])
                 for at_ns, record in records(pcap)
@@ -99,7 +116,9 @@ class Interference(unittest.TestCase):
             self.all_name("jamming", "GNSS is jammed within", times["jam_from"])
             self.all_name("false_transmitter", "makes up 1 aircraft", times["jam_from"])
             self.all_name("spoofing", "GNSS is spoofed within", times["spoof_from"])
+            self.see_a_spoofed_station()
             eventually(lambda: self.kinds() == {"false_transmitter"}, "the others end", 45)
+            self.page.await_text("#panel", "s): GNSS is spoofed within", 5)
         self.check_asterix(pcap, times["jam_from"], times["spoof_until"])
         self.assertEqual(self.page.errors(), [])
         self.check_the_recording()

@@ -1,5 +1,7 @@
 // The cluster: the line of figures above the map, and the view of its nodes.
 import { element, facts, heading, sentence, table, toned } from './dom.js';
+import { eventView } from './event_view.js';
+import { loadView, wordsOnLoad } from './load_view.js';
 import { otherCentreView, wordOn } from './other_centre_view.js';
 import { wantedMs } from './past_view.js';
 import { verdictOn, verdictView } from './verdict_view.js';
@@ -70,6 +72,7 @@ export function summary({ cluster, node, recorded }, picture, reached) {
       ? [figure(word, caption, tone, ''),
         figure(nodes, margin(cluster) + problems, sound ? 'plain' : 'warn', '')]
       : [figure('UNKNOWN', 'no node answers', 'bad', '')]),
+    ...(reached ? wordsOnLoad(cluster.load).map((words) => figure(...words, '')) : []),
     ...(other ? [figure(other.word, other.caption, other.tone, '')] : []),
     ...(picture ? pictureFigures(picture) : []),
     figure(picture ? `${timeOfDay(picture.time_ms)} UTC` : '–', `from ${node}`),
@@ -134,8 +137,12 @@ export function clusterView(cluster, picture) {
       ['Seconds unlike other publishers\'',
         toned(cluster.seconds_differed ? 'bad' : 'plain', differed)],
       ['Receptions are kept for', span(cluster.retention_ms)],
+      ['The last good archive lacks', cluster.archived_until_ms === null
+        ? 'none is known' : span(Math.max(0, cluster.time_ms - cluster.archived_until_ms))],
       ['Engine version', amount(cluster.engine_version)],
     ]),
+    ...loadView(cluster),
     ...(picture ? [output(picture)] : []),
+    ...eventView(cluster),
   ];
 }

@@ -7,7 +7,7 @@ import { LiveMap } from './map.js';
 import { Panel } from './panel.js';
 import { fetchPast, folderOf, offerTimes, showPastBanner, wantedMs } from './past_view.js';
 import { LoginNeeded, Source } from './source.js';
-import { blindAreasOf, showBanner } from './verdict_view.js';
+import { attacksByStation, blindAreasOf, showBanner } from './verdict_view.js';
 import { span } from './words.js';
 
 const POLL_MS = 1000;
@@ -33,11 +33,15 @@ let isPast = false;
 let wake = () => {};
 
 /** @param {Network} places @param {Picture} fresh Of that network. @returns {Ground} */
-const groundOf = (places, { health, time_ms }) => ({
-  time_ms,
-  stations: new Map(health.stations.map((it, i) => [it.id, { ...places.stations[i], ...it }])),
-  beacons: health.beacons.map((it, i) => ({ ...places.beacons[i], ...it })),
-});
+function groundOf(places, { health, time_ms }) {
+  const attacks = attacksByStation(overview?.cluster.verdict ?? null);
+  return {
+    time_ms,
+    stations: new Map(health.stations.map((it, i) =>
+      [it.id, { ...places.stations[i], ...it, attack: attacks.get(it.id) }])),
+    beacons: health.beacons.map((it, i) => ({ ...places.beacons[i], ...it })),
+  };
+}
 
 /** @param {Picture} fresh @param {number} takenAt @param {string} folder */
 async function takePicture(fresh, takenAt, folder) {

@@ -103,7 +103,8 @@ export class Panel {
   /** @param {string} tab @param {string} key @param {Known} known @returns {Promise<View>} */
   async #view(tab, key, { cluster, picture, folder, unrecorded }) {
     if (unrecorded) {
-      return { content: [sentence('Nothing is recorded of that time.')] };
+      return { content:
+        cluster.verdict ? verdictView(cluster) : [sentence('Nothing is recorded of that time.')] };
     }
     if (tab === 'cluster') {
       const hasNodes = !folder || picture?.figures;

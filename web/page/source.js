@@ -1,7 +1,7 @@
 // Fetches from one node at a time, and moves to another when that one has no fresh picture, or
 // has been restarted and so remembers less.
 
-const DOCUMENTS_VERSION = 6;
+const DOCUMENTS_VERSION = 7;
 const PATIENCE_MS = 2000;
 const GRACE_MS = 500;
 const OLDEST_PICTURE_MS = 1500;

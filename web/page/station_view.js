@@ -4,7 +4,7 @@ import { element, facts, heading, link, sentence, table, toned } from './dom.js'
 import { amount, isolated, position, since, span, surveyError, verdictOf } from './words.js';
 
 const MOST_LISTED = 250;
-const WORST_FIRST = ['bad', 'warn', 'dim', 'plain', 'good'];
+const WORST_FIRST = ['bad', 'warn', 'odd', 'dim', 'plain', 'good'];
 
 /** A silent station has been so since it was last heard. @param {Station | Beacon} site */
 const startOf = (site) =>
@@ -95,8 +95,13 @@ function charts(history) {
 /** @param {Station} station @param {StationSample[]} history @param {Ground} ground */
 export function stationView(station, history, ground) {
   const { tone, meaning } = verdictOf(station);
+  const { attack } = station;
+  const struck = attack
+    ? [sentence(`${attack.text}, since ${since(attack.since_ns / 1e6, ground.time_ms)}.`, 'odd')]
+    : [];
   if (!station.since_ms) {
     return [element('h2', {}, `${station.id} · ${station.name}`), sentence(meaning, tone),
+      ...struck,
       sentence('The recording has no more of it. wam explain works out its clock at that time.')];
   }
   const { survey_error: error, heard_ms: heardMs, calibration_age_ms: calibrationAgeMs } = station;
@@ -111,7 +116,9 @@ export function stationView(station, history, ground) {
     station.usable ? null : Math.max(calibrationAgeMs ?? 0, nowMs - startOf(station)));
   return [
     element('h2', {}, `${station.id} · ${station.name}`),
-    sentence(`${meaning} Since ${since(startOf(station), nowMs)}.`, tone),
+    sentence(attack && station.verdict === 'sound'
+      ? meaning : `${meaning} Since ${since(startOf(station), nowMs)}.`, tone),
+    ...struck,
     facts([
       ['Used in reports', station.usable ? 'yes' : toned('warn', 'no')],
       ['Position', `${position(station)}, ${amount(station.height_m, 'm')}`],

@@ -24,12 +24,23 @@ export function verdictOn({ verdict, serving, time_ms: nowMs }) {
 /** @param {Verdict | null} verdict */
 export const blindAreasOf = (verdict) => verdict?.reasons.flatMap((it) => it.areas) ?? [];
 
+/** @type {Interference['kind'][]} */
+const GRAVEST_FIRST = ['spoofing', 'jamming', 'false_transmitter'];
+
+/** @param {Verdict | null} verdict */
+const gravestFirst = (verdict) => [...verdict?.interference ?? []]
+  .sort((a, b) => GRAVEST_FIRST.indexOf(a.kind) - GRAVEST_FIRST.indexOf(b.kind));
+
+/** The gravest on each one's GNSS. @param {Verdict | null} verdict */
+export const attacksByStation = (verdict) => new Map(gravestFirst(verdict).reverse()
+  .flatMap((it) => (it.kind === 'false_transmitter' ? [] : it.stations.map((id) => [id, it]))));
+
 /** @param {Verdict | null} verdict */
 export function showBanner(verdict) {
   const banner = byId('verdict');
   const unfit = verdict?.fitness === 'unfit';
   const reasons = verdict?.reasons.map((it) => it.text) ?? [];
-  const events = verdict?.interference.map((it) => it.text) ?? [];
+  const events = gravestFirst(verdict).map((it) => it.text);
   if (events.length > MOST_IN_BANNER) {
     events.splice(MOST_IN_BANNER, Infinity, `and ${events.length - MOST_IN_BANNER} more`);
   }
@@ -49,7 +60,7 @@ const struck = (view, keys) => (keys.length === 0 ? [] : [element('p', {}, toned
 
 /** @param {Cluster} cluster */
 function interferenceView({ verdict, time_ms: nowMs }) {
-  return (verdict?.interference ?? []).flatMap((it, index) => [
+  return gravestFirst(verdict).flatMap((it, index) => [
     ...(index === 0 ? [heading('Interference')] : []),
     element('p', {}, toned('odd', it.text),
       toned('dim', `, since ${since(it.since_ns / 1e6, nowMs)}`)),

@@ -28,11 +28,15 @@ export const bytes = (count) =>
 /** @param {number} ms */
 export const timeOfDay = (ms) => new Date(ms).toISOString().slice(11, 19);
 
-/** As "07:10:02 (4 min)". @param {number} thenMs @param {number} nowMs */
-export function since(thenMs, nowMs) {
+/** With its day, if that is in doubt. @param {number} thenMs @param {number} nowMs */
+export function moment(thenMs, nowMs) {
   const day = nowMs - thenMs >= 43_200_000 ? `${new Date(thenMs).toISOString().slice(0, 10)} ` : '';
-  return `${day}${timeOfDay(thenMs)} (${span(Math.max(0, nowMs - thenMs))})`;
+  return `${day}${timeOfDay(thenMs)}`;
 }
+
+/** As "07:10:02 (4 min)". @param {number} thenMs @param {number} nowMs */
+export const since = (thenMs, nowMs) =>
+  `${moment(thenMs, nowMs)} (${span(Math.max(0, nowMs - thenMs))})`;
 
 /** @param {Place | FeedReport} place */
 export const position = ({ lat, lon }) => `${lat.toFixed(5)}, ${lon.toFixed(5)}`;
@@ -67,6 +71,8 @@ const verdicts = {
   unusable: ['bad', 'It was heard, and could not be used.'],
   disabled: ['dim', 'Its receptions are saved, and not used.'],
   silent: ['bad', 'Nothing fresh comes from it, though a backlog may.'],
+  jammed: ['odd', 'Its GNSS is jammed.'],
+  spoofed: ['odd', 'Its GNSS is spoofed.'],
   late: ['warn', 'Its link is more than 1 s behind.'],
   no_beacon: ['bad', 'It shares no live beacon with another station.'],
   settling: ['warn', 'It hears a beacon, and its clock is being found.'],
@@ -77,8 +83,10 @@ const verdicts = {
   timing_fault: ['bad', 'Left out: its timing does not fit the place where it is said to be.'],
 };
 
-/** @param {{verdict: string}} site A station or a beacon. */
-export function verdictOf({ verdict }) {
+/** @param {{verdict: string, attack?: Interference}} site A station or a beacon. */
+export function verdictOf(site) {
+  const struck = site.attack?.kind === 'jamming' ? 'jammed' : 'spoofed';
+  const verdict = site.attack && ['sound', 'usable'].includes(site.verdict) ? struck : site.verdict;
   const [tone, meaning] = verdicts[verdict] ?? ['warn', ''];
   return { tone, meaning, text: verdict.replace('_', '\u00a0') };
 }

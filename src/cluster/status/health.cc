@@ -6,6 +6,7 @@
 
 #include "cluster/compute/duty.h"
 #include "cluster/compute/placement.h"
+#include "cluster/status/shortages.h"
 #include "cluster/upkeep/margin.h"
 #include "recording/seq_leap.h"
 
@@ -15,10 +16,16 @@ namespace {
 constexpr Duration kStoppedAfter = 1s;
 constexpr Duration kClockAlarm = 1s;
 constexpr TickNumber kCaughtUpWithinTicks = 20;
+// Its last word may be so old, and still say why no other has come.
+constexpr Duration kLoadLasts = 3s;
 
-NodeState state_of(const Peer& peer, TickNumber settled) {
+bool has_just_paused(const Heartbeat& news) {
+  return news.service.load && news.service.load->machine.has_just_paused;
+}
+
+NodeState state_of(const Peer& peer, bool in_reach, TickNumber settled) {
   const EngineNews& news = peer.news.engine;
-  if (!peer.responsive) {
+  if (!in_reach) {
     return NodeState::kDown;
   }
   if (news.out_of_service) {
@@ -31,21 +38,58 @@ NodeState state_of(const Peer& peer, TickNumber settled) {
   return caught_up ? NodeState::kLive : NodeState::kCatchingUp;
 }
 
-MemberStatus status_of(const Peer& peer, TickNumber settled, WallTime tick_time_then) {
+MemberStatus status_of(const Peer& peer, bool in_reach, TickNumber settled,
+                       WallTime tick_time_then) {
   const Heartbeat& news = peer.news;
-  return {
-      .member = peer.member,
-      .state = state_of(peer, settled),
-      .voting = peer.responsive && peer.member.voter && news.voter.dependable,
-      .publishing = peer.responsive && news.feed.live,
-      .storing = peer.responsive && news.storing,
-      .engine_version = peer.other_engine.value_or(news.engine.version),
-      .lanes = peer.responsive ? static_cast<std::uint32_t>(lanes_in(news.engine.live).count()) : 0,
-      .computed_tick = news.engine.computed,
-      .clock_error = peer.responsive ? news.wall_clock - tick_time_then : Duration{},
-      .disk = news.storage.disk,
-      .disk_lasts = news.storage.disk_lasts,
-      .repairing = peer.responsive && news.storage.repairing};
+  return {.member = peer.member,
+          .state = state_of(peer, in_reach, settled),
+          .voting = in_reach && peer.member.voter && news.voter.dependable,
+          .publishing = in_reach && news.feed.live,
+          .storing = in_reach && news.storing,
+          .engine_version = peer.other_engine.value_or(news.engine.version),
+          .lanes = in_reach ? static_cast<std::uint32_t>(lanes_in(news.engine.live).count()) : 0,
+          .computed_tick = news.engine.computed,
+          .clock_error = in_reach ? news.wall_clock - tick_time_then : Duration{},
+          .disk = news.storage.disk,
+          .disk_lasts = news.storage.disk_lasts,
+          .repairing = in_reach && news.storage.repairing};
+}
+
+// A silence of a moment shows no failure where one of the two nodes is known to be held up.
+void add_members(const Mesh& mesh, TickNumber settled, WallTime now, NodeStatus& status) {
+  const auto list = [&](const auto& has_an_excuse) {
+    status.members.clear();
+    for (const Peer& peer : mesh.peers()) {
+      const bool in_reach =
+          peer.responsive || (peer.alive && peer.introduced && has_an_excuse(peer.id()));
+      const Duration age = mesh.now() - peer.news_heard;
+      status.members.push_back(status_of(peer, in_reach, settled, now - age));
+      if (peer.id() == mesh.self() || age < kLoadLasts) {
+        status.members.back().load = peer.news.service.load;
+      }
+    }
+  };
+  list([](NodeId) { return false; });
+  status.load = judge_load(status.members);
+  const auto is_held_up = [&](NodeId node) {
+    return std::ranges::any_of(status.load.shortages, [&](const Shortage& shortage) {
+      return shortage.node == node && shortage.lack != Lack::kDisk;
+    });
+  };
+  const bool doubts_all = has_just_paused(mesh.mine()) || is_held_up(mesh.self());
+  list([&](NodeId node) { return doubts_all || is_held_up(node); });
+}
+
+std::optional<std::string> unsteadiness_of(const Mesh& mesh, const NodeStatus& status) {
+  for (const MemberStatus& node : status.members) {
+    if (node.load && stutters(node.load->machine)) {
+      const Shortage shortage{node.member.id, Lack::kSteadiness};
+      return shortage_texts({&shortage, 1}, status.members).front();
+    }
+  }
+  return has_just_paused(mesh.mine())
+             ? std::optional(mesh.name_of(mesh.self()) + " has just stood still")
+             : std::nullopt;
 }
 
 void add_problems_of(const MemberStatus& node, const Mesh& mesh, NodeStatus& status) {
@@ -118,9 +162,10 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
           "engine version {} is taking over: stop no node until it has", upgrade->to_version));
     }
   }
-  for (const Peer& peer : mesh.peers()) {
-    status.members.push_back(status_of(peer, log.settled(), now - (mesh.now() - peer.news_heard)));
-    add_problems_of(status.members.back(), mesh, status);
+  add_members(mesh, log.settled(), now, status);
+  status.load.put_off_pct = top != nullptr ? top->cut->tick.put_off_pct : 0;
+  for (const MemberStatus& node : status.members) {
+    add_problems_of(node, mesh, status);
   }
   status.fewest_live_copies = static_cast<std::uint32_t>(fewest_live_copies(mesh));
   // Work also moves to even out the load, and then keeps all its copies.
@@ -130,8 +175,9 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
   }
   const std::optional<std::string> stoppage = stoppage_of(status, mesh.quorum());
   status.serving = !stoppage;
-  status.weakness =
-      stoppage.value_or(weakness_of(mesh, top != nullptr ? top->cut.get() : nullptr).value_or(""));
+  status.weakness = stoppage.value_or(
+      unsteadiness_of(mesh, status)
+          .value_or(weakness_of(mesh, top != nullptr ? top->cut.get() : nullptr).value_or("")));
   for (const MemberStatus& node : status.members) {
     if (status.weakness.empty() && node.state != NodeState::kLive) {
       status.weakness = fmt::format("{} is {}", node.member.name, state_name(node.state));

@@ -1,10 +1,11 @@
-// What a node's heartbeat says for the verdict.
+// What a node's heartbeat says for the verdict, and for operators.
 #pragma once
 
 #include <optional>
 #include <string>
 
 #include "geo/time.h"
+#include "protocol/load.h"
 
 namespace wam::cluster {
 
@@ -13,6 +14,7 @@ struct ServiceNews {
   std::optional<WallTime> certificate_expires;
   std::optional<WallTime> client_certificate_expires;  // The first of its stations' and feeds'.
   WallTime certificate_issued;
+  std::optional<NodeLoad> load;
 };
 
 }  // namespace wam::cluster

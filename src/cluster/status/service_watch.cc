@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/status/shortages.h"
 #include "protocol/reason_text.h"
 #include "recording/history/time_text.h"
 
@@ -13,6 +14,8 @@ namespace {
 using engine::Fitness;
 
 constexpr Duration kVerdictLasts = 2s;  // One comes each second, and may be 750 ms on its way.
+// Overloaded gateways take nothing from a sound station for seconds on end.
+constexpr Duration kSilenceInAnOverload = 15s;
 
 bool says_the_same(const engine::Verdict& a, const engine::Verdict& b) {
   using Reason = engine::Verdict::Reason;
@@ -51,16 +54,43 @@ void name_maintenance(const recording::Settings& settings, WallTime now, Service
 
 }  // namespace
 
-ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own)
-    : mesh_(mesh), clients_(clients), own_(std::move(own)) {
+ServiceWatch::ServiceWatch(Mesh& mesh, const Clients& clients, std::optional<Certificate> own,
+                           std::function<MachineNews()> machine)
+    : mesh_(mesh), clients_(clients), own_(std::move(own)), machine_(std::move(machine)) {
   news_.certificate_serial = own_ ? own_->serial : "";
   news_.certificate_issued = own_ ? own_->issued : WallTime{};
 }
 
+void ServiceWatch::on_advance(const CutLog& log, const engine::Context* calibrated, WallTime now) {
+  if (!machine_) {
+    return;
+  }
+  if (const Chain::Link* settled = log.chain().at(log.settled())) {
+    load_.note(Step::kSettling, settled->cut->tick, now);
+  }
+  if (calibrated != nullptr) {
+    load_.note(Step::kCalibrating, calibrated->tick(), now);
+  }
+  load_.note(Step::kReporting, last_published_, now);
+  if (mesh_.now() - looked_at_ >= engine::kTickLength) {
+    looked_at_ = mesh_.now();
+    load_.note_links(mesh_);
+    machine_news_ = machine_();
+    if (news_.load && machine_news_.load) {
+      news_.load->machine = *machine_news_.load;
+    }
+  }
+}
+
 void ServiceWatch::on_publication(const engine::Publication& publication) {
+  last_published_ = {publication.tick.number, publication.tick.time};
   unchecked_time_.on_publication(publication);
   if (publication.condition) {
-    silent_ = publication.condition->silent_stations;
+    const std::map<StationId, WallTime> before = std::exchange(silent_since_, {});
+    for (const StationId id : publication.condition->silent_stations) {
+      const auto known = before.find(id);
+      silent_since_[id] = known != before.end() ? known->second : publication.tick.time;
+    }
   }
   if (publication.verdict) {
     for (const engine::Interference& event : publication.verdict->interference) {
@@ -74,14 +104,22 @@ void ServiceWatch::on_publication(const engine::Publication& publication) {
 }
 
 void ServiceWatch::review(const NodeStatus& status) {
+  if (machine_news_.load) {
+    news_.load = load_.measure(mesh_, *machine_news_.load);
+  }
   const Certificate* soonest = nullptr;
+  std::vector<const Certificate*> consumers;
   for (const auto& [client, identity] : clients_) {
     const auto& held = identity.certificate;
+    if (held && identity.role == Identity::Role::kConsumer) {
+      consumers.push_back(&*held);
+    }
     if (held && identity.role < Identity::Role::kViewer &&
         (soonest == nullptr || held->expires < soonest->expires)) {
       soonest = &*held;
     }
   }
+  feeds_.review(consumers, mesh_.settings(), status.tick_time);
   soonest_of_clients_ = soonest != nullptr ? std::optional(*soonest) : std::nullopt;
   news_.certificate_expires = own_ ? std::optional(own_->expires) : std::nullopt;
   news_.client_certificate_expires =
@@ -94,7 +132,7 @@ void ServiceWatch::review(const NodeStatus& status) {
     mesh_.shell().log(
         now->fitness == Fitness::kFit ? Severity::kInfo : Severity::kWarning,
         fmt::format("the service is {}{}{}", name(now->fitness), now->reasons.empty() ? "" : ": ",
-                    fmt::join(in_words(*now, mesh_.settings(), status.tick_time).reasons, "; ")));
+                    fmt::join(explained(*now, status).reasons, "; ")));
   }
 }
 
@@ -110,11 +148,38 @@ std::optional<engine::Verdict> ServiceWatch::verdict(const NodeStatus& status) c
   return engine::verdict_on_silence(relied_on_until_.value_or(status.tick_time));
 }
 
+ServiceStatus ServiceWatch::explained(const engine::Verdict& verdict,
+                                      const NodeStatus& status) const {
+  ServiceStatus service = in_words(verdict, mesh_.settings(), status.tick_time);
+  for (std::size_t i = 0; i < verdict.reasons.size(); ++i) {
+    if (verdict.reasons[i].cause == engine::Cause::kOverloaded && !status.load.shortages.empty()) {
+      service.reasons.at(i) += fmt::format(
+          ": {}", fmt::join(shortage_texts(status.load.shortages, status.members), ", and "));
+    }
+  }
+  return service;
+}
+
+std::vector<StationId> ServiceWatch::silent_stations(const engine::Verdict& verdict,
+                                                     WallTime now) const {
+  const bool overloaded = verdict.has(engine::Cause::kOverloaded);
+  std::vector<StationId> silent;
+  for (const auto& [id, since] : silent_since_) {
+    if (!overloaded || now - since >= kSilenceInAnOverload) {
+      silent.push_back(id);
+    }
+  }
+  return silent;
+}
+
 void ServiceWatch::complete(NodeStatus& status) const {
+  status.feeds = feeds_.feeds();
+  status.backed_up_until = machine_news_.backed_up_until;
   if (std::optional<engine::Verdict> known = verdict(status)) {
-    status.service = in_words(*known, mesh_.settings(), status.tick_time);
+    status.service = explained(*known, status);
     if (known == published_ && !known->has(engine::Cause::kNoStationYet)) {
-      name_silent(silent_, mesh_.settings().network, *status.service);
+      name_silent(silent_stations(*known, status.tick_time), mesh_.settings().network,
+                  *status.service);
     }
     name_maintenance(mesh_.settings(), status.tick_time, *status.service);
   }
