@@ -51,3 +51,29 @@ Highway sorts 860 keys in 3.7 ns each with AVX-512 and 7.9 with AVX2, where the 
 
 **Failed:** keeping leftovers for slow links only if their code has a source. Nearly every code has one somewhere, so it dropped one in seven,
 and the test cost more than that saved.
+
+## Fewer plots
+
+| change | effect on `nation` | kept |
+|---|---|---|
+| A source that nine stations hear en route rests for 2.5 s, once it is 8 s old | Plots fall from 20,600 to 15,600 a second, and lanes and tiles by about 40 ms. Delivery is the same. Of Mode A/C reports 27.3% have a height for 28.4, and on `rare-aircraft` 30.6 for 31.0. | yes |
+| The same for 1.7 s | Half of the gain, and half of that loss. | no |
+| The sieve from 9 stations, not 13 | Nothing. On `peak` it takes three receptions in ten, and the lanes cost a tenth less. Sparse and dense networks then have one path. | yes |
+| A garbled copy of a Mode S aircraft's reply is known by its arrival times | 700 contests fewer, of 3,500. | yes |
+| The blind search counts only company within 150 km, in dense radio | 10 ms, for 0.4 point of Mode A/C delivery. Weak aircraft are heard from farther than I thought. | no |
+| A source is tried only if three of its stations heard the code within one flight | Under a tenth fewer are tried. After the sieve, runs are that short anyway. | no |
+
+## Gating only what may be reported
+
+A fix that could not be reported took the risk of its track's last weighed fix, if both had five measurements to spare. A pass's first reply
+gave way to its last.
+
+| | gates a second | Mode A/C delivered, % | with a height, % |
+|---|---|---|---|
+| `nation`, all gated | 2,550 | 96.70 | 27.3 |
+| `nation` | 1,570 | 96.25 | 25.1 |
+| `peak`, all gated | 680 | 99.63 | 39.2 |
+| `peak`, from two to spare | 475 | 98.99 | 35.0 |
+
+That is 15 ms on `nation`, for twice the budget. I guessed that scaling the old risk up was the cause, but leaving the height's part unscaled changed
+nothing. The cause was not found. The code is in the history, and was removed.

@@ -66,8 +66,9 @@ class BurstGrouper {
   void take(std::span<const std::uint32_t> group, std::size_t also_taken = 0);
   [[nodiscard]] bool is_beside(const Source& source, const Guess& guess,
                                std::span<const std::uint32_t> gathered) const;
-  void remember(const Reply& reply, Source* source);
-  [[nodiscard]] NetworkTime served_until(NetworkTime sent, const Reply& reply) const;
+  void remember(const Reply& reply, std::size_t hearers, Source* source);
+  [[nodiscard]] Duration rest_for(const Source& source, const Reply& reply,
+                                  std::size_t hearers) const;
 
   const Context& context_;
   GroupingState& state_;

@@ -12,8 +12,6 @@ constexpr double kBalloonSigmaM = 1000;
 constexpr double kAltitudeAllowanceM = 60;
 constexpr double kOtherHeightSigmas = 5;
 
-// Outside a throng, so many stations hardly ever agree by accident.
-constexpr std::size_t kBeyondDoubt = 9;
 // Between receptions of other replies at one station.
 constexpr double kThrongSpacingM = 3000;
 constexpr int kFewestThrongChecks = 8;
@@ -51,7 +49,7 @@ double agreement_chance(std::size_t size, std::size_t stations, double spacing_m
 }
 
 bool Reply::beyond_doubt() const {
-  return members.size() >= kBeyondDoubt && spacing_m > kThrongSpacingM;
+  return members.size() >= kWellHeard && spacing_m > kThrongSpacingM;
 }
 
 bool Reply::stands_in_crowd() const {

@@ -12,6 +12,8 @@ namespace wam::engine {
 
 // Any four arrivals fit somewhere.
 constexpr std::size_t kFewestMembers = 5;
+// Outside a throng, so many stations hardly ever agree by accident.
+constexpr std::size_t kWellHeard = 9;
 
 // Empty if `code` is no altitude, or one at which nothing flies.
 [[nodiscard]] std::optional<std::int32_t> altitude_in_use_ft(Code code);

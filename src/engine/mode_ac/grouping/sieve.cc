@@ -11,13 +11,12 @@
 namespace wam::engine {
 namespace {
 
-// More receptions than a plot has room for.
-constexpr std::uint32_t kWellHeard = kMostHearings + 1;
-
 // A reply's first arrivals are sought among so many receptions, and at stations so near the first.
 // Among more, or farther away, some would be another aircraft's.
 constexpr std::uint32_t kSoughtAmong = 32;
 constexpr float kFarthestM = 200'000;
+
+static_assert(kWellHeard == 1 + FirstArrivals::kOthers);
 
 constexpr auto kLightM = static_cast<float>(kLightMetresPerNs);
 constexpr auto kLongestFlightNs = static_cast<std::int32_t>(kLongestFlight.count());
@@ -125,6 +124,10 @@ std::uint32_t Sieve::sift_from(std::uint32_t seed) {
 // False if too few of the next receptions can be of the seed's reply.
 bool Sieve::choose(std::uint32_t seed, FirstArrivals& first) const {
   const auto& [at_ns, x_m, y_m, z_m, x_after_m] = columns_;
+  if (static_cast<float>(at_ns[seed + FirstArrivals::kOthers] - at_ns[seed]) * kLightM >
+      kFarthestM) {
+    return false;
+  }
   const Eigen::Vector3f origin{x_m[seed], y_m[seed], z_m[seed]};
   WholeQuad bits{};
   WholeQuad bit{1, 2, 4, 8};

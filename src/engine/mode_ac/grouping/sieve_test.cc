@@ -79,6 +79,18 @@ TEST(Sieve, PlotsEachCodeOnceASecondAndLeavesNothingOver) {
                                   [](const Leftover& one) { return one.stands_for == 0; }));
 }
 
+TEST(Sieve, ASettledAircraftEnRouteIsPlottedTwiceInASlotUnlessItHasAnEmergency) {
+  for (const auto& [squawk, plots] : {std::pair{Code{02451}, 4}, {Code{07700}, 10}}) {
+    const OldAircraft aircraft = straight({45, 40, 9000}, {0.2, 0, 0}, squawk);
+    Sky sky(dense_stations());
+    interrogate(sky, {&aircraft, 1}, 100ms, 20s, 200ms);
+    const auto is_late_squawk = [code = squawk](const Plot& plot) {
+      return plot.code == code && plot.time > kStart + 10s;
+    };
+    EXPECT_EQ(std::ranges::count_if(grouped(sky, 21s).plots, is_late_squawk), plots);
+  }
+}
+
 TEST(Sieve, AStrangerOnTheCodesOfAServedAircraftIsPlottedFromItsFirstReply) {
   const OldAircraft known = straight({-5, 3, 2000}, {0.1, 0, 0}, 02451);
   const OldAircraft stranger = straight({-5, 3.2, 2000}, {0.1, 0, 0}, 02451);

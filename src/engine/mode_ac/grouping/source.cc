@@ -114,7 +114,8 @@ void Source::update(NetworkTime time, const Fix& fix, const Group& group) {
     velocity_m_per_s_ += (gain * miss_m).cast<float>();
     speed_sigma_m_per_s_ = static_cast<float>(std::sqrt(variance * (1 - gain * seconds)));
   }
-  found_ = time - time_ > kShortestCrossing ? time : found_;
+  began_ = time_.ns == 0 ? time : began_;
+  found_ = time - std::max(time_, served_until_ - 1s) > kShortestCrossing ? time : found_;
   time_ = time;
   position_m_ = fix.position_ecef_m.cast<float>();
   sigma_m_ = static_cast<float>(sigma_m);

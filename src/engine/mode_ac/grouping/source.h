@@ -28,6 +28,7 @@ class Source {
   // `group` is the reply behind `fix`, the nearest station first.
   void update(NetworkTime time, const Fix& fix, const Group& group);
 
+  [[nodiscard]] Duration age() const { return time_ - began_; }
   [[nodiscard]] NetworkTime time() const { return time_; }
   [[nodiscard]] Ecef position_at(NetworkTime time) const;
   [[nodiscard]] double tolerance_m(NetworkTime time) const;
@@ -61,13 +62,14 @@ class Source {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.ears_, self.time_, self.found_, self.served_until_, self.position_m_,
-                    self.velocity_m_per_s_, self.speed_sigma_m_per_s_, self.sigma_m_,
-                    self.height_m_, self.height_sigma_m_);
+    return std::tie(self.ears_, self.began_, self.time_, self.found_, self.served_until_,
+                    self.position_m_, self.velocity_m_per_s_, self.speed_sigma_m_per_s_,
+                    self.sigma_m_, self.height_m_, self.height_sigma_m_);
   }
 
  private:
   boost::container::static_vector<StationIndex, kMostEars> ears_;  // Stations that heard it lately.
+  NetworkTime began_;
   NetworkTime time_;
   NetworkTime found_;
   NetworkTime served_until_;

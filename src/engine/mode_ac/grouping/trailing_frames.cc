@@ -14,9 +14,13 @@ constexpr int kTrailingFrames = 3;
 // For each frame: the transponder's tolerance, and a coarse stamp's.
 constexpr Duration kSlack = 250ns;
 
-bool is_emergency_reply(const Reception* reception) {
-  return is_emergency(mode_ac_code(reception->frame));
-}
+// Every reception is asked, and the pulses that all three codes share nearly always settle it.
+constexpr auto is_emergency_reply = [](const Reception* reception) {
+  constexpr Frame kShared = mode_ac_frame(07400);
+  const Frame& frame = reception->frame;
+  return ((~frame.bytes[0] & kShared.bytes[0]) | (frame.bytes[1] & 0x77)) == 0 &&
+         is_emergency(mode_ac_code(frame));
+};
 
 bool may_be_in_train(const Reception* reception) {
   return is_emergency_reply(reception) || mode_ac_code(reception->frame) == 0;

@@ -101,9 +101,11 @@ std::span<Waiting> first_run(std::span<Waiting> sorted) {
   return sorted.first(end);
 }
 
-void WaitingRoom::look(NetworkTime now, NetworkTime horizon, const Visitor& visit,
-                       RefusalCounts& refusals, const Filter& filter) {
-  thread_local std::vector<Waiting> leftovers;
+std::span<const Waiting> WaitingRoom::look(NetworkTime now, NetworkTime horizon,
+                                           const Visitor& visit, RefusalCounts& refusals,
+                                           const Filter& filter, std::size_t fewest) {
+  thread_local std::vector<Waiting> kept_for_memory;
+  std::vector<Waiting>& leftovers = kept_for_memory;
   leftovers.clear();
   NetworkTime earliest = now;
   std::span<Waiting> rest = take_ripe(now - kOldestReport, horizon);
@@ -111,14 +113,15 @@ void WaitingRoom::look(NetworkTime now, NetworkTime horizon, const Visitor& visi
     rest = filter(rest);
   }
   while (!rest.empty()) {
-    std::span<Waiting> run = first_run(rest);
+    const bool is_visited =
+        may_begin_run(rest, fewest) || rest.front().time - kLongestFlight < looked_through_;
+    std::span<Waiting> run = is_visited ? first_run(rest) : rest.first(1);
     rest = rest.subspan(run.size());
-    if (run.front().stage == Stage::kDue) {
-      run = with_earlier_leftovers(run);
-      earliest = std::min(earliest, run.front().time);
-      run = without_repeats(run, refusals);
+    if (is_visited && run.front().stage == Stage::kDue) {
+      run = without_repeats(with_earlier_leftovers(run), refusals);
       visit(run);
     }
+    earliest = std::min(earliest, run.front().time);
     for (const Waiting& waiting : run) {
       if (waiting.stage != Stage::kGone) {
         (waiting.stage == Stage::kNew ? fresh_ : leftovers).push_back(waiting);
@@ -127,6 +130,8 @@ void WaitingRoom::look(NetworkTime now, NetworkTime horizon, const Visitor& visi
   }
   keep(leftovers, earliest, refusals);
   looked_through_ = horizon;
+  std::erase_if(leftovers, [](const Waiting& waiting) { return waiting.stage != Stage::kDue; });
+  return leftovers;
 }
 
 // By code, and then by time. Valid until the next call on this thread.
@@ -198,7 +203,7 @@ std::span<Waiting> WaitingRoom::with_earlier_leftovers(std::span<Waiting> run) {
 }
 
 // Only what is new is sorted, and then merged with the part of the old that it reaches into.
-void WaitingRoom::keep(std::vector<Waiting>& leftovers, NetworkTime changed_from,
+void WaitingRoom::keep(std::span<const Waiting> leftovers, NetworkTime changed_from,
                        RefusalCounts& refusals) {
   auto changed = left_over_.end();
   while (changed != left_over_.begin() && (changed - 1)->time >= changed_from) {
@@ -212,8 +217,7 @@ void WaitingRoom::keep(std::vector<Waiting>& leftovers, NetworkTime changed_from
   }
   thread_local std::vector<std::uint64_t> keys;
   keys.clear();
-  for (Waiting& waiting : leftovers) {
-    waiting.stage = Stage::kLeftOver;
+  for (const Waiting& waiting : leftovers) {
     keys.push_back(static_cast<std::uint64_t>((waiting.time - changed_from).count()) << kPlaceBits |
                    keys.size());
   }
@@ -227,6 +231,7 @@ void WaitingRoom::keep(std::vector<Waiting>& leftovers, NetworkTime changed_from
       *place = left_over_[--old];
     } else {
       *place = last;
+      place->stage = Stage::kLeftOver;
       keys.pop_back();
     }
   }

@@ -6,6 +6,7 @@
 // its own in the processor's cache.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -13,6 +14,7 @@
 
 #include "base/serial.h"
 #include "engine/calibration/sites.h"
+#include "engine/prefetch.h"
 #include "engine/refusal.h"
 #include "geo/time.h"
 #include "radio/mode_ac.h"
@@ -45,6 +47,11 @@ struct Waiting {
 
 // The receptions at the front that have one code, and no gap as long as a reply's flight.
 [[nodiscard]] std::span<Waiting> first_run(std::span<Waiting> sorted);
+// False if that run is sure to have under `count`.
+[[nodiscard]] inline bool may_begin_run(std::span<const Waiting> sorted, std::size_t count) {
+  return sorted.size() >= count && sorted[count - 1].code == sorted.front().code &&
+         sorted[count - 1].time - sorted.front().time < static_cast<int>(count) * kLongestFlight;
+}
 
 // A plain value that serial.h can encode. Start another when the network description changes.
 class WaitingRoom {
@@ -67,16 +74,24 @@ class WaitingRoom {
     waiting.station = station;
     waiting.signal_centi_dbfs = reception.signal_centi_dbfs;
     waiting.code = mode_ac_code(reception.frame);
+    waiting.stage = Waiting::Stage::kNew;  // With all three set, none is read back.
     waiting.ident = mode_ac_ident(reception.frame);
     return true;
   }
 
-  // Gives their turn to the receptions up to `horizon`, which is not after `now`.
-  void look(NetworkTime now, NetworkTime horizon, const Visitor& visit, RefusalCounts& refusals,
-            const Filter& filter = {});
+  // Gives their turn to the receptions up to `horizon`, which is not after `now`. Runs of under
+  // `fewest` may go unvisited. Returns those whose turn has left them over, which are valid until
+  // the next call on this thread.
+  std::span<const Waiting> look(NetworkTime now, NetworkTime horizon, const Visitor& visit,
+                                RefusalCounts& refusals, const Filter& filter = {},
+                                std::size_t fewest = 1);
 
   // Starts to fetch from memory what add() and look() will need.
   void prefetch() const;
+  // The rest of that, a little with each reception of the tick, counted from 0.
+  void prefetch_with(std::size_t reception) const {
+    prefetch_line(fresh_.data() + std::min(5 * reception / 2, fresh_.capacity()));
+  }
 
   // False if it was loaded with stations that `sites` lacks.
   [[nodiscard]] bool fits(const Sites& sites) const { return highest_loaded_ < sites.size(); }
@@ -93,7 +108,7 @@ class WaitingRoom {
 
   [[nodiscard]] std::span<Waiting> take_ripe(NetworkTime oldest, NetworkTime horizon);
   [[nodiscard]] std::span<Waiting> with_earlier_leftovers(std::span<Waiting> run);
-  void keep(std::vector<Waiting>& leftovers, NetworkTime changed_from, RefusalCounts& refusals);
+  void keep(std::span<const Waiting> leftovers, NetworkTime changed_from, RefusalCounts& refusals);
 
   StationIndex highest_loaded_ = 0;
   NetworkTime looked_through_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "geo/maths.h"
 
@@ -68,9 +69,58 @@ bool is_at_its_place(const Plot& plot, const ModeSNeighbour& neighbour) {
          apart_m2 < square(kFarthestM + kAirlinerMPerS * std::abs(expected.seconds));
 }
 
+bool has_rival(const Plot& plot, const Eigen::Vector3f& ground_m, const TrackTable& table) {
+  bool found = false;
+  table.tracks_near(ground_m, [&](const Track& track, std::uint32_t /*row*/) {
+    found = found || is_rival(track, plot);
+  });
+  return found;
+}
+
+// Its code may pass for another level, so only its arrival times tell where it came from.
+bool is_garbled_copy(const Plot& plot, const ModeSNeighbour& neighbour, const Context& context) {
+  constexpr double kSpreadM = 80;
+
+  const Sighting& last = neighbour.last;
+  const auto holds_level = [&](int steps) {
+    const auto sent = gillham_code(last.pressure_alt_ft.value_or(0) + steps * gillham::kStepFt);
+    return last.pressure_alt_ft && sent && holds(plot.code, *sent);
+  };
+  if (!last.velocity_ecef_m_per_s || neighbour.is_faint(plot.time) ||
+      !((last.squawk && holds(plot.code, *last.squawk)) ||
+        std::ranges::any_of(std::array{0, -1, 1}, holds_level))) {
+    return false;
+  }
+  const Ecef position = neighbour.in_steady_flight(plot.time).position;
+  const auto sent_m = [&](const Hearing& hearing) {
+    return hearing.after_ns * kLightMetresPerNs -
+           kSlowness * (context.sites()[hearing.station].position_ecef_m - position).norm();
+  };
+  const auto [first, latest] = std::ranges::minmax(plot.hearings | std::views::transform(sent_m));
+  return latest - first < kSpreadM;
+}
+
+// A few stations often read one of its replies alike, with pulses of another. A wingman's pulses
+// would come at all of them.
+const ModeSNeighbour* garbled_sender_of(const Plot& plot, const TrackTable& table,
+                                        const Context& context) {
+  constexpr std::size_t kMostOfFragment = 8;
+
+  if (plot.trust == Trust::kCertain || plot.hearings.size() > kMostOfFragment ||
+      is_emergency(plot.code)) {
+    return nullptr;
+  }
+  const Eigen::Vector3f ground_m = ground_below(plot.position());
+  const ModeSNeighbour* sender = nullptr;
+  table.mode_s_near(ground_m, [&](const ModeSNeighbour& neighbour, std::uint32_t /*row*/) {
+    sender = sender == nullptr && is_garbled_copy(plot, neighbour, context) ? &neighbour : sender;
+  });
+  return sender != nullptr && !has_rival(plot, ground_m, table) ? sender : nullptr;
+}
+
 }  // namespace
 
-PlainSender plain_sender_of(const Plot& plot, const TrackTable& table) {
+PlainSender plain_sender_of(const Plot& plot, const TrackTable& table, const Context& context) {
   const Eigen::Vector3f ground_m = ground_below(plot.position());
   const ModeSNeighbour* sender = nullptr;
   int count = 0;
@@ -80,15 +130,13 @@ PlainSender plain_sender_of(const Plot& plot, const TrackTable& table) {
       ++count;
     }
   });
-  if (count != 1 || sender->is_faint(plot.time)) {
+  if (count == 0) {
+    return {garbled_sender_of(plot, table, context), false};
+  }
+  if (count != 1 || sender->is_faint(plot.time) || has_rival(plot, ground_m, table)) {
     return {};
   }
-  bool has_rival = false;
-  table.tracks_near(ground_m, [&](const Track& track, std::uint32_t /*row*/) {
-    has_rival = has_rival || is_rival(track, plot);
-  });
-  return has_rival ? PlainSender{}
-                   : PlainSender{sender, sender->last.velocity_ecef_m_per_s.has_value()};
+  return {sender, sender->last.velocity_ecef_m_per_s.has_value()};
 }
 
 }  // namespace wam::engine

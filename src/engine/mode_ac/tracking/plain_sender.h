@@ -7,11 +7,12 @@ namespace wam::engine {
 
 struct PlainSender {
   const ModeSNeighbour* aircraft = nullptr;  // Null if the plot needs a contest.
-  // If not, the aircraft is too new to have a velocity. The plot then tells nothing of it, and a
-  // track that began there could not be told from it.
+  // If not, the plot tells nothing of it. It is a garbled copy, or the aircraft is too new to have
+  // a velocity, so that a track that began there could not be told from it.
   bool is_placed = false;
 };
 
-[[nodiscard]] PlainSender plain_sender_of(const Plot& plot, const TrackTable& table);
+[[nodiscard]] PlainSender plain_sender_of(const Plot& plot, const TrackTable& table,
+                                          const Context& context);
 
 }  // namespace wam::engine
