@@ -217,7 +217,7 @@ TEST(Overload, AColdStartUnderLoadPutsNoTrafficOff) {
 }
 
 // journal/bugs/slow-recovery-from-a-cold-start.md
-TEST(KnownBug, TheCostOfAColdStartsFirstSecondsPutsTrafficOffForLong) {
+TEST(Overload, OfAColdStartsFirstSecondsEndsSoonAfterThem) {
   World world(1, 3);
   const Outsiders outsiders{world};
   ASSERT_TRUE(world.timeline.run_until([&] { return world.witness.last_tick() > 0; }, 5s));
@@ -226,7 +226,8 @@ TEST(KnownBug, TheCostOfAColdStartsFirstSecondsPutsTrafficOffForLong) {
   slow_down(world, 0.8);
   const Duration eased = world.timeline.now();
   world.timeline.run_for(8s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ticks_that_put_off_since(world, eased + 2s), 0), "put_off");
+  EXPECT_GT(ticks_that_put_off_since(world, 0s), 0);
+  EXPECT_EQ(ticks_that_put_off_since(world, eased + 2s), 0);
 }
 
 // journal/bugs/starved-machines-set-the-pace.md

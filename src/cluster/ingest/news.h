@@ -15,11 +15,12 @@ struct BlockCounts {
 };
 
 struct GatewayNews {
-  bool hears_stations = false;  // One has lately sent something, if only a keep-alive.
-  bool holds_backlog = false;   // A block does that has waited within the last half second.
-  std::uint8_t vouching = 0;    // Its stations that saw the last stop begin, up to kWitnesses.
-  HistoryMark lost_mark;        // The highest that a connected station shows and history lacks.
-  std::uint32_t stations = 0;   // That have sent it fresh traffic in the last seconds.
+  bool hears_stations = false;   // One has lately sent something, if only a keep-alive.
+  bool holds_backlog = false;    // A block does that has waited within the last half second.
+  std::uint8_t vouching = 0;     // Its stations that saw the last stop begin, up to kWitnesses.
+  HistoryMark lost_mark;         // The highest that a connected station shows and history lacks.
+  std::uint32_t stations = 0;    // That have sent it fresh traffic in the last seconds.
+  std::uint8_t unasked_pct = 0;  // What it puts off by itself, if that is more than the cut asks.
 };
 
 struct AgentClock {

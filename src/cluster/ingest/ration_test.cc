@@ -10,6 +10,7 @@ namespace {
 
 constexpr WallTime kNoon{1'800'000'000'000'000'000};
 constexpr SteadyTime kNow{5'000'000'000};
+constexpr Progress kStarved{.pressure = Pressure::kStarved};
 constexpr Frame kBeaconFrame{
     14, {0x8D, 0x48, 0x40, 0xD6, 0x20, 0x2C, 0xC3, 0x71, 0xC3, 0x2C, 0xE0, 0x57, 0x60, 0x98}};
 
@@ -99,20 +100,20 @@ TEST(Ration, TightensByItselfOnlyIfItIsStarvedAndNoCutComes) {
   Ration ration = putting_off(0);
   const UploadedRun run = run_from(kNoon, 300);
   std::vector<UploadedRun> pieces;
-  ration.review(kNow + 50ms, 0, true);
-  ration.review(kNow + 300ms, 0, false);
+  ration.review(kNow + 50ms, kStarved);
+  ration.review(kNow + 300ms, {});
   EXPECT_TRUE(ration.takes_whole(run, kNow + 300ms, pieces));
-  ration.review(kNow + 300ms, 0, true);
+  ration.review(kNow + 300ms, kStarved);
   EXPECT_FALSE(ration.takes_whole(run, kNow + 300ms, pieces));
 }
 
 TEST(Ration, TightensByItselfIfItIsStarvedAndCutsComeWithoutItsBlocks) {
   Ration ration = putting_off(0);
-  ration.review(kNow, 0, true, 0s, 100ms);
+  ration.review(kNow, kStarved, 100ms);
   EXPECT_FALSE(ration.is_tight());
-  ration.review(kNow, 0, false, 0s, 300ms);
+  ration.review(kNow, {}, 300ms);
   EXPECT_FALSE(ration.is_tight());
-  ration.review(kNow, 0, true, 0s, 300ms);
+  ration.review(kNow, kStarved, 300ms);
   EXPECT_TRUE(ration.is_tight());
 }
 

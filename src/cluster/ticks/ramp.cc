@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/ticks/credit.h"
+#include "cluster/ticks/room.h"
 
 namespace wam::cluster {
 namespace {

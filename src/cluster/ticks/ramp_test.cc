@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/ticks/credit.h"
+#include "cluster/ticks/tick_length.h"
 
 namespace wam::cluster {
 namespace {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/ticks/age_limit.h"
+#include "cluster/ticks/tick_length.h"
 
 namespace wam::cluster {
 namespace {
@@ -36,7 +37,7 @@ class Queue {
     }
     tick_ = {tick_.number + 1, tick_.time + length};
     publish();
-    const Duration queue = shedder_.decide(tick_, published_, pressure);
+    const Duration queue = shedder_.decide(tick_, {published_, pressure});
     const bool shed = tick_.shedding == Shedding::kReports;
     free_at_ = std::max(free_at_, tick_.time) +
                std::chrono::duration_cast<Duration>(length * (shed ? 0.1 * slowdown : load));
@@ -52,13 +53,13 @@ class Queue {
     }
     most_put_off_pct = std::max<int>(most_put_off_pct, tick_.put_off_pct);
     ++ticks[tick_.shedding];
-    shedder_.on_cut(tick_, published_);
+    shedder_.on_cut(tick_, {published_, pressure});
   }
 
   // One that never becomes a cut.
   void propose(Duration length, Pressure pressure) {
     engine::Tick lost{tick_.number + 1, tick_.time + length};
-    shedder_.decide(lost, published_, pressure);
+    shedder_.decide(lost, {published_, pressure});
   }
 
   [[nodiscard]] Shedding level() const { return tick_.shedding; }
@@ -171,9 +172,9 @@ TEST(Shedder, NothingIsPutOffWhileBusyPublishersCatchUp) {
   Shedder shedder;
   engine::Tick tick{1000};
   for (engine::TickNumber published = 600; published < tick.number; published += 3) {
-    shedder.on_cut(tick, published);
+    shedder.on_cut(tick, {published, Pressure::kBusy});
     tick = {tick.number + 1, tick.time + kTickLength};
-    shedder.decide(tick, published, Pressure::kBusy);
+    shedder.decide(tick, {published, Pressure::kBusy});
     ASSERT_EQ(tick.put_off_pct, 0) << published;
   }
 }
@@ -236,17 +237,17 @@ TEST(Shedder, ProposalsThatAreLostChangeNoCut) {
 TEST(Shedder, ALevelIsNotHeldForAsLongAsAStopLasted) {
   for (const bool proposed_again : {true, false}) {
     Shedder shedder;
-    shedder.on_cut({.number = 100, .shedding = Shedding::kReports}, 0);
+    shedder.on_cut({.number = 100, .shedding = Shedding::kReports}, {0});
     engine::Tick tick{101, WallTime{} + 24s};
-    shedder.decide(tick, 0, Pressure::kIdle);
+    shedder.decide(tick, {0, Pressure::kIdle});
     if (proposed_again) {
       tick = {101, WallTime{} + 25s};
-      shedder.decide(tick, 100, Pressure::kIdle);
+      shedder.decide(tick, {100, Pressure::kIdle});
     }
     for (const WallTime end = tick.time + 1500ms; tick.time < end;) {
-      shedder.on_cut(tick, tick.number - 1);
+      shedder.on_cut(tick, {tick.number - 1});
       tick = {tick.number + 1, tick.time + kTickLength};
-      shedder.decide(tick, tick.number - 1, Pressure::kIdle);
+      shedder.decide(tick, {tick.number - 1, Pressure::kIdle});
     }
     EXPECT_EQ(tick.shedding, Shedding::kNothing) << proposed_again;
   }
@@ -254,9 +255,9 @@ TEST(Shedder, ALevelIsNotHeldForAsLongAsAStopLasted) {
 
 TEST(Shedder, ANewProposerShedsIfThePublishersAreFarBehind) {
   Shedder shedder;
-  shedder.on_cut({1000}, 900);
+  shedder.on_cut({1000}, {900});
   engine::Tick next{1001, WallTime{} + kTickLength};
-  shedder.decide(next, 900, Pressure::kIdle);
+  shedder.decide(next, {900, Pressure::kIdle});
   EXPECT_EQ(next.shedding, Shedding::kReports);
 }
 

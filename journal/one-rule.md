@@ -1,0 +1,63 @@
+# One rule for overload
+
+## Problem
+
+[The window of credit](credit.md) had grown a dozen rules around it, and the traces of `nation` on separate machines showed three faults.
+
+- **It lasted too long.** A burst of half a second dropped the share to 4%. The window then followed what had been done since, which its own rationing kept small, and rose by ten points a second. On six machines, 74% of the ticks that put traffic off waited under 200 ms.
+- **It had no middle.** Nothing happened before 375 ms but the stop of backlog, and then everything.
+- **It cycled.** The engine's surplus returned a second after the queue had gone, and brought the next burst.
+
+A prototype set the share to exp(−3 × excess − 1.5 × its sum over time), aiming at a queue of 120 ms. That gained 9 to 12 points in the worst 5 s of an overloaded quarter of `nation`.
+But it left starved nodes and full links to the old window, would have touched 11% of the healthy ticks on twelve machines, and failed four tests.
+
+## What shedding saves
+
+One copy of the engine on a quarter of `nation-attacked`, thinned as gateways would from 12 s on. Milliseconds of CPU a second, from 18 to 32 s, one run each.
+
+| kept: Mode S, Mode A/C | receptions/s | calibrator and fits | lanes | tiles | worst 5 s, %: all, Mode A/C |
+|---|---|---|---|---|---|
+| all | 1,052,000 | 195 | 243 | 496 | 99.5, 97.6 |
+| all, **with the surplus shed** | 1,052,000 | 102 | 216 | **168** | 99.2, 93.7 |
+| 50%, 50% | 530,000 | 115 | 156 | 149 | 93.3, 68.4 |
+| 20%, 20% | 218,000 | 82 | 79 | 122 | 69.4, 44.1 |
+| 4%, 4% | 51,000 | 86 | 40 | 113 | 35.6, 20.3 |
+| 100%, 30% | 476,000 | 130 | 159 | 115 | 95.3, 50.1 |
+| 50%, none | 120,000 | 121 | 69 | 38 | 84.4, 0 |
+
+So the surplus is half of the engine for 0.3 point, and must go well before any traffic does. Putting off mostly saves what lies outside the engine.
+
+Keeping Mode S first would deliver more for the same engine. It was not built: a run would fall into a piece for each Mode S reception, each with its own batch in the block and in every node's calibrator,
+and no run would be whole, so all would come twice. That loads just the part that putting off relieves. It would also give up a class of aircraft.
+
+## The design
+
+One figure, the *room*, is the capacity, plus or minus what brings the work in the queue to its aim within 300 ms. Backlog, the surplus and the share are thresholds of it. The proposer and a starved gateway use the same function.
+
+- **The queue is counted in work,** and not in time. Thinner ticks shorten the lag only once they reach the head, and a rule that waits for that overshoots.
+- **A healthy cluster is taken to have half as much again in hand.** So it rides out a sudden queue of 375 ms, as before, while a queue that stands uses that up. This replaces the rules for bursts and for the start of rationing.
+- **The capacity rises ever faster while the queue stays away.** This replaces the quick way back for idle nodes, which was closed whenever one job ran.
+- **The aim lies above the least recent queue,** so slow disks or uneven machines are no overload.
+- **Every voter learns from the cuts,** and not from its proposals, so a lost proposal or a change of proposer changes nothing.
+- **A try to do without shedding the surplus that fails doubles the wait for the next.** Live, each try had cost a queue of 400 to 550 ms, every two seconds.
+
+## What was tried
+
+Three simulated nodes, 12 s of each hindrance, 12 or 16 seeds, which were used for tuning. Unhindered, a run has 48 reports. Each cell is their mean, and the oldest of any run in ms. Each row includes those above it.
+
+| | 2 times the processors | 3 times | 5 times | 3 times, messages 20 ms late | links of 8 Mbit/s | 6 | uploads on 14 |
+|---|---|---|---|---|---|---|---|
+| the window of credit | 45.5, 847 | 35.2, 897 | 24.2, 1,456 | 31.8, 1,103 | 41.5, 1,051 | 36.8, 877 | 24.7, 1,529 |
+| the capacity integrates the queue's excess | 45.1, 890 | 38.0, 1,265 | 26.3, **1,728** | 35.1, 1,298 | 39.7, **1,687** | 33.6, 773 | 14.2, 1,147 |
+| it follows what is taken in | 45.8, 808 | 39.6, 1,109 | 27.3, **1,728** | 36.6, 1,150 | 42.4, **1,834** | 33.2, 1,288 | 14.3, **2,108** |
+| gateways tell what they put off unasked | 45.4, 822 | 37.7, 1,015 | 26.6, **1,728** | 35.6, 1,183 | 42.2, 884 | 34.2, 857 | 21.0, 1,111 |
+| that no longer counts as a long tick | 45.4, 715 | 37.8, 1,030 | 27.2, 1,191 | 34.8, 1,248 | 43.5, 901 | 34.4, 810 | 21.4, 1,151 |
+| 1.5 in hand, not 1.25; the lag is the oldest tick's age | 45.8, 755 | 39.2, 1,185 | 28.1, 1,263 | 37.7, 1,063 | 41.7, 1,291 | 35.6, 892 | 21.8, 1,194 |
+| **the capacity falls twice as fast** | | 37.4, 979 | 25.9, 1,263 | 35.2, 1,097 | 42.5, 888 | 33.6, 807 | 26.4, 1,061 |
+
+- **An integral of the excess learnt nothing.** The rule's own quick part, or a gateway, emptied the queue before the integral had moved. So the share swung between 100 and 4% every second.
+- **The old window had a fault that the new rule inherited.** A gateway noted its own 96% as if a cut had said it, took the next tick to be 100 ms long, and so saw 150 ms less queue. It opened again at once.
+  The proposer did the like with a real long tick.
+- **I had meant to begin earlier,** at about 270 ms. A cluster at 90% of its processors then put traffic off as it lost a node, in 2 seeds of 20. The surplus now goes at that point instead, which leaves no backlog.
+- Taking traffic in by the room while ticks are shed whole, and not 4%, doubled the ticks that were shed.
+- **A capacity that fell at full speed from the first sign** put traffic off in 5 of 60 such losses, since a gateway's brief alarm counted too. It now falls slowly until a cut puts traffic off, and 1 of 60 does, with a queue of 379 ms.

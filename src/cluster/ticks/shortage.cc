@@ -1,0 +1,66 @@
+#include "cluster/ticks/shortage.h"
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "cluster/ticks/tick_length.h"
+#include "protocol/feed_protocol.h"
+
+namespace wam::cluster {
+namespace {
+
+// Each consumer listens to two of the three publishers, which need not include the best.
+TickNumber heard_by_all_consumers(const Mesh& mesh) {
+  const TickNumber best = mesh.best_published().value_or(0);
+  boost::container::small_vector<TickNumber, 4> reached;
+  for (const Peer& peer : mesh.peers()) {
+    const EngineNews& news = peer.news.engine;
+    if (peer.responsive && news.published) {
+      reached.push_back(*news.published);
+    }
+  }
+  std::ranges::sort(reached);
+  return reached.size() > 2 && reached[1] + kMostTicksBehind >= best ? reached[1] : best;
+}
+
+Pressure pressure_in(const Mesh& mesh) {
+  if (mesh.fresh_traffic_fills_links()) {
+    return Pressure::kStarved;
+  }
+  for (const Pressure pressure : {Pressure::kStarved, Pressure::kBusy}) {
+    if (mesh.cannot_bypass([&](const Heartbeat& news) { return news.load.pressure >= pressure; })) {
+      return pressure;
+    }
+  }
+  return mesh.links().were_full() && !mesh.backlog_flows() ? Pressure::kBusy : Pressure::kIdle;
+}
+
+}  // namespace
+
+Progress progress_of(const Mesh& mesh) {
+  int unasked_pct = 0;
+  for (const Peer& peer : mesh.peers()) {
+    if (peer.responsive && peer.news.gateway.hears_stations) {
+      unasked_pct = std::max<int>(unasked_pct, peer.news.gateway.unasked_pct);
+    }
+  }
+  return {heard_by_all_consumers(mesh), pressure_in(mesh), mesh.round_trip(),
+          usual_tick_length(mesh.settings().network), unasked_pct};
+}
+
+std::vector<Shortage> shortages_in(const Mesh& mesh) {
+  std::vector<Shortage> shortages;
+  for (const Peer& peer : mesh.peers()) {
+    const Pressure pressure = peer.alive ? peer.news.load.pressure : Pressure::kIdle;
+    if (pressure == Pressure::kStarved) {
+      shortages.push_back({peer.id(), Shortage::Of::kProcessors});
+    } else if (mesh.links().was_choked(peer.id())) {
+      shortages.push_back({peer.id(), Shortage::Of::kLinks});
+    } else if (pressure == Pressure::kBusy) {
+      shortages.push_back({peer.id(), Shortage::Of::kComputing});
+    }
+  }
+  return shortages;
+}
+
+}  // namespace wam::cluster
