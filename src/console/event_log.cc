@@ -36,7 +36,7 @@ void EventLog::on_status(const cluster::NodeStatus& status) {
             attack.since, attack.seen});
     }
   }
-  for (const cluster::Shortage& shortage : status.load.shortages) {
+  for (const cluster::NodeLack& shortage : status.load.shortages) {
     const std::string text = shortage_texts({&shortage, 1}, status.members).front();
     note({text, text, now, now});
   }

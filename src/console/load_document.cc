@@ -41,7 +41,7 @@ json::value load_document(const std::optional<cluster::NodeLoad>& load) {
 json::object load_document(const cluster::ClusterLoad& load,
                            std::span<const cluster::MemberStatus> members) {
   json::array shortages;
-  for (const cluster::Shortage& shortage : load.shortages) {
+  for (const cluster::NodeLack& shortage : load.shortages) {
     for (const cluster::MemberStatus& node : members) {
       if (node.member.id == shortage.node) {
         shortages.push_back(json::object{

@@ -101,7 +101,7 @@ void add_load(const cluster::NodeStatus& status, Scrape& out) {
               *load.capacity_used_with_one_lost_pct / 100.0);
   }
   for (const cluster::MemberStatus& node : status.members) {
-    for (const cluster::Shortage& shortage : load.shortages) {
+    for (const cluster::NodeLack& shortage : load.shortages) {
       if (shortage.node == node.member.id) {
         const std::string resource(cluster::kLackNames.at(static_cast<std::size_t>(shortage.lack)));
         out.gauge("wam_member_short", "That member is short of that resource.", 1,

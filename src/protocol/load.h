@@ -79,11 +79,11 @@ struct NodeLoad {
 enum class Lack : std::uint8_t { kCpu, kSteadiness, kDisk, kLink };
 constexpr std::array<std::string_view, 4> kLackNames{"cpu", "steadiness", "disk", "link"};
 
-struct Shortage {
+struct NodeLack {
   recording::NodeId node = 0;
   Lack lack = Lack::kCpu;
 
-  bool operator==(const Shortage&) const = default;
+  bool operator==(const NodeLack&) const = default;
 };
 
 struct ClusterLoad {
@@ -92,7 +92,7 @@ struct ClusterLoad {
   // Of the CPU that the fullest node can have: now, and after the worst loss of one other.
   std::optional<std::uint32_t> capacity_used_pct;
   std::optional<std::uint32_t> capacity_used_with_one_lost_pct;
-  std::vector<Shortage> shortages;  // At most one for a node.
+  std::vector<NodeLack> shortages;  // At most one for a node.
 };
 
 }  // namespace wam::cluster

@@ -72,7 +72,7 @@ void add_members(const Mesh& mesh, TickNumber settled, WallTime now, NodeStatus&
   list([](NodeId) { return false; });
   status.load = judge_load(status.members);
   const auto is_held_up = [&](NodeId node) {
-    return std::ranges::any_of(status.load.shortages, [&](const Shortage& shortage) {
+    return std::ranges::any_of(status.load.shortages, [&](const NodeLack& shortage) {
       return shortage.node == node && shortage.lack != Lack::kDisk;
     });
   };
@@ -83,7 +83,7 @@ void add_members(const Mesh& mesh, TickNumber settled, WallTime now, NodeStatus&
 std::optional<std::string> unsteadiness_of(const Mesh& mesh, const NodeStatus& status) {
   for (const MemberStatus& node : status.members) {
     if (node.load && stutters(node.load->machine)) {
-      const Shortage shortage{node.member.id, Lack::kSteadiness};
+      const NodeLack shortage{node.member.id, Lack::kSteadiness};
       return shortage_texts({&shortage, 1}, status.members).front();
     }
   }

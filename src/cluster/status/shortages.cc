@@ -131,7 +131,7 @@ ClusterLoad judge_load(std::span<const MemberStatus> members) {
   return load;
 }
 
-std::vector<std::string> shortage_texts(std::span<const Shortage> shortages,
+std::vector<std::string> shortage_texts(std::span<const NodeLack> shortages,
                                         std::span<const MemberStatus> members) {
   constexpr std::array<std::array<std::string_view, 2>, kLackNames.size()> kPredicates{
       {{"is short of CPU", "are short of CPU"},
@@ -139,7 +139,7 @@ std::vector<std::string> shortage_texts(std::span<const Shortage> shortages,
        {"has a slow disk", "have slow disks"},
        {"has a full link", "have full links"}}};
   std::map<Lack, std::vector<std::string>> names;
-  for (const Shortage& shortage : shortages) {
+  for (const NodeLack& shortage : shortages) {
     for (const MemberStatus& node : members) {
       if (node.member.id == shortage.node) {
         names[shortage.lack].push_back(node.member.name);

@@ -15,7 +15,7 @@ namespace wam::cluster {
 [[nodiscard]] ClusterLoad judge_load(std::span<const MemberStatus> members);
 
 // One for each resource, as "n1 and n2 are short of CPU".
-[[nodiscard]] std::vector<std::string> shortage_texts(std::span<const Shortage> shortages,
+[[nodiscard]] std::vector<std::string> shortage_texts(std::span<const NodeLack> shortages,
                                                       std::span<const MemberStatus> members);
 
 }  // namespace wam::cluster
