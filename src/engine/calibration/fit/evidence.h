@@ -93,6 +93,11 @@ struct Evidence {
   std::vector<SurveyedSite> beacons;
   std::vector<PathError> paths;
   std::vector<StoredReply> replies;  // Oldest first.
+  std::size_t work = 0;              // What the search has spent on it, in hearings gone through.
+  bool is_unfinished = false;        // It has found a change, or has run out of work.
+
+  // Its stations are so many that some always show a faint fault, and its fit is dear.
+  [[nodiscard]] bool is_large() const { return stations.size() > 80; }
 
   // The place of `id` in `sites`.
   [[nodiscard]] static std::optional<std::size_t> find(const std::vector<SurveyedSite>& sites,

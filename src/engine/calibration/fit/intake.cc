@@ -186,6 +186,8 @@ FirstLook first_look(const StoredReply& reply, const Records& records, const Sit
     look.late_sigmas.at(row) =
         static_cast<float>(late_ns / std::sqrt(timings[i].variance_ns2 - kToleratedNs2 +
                                                maths::square(echo.sigma_ns)));
+    look.late_tolerances.at(row) = static_cast<float>(
+        late_ns / std::sqrt(timings[i].variance_ns2 + maths::square(echo.sigma_ns)));
   }
   return look;
 }

@@ -23,8 +23,9 @@ constexpr Duration kLongestSampleGap = 1s;
 
 // At a reply, with the corrections in force.
 struct FirstLook {
-  bool is_surprising = false;                      // Its timing is far worse than they explain.
-  std::array<float, kMostHearings> late_sigmas{};  // Otherwise, each hearing's residual.
+  bool is_surprising = false;                          // Its timing is far worse than they explain.
+  std::array<float, kMostHearings> late_sigmas{};      // Otherwise, each hearing's residual.
+  std::array<float, kMostHearings> late_tolerances{};  // The same, with some 18 m more of noise.
 };
 [[nodiscard]] FirstLook first_look(const StoredReply& reply, const Records& records,
                                    const Sites& sites, Air air);

@@ -68,7 +68,7 @@ class NetworkFit {
     std::vector<StoredReply> replies;  // Since the last fit began.
     std::uint32_t surprises = 0;       // Among those.
     bool leans = false;  // One of its stations has been late or early in several running.
-    WallTime haste_paid_at;
+    WallTime paid_at;    // For the fits that it has hurried, or if it is large for all.
     std::optional<Job> job;
     Digest name = 0;  // Of its latest fit.
     std::vector<Disagreement> disagreements;
@@ -78,8 +78,8 @@ class NetworkFit {
 
     template <class Self>
     static auto fields(Self& self) {
-      return std::tie(self.centre, self.replies, self.surprises, self.leans, self.haste_paid_at,
-                      self.job, self.name, self.disagreements);
+      return std::tie(self.centre, self.replies, self.surprises, self.leans, self.paid_at, self.job,
+                      self.name, self.disagreements);
     }
     void launch();
     // Adds a residual to its station's sum. Returns how much sooner its next reply is wanted.
@@ -87,6 +87,11 @@ class NetworkFit {
     [[nodiscard]] Duration price_of_haste() const;
     [[nodiscard]] bool may_hurry(WallTime now) const;
     [[nodiscard]] bool has_changed(const Records& records) const;
+    [[nodiscard]] bool is_surprised() const;
+    [[nodiscard]] bool has_clocks(const Records& records) const;
+    // How long after the last fit the next is due, if no station has changed.
+    [[nodiscard]] Duration rest_if_small(WallTime now, bool is_shedding) const;
+    [[nodiscard]] Duration rest_if_large(bool heeds_leans) const;
     [[nodiscard]] bool is_due(const Records& records, WallTime now, bool is_shedding) const;
     [[nodiscard]] Evidence take_news(const Records& records, const Sites& surveyed, WallTime now);
   };

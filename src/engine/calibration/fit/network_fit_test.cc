@@ -238,6 +238,69 @@ TEST(NetworkFit, AColdStartThatShedsLoadIsNotLeftWithItsFirstFits) {
   EXPECT_GE(fits.size(), 4U);
 }
 
+// It has 88 stations, and about 16 hear each reply.
+struct LargeRegion : testing::Test {
+  static constexpr std::size_t kInTheMiddle = 35;
+
+  GridNetwork grid{{.rows = 11, .replies_per_tick = 2, .reply_range_km = 100}};
+
+  std::size_t fits_in(Duration length) {
+    std::set<Digest> names;
+    grid.on_tick = [&](const Tick&, const auto&, const CommonInput&) {
+      std::ranges::transform(grid.calibrator.fits(), std::inserter(names, names.end()),
+                             &FitJob::name);
+    };
+    grid.run(length);
+    grid.on_tick = nullptr;
+    return names.size();
+  }
+};
+
+TEST_F(LargeRegion, ASoundOneIsSeldomFitted) {
+  EXPECT_THAT(fits_in(60s), testing::AllOf(testing::Ge(4U), testing::Le(12U)));
+  EXPECT_THAT(fits_in(60s), testing::AllOf(testing::Ge(2U), testing::Le(4U)));
+}
+
+TEST_F(LargeRegion, AStepAfterAQuietMinuteHasAFitWithinTwoSeconds) {
+  grid.run(60s);
+  while (fits_in(1s) == 0) {
+  }
+  grid.run(2s);
+  ASSERT_EQ(fits_in(2s), 0U);
+  grid.stations[kInTheMiddle].echo_ns = [](const Geodetic& sender) {
+    return sender.height_m == 400 ? 0 : 500;
+  };
+  EXPECT_GT(fits_in(2s), 0U);
+}
+
+TEST_F(LargeRegion, TroubleThatNeverEndsGetsFewFits) {
+  double seconds = 0;
+  for (std::size_t station = 0; station < grid.stations.size(); station += 9) {
+    grid.stations[station].echo_ns = [&](const Geodetic& sender) {
+      return sender.height_m == 400 ? 0 : 400 * std::fmod(seconds, 3);
+    };
+  }
+  std::size_t fits = 0;
+  for (; seconds < 60; ++seconds) {
+    fits += fits_in(1s);
+  }
+  EXPECT_LT(fits, 40U);
+}
+
+TEST_F(LargeRegion, ManyRoughSurveysAreCorrectedTogether) {
+  for (std::size_t station = 0; station < grid.stations.size(); station += 2) {
+    grid.described.stations[station].position.lat_deg +=
+        (station % 4 == 0 ? 50 : -50) * kDegreesPerMetre;
+  }
+  grid.run(20s);
+  int corrected = 0;
+  for (StationIndex station = 0; station < grid.stations.size(); station += 2) {
+    const Ecef& used = grid.context->sites()[station].position_ecef_m;
+    corrected += (used - to_ecef(grid.stations[station].position)).norm() < 25 ? 1 : 0;
+  }
+  EXPECT_GT(corrected, 30);
+}
+
 TEST(NetworkFit, OnlyReflectorsAtSeveralStationsCastDoubtOnTheRest) {
   // Of a corner station, in a direction that no aircraft has come from.
   const auto doubt_ns = [](std::size_t reflectors) {

@@ -21,6 +21,7 @@ constexpr double kWorthATrial = -5;
 // A smaller fault is left to the biases and the map of echoes.
 constexpr double kLeastAdoptedM = 15;
 constexpr double kGrossM = 50;
+constexpr double kMildM = 150;
 constexpr std::size_t kMostTrials = 4;
 
 // Limits on work are counts, not times. These are of hearings gone through.
@@ -28,6 +29,8 @@ constexpr std::size_t kMostWork = 200'000;
 constexpr std::size_t kLargeRegion = 4000;
 constexpr std::size_t kSmallRegionStations = 10;
 constexpr int kMostRounds = 4;
+constexpr std::size_t kHearingsForAStation = 20;
+constexpr std::size_t kPassesForAWeighing = 10;
 
 // An onset that is this much less likely than the one that was believed may yet be the true one.
 // Within the second, its stations lose their older replies too, or those would refute it.
@@ -39,8 +42,13 @@ bool questions_a_place(const Candidate& candidate) {
   return !candidate.branches.front().size && candidate.fault.dimensions() == 3;
 }
 
-bool is_worth_a_trial(const Candidate& candidate) {
+// Of a large region's thousands of faults, some always fit a faint echo or a clock's wander.
+bool is_worth_a_trial(const Candidate& candidate, const Evidence& evidence) {
   const Branch& best = candidate.branches.front();
+  if (evidence.is_large() && best.size && !candidate.fault.is_random() &&
+      !candidate.is_another_size() && best.mean_m.norm() < kLeastAdoptedM) {
+    return false;
+  }
   return candidate.instead_of
              ? best.log_odds > 0 || questions_a_place(candidate)
              : best.log_odds > kWorthATrial &&
@@ -57,9 +65,25 @@ bool share_a_station(const Candidate& one, const Candidate& other, std::size_t s
          });
 }
 
+// The linear odds of such a fault are as good as a trial's.
+bool is_mild(const AdoptedFault& each) { return !each.fault.is_random() && each.size_m() < kMildM; }
+
+bool is_mild(const Candidate& candidate, const Story& story) {
+  return is_mild({.fault = candidate.fault, .value_m = candidate.branches.front().mean_m}) &&
+         (!candidate.instead_of || is_mild(*story.find(*candidate.instead_of)));
+}
+
+// Where many stations share each reply, a fault makes no other site look nearly as bad.
+bool stands_beside(const Candidate& leader, const Candidate& other, const Story& story) {
+  return leader.fault.subject != other.fault.subject &&
+         (!leader.instead_of || leader.instead_of != other.instead_of) &&
+         other.log_odds() > leader.log_odds() / 3 && is_mild(leader, story) &&
+         is_mild(other, story);
+}
+
 class Search {
  public:
-  explicit Search(const Evidence& evidence) : evidence_(evidence) {}
+  explicit Search(Evidence& evidence) : evidence_(evidence) {}
 
   [[nodiscard]] bool has_work_left() const { return work_ < kMostWork; }
 
@@ -71,15 +95,29 @@ class Search {
       if (!better) {
         return;
       }
+      // Such faults can wait for the next fit, which has more replies.
+      const bool is_enough = evidence_.is_large() && round > 0 &&
+                             std::ranges::all_of(better->story().faults, [&](const auto& each) {
+                               return is_mild(each) || best.adjustment->story().find(each.fault);
+                             });
       best = weigh(std::move(better));
+      if (is_enough) {
+        break;
+      }
     }
+    evidence_.is_unfinished = true;
   }
 
  private:
+  [[nodiscard]] std::size_t size() const {
+    return evidence_.hearing_count() + kHearingsForAStation * evidence_.stations.size();
+  }
+
   [[nodiscard]] std::unique_ptr<Adjustment> adjust(Story story) {
     for (int round = 1;; ++round) {
       auto adjustment = std::make_unique<Adjustment>(evidence_, std::move(story));
       work_ += adjustment->passes() * (evidence_.hearing_count() + evidence_.paths.size());
+      evidence_.work += adjustment->passes() * size();
       std::optional<Story> better =
           round < kMostRounds && has_work_left() ? with_better_edges(*adjustment) : std::nullopt;
       if (!better) {
@@ -91,19 +129,22 @@ class Search {
 
   [[nodiscard]] Conclusion weigh(std::unique_ptr<Adjustment> adjustment) {
     work_ += 3 * evidence_.hearing_count();
+    evidence_.work += kPassesForAWeighing * size();
     auto weighing = std::make_unique<Weighing>(*adjustment);
     return {std::move(adjustment), std::move(weighing)};
   }
 
   // Each group is a likely candidate, and the next best that touch the same stations.
-  [[nodiscard]] std::vector<std::vector<Candidate*>> groups_of(Weighing& weighing) const {
+  [[nodiscard]] std::vector<std::vector<Candidate*>> groups_of(Weighing& weighing,
+                                                               const Story& story) const {
     std::vector<std::vector<Candidate*>> groups;
     for (Candidate& candidate : weighing.candidates()) {
-      if (candidate.began_in || !is_worth_a_trial(candidate)) {
+      if (candidate.began_in || !is_worth_a_trial(candidate, evidence_)) {
         continue;
       }
       const auto group = std::ranges::find_if(groups, [&](const std::vector<Candidate*>& each) {
-        return share_a_station(*each.front(), candidate, evidence_.stations.size());
+        return !(evidence_.is_large() && stands_beside(*each.front(), candidate, story)) &&
+               share_a_station(*each.front(), candidate, evidence_.stations.size());
       });
       if (group == groups.end()) {
         if (candidate.log_odds() > kToChange || questions_a_place(candidate)) {
@@ -154,10 +195,11 @@ class Search {
   }
 
   // A large region has many echoes and false altitudes, and the evidence to undo a wrong choice.
-  [[nodiscard]] bool needs_no_trial(const Candidate& leader) const {
-    return evidence_.hearing_count() > kLargeRegion &&
-           (leader.fault.kind == FaultKind::kSectorEcho || leader.fault.is_of_an_aircraft() ||
-            (leader.instead_of == leader.fault && !questions_a_place(leader)));
+  [[nodiscard]] bool needs_no_trial(const Candidate& leader, const Story& story) const {
+    return (evidence_.is_large() && is_mild(leader, story)) ||
+           (evidence_.hearing_count() > kLargeRegion &&
+            (leader.fault.kind == FaultKind::kSectorEcho || leader.fault.is_of_an_aircraft() ||
+             (leader.instead_of == leader.fault && !questions_a_place(leader))));
   }
 
   // In a large region, the biases and the map of echoes take up a faint echo just as well. So that
@@ -174,7 +216,8 @@ class Search {
     std::unique_ptr<Adjustment> better;
     const auto present = [&]() -> const Adjustment& { return better ? *better : *from.adjustment; };
     std::vector<const Candidate*> untried;
-    const std::vector<std::vector<Candidate*>> groups = groups_of(*from.weighing);
+    const std::vector<std::vector<Candidate*>> groups =
+        groups_of(*from.weighing, present().story());
     if (std::ranges::all_of(groups, [&](const auto& group) {
           return may_wait(*group.front(), present().story());
         })) {
@@ -182,7 +225,7 @@ class Search {
     }
     for (const std::vector<Candidate*>& group : groups) {
       const Candidate& leader = *group.front();
-      if (needs_no_trial(leader)) {
+      if (needs_no_trial(leader, from.adjustment->story())) {
         if (leader.instead_of || leader.log_odds() > kToAdopt) {
           untried.push_back(&leader);
         }
@@ -201,13 +244,28 @@ class Search {
     return adjust(std::move(story));
   }
 
-  const Evidence& evidence_;
+  Evidence& evidence_;
   std::size_t work_ = 0;
 };
 
-// A clock that is some metres off for a second or two is none.
-bool is_a_change(const Candidate& candidate) {
+// The most by which it makes one arrival late.
+double lateness_m(const Candidate& onset) {
+  const Eigen::Vector3d& mean_m = onset.branches.front().mean_m;
+  double most_m = onset.fault.kind == FaultKind::kBeaconPlace ? 0 : mean_m.norm();
+  for (const ClockShift& shift : onset.shifts) {
+    most_m = std::max(most_m, std::abs(shift.slope.dot(mean_m)));
+  }
+  return most_m;
+}
+
+// A clock that is some metres off for a second or two is none. In a large region, some clock always
+// is by more, and for longer. The gate still allows for it.
+bool is_a_change(const Candidate& candidate, const Evidence& evidence) {
   const Branch& best = candidate.branches.front();
+  if (evidence.is_large() && candidate.began_in && *candidate.began_in < end_of_band(1) &&
+      !candidate.fault.is_random() && lateness_m(candidate) < kGrossM) {
+    return false;
+  }
   return candidate.began_in && best.log_odds > kToForget &&
          (candidate.fault.dimensions() != 1 || *candidate.began_in > end_of_band(1) ||
           best.mean_m.norm() > kLeastAdoptedM);
@@ -350,18 +408,31 @@ bool has_a_new_gross_fault(const Story& before, const Story& story) {
   });
 }
 
+// Each would have hundreds of rivals, and none that matters.
+Story without_the_faded(Story story, const Evidence& evidence) {
+  std::erase_if(story.faults, [&](const AdoptedFault& each) {
+    return evidence.is_large() && each.size_m() < kLeastAdoptedM;
+  });
+  return story;
+}
+
 }  // namespace
 
 Conclusion search(Evidence& evidence, const Story& story,
                   const std::optional<Fault>& reconsidered) {
   Search search(evidence);
-  Conclusion best = search.conclude(story);
-  if (const auto& all = best.weighing->candidates(); !all.empty() && is_a_change(all.front())) {
+  Conclusion best = search.conclude(without_the_faded(story, evidence));
+  if (const auto& all = best.weighing->candidates();
+      !all.empty() && is_a_change(all.front(), evidence)) {
     best = search.conclude(forget_before(best, evidence));
+    evidence.is_unfinished = true;
   }
   search.improve(best);
   const Story& found = best.adjustment->story();
-  const bool reconsiders = reconsidered && found.find(*reconsidered) != nullptr;
+  const AdoptedFault* const doubted = reconsidered ? found.find(*reconsidered) : nullptr;
+  // An echo's edges may have grown around another fault.
+  const bool reconsiders = doubted != nullptr && (!evidence.is_large() || !is_mild(*doubted) ||
+                                                  doubted->fault.kind == FaultKind::kSectorEcho);
   std::vector<Story> starts =
       reconsiders ? fresh_starts(*reconsidered, best) : std::vector<Story>{};
   if (evidence.site_count() <= kSmallRegionStations && !evidence.paths.empty() &&
