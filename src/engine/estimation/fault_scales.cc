@@ -1,227 +1,309 @@
 #include "engine/estimation/fault_scales.h"
 
-#include <Eigen/LU>
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include <cmath>
-#include <optional>
-
-#include "engine/calibration/fit/arithmetic.h"
+#include <utility>
 
 namespace wam::engine {
 namespace {
 
-using Eigen::Matrix4d;
-using Eigen::Vector4d;
-template <int Rows, int Columns>
-using Matrix = Eigen::Matrix<double, Rows, Columns>;
-
 // A fault that moves the fix by less than this cannot spoil it.
 constexpr double kHarmlessM = 30;
 
-// A fault has one number or three. Its sizes share all the work that goes by stations.
-template <int Numbers>
-class Weighed {
- public:
-  struct Size {
-    double chance = 0;
-    bool untested = false;
-    Matrix<Numbers, 1> mean_m;
-    Matrix<Numbers, Numbers> spread_m;
-  };
+constexpr int kWidth = Doubles::kSize;
 
-  Weighed(const Lateness& lateness, const LinearFix& fix) : lateness_(lateness), fix_(fix) {
-    const Terms map_m = terms_of(lateness.map_m);
-    Matrix<3, Numbers + 1> moved_m = fix.height_gain * map_m;
-    for (const auto& [row, late_m] : lateness.rows) {
-      moved_m += fix.gain.row(row).transpose() * terms_of(late_m);
-    }
-    effect_m_ << moved_m, map_m;
+// Four sizes are weighed side by side: of one fault, or of faults that each delay one station. A
+// fault's value has one number or three, and what follows from it is a sum of that many terms and
+// an offset.
+template <std::size_t Rows>
+using Column = std::array<Doubles, Rows>;
+template <std::size_t Rows, std::size_t Columns>
+using Matrix = std::array<Column<Columns>, Rows>;
+
+// Of `term(0)`, `term(1)` and so on.
+template <int Count>
+Doubles sum_of(const auto& term) {
+  return [&]<int... Each>(std::integer_sequence<int, Each...> /*all*/) {
+    return (... + term(Each));
+  }(std::make_integer_sequence<int, Count>());
+}
+
+template <int Count>
+auto each_of(const auto& value_at) {
+  return [&]<int... Each>(std::integer_sequence<int, Each...> /*all*/) {
+    return std::array<decltype(value_at(0)), Count>{value_at(Each)...};
+  }(std::make_integer_sequence<int, Count>());
+}
+
+template <int Numbers>
+struct Sizes {
+  Doubles chance;
+  Doubles untested;  // 1 or 0.
+  Column<Numbers> mean_m;
+  Matrix<Numbers, Numbers> spread_m;  // The value is the mean, plus this times normal numbers.
+
+  [[nodiscard]] Doubles at_mean(const Column<Numbers + 1>& terms) const {
+    return terms[Numbers] + sum_of<Numbers>([&](int i) { return terms[i] * mean_m[i]; });
+  }
+  // For each of those normal numbers.
+  [[nodiscard]] Column<Numbers> slopes(const auto& terms) const {
+    return each_of<Numbers>(
+        [&](int j) { return sum_of<Numbers>([&](int i) { return terms[i] * spread_m[i][j]; }); });
+  }
+};
+
+// For a value x, the log of the residuals' likelihood ratio is pull x - x visible x / 2.
+template <int Numbers>
+struct Seen {
+  Matrix<Numbers + 1, Numbers + 1> visible;
+  Column<Numbers + 1> pull;
+};
+
+// What the residuals say of each size, and of its normal numbers.
+template <int Numbers>
+struct Test {
+  Doubles fit;  // The evidence, before it loses by the values that they rule out.
+  Doubles evidence;
+  // The numbers' information is L D L'. These are L below its diagonal, the inverse of D, and the
+  // gradient through the inverse of L.
+  Matrix<Numbers, Numbers> lower;
+  Column<Numbers> left;
+  Column<Numbers> gradient;
+
+  Test(const Seen<Numbers>& seen, const Sizes<Numbers>& sizes) {
+    const auto unexplained =
+        each_of<Numbers + 1>([&](int i) { return seen.pull[i] - sizes.at_mean(seen.visible[i]); });
+    const auto half = each_of<Numbers>([&](int i) { return sizes.slopes(seen.visible[i]); });
+    Matrix<Numbers, Numbers> sharpness = each_of<Numbers>(
+        [&](int j) { return sizes.slopes(each_of<Numbers>([&](int i) { return half[i][j]; })); });
+    gradient = reduced_as(sharpness, sizes.slopes(unexplained));
+    fit = 0.5 * (sizes.at_mean(seen.pull) + sizes.at_mean(unexplained) +
+                 sum_of<Numbers>([&](int i) { return square(gradient[i]) * left[i]; }));
+    evidence += fit;
   }
 
-  // Adds to `lasting_m2` what this size does to the mean square of the error.
-  void add(const Fault& fault, const Size& size, Stories& stories, Matrix4d& lasting_m2) {
-    Value mean_m;
-    mean_m << size.mean_m, 1;
-    const Square& spread_m = size.spread_m;
-    const Vector4d moved_m = effect_m_ * mean_m;
-    const Matrix<4, Numbers> strewn_m = effect_m_.template leftCols<Numbers>() * spread_m;
-    if (moved_m.norm() + 2 * strewn_m.norm() < kHarmlessM) {
-      if (size.chance > FeltFaults::kLikely) {
-        lasting_m2 +=
-            size.chance * (moved_m * moved_m.transpose() + strewn_m * strewn_m.transpose());
-      }
-      return;
-    }
-    if (!by_used_) {
-      by_used_ = seen_by(fix_.used);
-    }
-    Test test(*by_used_, mean_m, spread_m);
-    // The stations that were left out may be just those that show the fault.
-    if (fix_.all) {
-      if (!by_all_) {
-        by_all_ = seen_by(*fix_.all);
-      }
-      Test with_all(*by_all_, mean_m, spread_m);
-      with_all.fit += fix_.evidence_for_all();
-      if (with_all.most_evidence() > test.most_evidence() - kLogSlack &&
-          with_all.evidence() > test.evidence()) {
-        test = with_all;
-      }
-    }
-    const FixError error{moved_m + strewn_m * test.size,
-                         strewn_m * test.left * strewn_m.transpose()};
-    if (size.chance <= FeltFaults::kLikely && test.most_evidence() <= 0 &&
-        stories.is_harmless(error)) {
-      return;
-    }
-    double evidence = test.evidence();
-    // An untested beacon spoils a whole cell. Where waiting is cheap or it is contested, it
-    // counts as off in the way that this fix sees least.
-    if (fix_.is_wary && size.untested && fault.kind == FaultKind::kBeaconPlace && evidence < 0) {
-      evidence = std::min(test.fit, 0.0);
-    }
-    const double suspicion = size.untested && fault.dimensions() == 3 ? fix_.suspicion : 1;
-    stories.add(fault, std::min(suspicion * size.chance, 1.0), evidence,
-                size.untested ? kWorstUntestedRisk : kWorstRisk, error);
-    if (size.chance > FeltFaults::kLikely) {
-      // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
-      const double chance = size.chance * quick_exp(std::clamp(evidence, -100.0, 0.0));
-      if (chance > FeltFaults::kLikely) {
-        lasting_m2 += chance * (error.mean_m * error.mean_m.transpose() + error.spread_m2);
-      }
-    }
+  [[nodiscard]] Column<Numbers> reduced(Column<Numbers> values) const {
+    unrolled<Numbers>([&](int i) {
+      unrolled<Numbers>([&](int j) {
+        if (j < i) {
+          values[i] -= lower[i][j] * values[j];
+        }
+      });
+    });
+    return values;
+  }
+
+  void keep_the_likelier(const Test& other) {
+    const auto keep = [&](Doubles& own, const Doubles& rival) {
+      own = if_less(evidence, other.evidence, rival, own);
+    };
+    unrolled<Numbers>([&](int i) {
+      unrolled<Numbers>([&](int j) { keep(lower[i][j], other.lower[i][j]); });
+      keep(left[i], other.left[i]);
+      keep(gradient[i], other.gradient[i]);
+    });
+    keep(fit, other.fit);
+    keep(evidence, other.evidence);
   }
 
  private:
-  using Terms = Matrix<1, Numbers + 1>;  // The slopes, and then the offset.
-  using Value = Matrix<Numbers + 1, 1>;  // The numbers, and then 1.
-  using Square = Matrix<Numbers, Numbers>;
-
-  static constexpr double kLogSlack = 0.03;
-
-  // For a value x, the log of the residuals' likelihood ratio is pull x - x visible x / 2.
-  struct Seen {
-    Matrix<Numbers + 1, Numbers + 1> visible;
-    Value pull;
-  };
-
-  // What the residuals say of one size, and of its standard normal numbers.
-  struct Test {
-    Matrix<Numbers, 1> size;
-    Square left;
-    double fit = 0;        // The evidence, before it loses by the values that they rule out.
-    double narrowing = 1;  // The square of that loss.
-
-    Test(const Seen& seen, const Value& mean_m, const Square& spread_m) {
-      const Value unexplained = seen.pull - seen.visible * mean_m;
-      const Square sharpness =
-          Square::Identity() +
-          spread_m.transpose() * seen.visible.template topLeftCorner<Numbers, Numbers>() * spread_m;
-      const Matrix<Numbers, 1> gradient =
-          spread_m.transpose() * unexplained.template head<Numbers>();
-      left = sharpness.inverse();
-      size = left * gradient;
-      fit = 0.5 * ((seen.pull + unexplained).dot(mean_m) + gradient.dot(size));
-      narrowing = std::max(sharpness.determinant(), 1.0);
-    }
-    [[nodiscard]] double evidence() const { return fit - 0.5 * quick_log(narrowing); }
-    [[nodiscard]] double most_evidence() const { return fit - 0.5 * log_from_below(narrowing); }
-  };
-
-  static Terms terms_of(const Eigen::RowVector4d& all) {
-    Terms terms;
-    terms << all.head<Numbers>(), all[3];
-    return terms;
+  // Factors the prior's information and `added` together.
+  Column<Numbers> reduced_as(Matrix<Numbers, Numbers>& added, const Column<Numbers>& values) {
+    Doubles narrowing = 1;
+    unrolled<Numbers>([&](int j) {
+      const Doubles pivot = max(1 + added[j][j], 1);
+      narrowing = narrowing * pivot;
+      left[j] = 1 / pivot;
+      unrolled<Numbers>([&](int i) {
+        lower[i][j] = i > j ? added[i][j] * left[j] : 0;
+        unrolled<Numbers>([&](int k) {
+          if (k > j && k <= i) {
+            added[i][k] -= lower[i][j] * added[k][j];
+          }
+        });
+      });
+    });
+    evidence = -0.5 * quick_log(narrowing);
+    return reduced(values);
   }
-
-  [[nodiscard]] Seen seen_by(const Residuals& residuals) const {
-    const Terms map_m = terms_of(lateness_.map_m);
-    Seen seen{residuals.height_weight * map_m.transpose() * map_m,
-              residuals.height_pull * map_m.transpose()};
-    Matrix<4, Numbers + 1> moved = Vector4d::UnitZ() * (residuals.height_weight * map_m);
-    for (const auto& [row, all] : lateness_.rows) {
-      const Terms late_m = terms_of(all);
-      moved += residuals.slope.row(row).transpose() * late_m;
-      seen.visible += (residuals.weight[row] * late_m).transpose() * late_m;
-      seen.pull += residuals.pull[row] * late_m.transpose();
-    }
-    seen.visible -= moved.transpose() * residuals.covariance_m2 * moved;
-    return seen;
-  }
-
-  const Lateness& lateness_;
-  const LinearFix& fix_;
-  Matrix<4, Numbers + 1> effect_m_;  // The rows are those of FixError.
-  std::optional<Seen> by_used_;
-  std::optional<Seen> by_all_;
 };
 
-// Weighs each size of each fault into the stories, and into the mean square of the error.
-struct Scales {
-  using Sizes = std::span<const RegionDoubts::Size>;
+// The terms of one fault's lateness lie side by side here: three slopes, and then the offset.
+struct SumsOfRows {
+  Column<4> visible;
+  Doubles pull;
 
+  SumsOfRows(const Lateness& lateness, const Residuals& residuals) {
+    const Doubles map_m = Doubles::at(lateness.map_m.data());
+    const Doubles by_map = residuals.height_weight * map_m;
+    visible = each_of<4>([&](int i) { return lateness.map_m[i] * by_map; });
+    pull = residuals.height_pull * map_m;
+    Column<4> moved{0, 0, by_map, 0};
+    for (const Lateness::Row& each : lateness.rows) {
+      const Doubles late_m = Doubles::at(each.late_m.data());
+      const Doubles weighted = residuals.weight[each.row] * late_m;
+      unrolled<4>([&](int i) {
+        moved[i] += residuals.slope(each.row, i) * late_m;
+        visible[i] += each.late_m[i] * weighted;
+      });
+      pull += residuals.pull[each.row] * late_m;
+    }
+    unrolled<4>([&](int k) {
+      const Doubles step =
+          sum_of<4>([&](int i) { return residuals.covariance_m2(i, k) * moved[i]; });
+      unrolled<4>([&](int i) { visible[i] -= moved[k][i] * step; });
+    });
+  }
+};
+
+template <int Numbers>
+Column<Numbers + 1> terms_in(const Doubles& side_by_side) {
+  return each_of<Numbers + 1>([&](int i) { return Doubles(side_by_side[i < Numbers ? i : 3]); });
+}
+
+template <int Numbers>
+Seen<Numbers> seen_in(const Lateness& lateness, const Residuals& residuals) {
+  const SumsOfRows sums(lateness, residuals);
+  return {each_of<Numbers + 1>(
+              [&](int i) { return terms_in<Numbers>(sums.visible[i < Numbers ? i : 3]); }),
+          terms_in<Numbers>(sums.pull)};
+}
+
+// A lane beyond the last repeats it.
+template <int Numbers>
+Sizes<Numbers> side_by_side(std::span<const RegionDoubts::Size> some) {
+  const auto own =
+      each_of<kWidth>([&](int i) { return &some[std::min<std::size_t>(i, some.size() - 1)]; });
+  const auto each = [&](const auto& field) {
+    return Doubles::of([&](int lane) { return field(*own[lane]); });
+  };
+  Sizes<Numbers> sizes{each([](const auto& size) { return size.chance; }),
+                       each([](const auto& size) { return size.untested; })};
+  unrolled<Numbers>([&](int i) {
+    sizes.mean_m[i] = each([i](const auto& size) { return size.mean_m[i]; });
+    const auto row = each_of<3>(
+        [&](int j) { return each([=](const auto& size) { return size.spread_m(i, j); }); });
+    if constexpr (Numbers == 1) {
+      sizes.spread_m[i] = {sqrt(sum_of<3>([&](int j) { return square(row[j]); }))};
+    } else {
+      sizes.spread_m[i] = row;
+    }
+  });
+  return sizes;
+}
+
+struct Scales {
   const LinearFix& fix;
   Stories& stories;
-  Matrix4d& lasting_m2;
 
-  // `by` turns the fault's value into the one number that `lateness` has a slope for.
-  [[gnu::flatten, gnu::noinline]] void add_as_one(const Fault& fault, Sizes sizes,
-                                                  const Eigen::RowVector3d& by,
-                                                  const Lateness& lateness) const {
-    Weighed<1> weighed(lateness, fix);
-    for (const auto& [chance, untested, mean_m, spread_m] : sizes) {
-      weighed.add(fault,
-                  {chance, untested, by * mean_m.cast<double>(),
-                   Matrix<1, 1>((by * spread_m.cast<double>()).norm())},
-                  stories, lasting_m2);
-    }
-  }
-
-  [[gnu::flatten, gnu::noinline]] void add_as_three(const Fault& fault, Sizes sizes,
-                                                    const Lateness& lateness) const {
-    Weighed<3> weighed(lateness, fix);
-    for (const auto& [chance, untested, mean_m, spread_m] : sizes) {
-      weighed.add(fault, {chance, untested, mean_m.cast<double>(), spread_m.cast<double>()},
-                  stories, lasting_m2);
-    }
-  }
-
-  void add(const Fault& fault, Sizes sizes, Lateness& lateness) const {
-    const auto has_one_slope = [](const Eigen::RowVector4d& all) {
-      return all[1] == 0 && all[2] == 0;
+  // The rows of `effect_m` are those of a story's mean. `seen_by` gives a Seen for some residuals.
+  template <int Numbers>
+  void add(const Sizes<Numbers>& sizes, const Matrix<4, Numbers + 1>& effect_m, const auto& seen_by,
+           int count, std::span<const Fault> faults) const {
+    const auto moved_m = each_of<4>([&](int i) { return sizes.at_mean(effect_m[i]); });
+    auto strewn_m = each_of<4>([&](int i) { return sizes.slopes(effect_m[i]); });
+    const auto product = [&](int i, int j, const Column<Numbers>& by) {
+      return sum_of<Numbers>([&](int k) { return strewn_m[i][k] * strewn_m[j][k] * by[k]; });
     };
-    if (lateness.rows.size() == 1 && lateness.map_m.isZero(0)) {
-      auto slopes = lateness.rows[0].late_m.head<3>();
-      const Eigen::RowVector3d by = slopes;
-      slopes = Eigen::RowVector3d::UnitX();
-      add_as_one(fault, sizes, by, lateness);
-    } else if (has_one_slope(lateness.map_m) &&
-               std::ranges::all_of(lateness.rows, has_one_slope, &Lateness::Row::late_m)) {
-      add_as_one(fault, sizes, Eigen::RowVector3d::UnitX(), lateness);
-    } else {
-      add_as_three(fault, sizes, lateness);
+    const auto as_it_is = each_of<Numbers>([](int /*i*/) { return Doubles(1); });
+    StoryOf<Doubles> story{.lasting = if_less(FeltFaults::kLikely, sizes.chance, sizes.chance, 0),
+                           .mean_m = moved_m,
+                           .spread_m2 = each_of<4>([&](int i) { return product(i, i, as_it_is); }),
+                           .across_m2 = product(0, 1, as_it_is)};
+    const Doubles reach_m = sqrt(sum_of<4>([&](int i) { return square(moved_m[i]); })) +
+                            2 * sqrt(sum_of<4>([&](int i) { return story.spread_m2[i]; }));
+    if (any_less(kHarmlessM, reach_m)) {
+      Test<Numbers> test(seen_by(fix.used), sizes);
+      // The stations that were left out may be just those that show the fault.
+      if (fix.all) {
+        Test<Numbers> with_all(seen_by(*fix.all), sizes);
+        with_all.fit += fix.evidence_for_all();
+        with_all.evidence += fix.evidence_for_all();
+        test.keep_the_likelier(with_all);
+      }
+      // An untested beacon spoils a whole cell. Where waiting is cheap or it is contested, it
+      // counts as off in the way that this fix sees least.
+      if (fix.is_wary && faults[0].kind == FaultKind::kBeaconPlace) {
+        test.evidence = if_less(sizes.untested * test.evidence, 0, min(test.fit, 0), test.evidence);
+      }
+      const auto set = [&](Doubles& field, const Doubles& value) {
+        field = if_less(kHarmlessM, reach_m, value, field);
+      };
+      unrolled<4>([&](int i) {
+        strewn_m[i] = test.reduced(strewn_m[i]);
+        set(story.mean_m[i], moved_m[i] + sum_of<Numbers>([&](int k) {
+                               return strewn_m[i][k] * test.left[k] * test.gradient[k];
+                             }));
+        set(story.spread_m2[i], product(i, i, test.left));
+      });
+      set(story.across_m2, product(0, 1, test.left));
+      const double suspicion = faults[0].dimensions() == 3 ? fix.suspicion : 1;
+      set(story.chance, min(sizes.chance * if_less(0, sizes.untested, suspicion, 1), 1));
+      set(story.evidence, test.evidence);
+      story.allowed = if_less(0, sizes.untested, kWorstUntestedRisk, kWorstRisk);
+    } else if (!any_less(0, story.lasting)) {
+      return;
+    }
+    stories.add(story, count, faults);
+  }
+
+  template <int Numbers>
+  void add_as(const Fault& fault, std::span<const RegionDoubts::Size> sizes,
+              const Lateness& lateness) const {
+    const Doubles map_m = Doubles::at(lateness.map_m.data());
+    auto moved_m = each_of<3>([&](int i) { return fix.height_gain[i] * map_m; });
+    for (const Lateness::Row& each : lateness.rows) {
+      unrolled<3>(
+          [&](int i) { moved_m[i] += fix.gain(each.row, i) * Doubles::at(each.late_m.data()); });
+    }
+    const auto effect_m =
+        each_of<4>([&](int i) { return terms_in<Numbers>(i < 3 ? moved_m[i] : map_m); });
+    for (std::size_t first = 0; first < sizes.size(); first += kWidth) {
+      add(side_by_side<Numbers>(sizes.subspan(first)), effect_m,
+          [&](const Residuals& residuals) { return seen_in<Numbers>(lateness, residuals); },
+          std::min(static_cast<int>(sizes.size() - first), kWidth), {&fault, 1});
     }
   }
 
-  [[gnu::flatten, gnu::noinline]] void add_local(const FeltFaults& faults, int row,
-                                                 double gain) const {
-    const Lateness lateness{{{row, Eigen::RowVector4d::UnitX()}}, Eigen::RowVector4d::Zero()};
-    std::optional<Weighed<1>> weighed;
-    faults.each_local(row, kHarmlessM / gain, [&](const RegionDoubts::Local& local) {
-      (weighed ? *weighed : weighed.emplace(lateness, fix))
-          .add(local.fault,
-               {local.chance, local.untested, Matrix<1, 1>(local.mean_m),
-                Matrix<1, 1>(local.sigma_m)},
-               stories, lasting_m2);
+  void add(const Fault& fault, std::span<const RegionDoubts::Size> sizes,
+           const Lateness& lateness) const {
+    bool has_three = lateness.map_m[1] != 0 || lateness.map_m[2] != 0;
+    for (auto each = lateness.rows.begin(); !has_three && each != lateness.rows.end(); ++each) {
+      has_three = each->late_m[1] != 0 || each->late_m[2] != 0;
+    }
+    run_widest<kPackBytes>([&](auto /*bytes*/) {
+      has_three ? add_as<3>(fault, sizes, lateness) : add_as<1>(fault, sizes, lateness);
     });
+  }
+
+  void add(std::span<const FeltFaults::Local> some) const {
+    const auto own =
+        each_of<kWidth>([&](int i) { return some[std::min<std::size_t>(i, some.size() - 1)]; });
+    const auto each = [&](const auto& field) {
+      return Doubles::of([&](int lane) { return field(*own[lane].size, own[lane].row); });
+    };
+    Sizes<1> sizes{};
+    sizes.chance = each([](const auto& size, int) { return size.chance; });
+    sizes.untested = each([](const auto& size, int) { return size.untested; });
+    sizes.mean_m[0] = each([](const auto& size, int) { return size.mean_m; });
+    sizes.spread_m[0][0] = each([](const auto& size, int) { return size.sigma_m; });
+    const auto effect_m = each_of<4>([&](int i) {
+      return Column<2>{i < 3 ? each([&](const auto&, int row) { return fix.gain(row, i); }) : 0, 0};
+    });
+    const auto seen_by = [&](const Residuals& residuals) {
+      return Seen<1>{
+          {{{each([&](const auto&, int row) { return residuals.visible[row]; }), 0}, {0, 0}}},
+          {each([&](const auto&, int row) { return residuals.pull[row]; }), 0}};
+    };
+    add(sizes, effect_m, seen_by, std::min(static_cast<int>(some.size()), kWidth),
+        each_of<kWidth>([&](int lane) { return own[lane].size->fault; }));
   }
 
   void add(const Threat& threat) const {
     Lateness lateness{.map_m = threat.map_m};
     for (int row = 0; row < threat.mean_m.size(); ++row) {
-      Eigen::RowVector4d late_m;
-      late_m << threat.spread_m.row(row), threat.mean_m[row];
+      const Eigen::RowVector4d late_m(threat.spread_m(row, 0), threat.spread_m(row, 1),
+                                      threat.spread_m(row, 2), threat.mean_m[row]);
       if (!late_m.isZero(0)) {
         lateness.rows.push_back({row, late_m});
       }
@@ -234,34 +316,32 @@ struct Scales {
     }
     add(threat.fault, {sizes.data(), sizes.size()}, lateness);
   }
-
-  void add(Exposure& exposure) const {
-    const ByStation<1> gains = fix.gain.rowwise().norm();
-    exposure.faults.select(gains, std::sqrt(1 + fix.height_gain.squaredNorm()), kHarmlessM);
-    for (const Threat& threat : exposure.threats) {
-      add(threat);
-    }
-    if (exposure.open_faults) {
-      exposure.open_faults(fix.gain, fix.height_gain, kHarmlessM,
-                           [this](const Fault& fault, Sizes sizes, Lateness& lateness) {
-                             add(fault, sizes, lateness);
-                           });
-    }
-    for (int row = 0; row < gains.size(); ++row) {
-      add_local(exposure.faults, row, gains[row]);
-    }
-    Lateness lateness;
-    while (const RegionDoubts::Live* const live = exposure.faults.next(lateness)) {
-      add(live->fault, live->sizes, lateness);
-    }
-  }
 };
 
 }  // namespace
 
-void weigh_faults(Exposure& exposure, const LinearFix& fix, Stories& stories,
-                  Eigen::Matrix4d& lasting_m2) {
-  Scales{fix, stories, lasting_m2}.add(exposure);
+void weigh_faults(Exposure& exposure, const LinearFix& fix, Stories& stories) {
+  const Scales scales{fix, stories};
+  exposure.faults.select(fix.gain.rowwise().norm(), std::sqrt(1 + fix.height_gain.squaredNorm()),
+                         kHarmlessM);
+  for (const Threat& threat : exposure.threats) {
+    scales.add(threat);
+  }
+  if (exposure.open_faults) {
+    exposure.open_faults(fix.gain, fix.height_gain, kHarmlessM,
+                         [&](const Fault& fault, auto sizes, const Lateness& lateness) {
+                           scales.add(fault, sizes, lateness);
+                         });
+  }
+  run_widest<kPackBytes>([&, all = exposure.faults.local()](auto /*bytes*/) {
+    for (std::size_t first = 0; first < all.size(); first += kWidth) {
+      scales.add(all.subspan(first));
+    }
+  });
+  Lateness lateness;
+  while (const RegionDoubts::Live* const live = exposure.faults.next(lateness)) {
+    scales.add(live->fault, live->sizes, lateness);
+  }
 }
 
 }  // namespace wam::engine

@@ -6,8 +6,7 @@
 
 namespace wam::engine {
 
-// Adds them to `stories`, and the likely ones to `lasting_m2`, whose rows are those of FixError.
-void weigh_faults(Exposure& exposure, const LinearFix& fix, Stories& stories,
-                  Eigen::Matrix4d& lasting_m2);
+// Adds a story for each size of each.
+void weigh_faults(Exposure& exposure, const LinearFix& fix, Stories& stories);
 
 }  // namespace wam::engine

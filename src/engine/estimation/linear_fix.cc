@@ -32,6 +32,7 @@ void Residuals::fit(const ByStation<4>& rows, const ByStation<1>& late_m) {
   chi_square = pull.dot(late_m) - gradient.dot(step_m);
   pull -= slope.lazyProduct(step_m);
   height_pull -= height_weight * step_m.z();
+  visible = weight - slope.lazyProduct(covariance_m2).cwiseProduct(slope).rowwise().sum();
 }
 
 [[gnu::flatten]] LinearFix::LinearFix(const Fix& fix, std::span<const Timing> timings, bool mode_ac,

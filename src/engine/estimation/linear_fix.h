@@ -21,8 +21,9 @@ struct Residuals {
   ByStation<1> weight;       // Per square metre.
   double height_weight = 0;  // Of the height that was given.
   double height_pull = 0;
-  ByStation<1> pull;   // Each residual times its weight.
-  ByStation<4> slope;  // By east, north, up and the send time, times the weight.
+  ByStation<1> pull;     // Each residual times its weight.
+  ByStation<1> visible;  // The information that the residuals hold about each arrival's error.
+  ByStation<4> slope;    // By east, north, up and the send time, times the weight.
   Eigen::Matrix4d covariance_m2 = Eigen::Matrix4d::Zero();
   double chi_square = 0;  // But for a constant.
 

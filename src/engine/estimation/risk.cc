@@ -5,7 +5,6 @@
 #include <bit>
 #include <cmath>
 
-#include "engine/calibration/fit/arithmetic.h"
 #include "engine/calibration/sources/clock_errors.h"
 #include "engine/estimation/fault_scales.h"
 #include "engine/estimation/track_filter.h"
@@ -16,7 +15,6 @@ namespace {
 
 using Eigen::Matrix4d;
 using Eigen::Vector3d;
-using Eigen::Vector4d;
 using maths::square;
 
 // One echo can lift an aircraft on the ground by kilometres. The others must deny that by so much.
@@ -64,33 +62,82 @@ double suspicion_by_plots(std::span<const Threat> threats) {
   return chance / kModeAcOffsetChance;
 }
 
-// `visible` is the information that the residuals hold about that measurement's error.
-void add_glitches(const Fault& fault, double pull, double visible, const Vector3d& gain,
-                  double evidence, Stories& stories) {
-  const Vector4d effect(gain.x(), gain.y(), gain.z(), 0);
+// Four measurements side by side.
+struct Measurements {
+  std::array<Fault, Doubles::kSize> faults;
+  int count = 0;
+  Doubles pull;
+  Doubles visible;   // The information that the residuals hold about the error of each.
+  Doubles evidence;  // For the residuals with no glitch at all, against the solver's own account.
+  std::array<Doubles, 3> gain;
+};
+
+void add_glitches(const Measurements& some, Stories& stories) {
   for (const Glitch& glitch : kGlitches) {
-    const double sharpness = 1 + square(glitch.sigma_m) * std::max(visible, 0.0);
-    const double left_m2 = square(glitch.sigma_m) / sharpness;
-    const double fit = evidence + 0.5 * square(pull) * left_m2;
-    const FixError error{effect * (left_m2 * pull), left_m2 * effect * effect.transpose()};
-    if (fit > 0.5 * log_from_below(sharpness) || !stories.is_harmless(error)) {
-      stories.add(fault, glitch.chance, fit - 0.5 * quick_log(sharpness), kWorstGlitchRisk, error);
+    const Doubles sharpness = 1 + square(glitch.sigma_m) * max(some.visible, 0);
+    const Doubles left_m2 = square(glitch.sigma_m) / sharpness;
+    StoryOf<Doubles> story{
+        .chance = glitch.chance,
+        .evidence = some.evidence + 0.5 * (square(some.pull) * left_m2 - quick_log(sharpness)),
+        .allowed = kWorstGlitchRisk,
+        .across_m2 = left_m2 * some.gain[0] * some.gain[1]};
+    unrolled<3>([&](int i) {
+      story.mean_m[i] = some.gain[i] * left_m2 * some.pull;
+      story.spread_m2[i] = left_m2 * square(some.gain[i]);
+    });
+    if (stories.may_matter(story)) {
+      stories.add(story, some.count, some.faults);
     }
   }
 }
 
-// `evidence` is for the residuals of `fix` with no glitch at all, against the solver's own account.
 void add_glitches(const LinearFix& linear, const Residuals& fix, double evidence,
                   std::span<const StationId> stations, Stories& stories) {
-  for (Eigen::Index i = 0; i < std::ssize(stations); ++i) {
-    const Vector4d slope = fix.slope.row(i);
-    if (linear.used.weight[i] > 0) {
-      add_glitches({FaultKind::kScatter, stations[i]}, fix.pull[i],
-                   fix.weight[i] - slope.dot(fix.covariance_m2 * slope), linear.gain.row(i),
-                   evidence + (&fix != &linear.used && fix.pull[i] < 0 ? kLogEarlyShare : 0),
-                   stories);
-    }
+  std::array<int, kMostArrivals + Doubles::kSize> rows{};
+  int count = 0;
+  for (int row = 0; row < std::ssize(stations); ++row) {
+    rows[count] = row;
+    count += linear.used.weight[row] > 0 ? 1 : 0;
   }
+  std::fill_n(&rows[count], Doubles::kSize, rows[0]);
+  run_widest<kPackBytes>([&](auto /*bytes*/) {
+    for (int first = 0; first < count; first += Doubles::kSize) {
+      const auto of = [&](const auto& values) {
+        return Doubles::of([&](int lane) { return values[rows[first + lane]]; });
+      };
+      Measurements some{
+          .count = std::min(count - first, Doubles::kSize),
+          .pull = of(fix.pull),
+          .visible = of(fix.visible),
+          .gain = {of(linear.gain.col(0)), of(linear.gain.col(1)), of(linear.gain.col(2))}};
+      some.evidence =
+          evidence + if_less(some.pull, 0, &fix != &linear.used ? kLogEarlyShare : 0, 0);
+      unrolled<Doubles::kSize>([&](int lane) {
+        some.faults[lane] = {FaultKind::kScatter, stations[rows[first + lane]]};
+      });
+      add_glitches(some, stories);
+    }
+  });
+}
+
+void add_glitch_of_altitude(const LinearFix& linear, Stories& stories) {
+  const Residuals& used = linear.used;
+  const Vector3d& gain = linear.height_gain;
+  run_widest<kPackBytes>([&](auto /*bytes*/) {
+    add_glitches(
+        {.faults = {{{FaultKind::kAltitude}}},
+         .count = 1,
+         .pull = used.height_pull,
+         .visible = used.height_weight - square(used.height_weight) * used.covariance_m2(2, 2),
+         .evidence = 0,
+         .gain = {gain.x(), gain.y(), gain.z()}},
+        stories);
+  });
+}
+
+// No residual can tell.
+void add_shift(const Fault& fault, double chance, double allowed, double off_m, Stories& stories) {
+  stories.add({.chance = chance, .allowed = allowed, .mean_m = {off_m, 0, 0, 0}}, 1, {&fault, 1});
 }
 
 // Near the stations' level, the slopes at the fix say nothing of the ranges from far above it. So
@@ -120,7 +167,7 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   LinearFix linear(fix, timings, mode_ac, exposure.map_m2);
   linear.suspicion = suspicion_by_plots(exposure.threats);
   linear.is_wary = linear.is_wary || exposure.is_contested;
-  Matrix4d lasting_m2 = Matrix4d::Zero();  // Its rows are those of FixError.
+  Matrix4d lasting_m2 = Matrix4d::Zero();  // Its rows are those of a story's mean.
   lasting_m2.topLeftCorner<3, 3>() =
       linear.gain.transpose().lazyProduct(exposure.covariance_m2.lazyProduct(linear.gain).eval());
   lasting_m2(3, 3) = exposure.map_m2;
@@ -141,8 +188,9 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   // The next fixes are solved at the same height, right or wrong.
   level_m2 += linear.by_height_m * linear.by_height_m.transpose();
 
-  Stories stories(fix.covariance_m2, major_sigma_m(0.5 * (fix.covariance_m2 + level_m2)),
-                  0.5 * fix.height.sigma_m);
+  thread_local Stories stories;
+  stories.begin(fix.covariance_m2, major_sigma_m(0.5 * (fix.covariance_m2 + level_m2)),
+                0.5 * fix.height.sigma_m);
   // For the ellipse only, since the stories have them as threats.
   const auto aside = linear.gain.leftCols<2>();
   level_m2 += kFaintEchoesM2 / std::clamp(fix.spare, 2, 6) * aside.transpose().lazyProduct(aside);
@@ -151,13 +199,10 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   if (!fix.height_is_own && fix.spare < kSpareToTestAnAltitude) {
     add_false_altitudes(fix, timings, exposure.threats);
   }
-  weigh_faults(exposure, linear, stories, lasting_m2);
-  const Residuals& used = linear.used;
+  weigh_faults(exposure, linear, stories);
   if (!mode_ac && fix.chi_square > kQuietChiSquare) {
-    add_glitches(linear, used, 0, stations, stories);
-    add_glitches({FaultKind::kAltitude}, used.height_pull,
-                 used.height_weight - square(used.height_weight) * used.covariance_m2(2, 2),
-                 linear.height_gain, 0, stories);
+    add_glitches(linear, linear.used, 0, stations, stories);
+    add_glitch_of_altitude(linear, stories);
   }
   // Among few stations, the one that was left out may be sound, and the echo another's.
   if (linear.all && fix.spare < kSpareToTellWhich) {
@@ -165,21 +210,23 @@ Risk risk_of(const Fix& fix, std::span<const Timing> timings, std::span<const St
   }
   // Of the many ways to leave out more stations than are then to spare, some fit by chance.
   if (fix.left_out > std::max(fix.spare, 1)) {
-    const Fault fault{FaultKind::kScatter, stations[std::countr_one(fix.used)]};
-    stories.add(fault, 1, 0, kWorstGlitchRisk,
-                {2 * Stories::kPromisedM * Vector4d::UnitX(), Matrix4d::Zero()});
+    add_shift({FaultKind::kScatter, stations[std::countr_one(fix.used)]}, 1, kWorstGlitchRisk,
+              2 * Stories::kPromisedM, stories);
   }
   for (const RivalDatum& datum : exposure.datums) {
-    stories.add(datum.fault, datum.chance, 0, kWorstRisk,
-                {datum.off_m * Vector4d(1, 1, 0, 0).normalized(), Matrix4d::Zero()});
+    add_shift(datum.fault, datum.chance, kWorstRisk, datum.off_m, stories);
   }
+  const Stories::Sum sum = stories.sum();
+  const auto doubt_m2 = [&](Stories::Quantity quantity) {
+    return square(sum.doubts.at(quantity).value_or(Doubt{}).off_m);
+  };
+  lasting_m2.diagonal().tail<2>() += sum.heights_m2;
   const double counted = linear.timed_weight / (linear.timed_weight + 1 / square(kCoarseHeightM));
-  Risk risk{.lasting_m2 = level_m2, .of_place = stories.doubt_of(Stories::kPlace)};
-  risk.timed_height_m2 =
-      (std::max(lasting_m2(2, 2), 0.0) + stories.doubt_m2(Stories::kTimedHeight)) /
-      square(std::max(counted, 0.01));
+  Risk risk{.lasting_m2 = level_m2 + sum.level_m2, .of_place = sum.doubts[Stories::kPlace]};
+  risk.timed_height_m2 = (std::max(lasting_m2(2, 2), 0.0) + doubt_m2(Stories::kTimedHeight)) /
+                         square(std::max(counted, 0.01));
   risk.unseen_echo_m2 = mode_ac ? echo_m2 / square(std::max(counted, 0.01)) : 0;
-  risk.mapped_height_m2 = lasting_m2(3, 3) + stories.doubt_m2(Stories::kMap);
+  risk.mapped_height_m2 = lasting_m2(3, 3) + doubt_m2(Stories::kMap);
   // Ranges go by the square of the height, so its slope here overstates the way down twofold.
   risk.is_aloft = fix.timed_height && 0.5 * (fix.timed_height->value_m - fix.level_m) *
                                               std::sqrt(linear.least_timed_weight) >

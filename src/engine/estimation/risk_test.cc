@@ -7,6 +7,7 @@
 
 #include "engine/estimation/describe.h"
 #include "engine/solving/test_sky.h"
+#include "engine/wide.h"
 #include "geo/maths.h"
 
 namespace wam::engine {
@@ -156,6 +157,21 @@ TEST(Risk, TheFaultsThatAreBoundedAndPassedOverWouldHaveChangedNothing) {
   }
   EXPECT_GT(in_doubt, 25) << "the draws must have both outcomes";
   EXPECT_LT(in_doubt, 450);
+}
+
+TEST(Risk, ManyFaultsGiveTheSameBitsInRegistersOfAnyWidth) {
+  Heard heard(5);
+  heard.delay_first(20);
+  for (int size_m = 0; size_m < 300; ++size_m) {
+    heard.suspect(size_m < 10 ? 0.3 : 1e-3, size_m, 3 * size_m, true);
+  }
+  const Risk wide = heard.fix().risk.value();
+  const int widest = std::exchange(widest_register_bytes, 16);
+  const Risk narrow = heard.fix().risk.value();
+  widest_register_bytes = widest;
+  EXPECT_EQ(narrow.lasting_m2, wide.lasting_m2);
+  EXPECT_EQ(narrow.timed_height_m2, wide.timed_height_m2);
+  EXPECT_GT(wide.lasting_m2.trace(), 2 * Heard(5).fix().risk.value().lasting_m2.trace());
 }
 
 TEST(Risk, ALikelyFaultPutsInDoubtOnlyAFixThatCannotShowIt) {

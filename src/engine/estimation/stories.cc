@@ -1,14 +1,13 @@
 #include "engine/estimation/stories.h"
 
 #include <Eigen/LU>
+#include <algorithm>
 
-#include "engine/calibration/fit/arithmetic.h"
+#include "engine/calibration/fit/doubts.h"
+#include "geo/maths.h"
 
 namespace wam::engine {
 namespace {
-
-using Eigen::Matrix2d;
-using maths::square;
 
 // No report is made with more noise than this.
 constexpr double kMostNoiseM = 50;
@@ -16,88 +15,166 @@ constexpr double kMostNoiseM = 50;
 constexpr double kCoarseM = 150;
 // An ellipse leaves a circle about as often as its major axis would with this share of the minor's
 // variance added.
-constexpr double kMinorShare = 0.6;
+constexpr float kMinorShare = 0.6F;
 
-// The normal distribution's upper tail, to within 0.00015 (Bowling and others, 2009).
-constexpr int kStepsInASigma = 64;
-constexpr int kTailSteps = 2 * static_cast<int>(Stories::kNoTailSigmas) * kStepsInASigma;
-const auto kTails = []() noexcept {
-  std::array<float, kTailSteps + 2> tails{};
-  for (int step = 0; step < kTailSteps; ++step) {
-    const double x = static_cast<double>(step) / kStepsInASigma - Stories::kNoTailSigmas;
-    tails[step] = static_cast<float>(1 / (1 + maths::exp(x * (1.5976 + 0.070566 * x * x))));
-  }
-  return tails;
-}();
+// The normal distribution's upper tail, to within 0.00015 (Bowling and others, 2009), is one over
+// this.
+Floats one_in(const Floats& sigmas) {
+  constexpr float kMostSigmas = 7;
+  const Floats x = min(kMostSigmas, max(-kMostSigmas, sigmas));
+  return 1 + quick_exp(x * (1.5976F + 0.070566F * x * x));
+}
 
-double tail(double sigmas) {
-  const double steps = std::min<double>(
-      kTailSteps, std::max(0.0, (sigmas + Stories::kNoTailSigmas) * kStepsInASigma));
-  const auto step = static_cast<int>(steps);
-  return kTails[step] + (steps - step) * (kTails[step + 1] - kTails[step]);
+Floats chance_of_miss(const Floats& mean_m, const Floats& variance_m2) {
+  const Floats per_sigma = 1 / sqrt(variance_m2);
+  const Floats near = one_in((Stories::kPromisedM - mean_m) * per_sigma);
+  const Floats far = one_in((Stories::kPromisedM + mean_m) * per_sigma);
+  return (near + far) / (near * far);
+}
+
+// Several faults may be true at once. They compete for what the residuals add to their odds, and
+// one that explains those takes nothing else from the rest. Gives the share of its chance that each
+// keeps, and the odds that it gains, in a unit in which none overflows.
+std::pair<Floats, Floats> odds_of(const StoryOf<Floats>& some, float log_unit) {
+  const Floats ratio = quick_exp(some.evidence - if_less(0, some.evidence, log_unit, 0));
+  const Floats gained = some.chance * max(ratio - quick_exp(Floats(-log_unit)), 0);
+  return {if_less(0, some.evidence, 1, ratio), if_less(0, some.evidence, gained, 0)};
 }
 
 }  // namespace
 
-inline double Stories::chance_of_miss(double mean_m, double variance_m2) {
-  if (cannot_miss(mean_m, variance_m2)) {
-    return 0;
-  }
-  const double per_sigma = 1 / std::sqrt(variance_m2);
-  return tail((kPromisedM - mean_m) * per_sigma) + tail((kPromisedM + mean_m) * per_sigma);
+struct Stories::Miss {
+  Floats mean_m;
+  Floats spread_m2;
+};
+
+void Stories::begin(const Eigen::Matrix2d& fix_m2, double noise_m, double height_noise_m) {
+  const auto in_m2 = [](double sigma_m) {
+    return static_cast<float>(maths::square(std::min(sigma_m, kMostNoiseM)));
+  };
+  counts_ =
+      (Eigen::Matrix2d::Identity() + fix_m2 / maths::square(kCoarseM)).inverse().cast<float>();
+  noise_m2_ = {in_m2(noise_m), in_m2(height_noise_m), in_m2(kAltimeterSigmaM)};
+  most_noise_m2_ = std::ranges::max(noise_m2_);
+  count_ = 0;
 }
 
-Stories::Stories(const Matrix2d& fix_m2, double noise_m, double height_noise_m)
-    : counts_((Matrix2d::Identity() + fix_m2 / square(kCoarseM)).inverse()),
-      noise_m2_(square(std::min(noise_m, kMostNoiseM))),
-      height_noise_m2_(square(std::min(height_noise_m, kMostNoiseM))),
-      usual_risk_(chance_of_miss(0, noise_m2_)) {}
+void Stories::grow() {
+  const std::size_t room = 2 * room_ + 10 * std::size_t{Floats::kSize};
+  std::vector<float> fields(kAllFields * room);
+  for (std::size_t field = 0; field < kFields && count_ > 0; ++field) {
+    std::copy_n(&fields_[field * room_], count_, &fields[field * room]);
+  }
+  fields_ = std::move(fields);
+  faults_.resize(room_ = room);
+}
 
-void Stories::add(const Fault& fault, double chance, double evidence, double allowed,
-                  const FixError& error) {
-  if (evidence > log_unit_) {
-    const double scale = maths::exp(log_unit_ - evidence);
-    log_unit_ = evidence;
-    one_ *= scale;
-    odds_ *= scale;
-    for (Sum& sum : sums_) {
-      sum.gained *= scale;
-    }
+StoryOf<Floats> Stories::pack_at(std::size_t first) const {
+  StoryOf<Floats> some;
+  const float* from = &fields_[first];
+  each_field(some, [&](Floats& field) { field = Floats::at(std::exchange(from, from + room_)); });
+  return some;
+}
+
+// The promise of a report with a height is in three dimensions, and one fault moves all three.
+std::array<Stories::Miss, Stories::kQuantities> Stories::misses_of(
+    const StoryOf<Floats>& some) const {
+  const Floats a = counts_(0, 0);
+  const Floats b = counts_(0, 1);
+  const Floats c = counts_(1, 1);
+  const auto& [east_m, north_m, timed_m, map_m] = some.mean_m;
+  const auto& [east_m2, north_m2, timed_m2, map_m2] = some.spread_m2;
+  const Floats first_east = a * east_m2 + b * some.across_m2;
+  const Floats first_north = a * some.across_m2 + b * north_m2;
+  const Floats xx = first_east * a + first_north * b;
+  const Floats xy = first_east * b + first_north * c;
+  const Floats yy = b * (b * east_m2 + 2 * c * some.across_m2) + c * c * north_m2;
+  const Floats level_m2 = (1 + kMinorShare) / 2 * (xx + yy) +
+                          (1 - kMinorShare) * sqrt(square(0.5F * (xx - yy)) + square(xy));
+  const Floats off_m2 = square(a * east_m + b * north_m) + square(b * east_m + c * north_m);
+  return {{{sqrt(off_m2), level_m2},
+           {sqrt(off_m2 + square(timed_m)), level_m2 + timed_m2},
+           {sqrt(off_m2 + square(map_m)), level_m2 + map_m2}}};
+}
+
+Doubt Stories::chief_of(Quantity quantity, float log_unit, float odds) const {
+  const float* const chances = &fields_[(kFields + std::size_t{2} * quantity) * room_];
+  const auto part_of = [&](std::size_t i) { return chances[i] + chances[room_ + i] / odds; };
+  std::size_t chief = 0;
+  for (std::size_t i = 1; i < count_; ++i) {
+    chief = part_of(i) > part_of(chief) ? i : chief;
   }
-  // Several faults may be true at once. They compete for what the residuals add to their odds,
-  // and one that explains those takes nothing else from the rest.
-  const double ratio = quick_exp(std::max(evidence - (evidence > 0 ? log_unit_ : 0), -100.0));
-  const double kept = evidence > 0 ? chance : chance * ratio;
-  const double gained = evidence > 0 ? chance * std::max(ratio - one_, 0.0) : 0;
-  odds_ += gained;
-  const auto add_to = [&](Sum& sum, double mean_m, double spread_m2, double noise_m2,
-                          double usual) {
-    const double share =
-        std::max(chance_of_miss(mean_m, spread_m2 + noise_m2) - usual, 0.0) / allowed;
-    sum.kept += kept * share;
-    sum.gained += gained * share;
-    sum.largest *= 1 - gained / odds_;
-    if (const double part = (kept + gained / odds_) * share; part > sum.largest) {
-      sum.largest = part;
-      sum.chief = {fault, std::max(std::sqrt(square(mean_m) + spread_m2), kPromisedM)};
-    }
-  };
-  const auto& [mean_m, spread_m2] = error;
-  const Matrix2d aside_m2 = counts_ * spread_m2.topLeftCorner<2, 2>() * counts_;
-  const double level_m = (counts_ * mean_m.head<2>()).norm();
-  const double level_m2 =
-      kMinorShare * aside_m2.trace() + (1 - kMinorShare) * square(major_sigma_m(aside_m2));
-  add_to(sums_[kPlace], level_m, level_m2, noise_m2_, usual_risk_);
-  if (fault.kind == FaultKind::kAltitude) {  // The timing and the map are then right.
-    return;
+  const StoryOf<Floats> story = pack_at(chief);
+  const Miss miss = misses_of(story).at(quantity);
+  const auto [left, gained] = odds_of(story, log_unit);
+  return {faults_[chief],
+          std::max<double>(sqrt(square(miss.mean_m) + miss.spread_m2)[0], kPromisedM),
+          (story.chance * left + gained / odds)[0]};
+}
+
+Stories::Sum Stories::sum() {
+  Sum sum;
+  if (count_ == 0) {
+    return sum;
   }
-  // The promise of a report with a height is in three dimensions, and one fault moves all three.
-  // What the place misses by itself is no fault of the height.
-  const double aside = chance_of_miss(level_m, level_m2 + noise_m2_);
-  add_to(sums_[kTimedHeight], maths::hypot(level_m, mean_m[2]), level_m2 + spread_m2(2, 2),
-         height_noise_m2_, aside);
-  add_to(sums_[kMap], maths::hypot(level_m, mean_m[3]), level_m2 + spread_m2(3, 3),
-         square(kAltimeterSigmaM), aside);
+  run_widest<kPackBytes>([&](auto /*bytes*/) {
+    // Those after the last have no chance.
+    float* to = &fields_[count_];
+    const StoryOf<Floats> none;
+    each_field(none, [&](const Floats& field) { field.store(std::exchange(to, to + room_)); });
+    Floats(0).store(to);
+    Floats most = 0;
+    for (std::size_t first = 0; first < count_; first += Floats::kSize) {
+      most = max(most, Floats::at(&fields_[first]));
+    }
+    float log_unit = 0;
+    unrolled<Floats::kSize>([&](int i) { log_unit = std::max(log_unit, most[i]); });
+    const Floats usual = chance_of_miss(0, noise_m2_[kPlace]);
+    Floats odds = 0;
+    std::array<Floats, 2 * std::size_t{kQuantities}> risks{0, 0, 0, 0, 0, 0};
+    std::array<Floats, 5> lasting_m2{0, 0, 0, 0, 0};
+    for (std::size_t first = 0; first < count_; first += Floats::kSize) {
+      const StoryOf<Floats> some = pack_at(first);
+      const std::pair own = odds_of(some, log_unit);
+      const Floats& left = own.first;
+      const Floats& gained = own.second;
+      odds += gained;
+      const auto misses = misses_of(some);
+      const auto chance_of = [&](int i) {
+        return chance_of_miss(misses[i].mean_m, misses[i].spread_m2 + noise_m2_[i]);
+      };
+      const Floats aside = chance_of(kPlace);
+      const Floats per_allowed = 1 / some.allowed;
+      const Floats of_heights = Floats::at(&fields_[(kFields - 1) * room_ + first]) * per_allowed;
+      unrolled<kQuantities>([&](int i) {
+        // What the place misses by itself is no fault of the height.
+        const Floats share = i == kPlace ? max(aside - usual, 0) * per_allowed
+                                         : max(chance_of(i) - aside, 0) * of_heights;
+        const std::array parts{some.chance * left * share, gained * share};
+        unrolled<2>([&](int part) {
+          risks[2 * i + part] += parts[part];
+          parts[part].store(&fields_[(kFields + 2 * i + part) * room_ + first]);
+        });
+      });
+      // Where the residuals tell for it, LastingError widens the ellipse by their misfit.
+      const Floats likely =
+          if_less(FeltFaults::kLikely, some.lasting * left, some.lasting * left, 0);
+      unrolled<4>(
+          [&](int i) { lasting_m2[i] += likely * (square(some.mean_m[i]) + some.spread_m2[i]); });
+      lasting_m2[4] += likely * (some.mean_m[0] * some.mean_m[1] + some.across_m2);
+    }
+    const float all_odds = quick_exp(Floats(-log_unit))[0] + odds.sum();
+    for (const Quantity each : {kPlace, kTimedHeight, kMap}) {
+      const std::size_t kept = std::size_t{2} * each;
+      if (risks[kept].sum() + risks[kept + 1].sum() / all_odds > 1) {
+        sum.doubts[each] = chief_of(each, log_unit, all_odds);
+      }
+    }
+    sum.level_m2 << lasting_m2[0].sum(), lasting_m2[4].sum(), lasting_m2[4].sum(),
+        lasting_m2[1].sum();
+    sum.heights_m2 << lasting_m2[2].sum(), lasting_m2[3].sum();
+  });
+  return sum;
 }
 
 }  // namespace wam::engine

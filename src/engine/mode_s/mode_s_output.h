@@ -70,6 +70,8 @@ struct Withheld {
   Refusal reason = Refusal::kNotHeard;
   std::optional<Fault> doubted;  // With Refusal::kSiteInDoubt.
   std::string callsign;          // The last that its address sent, or empty.
+  float doubted_chance = 0;
+  std::optional<std::array<float, 3>> position_ecef_m;  // Where its track last had it.
 
   bool operator==(const Withheld&) const = default;
 };

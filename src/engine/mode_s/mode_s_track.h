@@ -138,8 +138,9 @@ class ModeSTrack {
     return std::tie(self.target_, self.confirmed_, self.airspace_, self.cadence_, self.announced_,
                     self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
                     self.spot_ecef_m_, self.filter_, self.clearance_, self.roots_, self.ground_,
-                    self.heights_, self.claims_, self.adsb_, self.doubted_, self.reported_,
-                    self.course_, self.jumps_, self.echoes_, self.timed_level_, self.last_frame_);
+                    self.heights_, self.claims_, self.adsb_, self.doubted_, self.doubted_chance_,
+                    self.reported_, self.course_, self.jumps_, self.echoes_, self.timed_level_,
+                    self.last_frame_);
   }
 
  private:
@@ -179,7 +180,8 @@ class ModeSTrack {
   ModeSHeights heights_;
   ModeSClaims claims_;
   AdsbCheck adsb_;
-  Fault doubted_;                   // What last put a fix in doubt.
+  Fault doubted_;  // What last put a fix in doubt.
+  float doubted_chance_ = 0;
   std::optional<Course> reported_;  // By the last report that had a velocity.
   CourseWatch course_;
   JumpWatch jumps_;

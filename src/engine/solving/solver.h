@@ -83,6 +83,7 @@ struct Rival {
 struct Doubt {
   Fault fault;
   double off_m = 0;
+  float chance = 0;  // Of that fault, given all the evidence.
 };
 
 // What the gate in estimation/risk.h has made of a fix.
