@@ -12,13 +12,16 @@ namespace {
 
 using maths::square;
 
-// The fixes that are averaged for one report span a second. The trials are in journal/gate-cost.md.
-constexpr Duration kLasts = 1200ms;
+// Until the next report, whose fix is weighed. If those between have led the track astray step by
+// step, that one surprises it. The trials are in journal/gate-cost.md.
+constexpr Duration kLasts = 5500ms;
+// Some fix may clear a height where the last did not. Those that are averaged span this.
+constexpr Duration kLastsWithoutHeight = 1200ms;
 // The gate itself takes no notice of a fault that moves a fix by less.
 constexpr double kOnCourseM = 30;
 // Only a track that is known so well bears a fix out.
 constexpr double kSharpM = 25;
-constexpr int kFewestSpare = 2;
+constexpr int kFewestSpare = 2;  // And as many again for each station that is left out.
 constexpr double kMostCoarserHeight = 1.5;
 // The next fix may well do better, and should not take that on.
 constexpr double kDoubtfulHeightM = 140;
@@ -48,7 +51,7 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
     *this = {};
     return;
   }
-  until_ = track.time() + kLasts;
+  passed_ = track.time();
   const Eigen::Matrix2d per_m = root_of(fix.covariance_m2).inverse();
   lasting_ = (per_m * fix.risk->lasting_m2 * per_m).cast<float>();
   variance_m2_ = static_cast<float>(fix.covariance_m2.trace());
@@ -57,13 +60,14 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
   mapped_height_m2_ = static_cast<float>(fix.risk->mapped_height_m2);
 }
 
-std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
-                                       const Fix& fix) const {
-  const bool is_quiet = fix.spare >= kFewestSpare && fix.left_out == 0 && !fix.rival &&
+std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent, const Fix& fix,
+                                       bool has_height) const {
+  const bool is_quiet = fix.spare >= kFewestSpare * (1 + fix.left_out) && !fix.rival &&
                         fix.chi_square < chi_square_limit(fix.spare);
   const double timed_sigma_m = fix.timed_height.value_or(Height{}).sigma_m;
-  if (sent >= until_ || !is_quiet || fix.height_is_own ||
-      timed_sigma_m > kMostCoarserHeight * timed_sigma_m_ || !is_on_course(track, sent, fix)) {
+  if (sent >= passed_ + (has_height ? kLasts : kLastsWithoutHeight) || !is_quiet ||
+      fix.height_is_own || timed_sigma_m > kMostCoarserHeight * timed_sigma_m_ ||
+      !is_on_course(track, sent, fix)) {
     return std::nullopt;
   }
   const Eigen::Matrix2d root_m = root_of(fix.covariance_m2);
