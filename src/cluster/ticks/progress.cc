@@ -1,4 +1,4 @@
-#include "cluster/ticks/shortage.h"
+#include "cluster/ticks/progress.h"
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
@@ -48,19 +48,14 @@ Progress progress_of(const Mesh& mesh) {
           usual_tick_length(mesh.settings().network), unasked_pct};
 }
 
-std::vector<Shortage> shortages_in(const Mesh& mesh) {
-  std::vector<Shortage> shortages;
+// One that has lately changed its gateway counts twice.
+std::size_t stations_heard(const Mesh& mesh) {
+  std::size_t heard = 0;
   for (const Peer& peer : mesh.peers()) {
-    const Pressure pressure = peer.alive ? peer.news.load.pressure : Pressure::kIdle;
-    if (pressure == Pressure::kStarved) {
-      shortages.push_back({peer.id(), Shortage::Of::kProcessors});
-    } else if (mesh.links().was_choked(peer.id())) {
-      shortages.push_back({peer.id(), Shortage::Of::kLinks});
-    } else if (pressure == Pressure::kBusy) {
-      shortages.push_back({peer.id(), Shortage::Of::kComputing});
-    }
+    heard += peer.alive ? peer.news.gateway.stations : 0;
   }
-  return shortages;
+  const std::vector<Station>& stations = mesh.settings().network.stations;
+  return std::min<std::size_t>(heard, std::ranges::count_if(stations, &Station::enabled));
 }
 
 }  // namespace wam::cluster
