@@ -38,3 +38,11 @@ So two figures follow what the engine has lately had, in stations' worth: one fo
 - **They count stations, not receptions.** Agents that thin would hide the rate, and its return would pass for a cold start.
 - **They travel in heartbeats,** so that a voter that has just started does not take the cluster for cold. In the cut they would be simpler, but part of the recording's format for good.
 - An edit needs no rule of its own. Stations that it adds or enables are simply more stations heard, and the rest keep their clocks.
+
+## On separate machines
+
+The first run of `nation-attacked` with both changes did not collapse: 97.9% on two centres of six, and 97.6% on two of three. But its worst 5 s were the first that are scored, 88 and 79%.
+The old window took the ramp for an overload of its own, and reopened by 12% a second, so the ramp lasted 20 s. [The new rule](one-rule.md) ended that.
+
+The ramp also left five seconds of all traffic with the agents, to be sent again while the service had only just begun. Nothing is short of storage then, so gateways now save what is left out at once, as backlog.
+The pieces that the engine gets are then stored twice, which is about a third more for those 7.5 s.

@@ -37,3 +37,15 @@ one station's uploads when it seals, so batch length does not change the number 
 | 50 ms | 127, 123, 120 | 237, 245, 237 | 0.95, 0.90, 0.97 | 3.8, 4.2 |
 
 So it saves a fifth on three nodes and a quarter on 24, for 25 ms of median age. No other single change to the node saves as much. 25 ms stays, since speed may cost nothing in median age.
+
+## 50 ms in large networks
+
+The saving was said not to grow with traffic, but it grows with stations: each upload costs a read, a receipt and a batch, whatever it holds. With uploads every 50 ms too, all CPU on an eighth of `nation` was 0.87 and 0.74 of before,
+and that outside the engine 0.77 and 0.67. The median age rose from 88 to 133 ms, and from 87 to 130. Delivery was the same. Nobody notices that of a deadline of 1.5 s, so **a network of over 240 stations now has ticks of 50 ms.**
+
+| who chooses | verdict |
+|---|---|
+| The proposer, by load | Not built. The cut would need a new field, agents would have to follow each change, and a second loop would act on the same queue as [the rule for overload](one-rule.md). |
+| The number of stations (kept) | Every node knows it, and it is what the saving follows. A large network with little traffic pays the age for nothing. |
+
+Retention had assumed the length. Its guard against a clock that jumps would have kept 1.8 times the history, and the warning of a full disk would have come at half the rate.

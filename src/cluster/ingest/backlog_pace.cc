@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/tick.h"
+
 namespace wam::cluster {
 namespace {
 
@@ -21,7 +23,8 @@ constexpr int kMostTicksHeldDown = 3 * kTicksPerSecond;
 // About the time that a change of pace takes to show.
 constexpr int kHoldTicks = 10;
 
-// 480,000 a second: ten minutes of the peak's backlog drain in about a minute.
+// 480,000 a second: ten minutes of the peak's backlog drain in about a minute. A gateway with
+// more fresh traffic than this may take as much backlog.
 constexpr double kMostPerTick = 12'000;
 // Fresh traffic itself varies by more than this, and a delay that is merely uneven must not starve
 // the backlog.
@@ -56,8 +59,17 @@ bool BacklogPace::queue_stands(Duration delay) {
 }
 
 void BacklogPace::on_tick(const Signs& signs) {
-  fresh_per_tick_ =
-      std::lerp(fresh_per_tick_, static_cast<double>(signs.fresh), 1.0 / kTicksPerSecond);
+  const auto steps = signs.length / engine::kTickLength;
+  double allowed = 0;
+  for (int i = 0; i < steps; ++i) {
+    step(signs, static_cast<double>(signs.fresh) / static_cast<double>(steps));
+    allowed += stopped_ ? 0 : per_tick_;
+  }
+  credit_ = std::min(credit_, 0.0) + allowed;
+}
+
+void BacklogPace::step(const Signs& signs, double fresh) {
+  fresh_per_tick_ = std::lerp(fresh_per_tick_, fresh, 1.0 / kTicksPerSecond);
   const bool stands = signs.delay && queue_stands(*signs.delay);
   const bool crowded = (stands && signs.has_block_on_the_way) || signs.stop;
   ticks_since_fall_ = std::min(ticks_since_fall_ + 1, kQuickAfterTicks);
@@ -74,7 +86,7 @@ void BacklogPace::on_tick(const Signs& signs) {
   }
   stopped_ = signs.stop;
   const double least = std::max(kLeastPartOfFresh * fresh_per_tick_, 1.0);
-  per_tick_ = std::min(std::max(per_tick_, least), kMostPerTick);
+  per_tick_ = std::min(std::max(per_tick_, least), std::max(kMostPerTick, fresh_per_tick_));
   if (stopped_ || per_tick_ >= kNearTheLeast * least) {
     ticks_held_down_ = 0;
   } else if ((crowded || !may_take()) && ++ticks_held_down_ >= kMostTicksHeldDown &&
@@ -82,7 +94,6 @@ void BacklogPace::on_tick(const Signs& signs) {
     seconds_ = {seconds_.back()};
     ticks_held_down_ = 0;
   }
-  credit_ = std::min(credit_, 0.0) + (stopped_ ? 0 : per_tick_);
 }
 
 }  // namespace wam::cluster

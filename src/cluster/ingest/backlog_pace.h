@@ -14,6 +14,7 @@ namespace wam::cluster {
 class BacklogPace {
  public:
   struct Signs {
+    Duration length{};      // Of this tick.
     std::size_t fresh = 0;  // Receptions in this tick.
     // From this gateway's blocks to the publishers. None until one has been settled.
     std::optional<Duration> delay;
@@ -28,7 +29,9 @@ class BacklogPace {
   void on_taken(std::size_t receptions) { credit_ -= static_cast<double>(receptions); }
 
  private:
-  [[nodiscard]] bool queue_stands(Duration delay);  // Call once a tick.
+  // These two go by steps of engine::kTickLength.
+  [[nodiscard]] bool queue_stands(Duration delay);
+  void step(const Signs& signs, double fresh);
 
   std::deque<Duration> latest_delays_;
   std::deque<Duration> seconds_;  // The mean delay of each.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/ticks/room.h"
+#include "cluster/ticks/tick_length.h"
 
 namespace wam::cluster {
 namespace {
@@ -17,6 +18,7 @@ constexpr double kFallPerS = 0.1;
 constexpr double kReadyForTimes = 2;
 // Any more between two ticks is a stop, in which the engine hears nothing.
 constexpr Duration kLongestTick = 1s;
+constexpr int kRiseWhileACutSettlesPct = 10;
 constexpr engine::TickNumber kMostTicksUnseen = 20;
 
 float towards(double warmth, double target, double stations, Duration time) {
@@ -40,6 +42,20 @@ Warmth as_it_begins(Warmth warmth, const recording::Cut& cut, double stations) {
           towards(warmth.tracked, 0, stations, stop)};
 }
 
+bool has_clocks(const Warmth& warmth, double stations) {
+  return warmth.timed >= kTimedEnough * stations;
+}
+
+int share_pct_for(const Warmth& warmth, std::size_t stations) {
+  const auto heard = static_cast<double>(stations);
+  if (stations <= kMostStationsOfASmallNetwork) {
+    return 100;
+  }
+  return has_clocks(warmth, heard)
+             ? std::clamp(static_cast<int>(100 * warmth.tracked / heard), kLeastSharePct, 100)
+             : kLeastSharePct;
+}
+
 }  // namespace
 
 bool reaches(const Warmth& warmth, const recording::Cut& cut) {
@@ -59,20 +75,19 @@ Warmth warmth_after(const Warmth& before, const recording::Cut& cut, std::size_t
 }
 
 void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations) {
-  if (stations <= kMostStationsAtOnce) {
-    return;
-  }
   const auto heard = static_cast<double>(stations);
   const Warmth ready = as_it_begins(before, cut, heard);
-  const bool has_clocks = ready.timed >= kTimedEnough * heard;
-  const int share_pct = std::max(static_cast<int>(100 * ready.tracked / heard), kLeastSharePct);
-  engine::Tick& tick = cut.tick;
-  if (!has_clocks || share_pct < 100) {
-    tick.put_off_pct = static_cast<std::uint8_t>(
-        std::max<int>(tick.put_off_pct, 100 - (has_clocks ? share_pct : kLeastSharePct)));
-    tick.shedding = std::max(tick.shedding,
-                             has_clocks ? engine::Shedding::kSurplus : engine::Shedding::kReports);
+  if (const int share_pct = share_pct_for(ready, stations); share_pct < 100) {
+    engine::Tick& tick = cut.tick;
+    tick.put_off_pct = std::max(tick.put_off_pct, static_cast<std::uint8_t>(100 - share_pct));
+    tick.shedding = std::max(tick.shedding, has_clocks(ready, heard) ? engine::Shedding::kSurplus
+                                                                     : engine::Shedding::kReports);
   }
+}
+
+bool is_only_for_the_ramp(int put_off_pct, const Warmth& warmth, std::size_t stations) {
+  const int share_pct = share_pct_for(warmth, stations);
+  return share_pct < 100 && 100 - put_off_pct >= share_pct - kRiseWhileACutSettlesPct;
 }
 
 }  // namespace wam::cluster

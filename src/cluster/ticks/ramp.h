@@ -13,9 +13,6 @@
 
 namespace wam::cluster {
 
-// No more stations than this are ever held back. The customer's peak has 220.
-constexpr std::size_t kMostStationsAtOnce = 240;
-
 // Whether `warmth` is recent enough to be carried on to that cut.
 [[nodiscard]] bool reaches(const Warmth& warmth, const recording::Cut& cut);
 
@@ -25,5 +22,9 @@ constexpr std::size_t kMostStationsAtOnce = 240;
 
 // Makes the next cut shed at least what the engine is not ready for.
 void ramp_up(const Warmth& before, recording::Cut& cut, std::size_t stations);
+
+// Whether a cut that has lately put so much off did so only for that.
+[[nodiscard]] bool is_only_for_the_ramp(int put_off_pct, const Warmth& warmth,
+                                        std::size_t stations);
 
 }  // namespace wam::cluster

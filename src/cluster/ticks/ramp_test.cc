@@ -50,6 +50,14 @@ TEST_F(Ramp, ALargeColdStartGivesTheClocksAHeadStartAndEndsWithin10s) {
   expect_a_cold_start(run(20s, 10'000));
 }
 
+TEST_F(Ramp, IsToldFromAnOverloadThatPutsMoreOff) {
+  run(5s, 1000);
+  EXPECT_TRUE(is_only_for_the_ramp(cut.tick.put_off_pct, warmth, 1000));
+  EXPECT_FALSE(is_only_for_the_ramp(cut.tick.put_off_pct + 20, warmth, 1000));
+  run(5s, 1000);
+  EXPECT_FALSE(is_only_for_the_ramp(5, warmth, 1000));
+}
+
 TEST_F(Ramp, ASmallNetworkIsNeverHeldBack) {
   EXPECT_EQ(run(10s, 220).traffic, 0s);
   run(20s, 220, 96);

@@ -2,12 +2,17 @@
 // stations, whatever they hold. See journal/tick-length.md.
 #pragma once
 
+#include <cstddef>
+
 #include "engine/tick.h"
 #include "geo/network.h"
 
 namespace wam::cluster {
 
-// While nothing is put off. A multiple of engine::kTickLength.
+// A network of more stations is large. The customer's peak has 220.
+constexpr std::size_t kMostStationsOfASmallNetwork = 240;
+
+// While nothing is put off: twice engine::kTickLength in a large network.
 [[nodiscard]] Duration usual_tick_length(const Network& network);
 
 // Of the ticks after `tick`. The less is taken in, the fewer blocks and ticks are made.

@@ -13,9 +13,6 @@ using engine::TickNumber;
 constexpr Duration kDeletionLag = 2 * recording::kSpanTicks * engine::kTickLength;
 constexpr double kLongestSeconds = 100 * 365 * 86'400.0;
 
-// Few ticks are longer, so a retention time holds at least as many as it would of these.
-constexpr Duration kSlowTick = engine::kTickLength * 9 / 8;
-
 TickNumber span_start(TickNumber tick) {
   return recording::first_tick_of(recording::span_of(tick));
 }
@@ -54,17 +51,21 @@ Duration retention_that_fits(std::uint64_t disk_bytes, double receptions_per_s,
 
 namespace upkeep {
 
-recording::Floors highest_floors(const recording::Retention& retention, TickNumber now) {
+recording::Floors highest_floors(const recording::Retention& retention, TickNumber now,
+                                 Duration tick_length) {
+  // Few ticks are longer, so a retention time holds at least as many as it would of these.
+  const Duration slow_tick = tick_length * 9 / 8;
   const auto floor = [&](Duration keep) {
-    const auto ticks = static_cast<TickNumber>(std::max(keep, 0ns) / kSlowTick);
+    const auto ticks = static_cast<TickNumber>(std::max(keep, 0ns) / slow_tick);
     return span_start(now - std::min(now, ticks));
   };
   return {floor(retention.receptions), floor(retention.reports)};
 }
 
 recording::Floors expired_floors(const recording::Recording& recording,
-                                 const recording::Retention& retention, const engine::Tick& now) {
-  const recording::Floors highest = highest_floors(retention, now.number);
+                                 const recording::Retention& retention, const engine::Tick& now,
+                                 Duration tick_length) {
+  const recording::Floors highest = highest_floors(retention, now.number, tick_length);
   const auto newest_expired = [&](Duration keep, TickNumber floor) -> TickNumber {
     return floor == 0 ? 0
                       : std::min(recording::last_tick_of(recording::span_of(floor)),
@@ -76,22 +77,21 @@ recording::Floors expired_floors(const recording::Recording& recording,
 }
 
 std::optional<Duration> disk_lasts(const recording::Recording& recording,
-                                   const recording::Retention& retention,
-                                   TickNumber packed_through) {
-  constexpr TickNumber kDayTicks = 24h / engine::kTickLength;
-  constexpr TickNumber kLeastTicks = 10s / engine::kTickLength;
+                                   const recording::Retention& retention, TickNumber packed_through,
+                                   Duration tick_length) {
+  const auto day_ticks = static_cast<TickNumber>(24h / tick_length);
+  const auto least_ticks = static_cast<TickNumber>(10s / tick_length);
   const recording::Floors floors = recording.floors();
   const TickNumber start = span_start(std::max(
-      {floors.receptions, floors.reports, packed_through - std::min(packed_through, kDayTicks)}));
-  if (packed_through < start + kLeastTicks) {
+      {floors.receptions, floors.reports, packed_through - std::min(packed_through, day_ticks)}));
+  if (packed_through < start + least_ticks) {
     return std::nullopt;
   }
-  const double seconds =
-      static_cast<double>(packed_through - start) * to_seconds(engine::kTickLength);
+  const double seconds = static_cast<double>(packed_through - start) * to_seconds(tick_length);
   const recording::Footprint footprint = recording.footprint_from(start);
   const double receptions_per_s = static_cast<double>(footprint.reception_bytes) / seconds;
   const double reports_per_s = static_cast<double>(footprint.report_bytes) / seconds;
-  const double lag_s = to_seconds(kDeletionLag);
+  const double lag_s = to_seconds(kDeletionLag * (tick_length / engine::kTickLength));
   const double needed = receptions_per_s * (to_seconds(retention.receptions) + lag_s) +
                         reports_per_s * (to_seconds(retention.reports) + lag_s);
   const recording::DiskUse disk = recording.disk_use();

@@ -25,21 +25,23 @@ struct Sharing {
 
 namespace upkeep {
 
-// No floor is honoured beyond these, whatever the clocks or a cut say. They count ticks.
+// No floor is honoured beyond these, whatever the clocks or a cut say. They count ticks, of the
+// usual `tick_length`.
 [[nodiscard]] recording::Floors highest_floors(const recording::Retention& retention,
-                                               engine::TickNumber now);
+                                               engine::TickNumber now, Duration tick_length);
 
 // The highest floors that keep all that is inside its retention time at tick `now`, and a
 // checkpoint from which to replay it. Reads the disk.
 [[nodiscard]] recording::Floors expired_floors(const recording::Recording& recording,
                                                const recording::Retention& retention,
-                                               const engine::Tick& now);
+                                               const engine::Tick& now, Duration tick_length);
 
 // How long until the disk is full, at the rate of the last day before tick `packed_through`. None
 // if the retention fits, or it is too early to say.
 [[nodiscard]] std::optional<Duration> disk_lasts(const recording::Recording& recording,
                                                  const recording::Retention& retention,
-                                                 engine::TickNumber packed_through);
+                                                 engine::TickNumber packed_through,
+                                                 Duration tick_length);
 
 }  // namespace upkeep
 }  // namespace wam::cluster

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "cluster/ticks/tick_length.h"
 #include "cluster/upkeep/doubt.h"
 #include "cluster/upkeep/repairs.h"
 #include "cluster/upkeep/retention.h"
@@ -33,6 +34,7 @@ bool is_within(Floors floors, Floors limit) {
 // The housekeeping that is done every few seconds, in one job.
 struct Chores {
   recording::Retention retention;
+  Duration tick_length = engine::kTickLength;
   engine::Tick now;
   TickNumber packed_through = 0;
   Floors floors;  // Of the cut.
@@ -57,7 +59,7 @@ struct Chores {
     // A node that began on an archive takes its share of whatever older history the others have.
     const Floors highest = floors.at_least(oldest_held.value_or(before));
     const bool lowers = !is_within(before, highest);
-    const Floors allowed = floors.at_most(highest_floors(retention, now.number));
+    const Floors allowed = floors.at_most(highest_floors(retention, now.number, tick_length));
     // The log vouches for the files that are there, so it is void once some have gone.
     if (log_is_due || lowers || before.at_least(allowed) != before) {
       lost_files = log_is_stored && recording.audit_log().empty();
@@ -78,14 +80,14 @@ struct Chores {
     }
     reach = {recording.floors(),
              recording.first_tick(),
-             {retention, expired_floors(recording, retention, now)},
+             {retention, expired_floors(recording, retention, now, tick_length)},
              log.expired};
     std::string unread;
     for (const recording::Cut& cut :
          recording.read_cuts(reach->first_tick, reach->first_tick, &unread)) {
       oldest = cut.tick.time;
     }
-    lasts = disk_lasts(recording, retention, packed_through);
+    lasts = disk_lasts(recording, retention, packed_through, tick_length);
   }
 };
 
@@ -128,7 +130,7 @@ struct Upkeep::Parts {
   std::uint64_t malformed_messages = 0;
 
   // A floor that went wrong in one proposer's memory would otherwise end repair for good.
-  void check_floors(const recording::Cut& settled, const recording::Retention& retention,
+  void check_floors(const recording::Cut& settled, const recording::Settings& settings,
                     Floors own) {
     const Floors claimed = roster.highest_claimed().value_or(settled.floors).at_least({1, 1});
     true_floors = settled.floors.at_most(claimed);
@@ -141,7 +143,8 @@ struct Upkeep::Parts {
     expired = expired.at_least(settled.floors.at_most(roster.surely_reached()));
     const Floors stored = chores.reach ? chores.reach->expired : Floors{};
     const bool is_stored =
-        is_within(expired, stored.at_least(highest_floors(retention, settled.tick.number)));
+        is_within(expired, stored.at_least(highest_floors(settings.retention, settled.tick.number,
+                                                          usual_tick_length(settings.network))));
     if (!is_stored && chores.reach) {
       chores_at = {};
     }
@@ -177,7 +180,8 @@ struct Upkeep::Parts {
   }
 
   void do_chores(const UpkeepInput& input) {
-    const auto next = std::make_shared<Chores>(Chores{input.settings.retention});
+    const auto next = std::make_shared<Chores>(
+        Chores{input.settings.retention, usual_tick_length(input.settings.network)});
     if (input.settled != nullptr) {
       next->now = input.settled->tick;
       next->floors = input.settled->floors;
@@ -225,7 +229,7 @@ void Upkeep::poll(const UpkeepInput& input) {
   parts.doubt.poll(input);
   if (input.settled != nullptr) {
     const Floors own = parts.recording.floors();
-    parts.check_floors(*input.settled, input.settings.retention, own);
+    parts.check_floors(*input.settled, input.settings, own);
     parts.repairs.poll(input, input.settled->floors.at_least(own));
     const WallTime since = std::max(parts.repairs.all_read_since(), parts.chores.oldest);
     parts.unread_for =

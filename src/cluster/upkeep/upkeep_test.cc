@@ -346,6 +346,14 @@ TEST(Upkeep, WarnsOfADiskThatCannotHoldTheRetention) {
   EXPECT_FALSE(world.news(1).disk_lasts);
 }
 
+TEST(Retention, OfLongTicksKeepsAsMuchTimeAndNotAsManyTicks) {
+  constexpr engine::TickNumber kNow = 1'000'000;
+  for (const Duration tick : {25ms, 50ms}) {
+    const auto kept = static_cast<int>(kNow - highest_floors({2h, 2h}, kNow, tick).receptions);
+    EXPECT_NEAR(to_seconds(kept * tick), 6500, 110);
+  }
+}
+
 TEST(Retention, ThirtyDaysAtPeakNeedAboutFiveTerabytes) {
   EXPECT_GT(retention_that_fits(5'500'000'000'000, 150'000, {3, 1}), 30 * 24h);
   EXPECT_LT(retention_that_fits(3'000'000'000'000, 150'000, {3, 1}), 30 * 24h);

@@ -1,0 +1,38 @@
+// A network of so many stations that its ticks are long.
+#include <gtest/gtest.h>
+
+#include "cluster/ticks/tick_length.h"
+#include "outsiders.h"
+#include "run.h"
+#include "service.h"
+
+namespace wam::simulation {
+namespace {
+
+constexpr int kIdleStations = cluster::kMostStationsOfASmallNetwork;
+
+TEST(LargeNetwork, HasTicksOf50MsAndNoRampWhileFewStationsAreHeard) {
+  World world(1, 3, kIdleStations);
+  const Outsiders outsiders{world};
+  world.timeline.run_for(3s);
+  const engine::TickNumber before = world.witness.last_tick();
+  world.timeline.run_for(5s);
+  EXPECT_NEAR(static_cast<double>(world.witness.last_tick() - before), 100, 2);
+  EXPECT_GE(service_between(world, 3s, 8s).reports, 18);
+  for (const auto& [number, sighting] : world.witness.ticks()) {
+    ASSERT_EQ(sighting.publication.tick.shedding, engine::Shedding::kNothing) << number;
+  }
+}
+
+class LargeNetworks : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeNetworks, testing::Range(0, 4));
+
+TEST_P(LargeNetworks, KeepThePromisesThroughTheSeededFaults) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    const Result result = run({.seed = 5 * GetParam() + seed, .idle_stations = kIdleStations});
+    EXPECT_EQ(result.failure, std::nullopt) << result.story;
+  }
+}
+
+}  // namespace
+}  // namespace wam::simulation
