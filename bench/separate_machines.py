@@ -91,13 +91,7 @@ def prepare(options: argparse.Namespace) -> None:
 def tape(options: argparse.Namespace) -> None:
     kit = Kit(options.kit)
     when = ("--seconds", kit.plan.seconds, "--start-ns", TAPE_START_S * 10**9)
-    made = subprocess.run(
-        [str(word) for word in (*kit.sim, *when, "--out", options.tape, "--tape")],
-        stderr=subprocess.PIPE,
-        text=True,
-    )
-    print(made.stderr.splitlines()[-1])  # How many receptions there are.
-    sys.exit(made.returncode)
+    harness.run(*kit.sim, *when, "--out", options.tape, "--tape")
 
 
 def shift_for(start_s: int) -> str:
@@ -151,7 +145,7 @@ def send(kit: Kit, options: argparse.Namespace) -> None:
     bundle = kit.bundle("concentrator", options.data)
     share = f"--share={kit.plan.senders.index(options.host) + 1}/{len(kit.plan.senders)}"
     how = ("--tape", shift_for(options.start), share, "--connections-per-station")
-    log = options.out / "play.log"
+    log, stolen_before_s = options.out / "play.log", stolen_s()
     player = start(kit.wam, "play", options.tape, *how, "--cluster", bundle, log=log)
     with contextlib.suppress(subprocess.TimeoutExpired):
         player.wait(options.start + kit.plan.seconds + LINGER_S - time.time())
@@ -160,7 +154,8 @@ def send(kit: Kit, options: argparse.Namespace) -> None:
     counts = [line for line in log.read_text().splitlines() if "handed over" in line]
     centres = len(kit.plan.centres)
     print(*counts[-centres:], sep="\n")
-    print(f"{(used.ru_utime + used.ru_stime) / kit.plan.seconds:.2f} cores")
+    cores = (used.ru_utime + used.ru_stime) / kit.plan.seconds
+    print(f"{cores:.2f} cores; {(stolen_s() - stolen_before_s) / kit.plan.seconds:.2f} stolen")
     sys.exit(player.returncode)
 
 
