@@ -36,6 +36,18 @@ of a slow radar's passes.
 | A plot at a Mode S aircraft that has no velocity or squawk yet starts no track. A track over 400 m away is no rival. The meter of garbling counts only time that was heard. | 790 | 275 | Tracks begun in the first 10 s fell from 5,000 to 1,500. The meter took its first 25 ms for 4 s, so every station was pooled for two seconds. It did the same when an overload ended. |
 | A test of makes skips the trials that bear on no split. | 695 | 255 | |
 
+**A wrong step.** Ending followers everywhere lost nothing on `nation`, but 0.9 point of Mode S delivery in the second world's `dense_radio` (seed 7711),
+whose corridor hides Mode S aircraft more often. Keeping only the hidden ones won nothing back. So followers stay wherever the pool is searched,
+which costs `dense-radio` 100 updates a second.
+
+**After shedding.** A silence of 3.5 s made every Mode S aircraft faint for 15 s. All plots then needed a contest, and each aircraft in thick clutter got a
+follower, which lasted. A silence of all aircraft, or an overload that puts off over half, is now not counted.
+
+| `dense-radio`, in the 11 s after 5 s of shedding | contests a second | new tracks | tiles but the busiest, ms a second |
+|---|---|---|---|
+| before | 3,960 | 1,410 | 240 |
+| after | 720 | 17 | 71 |
+
 ## Lanes
 
 | design | later | |

@@ -50,7 +50,7 @@ TEST(Interference, MadeUpAddressesFillOnlyTheirOwnPlace) {
                             .position_ecef_m = floats(at_km(east_km, 0)),
                             .sigma_m = 20,
                             .confirmed = confirmed};
-    table.on_sightings({&sighting, 1});
+    table.on_sightings({&sighting, 1}, {1, kStart});
     return table.find(sighting.target) != nullptr;
   };
   for (Address address = 1; address <= 5000; ++address) {

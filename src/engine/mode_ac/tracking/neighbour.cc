@@ -71,13 +71,13 @@ double ModeSNeighbour::probability(WallTime time) const {
 
 bool ModeSNeighbour::is_faint(WallTime time) const {
   constexpr Duration kLasts = 15s;
-  return time - last.time > kLateSighting || time - overdue_at < kLasts;
+  return time - std::max(last.time, excused_until) > kLateSighting || time - overdue_at < kLasts;
 }
 
 void ModeSNeighbour::on_sighting(const Sighting& sighting) {
-  if (last.time.ns == 0) {
+  if (last.time.ns == 0 || (last.time < excused_until && !sighting.velocity_ecef_m_per_s)) {
     first_sighted = sighting.time;
-  } else if (sighting.time - last.time > kLateSighting) {
+  } else if (sighting.time - std::max(last.time, excused_until) > kLateSighting) {
     overdue_at = sighting.time;
   }
   if (last.velocity_ecef_m_per_s && sighting.velocity_ecef_m_per_s && sighting.time > last.time) {

@@ -38,6 +38,7 @@ struct ModeSNeighbour {
   Target target;
   Sighting last;
   WallTime first_sighted;
+  WallTime excused_until;  // No aircraft could be sighted then, so that silence tells nothing.
   float acceleration_m_per_s2 = 0;  // Between its last two sightings.
   WallTime overdue_at;              // When it was last sighted late.
   WallTime stranger_at;             // When it was last given a reply that it cannot have sent.

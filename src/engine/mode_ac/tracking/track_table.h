@@ -17,8 +17,8 @@ namespace wam::engine {
 // Adding an aircraft may move the others of its kind in memory. Only sweep() changes their order.
 class TrackTable {
  public:
-  std::uint32_t add(Track track);  // Returns its row.
-  void on_sightings(std::span<const Sighting> sightings);
+  std::uint32_t add(Track track);                                            // Returns its row.
+  void on_sightings(std::span<const Sighting> sightings, const Tick& tick);  // In every tick.
   [[nodiscard]] bool on_rumour(const Rumour& rumour);  // False if there is no room.
 
   // Forgets what has ended, naming the targets that do, and moves the footprints. Call it every
@@ -107,6 +107,7 @@ class TrackTable {
   boost::container::flat_map<Code, float> code_shares_;
   GroundGrid track_grid_;
   GroundGrid mode_s_grid_;
+  WallTime sighted_;  // When a tick last brought one.
   bool may_have_crowd_ = false;
 };
 
