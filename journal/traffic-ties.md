@@ -92,3 +92,15 @@ One fit of all islands would be simpler, but its cost grows with their cube, ins
 The odd networks' new figures also have a change to which sites are suspect. The test is `OddNetworks.IslandsThatOnlyAircraftTieDoNotDriftApart`.
 
 One dense fit of all tied islands was built after all, as a second pass over the old pairs (b3a34ca1). It too left no wrong report in 11005940, and gained it 3 points. It gained nothing on `ordinary-day`, and stops at 256 islands, so it was not kept.
+
+## The cost of holding neighbours
+
+On `ordinary-day`, 18 islands are nearly all neighbours. Each one's fit added every crossing of the last 2 s again, ten times a second: 42 of the calibrator's 66 ms a second, and ticks of 10 ms.
+Crossings are now summed once for each set of islands that they name, and each fit adds those sums. The estimator is the same, but for rounding.
+From 10 to 30 s the calibrator takes 31 ms a second for 62, side by side, and its longest tick 4.8 ms for 9.5.
+
+Running sums from one adjustment to the next were not built. A crossing is in terms of stamps, so that it stays true as the clocks move. Its misfit, its islands and whether it is an outlier all change with each adjustment.
+One graph is the dense fit above, which lost.
+
+**Seconders.** In a city where 200 stations hear 66 beacons, each two cells have 200 bridges, and every two of those were compared (`dense_network_cost_grows_fast`). A bridge now stops at the first that agrees with it, with the same result.
+The calibrator still takes 130 ms a second there, for 12 in a town with a tenth of the paths. It is linear in the paths, which the simulator's beacons fill more slowly than the receptions. The fits take 185 ms.

@@ -216,20 +216,21 @@ void ClockAdjustment::drop_foreign_readings() {
   }
 }
 
-// Marks each bridge that another between the same two cells agrees with.
+// Marks each bridge that another between the same two cells agrees with. Most agree with the first
+// that they are compared with.
 void ClockAdjustment::find_seconders() {
   last_of_pair_.assign(fit_.pair_count(), kNone);
   earlier_of_pair_.resize(bridges_.size());
   for (std::uint32_t i = 0; i < bridges_.size(); ++i) {
-    Bridge& one = bridges_[i];
     earlier_of_pair_[i] = std::exchange(last_of_pair_[fit_.pair_of(i)], i);
-    for (std::uint32_t j = earlier_of_pair_[i]; j != kNone; j = earlier_of_pair_[j]) {
-      Bridge& other = bridges_[j];
+  }
+  for (std::uint32_t i = 0; i < bridges_.size(); ++i) {
+    Bridge& one = bridges_[i];
+    for (std::uint32_t j = last_of_pair_[fit_.pair_of(i)]; j != kNone && !one.seconded;
+         j = earlier_of_pair_[j]) {
+      const Bridge& other = bridges_[j];
       const double apart_ns = one.from->ns - one.to->ns - (other.from->ns - other.to->ns);
-      if (std::abs(apart_ns) < PathBias::kGrossNs) {
-        one.seconded = true;
-        other.seconded = true;
-      }
+      one.seconded = j != i && std::abs(apart_ns) < PathBias::kGrossNs;
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <boost/pending/disjoint_sets.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "engine/calibration/fit/arithmetic.h"
@@ -42,15 +43,23 @@ struct Line {
   bool held = false;        // Whether the two were together already.
 };
 
+using IslandSet = boost::container::small_vector<IslandId, 6>;  // Rising.
+
 // A crossing, as the clocks now stand.
 struct Misfit {
-  struct Term {
-    IslandId island = 0;
-    double factor = 0;
-  };
-  boost::container::small_vector<Term, 6> terms;
+  IslandSet islands;
+  boost::container::small_vector<double, 6> factors;
   Point point;  // Of the islands times their factors.
-  bool joins = false;
+};
+
+// The sums over all misfits of one set of islands. Each is in the fits of many neighbours.
+struct Sums {
+  IslandSet islands;
+  std::size_t near = 0;  // Only these are summed.
+  std::size_t far = 0;
+  // Of the weights times 1, s and s squared, for each two islands: the lower triangle, by rows.
+  std::vector<Eigen::Vector3d> information;
+  std::vector<Eigen::Vector2d> gradient;
 };
 
 struct Tie {
@@ -91,48 +100,113 @@ std::optional<Line> join(std::span<const Point> points) {
   return line.variance_ns2 < square(kWorstTieNs) ? std::optional(line) : std::nullopt;
 }
 
-// Drops the crossings that are of no more use.
-std::vector<Misfit> misfits_of(std::vector<Crossing>& crossings, const Records& records,
-                               NetworkTime now) {
-  const auto time_ns = [&](const Crossing::End& end) {
-    const StationRecord& station = records.stations[end.station];
-    return station.adjusted->map.ns_after(now, end.stamp) - station.correction.bias_ns;
-  };
-  const auto has_a_clock = [&](const Crossing::End& end) {
-    return records.stations[end.station].adjusted.has_value();
-  };
-  std::erase_if(crossings, [&](const Crossing& crossing) {
-    return !std::ranges::all_of(crossing.ends, has_a_clock) ||
-           std::abs(time_ns(crossing.ends.front())) >= to_ns(kOldestTie);
-  });
-  std::vector<Misfit> misfits;
-  for (const Crossing& crossing : crossings) {
-    const double first_ns = time_ns(crossing.ends.front());
-    Misfit misfit{{}, {first_ns * 1e-9, -crossing.sum_ns, crossing.variance_ns2}, crossing.joins};
-    for (const Crossing::End& end : crossing.ends) {
-      const AdjustedClock& clock = *records.stations[end.station].adjusted;
-      misfit.point.late_ns += end.factor * (time_ns(end) - first_ns);
-      misfit.point.variance_ns2 += clock.growth_ns2_per_s2 * square(end.factor * misfit.point.s);
-      const auto own = std::ranges::find(misfit.terms, clock.island, &Misfit::Term::island);
-      (own != misfit.terms.end() ? *own : misfit.terms.emplace_back(Misfit::Term{clock.island}))
-          .factor += end.factor;
+struct Misfits {
+  std::vector<Sums> sums;
+  std::vector<std::vector<std::size_t>> by_island;  // Places in `sums`.
+  boost::unordered_flat_map<IslandSet, std::size_t, boost::hash<IslandSet>> places;
+  std::map<GraphFit::Edge, std::vector<Point>> apart;  // How late the second is.
+
+  void add(const Misfit& misfit) {
+    const std::size_t count = misfit.islands.size();
+    const auto [place, is_new] = places.try_emplace(misfit.islands, sums.size());
+    if (is_new) {
+      sums.push_back({misfit.islands,
+                      0,
+                      0,
+                      {count * (count + 1) / 2, Eigen::Vector3d::Zero()},
+                      {count, Eigen::Vector2d::Zero()}});
+      for (const IslandId island : misfit.islands) {
+        by_island[island].push_back(place->second);
+      }
     }
-    if (misfit.terms.size() > 1) {
-      misfits.push_back(std::move(misfit));
+    Sums& own = sums[place->second];
+    const auto [s, late_ns, variance_ns2] = misfit.point;
+    if (!is_near(late_ns, variance_ns2)) {
+      ++own.far;
+      return;
+    }
+    ++own.near;
+    const Eigen::Vector3d powers = Eigen::Vector3d(1, s, s * s) / variance_ns2;
+    auto information = own.information.begin();
+    for (std::size_t one = 0; one < count; ++one) {
+      own.gradient[one] += misfit.factors[one] * late_ns * powers.head<2>();
+      for (std::size_t other = 0; other <= one; ++other) {
+        *information++ += misfit.factors[one] * misfit.factors[other] * powers;
+      }
+    }
+  }
+};
+
+// What a crossing needs of a station's record. Thousands of them read it.
+struct Clock {
+  std::optional<AdjustedClock> adjusted;
+  double bias_ns = 0;
+
+  [[nodiscard]] double ns_after(NetworkTime now, StationTime stamp) const {
+    return adjusted->map.ns_after(now, stamp) - bias_ns;
+  }
+};
+
+Misfit misfit_of(const Crossing& crossing, std::span<const Clock> clocks, NetworkTime now) {
+  const Crossing::End& first = crossing.ends.front();
+  const double first_ns = clocks[first.station].ns_after(now, first.stamp);
+  Misfit misfit{.point = {first_ns * 1e-9, -crossing.sum_ns, crossing.variance_ns2}};
+  for (const auto& [station, stamp, factor] : crossing.ends) {
+    const AdjustedClock& clock = *clocks[station].adjusted;
+    misfit.point.late_ns += factor * (clocks[station].ns_after(now, stamp) - first_ns);
+    misfit.point.variance_ns2 += clock.growth_ns2_per_s2 * square(factor * misfit.point.s);
+    const auto own = std::ranges::lower_bound(misfit.islands, clock.island);
+    const auto place = own - misfit.islands.begin();
+    if (own != misfit.islands.end() && *own == clock.island) {
+      misfit.factors[place] += factor;
+    } else {
+      misfit.islands.insert(own, clock.island);
+      misfit.factors.insert(misfit.factors.begin() + place, factor);
+    }
+  }
+  return misfit;
+}
+
+// Drops the crossings that are of no more use.
+Misfits misfits_of(std::vector<Crossing>& crossings, const Records& records,
+                   std::size_t island_count, NetworkTime now) {
+  std::vector<Clock> clocks(crossings.empty() ? 0 : records.stations.size());
+  for (std::size_t index = 0; index < clocks.size(); ++index) {
+    clocks[index] = {records.stations[index].adjusted, records.stations[index].correction.bias_ns};
+  }
+  std::erase_if(crossings, [&](const Crossing& crossing) {
+    const Crossing::End& first = crossing.ends.front();
+    return std::ranges::any_of(crossing.ends,
+                               [&](const auto& end) { return !clocks[end.station].adjusted; }) ||
+           std::abs(clocks[first.station].ns_after(now, first.stamp)) >= to_ns(kOldestTie);
+  });
+  Misfits misfits;
+  misfits.by_island.resize(island_count);
+  for (const Crossing& crossing : crossings) {
+    const Misfit misfit = misfit_of(crossing, clocks, now);
+    if (misfit.islands.size() == 1) {
+      continue;
+    }
+    misfits.add(misfit);
+    const IslandId guest = clocks[crossing.ends.front().station].adjusted->island;
+    const IslandId host =
+        misfit.islands[std::ranges::min_element(misfit.factors) - misfit.factors.begin()];
+    if (crossing.joins && guest != host) {
+      misfits.apart[std::minmax(host, guest)].emplace_back(misfit.point).late_ns *=
+          host < guest ? 1 : -1;
     }
   }
   return misfits;
 }
 
-using MisfitsByIsland = std::vector<std::vector<const Misfit*>>;
-
 // Those that most of the crossings which they share with `home` put near it, rising.
-std::vector<IslandId> neighbours_of(IslandId home, const MisfitsByIsland& all) {
+std::vector<IslandId> neighbours_of(IslandId home, const Misfits& all) {
   boost::container::flat_map<IslandId, std::pair<std::size_t, std::size_t>> counts;
-  for (const Misfit* misfit : all[home]) {
-    for (const Misfit::Term& term : misfit->terms) {
-      auto& [near, far] = counts[term.island];
-      ++(is_near(misfit->point.late_ns, misfit->point.variance_ns2) ? near : far);
+  for (const std::size_t place : all.by_island[home]) {
+    for (const IslandId island : all.sums[place].islands) {
+      auto& [near, far] = counts[island];
+      near += all.sums[place].near;
+      far += all.sums[place].far;
     }
   }
   std::vector<IslandId> neighbours;
@@ -144,69 +218,85 @@ std::vector<IslandId> neighbours_of(IslandId home, const MisfitsByIsland& all) {
   return neighbours;
 }
 
-// Fits the offsets and rates of all its neighbours together, against `home`.
-void hold_neighbours(IslandId home, const MisfitsByIsland& all, std::vector<Tie>& ties) {
-  std::vector<IslandId> islands = neighbours_of(home, all);
-  const auto count = std::ssize(islands);
-  islands.push_back(home);
-  Eigen::MatrixXd information = Eigen::MatrixXd::Zero(2 * count + 2, 2 * count + 2);
-  Eigen::VectorXd gradient = Eigen::VectorXd::Zero(2 * count + 2);
-  information.diagonal() = Eigen::Vector2d(1 / square(kAnyOffsetNs), 1 / square(kRateStepNsPerS))
-                               .replicate(count + 1, 1);
-  const auto add = [&](const Misfit& misfit) {
-    boost::container::small_vector<std::pair<Eigen::Index, double>, 6> terms;
-    for (const auto& [island, factor] : misfit.terms) {
-      const auto at = std::ranges::find(islands, island);
-      if (at == islands.end()) {
-        return;
-      }
-      terms.emplace_back(2 * (at - islands.begin()), factor);
-    }
-    const Eigen::Vector2d slope(1, misfit.point.s);
-    for (const auto& [row, one] : terms) {
-      const Eigen::Vector2d weighted = one / misfit.point.variance_ns2 * slope;
-      gradient.segment<2>(row) += weighted * misfit.point.late_ns;
-      for (const auto& [column, other] : terms) {
-        information.block<2, 2>(row, column) += other * weighted * slope.transpose();
-      }
-    }
-  };
-  for (const IslandId island : islands) {
-    for (const Misfit* misfit : all[island]) {
-      if (misfit->terms.front().island == island &&
-          is_near(misfit->point.late_ns, misfit->point.variance_ns2)) {
-        add(*misfit);
-      }
-    }
-  }
-  const Eigen::MatrixXd covariance =
-      Cholesky(information.topLeftCorner(2 * count, 2 * count)).inverse();
-  const Eigen::VectorXd step = covariance.lazyProduct(gradient.head(2 * count));
-  for (Eigen::Index i = 0; i < 2 * count; i += 2) {
-    if (covariance(i, i) < square(kWorstTieNs)) {
-      ties.push_back({{home, islands[i / 2]}, {step[i], step[i + 1], covariance(i, i), true}});
-    }
-  }
-}
+// The offsets and rates of all of an island's neighbours, against it.
+class NeighbourFit {
+ public:
+  explicit NeighbourFit(const Misfits& all) : all_(all), rows_(all.by_island.size(), kOutside) {}
 
-std::vector<Tie> find_ties(std::span<const Misfit> misfits, std::size_t island_count) {
-  MisfitsByIsland by_island(island_count);
-  std::map<GraphFit::Edge, std::vector<Point>> apart;  // How late the second is.
-  for (const Misfit& misfit : misfits) {
-    for (const Misfit::Term& term : misfit.terms) {
-      by_island[term.island].push_back(&misfit);
+  void hold(IslandId home, std::vector<Tie>& ties) {
+    const std::vector<IslandId> islands = neighbours_of(home, all_);
+    const auto count = std::ssize(islands);
+    if (count == 0) {
+      return;
     }
-    const IslandId guest = misfit.terms.front().island;
-    const IslandId host = std::ranges::min(misfit.terms, {}, &Misfit::Term::factor).island;
-    if (misfit.joins && guest != host) {
-      apart[std::minmax(host, guest)].emplace_back(misfit.point).late_ns *= host < guest ? 1 : -1;
+    rows_[home] = kHome;
+    for (Eigen::Index i = 0; i < count; ++i) {
+      rows_[islands[i]] = 2 * i;
+    }
+    information_.setZero(2 * count, 2 * count);
+    information_.diagonal() =
+        Eigen::Vector2d(1 / square(kAnyOffsetNs), 1 / square(kRateStepNsPerS)).replicate(count, 1);
+    gradient_.setZero(2 * count);
+    add_those_led_by(home);
+    for (const IslandId island : islands) {
+      add_those_led_by(island);
+    }
+    const Eigen::MatrixXd covariance = Cholesky(information_).inverse();
+    const Eigen::VectorXd step = covariance.lazyProduct(gradient_);
+    for (Eigen::Index i = 0; i < 2 * count; i += 2) {
+      rows_[islands[i / 2]] = kOutside;
+      if (covariance(i, i) < square(kWorstTieNs)) {
+        ties.push_back({{home, islands[i / 2]}, {step[i], step[i + 1], covariance(i, i), true}});
+      }
+    }
+    rows_[home] = kOutside;
+  }
+
+ private:
+  static constexpr Eigen::Index kOutside = -2;
+  static constexpr Eigen::Index kHome = -1;
+
+  void add_those_led_by(IslandId lowest) {
+    const auto is_outside = [&](IslandId island) { return rows_[island] == kOutside; };
+    for (const std::size_t place : all_.by_island[lowest]) {
+      const Sums& sums = all_.sums[place];
+      if (sums.islands.front() == lowest && std::ranges::none_of(sums.islands, is_outside)) {
+        add(sums);
+      }
     }
   }
+
+  // To the lower triangle.
+  void add(const Sums& sums) {
+    for (std::size_t one = 0; one < sums.islands.size(); ++one) {
+      const Eigen::Index row = rows_[sums.islands[one]];
+      if (row == kHome) {
+        continue;
+      }
+      gradient_.segment<2>(row) += sums.gradient[one];
+      for (std::size_t other = 0; other <= one; ++other) {
+        if (const Eigen::Index column = rows_[sums.islands[other]]; column != kHome) {
+          const Eigen::Vector3d& both = sums.information[one * (one + 1) / 2 + other];
+          information_.block<2, 1>(row, column) += both.head<2>();
+          information_.block<2, 1>(row, column + 1) += both.tail<2>();
+        }
+      }
+    }
+  }
+
+  const Misfits& all_;
+  std::vector<Eigen::Index> rows_;  // By island.
+  Eigen::MatrixXd information_;
+  Eigen::VectorXd gradient_;
+};
+
+std::vector<Tie> find_ties(const Misfits& misfits) {
   std::vector<Tie> ties;
-  for (IslandId island = 0; island < island_count; ++island) {
-    hold_neighbours(island, by_island, ties);
+  NeighbourFit fit(misfits);
+  for (IslandId island = 0; island < misfits.by_island.size(); ++island) {
+    fit.hold(island, ties);
   }
-  for (const auto& [edge, points] : apart) {
+  for (const auto& [edge, points] : misfits.apart) {
     if (const std::optional<Line> line = join(points)) {
       ties.push_back({edge, *line});
     }
@@ -216,11 +306,11 @@ std::vector<Tie> find_ties(std::span<const Misfit> misfits, std::size_t island_c
 
 // A large shift is made only where nothing else joins the two. If something does, then one of the
 // islands disagrees with itself, and a compromise would spread its error.
-std::vector<Tie> choose_ties(std::span<const Misfit> misfits, std::size_t island_count) {
-  std::vector<Tie> found = find_ties(misfits, island_count);
+std::vector<Tie> choose_ties(const Misfits& misfits) {
+  std::vector<Tie> found = find_ties(misfits);
   std::ranges::stable_sort(
       found, {}, [](const Tie& tie) { return std::pair(!tie.line.held, tie.line.variance_ns2); });
-  boost::disjoint_sets_with_storage<> joined(island_count);
+  boost::disjoint_sets_with_storage<> joined(misfits.by_island.size());
   std::vector<Tie> chosen;
   for (const Tie& tie : found) {
     if (tie.line.held || joined.find_set(tie.edge.first) != joined.find_set(tie.edge.second)) {
@@ -240,7 +330,7 @@ std::vector<Island> tie_by_traffic(std::span<const Island> islands,
   std::vector<GraphFit::Difference> offsets;
   std::vector<GraphFit::Difference> rates;
   for (const auto& [edge, line] :
-       choose_ties(misfits_of(crossings, records, now), islands.size())) {
+       choose_ties(misfits_of(crossings, records, islands.size(), now))) {
     edges.push_back(edge);
     offsets.push_back({line.late_ns, 1 / line.variance_ns2});
     rates.push_back({line.ns_per_s * 1e-9, 1 / line.variance_ns2});
