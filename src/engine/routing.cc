@@ -14,6 +14,10 @@ namespace {
 
 // A network of up to this many stations can afford to sample every frame.
 constexpr std::size_t kMostSampledInFull = 100;
+// A station that hears little has the sample of the customer's 220, which can follow free clocks
+// under a thin sky. With so many receptions in a batch it is halved, and again at twice as many.
+constexpr int kQuietSampleBits = 2;
+constexpr std::size_t kFewestOfABusyBatch = 8;
 
 // The processor cannot follow 96 lists that grow at once, and would wait for each new cache line.
 constexpr std::size_t kFetchedAhead = 4;
@@ -92,11 +96,28 @@ Route route_of(const Reception& reception, const BeaconSieve* beacons) {
                     beacons);
 }
 
+Route route_of(const Reception& reception, const BeaconSieve& beacons, int sample_bits) {
+  return find_route(reception, sample_bits, &beacons);
+}
+
 BeaconSieve::BeaconSieve(const Network& network)
-    : beacons_(network.beacons), sample_bits_(engine::sample_bits(network)) {
+    : beacons_(network.beacons),
+      stations_(network.stations),
+      sample_bits_(engine::sample_bits(network)) {
   for (const Beacon& beacon : beacons_) {
     sieve_[scramble(beacon.address) >> (32 - kBits)] = true;
   }
+}
+
+int BeaconSieve::sample_bits(StationId station, std::size_t count) const {
+  const int bits = kQuietSampleBits + static_cast<int>(std::bit_width(count / kFewestOfABusyBatch));
+  if (bits >= sample_bits_) {
+    return sample_bits_;
+  }
+  const auto own = std::ranges::lower_bound(stations_, station, {}, &Station::id);
+  return own != stations_.end() && own->id == station && own->clock != ClockSource::kBeacon
+             ? bits
+             : sample_bits_;
 }
 
 bool BeaconSieve::may_hold(Address address) const {
@@ -116,9 +137,9 @@ void mark_beacons(const Network& network, std::span<Reception> receptions) {
 }
 
 [[gnu::flatten]] void mark_and_deal(std::span<const Reception> receptions,
-                                    const BeaconSieve& beacons, TickInput& input) {
+                                    const BeaconSieve& beacons, int sample_bits, TickInput& input) {
   for (const Reception& reception : receptions) {
-    const Route route = find_route(reception, beacons.sample_bits(), &beacons);
+    const Route route = find_route(reception, sample_bits, &beacons);
     if (route.common) {
       input.common.receptions.emplace_back(reception).from_beacon = !route.lane;
     }
@@ -128,7 +149,8 @@ void mark_beacons(const Network& network, std::span<Reception> receptions) {
   }
 }
 
-void deal(const Traffic& traffic, const LaneSet& lanes, TickInput& input, int sample_bits) {
+void deal(const Traffic& traffic, const LaneSet& lanes, TickInput& input,
+          const BeaconSieve* sampling) {
   std::span<const Reception> rest = traffic.receptions;
   for (const Batch& batch : traffic.batches) {
     const auto own = rest.first(std::min<std::size_t>(batch.count, rest.size()));
@@ -138,6 +160,8 @@ void deal(const Traffic& traffic, const LaneSet& lanes, TickInput& input, int sa
     }
     Batch& common = input.common.batches.emplace_back(batch);
     common.count = 0;
+    const int sample_bits =
+        sampling != nullptr ? sampling->sample_bits(batch.station, batch.count) : kUsualSampleBits;
     for (const Reception& reception : own) {
       const Route route = find_route(reception, sample_bits);
       if (route.common) {

@@ -1,5 +1,5 @@
-// Which stage needs which reception. The answer depends on the reception and the network alone, and
-// a block records it, so any holder of a block can cut out another node's part of it.
+// Which stage needs which reception. The answer depends on the reception, its batch and the network
+// alone, and a block records it, so any holder of a block can cut out another node's part of it.
 #pragma once
 
 #include <array>
@@ -35,7 +35,8 @@ struct Route {
   bool common = false;
 };
 
-// The route depends only on the network, the frame and this, which changes every 4.3 s.
+// The route depends only on the network, the frame, the sample's bits and this, which changes
+// every 4.3 s.
 [[nodiscard]] constexpr std::int64_t routing_period(const Reception& reception) {
   return reception.delivered.ns >> 32;
 }
@@ -54,26 +55,32 @@ class BeaconSieve {
   [[nodiscard]] bool may_hold(Address address) const;
   [[nodiscard]] bool holds(const Frame& frame) const;
   [[nodiscard]] int sample_bits() const { return sample_bits_; }
+  // Fewer again for a batch of `count` receptions, if aircraft may have to time its station and it
+  // hears little. Its sample then holds all that any other does.
+  [[nodiscard]] int sample_bits(StationId station, std::size_t count) const;
 
  private:
   static constexpr int kBits = 14;
 
   std::span<const Beacon> beacons_;
+  std::span<const Station> stations_;
   int sample_bits_;
   std::bitset<std::size_t{1} << kBits> sieve_;  // Rules out nearly every aircraft without a search.
 };
 
 // With `beacons`, as if the reception had been marked, for the price of one parity check.
 [[nodiscard]] Route route_of(const Reception& reception, const BeaconSieve* beacons = nullptr);
+[[nodiscard]] Route route_of(const Reception& reception, const BeaconSieve& beacons,
+                             int sample_bits);
 
 // Sets `from_beacon` on each reception.
 void mark_beacons(const Network& network, std::span<Reception> receptions);
 
 // Appends to the common input and to those of `lanes`. Backlog is left out.
 void deal(const Traffic& traffic, const LaneSet& lanes, TickInput& input,
-          int sample_bits = kUsualSampleBits);
+          const BeaconSieve* sampling = nullptr);
 // The same for all lanes, of receptions that are not yet marked. Their batch is the caller's.
 void mark_and_deal(std::span<const Reception> receptions, const BeaconSieve& beacons,
-                   TickInput& input);
+                   int sample_bits, TickInput& input);
 
 }  // namespace wam::engine

@@ -91,5 +91,21 @@ TEST(Routing, TheSampleIsSmallAndHoldsWholeRepliesAndChangesWithTime) {
   EXPECT_NE(sample(1), first);
 }
 
+TEST(Routing, AStationThatAircraftTimeHasALargerSampleWhileItHearsLittle) {
+  Network network;
+  for (StationId id = 1; id <= 1000; ++id) {
+    network.stations.push_back(
+        {.id = id, .clock = id == 2 ? ClockSource::kFree : ClockSource::kBeacon});
+  }
+  const BeaconSieve sampling(network);
+
+  EXPECT_EQ(sampling.sample_bits(1, 3), kUsualSampleBits);
+  EXPECT_EQ(sampling.sample_bits(2, 3), 2);
+  EXPECT_EQ(sampling.sample_bits(2, 10), 3);
+  EXPECT_EQ(sampling.sample_bits(2, 100), kUsualSampleBits);
+  network.stations.resize(20);
+  EXPECT_EQ(BeaconSieve(network).sample_bits(2, 3), 0);
+}
+
 }  // namespace
 }  // namespace wam::engine

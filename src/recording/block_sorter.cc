@@ -78,7 +78,8 @@ void BlockSorter::make_room_for(std::size_t more) {
 }
 
 [[gnu::flatten]] void BlockSorter::put_batches(std::span<const Batch> batches,
-                                               std::span<const PieceId> pieces) {
+                                               std::span<const PieceId> pieces,
+                                               const engine::BeaconSieve* beacons) {
   links_.clear();
   times_.clear();
   Batch before;
@@ -97,7 +98,11 @@ void BlockSorter::make_room_for(std::size_t more) {
                         2 * count + (batch.backlog ? 1 : 0)});
     before = batch;
     times_.varint(runs);
+    const int bits = beacons != nullptr ? beacons->sample_bits(batch.station, count) : 0;
     for (const PieceId id : pieces.first(own)) {
+      if (beacons != nullptr && bits < beacons->sample_bits() && !batch.backlog) {
+        pieces_[id].quiet_bits = static_cast<std::uint8_t>(bits);
+      }
       for (const Run run : std::span(runs_).subspan(pieces_[id].first_run, pieces_[id].runs)) {
         times_.put(minus(run.arrival_ns, last.arrival_ns) >> kGrainBits);
         times_.put(minus(run.delivered_ns, last.delivered_ns) >> header_.delivery_grain_bits());
@@ -111,9 +116,7 @@ void BlockSorter::make_room_for(std::size_t more) {
   ensure(pieces.empty(), "every piece is in a batch");
 }
 
-void BlockSorter::place_frames(const Network* network) {
-  const auto beacons =
-      network != nullptr ? std::optional<engine::BeaconSieve>(*network) : std::nullopt;
+void BlockSorter::place_frames(const engine::BeaconSieve* beacons) {
   section_entries_ = section_frames_ = {};
   Reception model;
   places_.clear();
@@ -121,7 +124,7 @@ void BlockSorter::place_frames(const Network* network) {
     Place& place = places_.emplace_back();
     met.frame.copy_to(model);
     model.delivered = time_in(static_cast<std::uint32_t>(met.kind >> 1));
-    const engine::Route route = engine::route_of(model, beacons ? &*beacons : nullptr);
+    const engine::Route route = engine::route_of(model, beacons);
     place.from_beacon = !route.lane;
     if (const bool backlog = met.kind % 2 != 0; !backlog) {
       place.section = route.lane ? kFirstLane + *route.lane : kCommon;
@@ -132,6 +135,29 @@ void BlockSorter::place_frames(const Network* network) {
     if (place.also_common) {
       place.common_frame = section_frames_[kCommon].count++;
       section_entries_[kCommon].count += met.tally;
+    }
+  }
+}
+
+void BlockSorter::sample_quiet_pieces(const engine::BeaconSieve& beacons) {
+  Reception model;
+  for (const Piece& piece : pieces_) {
+    const bool is_quiet = piece.quiet_bits < beacons.sample_bits();
+    for (const Entry& entry :
+         std::span(entries_).subspan(piece.first, is_quiet ? piece.count : 0)) {
+      Place& place = places_[entry.frame];
+      const FrameMemory::Met& met = frames_.met()[entry.frame];
+      met.frame.copy_to(model);
+      model.delivered = time_in(static_cast<std::uint32_t>(met.kind >> 1));
+      if (place.also_common || place.from_beacon ||
+          !engine::route_of(model, beacons, piece.quiet_bits).common) {
+        continue;
+      }
+      if (place.quiet_bits == 0) {
+        place.common_frame = section_frames_[kCommon].count++;
+      }
+      place.quiet_bits = std::max(place.quiet_bits, piece.quiet_bits);
+      ++section_entries_[kCommon].count;
     }
   }
 }
@@ -155,7 +181,7 @@ void BlockSorter::sort_into_sections(std::span<const PieceId> pieces) {
     Spelling frame = met++->frame;
     frame.head |= place.from_beacon ? Spelling::kFromBeacon : 0;
     sorted_frames_[section_frames_[place.section].first + place.frame] = frame;
-    if (place.also_common) {
+    if (place.also_common || place.quiet_bits > 0) {
       sorted_frames_[section_frames_[kCommon].first + place.common_frame] = frame;
     }
   }
@@ -168,7 +194,7 @@ void BlockSorter::sort_into_sections(std::span<const PieceId> pieces) {
     for (const Entry entry : std::span(entries_).subspan(piece.first, piece.count)) {
       const Place& place = places_[entry.frame];
       *next[place.section]++ = {runs_before + entry.run, place.frame, entry.measured};
-      if (place.also_common) {
+      if (place.also_common || place.quiet_bits >= piece.quiet_bits) {
         *next[kCommon]++ = {runs_before + entry.run, place.common_frame, entry.measured};
       }
     }
@@ -228,8 +254,13 @@ Bytes BlockSorter::finish(std::span<const Batch> batches, std::span<const PieceI
   header_.least_signal = static_cast<std::int16_t>(survey_.least_signal);
   header_.signal_step = static_cast<std::uint8_t>(step);
   header_.signal_bits = static_cast<std::uint8_t>(bits_to_number(signals));
-  put_batches(batches, pieces);
-  place_frames(network);
+  const auto beacons =
+      network != nullptr ? std::optional<engine::BeaconSieve>(*network) : std::nullopt;
+  put_batches(batches, pieces, beacons ? &*beacons : nullptr);
+  place_frames(beacons ? &*beacons : nullptr);
+  if (beacons) {
+    sample_quiet_pieces(*beacons);
+  }
   sort_into_sections(pieces);
 
   Layout layout{header_, links_.view(), times_.view(), std::vector<ByteView>(kSectionCount)};

@@ -61,6 +61,7 @@ class BlockSorter {
     std::uint32_t count = 0;
     std::uint32_t first_run = 0;
     std::uint32_t runs = 0;
+    std::uint8_t quiet_bits = 0xFF;  // Of its sample, if that is larger than the network's.
   };
   // What decides a block's header, and the next one's.
   struct Survey {
@@ -76,6 +77,7 @@ class BlockSorter {
     std::uint8_t section = 0;
     bool also_common = false;
     bool from_beacon = false;
+    std::uint8_t quiet_bits = 0;  // The most of any such piece that has it in its sample.
   };
   struct Extent {
     std::uint32_t first = 0;
@@ -89,8 +91,10 @@ class BlockSorter {
   void expect(std::size_t receptions, std::size_t deliveries, std::size_t pieces);
   void begin(std::size_t least_frames = 0);
   void make_room_for(std::size_t more);
-  void put_batches(std::span<const engine::Batch> batches, std::span<const PieceId> pieces);
-  void place_frames(const Network* network);
+  void put_batches(std::span<const engine::Batch> batches, std::span<const PieceId> pieces,
+                   const engine::BeaconSieve* beacons);
+  void place_frames(const engine::BeaconSieve* beacons);
+  void sample_quiet_pieces(const engine::BeaconSieve& beacons);
   void sort_into_sections(std::span<const PieceId> pieces);
   [[nodiscard]] std::uint8_t* write_section(std::size_t section, std::uint8_t* to);
 

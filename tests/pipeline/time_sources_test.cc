@@ -17,7 +17,9 @@
 #include "radio/adsb.h"
 #include "radio/lost_lock.h"
 #include "radio/mode_s.h"
+#include "recording/block_sorter.h"
 #include "recording/file_ticks.h"
+#include "recording/sorted_block.h"
 #include "sim/run_files.h"
 #include "sim/scoring/score.h"
 
@@ -719,6 +721,36 @@ TEST(TimeSources, StampsThatAreNonsenseOrMillisecondsOffGnssDoNoHarm) {
     }
   }));
   expect_delivered(flight.score(reports), 0.97);
+}
+
+TEST(TimeSources, DistantStationsDoNotThinTheSampleThatFreeClocksNeed) {
+  const Flight flight(crystals() | Settings{{"traffic.aircraft", 20}}, 5, 40);
+  const auto orders = flight.ticks([](FileTick&, Network& network) {
+    for (auto id = static_cast<StationId>(network.stations.size()); id < 850; ++id) {
+      network.stations.push_back(
+          {.id = 10'000 + id, .name = "far", .position = {-60, id * 0.1, 0}});
+    }
+  });
+  expect_delivered(flight.score(run(orders)), 0.8);
+}
+
+TEST(TimeSources, BlocksHaveTheSampleThatOneProcessTakes) {
+  const Flight flight(crystals() | Settings{{"traffic.aircraft", 150}}, 5, 3);
+  std::size_t sampled = 0;
+  BlockSorter sorter;
+  static_cast<void>(flight.ticks([&](FileTick& tick, Network& network) {
+    while (network.stations.size() < 850) {
+      network.stations.push_back({.id = network.stations.back().id + 1});
+    }
+    engine::TickInput direct;
+    order_of(tick, std::make_shared<const Network>(network)).deal(direct);
+    engine::CommonInput stored;
+    const Bytes block = sorter.sort(traffic_of(tick, network), &network);
+    ASSERT_TRUE(BlockDealer(block).deal_common(stored));
+    ASSERT_TRUE(stored.receptions == direct.common.receptions);
+    sampled += stored.receptions.size();
+  }));
+  EXPECT_GT(sampled, 500U);
 }
 
 // What the gate is given in each tick.

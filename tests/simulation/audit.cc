@@ -176,9 +176,10 @@ void compute_in_one_process(World& world, const std::vector<StoredTick>& history
     if (tick.cut.settings) {
       network = std::make_shared<const Network>(tick.cut.settings->network);
     }
-    const auto deal = [&tick, bits = engine::sample_bits(*network)](engine::TickInput& input) {
+    const auto deal = [&tick, network](engine::TickInput& input) {
+      const engine::BeaconSieve sampling(*network);
       for (const auto& [traffic, copies] : tick.blocks) {
-        engine::deal(traffic, engine::LaneSet().set(), input, bits);
+        engine::deal(traffic, engine::LaneSet().set(), input, &sampling);
       }
     };
     recording::TickOrder order{tick.cut.tick, network, deal, skipped[done]};
