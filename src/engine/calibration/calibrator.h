@@ -39,7 +39,7 @@ class Calibrator {
   [[nodiscard]] static std::optional<Calibrator> load(ByteView saved);
   // Those bytes are the encoding of this list. All but the first part are the regions' findings,
   // which most checkpoints share with the one before.
-  [[nodiscard]] std::vector<SharedBytes> save_parts() const;
+  [[nodiscard]] std::vector<SharedBytes> save_parts(const ForEach& for_each = one_by_one) const;
   [[nodiscard]] static std::optional<Calibrator> load_parts(std::span<const SharedBytes> parts);
 
  private:

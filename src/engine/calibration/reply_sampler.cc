@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "engine/cadence.h"
+#include "engine/routing.h"
 #include "radio/mode_s.h"
 
 namespace wam::engine {
@@ -98,7 +99,8 @@ void ReplySampler::hear(const Reception& reception, const ClockTable& table, Net
     return;
   }
   std::optional<std::int32_t> altitude_ft;
-  if (table.source_of({&reception.station, 1}) != TimeSource::kBeacon) {
+  if (sample_bits(table.sites().network()) == 0 &&
+      table.source_of({&reception.station, 1}) != TimeSource::kBeacon) {
     altitude_ft = own_or_borrowed_ft(reception.frame, sender->address, now);
   } else if (const auto altitude = mode_s_altitude(reception.frame)) {
     altitude_ft = altitude->ft;

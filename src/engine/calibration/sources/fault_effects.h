@@ -14,14 +14,23 @@
 #include <tuple>
 #include <vector>
 
+#include "base/serial.h"
 #include "engine/calibration/sources/joint_filter.h"
 #include "engine/prefetch.h"
 
 namespace wam::engine {
 
 constexpr std::size_t kSideBySide = 16;
-using AlignedFloats =
-    std::vector<float, boost::alignment::aligned_allocator<float, kCacheLineBytes>>;
+
+// There may be millions, so they are saved in one piece.
+struct AlignedFloats
+    : std::vector<float, boost::alignment::aligned_allocator<float, kCacheLineBytes>> {
+  void write(serial::Writer& writer) const {
+    writer.varint(size());
+    writer.raw(data(), size() * sizeof(float));
+  }
+  void read(serial::Reader& reader) { reader.get<vector>(*this); }
+};
 
 class FaultEffects {
  public:

@@ -43,7 +43,8 @@ class OtherSources {
   }
 
  private:
-  [[nodiscard]] std::vector<std::vector<Bundle>> replies_by_region(WallTime now);
+  [[nodiscard]] std::vector<std::vector<const Bundle*>> by_region(
+      std::span<const Bundle> bundles) const;
   void publish(ClockErrors errors);
 
   ReplyBundler bundler_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstring>
 
 #include "engine/calibration/clocks/path.h"
 #include "engine/calibration/reply_sampler.h"
@@ -12,13 +13,17 @@ namespace {
 // Prompt links differ by less than this, and no report waits for the others.
 constexpr Duration kOpenFor = 200ms;
 constexpr std::uint16_t kMostHeldForAStation = 128;
-constexpr std::size_t kUsualStamps = 32;
+constexpr std::size_t kUsualStamps = 64;
 constexpr std::size_t kMostStamps = 128;
 
 }  // namespace
 
 std::size_t ReplyBundler::Hash::operator()(const Frame& frame) const {
-  return boost::hash_range(frame.bytes.begin(), frame.bytes.end());
+  std::uint64_t head = 0;
+  std::uint64_t tail = 0;
+  std::memcpy(&head, frame.bytes.data(), sizeof head);
+  std::memcpy(&tail, &frame.bytes[frame.bytes.size() - sizeof tail], sizeof tail);
+  return head ^ tail;
 }
 
 void ReplyBundler::hear(const Reception& reception, const Sites& sites, WallTime now) {
@@ -35,8 +40,10 @@ void ReplyBundler::hear(const Reception& reception, const Sites& sites, WallTime
     open_.push_back({{reception.frame, now}});
     open_.back().bundle.stamps.reserve(kUsualStamps);
   }
-  auto& [open, is_muddled] = open_[place->second];
-  const auto earlier = std::ranges::find(open.stamps, *station, &Stamp::station);
+  auto& [open, is_muddled, hearers] = open_[place->second];
+  const auto earlier = hearers[*station % hearers.size()]
+                           ? std::ranges::find(open.stamps, *station, &Stamp::station)
+                           : open.stamps.end();
   if (earlier != open.stamps.end()) {
     if (const Duration gap = std::chrono::abs(reception.arrival - earlier->arrival());
         gap > kSameTransmission) {
@@ -47,13 +54,14 @@ void ReplyBundler::hear(const Reception& reception, const Sites& sites, WallTime
     open.stamps.push_back(
         {*station, {reception.arrival, reception.delivered, now - reception.delivered}});
     ++held_[*station];
+    hearers.set(*station % hearers.size());
   }
 }
 
 std::vector<Bundle> ReplyBundler::take(WallTime now) {
   std::vector<Bundle> complete;
   for (; !open_.empty() && now - open_.front().bundle.came >= kOpenFor; open_.pop_front()) {
-    auto& [open, is_muddled] = open_.front();
+    auto& [open, is_muddled, hearers] = open_.front();
     for (const Stamp& stamp : open.stamps) {
       --held_[stamp.station];
     }

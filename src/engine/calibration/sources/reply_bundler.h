@@ -2,6 +2,7 @@
 // in.
 #pragma once
 
+#include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
@@ -44,6 +45,7 @@ class ReplyBundler {
   struct Open {
     Bundle bundle;
     bool is_muddled = false;
+    std::bitset<256> hearers;  // By the low bits of their index. It spares most searches.
   };
 
   struct Hash {
