@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "cluster/compute/ballots.h"
@@ -16,8 +17,8 @@ class CheckpointBuilder {
       : mesh_(mesh), checkpoints_(checkpoints) {}
 
   // A checkpoint for which some state cannot be had is left for the next.
-  void begin(recording::Checkpoint the_rest, const CalibratorParts& calibrator,
-             std::span<const Ballots::Taken> results);
+  void begin(recording::Checkpoint the_rest, const CalibratorParts& calibrator);
+  void on_next_results(std::span<const Ballots::Taken> results);  // Which name the states.
   void poll();
 
  private:
@@ -31,6 +32,7 @@ class CheckpointBuilder {
 
   Mesh& mesh_;
   Checkpoints& checkpoints_;
+  std::optional<CheckpointParts> begun_;
   std::deque<Building> queue_;
 };
 

@@ -21,6 +21,8 @@ namespace wam::cluster {
 constexpr TickNumber kCheckpointTicks = 160;
 
 constexpr bool is_checkpoint_tick(TickNumber tick) { return tick % kCheckpointTicks == 0; }
+// Its results name the units' states of the tick before, so that no result waits for saving.
+constexpr bool follows_checkpoint(TickNumber tick) { return tick % kCheckpointTicks == 1; }
 
 class Checkpoints {
  public:

@@ -72,6 +72,7 @@ class Computation {
 
   [[nodiscard]] bool may_compute(TickNumber tick) const;
   [[nodiscard]] std::vector<StageId> skipped_in(TickNumber tick) const;
+  [[nodiscard]] UnitSet units_skipped_in(TickNumber tick) const;
   [[nodiscard]] std::optional<BlockSupply::Gathered> traffic_of(TickNumber tick,
                                                                 const LaneSet& lanes);
   [[nodiscard]] bool has_begun(const recording::Skip& step) const;

@@ -27,20 +27,22 @@ class Crew : public std::enable_shared_from_this<Crew> {
     SharedBasis basis;
     std::vector<SharedBytes> parts;  // As UnitStep::inputs.
     UnitSet skipping;
-    UnitSet saving;
   };
 
   struct Order {
     UnitSet units;               // Lanes or tiles, all waiting for the first tick.
     std::vector<Input> ticks;    // Consecutive.
+    UnitSet saving;              // After the last, once its results are out.
     bool in_background = false;  // It gets one thread.
   };
 
+  // Of a step, or of the saving after one.
   struct Yield {
     TickNumber tick = 0;
     std::vector<UnitResult> results;
     std::vector<SavedState> states;
-    UnitSet failed;  // These no longer run.
+    std::vector<Snapshots::OfUnit> snapshots;  // Those of the states that are of this tick.
+    UnitSet failed;                            // These no longer run.
   };
 
   Crew(Jobs& jobs, const Shell& shell, UnitHook after_unit_step,
@@ -67,8 +69,14 @@ class Crew : public std::enable_shared_from_this<Crew> {
 
  private:
   struct Underway;
+  struct Saving;
 
-  void run_jobs(const std::shared_ptr<Underway>& underway);
+  template <class Work>
+  void run_jobs(const std::shared_ptr<Work>& work);
+  [[nodiscard]] std::size_t jobs_for(std::size_t work_us, std::size_t units) const;
+  void finish(const std::shared_ptr<Underway>& underway);
+  void finish(const std::shared_ptr<Saving>& saving);
+  void go_on_after(const Underway& underway);
   void finish(const Underway& underway, const UnitStep& step);
   void stop_waiting(const UnitSet& units);
 

@@ -20,7 +20,7 @@ struct Plan {
 
 struct ResultDigests {
   Digest output = 0;  // Of all its sections.
-  Digest state = 0;   // Of the unit's saved state, in a checkpoint's tick.
+  Digest state = 0;   // Of the unit's saved state, in the tick after a checkpoint's.
 
   bool operator==(const ResultDigests&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "cluster/compute/state_keeper.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "cluster/compute/checkpoints.h"
 #include "cluster/ticks/tick_length.h"
@@ -47,21 +48,17 @@ UnitSet StateKeeper::snapshots_due(TickNumber tick) const {
 }
 
 void StateKeeper::on_yield(const Crew::Yield& yield) {
-  if (yield.states.empty()) {
-    return;
-  }
   for (const SavedState& state : yield.states) {
-    mesh_.blobs().offer(state.name, kept_[yield.tick][state.stage] = state.saved);
+    mesh_.blobs().offer(state.name, kept_[state.tick][state.stage] = state.saved);
+  }
+  if (yield.snapshots.empty()) {
+    return;
   }
   for (const Peer& peer : mesh_.peers()) {
     const UnitSet due = due_to(peer, yield.tick);
     Snapshots saved{yield.tick, {}, skips_};
-    for (const SavedState& state : yield.states) {
-      if (due[state.stage]) {
-        const auto result = std::ranges::find(yield.results, state.stage, &UnitResult::unit);
-        saved.units.push_back({state.stage, state.name, result->work_us});
-      }
-    }
+    std::ranges::copy_if(yield.snapshots, std::back_inserter(saved.units),
+                         [&](const Snapshots::OfUnit& each) { return due[each.unit]; });
     if (!saved.units.empty()) {
       mesh_.send(peer.id(), saved);
     }

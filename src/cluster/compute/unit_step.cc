@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/error.h"
+#include "base/overloaded.h"
 #include "cluster/compute/checkpoints.h"
 #include "cluster/compute/sections.h"
 #include "engine/calibration/context.h"
@@ -18,22 +19,49 @@ namespace wam::cluster {
 
 class Unit {
  public:
-  explicit Unit(SharedBytes start) : state_(std::move(start)) {}
+  explicit Unit(SharedBytes start) : last_bytes_(start->size()), state_(std::move(start)) {}
 
+  // One that skips the tick starts afresh, and is saved so: it may be the saving that fails.
   template <class Stage>
-  Stage& stage(std::uint8_t id, bool afresh) {
-    const SharedBytes* start = std::get_if<SharedBytes>(&state_);
-    if (afresh || (start != nullptr && (*start)->empty())) {
+  Stage& begin_step(std::uint8_t id, UnitStep::Task& task, TickNumber tick) {
+    if (task.skips) {
       state_ = Stage(id);
-    } else if (start != nullptr) {
-      state_ = Stage::load(**start).value();
+      saved_ = {};
+    }
+    if (follows_checkpoint(tick)) {
+      task.before = save();
+    }
+    saved_ = {};
+    if (const SharedBytes* start = std::get_if<SharedBytes>(&state_)) {
+      state_ = (*start)->empty() ? Stage(id) : Stage::load(**start).value();
     }
     return std::get<Stage>(state_);
   }
 
+  SavedUnit save() {
+    if (!saved_.bytes) {
+      const SharedBytes bytes =
+          std::visit(Overloaded{[](const SharedBytes& start) { return start; },
+                                [](const engine::Lane& lane) { return share(lane.save()); },
+                                [this](const engine::Tile& tile) {
+                                  Bytes state = tile.save(2 * last_bytes_);
+                                  state.shrink_to_fit();
+                                  return share(std::move(state));
+                                }},
+                     state_);
+      last_bytes_ = bytes->size();
+      saved_ = {bytes, digest(*bytes)};
+    }
+    return saved_;
+  }
+
  private:
+  std::size_t last_bytes_;
   std::variant<SharedBytes, engine::Lane, engine::Tile> state_;
+  SavedUnit saved_;
 };
+
+SavedUnit save_unit(Unit& unit) { return unit.save(); }
 
 std::shared_ptr<Unit> make_unit(const SavedState& start) {
   return std::make_shared<Unit>(start.saved);
@@ -58,9 +86,8 @@ void finish(const UnitStep& step, Task& task, const Output& for_publisher, seria
   put_section(sections, kPublisherReader, section);
   const SharedBytes output = share(Bytes(sections.view().begin(), sections.view().end()));
   sections.clear();
-  task.saved_name = task.saves ? digest(*task.saved) : 0;
   task.result = {.unit = task.id,
-                 .digests = {digest(*output), is_checkpoint_tick(tick) ? task.saved_name : 0},
+                 .digests = {digest(*output), task.before.name},
                  .work_us = static_cast<std::uint32_t>(work_us),
                  .output = output};
 }
@@ -70,7 +97,7 @@ class LaneStepper {
   explicit LaneStepper(const UnitStep& step) : step_(step) {}
 
   void operator()(Task& task) {
-    auto& lane = task.unit->stage<engine::Lane>(task.id, task.skips);
+    auto& lane = task.unit->begin_step<engine::Lane>(task.id, task, step_.basis->tick());
     heard_.clear();
     for (std::size_t block = 0; block < step_.inputs.size() && !task.skips; ++block) {
       if (block == dealers_.size()) {
@@ -86,7 +113,6 @@ class LaneStepper {
       put_section(sections_, input.tile, section_.view());
     }
     output_.mode_ac = {};
-    task.saved = task.saves ? share(lane.save()) : nullptr;
     finish(step_, task, output_, sections_, heard_.size() / kReceptionsPerMicrosecond);
   }
 
@@ -124,7 +150,7 @@ class TileStepper {
 
   void operator()(Task& task) {
     const auto id = static_cast<engine::TileId>(task.id - engine::kLaneCount);
-    auto& tile = task.unit->stage<engine::Tile>(id, task.skips);
+    auto& tile = task.unit->begin_step<engine::Tile>(id, task, step_.basis->tick());
     const std::size_t count = task.skips ? 0 : sections_.at(id).size();
     inputs_.resize(std::max(inputs_.size(), count));
     std::vector<const engine::TileInput*> in_order;
@@ -136,11 +162,6 @@ class TileStepper {
       in_order.push_back(&inputs_[index]);
     }
     const engine::TileOutput output = tile.step(*step_.basis->context, in_order, step_.for_each);
-    if (task.saves) {
-      Bytes state = tile.save(2 * task.last_state_bytes);
-      state.shrink_to_fit();
-      task.saved = share(std::move(state));
-    }
     finish(step_, task, output, written_, output.work_us);
   }
 

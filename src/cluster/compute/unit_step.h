@@ -15,16 +15,20 @@ namespace wam::cluster {
 class Unit;
 [[nodiscard]] std::shared_ptr<Unit> make_unit(const SavedState& start);
 
+struct SavedUnit {
+  SharedBytes bytes;
+  Digest name = 0;
+};
+// The unit keeps it until its next step.
+[[nodiscard]] SavedUnit save_unit(Unit& unit);
+
 struct UnitStep {
   struct Task {
     UnitId id = 0;
     std::shared_ptr<Unit> unit;
     bool skips = false;
-    bool saves = false;
-    std::size_t last_state_bytes = 0;
     std::optional<UnitResult> result;  // Stays empty if the unit fails.
-    SharedBytes saved;
-    Digest saved_name = 0;
+    SavedUnit before;                  // Only in the tick after a checkpoint's.
   };
 
   SharedBasis basis;

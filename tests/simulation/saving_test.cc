@@ -1,0 +1,39 @@
+// Units save their states between a checkpoint's tick and the next, whose results name them.
+#include <gtest/gtest.h>
+
+#include "audit.h"
+#include "cluster/compute/checkpoints.h"
+#include "process.h"
+#include "scene.h"
+
+namespace wam::simulation {
+namespace {
+
+using cluster::kCheckpointTicks;
+
+TEST(Saving, GivesACheckpointToStartFromThoughAUnitFailsBesideIt) {
+  for (const engine::TickNumber tick : {kCheckpointTicks, kCheckpointTicks + 1}) {
+    for (const int nodes : {3, 5}) {
+      Scene scene(tick + nodes, nodes);
+      World& world = scene.world;
+      world.engine_faults = {{tick, 0}, {tick, recording::stage_of_tile(0)}};
+      ASSERT_TRUE(world.timeline.run_until(
+          [&] { return world.witness.last_tick() > 2 * kCheckpointTicks - 40; }, 20s));
+      for (const auto& [id, machine] : world.machines) {
+        machine->kill();
+        EXPECT_EQ(recording::Recording(machine->disk, kDataFolder).newest_checkpoint().has_value(),
+                  id <= 3);
+        machine->start();
+      }
+      EXPECT_TRUE(world.timeline.run_until(
+          [&] { return world.witness.last_tick() > 3 * kCheckpointTicks; }, 20s));
+      for (const auto& [id, machine] : world.machines) {
+        machine->kill();
+      }
+      audit_history(world);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace wam::simulation
