@@ -52,7 +52,7 @@ const Ballots::Parcel* Ballots::Box::parcel_for(const Vote& vote, const Readers&
 void Ballots::name_dissent(const Box& box, const OddCopy& copy, std::vector<Dissent>& dissents) {
   for (const Vote& vote : box.votes) {
     if (vote.digests != box.majority->digests) {
-      dissents.push_back({vote.node, copy});
+      dissents.push_back({vote.node, {copy.unit, copy.tick, vote.digests}});
     }
   }
 }

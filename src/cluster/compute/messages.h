@@ -85,6 +85,7 @@ struct Snapshots {
 struct OddCopy {
   UnitId unit = 0;
   TickNumber tick = 0;
+  ResultDigests digests;  // The receiver's.
 };
 
 }  // namespace wam::cluster

@@ -102,6 +102,13 @@ void ResultOutbox::send(TickNumber tick, const std::vector<UnitResult>& results)
   }
 }
 
+bool ResultOutbox::holds(const OddCopy& result) const {
+  const auto kept = kept_.find(result.tick);
+  return kept != kept_.end() && std::ranges::any_of(kept->second, [&](const UnitResult& one) {
+           return one.unit == result.unit && one.digests == result.digests;
+         });
+}
+
 void ResultOutbox::on_fetch(NodeId asker, const FetchResults& fetch) {
   if (fetch.also_as_they_come) {
     // A stalled tick is asked for again and again.

@@ -15,6 +15,7 @@ class ResultOutbox {
 
   void send(TickNumber tick, const std::vector<UnitResult>& results);
   void on_fetch(NodeId asker, const FetchResults& fetch);
+  [[nodiscard]] bool holds(const OddCopy& result) const;
 
   void forget_before(TickNumber tick) { kept_.erase(kept_.begin(), kept_.lower_bound(tick)); }
   void clear() { kept_.clear(); }
