@@ -12,6 +12,7 @@ namespace {
 
 constexpr TickNumber kTicksPerRead = 256;
 constexpr Duration kHandOverAgainAfter = 100ms;
+constexpr Duration kAuditBeginsWithin = 3s;
 
 // The last that the earlier engine can have run. `wam restore` adds a tick in that engine's name,
 // which no node proposed. No ledger may follow that one, or `seq` would not leap past the lost
@@ -109,6 +110,10 @@ void DiskHandover::poll(const CutLog& log) {
   }
 }
 
+bool DiskHandover::may_yet_bring(TickNumber tick) const {
+  return tick < finished_switch_ && mesh_.now() < brings_until_;
+}
+
 // They count only if they were computed from the cuts that were settled in the end.
 void DiskHandover::take_computed(const engine::Tick& last_old) {
   std::vector<engine::Publication> computed = std::exchange(stored_.last.computed, {});
@@ -134,6 +139,11 @@ void DiskHandover::store_last_ticks(const CutLog& log, const recording::Cut& wit
   mesh_.shell().log(Severity::kInfo,
                     fmt::format("engine version {} takes over in tick {}, from seq {}",
                                 upgrade.to_version, *upgrade.switch_at, ledger->next_seq()));
+  if (const bool has_leapt =
+          ledger->next_seq() >= recording::seq_clock(*log.chain().at(*upgrade.switch_at - 1)->cut);
+      !has_leapt) {
+    brings_until_ = mesh_.now() + kAuditBeginsWithin;
+  }
   std::vector<engine::Publication> last = std::exchange(computed_, {});
   for (const recording::Skip& skip : with_ledger.skips) {
     const Chain::Link* link = log.chain().at(skip.tick);

@@ -35,6 +35,8 @@ class DiskHandover {
   DiskHandover(Mesh& mesh, Jobs& jobs, recording::Recording& recording);
 
   void poll(const CutLog& log);
+  // One voter may only just be storing that tick's reports, and no audit has missed them yet.
+  [[nodiscard]] bool may_yet_bring(TickNumber tick) const;
 
  private:
   void take_computed(const engine::Tick& last_old);
@@ -46,6 +48,7 @@ class DiskHandover {
   StoredLedger stored_;
   std::vector<engine::Publication> computed_;  // They are in `stored_`, and not yet stored.
   TickNumber finished_switch_ = 0;
+  SteadyTime brings_until_;
   SteadyTime send_at_;
 };
 
