@@ -66,13 +66,15 @@ class Crew : public std::enable_shared_from_this<Crew> {
   void start(const SavedState& state);
   void stop(const UnitSet& units);  // At any time. What a step under way yields for them is lost.
   void step(Order order);
+  void leave_threads(std::size_t count);  // To the calibrator and the publisher.
 
  private:
   struct Underway;
   struct Saving;
 
   template <class Work>
-  void run_jobs(const std::shared_ptr<Work>& work);
+  void start_jobs(const std::shared_ptr<Work>& work);
+  void share_threads();
   [[nodiscard]] std::size_t jobs_for(std::size_t work_us, std::size_t units) const;
   void finish(const std::shared_ptr<Underway>& underway);
   void finish(const std::shared_ptr<Saving>& saving);
@@ -87,6 +89,8 @@ class Crew : public std::enable_shared_from_this<Crew> {
   std::array<Member, kUnitCount> members_;
   UnitSet running_;
   std::map<TickNumber, UnitSet> waiting_;
+  std::vector<std::shared_ptr<Underway>> underway_;
+  std::size_t threads_left_ = 0;
   int background_steps_ = 0;
 };
 

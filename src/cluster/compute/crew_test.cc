@@ -26,6 +26,8 @@ class ACrew : public TestShell, public testing::Test {
     computations.emplace_back(std::move(work), std::move(done));
   }
 
+  [[nodiscard]] std::size_t compute_threads() const override { return 2; }
+
   Crew::Input input_of(TickNumber number) {
     const engine::Tick tick{number,
                             WallTime{} + 1h + engine::kTickLength * static_cast<int>(number)};
@@ -41,6 +43,18 @@ class ACrew : public TestShell, public testing::Test {
     done(true);
   }
 
+  void do_all_jobs() {
+    while (!computations.empty()) {
+      do_a_job();
+    }
+  }
+
+  [[nodiscard]] ThreadTime thread_time() const override {
+    return clock = {clock.now + kStep, clock.used + kStep};
+  }
+
+  static constexpr Duration kStep = 5ms;  // Of each unit.
+  mutable ThreadTime clock;
   std::shared_ptr<const Network> network = std::make_shared<Network>();
   engine::Calibrator calibrator;
   std::deque<std::pair<std::function<void()>, std::function<void(bool)>>> computations;
@@ -67,7 +81,7 @@ TEST_F(ACrew, GivesItsResultsBeforeItSavesAndNamesTheStateInTheNext) {
 
   crew->start({1, kTick, state.saved});
   crew->step({.units = 3, .ticks = {input_of(kTick + 1)}});
-  do_a_job();
+  do_all_jobs();
   EXPECT_EQ(yields.back().states.at(0).saved, state.saved);
   for (const std::size_t unit : {0, 1}) {
     EXPECT_EQ(yields.back().results.at(unit).digests.state, state.name);
@@ -82,6 +96,31 @@ TEST_F(ACrew, StartsAfreshInTheNextTickIfThatIsSkipped) {
   crew->step({.units = 1, .ticks = {input}});
   do_a_job();
   EXPECT_EQ(*yields.back().states.at(0).saved, engine::Lane(0).save());
+}
+
+TEST_F(ACrew, LeavesAThreadToATileOfAnEarlierTick) {
+  do_a_job();
+  do_a_job();
+  const UnitId tile = recording::stage_of_tile(0);
+  crew->start({1, kTick, share({})});
+  crew->start({tile, kTick, share({})});
+  const Crew::Input first = input_of(kTick + 1);
+  crew->step({.units = 3, .ticks = {first}});
+  do_all_jobs();
+
+  crew->step({.units = 3, .ticks = {input_of(kTick + 2)}});
+  ASSERT_EQ(computations.size(), 2U);
+  crew->step({.units = UnitSet{}.set(tile), .ticks = {first}});
+  const SteadyTime before = clock.now;
+  std::swap(computations[0], computations[1]);
+  do_a_job();
+  EXPECT_EQ(clock.now, before + kStep);  // It looked at the clock, and took no lane.
+  ASSERT_EQ(computations.size(), 2U);
+
+  std::swap(computations[0], computations[1]);
+  do_a_job();
+  EXPECT_EQ(yields.back().results.at(0).unit, tile);
+  EXPECT_EQ(computations.size(), 2U);
 }
 
 }  // namespace

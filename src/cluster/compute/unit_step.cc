@@ -176,10 +176,14 @@ class TileStepper {
 // The counted work misjudges some lanes eightfold, and the timed work lacks what helpers did. The
 // time includes waiting for a processor, so that a crowded machine is given less, but not a pause.
 template <class Stepper>
-void work_with(UnitSteps& steps) {
+void work_with(UnitSteps& steps, const std::function<bool()>& make_way) {
   std::vector<std::optional<Stepper>> steppers(steps.ticks.size());
   ThreadTime began = steps.thread_time();
-  for (std::size_t index = steps.next_task++; index < steps.units(); index = steps.next_task++) {
+  while (!make_way()) {
+    const std::size_t index = steps.next_task++;
+    if (index >= steps.units()) {
+      return;
+    }
     for (std::size_t tick = 0; tick < steps.ticks.size(); ++tick) {
       Task& task = steps.ticks[tick].tasks[index];
       std::optional<Stepper>& stepper = steppers[tick];
@@ -197,11 +201,11 @@ void work_with(UnitSteps& steps) {
 
 }  // namespace
 
-void UnitSteps::work() {
+void UnitSteps::work(const std::function<bool()>& make_way) {
   if (is_lane(ticks.front().tasks.front().id)) {
-    work_with<LaneStepper>(*this);
+    work_with<LaneStepper>(*this, make_way);
   } else {
-    work_with<TileStepper>(*this);
+    work_with<TileStepper>(*this, make_way);
   }
 }
 

@@ -45,8 +45,9 @@ struct UnitSteps {
   std::atomic<std::size_t> next_task = 0;
 
   [[nodiscard]] std::size_t units() const { return ticks.front().tasks.size(); }
-  // Takes units through all the ticks until none is left. Several threads may call it at once.
-  void work();
+  // Takes units through all the ticks until none is left, or it is to `make_way`. Several threads
+  // may call it at once.
+  void work(const std::function<bool()>& make_way);
 };
 
 }  // namespace wam::cluster
