@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/error.h"
 
@@ -166,6 +167,7 @@ Duration Shortlist::jittered(Duration wait) {
 void Shortlist::hang_up(Entry& entry) {
   if (entry.state != State::kClosed) {
     entry.state = State::kClosed;
+    entry.burdened = false;
     switchboard_.hang_up({entry.member.id});
   }
 }
@@ -181,7 +183,12 @@ bool Shortlist::is_sound(NodeId node) const {
   return entry.state == State::kAnswered && switchboard_.now() >= entry.shunned_until;
 }
 
-bool Shortlist::prefers(NodeId node, NodeId other) const { return rank(node) < rank(other); }
+bool Shortlist::prefers(NodeId node, NodeId other) const {
+  const auto merit = [this](NodeId one) {
+    return std::pair(entries_[rank(one)].burdened, rank(one));
+  };
+  return merit(node) < merit(other);
+}
 
 std::optional<NodeId> Shortlist::best_where(const std::function<bool(NodeId)>& eligible) const {
   std::optional<NodeId> merely_open;

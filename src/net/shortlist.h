@@ -35,6 +35,8 @@ class Shortlist {
   void vouch(NodeId node);     // It serves, if late, so no stand-in is dialled while it is shunned.
   void hurry();                // The next tend() does not wait to dial a stand-in.
   void pardon(NodeId node);
+  // It keeps its line, but all that are not `burdened` are preferred to it.
+  void set_burdened(NodeId node, bool burdened) { entries_[rank(node)].burdened = burdened; }
   void redial(NodeId node);  // Hangs up and pardons, so that tend() may dial it at once.
   void drop(NodeId node, const std::string& reason);  // Hangs up, shuns, and says why.
 
@@ -60,6 +62,7 @@ class Shortlist {
     std::optional<SteadyTime> failed;
     Duration penalty{};
     SteadyTime shunned_until;
+    bool burdened = false;
     bool vouched = false;  // Since it was last shunned.
   };
 

@@ -12,6 +12,9 @@ constexpr ReceptionRange kOfferToKeepPace{kMarkStation, 0, 3};
 
 struct UploadPace {
   Duration period{};
+  bool prefer_another = false;  // For as long as one serves.
+
+  bool operator==(const UploadPace&) const = default;
 };
 
 }  // namespace wam::cluster

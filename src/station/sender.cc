@@ -187,6 +187,7 @@ void Sender::on_message(net::Line line, ByteView message) {
     }
     if (const auto pace = unpack<cluster::UploadPace>(cluster::kUploadPaceFormat, message)) {
       paces_[line.node] = pace->period;
+      shortlist_.set_burdened(line.node, pace->prefer_another);
       return;
     }
     const auto nodes = unpack<cluster::NodeList>(cluster::kNodeListFormat, message);

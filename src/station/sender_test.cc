@@ -64,6 +64,25 @@ TEST_F(Gateways, UploadsAndWaitsForReceiptsAtThePaceThatItIsTold) {
   EXPECT_GT(repeats(), 0);
 }
 
+TEST_F(Gateways, UsesItsOtherLineWhileAGatewayAsksForThat) {
+  const auto is_told = [&](bool prefer_another) {
+    wires.reply({1}, pack(cluster::kUploadPaceFormat, cluster::UploadPace{25ms, prefer_another}));
+    run(300ms);
+    return sender->gateway();
+  };
+  run(1s);
+  EXPECT_EQ(is_told(true), 2);
+  run(40s);
+  EXPECT_THAT(wires.open, ElementsAre(Line{1}, Line{2}));
+  EXPECT_EQ(is_told(false), 1);
+  EXPECT_LT(repeats(), 10);
+  EXPECT_EQ(is_told(true), 2);
+  wires.kill(2);
+  run(300ms);
+  EXPECT_EQ(sender->gateway(), 1);
+  expect_all_saved();
+}
+
 TEST_F(Gateways, WhatAnOrderToThinLeavesOutComesAsBacklog) {
   wires.reply({1}, pack(cluster::kThinningFormat, cluster::Thinning{7, {100ms, 25ms, 50ms}}));
   run(20ms, false);

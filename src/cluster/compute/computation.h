@@ -43,6 +43,7 @@ class Computation {
   [[nodiscard]] TickNumber needs_from() const;
   [[nodiscard]] std::shared_ptr<const engine::Context> newest_calibration() const;  // Or null.
   [[nodiscard]] bool is_catching_up() const;
+  [[nodiscard]] int relief_pct() const { return planner_.relief_pct(); }  // See relief.h.
   [[nodiscard]] const Seconded& seconded() const { return seconded_; }
   void add_problems(std::vector<std::string>& problems) const;
 

@@ -66,8 +66,13 @@ bool CostMeter::has_measured() const { return ticks_ >= kFewestTicks; }
 
 double CostMeter::slowness_of(NodeId node) const {
   const auto found = compared_.find(node);
+  return (found != compared_.end() ? found->second.handicap : 1) * time_taken_by(node);
+}
+
+double CostMeter::time_taken_by(NodeId node) const {
+  const auto found = compared_.find(node);
   const Compared compared = found != compared_.end() ? found->second : Compared{};
-  return compared.handicap * (compared.own_us + kPriorUs) / (compared.mean_us + kPriorUs);
+  return (compared.own_us + kPriorUs) / (compared.mean_us + kPriorUs);
 }
 
 }  // namespace wam::cluster

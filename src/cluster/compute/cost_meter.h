@@ -28,6 +28,7 @@ class CostMeter {
   // Results that come too late bring no times, so it also rises while many are late, or keep a
   // tick waiting.
   [[nodiscard]] double slowness_of(NodeId node) const;
+  [[nodiscard]] double time_taken_by(NodeId node) const;  // The same by the times alone.
 
  private:
   struct Compared {

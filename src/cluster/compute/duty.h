@@ -9,6 +9,7 @@
 #include <span>
 
 #include "cluster/compute/cost_meter.h"
+#include "cluster/compute/relief.h"
 #include "cluster/peers/mesh.h"
 
 namespace wam::cluster {
@@ -28,6 +29,7 @@ class Planner {
   void on_results(std::span<const Ballots::Taken> of_tick, WallTime time);
   void review();
   [[nodiscard]] Duty duty() const;
+  [[nodiscard]] int relief_pct() const { return relief_.share_pct(); }
 
  private:
   [[nodiscard]] bool is_mine_to_make() const;
@@ -39,6 +41,7 @@ class Planner {
   PlanRevision& followed_;
   Plan plan_;
   CostMeter meter_;
+  Relief relief_;
   std::set<NodeId> settled_in_;  // They have run all their units since they came within reach.
   SteadyTime revise_at_;
   SteadyTime even_out_at_;

@@ -39,6 +39,7 @@ class Gateway {
   [[nodiscard]] std::vector<AgentClock> agent_clocks() const {
     return admission_.agent_clocks(mesh_.now());
   }
+  [[nodiscard]] Pacer& pacer() { return pacer_; }
   void add_problems(std::vector<std::string>& problems) const { marks_.add_problems(problems); }
 
  private:

@@ -1,7 +1,8 @@
-// Keeps the agents that ask for it told how often to upload: once a tick.
+// Keeps the agents that ask for it told how often to upload, and whether another node would be
+// better.
 #pragma once
 
-#include <set>
+#include <map>
 #include <utility>
 
 #include "cluster/shell.h"
@@ -14,27 +15,37 @@ class Pacer {
  public:
   explicit Pacer(Shell& shell) : shell_(shell) {}
 
-  void on_offer(ClientId client) {
-    if (agents_.insert(client).second && period_ != engine::kTickLength) {
-      shell_.send_to_client(client, message_);
-    }
-  }
-  void on_closed(ClientId client) { agents_.erase(client); }
+  void on_offer(ClientId client) { tell(*told_.try_emplace(client, kAssumed).first); }
+  void on_closed(ClientId client) { told_.erase(client); }
 
-  void set_period(Duration period) {
-    if (std::exchange(period_, period) != period) {
-      message_ = share(pack(kUploadPaceFormat, UploadPace{period}));
-      for (const ClientId client : agents_) {
-        shell_.send_to_client(client, message_);
+  void set_period(Duration period) { set(period_, period); }
+  void set_relief(int share_pct) { set(relief_pct_, share_pct); }  // Of the agents.
+
+ private:
+  static constexpr UploadPace kAssumed{engine::kTickLength};
+
+  template <class T>
+  void set(T& setting, T value) {
+    if (std::exchange(setting, value) != value) {
+      for (auto& agent : told_) {
+        tell(agent);
       }
     }
   }
 
- private:
+  void tell(std::pair<const ClientId, UploadPace>& agent) {
+    // Consecutive ids get places that lie far apart.
+    const auto place_pct = static_cast<int>(agent.first * 61 % 100);
+    if (const UploadPace pace{period_, place_pct < relief_pct_};
+        std::exchange(agent.second, pace) != pace) {
+      shell_.send_to_client(agent.first, share(pack(kUploadPaceFormat, pace)));
+    }
+  }
+
   Shell& shell_;
-  std::set<ClientId> agents_;
-  Duration period_ = engine::kTickLength;
-  SharedBytes message_;
+  std::map<ClientId, UploadPace> told_;
+  Duration period_ = kAssumed.period;
+  int relief_pct_ = 0;
 };
 
 }  // namespace wam::cluster

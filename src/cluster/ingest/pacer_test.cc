@@ -12,6 +12,7 @@ struct ListeningShell : TestShell {
   void send_to_client(ClientId client, SharedBytes message) override {
     if (const auto pace = unpack<UploadPace>(kUploadPaceFormat, *message)) {
       told.emplace_back(client, pace->period);
+      sent_away += pace->prefer_another ? 1 : 0;
     } else {
       EXPECT_TRUE(unpack<Receipt>(kReceiptFormat, *message).value().refused.empty());
       ++receipts;
@@ -19,6 +20,7 @@ struct ListeningShell : TestShell {
   }
 
   std::vector<std::pair<ClientId, Duration>> told;
+  int sent_away = 0;
   int receipts = 0;
 };
 
@@ -35,6 +37,20 @@ TEST(Pacer, TellsThoseThatHaveOfferedOfEveryPaceButTheOneThatTheyAssume) {
   pacer.on_closed(1);
   pacer.set_period(25ms);
   EXPECT_THAT(shell.told, testing::ElementsAre(Pair(1, 50ms), Pair(2, 50ms), Pair(2, 25ms)));
+}
+
+TEST(Pacer, SendsAwayAShareOfTheAgentsAndCallsThemBack) {
+  ListeningShell shell;
+  Pacer pacer(shell);
+  for (ClientId client = 1; client <= 200; ++client) {
+    pacer.on_offer(client);
+  }
+  pacer.set_relief(20);
+  EXPECT_EQ(shell.sent_away, 40);
+  pacer.set_relief(60);
+  pacer.set_relief(0);
+  EXPECT_EQ(shell.sent_away, 120);
+  EXPECT_EQ(shell.told.size(), 240U);
 }
 
 TEST(Pacer, AGatewayTakesTheOfferWithOrWithoutOneToThin) {
