@@ -119,10 +119,16 @@ bool Port::has_served_stations() {
   return std::ranges::all_of(station_threads_, [](auto& one) { return one.lines.has_served(); });
 }
 
-void Port::collect_uploads() {
+bool Port::collect_uploads(std::size_t enough_bytes) {
+  const auto has_more = [](const StationThread& thread) { return thread.lines.has_uncollected(); };
+  const bool anew = std::ranges::none_of(station_threads_, has_more);
   for (StationThread& thread : station_threads_) {
-    thread.lines.collect();
+    if (anew) {
+      thread.lines.fetch_news();
+    }
+    thread.lines.collect(enough_bytes);
   }
+  return std::ranges::none_of(station_threads_, has_more);
 }
 
 Port::StationThread& Port::emptiest_thread() {

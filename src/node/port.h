@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
 #include <functional>
+#include <limits>
 #include <list>
 #include <map>
 #include <memory>
@@ -53,7 +54,8 @@ class Port {
   // Stations are heard only through these three; see StationLines.
   void serve_stations_by(SteadyTime seal);
   [[nodiscard]] bool has_served_stations();
-  void collect_uploads();
+  // False if it stopped at `enough_bytes` from a thread. The next call then goes on from there.
+  bool collect_uploads(std::size_t enough_bytes = std::numeric_limits<std::size_t>::max());
 
   // As the methods of cluster::Shell.
   void send(cluster::ClientId client, SharedBytes message);

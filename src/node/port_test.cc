@@ -124,6 +124,27 @@ TEST_F(NodePort, AStationIsReadOnlyInARoundAndThenForAsLongAsItSendsMuch) {
   EXPECT_TRUE(net::run_until(loop, read_again));
 }
 
+TEST_F(NodePort, UploadsCanBeCollectedAFewAtATime) {
+  listen();
+  ASSERT_TRUE(call(cluster.station(1)));
+  for (int i = 0; i < 9; ++i) {
+    ASSERT_TRUE(callers.back().send(message_of(1000)));
+  }
+  int most_at_once = 0;
+  bool has_stopped_short = false;
+  ASSERT_TRUE(net::run_until(loop, [&] {
+    port->serve_stations_by(net::steady_now());
+    const int before = uploads;
+    has_stopped_short |= !port->collect_uploads(1500);
+    most_at_once = std::max(most_at_once, uploads - before);
+    return uploads == 9;
+  }));
+  EXPECT_EQ(most_at_once, 2);
+  EXPECT_TRUE(has_stopped_short);
+  EXPECT_TRUE(port->collect_uploads(1500));
+  EXPECT_EQ(uploads, 9);
+}
+
 TEST_F(NodePort, AFloodThatIsNotCollectedWaitsWithItsSenderAndLosesNothing) {
   constexpr int kSize = 100'000;
   constexpr int kCount = 120;

@@ -10,6 +10,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <mutex>
 #include <string_view>
@@ -46,8 +47,9 @@ class StationLines {
   // Asks for one round that ends just before this time. Saying the same again does nothing.
   void serve_by(SteadyTime seal);
   [[nodiscard]] bool has_served();  // That round is over.
-  // Calls the handlers with what has happened since the last time.
-  void collect();
+  void fetch_news();  // What has happened since the last time. All earlier must be collected.
+  void collect(std::size_t enough_bytes);  // Calls the handlers with it, or with its next part.
+  [[nodiscard]] bool has_uncollected() const { return !collected_.items.empty(); }
 
   // These take effect as the next round begins. An unknown client is ignored.
   void add(ClientId client, std::unique_ptr<net::SecureSocket> socket);
@@ -68,10 +70,12 @@ class StationLines {
 
     void add(ClientId client, Kind kind, ByteView content = {});
     template <class Take>
-    void drain(Take take);
+    void drain(Take take, std::size_t enough_bytes = std::numeric_limits<std::size_t>::max());
 
     std::vector<Item> items;
     Bytes contents;
+    std::size_t items_taken = 0;
+    std::size_t bytes_taken = 0;
   };
 
   class Server;
