@@ -174,6 +174,14 @@ void visit_pair(const FeltOpenFaults& fix, const OpenFault& open, const Slopes& 
   }
 }
 
+// As in the fit: until the replies have narrowed it to this.
+bool is_untested(const Fault& fault, const OpenFault::Size& size) {
+  constexpr float kUntestedM = 40;
+  constexpr float kUntestedEchoM = 25;
+  return size.spread_m.norm() >
+         (fault.kind == FaultKind::kSectorEcho ? kUntestedEchoM : kUntestedM);
+}
+
 // `taken_m` is the length of the offsets in `if_sound`.
 void visit_fault(const FeltOpenFaults& fix, const OpenFault& open, const Lateness& if_sound,
                  float taken_m, const FaultVisitor& visit) {
@@ -192,7 +200,7 @@ void visit_fault(const FeltOpenFaults& fix, const OpenFault& open, const Latenes
     if (size.pairing > 0) {
       visit_pair(fix, open, slopes, size, if_sound, visit);
     } else if (taken_m + slope * (size.mean_m.norm() + size.spread_m.norm()) > kHarmlessM) {
-      sizes.push_back({size.chance, true, size.mean_m, size.spread_m});
+      sizes.push_back({size.chance, is_untested(open.fault, size), size.mean_m, size.spread_m});
     }
   });
   if (!sizes.empty()) {
