@@ -37,6 +37,16 @@ Each draw of both has a wrong or moving survey, or an echo.
 | 60 with lost beacons | 0, 0 | 97.89, 98.02 |
 | 100 drags, from 900710000 | 0, 0 | 81.66, 81.63 |
 
+Run later, with other work on the choice of stations and on thin hearing in the same build:
+
+| draws | wrong reports, 0.6.0 and now | delivered, % |
+|---|---|---|
+| 50 drags with a stop, from 900720000 | 1, 0 | 75.74, 76.02 |
+| 50 steps, from 900730000 | 0, 0 | 81.22, 81.46 |
+| 100 odd networks with declared clocks, from 900760000, cut to 100 stations, 120 aircraft and 150 s | 46, 47, all of 900760026 | 91.19, 91.40 |
+
+So this work has spent none of the delivery that speed may cost.
+
 ## What failed, and wrong guesses
 
 | | |
