@@ -42,10 +42,14 @@ Run later, with other work on the choice of stations and on thin hearing in the 
 | draws | wrong reports, 0.6.0 and now | delivered, % |
 |---|---|---|
 | 50 drags with a stop, from 900720000 | 1, 0 | 75.74, 76.02 |
+| The 60 with few hearers | 4, 5. The new one is 162 m off, of a track that lagged in a turn on fixes of four sound stations. | 98.07, 98.17 |
 | 50 steps, from 900730000 | 0, 0 | 81.22, 81.46 |
 | 100 odd networks with declared clocks, from 900760000, cut to 100 stations, 120 aircraft and 150 s | 46, 47, all of 900760026 | 91.19, 91.40 |
 
 So this work has spent none of the delivery that speed may cost.
+
+**Tested faults.** An open fault counted as untested until its station was acquitted, and the gate allows such a fault a fiftieth of the risk. It is now tested once the replies have narrowed it, as in the fit.
+Real arrival times fill 65.5% of their slots for 64.0. The drags, steps, odd networks and few hearers above have the same wrong reports with and without it, and deliver 0.02 to 0.23 point more.
 
 ## What failed, and wrong guesses
 

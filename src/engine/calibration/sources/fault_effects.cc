@@ -155,15 +155,6 @@ void FaultEffects::reset(std::size_t clock) {
   clear_row(JointFilter::rate_of(clock));
 }
 
-void FaultEffects::relax(ClockSet clocks, double kept) {
-  catch_up();
-  for (ClockSet left = clocks; left != 0; left &= left - 1) {
-    for (Column column = 0; column < count_; ++column) {
-      all_[at(JointFilter::rate_of(std::countr_zero(left)), column)] *= static_cast<float>(kept);
-    }
-  }
-}
-
 void FaultEffects::drop_evidence() {
   clear_row(states_);
   clear_row(states_ + 1);

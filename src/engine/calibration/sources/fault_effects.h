@@ -72,7 +72,6 @@ class FaultEffects {
   // These mirror the filter's.
   void advance(double seconds) { behind_s_ += seconds; }
   void refer_to(std::size_t clock) { reference_ = clock; }
-  void relax(ClockSet clocks, double kept);
   void reset(std::size_t clock);
   void rearrange(std::span<const std::optional<std::size_t>> from);
   // The old evidence counts for the share `kept`, and the new for `weight`. `measured` stands for

@@ -161,23 +161,6 @@ void JointFilter::advance(double seconds, std::span<const Spread> wander) {
   }
 }
 
-void JointFilter::relax(ClockSet clocks, double seconds, double memory_s, double wander_ns2_per_s) {
-  std::vector<double> kept(size_, 1);
-  for (ClockSet left = clocks; left != 0; left &= left - 1) {
-    kept[rate_of(std::countr_zero(left))] = 1 - seconds / memory_s;
-  }
-  for (int row = 0; row < size_; ++row) {
-    for (int column = 0; column <= row; ++column) {
-      at(row, column) *= kept[row] * kept[column];
-    }
-  }
-  for (ClockSet left = clocks; left != 0; left &= left - 1) {
-    const int rate = rate_of(std::countr_zero(left));
-    at(rate, rate - 1) -= wander_ns2_per_s * seconds / memory_s;
-    at(rate, rate) += wander_ns2_per_s * seconds / (memory_s * memory_s);
-  }
-}
-
 void JointFilter::loosen(std::size_t clock, const Spread& by) {
   at(offset_of(clock), offset_of(clock)) += by.offset_ns2;
   at(rate_of(clock), rate_of(clock)) += by.rate_ns2_per_s2;

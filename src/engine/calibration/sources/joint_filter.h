@@ -92,9 +92,6 @@ class JointFilter {
   [[nodiscard]] JointFilter rearranged(std::span<const std::optional<std::size_t>> from) const;
 
   void advance(double seconds, std::span<const Spread> wander);
-  // Those clocks stray from a constant offset, and come back to it. Their rates are what they have
-  // strayed over `memory_s`, with the other sign. `kept` of that is left after `seconds`.
-  void relax(ClockSet clocks, double seconds, double memory_s, double wander_ns2_per_s);
   void loosen(std::size_t clock, const Spread& by);
   // By that share of what is usual.
   void loosen_weather(double share);
