@@ -1,64 +1,85 @@
-# Calibration by region
+# Fits on two nodes, and off the reports' way
 
-**Problem.** Every node runs the whole calibrator on one thread, before any lane of that tick. On `nation-attacked` it took a second for the first second of traffic, with ticks of 150 ms, and 150 ms a second after that.
-More machines shorten none of it: a simulation of the cluster gained 1.1 times from 12 machines to 24.
+**The problem.** Every node made every region's [fit](cheaper-fits.md), and the tick in which one was due waited for it. On four nodes `nation` spent 0.75 core of each on fits, and delivered 66 to 90% from a cold start.
+A starved node fell silent for up to 21 s. With 10,000 stations and dense radio the fits took 12 cores on each node.
 
-## Where its time goes
+## The designs
 
-`nation-attacked` from 5 to 25 s, on one thread of a very busy machine, in ms a second, after [the suspects were made cheap](open-faults.md) and before the rest of this page. The timers were temporary.
+| | everywhere (1a0ec223) | regions as units (not built) | shared results (chosen) |
+|---|---|---|---|
+| who makes a fit | every node | two or three | two |
+| who has its input and its last result | every node | those | every node |
+| a maker is lost | | the unit moves, with its state | the next by a hash makes it, from what it has |
+| a maker is wrong | its node is outvoted | ballots | the two digests differ, and each node makes it itself |
+| checkpoints and replay | | a hundred more stages | unchanged |
 
-| | | can it go by region? |
+Lanes go by address, so every node needs every region's doubts in any design, and those are three quarters of a result. Units would save only the other quarter, and the intake of replies, which is an eighth of the calibrator's tick.
+For that they would need placement, ballots, states and skips of their own. A fit is a pure function, so sharing its result is a cache, and cannot change a report.
+
+Both built designs, with the same fit: six nodes, 1,000 stations and 3,000 aircraft, 40 s from a cold start, seeds 91 to 93. They ran side by side, on four cores each of a busy machine.
+
+| | fits, cores | all, cores | delivered | median age |
+|---|---|---|---|---|
+| everywhere | 0.46, 0.49, 0.48 | 2.45, 2.44, 2.37 | 99.96% at least | 88, 98, 107 ms |
+| shared | 0.18, 0.20, 0.18 | 2.13, 2.12, 2.01 | 99.96% at least | 87, 103, 115 ms |
+
+**The clocks stay on every node,** for [the old reasons](calibration-everywhere.md): their table is as large as their input, and would put one more hop before each report.
+
+## Overtime
+
+A fixed delay must be long enough for the slowest machine, or ticks wait. So each node says up to which due time it has every fit, and the proposer writes the shortfall into the cut.
+A node that lags vouches only for 200 ms past its last tick, since it may yet come to a fit that is due then.
+At first the slowest node decided. One that hung could then keep every fit back for 24 s, while a site crept, so one node now gets only 2 s.
+
+The overload drill (`faulty-sites`, seed 7102) leaves each node a half or a third of what it has just used. Each row is one run on a busy machine:
+
+| | longest silence | reports over 1.5 s old |
 |---|---|---|
-| The 32 regions of clocks: 1,000 replies tried and learned a second, 25 µs each, and a step of 40 µs ten times a second | 49 | Yes, and it does |
-| Bundling 50,000 sampled receptions, and handing them to regions | 14 | Yes |
-| The fit's sample: sorting, crossings, a first look at each reply | 21 | Yes, by the fit's regions |
-| Beacon cells | 12 | Yes, by beacon |
-| Adjusting the cells | 6 | Only the reading of paths |
-| Stitching, and the watch on GNSS | 13 | Only the reading of members |
-| Putting fits in force, paths, UTC, the table, health | 16 | No |
-| All | 131 | |
+| 74a4e00 | 21 s | 88 |
+| A fit seven times cheaper | 1.4 s | 5 |
+| Overtime of up to 8 s, fits at the ticks' priority (the machine was busier) | 4.7 s | 113 |
+| Up to 24 s, and low priority (chosen) | under 1.5 s | 22, the oldest 1.66 s |
+| 72c59f20, with other work on the engine and the cluster | 0.7 s | none, and every other promise was kept |
 
-An earlier estimate put the floor at 10 ms, for beacons alone. The filters' arithmetic adds about 5. The rest is spread over some forty functions, none above a twentieth, and mostly waits for memory: each part runs once in 100 ms, after the lanes have emptied the cache.
-So what stands in the way is the layout of `StationRecord` and `ClockMember`, which a dozen passes each read a line of.
+Fits of under 20 stations are left to the tick. With a job for each, four simulated overloads missed their limits, one by 90 ms, since the simulation charges for every job. Such a fit takes about a millisecond.
 
-## Threads
+## 10,000 stations
 
-Each 100 ms, `Calibrator::step` hands `ForEach` one job for each region of clocks, and one for the fit's sample. `save_parts` hands it the state's fields. A job writes only what is its own, and results are taken in a fixed order, so the bytes are the same on any number of threads.
-Regions take turns at their slow chores, so that those do not fall in one tick.
+The calibrator alone, on 14 s from a cold start with 32 million receptions a second. The figures are of the last 4 s.
 
-| change | gain by itself |
-|---|---|
-| The suspects side by side, the filter's update in the widest registers, no beacon measurements of clocks that replies follow, pieces as sets of bits | Not timed apart. The first second takes 240 ms for 990, and the steady cost is 106 for 153. |
-| Each region picks its own stamps out of a reply | It takes most of 7 ms a second off the serial part. |
-| [Crossings are summed once](traffic-ties.md#the-cost-of-holding-neighbours) | Half of the calibrator on `ordinary-day`, and nothing here. |
+| | cores, one copy of each fit | results, compressed | saved state | a save takes |
+|---|---|---|---|---|
+| At first | 12 | 35 MB/s | 196 MB | 470 to 580 ms |
+| A rim of 120 at most; 12 fits at once for 32; AVX2 in two loops; findings encoded once | 1.8 | 7 MB/s | 100 MB | 218 ms |
+| A rim of 170; a buffer of the right size (chosen) | 2.7 | 9 MB/s | 121 MB | 114 ms |
 
-**Not built.** Stepping a quarter of the regions in each tick would even out one thread's ticks, but gains nothing once helpers share them, and ticks may be 50 ms. Hearing receptions in three jobs would share only 0.4 ms a tick.
+On 30 s of `nation`, seed 8302, from a cold start. Each row but the first two has the rim of 120 unless it says otherwise.
 
-## The next step: regions as units
+| | fits, CPU s | horizontal p95 | with a height | Mode A/C delivered |
+|---|---|---|---|---|
+| 0.4.0 | | 7.0 m | 99.92% | 97.89% |
+| No bound on the rim | 24 | 7.2 m | 99.08% | 97.44% |
+| A rim of 120 | 13 to 16 | 7.4 m | 98.50% | 97.52% |
+| A fix is gated by the region with most of its stations, not the median by number | 13 | 7.5 m | 99.31% | 97.72% |
+| That, and 2 s between fits (245d57c6; lost) | 12 | 7.7 m | 98.88% | 97.24% |
+| That, and faint faults and steps wait (the same commit; lost) | 11 | 7.7 m | 98.84% | 97.43% |
+| **A rim of 170, and the commonest region** | 15 | 7.3 m | 99.14% | 97.89% |
 
-This is a design. None of it is built but the shape of `ClockRegion`.
+The fourth and last rows also have some minutes of other changes to the engine. AVX2, which is in the last four, gave 6 to 16% side by side.
 
-**A unit** is a *district*: some neighbouring regions of clocks, with the beacon cells and the fit's sample of their stations. There is a fixed number, as with tiles, and each runs on three nodes. Two must agree on its output, as on a lane's.
+Regions of 250 stations gained nothing: 20.1 s for 18.4 on `nation`, and 1.11 for 1.16 at the peak, each pair side by side.
 
-| | |
-|---|---|
-| It reads | The sampled receptions and beacons of its members. Blocks get a common section for each district, and a station goes to about two. It also reads the last *frame* that it is due to have: each member's place, echoes, anchoring and GNSS verdict. |
-| It gives, each 100 ms | For each member: its map on the region's time, variances, piece, last measurements and hand-over. For each path: its reading. For each piece, its differences, and a list of open faults when that is new. For the fit, the replies that it took in. That is about 15 kB for a region. |
-| Every node still does | The adjustment of cells, the stitching, UTC, and the table, from those outputs. That is 25 to 35 of the 131 ms, and grows with stations and not with traffic. |
+**Wrong guess.** I took the many fits of `nation` for a matter of pace. But at first one in ten drops its evidence for a step of 20 m or more in a beacon path, though the simulator lists no fault.
+In 100 s of seed 81 all 16 came in the first 25 s, so the clocks were probably still settling. Each leaves its region at the pace of 8 s for three minutes, and one copy of the fits then takes 0.3 core.
 
-**Nobody waits.** The table of tick *t* is made from the districts' outputs for tick *t* − *k*, and the frame that a district reads is *k* ticks older again. *k* is fixed, at 100 ms or so, which is more than a unit takes to be agreed.
-A district that is later than that must not hold the others up, so the cut names each district's newest agreed output, as it names blocks. The table goes on with the last one named. Replay then needs only the cuts.
+**A slower pace where a dozen hear each reply.** Faint echoes keep some station of such a region leaning, so it never reached the calm pace. With 16 s for 8, and 3 s at least unless the replies grow by half,
+90 s of `nation-attacked` (seed 71) took 165 fits and 23 CPU seconds, for about 240 and 34. On ten flights of 220 stations with 14 to 40 hearing each reply and twelve mid-run faults each (seeds 201 to 210, 130 s),
+neither pace gave a wrong report, and both delivered over 99.9%. The mean 3-D p95 rose from 28.5 to 29.2 m.
 
-**The 2 s rule stays as it is.** `ClockTable::calibrate` compares a reception's stamp with those of its station's accepted measurements, and not with the table's age. An old table only refuses more.
-A district that stalls for 2 s therefore silences its own stations, and no others. The budget is thin where it is thin today: a beacon that sends once a second has 1 s to spare, of which the present schedule takes up to 0.3, and this another 0.1.
+## The findings in checkpoints
 
-**What gets worse.** An upheaval reaches the gate *k* later. It takes 0.3 s or more today, and a track that jumps waits 1.5 s for it, so there is room, but the drags and steps must be run again. Crystals coast 100 ms longer.
+On a live cluster a voter copied and hashed the calibrator's whole state on its own thread, every 4 s. Each region's findings are now a blob of their own, which checkpoints share and only the writer joins.
+On `bench/scenarios/quiet-giant.toml` (seed 83, 40 s, four nodes), that and fewer fits at once on a node took a voter from 2.6 to 1.8 GB.
 
-**What the code already has.** `ClockRegion::step` takes an `Input` and gives an `Output`, and reads no other region. Its open faults are made inside the step, and wait in `OtherSources` for the stitching that first reads those clocks.
-
-**What it lacks, in order.**
-
-1. `Input` has all the `Records` and the table. It needs only the frame.
-2. `stitch`, `publish` and `check_corrections` read members directly. They should read a summary in `Output`. That also ends most of their cache misses, so it pays on one thread.
-3. The delay of *k* ticks, on one thread first, judged in pairs.
-4. The sections of blocks, and the units. Only this step touches the cluster.
+`wam solve` delivers 99.98% of that run. The cluster delivered 72% before and 93% after, since it put traffic off. But it had six and then eight cores that other work shared, so that says little.
+**10,000 stations have not been shown to hold on a live cluster.**
