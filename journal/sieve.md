@@ -31,7 +31,7 @@ of a slow radar's passes.
 
 | change | first | later | why it gains |
 |---|---|---|---|
-| before, without the corridor's tile | 2,110 | 505 | |
+| before, without the corridor's tile | 2,190 | 505 | |
 | A follower ends once its Mode S aircraft is heard well. Stamps are tested by turns. | 1,510 | 365 | Followers made at a cold start took their aircraft's plots for good: 2,700 updates a second. A station was tested 240 times a second. |
 | A plot at a Mode S aircraft that has no velocity or squawk yet starts no track. A track over 400 m away is no rival. The meter of garbling counts only time that was heard. | 790 | 275 | Tracks begun in the first 10 s fell from 5,000 to 1,500. The meter took its first 25 ms for 4 s, so every station was pooled for two seconds. It did the same when an overload ended. |
 | A test of makes skips the trials that bear on no split. | 695 | 255 | |
@@ -89,3 +89,52 @@ gave way to its last.
 
 That is 15 ms on `nation`, for twice the budget. I guessed that scaling the old risk up was the cause, but leaving the height's part unscaled changed
 nothing. The cause was not found. The code is in the history, and was removed.
+
+## What is left
+
+`nation`, later, on one profile. The floor is the prototype's estimate, which has a door; without one, the first four rows cannot fall under
+about 90.
+
+| ms a second | before | now | floor |
+|---|---|---|---|
+| calibrating and storing 3.5 million receptions | 225 with the next, and leftovers | 48 | 25 |
+| waiting for the prompt links, and sorting | | 34 | 15 |
+| the sieve, for 85,000 replies | | 71 | 14 |
+| keeping and handing over 1.1 million leftovers | | 51 | |
+| its 12,500 plots | | 52 | 4 |
+| sources, for the rest | 145 | 30 | |
+| the blind search | 125 | 41 | |
+| **lanes** | **495** | **330** | **60** |
+| routing to tiles | 30 | 24 | 20 |
+| updates, of which the gate is over half | 160 | 70 | 30 |
+| contests | 87 | 22 | 7 |
+| stamps and gaps | 97 | 33 | 27 with sightings |
+| the pool, looks, initiation and tables | 160 | 83 | |
+| **tiles, without the corridor's** | **505** | **208** | **85** |
+| first 10 s: lanes; tiles | 495; 2,190 | 385; 635 | |
+
+So lanes are 1.5 times cheaper, and tiles 2.4 times, or 3.4 in a cold start. That misses three times. No function of a lane has over a seventh of
+its time. What stands in the way:
+
+- **Every reception is handled.** Decoding one takes 7 ns on this machine, and a lane spends 40 more before any reply is solved. Half of the wait is
+  for memory: fetching ahead only moved that into the intake. Records of 16 bytes, for 24, might save 12 ms.
+- **A lane cannot tell a Mode S aircraft.** Five plots in six are of one, and cost about 85 ms in lanes and tiles. Only news from the Mode S lanes can
+  spare them. It need only lengthen a source's rest, so it could be late or missing without harm.
+- **Garbled copies** cost about 100 ms, since their clean receptions are in another lane.
+- **One code on many aircraft** no longer costs its square where first arrivals come unmixed. Where thousands answer with one code under sparse
+  stations they do not, and each source still dates all receptions of its stations, up to the lane's budget.
+
+Two more trials gained nothing that I could measure: sorting only those leftovers that could show dissent, and remembering the stations' rows in a test of makes.
+
+## The account
+
+Mode A/C delivered, in %, with these changes off and on in one build. A harmless change moves these by 0.25.
+
+| load | off | on | |
+|---|---|---|---|
+| `nation`, 30 s | 96.39 | 96.45 | |
+| `dense-radio` | 93.06 | 92.59 | No one change causes it. The aircraft that differ are hidden in the corridor, and their plots are as good. |
+| `peak` | 99.67 | 99.65 | |
+| the second world's `dense_radio` | 98.94 | 98.89 | Mode S: 95.83 and 95.94 |
+
+That is 0.12 point on average. The waits for newcomers, strangers and emergencies in `rare-aircraft` are within the old engine's own noise.

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/contains.h"
+#include "engine/calibration/fit/arithmetic.h"
 #include "engine/mode_ac/tracking/neighbour.h"
 #include "geo/maths.h"
 
@@ -63,7 +64,7 @@ struct Offset {
   explicit Offset(const StampEvidence::Test& test)
       : left_m2(1 / (1 / square(kOffsetSigmaM) + test.weight)),
         mean_m(test.weight * test.late_m * left_m2),
-        evidence(0.5 * (square(mean_m) / left_m2 + maths::log(left_m2 / square(kOffsetSigmaM)))) {}
+        evidence(0.5 * (square(mean_m) / left_m2 + quick_log(left_m2 / square(kOffsetSigmaM)))) {}
 };
 
 bool is_near(const Eigen::Vector3f& place_ecef_m, const Ecef& other) {
@@ -232,12 +233,16 @@ void Makes::learn(Stations stations, const StampResiduals& residuals, const Plot
       }
     }
   });
+  bool has_joined = false;
   for (std::size_t i = 1; i < parts.size(); ++i) {
     if (const int first = std::countr_zero(together[i]); std::cmp_less(first, i)) {
       join(stations[std::countr_zero(parts[first])], stations[std::countr_zero(parts[i])]);
+      has_joined = true;
     }
   }
-  std::erase_if(trials_, [&](const Trial& trial) { return are_alike(trial.stations); });
+  if (has_joined) {
+    std::erase_if(trials_, [&](const Trial& trial) { return are_alike(trial.stations); });
+  }
 }
 
 void Makes::dissolve(Stations stations) {

@@ -67,10 +67,12 @@ Quad dot(const Pair& a, const Pair& b) { return a[0] * b[0] + a[1] * b[1]; }
   const double beyond_m2 =
       square(vertex) + (square(base.z()) - base.head<2>().squaredNorm()) * per_a;
   const double up_m = vertex + std::sqrt(std::max(beyond_m2, 0.0));
-  if (!(std::abs(up_m) < kHighestM)) {
+  const Eigen::Vector2d level_m = base.head<2>() + slope.head<2>() * up_m;
+  const bool can_be_heard =
+      std::abs(up_m) < kHighestM && level_m.squaredNorm() < square(kFarthestHearingM);
+  if (!can_be_heard) {
     return std::nullopt;
   }
-  const Eigen::Vector2d level_m = base.head<2>() + slope.head<2>() * up_m;
   const Eigen::Vector3d local_m{level_m.x(), level_m.y(), up_m};
   const Guess guess{seed_.position_ecef_m + axes.transpose().cast<double>() * local_m,
                     seed_.height_m + up_m + level_m.squaredNorm() * (0.5 / kMeanEarthRadiusM),

@@ -16,6 +16,9 @@ namespace {
 constexpr std::uint32_t kSoughtAmong = 32;
 constexpr float kFarthestM = 200'000;
 
+// Receptions and sources, for what one position tried takes from the budget.
+constexpr std::size_t kScannedForOne = 64;
+
 static_assert(kWellHeard == 1 + FirstArrivals::kOthers);
 
 constexpr auto kLightM = static_cast<float>(kLightMetresPerNs);
@@ -52,7 +55,7 @@ std::span<Waiting> Sieve::sift(std::span<Waiting> all) {
     rest = rest.subspan(run_.size());
     state_.sources.open(run_.front().code);
     for (std::uint32_t seed = 0; seed + kWellHeard <= run_.size() && free_count_ >= kWellHeard &&
-                                 run_[seed].stage == Waiting::Stage::kDue;) {
+                                 run_[seed].stage == Waiting::Stage::kDue && state_.budget > 0;) {
       seed = is_free(seed) ? sift_from(seed) : seed + 1;
     }
     for (std::uint32_t place = 0; free_count_ > 0; ++place) {
@@ -105,6 +108,8 @@ std::uint32_t Sieve::sift_from(std::uint32_t seed) {
     }
   }
   const Match found = match(seed, *guess);
+  state_.budget -= static_cast<std::int64_t>((found.end - found.first + state_.sources.count()) /
+                                             kScannedForOne);
   if (found.fitting < kWellHeard) {
     return seed + 1;
   }
