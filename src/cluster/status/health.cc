@@ -7,6 +7,8 @@
 #include "cluster/compute/duty.h"
 #include "cluster/compute/placement.h"
 #include "cluster/status/shortages.h"
+#include "cluster/ticks/progress.h"
+#include "cluster/ticks/ramp.h"
 #include "cluster/upkeep/margin.h"
 #include "recording/seq_leap.h"
 
@@ -78,6 +80,24 @@ void add_members(const Mesh& mesh, TickNumber settled, WallTime now, NodeStatus&
   };
   const bool doubts_all = has_just_paused(mesh.mine()) || is_held_up(mesh.self());
   list([&](NodeId node) { return doubts_all || is_held_up(node); });
+}
+
+// An overload sets in sooner than means of some seconds show it, and one stage may be too slow
+// while cores are free. A large network's start also puts work off, with nothing short.
+void name_what_shedding_goes_by(const Mesh& mesh, NodeStatus& status) {
+  if (status.shedding < engine::Shedding::kSurplus || !status.load.shortages.empty() ||
+      is_only_for_the_ramp(static_cast<int>(status.load.put_off_pct), mesh.mine().warmth,
+                           stations_heard(mesh))) {
+    return;
+  }
+  for (const Peer& peer : mesh.peers()) {
+    const Pressure pressure = peer.alive ? peer.news.load.pressure : Pressure::kIdle;
+    if (pressure != Pressure::kStarved && mesh.links().was_choked(peer.id())) {
+      status.load.shortages.push_back({peer.id(), Lack::kLink});
+    } else if (pressure != Pressure::kIdle) {
+      status.load.shortages.push_back({peer.id(), Lack::kCpu});
+    }
+  }
 }
 
 std::optional<std::string> unsteadiness_of(const Mesh& mesh, const NodeStatus& status) {
@@ -164,6 +184,7 @@ NodeStatus assess(const Mesh& mesh, const CutLog& log, WallTime now) {
   }
   add_members(mesh, log.settled(), now, status);
   status.load.put_off_pct = top != nullptr ? top->cut->tick.put_off_pct : 0;
+  name_what_shedding_goes_by(mesh, status);
   for (const MemberStatus& node : status.members) {
     add_problems_of(node, mesh, status);
   }

@@ -11,7 +11,7 @@ namespace wam::cluster {
 namespace {
 
 // journal/load.md has the measurements behind these.
-constexpr std::uint32_t kStarvedPct = 30;
+constexpr std::uint32_t kStarvedPct = 60;
 constexpr std::uint32_t kFullPct = 90;
 constexpr std::uint32_t kEngineHeldUpPct = 50;
 constexpr std::uint32_t kFewestPauses = 3;
