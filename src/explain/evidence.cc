@@ -83,14 +83,6 @@ Hearing judge(const engine::Context& context, const Reception& reception) {
   return hearing;
 }
 
-void add_own_reports(const recording::TickResult& result, Subject& subject) {
-  for (const engine::Report& report : result.publication.reports) {
-    if (subject.is(report.target)) {
-      subject.reports.push_back(report);
-    }
-  }
-}
-
 class Collector {
  public:
   explicit Collector(Subject& subject) : subject_(subject) {
@@ -103,12 +95,18 @@ class Collector {
     }
   }
 
+  // A Mode S aircraft's lane stands by itself. The gate on a Mode A/C reply needs every tile.
+  [[nodiscard]] engine::LaneSet lanes_to_replay() const {
+    return subject_.is_mode_s() ? engine::LaneSet().set(*lanes_.begin()) : ~engine::LaneSet{};
+  }
+
   void take(const recording::TickResult& result, WallTime at) {
     gate_.take(result);
-    add_own_reports(result, subject_);
-    if (!subject_.reports.empty() && result.context.tick().time <= at + engine::kOldestReport) {
-      const bool terminal =
-          result.context.sites().near_airport(position_of(subject_.reports.back()));
+    const WallTime now = result.context.tick().time;
+    const auto later =
+        std::ranges::upper_bound(subject_.reports, now, {}, &engine::Report::published);
+    if (later != subject_.reports.begin() && now <= at + engine::kOldestReport) {
+      const bool terminal = result.context.sites().near_airport(position_of(*std::prev(later)));
       subject_.slot =
           engine::slot_length(terminal ? engine::Airspace::kTerminal : engine::Airspace::kEnRoute);
     }
@@ -167,10 +165,9 @@ class Collector {
 };
 
 std::set<Code> codes_placed_near(recording::History& history, const Period& period,
-                                 Subject subject) {
+                                 const Subject& subject) {
   std::set<Code> codes;
   const auto take = [&](const recording::TickResult& result) {
-    add_own_reports(result, subject);
     for (const engine::LaneOutput& lane : result.lanes) {
       for (const engine::Plot& plot : lane.mode_ac.plots) {
         const engine::Report* report = subject.report_nearest(plot.time);
@@ -180,7 +177,7 @@ std::set<Code> codes_placed_near(recording::History& history, const Period& peri
       }
     }
   };
-  recording::replay_stages(history, ticks_to_replay(history, period), 0, take);
+  recording::replay_stages(history, ticks_to_replay(history, period), ~engine::LaneSet{}, take);
   return codes;
 }
 
@@ -208,15 +205,22 @@ class BacklogSearch {
   // Returns whether the cluster was putting work off.
   bool read(recording::History& history, const Period& period) {
     bool overloaded = false;
-    each_batch(history, period, [&](const auto& batch, auto receptions, const engine::Tick& tick) {
+    const auto may_be_of_the_period = [&](const engine::Batch& batch) {
+      return batch.backlog && batch.last_delivered >= evidence_.period.from;
+    };
+    const auto note = [&](const engine::Batch& batch, std::span<const Reception> receptions,
+                          const engine::Tick& tick) {
       overloaded = overloaded || tick.put_off_pct > 0;
       for (Unsaved& each : unsaved_) {
         each.note(batch);
       }
-      for (const Reception& reception : receptions) {
-        note(reception, batch.backlog, tick.time);
+      if (batch.backlog) {
+        add(receptions, tick.time);
+      } else if (is_the_moment(tick.time) || is_the_moment(batch.last_delivered)) {
+        evidence_.silent.erase(batch.station);
       }
-    });
+    };
+    each_batch(history, period, may_be_of_the_period, note);
     for (std::size_t i = 0; i < unsaved_.size(); ++i) {
       evidence_.subjects[i].unsaved = unsaved_[i].stations();
     }
@@ -235,18 +239,21 @@ class BacklogSearch {
   }
 
  private:
-  void note(const Reception& reception, bool backlog, WallTime tick) {
-    if (std::chrono::abs(reception.delivered - evidence_.at) < kMoment / 2 ||
-        (!backlog && std::chrono::abs(tick - evidence_.at) < kMoment / 2)) {
-      evidence_.silent.erase(reception.station);
-    }
-    if (!backlog || !evidence_.period.contains(reception.delivered)) {
-      return;
-    }
-    for (Subject& subject : evidence_.subjects) {
-      if (may_have_sent(subject, reception.frame)) {
-        subject.hearings.push_back({reception.delivered, reception.station, reception.frame,
-                                    Fate::kBacklog, tick - reception.delivered});
+  [[nodiscard]] bool is_the_moment(WallTime time) const {
+    return std::chrono::abs(time - evidence_.at) < kMoment / 2;
+  }
+
+  void add(std::span<const Reception> backlog, WallTime tick) {
+    for (const Reception& reception : backlog) {
+      if (is_the_moment(reception.delivered)) {
+        evidence_.silent.erase(reception.station);
+      }
+      for (Subject& subject : evidence_.subjects) {
+        if (evidence_.period.contains(reception.delivered) &&
+            may_have_sent(subject, reception.frame)) {
+          subject.hearings.push_back({reception.delivered, reception.station, reception.frame,
+                                      Fate::kBacklog, tick - reception.delivered});
+        }
       }
     }
   }
@@ -299,7 +306,11 @@ Evidence gather(recording::History& history, const Query& query, WallTime at, Du
       described = true;
     }
   };
-  recording::replay_stages(history, ticks_to_replay(history, evidence.period), 0, take);
+  engine::LaneSet lanes;
+  for (const Collector& collector : collectors) {
+    lanes |= collector.lanes_to_replay();
+  }
+  recording::replay_stages(history, ticks_to_replay(history, evidence.period), lanes, take);
   if (!described) {
     evidence.network = history.newest_settings().network;
   }

@@ -50,7 +50,8 @@ struct Subject {
   std::optional<engine::Target> target;
   std::string callsign;
   std::set<Code> squawks;
-  std::vector<engine::Report> reports;  // From a minute before, to show when it was last seen.
+  std::vector<engine::Report>
+      reports;  // As stored, from a minute before, to show when it was last seen.
   std::vector<engine::Withheld> withheld;
   std::vector<Hearing> hearings;  // By time.
   std::vector<WallTime> placed;   // Mode A replies that were solved, near its track if it has one.

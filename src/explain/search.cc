@@ -10,6 +10,7 @@
 #include "recording/history/replay.h"
 #include "recording/history/stretch.h"
 #include "recording/history/time_text.h"
+#include "recording/sorted_block.h"
 
 namespace wam::explain {
 namespace {
@@ -22,8 +23,9 @@ using recording::time_text;
 
 constexpr Duration kLookBack = 60s;
 constexpr Duration kStall = 1s;
-// A running node has yet to store these, and they are not worth a replay.
+// A running node has yet to store these.
 constexpr engine::TickNumber kUnstoredTicks = 2s / engine::kTickLength;
+constexpr Duration kReportFollowsWithin = 4s;  // Three quarters of a slot, and its way to a tick.
 constexpr std::size_t kMostSubjects = 5;
 // A bit error in an unguarded frame makes a new address, so one frame names nobody.
 constexpr int kFramesToName = 3;
@@ -126,8 +128,9 @@ void find_times(History& history, Duration around, Evidence& evidence) {
   }
 }
 
-// Those that have expired, or are lost, are computed.
-void each_report(History& history, const Period& period,
+// Those that have expired, or are lost, are computed. So are those that a running node has yet to
+// store, if one of them could be for the moment `at`.
+void each_report(History& history, const Period& period, WallTime at,
                  const std::function<void(const engine::Report&)>& visit) {
   constexpr engine::TickNumber kBatchTicks = 256;
   const auto visit_all = [&](const engine::Publication& publication) {
@@ -164,28 +167,45 @@ void each_report(History& history, const Period& period,
       next = publication.tick.number + 1;
     }
   }
-  if (next <= range.last && next + kUnstoredTicks < history.head().tick.number) {
+  if (next <= range.last && (next + kUnstoredTicks < history.head().tick.number ||
+                             history.cut(next).tick.time < at + kReportFollowsWithin)) {
     compute({next, range.last});
   }
 }
 
-std::set<engine::Target> find_targets(History& history, const Query& query, const Period& period) {
-  std::set<engine::Target> targets;
-  each_report(history, {period.from - kLookBack, period.to}, [&](const engine::Report& report) {
-    if (query.matches(report)) {
-      targets.insert(without_twin(report.target));
-    }
-  });
+// By the Mode S replies that carry the squawk or the callsign.
+void add_senders(History& history, const Query& query, const Period& period,
+                 std::set<engine::Target>& targets) {
   std::map<Address, int> namings;
-  each_batch(history, period, [&](const auto&, std::span<const Reception> receptions, const auto&) {
+  const auto note = [&](const auto&, std::span<const Reception> receptions, const auto&) {
     for (const Reception& heard : receptions) {
-      const auto sender = heard.frame.is_mode_ac() ? std::nullopt : mode_s_sender(heard.frame);
-      if (sender && query.is_named_in(heard.frame) &&
-          (sender->verified || ++namings[sender->address] >= kFramesToName)) {
+      const auto sender = !heard.frame.is_mode_ac() && query.is_named_in(heard.frame)
+                              ? mode_s_sender(heard.frame)
+                              : std::nullopt;
+      if (sender && (sender->verified || ++namings[sender->address] >= kFramesToName)) {
         targets.insert({engine::TargetKind::kModeS, sender->address});
       }
     }
-  });
+  };
+  each_batch(
+      history, period, [](const auto&) { return true; }, note);
+}
+
+std::set<engine::Target> find_targets(History& history, const Query& query,
+                                      const Evidence& evidence) {
+  const Period& period = evidence.period;
+  std::set<engine::Target> targets;
+  each_report(history, {period.from - kLookBack, period.to}, evidence.at,
+              [&](const engine::Report& report) {
+                if (query.matches(report)) {
+                  targets.insert(without_twin(report.target));
+                }
+              });
+  // The address of an aircraft that was reported is taken for that, though it could be a callsign.
+  if ((query.squawk || !query.callsign.empty()) &&
+      !(query.target && targets.contains(*query.target))) {
+    add_senders(history, query, period, targets);
+  }
   if (targets.empty() && query.target) {
     targets.insert(*query.target);
   }
@@ -209,13 +229,14 @@ void leave_out_other_twins(const Query& query, Subject& subject) {
 
 void add_reports(History& history, const Query& query, Evidence& evidence) {
   const Period& period = evidence.period;
-  each_report(history, {period.from - kLookBack, period.to}, [&](const engine::Report& report) {
+  const auto add = [&](const engine::Report& report) {
     for (Subject& subject : evidence.subjects) {
-      if (subject.target == without_twin(report.target)) {
+      if (subject.is(report.target)) {
         subject.reports.push_back(report);
       }
     }
-  });
+  };
+  each_report(history, {period.from - kLookBack, period.to}, evidence.at, add);
   for (Subject& subject : evidence.subjects) {
     leave_out_other_twins(query, subject);
     for (const engine::Report& report : subject.reports) {
@@ -224,8 +245,9 @@ void add_reports(History& history, const Query& query, Evidence& evidence) {
         subject.squawks.insert(*report.squawk);
       }
     }
-    std::erase_if(subject.reports, [&](const auto& each) { return each.published >= period.from; });
   }
+  const WallTime end = ticks_to_replay(history, period).to.value();
+  each_report(history, {period.to, end}, evidence.at, add);
 }
 
 }  // namespace
@@ -233,7 +255,7 @@ void add_reports(History& history, const Query& query, Evidence& evidence) {
 Evidence search(History& history, const Query& query, WallTime at, Duration around) {
   Evidence evidence{.at = at};
   find_times(history, around, evidence);
-  for (const engine::Target& target : find_targets(history, query, evidence.period)) {
+  for (const engine::Target& target : find_targets(history, query, evidence)) {
     if (evidence.subjects.size() < kMostSubjects) {
       evidence.subjects.push_back({.target = target});
     } else {
@@ -260,16 +282,27 @@ recording::TimeRange ticks_to_replay(History& history, const Period& period) {
   return {period.from, end};
 }
 
-void each_batch(History& history, const Period& period, const VisitBatch& visit) {
+void each_batch(History& history, const Period& period,
+                const std::function<bool(const engine::Batch&)>& wanted, const VisitBatch& visit) {
   for (const Cut& cut : cuts_in(history, period)) {
-    history.each_block(cut, [&](const engine::Traffic& traffic) {
+    for (const recording::BlockId id : cut.blocks()) {
+      const SharedBytes block = history.undecoded_block(id, cut);
+      const recording::BlockDealer dealer(*block);
+      if (!dealer.batches().empty() && std::ranges::none_of(dealer.batches(), wanted)) {
+        for (const engine::Batch& batch : dealer.batches()) {
+          visit(batch, {}, cut.tick);
+        }
+        continue;
+      }
+      std::optional<engine::Traffic> decoded = recording::decode_traffic(*block);
+      const engine::Traffic traffic = decoded ? std::move(*decoded) : history.traffic(id, cut);
       std::span<const Reception> rest = traffic.receptions;
       for (const engine::Batch& batch : traffic.batches) {
         const auto own = rest.first(std::min<std::size_t>(batch.count, rest.size()));
         rest = rest.subspan(own.size());
         visit(batch, own, cut.tick);
       }
-    });
+    }
   }
 }
 

@@ -5,7 +5,7 @@
 
 namespace wam::explain {
 
-// Gives evidence with only its times, and the subjects with their names and earlier reports.
+// Gives evidence with only its times, and the subjects with their names and reports.
 [[nodiscard]] Evidence search(recording::History& history, const Query& query, WallTime at,
                               Duration around);
 
@@ -13,9 +13,11 @@ namespace wam::explain {
 [[nodiscard]] recording::TimeRange ticks_to_replay(recording::History& history,
                                                    const Period& period);
 
-// Calls `visit` on each batch in the ticks of the period, with its receptions and its tick.
+// Calls `visit` on each batch in the ticks of the period, with its tick. It gets the receptions too
+// if they are `wanted`, or those of another in the same block are, which costs ten times as much.
 using VisitBatch =
     std::function<void(const engine::Batch&, std::span<const Reception>, const engine::Tick&)>;
-void each_batch(recording::History& history, const Period& period, const VisitBatch& visit);
+void each_batch(recording::History& history, const Period& period,
+                const std::function<bool(const engine::Batch&)>& wanted, const VisitBatch& visit);
 
 }  // namespace wam::explain

@@ -32,6 +32,7 @@ class BlockDealer {
   [[nodiscard]] bool deal(const engine::LaneSet& lanes, engine::TickInput& input) const;  // Both.
 
   [[nodiscard]] std::size_t receptions() const;  // In the whole block, with its backlog.
+  [[nodiscard]] std::span<const engine::Batch> batches() const { return batches_; }  // Likewise.
   [[nodiscard]] bool has_backlog() const;
 
  private:

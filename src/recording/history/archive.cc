@@ -7,6 +7,7 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "recording/history/block_copy.h"
 #include "recording/history/replay.h"
 #include "recording/history/time_text.h"
 #include "recording/kept_settings.h"
@@ -380,8 +381,7 @@ class Archive {
 
   void copy_step(const std::vector<Cut>& cuts) {
     const TickNumber first = cuts.front().tick.number;
-    blocks_.pack(
-        cuts, [&](BlockId id, TickNumber tick) { return history_.block(id, cuts[tick - first]); });
+    copy_blocks(history_, cuts, blocks_);
     for (const TickNumber tick : history_.checkpoint_ticks(first, cuts.back().tick.number)) {
       const bool wanted = wants_checkpoint(cuts[tick - first]);
       if (const auto checkpoint = wanted ? history_.checkpoint(tick) : std::nullopt) {

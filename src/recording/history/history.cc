@@ -468,6 +468,31 @@ SharedBytes History::block(BlockId id, const Cut& cut) {
   return bytes;
 }
 
+SharedBytes History::undecoded_block(BlockId id, const Cut& cut) {
+  SharedBytes bytes;
+  find_block(id, cut, [&](FoundBlock found) { return (bytes = found.take()) != nullptr; });
+  return bytes;
+}
+
+std::optional<FoundPack> History::pack(
+    TickNumber tick, const std::function<bool(std::span<const BlockId>)>& wanted) {
+  std::optional<FoundPack> found;
+  const auto consider = [&](const std::vector<BlockId>& ids, const StoredBody& stored) {
+    if (!found && stored.extent.edition == kPackFormat.edition() && wanted(ids)) {
+      if (std::optional<Bytes> body = stored.read()) {
+        found = {ids, std::move(*body)};
+      }
+    }
+  };
+  for (auto folder = folders_.begin(); folder != folders_.end() && !found; ++folder) {
+    if (!folder->packs) {
+      folder->packs.emplace(folder->blocks->packs().files(), kPackFormat);
+    }
+    folder->packs->each(span_of(tick), consider);
+  }
+  return found;
+}
+
 void History::find_block(BlockId id, const Cut& cut, const Accept& accept) {
   for (int search = 0; search < kBlockSearches; ++search) {
     if (search_folders(id, cut.tick.number, accept)) {
@@ -478,6 +503,7 @@ void History::find_block(BlockId id, const Cut& cut, const Accept& accept) {
         return std::make_unique<BlockStore>(files_, folder.path, folder.on_read_error);
       };
       if (auto blocks = try_read(folder.on_read_error, list_again)) {
+        folder.packs.reset();
         folder.blocks = std::move(*blocks);
       }
     }

@@ -53,6 +53,12 @@ struct FoundBlock {
   [[nodiscard]] std::optional<engine::Traffic> decode();
 };
 
+// A pack as it is stored, which has passed its checksum.
+struct FoundPack {
+  std::vector<BlockId> ids;
+  Bytes body;
+};
+
 struct FoundBlocks {
   std::vector<FoundBlock> blocks;  // In the order in which the engine takes them.
   // Neither these nor any found later share a pack with those found before.
@@ -99,7 +105,11 @@ class History {
   // Those that lead to the head, rising. There may be holes.
   [[nodiscard]] std::vector<Cut> available_cuts(TickNumber first, TickNumber last) const;
   [[nodiscard]] Cut cut(TickNumber tick);
-  [[nodiscard]] SharedBytes block(BlockId id, const Cut& cut);  // A copy that decodes.
+  [[nodiscard]] SharedBytes block(BlockId id, const Cut& cut);            // A copy that decodes.
+  [[nodiscard]] SharedBytes undecoded_block(BlockId id, const Cut& cut);  // Its checksum holds.
+  // One of today's format and of the tick's span whose blocks are `wanted`, if a folder has it.
+  [[nodiscard]] std::optional<FoundPack> pack(
+      TickNumber tick, const std::function<bool(std::span<const BlockId>)>& wanted);
   [[nodiscard]] engine::Traffic traffic(BlockId id, const Cut& cut);
   [[nodiscard]] std::optional<engine::Traffic> available_traffic(BlockId id, const Cut& cut);
   [[nodiscard]] std::set<Span> spans_with_blocks();
@@ -135,7 +145,8 @@ class History {
     std::optional<CheckpointStore> checkpoints;
     std::optional<CutStore> cuts;
     std::unique_ptr<BlockStore> blocks;
-    std::deque<std::shared_ptr<PackReader>> readers;  // The newest first.
+    std::optional<SpanIndex<std::vector<BlockId>>> packs;  // Of `blocks`, once it is needed.
+    std::deque<std::shared_ptr<PackReader>> readers;       // The newest first.
     Floors floors{1, 1};
     bool is_archive = false;
     bool began_on_archive = false;

@@ -301,15 +301,27 @@ TEST_F(Folders, ArchiveGrowsAcrossInterruptionsAndStandsAlone) {
   cuts = sample::chain(700);
   store("n1", cuts);
   store_checkpoint("n1", cuts[19]);
-  const auto add = [&](const TimeRange& times) {
+  const auto add = [&](const TimeRange& times, const Path& folder = "archive") {
     History history = open();
-    return archive(history, times, disk, "archive", [](const engine::Tick&) {});
+    return archive(history, times, disk, folder, [](const engine::Tick&) {});
   };
   EXPECT_TRUE(add({}).empty());  // No hour has ended.
-  disk.fail_after(50);
-  EXPECT_THROW(add({at(30), at(600)}), Error);
-  disk.fail_after(-1);
-  EXPECT_EQ(add({at(30), at(600)}).first, 256U);
+  std::set<TickNumber> resumed_at;
+  for (int writes = 0; writes < 60; ++writes) {
+    const Path folder = "cut-short-" + std::to_string(writes);
+    disk.fail_after(writes);
+    try {
+      add({at(30), at(600)}, folder);
+    } catch (const Error&) {
+      disk.fail_after(-1);
+      resumed_at.insert(add({at(30), at(600)}, folder).first);
+    }
+    disk.fail_after(-1);
+    ASSERT_EQ(exported(open({folder})), receptions_of(20, 599)) << writes;
+  }
+  ASSERT_TRUE(resumed_at.contains(256));
+  add({at(30), at(300)});
+  EXPECT_EQ(add({at(30), at(600)}).first, 300U);
   EXPECT_EQ(add({std::nullopt, at(650)}).first, 600U);
   disk.lose_power();
   EXPECT_EQ(exported(open({"archive"})), receptions_of(20, 649));
@@ -318,6 +330,33 @@ TEST_F(Folders, ArchiveGrowsAcrossInterruptionsAndStandsAlone) {
   History history = open();
   EXPECT_THAT([&] { archive(history, {}, disk, "n1", {}); },
               ThrowsMessage<Error>(HasSubstr("neither empty nor an archive")));
+}
+
+TEST_F(Folders, ArchiveCopiesWholePacksAsTheyAreAndJoinsThoseThatNodesShare) {
+  for (const int node : {0, 1}) {
+    Recording recording(disk, "n" + std::to_string(node + 1));
+    recording.append_cuts(cuts);
+    std::vector<Block> blocks;
+    for (const Cut& cut : cuts) {
+      if (const TickNumber tick = cut.tick.number; tick >= 32 || tick % 2 == node % 2U) {
+        blocks.push_back(sample::block({1, tick}));
+      }
+    }
+    // No archive would end a pack at tick 40 by itself.
+    recording.pack_blocks(std::span(cuts).first(40), blocks);
+    recording.pack_blocks(std::span(cuts).subspan(40), blocks);
+  }
+  History history = open();
+  archive(history, {std::nullopt, at(90)}, disk, "archive", [](const engine::Tick&) {});
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> packs;
+  static_cast<void>(open({"archive"}).pack(1, [&](std::span<const BlockId> ids) {
+    packs.emplace_back(ids.front().number, ids.size());
+    return false;
+  }));
+  using testing::Pair;
+  EXPECT_THAT(packs,
+              testing::UnorderedElementsAre(Pair(1, 31), Pair(32, 9), Pair(41, 23), Pair(64, 26)));
+  EXPECT_EQ(exported(open({"archive"})), receptions_of(1, 89));
 }
 
 RC_GTEST_PROP(RepeatFilter, PassesEachNumberOfEachStreamOnce, ()) {

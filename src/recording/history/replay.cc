@@ -135,16 +135,24 @@ void name_gaps(History& history, std::span<const Skip> skips, TickNumber first_s
   }
 }
 
+// How the ticks are computed.
+struct Engine {
+  int threads = 0;
+  std::uint32_t version = engine::kEngineVersion;
+  engine::LaneSet lanes = ~engine::LaneSet{};
+};
+
 // Turns cuts into the pipeline's orders. The pipeline takes orders and gives results on different
 // threads.
 class Orders {
  public:
-  Orders(History& history, const StartingPoint& start, TickRange shown, std::uint32_t version)
+  Orders(History& history, const StartingPoint& start, TickRange shown, const Engine& how)
       : history_(history),
         cuts_(history, {start.first, shown.last}),
         skips_(history.skips_in({start.first, shown.last})),
         first_shown_(shown.first),
-        version_(version) {
+        version_(how.version),
+        lanes_(how.lanes) {
     if (start.checkpoint) {
       change_settings(0, start.checkpoint->settings);
     }
@@ -196,11 +204,12 @@ class Orders {
       order.receptions += block.about_how_many();
     }
     auto& count = order.tick.number < first_shown_ ? leading_up_ : in_range_;
-    order.deal = [&count, blocks = std::move(found.blocks)](engine::TickInput& input) mutable {
+    order.deal = [&count, lanes = lanes_,
+                  blocks = std::move(found.blocks)](engine::TickInput& input) mutable {
       for (FoundBlock& block : blocks) {
         const SharedBytes bytes = block.take();
         const BlockDealer dealer(bytes ? ByteView(*bytes) : ByteView{});
-        if (!dealer.deal(~engine::LaneSet{}, input)) {
+        if (!dealer.deal(lanes, input)) {
           throw Error(
               "block {:016x}/{} is malformed, though its checksum holds; name the folders in "
               "another order, to take another copy",
@@ -223,6 +232,7 @@ class Orders {
   std::vector<Skip> skips_;
   TickNumber first_shown_;
   std::uint32_t version_;
+  engine::LaneSet lanes_;
   std::shared_ptr<const Network> network_;
   std::size_t strand_ = 0;
   std::atomic<std::uint64_t> in_range_ = 0;
@@ -310,13 +320,13 @@ StartingPoint starting_point(History& history, TickRange& range, bool open_start
 namespace {
 
 template <class Sink>
-ReplayedReceptions recompute_part(History& history, TickRange shown, bool open_start, int threads,
-                                  std::uint32_t engine_version, const Sink& sink) {
+ReplayedReceptions recompute_part(History& history, TickRange shown, bool open_start,
+                                  const Engine& how, const Sink& sink) {
   StartingPoint start = starting_point(history, shown, open_start);
   if (shown.empty()) {
     return {};
   }
-  require_engine(history, shown, engine_version);
+  require_engine(history, shown, how.version);
   if (start.checkpoint) {
     start.checkpoint->engine_version = engine::kEngineVersion;  // It is the one that we pose as.
   }
@@ -327,14 +337,14 @@ ReplayedReceptions recompute_part(History& history, TickRange shown, bool open_s
                 start.first - 1);
   }
 
-  Orders orders(history, start, shown, engine_version);
+  Orders orders(history, start, shown, how);
   const auto pass_on = [&](const TickResult& result) {
     const TickNumber tick = result.publication.tick.number;
     if (tick >= shown.first) {
       sink(orders.settings_at(tick), result);
     }
   };
-  pipeline->run([&] { return orders.next(); }, pass_on, threads);
+  pipeline->run([&] { return orders.next(); }, pass_on, how.threads);
   if (shown.last == history.head().tick.number) {
     history.require_nothing_after_head();
   }
@@ -342,11 +352,11 @@ ReplayedReceptions recompute_part(History& history, TickRange shown, bool open_s
 }
 
 template <class Sink>
-ReplayedReceptions recompute(History& history, const TimeRange& times, int threads,
-                             std::uint32_t engine_version, const Sink& sink) {
+ReplayedReceptions recompute(History& history, const TimeRange& times, const Engine& how,
+                             const Sink& sink) {
   ReplayedReceptions receptions;
   for (const TickRange part : history.parts_of(times, &Floors::receptions)) {
-    const auto more = recompute_part(history, part, !times.from, threads, engine_version, sink);
+    const auto more = recompute_part(history, part, !times.from, how, sink);
     receptions.in_range += more.in_range;
     receptions.leading_up += more.leading_up;
   }
@@ -358,19 +368,19 @@ ReplayedReceptions recompute(History& history, const TimeRange& times, int threa
 ReplayedReceptions replay(History& history, const TimeRange& times, int threads,
                           const ReplaySink& sink, std::uint32_t engine_version) {
   return recompute(
-      history, times, threads, engine_version,
+      history, times, {threads, engine_version},
       [&](const auto& settings, const TickResult& result) { sink(settings, result.publication); });
 }
 
 void replay_ticks(History& history, TickRange range,
                   const std::function<void(const engine::Publication&)>& sink) {
-  recompute_part(history, range, false, 0, engine::kEngineVersion,
+  recompute_part(history, range, false, {},
                  [&](const auto&, const TickResult& result) { sink(result.publication); });
 }
 
-void replay_stages(History& history, const TimeRange& times, int threads,
+void replay_stages(History& history, const TimeRange& times, const engine::LaneSet& lanes,
                    const std::function<void(const TickResult&)>& sink) {
-  recompute(history, times, threads, engine::kEngineVersion,
+  recompute(history, times, {.lanes = lanes},
             [&](const auto&, const TickResult& result) { sink(result); });
 }
 

@@ -31,8 +31,9 @@ ReplayedReceptions replay(History& history, const TimeRange& times, int threads,
 void replay_ticks(History& history, TickRange range,
                   const std::function<void(const engine::Publication&)>& sink);
 
-// As replay(), showing what each stage took and gave.
-void replay_stages(History& history, const TimeRange& times, int threads,
+// As replay(), showing what each stage took and gave. Only the calibrator and `lanes` get their
+// input, so unless those are all, what tiles and the publisher give means nothing.
+void replay_stages(History& history, const TimeRange& times, const engine::LaneSet& lanes,
                    const std::function<void(const TickResult&)>& sink);
 
 // Works on the recording of any version of the engine. Where the cut with the settings of the time
