@@ -209,6 +209,9 @@ void add_load(Health& health) {
   const std::vector<cluster::MemberStatus> accounts = health.own_accounts();
   health.load = judge_load(accounts);
   health.load.put_off_pct = health.cluster->load.put_off_pct;
+  if (health.load.shortages.empty()) {
+    health.load.shortages = health.cluster->load.shortages;
+  }
   std::ranges::move(shortage_texts(health.load.shortages, accounts),
                     std::back_inserter(health.warnings));
 }

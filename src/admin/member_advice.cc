@@ -54,7 +54,7 @@ std::vector<std::string> advice_on_members(std::span<const Member> members) {
   }
   if (members.size() == kCopies + 1) {
     advice.emplace_back(
-        "no one data folder holds all receptions from now on, so give `wam archive` --cluster, as "
+        "no one data folder holds all receptions, so give `wam archive` --cluster, as "
         "the packaged timer does");
   }
   if (std::optional<std::string> sentence = on_zones(members)) {

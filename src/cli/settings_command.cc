@@ -1,11 +1,14 @@
 // wam init and wam set: choose a cluster's settings, at first and while it runs.
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <cmath>
 #include <memory>
 
 #include "admin/administration.h"
 #include "admin/changes.h"
 #include "admin/disk_plan.h"
 #include "admin/health.h"
+#include "admin/member_advice.h"
 #include "admin/network_edit.h"
 #include "admin/retention_change.h"
 #include "admin/set_up.h"
@@ -14,6 +17,8 @@
 #include "cluster/consensus/membership.h"
 #include "commands.h"
 #include "net/members.h"
+#include "node/workers.h"
+#include "sizing/estimate.h"
 
 namespace wam::cli {
 namespace {
@@ -38,7 +43,7 @@ struct Choices {
                        "How many nodes run each lane, if more than three");
     command
         .add_option("--receptions-per-second", receptions_per_s,
-                    "The traffic to size the disks for (default: 680 for each station)")
+                    "The traffic to plan for (default: 680 for each station)")
         ->check(CLI::Range(1.0, 1e9));
   }
 
@@ -68,8 +73,25 @@ struct InitOptions {
   std::filesystem::path network;
   std::vector<std::string> nodes;
   double disk_gb = 0;
+  std::optional<double> cores;
   Choices choices;
 };
+
+void warn_of_small_machines(const InitOptions& options, const recording::Settings& settings) {
+  const double rate =
+      options.choices.receptions_per_s.value_or(admin::usual_receptions_per_s(settings.network));
+  const double cores = options.cores.value_or(static_cast<double>(node::usable_processors()));
+  const double needed = sizing::usual_cores_of_each(settings.members.size(), rate);
+  if (needed > cores) {
+    spdlog::warn(
+        "at {:.0f} receptions a second each node needs about {:.0f} cores, and {} has {:g}; run "
+        "`wam size` on one to measure it",
+        rate, std::ceil(needed), options.cores ? "the smallest" : "this machine", cores);
+  }
+  for (const std::string& sentence : admin::advice_on_members(settings.members)) {
+    spdlog::warn("{}", sentence);
+  }
+}
 
 void init(const InitOptions& options) {
   std::vector<recording::Member> members;
@@ -78,6 +100,7 @@ void init(const InitOptions& options) {
   admin::read_revision(options.network, settings);
   options.choices.apply(settings);
   options.choices.require_fit(settings, static_cast<std::uint64_t>(options.disk_gb * 1e9));
+  warn_of_small_machines(options, settings);
 
   const net::ClusterFile file = admin::create_cluster(options.folder, settings);
   fmt::print(
@@ -144,6 +167,10 @@ void add_init(CLI::App& app) {
   command->add_option("--disk-gb", options->disk_gb, "The space for data on the smallest node")
       ->required()
       ->check(CLI::Range(0.001, 1e9));
+  command
+      ->add_option("--cores", options->cores,
+                   "Those of the smallest node (default: this machine's)")
+      ->check(CLI::Range(0.01, 1e4));
   options->choices.add_to(*command);
   command->callback([options] { init(*options); });
 }
