@@ -20,8 +20,8 @@ In the slowest 1% of ticks it was 525 of 540 ms with two local nodes, and 260 of
 and no publisher waits for it to be computed. The named tick never goes back, and is at most 10 ticks or 400 ms old. Beyond that the cut names what is not yet there, reports wait as they do today, and the rule for overload sees it.
 So memory stays bounded, and a stuck tile is still found. A voter that does not publish lists what the last cut did.
 
-**The publisher** takes, for each tile, the results after the last that it took, oldest first. That is none, one or several. It needs `step()` to take a list of outputs for each tile, since `began` and `ended` must keep their order.
-Its state gains the last tick taken of each late tile. Drafts that are too old for the cut are refused as too late, as they are now, so a burst costs the crowd some reports and nobody else any.
+**The publisher** takes, for each tile, the results after the last that it took, oldest first. That is none, one or several. They can be joined end to end, unless a later one has `began` set, which voids the earlier ids.
+The cut before says what was taken last, so this needs no state. Drafts that are too old for the cut are refused as too late, as they are now, so a burst costs the crowd some reports and nobody else any.
 
 **Checkpoints.** At a checkpoint's tick a late tile has results that are not yet taken. They are a new part of the checkpoint, which the builder adds as they are agreed, together with the tile's state. A publisher that starts from it
 begins with those. Making every tile punctual at that tick would need no new format, but one burst in ten would meet it.
@@ -31,11 +31,23 @@ begins with those. Making every tile punctual at that tick would need no new for
 **Failures.** A tick that was published is never skipped. For a late tile that must read: a tick whose result was taken. The rules on who is live, who may take several ticks in a job, and which snapshots may be used all go by the published tick,
 and must go by the tile's own.
 
-## What has to be shown before it is used
+## What lateness does to the reports
 
-- **No second target.** Two tiles report an aircraft within 5 km of their border, and the publisher joins the tracks by place and time. With one tile 400 ms behind, an aircraft has flown 100 m, and the drafts come out of order.
-  And the punctual tile may end its track before the late one's first draft is taken. `stage_bench` can be given random lateness, and the paired comparison then counts second targets and changes of id.
-- **Gap fillers and Mode A emergencies** of Mode S aircraft come from tiles. A late filler may find its slot taken, which is harmless. An emergency in a crowd is one tick later.
-- The crowd's reports are a tick older, 50 ms on a large network, all the time.
+I expected second targets at the borders, where the publisher joins two tiles' tracks. So a copy of `stage_bench` held tiles' outputs back, and handed the publisher several at once, joined end to end.
+This is one minute of `three-corridors`, scored against the truth. A burst holds a tile for 400 ms, once in 5 s.
+
+| late | delivered, % | worst 5 s, % | second targets | changes of id | Mode A/C: median age, oldest, ms |
+|---|---|---|---|---|---|
+| none | 99.64 | 98.97 | 0 | 21 | 109, 415 |
+| the three crowds' tiles, by 50 ms | 99.64 | 98.97 | 0 | 21 | 159, 465 |
+| the same, with bursts | 99.64 | 98.97 | 0 | 21 | 160, 660 |
+| every second tile, with bursts; no crowd's was among them | 99.64 | 98.97 | 0 | 21 | 109, 501 |
+
+Nothing but age changed, and Mode S kept its median of 62 ms. It is one seed, and few Mode A/C aircraft cross a border in a minute, so it does not rule second targets out.
+
+## What is left to show
+
+- A crowd that lies across a border, over many seeds, in the paired comparison.
+- An emergency that only Mode A replies give is one tick later in a crowd, and the wait for an emergency may not rise. A tile could be made punctual while it suspects one.
 
 The simulation of costs gave the longest wait for a report on six machines as 48 ms for 186, if no report waited for any tile.
