@@ -70,6 +70,7 @@ and the test cost more than that saved.
 |---|---|---|
 | A source that nine stations hear en route rests for 2.5 s, once it is 8 s old | Plots fall from 20,600 to 15,600 a second, and lanes and tiles by about 40 ms. Delivery is the same. Of Mode A/C reports 27.3% have a height for 28.4, and on `rare-aircraft` 30.6 for 31.0. | yes |
 | The same for 1.7 s | Half of the gain, and half of that loss. | no |
+| The same for squawks alone, or altitudes alone | Each has about half of the gain and half of the loss, so heights are lost for want of fixes to average. | no |
 | The sieve from 9 stations, not 13 | Nothing. On `peak` it takes three receptions in ten, and the lanes cost a tenth less. Sparse and dense networks then have one path. | yes |
 | A garbled copy of a Mode S aircraft's reply is known by its arrival times | 700 contests fewer, of 3,500. | yes |
 | The blind search counts only company within 150 km, in dense radio | 10 ms, for 0.4 point of Mode A/C delivery. Weak aircraft are heard from farther than I thought. | no |
@@ -93,7 +94,7 @@ nothing. The cause was not found. The code is in the history, and was removed.
 ## What is left
 
 `nation`, later, on one profile. The floor is the prototype's estimate, which has a door; without one, the first four rows cannot fall under
-about 90.
+about 90 (estimated).
 
 | ms a second | before | now | floor |
 |---|---|---|---|
@@ -137,4 +138,5 @@ Mode A/C delivered, in %, with these changes off and on in one build. A harmless
 | `peak` | 99.67 | 99.65 | |
 | the second world's `dense_radio` | 98.94 | 98.89 | Mode S: 95.83 and 95.94 |
 
-That is 0.12 point on average. The waits for newcomers, strangers and emergencies in `rare-aircraft` are within the old engine's own noise.
+That is 0.12 point on average. The rest en route also takes 0.9 point from the share of Mode A/C reports with a height, where the old engine's noise is 1.1.
+The waits for newcomers, strangers and emergencies in `rare-aircraft` are within the old engine's own noise.

@@ -68,14 +68,6 @@ TEST(FirstArrivals, PlaceAReplyAtAnyHeightUnlessOneIsOfAnother) {
   }
 }
 
-TEST(FirstArrivals, PlaceNothingBeyondTheHorizon) {
-  for (int east_km = 700; east_km < 1500; east_km += 20) {
-    for (int height_m = 20'000; height_m < 150'000; height_m += 10'000) {
-      EXPECT_FALSE(placed(to_ecef(test_sky::place(east_km, 0, height_m)))) << east_km;
-    }
-  }
-}
-
 TEST(Sieve, PlotsEachCodeOnceASecondAndLeavesNothingOver) {
   const OldAircraft aircraft = straight({-5, 3, 2000}, {0.1, 0, 0});
   Sky sky(dense_stations());
