@@ -26,7 +26,10 @@ A single queue is not blamed on either end.
 | n1 stopped and continued every 300 ms | 48% of the time | 3.0 s |
 | n1 and n2 on one core with 20 busy loops | | 3.4 s |
 
-The link was lengthened, and not filled; a narrow link is not tested. The find's script now gives 0 of 20 answers that blame stations, and 33 sentences that name the processor.
+That test lengthens the link. In a run by hand, with each node's link narrowed to 8 Mbit/s at the peak, shedding kept the mean queues at 10 to 41 ms, mostly under the limit of 35. So it was shedding's own view that named
+links, from 2 s on. In one of 16 samples it also named a busy processor, which no longer counts while links were lately full.
+
+The find's script now gives 0 of 20 answers that blame stations, and 33 sentences that name the processor.
 
 ## Wrong guesses
 

@@ -83,7 +83,8 @@ void add_members(const Mesh& mesh, TickNumber settled, WallTime now, NodeStatus&
 }
 
 // An overload sets in sooner than means of some seconds show it, and one stage may be too slow
-// while cores are free. A large network's start also puts work off, with nothing short.
+// while cores are free. A large network's start also puts work off, with nothing short. Behind full
+// links, work comes in bursts that make a sound node busy.
 void name_what_shedding_goes_by(const Mesh& mesh, NodeStatus& status) {
   if (status.shedding < engine::Shedding::kSurplus || !status.load.shortages.empty() ||
       is_only_for_the_ramp(static_cast<int>(status.load.put_off_pct), mesh.mine().warmth,
@@ -94,7 +95,8 @@ void name_what_shedding_goes_by(const Mesh& mesh, NodeStatus& status) {
     const Pressure pressure = peer.alive ? peer.news.load.pressure : Pressure::kIdle;
     if (pressure != Pressure::kStarved && mesh.links().was_choked(peer.id())) {
       status.load.shortages.push_back({peer.id(), Lack::kLink});
-    } else if (pressure != Pressure::kIdle) {
+    } else if (pressure == Pressure::kStarved ||
+               (pressure == Pressure::kBusy && !mesh.links().are_feared())) {
       status.load.shortages.push_back({peer.id(), Lack::kCpu});
     }
   }
