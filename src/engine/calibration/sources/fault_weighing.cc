@@ -33,9 +33,9 @@ struct Story {
   Value unseen;
   double chance = 0;  // But for a factor that all stories share.
 
-  Story(double prior, const Vector& mean_m, const Matrix& prior_spread_m, const Matrix& information,
+  Story(double prior, const Vector& mean_m, Matrix prior_spread_m, const Matrix& information,
         const Vector& pull)
-      : odds(prior), spread_m(prior_spread_m) {
+      : odds(prior), spread_m(std::move(prior_spread_m)) {
     Matrix root = Matrix::Identity() +
                   spread_m.transpose().lazyProduct(information.lazyProduct(spread_m).eval());
     // Cholesky's method, with the spread divided by each column as it is found.
@@ -160,20 +160,20 @@ class Weighing {
   }
 
   // Two places that are both wrong, as sizes of the second.
-  void tell_of_two(std::size_t one, std::size_t other, const Eigen::Matrix3d& shared) {
+  void tell_of_two(std::size_t other, std::size_t place, const Eigen::Matrix3d& shared) {
     Story<6>::Matrix information;
-    information << all_[one].evidence->information, shared, shared.transpose(),
-        all_[other].evidence->information;
+    information << all_[other].evidence->information, shared, shared.transpose(),
+        all_[place].evidence->information;
     Story<6>::Vector pull;
-    pull << all_[one].evidence->pull, all_[other].evidence->pull;
+    pull << all_[other].evidence->pull, all_[place].evidence->pull;
     for (const double sigma_m : kSigmasOfTwoM) {
       const FaultSize& size =
           *std::ranges::find(sizes_of(FaultKind::kStationPlace), sigma_m, &FaultSize::sigma_m);
       Story<6>::Matrix spread_m = Story<6>::Matrix::Zero();
-      spread_m.topLeftCorner<3, 3>() = spread_of(size, axes_[one]);
-      spread_m.bottomRightCorner<3, 3>() = spread_of(size, axes_[other]);
-      pairs_.emplace_back(all_[one].fault, Story<6>(kChanceOfTwo, Story<6>::Vector::Zero(),
-                                                    spread_m, information, pull));
+      spread_m.topLeftCorner<3, 3>() = spread_of(size, axes_[other]);
+      spread_m.bottomRightCorner<3, 3>() = spread_of(size, axes_[place]);
+      pairs_.emplace_back(all_[other].fault, Story<6>(kChanceOfTwo, Story<6>::Vector::Zero(),
+                                                      spread_m, information, pull));
     }
   }
 
@@ -202,8 +202,8 @@ class Weighing {
   }
 
   template <int Numbers>
-  static bool keep(double chance, const typename Story<Numbers>::Vector& mean_m,
-                   const typename Story<Numbers>::Matrix& spread_m, OpenFault& open,
+  static bool keep(double chance, const Eigen::Matrix<double, Numbers, 1>& mean_m,
+                   const Eigen::Matrix<double, Numbers, Numbers>& spread_m, OpenFault& open,
                    OpenFaults& list) {
     if (!(chance > kRuledOut)) {
       return false;
