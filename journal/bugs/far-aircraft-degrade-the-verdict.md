@@ -1,4 +1,4 @@
-# Airliners far outside a sound network keep its verdict degraded (open)
+# Airliners far outside a sound network kept its verdict degraded (reduced)
 
 **Found by** an independent tester (a model): `far_aircraft_degrade_a_sound_network`. 0.5.0 has it too.
 
@@ -15,6 +15,21 @@ But a real fault also shows first on far aircraft, where geometry magnifies it.
 | Always | In 5104 a beacon is misplaced by 2.5 km. It was named for 142 s, and now never, and the verdict was fit. |
 | While they are at most a quarter of those in view | In 2001100060 a station moves. It was named for 69 s, and now never, and the verdict was fit. In 320 draws from 5001 and 2001100001, faulty sites lost 17% of their mentions, and sound ones only 15%. |
 
-A false "fit" is worse than a false alarm, so neither was kept. Not tried: to excuse a doubt only if no evidence tells for its fault. `Withheld` does not say that.
+A false "fit" is worse than a false alarm, so neither was kept.
 
-**Test.** `KnownBug.AirlinersFarOutsideASoundNetworkDegradeItsVerdict`.
+**Fix.** `Withheld` now carries the track's place, and the chance of the fault that it was withheld for. Outside [the service area](../../docs/verdict.md#reasons), only a fault whose odds the evidence has raised counts.
+
+| seconds degraded, of 180 each | the eight sound seeds | 5104 | 2001100060 |
+|---|---|---|---|
+| 0.6.0 | 371 | 170 | 77 |
+| Far aircraft are always excused | 32 | 4 | 5 |
+| Unless the fault's chance is above its prior | 287 | 76 | 73 |
+| Unless it is above 0.1 | 173 | 4 | 68 |
+| Unless it is above its prior, and is no echo or glitch (chosen) | 85 | 75 | 73 |
+
+The guess was that a sound network gives evidence of no fault. It does: its stations have faint standing echoes, which the fit is sure of, and which matter only at long range. And any reply may have a glitch. Neither says anything of nearer aircraft.
+The coverage predictor was not used for the area. It asks only whether a fix is sharp enough, which these aircraft's are, and it takes 31 landscapes for each place.
+
+**Still open.** In three of the eight seeds a sound beacon is named for 12 to 18 s, with chances of 0.02 to 0.1. That is as much evidence as draw 5104 gives, so no threshold parts them.
+
+**Tests.** `Verdict.AirlinersFarOutsideASoundNetworkLeaveItFit`, `Judging.AircraftFarOutsideCountOnly…`, and `KnownBug.AirlinersFarOutsideANetworkCanPutASoundBeaconInDoubt`.

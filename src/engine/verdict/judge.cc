@@ -7,6 +7,7 @@
 #include "base/contains.h"
 #include "engine/calibration/context.h"
 #include "engine/verdict/blind_areas.h"
+#include "engine/verdict/service_area.h"
 
 namespace wam::engine {
 namespace {
@@ -38,6 +39,32 @@ bool is_out_of_view(Refusal reason) {
   return contains(
       std::array{kNotHeard, kTooFewStations, kPoorGeometry, kAmbiguous, kUncertain, kUnconfirmed},
       reason);
+}
+
+// Whether the evidence has raised the odds of the fault that it was withheld for, and that fault
+// would strike nearer aircraft too. An echo belongs to one path, and a glitch to one reply.
+bool shows_a_fault(const Withheld& withheld) {
+  using enum FaultKind;
+  if (!withheld.doubted || withheld.doubted->is_of_an_aircraft() ||
+      contains(std::array{kPathEcho, kSectorEcho, kScatter}, withheld.doubted->kind)) {
+    return false;
+  }
+  double prior = 0;
+  for (const FaultSize& size : sizes_of(withheld.doubted->kind)) {
+    prior += size.chance;
+  }
+  return withheld.doubted_chance > prior;
+}
+
+// Out there, fixes are too coarse for the watches, and a fault that is merely possible is enough
+// for the gate. But a real fault also shows there first.
+bool is_too_far_out(const Withheld& withheld, const Sites& sites) {
+  const bool may_be_geometry =
+      withheld.reason == Refusal::kOffTrack ||
+      (withheld.reason == Refusal::kSiteInDoubt && !shows_a_fault(withheld));
+  return may_be_geometry && withheld.position_ecef_m &&
+         !is_in_service_area(Eigen::Vector3f(withheld.position_ecef_m->data()).cast<double>(),
+                             sites);
 }
 
 Reason& find_or_add(Cause cause, std::vector<Reason>& seen) {
@@ -143,7 +170,7 @@ void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
   has_heard_ |= publication.first_seq > 1;  // This outlives a reset or an upgrade of the engine.
   adsb_.add(publication, context.network().revision);
   interference_.add(publication, adsb_);
-  tally_updates(lanes, publication);
+  tally_updates(context.sites(), lanes, publication);
   mode_ac_.add(lanes, publication);
   misfits_.add(lanes, tick.time);
   if (publication.condition) {
@@ -153,7 +180,8 @@ void Judge::step(const Context& context, std::span<const LaneOutput> lanes,
   }
 }
 
-void Judge::tally_updates(std::span<const LaneOutput> lanes, const Publication& publication) {
+void Judge::tally_updates(const Sites& sites, std::span<const LaneOutput> lanes,
+                          const Publication& publication) {
   const WallTime now = publication.tick.time;
   if (!publication.reports.empty() || last_report_ == WallTime{}) {
     last_report_ = now;
@@ -168,7 +196,7 @@ void Judge::tally_updates(std::span<const LaneOutput> lanes, const Publication& 
       }
     }
     for (const Withheld& withheld : lane.mode_s.withheld) {
-      if (!is_out_of_view(withheld.reason)) {
+      if (!is_out_of_view(withheld.reason) && !is_too_far_out(withheld, sites)) {
         note(withheld.target, true, withheld.doubted);
       } else if (InView* gone = in_view_.find(withheld.target)) {
         gone->is_owed = false;

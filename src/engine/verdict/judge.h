@@ -22,6 +22,7 @@ namespace wam::engine {
 
 class Context;
 class Neighbourhoods;
+class Sites;
 struct NetworkHealth;
 
 class Judge {
@@ -55,7 +56,8 @@ class Judge {
     std::optional<Fault> doubted;  // What it was withheld for.
   };
 
-  void tally_updates(std::span<const LaneOutput> lanes, const Publication& publication);
+  void tally_updates(const Sites& sites, std::span<const LaneOutput> lanes,
+                     const Publication& publication);
   [[nodiscard]] Verdict::Reason count_unreported(WallTime now);
   void excuse_stations_in_overload(std::vector<Verdict::Reason>& seen, WallTime now) const;
   void name_sites_in_doubt(std::vector<Verdict::Reason>& seen) const;

@@ -5,6 +5,7 @@
 #include "engine/calibration/ideal_context.h"
 #include "engine/report_place.h"
 #include "engine/verdict/blind_areas.h"
+#include "engine/verdict/service_area.h"
 
 namespace wam::engine {
 namespace {
@@ -271,6 +272,46 @@ TEST_F(Judging, SitesThatOverOneAircraftInTwentyIsWithheldForAreNamed) {
   lane = {};
   add_aircraft(102, AdsbVerdict::kNotHeard);
   EXPECT_EQ(after(10).fitness, kFit);
+}
+
+TEST_F(Judging, AircraftFarOutsideCountOnlyIfTheEvidenceTellsOfAFault) {
+  add_aircraft(20, AdsbVerdict::kNotHeard);
+  const auto causes_at = [&](double lat_deg, Refusal reason, float chance = 0) {
+    const Eigen::Vector3f place = to_ecef({lat_deg, 179.9, 11'000}).cast<float>();
+    lane = {};
+    for (const Address address : {100, 101, 102, 103}) {
+      lane.mode_s.withheld.push_back(
+          {.target = {.id = address},
+           .reason = reason,
+           .doubted = chance > 0 ? std::optional(Fault{FaultKind::kStationPlace, 7}) : std::nullopt,
+           .doubted_chance = chance,
+           .position_ecef_m = {{place.x(), place.y(), place.z()}}});
+    }
+    return causes_of(after(10));
+  };
+  constexpr double kInside = 1;
+  constexpr double kFarOut = -1;
+  EXPECT_THAT(causes_at(kFarOut, Refusal::kOffTrack), ElementsAre());
+  EXPECT_THAT(causes_at(kFarOut, Refusal::kSiteInDoubt, 0.002F), ElementsAre());
+  EXPECT_THAT(causes_at(kFarOut, Refusal::kStaleCalibration), ElementsAre(kAircraftUnreported));
+  EXPECT_THAT(causes_at(kInside, Refusal::kOffTrack), ElementsAre(kAircraftUnreported));
+  const auto names_it = ElementsAre(kAircraftUnreported, kStationInDoubt);
+  EXPECT_THAT(causes_at(kFarOut, Refusal::kSiteInDoubt, 0.6F), names_it);
+  EXPECT_THAT(causes_at(kInside, Refusal::kSiteInDoubt, 0.002F), names_it);
+}
+
+TEST(ServiceArea, ItReachesBetweenTheStationsAnd40KmBeyond) {
+  const Sites sites(std::make_shared<const Network>(
+      Network{.stations = {{1, "", {0, 0, 0}},
+                           {2, "", {0, 2, 0}},
+                           {3, "", {2, 1, 0}},
+                           {.id = 4, .position = {-2, 1, 0}, .enabled = false}},
+              .airports = {{"", {0, 4, 0}, 30}}}));
+  EXPECT_TRUE(is_in_service_area(to_ecef({0.8, 1, 11'000}), sites));
+  EXPECT_TRUE(is_in_service_area(to_ecef({-0.3, 0, 11'000}), sites));
+  EXPECT_TRUE(is_in_service_area(to_ecef({0.2, 4, 1000}), sites));
+  EXPECT_FALSE(is_in_service_area(to_ecef({-0.4, 0, 11'000}), sites));
+  EXPECT_FALSE(is_in_service_area(to_ecef({-1.9, 1, 11'000}), sites));
 }
 
 TEST_F(Judging, MisplacedSitesAreNamedOnceTheyAreOverAQuarterThoughAllAreCorrected) {
