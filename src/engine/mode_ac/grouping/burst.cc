@@ -174,27 +174,23 @@ Burst::Company Burst::company_around(std::uint32_t seed) {
 Members Burst::choose_members(std::span<const std::uint32_t> gathered, std::uint32_t seed) const {
   const IslandId island = island_of(seed);
   Members members;
-  const auto worth = [&](std::uint32_t place) {
-    return worth_of(station_spacing_m(place),
-                    static_cast<float>(at_m(place) - at_m(gathered.front())));
-  };
-  float least = 0;  // No member is worth less.
+  boost::container::static_vector<float, kMostHearings> worths;
   for (const std::uint32_t place : gathered) {
     if (island_of(place) != island) {
       continue;
     }
+    const float worth = worth_of(station_spacing_m(place),
+                                 static_cast<float>(at_m(place) - at_m(gathered.front())));
     if (members.size() == kMostHearings) {
-      if (worth(place) <= least) {
+      const auto worst = std::ranges::min_element(worths);
+      if (worth <= *worst) {
         continue;
       }
-      const auto worst = std::ranges::min_element(members, {}, worth);
-      least = worth(*worst);
-      if (worth(place) <= least) {
-        continue;
-      }
-      members.erase(worst);
+      members.erase(members.begin() + (worst - worths.begin()));
+      worths.erase(worst);
     }
     members.push_back(place);
+    worths.push_back(worth);
   }
   return members;
 }
