@@ -51,7 +51,9 @@ bool is_sampled(const Reception& reception, int bits) {
   }
   if (frame.is_mode_ac()) {
     // Thick garbling fills every place of a reply, so the rate of that code measures it.
-    return {lane_of_code(mode_ac_code(frame)), mode_ac_code(frame) == kCodeCount - 1};
+    const Code code = mode_ac_code(frame);
+    return {lane_of_code(code),
+            code == kCodeCount - 1 || is_sampled_level(code, reception.delivered, sample_bits)};
   }
   const std::optional<Sender> sender = mode_s_sender(frame);
   if (beacons != nullptr && (!sender || beacons->may_hold(sender->address)) &&
@@ -76,6 +78,12 @@ LaneId lane_of_address(Address address) { return lane_of_key(address); }
 
 // An emergency's reply may be followed by empty frames, which only it gives away.
 LaneId lane_of_code(Code code) { return lane_of_key(is_emergency(code) ? 0 : code); }
+
+bool is_sampled_level(Code code, WallTime delivered, int sample_bits) {
+  const int bits = 2 + sample_bits + sample_bits / kUsualSampleBits;
+  const auto period = static_cast<std::uint32_t>(routing_period({.delivered = delivered}));
+  return scramble(code + period * 0x632BE5ABU) >> (32 - bits) == 0 && gillham_altitude_ft(code);
+}
 
 void TickInput::clear() {
   common.batches.clear();

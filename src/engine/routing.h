@@ -48,6 +48,10 @@ constexpr int kUsualSampleBits = 4;
 // replies are sampled too.
 [[nodiscard]] int sample_bits(const Network& network);
 
+// Whether the calibrator gets the Mode C replies with that code which are delivered then. It is one
+// level in four of a network that is sampled in full.
+[[nodiscard]] bool is_sampled_level(Code code, WallTime delivered, int sample_bits);
+
 // Tells beacons' frames from the rest. `network` must outlive this.
 class BeaconSieve {
  public:

@@ -47,7 +47,8 @@ void add_doubted_stamps(const TickResult& result, explain::PlotGate& gate,
   }
 }
 
-Flown fly(const std::string& scenario, std::uint64_t seed, double seconds, bool explains = false) {
+Flown fly(const std::string& scenario, std::uint64_t seed, double seconds, bool explains = false,
+          const std::function<void(Reception&)>& alter = {}) {
   const ScratchFolder folder;
   const sim::World world(sim::parse_scenario(scenario, "test"), seed, seconds);
   const WallTime start{world.default_start_ns()};
@@ -67,6 +68,9 @@ Flown fly(const std::string& scenario, std::uint64_t seed, double seconds, bool 
   Pipeline().run(
       [&] {
         auto tick = ticks.next();
+        if (tick && alter) {
+          std::ranges::for_each(tick->rows, alter);
+        }
         return tick ? std::optional(order_of(std::move(*tick), network)) : std::nullopt;
       },
       [&](const TickResult& result) {
@@ -148,6 +152,15 @@ beacons.most_per_s = 1
   EXPECT_GT(tally.five_stations.total().value(), 0.995);
   EXPECT_LT(tally.horizontal_m.quantile(0.95), 20);
   EXPECT_GT(tally.in_ellipse.value(), 0.94);
+}
+
+TEST(Learning, TwoMakesOfReceiverThatStampModeAcApartServeAsOne) {
+  const Flown tally = fly(small_map_with(50, ""), 3, 120, false, [](Reception& reception) {
+    reception.arrival.ns += reception.frame.is_mode_ac() && reception.station % 2 == 0 ? 300 : 0;
+  });
+  EXPECT_GT(tally.five_stations.total().value(), 0.96);
+  EXPECT_LT(tally.horizontal_m.quantile(1), 150);
+  EXPECT_LT(tally.horizontal_m.quantile(0.95), 12);
 }
 
 // Eight sites hear twelve aircraft. So do the `added` receivers, which stand close together.

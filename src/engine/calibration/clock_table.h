@@ -131,13 +131,15 @@ struct alignas(kCacheLineBytes) StationClock {
 
 class ClockTable {
  public:
-  // `clocks` is by StationIndex, and so is `echoes` unless it is empty.
+  // `clocks` is by StationIndex, and so are the other lists unless they are empty.
   ClockTable(std::shared_ptr<const Sites> sites, std::vector<StationClock> clocks,
-             const NoiseBySignal& noise = {}, std::vector<Echoes> echoes = {})
+             const NoiseBySignal& noise = {}, std::vector<Echoes> echoes = {},
+             std::vector<Duration> mode_ac_late = {})
       : sites_(std::move(sites)),
         clocks_(std::move(clocks)),
         noise_(noise),
-        echoes_(std::move(echoes)) {}
+        echoes_(std::move(echoes)),
+        mode_ac_late_(std::move(mode_ac_late)) {}
 
   [[nodiscard]] const Sites& sites() const { return *sites_; }
 
@@ -186,6 +188,9 @@ class ClockTable {
     return sector_of(site.east_north * (position - site.position_ecef_m).cast<float>());
   }
 
+  // By StationIndex: what to take off a Mode A/C stamp before it is calibrated. Usually empty.
+  [[nodiscard]] std::span<const Duration> mode_ac_late() const { return mode_ac_late_; }
+
   // For sorting and for deadlines only: it asks for no fresh calibration, and may be far off if the
   // clock has jumped. Empty if the clock is not known at all.
   [[nodiscard]] std::optional<NetworkTime> rough_time(StationIndex station,
@@ -215,6 +220,7 @@ class ClockTable {
   std::vector<StationClock> clocks_;
   NoiseBySignal noise_;
   std::vector<Echoes> echoes_;
+  std::vector<Duration> mode_ac_late_;
 };
 
 }  // namespace wam::engine

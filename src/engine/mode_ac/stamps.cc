@@ -108,9 +108,38 @@ bool ModeAcStamps::Record::is_settled(WallTime now) const {
          offset.weight > square(3 / kHarmlessM);
 }
 
+// A station whose correction changes is as new, and no longer like those that it was found like.
+void ModeAcStamps::follow_corrections(const Context& context) {
+  const std::span<const Duration> late = context.clocks().mode_ac_late();
+  if (late.empty() && taken_out_.empty()) {
+    return;
+  }
+  const auto changed_to = [&](StationId id) {
+    const std::optional<StationIndex> station = context.sites().index_of(id);
+    const Duration now = station && !late.empty() ? late[*station] : 0ns;
+    const auto before = taken_out_.find(id);
+    const Duration change = now - (before != taken_out_.end() ? before->second : 0ns);
+    return std::abs(static_cast<double>(change.count())) * kLightMetresPerNs > kHarmlessM
+               ? std::optional(now)
+               : std::nullopt;
+  };
+  for (auto& [id, record] : records_) {
+    if (const std::optional<Duration> now = changed_to(id)) {
+      record = {};
+      makes_.dissolve({&id, 1});
+      known_until_ = {};
+      taken_out_[id] = *now;
+    }
+  }
+  taken_out_.erase(std::remove_if(taken_out_.begin(), taken_out_.end(),
+                                  [](const auto& each) { return each.second == 0ns; }),
+                   taken_out_.end());
+}
+
 void ModeAcStamps::prepare(const Context& context) {
   constexpr Duration kAhead = 250ms;
 
+  follow_corrections(context);
   const WallTime now = context.tick().time;
   if (std::exchange(known_revision_, context.network().revision) == context.network().revision &&
       now <= known_until_) {

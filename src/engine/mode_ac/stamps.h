@@ -1,6 +1,7 @@
 // How far each station's Mode A/C stamps may be off its Mode S stamps.
 //
-// Calibration hears only Mode S, and a receiver may stamp another point of a Mode A/C reply. Where
+// A receiver may stamp another point of a Mode A/C reply than of Mode S. Calibration takes that out
+// once Mode S aircraft have shown it (calibration/mode_ac_offsets.h), which may be never. Where
 // other stations test it, its receptions then join no group. But where it alone gives the range,
 // its error moves the fix and leaves no residual. So each tile measures the offset from its plots,
 // and hands what those have not ruled out to the gate on risk.
@@ -24,7 +25,7 @@ namespace wam::engine {
 // A plain value that serial.h can encode.
 class ModeAcStamps {
  public:
-  // Makes this tick's learning cheaper, and changes no result.
+  // At the start of each tick.
   void prepare(const Context& context);
 
   // With the place of its sender, a plot tests even a station that alone gives its range.
@@ -52,7 +53,7 @@ class ModeAcStamps {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.records_, self.makes_, self.dissent_);
+    return std::tie(self.records_, self.makes_, self.dissent_, self.taken_out_);
   }
 
  private:
@@ -90,11 +91,14 @@ class ModeAcStamps {
     return now <= known_until_ && station < known_settled_.size() && known_settled_[station];
   }
   [[nodiscard]] bool is_settled(StationIndex station, WallTime now, const Context& context) const;
+  void follow_corrections(const Context& context);
   [[nodiscard]] Makes::Off how_many_off(WallTime now) const;
 
   boost::container::flat_map<StationId, Record> records_;
   Makes makes_;
   Dissent dissent_;
+  // What lanes took off each station's stamps while the rest was learned, unless that was nothing.
+  boost::container::flat_map<StationId, Duration> taken_out_;
   // By StationIndex, some of those that are settled up to `known_until_`. Nearly every reception
   // asks that, and a record is seldom still in the cache.
   std::vector<bool> known_settled_;
