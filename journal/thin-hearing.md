@@ -20,6 +20,8 @@ Those figures are of the prototype, on the odd half.
 **Who waits.** In the prototype every group with a lapsed clock did. Now a lapsed reception is kept only for an aircraft that has lacked a wanted fix for 500 ms, or whose report is overdue. That costs 0.1 point here, and a well-heard aircraft never waits.
 The p99 of age on this data still goes from 124 to 620 ms, since nearly all of its aircraft are thinly heard. Those reports would otherwise mostly not exist. A group is calibrated again while it waits only if it has such a member.
 
+**Not with four stations.** In `--seed 900740019` of a campaign with five or six hearers, waiting gave two more fixes of four stations in a turn, and one report 162 m off, of 187,000. Such a reply's one spare measurement goes to the clock, so nothing tests the fix. A reply now waits only with five. That costs 1.0 and 1.5 points on the two halves.
+
 **The figure is chaotic.** Other addresses and an unused register took 0.6.0 from 68.5 to 62.0% on the odd half. At 290 s one station misfitted one aircraft twice, and another had one wild stamp. That makes three jolts, so the region took it for an attack and measured all clocks anew.
 Under five to eight aircraft it needs many minutes for that, and thinly heard stations lose their clocks altogether. With no upheavals at all the same run gains 6.6 points, and the other half 1.2.
 

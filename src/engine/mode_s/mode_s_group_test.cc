@@ -66,11 +66,11 @@ void time_one_by_replies(Sky& sky, const std::function<WallTime(WallTime)>& meas
   });
 }
 
-// It replies every 2.5 s, and only each reply measures the fourth clock, 400 ms later.
-TEST(ModeSGroup, AThinlyHeardAircraftsReplyWaitsForTheClockThatItMeasures) {
+// It replies every 2.5 s, and only each reply measures the first clock, 400 ms later.
+std::vector<Report> thinly_heard_by(std::size_t hearers) {
   constexpr Duration kGap = 2500ms;
   std::vector<Geodetic> stations = eight_stations();
-  stations.resize(5);
+  stations.resize(hearers);
   Sky sky(stations);
   time_one_by_replies(sky, [&](WallTime now) {
     const WallTime known = now - 400ms;
@@ -83,6 +83,15 @@ TEST(ModeSGroup, AThinlyHeardAircraftsReplyWaitsForTheClockThatItMeasures) {
   }
   std::vector<Report> reports = sky.run(30s).mode_s.reports;
   std::erase_if(reports, [](const Report& report) { return report.time < kStart + 4s; });
+  return reports;
+}
+
+TEST(ModeSGroup, AClockThatOnlyTheReplyMeasuresIsNotOneOfFour) {
+  EXPECT_THAT(thinly_heard_by(4), testing::IsEmpty());
+}
+
+TEST(ModeSGroup, AThinlyHeardAircraftsReplyWaitsForTheClockThatItMeasures) {
+  const std::vector<Report> reports = thinly_heard_by(5);
   EXPECT_EQ(reports.size(), 10U);
   for (const Report& report : reports) {
     EXPECT_EQ(report.stations.size(), 5U);
