@@ -30,7 +30,16 @@ My first version assigned the newest settings to themselves by a move, which emp
 | `export --unsorted` | 2.1 s, 1.9 s | 3.8 s, 2.7 s |
 | `replay --published` | 0.5 s, 0.4 s | 0.9 s, 0.5 s |
 
-The age of reports while a command reads was **not measured**, nor was any run across real links.
+**Far away.** On five separate machines that held `nation`, `export` read only 6 MB/s over a round trip of 60 ms, a fifth of the rate of recording, and 18 MB/s at 2 ms. The pacer took the time that a reader spent elsewhere
+for a link that delivered nothing, and began every reply at 8 kB. Its clock now stands while a reader is idle, and a file is read up to 4 MB ahead, where it was 1. The two were not measured apart.
+
+| 50 MB of the peak from three nodes, through a delay of 60 ms on one machine | opening | reading |
+|---|---|---|
+| before | 4.3 s | 7.6 s |
+| after | 4.0 s | 3.2 s, or 16 MB/s |
+
+That is still less than `nation` records, and separate machines were not tried again. A reader has one request on the way at a time; the next step is to ask for what follows while it decodes.
+The age of reports while a command reads was **not measured**.
 
 ## `archive` and `explain`
 

@@ -13,7 +13,7 @@ using cluster::FilePiece;
 // What an opening brings: most small files whole, or the first label of a file of records.
 constexpr std::uint32_t kFirstBytes = 4096;
 constexpr std::uint32_t kLeastAhead = 64 << 10;
-constexpr std::uint32_t kMostAhead = 1 << 20;
+constexpr std::uint32_t kMostAhead = 4 << 20;
 
 }  // namespace
 

@@ -42,8 +42,21 @@ struct Reader {
   Bytes reply;
   std::size_t sent = 0;  // Of `reply`.
   cluster::CatchUpPace pace;
+  SteadyTime pace_clock;
+  std::optional<SteadyTime> busy_at;  // When it was last observed, unless it was idle then.
 
   [[nodiscard]] bool waits() const { return sent < reply.size() || !requests.empty(); }
+
+  // A reader turns to other nodes between requests. The pace's clock stands meanwhile, or it would
+  // take that for a link that delivers nothing, and start each reply slowly.
+  void observe(SteadyTime now) {
+    const cluster::Transit transit{connection->undelivered_bytes(), connection->least_round_trip()};
+    if (busy_at || waits()) {
+      pace_clock = pace_clock + (now - busy_at.value_or(now));
+      pace.observe(pace_clock, transit);
+      busy_at = waits() || transit.bytes > 0 ? std::optional(now) : std::nullopt;
+    }
+  }
 };
 
 }  // namespace
@@ -139,23 +152,19 @@ class HistoryServer::State {
 
   void serve() {
     const SteadyTime now = net::steady_now();
-    const auto first = std::ranges::find_if(readers_, &Reader::waits);
-    if (!overloaded) {
-      for (Reader& reader : readers_) {
-        reader.pace.observe(
-            now, {reader.connection->undelivered_bytes(), reader.connection->least_round_trip()});
-        while (reader.waits() && send_fragment(reader, false)) {
-        }
+    for (Reader& reader : readers_) {
+      reader.observe(now);
+      while (!overloaded && reader.waits() && send_fragment(reader, false)) {
       }
-    } else if (first != readers_.end() && now >= next_trickle_) {
+    }
+    const auto first = std::ranges::find_if(readers_, &Reader::waits);
+    if (overloaded && first != readers_.end() && now >= next_trickle_) {
       next_trickle_ = now + kBetweenTrickles;
-      first->pace.observe(now, {first->connection->undelivered_bytes(), {}});
       send_fragment(*first, true);
       readers_.splice(readers_.end(), readers_, first);
     }
-    if (std::ranges::any_of(readers_, &Reader::waits)) {
-      round_timer_.at(overloaded ? next_trickle_ + kBetweenRounds : now + kBetweenRounds,
-                      [this] { serve(); });
+    if (std::ranges::any_of(readers_, [](const Reader& one) { return one.busy_at.has_value(); })) {
+      round_timer_.at(std::max(now + kBetweenRounds, next_trickle_), [this] { serve(); });
     }
   }
 
