@@ -68,7 +68,7 @@ and the test cost more than that saved.
 
 | change | effect on `nation` | kept |
 |---|---|---|
-| A source that nine stations hear en route rests for 2.5 s, once it is 8 s old | Plots fall from 20,600 to 15,600 a second, and lanes and tiles by about 40 ms. Delivery is the same. Of Mode A/C reports 27.3% have a height for 28.4, and on `rare-aircraft` 30.6 for 31.0. | yes |
+| A source that nine stations hear en route rests for 2.5 s, once it is 8 s old | Plots fall from 20,600 to 15,600 a second, and lanes and tiles by about 40 ms. Delivery is the same. Of Mode A/C reports 27.3% have a height for 28.4, and on `rare-aircraft` 30.6 for 31.0. | under overload only, since heights have no budget |
 | The same for 1.7 s | Half of the gain, and half of that loss. | no |
 | The same for squawks alone, or altitudes alone | Each has about half of the gain and half of the loss, so heights are lost for want of fixes to average. | no |
 | The sieve from 9 stations, not 13 | Nothing. On `peak` it takes three receptions in ten, and the lanes cost a tenth less. Sparse and dense networks then have one path. | yes |
@@ -93,7 +93,7 @@ nothing. The cause was not found. The code is in the history, and was removed.
 
 ## What is left
 
-`nation`, later, on one profile. The floor is the prototype's estimate, which has a door; without one, the first four rows cannot fall under
+`nation`, later, on one profile with the long rest en route. Without it, lanes take about 15 ms more and tiles 25. The floor is the prototype's estimate, which has a door; without one, the first four rows cannot fall under
 about 90 (estimated).
 
 | ms a second | before | now | floor |
@@ -114,7 +114,7 @@ about 90 (estimated).
 | **tiles, without the corridor's** | **505** | **208** | **85** |
 | first 10 s: lanes; tiles | 495; 2,190 | 385; 635 | |
 
-So lanes are 1.5 times cheaper, and tiles 2.4 times, or 3.4 in a cold start. That misses three times. No function of a lane has over a seventh of
+So without it lanes are 1.4 times cheaper, and tiles 2.2 times, or 3.4 in a cold start. That misses three times. No function of a lane has over a seventh of
 its time. What stands in the way:
 
 - **Every reception is handled.** Decoding one takes 7 ns on this machine, and a lane spends 40 more before any reply is solved. Half of the wait is
@@ -138,5 +138,5 @@ Mode A/C delivered, in %, with these changes off and on in one build. A harmless
 | `peak` | 99.67 | 99.65 | |
 | the second world's `dense_radio` | 98.94 | 98.89 | Mode S: 95.83 and 95.94 |
 
-That is 0.12 point on average. The rest en route also takes 0.9 point from the share of Mode A/C reports with a height, where the old engine's noise is 1.1.
+That is 0.12 point on average. These runs had the long rest en route, which also took 0.9 point from the share of Mode A/C reports with a height.
 The waits for newcomers, strangers and emergencies in `rare-aircraft` are within the old engine's own noise.

@@ -79,7 +79,7 @@ TEST(Sieve, PlotsEachCodeOnceASecondAndLeavesNothingOver) {
                                   [](const Leftover& one) { return one.stands_for == 0; }));
 }
 
-TEST(Sieve, ASettledAircraftEnRouteIsPlottedTwiceInASlotUnlessItHasAnEmergency) {
+TEST(Sieve, UnderOverloadASettledAircraftEnRouteIsPlottedTwiceInASlotUnlessItHasAnEmergency) {
   for (const auto& [squawk, plots] : {std::pair{Code{02451}, 4}, {Code{07700}, 10}}) {
     const OldAircraft aircraft = straight({45, 40, 9000}, {0.2, 0, 0}, squawk);
     Sky sky(dense_stations());
@@ -87,6 +87,8 @@ TEST(Sieve, ASettledAircraftEnRouteIsPlottedTwiceInASlotUnlessItHasAnEmergency) 
     const auto is_late_squawk = [code = squawk](const Plot& plot) {
       return plot.code == code && plot.time > kStart + 10s;
     };
+    EXPECT_EQ(std::ranges::count_if(grouped(sky, 21s).plots, is_late_squawk), 10);
+    sky.adjust = [](Context::Parts& parts) { parts.tick.shedding = Shedding::kSurplus; };
     EXPECT_EQ(std::ranges::count_if(grouped(sky, 21s).plots, is_late_squawk), plots);
   }
 }
