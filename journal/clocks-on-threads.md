@@ -32,6 +32,24 @@ Regions take turns at their slow chores, so that those do not fall in one tick.
 | Each region picks its own stamps out of a reply | It takes most of 7 ms a second off the serial part. |
 | [Crossings are summed once](traffic-ties.md#the-cost-of-holding-neighbours) | Half of the calibrator on `ordinary-day`, and nothing here. |
 
+## The result
+
+The calibrator alone on `nation-attacked`, on one thread, side by side on two cores of a very busy machine. They are single runs, of 16 and 22 s.
+
+| | 0.6.0 | now | the aim |
+|---|---|---|---|
+| The first three seconds, ms | 1,525, 1,071, 317 | 226, 199, 162 | |
+| From 10 s, ms a second | 184 | 92 | 10 to 15 |
+| Ticks over 10 ms, in the first 3 s | 32 of 120 | 23 of 120 | |
+| The same, later | 22% | 0.7% | 1% |
+| The longest tick, ms | 347 | 38 | 50 |
+| A save, ms | 19 | 20 | 10 |
+
+So the steady cost misses its floor by six times, and a cold start's ticks and the save miss 10 ms on one thread. What helpers gain in a node was not measured by itself.
+A large network under a thin sky has 41 to 49 MB of state, and its save takes 45 to 80 ms. Nearly all is in one field, which helpers do not share.
+
+With all but 4% of the traffic put off, and the sample kept, it took 95 ms a second on a core that ran the same first seconds 1.27 times as slowly. So it is no dearer then, and the fits take half.
+
 **Not built.** Stepping a quarter of the regions in each tick would even out one thread's ticks, but gains nothing once helpers share them, and ticks may be 50 ms. Hearing receptions in three jobs would share only 0.4 ms a tick.
 
 ## The next step: regions as units

@@ -20,6 +20,8 @@ One copy on one thread, in ms of CPU a second, each on top of the last. These ar
 | **The gate's bound goes by the fix's gains,** and a fault's sizes share their slopes | 382; 68 | | 49; 21 | 43; 14 | |
 | **Acquittal** by evidence, and by beacons | 235; 39 | 235; 42 | | | 180; 84 |
 
+At the end, against the same build with beacons, the five cost 1.6, 1.3, 1.4, 1.4 and 1.8 times as much. The node of `gnss_node_takes_gigabytes` takes 153 MB, for 1,200.
+
 The first two changes keep the model. They left each delivered share as it was, to 0.01 point.
 
 **Acquittal.** Among over twelve stations, one is acquitted once eight aircraft follow its clock, the replies have narrowed its place to 50 m, and no fault of it has a chance of 2%.

@@ -103,4 +103,4 @@ Running sums from one adjustment to the next were not built. A crossing is in te
 One graph is the dense fit above, which lost.
 
 **Seconders.** In a city where 200 stations hear 66 beacons, each two cells have 200 bridges, and every two of those were compared (`dense_network_cost_grows_fast`). A bridge now stops at the first that agrees with it, with the same result.
-The calibrator still takes 130 ms a second there, for 12 in a town with a tenth of the paths. It is linear in the paths, which the simulator's beacons fill more slowly than the receptions. The fits take 185 ms.
+The calibrator still takes 130 ms a second there, for 12 in a town with a tenth of the paths, so it goes by the paths. The fits take 185 ms. A reception costs 2.4 times the town's, for 4.1, of which the fits' own speed-up is a part.
