@@ -9,13 +9,20 @@ An offline filter with no watch for faults fills 92% under the 2 s rule, so that
 | what was mis-modelled | change | points, by itself |
 |---|---|---|
 | A lapsed station's reception was dropped, though that very reply measures its clock 0.4 s later. | It is kept, and the group waits up to 600 ms. | 3.5 |
-| The fit gave a station with no beacon the worst bias, 33 ns, for good. Its region has learned that bias. | 12 ns. | 2.5 |
+| The fit gave a station with no beacon the worst bias, 33 ns, for good. Its region has learned that bias. | 12 ns. Not kept: on top of the rest it gave -2.7 and 1.1 on the two halves, and it makes the gate less wary. | 2.5 |
 | The turn watch had a variance and no place. | It follows its filter's place, and passes if that bears the track out. | 1.8 |
 | Every gap of 3 s counted as a turn. | The next fix weighs the turn. | under 1.2 |
 | A region's open faults stayed `untested` until eight aircraft were each heard by seven stations, which never happens here. | The fit's rule. | 0.4 |
 | Jumps are judged only against a prediction that coarse fixes may have bent. | Not kept: the last report's course was to count too. | 0.4 |
 
-Those figures are of the prototype, on the odd half.
+Those figures are of the prototype, on the odd half, where all six gave 8.4. As built, and with this round's other changes to the clocks and the gate:
+
+| slots filled | odd half | even half | the former trial, on its fixed grid |
+|---|---|---|---|
+| 0.6.0 | 62.0% | 68.9% | 59% |
+| now | 71.8% | 74.6% | 64.6% |
+
+The target of 85% is missed.
 
 **Who waits.** In the prototype every group with a lapsed clock did. Now a lapsed reception is kept only for an aircraft that has lacked a wanted fix for 500 ms, or whose report is overdue. That costs 0.1 point here, and a well-heard aircraft never waits.
 The p99 of age on this data still goes from 124 to 620 ms, since nearly all of its aircraft are thinly heard. Those reports would otherwise mostly not exist. A group is calibrated again while it waits only if it has such a member.
