@@ -7,7 +7,9 @@
 namespace wam::engine {
 namespace {
 
-// A fault that moves the fix by less than this cannot spoil it.
+// A fault cannot spoil a fix if its mean plus two deviations, and the fix's noise, are less than
+// this together. One that is less than the second never can.
+constexpr double kHarmlessWithNoiseM = 75;
 constexpr double kHarmlessM = 30;
 
 constexpr int kWidth = Doubles::kSize;
@@ -195,6 +197,7 @@ Sizes<Numbers> side_by_side(std::span<const RegionDoubts::Size> some) {
 struct Scales {
   const LinearFix& fix;
   Stories& stories;
+  double harmless_m = std::max(kHarmlessWithNoiseM - stories.most_noise_m(), kHarmlessM);
 
   // The rows of `effect_m` are those of a story's mean. `seen_by` gives a Seen for some residuals.
   template <int Numbers>
@@ -212,7 +215,7 @@ struct Scales {
                            .across_m2 = product(0, 1, as_it_is)};
     const Doubles reach_m = sqrt(sum_of<4>([&](int i) { return square(moved_m[i]); })) +
                             2 * sqrt(sum_of<4>([&](int i) { return story.spread_m2[i]; }));
-    if (any_less(kHarmlessM, reach_m)) {
+    if (any_less(harmless_m, reach_m)) {
       Test<Numbers> test(seen_by(fix.used), sizes);
       // The stations that were left out may be just those that show the fault.
       if (fix.all) {
@@ -227,7 +230,7 @@ struct Scales {
         test.evidence = if_less(sizes.untested * test.evidence, 0, min(test.fit, 0), test.evidence);
       }
       const auto set = [&](Doubles& field, const Doubles& value) {
-        field = if_less(kHarmlessM, reach_m, value, field);
+        field = if_less(harmless_m, reach_m, value, field);
       };
       unrolled<4>([&](int i) {
         strewn_m[i] = test.reduced(strewn_m[i]);
@@ -323,12 +326,12 @@ struct Scales {
 void weigh_faults(Exposure& exposure, const LinearFix& fix, Stories& stories) {
   const Scales scales{fix, stories};
   exposure.faults.select(fix.gain.rowwise().norm(), std::sqrt(1 + fix.height_gain.squaredNorm()),
-                         kHarmlessM);
+                         scales.harmless_m);
   for (const Threat& threat : exposure.threats) {
     scales.add(threat);
   }
   if (exposure.open_faults) {
-    exposure.open_faults(fix.gain, fix.height_gain, kHarmlessM,
+    exposure.open_faults(fix.gain, fix.height_gain, scales.harmless_m,
                          [&](const Fault& fault, auto sizes, const Lateness& lateness) {
                            scales.add(fault, sizes, lateness);
                          });

@@ -83,6 +83,9 @@ class Stories {
                            off_m + kNoTailSigmas * sqrt(spread_m2) - kPromisedM));
   }
 
+  // Of the place, and of either height.
+  [[nodiscard]] double most_noise_m() const { return std::sqrt(most_noise_m2_); }
+
   [[nodiscard]] Sum sum();
 
  private:
