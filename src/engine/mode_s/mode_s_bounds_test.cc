@@ -60,6 +60,31 @@ TEST(ModeSBounds, GarbledAddressesAtEveryStationKeepNoAircraftOut) {
   EXPECT_NEAR(sky.run(10s).mode_s.reports.size(), 6, 1);
 }
 
+TEST(ModeSBounds, NoiseTakesLittleMemoryAndDelaysNoAircraftThatNeverSquitters) {
+  Sky quiet;
+  quiet.fly({}, 6s, 10s);
+  std::set<StationId> stations;
+  for (Reception& reception : quiet.receptions) {
+    stations.insert(reception.station);
+    reception.frame = altitude_reply(Flight{}.address, 10'000);
+  }
+  Sky sky = quiet;
+  Address address = 0;
+  for (const StationId station : stations) {
+    for (WallTime time = kStart; time < kStart + 10s; time = time + 20ms) {
+      sky.receptions.push_back(
+          {{time.ns}, time + 30ms, station, -2000, altitude_reply(++address, 3000)});
+    }
+  }
+  std::size_t largest = 0;
+  const LaneOutput output =
+      sky.run(10s, [&](Lane& lane) { largest = std::max(largest, lane.save().size()); });
+  EXPECT_LT(largest, 30'000U);
+  ASSERT_GT(output.mode_s.reports.size(), 2U);
+  EXPECT_EQ(output.mode_s.reports, quiet.run(10s).mode_s.reports);
+  EXPECT_EQ(output, sky.run(10s, [](Lane& lane) { lane = Lane::load(lane.save()).value(); }));
+}
+
 TEST(ModeSBounds, AircraftThatOthersHearTooDoNotCountAgainstAStation) {
   Sky sky;
   constexpr Address kAircraft = 700;
