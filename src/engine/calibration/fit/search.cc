@@ -29,7 +29,7 @@ constexpr std::size_t kMostWork = 200'000;
 constexpr std::size_t kLargeRegion = 4000;
 constexpr std::size_t kSmallRegionStations = 10;
 constexpr int kMostRounds = 4;
-constexpr std::size_t kHearingsForAStation = 20;
+constexpr std::size_t kHearingsForAStation = 40;
 constexpr std::size_t kPassesForAWeighing = 10;
 
 // An onset that is this much less likely than the one that was believed may yet be the true one.
