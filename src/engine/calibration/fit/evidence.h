@@ -95,6 +95,7 @@ struct Evidence {
   std::vector<StoredReply> replies;  // Oldest first.
   std::size_t work = 0;              // What the search has spent on it, in hearings gone through.
   bool is_unfinished = false;        // It has found a change, or has run out of work.
+  bool has_gross_news = false;       // It has found a fault or a change that could spoil a fix.
 
   // Its stations are so many that some always show a faint fault, and its fit is dear.
   [[nodiscard]] bool is_large() const { return stations.size() > 80; }

@@ -69,6 +69,7 @@ class NetworkFit {
     std::uint32_t surprises = 0;       // Among those.
     bool leans = false;  // One of its stations has been late or early in several running.
     WallTime paid_at;    // For the fits that it has hurried, or if it is large for all.
+    WallTime urgent_until;
     std::optional<Job> job;
     Digest name = 0;  // Of its latest fit.
     std::vector<Disagreement> disagreements;
@@ -78,13 +79,14 @@ class NetworkFit {
 
     template <class Self>
     static auto fields(Self& self) {
-      return std::tie(self.centre, self.replies, self.surprises, self.leans, self.paid_at, self.job,
-                      self.name, self.disagreements);
+      return std::tie(self.centre, self.replies, self.surprises, self.leans, self.paid_at,
+                      self.urgent_until, self.job, self.name, self.disagreements);
     }
     void launch();
     // Adds a residual to its station's sum. Returns how much sooner its next reply is wanted.
     [[nodiscard]] Duration lean(float& sum, float late_sigmas, WallTime now);
     [[nodiscard]] Duration price_of_haste() const;
+    void pay_for(const Evidence& fitted);
     [[nodiscard]] bool may_hurry(WallTime now) const;
     [[nodiscard]] bool has_changed(const Records& records) const;
     [[nodiscard]] bool is_surprised() const;

@@ -424,11 +424,16 @@ Conclusion search(Evidence& evidence, const Story& story,
   Conclusion best = search.conclude(without_the_faded(story, evidence));
   if (const auto& all = best.weighing->candidates();
       !all.empty() && is_a_change(all.front(), evidence)) {
+    evidence.has_gross_news = lateness_m(all.front()) > kGrossM;
     best = search.conclude(forget_before(best, evidence));
     evidence.is_unfinished = true;
   }
   search.improve(best);
   const Story& found = best.adjustment->story();
+  evidence.has_gross_news |= std::ranges::any_of(found.faults, [&](const AdoptedFault& each) {
+    return !each.fault.is_of_an_aircraft() && each.size_m() > kMildM &&
+           story.find(each.fault) == nullptr;
+  });
   const AdoptedFault* const doubted = reconsidered ? found.find(*reconsidered) : nullptr;
   // An echo's edges may have grown around another fault.
   const bool reconsiders = doubted != nullptr && (!evidence.is_large() || !is_mild(*doubted) ||
