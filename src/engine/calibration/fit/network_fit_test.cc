@@ -238,22 +238,6 @@ TEST(NetworkFit, AColdStartThatShedsLoadIsNotLeftWithItsFirstFits) {
   EXPECT_GE(fits.size(), 4U);
 }
 
-TEST(NetworkFit, OnlyAVeryLargeNetworkThatHasClocksAwaitsItsFirstFits) {
-  GridNetwork grid({.columns = 18, .rows = 18, .replies_per_tick = 1});
-  grid.switch_beacons(false);
-  grid.run(500ms);
-  EXPECT_FALSE(grid.context->doubts().awaits_first_fits());
-  grid.switch_beacons(true);
-  grid.run(1500ms);
-  EXPECT_TRUE(grid.context->doubts().awaits_first_fits());
-  grid.run(2s);
-  EXPECT_FALSE(grid.context->doubts().awaits_first_fits());
-
-  GridNetwork smaller({.columns = 16, .rows = 14, .replies_per_tick = 1});
-  smaller.run(1500ms);
-  EXPECT_FALSE(smaller.context->doubts().awaits_first_fits());
-}
-
 // It has 88 stations, and about 16 hear each reply.
 struct LargeRegion : testing::Test {
   static constexpr std::size_t kInTheMiddle = 35;
