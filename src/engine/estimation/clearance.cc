@@ -21,7 +21,7 @@ constexpr Duration kLastsWithoutHeight = 1200ms;
 constexpr double kOnCourseM = 30;
 // Only a track that is known so well bears a fix out.
 constexpr double kSharpM = 25;
-constexpr int kFewestSpare = 2;  // And as many again for each station that is left out.
+constexpr int kFewestSpare = 2;
 constexpr double kMostCoarserHeight = 1.5;
 // The next fix may well do better, and should not take that on.
 constexpr double kDoubtfulHeightM = 140;
@@ -62,7 +62,7 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
 
 std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent, const Fix& fix,
                                        bool has_height) const {
-  const bool is_quiet = fix.spare >= kFewestSpare * (1 + fix.left_out) && !fix.rival &&
+  const bool is_quiet = fix.spare >= kFewestSpare && fix.left_out == 0 && !fix.rival &&
                         fix.chi_square < chi_square_limit(fix.spare);
   const double timed_sigma_m = fix.timed_height.value_or(Height{}).sigma_m;
   if (sent >= passed_ + (has_height ? kLasts : kLastsWithoutHeight) || !is_quiet ||
