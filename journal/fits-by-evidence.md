@@ -25,6 +25,7 @@ A region of over 80 stations, its rim included, is *large*. Smaller ones are fit
 | Faults of under 150 m are adopted without a trial, and many in one round. | Their linear odds are good enough, and the next fit can undo them. |
 | A rival is first bounded by two quadratic forms. | Most share nothing with the adopted fault. |
 | Each fit is counted, in hearings gone through, and paid for at a hundred times its cost. The next may begin when the debt is under four times the wait. | The first fits for new trouble come at once. Trouble that lasts costs about 1% of a core for each region, whatever its cause. |
+| A new fault of over 150 m, or a change of over 50 m, cancels the debt once, and for 30 s fits cost a fifth. | See "Amid many faults". |
 
 Without trouble, the wait doubles from fit to fit, up to four times the price: about 20 s at the peak and 50 s on `nation`.
 
@@ -42,9 +43,47 @@ Milliseconds a second in fits, for the first 10 s and then the rest. Single runs
 
 From the 11th second to the 72nd, `nation` (seed 1) then took 67. With a reflector at every site the fits went from 765 and 621 to 80 and 75, with the same delivery. `dense-faults` went from 380 and 172 to 169 and 60.
 
+## Amid many faults
+
+`dense-faults` has 22 faults in four regions, and most begin within 70 s. With the budget alone, one region's first fit adopted 19 faults, and it never got out of debt: its fits came 9 to 23 s apart.
+The first 70 s of one seed had not shown that. These are 130 s of Mode S, with the fits in milliseconds a second from the 11th. No run had a wrong report.
+
+| seed | 9101 | 9102 | 9103 | 9104 |
+|---|---|---|---|---|
+| 0.6.0: fits; delivered, %; p95, m | 476; 100; 5.7 | 310; 100; 5.6 | 420; 100; 5.9 | 640; 100; 5.9 |
+| the budget alone | 49; **99.86**; **8.4** | 53; 100; 6.0 | 47; 100; 6.2 | 58; **99.72**; 6.2 |
+| each gross fault cancels the debt | **548**; 100; 5.9 | | | 353; 100; 6.1 |
+| **only the first of a spell does** | 200; 99.99; 5.9 | 161; 100; 5.8 | 165; 100; 6.1 | 195; 100; 6.1 |
+
+The time from a fault's onset to its verdict was not measured. In a calm region of 88 stations, a fit begins within 2 s of a step of 500 ns.
+
+## The price
+
+Of the 0.05 point of delivery that the gate and the fits may spend, `ordinary-day` took 0.08 in its first minute on one seed, where its sparse regions wait for a fit; the peak and `nation` took none.
+About one point fewer of a first minute's Mode S reports have a height, since doubts shrink only at a fit. The horizontal p95 rose by up to 4%.
+
+Over rough surveys the 95% ellipse holds 88% after 30 s, for 95%. The surveys that are over 15 m off are corrected sooner, so they no longer widen it, and nothing stands for the many smaller errors.
+
+`rough_survey_costs_sevenfold` passes with `--echoes`, at 2.4 times the CPU. Without, it fell from 6.7 or more to 4.3, where 3 would pass. Each of some 100 adopted faults is still set against every other fault (`Tally::moved`).
+A survey error for all sites, estimated as the air is, would mend both the cost and the ellipse.
+
+## One fit
+
+These came first, and are measured apart from the pace.
+
+| change | gain |
+|---|---|
+| An onset's information is also the variance of its gradient under noise. So 48 draws of made-up noise go through the fit, and bound it from below (`onset_screen.h`). | 79% of onsets need no full weighing. It lost 1 of 7,900 that were kept before, and 2 of 20,100 under attack. |
+| Cholesky's factor and the inverse go by four columns, and the sums by station, in the widest registers that the processor has (`wide.h`). | With the screen, 4,570 ms became 3,220 for the same fits, not side by side. |
+
+A fit of `nation` now takes about 50 ms with 4,000 hearings and 130 ms with 27,000, against a floor of about 25. Two thirds is weighing: a fifth the onsets that pass the screen, of which a beacon's moves 96 clocks, and a tenth each the stations' sums and their standing faults.
+**Weighing each fault in one region** was not built. It could save at most 30 to 45% of a fit, and each fix would have to join two or three regions' lists.
+
 ## What failed
 
 - **A budget with a hard limit** was spent in the first seconds, on fits with few replies. The region then waited 20 s with the worst of them.
 - **A wider dead zone for leans,** of 1.25 standard deviations for 0.75, changed little. The deviation was the trouble, not the zone.
 - **A fixed slow pace,** of 10 s after any trouble where over nine hear each reply, was the first remedy. It delayed real faults, and left the false ones.
+- **Tracking nothing until the first fits,** in networks of over 300 stations, took 18% off the first 10 s of `nation`. But codes were learned later: in the first minute of `dense-faults`, Mode A/C reports with a squawk fell from 98 to 91%.
+  Holding back Mode S alone cost more than it saved, since tiles then followed every aircraft.
 - **A line at 60 stations** left a region of 64 too few fits to learn air that is far from the usual.
