@@ -300,7 +300,7 @@ class Visit(unittest.TestCase):
         self.page.await_text("#summary", "recorded it")
         self.page.await_text("#panel tr:nth-child(2)", "usable")
         self.assertIn("Beacons out of use: 0.", self.page.text("#panel"))
-        self.page.click("nav a[href='#aircraft']")
+        self.page.click("nav a[href$='#aircraft']")
         self.page.await_text("#panel tr:nth-child(2)", "EMERGENCY")
         self.page.click("#panel a")
         self.page.await_text("#panel h2", self.emergency)
@@ -308,7 +308,7 @@ class Visit(unittest.TestCase):
         self.page.photograph("recorded-aircraft")
 
         self.look_back_to(late - 8)
-        self.page.click("nav a[href='#stations']")
+        self.page.click("nav a[href$='#stations']")
         self.page.click("#play")
         self.page.await_text("#panel tr:nth-child(2)", "silent")
         self.page.photograph("playing")
