@@ -60,7 +60,8 @@ The time from a fault's onset to its verdict was not measured. In a calm region 
 ## The price
 
 Of the 0.05 point of delivery that the gate and the fits may spend, `ordinary-day` took 0.08 in its first minute on one seed, where its sparse regions wait for a fit; the peak and `nation` took none.
-About one point fewer of a first minute's Mode S reports have a height, since doubts shrink only at a fit. The horizontal p95 rose by up to 4%.
+**Heights are a miss.** In a first minute, up to half a point fewer Mode S reports have one, and on `nation` 1 to 2 points fewer Mode A/C reports, probably since doubts shrink only at a fit.
+Over 22 s, neither a price of 12 µs for 30 nor taking every small change gave those back: 24.0 and 24.2%, for 24.3, and 25.5 before. The horizontal p95 rose by up to 4%.
 
 Over rough surveys the 95% ellipse holds 88% after 30 s, for 95%. The surveys that are over 15 m off are corrected sooner, so they no longer widen it, and nothing stands for the many smaller errors.
 

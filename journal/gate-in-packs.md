@@ -15,7 +15,6 @@ Of the 8,800 Mode S fixes a second on `nation`, 3,300 gave a report and 6,800 we
 
 | change | gain by itself | reports |
 |---|---|---|
-| A clearance lasts 5.5 s if the track's last report had a height. The next report's fix is always weighed, and surprises a track that has been led 120 m astray. | About a fifth fewer gates on `nation`, by the counters | 0.3 to 0.4 point fewer heights if it is given to all tracks |
 | Four sizes of a fault are tested side by side in doubles. Stories are gathered, and summed eight at a time in floats, in no order. | **Little.** The arithmetic on `ordinary-day` came to 8 µs a fix both before and after, in runs under different loads. | The same, but for rounding |
 | The limit under which a fault is passed over goes by the fix's noise: 75 m less that, and at least 30. | 18% fewer faults are worked out | The same are published |
 | An address that parity does not guard waits for a second reception, while a lane has many that one station alone has heard. | `unchecked_frames_multiply_memory` passes: 94 MB becomes 101, and 3.8 s of CPU 3.9 | The same without noise |
@@ -27,6 +26,7 @@ That profile was also taken while packs were copied in halves, which stalls the 
 
 | tried | what happened |
 |---|---|
+| A clearance of 5.5 s, up to the next report's fix, which is always weighed | A fifth fewer gates, or 2% of `nation`. But 0.4 point fewer reports had a height there, and 0.9 on `ordinary-day`, even when it was given only to tracks that had one. |
 | A fix takes on its track's doubt of the height, so that low aircraft are cleared too | A tenth fewer gates, and 0.3 point fewer heights. Now and then a fix passes where its neighbours fail, and those are the heights. |
 | A fix that left out a station is cleared, with four to spare | A twentieth fewer gates. One of 120 odd networks then had a wrong Mode A/C report, probably by chance. |
 | Floats for the test of a size | Not built. A size of 20 km leaves no digit in the weak direction of its information. |

@@ -12,11 +12,8 @@ namespace {
 
 using maths::square;
 
-// Until the next report, whose fix is weighed. If those between have led the track astray step by
-// step, that one surprises it. The trials are in journal/gate-cost.md.
-constexpr Duration kLasts = 5500ms;
-// Some fix may clear a height where the last did not. Those that are averaged span this.
-constexpr Duration kLastsWithoutHeight = 1200ms;
+// The fixes that are averaged for one report span a second. The trials are in journal/gate-cost.md.
+constexpr Duration kLasts = 1200ms;
 // The gate itself takes no notice of a fault that moves a fix by less.
 constexpr double kOnCourseM = 30;
 // Only a track that is known so well bears a fix out.
@@ -51,7 +48,7 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
     *this = {};
     return;
   }
-  passed_ = track.time();
+  until_ = track.time() + kLasts;
   const Eigen::Matrix2d per_m = root_of(fix.covariance_m2).inverse();
   lasting_ = (per_m * fix.risk->lasting_m2 * per_m).cast<float>();
   variance_m2_ = static_cast<float>(fix.covariance_m2.trace());
@@ -60,14 +57,13 @@ void Clearance::on_fix(const TrackFilter& track, const Fix& fix) {
   mapped_height_m2_ = static_cast<float>(fix.risk->mapped_height_m2);
 }
 
-std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent, const Fix& fix,
-                                       bool has_height) const {
+std::optional<Risk> Clearance::risk_of(const TrackFilter& track, WallTime sent,
+                                       const Fix& fix) const {
   const bool is_quiet = fix.spare >= kFewestSpare && fix.left_out == 0 && !fix.rival &&
                         fix.chi_square < chi_square_limit(fix.spare);
   const double timed_sigma_m = fix.timed_height.value_or(Height{}).sigma_m;
-  if (sent >= passed_ + (has_height ? kLasts : kLastsWithoutHeight) || !is_quiet ||
-      fix.height_is_own || timed_sigma_m > kMostCoarserHeight * timed_sigma_m_ ||
-      !is_on_course(track, sent, fix)) {
+  if (sent >= until_ || !is_quiet || fix.height_is_own ||
+      timed_sigma_m > kMostCoarserHeight * timed_sigma_m_ || !is_on_course(track, sent, fix)) {
     return std::nullopt;
   }
   const Eigen::Matrix2d root_m = root_of(fix.covariance_m2);

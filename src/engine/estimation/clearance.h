@@ -16,19 +16,18 @@ class Clearance {
   // `track` has just taken `fix`.
   void on_fix(const TrackFilter& track, const Fix& fix);
 
-  // For a fix that `track` has yet to take. Empty if the gate must weigh it. `has_height` if its
-  // last report had one.
-  [[nodiscard]] std::optional<Risk> risk_of(const TrackFilter& track, WallTime sent, const Fix& fix,
-                                            bool has_height) const;
+  // For a fix that `track` has yet to take. Empty if the gate must weigh it.
+  [[nodiscard]] std::optional<Risk> risk_of(const TrackFilter& track, WallTime sent,
+                                            const Fix& fix) const;
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.passed_, self.lasting_, self.variance_m2_, self.timed_sigma_m_,
+    return std::tie(self.until_, self.lasting_, self.variance_m2_, self.timed_sigma_m_,
                     self.timed_height_m2_, self.mapped_height_m2_);
   }
 
  private:
-  WallTime passed_;
+  WallTime until_;
   Eigen::Matrix2f lasting_ = Eigen::Matrix2f::Zero();  // In units of that fix's own error.
   float variance_m2_ = 0;                              // Of that fix, on both axes together.
   float timed_sigma_m_ = 0;                            // Zero if its timing gave no height.

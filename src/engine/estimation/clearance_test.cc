@@ -21,7 +21,7 @@ struct Cleared : testing::Test {
     clearance.on_fix(track, fix);
   }
   [[nodiscard]] std::optional<Risk> next(const Fix& fix) const {
-    return clearance.risk_of(track, track.time() + 200ms, fix, has_height);
+    return clearance.risk_of(track, track.time() + 200ms, fix);
   }
   Cleared() {
     for (int i = 0; i < 20; ++i) {
@@ -31,7 +31,6 @@ struct Cleared : testing::Test {
 
   TrackFilter track{WallTime{} + 1h, fix_at(0)};
   Clearance clearance;
-  bool has_height = true;
 };
 
 TEST_F(Cleared, AFixOnCourseTakesTheLastRiskAtItsOwnScale) {
@@ -63,16 +62,12 @@ TEST_F(Cleared, AnyOtherIsWeighed) {
 }
 
 TEST_F(Cleared, FixesThatWereNotWeighedVouchForNoOthers) {
-  for (const bool with_height : {true, false}) {
-    has_height = with_height;
-    follow(fix_at(0));
-    int vouched = 0;
-    for (Fix fix = fix_at(0); vouched < 40 && next(fix); ++vouched) {
-      fix.risk = next(fix);
-      follow(fix);
-    }
-    EXPECT_EQ(vouched, with_height ? 27 : 5);
+  int vouched = 0;
+  for (Fix fix = fix_at(0); vouched < 20 && next(fix); ++vouched) {
+    fix.risk = next(fix);
+    follow(fix);
   }
+  EXPECT_EQ(vouched, 5);
 }
 
 TEST_F(Cleared, AFixInDoubtOrAVagueTrackEndsIt) {

@@ -61,8 +61,7 @@ class ModeSTrack {
 
   // The risk of a fix that the track bears out, and that will give no report.
   [[nodiscard]] std::optional<Risk> vouch_for(WallTime sent, const Fix& fix) const {
-    return cadence_.due(sent, airspace_) ? std::nullopt
-                                         : clearance_.risk_of(filter_, sent, fix, had_height_);
+    return cadence_.due(sent, airspace_) ? std::nullopt : clearance_.risk_of(filter_, sent, fix);
   }
 
   // The distance from the prediction to the fix, as a share of what the aircraft could have flown.
@@ -136,12 +135,12 @@ class ModeSTrack {
 
   template <class Self>
   static auto fields(Self& self) {
-    return std::tie(self.target_, self.confirmed_, self.had_height_, self.airspace_, self.cadence_,
-                    self.announced_, self.accounted_, self.surveyed_, self.altitude_tried_,
-                    self.regional_offset_, self.spot_ecef_m_, self.filter_, self.clearance_,
-                    self.roots_, self.ground_, self.heights_, self.claims_, self.adsb_,
-                    self.doubted_, self.doubted_chance_, self.reported_, self.course_, self.jumps_,
-                    self.echoes_, self.timed_level_, self.last_frame_);
+    return std::tie(self.target_, self.confirmed_, self.airspace_, self.cadence_, self.announced_,
+                    self.accounted_, self.surveyed_, self.altitude_tried_, self.regional_offset_,
+                    self.spot_ecef_m_, self.filter_, self.clearance_, self.roots_, self.ground_,
+                    self.heights_, self.claims_, self.adsb_, self.doubted_, self.doubted_chance_,
+                    self.reported_, self.course_, self.jumps_, self.echoes_, self.timed_level_,
+                    self.last_frame_);
   }
 
  private:
@@ -165,7 +164,6 @@ class ModeSTrack {
 
   Target target_;
   bool confirmed_ = false;
-  bool had_height_ = false;  // In its last report.
   Airspace airspace_ = Airspace::kTerminal;
   Cadence cadence_;
   WallTime announced_;
