@@ -33,4 +33,6 @@ On 66 [really built](../docs/simulator.md#real-builds) odd networks, Mode A/C de
 **A due reply no longer goes ahead on any five stations.** The first five to deliver were mostly on the airfield, and their coarse fix used the reply up.
 At first five had to stand apart. That raised the median age at `peak` from 66 to 72 ms, because a station whose nearer neighbour did not hear counts as crowded. Then five or most had to, which gave 67 ms, and still changed enough replies of a sparse sky to take `Learning.TheFitsRegionsDoNotDriftApart` from 94.25 to 93.99% inside their ellipses. For this rule 4 km now counts as apart, which gives 94.16%, and leaves the three scripts at 100%.
 
+**On `dense-radio`,** Mode A/C delivery is about half a point under 0.6.0's, and this choice was suspected. It is not the cause: three slightly disturbed runs average 93.0% with it, 92.9% with the old choice put back, and 93.0% with spacings capped at 15 km.
+
 **Left.** Beside 20 sensors or more, the first Mode A/C report of `StationChoice.AnAirfieldsSensorsDoNotSilenceModeAc` comes a second later than beside three. It is not traced.
