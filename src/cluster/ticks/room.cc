@@ -20,6 +20,7 @@ constexpr double kFallPerS = 2;
 constexpr double kFirstFallPerS = 0.6;  // Until a cut puts traffic off, it may be a mere burst.
 constexpr double kRisePerS = 0.7;
 constexpr Duration kBolderIn = 500ms;
+constexpr double kAlmost = 1.1;
 constexpr Duration kLongestStep = 250ms;
 
 // News of progress is this old on average.
@@ -54,7 +55,9 @@ void Capacity::learn(const TickQueue::Reading& reading, Duration length, bool is
   if (!is_calm) {
     target = put_off_pct > 0 ? std::min(target, work_of(put_off_pct)) : std::max(target, 1.0);
   }
-  target = std::max(target, work_of(100 - kLeastSharePct));
+  // A queue of the thinnest ticks has some other cause, such as a cold calibrator.
+  const double least = work_of(100 - kLeastSharePct);
+  target = std::max(target, reading.work < least * kAlmost ? work_ : least);
   const double fall_per_s = asked_pct > 0 || !is_enough() ? kFallPerS : kFirstFallPerS;
   const double per_s =
       target > work_ ? kRisePerS * (1 + to_seconds(calm_for_) / to_seconds(kBolderIn)) : fall_per_s;
