@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "nation_costs.h"
 #include "process.h"
 #include "sky.h"
 #include "station/gateway_plan.h"
@@ -74,8 +75,10 @@ std::optional<std::vector<recording::Member>> Agent::follow(const cluster::NodeL
 
 std::vector<station::Run> Agent::runs_between(station::RunMaker& maker, WallTime from,
                                               WallTime to) {
-  for (const Reception& reception : hear(from, to)) {
-    if (stations_.contains(reception.station)) {
+  const bool is_crowd = stations_.contains(kFirstCrowdStation);
+  for (const Reception& reception :
+       is_crowd ? hear_in_crowd(from, to, !std::exchange(has_listened_, true)) : hear(from, to)) {
+    if (is_crowd || stations_.contains(reception.station)) {
       maker.add(reception);
     }
   }

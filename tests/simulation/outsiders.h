@@ -41,6 +41,7 @@ class Agent {
   station::Sender sender_;
   station::RunMaker maker_;
   WallTime heard_through_;
+  bool has_listened_ = false;
   Duration longest_wait_{};
   WallTime backlog_from_ = Timeline::kStart;
   std::multiset<WallTime> unsaved_;  // When each run was heard.

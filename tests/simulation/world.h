@@ -16,6 +16,8 @@
 
 namespace wam::simulation {
 
+class CostedCores;
+
 // A fault in the engine, for one lane in one tick.
 struct EngineFault {
   engine::TickNumber tick = 0;
@@ -47,6 +49,7 @@ struct World {
   std::uint32_t engine_version = engine::kEngineVersion;  // Of machines that are added.
   std::set<NodeId> retired;                               // Of the first members.
   std::set<std::uint64_t> lost_branches;                  // Of other histories.
+  CostedCores* costed = nullptr;                          // If set, it times the computing.
   bool single_fault = false;
   cluster::ClientId next_client = 1;
   bool disk_lost = false;    // One disk has lost what it had synced. The promises allow no second.

@@ -1,0 +1,123 @@
+// `nation-attacked` on uneven machines, with each job charged what it was measured to cost.
+#include <fmt/core.h>
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "costed_cores.h"
+#include "process.h"
+#include "scene.h"
+#include "seeds.h"
+#include "service.h"
+
+namespace wam::simulation {
+namespace {
+
+constexpr Duration kStart = 2s;  // Of the traffic.
+// A cut may allow reports of 400 ms, whatever the queue, so a tick that waits longer is late.
+constexpr Duration kLongestWait = 1100ms;
+
+struct Stretch {
+  double share = 0;  // Of the traffic, that reached the lanes of a published tick.
+  Duration longest_wait{};
+  Duration longest_silence{};
+  int ticks_that_put_off = 0;
+};
+
+class Nation {
+ public:
+  Nation(int seed, int nodes, double slowness)
+      : world(seed, nodes, kCrowdStations), cores(world, slowness, 2) {
+    world.timeline.run_for(kStart);
+    outsiders.agents.emplace_back(world, std::set{kFirstCrowdStation});
+  }
+
+  // Times count from the start of the traffic.
+  void run_until(Duration time) { world.timeline.run_for(kStart + time - world.timeline.now()); }
+
+  [[nodiscard]] Stretch between(Duration from, Duration to) const {
+    Stretch stretch{.longest_silence = longest_wait_for_a_tick(world, kStart + from, kStart + to)};
+    for (const auto& [number, sighting] : world.witness.ticks()) {
+      const engine::Tick& tick = sighting.publication.tick;
+      if (const Duration at = tick.time - Timeline::kStart;
+          at > kStart + from && at <= kStart + to) {
+        stretch.share += cores.costs.of(number).share / to_seconds(to - from);
+        stretch.ticks_that_put_off += tick.put_off_pct > 0 ? 1 : 0;
+        if (tick.shedding != engine::Shedding::kReports) {
+          stretch.longest_wait = std::max(stretch.longest_wait, sighting.at - at);
+        }
+      }
+    }
+    fmt::print("{} to {} s: {:.0f}% taken in, longest wait {} ms, longest silence {} ms\n",
+               from / 1s, to / 1s, 100 * stretch.share, to_ms(stretch.longest_wait),
+               to_ms(stretch.longest_silence));
+    return stretch;
+  }
+
+  World world;
+  CostedCores cores;
+  Outsiders outsiders{world};
+};
+
+class CostedNation : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, CostedNation, testing::Range(1, kSeeksRareSeeds ? 6 : 2));
+
+TEST_P(CostedNation, OnSixMachinesStartsWithin10sAndOutlastsAVoter) {
+  Nation nation(GetParam(), 6, 1.5);
+  nation.run_until(16s);
+  nation.world.process(1)->life()->pause();
+  nation.run_until(25s);
+  EXPECT_LE(to_ms(nation.between(0s, 10s).longest_wait), 750);
+  const Stretch held = nation.between(10s, 24s);
+  EXPECT_GE(held.share, 0.98);
+  EXPECT_EQ(held.ticks_that_put_off, 0);
+  EXPECT_LE(to_ms(held.longest_wait), 500);
+  EXPECT_TRUE(nation.outsiders.agents.back().is_saved_through(kStart + 24s));
+}
+
+TEST_P(CostedNation, OnThreeMachinesShedsButGoesOnThroughALoss) {
+  Nation nation(GetParam(), 3, 1.5);
+  nation.run_until(16s);
+  nation.world.process(1)->life()->pause();
+  nation.run_until(25s);
+  const Stretch shedding = nation.between(10s, 24s);
+  EXPECT_GE(shedding.share, 0.25);
+  EXPECT_LE(to_ms(shedding.longest_silence), 1500);
+  EXPECT_LE(to_ms(nation.between(20s, 24s).longest_wait), 750);
+}
+
+TEST_P(CostedNation, RecoversWithin5sFromHalfTheCoresThatItNeedsAndSavesTheBacklog) {
+  Nation nation(GetParam(), 3, 0.8);
+  nation.run_until(12s);
+  nation.cores.confined_to = 0.5;
+  nation.run_until(24s);
+  nation.cores.confined_to.reset();
+  nation.run_until(34s);
+  const Stretch confined = nation.between(12s, 24s);
+  EXPECT_GE(confined.share, 0.1);
+  EXPECT_LE(to_ms(confined.longest_silence), 1500);
+  EXPECT_LE(to_ms(nation.between(14s, 24s).longest_wait), to_ms(kLongestWait));
+  EXPECT_EQ(nation.between(29s, 33s).ticks_that_put_off, 0);
+  const auto is_saved = [&] {
+    return nation.outsiders.agents.back().is_saved_through(kStart + 33s);
+  };
+  EXPECT_TRUE(nation.world.timeline.run_until(is_saved, 30s));
+}
+
+// The ticks that were cut before it showed must be computed. journal/bugs/deep-overload.md
+TEST(KnownBug, ANationThatSuddenlyLosesHalfItsCoresCanGiveLateReports) {
+  Duration longest{};
+  for (int seed = 1; seed <= (kSeeksRareSeeds ? 40 : 1) && longest <= kLongestWait; ++seed) {
+    Nation nation(seed, 3, 0.8);
+    nation.run_until(12s);
+    nation.cores.confined_to = 0.5;
+    nation.run_until(17s);
+    longest = nation.between(11s, 14s).longest_wait;
+  }
+  EXPECT_LE(to_ms(longest), 2000);  // It must at least get no worse.
+  if (kSeeksRareSeeds) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestWait)), "longest");
+  }
+}
+
+}  // namespace
+}  // namespace wam::simulation
