@@ -193,6 +193,24 @@ TEST(Shedder, ShedsInOrderAndRecoversSoon) {
   EXPECT_EQ(queue.level(), Shedding::kNothing);
 }
 
+// Each time the surplus returns, so does a burst.
+TEST(Shedder, TriesEverMoreSeldomToDoWithoutSheddingTheSurplusUntilNodesAreIdle) {
+  Queue queue = at_ease();
+  int tries = 0;
+  for (int tick = 0; tick < 1000; ++tick) {
+    if (queue.level() < Shedding::kSurplus) {
+      ++tries;
+      queue.stall(300ms);
+      queue.run(400ms, 0.6);
+    }
+    queue.cut(kTickLength, 0.6);
+  }
+  EXPECT_LE(tries, 6);
+  EXPECT_EQ(queue.level(), Shedding::kSurplus);
+  queue.run(1100ms, 0.3);
+  EXPECT_EQ(queue.level(), Shedding::kNothing);
+}
+
 TEST(Shedder, ALagThatSheddingCannotMendEndsNoReports) {
   Queue queue = at_ease();
   queue.transit = 300ms;
