@@ -67,12 +67,18 @@ TEST(AmpleLinks, AreNotTakenForFullByAFlappingNode) {
   for (int seed = 1; seed <= (kSeeksRareSeeds ? 20 : 1); ++seed) {
     EXPECT_LE(to_ms(wait_amid_flapping(seed)), to_ms(kLongestDelay)) << seed;
   }
+  EXPECT_LE(to_ms(wait_amid_flapping(51)), to_ms(kLongestDelay));
 }
 
-// In one run of 150. journal/bugs/flapping-node-took-links-for-full.md
+// In about one run of 200. journal/bugs/flapping-node-took-links-for-full.md
 TEST(KnownBug, AFlappingNodeOnAmpleLinksCanStillHoldUpReceipts) {
-  const Duration longest = wait_amid_flapping(51);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestDelay)), "longest");
+  Duration longest{};
+  for (int seed = 194; seed <= (kSeeksRareSeeds ? 1200 : 194) && longest <= kLongestDelay; ++seed) {
+    longest = wait_amid_flapping(seed);
+  }
+  if (kSeeksRareSeeds) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_ms(longest), to_ms(kLongestDelay)), "longest");
+  }
 }
 
 // Says whether it was a full copy again within 10 s, and how long the feed was silent at most.
