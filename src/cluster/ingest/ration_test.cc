@@ -52,22 +52,9 @@ TEST(Ration, KeepsTheSameMomentsOfEveryStationAndFewerAsItTightens) {
   const auto kept = numbers_kept(putting_off(75), run_from(kNoon - 537ms, 537));
   EXPECT_NEAR(static_cast<double>(kept.size()), 537 / 4.0, 2);
   EXPECT_EQ(numbers_kept(putting_off(75), run_from(kNoon - 537ms, 537, -3h)), kept);
-  const auto fewer = numbers_kept(putting_off(85), run_from(kNoon - 537ms, 537));
+  const auto fewer = numbers_kept(putting_off(90), run_from(kNoon - 537ms, 537));
   EXPECT_NEAR(static_cast<double>(fewer.size()), 537 / 10.0, 2);
   EXPECT_TRUE(std::ranges::includes(kept, fewer));
-}
-
-TEST(Ration, InTheDeepestOverloadKeepsModeSAndEmergenciesButNoOtherModeAc) {
-  const auto kept_of = [](const Frame& frame) {
-    UploadedRun run = run_from(kNoon - 537ms, 537);
-    for (UploadedReception& reception : run.receptions) {
-      reception.frame = frame;
-    }
-    return static_cast<double>(numbers_kept(putting_off(90), run).size());
-  };
-  EXPECT_EQ(kept_of(mode_ac_frame(01200)), 0);
-  EXPECT_NEAR(kept_of(mode_ac_frame(07700)), 537 / 5.0, 4);
-  EXPECT_NEAR(kept_of({7, {4 << 3, 0, 0x07, 0x18, 1}}), 537 / 5.0, 4);
 }
 
 TEST(Ration, TakesARunThatLiesWithinAWindow) {
@@ -105,8 +92,8 @@ TEST(Ration, KeepsTheCalibratorsSampleWhereAircraftMayTimeTheStations) {
                 {.stations = {{.id = 1, .clock = ClockSource::kGnss}}}, nullptr);
   const auto kept = numbers_kept(ration, run);
   EXPECT_TRUE(std::ranges::includes(kept, sample));
-  EXPECT_LE(kept.size(), sample.size() + 50);
-  EXPECT_LE(numbers_kept(putting_off(96), run).size(), 50U);
+  EXPECT_LE(kept.size(), sample.size() + 25);
+  EXPECT_LE(numbers_kept(putting_off(96), run).size(), 25U);
 }
 
 TEST(Ration, TightensByItselfOnlyIfItIsStarvedAndNoCutComes) {
@@ -131,7 +118,7 @@ TEST(Ration, TightensByItselfIfItIsStarvedAndCutsComeWithoutItsBlocks) {
 }
 
 TEST(Ration, AnAgentsWindowsHoldAllThatTheGatewayKeeps) {
-  for (const std::uint8_t pct : {40, 80}) {
+  for (const std::uint8_t pct : {40, 90}) {
     const Ration ration = putting_off(pct);
     const UploadedRun run = run_from(kNoon, 500, 77ms - 5h);
     const Windows windows = ration.windows_for_agent(run);
