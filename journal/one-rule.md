@@ -61,3 +61,23 @@ Three simulated nodes, 12 s of each hindrance, 12 or 16 seeds, which were used f
 - **I had meant to begin earlier,** at about 270 ms. A cluster at 90% of its processors then put traffic off as it lost a node, in 2 seeds of 20. The surplus now goes at that point instead, which leaves no backlog.
 - Taking traffic in by the room while ticks are shed whole, and not 4%, doubled the ticks that were shed.
 - **A capacity that fell at full speed from the first sign** put traffic off in 5 of 60 such losses, since a gateway's brief alarm counted too. It now falls slowly until a cut puts traffic off, and 1 of 60 does, with a queue of 379 ms.
+- **A queue of the thinnest ticks lowered the capacity to its floor,** as while the calibrator is cold, though no traffic was to blame. It no longer does.
+- **From the floor, idle nodes took 1.5 s to take everything in,** where the old rule took 1 s. Agents wait 2 s and more after their last refusal, so a test's backlog was saved too late. The capacity now grows bold six times as fast while nothing is short.
+- **Mode A/C first, in the deepest overload only** (the commit "Put Mode A/C off first in the deepest overload"). Below a share of 20% the pieces are few, and by the table above the engine would be about a third cheaper.
+  At five times the load the simulation gave 25.3 reports for 26.2, gaps in 15 of 32 runs for 8, and one late report for none. It does not know that tiles cost more, so that may be the wrong verdict. It was not run on real nodes.
+
+## On real nodes
+
+`nation-attacked` at two centres, 60 ms apart, through the loss of the near one and a voter of the other. One run each. Other changes lie between the two commits, above all ticks of 50 ms and a cheaper engine.
+
+| machines a centre | commit | delivered, % | worst 5 s, % | oldest, ms |
+|---|---|---|---|---|
+| six | e46e4561, with the ramp | 97.9 | 88 | 1,275 |
+| | 29116c7c, with the rule | 99.8 | 99.2 | 736 |
+| three | e46e4561 | 97.6 | 79 | 1,113 |
+| | 29116c7c | 99.5 | 97.6 | 994 |
+
+On three, the two survivors took in all the traffic, with the surplus shed throughout, so their backlog never drained. What they lost was in bursts of the corridor's tile. A queue over 375 ms cannot be told from the start of a threefold overload, so each burst sheds a few ticks whole.
+
+`bench/overload.py --scenario bench/scenarios/quarter-attacked.toml --times 2` ran only beside much other work, so its nodes got 38 to 48% of what they had used, and their speed varied. Four runs, as the rule took shape, kept 95, 88, 50 and 28% of the reports. The first had the old window.
+They do not compare, since the engine and the CPU that was halved changed too. None had a late report or 0.7 s of silence, and all were whole within 5 s. In the last two the share sat at its floor: what does not follow the traffic used all that the nodes had.

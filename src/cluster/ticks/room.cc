@@ -20,6 +20,7 @@ constexpr double kFallPerS = 2;
 constexpr double kFirstFallPerS = 0.6;  // Until a cut puts traffic off, it may be a mere burst.
 constexpr double kRisePerS = 0.7;
 constexpr Duration kBolderIn = 500ms;
+constexpr int kBolderIfIdle = 6;  // From the least share to the whole in about a second.
 constexpr double kAlmost = 1.1;
 constexpr Duration kLongestStep = 250ms;
 
@@ -48,7 +49,7 @@ void Capacity::learn(const TickQueue::Reading& reading, Duration length, bool is
   }
   calm_ = std::clamp(std::min(calm_, reading.queue), kLeastCalm, kMostCalm);
   const bool is_calm = !is_short || reading.queue < calm_ + kAim / 2;
-  calm_for_ = is_calm ? calm_for_ + step : 0s;
+  calm_for_ = is_calm ? calm_for_ + step * (is_short ? 1 : kBolderIfIdle) : 0s;
 
   // While a queue stands, the cluster can do about what it takes in, whoever has decided that.
   double target = room(is_short ? reading : TickQueue::Reading{});
