@@ -36,6 +36,9 @@ constexpr double kQuickRise = 1.04;
 constexpr double kIdleRise = 1.1;
 constexpr int kQuickAfterTicks = 2 * kTicksPerSecond;
 constexpr double kFading = 0.99;  // Of a pace that is not used, and so not tested.
+// An idle node that has long met no limit need not start from the least, which costs a second.
+constexpr double kIdleStart = 1;  // Times the fresh traffic.
+constexpr double kMostIdleStart = kMostPerTick / 4;
 
 }  // namespace
 
@@ -80,6 +83,9 @@ void BacklogPace::step(const Signs& signs, double fresh) {
     ticks_since_fall_ = 0;
   } else if (may_take()) {
     per_tick_ *= kFading;
+    if (signs.idle && ticks_since_fall_ == kQuickAfterTicks) {
+      per_tick_ = std::max(per_tick_, std::min(kIdleStart * fresh_per_tick_, kMostIdleStart));
+    }
   } else if (!crowded) {
     per_tick_ *= std::lerp(1.0, signs.idle ? kIdleRise : kQuickRise,
                            static_cast<double>(ticks_since_fall_) / kQuickAfterTicks);
