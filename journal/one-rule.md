@@ -63,6 +63,7 @@ Three simulated nodes, 12 s of each hindrance, 12 or 16 seeds, which were used f
 - **A capacity that fell at full speed from the first sign** put traffic off in 5 of 60 such losses, since a gateway's brief alarm counted too. It now falls slowly until a cut puts traffic off, and 1 of 60 does, with a queue of 379 ms.
 - **A queue of the thinnest ticks lowered the capacity to its floor,** as while the calibrator is cold, though no traffic was to blame. It no longer does.
 - **From the floor, idle nodes took 1.5 s to take everything in,** where the old rule took 1 s. Agents wait 2 s and more after their last refusal, so a test's backlog was saved too late. The capacity now grows bold six times as fast while nothing is short.
+  That was not enough. An agent changed its gateway amid the backlog, and each gateway took a second to rise from a tenth of its fresh traffic. An idle one now begins at the whole of that.
 - **Mode A/C first, in the deepest overload only** (the commit "Put Mode A/C off first in the deepest overload"). Below a share of 20% the pieces are few, and by the table above the engine would be about a third cheaper.
   At five times the load the simulation gave 25.3 reports for 26.2, gaps in 15 of 32 runs for 8, and one late report for none. It does not know that tiles cost more, so that may be the wrong verdict. It was not run on real nodes.
 
