@@ -15,6 +15,7 @@ import sys
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -371,6 +372,16 @@ def stray_stamps(path: Path, count: int, dice: random.Random) -> None:
                 file.write(b"%d" % dice.randrange(10))
 
 
+def disturb(folder: Path, way: int) -> None:
+    """Too slightly to matter: a stamp in 100 by 1 ns, or else one reception in 1,000 dropped."""
+    dice = random.Random(way)
+    header, *lines = (folder / "receptions.csv").read_text().splitlines(keepends=True)
+    for row in dice.sample(range(len(lines)), len(lines) // (100 if way % 2 else 1000)):
+        station, stamp, rest = lines[row].split(",", 2)
+        lines[row] = f"{station},{int(stamp) + 1},{rest}" if way % 2 else ""
+    (folder / "receptions.csv").write_text("".join([header, *lines]))
+
+
 def write_draw(options: argparse.Namespace, draw: Draw, folder: Path) -> None:
     dice = random.Random(f"world {draw.seed}")
     folder.mkdir(parents=True, exist_ok=True)
@@ -404,18 +415,21 @@ def plain_draw(options: argparse.Namespace, seed: int) -> Draw:
     return draw_of_any_kind(seed) if seed >= FIRST_SEED_WITH_EVERY_KIND else draw_of(seed)
 
 
-def measure(options: argparse.Namespace, seed: int) -> Score:
+def measure(options: argparse.Namespace, seed: int, way: int) -> Score:
     draw = chosen_draw(options, seed)
     draw = draw._replace(
         seconds=min(draw.seconds, options.seconds), stops=max(draw.stops, options.stops)
     )
     result: Score = draw._asdict()
     variant = "" if options.mode_ac_share == USUAL_MODE_AC_SHARE else f"-{options.mode_ac_share}"
+    variant += f"+{way}" if way else ""
     with harness.scratch_folder(options) as name:
         folder = options.keep / f"{seed}{variant}" if options.keep else Path(name)
         kept = folder / "draw.json"
         if not kept.exists() or kept.read_text() != json.dumps(draw):
             write_draw(options, draw, folder)
+            if way:
+                disturb(folder, way)
         for key, program in (("new", options.wam), ("old", options.against)):
             if program:
                 reports = folder / f"{key}.jsonl"
@@ -574,12 +588,8 @@ def print_results(results: list[Score]) -> None:
 
 def fails(options: argparse.Namespace, result: Score) -> bool:
     score = result["new"]
-    return (
-        misses(score)
-        or is_silent(score)
-        or wrong_reports([score]) > options.most_wrong
-        or mean([score], "delivered_pct") < options.least_delivered
-    )
+    too_few = mean([score], "delivered_pct") < options.least_delivered
+    return misses(score) or is_silent(score) or too_few
 
 
 def saved_scores(path: Path) -> dict[int, Score]:
@@ -612,7 +622,10 @@ def main() -> int:
         "--built", choices=odd_builds.KINDS, action="append", help=f"in every draw. {builds}"
     )
     parser.add_argument("--stops", type=int, default=0, help="of the cluster in a draw, at least")
-    parser.add_argument("--most-wrong", type=int, default=math.inf, help="reports in one draw")
+    parser.add_argument("--most-wrong", type=int, default=math.inf, help="reports, in all")
+    parser.add_argument(
+        "--disturbed", type=int, default=0, help="run each draw so often, with slight changes"
+    )
     parser.add_argument("--least-delivered", type=float, default=0, help="per cent, in each draw")
     parser.add_argument(
         "--excuse", nargs="*", default=[], metavar="PROMISE:SEED", help="known to be broken"
@@ -624,9 +637,10 @@ def main() -> int:
         saved, options.against = saved_scores(options.against), None
     chosen = options.only + (known_seeds() if options.known else [])
     seeds = chosen or range(options.seed, options.seed + max(options.draws, 1))
+    ways = range(1, options.disturbed + 1) or [0]
     results = []
     with ProcessPoolExecutor(options.jobs) as pool, open(options.json or os.devnull, "w") as file:
-        for result in pool.map(partial(measure, options), seeds):
+        for result in pool.map(partial(measure, options), *zip(*product(seeds, ways), strict=True)):
             if result["seed"] in saved:
                 result["old"] = saved[result["seed"]]
             results.append(result)
@@ -634,7 +648,8 @@ def main() -> int:
     print_results(results)
     # Draws that were chosen for their faults are no fair sample of ellipses.
     wrong_ellipses = not chosen and bool(ellipse_faults(results))
-    return int(wrong_ellipses or any(fails(options, result) for result in results))
+    too_wrong = wrong_reports([result["new"] for result in results]) > options.most_wrong
+    return int(wrong_ellipses or too_wrong or any(fails(options, result) for result in results))
 
 
 if __name__ == "__main__":

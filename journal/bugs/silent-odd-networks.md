@@ -6,12 +6,19 @@
 
 **Fix.** The campaign fails on every broken promise, and counts wrong reports from the first second. `--most-wrong` and `--least-delivered` replace the patterns.
 
-**Still open.** That showed 23 of the tests' draws to deliver under half. They are listed in `tests/bench/CMakeLists.txt`, and still judged on their wrong reports. Each has a faulty site or an attack,
-or is among the pooled draws; their causes are not traced one by one (`KnownBug.OneFaultySiteSilencesSomeSmallNetworks`).
+**That was not enough.** The 24 draws that deliver under half were excused with no floor, and a review found that eleven of them gave no report at all. Two tests claimed a mend on seven draws, of which six published nothing.
 
-Two give no report at all, so their other tests show only that nothing is wrong. Each has a test that expects the silence:
+Each draw is now a test of its own, and none passes on empty output.
 
-| draw | 0.5.0 delivers | `KnownBug` test |
+| draws | 0.6.0 delivers | test |
 |---|---|---|
-| 9202511 | 23%, none wrong | `AStationWhoseStampsGoByLevel…` |
-| [18200037](mode-ac-drops-dissent.md), with `--focus mode-ac` | 22%, and 7 wrong | `AMisplacedBeaconSilencesASky…` |
+| 2000021, 10000104, 11000642, 11002810, 11003552, 13042763, 900003124, 900010073, 900012165, 900016007, 900800897 | 21 to 52% | The one that it had, with a floor two points under that share. 11000642 has 32% or 48% by chance, in 0.6.0 too, so its floor is 30%. |
+| 934, 2000014, 9200128, 9202511, 900016221 | nothing | A `KnownBug` of silence, which allows no wrong report. |
+| 11004900 | 0.7% | The same. `ABeaconThatCreepsUnderASlowAircraftSpoilsNoReports` has gone. |
+| [18200037](mode-ac-drops-dissent.md), 18200106, 18200114, 18200145, 18200210, 18200274, with `--focus mode-ac` | nothing | The same. Both tests that claimed to mend a misplaced beacon under Mode A/C have gone. |
+| 18200033, with that focus | 6%, where 0.5.0 has 63% and 3 wrong | The same. |
+
+**Still open.** Their causes are not traced one by one. Each has a faulty site or an attack, or is among the pooled draws.
+
+**Tests that flipped by chance.** Moving one stamp in 100 by 1 ns, or dropping one reception in 1,000, turned two tests round. `--disturbed N` makes such changes.
+`AnEchoThatNoReplyCanTest…` now holds the sum of 20 runs to 0.6.0's, and `KnownBug.AnEchoThatNoReplyShows…` looks for its bug in six.
