@@ -226,7 +226,8 @@ std::optional<Fix> EchoWatch::solved(std::span<const Timing> timings, const Susp
   return fix != nullptr ? std::optional(*fix) : std::nullopt;
 }
 
-// Each station whose being late explains the arrivals about as well as anything does.
+// Each station whose being late explains the arrivals about as well as anything does. An echo on a
+// beacon's path makes it early instead. That shows in every aircraft, so the fit soon takes over.
 void EchoWatch::suspect_any(const Bearings& from, WallTime time, std::span<const Timing> timings) {
   const Trial trial(from, time, timings);
   const auto log_ratio = [&](Eigen::Index row) { return trial.log_ratio(row, trial.late_m(row)); };
@@ -235,9 +236,9 @@ void EchoWatch::suspect_any(const Bearings& from, WallTime time, std::span<const
     least = std::max(least, log_ratio(row) - kDecisive / 2);
   }
   for (Eigen::Index row = 0; row < std::ssize(timings); ++row) {
-    if (const double late_m = trial.late_m(row); late_m > kFaintM && late_m < kLongestEchoM &&
-                                                 log_ratio(row) > least &&
-                                                 trial.fits(row, late_m)) {
+    if (const double late_m = trial.late_m(row);
+        std::abs(late_m) > kFaintM && std::abs(late_m) < kLongestEchoM && log_ratio(row) > least &&
+        trial.fits(row, late_m)) {
       suspects_.push_back({timings[row].station_ecef_m.cast<float>(), static_cast<float>(late_m),
                            trial.onset(row), time + kCourseLasts});
     }
@@ -277,7 +278,7 @@ void EchoWatch::try_again(Suspect& suspect, WallTime time, std::span<const Timin
     suspect.until = {};
   } else if (!is_denied && age > kStaysFor && (shows || !suspect.has_stayed)) {
     suspect.has_stayed = true;
-    suspect.until = time + kEchoLasts;
+    suspect.until = suspect.late_m > 0 ? time + kEchoLasts : suspect.until;
   }
 }
 
